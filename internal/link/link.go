@@ -1,0 +1,150 @@
+// Package link owns the connections between nodes, and from sources to their
+// gateways: TLS 1.3 with pinned identities, carrying frames.
+//
+// It promises that a peer is who its Key says, that sending never blocks, and
+// that a peer that stops reading costs a bounded amount of memory.
+// docs/links.md gives the format.
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// protocol is the ALPN name, and changes with the frame format.
+	protocol = "wick/1"
+
+	// handshakeTimeout leaves room for a gateway to which thousands of sources
+	// have turned at once.
+	handshakeTimeout = 10 * time.Second
+
+	// maxHandshakes bounds the memory that strangers can tie up. Beyond it the
+	// oldest is dropped, so that silent connections cannot keep others out.
+	maxHandshakes = 2048
+
+	// acceptPause keeps a listener that is out of file descriptors from spinning.
+	acceptPause = 50 * time.Millisecond
+)
+
+// A DialFunc opens a socket, like net.Dialer.DialContext.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// A ListenFunc opens a listening socket, like net.Listen.
+type ListenFunc func(network, address string) (net.Listener, error)
+
+// An Endpoint makes and accepts links.
+//
+// If a socket implements syscall.Conn, links write to its descriptor directly,
+// and a Poller takes the descriptor over.
+type Endpoint struct {
+	Identity *Identity  // nil for a source, which has none
+	Dialer   DialFunc   // nil means the system's
+	Listener ListenFunc // nil means the system's
+}
+
+// Dial connects to the node at address, which must prove that it is peer.
+func (e Endpoint) Dial(ctx context.Context, address string, peer Key) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dial := e.Dialer
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	raw, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return e.handshake(ctx, raw, tls.Client, func(k Key) bool { return k == peer })
+}
+
+// Listen opens a socket for Serve.
+func (e Endpoint) Listen(address string) (net.Listener, error) {
+	if e.Listener != nil {
+		return e.Listener("tcp", address)
+	}
+	return net.Listen("tcp", address)
+}
+
+// Serve accepts links on ln until ctx ends, and then closes ln and waits for
+// the calls of handle. A peer for which admit is false is refused during the
+// handshake; a source presents the zero Key. Each link is given to handle on a
+// goroutine of its own, and is then handle's to close.
+func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bool, handle func(*Conn)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer ln.Close()
+	defer context.AfterFunc(ctx, func() { ln.Close() })()
+
+	var recent [maxHandshakes]context.CancelFunc
+	for i := 0; ; i = (i + 1) % len(recent) {
+		raw, err := ln.Accept()
+		if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+			if err == nil {
+				raw.Close()
+			}
+			return
+		}
+		if err != nil {
+			time.Sleep(acceptPause)
+			continue
+		}
+		if recent[i] != nil {
+			recent[i]()
+		}
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		recent[i] = cancel
+		wg.Go(func() {
+			c, err := e.handshake(ctx, raw, tls.Server, admit)
+			cancel()
+			if err == nil {
+				handle(c)
+			}
+		})
+	}
+}
+
+func (e Endpoint) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, admit func(Key) bool) (*Conn, error) {
+	tune(raw)
+	c := &Conn{socket: socket{Conn: raw}, limits: defaultLimits}
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		NextProtos: []string{protocol},
+		// Identities are pinned, so there is no chain to verify. TLS still checks
+		// that the peer holds the key in its certificate.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequestClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) > 0 {
+				key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+				if !ok {
+					return errors.New("the peer's identity is not an Ed25519 key")
+				}
+				c.peer = Key(key)
+			}
+			if !admit(c.peer) {
+				return fmt.Errorf("the peer is %v, which is not the node expected; check the network file", c.peer)
+			}
+			return nil
+		},
+		// A ticket would let a gateway link a source's connections.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	if e.Identity != nil {
+		config.Certificates = []tls.Certificate{e.Identity.cert}
+	}
+	c.tls = side(&c.socket, config)
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, fmt.Errorf("link handshake: %w", err)
+	}
+	c.socket.buffered = true
+	return c, nil
+}

@@ -1,0 +1,85 @@
+package link
+
+import (
+	"net"
+	"sync"
+)
+
+// A socket lies under TLS and makes its writes non-blocking. A write goes
+// straight to the kernel on the caller's goroutine; only when the kernel will
+// not take it is a goroutine started to wait.
+type socket struct {
+	net.Conn
+	buffered bool // set after the handshake
+
+	mu       sync.Mutex
+	pending  *[]byte // from buffers; nil when empty
+	draining int     // the bytes that drain is writing; zero when it is not running
+	err      error
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.buffered {
+		return s.Conn.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return 0, s.err
+	}
+	if s.pending == nil {
+		s.pending = buffers.Get().(*[]byte)
+	}
+	*s.pending = append(*s.pending, p...)
+	return len(p), nil
+}
+
+func (s *socket) backlog() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pending == nil {
+		return s.draining
+	}
+	return s.draining + len(*s.pending)
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil || s.pending == nil || s.draining > 0 {
+		return s.err
+	}
+	b := s.pending
+	s.pending = nil
+	n := tryWrite(s.Conn, *b)
+	if n == len(*b) {
+		release(b)
+		return nil
+	}
+	s.draining = len(*b) - n
+	go s.drain((*b)[n:])
+	return nil
+}
+
+func (s *socket) drain(b []byte) {
+	for len(b) > 0 {
+		_, err := s.Conn.Write(b)
+		if err != nil {
+			s.Close()
+		}
+		s.mu.Lock()
+		b = nil
+		if s.pending != nil {
+			b, s.pending = *s.pending, nil
+		}
+		s.draining = len(b)
+		s.mu.Unlock()
+	}
+}
+
+func (s *socket) Close() error {
+	s.mu.Lock()
+	s.err, s.pending = net.ErrClosed, nil
+	s.mu.Unlock()
+	return s.Conn.Close()
+}

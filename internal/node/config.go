@@ -1,0 +1,121 @@
+// Package node owns what every kind of node has in common: its TOML file, its
+// identity on disk, its log and metrics, and the hooks that the lab wraps.
+//
+// It promises that a setting that is not understood is an error, and that
+// nothing listens beyond loopback unless the file says so.
+package node
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/wick/internal/link"
+)
+
+// Config is a relay's or a gateway's whole file. Other nodes embed it in theirs.
+type Config struct {
+	Identity string     `toml:"identity"`          // the file that `wick keygen` wrote
+	Network  string     `toml:"network"`           // the public network file
+	Listen   string     `toml:"listen"`            // host:port for links
+	Metrics  string     `toml:"metrics,omitempty"` // host:port for Prometheus; ":port" is loopback; none if empty
+	Log      slog.Level `toml:"log,omitempty"`     // debug, info, warn or error
+}
+
+// Load reads the node's file at path into cfg, which is a *Config or embeds one.
+// Relative paths in it are taken from the file's own folder.
+func Load(path string, cfg interface{ common() *Config }) error {
+	if err := ReadTOML(path, cfg); err != nil {
+		return err
+	}
+	c := cfg.common()
+	switch {
+	case c.Identity == "":
+		return fmt.Errorf("%s: set identity to the file that `wick keygen` wrote", path)
+	case c.Network == "":
+		return fmt.Errorf("%s: set network to the path of the network file", path)
+	}
+	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+		return fmt.Errorf("%s: set listen to a host and port, such as \"0.0.0.0:4700\"", path)
+	}
+	if _, _, err := net.SplitHostPort(c.Metrics); err != nil && c.Metrics != "" {
+		return fmt.Errorf("%s: set metrics to a port, such as \":9470\", or leave it out", path)
+	}
+	c.Identity, c.Network = Beside(path, c.Identity), Beside(path, c.Network)
+	return nil
+}
+
+func (c *Config) common() *Config { return c }
+
+// Beside resolves a path that was written in file.
+func Beside(file, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(file), path)
+}
+
+// ReadTOML decodes the file at path into v. Errors name their line, and an
+// unknown key is one.
+func ReadTOML(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return decodeTOML(path, text, v)
+}
+
+func decodeTOML(path string, text []byte, v any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("%s:%d: unknown key %q; remove it, or check its spelling", path, line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// SaveIdentity writes id to a new file that only its owner can read.
+func SaveIdentity(path string, id *link.Identity) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists; move it away first if you mean to replace this identity", path)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%x\n", id.Seed())
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// LoadIdentity reads what SaveIdentity wrote.
+func LoadIdentity(path string) (*link.Identity, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no identity at %s; make one with `wick keygen %[1]s`", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil || len(seed) != 32 {
+		return nil, fmt.Errorf("%s is not an identity that `wick keygen` wrote", path)
+	}
+	return link.IdentityFromSeed([32]byte(seed)), nil
+}
