@@ -1,0 +1,91 @@
+package lanternpost
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"sync"
+	"unicode"
+
+	"github.com/sethvargo/go-diceware/diceware"
+	"golang.org/x/crypto/argon2"
+
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// CodenameWords is the length of a codename. Seven words of the EFF's list of
+// 7,776 hold 90.4 bits.
+const CodenameWords = 7
+
+// Argon2id's costs are RFC 9106's second recommendation with four times the
+// memory, which an old laptop still has. Changing one orphans every codename.
+const (
+	stretchPasses = 3
+	stretchKiB    = 256 << 10
+	stretchLanes  = 4
+)
+
+// A Codename is all that a source needs to remember: lower-case words, with
+// one space between them.
+type Codename string
+
+// NewCodename draws a fresh codename.
+func NewCodename() Codename {
+	// The only error is crypto/rand's, which does not return one.
+	return Codename(strings.Join(diceware.MustGenerate(CodenameWords), " "))
+}
+
+// ParseCodename reads a codename as a person types it, in any case and with
+// any spaces or commas. Its errors point at the word that is wrong, and never
+// repeat one.
+func ParseCodename(typed string) (Codename, error) {
+	words := strings.FieldsFunc(strings.ToLower(typed), func(r rune) bool { return unicode.IsSpace(r) || r == ',' })
+	if len(words) != CodenameWords {
+		return "", fmt.Errorf("a codename has %d words, and this has %d: type them all, with spaces between", CodenameWords, len(words))
+	}
+	for i, w := range words {
+		if !wordList()[w] {
+			return "", fmt.Errorf("word %d is not one that codenames use: check its spelling", i+1)
+		}
+	}
+	return Codename(strings.Join(words, " ")), nil
+}
+
+var wordList = sync.OnceValue(func() map[string]bool {
+	list, words := diceware.WordListEffLarge(), make(map[string]bool)
+	for roll := 11111; roll <= 66666; roll++ {
+		if w := list.WordAt(roll); w != "" {
+			words[w] = true
+		}
+	}
+	return words
+})
+
+// A Secret is a stretched codename. It opens the source's folder, and proves
+// to the newsroom whose conversation a new session takes up.
+type Secret [32]byte
+
+// Secret stretches the codename, which takes about a second and 256 MiB. The
+// newsroom's address is the salt, so that two newsrooms cannot tell that they
+// were given the same codename, nor one pose as the source to the other.
+func (c Codename) Secret(address string) Secret {
+	salt := []byte("lanternpost codename 1 " + address)
+	return Secret(argon2.IDKey([]byte(c), salt, stretchPasses, stretchKiB, stretchLanes, uint32(len(Secret{}))))
+}
+
+// ID returns the name that the newsroom knows the secret's conversation by.
+func (s Secret) ID() ID { return s.proof().ID() }
+
+func (s Secret) proof() format.Proof { return s.derive("proof") }
+
+func (s Secret) folderKey() [32]byte { return s.derive("folder") }
+
+func (s Secret) derive(purpose string) [32]byte {
+	key, _ := hkdf.Expand(sha256.New, s[:], "lanternpost 1 "+purpose, 32) // fails only on a length over 8 KB
+	return [32]byte(key)
+}
+
+// An ID names a conversation. It is a hash of what the source proves, so it
+// can be shown and logged without letting anyone take the conversation over.
+type ID = format.ID

@@ -1,0 +1,35 @@
+package format
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+)
+
+// A Proof is what a source shows to open its conversation or take it up again.
+// It travels only inside the session's encryption, and is not kept.
+type Proof [32]byte
+
+// ID returns the name of the proof's conversation.
+func (p Proof) ID() ID {
+	sum := sha256.Sum256(append([]byte("lanternpost 1 id "), p[:]...))
+	return ID(sum[:len(ID{})])
+}
+
+// An ID names a conversation. As text it is 32 hexadecimal digits.
+type ID [16]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ID) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(nil, text)
+	if err != nil || len(b) != len(id) {
+		return errors.New("a conversation's id is 32 hexadecimal digits")
+	}
+	*id = ID(b)
+	return nil
+}

@@ -1,0 +1,67 @@
+package format
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"runtime"
+)
+
+const (
+	// PartSize is how much of a document is encrypted, moved and held in memory
+	// at once. It is a sixteenth of a bulk stream's window, so that waiting for a
+	// whole part never stalls the stream.
+	PartSize = 256 << 10
+	// SealedPartSize is the size of a full part once encrypted.
+	SealedPartSize = PartSize + 12 + 16
+)
+
+// Parts returns how many parts a document of that size has.
+func Parts(size int64) int { return int((size + PartSize - 1) / PartSize) }
+
+// A DocumentKey encrypts one document at rest. Forgetting the key erases the
+// document, wherever copies of its parts may linger.
+type DocumentKey [32]byte
+
+// NewDocumentKey draws a fresh key.
+func NewDocumentKey() (k DocumentKey) {
+	rand.Read(k[:])
+	return k
+}
+
+// Seal encrypts the document's nth part.
+func (k *DocumentKey) Seal(n int, part []byte) []byte {
+	return k.aead().Seal(nil, nil, part, binary.BigEndian.AppendUint64(nil, uint64(n)))
+}
+
+// Open decrypts the document's nth part.
+func (k *DocumentKey) Open(n int, sealed []byte) ([]byte, error) {
+	part, err := k.aead().Open(nil, nil, sealed, binary.BigEndian.AppendUint64(nil, uint64(n)))
+	if err != nil {
+		return nil, fmt.Errorf("part %d of the document is damaged", n)
+	}
+	return part, nil
+}
+
+func (k *DocumentKey) aead() cipher.AEAD {
+	// Neither can fail with a 32-byte key.
+	block, _ := aes.NewCipher(k[:])
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+// SyncDir makes the names in a directory durable.
+func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" { // which cannot sync a directory, and journals its names
+		return nil
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	return d.Sync()
+}
