@@ -1,0 +1,61 @@
+package wick
+
+import (
+	"context"
+	"errors"
+	"net"
+)
+
+// A Network is a mix network's public description: its authorities, and gateways to start from.
+type Network struct{}
+
+// LoadNetwork reads a network file, as the network's operators publish it.
+func LoadNetwork(path string) (*Network, error) { return nil, errors.ErrUnsupported }
+
+// Pacing is the rule for when a source sends. A slot with nothing to carry is a cover packet.
+type Pacing uint8
+
+const (
+	// Stepped moves among a few public rates: quiet, talking and uploading. Someone who watches
+	// the source's link can tell when it is active.
+	Stepped Pacing = iota
+	// Constant keeps one rate in both directions, and shows that watcher nothing. It costs
+	// bandwidth all the time, and uploads are slow.
+	Constant
+)
+
+// Config is what a source needs to open or resume a session.
+type Config struct {
+	Network *Network
+	// Dir is the folder that holds the session, and is made if need be. One folder holds one session.
+	Dir string
+	// Key encrypts the folder. Draw it at random, or stretch it from a passphrase.
+	Key    [32]byte
+	Pacing Pacing
+
+	// Handle, if set, is given the session's news: see [Handler].
+	Handle Handler
+
+	// DialContext, if set, makes the connections to gateways, for instance through a proxy.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Trace, if set, is told what happens to blocks and packets.
+	Trace *Trace
+}
+
+// Dial resumes the session in cfg.Dir, or opens one with the service if there is none.
+//
+// An opening waits for the service's answer, which may be [ErrRefused]. A resumption returns at
+// once, even offline, and even if the session has ended or failed, so that its records can be
+// read: see [Session.Status]. The context bounds Dial alone, not the session.
+func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// ReadRecords returns the application's records in a folder. It changes nothing and sends nothing.
+// If the folder holds no session, the error wraps [io/fs.ErrNotExist].
+func ReadRecords(dir string, key [32]byte) (map[string][]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Erase destroys the session and records in dir, and removes dir. It needs no key.
+func Erase(dir string) error { return errors.ErrUnsupported }

@@ -1,0 +1,108 @@
+package wick
+
+import (
+	"encoding/hex"
+	"errors"
+	"time"
+)
+
+// A SessionID names a session, and is the same at both ends. It says nothing about the source.
+type SessionID [16]byte
+
+// ParseSessionID reads an ID as [SessionID.String] writes it.
+func ParseSessionID(s string) (SessionID, error) {
+	raw, err := hex.DecodeString(s)
+	if err != nil || len(raw) != len(SessionID{}) {
+		return SessionID{}, errors.New("a session's ID is 32 hexadecimal digits")
+	}
+	return SessionID(raw), nil
+}
+
+func (id SessionID) String() string { return hex.EncodeToString(id[:]) }
+
+// A StreamID names a stream within its session. It is the same at both ends, survives crashes,
+// and is never used again.
+type StreamID uint32
+
+// A Class says how a stream shares the session's packets.
+type Class uint8
+
+const (
+	// Interactive streams go first.
+	Interactive Class = iota
+	// Bulk streams yield to interactive ones, and wait when the intake is short of room.
+	Bulk
+)
+
+// A State is a stage in a session's life.
+type State uint8
+
+const (
+	Opening State = iota // the service has not answered yet
+	Open
+	Ending // End was called, and what was written is still being delivered
+	Ended
+	Failed
+)
+
+func (s State) String() string {
+	return [...]string{"opening", "open", "ending", "ended", "failed"}[min(s, Failed)]
+}
+
+// Status is a session at one instant.
+type Status struct {
+	State State
+	// Reason says why the session failed.
+	Reason string
+	// Heard is when the other end was last heard from, or zero if not since this end started.
+	Heard time.Time
+	// Away reports that the other end has been silent for longer than loss explains.
+	Away bool
+	// Gateways is the number of gateways that a source is connected to. The intake never knows.
+	Gateways int
+	// Stock is the number of reply blocks that the intake holds, as far as this end knows.
+	Stock int
+	// Starved reports that the intake has bytes to send and too few blocks to send them on.
+	Starved bool
+	// Streams lists the streams that are not finished, in the order of their IDs.
+	Streams []StreamStatus
+}
+
+// StreamStatus is a stream at one instant. Its counts are of bytes since the stream's start.
+type StreamStatus struct {
+	ID    StreamID
+	Class Class
+	Local bool // opened by this end
+
+	Written     int64 // by this end's application
+	Sent        int64 // at least once
+	Saved       int64 // on the other end's disk
+	Room        int   // how many more bytes can be written now
+	WriteClosed bool
+
+	Received int64 // in order
+	Released int64 // by this end's application; Peek starts here
+	EOF      bool  // the other end has closed its half, and Received is final
+
+	Reset bool // abandoned by either end
+}
+
+// A Delivery says how far some written bytes have got.
+type Delivery uint8
+
+const (
+	DeliveryQueued  Delivery = iota // saved at this end, and about to be sent
+	DeliveryStarved                 // waiting for reply blocks
+	DeliverySent                    // on the way
+	DeliverySaved                   // on the other end's disk
+	DeliveryAway                    // waiting for the other end to come back
+	DeliveryFailed                  // may never arrive
+)
+
+func (d Delivery) String() string {
+	return [...]string{"queued", "waiting for reply blocks", "sent", "saved", "away", "failed"}[min(d, DeliveryFailed)]
+}
+
+// Delivery says how far the first end bytes of a stream have got. For one message, end is what
+// [Tx.Write] returned.
+func (s Status) Delivery(stream StreamID, end int64) Delivery { return DeliveryQueued }
