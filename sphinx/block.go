@@ -1,0 +1,72 @@
+package sphinx
+
+import "bytes"
+
+// A Block lets its holder send one reply to the source that made it, without
+// learning where the source is.
+type Block [BlockSize]byte
+
+func (b *Block) header() *header  { return (*header)(b[refSize:]) }
+func (b *Block) inner() *layerKey { return (*layerKey)(b[refSize+headerSize:]) }
+
+// A BlockSpec is the arguments of [NewBlock], for [NewBlocks].
+type BlockSpec struct {
+	Path  Path
+	Seed  Seed
+	To    Mailbox
+	Label Label
+}
+
+// NewBlock returns a block whose reply ends in a mailbox at the last hop of
+// path, a gateway. The reply arrives with label, and opens with seed.
+func NewBlock(path Path, seed *Seed, to Mailbox, label Label) (Block, error) {
+	blocks, err := NewBlocks([]BlockSpec{{path, *seed, to, label}})
+	if err != nil {
+		return Block{}, err
+	}
+	return blocks[0], nil
+}
+
+// NewBlocks is [NewBlock] for each of specs, and cheaper.
+func NewBlocks(specs []BlockSpec) ([]Block, error) {
+	blocks, drafts := make([]Block, len(specs)), make([]draft, len(specs))
+	for i := range specs {
+		s, b := &specs[i], &blocks[i]
+		if err := s.Path.check(); err != nil {
+			return nil, err
+		}
+		drafts[i].init(b.header(), &s.Path, &s.Seed, KindReply, s.To[:], s.Label[:])
+		s.Path[0].Ref.append(b[:0])
+		*b.inner() = drafts[i].inner
+	}
+	finish(drafts)
+	return blocks, nil
+}
+
+// FirstHop says where the block's reply is to be sent.
+func (b *Block) FirstHop() Ref { return parseRef(b[:]) }
+
+// Reply returns the packet that carries message back. Use a block once: the
+// first hop drops a second packet as a replay.
+func (b *Block) Reply(message []byte) (*Packet, error) {
+	if len(message) > PayloadSize {
+		return nil, ErrTooLong
+	}
+	p := new(Packet)
+	*p.header() = *b.header()
+	b.inner().seal(p.payload(), message)
+	return p, nil
+}
+
+// Open returns the message in a reply's payload, padded with zeros to
+// PayloadSize, or ErrPayload unless the holder of seed's block wrote it. It
+// leaves payload as it was.
+func Open(seed *Seed, payload []byte) (message []byte, err error) {
+	if len(payload) != SealedSize {
+		return nil, ErrPayload
+	}
+	s := seed.secrets()
+	payload = bytes.Clone(payload)
+	s.addLayers(payload)
+	return s.inner.open(payload)
+}

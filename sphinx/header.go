@@ -1,0 +1,101 @@
+package sphinx
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"example.org/wick/internal/x25519"
+)
+
+// A header is a point, an encrypted route, and the route's MAC.
+type header [headerSize]byte
+
+func (h *header) point() *[pointSize]byte { return (*[pointSize]byte)(h[:pointSize]) }
+func (h *header) route() []byte           { return h[pointSize : pointSize+routeSize] }
+func (h *header) mac() []byte             { return h[pointSize+routeSize:] }
+
+func (p *Path) check() error {
+	for i, hop := range p {
+		if hop.Key == nil {
+			return fmt.Errorf("sphinx: hop %d of the path has no key", i+1)
+		}
+		if i < relays && (hop.Hold < 0 || hop.Hold > MaxHold) {
+			return ErrHold
+		}
+	}
+	return nil
+}
+
+// A draft is a header in the making.
+type draft struct {
+	path *Path
+	out  *header
+	seedSecrets
+	last [lastFieldSize]byte
+	hops [hops]hopSecrets
+}
+
+// init sets the last hop's field to kind and parts, and random padding.
+func (d *draft) init(out *header, path *Path, seed *Seed, kind Kind, parts ...[]byte) {
+	d.path, d.out, d.seedSecrets = path, out, seed.secrets()
+	d.last = d.padding
+	field := append(d.last[:0], byte(kind))
+	for _, p := range parts {
+		field = append(field, p...)
+	}
+}
+
+// finish writes the drafts' headers. Each hop's exchange depends on the one
+// before, so it is across drafts that the curve arithmetic is batched.
+func finish(drafts []draft) {
+	exchanges := make([]x25519.Exchange, len(drafts))
+	for j := range drafts {
+		exchanges[j].Start(&drafts[j].ephemeral)
+	}
+	for i := range hops {
+		for j := range drafts {
+			exchanges[j].Peer = drafts[j].path[i].Key.base
+		}
+		x25519.ExchangeAll(exchanges)
+		for j := range drafts {
+			d, e := &drafts[j], &exchanges[j]
+			if i == 0 {
+				*d.out.point() = e.Public
+			}
+			d.hops[i].derive(&e.Public, &e.Shared)
+			e.Blind(&d.hops[i].blind)
+		}
+	}
+	for j := range drafts {
+		drafts[j].wrap()
+	}
+}
+
+// wrap encrypts the route from the last hop back to the first.
+func (d *draft) wrap() {
+	route, mac := d.out.route(), d.out.mac()
+
+	// Each relay shifts its field out and key stream in. The last hop's MAC
+	// covers that filler, so the sender has to foresee it.
+	filler := route[lastFieldSize:]
+	clear(filler)
+	for i := range relays {
+		n, stream := (i+1)*relayFieldSize, d.hops[i].stream[:]
+		subtle.XORBytes(filler[:n], filler[:n], stream[len(stream)-n:])
+	}
+	subtle.XORBytes(route, d.last[:], d.hops[relays].stream[:])
+	copy(mac, d.hops[relays].mac(route))
+
+	for i := relays - 1; i >= 0; i-- {
+		copy(route[relayFieldSize:], route)
+		field := append(route[:0], byte(KindForward))
+		field = d.path[i+1].Ref.append(field)
+		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
+		field = append(field, d.layers[i][:]...)
+		copy(route[len(field):], mac)
+		subtle.XORBytes(route, route, d.hops[i].stream[:])
+		copy(mac, d.hops[i].mac(route))
+	}
+}
