@@ -130,3 +130,12 @@ func (c *Conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadl
 // Close ends the link at once, and drops its backlog. Frames are self-delimiting
 // and no protocol gives the end of a link a meaning, so no TLS alert is sent.
 func (c *Conn) Close() error { return c.socket.Close() }
+
+// A Receiver is told by a Poller what happens on one link: Opened, then any
+// number of frames, then Closed.
+type Receiver interface {
+	Opened(*Conn)
+	// Receive may not keep body. An error closes the link.
+	Receive(kind Kind, body []byte) error
+	Closed(why error)
+}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"net"
+	"os"
 	"sync"
 )
 
@@ -16,6 +17,25 @@ type socket struct {
 	pending  *[]byte // from buffers; nil when empty
 	draining int     // the bytes that drain is writing; zero when it is not running
 	err      error
+
+	// Once a Poller has the socket, it does the reading and the waiting.
+	polled *polled
+	unread []byte
+}
+
+// errDry is temporary, so TLS keeps the part of a record that it has read.
+var errDry error = os.ErrDeadlineExceeded
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.polled == nil {
+		return s.Conn.Read(p)
+	}
+	if len(s.unread) == 0 {
+		return 0, errDry
+	}
+	n := copy(p, s.unread)
+	s.unread = s.unread[n:]
+	return n, nil
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -49,6 +69,10 @@ func (s *socket) flush() error {
 	if s.err != nil || s.pending == nil || s.draining > 0 {
 		return s.err
 	}
+	if s.polled != nil {
+		s.polled.write()
+		return nil
+	}
 	b := s.pending
 	s.pending = nil
 	n := tryWrite(s.Conn, *b)
@@ -79,7 +103,10 @@ func (s *socket) drain(b []byte) {
 
 func (s *socket) Close() error {
 	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled != nil && s.err == nil {
+		s.polled.hangUp()
+	}
 	s.err, s.pending = net.ErrClosed, nil
-	s.mu.Unlock()
 	return s.Conn.Close()
 }

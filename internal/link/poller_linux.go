@@ -1,0 +1,202 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// readSize is the most taken from one link in one Poll, so that a flood on
+	// one link delays no other.
+	readSize = 128 << 10
+
+	// maxEvents is the most links served in one Poll. The kernel rotates the rest.
+	maxEvents = 256
+)
+
+// A Poller reads many links on one goroutine, when that goroutine asks.
+//
+// Waking a process costs more than unwrapping a packet. So a Poller takes its
+// sockets out of the Go runtime's sight: arriving bytes wake nobody, and wait
+// in the kernel for the next Poll. Its system calls never block, and are made
+// raw because an ordinary one wakes the runtime's monitor thread.
+type Poller struct {
+	epoll  int
+	links  map[int32]*polled
+	events [maxEvents]unix.EpollEvent
+	buffer [readSize]byte
+
+	mu     sync.Mutex
+	added  []*polled
+	closed bool
+}
+
+// A polled is a link in a Poller's care.
+type polled struct {
+	conn     *Conn
+	receiver Receiver
+	fd       int32
+	epoll    int
+	blocked  bool // the kernel took less than was pending; guarded by the socket's lock
+	written  int  // the part of pending that it has taken
+}
+
+// NewPoller returns a Poller with no links.
+func NewPoller() (*Poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("epoll: %w", err)
+	}
+	return &Poller{epoll: epoll, links: make(map[int32]*polled)}, nil
+}
+
+// Add hands c, on which nothing has been sent, over to the Poller, which closes
+// it on failure. Add may be called from any goroutine; r is called from Poll.
+func (p *Poller) Add(c *Conn, r Receiver) error {
+	fd, err := -1, errors.New("link: the socket has no descriptor to poll")
+	control(c.socket.Conn, func(old int) { fd, err = unix.FcntlInt(uintptr(old), unix.F_DUPFD_CLOEXEC, 0) })
+	c.socket.Conn.Close()
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		unix.Close(fd)
+		return net.ErrClosed
+	}
+	c.socket.polled = &polled{conn: c, receiver: r, fd: int32(fd), epoll: p.epoll}
+	p.added = append(p.added, c.socket.polled)
+	return nil
+}
+
+// Poll hands every frame that has arrived to its link's Receiver, and sends
+// what slow peers now have room for. It never blocks, and reports whether it
+// left anything unread.
+func (p *Poller) Poll() (more bool) {
+	p.adopt()
+	n := raw(unix.SYS_EPOLL_PWAIT, p.epoll, unsafe.Pointer(&p.events), len(p.events))
+	for _, event := range p.events[:max(n, 0)] {
+		l := p.links[event.Fd]
+		if l == nil {
+			continue // a forked child still shares a descriptor that we closed
+		}
+		if event.Events&unix.EPOLLOUT != 0 {
+			l.conn.Flush()
+		}
+		if event.Events == unix.EPOLLOUT {
+			continue
+		}
+		switch n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(l.fd), uintptr(unsafe.Pointer(&p.buffer)), readSize); {
+		case errno == unix.EAGAIN || errno == unix.EINTR:
+		case errno != 0:
+			p.remove(l, errno)
+		case n == 0:
+			p.remove(l, net.ErrClosed)
+		default:
+			p.deliver(l, p.buffer[:n])
+			more = more || n == readSize
+		}
+	}
+	return more || n == maxEvents
+}
+
+func (p *Poller) adopt() {
+	p.mu.Lock()
+	added := p.added
+	p.added = nil
+	p.mu.Unlock()
+	for _, l := range added {
+		p.links[l.fd] = l
+		err := l.watch(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+		l.receiver.Opened(l.conn)
+		if err != nil {
+			p.remove(l, err)
+			continue
+		}
+		p.deliver(l, nil) // TLS may have read past the handshake
+	}
+}
+
+func (p *Poller) deliver(l *polled, data []byte) {
+	l.conn.socket.unread = data
+	for {
+		kind, body, err := l.conn.Receive()
+		if errors.Is(err, errDry) {
+			return
+		}
+		if err == nil {
+			err = l.receiver.Receive(kind, body)
+		}
+		if err != nil {
+			p.remove(l, err)
+			return
+		}
+	}
+}
+
+func (p *Poller) remove(l *polled, why error) {
+	l.conn.Close()
+	l.watch(unix.EPOLL_CTL_DEL, 0)
+	unix.Close(int(l.fd))
+	delete(p.links, l.fd)
+	l.receiver.Closed(why)
+}
+
+// Close closes every link. It must not be called during a Poll.
+func (p *Poller) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.adopt()
+	for _, l := range p.links {
+		p.remove(l, net.ErrClosed)
+	}
+	unix.Close(p.epoll)
+}
+
+func (l *polled) watch(op int, events uint32) error {
+	return unix.EpollCtl(l.epoll, op, int(l.fd), &unix.EpollEvent{Events: events, Fd: l.fd})
+}
+
+// write is the socket's flush, and runs under its lock. An error needs no
+// handling here, because the next Poll reads it too.
+func (l *polled) write() {
+	s := &l.conn.socket
+	b := *s.pending
+	l.written += max(raw(unix.SYS_WRITE, int(l.fd), unsafe.Pointer(&b[l.written]), len(b)-l.written), 0)
+	blocked := l.written < len(b)
+	switch {
+	case !blocked:
+		release(s.pending)
+		s.pending, l.written = nil, 0
+	case l.written > len(b)/2:
+		*s.pending, l.written = b[:copy(b, b[l.written:])], 0
+	}
+	if blocked != l.blocked {
+		l.blocked = blocked
+		if blocked {
+			l.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN|unix.EPOLLOUT)
+		} else {
+			l.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+		}
+	}
+}
+
+// hangUp makes the next Poll remove the link. Only Poll closes a descriptor, so
+// that its number is never reused under it.
+func (l *polled) hangUp() { unix.Shutdown(int(l.fd), unix.SHUT_RDWR) }
+
+// raw makes a system call that cannot block, and returns -1 if it fails.
+func raw(call uintptr, fd int, data unsafe.Pointer, size int) int {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(data), uintptr(size), 0, 0, 0)
+	if errno != 0 {
+		return -1
+	}
+	return int(n)
+}
