@@ -1,0 +1,60 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A Drop is a reason for dropping a packet.
+type Drop int
+
+// Only DropOverload means that this node has more work than it can do.
+const (
+	DropOverload  Drop = iota // a queue or a table of this node's is full
+	DropMalformed             // the frame has the wrong kind or size
+	DropKey                   // addressed to a key that this node does not accept now
+	DropTampered              // the header or the payload fails its check
+	DropReplay                // seen before
+	DropHold                  // asks for an absurd hold
+	DropRoute                 // the next hop is unknown, out of the view or in the wrong layer
+	DropNeighbour             // the link to the next hop is down, or that node is not reading
+	DropMailbox               // nobody collected it
+	DropRate                  // a source sent too fast
+	drops
+)
+
+func (d Drop) String() string {
+	return [drops]string{"overload", "malformed", "key", "tampered", "replay", "hold", "route", "neighbour", "mailbox", "rate"}[d]
+}
+
+// Counters are a node's totals. They say nothing of any one source.
+type Counters struct {
+	Received atomic.Int64 // packets from links
+	Sent     atomic.Int64 // packets to links
+	Loops    atomic.Int64 // cover loops of the node's own that it has started
+	Held     atomic.Int64 // packets in the hold queue now
+	Sources  atomic.Int64 // sources connected now
+	Dropped  [drops]atomic.Int64
+}
+
+// Drop counts one dropped packet.
+func (c *Counters) Drop(why Drop) { c.Dropped[why].Add(1) }
+
+func (c *Counters) register(r prometheus.Registerer) {
+	read := func(v *atomic.Int64) func() float64 { return func() float64 { return float64(v.Load()) } }
+	counter := func(name, help string, labels prometheus.Labels, v *atomic.Int64) {
+		r.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, read(v)))
+	}
+	gauge := func(name, help string, v *atomic.Int64) {
+		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read(v)))
+	}
+	counter("wick_packets_received_total", "Packets taken from links.", nil, &c.Received)
+	counter("wick_packets_sent_total", "Packets given to links.", nil, &c.Sent)
+	counter("wick_loops_total", "Cover loops started by this node.", nil, &c.Loops)
+	gauge("wick_packets_held", "Packets in the hold queue.", &c.Held)
+	gauge("wick_sources_connected", "Sources connected to this gateway.", &c.Sources)
+	for why := range drops {
+		counter("wick_packets_dropped_total", "Packets dropped, by reason.", prometheus.Labels{"reason": why.String()}, &c.Dropped[why])
+	}
+}

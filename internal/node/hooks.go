@@ -1,0 +1,63 @@
+package node
+
+import (
+	"time"
+
+	"example.org/wick/internal/link"
+	"example.org/wick/sphinx"
+)
+
+// A Packet is a Sphinx packet on its way through one node.
+type Packet struct {
+	// To names the key that Data is addressed to: this node's on the way in, the
+	// next hop's on the way out. It is zero between a gateway and a mailbox's owner.
+	To sphinx.Ref
+
+	// Mailbox and Label are set for a reply between a gateway and the mailbox's
+	// owner. Its payload is then the first sphinx.SealedSize bytes of Data.
+	Mailbox sphinx.Mailbox
+	Label   sphinx.Label
+
+	Arrived time.Time // the hold counts from here, and nothing is passed on before it
+	Due     time.Time // on the way out: when the packet leaves
+
+	Data sphinx.Packet
+}
+
+// A Sink takes a packet. It may change nothing in it, and copies what it keeps.
+type Sink func(*Packet)
+
+// Hooks are where the lab gets between a node and the world. They are all nil
+// in production.
+type Hooks struct {
+	// Dial and Listen open every socket of the node but the one for metrics.
+	// Links that carry packets take over the socket's descriptor, so a wrapped
+	// socket must implement syscall.Conn, and does not see their bytes.
+	Dial   link.DialFunc
+	Listen link.ListenFunc
+
+	// In wraps the way of packets from the links, before they are unwrapped. Out
+	// wraps their way to the links, before they are held. A wrapper may change a
+	// packet and call next any number of times, but only until it returns. At the
+	// two ends it must be safe for concurrent use.
+	In, Out func(next Sink) Sink
+
+	// Counters receives the node's counts, in place of a set of its own.
+	Counters *Counters
+}
+
+// Inbound returns next behind the In hook.
+func (h Hooks) Inbound(next Sink) Sink {
+	if h.In == nil {
+		return next
+	}
+	return h.In(next)
+}
+
+// Outbound returns next behind the Out hook.
+func (h Hooks) Outbound(next Sink) Sink {
+	if h.Out == nil {
+		return next
+	}
+	return h.Out(next)
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.org/wick/internal/link"
+)
+
+// scrapeTimeout keeps a silent client of the metrics port from holding a socket.
+const scrapeTimeout = 10 * time.Second
+
+// A Node is what a running node has, whatever its role.
+type Node struct {
+	Config   Config
+	Hooks    Hooks
+	Endpoint link.Endpoint
+	Log      *slog.Logger // never give it anything of a source's: no address, no mailbox
+	Counters *Counters
+	Registry *prometheus.Registry // for the role's own metrics
+
+	metrics http.Server
+}
+
+// Open loads the node's identity, and starts its log and its metrics.
+func Open(cfg Config, hooks Hooks) (*Node, error) {
+	id, err := LoadIdentity(cfg.Identity)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		Config:   cfg,
+		Hooks:    hooks,
+		Endpoint: link.Endpoint{Identity: id, Dialer: hooks.Dial, Listener: hooks.Listen},
+		Log:      slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.Log})),
+		Counters: hooks.Counters,
+		Registry: prometheus.NewRegistry(),
+	}
+	if n.Counters == nil {
+		n.Counters = new(Counters)
+	}
+	if cfg.Metrics == "" {
+		return n, nil
+	}
+	ln, err := net.Listen("tcp", loopbackByDefault(cfg.Metrics))
+	if err != nil {
+		return nil, fmt.Errorf("metrics: %w", err)
+	}
+	n.Counters.register(n.Registry)
+	n.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{}))
+	n.metrics.Handler, n.metrics.ReadTimeout = mux, scrapeTimeout
+	go n.metrics.Serve(ln)
+	return n, nil
+}
+
+func loopbackByDefault(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && host == "" {
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return address
+}
+
+// Close stops serving metrics.
+func (n *Node) Close() { n.metrics.Close() }
