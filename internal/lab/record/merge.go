@@ -1,0 +1,144 @@
+package record
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxLine bounds a line. The longest real one names every source of a fault.
+	maxLine = 128 << 20
+	// batchBytes of lines are decoded together, which makes handing them over cheap.
+	batchBytes = 256 << 10
+)
+
+// Merge joins every part in or below the folder parts into the history and the
+// samples in dir. It leaves out a last line that was cut short.
+func Merge(parts, dir string) (err error) {
+	var files [2]*gzip.Writer
+	for i, name := range []string{HistoryFile, SamplesFile} {
+		f, createErr := os.Create(filepath.Join(dir, name))
+		if createErr != nil {
+			return createErr
+		}
+		buffered := bufio.NewWriter(f)
+		files[i], _ = gzip.NewWriterLevel(buffered, gzip.BestSpeed)
+		defer func() { err = errors.Join(err, files[i].Close(), buffered.Flush(), f.Close()) }()
+	}
+	return filepath.WalkDir(parts, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, partSuffix) {
+			return err
+		}
+		return split(path, files[0], files[1])
+	})
+}
+
+func split(part string, history, samples io.Writer) error {
+	f, err := os.Open(part)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	lines := wholeLines(f)
+	for lines.Scan() {
+		to := history
+		ev, _, _ := bytes.Cut(bytes.TrimPrefix(lines.Bytes(), []byte(`{"ev":"`)), []byte(`"`))
+		switch string(ev) {
+		case Starved, Unopened, Link, Leak, Sampled:
+			to = samples
+		}
+		if _, err := to.Write(lines.Bytes()); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+// wholeLines scans lines that end in a newline, and leaves it on.
+func wholeLines(r io.Reader) *bufio.Scanner {
+	s := bufio.NewScanner(r)
+	s.Buffer(make([]byte, 64<<10), maxLine)
+	s.Split(func(data []byte, _ bool) (int, []byte, error) {
+		if end := bytes.IndexByte(data, '\n') + 1; end > 0 {
+			return end, data[:end], nil
+		}
+		return 0, nil, nil
+	})
+	return s
+}
+
+// Read calls each for every event of the history and the samples in dir: one
+// at a time, in no particular order.
+func Read(dir string, each func(*Event)) error {
+	for _, name := range []string{HistoryFile, SamplesFile} {
+		path := filepath.Join(dir, name)
+		if err := readFile(path, each); err != nil {
+			return fmt.Errorf("reading %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func readFile(path string, each func(*Event)) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	z, err := gzip.NewReader(f)
+	if err != nil {
+		return err
+	}
+	return decode(z, each)
+}
+
+// decode spreads the decoding, which is most of a check's work, over all cores.
+func decode(r io.Reader, each func(*Event)) error {
+	var (
+		group errgroup.Group
+		turn  sync.Mutex
+		batch []byte
+	)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	flush := func() {
+		text := slices.Clone(batch)
+		batch = batch[:0]
+		group.Go(func() error {
+			events := make([]Event, 0, bytes.Count(text, []byte("\n")))
+			for line := range bytes.Lines(text) {
+				events = append(events, Event{})
+				if err := json.Unmarshal(line, &events[len(events)-1]); err != nil {
+					return fmt.Errorf("line %.200q: %w", line, err)
+				}
+			}
+			turn.Lock()
+			defer turn.Unlock()
+			for i := range events {
+				each(&events[i])
+			}
+			return nil
+		})
+	}
+	lines := wholeLines(r)
+	for lines.Scan() {
+		if batch = append(batch, lines.Bytes()...); len(batch) >= batchBytes {
+			flush()
+		}
+	}
+	flush()
+	return errors.Join(group.Wait(), lines.Err())
+}

@@ -1,0 +1,92 @@
+package record
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A Sample is what one process did since its last sample.
+type Sample struct {
+	Span    int64 `json:"span"` // microseconds, ending at the event's time
+	CPU     int64 `json:"cpu"`  // microseconds, user and system
+	PeakRSS int64 `json:"peak_rss"`
+
+	Forward           int `json:"forward,omitempty"` // packets that sources sent, cover included
+	Cover             int `json:"cover,omitempty"`
+	DroppedByFault    int `json:"dropped_by_fault,omitempty"`
+	DroppedByOverload int `json:"dropped_by_overload,omitempty"`
+	Issued            int `json:"issued,omitempty"` // blocks that sources made
+
+	// The most for any one session.
+	HeldMax            int `json:"held_max,omitempty"`
+	CredentialBytesMax int `json:"credential_bytes_max,omitempty"`
+}
+
+// A Meter gathers one process's counts, and writes a Sample each second.
+// Its zero value is ready, and it is safe for concurrent use.
+type Meter struct {
+	mu     sync.Mutex
+	counts Sample
+}
+
+// Add counts s towards the next sample: sums are added, and maxima raised.
+func (m *Meter) Add(s Sample) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := &m.counts
+	c.Forward += s.Forward
+	c.Cover += s.Cover
+	c.DroppedByFault += s.DroppedByFault
+	c.DroppedByOverload += s.DroppedByOverload
+	c.Issued += s.Issued
+	c.HeldMax = max(c.HeldMax, s.HeldMax)
+	c.CredentialBytesMax = max(c.CredentialBytesMax, s.CredentialBytesMax)
+}
+
+// Run writes samples, with the kernel's word on this process's CPU time and
+// memory, until ctx ends. The process's name begins with its role, as in
+// "relay-2-31" or "source-3".
+func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	last, lastCPU := Now(), int64(0)
+	for ctx.Err() == nil {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+		}
+		m.mu.Lock()
+		s := m.counts
+		m.counts = Sample{}
+		m.mu.Unlock()
+
+		now, cpu := Now(), cpuTime()
+		s.Span, s.CPU, s.PeakRSS = now-last, cpu-lastCPU, peakRSS()
+		last, lastCPU = now, cpu
+		w.Write(Event{Ev: Sampled, T: now, Node: process, Sample: &s})
+	}
+}
+
+func cpuTime() int64 {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000
+}
+
+// peakRSS is in bytes. It does not ask getrusage, whose answer starts from the
+// size of the parent process.
+func peakRSS() int64 {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, rest, found := strings.Cut(string(status), "VmHWM:")
+	if !found {
+		_, rest, _ = strings.Cut(string(status), "VmRSS:")
+	}
+	var kib int64
+	fmt.Sscan(rest, &kib)
+	return kib << 10
+}

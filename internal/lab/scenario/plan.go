@@ -1,0 +1,323 @@
+package scenario
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Never is the time of something that does not happen.
+const Never = time.Duration(math.MaxInt64)
+
+// A Plan is everything that happens in a run. Its times count from the end of
+// the warm-up, so the first sessions open at negative times.
+type Plan struct {
+	Sessions []Session // by number; those that churn brings come after the first Sessions.Count
+	Messages []Message // of all sessions and both sides, in order of time
+	Strikes  []Strike  // in order of time
+}
+
+// A Session is one source's life.
+type Session struct {
+	Open time.Duration
+	// Close is Never for most. The plan cannot know how long delivery takes, so
+	// a source stays beyond it until its Messages, both ways, have arrived.
+	Close    time.Duration
+	Messages []Message // of both sides, in order of time
+}
+
+// A Message is a chat message or a document.
+type Message struct {
+	At      time.Duration
+	Session int
+	From    string // Editor or Source
+	Upload  bool
+	Number  int // counts from 0 among its session's chat from this side, or its documents
+	Bytes   int
+}
+
+// Kind, Stream and Seq place m in the record. Each document is a stream of its
+// own, since documents may overtake each other.
+func (m *Message) Kind() string {
+	if m.Upload {
+		return "upload"
+	}
+	return "chat"
+}
+
+// Stream is "chat", or like "upload-2".
+func (m *Message) Stream() string {
+	if m.Upload {
+		return "upload-" + strconv.Itoa(m.Number)
+	}
+	return "chat"
+}
+
+// Seq is m's place in its stream and direction.
+func (m *Message) Seq() int {
+	if m.Upload {
+		return 0
+	}
+	return m.Number
+}
+
+// Content returns m's bytes: pseudo-random, unlike any other message's, and
+// the same each time, so that a restarted source can go on with a document.
+func (s *Scenario) Content(m *Message) io.Reader {
+	name := fmt.Sprint("content ", m.Session, m.From, m.Stream(), m.Seq())
+	return io.LimitReader(s.generator(name), int64(m.Bytes))
+}
+
+// A Strike is a fault with its targets drawn.
+type Strike struct {
+	Fault
+	Nodes []string // a source is named by its session
+}
+
+// Undo is when the strike is undone, or Never.
+func (s *Strike) Undo() time.Duration {
+	if s.For == 0 {
+		return Never
+	}
+	return s.At + s.For
+}
+
+// The plan is drawn without watching the run, so it allows a generous time for
+// what only the run can know. These count round trips of the scenario's network.
+const (
+	settleTrips = 7  // from a new session's first packet until it is given traffic
+	quietTrips  = 10 // from a session's last message until it may be closed
+
+	// minRoundTrip stands in on a fast network, where a source's pacing is what takes time.
+	minRoundTrip = time.Second
+	// slowUpload, in bytes a second, says how long a document keeps its session busy.
+	slowUpload = 12 << 10
+	// maxTries ends the search for a suitable session when there is hardly any.
+	maxTries = 1000
+)
+
+// Draw makes the plan. Traffic goes to open sessions only, so absent lists
+// those of the first Sessions.Count that were not open when the warm-up ended.
+// Their opening times do not depend on it: Draw(nil) serves until then.
+func (s *Scenario) Draw(absent []int) *Plan {
+	d := &drawer{s: s, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
+	d.openSessions(absent)
+
+	// Steps that fall together run in this order. Each table has a generator of
+	// its own, so that changing one leaves the others' times and sizes alone.
+	for i, f := range s.Faults {
+		rng := s.rand("fault", i)
+		d.at(f.At, func() { d.strike(rng, f) })
+	}
+	for i, surge := range s.Surges {
+		rng := s.rand("surge", i)
+		d.at(surge.At, func() { d.surge(rng, surge) })
+	}
+	for i, chat := range s.Chats {
+		rng := s.rand("chat", i)
+		d.arrive(s.rand("chat arrivals", i), chat.Arrivals, func(at time.Duration, session int) {
+			d.burst(rng, Message{At: at, Session: session, From: chat.From}, chat.Burst.draw(rng), chat.Gap, chat.Bytes)
+		})
+	}
+	for i, upload := range s.Uploads {
+		rng := s.rand("upload", i)
+		d.arrive(s.rand("upload arrivals", i), upload.Arrivals, func(at time.Duration, session int) {
+			d.add(Message{At: at, Session: session, From: Source, Upload: true, Bytes: upload.Bytes.draw(rng)})
+		})
+	}
+	rng := s.rand("churn", 0)
+	for n := 0.5; n < s.Sessions.ChurnPerS*s.Duration.Seconds(); n++ {
+		at := seconds(n / s.Sessions.ChurnPerS)
+		d.at(at, func() { d.replace(rng, at) })
+	}
+
+	slices.SortStableFunc(d.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	for _, step := range d.steps {
+		step.do()
+	}
+	d.number()
+	return &d.plan
+}
+
+func (s *Scenario) generator(name string) *rand.ChaCha8 {
+	return rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%d %s", s.Seed, name)))
+}
+
+func (s *Scenario) rand(table string, i int) *rand.Rand {
+	return rand.New(s.generator(table + strconv.Itoa(i)))
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// z99 is the standard normal distribution's 99th percentile.
+const z99 = 2.3263478740408408
+
+func (d LogNormal) draw(rng *rand.Rand) int {
+	x := d.Median * math.Pow(d.P99/d.Median, rng.NormFloat64()/z99)
+	return int(max(1, min(math.Round(x), d.Max)))
+}
+
+// A drawer plays a scenario through in order of time.
+type drawer struct {
+	s      *Scenario
+	plan   Plan
+	trip   time.Duration
+	steps  []step
+	ranks  []seat
+	busy   []time.Duration          // by session: until when it may have work under way
+	faulty map[string]time.Duration // by name: until when a fault is in force
+}
+
+type step struct {
+	at time.Duration
+	do func()
+}
+
+// A seat is a rank, and the session that has it now.
+type seat struct {
+	session int
+	ready   time.Duration // when it can be taken to be open
+}
+
+func (d *drawer) at(at time.Duration, do func()) {
+	if at < d.s.Duration {
+		d.steps = append(d.steps, step{at, do})
+	}
+}
+
+func (d *drawer) open(at time.Duration) int {
+	d.plan.Sessions = append(d.plan.Sessions, Session{Open: at, Close: Never})
+	d.busy = append(d.busy, 0)
+	return len(d.busy) - 1
+}
+
+func (d *drawer) openSessions(absent []int) {
+	count, warmup := d.s.Sessions.Count, d.s.Warmup
+	for i := range count {
+		d.open(seconds(warmup.Seconds()*2/3*float64(i)/float64(count)) - warmup)
+	}
+	absent = slices.Sorted(slices.Values(absent))
+	// Ranks are shuffled, or the busiest would be the oldest, and share a process.
+	for _, i := range d.s.rand("ranks", 0).Perm(count) {
+		if _, found := slices.BinarySearch(absent, i); !found {
+			d.ranks = append(d.ranks, seat{session: i})
+		}
+	}
+}
+
+// arrive calls do at each time of a Poisson stream, with a session drawn by rank.
+func (d *drawer) arrive(rng *rand.Rand, a Arrivals, do func(at time.Duration, session int)) {
+	if len(d.ranks) == 0 || a.PerS == 0 {
+		return
+	}
+	weights, total := make([]float64, len(d.ranks)), 0.0
+	for r := range weights {
+		total += math.Pow(float64(r+1), -a.Zipf)
+		weights[r] = total
+	}
+	end := min(a.At+a.For, d.s.Duration).Seconds()
+	for t := a.At.Seconds() + rng.ExpFloat64()/a.PerS; t < end; t += rng.ExpFloat64() / a.PerS {
+		at := seconds(t)
+		d.at(at, func() {
+			for range maxTries {
+				r, _ := slices.BinarySearch(weights, rng.Float64()*total)
+				if d.ranks[r].ready <= at {
+					do(at, d.ranks[r].session)
+					return
+				}
+			}
+		})
+	}
+}
+
+// burst adds count messages like m, the first at m.At.
+func (d *drawer) burst(rng *rand.Rand, m Message, count int, gap time.Duration, bytes LogNormal) {
+	for range count {
+		m.Bytes = bytes.draw(rng)
+		d.add(m)
+		m.At += seconds(rng.ExpFloat64() * gap.Seconds())
+	}
+}
+
+func (d *drawer) add(m Message) {
+	d.plan.Messages = append(d.plan.Messages, m)
+	d.busy[m.Session] = max(d.busy[m.Session], m.At+quietTrips*d.trip+seconds(float64(m.Bytes)/slowUpload))
+}
+
+// openAt lists the sessions that are open at a time, in a random order.
+func (d *drawer) openAt(rng *rand.Rand, at time.Duration) []int {
+	var sessions []int
+	for _, r := range rng.Perm(len(d.ranks)) {
+		if d.ranks[r].ready <= at {
+			sessions = append(sessions, d.ranks[r].session)
+		}
+	}
+	return sessions
+}
+
+func (d *drawer) surge(rng *rand.Rand, s Surge) {
+	sessions := d.openAt(rng, s.At)
+	sessions = sessions[:min(len(sessions), s.Sessions)]
+	for i, session := range sessions {
+		at := s.At + seconds(s.Over.Seconds()*float64(i)/float64(len(sessions)))
+		d.burst(rng, Message{At: at, Session: session, From: Editor}, s.Messages, s.Gap, s.Bytes)
+	}
+}
+
+func (d *drawer) strike(rng *rand.Rand, f Fault) {
+	names := d.s.Network.Nodes(f.Target)
+	rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	if f.Target == Source {
+		for _, session := range d.openAt(rng, f.At) {
+			names = append(names, SessionName(session))
+		}
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return d.faulty[name] > f.At })
+	s := Strike{f, slices.Clone(names[:min(len(names), f.Count)])}
+	for _, name := range s.Nodes {
+		d.faulty[name] = s.Undo()
+	}
+	d.plan.Strikes = append(d.plan.Strikes, s)
+}
+
+// replace closes an idle session and gives its rank to a new one.
+func (d *drawer) replace(rng *rand.Rand, at time.Duration) {
+	if len(d.ranks) == 0 {
+		return
+	}
+	for range maxTries {
+		seat := &d.ranks[rng.IntN(len(d.ranks))]
+		back, struck := d.faulty[SessionName(seat.session)]
+		if seat.ready > at || d.busy[seat.session] > at || struck && back > at-quietTrips*d.trip {
+			continue
+		}
+		d.plan.Sessions[seat.session].Close = at
+		seat.session, seat.ready = d.open(at), at+settleTrips*d.trip
+		return
+	}
+}
+
+// number puts the messages in order, and hands each session its own.
+func (d *drawer) number() {
+	slices.SortStableFunc(d.plan.Messages, func(a, b Message) int { return cmp.Compare(a.At, b.At) })
+	type lane struct {
+		session int
+		from    string
+		upload  bool
+	}
+	counts := map[lane]int{}
+	for i := range d.plan.Messages {
+		m := &d.plan.Messages[i]
+		l := lane{m.Session, m.From, m.Upload}
+		m.Number = counts[l]
+		counts[l]++
+		session := &d.plan.Sessions[m.Session]
+		session.Messages = append(session.Messages, *m)
+	}
+}
