@@ -1,18 +1,22 @@
 package x25519
 
 import (
+	"slices"
+
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
 // An Exchange is a sender's side of a chain of key exchanges. Where the hops
 // multiply a point by one scalar after another, the sender multiplies the
-// scalars, and so only ever needs multiples of points that it has tables for.
+// scalars, and so needs only two multiplications a hop, of points known ahead.
 type Exchange struct {
 	Peer           *Base    // set by the caller
 	Public, Shared [32]byte // set by ExchangeAll
 
-	eighth edwards25519.Scalar // of the secret: tables hold multiples of 8P
+	// The secret is eight times this, so that it clears a point's cofactor as
+	// an X25519 key does, even after reduction by the group's order.
+	eighth edwards25519.Scalar
 }
 
 // Start sets the secret to an X25519 private key.
@@ -35,6 +39,36 @@ var oneEighth = func() *edwards25519.Scalar {
 
 // ExchangeAll multiplies the generator and each Peer by the secret.
 func ExchangeAll(exchanges []Exchange) {
+	if hasLanes {
+		exchangeInLanes(exchanges)
+	} else {
+		exchangeByTables(exchanges)
+	}
+}
+
+// exchangeInLanes is as quick as tables even for one exchange, and spares
+// their memory.
+func exchangeInLanes(exchanges []Exchange) {
+	var products [Lanes]Product
+	defer clear(products[:])
+	for batch := range slices.Chunk(exchanges, Lanes/2) {
+		for i := range batch {
+			var secret [32]byte
+			var carry byte
+			for j, b := range batch[i].eighth.Bytes() {
+				secret[j], carry = b<<3|carry, b>>5
+			}
+			products[2*i] = Product{secret, generator.u}
+			products[2*i+1] = Product{secret, batch[i].Peer.u}
+		}
+		multiplyLanes(products[:2*len(batch)])
+		for i := range batch {
+			batch[i].Public, batch[i].Shared = products[2*i].Point, products[2*i+1].Point
+		}
+	}
+}
+
+func exchangeByTables(exchanges []Exchange) {
 	// Montgomery's u is (Z+Y)/(Z-Y). No point here is the identity, so Z ≠ Y.
 	n := 2 * len(exchanges)
 	scratch := make([]field.Element, 3*n)

@@ -1,8 +1,19 @@
-// Package x25519 does the curve arithmetic of Sphinx in batches. Every result
-// is that of RFC 7748's X25519, and no branch or address depends on a secret.
+// Package x25519 does the curve arithmetic of Sphinx in batches: eight
+// multiplications at once where the processor has AVX-512 IFMA, and with tables
+// for points that are used often. Every result is that of RFC 7748's X25519,
+// and no branch or address depends on a secret.
+//
+// The purego build tag leaves all assembly out.
 package x25519
 
-import "github.com/cloudflare/circl/dh/x25519"
+import (
+	"slices"
+
+	"github.com/cloudflare/circl/dh/x25519"
+)
+
+// Lanes is how many multiplications AVX-512 does at once.
+const Lanes = 8
 
 // A Product is one multiplication of any point by a scalar.
 type Product struct {
@@ -10,11 +21,21 @@ type Product struct {
 }
 
 // MultiplyAll replaces each Point with X25519(Scalar, Point), which is all
-// zeros if the point has low order.
+// zeros if the point has low order. It clamps the scalars in place.
 func MultiplyAll(products []Product) {
-	for i := range products {
-		p := &products[i]
-		point := x25519.Key(p.Point)
-		x25519.Shared((*x25519.Key)(&p.Point), (*x25519.Key)(&p.Scalar), &point)
+	for batch := range slices.Chunk(products, Lanes) {
+		for i := range batch {
+			s := &batch[i].Scalar
+			s[0], s[31] = s[0]&248, s[31]&127|64
+		}
+		if hasLanes {
+			multiplyLanes(batch)
+			continue
+		}
+		for i := range batch {
+			p := &batch[i]
+			point := x25519.Key(p.Point)
+			x25519.Shared((*x25519.Key)(&p.Point), (*x25519.Key)(&p.Scalar), &point)
+		}
 	}
 }

@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package x25519
+
+var hasLanes = false
+
+func multiplyLanes([]Product) { panic("x25519: unreachable without hasLanes") }
