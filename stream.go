@@ -35,6 +35,9 @@ func (s *Stream) CloseWrite() error { return errors.ErrUnsupported }
 // Close closes this end's half, and discards whatever else arrives. What was written is still delivered.
 func (s *Stream) Close() error { return errors.ErrUnsupported }
 
+// Reset abandons the stream in both directions: see [Tx.Reset].
+func (s *Stream) Reset() error { return errors.ErrUnsupported }
+
 // LocalAddr names the session and the stream. Neither end has an address that the other could learn.
 func (s *Stream) LocalAddr() net.Addr { return nil }
 

@@ -26,28 +26,6 @@ var (
 	ErrConflict = errors.New("the entry has changed: read it and try again")
 )
 
-// Config is an intake node's settings. The fields with a TOML key are its file: see [LoadConfig].
-type Config struct {
-	// TO COME: the embedded node.Config, the store's settings, the service's key file, and Hooks.
-
-	// Capacity is the most reply blocks held for one session. Zero means 64.
-	Capacity int `toml:"capacity,omitempty"`
-	// BlocksPerReply, if set, is spent on every reply. Zero follows the loss, and is two or more.
-	BlocksPerReply int `toml:"blocks_per_reply,omitempty"`
-	// Admit is the most sessions open in the whole cluster. Zero means 100,000.
-	Admit int `toml:"admit,omitempty"`
-
-	// Handle, if set, is given each session's news on the node that owns it, and Accept is not used.
-	Handle wick.Handler `toml:"-"`
-	// Answer serves [Node.Call] on the node that owns the session, as one Update.
-	Answer func(tx *wick.Tx, request []byte) ([]byte, error) `toml:"-"`
-	// Trace, if set, is told what happens to blocks.
-	Trace *wick.Trace `toml:"-"`
-}
-
-// LoadConfig reads a node's TOML file.
-func LoadConfig(path string) (Config, error) { return Config{}, errors.ErrUnsupported }
-
 // A Node is one member of a service's intake.
 type Node struct{}
 

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"example.org/wick/intake"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/node"
 )
@@ -12,10 +13,18 @@ func init() {
 }
 
 type keygenCmd struct {
-	File string `arg:"" help:"Where to keep the secret key."`
+	File    string `arg:"" help:"Where to keep the secret key."`
+	Service bool   `help:"Make a service's key instead, for all its intake nodes to share, and print its address."`
 }
 
 func (c *keygenCmd) Run() error {
+	if c.Service {
+		address, err := intake.NewKey(c.File)
+		if err == nil {
+			fmt.Println(address)
+		}
+		return err
+	}
 	id := link.NewIdentity()
 	if err := node.SaveIdentity(c.File, id); err != nil {
 		return err

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"example.org/wick"
+)
+
+func init() {
+	command("connect", "Any program", "Pass connections to a local TCP port on to a service.", &connectCmd{})
+}
+
+// goodbye is how long an interrupted connect waits for the service to agree that the session is
+// over, which frees its place there: a few round trips.
+const goodbye = 10 * time.Second
+
+type connectCmd struct {
+	Address  wick.Address `arg:"" help:"The service's address."`
+	Network  string       `required:"" placeholder:"FILE" help:"The network file."`
+	Listen   string       `default:"127.0.0.1:4780" placeholder:"HOST:PORT" help:"Where to take connections (${default})."`
+	Constant bool         `help:"Send at one slow rate all the time, which hides even when you are active."`
+}
+
+func (c *connectCmd) Run(ctx context.Context) error {
+	network, err := wick.LoadNetwork(c.Network)
+	if err != nil {
+		return err
+	}
+	ln, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another port with --listen", err)
+	}
+	defer ln.Close()
+
+	// TCP connections die with this process, so the session need not outlive it either. Its key
+	// is never written down.
+	cfg := wick.Config{Network: network}
+	rand.Read(cfg.Key[:])
+	if cfg.Dir, err = os.MkdirTemp("", "wick-"); err != nil {
+		return err
+	}
+	defer wick.Erase(cfg.Dir)
+	if c.Constant {
+		cfg.Pacing = wick.Constant
+	}
+	fmt.Println("Opening a session...")
+	session, err := wick.Dial(ctx, c.Address, cfg)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	fmt.Printf("Connections to %s go to the service\n", ln.Addr())
+	go forward(ctx, ln, session)
+
+	for changed := session.Changed(); session.Err() == nil; changed = session.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			fmt.Println("Ending the session...")
+			ctx, cancel := context.WithTimeout(context.Background(), goodbye)
+			defer cancel()
+			session.End(ctx) // if the service cannot be reached, there is nobody to tell
+			return nil
+		}
+	}
+	return session.Err()
+}
+
+func forward(ctx context.Context, ln net.Listener, session *wick.Session) {
+	for {
+		conn, err := ln.Accept()
+		if err != nil {
+			return
+		}
+		stream, err := session.OpenStream(ctx, wick.Bulk)
+		if err != nil {
+			conn.Close()
+			return
+		}
+		go splice(ctx, stream, conn.(*net.TCPConn))
+	}
+}

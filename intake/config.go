@@ -1,0 +1,155 @@
+package intake
+
+import (
+	"cmp"
+	"crypto/ecdh"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/internal/node"
+)
+
+const (
+	defaultCapacity = 64
+	defaultAdmit    = 100_000
+	defaultMemory   = 512 // MiB
+)
+
+// Config is an intake node's settings. The fields with a TOML key are its file: see [LoadConfig].
+type Config struct {
+	// Config is what every node of the mix network has. Its fields are Identity and Network, the
+	// paths of those files; Listen, the host and port for relays; Metrics; and Log.
+	node.Config
+
+	// Key is the path of the service's secret, which [NewKey] makes and all its nodes share. It
+	// gives the service its address and encrypts the spool, so keep it off the disk that holds Dir.
+	Key string `toml:"key"`
+	// Dir is the folder that holds this node's spool.
+	Dir string `toml:"dir"`
+	// Cluster is the host and port at which the other nodes reach this one, and Peers lists
+	// theirs. A lone node has neither.
+	Cluster string   `toml:"cluster,omitempty"`
+	Peers   []string `toml:"peers,omitempty"`
+
+	// Capacity is the most reply blocks held for one session. Zero means 64.
+	Capacity int `toml:"capacity,omitempty"`
+	// BlocksPerReply, if set, is spent on every reply. Zero follows the loss, and is two or more.
+	BlocksPerReply int `toml:"blocks_per_reply,omitempty"`
+	// Admit is the most sessions open in the whole cluster. Zero means 100,000.
+	Admit int `toml:"admit,omitempty"`
+	// SpoolMiB is the size of the spool at which bulk streams wait. Zero means the store's default.
+	SpoolMiB int64 `toml:"spool_mib,omitempty"`
+	// MemoryMiB is the most that this node's streams may buffer before bulk streams wait. Zero means 512.
+	MemoryMiB int64 `toml:"memory_mib,omitempty"`
+
+	// Handle, if set, is given each session's news on the node that owns it, and Accept is not used.
+	Handle wick.Handler `toml:"-"`
+	// Answer serves [Node.Call] on the node that owns the session, as one Update.
+	Answer func(tx *wick.Tx, request []byte) ([]byte, error) `toml:"-"`
+	// Trace, if set, is told what happens to blocks.
+	Trace *wick.Trace `toml:"-"`
+	// Hooks is for Wick's own lab. Its Dial and Listen open the cluster's sockets too.
+	Hooks node.Hooks `toml:"-"`
+}
+
+// LoadConfig reads a node's TOML file. Relative paths in it are taken from the file's own folder.
+func LoadConfig(path string) (Config, error) {
+	var cfg Config
+	if err := node.Load(path, &cfg); err != nil {
+		return cfg, err
+	}
+	if err := cfg.check(); err != nil {
+		return cfg, fmt.Errorf("%s: %w", path, err)
+	}
+	cfg.Key, cfg.Dir = node.Beside(path, cfg.Key), node.Beside(path, cfg.Dir)
+	return cfg, nil
+}
+
+func (c Config) check() error {
+	capacity := cmp.Or(c.Capacity, defaultCapacity)
+	switch {
+	case c.Key == "":
+		return errors.New("set key to the file that `wick keygen --service` wrote")
+	case c.Dir == "":
+		return errors.New("set dir to the folder for this node's spool")
+	case c.Cluster == "" && len(c.Peers) > 0:
+		return errors.New("set cluster to the host and port at which the peers reach this node")
+	case min(c.Capacity, c.BlocksPerReply, c.Admit) < 0 || min(c.SpoolMiB, c.MemoryMiB) < 0:
+		return errors.New("a limit is negative: leave it out to have the default")
+	case c.BlocksPerReply > capacity:
+		return fmt.Errorf("blocks_per_reply is more than the capacity, %d: lower it", capacity)
+	}
+	return nil
+}
+
+// Create makes this node's empty spool. Run it once on each node of a new cluster, before the
+// first start, and never again: a node that has lost its disk gets its data back from the others.
+func Create(cfg Config) error { return errors.ErrUnsupported }
+
+// A secret is what a service's key file holds. Its keys are derived from it, one for each purpose.
+type secret [32]byte
+
+// NewKey writes a new service's secret to path, and returns the address that goes with it.
+func NewKey(path string) (wick.Address, error) {
+	var s secret
+	rand.Read(s[:])
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return wick.Address{}, fmt.Errorf("%s already exists; move it away first if you mean to start a new service", path)
+	}
+	if err != nil {
+		return wick.Address{}, err
+	}
+	_, err = fmt.Fprintf(f, "%s%x\n", secretPrefix, s[:])
+	return s.address(), errors.Join(err, f.Sync(), f.Close())
+}
+
+// KeyAddress returns the address that goes with the secret at path.
+func KeyAddress(path string) (wick.Address, error) {
+	s, err := loadSecret(path)
+	if err != nil {
+		return wick.Address{}, err
+	}
+	return s.address(), nil
+}
+
+// secretPrefix keeps a node's identity from being taken for a service's secret.
+const secretPrefix = "wick-service-secret-"
+
+func loadSecret(path string) (secret, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return secret{}, fmt.Errorf("no service key at %s; copy it from another node, or for a new service run `wick keygen --service %[1]s`", path)
+	}
+	if err != nil {
+		return secret{}, err
+	}
+	digits, ok := strings.CutPrefix(strings.TrimSpace(string(text)), secretPrefix)
+	raw, err := hex.DecodeString(digits)
+	if !ok || err != nil || len(raw) != len(secret{}) {
+		return secret{}, fmt.Errorf("%s is not a key that `wick keygen --service` wrote", path)
+	}
+	return secret(raw), nil
+}
+
+func (s secret) derive(purpose string) [32]byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte("wick service " + purpose))
+	return [32]byte(mac.Sum(nil))
+}
+
+func (s secret) private() *ecdh.PrivateKey {
+	seed := s.derive("handshake")
+	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // fails only on a seed of the wrong size
+	return key
+}
+
+func (s secret) address() wick.Address { return wick.Address(s.private().PublicKey().Bytes()) }
