@@ -49,6 +49,8 @@ const (
 	Link     = "link"     // Node, Nodes: an intake node had a connection with these
 	Leak     = "leak"     // Node, Session, Why: an intake node held something that locates this source
 	Sampled  = "sample"   // Node, Sample
+	Named    = "named"    // Session, ID: lines may give this ID for the session, and Merge puts its name there
+	Clock    = "clock"    // Node, Offset, Doubt: how far a host's clock was ahead of the editors'
 )
 
 // What a block can be spent on.
@@ -59,7 +61,7 @@ const (
 
 // Audited says whether the record follows every block in a session's stock.
 // For all sessions, that would be most of the record.
-func Audited(session int) bool { return session%16 == 0 }
+func Audited(id [16]byte) bool { return id[15]%16 == 0 }
 
 // An Event is one line of the record.
 type Event struct {
@@ -84,6 +86,10 @@ type Event struct {
 	Hop     string   `json:"hop,omitempty"`
 	Live    bool     `json:"live,omitempty"`
 	Why     string   `json:"why,omitempty"`
+
+	ID     string `json:"id,omitempty"`
+	Offset int64  `json:"offset,omitempty"` // microseconds
+	Doubt  int64  `json:"doubt,omitempty"`  // microseconds by which Offset may be wrong
 
 	Sample *Sample `json:"sample,omitempty"`
 }

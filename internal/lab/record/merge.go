@@ -39,33 +39,78 @@ func Merge(parts, dir string) (err error) {
 		files[i], _ = gzip.NewWriterLevel(buffered, gzip.BestSpeed)
 		defer func() { err = errors.Join(err, files[i].Close(), buffered.Flush(), f.Close()) }()
 	}
-	return filepath.WalkDir(parts, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, partSuffix) {
-			return err
+	// The intake knows a session only by its ID.
+	names := map[string]string{}
+	err = eachLine(parts, "", func(line []byte) error {
+		if eventOf(line) != Named {
+			return nil
 		}
-		return split(path, files[0], files[1])
+		var e Event
+		err := json.Unmarshal(line, &e)
+		names[e.ID] = e.Session
+		return err
 	})
-}
-
-func split(part string, history, samples io.Writer) error {
-	f, err := os.Open(part)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	lines := wholeLines(f)
-	for lines.Scan() {
-		to := history
-		ev, _, _ := bytes.Cut(bytes.TrimPrefix(lines.Bytes(), []byte(`{"ev":"`)), []byte(`"`))
-		switch string(ev) {
-		case Starved, Unopened, Link, Leak, Sampled:
-			to = samples
+	var renamed []byte
+	return eachLine(parts, "", func(line []byte) error {
+		to := files[0]
+		switch eventOf(line) {
+		case Starved, Unopened, Link, Leak, Sampled, Named, Clock:
+			to = files[1]
 		}
-		if _, err := to.Write(lines.Bytes()); err != nil {
+		if key := bytes.Index(line, []byte(sessionKey)); key >= 0 {
+			before, rest := line[:key+len(sessionKey)], line[key+len(sessionKey):]
+			id, _, _ := bytes.Cut(rest, []byte(`"`))
+			if name, ok := names[string(id)]; ok {
+				renamed = append(append(append(renamed[:0], before...), name...), rest[len(id):]...)
+				line = renamed
+			}
+		}
+		_, err := to.Write(line)
+		return err
+	})
+}
+
+const sessionKey = `"session":"`
+
+func eventOf(line []byte) string {
+	ev, _, _ := bytes.Cut(bytes.TrimPrefix(line, []byte(`{"ev":"`)), []byte(`"`))
+	return string(ev)
+}
+
+// Recall calls each for what a process wrote to dir in its earlier lives.
+func Recall(dir, process string, each func(*Event)) error {
+	return eachLine(dir, process+".", func(line []byte) error {
+		var e Event
+		if err := json.Unmarshal(line, &e); err != nil {
 			return err
 		}
-	}
-	return lines.Err()
+		each(&e)
+		return nil
+	})
+}
+
+// eachLine reads the parts in or below dir whose names start with prefix.
+func eachLine(dir, prefix string, each func(line []byte) error) error {
+	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !strings.HasPrefix(entry.Name(), prefix) || !strings.HasSuffix(path, partSuffix) {
+			return err
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		lines := wholeLines(f)
+		for lines.Scan() {
+			if err := each(lines.Bytes()); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
+		return lines.Err()
+	})
 }
 
 // wholeLines scans lines that end in a newline, and leaves it on.
