@@ -1,0 +1,158 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/internal/link"
+)
+
+// AgentConfig is what an Agent needs. The callbacks may be nil. They are made
+// one at a time, from Run's goroutine, and do not hold up the heartbeat.
+type AgentConfig struct {
+	Network  *Network
+	Endpoint link.Endpoint // with the node's identity
+	Log      *slog.Logger
+
+	// OnKeys is given all the keys that the node is to accept, before anyone can
+	// know of them. A key that it was given before and is not given again is
+	// erased when it returns, and never comes back.
+	OnKeys func([]MixKey)
+	// OnView is given each new View.
+	OnView func(*View)
+	// OnEdition is given, at a gateway, what to pass on to sources.
+	OnEdition func(*Edition)
+}
+
+// An Agent is the directory's part in a relay, a gateway or an intake node. It
+// makes the node's mixing keys, publishes them, shows the authorities that the
+// node is alive, and follows the View. When the node has left the View, it
+// starts a new generation.
+type Agent struct {
+	cfg  AgentConfig
+	view atomic.Pointer[View]
+
+	mu         sync.Mutex
+	conns      []*link.Conn // by authority; some may be nil or closed
+	descriptor []byte
+	edition    *Edition
+}
+
+// NewAgent returns an Agent that does nothing until it is run.
+func NewAgent(cfg AgentConfig) *Agent {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Agent{cfg: cfg, conns: make([]*link.Conn, len(cfg.Network.Authorities))}
+}
+
+// View returns the latest View, or nil if there is none yet.
+func (a *Agent) View() *View { return a.view.Load() }
+
+// Run works until ctx ends, and then erases every key.
+func (a *Agent) Run(ctx context.Context) {
+	k := newKeeper(a.cfg.Network, a.cfg.Endpoint.Identity)
+	next := a.act(k.step(time.Now()))
+	defer func() { a.act(turn{erase: k.ring.keys}) }()
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { a.beat(ctx) })
+	books := make(chan *Book)
+	for i := range a.conns {
+		wg.Go(func() {
+			Subscription{
+				Network: a.cfg.Network, Authority: i, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log,
+				Opened: func(c *link.Conn) { a.greet(i, c) },
+				Heard: func(b *Book) {
+					select {
+					case books <- b:
+					case <-ctx.Done():
+					}
+				},
+			}.Run(ctx)
+		})
+	}
+	for {
+		select {
+		case b := <-books:
+			k.hear(b)
+		// Epochs follow the wall clock, which can jump past a timer.
+		case <-time.After(min(time.Until(next), KeepaliveEvery)):
+		case <-ctx.Done():
+			return
+		}
+		next = a.act(k.step(time.Now()))
+	}
+}
+
+func (a *Agent) act(t turn) (next time.Time) {
+	if t.keys != nil && a.cfg.OnKeys != nil {
+		a.cfg.OnKeys(t.keys)
+	}
+	for _, key := range t.erase {
+		key.Erase()
+	}
+	if t.descriptor != nil {
+		a.cfg.Log.Info("publishing mixing keys", "generation", t.descriptor.Generation)
+		a.mu.Lock()
+		a.descriptor = t.descriptor.Marshal()
+		a.sendAll(KindDescriptor, a.descriptor)
+		a.mu.Unlock()
+	}
+	if t.view != nil {
+		a.view.Store(t.view)
+		if a.cfg.OnView != nil {
+			a.cfg.OnView(t.view)
+		}
+	}
+	if t.edition != nil {
+		a.mu.Lock()
+		a.edition = t.edition
+		a.mu.Unlock()
+		if a.cfg.OnEdition != nil {
+			a.cfg.OnEdition(t.edition)
+		}
+	}
+	return t.next
+}
+
+// greet starts a link. Authorities keep nothing on disk, so a gateway first
+// hands back what they last signed.
+func (a *Agent) greet(authority int, c *link.Conn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.conns[authority] = c
+	if a.edition != nil {
+		c.Queue(KindUpdate, a.edition.whole)
+	}
+	c.Send(KindDescriptor, a.descriptor)
+}
+
+func (a *Agent) beat(ctx context.Context) {
+	ticker := time.NewTicker(HeartbeatEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			a.mu.Lock()
+			a.sendAll(KindHeartbeat, nil)
+			a.mu.Unlock()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendAll closes a link that fails, so that its Subscription makes a new one.
+func (a *Agent) sendAll(kind link.Kind, body []byte) {
+	for i, c := range a.conns {
+		if c != nil && c.Send(kind, body) != nil {
+			c.Close()
+			a.conns[i] = nil
+		}
+	}
+}

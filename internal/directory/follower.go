@@ -1,0 +1,162 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// beaconEvery is the longest that a gateway goes without an update to its
+	// sources. It is long because each one wakes every source twice.
+	beaconEvery = 5 * time.Minute
+	// staleAfter is the age at which a view is no longer taken for current: two
+	// beacons, and some slack for clocks.
+	staleAfter = 12 * time.Minute
+)
+
+// ErrClock means that an update has the keys of another epoch than the present.
+var ErrClock = errors.New("directory: the network's keys are for another time; check this computer's clock")
+
+// A Follower keeps the newest opinion of each authority, from whatever Stream
+// it came, and the View that they add up to. One honest Stream is so enough to
+// keep it up to date. It is safe for concurrent use.
+type Follower struct {
+	network *Network
+
+	mu       sync.Mutex
+	opinions []*opinion
+	tally    *tally // the last that had a majority
+	streams  int    // how many have delivered
+	released bool
+}
+
+// NewFollower returns a Follower that has no View yet.
+func NewFollower(n *Network) *Follower {
+	return &Follower{network: n, opinions: make([]*opinion, len(n.Authorities))}
+}
+
+// View returns the latest View, or nil if there is none yet.
+func (f *Follower) View() *View {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.view()
+}
+
+func (f *Follower) view() *View {
+	if !f.released {
+		return nil
+	}
+	return f.tally.view
+}
+
+// Current reports whether a majority has stood by the View of late. If not, the
+// authorities are down or every Stream is withholding their word.
+func (f *Follower) Current(now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.current(now)
+}
+
+func (f *Follower) current(now time.Time) bool {
+	return f.tally != nil && now.Sub(f.tally.signed) < staleAfter
+}
+
+// Signed returns the time of an authority's newest opinion.
+func (f *Follower) Signed(authority int) time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if o := f.opinions[authority]; o != nil {
+		return time.UnixMicro(o.signed)
+	}
+	return time.Time{}
+}
+
+// Add takes the opinion in b, and reports whether the View changed.
+func (f *Follower) Add(now time.Time, b *Book) (changed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	changed, _ = f.merge(now, []*opinion{b.opinion}, true)
+	return changed
+}
+
+// merge takes those of opinions that are timely and newer than the ones held.
+// A first View that is not current is released only if it is confirmed.
+func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (changed bool, err error) {
+	// The tolerance is for clocks that are wrong. More would let a gateway mark
+	// a source by the epoch of the keys that it uses.
+	tolerance := f.network.KeyLifetime / 2
+	first, last := f.network.Epoch(now.Add(-tolerance)), f.network.Epoch(now.Add(tolerance))
+	err = ErrClock
+	for _, o := range opinions {
+		if o == nil || o.epoch < first || o.epoch > last {
+			continue
+		}
+		err = nil
+		if held := f.opinions[o.authority]; held == nil || o.signed > held.signed || o.signed == held.signed && o.epoch > held.epoch {
+			f.opinions[o.authority] = o
+		}
+	}
+	before := f.view()
+	if t, err := count(f.network, f.opinions); err == nil {
+		f.tally = t
+		f.released = f.released || confirmed || f.current(now)
+	}
+	return f.view() != before, err
+}
+
+// A Stream is the updates that arrive on one link, each building on the last.
+type Stream struct {
+	follower *Follower
+	opinions []*opinion
+	update   *[]*opinion // held so that the process's other Streams find it
+}
+
+// NewStream returns the Stream for a new link.
+func (f *Follower) NewStream() *Stream {
+	return &Stream{follower: f, opinions: make([]*opinion, len(f.opinions))}
+}
+
+var updates interner[[]*opinion]
+
+// Apply takes the link's next update, which it does not keep, and reports
+// whether the Follower's View changed. After an error, close the link.
+//
+// A first View that is not current is held back until a second Stream has had
+// its say, so that one gateway cannot pass an old View off as the last there is.
+func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
+	f := s.follower
+	if len(update) == 0 || len(update) > MaxUpdate {
+		return false, errMalformed
+	}
+	// An opinion proves itself, so an update that has been decoded once means
+	// the same on any link.
+	network, sum := f.network.id(), sha256.Sum256(update)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	opinions, err := updates.get(chain(network, sum), func() (*[]*opinion, error) {
+		opinions, err := decodeUpdate(f.network, update, s.opinions)
+		return &opinions, err
+	})
+	if err != nil {
+		return false, err
+	}
+	if s.update == nil {
+		f.streams++
+	}
+	s.update = opinions
+	for _, o := range *opinions {
+		s.opinions[o.authority] = o
+	}
+	return f.merge(now, s.opinions, f.streams >= min(2, len(f.network.Gateways)))
+}
+
+// Behind reports whether the link's gateway is withholding updates: it has sent
+// some, but another has shown far newer ones.
+func (s *Stream) Behind() bool {
+	f := s.follower
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return s.update != nil && f.tally != nil && f.tally.signed.Sub(signedAt(f.network, s.opinions)) > staleAfter
+}

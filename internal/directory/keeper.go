@@ -1,0 +1,169 @@
+package directory
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/link"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// An update wakes every source, so changes that come together go out
+	// together. A loss is urgent; a return can wait for its companions.
+	settleLoss   = 150 * time.Millisecond
+	settleReturn = 750 * time.Millisecond
+	editionGap   = 750 * time.Millisecond
+
+	// patience is how long an unlisted node waits before one authority's refusal
+	// makes it start again. A liar must not keep it from ever being listed.
+	patience = 3 * time.Second
+)
+
+// A keeper is the state of an Agent. It has no clock and does no I/O.
+type keeper struct {
+	network  *Network
+	identity *link.Identity
+	follower *Follower
+	books    []*Book
+
+	ring  *keyring
+	epoch Epoch // that ring was last brought to
+	view  *View
+
+	edition     *Edition
+	published   *View
+	publishedAt time.Time
+	beaconAt    time.Time
+	differsFrom time.Time // when view first differed from published
+}
+
+// A turn is what a keeper has to tell after a step. Each part may be nil.
+type turn struct {
+	keys       []MixKey
+	erase      []*sphinx.PrivateKey // once keys are in force
+	descriptor *Descriptor
+	view       *View
+	edition    *Edition
+	next       time.Time // of the next step, unless a Book comes first
+}
+
+func newKeeper(n *Network, identity *link.Identity) *keeper {
+	return &keeper{network: n, identity: identity, follower: NewFollower(n), books: make([]*Book, len(n.Authorities))}
+}
+
+func (k *keeper) hear(b *Book) {
+	if held := k.books[b.opinion.authority]; held == nil || b.opinion.signed >= held.opinion.signed {
+		k.books[b.opinion.authority] = b
+	}
+}
+
+func (k *keeper) step(now time.Time) turn {
+	epoch := k.network.Epoch(now)
+	t := turn{next: k.network.start(epoch + 1)}
+	var opinions []*opinion
+	for i, b := range k.books {
+		if b != nil {
+			k.books[i] = b.at(k.network, epoch)
+			opinions = append(opinions, k.books[i].opinion)
+		}
+	}
+	if changed, _ := k.follower.merge(now, opinions, true); changed {
+		k.view = k.follower.view()
+		t.view = k.view
+	}
+	k.rotate(now, epoch, &t)
+	if k.view != nil {
+		if self, _ := k.view.Lookup(k.identity.Key()); self.Tier == GatewayTier {
+			k.publish(now, &t)
+		}
+	}
+	return t
+}
+
+func (t *turn) wakeBy(at time.Time) {
+	if at.Before(t.next) {
+		t.next = at
+	}
+}
+
+func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
+	if k.ring != nil && k.ended(now, t) {
+		t.erase, k.ring = k.ring.keys, nil
+	}
+	if k.ring == nil {
+		k.ring = newKeyring(now, epoch)
+	} else if epoch <= k.epoch {
+		return
+	}
+	k.epoch = epoch
+	expired, grown := k.ring.advance(epoch, k.network.span())
+	t.keys, t.erase = k.ring.live(epoch), append(t.erase, expired...)
+	if grown {
+		t.descriptor = k.ring.descriptor(now)
+		t.descriptor.Sign(k.network, k.identity)
+	}
+}
+
+// ended reports whether the node's present generation is over.
+func (k *keeper) ended(now time.Time, t *turn) bool {
+	if k.view == nil {
+		return false
+	}
+	self, known := k.view.Lookup(k.identity.Key())
+	if !known {
+		return false
+	}
+	if e := k.view.Entry(self.ID); e.Generation == k.ring.generation && e.Status != Absent {
+		return e.Status == Ended
+	}
+	// With one authority down, one refusal is enough to keep the node out.
+	refused := slices.ContainsFunc(k.books, func(b *Book) bool {
+		return b != nil && slices.ContainsFunc(b.opinion.entries, func(e Entry) bool {
+			return e.Node == self && e.Generation == k.ring.generation && e.Status == Ended
+		})
+	})
+	if at := k.ring.born.Add(patience); refused && now.Before(at) {
+		t.wakeBy(at)
+		return false
+	}
+	return refused
+}
+
+// publish makes an Edition when sources have something to learn.
+func (k *keeper) publish(now time.Time, t *turn) {
+	due := k.beaconAt
+	if k.published == nil || k.published.public == k.view.public {
+		k.differsFrom = time.Time{}
+	} else {
+		if k.differsFrom.IsZero() {
+			k.differsFrom = now
+		}
+		due = k.differsFrom.Add(settleReturn)
+		if k.published.lostIn(k.view) {
+			due = k.differsFrom.Add(settleLoss)
+		}
+		if earliest := k.publishedAt.Add(editionGap); due.Before(earliest) {
+			due = earliest
+		}
+	}
+	if now.Before(due) {
+		t.wakeBy(due)
+		return
+	}
+	k.edition = k.edition.next(k.follower.opinions)
+	k.published, k.publishedAt, k.differsFrom = k.view, now, time.Time{}
+	// The jitter keeps the gateways' beacons apart.
+	k.beaconAt = now.Add(beaconEvery - rand.N(beaconEvery/5))
+	t.edition = k.edition
+	t.wakeBy(k.beaconAt)
+}
+
+// lostIn reports whether some node works in v and not in next.
+func (v *View) lostIn(next *View) bool {
+	return slices.ContainsFunc(v.entries, func(e Entry) bool {
+		after := next.Entry(e.ID)
+		return e.Status == Working && (after.Status != Working || after.Generation != e.Generation)
+	})
+}

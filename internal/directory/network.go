@@ -1,0 +1,245 @@
+// Package directory owns what everyone knows about the network: which nodes
+// there are, which of them work, and their mixing keys.
+//
+//	node ──Descriptor──▶ authorities ──Opinion──▶ Agent, in every node
+//	                                                │ Edition, at a gateway
+//	                                                ▼
+//	                                   Follower, in a source ──▶ View
+//
+// It promises that a View holds only what a majority of the authorities has
+// signed, that it never goes back in time, and that private mixing keys exist
+// only in an Agent's memory, until the end of the epoch after their own.
+// docs/directory.md gives the formats and the reasons.
+package directory
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/wick/internal/link"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// maxAuthorities keeps an update, which has an opinion from each, small.
+	maxAuthorities = 7
+	// maxNodes bounds the roster, and so what a lying authority can make others store.
+	maxNodes = 1000
+	// maxAddress is what one length byte can say.
+	maxAddress = 255
+
+	defaultKeyLifetime = time.Hour
+)
+
+// A Network is the public network file: all that a node or a source must be
+// told, and the root of its trust. Everyone must have the same Hold,
+// KeyLifetime and authorities' identities, since signatures cover them.
+type Network struct {
+	Hold        time.Duration // the mean hold at each relay
+	KeyLifetime time.Duration // the length of an epoch
+	Authorities []Peer
+	Gateways    []Peer // where a source asks first; the View has the rest
+}
+
+// A Peer is what it takes to open a link.
+type Peer struct {
+	Address  string   `toml:"address"`
+	Identity link.Key `toml:"identity"`
+}
+
+type networkFile struct {
+	Hold        duration `toml:"hold"`
+	KeyLifetime duration `toml:"key_lifetime"`
+	Authorities []Peer   `toml:"authority"`
+	Gateways    []Peer   `toml:"gateway"`
+}
+
+// LoadNetwork reads the network file at path.
+func LoadNetwork(path string) (*Network, error) { return load(path, ParseNetwork) }
+
+// ParseNetwork parses the text of a network file.
+func ParseNetwork(text []byte) (*Network, error) {
+	file := networkFile{KeyLifetime: duration{defaultKeyLifetime}}
+	if err := decodeTOML(text, &file); err != nil {
+		return nil, err
+	}
+	n := &Network{file.Hold.Duration, file.KeyLifetime.Duration, file.Authorities, file.Gateways}
+	switch {
+	case n.Hold < 0 || n.Hold > sphinx.MaxHold:
+		return nil, fmt.Errorf("set hold to the mean hold at a relay, at most %v", sphinx.MaxHold)
+	case n.KeyLifetime < time.Second || n.KeyLifetime > keysAhead:
+		return nil, fmt.Errorf("set key_lifetime to between 1s and %v, or leave it out", keysAhead)
+	case len(n.Authorities) == 0 || len(n.Authorities) > maxAuthorities:
+		return nil, fmt.Errorf("list between 1 and %d [[authority]] tables; three is usual", maxAuthorities)
+	case len(n.Gateways) == 0:
+		return nil, errors.New("list at least one [[gateway]] for sources to start from")
+	}
+	return n, checkPeers(slices.Concat(n.Authorities, n.Gateways))
+}
+
+// Marshal returns the text of n's file.
+func (n *Network) Marshal() ([]byte, error) {
+	return toml.Marshal(networkFile{duration{n.Hold}, duration{n.KeyLifetime}, n.Authorities, n.Gateways})
+}
+
+// Authority returns the place of an identity among the authorities, or -1.
+func (n *Network) Authority(identity link.Key) int {
+	return slices.IndexFunc(n.Authorities, func(p Peer) bool { return p.Identity == identity })
+}
+
+func (n *Network) majority() int { return len(n.Authorities)/2 + 1 }
+
+type hash = [sha256.Size]byte
+
+// id keeps a signature made for one network from being used in another.
+func (n *Network) id() hash {
+	b := make([]byte, 0, 16+maxAuthorities*len(link.Key{}))
+	b = binary.BigEndian.AppendUint64(b, uint64(n.Hold))
+	b = binary.BigEndian.AppendUint64(b, uint64(n.KeyLifetime))
+	for _, a := range n.Authorities {
+		b = append(b, a.Identity[:]...)
+	}
+	return sha256.Sum256(b)
+}
+
+// A node's tier is its place on a path. Tiers 0, 1 and 2 are the relay layers.
+const (
+	Layers      = 3
+	GatewayTier = 3
+	IntakeTier  = 4
+)
+
+// A Node is one line of the roster.
+type Node struct {
+	ID       sphinx.NodeID
+	Tier     int
+	Address  string
+	Identity link.Key
+	Service  [32]byte // of an intake node: its service's public key
+}
+
+// A Roster is the authorities' file of the nodes that may join. Everyone else
+// learns it from the View.
+type Roster struct {
+	Nodes []Node
+}
+
+// roles are the tiers' names in a roster file.
+var roles = []string{"relay:1", "relay:2", "relay:3", "gateway", "intake"}
+
+type rosterFile struct {
+	Nodes []rosterLine `toml:"node"`
+}
+
+type rosterLine struct {
+	ID   sphinx.NodeID `toml:"id"`
+	Role string        `toml:"role"`
+	Peer
+	Service string `toml:"service,omitempty"`
+}
+
+// LoadRoster reads the roster file at path.
+func LoadRoster(path string) (*Roster, error) { return load(path, ParseRoster) }
+
+// ParseRoster parses the text of a roster file.
+func ParseRoster(text []byte) (*Roster, error) {
+	var file rosterFile
+	if err := decodeTOML(text, &file); err != nil {
+		return nil, err
+	}
+	if len(file.Nodes) == 0 || len(file.Nodes) > maxNodes {
+		return nil, fmt.Errorf("list between 1 and %d [[node]] tables", maxNodes)
+	}
+	r, taken := new(Roster), make(map[sphinx.NodeID]bool)
+	var peers []Peer
+	for _, line := range file.Nodes {
+		node := Node{ID: line.ID, Tier: slices.Index(roles, line.Role), Address: line.Address, Identity: line.Identity}
+		service, err := hex.DecodeString(line.Service)
+		switch {
+		case taken[node.ID]:
+			return nil, fmt.Errorf("two nodes have the id %d; give each its own", node.ID)
+		case node.Tier < 0:
+			return nil, fmt.Errorf("node %d: set role to one of %s", node.ID, strings.Join(roles, ", "))
+		case node.Tier == IntakeTier && (err != nil || len(service) != len(node.Service)):
+			return nil, fmt.Errorf("node %d: set service to the service's public key, in hex", node.ID)
+		case node.Tier != IntakeTier && line.Service != "":
+			return nil, fmt.Errorf("node %d: only an intake has a service; remove it", node.ID)
+		}
+		copy(node.Service[:], service)
+		taken[node.ID] = true
+		r.Nodes, peers = append(r.Nodes, node), append(peers, line.Peer)
+	}
+	return r, checkPeers(peers)
+}
+
+// Marshal returns the text of r's file.
+func (r *Roster) Marshal() ([]byte, error) {
+	var file rosterFile
+	for _, n := range r.Nodes {
+		line := rosterLine{ID: n.ID, Role: roles[n.Tier], Peer: Peer{n.Address, n.Identity}}
+		if n.Tier == IntakeTier {
+			line.Service = hex.EncodeToString(n.Service[:])
+		}
+		file.Nodes = append(file.Nodes, line)
+	}
+	return toml.Marshal(file)
+}
+
+func checkPeers(peers []Peer) error {
+	taken := make(map[link.Key]bool)
+	for _, p := range peers {
+		if _, _, err := net.SplitHostPort(p.Address); err != nil || len(p.Address) > maxAddress {
+			return fmt.Errorf("%q is not an address; write a host and a port, such as \"192.0.2.1:4700\"", p.Address)
+		}
+		if p.Identity == (link.Key{}) || taken[p.Identity] {
+			return fmt.Errorf("%s needs an identity of its own; `wick keygen` prints one", p.Address)
+		}
+		taken[p.Identity] = true
+	}
+	return nil
+}
+
+type duration struct{ time.Duration }
+
+func (d duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+func (d *duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+func load[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	v, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return v, nil
+}
+
+func decodeTOML(text []byte, v any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q; remove it, or check its spelling", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %s", line, strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/link"
+)
+
+// The frames on a link to an authority.
+const (
+	KindHeartbeat  link.Kind = 1 + iota // either way; empty
+	KindDescriptor                      // a node's own; or from the authority, those that its next update rests on
+	KindUpdate                          // the authority's opinion; or from a gateway, the last that it published
+)
+
+const (
+	// HeartbeatEvery lets a node miss three heartbeats and still leave the view
+	// within three seconds of a pause.
+	HeartbeatEvery = 500 * time.Millisecond
+	// KeepaliveEvery is how often an authority shows that a link is alive.
+	KeepaliveEvery = 5 * time.Second
+
+	// redialAfter is short because a restarted authority waits for its nodes.
+	redialAfter = 400 * time.Millisecond
+	// dialTimeout keeps an attempt made during an outage from outlasting it by much.
+	dialTimeout = 2 * time.Second
+	// maxUpdateRate is twice what an authority needs, and bounds the work that
+	// a lying one can cause.
+	maxUpdateRate = 20
+)
+
+// A Subscription is a lasting link to one authority.
+type Subscription struct {
+	Network   *Network
+	Authority int
+	Endpoint  link.Endpoint
+	Log       *slog.Logger
+
+	Opened func(*link.Conn) // is given each new link, to send on
+	Heard  func(*Book)      // is given each verified opinion
+}
+
+// Run keeps the link up until ctx ends.
+func (s Subscription) Run(ctx context.Context) {
+	peer := s.Network.Authorities[s.Authority]
+	for warned := false; ctx.Err() == nil; {
+		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := s.Endpoint.Dial(dialing, peer.Address, peer.Identity)
+		cancel()
+		if err == nil {
+			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			s.Opened(conn)
+			err = s.follow(ctx, conn, &warned)
+			stop()
+			conn.Close()
+		}
+		if !warned && ctx.Err() == nil {
+			s.Log.Warn("no link to an authority; will keep trying", "address", peer.Address, "error", err)
+			warned = true
+		}
+		select {
+		case <-time.After(redialAfter/2 + rand.N(redialAfter/2)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s Subscription) follow(ctx context.Context, conn *link.Conn, warned *bool) error {
+	last := make([]*opinion, len(s.Network.Authorities))
+	descriptors := make(map[link.Key]*Descriptor)
+	limit := rate.NewLimiter(maxUpdateRate, maxUpdateRate)
+	for {
+		conn.SetReadDeadline(time.Now().Add(3 * KeepaliveEvery))
+		kind, body, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		*warned = false
+		switch kind {
+		case KindDescriptor:
+			d, err := ParseDescriptor(body)
+			if err != nil {
+				return err
+			}
+			if descriptors[d.Identity] = d; len(descriptors) > 2*maxNodes {
+				return errors.New("directory: too many descriptors")
+			}
+		case KindUpdate:
+			if err := limit.Wait(ctx); err != nil {
+				return err
+			}
+			opinions, err := decodeUpdate(s.Network, body, last)
+			if err != nil {
+				return err
+			}
+			if len(opinions) != 1 || opinions[0].authority != s.Authority {
+				return errMalformed
+			}
+			book := &Book{opinions[0], make(map[link.Key]*Descriptor)}
+			for _, e := range book.opinion.entries {
+				if d := descriptors[e.Identity]; d != nil && e.Status.Listed() {
+					book.descriptors[e.Identity] = d
+				}
+			}
+			last[s.Authority], descriptors = book.opinion, maps.Clone(book.descriptors)
+			s.Heard(book)
+		}
+	}
+}

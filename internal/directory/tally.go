@@ -1,0 +1,107 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/wick/sphinx"
+)
+
+// A tally is the outcome of one set of opinions.
+type tally struct {
+	view   *View
+	signed time.Time
+}
+
+var (
+	tallies       interner[tally]
+	errNoMajority = errors.New("directory: no majority")
+)
+
+// count tallies opinions, which are by authority and may be nil.
+func count(n *Network, opinions []*opinion) (*tally, error) {
+	ids := make([]byte, 0, maxAuthorities*sha256.Size)
+	for _, o := range opinions {
+		if o != nil {
+			ids = append(ids, o.id[:]...)
+		}
+	}
+	return tallies.get(sha256.Sum256(ids), func() (*tally, error) {
+		// An authority that has long been down must not help a liar to a majority.
+		signed := signedAt(n, opinions)
+		voters := slices.DeleteFunc(slices.Clone(opinions), func(o *opinion) bool {
+			return o == nil || o.signed < signed.Add(-staleAfter).UnixMicro()
+		})
+		if voters = agreeing(n, voters, func(o *opinion) Epoch { return o.epoch }); voters == nil {
+			return nil, errNoMajority
+		}
+		votes := make(map[sphinx.NodeID][]Entry)
+		for _, o := range voters {
+			for _, e := range o.entries {
+				votes[e.ID] = append(votes[e.ID], e)
+			}
+		}
+		var entries []Entry
+		for _, id := range slices.Sorted(maps.Keys(votes)) {
+			if same := agreeing(n, votes[id], func(e Entry) Node { return e.Node }); same != nil {
+				entries = append(entries, elect(n, same))
+			}
+		}
+		loss := granted(n, voters, func(o *opinion) int64 { return int64(o.loss) })
+		return &tally{internView(n, voters[0].epoch, uint8(loss), entries), signed}, nil
+	})
+}
+
+// elect returns what a majority holds of one node.
+func elect(n *Network, votes []Entry) Entry {
+	e := Entry{Node: votes[0].Node, Status: Absent}
+	e.Strikes = uint8(granted(n, votes, func(e Entry) int64 { return int64(e.Strikes) }))
+	type claim struct {
+		generation    Generation
+		key           keyBytes
+		listed, ended bool
+	}
+	same := agreeing(n, votes, func(e Entry) claim { return claim{e.Generation, e.key, e.Status.Listed(), e.Status == Ended} })
+	if same != nil && same[0].Status != Absent {
+		e.Generation, e.key = same[0].Generation, same[0].key
+		e.Status = Status(granted(n, same, func(e Entry) int64 { return int64(e.Status) }))
+	}
+	return e
+}
+
+// agreeing returns the votes that share a key, if they are a majority.
+func agreeing[V any, K comparable](n *Network, votes []V, key func(V) K) []V {
+	for _, v := range votes {
+		same := slices.DeleteFunc(slices.Clone(votes), func(w V) bool { return key(w) != key(v) })
+		if len(same) >= n.majority() {
+			return same
+		}
+	}
+	return nil
+}
+
+// granted returns the highest value that a majority reaches: of three, the median.
+func granted[V any](n *Network, votes []V, value func(V) int64) int64 {
+	if len(votes) < n.majority() {
+		return 0
+	}
+	values := make([]int64, len(votes))
+	for i, v := range votes {
+		values[i] = value(v)
+	}
+	slices.Sort(values)
+	return values[len(values)-n.majority()]
+}
+
+// signedAt returns the latest time at which a majority stood by its opinions.
+func signedAt(n *Network, opinions []*opinion) time.Time {
+	return time.UnixMicro(granted(n, opinions, func(o *opinion) int64 {
+		if o == nil {
+			return 0
+		}
+		return o.signed
+	}))
+}

@@ -1,0 +1,264 @@
+package directory
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"example.org/wick/internal/link"
+	"example.org/wick/sphinx"
+)
+
+// MaxUpdate bounds an update. It fits three opinions of the largest roster that
+// have nothing in common. For 165 nodes a whole directory takes 15 KB.
+const MaxUpdate = 1 << 20
+
+const signatureSize = ed25519.SignatureSize
+
+var (
+	errMalformed = errors.New("directory: malformed update")
+	errForged    = errors.New("directory: an update is not signed by this network's authorities; check the network file")
+)
+
+// An Edition is the opinions that one sender has published at one time.
+type Edition struct {
+	serial   uint64
+	opinions []*opinion // by authority; nil where there is none
+	whole    []byte
+	delta    []byte // from the Edition before
+}
+
+// Next returns the Edition after e, which may be nil, with b's opinion in it.
+func (e *Edition) Next(n *Network, b *Book) *Edition {
+	opinions := make([]*opinion, len(n.Authorities))
+	opinions[b.opinion.authority] = b.opinion
+	return e.next(opinions)
+}
+
+func (e *Edition) next(opinions []*opinion) *Edition {
+	next := &Edition{opinions: slices.Clone(opinions), whole: encodeUpdate(opinions, make([]*opinion, len(opinions)))}
+	if e != nil {
+		next.serial, next.delta = e.serial+1, encodeUpdate(opinions, e.opinions)
+	}
+	return next
+}
+
+// Since returns the update for a receiver that was last sent the Edition last,
+// or nil for a new receiver. It is empty if there is nothing to send. The bytes
+// are shared.
+func (e *Edition) Since(last *Edition) []byte {
+	switch {
+	case last == e:
+		return nil
+	case last != nil && last.serial+1 == e.serial:
+		return e.delta
+	}
+	return e.whole
+}
+
+// An opinion is written as its differences from a base.
+const (
+	fromNothing  = iota
+	fromOwnLast  // its authority's last opinion on this link
+	fromPrevious // the one before it in this update: authorities mostly agree
+)
+
+// These say which parts of an entry follow. None means that it is removed.
+const (
+	hasNode = 1 << iota
+	hasVerdict
+	hasKey
+)
+
+func encodeUpdate(opinions, last []*opinion) []byte {
+	var update []byte
+	var previous *opinion
+	for i, o := range opinions {
+		if o == nil || last[i] != nil && last[i].id == o.id {
+			continue
+		}
+		best := o.encode(fromNothing, nil)
+		for from, base := range []*opinion{fromOwnLast: last[i], fromPrevious: previous} {
+			if base == nil {
+				continue
+			}
+			if b := o.encode(byte(from), base.entries); len(b) < len(best) {
+				best = b
+			}
+		}
+		update, previous = append(update, best...), o
+	}
+	return update
+}
+
+func (o *opinion) encode(from byte, base []Entry) []byte {
+	b := []byte{byte(o.authority), o.loss}
+	b = binary.BigEndian.AppendUint64(b, uint64(o.signed))
+	b = binary.BigEndian.AppendUint64(b, uint64(o.epoch))
+	b = binary.BigEndian.AppendUint16(b, uint16(len(o.earlier)))
+	for _, h := range o.earlier {
+		b = append(b, h[:]...)
+	}
+	b = append(b, o.later[:]...)
+	b = append(b, o.signature...)
+	b = append(b, from)
+
+	var changes []byte
+	var count uint16
+	old := byID(base)
+	for _, e := range o.entries {
+		was, known := old[e.ID]
+		delete(old, e.ID)
+		var parts byte
+		if !known || e.Node != was.Node {
+			parts |= hasNode
+		}
+		if e.Generation != was.Generation || e.Status != was.Status || e.Strikes != was.Strikes {
+			parts |= hasVerdict
+		}
+		if e.Status.Listed() && e.key != was.key {
+			parts |= hasKey
+		}
+		if parts != 0 {
+			changes, count = appendEntry(changes, &e, parts), count+1
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(old)) {
+		changes, count = appendEntry(changes, &Entry{Node: Node{ID: id}}, 0), count+1
+	}
+	return append(binary.BigEndian.AppendUint16(b, count), changes...)
+}
+
+func byID(entries []Entry) map[sphinx.NodeID]Entry {
+	m := make(map[sphinx.NodeID]Entry, len(entries))
+	for _, e := range entries {
+		m[e.ID] = e
+	}
+	return m
+}
+
+func appendEntry(b []byte, e *Entry, parts byte) []byte {
+	b = append(binary.BigEndian.AppendUint16(b, uint16(e.ID)), parts)
+	if parts&hasNode != 0 {
+		b = append(b, e.Identity[:]...)
+		b = append(b, byte(e.Tier), byte(len(e.Address)))
+		b = append(b, e.Address...)
+		if e.Tier == IntakeTier {
+			b = append(b, e.Service[:]...)
+		}
+	}
+	if parts&hasVerdict != 0 {
+		b = binary.BigEndian.AppendUint16(b, uint16(e.Generation))
+		b = append(b, byte(e.Status), e.Strikes)
+	}
+	if parts&hasKey != 0 {
+		b = append(b, e.key[:]...)
+	}
+	return b
+}
+
+// decodeUpdate returns the opinions in an update, verified. last holds those
+// that came before it on the same link.
+func decodeUpdate(n *Network, update []byte, last []*opinion) ([]*opinion, error) {
+	var opinions []*opinion
+	var previous *opinion
+	for r := (reader{rest: update}); len(r.rest) > 0; {
+		o := &opinion{
+			authority: int(r.byte(len(n.Authorities) - 1)),
+			loss:      r.byte(100),
+			signed:    r.int63(),
+			epoch:     Epoch(r.int63()),
+			earlier:   r.hashes(n.span() - 1),
+			later:     r.hash(),
+			signature: slices.Clone(r.bytes(signatureSize)),
+		}
+		from := r.byte(fromPrevious)
+		base := []*opinion{fromNothing: {}, fromOwnLast: last[o.authority], fromPrevious: previous}[from]
+		if base == nil || previous != nil && previous.authority >= o.authority {
+			return nil, errMalformed
+		}
+		if o.entries = r.entries(base.entries); r.bad || len(o.entries) > maxNodes {
+			return nil, errMalformed
+		}
+		if !o.verify(n) {
+			return nil, errForged
+		}
+		opinions, previous = append(opinions, o), o
+	}
+	return opinions, nil
+}
+
+func (r *reader) entries(base []Entry) []Entry {
+	entries := byID(base)
+	for n := r.count(2 * maxNodes); n > 0 && !r.bad; n-- {
+		id := sphinx.NodeID(r.count(math.MaxUint16))
+		e, known := entries[id]
+		parts := r.byte(hasNode | hasVerdict | hasKey)
+		if parts&hasNode != 0 {
+			e.Node = Node{ID: id, Identity: link.Key(r.hash()), Tier: int(r.byte(IntakeTier))}
+			e.Address = string(r.bytes(int(r.byte(maxAddress))))
+			if e.Tier == IntakeTier {
+				e.Service = r.hash()
+			}
+		} else if !known {
+			r.bad = true
+		}
+		if parts&hasVerdict != 0 {
+			e.Generation = Generation(r.count(generations - 1))
+			e.Status, e.Strikes = Status(r.byte(int(Working))), r.byte(math.MaxUint8)
+		}
+		if parts&hasKey != 0 {
+			e.key = r.hash()
+		}
+		if !e.Status.Listed() {
+			e.key = keyBytes{} // no signature covers it
+		}
+		if entries[id] = e; parts == 0 {
+			delete(entries, id)
+		}
+	}
+	return slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return int(a.ID) - int(b.ID) })
+}
+
+// A reader yields zeros, and turns bad, at a field that is missing or above its limit.
+type reader struct {
+	rest []byte
+	bad  bool
+}
+
+func (r *reader) bytes(n int) []byte {
+	if n > len(r.rest) {
+		r.rest, r.bad = nil, true
+		return make([]byte, n)
+	}
+	b := r.rest[:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+func (r *reader) number(size int, limit uint64) (n uint64) {
+	for _, b := range r.bytes(size) {
+		n = n<<8 | uint64(b)
+	}
+	if n > limit {
+		r.bad = true
+		return 0
+	}
+	return n
+}
+
+func (r *reader) byte(limit int) byte { return byte(r.number(1, uint64(limit))) }
+func (r *reader) count(limit int) int { return int(r.number(2, uint64(limit))) }
+func (r *reader) int63() int64        { return int64(r.number(8, math.MaxInt64)) }
+func (r *reader) hash() hash          { return hash(r.bytes(len(hash{}))) }
+
+func (r *reader) hashes(limit int) []hash {
+	hashes := make([]hash, r.count(limit))
+	for i := range hashes {
+		hashes[i] = r.hash()
+	}
+	return hashes
+}

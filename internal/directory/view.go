@@ -1,0 +1,191 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/link"
+	"example.org/wick/sphinx"
+)
+
+// UnknownLoss is the loss assumed until probes have measured it.
+const UnknownLoss = 0.3
+
+// A View is what a majority of the authorities says, in one epoch. It never
+// changes, and neither may the slices that it returns.
+type View struct {
+	network *Network
+	epoch   Epoch
+	loss    uint8
+	entries []Entry
+
+	members    []*member // by ID
+	identities map[link.Key]*member
+	roster     []Node
+	tiers      [GatewayTier + 1][]sphinx.Ref
+	intakes    map[[32]byte][]sphinx.Ref
+	digest     uint32
+	public     hash // of all that matters to a source
+}
+
+type member struct {
+	Entry
+	public *sphinx.PublicKey // nil unless listed
+}
+
+var (
+	views      interner[View]
+	publicKeys interner[sphinx.PublicKey]
+
+	nobody = &member{Entry: Entry{Status: Absent}}
+)
+
+// NewView returns the View of nodes, which are sorted by ID and all have the same
+// key. It is for simulations that run no authorities.
+func NewView(n *Network, now time.Time, loss float64, nodes []Entry, key *sphinx.PublicKey) *View {
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		nodes[i].key = key.Bytes()
+	}
+	return internView(n, n.Epoch(now), uint8(loss*100+0.5), nodes)
+}
+
+// internView takes entries sorted by ID.
+func internView(n *Network, epoch Epoch, loss uint8, entries []Entry) *View {
+	network := n.id()
+	header := append(binary.BigEndian.AppendUint64(network[:], uint64(epoch)), loss)
+	all, working := slices.Clone(header), slices.Clone(header)
+	for i := range entries {
+		e := &entries[i]
+		all = appendEntry(all, e, hasNode|hasVerdict|hasKey)
+		if e.Status == Working {
+			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasVerdict|hasKey)
+		}
+	}
+	v, _ := views.get(sha256.Sum256(all), func() (*View, error) {
+		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, public: sha256.Sum256(working)}
+		v.index()
+		return v, nil
+	})
+	return v
+}
+
+func (v *View) index() {
+	v.identities = make(map[link.Key]*member)
+	v.intakes = make(map[[32]byte][]sphinx.Ref)
+	var relays []byte
+	for _, e := range v.entries {
+		m := &member{Entry: e}
+		if e.Status.Listed() {
+			var err error
+			m.public, err = publicKeys.get(e.key, func() (*sphinx.PublicKey, error) { return sphinx.ParsePublicKey(e.key[:]) })
+			if err != nil {
+				m.Status = Absent
+			}
+		}
+		for len(v.members) <= int(e.ID) {
+			v.members = append(v.members, nobody)
+		}
+		v.members[e.ID], v.identities[e.Identity], v.roster = m, m, append(v.roster, e.Node)
+		if m.Status != Working {
+			continue
+		}
+		ref := sphinx.Ref{Node: e.ID, Key: keyID(e.Generation, v.epoch)}
+		if e.Tier == IntakeTier {
+			v.intakes[e.Service] = append(v.intakes[e.Service], ref)
+			continue
+		}
+		v.tiers[e.Tier] = append(v.tiers[e.Tier], ref)
+		if e.Tier < Layers {
+			relays = binary.BigEndian.AppendUint32(relays, uint32(e.ID)<<16|uint32(e.Generation))
+		}
+	}
+	digest := sha256.Sum256(relays)
+	v.digest = binary.BigEndian.Uint32(digest[:])
+}
+
+func (v *View) member(id sphinx.NodeID) *member {
+	if int(id) >= len(v.members) {
+		return nobody
+	}
+	return v.members[id]
+}
+
+// Nodes returns the working relays of a layer, or the working gateways, each
+// with the key to use now, in the order of their IDs.
+func (v *View) Nodes(tier int) []sphinx.Ref { return v.tiers[tier] }
+
+// Intakes is Nodes for the intake nodes of one service.
+func (v *View) Intakes(service [32]byte) []sphinx.Ref { return v.intakes[service] }
+
+// Accepts reports whether ref's node is working, and its key is of the node's
+// present generation and has not expired.
+func (v *View) Accepts(ref sphinx.Ref) bool {
+	m := v.member(ref.Node)
+	sinceLast := (Epoch(ref.Key) - (v.epoch - 1)) & epochMask
+	return m.Status == Working && m.Generation == generationOf(ref.Key) && sinceLast <= 2
+}
+
+// Forwards reports whether the hop before is to pass on a packet for ref. Unlike
+// Accepts it admits nodes on probation, and leaves expiry to the node itself, so
+// that a relay needs no news while the authorities are down.
+func (v *View) Forwards(ref sphinx.Ref) bool {
+	m := v.member(ref.Node)
+	return m.Status.Listed() && m.Generation == generationOf(ref.Key)
+}
+
+// Listed reports whether a node is working or on probation.
+func (v *View) Listed(id sphinx.NodeID) bool { return v.member(id).Status.Listed() }
+
+// Ref returns a listed node with the key to use now.
+func (v *View) Ref(id sphinx.NodeID) (ref sphinx.Ref, listed bool) {
+	m := v.member(id)
+	return sphinx.Ref{Node: id, Key: keyID(m.Generation, v.epoch)}, m.Status.Listed()
+}
+
+// PublicKey returns the key for a Ref that this View gave out, or else nil.
+func (v *View) PublicKey(ref sphinx.Ref) *sphinx.PublicKey {
+	if now, _ := v.Ref(ref.Node); now != ref {
+		return nil
+	}
+	return v.member(ref.Node).public
+}
+
+// Roster returns every node, working or not, in the order of their IDs.
+func (v *View) Roster() []Node { return v.roster }
+
+// Node finds a node of the roster, working or not.
+func (v *View) Node(id sphinx.NodeID) (Node, bool) {
+	m := v.member(id)
+	return m.Node, m != nobody
+}
+
+// Lookup is Node by identity.
+func (v *View) Lookup(identity link.Key) (Node, bool) {
+	if m := v.identities[identity]; m != nil {
+		return m.Node, true
+	}
+	return Node{}, false
+}
+
+// Entry returns the majority's verdict on a node.
+func (v *View) Entry(id sphinx.NodeID) Entry { return v.member(id).Entry }
+
+// Expiry returns the time at which blocks made from this View stop working: a
+// key is chosen during its epoch, and accepted to the end of the next.
+func (v *View) Expiry() time.Time { return v.network.start(v.epoch + 2) }
+
+// Loss returns the share of packets lost one way on a working path, as the
+// authorities' probes measure it. It moves seldom, in steps of 0.05.
+func (v *View) Loss() float64 { return float64(v.loss) / 100 }
+
+// Hold returns the mean hold at a relay.
+func (v *View) Hold() time.Duration { return v.network.Hold }
+
+// KeyLifetime returns the length of an epoch.
+func (v *View) KeyLifetime() time.Duration { return v.network.KeyLifetime }
+
+// Digest sums up the working relays and their generations, and nothing else.
+func (v *View) Digest() uint32 { return v.digest }
