@@ -2,13 +2,16 @@ package sphinx
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 )
 
 func testPath() (path Path, keys [hops]*PrivateKey) {
 	for i := range path {
-		keys[i] = newPrivateKey(&[KeySize]byte{1: byte(i + 1)})
+		keys[i] = newPrivateKey((*[KeySize]byte)(namedSeed(fmt.Sprint("hop ", i))))
 		path[i] = Hop{Ref{NodeID(0x100 + i), KeyID(0x200 + i)}, keys[i].Public(), time.Duration(100*i+7) * time.Millisecond}
 	}
 	return path, keys
@@ -71,5 +74,158 @@ func TestReply(t *testing.T) {
 	}
 	if message, err := Open(seed, r.Payload); err != nil || !bytes.Equal(message, padded("hello")) {
 		t.Fatalf("got %q, %v", message, err)
+	}
+}
+
+func TestSizes(t *testing.T) {
+	if BlockSize > 280 || PayloadSize/BlockSize < 7 || PacketSize > 4096 {
+		t.Fatalf("%d-byte blocks in %d-byte packets", BlockSize, PacketSize)
+	}
+}
+
+func TestRefusedArguments(t *testing.T) {
+	path, _ := testPath()
+	block, long := must(NewBlock(path, randomSeed(), Mailbox{}, Label{})), make([]byte, PayloadSize+1)
+	if _, err := NewPacket(path, long); err != ErrTooLong {
+		t.Errorf("a long message: %v", err)
+	}
+	if _, err := block.Reply(long); err != ErrTooLong {
+		t.Errorf("a long reply: %v", err)
+	}
+	for _, hop := range []Hop{{}, {Key: path[1].Key, Hold: -1}, {Key: path[1].Key, Hold: MaxHold + 1}} {
+		path[1] = hop
+		_, packetErr := NewPacket(path, nil)
+		_, coverErr := NewCover(path)
+		_, blockErr := NewBlock(path, randomSeed(), Mailbox{}, Label{})
+		if packetErr == nil || coverErr == nil || blockErr == nil {
+			t.Errorf("%+v: %v, %v, %v", hop, packetErr, coverErr, blockErr)
+		}
+	}
+}
+
+// Rounding down would shorten the mean hold.
+func TestHoldsRoundToNearest(t *testing.T) {
+	path, keys := testPath()
+	for asked, want := range map[time.Duration]time.Duration{1499: 1000, 1500: 2000} {
+		path[0].Hold = asked * time.Microsecond
+		if got := must(Unwrap(keys[0], must(NewCover(path)))).Hold; got != want*time.Microsecond {
+			t.Errorf("%v became %v", path[0].Hold, got)
+		}
+	}
+}
+
+func TestEveryHeaderBitIsChecked(t *testing.T) {
+	path, keys := testPath()
+	good := must(NewPacket(path, nil))
+	for hop, key := range keys {
+		jobs := make([]Job, 8*headerSize)
+		for bit := range jobs {
+			p := *good
+			p[bit/8] ^= 1 << (bit % 8)
+			jobs[bit] = Job{Key: key, Packet: &p}
+		}
+		UnwrapAll(jobs)
+		if bit := slices.IndexFunc(jobs, func(j Job) bool { return j.Err != ErrMAC }); bit >= 0 {
+			t.Fatalf("hop %d, bit %d: %v", hop, bit, jobs[bit].Err)
+		}
+		must(Unwrap(key, good))
+	}
+}
+
+// Two replies on one block are a replay, whatever they say.
+func TestTagFollowsTheHeader(t *testing.T) {
+	path, keys := testPath()
+	blocks := must(NewBlocks([]BlockSpec{{Path: path, Seed: Seed{1}}, {Path: path, Seed: Seed{2}}}))
+	tag := func(b *Block, message string) Tag { return must(Unwrap(keys[0], must(b.Reply([]byte(message))))).Tag }
+	if tag(&blocks[0], "a") != tag(&blocks[0], "b") || tag(&blocks[0], "a") == tag(&blocks[1], "a") {
+		t.Fatal("tags do not match headers one to one")
+	}
+}
+
+// No eight bytes in a row may show twice along a packet's way, nor in both the
+// block and what the gateway learns, nor twice in one packet, as zeros would.
+func TestNothingLinksTwoHops(t *testing.T) {
+	path, keys := testPath()
+	mailbox, label := Mailbox(namedSeed("mailbox")[:]), Label(namedSeed("label")[:])
+	block := must(NewBlock(path, randomSeed(), mailbox, label))
+	for _, p := range []*Packet{must(block.Reply(nil)), must(NewPacket(path, nil)), must(NewCover(path))} {
+		seen := map[string]string{}
+		see := func(where string, b []byte) {
+			for ; len(b) >= 8; b = b[1:] {
+				if before, ok := seen[string(b[:8])]; ok {
+					t.Fatalf("%x is in %s and in %s", b[:8], before, where)
+				}
+				seen[string(b[:8])] = where
+			}
+		}
+		see("the reply key", block.inner()[:])
+		see("the mailbox", mailbox[:])
+		see("the label", label[:])
+		for i, key := range keys {
+			see(fmt.Sprint("the packet at hop ", i), p[:])
+			tag := must(Unwrap(key, p)).Tag
+			see(fmt.Sprint("the tag at hop ", i), tag[:])
+		}
+	}
+}
+
+func TestBatchOfBlocks(t *testing.T) {
+	path, _ := testPath()
+	var specs []BlockSpec
+	for i := range 10 {
+		for j, got := range must(NewBlocks(specs)) {
+			if s := &specs[j]; got != must(NewBlock(s.Path, &s.Seed, s.To, s.Label)) {
+				t.Fatalf("block %d of %d differs from one made alone", j, i)
+			}
+		}
+		path[i%hops].Key = GenerateKey().Public()
+		specs = append(specs, BlockSpec{path, *randomSeed(), Mailbox{byte(i)}, Label{1: byte(i)}})
+	}
+}
+
+// Packets of every kind and fault, under several keys, share one batch.
+func TestMixedBatch(t *testing.T) {
+	path, keys := testPath()
+	erased := GenerateKey()
+	erased.Erase()
+	block := must(NewBlock(path, randomSeed(), Mailbox{1}, Label{2}))
+	var jobs []Job
+	for _, p := range []*Packet{must(NewPacket(path, nil)), must(NewCover(path)), must(block.Reply(nil))} {
+		for _, key := range keys {
+			jobs = append(jobs, Job{Key: key, Packet: new(*p)}, Job{Key: erased, Packet: new(*p)},
+				Job{Key: key, Packet: new(Packet)}, Job{Key: GenerateKey(), Packet: new(*p)})
+			must(Unwrap(key, p))
+		}
+	}
+	want := slices.Clone(jobs)
+	for i := range want {
+		w := &want[i]
+		w.Packet = new(*w.Packet)
+		w.Result, w.Err = Unwrap(w.Key, w.Packet)
+	}
+	UnwrapAll(jobs)
+	for i, j := range jobs {
+		w := want[i]
+		if j.Err != []error{nil, ErrErased, ErrPoint, ErrMAC}[i%4] ||
+			j.Kind != w.Kind || j.Tag != w.Tag || *j.Packet != *w.Packet {
+			t.Errorf("job %d: kind %d, %v; alone, kind %d, %v", i, j.Kind, j.Err, w.Kind, w.Err)
+		}
+	}
+}
+
+func TestKeysAreSafeToShare(t *testing.T) {
+	path, keys := testPath()
+	var wg sync.WaitGroup
+	for range 8 {
+		wg.Go(func() {
+			if _, err := Unwrap(keys[0], must(NewCover(path))); err != nil && err != ErrErased {
+				t.Error(err)
+			}
+			keys[0].Erase()
+		})
+	}
+	wg.Wait()
+	if keys[0].scalar != [KeySize]byte{} {
+		t.Fatal("the key is still there")
 	}
 }
