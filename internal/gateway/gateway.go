@@ -1,12 +1,160 @@
-// Package gateway runs a gateway.
+// Package gateway runs a gateway: the hop that sources dial. It passes their
+// packets to the first layer, and gives them their replies and the directory.
+//
+// It promises that only a mailbox's owner collects from it, that no source can
+// send faster than a fixed rate or cost more than a fixed amount of memory, and
+// that nothing about a source is logged or saved.
 package gateway
 
 import (
 	"context"
-	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
 
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
 	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
 )
 
+const (
+	// maxTick adds half of itself to a packet's way, on average.
+	maxTick = 5 * time.Millisecond
+
+	// A reply for an absent owner waits only for a quick reconnection: a source
+	// that has restarted cannot open it, and the session has other copies.
+	maxParked = 1024
+	parkFor   = 5 * time.Second
+
+	// A new directory goes to sweepBatch sources a tick, so that packets keep
+	// moving, and at most once in sweepGap, so that a run of changes is one write.
+	sweepBatch = 128
+	sweepGap   = 250 * time.Millisecond
+)
+
+// A gateway is used only on its mixer's goroutine, but for edition.
+type gateway struct {
+	mixer    *mix.Mixer
+	counters *node.Counters
+	edition  atomic.Pointer[directory.Edition]
+
+	now       time.Time
+	scratch   node.Packet
+	room      int // for more sources
+	mailboxes map[sphinx.Mailbox]*source
+	parked    []*node.Packet // oldest first
+	silent    timetable      // sources that owe a hello, by deadline
+	padded    timetable      // sources on a fixed clock, by next slot
+
+	swept   *directory.Edition
+	sweptAt time.Time
+	unswept []*source
+}
+
 // Run runs a gateway until ctx ends.
-func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error { return errors.ErrUnsupported }
+func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
+	n, err := node.Open(cfg, hooks)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	g := &gateway{counters: n.Counters, now: time.Now(), room: maxSources(), mailboxes: make(map[sphinx.Mailbox]*source)}
+	g.mixer, err = mix.New(n, mix.Role{
+		Name:      "gateway",
+		Tiers:     []int{directory.TierGateway},
+		MaxTick:   maxTick,
+		Unwrapped: g.unwrapped,
+		Deliver:   g.deliver,
+		Tick:      g.tick,
+		Source:    func() link.Receiver { return &source{g: g} },
+		OnEdition: g.edition.Store,
+	})
+	if err != nil {
+		return err
+	}
+	return g.mixer.Run(ctx)
+}
+
+// unwrapped forwards what is not a reply, because relays' loops pass this way.
+func (g *gateway) unwrapped(p *node.Packet, r *sphinx.Result) {
+	if r.Kind != sphinx.KindReply {
+		g.mixer.Forward(p, r)
+		return
+	}
+	p.To, p.Mailbox, p.Label, p.Due = sphinx.Ref{}, r.Mailbox, r.Label, p.Arrived
+	copy(p.Data[:], r.Payload)
+	g.mixer.Send(p)
+}
+
+func (g *gateway) deliver(p *node.Packet) {
+	if s := g.mailboxes[p.Mailbox]; s != nil {
+		s.deliver(p)
+		return
+	}
+	if len(g.parked) == maxParked {
+		g.dropParked()
+	}
+	kept := *p
+	g.parked = append(g.parked, &kept)
+}
+
+func (g *gateway) dropParked() {
+	g.parked[0], g.parked = nil, g.parked[1:]
+	g.counters.Drop(node.DropMailbox)
+}
+
+// open gives s its mailbox, and what has been waiting in it.
+func (g *gateway) open(s *source) {
+	if old := g.mailboxes[s.mailbox]; old != nil {
+		old.conn.Close()
+	}
+	g.mailboxes[s.mailbox] = s
+	s.update(g.edition.Load())
+	g.parked = slices.DeleteFunc(g.parked, func(p *node.Packet) bool {
+		if p.Mailbox != s.mailbox {
+			return false
+		}
+		s.deliver(p)
+		return true
+	})
+	if s.hello.Padded {
+		g.padded.add(g.now.Add(padInterval), s)
+	}
+}
+
+func (g *gateway) tick(now time.Time) {
+	g.now = now
+	for len(g.parked) > 0 && now.Sub(g.parked[0].Due) > parkFor {
+		g.dropParked()
+	}
+	for _, s := range g.silent.due(now) {
+		if !s.greeted {
+			s.conn.Close()
+		}
+	}
+	for at, s := range g.padded.due(now) {
+		s.sendSlot()
+		// Slots missed in a pause are not made up for.
+		missed := now.Sub(at) / padInterval
+		g.padded.add(at.Add((missed+1)*padInterval), s)
+	}
+	g.sweep()
+}
+
+// sweep brings some more sources up to the newest directory.
+func (g *gateway) sweep() {
+	e := g.edition.Load()
+	if len(g.unswept) == 0 && e != g.swept && g.now.Sub(g.sweptAt) >= sweepGap {
+		g.swept, g.sweptAt = e, g.now
+		g.unswept = slices.Collect(maps.Values(g.mailboxes))
+	}
+	batch := g.unswept[:min(len(g.unswept), sweepBatch)]
+	for _, s := range batch {
+		s.update(e)
+	}
+	clear(batch)
+	g.unswept = g.unswept[len(batch):]
+}

@@ -40,6 +40,7 @@ type Conn struct {
 	header [headerSize]byte
 	body   *[]byte // from buffers, so that an idle link holds none
 	have   int     // the bytes of the current frame read so far, header included
+	behind time.Time
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -123,6 +124,10 @@ func (c *Conn) Receive() (Kind, []byte, error) {
 	c.have = 0
 	return Kind(c.header[0]), *c.body, nil
 }
+
+// Behind returns the time since which every Poll has left bytes unread on this
+// link, or zero if the last one did not.
+func (c *Conn) Behind() time.Time { return c.behind }
 
 // SetReadDeadline makes Receive fail with os.ErrDeadlineExceeded after t.
 func (c *Conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -99,8 +100,12 @@ func (p *Poller) Poll() (more bool) {
 		case n == 0:
 			p.remove(l, net.ErrClosed)
 		default:
+			if n < readSize {
+				l.conn.behind = time.Time{}
+			} else if more = true; l.conn.behind.IsZero() {
+				l.conn.behind = time.Now()
+			}
 			p.deliver(l, p.buffer[:n])
-			more = more || n == readSize
 		}
 	}
 	return more || n == maxEvents

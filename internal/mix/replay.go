@@ -1,31 +1,20 @@
 package mix
 
 import (
-	"errors"
 	"hash/maphash"
+
+	"example.org/wick/sphinx"
 )
 
-const (
-	// maxTags bounds one key's tags to 256 MiB. It is two hours of 4,600 packets
-	// a second. A full key refuses packets, so probes evict the node, and it
-	// starts again with new keys.
-	maxTags = 1 << 25
-
-	// shardBits splits the table so that growing it never stalls the node. With
-	// the 32 bits stored, a full table mistakes one fresh tag in 130,000.
-	shardBits = 10
-)
-
-var (
-	errReplay   = errors.New("replayed packet")
-	errTagsFull = errors.New("too many packets under one key")
-)
+// shardBits splits the table so that growing it never stalls the node. With the
+// 32 bits stored, a table of maxTags mistakes one fresh tag in 65,000.
+const shardBits = 10
 
 // A tagSet remembers the packets seen under one mixing key. It may take a fresh
 // tag for an old one, rarely, but never the reverse.
 type tagSet struct {
 	seed   maphash.Seed // senders can grind tags, but not their hashes
-	room   int
+	len    int
 	shards [1 << shardBits]shard
 }
 
@@ -35,23 +24,20 @@ type shard struct {
 	used  int
 }
 
-func newTagSet(room int) *tagSet { return &tagSet{seed: maphash.MakeSeed(), room: room} }
+func newTagSet() *tagSet { return &tagSet{seed: maphash.MakeSeed()} }
 
-// add records tag, and fails unless it is certainly new.
-func (t *tagSet) add(tag []byte) error {
-	if t.room == 0 {
-		return errTagsFull
-	}
-	h := maphash.Bytes(t.seed, tag)
+// add records tag, and reports whether it is certainly new.
+func (t *tagSet) add(tag sphinx.Tag) bool {
+	h := maphash.Comparable(t.seed, tag)
 	s := &t.shards[h>>(64-shardBits)]
 	if 4*s.used >= 3*len(s.slots) {
 		s.grow()
 	}
 	if !s.insert(max(uint32(h), 1)) {
-		return errReplay
+		return false
 	}
-	t.room--
-	return nil
+	t.len++
+	return true
 }
 
 func (s *shard) insert(v uint32) bool {

@@ -1,0 +1,93 @@
+package mix
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+// The frames on the links that carry packets. docs/links.md specifies them.
+const (
+	FramePacket    link.Kind = 1 + iota // node, key, packet
+	FrameHello                          // source to gateway, first: a Hello
+	FramePing                           // source to gateway, and back; empty
+	FrameReply                          // gateway to source: label, sealed payload
+	FramePadding                        // gateway to source: as long as a reply
+	FrameDirectory                      // gateway to source: an update
+)
+
+const (
+	refSize = 4
+
+	// PacketFrameSize is the length of a FramePacket.
+	PacketFrameSize = refSize + sphinx.PacketSize
+	// ReplyFrameSize is the length of a FrameReply and of a FramePadding.
+	ReplyFrameSize = len(sphinx.Label{}) + sphinx.SealedSize
+)
+
+// QueuePacket queues a FramePacket on c.
+func QueuePacket(c *link.Conn, to sphinx.Ref, data *sphinx.Packet) error {
+	var ref [refSize]byte
+	binary.BigEndian.PutUint16(ref[0:], uint16(to.Node))
+	binary.BigEndian.PutUint16(ref[2:], uint16(to.Key))
+	return c.Queue(FramePacket, ref[:], data[:])
+}
+
+// ParsePacket reads a FramePacket into p, and reports whether it is one.
+func ParsePacket(p *node.Packet, body []byte) bool {
+	if len(body) != PacketFrameSize {
+		return false
+	}
+	p.To.Node = sphinx.NodeID(binary.BigEndian.Uint16(body[0:]))
+	p.To.Key = sphinx.KeyID(binary.BigEndian.Uint16(body[2:]))
+	p.Mailbox, p.Label = sphinx.Mailbox{}, sphinx.Label{}
+	copy(p.Data[:], body[refSize:])
+	return true
+}
+
+// A Hello opens a source's link to a gateway.
+type Hello struct {
+	// Secret proves ownership of a mailbox. The mailbox's name is its hash, so a
+	// gateway keeps no accounts, and knowing a name is not enough to collect.
+	Secret [32]byte
+	// Padded asks for replies and padding on a fixed clock.
+	Padded bool
+	// Directory asks for the directory and its updates.
+	Directory bool
+}
+
+const (
+	flagPadded = 1 << iota
+	flagDirectory
+)
+
+// Mailbox returns the mailbox that h's sender owns.
+func (h Hello) Mailbox() sphinx.Mailbox {
+	sum := sha256.Sum256(append([]byte("wick mailbox"), h.Secret[:]...))
+	return sphinx.Mailbox(sum[:])
+}
+
+// Bytes returns the body of a FrameHello.
+func (h Hello) Bytes() []byte {
+	var flags byte
+	if h.Padded {
+		flags |= flagPadded
+	}
+	if h.Directory {
+		flags |= flagDirectory
+	}
+	return append(h.Secret[:], flags)
+}
+
+// ParseHello reads a FrameHello, and reports whether it is one.
+func ParseHello(body []byte) (h Hello, ok bool) {
+	if len(body) != len(h.Secret)+1 {
+		return h, false
+	}
+	flags := body[copy(h.Secret[:], body)]
+	h.Padded, h.Directory = flags&flagPadded != 0, flags&flagDirectory != 0
+	return h, flags&^(flagPadded|flagDirectory) == 0
+}

@@ -1,0 +1,228 @@
+// Package mix owns what every Sphinx hop does, be it a relay, a gateway or an
+// intake node: its links, its replay tags and its hold queue.
+//
+// One goroutine does all of it, once a tick:
+//
+//	poll the links → In hook → unwrap in batches → refuse replays → the Role
+//	→ Out hook → hold queue → check the view → one write for each link
+//
+// It promises that no packet passes twice under one key, that holds keep the
+// distribution that senders chose, that every queue is bounded and every drop
+// counted, and that no neighbour can make the loop wait.
+package mix
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// ticksPerHold makes a tick small beside a hold, yet long enough to share one
+	// wake-up among several packets. journal/relay-loop.md has the measurements.
+	ticksPerHold = 24
+
+	// minTick is what timers can keep.
+	minTick = time.Millisecond
+)
+
+// A Role is what sets one kind of hop apart. Its functions are called on the
+// mixer's goroutine, unless they say otherwise, and must not block.
+type Role struct {
+	Name  string
+	Tiers []int // where the roster may put this node
+
+	// MaxTick bounds the delay that the loop adds where no hold hides it.
+	MaxTick time.Duration
+
+	// Unwrapped is given every good packet but cover. It may change p.
+	Unwrapped func(p *node.Packet, r *sphinx.Result)
+
+	// The rest are optional.
+	Deliver   node.Sink                // a due packet that is for no next hop
+	Tick      func(now time.Time)      // once a tick, while there is a view
+	Source    func() link.Receiver     // a source has connected; any goroutine
+	OnView    func(*directory.View)    // any goroutine
+	OnEdition func(*directory.Edition) // any goroutine
+}
+
+// A Mixer is one hop. Only Run and View may be called from outside its Role.
+type Mixer struct {
+	node    *node.Node
+	role    Role
+	tick    time.Duration
+	agent   *directory.Agent
+	poller  *link.Poller
+	workers sync.WaitGroup
+	newKeys atomic.Pointer[[]directory.MixKey]
+
+	view      *directory.View // nil until the roster is known
+	self      directory.Node
+	now       time.Time
+	arrived   time.Time // the best guess for what this tick reads
+	in, out   node.Sink
+	scratch   node.Packet
+	unwrapper unwrapper
+	held      queue
+	inlinks   map[link.Key]*link.Conn
+	outlinks  map[sphinx.NodeID]*outlink
+	unflushed []*outlink
+}
+
+// New returns a hop that has not started.
+func New(n *node.Node, role Role) (*Mixer, error) {
+	network, err := directory.LoadNetwork(n.Config.Network)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mixer{
+		node:      n,
+		role:      role,
+		tick:      min(max(time.Duration(network.Hold)/ticksPerHold, minTick), role.MaxTick),
+		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped},
+		inlinks:   make(map[link.Key]*link.Conn),
+		outlinks:  make(map[sphinx.NodeID]*outlink),
+	}
+	m.in, m.out = n.Hooks.Inbound(m.route), n.Hooks.Outbound(m.Hold)
+	m.agent = directory.NewAgent(directory.AgentConfig{
+		Network:   network,
+		Endpoint:  n.Endpoint,
+		Log:       n.Log,
+		OnKeys:    func(keys []directory.MixKey) { keys = slices.Clone(keys); m.newKeys.Store(&keys) },
+		OnView:    role.OnView,
+		OnEdition: role.OnEdition,
+	})
+	return m, nil
+}
+
+// View returns the newest view, or nil before the first.
+func (m *Mixer) View() *directory.View { return m.agent.View() }
+
+// Run serves until ctx ends. Packets still held are then lost, as on any crash.
+func (m *Mixer) Run(ctx context.Context) (err error) {
+	if m.poller, err = link.NewPoller(); err != nil {
+		return err
+	}
+	defer m.poller.Close()
+	ln, err := m.node.Endpoint.Listen(m.node.Config.Listen)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer m.workers.Wait()
+	defer cancel()
+	m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admit, m.accept) })
+	m.workers.Go(func() { m.agent.Run(ctx) })
+	m.node.Log.Info("started", "role", m.role.Name, "listen", ln.Addr().String(), "identity", m.node.Endpoint.Identity.Key())
+	defer m.node.Log.Info("stopped", "role", m.role.Name)
+
+	m.now = time.Now()
+	for ctx.Err() == nil {
+		if err := m.follow(ctx); err != nil {
+			return err
+		}
+		if more := m.step(time.Now()); !more {
+			time.Sleep(m.tick - time.Since(m.now))
+		}
+	}
+	return nil
+}
+
+// follow takes up what the agent has learned since the last tick.
+func (m *Mixer) follow(ctx context.Context) error {
+	v := m.agent.View()
+	if keys := m.newKeys.Swap(nil); keys != nil {
+		m.unwrapper.setKeys(*keys)
+	}
+	if v == m.view || v == nil {
+		return nil
+	}
+	self, ok := v.Lookup(m.node.Endpoint.Identity.Key())
+	if !ok {
+		return nil // the agent reports that the roster lacks this node
+	}
+	if !slices.Contains(m.role.Tiers, self.Tier) {
+		return fmt.Errorf("the roster does not list this identity as a %s; check which key the file names", m.role.Name)
+	}
+	m.view, m.self = v, self
+	m.connect(ctx)
+	return nil
+}
+
+// step is one tick. A packet is taken to have come midway since the last tick,
+// and leaves at the tick nearest to its time, so neither rounding biases holds.
+func (m *Mixer) step(now time.Time) (more bool) {
+	elapsed := now.Sub(m.now)
+	m.now, m.arrived = now, now.Add(-elapsed/2)
+	if m.view == nil {
+		return false
+	}
+	more = m.poller.Poll()
+	m.unwrapper.flush()
+	if m.role.Tick != nil {
+		m.role.Tick(now)
+	}
+	m.held.release(now.Add(min(elapsed, m.tick)/2), m.leave)
+	m.flush()
+	m.node.Counters.Held.Store(int64(len(m.held)))
+	return more
+}
+
+// Receive takes in a packet that has just been read from a link.
+func (m *Mixer) Receive(p *node.Packet) {
+	m.node.Counters.Received.Add(1)
+	p.Arrived, p.Due = m.arrived, time.Time{}
+	m.in(p)
+}
+
+// route unwraps what is addressed to this node. The rest is from a gateway's
+// sources, and passes as it is.
+func (m *Mixer) route(p *node.Packet) {
+	if p.To.Node == m.self.ID {
+		m.unwrapper.add(p)
+		return
+	}
+	onward := clone(p)
+	onward.Due = p.Arrived
+	m.out(onward)
+	packets.Put(onward)
+}
+
+// Forward holds an unwrapped packet as its sender asked, and sends it on.
+func (m *Mixer) Forward(p *node.Packet, r *sphinx.Result) {
+	switch {
+	case r.Kind != sphinx.KindForward || r.Next == (sphinx.Ref{}):
+		m.node.Counters.Drop(node.DropRoute)
+	case r.Hold > maxHold(m.view.Hold()):
+		m.node.Counters.Drop(node.DropHold)
+	default:
+		p.To, p.Due = r.Next, p.Arrived.Add(r.Hold)
+		m.out(p)
+	}
+}
+
+// Send holds p until p.Due. It then goes to p.To, or to Role.Deliver if that is zero.
+func (m *Mixer) Send(p *node.Packet) { m.out(p) }
+
+// Hold is Send without the Out hook, for a packet that is to stay in this node.
+func (m *Mixer) Hold(p *node.Packet) {
+	if !m.held.add(p) {
+		m.node.Counters.Drop(node.DropOverload)
+	}
+}
+
+func (m *Mixer) leave(p *node.Packet) {
+	if p.To == (sphinx.Ref{}) && m.role.Deliver != nil {
+		m.role.Deliver(p)
+	} else {
+		m.forward(p)
+	}
+}

@@ -1,0 +1,225 @@
+package mix
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// maxWaiting is how many packets wait for a link that is being dialled, so
+	// that a relay that has just entered the view loses none.
+	maxWaiting = 32
+
+	// redialPause is short, because the view soon drops a node that is really down.
+	redialPause = 200 * time.Millisecond
+
+	// dialPatience gives up on a lost SYN sooner than TCP's backing off would.
+	dialPatience = 3 * time.Second
+
+	// maxLag is how long a link may bring packets faster than this node unwraps
+	// them before it sheds that link's backlog. Old packets are worth less than new.
+	maxLag = time.Second
+)
+
+// A neighbour that stops reading costs 64 packets, beyond the kernel's buffer.
+var neighbourLimits = link.Limits{Frame: PacketFrameSize, Backlog: 64 * PacketFrameSize}
+
+var errUnexpected = errors.New("unexpected frame")
+
+// precedes reports whether a node of tier from may send to one of tier to.
+func precedes(from, to int) bool {
+	if from >= directory.TierGateway {
+		return to == 0
+	}
+	return min(to, directory.TierGateway) == from+1
+}
+
+// An outlink is the link to one node of the next tier.
+type outlink struct {
+	m       *Mixer
+	peer    directory.Node
+	cancel  context.CancelFunc
+	closed  chan struct{} // tells the dialler to dial again
+	conn    *link.Conn    // nil while down
+	waiting []*node.Packet
+	queued  bool // conn needs a Flush
+}
+
+// connect keeps a link to every node of the next tier that the view lists.
+func (m *Mixer) connect(ctx context.Context) {
+	for id, o := range m.outlinks {
+		if peer, ok := m.view.Node(id); !ok || peer != o.peer || !m.view.Listed(id) {
+			o.close()
+			delete(m.outlinks, id)
+		}
+	}
+	for _, peer := range m.view.Roster() {
+		if m.outlinks[peer.ID] == nil && precedes(m.self.Tier, peer.Tier) && m.view.Listed(peer.ID) {
+			ctx, cancel := context.WithCancel(ctx)
+			o := &outlink{m: m, peer: peer, cancel: cancel, closed: make(chan struct{}, 1)}
+			m.outlinks[peer.ID] = o
+			m.workers.Go(func() { o.dial(ctx) })
+		}
+	}
+}
+
+// dial runs on its own goroutine, so that a dead neighbour delays no other.
+func (o *outlink) dial(ctx context.Context) {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, dialPatience)
+		c, err := o.m.node.Endpoint.Dial(attempt, o.peer.Address, o.peer.Identity)
+		cancel()
+		if err == nil {
+			c.SetLimits(neighbourLimits)
+			err = o.m.poller.Add(c, o)
+		}
+		if err == nil {
+			select {
+			case <-o.closed:
+			case <-ctx.Done():
+				c.Close()
+			}
+		} else {
+			o.m.node.Log.Debug("cannot reach a neighbour", "node", o.peer.ID, "error", err)
+		}
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (o *outlink) close() {
+	o.cancel()
+	o.m.node.Counters.Dropped[node.DropNeighbour].Add(int64(len(o.waiting)))
+	o.waiting = nil
+}
+
+func (o *outlink) Opened(c *link.Conn) {
+	o.conn = c
+	for _, p := range o.waiting {
+		o.m.forward(p) // the view may have changed meanwhile
+		packets.Put(p)
+	}
+	o.waiting = nil
+}
+
+func (o *outlink) Receive(link.Kind, []byte) error { return errUnexpected }
+
+func (o *outlink) Closed(why error) {
+	o.m.node.Log.Debug("lost a neighbour", "node", o.peer.ID, "error", why)
+	o.conn = nil
+	o.closed <- struct{}{}
+}
+
+// forward sends a packet whose hold is over. The view is consulted now, and not
+// when the packet came, so that nothing reaches a generation that has ended.
+func (m *Mixer) forward(p *node.Packet) {
+	o := m.outlinks[p.To.Node]
+	switch {
+	case o == nil || !m.view.Forwards(p.To):
+		m.node.Counters.Drop(node.DropRoute)
+	case o.conn == nil && len(o.waiting) < maxWaiting:
+		o.waiting = append(o.waiting, clone(p))
+	case o.conn == nil || QueuePacket(o.conn, p.To, &p.Data) != nil:
+		m.node.Counters.Drop(node.DropNeighbour)
+	default:
+		m.node.Counters.Sent.Add(1)
+		if !o.queued {
+			o.queued = true
+			m.unflushed = append(m.unflushed, o)
+		}
+	}
+}
+
+func (m *Mixer) flush() {
+	for _, o := range m.unflushed {
+		if o.queued = false; o.conn != nil {
+			o.conn.Flush()
+		}
+	}
+	m.unflushed = m.unflushed[:0]
+}
+
+// An inlink is the link from one node of the tier before.
+type inlink struct {
+	m    *Mixer
+	conn *link.Conn
+}
+
+// admit runs during handshakes, off the mixer's goroutine.
+func (m *Mixer) admit(key link.Key) bool {
+	if key == (link.Key{}) {
+		return m.role.Source != nil
+	}
+	v := m.agent.View()
+	if v == nil {
+		return false
+	}
+	self, listed := v.Lookup(m.node.Endpoint.Identity.Key())
+	peer, ok := v.Lookup(key)
+	return listed && ok && precedes(peer.Tier, self.Tier)
+}
+
+func (m *Mixer) accept(c *link.Conn) {
+	var r link.Receiver = &inlink{m: m}
+	c.SetLimits(neighbourLimits)
+	if c.Peer() == (link.Key{}) {
+		r = m.role.Source()
+	}
+	if err := m.poller.Add(c, r); err != nil {
+		m.node.Log.Debug("cannot take a link", "error", err)
+	}
+}
+
+// Opened replaces the peer's last link, so that no node can hold many.
+func (in *inlink) Opened(c *link.Conn) {
+	if old := in.m.inlinks[c.Peer()]; old != nil {
+		old.Close()
+	}
+	in.conn, in.m.inlinks[c.Peer()] = c, c
+}
+
+func (in *inlink) Receive(kind link.Kind, body []byte) error {
+	m, counters := in.m, in.m.node.Counters
+	switch behind := in.conn.Behind(); {
+	case kind != FramePacket || !ParsePacket(&m.scratch, body):
+		counters.Drop(node.DropMalformed)
+	case m.scratch.To.Node != m.self.ID:
+		counters.Drop(node.DropRoute)
+	case !behind.IsZero() && m.now.Sub(behind) > maxLag:
+		counters.Drop(node.DropOverload)
+	default:
+		m.Receive(&m.scratch)
+	}
+	return nil
+}
+
+func (in *inlink) Closed(why error) {
+	if errors.Is(why, link.ErrOversized) {
+		in.m.node.Counters.Drop(node.DropMalformed)
+	}
+	if in.m.inlinks[in.conn.Peer()] == in.conn {
+		delete(in.m.inlinks, in.conn.Peer())
+	}
+}
+
+// Self returns this node with the key that senders use now, if it is working.
+func (m *Mixer) Self() (ref sphinx.Ref, tier int, ok bool) {
+	for _, ref := range m.view.Nodes(m.self.Tier) {
+		if ref.Node == m.self.ID {
+			return ref, m.self.Tier, true
+		}
+	}
+	return ref, 0, false
+}
+
+// IsNext reports whether id is a listed node of the next tier.
+func (m *Mixer) IsNext(id sphinx.NodeID) bool { return m.outlinks[id] != nil }

@@ -1,0 +1,54 @@
+package mix
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/node"
+)
+
+// maxHeld bounds the hold queue to about 80 MiB: 36,000 packets a second at a
+// mean hold of 450 ms, which is more than one core can unwrap.
+const maxHeld = 1 << 14
+
+var packets = sync.Pool{New: func() any { return new(node.Packet) }}
+
+func clone(p *node.Packet) *node.Packet {
+	c := packets.Get().(*node.Packet)
+	*c = *p
+	return c
+}
+
+// A queue is a heap of packets, the soonest due first.
+type queue []*node.Packet
+
+// add keeps a copy of p, unless the queue is full.
+func (q *queue) add(p *node.Packet) bool {
+	if len(*q) >= maxHeld {
+		return false
+	}
+	heap.Push(q, clone(p))
+	return true
+}
+
+// release passes on every packet that is due by the given time.
+func (q *queue) release(by time.Time, to node.Sink) {
+	for len(*q) > 0 && !(*q)[0].Due.After(by) {
+		p := heap.Pop(q).(*node.Packet)
+		to(p)
+		packets.Put(p)
+	}
+}
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].Due.Before(q[j].Due) }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *queue) Push(p any)        { *q = append(*q, p.(*node.Packet)) }
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	p := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return p
+}

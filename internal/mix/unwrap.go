@@ -1,0 +1,107 @@
+package mix
+
+import (
+	"errors"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// batchSize fills the vector lanes several times over, and stays in the cache.
+	batchSize = 32
+
+	// maxTags bounds the replay tags of all live keys to about 512 MiB: two hours
+	// of 9,000 packets a second. A node that has no room left refuses packets, so
+	// probes evict it, and it starts again with new keys.
+	maxTags = 1 << 26
+)
+
+// A mixKey is a private key and the tags seen under it. Both exist only in
+// memory and are dropped together, so no crash or old disk can allow a replay.
+type mixKey struct {
+	private *sphinx.PrivateKey
+	tags    *tagSet // nil until the key is first used
+}
+
+// An unwrapper takes this node's layer off packets, a batch at a time, and
+// passes on each good one once.
+type unwrapper struct {
+	counters *node.Counters
+	next     func(*node.Packet, *sphinx.Result)
+
+	keys    map[sphinx.KeyID]*mixKey
+	tagRoom int
+
+	batch []*node.Packet
+	jobs  []sphinx.Job
+}
+
+// setKeys replaces the keys. Those that stay keep their tags.
+func (u *unwrapper) setKeys(keys []directory.MixKey) {
+	u.flush()
+	old := u.keys
+	u.keys, u.tagRoom = make(map[sphinx.KeyID]*mixKey, len(keys)), maxTags
+	for _, k := range keys {
+		key := old[k.ID]
+		if key == nil || key.private != k.Private {
+			key = &mixKey{private: k.Private}
+		}
+		if key.tags != nil {
+			u.tagRoom -= key.tags.len
+		}
+		u.keys[k.ID] = key
+	}
+}
+
+func (u *unwrapper) add(p *node.Packet) {
+	key := u.keys[p.To.Key]
+	if key == nil {
+		u.counters.Drop(node.DropKey)
+		return
+	}
+	p = clone(p)
+	u.batch = append(u.batch, p)
+	u.jobs = append(u.jobs, sphinx.Job{Key: key.private, Packet: &p.Data})
+	if len(u.batch) == batchSize {
+		u.flush()
+	}
+}
+
+func (u *unwrapper) flush() {
+	if len(u.batch) == 0 {
+		return
+	}
+	sphinx.UnwrapAll(u.jobs)
+	for i, p := range u.batch {
+		if why, ok := u.admit(u.keys[p.To.Key], &u.jobs[i]); !ok {
+			u.counters.Drop(why)
+		} else if u.jobs[i].Kind != sphinx.KindCover {
+			u.next(p, &u.jobs[i].Result)
+		}
+		packets.Put(p)
+	}
+	u.batch, u.jobs = u.batch[:0], u.jobs[:0]
+}
+
+func (u *unwrapper) admit(key *mixKey, job *sphinx.Job) (why node.Drop, ok bool) {
+	switch {
+	case errors.Is(job.Err, sphinx.ErrErased):
+		return node.DropKey, false
+	case errors.Is(job.Err, sphinx.ErrHold):
+		return node.DropHold, false
+	case job.Err != nil:
+		return node.DropTampered, false
+	case u.tagRoom == 0:
+		return node.DropOverload, false
+	}
+	if key.tags == nil {
+		key.tags = newTagSet()
+	}
+	if !key.tags.add(job.Tag) {
+		return node.DropReplay, false
+	}
+	u.tagRoom--
+	return 0, true
+}
