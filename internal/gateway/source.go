@@ -130,7 +130,7 @@ func (s *source) strike(why node.Drop) error {
 // update sends what s lacks of e. A source too slow to take it is hung up on,
 // because it would otherwise go on with an old view.
 func (s *source) update(e *directory.Edition) {
-	if s.conn == nil || !s.hello.Directory || e == s.edition {
+	if s.conn == nil || e == s.edition {
 		return
 	}
 	if s.conn.Send(mix.FrameDirectory, e.Since(s.edition)) != nil {

@@ -55,14 +55,7 @@ type Hello struct {
 	Secret [32]byte
 	// Padded asks for replies and padding on a fixed clock.
 	Padded bool
-	// Directory asks for the directory and its updates.
-	Directory bool
 }
-
-const (
-	flagPadded = 1 << iota
-	flagDirectory
-)
 
 // Mailbox returns the mailbox that h's sender owns.
 func (h Hello) Mailbox() sphinx.Mailbox {
@@ -72,14 +65,10 @@ func (h Hello) Mailbox() sphinx.Mailbox {
 
 // Bytes returns the body of a FrameHello.
 func (h Hello) Bytes() []byte {
-	var flags byte
 	if h.Padded {
-		flags |= flagPadded
+		return append(h.Secret[:], 1)
 	}
-	if h.Directory {
-		flags |= flagDirectory
-	}
-	return append(h.Secret[:], flags)
+	return append(h.Secret[:], 0)
 }
 
 // ParseHello reads a FrameHello, and reports whether it is one.
@@ -87,7 +76,7 @@ func ParseHello(body []byte) (h Hello, ok bool) {
 	if len(body) != len(h.Secret)+1 {
 		return h, false
 	}
-	flags := body[copy(h.Secret[:], body)]
-	h.Padded, h.Directory = flags&flagPadded != 0, flags&flagDirectory != 0
-	return h, flags&^(flagPadded|flagDirectory) == 0
+	flag := body[copy(h.Secret[:], body)]
+	h.Padded = flag == 1
+	return h, flag <= 1
 }

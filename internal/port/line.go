@@ -1,0 +1,84 @@
+// Package port owns the two ends' attachment to the network: a Client for a
+// source, a Server for an intake node, and the bare Line under a Client.
+//
+// It promises that every path is drawn uniformly from the shared view, that
+// sending never blocks, and that a source shows itself to as few gateways as it
+// can. It does not promise delivery: that is the session's work.
+package port
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
+	"example.org/wick/sphinx"
+)
+
+// A gateway that stops reading costs 32 packets, beyond the kernel's buffer.
+var lineLimits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 * mix.PacketFrameSize}
+
+var errBadFrame = errors.New("the gateway sent a malformed frame")
+
+// A Line is an anonymous link to one gateway, with a mailbox there.
+type Line struct {
+	conn    *link.Conn
+	mailbox sphinx.Mailbox
+}
+
+// Dial opens a Line with a fresh mailbox. The gateway cannot tell it from a
+// source's, so it is what the authorities probe through.
+func Dial(ctx context.Context, dial link.DialFunc, gateway directory.Peer) (*Line, error) {
+	var hello mix.Hello
+	rand.Read(hello.Secret[:])
+	return dialLine(ctx, dial, gateway, hello)
+}
+
+func dialLine(ctx context.Context, dial link.DialFunc, gateway directory.Peer, hello mix.Hello) (*Line, error) {
+	conn, err := link.Endpoint{Dialer: dial}.Dial(ctx, gateway.Address, gateway.Identity)
+	if err != nil {
+		return nil, err
+	}
+	conn.SetLimits(lineLimits)
+	if err := conn.Send(mix.FrameHello, hello.Bytes()); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return &Line{conn, hello.Mailbox()}, nil
+}
+
+// Mailbox returns the name under which replies reach this Line.
+func (l *Line) Mailbox() sphinx.Mailbox { return l.mailbox }
+
+// Send gives the gateway a packet for a relay of the first layer. It never blocks.
+func (l *Line) Send(to sphinx.Ref, p *sphinx.Packet) error {
+	if err := mix.QueuePacket(l.conn, to, p); err != nil {
+		return err
+	}
+	return l.conn.Flush()
+}
+
+// Receive waits for the next reply. The payload is valid until the next call.
+func (l *Line) Receive() (sphinx.Label, []byte, error) {
+	for {
+		kind, body, err := l.conn.Receive()
+		if err != nil {
+			return sphinx.Label{}, nil, err
+		}
+		if kind == mix.FrameReply {
+			return parseReply(body)
+		}
+	}
+}
+
+// Close ends the Line, and any Receive.
+func (l *Line) Close() error { return l.conn.Close() }
+
+func parseReply(body []byte) (label sphinx.Label, payload []byte, err error) {
+	if len(body) != mix.ReplyFrameSize {
+		return label, nil, errBadFrame
+	}
+	return sphinx.Label(body), body[len(label):], nil
+}

@@ -1,0 +1,124 @@
+package port
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// serverTick adds half of itself to a packet's way, on average.
+	serverTick = 4 * time.Millisecond
+
+	// maxOutbox is the replies that may wait for the next tick: 40 MiB, and far
+	// more than one commit of the intake releases.
+	maxOutbox = 8192
+)
+
+// ErrOverload means that replies are being made faster than they can be sent.
+var ErrOverload = errors.New("too many replies are waiting to be sent")
+
+// ServerConfig is what an intake node brings to the network. Neither callback
+// may block.
+type ServerConfig struct {
+	// OnMessage is given each message once, padded with zeros to
+	// sphinx.PayloadSize, and may not keep it. It runs on the Server's one
+	// goroutine. If it has to drop the message, it counts node.DropOverload.
+	OnMessage func(message []byte)
+	// OnView, if set, is told of each new view.
+	OnView func(*directory.View)
+}
+
+// A Server is an intake node's attachment: the last hop of sources' packets,
+// and the start of replies.
+type Server struct {
+	cfg      ServerConfig
+	mixer    *mix.Mixer
+	counters *node.Counters
+
+	mu     sync.Mutex
+	outbox []outgoing
+	spare  []outgoing // the last outbox, for reuse; only the mixer's goroutine has it
+	packet node.Packet
+}
+
+type outgoing struct {
+	to   sphinx.Ref
+	data *sphinx.Packet
+}
+
+// NewServer returns a Server that has not started.
+func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
+	s := &Server{cfg: cfg, counters: n.Counters}
+	var err error
+	s.mixer, err = mix.New(n, mix.Role{
+		Name:      "intake",
+		Tiers:     []int{directory.TierIntake},
+		MaxTick:   serverTick,
+		Unwrapped: s.unwrapped,
+		Deliver:   func(p *node.Packet) { cfg.OnMessage(p.Data[:sphinx.PayloadSize]) },
+		Tick:      s.tick,
+		OnView:    cfg.OnView,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Run listens, and reports to the authorities as working, until ctx ends.
+func (s *Server) Run(ctx context.Context) error { return s.mixer.Run(ctx) }
+
+// View returns the newest view, or nil before the first.
+func (s *Server) View() *directory.View { return s.mixer.View() }
+
+// Reply spends block on message. It never blocks, and any goroutine may call it.
+// The block is gone whatever the outcome.
+func (s *Server) Reply(block *sphinx.Block, message []byte) error {
+	data, err := block.Reply(message)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.outbox) == maxOutbox {
+		s.counters.Drop(node.DropOverload)
+		return ErrOverload
+	}
+	s.outbox = append(s.outbox, outgoing{block.FirstHop(), data})
+	return nil
+}
+
+func (s *Server) tick(now time.Time) {
+	s.mu.Lock()
+	batch := s.outbox
+	s.outbox = s.spare
+	s.mu.Unlock()
+	for _, o := range batch {
+		// A zero first hop would mean this node itself, and the source chose it.
+		if !s.mixer.IsNext(o.to.Node) {
+			s.counters.Drop(node.DropRoute)
+			continue
+		}
+		s.packet = node.Packet{To: o.to, Arrived: now, Due: now, Data: *o.data}
+		s.mixer.Send(&s.packet)
+	}
+	clear(batch)
+	s.spare = batch[:0]
+}
+
+func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
+	if r.Kind != sphinx.KindMessage {
+		s.counters.Drop(node.DropRoute)
+		return
+	}
+	p.To, p.Due = sphinx.Ref{}, p.Arrived
+	copy(p.Data[:], r.Payload)
+	s.mixer.Hold(p)
+}
