@@ -64,7 +64,7 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 	g := &gateway{counters: n.Counters, now: time.Now(), room: maxSources(), mailboxes: make(map[sphinx.Mailbox]*source)}
 	g.mixer, err = mix.New(n, mix.Role{
 		Name:      "gateway",
-		Tiers:     []int{directory.TierGateway},
+		Tiers:     []int{directory.GatewayTier},
 		MaxTick:   maxTick,
 		Unwrapped: g.unwrapped,
 		Deliver:   g.deliver,
@@ -78,14 +78,28 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 	return g.mixer.Run(ctx)
 }
 
-// unwrapped forwards what is not a reply, because relays' loops pass this way.
 func (g *gateway) unwrapped(p *node.Packet, r *sphinx.Result) {
-	if r.Kind != sphinx.KindReply {
+	switch r.Kind {
+	case sphinx.KindReply:
+		p.To, p.Mailbox, p.Label, p.Due = sphinx.Ref{}, r.Mailbox, r.Label, p.Arrived
+		copy(p.Data[:], r.Payload)
+		g.mixer.Send(p)
+	case sphinx.KindMessage:
+		g.echo(p, r.Payload)
+	default: // a relay's loop
 		g.mixer.Forward(p, r)
+	}
+}
+
+// echo answers a ping: a message that is a block and what to send back on it.
+func (g *gateway) echo(p *node.Packet, message []byte) {
+	block := sphinx.Block(message)
+	reply, err := block.Reply(message[len(block):])
+	if err != nil || !g.mixer.IsNext(block.FirstHop().Node) {
+		g.counters.Drop(node.DropRoute)
 		return
 	}
-	p.To, p.Mailbox, p.Label, p.Due = sphinx.Ref{}, r.Mailbox, r.Label, p.Arrived
-	copy(p.Data[:], r.Payload)
+	p.To, p.Due, p.Data = block.FirstHop(), p.Arrived, *reply
 	g.mixer.Send(p)
 }
 

@@ -133,7 +133,7 @@ func (s *source) update(e *directory.Edition) {
 	if s.conn == nil || e == s.edition {
 		return
 	}
-	if s.conn.Send(mix.FrameDirectory, e.Since(s.edition)) != nil {
+	if update := e.Since(s.edition); len(update) > 0 && s.conn.Send(mix.FrameDirectory, update) != nil {
 		s.conn.Close()
 	}
 	s.edition = e

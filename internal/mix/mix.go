@@ -86,7 +86,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 	m := &Mixer{
 		node:      n,
 		role:      role,
-		tick:      min(max(time.Duration(network.Hold)/ticksPerHold, minTick), role.MaxTick),
+		tick:      min(max(network.Hold/ticksPerHold, minTick), role.MaxTick),
 		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped},
 		inlinks:   make(map[link.Key]*link.Conn),
 		outlinks:  make(map[sphinx.NodeID]*outlink),
@@ -105,6 +105,9 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 
 // View returns the newest view, or nil before the first.
 func (m *Mixer) View() *directory.View { return m.agent.View() }
+
+// Self returns this node's line of the roster.
+func (m *Mixer) Self() directory.Node { return m.self }
 
 // Run serves until ctx ends. Packets still held are then lost, as on any crash.
 func (m *Mixer) Run(ctx context.Context) (err error) {

@@ -34,10 +34,10 @@ var errUnexpected = errors.New("unexpected frame")
 
 // precedes reports whether a node of tier from may send to one of tier to.
 func precedes(from, to int) bool {
-	if from >= directory.TierGateway {
+	if from >= directory.GatewayTier {
 		return to == 0
 	}
-	return min(to, directory.TierGateway) == from+1
+	return min(to, directory.GatewayTier) == from+1
 }
 
 // An outlink is the link to one node of the next tier.
@@ -209,16 +209,6 @@ func (in *inlink) Closed(why error) {
 	if in.m.inlinks[in.conn.Peer()] == in.conn {
 		delete(in.m.inlinks, in.conn.Peer())
 	}
-}
-
-// Self returns this node with the key that senders use now, if it is working.
-func (m *Mixer) Self() (ref sphinx.Ref, tier int, ok bool) {
-	for _, ref := range m.view.Nodes(m.self.Tier) {
-		if ref.Node == m.self.ID {
-			return ref, m.self.Tier, true
-		}
-	}
-	return ref, 0, false
 }
 
 // IsNext reports whether id is a listed node of the next tier.

@@ -43,14 +43,14 @@ func DrawHold(mean time.Duration) time.Duration {
 // the tiers, and ends at last. Relays hold; a gateway on the way does not.
 func DrawPath(v *directory.View, first int, last sphinx.Ref) (path sphinx.Path, err error) {
 	for i := range len(path) - 1 {
-		tier := (first + i) % (directory.TierGateway + 1)
+		tier := (first + i) % (directory.GatewayTier + 1)
 		nodes := v.Nodes(tier)
 		if len(nodes) == 0 {
 			return path, ErrNoPath
 		}
 		ref := nodes[Rand.IntN(len(nodes))]
 		path[i] = sphinx.Hop{Ref: ref, Key: v.PublicKey(ref)}
-		if tier != directory.TierGateway {
+		if tier != directory.GatewayTier {
 			path[i].Hold = DrawHold(v.Hold())
 		}
 	}

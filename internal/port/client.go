@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ type ClientConfig struct {
 	Service [32]byte // whose intake nodes Send reaches
 
 	// Gateways is the choice that OnGateways last reported, if any.
-	Gateways []link.Key
+	Gateways []directory.Peer
 
 	// Padded makes each gateway send four frames a second, replies or padding.
 	Padded bool
@@ -44,7 +45,7 @@ type ClientConfig struct {
 	// OnLink is told when a link to a gateway comes up or goes down.
 	OnLink func(up bool)
 	// OnGateways is told of a new choice of gateways, which is to be saved.
-	OnGateways func([]link.Key)
+	OnGateways func([]directory.Peer)
 }
 
 // A Mailbox is a place where a source can be sent replies.
@@ -107,36 +108,41 @@ func working(v *directory.View, gateway link.Key) (sphinx.Ref, bool) {
 	if v == nil {
 		return sphinx.Ref{}, false
 	}
-	if n, ok := v.Lookup(gateway); ok {
-		for _, ref := range v.Nodes(directory.TierGateway) {
-			if ref.Node == n.ID {
-				return ref, true
-			}
-		}
-	}
-	return sphinx.Ref{}, false
+	n, ok := v.Lookup(gateway)
+	ref, _ := v.Ref(n.ID)
+	return ref, ok && n.Tier == directory.GatewayTier && v.Accepts(ref)
 }
 
 // Send sends message to a random intake node of the service, over a fresh path.
 // It never blocks. An error means only that this packet is lost.
-func (c *Client) Send(message []byte) error {
-	return c.send(func(path sphinx.Path) (*sphinx.Packet, error) { return sphinx.NewPacket(path, message) })
-}
+func (c *Client) Send(message []byte) error { return c.send(c.intakes, carrying(message)) }
 
 // SendCover is Send with nothing to say, which only the intake node can tell.
-func (c *Client) SendCover() error { return c.send(sphinx.NewCover) }
+func (c *Client) SendCover() error { return c.send(c.intakes, sphinx.NewCover) }
 
-func (c *Client) send(wrap func(sphinx.Path) (*sphinx.Packet, error)) error {
+// Ping asks a random gateway, reached like a service, to send message back on block.
+func (c *Client) Ping(block *sphinx.Block, message []byte) error {
+	gateways := func(v *directory.View) []sphinx.Ref { return v.Nodes(directory.GatewayTier) }
+	return c.send(gateways, carrying(slices.Concat(block[:], message)))
+}
+
+func (c *Client) intakes(v *directory.View) []sphinx.Ref { return v.Intakes(c.cfg.Service) }
+
+func carrying(message []byte) func(sphinx.Path) (*sphinx.Packet, error) {
+	return func(path sphinx.Path) (*sphinx.Packet, error) { return sphinx.NewPacket(path, message) }
+}
+
+func (c *Client) send(lastHops func(*directory.View) []sphinx.Ref, wrap func(sphinx.Path) (*sphinx.Packet, error)) error {
 	v := c.View()
 	line := c.pickLine(v, time.Now())
 	if v == nil || line == nil {
 		return ErrOffline
 	}
-	intakes := v.Intakes(c.cfg.Service)
-	if len(intakes) == 0 {
+	last := lastHops(v)
+	if len(last) == 0 {
 		return ErrNoService
 	}
-	path, err := mix.DrawPath(v, 0, intakes[mix.Rand.IntN(len(intakes))])
+	path, err := mix.DrawPath(v, 0, last[mix.Rand.IntN(len(last))])
 	if err != nil {
 		return err
 	}
@@ -145,15 +151,6 @@ func (c *Client) send(wrap func(sphinx.Path) (*sphinx.Packet, error)) error {
 		return err
 	}
 	return line.Send(path[0].Ref, p)
-}
-
-// SendPacket sends a packet that the caller has made. It never blocks.
-func (c *Client) SendPacket(to sphinx.Ref, p *sphinx.Packet) error {
-	line := c.pickLine(c.View(), time.Now())
-	if line == nil {
-		return ErrOffline
-	}
-	return line.Send(to, p)
 }
 
 // pickLine returns a link at random, to a gateway in the view if there is one.

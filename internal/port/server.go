@@ -59,7 +59,7 @@ func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
 	var err error
 	s.mixer, err = mix.New(n, mix.Role{
 		Name:      "intake",
-		Tiers:     []int{directory.TierIntake},
+		Tiers:     []int{directory.IntakeTier},
 		MaxTick:   serverTick,
 		Unwrapped: s.unwrapped,
 		Deliver:   func(p *node.Packet) { cfg.OnMessage(p.Data[:sphinx.PayloadSize]) },

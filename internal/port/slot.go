@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
 )
 
@@ -47,8 +46,8 @@ type slot struct {
 
 // chooseGateways fills the slots, with the saved choice first.
 func (c *Client) chooseGateways() {
-	for _, peer := range c.cfg.Network.Gateways {
-		if slices.Contains(c.cfg.Gateways, peer.Identity) && len(c.slots) < guards {
+	for _, peer := range c.cfg.Gateways {
+		if !c.uses(peer) && len(c.slots) < guards {
 			c.slots = append(c.slots, &slot{c: c, gateway: peer, proven: true, downSince: time.Now()})
 		}
 	}
@@ -61,31 +60,31 @@ func (c *Client) chooseGateways() {
 	}
 }
 
-// spare draws a gateway that no slot has, and that works if a view says which do.
+// spares returns the gateways that no slot has: the view's working ones, or the
+// network file's if there is no view or it has none.
+func (c *Client) spares(v *directory.View) (peers []directory.Peer, working bool) {
+	if v != nil {
+		for _, ref := range v.Nodes(directory.GatewayTier) {
+			n, _ := v.Node(ref.Node)
+			peers = append(peers, directory.Peer{Address: n.Address, Identity: n.Identity})
+		}
+	}
+	if peers = slices.DeleteFunc(peers, c.uses); len(peers) > 0 {
+		return peers, true
+	}
+	return slices.DeleteFunc(slices.Clone(c.cfg.Network.Gateways), c.uses), false
+}
+
 func (c *Client) spare() (directory.Peer, bool) {
-	v := c.View()
-	var best []directory.Peer
-	var rest []directory.Peer
-	for _, peer := range c.cfg.Network.Gateways {
-		if c.uses(peer) {
-			continue
-		}
-		if _, ok := working(v, peer.Identity); ok {
-			best = append(best, peer)
-		}
-		rest = append(rest, peer)
-	}
-	if len(best) == 0 {
-		best = rest
-	}
-	if len(best) == 0 {
+	peers, _ := c.spares(c.View())
+	if len(peers) == 0 {
 		return directory.Peer{}, false
 	}
-	return best[mix.Rand.IntN(len(best))], true
+	return peers[mix.Rand.IntN(len(peers))], true
 }
 
 func (c *Client) uses(peer directory.Peer) bool {
-	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.gateway == peer })
+	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.gateway.Identity == peer.Identity })
 }
 
 func (s *slot) run(ctx context.Context) {
@@ -141,11 +140,11 @@ func (s *slot) dial(ctx context.Context, gateway directory.Peer) *Line {
 		line.Close()
 		return nil
 	}
-	var choice []link.Key
+	var choice []directory.Peer
 	if gateway != s.gateway || !s.proven {
 		s.gateway, s.proven, s.downSince = gateway, true, time.Now()
 		for _, s := range c.slots {
-			choice = append(choice, s.gateway.Identity)
+			choice = append(choice, s.gateway)
 		}
 	}
 	s.line, s.stream, s.heard, s.pinged = line, c.follower.NewStream(), time.Now(), false
@@ -212,7 +211,7 @@ func (s *slot) receive(line *Line) error {
 // reports whether the link is still up.
 func (s *slot) review(v *directory.View, now time.Time) bool {
 	_, listed := working(v, s.gateway.Identity)
-	withholds := s.line != nil && s.stream.Behind(now)
+	withholds := s.line != nil && s.stream.Behind()
 	if listed && s.line != nil && !withholds {
 		s.downSince = time.Time{}
 	} else if s.downSince.IsZero() {
@@ -242,10 +241,8 @@ func (s *slot) evicted(v *directory.View, now time.Time) bool {
 	if _, listed := working(v, s.gateway.Identity); listed || !s.overdue(now) {
 		return false
 	}
-	return slices.ContainsFunc(s.c.cfg.Network.Gateways, func(peer directory.Peer) bool {
-		_, listed := working(v, peer.Identity)
-		return listed && !s.c.uses(peer)
-	})
+	_, working := s.c.spares(v)
+	return working
 }
 
 // probe queues a ping, if one is due, to go in the same write as a packet.

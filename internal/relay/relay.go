@@ -86,12 +86,12 @@ func (r *relay) loopsDue(now time.Time, hold time.Duration) (n int) {
 // loop sends cover round the tiers and back to this relay. It is first held here
 // like any other packet.
 func (r *relay) loop(now time.Time) {
-	self, tier, ok := r.mixer.Self()
-	if !ok {
+	v, self := r.mixer.View(), r.mixer.Self()
+	ref, listed := v.Ref(self.ID)
+	if !listed {
 		return
 	}
-	v := r.mixer.View()
-	path, err := mix.DrawPath(v, tier+1, self)
+	path, err := mix.DrawPath(v, self.Tier+1, ref)
 	if err != nil {
 		return
 	}
