@@ -1,0 +1,200 @@
+package session
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+
+	"example.org/wick/internal/supply"
+	"example.org/wick/internal/wire"
+)
+
+// The handshake is two HPKE (RFC 9180) encapsulations, in the pattern of Noise NK with KEMs:
+//
+//	hello    to the service's X25519 key: a secret, a one-time X-Wing key, and blocks
+//	welcome  to that X-Wing key (ML-KEM-768 and X25519), with the secret as its context
+//
+// Only the service can read the secret, which authenticates it. The session's keys are exported
+// from the second, so they need the one-time key, which is never saved, to be broken both ways.
+
+const (
+	helloContext   = "wick 1 hello"
+	welcomeContext = "wick 1 welcome"
+
+	helloEncSize   = 32
+	offerSize      = 1216
+	welcomeEncSize = 1120
+	// helloRoom is what a hello has left for its supply.
+	helloRoom = bodyRoom - helloEncSize - len(key{}) - offerSize - 64
+	// verdictCopies is how many of a hello's blocks are used to turn it away.
+	verdictCopies = 4
+	// MaxWork bounds the leading zero bits that a service may demand: about a minute of one core.
+	MaxWork = 28
+)
+
+// keys are a session's keys, one for each direction.
+type keys struct{ forward, reply key }
+
+func exportKeys(context interface {
+	Export(string, int) ([]byte, error)
+}) (k keys, err error) {
+	secret, err := context.Export("keys", 2*len(key{}))
+	k.parse(wire.NewReader(secret))
+	return k, err
+}
+
+func (k *keys) append(b []byte) []byte { return append(append(b, k.forward[:]...), k.reply[:]...) }
+
+func (k *keys) parse(r *wire.Reader) {
+	r.Fill(k.forward[:])
+	r.Fill(k.reply[:])
+}
+
+// check tells two sets of keys apart, and gives away nothing of them.
+func (k *keys) check() []byte {
+	sum := sha256.Sum256(k.append([]byte("wick 1 check")))
+	return sum[:16]
+}
+
+// nameOf returns the ID of the session that an offer opens. Nobody can choose another's.
+func nameOf(secret *key, offer []byte) ID {
+	sum := sha256.Sum256(append(append([]byte("wick 1 session"), secret[:]...), offer...))
+	return ID(sum[:])
+}
+
+// A Puzzle is a proof of work that a service under pressure demands before it opens a session.
+type Puzzle struct {
+	ID        ID
+	Challenge uint64 // the service's own, so that the work cannot be done in advance
+	Bits      int
+}
+
+// Work returns how many bits of work a nonce proves. It solves the puzzle if that is at least Bits.
+func (p *Puzzle) Work(nonce uint64) int {
+	var in [len(ID{}) + 16]byte
+	copy(in[:], p.ID[:])
+	binary.BigEndian.PutUint64(in[len(ID{}):], p.Challenge)
+	binary.BigEndian.PutUint64(in[len(ID{})+8:], nonce)
+	sum := sha256.Sum256(in[:])
+	return bits.LeadingZeros64(binary.BigEndian.Uint64(sum[:]))
+}
+
+// A Hello asks for a new session, or, as a knock, whether the service still has an old one.
+type Hello struct {
+	ID ID
+	// Knock says that the source already has the session's keys.
+	Knock bool
+	// Challenge and Nonce answer a [Puzzle], if the source has been given one.
+	Challenge, Nonce uint64
+
+	secret key
+	offer  []byte // the one-time public key; in a knock, the keys' check
+	life   life
+	supply supply.Supply
+}
+
+func (h *Hello) seal(service *ecdh.PublicKey) ([]byte, error) {
+	plain := append(wire.AppendFlags(nil, h.Knock), h.secret[:]...)
+	plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(plain, h.Challenge), h.Nonce)
+	plain = h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
+	to, err := hpke.NewDHKEMPublicKey(service)
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := hpke.Seal(to, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), append([]byte(helloContext), h.ID[:]...), plain)
+	return append(envelop(kindHello, h.ID, len(sealed)), sealed...), err
+}
+
+// ParseHello opens a hello with the service's key, which [hpke.NewDHKEMPrivateKey] makes of an
+// X25519 key. Give it to the session if there is one. If not, give it to [Accept], or answer it
+// with one of its own methods, which keep no state.
+func ParseHello(service hpke.PrivateKey, message []byte) (*Hello, error) {
+	kind, id, sealed, ok := unwrap(message)
+	if !ok || kind != kindHello {
+		return nil, ErrForged
+	}
+	plain, err := hpke.Open(service, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), append([]byte(helloContext), id[:]...), sealed)
+	if err != nil {
+		return nil, ErrForged
+	}
+	return parseHello(id, plain)
+}
+
+func parseHello(id ID, plain []byte) (*Hello, error) {
+	var work [16]byte
+	h, r := &Hello{ID: id}, wire.NewReader(plain)
+	r.Flags(&h.Knock)
+	r.Fill(h.secret[:])
+	r.Fill(work[:])
+	h.Challenge, h.Nonce = binary.BigEndian.Uint64(work[:]), binary.BigEndian.Uint64(work[8:])
+	h.offer, h.life = r.Blob(), life(r.Uint32())
+	h.supply.Parse(r)
+	if r.Err() != nil || !h.Knock && nameOf(&h.secret, h.offer) != id {
+		return nil, ErrForged
+	}
+	return h, nil
+}
+
+// Work returns the bits of work that the hello proves, for its own Challenge.
+func (h *Hello) Work() int { return (&Puzzle{ID: h.ID, Challenge: h.Challenge}).Work(h.Nonce) }
+
+// Refuse returns the replies that say that the service is full.
+func (h *Hello) Refuse() []Reply { return h.verdict(Refused, Puzzle{}) }
+
+// Disown returns the replies that tell a knock that the service has no such session. Only the
+// session's present owner can know that, so they must wait for the fence.
+func (h *Hello) Disown() []Reply { return h.verdict(Unknown, Puzzle{}) }
+
+// Demand returns the replies that ask for a proof of work.
+func (h *Hello) Demand(challenge uint64, bits int) []Reply {
+	return h.verdict(Running, Puzzle{Challenge: challenge, Bits: min(bits, MaxWork)})
+}
+
+func (h *Hello) verdict(cause Cause, puzzle Puzzle) []Reply {
+	plain := wire.AppendUints(binary.BigEndian.AppendUint64(nil, puzzle.Challenge), uint64(cause), uint64(puzzle.Bits))
+	return answer(&h.supply, func() []byte { return h.secret.seal(kindVerdict, h.ID, nil, plain) })
+}
+
+func parseVerdict(secret *key, id ID, sealed []byte) (Cause, Puzzle, error) {
+	var challenge [8]byte
+	r := secret.open(kindVerdict, sealed)
+	r.Fill(challenge[:])
+	cause := Cause(r.Int(int(Refused)))
+	r.Require(cause == Running || cause >= Unknown)
+	puzzle := Puzzle{id, binary.BigEndian.Uint64(challenge[:]), r.Int(MaxWork)}
+	return cause, puzzle, r.Err()
+}
+
+// answer replies on the blocks of a supply that no stock has taken. The Sphinx replay filter sees
+// to it that a packet, and so its blocks, comes here only once.
+func answer(s *supply.Supply, message func() []byte) (replies []Reply) {
+	for _, block := range s.Blocks[:min(len(s.Blocks), verdictCopies)] {
+		replies = append(replies, Reply{block, message()})
+	}
+	return replies
+}
+
+// welcome makes the session's keys, and returns what the source needs to make them too.
+func (h *Hello) welcome() (enc []byte, k keys, err error) {
+	offer, err := hpke.MLKEM768X25519().NewPublicKey(h.offer)
+	if err != nil {
+		return nil, k, ErrForged
+	}
+	enc, sender, err := hpke.NewSender(offer, hpke.HKDFSHA256(), hpke.ExportOnly(), append([]byte(welcomeContext), h.secret[:]...))
+	if err != nil {
+		return nil, k, ErrForged
+	}
+	k, err = exportKeys(sender)
+	return enc, k, err
+}
+
+// welcomed is the source's half of welcome.
+func welcomed(offer hpke.PrivateKey, secret *key, enc []byte) (keys, error) {
+	recipient, err := hpke.NewRecipient(enc, offer, hpke.HKDFSHA256(), hpke.ExportOnly(), append([]byte(welcomeContext), secret[:]...))
+	if err != nil {
+		return keys{}, ErrForged
+	}
+	return exportKeys(recipient)
+}

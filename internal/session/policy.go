@@ -1,0 +1,103 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"example.org/wick/internal/stream"
+)
+
+// The chance that a round leaves something short. journal/redundancy.md has the measurements.
+const (
+	// missUrgent looks needlessly small, but copies also race: the reply waits only for the
+	// fastest that arrives.
+	missUrgent = 0.001
+	// missSourceUrgent is larger because a source's copies leave one slot at a time, and do not race.
+	missSourceUrgent = 0.004
+	missLast         = 0.02
+	missNote         = 0.03
+	// missSteady is large because a repair costs nothing while there is more to send meanwhile.
+	missSteady = 0.2
+
+	// minCopies is the fewest packets that carry anything, however clean the network.
+	minCopies = 2
+	// maxLoss keeps the arithmetic finite.
+	maxLoss = 0.85
+	// slack is what an answer may spend waiting for a slot, or for other answers to join it.
+	slack = time.Second
+)
+
+// packets returns how many to send so that need of them arrive, but for a chance of miss. It is
+// fractional, so that the cost follows the loss smoothly.
+func packets(need int, loss, miss float64) float64 {
+	loss = min(loss, maxLoss)
+	if loss <= 0 {
+		return float64(max(need, minCopies))
+	}
+	// short is the chance that fewer than need of n arrive; next, that the need-th is number n+1.
+	n, short := need, 1-math.Pow(1-loss, float64(need))
+	next, before := float64(need)*loss*(1-short), 1.0
+	for ; short > miss; n++ {
+		before, short = short, short-next
+		next *= float64(n+1) / float64(n+2-need) * loss
+	}
+	over := math.Log(miss/max(short, 1e-12)) / math.Log(before/max(short, 1e-12))
+	return max(float64(n)-over, float64(need), minCopies)
+}
+
+func missFor(kind stream.Kind, urgent float64) float64 {
+	return [...]float64{stream.Urgent: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[kind]
+}
+
+// patience decides when to try again. It is the part of a [stream.Policy] that both ends share.
+type patience struct {
+	loss      float64
+	roundTrip time.Duration
+	heard     time.Time
+	longest   time.Duration
+}
+
+// Retry waits longer for what was well protected, since then a late answer is likelier than a
+// loss. It also waits as long again as the other end has been silent, which doubles the wait each
+// round, and which any word from the other end undoes at once.
+func (p patience) Retry(first, last time.Time, copies float64) time.Time {
+	wait := p.roundTrip*5/4 + slack
+	if math.Pow(p.loss, copies) < missLast {
+		wait = 2*p.roundTrip + slack
+	}
+	return last.Add(max(wait, min(last.Sub(latest(first, p.heard)), p.longest)))
+}
+
+// sourcePolicy spends slots, which are cheap: most would be cover otherwise.
+type sourcePolicy struct{ patience }
+
+func (p sourcePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
+	n := packets(need, p.loss, missFor(kind, missSourceUrgent))
+	return n, n
+}
+
+// intakePolicy spends blocks, which are scarce.
+type intakePolicy struct {
+	patience
+	fixed int     // blocks for each reply, or zero
+	stock int     // blocks in hand
+	rapid bool    // messages are following each other so closely that the next will mend this one
+	round float64 // in [-0.5, 0.5), so that fractions of a packet come out right on average
+}
+
+func (p intakePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
+	if p.fixed > 0 {
+		return float64(p.fixed * need), float64(p.fixed * need)
+	}
+	want = max(packets(need, p.loss, missFor(kind, Tune.Miss))+p.round, minCopies)
+	must = want
+	if p.rapid && need == 1 {
+		must = want * Tune.Rapid
+	}
+	// A burst must not empty the stock before a refill can arrive, so no one message takes more
+	// than a share of it. The rest follows if blocks do.
+	must = min(must, float64(p.stock)/Tune.Share)
+	return max(must, min(want, float64(minCopies*need))), want
+}
+
+var Tune = struct{ Rapid, Share, Gap, Wait, Floor, Miss float64 }{0.55, 5, 0.9, 0.45, 4, 0.001}

@@ -1,0 +1,466 @@
+package session
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	cryptorand "crypto/rand"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
+	"example.org/wick/internal/wire"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// talkingFor is how long after its last bytes a session counts as in conversation.
+	talkingFor = 20 * time.Second
+	// ProbeEvery bounds the time between a quiet source's probes. Nothing else rescues an intake
+	// that ran dry with none of its replies arriving and no change in the view.
+	ProbeEvery = 90 * time.Second
+	// sourcePatience bounds the wait between tries at a silent intake, in round trips.
+	sourcePatience = 4
+	// helloBlocks is enough for one welcome, and for another if that is lost.
+	helloBlocks = 8
+	// fullSupply is about how many blocks one packet refills.
+	fullSupply = bodyRoom / sphinx.BlockSize
+)
+
+// SourceConfig is what a source is made of.
+type SourceConfig struct {
+	// Service is the X25519 key in the service's address.
+	Service *ecdh.PublicKey
+	// Constant asks for slots on a fixed clock, whatever there is to send.
+	Constant bool
+	// Trace asks for Events.
+	Trace bool
+	// Mint and Rand are for simulations. Left nil, they are the real thing.
+	Mint supply.Mint
+	Rand *rand.ChaCha8
+}
+
+// A Source is the source's end of one session.
+type Source struct {
+	end
+	service  *ecdh.PublicKey
+	supplier *supply.Supplier
+	pacer    pacer
+	crowding congestion
+
+	net       supply.Network // nil until the first SetNetwork
+	mailboxes []supply.Mailbox
+
+	secret    key
+	offer     hpke.PrivateKey // until the welcome
+	confirmed bool            // the intake has said that it has heard us use the keys
+	puzzle    *Puzzle         // to be solved before the next hello
+	work      struct{ challenge, nonce uint64 }
+
+	sent   uint64 // packets of this life, which numbers them
+	newest uint64 // the greatest number on a reply
+
+	// errand is the packets still owed to whatever the session as a whole has to say: a hello, its
+	// confirmation, or the end. errandAt is when to say it again.
+	errand   int
+	errandAt time.Time
+	receipts int // packets still owed to an acknowledgement
+	ackedAt  time.Time
+	talkedAt time.Time
+	askedAt  time.Time // of the first packet since the intake was heard that it must answer
+	knockAt  time.Time
+	probeAt  time.Time
+	wakeAt   time.Time
+}
+
+func newSource(now time.Time, config SourceConfig) *Source {
+	if config.Mint == nil {
+		config.Mint = supply.Sphinx{}
+	}
+	if config.Rand == nil {
+		var seed [32]byte
+		cryptorand.Read(seed[:])
+		config.Rand = rand.NewChaCha8(seed)
+	}
+	s := &Source{
+		end:      end{Streams: stream.New(stream.Source, pieceRoom), trace: config.Trace},
+		service:  config.Service,
+		supplier: supply.NewSupplier(config.Mint, config.Rand),
+		pacer:    pacer{rand: rand.New(config.Rand), constant: config.Constant},
+		crowding: congestion{ceiling: uploading},
+		talkedAt: now, // so that the stock fills at once
+	}
+	s.pacer.draw(now)
+	return s
+}
+
+// NewSource starts a new session. Nothing of it is saved until the service has answered, so its
+// streams are not to be used until it is Established.
+func NewSource(now time.Time, config SourceConfig) (*Source, error) {
+	s := newSource(now, config)
+	s.nextLife()
+	return s, s.startHandshake()
+}
+
+func (s *Source) startHandshake() (err error) {
+	cryptorand.Read(s.secret[:])
+	if s.offer, err = hpke.MLKEM768X25519().GenerateKey(); err == nil {
+		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes())
+	}
+	s.newest, s.errand, s.errandAt, s.puzzle = 0, 0, time.Time{}, nil
+	return err
+}
+
+// RestoreSource resumes a session from its saved entries, given in the order of their keys. It
+// starts a new life, which must be flushed and saved before anything can be sent.
+func RestoreSource(now time.Time, config SourceConfig, entries []Change) (*Source, error) {
+	s := newSource(now, config)
+	secrets := wire.NewReader(lookup(entries, keySecrets))
+	secrets.Fill(s.id[:])
+	secrets.Fill(s.secret[:])
+	s.keys.parse(secrets)
+	r := s.restore(entries)
+	if r.Flags(&s.confirmed); r.Err() != nil || secrets.Err() != nil {
+		return nil, ErrDamaged
+	}
+	s.nextLife()
+	s.dirty = true
+	return s, nil
+}
+
+func (s *Source) nextLife() {
+	s.life = (s.life/lifeSalt+1)*lifeSalt + life(s.pacer.rand.IntN(lifeSalt))
+}
+
+// Established reports whether both ends have the session. Until then its ID may change.
+func (s *Source) Established() bool { return s.confirmed }
+
+// Finished reports whether the session is over, and has nothing left to say.
+func (s *Source) Finished() bool { return s.cause != Running && s.peerEnded && s.receipts == 0 }
+
+// Stock returns how many working blocks the intake last said it held.
+func (s *Source) Stock() int { return s.supplier.Stock() }
+
+// CredentialBytes returns the memory held for opening replies.
+func (s *Source) CredentialBytes() int { return s.supplier.CredentialBytes() }
+
+// Silence returns how long the intake has owed an answer.
+func (s *Source) Silence(now time.Time) time.Duration {
+	if s.askedAt.IsZero() {
+		return 0
+	}
+	return now.Sub(s.askedAt)
+}
+
+// Puzzle returns the proof of work that the service wants, or nil. It can take a while to solve.
+func (s *Source) Puzzle() *Puzzle { return s.puzzle }
+
+// Solved takes the answer to what Puzzle returned.
+func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
+	if puzzle == s.puzzle {
+		s.work.challenge, s.work.nonce = puzzle.Challenge, nonce
+		s.puzzle, s.errandAt = nil, time.Time{}
+	}
+}
+
+// SetNetwork takes the present view, and the mailboxes at the gateways that are connected and in it.
+func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []supply.Mailbox) {
+	if net != s.net {
+		if s.net != nil && net.Digest() != s.net.Digest() && !s.askedAt.IsZero() {
+			s.askedAt = now // the silence may have had a cause that has now gone
+		}
+		s.supplier.SetNetwork(now, net, s.talking(now))
+	}
+	s.net, s.mailboxes = net, mailboxes
+}
+
+// Reconnected says that the source was cut off from all its gateways, and so has missed replies.
+// It must not be called for the loss of one: the renewal would tell the intake whose it was.
+func (s *Source) Reconnected(now time.Time) {
+	s.supplier.Renew(now, 0)
+	s.askedAt, s.talkedAt = time.Time{}, now
+}
+
+func (s *Source) talking(now time.Time) bool { return now.Sub(s.talkedAt) < talkingFor }
+
+// Receive takes a reply as the gateway delivered it.
+func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) error {
+	n, message, err := s.supplier.Open(label, payload)
+	if err != nil {
+		s.emit(Event{Kind: Unopened, Label: label})
+		return err
+	}
+	s.emit(Event{Kind: Opened, Label: label, Blocks: s.life.blocks(n)})
+	kind, id, sealed, ok := unwrap(message)
+	switch {
+	case !ok || id != s.id:
+		return ErrForged
+	case kind == kindVerdict:
+		return s.verdict(sealed)
+	case kind == kindWelcome && len(sealed) >= welcomeEncSize:
+		return s.welcomed(now, sealed[:welcomeEncSize], sealed[welcomeEncSize:])
+	case kind != kindReply || s.offer != nil:
+		return ErrForged
+	}
+	p, err := parseBody(s.keys.reply.open(kind, sealed), true)
+	if err != nil {
+		return err
+	}
+	if !s.confirmed {
+		s.confirmed, s.dirty, s.errand, s.errandAt = true, true, 0, time.Time{}
+	}
+	s.reply(now, p)
+	return nil
+}
+
+func (s *Source) verdict(sealed []byte) error {
+	cause, puzzle, err := parseVerdict(&s.secret, s.id, sealed)
+	switch opening := s.offer != nil; {
+	case err != nil:
+		return ErrForged
+	case cause == Unknown && s.confirmed:
+		s.finish(Unknown, true)
+	case cause == Unknown && !opening:
+		return s.startHandshake()
+	case cause == Refused && opening:
+		s.finish(Refused, true)
+	case cause == Running && opening && s.puzzle == nil:
+		if puzzle.Challenge != s.work.challenge || puzzle.Work(s.work.nonce) < puzzle.Bits {
+			s.puzzle = &puzzle
+		}
+	}
+	return nil
+}
+
+func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
+	k := s.keys
+	if s.offer != nil {
+		if k, err = welcomed(s.offer, &s.secret, enc); err != nil {
+			return err
+		}
+	}
+	p, err := parseBody(k.reply.open(kindWelcome, sealed), true)
+	if err != nil || s.cause != Running {
+		return err
+	}
+	if s.offer != nil {
+		s.keys, s.offer, s.puzzle, s.errand, s.errandAt = k, nil, nil, 0, time.Time{}
+		secrets := k.append(append(s.id[:], s.secret[:]...))
+		s.changes, s.dirty = append(s.changes, Change{Key: keySecrets, Value: secrets}), true
+	}
+	s.reply(now, p)
+	return nil
+}
+
+// reply takes an authentic reply.
+func (s *Source) reply(now time.Time, p *body) {
+	if p.life != s.life {
+		s.finish(Superseded, true)
+		return
+	}
+	newest, wasRunning := p.number > s.newest, s.cause == Running
+	if newest {
+		s.newest = p.number
+		gone, sent := s.supplier.Observe(now, &p.snapshot)
+		s.emitBlocks(Gone, gone)
+		s.measure(now, s.net, sent)
+		s.crowding.observe(now, &s.pacer, p.count, s.net.Loss(), 6*s.net.Hold()+slack)
+	}
+	s.askedAt = time.Time{}
+	news := s.receive(now, s.net, p, newest, false)
+	if news.Interactive || news.Bulk {
+		s.talkedAt = now
+	}
+	// The copies of one reply arrive over a round trip or so, and one receipt answers them all.
+	if news.Interactive || news.Bulk || news.Changed || p.ask && (wasRunning != (s.cause == Running) || now.Sub(s.ackedAt) > s.expected(s.net)) {
+		s.receipts, s.ackedAt = s.copies(), now
+	}
+}
+
+// copies returns how many packets carry something that is small and not urgent.
+func (s *Source) copies() int { return int(math.Ceil(packets(1, s.net.Loss(), missNote))) }
+
+// Flush returns what is to be saved, and adjusts the pace to what there is to send.
+func (s *Source) Flush(now time.Time) *Batch {
+	s.settle()
+	s.plan(now)
+	if s.offer != nil {
+		s.dirty = false // there is nothing to resume yet
+	}
+	return s.batch(func(b []byte) []byte { return wire.AppendFlags(b, s.confirmed) })
+}
+
+// Deadline returns when Flush should next be called, if nothing happens before, or zero.
+func (s *Source) Deadline() time.Time { return s.wakeAt }
+
+// NextSlot returns when Slot should next be called. Any Flush can move it.
+func (s *Source) NextSlot() time.Time { return s.pacer.next }
+
+// An agenda is what the source has to send.
+type agenda struct {
+	streams stream.Backlog
+	need    supply.Need
+}
+
+// plan works out the agenda, and sets the pace and the next deadline by it.
+func (s *Source) plan(now time.Time) (a agenda) {
+	s.wakeAt = time.Time{}
+	if !supply.Passable(s.net) || len(s.mailboxes) == 0 {
+		s.pacer.pace(now, 0, uploading)
+		return a
+	}
+	roundTrip := s.expected(s.net)
+	policy := sourcePolicy{patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip}}
+	conditions := supply.Conditions{RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now)}
+
+	if s.cause == Running && !s.confirmed && s.puzzle == nil || s.cause != Running && !s.peerEnded {
+		if s.errand == 0 && !now.Before(s.errandAt) {
+			s.errand = s.copies()
+		}
+		if s.errand == 0 {
+			s.wakeAt = s.errandAt
+		}
+	} else {
+		s.errand = 0
+	}
+	if s.cause == Running && s.offer == nil {
+		a.streams = s.Streams.Plan(now, policy)
+		a.need = s.supplier.Need(now, conditions)
+		s.wakeAt = earliest(s.wakeAt, s.Streams.Retry(policy), s.supplier.Changes(conditions))
+		if s.receipts == 0 && s.Streams.Widened() {
+			s.receipts = s.copies()
+		}
+	}
+
+	backlog := max(a.streams.Want+a.streams.Bulk, float64(s.errand), float64(s.receipts))
+	if a.need.Urgent {
+		backlog = max(backlog, math.Ceil(float64(a.need.Blocks)/float64(fullSupply)))
+	}
+	ceiling := s.crowding.limit(now)
+	if conditions.Silence > 4*roundTrip+2*receiptEvery {
+		ceiling = talking // nobody is listening
+	}
+	s.pacer.pace(now, backlog, ceiling)
+	return a
+}
+
+// Slot uses the slot that is due. It returns the message to send in it, or nil for cover. Flush
+// afterwards, for the events.
+func (s *Source) Slot(now time.Time) []byte {
+	s.pacer.pass(now)
+	if s.dirty || s.Streams.Dirty() || !supply.Passable(s.net) || len(s.mailboxes) == 0 {
+		return nil
+	}
+	a := s.plan(now)
+	if s.errand > 0 {
+		s.errand--
+		s.errandAt = now.Add(min(max(s.expected(s.net)*5/4+slack, s.Silence(now)/2), sourcePatience*s.expected(s.net)))
+		if s.offer != nil {
+			return s.hello(now)
+		}
+		if s.knockDue(now) {
+			return s.hello(now)
+		}
+		return s.forward(now, a, true)
+	}
+	probe := s.cause == Running && s.confirmed && !now.Before(s.probeAt)
+	switch idle := a == (agenda{}) && s.receipts == 0; {
+	case idle && !probe:
+		return nil
+	case s.knockDue(now):
+		return s.hello(now)
+	}
+	return s.forward(now, a, false)
+}
+
+// knockDue reports whether to ask if the service still has the session: without its keys, it
+// could neither read our packets nor say so.
+func (s *Source) knockDue(now time.Time) bool {
+	if s.Silence(now) < 3*s.expected(s.net) || now.Before(s.knockAt) {
+		return false
+	}
+	s.knockAt = now.Add(min(max(s.expected(s.net), s.Silence(now)/4), ProbeEvery))
+	return true
+}
+
+func (s *Source) issue(now time.Time, count, room int, probe bool) *supply.Supply {
+	fresh, issued := s.supplier.Issue(now, count, room, probe, s.mailboxes)
+	for _, block := range issued {
+		if s.trace {
+			s.emit(Event{Kind: Issued, Blocks: s.life.blocks(block.Number), Issued: block})
+		}
+	}
+	return fresh
+}
+
+func (s *Source) asked(now time.Time) {
+	if s.askedAt.IsZero() {
+		s.askedAt = now
+	}
+}
+
+// hello returns a hello, or once there are keys a knock.
+func (s *Source) hello(now time.Time) []byte {
+	h := Hello{ID: s.id, Knock: s.offer == nil, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
+	count := helloBlocks
+	if h.Knock {
+		h.offer, count = s.keys.check(), verdictCopies
+	} else {
+		h.offer = s.offer.PublicKey().Bytes()
+	}
+	fresh := s.issue(now, count, helloRoom, h.Knock)
+	if fresh == nil {
+		return nil
+	}
+	h.supply = *fresh
+	s.asked(now)
+	message, err := h.seal(s.service)
+	if err != nil {
+		return nil // the service's key has low order, and no hello will ever be answered
+	}
+	return message
+}
+
+// forward returns a packet under the session's keys.
+func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
+	s.sent++
+	p := body{ask: ask, cause: s.cause, life: s.life, number: s.sent}
+	if a.need.Most > 0 {
+		a.need.Blocks = min(a.need.Blocks, a.need.Most)
+	}
+	probe := a == (agenda{}) && s.receipts == 0 && !ask
+	if probe || ask && s.cause != Running {
+		a.need = supply.Probe()
+	}
+
+	// A message gets the room that it needs, and the supply what is left, but for every third
+	// packet. Bulk comes after both, so an upload never starves its own session's chat.
+	var frames []byte
+	var load stream.Load
+	room := bodyRoom - maxBodyHeader
+	messageFirst := a.streams.Want > 0 && s.sent%3 != 0
+	if messageFirst {
+		frames, load = s.Streams.Fill(nil, now, stream.Order{Room: room, Worth: 1})
+	}
+	if a.need.Blocks > 0 {
+		const reports = 64 // room for a few streams' acknowledgements
+		p.supply = s.issue(now, a.need.Blocks, room-max(len(frames), reports), probe)
+	}
+	p.ask = p.ask || load.Ask
+	plain := append(p.appendHeader(make([]byte, 0, bodyRoom), false), frames...)
+	if !messageFirst {
+		plain, load = s.fill(plain, now, stream.Order{Room: bodyRoom - len(plain), Worth: 1, Bulk: true})
+	}
+
+	if load.Data {
+		s.talkedAt = now
+		s.crowding.sent(now, s.sent)
+	}
+	if ask || load.Ask || p.supply != nil && !probe {
+		s.asked(now)
+	}
+	s.receipts = max(s.receipts-1, 0)
+	s.probeAt = now.Add(ProbeEvery/3 + time.Duration(s.pacer.rand.Int64N(int64(ProbeEvery*2/3))))
+	return s.keys.forward.seal(kindForward, s.id, nil, plain)
+}

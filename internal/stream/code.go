@@ -1,0 +1,80 @@
+package stream
+
+import (
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+)
+
+const (
+	// maxNeed bounds the symbols that a piece is cut into. At 32, luck evens out to about a tenth,
+	// and decoding is still cheap.
+	maxNeed = 32
+	// symbols is how many different ones a piece has. Any need of them rebuild it.
+	symbols = 256
+)
+
+// codes holds a systematic Reed-Solomon code for each need, made when first used.
+var codes [maxNeed + 1]struct {
+	once sync.Once
+	reedsolomon.Encoder
+}
+
+func code(need int) reedsolomon.Encoder {
+	c := &codes[need]
+	c.once.Do(func() {
+		// New fails only for counts that the constants above rule out. The inversion cache is off
+		// because it grows with every pattern of loss that a sender cares to show it.
+		c.Encoder, _ = reedsolomon.New(need, symbols-need, reedsolomon.WithCauchyMatrix(),
+			reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
+	})
+	return c.Encoder
+}
+
+func symbolSize(length, need int) int { return (length + need - 1) / need }
+
+// encode returns one symbol of data.
+func encode(data []byte, need, index int) []byte {
+	if need == 1 {
+		return data
+	}
+	size := symbolSize(len(data), need)
+	shards := make([][]byte, symbols)
+	for i := range need {
+		shards[i] = data[min(i*size, len(data)):min((i+1)*size, len(data))]
+		if short := size - len(shards[i]); short > 0 {
+			shards[i] = append(append([]byte(nil), shards[i]...), make([]byte, short)...)
+		}
+	}
+	if index >= need {
+		required := make([]bool, symbols)
+		required[index] = true
+		_ = code(need).ReconstructSome(shards, required) // every data shard is there, and of one size
+	}
+	return shards[index]
+}
+
+// A symbol is one packet's share of a piece.
+type symbol struct {
+	index int
+	bytes []byte
+}
+
+// decode rebuilds length bytes from as many different symbols of one size as they need.
+func decode(have []symbol, length int) ([]byte, error) {
+	if len(have) == 1 {
+		return have[0].bytes, nil
+	}
+	shards := make([][]byte, symbols)
+	for _, s := range have {
+		shards[s.index] = s.bytes
+	}
+	if err := code(len(have)).ReconstructData(shards); err != nil {
+		return nil, err
+	}
+	data := make([]byte, 0, len(have)*len(shards[0]))
+	for _, shard := range shards[:len(have)] {
+		data = append(data, shard...)
+	}
+	return data[:length], nil
+}

@@ -1,0 +1,174 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/wire"
+)
+
+// A Backlog says how many packets the streams are owed.
+type Backlog struct {
+	Must float64 // now, by interactive streams and by notes
+	Want float64 // the same, counting those that could wait or be left out
+	Bulk float64
+}
+
+// Plan cuts what was written into pieces, starts the rounds that are due, and returns what is owed.
+func (m *Mux) Plan(now time.Time, policy Policy) Backlog {
+	for _, s := range m.streams {
+		s.out.plan(now, policy, s.id.Bulk(), m.symbol)
+		if t := s.topics(); t != s.note.topics {
+			s.note = note{topics: t}
+		}
+		if s.note.topics != (topics{}) {
+			s.note.plan(now, policy, Note, 1)
+		}
+	}
+	return m.Backlog()
+}
+
+// Backlog returns what is owed, as of the last Plan.
+func (m *Mux) Backlog() Backlog {
+	var alone, shared Backlog // a coded piece needs packets to itself; the others share theirs
+	for s, p := range m.wanting {
+		must, want := p.attempt.owes(p.attempt.must), p.attempt.owes(p.attempt.want)
+		switch {
+		case s.id.Bulk():
+			alone.Bulk += want
+		case p.need > 1:
+			alone.Must, alone.Want = alone.Must+must, alone.Want+want
+		default:
+			shared.Must, shared.Want = max(shared.Must, must), max(shared.Want, want)
+		}
+	}
+	for _, s := range m.streams {
+		owed := s.note.owes(s.note.must)
+		shared.Must, shared.Want = max(shared.Must, owed), max(shared.Want, owed)
+	}
+	return Backlog{alone.Must + shared.Must, alone.Want + shared.Want, alone.Bulk}
+}
+
+// Retry returns when Plan next has a round to start, or zero.
+func (m *Mux) Retry(policy Policy) (next time.Time) {
+	consider := func(a *attempt) {
+		if due := a.retry(policy); next.IsZero() || !due.IsZero() && due.Before(next) {
+			next = due
+		}
+	}
+	for _, p := range m.wanting {
+		consider(&p.attempt)
+	}
+	for _, s := range m.streams {
+		consider(&s.note.attempt)
+	}
+	return next
+}
+
+// wanting yields the pieces that the receiver lacks, oldest first, from the stream whose turn it is.
+func (m *Mux) wanting(yield func(*Stream, *piece) bool) {
+	for i := range m.streams {
+		s := m.streams[(m.turn+i)%len(m.streams)]
+		for j := range s.out.pieces {
+			if p := &s.out.pieces[j]; p.missing() > 0 && !yield(s, p) {
+				return
+			}
+		}
+	}
+}
+
+// An Order says what kind of packet to fill.
+type Order struct {
+	Room  int     // bytes
+	Worth float64 // its chance of arriving, over that of an ordinary packet
+	Bulk  bool    // it may be spent on a bulk stream
+}
+
+// Load says what a packet was filled for.
+type Load struct {
+	Ask    bool // something that was owed: the other end should answer
+	Data   bool // a piece that was owed
+	Repair bool // and not in its first round
+}
+
+// Fill appends one packet's frames to b: the piece that is owed most, then reports, and in the
+// room that is left the short pieces that have been carried least. That last step is the tail
+// code: a later packet mends an earlier one without waiting a round trip.
+func (m *Mux) Fill(b []byte, now time.Time, order Order) ([]byte, Load) {
+	var load Load
+	end := len(b) + order.Room
+	put := func(s *Stream, p *piece) bool {
+		if len(b)+maxDataHeader+symbolSize(p.length(), p.need) > end {
+			return false
+		}
+		d := s.out.frame(s.id, p)
+		b = d.append(b)
+		p.attempt.carry(now, order.Worth)
+		return true
+	}
+
+	s, lead := m.lead(order.Bulk)
+	if lead != nil && put(s, lead) {
+		load = Load{Ask: true, Data: true, Repair: lead.attempt.repair}
+	}
+	for i := range m.streams {
+		s := m.streams[(m.turn+i)%len(m.streams)]
+		p := s.report()
+		if with := p.append(b); len(with) <= end {
+			b, s.in.told = with, p.received+p.window
+			load.Ask = load.Ask || s.note.owes(s.note.must) > 0
+			s.note.carry(now, order.Worth)
+		}
+	}
+	for len(m.forgotten) > 0 && len(b)+6 <= end {
+		b = wire.AppendUints(b, frameForgotten, uint64(m.forgotten[0]))
+		m.forgotten = m.forgotten[1:]
+	}
+	for _, r := range m.riders(lead) {
+		put(r.stream, r.piece)
+	}
+	m.turn = (m.turn + 1) % (kinds * MaxStreams)
+	return b, load
+}
+
+// lead returns the piece with the best claim to a packet, or nil if none is owed one.
+func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
+	best := 0
+	for s, p := range m.wanting {
+		claim := 0
+		switch a := &p.attempt; {
+		case a.owes(a.want) == 0:
+		case s.id.Bulk() && bulk:
+			claim = 1
+		case s.id.Bulk():
+		case a.owes(a.must) == 0:
+			claim = 2
+		default:
+			claim = 3
+		}
+		if claim > best {
+			best, stream, lead = claim, s, p
+		}
+	}
+	return stream, lead
+}
+
+type rider struct {
+	stream *Stream
+	piece  *piece
+}
+
+// riders returns the short pieces but for lead, those that have been carried least first.
+func (m *Mux) riders(lead *piece) []rider {
+	var riders []rider
+	for s, p := range m.wanting {
+		if p != lead && p.need == 1 {
+			riders = append(riders, rider{s, p})
+		}
+	}
+	slices.SortStableFunc(riders, func(a, b rider) int {
+		return cmp.Or(cmp.Compare(a.stream.id&2, b.stream.id&2), cmp.Compare(a.piece.attempt.carried, b.piece.attempt.carried))
+	})
+	return riders
+}

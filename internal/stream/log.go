@@ -1,0 +1,70 @@
+package stream
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// maxChunk bounds one saved value, for stores that dislike large ones.
+const maxChunk = 128 << 10
+
+// A Change is one entry of saved state to put, or to delete if Value is nil. Keys are short
+// printable strings. Value must not be changed.
+type Change struct {
+	Key   string
+	Value []byte
+}
+
+// A log is the part of a stream that one end still holds, in memory and as chunks on its disk.
+// Bytes are never overwritten, so slices of it can be handed out.
+type log struct {
+	start  uint64
+	bytes  []byte
+	saved  uint64   // the bytes before this are on disk
+	chunks []uint64 // where each chunk handed to the disk ends
+}
+
+func (l *log) end() uint64 { return l.start + uint64(len(l.bytes)) }
+
+func (l *log) slice(from, to uint64) []byte { return l.bytes[from-l.start : to-l.start] }
+
+func (l *log) append(p []byte) { l.bytes = append(l.bytes, p...) }
+
+// trim drops the bytes before to.
+func (l *log) trim(to uint64) {
+	l.bytes, l.start = l.bytes[to-l.start:], to
+	if len(l.bytes) == 0 {
+		l.bytes = nil
+	}
+}
+
+// flush appends the changes that bring the disk up to date. Bytes that came and went between two
+// flushes are never written.
+func (l *log) flush(changes []Change, direction byte, id ID) []Change {
+	for len(l.chunks) > 0 && l.chunks[0] <= l.start {
+		changes = append(changes, Change{Key: chunkKey(direction, id, l.chunks[0])})
+		l.chunks = l.chunks[1:]
+	}
+	from := l.start
+	if len(l.chunks) > 0 {
+		from = l.chunks[len(l.chunks)-1]
+	}
+	for from < l.end() {
+		to := min(from+maxChunk, l.end())
+		changes = append(changes, Change{chunkKey(direction, id, to), l.slice(from, to)})
+		l.chunks, from = append(l.chunks, to), to
+	}
+	return changes
+}
+
+// chunkKey sorts a log's chunks in the order of their bytes.
+func chunkKey(direction byte, id ID, end uint64) string {
+	raw := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(id)), end)
+	return string(direction) + keyEncoding.EncodeToString(raw)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// extend returns the checksum of a stream that has grown by p. It guards against old disks, not
+// against attackers: packets are authenticated before they come here.
+func extend(sum uint32, p []byte) uint32 { return crc32.Update(sum, castagnoli, p) }

@@ -1,0 +1,107 @@
+package stream
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// A partial is a piece that lacks symbols, or waits for an earlier one. It is never saved.
+type partial struct {
+	shape
+	have []symbol
+}
+
+// A receiver is the half of a stream that this end reads.
+type receiver struct {
+	log      log
+	sum      uint32    // of the bytes received in order
+	partials []partial // by their start
+	pending  int       // bytes in partials
+	told     uint64    // the last limit reported
+
+	closed  bool // by the sender
+	final   uint64
+	stopped bool
+}
+
+func (r *receiver) complete() bool { return r.closed && r.log.end() == r.final }
+
+func (r *receiver) stop() {
+	r.stopped = true
+	r.log.trim(r.log.end())
+	r.shed()
+}
+
+func (r *receiver) shed() { r.partials, r.pending = nil, 0 }
+
+// take stores a symbol, and reports whether it was news.
+func (r *receiver) take(d *data) (bool, error) {
+	window := d.id.window()
+	if r.stopped || d.to <= r.log.end() || d.to > r.log.start+window {
+		return false, nil
+	}
+	if r.closed && d.to > r.final {
+		return false, ErrLostState
+	}
+	// Only a restarted or hostile sender overlaps its pieces. The next bytes in order always get in.
+	if r.pending > int(window+InteractiveWindow) || len(r.partials) > 2*maxPieces {
+		if d.from > r.log.end() {
+			return false, nil
+		}
+		r.shed()
+	}
+	at := slices.IndexFunc(r.partials, func(p partial) bool { return p.shape == d.shape })
+	if at < 0 {
+		at, _ = slices.BinarySearchFunc(r.partials, d.from, func(p partial, from uint64) int { return cmp.Compare(p.from, from) })
+		r.partials = slices.Insert(r.partials, at, partial{shape: d.shape})
+	}
+	p := &r.partials[at]
+	if len(p.have) == p.need || slices.ContainsFunc(p.have, func(s symbol) bool { return s.index == d.index }) {
+		return false, nil
+	}
+	p.have = append(p.have, symbol{d.index, bytes.Clone(d.bytes)})
+	r.pending += len(d.bytes)
+	return true, r.advance()
+}
+
+// advance moves the pieces that are whole and next in order to the log.
+func (r *receiver) advance() error {
+	for _, p := range r.partials {
+		if p.from > r.log.end() {
+			break
+		}
+		if len(p.have) < p.need || p.to <= r.log.end() {
+			continue
+		}
+		whole, err := decode(p.have, p.length())
+		if err != nil {
+			return err
+		}
+		fresh := whole[r.log.end()-p.from:]
+		if extend(r.sum, fresh) != p.sum {
+			return ErrLostState
+		}
+		r.log.append(fresh)
+		r.sum = p.sum
+	}
+	r.partials = slices.DeleteFunc(r.partials, func(p partial) bool {
+		if p.to > r.log.end() {
+			return false
+		}
+		r.pending -= len(p.have) * len(p.have[0].bytes)
+		return true
+	})
+	if len(r.partials) == 0 {
+		r.shed()
+	}
+	return nil
+}
+
+func (r *receiver) tallies() []tally {
+	var tallies []tally
+	for _, p := range r.partials[:min(len(r.partials), maxTallies)] {
+		tallies = append(tallies, tally{p.span, len(p.have)})
+	}
+	return tallies
+}

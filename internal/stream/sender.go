@@ -1,0 +1,136 @@
+package stream
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxPieces bounds one stream's pieces under way. Later writes wait, and then share a piece.
+	maxPieces = 256
+	// bulkAhead is how many packets' worth of bulk bytes are cut before they are sent. Cutting late
+	// makes full pieces out of small writes.
+	bulkAhead = 2 * maxNeed
+)
+
+// A piece is a run of written bytes that the receiver takes whole.
+type piece struct {
+	shape
+	attempt attempt
+	have    int // symbols that the receiver last said it had
+	next    int // the index of the next symbol to send
+}
+
+func (p *piece) missing() int { return p.need - p.have }
+
+// A sender is the half of a stream that this end writes.
+type sender struct {
+	log    log
+	acked  uint64 // as log.start, unless the rest was abandoned
+	sum    uint32 // of the bytes acknowledged
+	sent   uint64
+	limit  uint64  // the receiver takes no byte from here on
+	pieces []piece // they run without a gap from log.start
+
+	closed    bool
+	closeSeen bool
+	refused   bool
+}
+
+// cut returns where the last piece ends, and the stream's checksum there.
+func (s *sender) cut() (uint64, uint32) {
+	if len(s.pieces) == 0 {
+		return s.log.start, s.sum
+	}
+	last := &s.pieces[len(s.pieces)-1]
+	return last.to, last.sum
+}
+
+// blocked reports whether only a wider window can get things moving.
+func (s *sender) blocked() bool {
+	return len(s.pieces) == 0 && len(s.log.bytes) > 0 && s.log.start >= s.limit
+}
+
+// plan cuts new pieces, and starts the rounds that are due.
+func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
+	owed := 0.0
+	for i := 0; i < len(s.pieces) || (!bulk || owed < bulkAhead) && s.cutPiece(symbol); i++ {
+		p, kind := &s.pieces[i], Urgent
+		if p.missing() == 0 {
+			continue
+		}
+		if bulk {
+			kind = Last
+			if p.attempt.need == 0 && s.log.end()-p.to >= uint64(maxNeed*symbol) {
+				kind = Steady
+			}
+		}
+		p.attempt.plan(now, policy, kind, p.missing())
+		owed += p.attempt.owes(p.attempt.want)
+	}
+}
+
+func (s *sender) cutPiece(symbol int) bool {
+	from, sum := s.cut()
+	to := min(s.log.end(), from+uint64(maxNeed*symbol))
+	if to > s.limit && len(s.pieces) == 0 {
+		to = s.limit // a sliver, but there is nothing else to wait for
+	}
+	if to <= from || to > s.limit || len(s.pieces) == maxPieces {
+		return false
+	}
+	s.pieces = append(s.pieces, piece{shape: shape{
+		span: span{from, to},
+		need: (int(to-from) + symbol - 1) / symbol,
+		sum:  extend(sum, s.log.slice(from, to)),
+	}})
+	return true
+}
+
+// frame returns the next symbol of p.
+func (s *sender) frame(id ID, p *piece) data {
+	index := p.next % symbols
+	p.next++
+	s.sent = max(s.sent, p.to)
+	return data{id, p.shape, symbol{index, encode(s.log.slice(p.from, p.to), p.need, index)}}
+}
+
+// acknowledge drops the bytes before received. It returns when the newest short piece among them
+// was first sent, which measures the round trip, or zero.
+func (s *sender) acknowledge(received uint64, sum uint32) (sent time.Time, err error) {
+	if received < s.acked || s.acked < s.log.start {
+		return sent, nil
+	}
+	if received > s.log.end() || extend(s.sum, s.log.slice(s.acked, received)) != sum {
+		return sent, ErrLostState
+	}
+	s.log.trim(received)
+	s.acked, s.sum = received, sum
+	for len(s.pieces) > 0 && s.pieces[0].to <= received {
+		if s.pieces[0].need == 1 {
+			sent = s.pieces[0].attempt.first
+		}
+		s.pieces = s.pieces[1:]
+	}
+	// An end within a piece means that the bytes were cut differently before a restart.
+	if len(s.pieces) == 0 || s.pieces[0].from < received {
+		s.pieces = nil
+	}
+	return sent, nil
+}
+
+// count takes the receiver's latest word on the pieces that it cannot yet acknowledge.
+func (s *sender) count(tallies []tally) {
+	for i := range s.pieces {
+		p := &s.pieces[i]
+		p.have = 0
+		if at := slices.IndexFunc(tallies, func(t tally) bool { return t.span == p.span }); at >= 0 {
+			p.have = min(tallies[at].have, p.need)
+		}
+	}
+}
+
+func (s *sender) abandon() {
+	s.log.trim(s.log.end())
+	s.pieces = nil
+}

@@ -1,0 +1,260 @@
+// Package stream carries many ordered byte streams, both ways, over packets that are lost,
+// duplicated and reordered. It is a pure state machine, the same at both ends of a session.
+//
+//	Write → log → cut into pieces → Fill → … → Receive → partial pieces → log → Peek, Release
+//	         ↑ trimmed by reports                                          │
+//	         └────────────────────────── Fill ← … ←────────────────────────┘
+//
+// A piece that fits a packet travels as it is, and rides again in the spare room of later packets
+// until it is acknowledged. A longer one is erasure coded. How many packets a piece deserves is
+// the caller's [Policy].
+//
+// It promises that bytes are delivered once and in order, or [ErrLostState] is returned: every
+// piece and every acknowledgement carries a checksum of the whole stream so far, so an end that
+// comes back with an old disk cannot splice new bytes onto old ones. The caller keeps promise 4,
+// by saving what [Mux.Flush] returns before it sends what [Mux.Fill] made.
+package stream
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// MaxStreams bounds the unfinished streams of one class that one end has opened.
+	MaxStreams = 32
+	// InteractiveWindow bounds the bytes of an interactive stream that wait at either end.
+	InteractiveWindow = 256 << 10
+	// BulkWindow covers three rounds of repair at the fastest pace.
+	BulkWindow = 4 << 20
+)
+
+var (
+	// ErrLostState means that one end has forgotten bytes that it had saved.
+	ErrLostState = errors.New("one end has lost bytes that it had saved")
+	// ErrNoRoom means that a window is full, or that too many streams are open.
+	ErrNoRoom = errors.New("no room")
+	// ErrClosed means that the stream takes no more bytes.
+	ErrClosed = errors.New("the stream is closed for writing")
+)
+
+// A Side is one end of a session.
+type Side uint8
+
+const (
+	Source Side = iota
+	Intake
+)
+
+// An ID names a stream. Its lowest bit is the Side that opened it, the next says bulk, and the
+// rest counts the streams of that kind.
+type ID uint32
+
+const kinds = 4
+
+// Opener returns the end that opened the stream.
+func (id ID) Opener() Side { return Side(id & 1) }
+
+// Bulk reports whether the stream yields to interactive ones.
+func (id ID) Bulk() bool { return id&2 != 0 }
+
+func (id ID) window() uint64 {
+	if id.Bulk() {
+		return BulkWindow
+	}
+	return InteractiveWindow
+}
+
+// A Stream is one stream's state at one end. It can still be asked for its Status after its [Mux]
+// has finished with it.
+type Stream struct {
+	id  ID
+	mux *Mux
+	out sender
+	in  receiver
+
+	known       bool // the other end has mentioned it
+	reset       bool // abandoned, by either end
+	peerReset   bool // and the other end knows
+	peerSettled bool // the other end needs nothing more from us
+	note        note
+}
+
+// A note is the effort to tell the other end something that no piece is carrying.
+type note struct {
+	attempt
+	topics topics
+}
+
+// topics are the reasons for a note. A new one starts a new round.
+type topics struct{ open, close, stop, reset, blocked, finish bool }
+
+// Status is a stream at one instant. Counts are of bytes since its start.
+type Status struct {
+	Written uint64
+	Sent    uint64 // at least once, since this end started
+	Acked   uint64 // on the other end's disk
+	Room    int
+	Closed  bool // for writing, by this end
+	Refused bool // the other end has stopped reading, so what is not Acked never will be
+
+	Received uint64 // in order, though perhaps not yet saved here
+	Readable uint64 // in order, and saved here
+	Released uint64
+	EOF      bool // Received is final
+	Stopped  bool // this end has stopped reading
+
+	Reset bool
+}
+
+// ID returns the stream's name.
+func (s *Stream) ID() ID { return s.id }
+
+// Status returns the stream's progress.
+func (s *Stream) Status() Status {
+	return Status{
+		Written: s.out.log.end(), Sent: max(s.out.sent, s.out.acked), Acked: s.out.acked,
+		Room: s.room(), Closed: s.out.closed, Refused: s.out.refused,
+		Received: s.in.log.end(), Readable: s.in.log.saved, Released: s.in.log.start,
+		EOF: s.in.complete(), Stopped: s.in.stopped, Reset: s.reset,
+	}
+}
+
+func (s *Stream) room() int {
+	if s.out.closed || s.out.refused {
+		return 0
+	}
+	return int(s.id.window()) - len(s.out.log.bytes)
+}
+
+// Write appends all of p, or none of it.
+func (s *Stream) Write(p []byte) error {
+	switch {
+	case s.out.closed || s.out.refused:
+		return ErrClosed
+	case len(p) > s.room():
+		return ErrNoRoom
+	}
+	s.out.log.append(p)
+	s.changed()
+	return nil
+}
+
+// Peek returns the bytes that are received and not released. They stay valid, and must not be
+// changed. Those beyond Status.Readable are not yet saved: act on them only in the same save.
+func (s *Stream) Peek() []byte { return s.in.log.bytes }
+
+// Release gives up the first n bytes that Peek returns.
+func (s *Stream) Release(n int) {
+	s.in.log.trim(s.in.log.start + uint64(min(n, len(s.in.log.bytes))))
+	s.changed()
+}
+
+// CloseWrite ends this end's half after what has been written.
+func (s *Stream) CloseWrite() {
+	s.out.closed = true
+	s.changed()
+}
+
+// Close is CloseWrite, and also stops reading: unread bytes are dropped, and the other end is told
+// that no more are wanted.
+func (s *Stream) Close() {
+	s.in.stop()
+	s.CloseWrite()
+}
+
+// Reset is Close, and also drops the bytes that are still under way.
+func (s *Stream) Reset() {
+	s.reset = true
+	s.out.abandon()
+	s.Close()
+}
+
+func (s *Stream) changed() {
+	s.mux.dirty = true
+	s.mux.sweep()
+}
+
+// settled reports whether this end needs nothing more from the other. Once true, it stays true.
+func (s *Stream) settled() bool {
+	return s.peerReset || s.out.refused || s.out.closeSeen && s.out.acked == s.out.log.end()
+}
+
+// finished reports whether the stream can be forgotten. Waiting until both ends are settled is
+// what lets "I have forgotten it" be told from "you have lost something".
+func (s *Stream) finished() bool {
+	return s.out.closed && s.settled() && s.peerSettled && len(s.in.log.bytes) == 0
+}
+
+func (s *Stream) topics() topics {
+	return topics{
+		open:    !s.known && s.out.log.end() == 0,
+		close:   s.out.closed && !s.out.closeSeen && !s.settled(),
+		stop:    s.in.stopped && !s.peerSettled,
+		reset:   s.reset && !s.peerReset,
+		blocked: s.out.blocked(),
+		finish:  s.settled() && s.in.complete() && !s.peerSettled,
+	}
+}
+
+// A Policy says how hard to try. The two ends have different means, so each has its own.
+type Policy interface {
+	// Packets says how many packets are to carry something of which need must arrive: must of
+	// them now, and want in all unless it is acknowledged first.
+	Packets(kind Kind, need int) (must, want float64)
+	// Retry says when to try again for something that was first sent at first, last sent at last,
+	// and so far carried in that many packets for each one needed.
+	Retry(first, last time.Time, copies float64) time.Time
+}
+
+// A Kind tells a Policy what is at stake.
+type Kind uint8
+
+const (
+	Urgent Kind = iota // interactive bytes
+	Last               // bulk bytes with none behind them, so that a repair costs a whole round trip
+	Steady             // bulk bytes with more behind them
+	Note               // no bytes: an opening, a closing, or a question about the window
+)
+
+// An attempt is the effort to get one thing across, in rounds.
+type attempt struct {
+	must, want  float64   // of this round
+	carried     float64   // in this round
+	need        int       // in this round; zero before the first
+	first, last time.Time // of the packets that have carried it in any round
+	repair      bool      // this is not the first round
+}
+
+// owes rounds to the nearest packet, because a block of doubtful health counts for less than one.
+func (a *attempt) owes(goal float64) float64 {
+	if goal-a.carried < 0.5 {
+		return 0
+	}
+	return goal - a.carried
+}
+
+// retry returns when the next round is due, or zero if this one is not yet out.
+func (a *attempt) retry(p Policy) time.Time {
+	if a.need == 0 || a.owes(a.must) > 0 {
+		return time.Time{}
+	}
+	return p.Retry(a.first, a.last, a.carried/float64(a.need))
+}
+
+// plan starts a round if one is due.
+func (a *attempt) plan(now time.Time, p Policy, kind Kind, need int) {
+	if due := a.retry(p); a.need == 0 || !due.IsZero() && !now.Before(due) {
+		a.repair = a.need > 0
+		a.must, a.want = p.Packets(kind, need)
+		a.need, a.carried = need, 0
+	}
+}
+
+func (a *attempt) carry(now time.Time, worth float64) {
+	if a.first.IsZero() {
+		a.first = now
+	}
+	a.last = now
+	a.carried += worth
+}

@@ -1,0 +1,140 @@
+package supply
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.org/wick/sphinx"
+)
+
+const (
+	// maxSpan bounds the numbers from the oldest live block to the newest, and so the memory for
+	// credentials: 4 KiB. At the bound no block is issued. None is ever evicted.
+	maxSpan = 32768
+	// eraSize is how many blocks share one step of the ratchet.
+	eraSize = 256
+	// linger is how long a credential outlives the news that its block has gone. A paused relay
+	// delivers late.
+	linger = 65 * time.Second
+)
+
+// credentials open replies. A block's keys are derived from its number, so all that is kept of
+// each is one bit: whether it can still be opened. They live in memory only.
+type credentials struct {
+	labels cipher.Block
+	secret [32]byte // of the era that low is in; earlier ones are erased
+	low    Number   // a multiple of 64
+	live   []uint64 // a bit for each number from low
+	next   Number
+
+	expiries []expiry  // oldest first
+	retiring *Snapshot // what it says is gone loses its credential at retireAt
+	retireAt time.Time
+}
+
+// An expiry is when the keys expire on the paths of all the blocks below a number.
+type expiry struct {
+	below Number
+	at    time.Time
+}
+
+func newCredentials(secret [32]byte) credentials {
+	key := derive(&secret, 'l', 0)
+	labels, _ := aes.NewCipher(key[:]) // the key's size is right
+	return credentials{labels: labels, secret: derive(&secret, 'e', 0)}
+}
+
+// derive is a PRF: its inputs are all of one length, so SHA-256 needs no HMAC around it.
+func derive(secret *[32]byte, purpose byte, n Number) [32]byte {
+	var in [32 + 1 + 4]byte
+	copy(in[:], secret[:])
+	in[32] = purpose
+	binary.BigEndian.PutUint32(in[33:], uint32(n))
+	return sha256.Sum256(in[:])
+}
+
+func (c *credentials) secretAt(n Number) [32]byte {
+	secret := c.secret
+	for range n/eraSize - c.low/eraSize {
+		secret = derive(&secret, 'e', 0)
+	}
+	return secret
+}
+
+func (c *credentials) seed(n Number) sphinx.Seed {
+	secret := c.secretAt(n)
+	return derive(&secret, 's', n)
+}
+
+// label is n encrypted, so that the gateway sees nothing that the intake saw.
+func (c *credentials) label(n Number) (label sphinx.Label) {
+	binary.BigEndian.PutUint32(label[:], uint32(n))
+	c.labels.Encrypt(label[:], label[:])
+	return label
+}
+
+// lookup returns the live block that has this label.
+func (c *credentials) lookup(label sphinx.Label) (Number, bool) {
+	c.labels.Decrypt(label[:], label[:])
+	n := Number(binary.BigEndian.Uint32(label[:]))
+	return n, [12]byte(label[4:]) == [12]byte{} && c.isLive(n)
+}
+
+func (c *credentials) isLive(n Number) bool {
+	return n >= c.low && n < c.next && c.live[(n-c.low)/64]>>(n%64)&1 == 1
+}
+
+func (c *credentials) kill(n Number) { c.live[(n-c.low)/64] &^= 1 << (n % 64) }
+
+// room returns how many more blocks can be issued.
+func (c *credentials) room() int { return int(min(maxSpan-(c.next-c.low), maxNumber-c.next)) }
+
+// issue makes the next count blocks live until at.
+func (c *credentials) issue(count int, at time.Time) {
+	for range count {
+		if c.next%64 == 0 {
+			c.live = append(c.live, 0)
+		}
+		c.live[len(c.live)-1] |= 1 << (c.next % 64)
+		c.next++
+	}
+	if last := len(c.expiries) - 1; last >= 0 && !at.After(c.expiries[last].at) {
+		c.expiries[last].below = c.next
+	} else {
+		c.expiries = append(c.expiries, expiry{c.next, at})
+	}
+}
+
+// retire drops the credentials that can open nothing any more. latest is the newest snapshot.
+func (c *credentials) retire(now time.Time, latest *Snapshot) {
+	if now.Before(c.retireAt) {
+		return
+	}
+	var expired Number
+	for len(c.expiries) > 0 && now.After(c.expiries[0].at.Add(linger)) {
+		expired, c.expiries = c.expiries[0].below, c.expiries[1:]
+	}
+	for n := c.low; n < c.next; n++ {
+		if n < expired || c.retiring != nil && c.retiring.gone(n) {
+			c.kill(n)
+		}
+	}
+	c.retiring, c.retireAt = latest, now.Add(linger)
+
+	dead := 0
+	for dead < int(c.next-c.low)/64 && c.live[dead] == 0 {
+		dead++
+	}
+	low := c.low + Number(64*dead)
+	c.secret, c.low, c.live = c.secretAt(low), low, slices.Clone(c.live[dead:])
+}
+
+// size returns the bytes held.
+func (c *credentials) size() int {
+	const fixed = 640 // this struct, and the cipher's key schedule
+	return fixed + 8*cap(c.live) + 32*cap(c.expiries) + 8*(maxHeldRuns+maxClosedRuns)
+}

@@ -1,0 +1,120 @@
+package supply
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Conditions are what the session knows that bears on the supply.
+type Conditions struct {
+	RoundTrip time.Duration
+	// Talking says that the session is in conversation.
+	Talking bool
+	// Silence is how long the intake has owed an answer.
+	Silence time.Duration
+}
+
+// A Need is what the source should issue now.
+type Need struct {
+	Blocks int
+	// Most bounds the blocks in one packet, if it is not zero.
+	Most int
+	// Urgent says that the blocks should not wait for a quiet source's slots.
+	Urgent bool
+}
+
+// answerCost is what the intake spends on the snapshot that confirms a supply.
+const answerCost = 2
+
+// target is the stock to keep up. Before the first snapshot it is what a handshake takes.
+func (s *Supplier) target() int {
+	if s.snapshot == nil {
+		return 4 * probeSize
+	}
+	return min(s.snapshot.Capacity, maxTarget)
+}
+
+// Stock returns how many working blocks the intake last said it held.
+func (s *Supplier) Stock() (n int) {
+	for _, r := range s.routes {
+		if s.counts(r) && s.snapshot != nil && s.snapshot.Held.Has(r.number) {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Supplier) counts(r route) bool { return !r.dead && r.number >= s.stale }
+
+func (s *Supplier) recentDemand(now time.Time) float64 {
+	return s.demand * math.Exp(-max(0, now.Sub(s.demandAt).Seconds())/demandMemory.Seconds())
+}
+
+// lapse is how long a supply counts with no snapshot to confirm it. It grows with the silence, so
+// that a dead intake is probed ever more gently, but only so far: promise 5 rests on the bound.
+func (c Conditions) lapse() time.Duration {
+	return min(max(2*c.RoundTrip, c.Silence/4), 6*c.RoundTrip)
+}
+
+// Need works out what to issue: the target, less what the intake holds and what is likely on its
+// way there, plus what it will spend before more can arrive.
+func (s *Supplier) Need(now time.Time, c Conditions) Need {
+	if !s.renewal.at.IsZero() && !now.Before(s.renewal.at) {
+		s.stale, s.renewal.at = s.renewal.below, time.Time{}
+	}
+	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
+	if !Passable(s.net) {
+		return Need{}
+	}
+	target, stock := float64(s.target()), float64(s.Stock())
+	underWay, largest := s.underWay()
+	arriving := 1 - s.net.Loss()
+
+	want := target - stock - arriving*underWay
+	if c.Talking {
+		// In conversation the supply has to arrive the first time, so allow for losing one more.
+		want += min(s.net.Loss()*2, 1)*arriving*largest + min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
+	}
+	need := Need{Blocks: int(want) + answerCost, Urgent: c.Talking || stock+arriving*underWay < target/4}
+	if want <= max(target/8, answerCost) && stock+underWay >= answerCost {
+		return Need{}
+	}
+	if c.Silence > 4*c.RoundTrip {
+		// More blocks are no use until one packet gets through, and each costs a credential.
+		need.Blocks, need.Most = min(need.Blocks, 4*probeSize-int(underWay)), probeSize
+	}
+	if need.Blocks = min(need.Blocks, s.allowance(now)); need.Blocks < answerCost {
+		return Need{}
+	}
+	return need
+}
+
+// underWay returns the working blocks in all unconfirmed supplies, and in the largest of them.
+func (s *Supplier) underWay() (all, largest float64) {
+	routes := s.routes
+	for _, p := range s.shipments {
+		n := 0.0
+		for ; len(routes) > 0 && routes[0].number < p.to; routes = routes[1:] {
+			if routes[0].number >= p.from && s.counts(routes[0]) {
+				n++
+			}
+		}
+		all, largest = all+n, max(largest, n)
+	}
+	return all, largest
+}
+
+// Changes returns when Need may next grow by itself, or zero.
+func (s *Supplier) Changes(c Conditions) time.Time {
+	next := s.renewal.at
+	if len(s.shipments) > 0 {
+		if lapses := s.shipments[0].sent.Add(c.lapse()); next.IsZero() || lapses.Before(next) {
+			next = lapses
+		}
+	}
+	return next
+}
+
+// Probe is the Need of a source that only wonders whether the intake has run short.
+func Probe() Need { return Need{Blocks: probeSize} }

@@ -1,0 +1,281 @@
+package supply
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/wick/sphinx"
+)
+
+const (
+	// maxTarget is the most that a source keeps in stock, whatever the intake advertises.
+	maxTarget = 192
+	// maxRoutes bounds the blocks whose paths are remembered: a full stock, and what is on its way.
+	maxRoutes = 384
+	// runLength is how many blocks in a row share no relay, in a layer that is wide enough.
+	runLength = 12
+	// probeSize is enough blocks for the intake to answer on, twice.
+	probeSize = 4
+	// demandMemory is how long a burst of replies goes on counting as demand.
+	demandMemory = 5 * time.Second
+	// gatewaySpread is the time over which quiet sources renew their stock when a gateway is lost.
+	gatewaySpread = time.Minute
+)
+
+// The source's stated budget. However the intake hoards or lies, it is issued no more blocks than
+// either of these allows: a burst, and then so many a second.
+var budgets = [...]budget{{burst: 256, rate: 64}, {burst: 8192, rate: 24}}
+
+// Budget returns the most blocks that a source issues in any stretch of that length.
+func Budget(d time.Duration) int {
+	return int(min(budgets[0].burst+budgets[0].rate*d.Seconds(), budgets[1].burst+budgets[1].rate*d.Seconds()))
+}
+
+// ErrNoCredential means that a reply's block was opened before, or is not this source's.
+var ErrNoCredential = errors.New("no credential for this reply")
+
+// A Mint does the public-key work of making blocks and opening replies. Simulations skip it.
+type Mint interface {
+	NewBlocks([]sphinx.BlockSpec) ([]sphinx.Block, error)
+	Open(seed *sphinx.Seed, payload []byte) ([]byte, error)
+}
+
+// Sphinx is the real Mint.
+type Sphinx struct{}
+
+func (Sphinx) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
+	return sphinx.NewBlocks(specs)
+}
+
+func (Sphinx) Open(seed *sphinx.Seed, payload []byte) ([]byte, error) {
+	return sphinx.Open(seed, payload)
+}
+
+// A Mailbox is where a source collects replies.
+type Mailbox struct {
+	Gateway sphinx.Ref
+	Mailbox sphinx.Mailbox
+}
+
+// A route is what the source remembers of a block that the intake may hold.
+type route struct {
+	number Number
+	relays [layers]sphinx.Ref
+	dead   bool
+}
+
+// A shipment is a supply that no snapshot has yet confirmed.
+type shipment struct {
+	run
+	sent time.Time
+}
+
+// A Supplier is the source's end of the supply, for one life of the source.
+type Supplier struct {
+	mint        Mint
+	rand        *rand.Rand
+	credentials credentials
+	budgets     [len(budgets)]budget
+
+	net       Network
+	snapshot  *Snapshot // the newest; nil before the first
+	routes    []route   // by number
+	shipments []shipment
+
+	stale   Number // blocks below this no longer count, though they may still work
+	renewal struct {
+		below Number
+		at    time.Time // when stale moves up to below; zero if it is there
+	}
+
+	demand   float64 // blocks spent lately
+	demandAt time.Time
+}
+
+// NewSupplier returns a Supplier that draws its secret, its paths and its holds from rng.
+func NewSupplier(mint Mint, rng *rand.ChaCha8) *Supplier {
+	var secret [32]byte
+	_, _ = rng.Read(secret[:]) // never fails
+	return &Supplier{mint: mint, rand: rand.New(rng), credentials: newCredentials(secret), budgets: budgets}
+}
+
+// CredentialBytes returns the memory held for opening replies and for replacing dead blocks.
+func (s *Supplier) CredentialBytes() int {
+	const routeSize = 20
+	return s.credentials.size() + routeSize*cap(s.routes)
+}
+
+// Open returns the message in a reply, and ends its block's credential.
+func (s *Supplier) Open(label sphinx.Label, payload []byte) (Number, []byte, error) {
+	n, live := s.credentials.lookup(label)
+	if !live {
+		return 0, nil, ErrNoCredential
+	}
+	seed := s.credentials.seed(n)
+	message, err := s.mint.Open(&seed, payload)
+	if err == nil { // or a gateway could use up the block with a forgery
+		s.credentials.kill(n)
+	}
+	return n, message, err
+}
+
+// Observe takes a snapshot that is newer than any before it. It returns the blocks that it shows
+// to be gone, and when the oldest supply that it confirms was sent, or zero.
+func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, sent time.Time) {
+	if s.snapshot != nil {
+		spent := min(snapshot.Spent-s.snapshot.Spent, maxTarget)
+		s.demand, s.demandAt = s.recentDemand(now)+float64(spent), now
+	}
+	s.snapshot = snapshot
+	s.routes = slices.DeleteFunc(s.routes, func(r route) bool {
+		if snapshot.gone(r.number) {
+			gone = append(gone, r.number)
+		}
+		return snapshot.gone(r.number)
+	})
+	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool {
+		if sent.IsZero() && snapshot.Held.Has(p.to-1) {
+			sent = p.sent
+		}
+		return snapshot.Closed.Has(p.from)
+	})
+	return gone, sent
+}
+
+// SetNetwork takes a new view. talking says that the session is in conversation.
+func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
+	old := s.net
+	s.net = net
+	for i := range s.routes {
+		r := &s.routes[i]
+		r.dead = r.dead || !net.Accepts(r.relays[0]) || !net.Accepts(r.relays[1]) || !net.Accepts(r.relays[2])
+	}
+	if old == nil {
+		return
+	}
+	if net.Expiry().After(old.Expiry()) {
+		s.Renew(now, old.Expiry().Sub(now)/4)
+	}
+	// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So
+	// every source renews its whole stock, whichever gateways it uses.
+	if surviving(old, net, gateways) < 1 {
+		if talking {
+			s.Renew(now, 0)
+		} else {
+			s.Renew(now, gatewaySpread)
+		}
+	}
+}
+
+// Renew has all the blocks issued so far replaced, starting at a random time within spread.
+func (s *Supplier) Renew(now time.Time, spread time.Duration) {
+	at := now.Add(time.Duration(s.rand.Float64() * float64(max(spread, 0))))
+	if s.renewal.at.IsZero() || at.Before(s.renewal.at) {
+		s.renewal.at = at
+	}
+	s.renewal.below = s.credentials.next
+}
+
+// An Issued block is what only the source knows of one.
+type Issued struct {
+	Number Number
+	Spec   *sphinx.BlockSpec
+	Expiry time.Time
+}
+
+// Issue makes a supply of up to count blocks whose encoding fits in room. It returns nil if the
+// budget, the memory or the network allows none.
+func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes []Mailbox) (*Supply, []Issued) {
+	if !Passable(s.net) || len(mailboxes) == 0 {
+		return nil, nil
+	}
+	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Probe: probe, Digest: s.net.Digest()}
+	for _, r := range s.routes {
+		if r.dead {
+			supply.Dead.add(r.number, r.number+1)
+		}
+	}
+	room -= maxSupplyHeader + len(supply.Dead.append(nil))
+	if count = min(count, room/sphinx.BlockSize, s.allowance(now)); count <= 0 {
+		return nil, nil
+	}
+
+	s.forgetRoutes(len(s.routes) + count - maxRoutes)
+	specs, issued := make([]sphinx.BlockSpec, count), make([]Issued, count)
+	for i := range specs {
+		n := supply.First + Number(i)
+		to := mailboxes[int(n)%len(mailboxes)] // in turn, so that any two neighbours use both gateways
+		specs[i] = sphinx.BlockSpec{Path: s.path(n, to.Gateway), Seed: s.credentials.seed(n), To: to.Mailbox, Label: s.credentials.label(n)}
+		issued[i] = Issued{n, &specs[i], supply.Expiry}
+	}
+	s.credentials.issue(count, supply.Expiry)
+	for i := range s.budgets {
+		s.budgets[i].used += float64(count)
+	}
+	var err error
+	if supply.Blocks, err = s.mint.NewBlocks(specs); err != nil {
+		return nil, nil
+	}
+	if !probe {
+		s.shipments = append(s.shipments, shipment{run{supply.First, s.credentials.next}, now})
+	}
+	return supply, issued
+}
+
+// path draws block n's path. Each relay is uniform in its layer, but for those of the last few
+// blocks, so that the copies of a reply do not die together. Holds are independent of everything.
+func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
+	r := route{number: n}
+	for layer := range layers {
+		nodes := s.net.Nodes(layer)
+		recent := s.routes[max(0, len(s.routes)-min(len(nodes)/2, runLength-1)):]
+		ref := nodes[s.rand.IntN(len(nodes))]
+		for slices.ContainsFunc(recent, func(r route) bool { return r.relays[layer].Node == ref.Node }) {
+			ref = nodes[s.rand.IntN(len(nodes))]
+		}
+		hold := min(time.Duration(s.rand.ExpFloat64()*float64(s.net.Hold())), sphinx.MaxHold)
+		r.relays[layer], path[layer] = ref, sphinx.Hop{Ref: ref, Key: s.net.PublicKey(ref), Hold: hold}
+	}
+	path[gateways] = sphinx.Hop{Ref: gateway, Key: s.net.PublicKey(gateway)}
+	s.routes = append(s.routes, r)
+	return path
+}
+
+// forgetRoutes forgets the oldest routes that the intake is not known to hold. Their credentials
+// stay: a forgotten block only stops counting, and cannot be revoked.
+func (s *Supplier) forgetRoutes(count int) {
+	s.routes = slices.DeleteFunc(s.routes, func(r route) bool {
+		if count <= 0 || s.snapshot != nil && s.snapshot.Held.Has(r.number) {
+			return false
+		}
+		count--
+		return true
+	})
+	s.routes = slices.Delete(s.routes, 0, max(count, 0)) // the intake claims more than it can have
+}
+
+// allowance returns how many blocks may be issued now.
+func (s *Supplier) allowance(now time.Time) int {
+	s.credentials.retire(now, s.snapshot)
+	allowed := s.credentials.room()
+	for i := range s.budgets {
+		allowed = min(allowed, s.budgets[i].left(now))
+	}
+	return allowed
+}
+
+// A budget is a token bucket that starts full.
+type budget struct {
+	burst, rate float64
+	used        float64
+	at          time.Time
+}
+
+func (b *budget) left(now time.Time) int {
+	if now.After(b.at) {
+		b.used, b.at = max(0, b.used-b.rate*now.Sub(b.at).Seconds()), now
+	}
+	return int(b.burst - b.used)
+}

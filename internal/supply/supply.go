@@ -1,0 +1,133 @@
+// Package supply keeps the intake stocked with reply blocks. It is two pure state machines: the
+// source's [Supplier], which makes blocks and opens their replies, and the intake's [Stock].
+//
+//	Supplier ── Supply: numbered blocks, and the numbers of dead ones ──▶ Stock
+//	Supplier ◀─ Snapshot: what is held, and what will never be taken ─── Stock
+//
+// A Stock never holds more than its capacity (promise 1), because the newest blocks push the
+// oldest out, and takes a number at most once. A Supplier opens each block at most once (promise
+// 2), and keeps every live credential in a fixed amount of memory (promise 6). It never counts
+// sent minus received: it believes the last snapshot, and forgets a supply that no snapshot
+// confirms, so that an intake that has run dry and cannot say so is refilled (promise 5).
+package supply
+
+import (
+	"time"
+
+	"example.org/wick/internal/wire"
+	"example.org/wick/sphinx"
+)
+
+// The tiers of a [Network].
+const (
+	layers   = 3
+	gateways = layers
+)
+
+// A Network is one immutable view of the directory. Views are compared with ==.
+type Network interface {
+	Nodes(tier int) []sphinx.Ref
+	Accepts(sphinx.Ref) bool
+	PublicKey(sphinx.Ref) *sphinx.PublicKey
+	Expiry() time.Time
+	Loss() float64
+	Hold() time.Duration
+	Digest() uint32
+}
+
+// Passable reports whether every layer has a working relay.
+func Passable(net Network) bool {
+	return net != nil && len(net.Nodes(0)) > 0 && len(net.Nodes(1)) > 0 && len(net.Nodes(2)) > 0
+}
+
+// surviving returns the share of a tier's nodes in then that now still accepts.
+func surviving(then, now Network, tier int) float64 {
+	nodes, alive := then.Nodes(tier), 0
+	for _, ref := range nodes {
+		if now.Accepts(ref) {
+			alive++
+		}
+	}
+	if alive == len(nodes) {
+		return 1
+	}
+	return float64(alive) / float64(len(nodes))
+}
+
+// A Number names a block within one life of a source. Numbers only go up.
+type Number uint32
+
+// A Supply is a run of fresh blocks on its way to the intake.
+type Supply struct {
+	First  Number
+	Blocks []sphinx.Block
+	Expiry time.Time
+	// Probe marks a supply that is sent on the chance that the intake has run short. If it has
+	// not, it may ignore the supply.
+	Probe bool
+	// Dead are the earlier blocks whose relays have left the view whose digest is Digest.
+	Dead   Set
+	Digest uint32
+}
+
+// maxSupplyHeader bounds an encoded Supply but for Dead and the blocks.
+const maxSupplyHeader = 1 + 5 + 6 + 5 + 1
+
+// Append appends the supply's encoding.
+func (s *Supply) Append(b []byte) []byte {
+	b = wire.AppendUints(wire.AppendFlags(b, s.Probe), uint64(s.First), uint64(s.Expiry.Unix()), uint64(s.Digest))
+	b = wire.AppendUints(s.Dead.append(b), uint64(len(s.Blocks)))
+	for i := range s.Blocks {
+		b = append(b, s.Blocks[i][:]...)
+	}
+	return b
+}
+
+// Parse reads what Append wrote.
+func (s *Supply) Parse(r *wire.Reader) {
+	r.Flags(&s.Probe)
+	s.First, s.Expiry, s.Digest = Number(r.Max(maxNumber)), parseTime(r), r.Uint32()
+	s.Dead.parse(r, maxRoutes)
+	s.Blocks = make([]sphinx.Block, r.Int(sphinx.PayloadSize/sphinx.BlockSize))
+	for i := range s.Blocks {
+		r.Fill(s.Blocks[i][:])
+	}
+}
+
+// maxNumber leaves room above it, so that sums of a number and a count cannot overflow.
+const maxNumber = 1<<32 - 1<<16
+
+func parseTime(r *wire.Reader) time.Time { return time.Unix(int64(r.Max(1<<40)), 0) }
+
+// A Snapshot is the whole state of a Stock. A later one replaces all before it.
+type Snapshot struct {
+	Capacity int
+	Spent    uint32 // in all; its growth is the demand
+	Held     Set
+	Closed   Set // the numbers that the stock will never take, having taken them or given up on them
+}
+
+const (
+	// maxHeldRuns keeps a snapshot short. Beyond it a snapshot claims blocks that are gone, which
+	// only keeps their credentials for longer.
+	maxHeldRuns = 32
+	// maxClosedRuns is how many lost or late supplies a stock waits for, plus one.
+	maxClosedRuns = 8
+	// MaxSnapshot bounds the encoded snapshot of an honest source's blocks.
+	MaxSnapshot = 3 + 5 + 2*(1+5) + maxHeldRuns*4 + maxClosedRuns*6
+)
+
+// Append appends the snapshot's encoding.
+func (s *Snapshot) Append(b []byte) []byte {
+	return s.Closed.append(s.Held.append(wire.AppendUints(b, uint64(s.Capacity), uint64(s.Spent))))
+}
+
+// Parse reads what Append wrote.
+func (s *Snapshot) Parse(r *wire.Reader) {
+	s.Capacity, s.Spent = r.Int(MaxCapacity), r.Uint32()
+	s.Held.parse(r, maxHeldRuns)
+	s.Closed.parse(r, maxClosedRuns)
+}
+
+// gone reports whether the intake does not hold block n, and never will.
+func (s *Snapshot) gone(n Number) bool { return s.Closed.Has(n) && !s.Held.Has(n) }
