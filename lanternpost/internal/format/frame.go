@@ -1,0 +1,190 @@
+// Package format is what the two ends of the tip line agree on: the frames on
+// their streams, their limits, and how a document is cut up and encrypted at
+// rest. docs/lanternpost.md specifies it. No input makes it panic, and none
+// makes a reader hold more than one frame.
+package format
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+// Version is the first thing a source says.
+const Version = 1
+
+const (
+	// MaxText is the longest message, some twenty pages. More is a document. A
+	// frame must fit well inside a chat stream's window, or it could never be read.
+	MaxText = 40_000
+	// MaxName is the longest name of a document, as on most file systems.
+	MaxName = 255
+	// MaxDocument is the largest document: 500 MB, whichever way that is counted.
+	MaxDocument = 500 << 20
+	// MaxUploads is how many documents of one conversation travel at once. Each
+	// may fill a window in the spool, and more would not be faster.
+	MaxUploads = 4
+
+	headerSize = 3 // a kind, and a 16-bit length
+)
+
+// ErrMalformed means that the other end does not follow the protocol.
+var ErrMalformed = errors.New("the other end does not speak this version of Lanternpost")
+
+// A Frame is a Hello, Text, Offer, Receipt, Past or Welcome.
+type Frame interface {
+	kind() byte
+	appendBody([]byte) []byte
+}
+
+const (
+	kindHello = iota + 1
+	kindText
+	kindOffer
+	kindReceipt
+	kindPast
+	kindWelcome
+)
+
+// Hello opens the chat stream, from the source.
+type Hello struct {
+	Return bool // take up the conversation, rather than begin it
+	Proof  Proof
+}
+
+// Text is one message on the chat stream, in either direction. It has no time
+// on it: a source's clock would tell on its owner.
+type Text []byte
+
+// Offer opens a bulk stream, and the document's bytes follow it.
+type Offer struct {
+	Seq  uint32
+	Size int64
+	Hash [32]byte
+	Name string
+}
+
+// Receipt is the newsroom's only word on a bulk stream.
+type Receipt struct{ Verdict Verdict }
+
+// A Verdict says what became of a document.
+type Verdict uint8
+
+// The verdicts. Unfinished is never a Receipt's.
+const (
+	Unfinished Verdict = iota
+	Verified           // all of it is safe, and has the hash that was offered
+	Damaged            // it was cut short, or has another hash
+	Declined           // the conversation is at its limit
+)
+
+// Past is one entry of the history that a returning source is sent.
+type Past struct {
+	Editor   bool
+	Time     time.Time
+	Text     Text
+	Document *Offer // instead of Text
+	Verdict  Verdict
+}
+
+// Welcome follows the last Past. Only a returning source gets one.
+type Welcome struct{ Known bool }
+
+func (Hello) kind() byte   { return kindHello }
+func (Text) kind() byte    { return kindText }
+func (Offer) kind() byte   { return kindOffer }
+func (Receipt) kind() byte { return kindReceipt }
+func (Past) kind() byte    { return kindPast }
+func (Welcome) kind() byte { return kindWelcome }
+
+func (h Hello) appendBody(b []byte) []byte {
+	return append(append(b, Version, bit(h.Return)), h.Proof[:]...)
+}
+
+func (t Text) appendBody(b []byte) []byte    { return append(b, t...) }
+func (r Receipt) appendBody(b []byte) []byte { return append(b, byte(r.Verdict)) }
+func (w Welcome) appendBody(b []byte) []byte { return append(b, bit(w.Known)) }
+
+func (o Offer) appendBody(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(b, o.Seq)
+	b = binary.BigEndian.AppendUint32(b, uint32(o.Size))
+	return append(append(b, o.Hash[:]...), o.Name...)
+}
+
+func (p Past) appendBody(b []byte) []byte {
+	b = append(b, bit(p.Editor), bit(p.Document != nil), byte(p.Verdict))
+	b = binary.BigEndian.AppendUint32(b, uint32(p.Time.Unix()))
+	if p.Document != nil {
+		return p.Document.appendBody(b)
+	}
+	return p.Text.appendBody(b)
+}
+
+func bit(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// Encode returns a frame's bytes.
+func Encode(f Frame) []byte {
+	b := f.appendBody(make([]byte, headerSize, 64))
+	b[0] = f.kind()
+	binary.BigEndian.PutUint16(b[1:], uint16(len(b)-headerSize))
+	return b
+}
+
+const (
+	offerFixed = 4 + 4 + 32
+	pastFixed  = 3 + 4
+)
+
+// Decode reads the frame at the start of b, and returns its length. While the
+// frame is incomplete it returns nil and no error. A Text aliases b.
+func Decode(b []byte) (Frame, int, error) {
+	if len(b) < headerSize {
+		return nil, 0, nil
+	}
+	size := int(binary.BigEndian.Uint16(b[1:]))
+	if size > pastFixed+MaxText {
+		return nil, 0, ErrMalformed
+	}
+	if len(b) < headerSize+size {
+		return nil, 0, nil
+	}
+	f := decodeBody(b[0], b[headerSize:headerSize+size])
+	if f == nil {
+		return nil, 0, ErrMalformed
+	}
+	return f, headerSize + size, nil
+}
+
+func decodeBody(kind byte, b []byte) Frame {
+	switch {
+	case kind == kindHello && len(b) == 2+len(Proof{}) && b[0] == Version && b[1] <= 1:
+		return Hello{b[1] == 1, Proof(b[2:])}
+	case kind == kindText && len(b) > 0 && len(b) <= MaxText:
+		return Text(b)
+	case kind == kindReceipt && len(b) == 1 && Verdict(b[0]) >= Verified && Verdict(b[0]) <= Declined:
+		return Receipt{Verdict(b[0])}
+	case kind == kindWelcome && len(b) == 1 && b[0] <= 1:
+		return Welcome{b[0] == 1}
+	case kind == kindOffer && len(b) >= offerFixed && len(b) <= offerFixed+MaxName:
+		size := int64(binary.BigEndian.Uint32(b[4:]))
+		if size <= MaxDocument {
+			return Offer{binary.BigEndian.Uint32(b), size, [32]byte(b[8:]), string(b[offerFixed:])}
+		}
+	case kind == kindPast && len(b) > pastFixed && b[0] <= 1 && b[1] <= 1 && Verdict(b[2]) <= Declined:
+		p := Past{Editor: b[0] == 1, Verdict: Verdict(b[2]), Time: time.Unix(int64(binary.BigEndian.Uint32(b[3:])), 0)}
+		if b[1] == 0 {
+			p.Text = b[pastFixed:]
+			return p
+		}
+		if o, ok := decodeBody(kindOffer, b[pastFixed:]).(Offer); ok && !p.Editor {
+			p.Document = &o
+			return p
+		}
+	}
+	return nil
+}
