@@ -25,8 +25,15 @@ const (
 	// may fill a window in the spool, and more would not be faster.
 	MaxUploads = 4
 
+	// MaxChat is the most that one side may write in one conversation, counted by
+	// Weight. It bounds what a flood from one source takes of the spool.
+	MaxChat = 64 << 20
+
 	headerSize = 3 // a kind, and a 16-bit length
 )
+
+// Weight is what a message counts for against MaxChat: its text and its record.
+func Weight(text []byte) int64 { return int64(len(text)) + 256 }
 
 // ErrMalformed means that the other end does not follow the protocol.
 var ErrMalformed = errors.New("the other end does not speak this version of Lanternpost")
@@ -60,7 +67,7 @@ type Text []byte
 type Offer struct {
 	Seq  uint32
 	Size int64
-	Hash [32]byte
+	Hash Hash
 	Name string
 }
 
@@ -77,6 +84,10 @@ const (
 	Damaged            // it was cut short, or has another hash
 	Declined           // the conversation is at its limit
 )
+
+func (v Verdict) String() string {
+	return [...]string{"unfinished", "verified", "damaged", "declined"}[min(v, Declined)]
+}
 
 // Past is one entry of the history that a returning source is sent.
 type Past struct {
@@ -173,7 +184,7 @@ func decodeBody(kind byte, b []byte) Frame {
 	case kind == kindOffer && len(b) >= offerFixed && len(b) <= offerFixed+MaxName:
 		size := int64(binary.BigEndian.Uint32(b[4:]))
 		if size <= MaxDocument {
-			return Offer{binary.BigEndian.Uint32(b), size, [32]byte(b[8:]), string(b[offerFixed:])}
+			return Offer{binary.BigEndian.Uint32(b), size, Hash(b[8:]), string(b[offerFixed:])}
 		}
 	case kind == kindPast && len(b) > pastFixed && b[0] <= 1 && b[1] <= 1 && Verdict(b[2]) <= Declined:
 		p := Past{Editor: b[0] == 1, Verdict: Verdict(b[2]), Time: time.Unix(int64(binary.BigEndian.Uint32(b[3:])), 0)}

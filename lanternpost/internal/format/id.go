@@ -3,7 +3,7 @@ package format
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
+	"fmt"
 )
 
 // A Proof is what a source shows to open its conversation or take it up again.
@@ -25,11 +25,24 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ID) UnmarshalText(text []byte) error {
+func (id *ID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+
+// A Hash is the SHA-256 of a document. As text it is what sha256sum prints.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
+
+func unhex(dst, text []byte) error {
 	b, err := hex.AppendDecode(nil, text)
-	if err != nil || len(b) != len(id) {
-		return errors.New("a conversation's id is 32 hexadecimal digits")
+	if err != nil || len(b) != len(dst) {
+		return fmt.Errorf("want %d hexadecimal digits", 2*len(dst))
 	}
-	*id = ID(b)
+	copy(dst, b)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"runtime"
@@ -12,11 +13,11 @@ import (
 
 const (
 	// PartSize is how much of a document is encrypted, moved and held in memory
-	// at once. It is a sixteenth of a bulk stream's window, so that waiting for a
-	// whole part never stalls the stream.
-	PartSize = 256 << 10
-	// SealedPartSize is the size of a full part once encrypted.
-	SealedPartSize = PartSize + 12 + 16
+	// at once: what is left of a sealed part after its nonce and tag.
+	PartSize = SealedPartSize - 12 - 16
+	// SealedPartSize fits one record, and is a sixteenth of a bulk stream's
+	// window, so that waiting for a whole part never stalls the stream.
+	SealedPartSize = 256 << 10
 )
 
 // Parts returns how many parts a document of that size has.
@@ -25,6 +26,12 @@ func Parts(size int64) int { return int((size + PartSize - 1) / PartSize) }
 // A DocumentKey encrypts one document at rest. Forgetting the key erases the
 // document, wherever copies of its parts may linger.
 type DocumentKey [32]byte
+
+// MarshalText implements encoding.TextMarshaler, for the record that holds the key.
+func (k DocumentKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *DocumentKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
 
 // NewDocumentKey draws a fresh key.
 func NewDocumentKey() (k DocumentKey) {

@@ -1,0 +1,232 @@
+package lanternpost
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// Config is what a source needs to open a conversation.
+type Config struct {
+	// Wick is the session's configuration. Its Dir holds the whole conversation.
+	// Open sets Key and Handle.
+	Wick   wick.Config
+	Secret Secret
+	// Return asks for the conversation that the newsroom already has under the
+	// secret, and fails its old session. It matters only if Dir is empty.
+	Return bool
+	Events Events
+}
+
+// Events are told what has just become durable, in order. Any may be nil. They
+// must be quick, must not use the conversation, and may come before Open has
+// returned. None is ever repeated, but a crash can come between a write and its
+// event: to miss nothing, catch up from [Read] before opening again.
+type Events struct {
+	// Received: an editor's message is on this disk.
+	Received func(Entry)
+	// Saved: the newsroom has saved the source's message with this Seq.
+	Saved func(seq int)
+	// Receipt: the newsroom has given its verdict on a document.
+	Receipt func(Entry)
+}
+
+// A Conversation is a source's side of the tip line. It is safe for concurrent use.
+type Conversation struct {
+	cfg     Config
+	session *wick.Session
+
+	mu      sync.Mutex
+	feeding bool // the feeder is running
+	hungry  bool // and should look again before it stops
+	closed  bool
+	feeder  sync.WaitGroup
+}
+
+// Open resumes the conversation in cfg.Wick.Dir, at once and even offline. If
+// there is none it opens a session, which may end in [wick.ErrRefused], and then
+// begins a conversation or returns to one; [Conversation.WaitReady] tells how
+// that went. A folder made with another secret gives [wick.ErrWrongKey].
+func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
+	c := &Conversation{cfg: cfg}
+	wc := cfg.Wick
+	wc.Dir, wc.Key = sessionDir(cfg.Wick.Dir), cfg.Secret.folderKey()
+	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }
+	var err error
+	if c.session, err = wick.Dial(ctx, address, wc); err != nil {
+		c.stopFeeder()
+		return nil, err
+	}
+	if err := c.sweepOutbox(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func sessionDir(dir string) string { return filepath.Join(dir, "session") }
+func outboxDir(dir string) string  { return filepath.Join(dir, "outbox") }
+
+// Exists reports whether dir holds a conversation, without opening it.
+func Exists(dir string) bool {
+	files, _ := os.ReadDir(sessionDir(dir))
+	return len(files) > 0
+}
+
+// Erase destroys the conversation in dir, which must be closed. The newsroom's
+// copy stays, and the codename still brings it back.
+func Erase(dir string) error {
+	// The session goes first: it holds the keys of the documents in the outbox.
+	if err := errors.Join(wick.Erase(sessionDir(dir)), os.RemoveAll(outboxDir(dir))); err != nil {
+		return err
+	}
+	os.Remove(dir) // unless it holds something that is not ours
+	return nil
+}
+
+// Read returns the history in a folder. It changes nothing and sends nothing.
+func Read(dir string, secret Secret) ([]Entry, error) {
+	records, err := wick.ReadRecords(sessionDir(dir), secret.folderKey())
+	if err != nil {
+		return nil, err
+	}
+	return history(func(key string) []byte { return records[key] }, wick.Status{State: wick.Open, Away: true})
+}
+
+// History returns all the entries, with how far the source's own have got.
+func (c *Conversation) History(ctx context.Context) (entries []Entry, err error) {
+	err = c.session.Update(ctx, func(tx *wick.Tx) error {
+		entries, err = history(tx.Get, tx.Status())
+		return err
+	})
+	return entries, err
+}
+
+func history(get func(key string) []byte, status wick.Status) ([]Entry, error) {
+	var h head
+	if b := get(ledger.Head); b != nil {
+		if err := json.Unmarshal(b, &h); err != nil {
+			return nil, err
+		}
+	}
+	entries := make([]Entry, h.Entries)
+	for i := range entries {
+		e := &entries[i]
+		if err := json.Unmarshal(get(ledger.Key(i)), e); err != nil {
+			return nil, err
+		}
+		switch e.Kind {
+		case FromSource:
+			e.Delivery = h.Out.Delivery(status, h.Chat, e.Seq)
+		case FromEditor:
+			e.Delivery = wick.DeliverySaved
+		case Upload:
+			h.progress(e, status)
+		}
+	}
+	return entries, nil
+}
+
+// Send puts a message on its way, and returns once it is on this disk. It never
+// waits for the network. If id is not empty and was given before, Send returns
+// that entry and sends nothing.
+func (c *Conversation) Send(ctx context.Context, id string, text []byte) (Entry, error) {
+	if err := CheckText(text); err != nil {
+		return Entry{}, err
+	}
+	e := Entry{Kind: FromSource, ID: id, Text: text}
+	err := c.update(ctx, func(s *step) error {
+		if fresh, err := s.admit(&e); !fresh {
+			return err
+		}
+		if s.Weight[FromSource]+format.Weight(text) > format.MaxChat {
+			return ErrFull
+		}
+		s.append(&e, time.Now())
+		return nil
+	})
+	return e, err
+}
+
+func (c *Conversation) update(ctx context.Context, fn func(*step) error) error {
+	return c.session.Update(ctx, func(tx *wick.Tx) error { return c.step(tx, fn) })
+}
+
+// WaitReady waits until the newsroom has the conversation, so that editors can
+// write to it; after a return, until its history is back. It may give [ErrUnknown].
+func (c *Conversation) WaitReady(ctx context.Context) error {
+	return c.wait(ctx, (*step).isReady)
+}
+
+// Ready reports what [Conversation.WaitReady] waits for, without waiting.
+func (c *Conversation) Ready(ctx context.Context) (ok bool, err error) {
+	err = c.update(ctx, func(s *step) error {
+		ok, err = s.isReady()
+		return err
+	})
+	return ok, err
+}
+
+func (s *step) isReady() (bool, error) {
+	if s.Stage == unknown {
+		return false, ErrUnknown
+	}
+	return s.Stage == ready, nil
+}
+
+// WaitSent waits until every message is saved by the newsroom, and every document has its receipt.
+func (c *Conversation) WaitSent(ctx context.Context) error {
+	return c.wait(ctx, func(s *step) (bool, error) {
+		return s.Out.Saved == s.Count[FromSource] && len(s.Uploads) == 0, nil
+	})
+}
+
+func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)) error {
+	for {
+		changed, over := c.session.Changed(), c.session.Err()
+		var done bool
+		err := c.update(ctx, func(s *step) (err error) {
+			done, err = check(s)
+			return err
+		})
+		if err != nil || done {
+			return err
+		}
+		if over != nil {
+			return over
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Session returns the session underneath, for its ID, Status, Changed and Err.
+// Changed also tells when the history may have changed.
+func (c *Conversation) Session() *wick.Session { return c.session }
+
+// End waits for all that is under way to arrive, and then ends the session,
+// which frees its place at the newsroom. The codename can still return.
+func (c *Conversation) End(ctx context.Context) error {
+	if err := c.WaitSent(ctx); err != nil {
+		return err
+	}
+	return c.session.End(ctx)
+}
+
+// Close lets go of the conversation exactly as a crash would. Open resumes it.
+func (c *Conversation) Close() error {
+	err := c.session.Close()
+	c.stopFeeder()
+	return err
+}

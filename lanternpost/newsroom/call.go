@@ -1,0 +1,258 @@
+package newsroom
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+const (
+	// maxName bounds an id, a label or an editor's name, and maxLabels their number, to keep the head small.
+	maxName   = 64
+	maxLabels = 12
+	// maxRemembered bounds the table of conversations' sessions. It is only a cache, so when full it is emptied.
+	maxRemembered = 1 << 18
+	// askAgain is how long a request waits while its conversation passes to a new session.
+	askAgain = 20 * time.Millisecond
+)
+
+var (
+	// ErrLongName and ErrManyLabels refuse what would not fit a conversation's head.
+	ErrLongName   = fmt.Errorf("an id, a label or a name holds up to %d bytes: shorten it", maxName)
+	ErrManyLabels = fmt.Errorf("a conversation takes up to %d labels: remove one first", maxLabels)
+
+	errMoved  = errors.New("the conversation is passing to a new session: try again")
+	errAbsent = errors.New("the session holds no conversation")
+	// refusals cross between nodes as their text.
+	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, lanternpost.ErrFull}
+)
+
+func newID() string { return rand.Text() }
+
+type op string
+
+// Editors' requests are served only by a live session; settle's by any.
+const (
+	opLook   op = "look"
+	opSend   op = "send"
+	opChange op = "change"
+	opDelete op = "delete"
+
+	opStage  op = "stage"
+	opSeal   op = "seal"
+	opAdopt  op = "adopt"
+	opJoin   op = "join"
+	opRefuse op = "refuse"
+	opTidied op = "tidied"
+	opPurge  op = "purge"
+	opDrop   op = "drop"
+)
+
+// A request is served by a session's owner, perhaps more than once.
+type request struct {
+	Op      op
+	Message *Message          `json:",omitempty"`
+	Change  *Change           `json:",omitempty"`
+	Records map[string][]byte `json:",omitempty"`
+	Head    *head             `json:",omitempty"` // the predecessor's
+	From    wick.SessionID    `json:",omitzero"`
+	Prefix  string            `json:",omitempty"`
+}
+
+type response struct {
+	Refusal string             `json:",omitempty"`
+	Entry   *lanternpost.Entry `json:",omitempty"`
+	Head    *head              `json:",omitempty"`
+	Status  wick.Status        `json:",omitzero"`
+	More    bool               `json:",omitempty"`
+}
+
+// ask has the conversation's live session serve a request.
+func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
+	n.mu.Lock()
+	session, cached := n.sessions[id]
+	n.mu.Unlock()
+	for {
+		if !cached {
+			l, err := n.line(ctx, id)
+			if err != nil {
+				return response{}, session, err
+			}
+			if len(l.sessions) == 0 {
+				return response{}, session, ErrNotFound
+			}
+			session = l.sessions[len(l.sessions)-1]
+			n.remember(id, session)
+		}
+		r, err := n.call(ctx, session, req)
+		switch {
+		case cached && (err == errAbsent || err == errMoved || err == ErrNotFound):
+			cached, err = false, nil
+		case err == errAbsent:
+			err = n.leave(ctx, id, session)
+		case err == errMoved:
+			err = sleep(ctx, askAgain)
+		default:
+			return r, session, err
+		}
+		if err != nil {
+			return r, session, err
+		}
+	}
+}
+
+func (n *Newsroom) remember(id lanternpost.ID, session wick.SessionID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.sessions) >= maxRemembered {
+		clear(n.sessions)
+	}
+	n.sessions[id] = session
+}
+
+func (n *Newsroom) call(ctx context.Context, session wick.SessionID, req request) (r response, err error) {
+	b, _ := json.Marshal(req) // plain structs always encode
+	if b, err = n.node.Call(ctx, session, b); errors.Is(err, intake.ErrNoSession) {
+		return r, errAbsent
+	} else if err != nil {
+		return r, err
+	}
+	if err := json.Unmarshal(b, &r); err != nil {
+		return r, err
+	}
+	for _, refusal := range refusals {
+		if r.Refusal == refusal.Error() {
+			return r, refusal
+		}
+	}
+	return r, nil
+}
+
+// answer serves a call. A refusal is an answer like any other, so that the step
+// still runs, and starts whatever job the caller is waiting for.
+func (n *Newsroom) answer(tx *wick.Tx, b []byte) ([]byte, error) {
+	var req request
+	if err := json.Unmarshal(b, &req); err != nil {
+		return nil, err
+	}
+	var r response
+	err := n.step(tx, func(s *step) error {
+		err := s.serve(req, &r)
+		if slices.Contains(refusals, err) {
+			r, err = response{Refusal: err.Error()}, nil
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(r)
+}
+
+func (s *step) serve(req request, r *response) (err error) {
+	if req.Op == opDrop {
+		r.More = s.remove(req.Prefix)
+		return nil
+	}
+	if s.Stage == absent {
+		return errAbsent
+	}
+	switch req.Op {
+	case opStage:
+		r.Head = &s.head
+		return nil
+	case opSeal:
+		r.Head = &s.head
+		return s.seal()
+	case opAdopt, opJoin, opRefuse:
+		return s.join(req)
+	case opTidied:
+		s.Tidy, s.dirty = wick.SessionID{}, true
+		return nil
+	case opPurge:
+		r.More = s.purge()
+		return nil
+	}
+	switch {
+	case s.Stage == deleting && req.Op == opDelete:
+		return nil
+	case s.Stage == deleting, s.Stage == stranger:
+		return ErrNotFound
+	case s.Stage != live:
+		return errMoved
+	}
+	switch req.Op {
+	case opLook:
+		r.Head, r.Status = &s.head, s.status
+	case opSend:
+		r.Entry, err = s.accept(*req.Message)
+	case opChange:
+		err = s.change(*req.Change)
+	case opDelete:
+		s.Stage, s.dirty = deleting, true
+		s.abort(reasonDeleted)
+	default:
+		err = fmt.Errorf("this node does not know the request %q: run one version on all nodes", req.Op)
+	}
+	return err
+}
+
+func (s *step) accept(m Message) (*lanternpost.Entry, error) {
+	r := record{Entry: lanternpost.Entry{Kind: lanternpost.FromEditor, ID: m.ID, Author: m.Author, Text: m.Text}}
+	if m.Note {
+		r.Kind = lanternpost.Note
+	}
+	if position, ok := ledger.Find(s.tx, m.ID); ok {
+		e := new(lanternpost.Entry)
+		return e, ledger.Entry(s.tx, position, e)
+	}
+	if !m.Note && s.Weight[lanternpost.FromEditor]+format.Weight(m.Text) > format.MaxChat {
+		return nil, lanternpost.ErrFull
+	}
+	s.append(&r)
+	ledger.Tie(s.tx, m.ID, r.Position)
+	return &r.Entry, nil
+}
+
+func (s *step) change(c Change) error {
+	if c.Label != "" && !slices.Contains(s.Labels, c.Label) {
+		if len(s.Labels) == maxLabels {
+			return ErrManyLabels
+		}
+		s.Labels = append(s.Labels, c.Label)
+		slices.Sort(s.Labels)
+	}
+	s.Labels = slices.DeleteFunc(s.Labels, func(l string) bool { return l == c.Unlabel })
+	if c.Assignee != nil {
+		s.Assignee = *c.Assignee
+	}
+	if c.Spam != nil {
+		s.Spam = *c.Spam
+	}
+	if c.Read != nil && *c.Read == 0 {
+		s.Unread = max(s.Unread, 1)
+	} else if c.Read != nil {
+		s.Unread = min(s.Unread, max(s.Entries-*c.Read, 0)) // what came after the editor looked stays unread
+	}
+	s.dirty = true
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

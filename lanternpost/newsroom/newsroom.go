@@ -1,0 +1,303 @@
+// Package newsroom is the newsroom's end of the tip line: an intake node that
+// keeps conversations. Every method works on every node of a cluster.
+//
+// It promises that a message is filed once and in order, in the same commit
+// that lets Wick acknowledge it; that an editor's message, retried under one id
+// on any node, is delivered once; that a document's bytes leave the spool only
+// when they are safe in the archive; and that whatever a source sends costs a
+// bounded amount, or fails its own session.
+//
+// A conversation lives in the records of its latest session:
+//
+//	step.go      the handler: files what arrives, writes what waits
+//	call.go      what other nodes ask of the session's owner
+//	document.go  moving documents to the archive, and reading them back
+//	settle.go    the slow jobs: joining, taking over from an old session, deleting
+//
+// Only the last two ever have a goroutine, and only while there is work.
+package newsroom
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// ErrNotFound means that there is no such conversation or document.
+var ErrNotFound = errors.New("not found: it may have been deleted")
+
+// Config is a newsroom node's settings.
+type Config struct {
+	// Intake is the node underneath. Open sets Handle and Answer.
+	Intake intake.Config
+	// Archive takes documents out of the spool. If it is nil, they stay there.
+	Archive Archive
+	Events  Events
+	// Log is told of jobs that keep failing. If it is nil, slog's default is used.
+	Log *slog.Logger
+}
+
+// Events are told what has just become durable, on the node that owns the
+// conversation, in order. Any may be nil, and all must be quick. None is ever
+// repeated, but a crash can come between a commit and its event: to miss
+// nothing, catch up from [Newsroom.History].
+type Events struct {
+	// Opened: editors can now write to the conversation.
+	Opened func(Ref)
+	// Received: a source's message is filed, or a document has its verdict.
+	Received func(Ref, lanternpost.Entry)
+	// Written: the editor's message with this Seq is on a stream, and ends at end.
+	Written func(ref Ref, seq int, stream wick.StreamID, end int64)
+	// Saved: the source has saved the editor's message with this Seq.
+	Saved func(ref Ref, seq int)
+	// Over: the session has ended or failed.
+	Over func(Ref, wick.State)
+}
+
+// A Ref names a conversation and the session that carries it.
+type Ref struct {
+	ID      lanternpost.ID
+	Session wick.SessionID
+}
+
+// A Summary is what an inbox shows of a conversation.
+type Summary struct {
+	ID     lanternpost.ID
+	Opened time.Time
+	// Active is when either side last added to it.
+	Active time.Time
+	// Entries is the length of its history, and Count the number of each kind.
+	Entries int
+	Count   [lanternpost.Note + 1]int
+	// Unread counts what the source has sent since an editor last looked.
+	Unread int `json:",omitempty"`
+	// Preview is the start of the last message, or the last document's name, and Last is its kind.
+	Preview  []byte           `json:",omitempty"`
+	Last     lanternpost.Kind `json:",omitempty"`
+	Labels   []string         `json:",omitempty"`
+	Assignee string           `json:",omitempty"`
+	Spam     bool             `json:",omitempty"`
+	// Returns counts the times that the source has come back by codename.
+	Returns int `json:",omitempty"`
+	// Over says that its session has ended or failed. Messages then wait for a return.
+	Over bool `json:",omitempty"`
+}
+
+// A Newsroom is one running node.
+type Newsroom struct {
+	cfg     Config
+	node    *intake.Node
+	started chan struct{} // closed once node is set; handlers may run before that
+	ctx     context.Context
+	stop    context.CancelFunc
+	working sync.WaitGroup
+
+	mu       sync.Mutex
+	jobs     map[job]bool // running; true if it must look again before it stops
+	sessions map[lanternpost.ID]wick.SessionID
+}
+
+// Open starts a node, and returns once it has joined its cluster. It runs until
+// ctx ends or Close is called.
+func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
+	if cfg.Log == nil {
+		cfg.Log = slog.Default()
+	}
+	n := &Newsroom{cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool), sessions: make(map[lanternpost.ID]wick.SessionID)}
+	n.ctx, n.stop = context.WithCancel(ctx)
+	cfg.Intake.Handle = func(tx *wick.Tx) error { return n.step(tx, nil) }
+	cfg.Intake.Answer = n.answer
+	var err error
+	if n.node, err = intake.Listen(ctx, cfg.Intake); err != nil {
+		n.stop()
+		return nil, err
+	}
+	close(n.started)
+	return n, nil
+}
+
+// Node returns the intake node underneath, for its Address, Wait and shared entries.
+func (n *Newsroom) Node() *intake.Node { return n.node }
+
+// Close stops the node. What its jobs leave undone, the next owner does.
+func (n *Newsroom) Close() error {
+	n.mu.Lock()
+	n.stop()
+	n.mu.Unlock()
+	err := n.node.Close()
+	n.working.Wait()
+	return err
+}
+
+// A Message is what an editor writes.
+type Message struct {
+	// ID makes a retry safe: within a conversation, only the first message with
+	// an ID is taken. If it is empty, one is drawn for this call's own retries.
+	ID     string
+	Author string
+	Text   []byte
+	// Note keeps it in the newsroom.
+	Note bool
+}
+
+// Send adds an editor's message to a conversation, and returns its entry once
+// a majority has saved it. That takes one commit, which also puts it on its way;
+// it never waits for the source. It tries across failovers until ctx ends.
+func (n *Newsroom) Send(ctx context.Context, id lanternpost.ID, m Message) (lanternpost.Entry, error) {
+	if err := lanternpost.CheckText(m.Text); err != nil {
+		return lanternpost.Entry{}, err
+	}
+	if len(m.ID) > maxName || len(m.Author) > maxName {
+		return lanternpost.Entry{}, ErrLongName
+	}
+	if m.ID == "" {
+		m.ID = newID()
+	}
+	r, _, err := n.ask(ctx, id, request{Op: opSend, Message: &m})
+	if err != nil {
+		return lanternpost.Entry{}, err
+	}
+	return *r.Entry, nil
+}
+
+// A Change is an edit to how a conversation is filed. Making one twice is harmless.
+type Change struct {
+	// Read, if set, says that an editor has seen that many entries. Zero marks it unread.
+	Read     *int    `json:",omitempty"`
+	Assignee *string `json:",omitempty"`
+	Spam     *bool   `json:",omitempty"`
+	Label    string  `json:",omitempty"`
+	Unlabel  string  `json:",omitempty"`
+}
+
+// Change edits how a conversation is filed.
+func (n *Newsroom) Change(ctx context.Context, id lanternpost.ID, c Change) error {
+	if len(c.Label) > maxName || c.Assignee != nil && len(*c.Assignee) > maxName {
+		return ErrLongName
+	}
+	_, _, err := n.ask(ctx, id, request{Op: opChange, Change: &c})
+	return err
+}
+
+// A View is a conversation at one instant, as its owner sees it.
+type View struct {
+	Summary
+	Session wick.SessionID
+	Status  wick.Status
+	chat    wick.StreamID
+	out     ledger.Outbox
+}
+
+// Look returns a conversation's state.
+func (n *Newsroom) Look(ctx context.Context, id lanternpost.ID) (*View, error) {
+	r, session, err := n.ask(ctx, id, request{Op: opLook})
+	if err != nil {
+		return nil, err
+	}
+	return &View{r.Head.Summary, session, r.Status, r.Head.Chat, r.Head.Out}, nil
+}
+
+// Delivery says how far the editor's message with this Seq has got.
+func (v *View) Delivery(seq int) wick.Delivery { return v.out.Delivery(v.Status, v.chat, seq) }
+
+// Entries yields the view's entries from a position on, a few at a time.
+func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lanternpost.Entry, error] {
+	return func(yield func(lanternpost.Entry, error) bool) {
+		// Positions are hexadecimal in keys, so each prefix reads sixteen of them or more.
+		for next := max(from, 0); next < v.Entries; {
+			start, digits := next, 1
+			for digits < 8 && next%(1<<(4*digits+4)) == 0 {
+				digits++
+			}
+			key := ledger.Key(next)
+			for r, err := range n.node.Records(ctx, v.Session, key[:len(key)-digits]) {
+				var e lanternpost.Entry
+				if err == nil {
+					err = json.Unmarshal(r.Value, &e)
+				}
+				if err != nil {
+					yield(e, err)
+					return
+				}
+				if e.Position != next || next == v.Entries {
+					continue
+				}
+				if e.Delivery = wick.DeliverySaved; e.Kind == lanternpost.FromEditor {
+					e.Delivery = v.Delivery(e.Seq)
+				}
+				if next++; !yield(e, nil) {
+					return
+				}
+			}
+			if next == start {
+				yield(lanternpost.Entry{}, errMoved)
+				return
+			}
+		}
+	}
+}
+
+// History returns all of a conversation's entries.
+func (n *Newsroom) History(ctx context.Context, id lanternpost.ID) ([]lanternpost.Entry, error) {
+	v, err := n.Look(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var entries []lanternpost.Entry
+	for e, err := range n.Entries(ctx, v, 0) {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// Delete removes a conversation with its documents, and fails its session. Once
+// begun, the deletion goes on even if ctx ends or this node dies.
+func (n *Newsroom) Delete(ctx context.Context, id lanternpost.ID) error {
+	_, session, err := n.ask(ctx, id, request{Op: opDelete})
+	if err != nil {
+		return err
+	}
+	return n.settle(ctx, session)
+}
+
+// Watch calls fn for every session's conversation, and then for each change,
+// until ctx ends. The summary is nil once that session holds no conversation.
+// During a return, two sessions briefly hold the same one, and the one with more
+// Returns is the later. Watch also finishes what a crash left undone in sessions
+// that have ended, so at least one node should run it.
+func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary)) error {
+	return n.node.Watch(ctx, "head", func(r intake.Record) {
+		var h head
+		if r.Value != nil && json.Unmarshal(r.Value, &h) == nil && h.Over && h.unsettled() {
+			n.start(job{session: r.Session}, func(ctx context.Context) error { return n.settle(ctx, r.Session) })
+		}
+		if h.Stage == live || h.Stage == sealed {
+			fn(r.Session, &h.Summary)
+		} else {
+			fn(r.Session, nil)
+		}
+	})
+}
+
+// WatchEntries calls fn for every entry of every session, and then for each
+// that is added or changed, until ctx ends.
+func (n *Newsroom) WatchEntries(ctx context.Context, fn func(wick.SessionID, lanternpost.Entry)) error {
+	return n.node.Watch(ctx, "log", func(r intake.Record) {
+		var e lanternpost.Entry
+		if r.Value != nil && json.Unmarshal(r.Value, &e) == nil {
+			fn(r.Session, e)
+		}
+	})
+}

@@ -1,0 +1,299 @@
+package newsroom
+
+// No transaction spans two sessions, so whatever involves two is a job of small
+// steps. Each step may be repeated, and the head says which comes next, so a job
+// survives any crash and may even run on two nodes at once.
+//
+// One shared entry for each conversation holds its line: the sessions that have
+// proved its secret, oldest first. A returning session joins the end, seals the
+// one before it, copies that one's records, goes live, and removes the old copy.
+// Only a live session can be sealed, so two that return at once take turns.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+const (
+	// maxLine bounds the sessions that wait for one conversation. Further ones wait outside.
+	maxLine = 8
+	// batchBytes and batchRecords keep one step of copying or removing well within one write to the store.
+	batchBytes   = 128 << 10
+	batchRecords = 256
+	// A failing job is tried again after a pause that doubles between these.
+	minRetry = 20 * time.Millisecond
+	maxRetry = 10 * time.Second
+)
+
+// A job is slow work for one session: settling it, or moving its documents.
+type job struct {
+	session wick.SessionID
+	mover   *wick.Session // each time a node takes a session over is another value
+}
+
+// start has fn run to success, once more than it has so far begun to.
+func (n *Newsroom) start(j job, fn func(context.Context) error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, running := n.jobs[j]
+	n.jobs[j] = true
+	if running || n.ctx.Err() != nil {
+		return
+	}
+	n.working.Go(func() {
+		select {
+		case <-n.started:
+		case <-n.ctx.Done():
+		}
+		for n.again(j) {
+			for pause := minRetry; ; pause = min(2*pause, maxRetry) {
+				err := fn(n.ctx)
+				if err == nil || sleep(n.ctx, pause) != nil {
+					break
+				}
+				if pause == maxRetry {
+					n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err)
+				}
+			}
+		}
+	})
+}
+
+func (n *Newsroom) again(j job) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.jobs[j] || n.ctx.Err() != nil {
+		delete(n.jobs, j)
+		return false
+	}
+	n.jobs[j] = false
+	return true
+}
+
+// settle does what a session's head says is outstanding.
+func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
+	r, err := n.call(ctx, session, request{Op: opStage})
+	switch {
+	case err != nil:
+	case r.Head.Tidy != wick.SessionID{}:
+		if err = n.purge(ctx, r.Head.ID, r.Head.Tidy); err == nil {
+			_, err = n.call(ctx, session, request{Op: opTidied})
+		}
+		if err == nil && r.Head.Stage == deleting {
+			return n.settle(ctx, session)
+		}
+	case r.Head.Stage == joining:
+		err = n.join(ctx, session, r.Head)
+	case r.Head.unsettled():
+		if err = n.deleteDocuments(ctx, session); err == nil {
+			err = n.purge(ctx, r.Head.ID, session)
+		}
+	}
+	if err == errAbsent {
+		return nil
+	}
+	return err
+}
+
+func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) error {
+	l, err := n.line(ctx, h.ID)
+	if err != nil {
+		return err
+	}
+	place := slices.Index(l.sessions, session)
+	if place < 0 {
+		place = len(l.sessions)
+	}
+	if h.Return != (place > 0) { // nothing to return to, or a beginning under a secret that is taken
+		_, err := n.call(ctx, session, request{Op: opRefuse})
+		return err
+	}
+	if place == len(l.sessions) {
+		if place == maxLine {
+			return errMoved
+		}
+		l.sessions = append(l.sessions, session)
+		if err := n.setLine(ctx, l); err != nil {
+			return err
+		}
+	}
+	req := request{Op: opJoin}
+	if place > 0 {
+		req.From = l.sessions[place-1]
+		if req.Head, err = n.copyFrom(ctx, h.ID, req.From, session); err != nil {
+			return err
+		}
+	}
+	n.remember(h.ID, session)
+	_, err = n.call(ctx, session, req)
+	return err
+}
+
+// copyFrom seals a session, copies its history to another, and returns its head.
+func (n *Newsroom) copyFrom(ctx context.Context, id lanternpost.ID, from, to wick.SessionID) (*head, error) {
+	old, err := n.call(ctx, from, request{Op: opSeal})
+	if err == errAbsent {
+		return nil, errors.Join(errMoved, n.leave(ctx, id, from))
+	} else if err != nil {
+		return nil, err
+	}
+	batch, size := make(map[string][]byte), 0
+	flush := func() error {
+		_, err := n.call(ctx, to, request{Op: opAdopt, Records: batch})
+		batch, size = make(map[string][]byte), 0
+		return err
+	}
+	for _, table := range []string{ledger.Log, ledger.IDs} {
+		for r, err := range n.node.Records(ctx, from, table) {
+			if err != nil {
+				return nil, err
+			}
+			batch[r.Key] = r.Value
+			if size += len(r.Value); size >= batchBytes || len(batch) == batchRecords {
+				if err := flush(); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return old.Head, flush()
+}
+
+// purge removes a session's history and head, and then its place in the line.
+func (n *Newsroom) purge(ctx context.Context, id lanternpost.ID, session wick.SessionID) error {
+	if err := n.repeat(ctx, session, request{Op: opPurge}); err != nil {
+		return err
+	}
+	return n.leave(ctx, id, session)
+}
+
+// repeat makes a request until there is no more for it to do.
+func (n *Newsroom) repeat(ctx context.Context, session wick.SessionID, req request) error {
+	for {
+		r, err := n.call(ctx, session, req)
+		if err == errAbsent {
+			return nil
+		}
+		if err != nil || !r.More {
+			return err
+		}
+	}
+}
+
+// seal freezes a live session and fails it, so that its source knows.
+func (s *step) seal() error {
+	if s.Stage == stranger {
+		return errAbsent
+	}
+	if s.Stage != sealed && (s.Stage != live || s.unsettled()) {
+		return errMoved
+	}
+	s.Stage, s.dirty = sealed, true
+	s.abort(reasonReplaced)
+	return nil
+}
+
+// join serves the steps of joining. Those of a job that another has overtaken change nothing.
+func (s *step) join(req request) error {
+	if s.Stage != joining {
+		return nil
+	}
+	switch {
+	case req.Op == opAdopt:
+		for key, value := range req.Records {
+			s.tx.Put(key, value)
+		}
+		return nil
+	case req.Op == opRefuse && s.Return:
+		s.Stage = stranger
+		if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: false})); err != nil {
+			s.abort(reasonUnknown)
+		}
+	case req.Op == opRefuse:
+		s.Stage = deleting
+		s.abort(reasonTaken)
+	default:
+		if old := req.Head; old != nil {
+			s.head = head{Summary: old.Summary, Return: true, Tidy: req.From, Chat: s.Chat, Weight: old.Weight, Stored: old.Stored,
+				Out: ledger.Outbox{Saved: old.Out.Saved}, Owed: true, Replay: old.Entries}
+			s.Returns++
+			s.Over, s.Active = false, time.Now()
+		}
+		s.Stage = live
+		if opened := s.n.cfg.Events.Opened; opened != nil {
+			ref := s.ref()
+			s.tx.OnSaved(func() { opened(ref) })
+		}
+	}
+	s.dirty = true
+	return nil
+}
+
+// purge removes a batch of the session's history, or at last its head, and reports whether there is more.
+func (s *step) purge() bool {
+	if s.Stage == live || s.Stage == joining {
+		return false
+	}
+	if s.remove(ledger.Log) || s.remove(ledger.IDs) {
+		return true
+	}
+	s.tx.Delete(ledger.Head)
+	s.head = head{}
+	return false
+}
+
+// remove deletes a batch of the records under a prefix, and reports whether there were any.
+func (s *step) remove(prefix string) bool {
+	keys := s.tx.Keys(prefix)
+	for _, key := range keys[:min(len(keys), batchRecords)] {
+		s.tx.Delete(key)
+	}
+	return len(keys) > 0
+}
+
+// A line is the sessions that have proved one conversation's secret, oldest
+// first. One that has no head any more is taken out by whoever finds it so.
+type line struct {
+	entry    intake.Entry
+	sessions []wick.SessionID
+}
+
+func (n *Newsroom) line(ctx context.Context, id lanternpost.ID) (l line, err error) {
+	key := "conversation/" + id.String()
+	l.entry, err = n.node.Get(ctx, key)
+	l.entry.Key = key
+	for b := range slices.Chunk(l.entry.Value, len(wick.SessionID{})) {
+		l.sessions = append(l.sessions, wick.SessionID(b))
+	}
+	return l, err
+}
+
+func (n *Newsroom) setLine(ctx context.Context, l line) error {
+	l.entry.Value = nil
+	for _, session := range l.sessions {
+		l.entry.Value = append(l.entry.Value, session[:]...)
+	}
+	return n.node.Swap(ctx, l.entry)
+}
+
+func (n *Newsroom) leave(ctx context.Context, id lanternpost.ID, session wick.SessionID) error {
+	for {
+		l, err := n.line(ctx, id)
+		i := slices.Index(l.sessions, session)
+		if err != nil || i < 0 {
+			return err
+		}
+		l.sessions = slices.Delete(l.sessions, i, i+1)
+		if err := n.setLine(ctx, l); !errors.Is(err, intake.ErrConflict) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,284 @@
+package newsroom
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// previewSize is about a line of an inbox.
+const previewSize = 120
+
+// What a source is told when its session is failed.
+const (
+	reasonMalformed = "the newsroom could not take what was sent"
+	reasonReplaced  = "the codename was used somewhere else"
+	reasonDeleted   = "the newsroom deleted the conversation"
+	reasonTaken     = "the codename already has a conversation"
+	reasonUnknown   = "the newsroom does not know the codename"
+)
+
+// A stage is where a session stands with its conversation.
+//
+//	absent → joining → live → sealed → absent    a later session took over
+//	            ↓        ↓
+//	        stranger  deleting → absent
+type stage uint8
+
+const (
+	absent   stage = iota // there is no head: the source has not said hello, or all is removed
+	joining               // taking its place in the conversation's line
+	live                  // it carries the conversation
+	sealed                // frozen, for its successor to copy
+	deleting              // its records and documents are being removed
+	stranger              // it tried to return to a conversation that there is not
+)
+
+// The head is the one record that says where a session's conversation stands.
+type head struct {
+	Summary
+	Stage  stage
+	Return bool `json:",omitempty"`
+	// Tidy is the predecessor whose records have been copied, and are still to be removed.
+	Tidy wick.SessionID `json:",omitzero"`
+	Chat wick.StreamID
+	// Weight is that of each side's messages, and Stored that of the documents.
+	Weight [lanternpost.Upload]int64
+	Stored int64 `json:",omitempty"`
+	Out    ledger.Outbox
+	// Owed says that a returning source is still to be sent the history before position Replay.
+	Owed    bool     `json:",omitempty"`
+	Replay  int      `json:",omitempty"`
+	Uploads []upload `json:",omitempty"`
+}
+
+func (h *head) unsettled() bool {
+	return h.Stage == joining || h.Stage == deleting || h.Stage == stranger && h.Over || h.Tidy != wick.SessionID{}
+}
+
+// A step is the head, open for change within one Tx.
+type step struct {
+	head
+	n      *Newsroom
+	tx     *wick.Tx
+	status wick.Status
+	dirty  bool
+}
+
+func (s *step) ref() Ref { return Ref{s.ID, s.tx.Session().ID()} }
+
+// step runs fn, if there is one, and then does all that can be done: it files
+// what has arrived, notes what was saved, and writes what there is room for.
+func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
+	s := &step{n: n, tx: tx, status: tx.Status()}
+	if _, err := ledger.Get(tx, ledger.Head, &s.head); err != nil {
+		return err
+	}
+	if fn != nil {
+		if err := fn(s); err != nil {
+			return err
+		}
+	}
+	if err := s.advance(); errors.Is(err, format.ErrMalformed) {
+		s.abort(reasonMalformed)
+	} else if err != nil {
+		return err
+	}
+	if s.Stage == absent {
+		return nil
+	}
+	if ledger.Over(s.status) && !s.Over {
+		if err := s.end(); err != nil {
+			return err
+		}
+	}
+	if s.unsettled() {
+		session := tx.Session().ID()
+		n.start(job{session: session}, func(ctx context.Context) error { return n.settle(ctx, session) })
+	}
+	if s.dirty {
+		ledger.Put(tx, ledger.Head, &s.head)
+	}
+	return nil
+}
+
+func (s *step) advance() error {
+	if s.Stage == absent && !ledger.Over(s.status) {
+		if err := s.greet(); err != nil {
+			return err
+		}
+	}
+	// A new conversation has no history to wait for, so its first words are filed at once.
+	if s.Stage == live || s.Stage == joining && !s.Return {
+		return errors.Join(s.receive(), s.send(), s.takeUploads())
+	}
+	return nil
+}
+
+func (s *step) abort(reason string) {
+	if !ledger.Over(s.status) {
+		s.tx.Abort(reason)
+		s.status.State = wick.Failed
+	}
+}
+
+// end notes, once, that the session will carry nothing more.
+func (s *step) end() error {
+	s.Over, s.dirty = true, true
+	if over := s.n.cfg.Events.Over; over != nil {
+		ref, state := s.ref(), s.status.State
+		s.tx.OnSaved(func() { over(ref, state) })
+	}
+	return s.dropUploads()
+}
+
+// greet reads the hello, on the first interactive stream.
+func (s *step) greet() error {
+	if len(s.status.Streams) > 1+format.MaxUploads {
+		return format.ErrMalformed
+	}
+	for _, st := range s.status.Streams {
+		if st.Class != wick.Interactive {
+			continue
+		}
+		frame, n, err := format.Decode(s.tx.Peek(st.ID))
+		if frame == nil {
+			return err
+		}
+		hello, ok := frame.(format.Hello)
+		if !ok {
+			return format.ErrMalformed
+		}
+		now := time.Now()
+		s.head = head{Summary: Summary{ID: hello.Proof.ID(), Opened: now, Active: now}, Stage: joining, Return: hello.Return, Chat: st.ID}
+		s.dirty = true
+		return s.tx.Release(st.ID, n)
+	}
+	return nil
+}
+
+// receive files the whole messages that have arrived.
+func (s *step) receive() error {
+	arrived, used := s.tx.Peek(s.Chat), 0
+	for {
+		frame, n, err := format.Decode(arrived[used:])
+		if text, ok := frame.(format.Text); ok && s.Weight[lanternpost.FromSource]+format.Weight(text) <= format.MaxChat {
+			r := record{Entry: lanternpost.Entry{Kind: lanternpost.FromSource, Text: bytes.Clone(text)}}
+			s.append(&r)
+			s.report(r.Entry)
+			used += n
+			continue
+		}
+		if frame != nil {
+			err = format.ErrMalformed
+		}
+		if used > 0 {
+			err = errors.Join(err, s.tx.Release(s.Chat, used))
+		}
+		return err
+	}
+}
+
+func (s *step) report(e lanternpost.Entry) {
+	if received := s.n.cfg.Events.Received; received != nil {
+		ref := s.ref()
+		s.tx.OnSaved(func() { received(ref, e) })
+	}
+}
+
+// append adds r to the log. A document keeps the number that its source gave it.
+func (s *step) append(r *record) {
+	r.Position, r.Time = s.Entries, time.Now()
+	preview := r.Text
+	if r.Kind == lanternpost.Upload {
+		preview = []byte(r.Document.Name)
+	} else {
+		r.Seq = s.Count[r.Kind]
+	}
+	s.Entries++
+	s.Count[r.Kind]++
+	if r.Kind == lanternpost.FromSource || r.Kind == lanternpost.FromEditor {
+		s.Weight[r.Kind] += format.Weight(r.Text)
+	}
+	if r.Kind == lanternpost.FromSource || r.Kind == lanternpost.Upload {
+		s.Unread++
+	}
+	if r.Kind != lanternpost.Note {
+		s.Active, s.Last, s.Preview = r.Time, r.Kind, preview[:min(len(preview), previewSize)]
+	}
+	s.dirty = true
+	ledger.Put(s.tx, ledger.Key(r.Position), r)
+}
+
+// send notes which of the editors' messages the source has saved, and writes
+// what waits: to a returning source the history and a welcome, then messages.
+func (s *step) send() error {
+	chat, ok := s.tx.Stream(s.Chat)
+	if !ok {
+		return nil
+	}
+	from, to := s.Out.Land(chat.Saved)
+	s.dirty = s.dirty || from < to
+	if saved := s.n.cfg.Events.Saved; saved != nil {
+		for seq := from; seq < to; seq++ {
+			ref := s.ref()
+			s.tx.OnSaved(func() { saved(ref, seq) })
+		}
+	}
+	for s.status.State == wick.Open && !s.Out.Full() {
+		if s.Owed && s.Out.Next == s.Replay {
+			if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: true})); err != nil {
+				return nil // no room yet
+			}
+			s.Owed, s.dirty = false, true
+		}
+		if !s.Owed && s.Out.Saved+len(s.Out.Flight) == s.Count[lanternpost.FromEditor] {
+			s.Out.Next = s.Entries // nothing waits, so nothing need be read
+			return nil
+		}
+		var e lanternpost.Entry
+		if err := ledger.Entry(s.tx, s.Out.Next, &e); err != nil {
+			return err
+		}
+		if !s.write(e) {
+			return nil
+		}
+		s.Out.Next++
+		s.dirty = true
+	}
+	return nil
+}
+
+// write puts e on the chat stream if the source should have it, and returns false if there is no room.
+func (s *step) write(e lanternpost.Entry) bool {
+	var frame format.Frame
+	switch editor := e.Kind == lanternpost.FromEditor; {
+	case s.Owed && e.Kind == lanternpost.Upload:
+		offer := format.Offer{Seq: uint32(e.Seq), Size: e.Document.Size, Hash: e.Document.Hash, Name: e.Document.Name}
+		frame = format.Past{Time: e.Time, Document: &offer, Verdict: e.Document.Verdict}
+	case s.Owed && e.Kind != lanternpost.Note:
+		frame = format.Past{Time: e.Time, Editor: editor, Text: e.Text}
+	case editor:
+		frame = format.Text(e.Text)
+	default:
+		return true
+	}
+	end, err := s.tx.Write(s.Chat, format.Encode(frame))
+	if err != nil {
+		return false
+	}
+	if e.Kind == lanternpost.FromEditor && e.Seq >= s.Out.Saved {
+		s.Out.Flight = append(s.Out.Flight, end)
+		if written := s.n.cfg.Events.Written; written != nil {
+			ref, chat := s.ref(), s.Chat
+			s.tx.OnSaved(func() { written(ref, e.Seq, chat, end) })
+		}
+	}
+	return true
+}

@@ -1,0 +1,231 @@
+package lanternpost
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+type stage uint8
+
+const (
+	beginning stage = iota // the hello is on its way; the source may already write
+	returning              // the history is on its way back
+	ready
+	unknown // the newsroom has no such conversation
+)
+
+// The head is the one record that says where the conversation stands.
+type head struct {
+	Stage   stage
+	Chat    wick.StreamID
+	Entries int
+	Count   [Note]int     // the next Seq of each kind
+	Weight  [Upload]int64 // of each side's messages
+	Out     ledger.Outbox
+	Uploads []upload `json:",omitempty"` // those with no receipt, oldest first
+}
+
+// A step is the head, open for change within one Tx.
+type step struct {
+	head
+	c     *Conversation
+	tx    *wick.Tx
+	over  bool
+	dirty bool
+}
+
+// step runs fn, if there is one, and then does all that can be done: it files
+// what has arrived, notes what was saved, and writes what there is room for.
+func (c *Conversation) step(tx *wick.Tx, fn func(*step) error) error {
+	status := tx.Status()
+	s := &step{c: c, tx: tx, over: ledger.Over(status)}
+	found, err := ledger.Get(tx, ledger.Head, &s.head)
+	if err == nil && !found && !s.over {
+		err = s.hello()
+	}
+	if err == nil && fn != nil {
+		err = fn(s)
+	}
+	if err != nil {
+		return err
+	}
+	err = errors.Join(s.receive(), s.send(), s.upload())
+	foreign := slices.ContainsFunc(status.Streams, func(st wick.StreamStatus) bool { return !st.Local })
+	if errors.Is(err, format.ErrMalformed) || foreign {
+		if !s.over {
+			tx.Abort(format.ErrMalformed.Error())
+		}
+	} else if err != nil {
+		return err
+	}
+	if s.dirty {
+		ledger.Put(tx, ledger.Head, &s.head)
+	}
+	return nil
+}
+
+func (s *step) hello() (err error) {
+	if s.c.cfg.Return {
+		s.Stage = returning
+	}
+	if s.Chat, err = s.tx.Open(wick.Interactive); err != nil {
+		return err
+	}
+	s.dirty = true
+	_, err = s.tx.Write(s.Chat, format.Encode(format.Hello{Return: s.c.cfg.Return, Proof: s.c.cfg.Secret.proof()}))
+	return err
+}
+
+// helloSize is where on the chat stream the hello ends.
+var helloSize = int64(len(format.Encode(format.Hello{})))
+
+// admit reports whether e is new and may be appended. If its ID was given
+// before, admit replaces it with that entry.
+func (s *step) admit(e *Entry) (bool, error) {
+	if position, ok := ledger.Find(s.tx, e.ID); ok {
+		*e = Entry{}
+		return false, ledger.Entry(s.tx, position, e)
+	}
+	switch state := s.tx.Status().State; {
+	case s.Stage == unknown:
+		return false, ErrUnknown
+	case state == wick.Failed:
+		return false, wick.ErrFailed
+	case state == wick.Ending || state == wick.Ended:
+		return false, wick.ErrEnded
+	case s.Stage == returning:
+		return false, ErrReturning
+	}
+	return true, nil
+}
+
+func (s *step) append(e *Entry, at time.Time) {
+	e.Position, e.Seq, e.Time = s.Entries, s.Count[e.Kind], at
+	s.Entries++
+	s.Count[e.Kind]++
+	if e.Kind != Upload {
+		s.Weight[e.Kind] += format.Weight(e.Text)
+	}
+	s.dirty = true
+	ledger.Put(s.tx, ledger.Key(e.Position), e)
+	ledger.Tie(s.tx, e.ID, e.Position)
+}
+
+// receive files the whole frames that have arrived on the chat stream.
+func (s *step) receive() error {
+	arrived, used := s.tx.Peek(s.Chat), 0
+	for {
+		frame, n, err := format.Decode(arrived[used:])
+		if frame != nil {
+			if err = s.file(frame); err == nil {
+				used += n
+				continue
+			}
+		}
+		if used > 0 {
+			err = errors.Join(err, s.tx.Release(s.Chat, used))
+		}
+		return err
+	}
+}
+
+func (s *step) file(frame format.Frame) error {
+	switch f := frame.(type) {
+	case format.Text:
+		if s.Stage == beginning || s.Stage == ready {
+			return s.fileText(FromEditor, f, time.Now())
+		}
+	case format.Past:
+		if s.Stage == returning {
+			return s.filePast(f)
+		}
+	case format.Welcome:
+		if s.Stage == returning {
+			s.Stage, s.dirty = ready, true
+			if !f.Known {
+				s.Stage = unknown
+				s.tx.Abort("the newsroom does not know the codename") // to free the session's place
+			}
+			return nil
+		}
+	}
+	return format.ErrMalformed
+}
+
+func (s *step) fileText(kind Kind, text []byte, at time.Time) error {
+	if s.Weight[kind]+format.Weight(text) > format.MaxChat {
+		return format.ErrMalformed
+	}
+	e := Entry{Kind: kind, Text: bytes.Clone(text), Delivery: wick.DeliverySaved}
+	s.append(&e, at)
+	if received := s.c.cfg.Events.Received; received != nil && kind == FromEditor {
+		s.tx.OnSaved(func() { received(e) })
+	}
+	return nil
+}
+
+// maxPastDocuments is above what a newsroom takes, and bounds one that lies.
+const maxPastDocuments = 1 << 16
+
+func (s *step) filePast(p format.Past) (err error) {
+	switch o := p.Document; {
+	case o != nil && s.Entries-s.Count[FromSource]-s.Count[FromEditor] >= maxPastDocuments:
+		err = format.ErrMalformed
+	case o != nil:
+		// Documents may have reached the newsroom out of order, so each keeps its number.
+		e := Entry{Position: s.Entries, Kind: Upload, Seq: int(o.Seq), Time: p.Time,
+			Document: &Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Verdict: p.Verdict}}
+		s.Entries++
+		s.Count[Upload] = max(s.Count[Upload], e.Seq+1)
+		ledger.Put(s.tx, ledger.Key(e.Position), e)
+	case p.Editor:
+		err = s.fileText(FromEditor, p.Text, p.Time)
+	default:
+		err = s.fileText(FromSource, p.Text, p.Time)
+	}
+	s.Out, s.dirty = ledger.Outbox{Next: s.Entries, Saved: s.Count[FromSource]}, true
+	return err
+}
+
+// send notes which messages the newsroom has saved, and writes those that wait.
+func (s *step) send() error {
+	chat, ok := s.tx.Stream(s.Chat)
+	if !ok {
+		return nil
+	}
+	if s.Stage == beginning && chat.Saved >= helloSize {
+		s.Stage, s.dirty = ready, true
+	}
+	from, to := s.Out.Land(chat.Saved)
+	s.dirty = s.dirty || from < to
+	if saved := s.c.cfg.Events.Saved; saved != nil {
+		for seq := from; seq < to; seq++ {
+			s.tx.OnSaved(func() { saved(seq) })
+		}
+	}
+	for !s.over && !s.Out.Full() && s.Out.Saved+len(s.Out.Flight) < s.Count[FromSource] {
+		var e Entry
+		if err := ledger.Entry(s.tx, s.Out.Next, &e); err != nil {
+			return err
+		}
+		if e.Kind == FromSource {
+			end, err := s.tx.Write(s.Chat, format.Encode(format.Text(e.Text)))
+			if err != nil {
+				return nil // no room yet, or the session is ending: either way it waits
+			}
+			s.Out.Flight = append(s.Out.Flight, end)
+		}
+		s.Out.Next++
+		s.dirty = true
+	}
+	if s.Out.Saved+len(s.Out.Flight) == s.Count[FromSource] {
+		s.Out.Next = s.Entries
+	}
+	return nil
+}

@@ -1,0 +1,311 @@
+package lanternpost
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+const (
+	// minFeed is the least that is worth a disk write of its own, unless it ends a part.
+	minFeed = 64 << 10
+	// feedRetry keeps a failing disk from being tried in a tight loop.
+	feedRetry = 100 * time.Millisecond
+)
+
+// An upload is a document with no receipt yet. Its bytes wait in the outbox,
+// and how far it has got is its stream's length.
+type upload struct {
+	Position int
+	Size     int64
+	File     string
+	Key      format.DocumentKey
+	Stream   wick.StreamID
+	Start    int64 // where the document starts on the stream; 0 until there is one
+}
+
+// Upload copies a document into the folder, encrypted, and puts it on its way.
+// From then on it needs neither r nor the original, and resumes after any crash.
+// An id works as for [Conversation.Send].
+func (c *Conversation) Upload(ctx context.Context, id, name string, r io.Reader) (Entry, error) {
+	if name == "" || len(name) > MaxName {
+		return Entry{}, ErrBadName
+	}
+	u := upload{File: rand.Text(), Key: format.NewDocumentKey()}
+	doc, err := c.stash(ctx, u, r)
+	if err != nil {
+		os.Remove(c.path(u))
+		return Entry{}, err
+	}
+	doc.Name, u.Size = name, doc.Size
+	e := Entry{Kind: Upload, ID: id, Document: &doc}
+	err = c.update(ctx, func(s *step) error {
+		if fresh, err := s.admit(&e); !fresh {
+			os.Remove(c.path(u))
+			return err
+		}
+		s.append(&e, time.Now())
+		u.Position = e.Position
+		s.Uploads = append(s.Uploads, u)
+		return nil
+	})
+	return e, err
+}
+
+func (c *Conversation) path(u upload) string { return filepath.Join(outboxDir(c.cfg.Wick.Dir), u.File) }
+
+// stash writes r to the outbox, a part at a time.
+func (c *Conversation) stash(ctx context.Context, u upload, r io.Reader) (doc Document, err error) {
+	dir := outboxDir(c.cfg.Wick.Dir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return doc, err
+	}
+	f, err := os.OpenFile(c.path(u), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return doc, err
+	}
+	defer f.Close()
+	hash, part := sha256.New(), make([]byte, format.PartSize)
+	for n, last := 0, false; !last; n++ {
+		size, err := fill(r, part)
+		if last = err == io.EOF; !last && err != nil {
+			return doc, err
+		}
+		if doc.Size += int64(size); doc.Size > MaxDocument {
+			return doc, ErrTooLarge
+		}
+		hash.Write(part[:size])
+		if _, err := f.Write(u.Key.Seal(n, part[:size])); err != nil || ctx.Err() != nil {
+			return doc, errors.Join(err, ctx.Err())
+		}
+	}
+	hash.Sum(doc.Hash[:0])
+	return doc, errors.Join(f.Sync(), format.SyncDir(dir), format.SyncDir(c.cfg.Wick.Dir))
+}
+
+// fill is io.ReadFull, but does not take a reader that was cut off, which
+// says io.ErrUnexpectedEOF, for one that has ended.
+func fill(r io.Reader, b []byte) (n int, err error) {
+	for n < len(b) && err == nil {
+		var m int
+		m, err = r.Read(b[n:])
+		n += m
+	}
+	return n, err
+}
+
+// sweepOutbox removes what a crash left behind: copies that were never accepted, or have their receipt.
+func (c *Conversation) sweepOutbox(ctx context.Context) error {
+	dir := outboxDir(c.cfg.Wick.Dir)
+	files, _ := os.ReadDir(dir) // most conversations have no outbox
+	return c.update(ctx, func(s *step) error {
+		for _, f := range files {
+			if !slices.ContainsFunc(s.Uploads, func(u upload) bool { return u.File == f.Name() }) {
+				os.Remove(filepath.Join(dir, f.Name()))
+			}
+		}
+		return nil
+	})
+}
+
+// upload takes receipts, starts the documents whose turn has come, and wakes the feeder.
+func (s *step) upload() error {
+	for i := 0; i < min(len(s.Uploads), format.MaxUploads); i++ {
+		u := &s.Uploads[i]
+		if u.Start == 0 {
+			if err := s.offer(u); err != nil || u.Start == 0 {
+				return err
+			}
+		}
+		frame, n, err := format.Decode(s.tx.Peek(u.Stream))
+		if receipt, ok := frame.(format.Receipt); ok {
+			if err := s.finish(*u, receipt.Verdict, n); err != nil {
+				return err
+			}
+			s.Uploads = slices.Delete(s.Uploads, i, i+1)
+			i--
+		} else if frame != nil || err != nil {
+			return format.ErrMalformed
+		} else if _, room := s.appetite(*u); room > 0 {
+			s.c.startFeeder(s.tx.Session())
+		}
+	}
+	return nil
+}
+
+func (s *step) offer(u *upload) error {
+	if s.over {
+		return nil
+	}
+	var e Entry
+	if err := ledger.Entry(s.tx, u.Position, &e); err != nil {
+		return err
+	}
+	stream, err := s.tx.Open(wick.Bulk)
+	if err != nil {
+		return nil // too many are open: it waits
+	}
+	u.Stream, s.dirty = stream, true
+	u.Start, err = s.tx.Write(stream, format.Encode(format.Offer{Seq: uint32(e.Seq), Size: u.Size, Hash: e.Document.Hash, Name: e.Document.Name}))
+	return err
+}
+
+func (s *step) finish(u upload, verdict Verdict, frameSize int) error {
+	var e Entry
+	if err := ledger.Entry(s.tx, u.Position, &e); err != nil {
+		return err
+	}
+	e.Document.Verdict, s.dirty = verdict, true
+	ledger.Put(s.tx, ledger.Key(u.Position), e)
+	s.progress(&e, wick.Status{})
+	s.tx.OnSaved(func() {
+		go os.Remove(s.c.path(u)) // freeing 500 MB is not quick
+		if receipt := s.c.cfg.Events.Receipt; receipt != nil {
+			receipt(e)
+		}
+	})
+	if st, _ := s.tx.Stream(u.Stream); !st.WriteClosed && !s.over {
+		if err := s.tx.CloseWrite(u.Stream); err != nil {
+			return err
+		}
+	}
+	return s.tx.Release(u.Stream, frameSize)
+}
+
+// progress fills in how far a document has got.
+func (h *head) progress(e *Entry, status wick.Status) {
+	if e.Document.Verdict == Verified {
+		e.Delivery, e.Document.Saved = wick.DeliverySaved, e.Document.Size
+		return
+	}
+	i := slices.IndexFunc(h.Uploads, func(u upload) bool { return u.Position == e.Position })
+	if i < 0 || e.Document.Verdict != Unfinished || ledger.Over(status) {
+		e.Delivery = wick.DeliveryFailed
+		return
+	}
+	for _, st := range status.Streams {
+		if u := h.Uploads[i]; u.Start > 0 && st.ID == u.Stream {
+			e.Delivery, e.Document.Saved = wick.DeliverySent, max(st.Saved-u.Start, 0)
+		}
+	}
+	if status.Away {
+		e.Delivery = wick.DeliveryAway
+	}
+}
+
+// appetite returns the offset in the document that u's stream has reached, and
+// how many bytes of that part it should be given now.
+func (s *step) appetite(u upload) (offset int64, n int) {
+	st, ok := s.tx.Stream(u.Stream)
+	if u.Start == 0 || !ok || st.WriteClosed || s.over {
+		return 0, 0
+	}
+	offset = st.Written - u.Start
+	rest := int(min(u.Size-offset, format.PartSize-offset%format.PartSize))
+	if st.Room < min(rest, minFeed) {
+		return offset, 0
+	}
+	return offset, min(rest, st.Room)
+}
+
+// startFeeder has the feeder run. Reading the outbox is too slow for a handler,
+// so a goroutine does it, and lives only while some stream has room.
+func (c *Conversation) startFeeder(session *wick.Session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hungry = true
+	if c.feeding || c.closed {
+		return
+	}
+	c.feeding = true
+	c.feeder.Go(func() {
+		for c.stillHungry() {
+			if c.feed(session) != nil {
+				time.Sleep(feedRetry) // Session.Err tells the application what is wrong
+			}
+		}
+	})
+}
+
+func (c *Conversation) stillHungry() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.feeding, c.hungry = c.hungry && !c.closed, false
+	return c.feeding
+}
+
+func (c *Conversation) stopFeeder() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.feeder.Wait()
+}
+
+// feed gives each stream that has room up to one part, in one disk write.
+func (c *Conversation) feed(session *wick.Session) error {
+	update := func(fn func(*step) error) error {
+		return session.Update(context.Background(), func(tx *wick.Tx) error { return c.step(tx, fn) })
+	}
+	type serving struct {
+		upload
+		offset int64
+		bytes  []byte // nil if the outbox could not be read
+	}
+	var servings []serving
+	err := update(func(s *step) error {
+		for _, u := range s.Uploads {
+			if offset, n := s.appetite(u); n > 0 {
+				servings = append(servings, serving{upload: u, offset: offset})
+			}
+		}
+		return nil
+	})
+	if err != nil || len(servings) == 0 {
+		return err
+	}
+	for i, v := range servings {
+		servings[i].bytes = c.readPart(v.upload, v.offset)
+	}
+	return update(func(s *step) error {
+		for _, v := range servings {
+			var err error
+			switch offset, n := s.appetite(v.upload); {
+			case n == 0 || offset != v.offset:
+			case len(v.bytes) < n:
+				err = s.tx.CloseWrite(v.Stream) // the receipt will say that it is damaged
+			default:
+				_, err = s.tx.Write(v.Stream, v.bytes[:n])
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readPart returns the document's bytes from offset to the end of that part, or nil.
+func (c *Conversation) readPart(u upload, offset int64) []byte {
+	f, err := os.Open(c.path(u))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	n, sealed := offset/format.PartSize, make([]byte, format.SealedPartSize)
+	size, _ := f.ReadAt(sealed, n*format.SealedPartSize) // the last part is short; Open notices any other shortfall
+	part, err := u.Key.Open(int(n), sealed[:size])
+	if err != nil {
+		return nil
+	}
+	return part[offset%format.PartSize:]
+}
