@@ -81,7 +81,7 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 func (g *gateway) unwrapped(p *node.Packet, r *sphinx.Result) {
 	switch r.Kind {
 	case sphinx.KindReply:
-		p.To, p.Mailbox, p.Label, p.Due = sphinx.Ref{}, r.Mailbox, r.Label, p.Arrived
+		p.Final, p.Mailbox, p.Label, p.Due = true, r.Mailbox, r.Label, p.Arrived
 		copy(p.Data[:], r.Payload)
 		g.mixer.Send(p)
 	case sphinx.KindMessage:
@@ -95,8 +95,8 @@ func (g *gateway) unwrapped(p *node.Packet, r *sphinx.Result) {
 func (g *gateway) echo(p *node.Packet, message []byte) {
 	block := sphinx.Block(message)
 	reply, err := block.Reply(message[len(block):])
-	if err != nil || !g.mixer.IsNext(block.FirstHop().Node) {
-		g.counters.Drop(node.DropRoute)
+	if err != nil {
+		g.counters.Drop(node.DropMalformed)
 		return
 	}
 	p.To, p.Due, p.Data = block.FirstHop(), p.Arrived, *reply

@@ -43,7 +43,7 @@ func ParsePacket(p *node.Packet, body []byte) bool {
 	}
 	p.To.Node = sphinx.NodeID(binary.BigEndian.Uint16(body[0:]))
 	p.To.Key = sphinx.KeyID(binary.BigEndian.Uint16(body[2:]))
-	p.Mailbox, p.Label = sphinx.Mailbox{}, sphinx.Label{}
+	p.Final, p.Mailbox, p.Label = false, sphinx.Mailbox{}, sphinx.Label{}
 	copy(p.Data[:], body[refSize:])
 	return true
 }

@@ -47,7 +47,7 @@ type Role struct {
 	Unwrapped func(p *node.Packet, r *sphinx.Result)
 
 	// The rest are optional.
-	Deliver   node.Sink                // a due packet that is for no next hop
+	Deliver   node.Sink                // a final packet that is due
 	Tick      func(now time.Time)      // once a tick, while there is a view
 	Source    func() link.Receiver     // a source has connected; any goroutine
 	OnView    func(*directory.View)    // any goroutine
@@ -202,7 +202,7 @@ func (m *Mixer) route(p *node.Packet) {
 // Forward holds an unwrapped packet as its sender asked, and sends it on.
 func (m *Mixer) Forward(p *node.Packet, r *sphinx.Result) {
 	switch {
-	case r.Kind != sphinx.KindForward || r.Next == (sphinx.Ref{}):
+	case r.Kind != sphinx.KindForward:
 		m.node.Counters.Drop(node.DropRoute)
 	case r.Hold > maxHold(m.view.Hold()):
 		m.node.Counters.Drop(node.DropHold)
@@ -212,7 +212,7 @@ func (m *Mixer) Forward(p *node.Packet, r *sphinx.Result) {
 	}
 }
 
-// Send holds p until p.Due. It then goes to p.To, or to Role.Deliver if that is zero.
+// Send holds p until p.Due. It then goes to p.To, or if final to Role.Deliver.
 func (m *Mixer) Send(p *node.Packet) { m.out(p) }
 
 // Hold is Send without the Out hook, for a packet that is to stay in this node.
@@ -223,7 +223,7 @@ func (m *Mixer) Hold(p *node.Packet) {
 }
 
 func (m *Mixer) leave(p *node.Packet) {
-	if p.To == (sphinx.Ref{}) && m.role.Deliver != nil {
+	if p.Final {
 		m.role.Deliver(p)
 	} else {
 		m.forward(p)

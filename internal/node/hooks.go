@@ -10,11 +10,12 @@ import (
 // A Packet is a Sphinx packet on its way through one node.
 type Packet struct {
 	// To names the key that Data is addressed to: this node's on the way in, the
-	// next hop's on the way out. It is zero between a gateway and a mailbox's owner.
+	// next hop's on the way out.
 	To sphinx.Ref
 
-	// Mailbox and Label are set for a reply between a gateway and the mailbox's
-	// owner. Its payload is then the first sphinx.SealedSize bytes of Data.
+	// Final marks a packet whose last layer is off, so that To means nothing and
+	// Data begins with its payload. At a gateway it is a reply for Mailbox.
+	Final   bool
 	Mailbox sphinx.Mailbox
 	Label   sphinx.Label
 
@@ -38,8 +39,8 @@ type Hooks struct {
 
 	// In wraps the way of packets from the links, before they are unwrapped. Out
 	// wraps their way to the links, before they are held. A wrapper may change a
-	// packet and call next any number of times, but only until it returns. At the
-	// two ends it must be safe for concurrent use.
+	// packet and call next any number of times, but only until it returns. Both
+	// run on the node's one goroutine for packets.
 	In, Out func(next Sink) Sink
 
 	// Counters receives the node's counts, in place of a set of its own.

@@ -101,11 +101,6 @@ func (s *Server) tick(now time.Time) {
 	s.outbox = s.spare
 	s.mu.Unlock()
 	for _, o := range batch {
-		// A zero first hop would mean this node itself, and the source chose it.
-		if !s.mixer.IsNext(o.to.Node) {
-			s.counters.Drop(node.DropRoute)
-			continue
-		}
 		s.packet = node.Packet{To: o.to, Arrived: now, Due: now, Data: *o.data}
 		s.mixer.Send(&s.packet)
 	}
@@ -118,7 +113,7 @@ func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
 		s.counters.Drop(node.DropRoute)
 		return
 	}
-	p.To, p.Due = sphinx.Ref{}, p.Arrived
+	p.Final, p.Due = true, p.Arrived
 	copy(p.Data[:], r.Payload)
 	s.mixer.Hold(p)
 }
