@@ -55,10 +55,11 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	last, lastCPU := Now(), int64(0)
-	for ctx.Err() == nil {
+	for done := false; !done; {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
+			done = true
 		}
 		m.mu.Lock()
 		s := m.counts

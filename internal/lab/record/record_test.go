@@ -1,0 +1,79 @@
+package record
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func create(t *testing.T, dir, process string) *Writer {
+	t.Helper()
+	w, err := Create(dir, process)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { w.Close() })
+	return w
+}
+
+// The writers are not closed, as if they had been killed, and one has died in mid-line.
+func TestMergeKeepsEveryWholeLine(t *testing.T) {
+	parts, dir := t.TempDir(), t.TempDir()
+	w := create(t, filepath.Join(parts, "host-1"), "source-1")
+	w.Write(Event{Ev: Acked, T: 5, Session: "s17", Stream: "chat", From: "editor"}, Event{Ev: Starved})
+	w.file.WriteString(`{"ev":"recv","t":`)
+	create(t, filepath.Join(parts, "host-1"), "source-1").Write(Event{Ev: Unopened})
+	create(t, filepath.Join(parts, "host-1"), "source-10").Write(Event{Ev: Unopened})
+	if err := Merge(parts, dir); err != nil {
+		t.Fatal(err)
+	}
+
+	zipped, _ := os.ReadFile(filepath.Join(dir, HistoryFile))
+	z, err := gzip.NewReader(bytes.NewReader(zipped))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const want = `{"ev":"acked","t":5,"session":"s17","stream":"chat","from":"editor","seq":0}` + "\n"
+	if got, _ := io.ReadAll(z); string(got) != want {
+		t.Errorf("the history is %s", got)
+	}
+	all, own := 0, 0
+	if err := Read(dir, func(*Event) { all++ }); err != nil || all != 4 {
+		t.Errorf("read %d events: %v", all, err)
+	}
+	if err := Recall(filepath.Join(parts, "host-1"), "source-1", func(*Event) { own++ }); err != nil || own != 3 {
+		t.Errorf("recalled %d events: %v", own, err)
+	}
+}
+
+func TestMeterWritesALastSample(t *testing.T) {
+	dir := t.TempDir()
+	var m Meter
+	m.Add(Sample{Forward: 2, HeldMax: 9})
+	m.Add(Sample{Forward: 3, HeldMax: 4})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	m.Run(ctx, create(t, dir, "relay-1-0"), "relay-1-0")
+
+	var got Sample
+	if err := Recall(dir, "relay-1-0", func(e *Event) { got = *e.Sample }); err != nil {
+		t.Fatal(err)
+	}
+	if got.Forward != 5 || got.HeldMax != 9 || got.PeakRSS < 1<<20 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte(`{"ev":"sample","t":1,"sample":{"cpu":1}}` + "\n{"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		events := 0
+		if err := decode(bytes.NewReader(text), func(*Event) { events++ }); err == nil && events != bytes.Count(text, []byte("\n")) {
+			t.Errorf("%d events, and no error", events)
+		}
+	})
+}

@@ -1,0 +1,347 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/scenario"
+)
+
+// A moment is a time in microseconds from the end of the warm-up.
+type moment int64
+
+const (
+	second moment = 1e6
+	never  moment = math.MaxInt64
+)
+
+func after(d time.Duration) moment { return moment(d.Microseconds()) }
+
+func (t moment) seconds() float64 {
+	if t == never {
+		return math.Inf(1)
+	}
+	return float64(t) / float64(second)
+}
+
+func (t moment) String() string { return fmt.Sprintf("%.3f s", t.seconds()) }
+
+// A ledger is the record gathered by what it speaks of. Events may be added in
+// any order; settle then prepares it for questions.
+type ledger struct {
+	Run
+	duration, end moment
+
+	messages map[messageID]*message
+	blocks   map[uint64]block
+	seed     maphash.Seed
+	sessions map[string]*session
+	stocks   map[string][]stockChange // of the audited sessions
+	samples  []sample
+	strikes  []strike // faults and undos as they were written, until settle pairs them
+	findings findings
+
+	liveKeysDropped, reopened, spent, spentOnData, heldMax int
+
+	// Made by settle.
+	streams [][]*message // each in order of seq
+	faults  faults
+}
+
+type streamID struct{ session, stream, from string }
+
+type messageID struct {
+	streamID
+	seq int
+}
+
+func (id messageID) String() string {
+	return fmt.Sprintf("%s, stream %s, the %s's message %d", id.session, id.stream, id.from, id.seq)
+}
+
+type message struct {
+	messageID
+	send       *sighting
+	recv, kept []sighting
+	acked      moment
+	upload     bool
+	starved    bool
+
+	// Made by settle: when its wait began, and when it ended.
+	since, until moment
+}
+
+// A sighting is one line about a message's content.
+type sighting struct {
+	t         moment
+	bytes     int
+	sha, node string
+}
+
+// A block is kept small and free of pointers, since there are millions. It is
+// known by a 64-bit hash: of ten million, two collide once in 370,000 runs.
+type block struct{ spent, opened, arrived moment }
+
+type session struct {
+	open, close, refused, failed moment
+	why                          string
+}
+
+type stockChange struct {
+	t      moment
+	node   string
+	gained bool
+	blocks []string
+}
+
+type sample struct {
+	record.Sample
+	t    moment
+	role string
+}
+
+func newLedger(run Run) *ledger {
+	return &ledger{
+		Run:      run,
+		duration: after(run.Scenario.Duration),
+		end:      after(run.End.Sub(run.Start)),
+		messages: map[messageID]*message{},
+		blocks:   map[uint64]block{},
+		seed:     maphash.MakeSeed(),
+		sessions: map[string]*session{},
+		stocks:   map[string][]stockChange{},
+		findings: findings{},
+	}
+}
+
+func (l *ledger) add(e *record.Event) {
+	t := moment(e.T - l.Start.UnixMicro())
+	switch e.Ev {
+	case record.Send, record.Recv, record.Acked, record.Kept, record.Starved:
+		l.addToMessage(e, t)
+	case record.Open, record.Close, record.Refused, record.Failed:
+		l.addToSession(e, t)
+	case record.Spent, record.Opened, record.Unopened:
+		l.addToBlock(e, t)
+	case record.Stocked, record.Discarded:
+		l.stocks[e.Session] = append(l.stocks[e.Session], stockChange{t, e.Node, e.Ev == record.Stocked, e.Blocks})
+	case record.Fault, record.Undo:
+		l.strikes = append(l.strikes, strike{span{t, never}, e.Do, e.Nodes, e.Loss, e.Ev == record.Undo})
+	case record.Sampled:
+		if e.Sample != nil {
+			l.samples = append(l.samples, sample{*e.Sample, t, scenario.RoleOf(e.Node)})
+		}
+	case record.Link, record.Leak:
+		l.checkWhereabouts(e, t)
+	}
+}
+
+func (l *ledger) message(id messageID) *message {
+	m := l.messages[id]
+	if m == nil {
+		m = &message{messageID: id, acked: never}
+		l.messages[id] = m
+	}
+	return m
+}
+
+func (l *ledger) addToMessage(e *record.Event, t moment) {
+	m := l.message(messageID{streamID{e.Session, e.Stream, e.From}, e.Seq})
+	s := sighting{t, e.Bytes, e.SHA, e.Node}
+	switch e.Ev {
+	case record.Send:
+		// A sender that comes back from a crash may say it again.
+		if m.send == nil || t < m.send.t {
+			m.send, m.upload = &s, e.Kind == "upload"
+		}
+	case record.Recv:
+		m.recv = append(m.recv, s)
+	case record.Kept:
+		m.kept = append(m.kept, s)
+	case record.Acked:
+		m.acked = min(m.acked, t)
+	case record.Starved:
+		m.starved = true
+	}
+}
+
+func (l *ledger) session(name string) *session {
+	s := l.sessions[name]
+	if s == nil {
+		s = &session{open: never, close: never, refused: never, failed: never}
+		l.sessions[name] = s
+	}
+	return s
+}
+
+// addToSession keeps the first of each kind, since both ends may write one.
+func (l *ledger) addToSession(e *record.Event, t moment) {
+	switch s := l.session(e.Session); e.Ev {
+	case record.Open:
+		s.open = min(s.open, t)
+	case record.Close:
+		s.close = min(s.close, t)
+	case record.Refused:
+		s.refused = min(s.refused, t)
+	case record.Failed:
+		s.failed, s.why = min(s.failed, t), cmp.Or(s.why, e.Why)
+	}
+}
+
+func (s *session) turnedAway() bool { return s.refused != never && s.open == never }
+
+func (l *ledger) blockKey(session, block string) uint64 {
+	return maphash.Comparable(l.seed, [2]string{session, block})
+}
+
+func (l *ledger) addToBlock(e *record.Event, t moment) {
+	key := l.blockKey(e.Session, e.Block)
+	b, ok := l.blocks[key]
+	if !ok {
+		b = block{never, never, never}
+	}
+	switch e.Ev {
+	case record.Spent:
+		l.checkSpend(e, t, b)
+		l.spent++
+		if e.Purpose != record.Receipt {
+			l.spentOnData++
+		}
+		b.spent = min(b.spent, t)
+	case record.Opened:
+		l.checkOpen(e, t, b)
+		b.opened, b.arrived = min(b.opened, t), min(b.arrived, t)
+	case record.Unopened:
+		if e.Live {
+			l.liveKeysDropped++
+		}
+		b.arrived = min(b.arrived, t)
+	}
+	l.blocks[key] = b
+}
+
+func (l *ledger) settle() {
+	l.faults = pair(l.strikes)
+	l.addPlanned()
+	l.addSpendsToStocks()
+
+	all := slices.SortedFunc(maps.Values(l.messages), func(a, b *message) int {
+		if a.streamID == b.streamID {
+			return a.seq - b.seq
+		}
+		return cmp.Or(strings.Compare(a.session, b.session), strings.Compare(a.stream, b.stream), strings.Compare(a.from, b.from))
+	})
+	for i, m := range all {
+		if i == 0 || m.streamID != all[i-1].streamID {
+			l.streams = append(l.streams, nil)
+		}
+		l.streams[len(l.streams)-1] = append(l.streams[len(l.streams)-1], m)
+		slices.SortFunc(m.recv, func(a, b sighting) int { return cmp.Compare(a.t, b.t) })
+	}
+	for _, stream := range l.streams {
+		l.timeStream(stream)
+	}
+}
+
+// addPlanned makes sure that a lab which forgets to send cannot flatter a run.
+func (l *ledger) addPlanned() {
+	if l.Plan == nil {
+		return
+	}
+	for _, p := range l.Plan.Messages {
+		m := l.message(messageID{streamID{scenario.SessionName(p.Session), p.Stream(), p.From}, p.Seq()})
+		if m.send == nil {
+			m.send, m.upload = &sighting{t: after(p.At), bytes: p.Bytes}, p.Upload
+		}
+	}
+}
+
+// addSpendsToStocks completes the audited sessions' accounts, and puts them in order.
+func (l *ledger) addSpendsToStocks() {
+	for session, changes := range l.stocks {
+		for _, c := range changes {
+			for i, name := range c.blocks {
+				if b, ok := l.blocks[l.blockKey(session, name)]; c.gained && ok && b.spent != never {
+					changes = append(changes, stockChange{t: b.spent, blocks: c.blocks[i : i+1]})
+				}
+			}
+		}
+		slices.SortStableFunc(changes, func(a, b stockChange) int { return cmp.Compare(a.t, b.t) })
+		l.stocks[session] = changes
+	}
+}
+
+// timeStream works out when each message's wait began and ended.
+func (l *ledger) timeStream(stream []*message) {
+	next := never // when the following message arrived
+	for _, m := range slices.Backward(stream) {
+		m.until = never
+		if m.send == nil {
+			continue
+		}
+		m.since = m.send.t
+		if back := l.faults.downUntil(m.session, m.since); back != never {
+			m.since = back
+		}
+		switch {
+		case len(m.recv) > 0:
+			m.until = m.recv[0].t
+		case l.lineMayBeLost(m):
+			m.until = min(m.acked, next, l.end) // no sooner than it really did
+		}
+		if m.until > l.end {
+			m.until = never
+		}
+		next = m.until
+	}
+}
+
+// lineMayBeLost allows for a receiver killed between saving a message and
+// writing that down. The message must then be on its disk.
+func (l *ledger) lineMayBeLost(m *message) bool {
+	if len(m.kept) == 0 || m.send == nil {
+		return false
+	}
+	receivers := []string{m.session}
+	if m.from == scenario.Source {
+		receivers = l.Scenario.Network.Nodes(scenario.Intake)
+	}
+	return slices.ContainsFunc(receivers, func(node string) bool {
+		return l.faults.killedDuring(node, span{m.send.t, never})
+	})
+}
+
+// wait is in seconds, and infinite for a message that never arrived.
+func (m *message) wait() float64 {
+	if m.until == never {
+		return math.Inf(1)
+	}
+	return max(0, m.until-m.since).seconds()
+}
+
+// sent lists the messages that count: those sent to or by a session that was let in.
+func (l *ledger) sent(keep func(*message) bool) []*message {
+	var list []*message
+	for _, stream := range l.streams {
+		if l.session(stream[0].session).turnedAway() {
+			continue
+		}
+		for _, m := range stream {
+			if m.send != nil && keep(m) {
+				list = append(list, m)
+			}
+		}
+	}
+	return list
+}
+
+func (l *ledger) chat(from string) []*message {
+	return l.sent(func(m *message) bool { return m.from == from && !m.upload })
+}

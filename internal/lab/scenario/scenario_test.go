@@ -1,0 +1,170 @@
+package scenario
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const folder = "../../../scenarios/"
+
+func load(t *testing.T, name string, scale float64, sets ...string) *Scenario {
+	t.Helper()
+	s, err := Load(folder+name+".toml", scale, sets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestEveryScenarioReachesOtherProcessesIntact(t *testing.T) {
+	files, _ := filepath.Glob(folder + "*.toml")
+	if len(files) == 0 {
+		t.Fatal("no scenarios")
+	}
+	for _, file := range files {
+		s := load(t, strings.TrimSuffix(filepath.Base(file), ".toml"), 0.05)
+		text, _ := json.Marshal(s)
+		var copied Scenario
+		if err := json.Unmarshal(text, &copied); err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.DeepEqual(s.Draw(nil), copied.Draw(nil)) {
+			t.Errorf("%s: two draws differ", file)
+		}
+	}
+}
+
+func TestErrorsNameTheirLine(t *testing.T) {
+	smoke, err := os.ReadFile(folder + "smoke.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ old, new, set, want string }{
+		{old: `seed     = 1`, new: `seed = `, want: "f:3: "},
+		{old: `seed     = 1`, new: "seed = 1\nseed = 2", want: "f:4: "},
+		{old: `gateways `, new: `gatways `, want: "f:10: network.gatways is not a known key"},
+		{old: `gateways    = 2`, want: "f:8: network.gateways is missing"},
+		{old: `[3, 3, 3]`, new: `[3, 3]`, want: "f:9: network.relays must give"},
+		{old: `0.10`, new: `10`, want: "f:16: network.loss must be a number from 0 to 1"},
+		{old: `0.10`, new: `nan`, want: "f:16: network.loss must be a number"},
+		{old: `"3s"`, new: `3`, want: "f:37: chat.1.gap must be a duration"},
+		{old: `p99 = 6,`, new: `p99 = 6, mean = 2,`, want: "f:36: chat.1.burst.mean is not a known key"},
+		{old: `p99 = 100000`, new: `p99 = 5`, want: "f:43: upload.0.bytes.p99 must be a number from 30000"},
+		{old: `[[upload]]`, new: `[upload]`, want: "f:40: upload must be written [[upload]]"},
+		{old: `[[upload]]`, new: `[[uploads]]`, want: "f:40: uploads is not a known key"},
+		{old: `"kill"`, new: `"melt"`, want: "f:47: fault.0.do must be one of"},
+		{old: `"kill"`, new: `"replay"`, want: "f:45: fault.0.after is missing"},
+		{old: `"kill"`, new: "\"kill\"\nloss = 0.5", want: "f:48: fault.0.loss belongs with"},
+		{old: `"sessions.failed"`, new: `"sessions.lost"`, want: "f:54: expect.sessions.lost is not a figure"},
+		{old: `{ max = 0 }`, new: `{ most = 0 }`, want: "f:53: expect.undelivered limits nothing"},
+		{set: "sessions.room=16", want: "--set sessions.room=16: sessions.room is not a known key"},
+		{set: "session.count=16", want: "--set session.count=16: session is not a known key"},
+		{set: "sessions.capacity=many", want: "--set sessions.capacity=many: sessions.capacity must be a whole number"},
+		{set: "chat.per_s=1", want: "--set chat.per_s=1: chat has 2 entries"},
+		{set: "seed", want: "--set seed: write KEY=VALUE"},
+	} {
+		text := strings.Replace(string(smoke), c.old, c.new, 1)
+		_, err := Parse("f", []byte(text), 1, strings.Fields(c.set))
+		if err == nil || !strings.HasPrefix(err.Error(), c.want) {
+			t.Errorf("got %v, want %s", err, c.want)
+		}
+	}
+}
+
+func TestSetThenScale(t *testing.T) {
+	s := load(t, "bad-disks", 0.1, "sessions.admit=5000", "duration=10s", "network.relays=[1,2,3]", "chat[1].per_s=7",
+		`expect."reply_wait_s.p99".max=4`, "expect.sessions.peak={min=9000}")
+	limits := map[string]Limit{}
+	for _, limit := range s.Expect {
+		limits[limit.Key] = limit
+	}
+	got := []any{s.Sessions.Count, s.Sessions.Admit, s.Sessions.Capacity, s.Duration, s.Network.Relays, math.Round(100 * s.Chats[1].PerS),
+		s.Faults[7].Count, s.Faults[9].Count, *limits["reply_wait_s.p99"].Max, *limits["sessions.peak"].Min}
+	want := []any{1000, 500, 64, 10 * time.Second, [3]int{1, 2, 3}, 70.0, 5, 50, 4.0, 900.0}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestNewsdayIsAsHardAsItSays(t *testing.T) {
+	s := load(t, "newsday", 1)
+	plan := s.Draw(nil)
+	if got := len(plan.Sessions); got != 40000+1800 {
+		t.Errorf("%d sessions", got)
+	}
+	if first, last := plan.Sessions[0].Open, plan.Sessions[39999].Open; first != -90*time.Second || last.Round(time.Second) != -30*time.Second {
+		t.Errorf("sessions open from %v to %v", first, last)
+	}
+	var replies int
+	var sizes []int
+	for _, m := range plan.Messages {
+		if session := plan.Sessions[m.Session]; m.At <= session.Open || m.At >= session.Close {
+			t.Fatalf("%+v is outside its session's life", m)
+		}
+		if m.From == Editor {
+			replies++
+		} else if !m.Upload {
+			sizes = append(sizes, m.Bytes)
+		}
+	}
+	slices.Sort(sizes)
+	median, p99 := sizes[len(sizes)/2], sizes[len(sizes)*99/100]
+	if replies < 68000 || replies > 76000 || median < 140 || median > 160 || p99 < 2200 || p99 > 2800 {
+		t.Errorf("%d replies; sources' messages have median %d and p99 %d", replies, median, p99)
+	}
+	if reflect.DeepEqual(plan.Strikes, load(t, "newsday", 1, "seed=2").Draw(nil).Strikes) {
+		t.Error("the seed does not choose the targets")
+	}
+}
+
+func TestFaultsTakeOnlyFreeTargets(t *testing.T) {
+	strikes := load(t, "last-relay", 0.01, "fault.5.count=7").Draw(nil).Strikes
+	layer := slices.Concat(strikes[0].Nodes, strikes[5].Nodes)
+	slices.Sort(layer)
+	if len(layer) != 50 || len(slices.Compact(layer)) != 50 {
+		t.Errorf("%v, then %v", strikes[0].Nodes, strikes[5].Nodes)
+	}
+}
+
+func TestAbsentSessionsGetNothing(t *testing.T) {
+	s := load(t, "smoke", 1)
+	var absent []int
+	for i := range 50 {
+		absent = append(absent, 2*i)
+	}
+	plan := s.Draw(absent)
+	for _, i := range absent {
+		if session := plan.Sessions[i]; len(session.Messages) > 0 || session.Close != Never || session.Open != s.Draw(nil).Sessions[i].Open {
+			t.Errorf("session %d: %+v", i, session)
+		}
+	}
+	seen := map[string]bool{}
+	for _, m := range plan.Messages {
+		content, _ := io.ReadAll(s.Content(&m))
+		if len(content) != m.Bytes || m.Bytes > 8 && seen[string(content[:8])] {
+			t.Errorf("%+v has %d bytes, or another's", m, len(content))
+		}
+		seen[string(content[:min(8, m.Bytes)])] = true
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	smoke, _ := os.ReadFile(folder + "smoke.toml")
+	f.Add(smoke, "seed=2")
+	f.Add([]byte("[[chat]]\n[chat.burst]\n[expect]\nblocks.spent.max = 1"), "expect.a.b.c=[1]")
+	f.Fuzz(func(t *testing.T, text []byte, set string) {
+		_, err := Parse("f", text, 1, []string{set})
+		if _, ok := errors.AsType[*Error](err); err != nil && !ok {
+			t.Errorf("%v does not say where", err)
+		}
+	})
+}
