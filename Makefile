@@ -1,0 +1,61 @@
+# make build   every program, in bin/
+# make test    every check and test; on Debian it first installs what they need
+# make dist    static builds, in dist/
+
+GO          ?= go
+STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
+BROWSERTEST := lanternpost/browsertest
+
+# The race detector needs gcc, the model of the supply spin, and the pages a browser.
+TOOLS := gcc spin chromium node npm curl
+
+SERVERS := linux/amd64 linux/arm64
+SOURCES := darwin/amd64 darwin/arm64 windows/amd64
+
+.PHONY: build test lint test-go test-browser tools dist clean
+
+build:
+	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/...
+
+# One after another, even under -j: some tests run a whole network in real time.
+test: tools
+	$(MAKE) lint
+	$(MAKE) test-go
+	$(MAKE) test-browser
+
+lint:
+	@untidy=$$(gofmt -l .); [ -z "$$untidy" ] || { echo "Run gofmt -w on:" $$untidy; exit 1; }
+	$(GO) vet ./...
+	$(GO) run $(STATICCHECK) ./...
+
+test-go:
+	$(GO) test -race -timeout 12m ./...
+
+test-browser: build $(BROWSERTEST)/node_modules
+	cd $(BROWSERTEST) && node --test
+
+$(BROWSERTEST)/node_modules: $(BROWSERTEST)/package-lock.json
+	cd $(BROWSERTEST) && npm ci --no-audit --no-fund
+	@touch $@
+
+tools:
+	@missing=$$(for tool in $(TOOLS); do command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/'); \
+	[ -n "$$missing" ] || exit 0; \
+	command -v apt-get >/dev/null || { echo "The tests need these; install them and try again:" $$missing; exit 1; }; \
+	root=$$([ "$$(id -u)" = 0 ] || echo sudo); \
+	echo "Installing" $$missing; \
+	$$root apt-get update -qq && \
+	$$root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $$missing libc6-dev
+
+# $(call cross,PLATFORMS,PACKAGES)
+cross = for p in $(1); do \
+	CGO_ENABLED=0 GOOS=$${p%/*} GOARCH=$${p\#*/} $(GO) build -trimpath -ldflags=-s -o dist/$${p%/*}-$${p\#*/}/ $(2) || exit; done
+
+dist:
+	rm -rf dist
+	$(call cross,$(SERVERS),./cmd/...)
+	$(call cross,$(SOURCES),./cmd/lanternpost)
+	cd dist && sha256sum */* >SHA256SUMS
+
+clean:
+	rm -rf bin dist $(BROWSERTEST)/node_modules
