@@ -138,30 +138,12 @@ func Read(dir string, each func(*Event)) error {
 	return nil
 }
 
-// Recall calls each for every event that a process has written to dir in all
-// its lives, in no particular order.
-func Recall(dir, process string, each func(*Event)) error {
-	parts, err := fs.Glob(os.DirFS(dir), process+".*"+partSuffix)
-	if err != nil {
-		return err
-	}
-	for _, part := range parts {
-		if err := readFile(filepath.Join(dir, part), each); err != nil {
-			return fmt.Errorf("reading %s: %w", part, err)
-		}
-	}
-	return nil
-}
-
 func readFile(path string, each func(*Event)) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if strings.HasSuffix(path, partSuffix) {
-		return decode(f, each)
-	}
 	z, err := gzip.NewReader(f)
 	if err != nil {
 		return err

@@ -47,7 +47,7 @@ func (l *ledger) measure(r *Report) {
 	r.StarvedShare = ratio(float64(len(starved)), float64(len(replies)))
 	r.Blocks.PerMessage = ratio(float64(l.spentOnData), float64(len(replies)))
 	r.Blocks.Spent, r.Blocks.HeldMax, r.Blocks.Reopened = l.spent, l.heldMax, l.reopened
-	r.LiveKeysDropped = l.liveKeysDropped
+	r.LiveKeysDropped, r.ClockError = l.liveKeysDropped, Figure(l.clockError.seconds())
 
 	l.measureUploads(r)
 	l.measureSessions(r)

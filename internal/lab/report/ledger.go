@@ -49,6 +49,7 @@ type ledger struct {
 	findings findings
 
 	liveKeysDropped, reopened, spent, spentOnData, heldMax int
+	clockError                                             moment
 
 	// Made by settle.
 	streams [][]*message // each in order of seq
@@ -138,6 +139,8 @@ func (l *ledger) add(e *record.Event) {
 		if e.Sample != nil {
 			l.samples = append(l.samples, sample{*e.Sample, t, scenario.RoleOf(e.Node)})
 		}
+	case record.Clock:
+		l.clockError = max(l.clockError, moment(max(e.Offset, -e.Offset)))
 	case record.Link, record.Leak:
 		l.checkWhereabouts(e, t)
 	}

@@ -88,6 +88,8 @@ type Report struct {
 	Cores map[string]Figure `json:"cores"`
 	RSS   map[string]Figure `json:"rss_mib_max"`
 
+	ClockError Figure `json:"clock_error_s"`
+
 	Expect     []Outcome   `json:"expect"`
 	Violations []Violation `json:"violations"`
 }
