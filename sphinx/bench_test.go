@@ -60,22 +60,44 @@ func BenchmarkNewPacket(b *testing.B) {
 	reportEach(b, 1)
 }
 
+// BenchmarkUnwrapAll is a relay at which n packets arrive, and n leave, each time.
 func BenchmarkUnwrapAll(b *testing.B) {
 	path, keys := testPath()
 	p := must(NewPacket(path, nil))
-	for _, n := range []int{1, 2, 4, 8, 32} {
+	for _, n := range []int{1, 2, 4, 32} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
-			jobs, packets := make([]Job, n), make([]Packet, n)
+			jobs, held := make([]Job, n), make([]Job, n)
+			for i := range n {
+				jobs[i] = Job{Key: keys[0], Packet: new(Packet)}
+				held[i] = Job{Key: keys[0], Packet: new(Packet)}
+			}
+			leaving := make([]Leaving, n)
 			for b.Loop() {
-				for i := range jobs {
-					packets[i] = *p
-					jobs[i] = Job{Key: keys[0], Packet: &packets[i]}
+				for i := range n {
+					*jobs[i].Packet = *p
+					leaving[i] = Leaving{held[i].Packet, &held[i].Blinding}
 				}
-				UnwrapAll(jobs)
+				UnwrapAll(jobs, leaving)
+				jobs, held = held, jobs
 			}
 			reportEach(b, n)
 		})
 	}
+}
+
+// BenchmarkLastHop is a gateway at which two replies arrive each time.
+func BenchmarkLastHop(b *testing.B) {
+	path, keys := testPath()
+	block := must(NewBlock(path, new(Seed), Mailbox{}, Label{}))
+	p := must(block.Reply(nil))
+	for _, key := range keys[:relays] {
+		must(Unwrap(key, p))
+	}
+	jobs := []Job{{Key: keys[relays], Packet: p}, {Key: keys[relays], Packet: p}}
+	for b.Loop() {
+		UnwrapAll(jobs, nil)
+	}
+	reportEach(b, len(jobs))
 }
 
 func BenchmarkReply(b *testing.B) {

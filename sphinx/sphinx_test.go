@@ -124,7 +124,7 @@ func TestEveryHeaderBitIsChecked(t *testing.T) {
 			p[bit/8] ^= 1 << (bit % 8)
 			jobs[bit] = Job{Key: key, Packet: &p}
 		}
-		UnwrapAll(jobs)
+		UnwrapAll(jobs, nil)
 		if bit := slices.IndexFunc(jobs, func(j Job) bool { return j.Err != ErrMAC }); bit >= 0 {
 			t.Fatalf("hop %d, bit %d: %v", hop, bit, jobs[bit].Err)
 		}
@@ -203,7 +203,17 @@ func TestMixedBatch(t *testing.T) {
 		w.Packet = new(*w.Packet)
 		w.Result, w.Err = Unwrap(w.Key, w.Packet)
 	}
-	UnwrapAll(jobs)
+	// The first half leaves while the second arrives.
+	leaving, half := make([]Leaving, len(jobs)), len(jobs)/2
+	for i := range jobs {
+		leaving[i] = Leaving{jobs[i].Packet, &jobs[i].Blinding}
+	}
+	UnwrapAll(jobs[:half], nil)
+	if *jobs[0].Packet.header().point() != [pointSize]byte{} {
+		t.Error("a packet that is not yet blinded can be followed by its point")
+	}
+	UnwrapAll(jobs[half:], leaving[:half])
+	UnwrapAll(nil, leaving)
 	for i, j := range jobs {
 		w := want[i]
 		if j.Err != []error{nil, ErrErased, ErrPoint, ErrMAC}[i%4] ||

@@ -14,9 +14,10 @@ type Result struct {
 	Kind Kind
 	Tag  Tag
 
-	// For KindForward. The packet itself has become the one to send on.
-	Next Ref
-	Hold time.Duration
+	// For KindForward.
+	Next     Ref
+	Hold     time.Duration
+	Blinding Blinding // keep it with the packet, for UnwrapAll
 
 	// For KindReply.
 	Mailbox Mailbox
@@ -27,10 +28,12 @@ type Result struct {
 	Payload []byte
 }
 
-// Unwrap takes key's layer off p, in place. After an error, drop p.
+// Unwrap takes key's layer off p, in place. For KindForward, p is then the
+// packet to send on. After an error, drop p.
 func Unwrap(key *PrivateKey, p *Packet) (Result, error) {
 	jobs := []Job{{Key: key, Packet: p}}
-	UnwrapAll(jobs)
+	UnwrapAll(jobs, nil)
+	UnwrapAll(nil, []Leaving{{p, &jobs[0].Blinding}})
 	return jobs[0].Result, jobs[0].Err
 }
 
@@ -43,10 +46,26 @@ type Job struct {
 	Err error
 }
 
-// UnwrapAll is [Unwrap] for each of jobs, and cheaper.
-func UnwrapAll(jobs []Job) {
-	products := make([]x25519.Product, len(jobs))
-	defer clear(products)
+// A Blinding is the multiplication that gives a packet its point for the next
+// hop. Until it is done the point is zero, so a packet sent too soon is lost,
+// but cannot be followed. The zero Blinding has nothing left to do.
+type Blinding struct {
+	product x25519.Product
+	owed    bool
+}
+
+// A Leaving is an unwrapped packet that is about to be sent on.
+type Leaving struct {
+	Packet   *Packet
+	Blinding *Blinding
+}
+
+// UnwrapAll is [Unwrap] for each of jobs, except that it leaves each Result's
+// Blinding to be done; and it does the blindings of leaving. A packet's two
+// multiplications cannot run together, but this way a relay's arrivals and
+// departures do, and eight cost as much as one where there is AVX-512 IFMA.
+func UnwrapAll(jobs []Job, leaving []Leaving) {
+	products := make([]x25519.Product, len(jobs), len(jobs)+len(leaving))
 	for i := range jobs {
 		j := &jobs[i]
 		j.Result, j.Err = Result{}, nil
@@ -55,35 +74,36 @@ func UnwrapAll(jobs []Job) {
 		}
 		products[i].Point = *j.Packet.header().point()
 	}
-	x25519.MultiplyAll(products)
-
-	blindings := products[:0]
-	for i := range jobs {
-		j := &jobs[i]
-		if j.Err != nil {
-			continue
-		}
-		var s hopSecrets
-		j.Result, j.Err = j.Packet.peel(&s, &products[i].Point)
-		if j.Kind == KindForward {
-			blindings = append(blindings, x25519.Product{Scalar: s.blind, Point: *j.Packet.header().point()})
+	for _, l := range leaving {
+		if l.Blinding.owed {
+			products = append(products, l.Blinding.product)
 		}
 	}
-	x25519.MultiplyAll(blindings)
+	defer clear(products)
+	x25519.MultiplyAll(products)
+
 	for i := range jobs {
-		if jobs[i].Kind == KindForward {
-			*jobs[i].Packet.header().point(), blindings = blindings[0].Point, blindings[1:]
+		if j := &jobs[i]; j.Err == nil {
+			j.Result, j.Err = j.Packet.peel(&products[i].Point)
+		}
+	}
+	blinded := products[len(jobs):]
+	for _, l := range leaving {
+		if l.Blinding.owed {
+			*l.Packet.header().point(), blinded = blinded[0].Point, blinded[1:]
+			*l.Blinding = Blinding{}
 		}
 	}
 }
 
 // peel does all of a hop's work but the curve arithmetic.
-func (p *Packet) peel(s *hopSecrets, shared *[pointSize]byte) (Result, error) {
+func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 	h := p.header()
 	var zero [pointSize]byte
 	if hmac.Equal(shared[:], zero[:]) {
 		return Result{}, ErrPoint
 	}
+	var s hopSecrets
 	s.derive(h.point(), shared)
 	if !hmac.Equal(s.mac(h.route()), h.mac()) {
 		return Result{}, ErrMAC
@@ -107,6 +127,8 @@ func (p *Packet) peel(s *hopSecrets, shared *[pointSize]byte) (Result, error) {
 		(*layerKey)(take(layerKeySize)).decrypt(p.payload())
 		copy(h.mac(), take(macSize))
 		copy(h.route(), rest)
+		r.Blinding = Blinding{x25519.Product{Scalar: s.blind, Point: *h.point()}, true}
+		clear(h.point()[:])
 	case KindMessage:
 		var err error
 		if r.Payload, err = (*layerKey)(take(layerKeySize)).open(p.payload()); err != nil {

@@ -49,9 +49,9 @@ func ExchangeAll(exchanges []Exchange) {
 // exchangeInLanes is as quick as tables even for one exchange, and spares
 // their memory.
 func exchangeInLanes(exchanges []Exchange) {
-	var products [Lanes]Product
+	var products [lanes]Product
 	defer clear(products[:])
-	for batch := range slices.Chunk(exchanges, Lanes/2) {
+	for batch := range slices.Chunk(exchanges, lanes/2) {
 		for i := range batch {
 			var secret [32]byte
 			var carry byte

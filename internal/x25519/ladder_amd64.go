@@ -15,7 +15,7 @@ import (
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
 // An elements is eight field elements, limb by limb, in radix 2^51.
-type elements = [5][Lanes]uint64
+type elements = [5][lanes]uint64
 
 const (
 	limbBits = 51
@@ -41,7 +41,7 @@ var ladders = sync.Pool{New: func() any { return new(ladder) }}
 // not clamp the scalars, which must be even: the last step's swap is not undone.
 func multiplyLanes(products []Product) {
 	l := ladders.Get().(*ladder)
-	var swaps [4][Lanes]uint64
+	var swaps [4][lanes]uint64
 	for lane := range products {
 		p := &products[lane]
 		setLane(&l[x1], lane, &p.Point)
@@ -60,7 +60,7 @@ func multiplyLanes(products []Product) {
 
 	// A point of low order ends with z = 0. It must come out as zero, and not
 	// spoil the inversion that it shares with the others.
-	var xs, zs, scratch [Lanes]field.Element
+	var xs, zs, scratch [lanes]field.Element
 	var zero, one field.Element
 	one.One()
 	for lane := range products {

@@ -12,8 +12,8 @@ import (
 	"github.com/cloudflare/circl/dh/x25519"
 )
 
-// Lanes is how many multiplications AVX-512 does at once.
-const Lanes = 8
+// lanes is how many multiplications AVX-512 does at once.
+const lanes = 8
 
 // A Product is one multiplication of any point by a scalar.
 type Product struct {
@@ -23,7 +23,7 @@ type Product struct {
 // MultiplyAll replaces each Point with X25519(Scalar, Point), which is all
 // zeros if the point has low order. It clamps the scalars in place.
 func MultiplyAll(products []Product) {
-	for batch := range slices.Chunk(products, Lanes) {
+	for batch := range slices.Chunk(products, lanes) {
 		for i := range batch {
 			s := &batch[i].Scalar
 			s[0], s[31] = s[0]&248, s[31]&127|64

@@ -102,7 +102,7 @@ func TestEdges(t *testing.T) {
 // a batch of any size.
 func TestBatchSizes(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
-	for size := range 2*Lanes + 2 {
+	for size := range 2*lanes + 2 {
 		for bad := range size + 1 {
 			products := make([]Product, size)
 			for i := range products {
@@ -133,11 +133,11 @@ func TestIterated(t *testing.T) {
 
 func FuzzMultiplyAll(f *testing.F) {
 	for _, e := range edges() {
-		f.Add(bytes.Repeat(e[:], 2*Lanes+2))
+		f.Add(bytes.Repeat(e[:], 2*lanes+2))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var products []Product
-		for ; len(b) >= 64 && len(products) <= Lanes; b = b[64:] {
+		for ; len(b) >= 64 && len(products) <= lanes; b = b[64:] {
 			products = append(products, Product{[32]byte(b), [32]byte(b[32:])})
 		}
 		checkProducts(t, products)
@@ -172,7 +172,7 @@ func TestExchange(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
 	// Half of all strings are on the curve, and most of those have a component
 	// of low order.
-	for n := 0; n < 2*Lanes; {
+	for n := 0; n < 2*lanes; {
 		if peer, err := NewBase(random(r)); err == nil {
 			checkChain(t, n, peer, random(r), random(r))
 			n++
@@ -194,7 +194,7 @@ func FuzzExchange(f *testing.F) {
 			t.Fatalf("the public key of %x is not %x", first, got)
 		}
 		if peer, err := NewBase(u); err == nil {
-			checkChain(t, int(n%Lanes), peer, first, second)
+			checkChain(t, int(n%lanes), peer, first, second)
 		}
 	})
 }
@@ -219,7 +219,7 @@ func BenchmarkYardstick(b *testing.B) {
 
 func BenchmarkMultiplyAll(b *testing.B) {
 	eachPath(b, func(b *testing.B) {
-		for _, n := range []int{1, Lanes} {
+		for _, n := range []int{1, lanes} {
 			b.Run(fmt.Sprint(n), func(b *testing.B) {
 				products := make([]Product, n)
 				for i := range products {
