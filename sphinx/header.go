@@ -47,28 +47,25 @@ func (d *draft) init(out *header, path *Path, seed *Seed, kind Kind, parts ...[]
 	}
 }
 
-// finish writes the drafts' headers. Each hop's exchange depends on the one
-// before, so it is across drafts that the curve arithmetic is batched.
+// agree does the first n hops' exchanges, which are independent.
+func agree(drafts []draft, n int) {
+	exchanges := make([]x25519.Exchange, n*len(drafts))
+	for k := range exchanges {
+		d, i := &drafts[k/n], k%n
+		exchanges[k].Start((*[32]byte)(d.ephemeral[32*i:]))
+		exchanges[k].Peer = d.path[i].Key.base
+	}
+	x25519.ExchangeAll(exchanges)
+	for k := range exchanges {
+		drafts[k/n].hops[k%n].derive(&exchanges[k].Public, &exchanges[k].Shared)
+	}
+}
+
+// finish writes the drafts' headers.
 func finish(drafts []draft) {
-	exchanges := make([]x25519.Exchange, len(drafts))
+	agree(drafts, hops)
 	for j := range drafts {
-		exchanges[j].Start(&drafts[j].ephemeral)
-	}
-	for i := range hops {
-		for j := range drafts {
-			exchanges[j].Peer = drafts[j].path[i].Key.base
-		}
-		x25519.ExchangeAll(exchanges)
-		for j := range drafts {
-			d, e := &drafts[j], &exchanges[j]
-			if i == 0 {
-				*d.out.point() = e.Public
-			}
-			d.hops[i].derive(&e.Public, &e.Shared)
-			e.Blind(&d.hops[i].blind)
-		}
-	}
-	for j := range drafts {
+		*drafts[j].out.point() = drafts[j].hops[0].point
 		drafts[j].wrap()
 	}
 }
@@ -94,6 +91,7 @@ func (d *draft) wrap() {
 		field = d.path[i+1].Ref.append(field)
 		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
 		field = append(field, d.layers[i][:]...)
+		field = append(field, d.hops[i+1].point[:]...)
 		copy(route[len(field):], mac)
 		subtle.XORBytes(route, route, d.hops[i].stream[:])
 		copy(mac, d.hops[i].mac(route))

@@ -36,7 +36,7 @@ func expand(key [32]byte, outs ...[]byte) {
 // hopSecrets is what a sender and one hop both derive from their exchange.
 type hopSecrets struct {
 	macKey [32]byte
-	blind  [32]byte
+	point  [pointSize]byte
 	tag    Tag
 	stream [routeSize + relayFieldSize]byte
 }
@@ -44,8 +44,8 @@ type hopSecrets struct {
 // derive hashes the point as it was written. Other encodings, and other
 // points, give the same shared secret; this way they fail the MAC.
 func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
-	*s = hopSecrets{}
-	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.stream[:])
+	*s = hopSecrets{point: *point}
+	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.tag[:], s.stream[:])
 }
 
 func (s *hopSecrets) mac(route []byte) []byte {
@@ -70,7 +70,7 @@ func (k *layerKey) decrypt(payload []byte) { k.cipher().Decrypt(payload, nil) }
 type seedSecrets struct {
 	layers    [relays]layerKey
 	inner     layerKey // the message's own layer
-	ephemeral [32]byte
+	ephemeral [hops * 32]byte
 	padding   [lastFieldSize]byte
 }
 
