@@ -90,7 +90,7 @@ func (d *draft) wrap() {
 		field := append(route[:0], byte(KindForward))
 		field = d.path[i+1].Ref.append(field)
 		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
-		field = append(field, d.layers[i][:]...)
+		d.layers[i] = d.hops[i].layer
 		field = append(field, d.hops[i+1].point[:]...)
 		copy(route[len(field):], mac)
 		subtle.XORBytes(route, route, d.hops[i].stream[:])

@@ -38,6 +38,7 @@ type hopSecrets struct {
 	macKey [32]byte
 	point  [pointSize]byte
 	tag    Tag
+	layer  layerKey
 	stream [routeSize + relayFieldSize]byte
 }
 
@@ -45,7 +46,7 @@ type hopSecrets struct {
 // points, give the same shared secret; this way they fail the MAC.
 func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
 	*s = hopSecrets{point: *point}
-	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.tag[:], s.stream[:])
+	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.tag[:], s.layer[:], s.stream[:])
 }
 
 func (s *hopSecrets) mac(route []byte) []byte {
@@ -68,15 +69,15 @@ func (k *layerKey) decrypt(payload []byte) { k.cipher().Decrypt(payload, nil) }
 
 // seedSecrets is what a sender derives from a seed.
 type seedSecrets struct {
-	layers    [relays]layerKey
-	inner     layerKey // the message's own layer
+	layers    [relays]layerKey // known only after the exchanges
+	inner     layerKey         // the message's own layer
 	ephemeral [hops * 32]byte
 	padding   [lastFieldSize]byte
 }
 
 func (seed *Seed) secrets() (s seedSecrets) {
 	expand(hash(nameSeed, seed[:]),
-		s.layers[0][:], s.layers[1][:], s.layers[2][:], s.inner[:], s.ephemeral[:], s.padding[:])
+		s.inner[:], s.ephemeral[:], s.padding[:])
 	return s
 }
 

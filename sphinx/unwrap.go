@@ -124,7 +124,7 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 		if r.Hold > MaxHold {
 			return Result{}, ErrHold
 		}
-		(*layerKey)(take(layerKeySize)).decrypt(p.payload())
+		s.layer.decrypt(p.payload())
 		copy(h.point()[:], take(pointSize))
 		copy(h.mac(), take(macSize))
 		copy(h.route(), rest)
