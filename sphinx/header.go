@@ -47,17 +47,26 @@ func (d *draft) init(out *header, path *Path, seed *Seed, kind Kind, parts ...[]
 	}
 }
 
-// agree does the first n hops' exchanges, which are independent.
+// agree does the first n hops' exchanges. Each depends on the one before, so it
+// is across drafts that the curve arithmetic is batched.
 func agree(drafts []draft, n int) {
-	exchanges := make([]x25519.Exchange, n*len(drafts))
-	for k := range exchanges {
-		d, i := &drafts[k/n], k%n
-		exchanges[k].Start((*[32]byte)(d.ephemeral[32*i:]))
-		exchanges[k].Peer = d.path[i].Key.base
+	exchanges := make([]x25519.Exchange, len(drafts))
+	for j := range drafts {
+		exchanges[j].Start(&drafts[j].ephemeral)
 	}
-	x25519.ExchangeAll(exchanges)
-	for k := range exchanges {
-		drafts[k/n].hops[k%n].derive(&exchanges[k].Public, &exchanges[k].Shared)
+	for i := range n {
+		for j := range drafts {
+			exchanges[j].Peer = drafts[j].path[i].Key.base
+		}
+		x25519.ExchangeAll(exchanges)
+		for j := range drafts {
+			d, e := &drafts[j], &exchanges[j]
+			if i == 0 {
+				*d.out.point() = e.Public
+			}
+			d.hops[i].derive(&e.Public, &e.Shared)
+			e.Blind(&d.hops[i].blind)
+		}
 	}
 }
 
@@ -65,7 +74,6 @@ func agree(drafts []draft, n int) {
 func finish(drafts []draft) {
 	agree(drafts, hops)
 	for j := range drafts {
-		*drafts[j].out.point() = drafts[j].hops[0].point
 		drafts[j].wrap()
 	}
 }
@@ -91,7 +99,6 @@ func (d *draft) wrap() {
 		field = d.path[i+1].Ref.append(field)
 		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
 		d.layers[i] = d.hops[i].layer
-		field = append(field, d.hops[i+1].point[:]...)
 		copy(route[len(field):], mac)
 		subtle.XORBytes(route, route, d.hops[i].stream[:])
 		copy(mac, d.hops[i].mac(route))

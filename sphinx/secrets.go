@@ -36,7 +36,7 @@ func expand(key [32]byte, outs ...[]byte) {
 // hopSecrets is what a sender and one hop both derive from their exchange.
 type hopSecrets struct {
 	macKey [32]byte
-	point  [pointSize]byte
+	blind  [32]byte
 	tag    Tag
 	layer  layerKey
 	stream [routeSize + relayFieldSize]byte
@@ -45,8 +45,8 @@ type hopSecrets struct {
 // derive hashes the point as it was written. Other encodings, and other
 // points, give the same shared secret; this way they fail the MAC.
 func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
-	*s = hopSecrets{point: *point}
-	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.tag[:], s.layer[:], s.stream[:])
+	*s = hopSecrets{}
+	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.layer[:], s.stream[:])
 }
 
 func (s *hopSecrets) mac(route []byte) []byte {
@@ -71,7 +71,7 @@ func (k *layerKey) decrypt(payload []byte) { k.cipher().Decrypt(payload, nil) }
 type seedSecrets struct {
 	layers    [relays]layerKey // known only after the exchanges
 	inner     layerKey         // the message's own layer
-	ephemeral [hops * 32]byte
+	ephemeral [32]byte
 	padding   [lastFieldSize]byte
 }
 

@@ -42,9 +42,9 @@ const (
 	layerKeySize = 16
 	checkSize    = 16 // zero bytes before a message, which any change scrambles
 
-	// A relay's field is kind, next hop, hold, and the next point and MAC.
+	// A relay's field is kind, next hop, hold and the next MAC.
 	// The last hop's is at most kind, mailbox and label.
-	relayFieldSize = 1 + refSize + 2 + pointSize + macSize
+	relayFieldSize = 1 + refSize + 2 + macSize
 	lastFieldSize  = 1 + len(Mailbox{}) + len(Label{})
 	routeSize      = relays*relayFieldSize + lastFieldSize
 	headerSize     = pointSize + routeSize + macSize

@@ -209,6 +209,9 @@ func TestMixedBatch(t *testing.T) {
 		leaving[i] = Leaving{jobs[i].Packet, &jobs[i].Blinding}
 	}
 	UnwrapAll(jobs[:half], nil)
+	if *jobs[0].Packet.header().point() != [pointSize]byte{} {
+		t.Error("a packet that is not yet blinded can be followed by its point")
+	}
 	UnwrapAll(jobs[half:], leaving[:half])
 	UnwrapAll(nil, leaving)
 	for i, j := range jobs {

@@ -125,9 +125,10 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 			return Result{}, ErrHold
 		}
 		s.layer.decrypt(p.payload())
-		copy(h.point()[:], take(pointSize))
 		copy(h.mac(), take(macSize))
 		copy(h.route(), rest)
+		r.Blinding = Blinding{x25519.Product{Scalar: s.blind, Point: *h.point()}, true}
+		clear(h.point()[:])
 	case KindMessage:
 		var err error
 		if r.Payload, err = (*layerKey)(take(layerKeySize)).open(p.payload()); err != nil {
