@@ -114,18 +114,7 @@ func BenchmarkOpen(b *testing.B) {
 	block := must(NewBlock(path, new(Seed), Mailbox{}, Label{}))
 	payload := travel(b, path, keys, must(block.Reply(nil))).Payload
 	for b.Loop() {
-		must(Open(Recompute(new(Seed), path), payload))
-	}
-	reportEach(b, 1)
-}
-
-func BenchmarkOpenStored(b *testing.B) {
-	path, keys := testPath()
-	block := must(NewBlock(path, new(Seed), Mailbox{}, Label{}))
-	payload := travel(b, path, keys, must(block.Reply(nil))).Payload
-	c := Recompute(new(Seed), path)
-	for b.Loop() {
-		must(Open(c, payload))
+		must(Open(new(Seed), payload))
 	}
 	reportEach(b, 1)
 }

@@ -58,28 +58,14 @@ func (b *Block) Reply(message []byte) (*Packet, error) {
 	return p, nil
 }
 
-// A Credential is the keys that open one reply. A source can store it, or
-// recompute it when the reply comes.
-type Credential struct {
-	layers [relays]layerKey
-	inner  layerKey
-}
-
-// Recompute repeats the relays' exchanges of the block made from seed and path.
-func Recompute(seed *Seed, path Path) Credential {
-	d := make([]draft, 1)
-	d[0].init(new(header), &path, seed, KindReply)
-	agree(d, relays)
-	return Credential{[relays]layerKey{d[0].hops[0].layer, d[0].hops[1].layer, d[0].hops[2].layer}, d[0].inner}
-}
-
 // Open returns the message in a reply's payload, padded with zeros to
-// PayloadSize. It leaves payload as it was.
-func Open(c Credential, payload []byte) (message []byte, err error) {
+// PayloadSize, or ErrPayload unless the holder of seed's block wrote it. It
+// leaves payload as it was.
+func Open(seed *Seed, payload []byte) (message []byte, err error) {
 	if len(payload) != SealedSize {
 		return nil, ErrPayload
 	}
-	s := seedSecrets{layers: c.layers, inner: c.inner}
+	s := seed.secrets()
 	payload = bytes.Clone(payload)
 	s.addLayers(payload)
 	return s.inner.open(payload)

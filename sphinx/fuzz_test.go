@@ -69,7 +69,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(bytes.Clone(good))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if _, err := Open(Recompute(new(Seed), path), payload); (err == nil) != bytes.Equal(payload, good) {
+		if _, err := Open(new(Seed), payload); (err == nil) != bytes.Equal(payload, good) {
 			t.Fatal(err)
 		}
 	})
@@ -108,7 +108,7 @@ func FuzzRoundTrip(f *testing.F) {
 		seed, want := namedSeed(string(message)), padded(string(message))
 		block := must(NewBlock(path, seed, Mailbox{}, Label{}))
 		forward := travel(t, path, keys, must(newPacket(&path, seed, message))).Payload
-		back := must(Open(Recompute(seed, path), travel(t, path, keys, must(block.Reply(message))).Payload))
+		back := must(Open(seed, travel(t, path, keys, must(block.Reply(message))).Payload))
 		if !bytes.Equal(forward, want) || !bytes.Equal(back, want) {
 			t.Fatal("the message changed")
 		}

@@ -47,14 +47,14 @@ func (d *draft) init(out *header, path *Path, seed *Seed, kind Kind, parts ...[]
 	}
 }
 
-// agree does the first n hops' exchanges. Each depends on the one before, so it
-// is across drafts that the curve arithmetic is batched.
-func agree(drafts []draft, n int) {
+// finish writes the drafts' headers. Each hop's exchange depends on the one
+// before, so it is across drafts that the curve arithmetic is batched.
+func finish(drafts []draft) {
 	exchanges := make([]x25519.Exchange, len(drafts))
 	for j := range drafts {
 		exchanges[j].Start(&drafts[j].ephemeral)
 	}
-	for i := range n {
+	for i := range hops {
 		for j := range drafts {
 			exchanges[j].Peer = drafts[j].path[i].Key.base
 		}
@@ -68,11 +68,6 @@ func agree(drafts []draft, n int) {
 			e.Blind(&d.hops[i].blind)
 		}
 	}
-}
-
-// finish writes the drafts' headers.
-func finish(drafts []draft) {
-	agree(drafts, hops)
 	for j := range drafts {
 		drafts[j].wrap()
 	}
@@ -98,7 +93,7 @@ func (d *draft) wrap() {
 		field := append(route[:0], byte(KindForward))
 		field = d.path[i+1].Ref.append(field)
 		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
-		d.layers[i] = d.hops[i].layer
+		field = append(field, d.layers[i][:]...)
 		copy(route[len(field):], mac)
 		subtle.XORBytes(route, route, d.hops[i].stream[:])
 		copy(mac, d.hops[i].mac(route))

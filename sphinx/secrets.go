@@ -38,7 +38,6 @@ type hopSecrets struct {
 	macKey [32]byte
 	blind  [32]byte
 	tag    Tag
-	layer  layerKey
 	stream [routeSize + relayFieldSize]byte
 }
 
@@ -46,7 +45,7 @@ type hopSecrets struct {
 // points, give the same shared secret; this way they fail the MAC.
 func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
 	*s = hopSecrets{}
-	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.layer[:], s.stream[:])
+	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.stream[:])
 }
 
 func (s *hopSecrets) mac(route []byte) []byte {
@@ -69,15 +68,15 @@ func (k *layerKey) decrypt(payload []byte) { k.cipher().Decrypt(payload, nil) }
 
 // seedSecrets is what a sender derives from a seed.
 type seedSecrets struct {
-	layers    [relays]layerKey // known only after the exchanges
-	inner     layerKey         // the message's own layer
+	layers    [relays]layerKey
+	inner     layerKey // the message's own layer
 	ephemeral [32]byte
 	padding   [lastFieldSize]byte
 }
 
 func (seed *Seed) secrets() (s seedSecrets) {
 	expand(hash(nameSeed, seed[:]),
-		s.inner[:], s.ephemeral[:], s.padding[:])
+		s.layers[0][:], s.layers[1][:], s.layers[2][:], s.inner[:], s.ephemeral[:], s.padding[:])
 	return s
 }
 

@@ -69,10 +69,10 @@ func TestReply(t *testing.T) {
 	if r.Kind != KindReply || r.Mailbox != (Mailbox{1}) || r.Label != (Label{2}) {
 		t.Fatalf("got %+v", r)
 	}
-	if _, err := Open(Recompute(randomSeed(), path), r.Payload); err != ErrPayload {
+	if _, err := Open(randomSeed(), r.Payload); err != ErrPayload {
 		t.Fatalf("with another seed: %v", err)
 	}
-	if message, err := Open(Recompute(seed, path), r.Payload); err != nil || !bytes.Equal(message, padded("hello")) {
+	if message, err := Open(seed, r.Payload); err != nil || !bytes.Equal(message, padded("hello")) {
 		t.Fatalf("got %q, %v", message, err)
 	}
 }

@@ -124,7 +124,7 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 		if r.Hold > MaxHold {
 			return Result{}, ErrHold
 		}
-		s.layer.decrypt(p.payload())
+		(*layerKey)(take(layerKeySize)).decrypt(p.payload())
 		copy(h.mac(), take(macSize))
 		copy(h.route(), rest)
 		r.Blinding = Blinding{x25519.Product{Scalar: s.blind, Point: *h.point()}, true}

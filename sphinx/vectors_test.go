@@ -220,7 +220,7 @@ func badReplies(t *testing.T) []badReply {
 		{"the seed is another block's", namedSeed("other")[:], good},
 	}
 	for _, v := range all {
-		if _, err := Open(Recompute((*Seed)(v.Seed), path), v.Payload); !errors.Is(err, ErrPayload) {
+		if _, err := Open((*Seed)(v.Seed), v.Payload); !errors.Is(err, ErrPayload) {
 			t.Errorf("%s: got %v", v.Name, err)
 		}
 	}
