@@ -4,7 +4,7 @@
 // One goroutine does all of it, once a tick:
 //
 //	poll the links → In hook → unwrap in batches → refuse replays → the Role
-//	→ Out hook → hold queue → check the view → one write for each link
+//	→ Out hook → hold queue → blind → check the view → one write for each link
 //
 // It promises that no packet passes twice under one key, that holds keep the
 // distribution that senders chose, that every queue is bounded and every drop
@@ -72,6 +72,7 @@ type Mixer struct {
 	scratch   node.Packet
 	unwrapper unwrapper
 	held      queue
+	due       []*node.Packet
 	inlinks   map[link.Key]*link.Conn
 	outlinks  map[sphinx.NodeID]*outlink
 	unflushed []*outlink
@@ -169,14 +170,27 @@ func (m *Mixer) step(now time.Time) (more bool) {
 		return false
 	}
 	more = m.poller.Poll()
-	m.unwrapper.flush()
+	by := now.Add(min(elapsed, m.tick) / 2)
+	m.turn(by)
 	if m.role.Tick != nil {
 		m.role.Tick(now)
 	}
-	m.held.release(now.Add(min(elapsed, m.tick)/2), m.leave)
+	m.turn(by) // for packets that came and fell due within this tick
 	m.flush()
 	m.node.Counters.Held.Store(int64(len(m.held)))
 	return more
+}
+
+// turn unwraps the packets that have come and lets those that are due leave,
+// together, so that their curve arithmetic shares one batch.
+func (m *Mixer) turn(by time.Time) {
+	m.due = m.held.takeDue(m.due[:0], by)
+	m.unwrapper.flush(m.due...)
+	for _, p := range m.due {
+		m.leave(p)
+		packets.Put(p)
+	}
+	clear(m.due)
 }
 
 // Receive takes in a packet that has just been read from a link.
@@ -207,7 +221,7 @@ func (m *Mixer) Forward(p *node.Packet, r *sphinx.Result) {
 	case r.Hold > maxHold(m.view.Hold()):
 		m.node.Counters.Drop(node.DropHold)
 	default:
-		p.To, p.Due = r.Next, p.Arrived.Add(r.Hold)
+		p.To, p.Due, p.Blinding = r.Next, p.Arrived.Add(r.Hold), r.Blinding
 		m.out(p)
 	}
 }

@@ -32,13 +32,12 @@ func (q *queue) add(p *node.Packet) bool {
 	return true
 }
 
-// release passes on every packet that is due by the given time.
-func (q *queue) release(by time.Time, to node.Sink) {
+// takeDue moves every packet that is due by the given time to the end of due.
+func (q *queue) takeDue(due []*node.Packet, by time.Time) []*node.Packet {
 	for len(*q) > 0 && !(*q)[0].Due.After(by) {
-		p := heap.Pop(q).(*node.Packet)
-		to(p)
-		packets.Put(p)
+		due = append(due, heap.Pop(q).(*node.Packet))
 	}
+	return due
 }
 
 func (q queue) Len() int           { return len(q) }

@@ -34,8 +34,9 @@ type unwrapper struct {
 	keys    map[sphinx.KeyID]*mixKey
 	tagRoom int
 
-	batch []*node.Packet
-	jobs  []sphinx.Job
+	batch   []*node.Packet
+	jobs    []sphinx.Job
+	leaving []sphinx.Leaving
 }
 
 // setKeys replaces the keys. Those that stay keep their tags.
@@ -69,11 +70,12 @@ func (u *unwrapper) add(p *node.Packet) {
 	}
 }
 
-func (u *unwrapper) flush() {
-	if len(u.batch) == 0 {
-		return
+// flush unwraps the batch, and blinds the packets that are about to leave.
+func (u *unwrapper) flush(due ...*node.Packet) {
+	for _, p := range due {
+		u.leaving = append(u.leaving, sphinx.Leaving{Packet: &p.Data, Blinding: &p.Blinding})
 	}
-	sphinx.UnwrapAll(u.jobs)
+	sphinx.UnwrapAll(u.jobs, u.leaving)
 	for i, p := range u.batch {
 		if why, ok := u.admit(u.keys[p.To.Key], &u.jobs[i]); !ok {
 			u.counters.Drop(why)
@@ -82,7 +84,9 @@ func (u *unwrapper) flush() {
 		}
 		packets.Put(p)
 	}
-	u.batch, u.jobs = u.batch[:0], u.jobs[:0]
+	clear(u.jobs) // they hold the blindings' secrets
+	clear(u.leaving)
+	u.batch, u.jobs, u.leaving = u.batch[:0], u.jobs[:0], u.leaving[:0]
 }
 
 func (u *unwrapper) admit(key *mixKey, job *sphinx.Job) (why node.Drop, ok bool) {

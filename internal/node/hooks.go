@@ -22,6 +22,9 @@ type Packet struct {
 	Arrived time.Time // the hold counts from here, and nothing is passed on before it
 	Due     time.Time // on the way out: when the packet leaves
 
+	// Blinding is the last of a relay's work on Data, done as the packet leaves.
+	Blinding sphinx.Blinding
+
 	Data sphinx.Packet
 }
 
