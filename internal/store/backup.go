@@ -1,0 +1,210 @@
+package store
+
+import (
+	"context"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"google.golang.org/protobuf/proto"
+)
+
+// A backup is backupMagic and then frames, each a 32-bit length and a sealed
+// list of puts. Each is bound to the tag of the one before, and the last is
+// empty, so none can be dropped, moved or brought in from another backup.
+const (
+	backupMagic = "wick spool backup 1\n"
+	// maxFrame holds a full group and then one more value of the largest size.
+	maxFrame = maxGroup + MaxCommit + 1<<12
+	// backupPage is how many values are in memory at a time.
+	backupPage = 32
+)
+
+var errBadBackup = errors.New("the backup is cut short, damaged, or under another key")
+
+func (s *Store) serveBackup(w http.ResponseWriter, req *http.Request) {
+	if err := s.writeBackup(req.Context(), w); err != nil {
+		s.cfg.Log.Warn("a backup failed", "why", err) // the reader will miss the last frame
+	}
+}
+
+func (s *Store) writeBackup(ctx context.Context, w io.Writer) error {
+	release, err := s.holdHistory(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if _, err := io.WriteString(w, backupMagic); err != nil {
+		return err
+	}
+	frames := frameChain{aead: newAEAD(s.cfg, "backups")}
+	req := rangeRequest("", "", backupPage)
+	var ops []*pb.RequestOp
+	for size := 0; ; {
+		kvs, revision, err := s.local(req)
+		if err != nil {
+			return err
+		}
+		if len(kvs) == 0 {
+			break
+		}
+		if req.Revision == 0 {
+			req.Revision = revision
+		}
+		for _, kv := range kvs {
+			req.Key = []byte(string(kv.Key) + "\x00")
+			ops = append(ops, putOp(kv.Key, kv.Value))
+			if size += proto.Size(ops[len(ops)-1]) + binary.MaxVarintLen32; size >= maxGroup {
+				if err := frames.write(w, ops); err != nil {
+					return err
+				}
+				ops, size = nil, 0
+			}
+		}
+	}
+	if len(ops) > 0 {
+		if err := frames.write(w, ops); err != nil {
+			return err
+		}
+	}
+	return frames.write(w, nil)
+}
+
+type frameChain struct {
+	aead cipher.AEAD
+	tag  []byte // of the frame before
+}
+
+func (c *frameChain) write(w io.Writer, ops []*pb.RequestOp) error {
+	plain, err := proto.Marshal(&pb.TxnRequest{Success: ops})
+	if err != nil {
+		return err
+	}
+	frame := seal(c.aead, plain, c.tag)
+	c.tag = frame[len(frame)-c.aead.Overhead():]
+	_, err = w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...))
+	return err
+}
+
+func (c *frameChain) read(r io.Reader) ([]*pb.RequestOp, error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil || size > maxFrame {
+		return nil, errors.Join(errBadBackup, err)
+	}
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil, errors.Join(errBadBackup, err)
+	}
+	plain, err := unseal(c.aead, frame, c.tag)
+	if err != nil {
+		return nil, errBadBackup
+	}
+	c.tag = frame[len(frame)-c.aead.Overhead():]
+	var txn pb.TxnRequest
+	err = proto.Unmarshal(plain, &txn)
+	return txn.Success, err
+}
+
+func readBackup(aead cipher.AEAD, r io.Reader, apply func([]*pb.RequestOp) error) error {
+	magic := make([]byte, len(backupMagic))
+	if _, err := io.ReadFull(r, magic); err != nil || string(magic) != backupMagic {
+		return errors.Join(errBadBackup, err)
+	}
+	for frames := (frameChain{aead: aead}); ; {
+		ops, err := frames.read(r)
+		if err != nil || len(ops) == 0 {
+			return err
+		}
+		if err := apply(ops); err != nil {
+			return err
+		}
+	}
+}
+
+// Restore makes this node, whose disk must be empty, the only member of a new
+// cluster that holds the backup. Its peers join when started with empty disks.
+func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
+	if err := checkEmpty(cfg.Dir); err != nil {
+		return err
+	}
+	scratch, err := scratchDir(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	dir := cfg.Dir
+	cfg.Dir = scratch
+	if err := layFounder(cfg, idFor(nil, rand.Text()), []string{cfg.Address}); err != nil {
+		return err
+	}
+	err = runAlone(ctx, cfg, func(s *Store) error {
+		for _, address := range cfg.Peers {
+			if err := s.write(ctx, putOp(inviteKey(address), nil)); err != nil {
+				return err
+			}
+		}
+		return readBackup(newAEAD(cfg, "backups"), backup, func(ops []*pb.RequestOp) error { return s.write(ctx, ops...) })
+	})
+	if err != nil {
+		return err
+	}
+	return install(scratch, dir)
+}
+
+// Salvage writes a backup from the disk of a node that is stopped, and leaves
+// that disk as it was. The backup lacks whatever only the other nodes had.
+func Salvage(ctx context.Context, cfg Config, w io.Writer) error {
+	disk, err := readDisk(cfg)
+	if err != nil {
+		return err
+	}
+	if len(disk.Members) == 0 {
+		return fmt.Errorf("%s holds no data: try another node", cfg.Dir)
+	}
+	scratch, err := scratchDir(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	if err := os.CopyFS(datadir.ToMemberDir(scratch), os.DirFS(datadir.ToMemberDir(cfg.Dir))); err != nil {
+		return err
+	}
+	cfg.Dir = scratch
+
+	// The end of the log may have been acknowledged without this node hearing so.
+	log, err := readLog(datadir.ToWALDir(scratch))
+	if err != nil {
+		return err
+	}
+	log.state.Commit = &disk.LastIndex
+	if err := errors.Join(log.wal.Save(log.state, nil), log.wal.Close()); err != nil {
+		return err
+	}
+	return runAlone(ctx, cfg, func(s *Store) error { return s.writeBackup(ctx, w) })
+}
+
+// runAlone calls use with a node that is its cluster's only member, and has no network.
+func runAlone(ctx context.Context, cfg Config, use func(*Store) error) error {
+	cfg.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	s, err := newStore(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	s.standing.Store(new(report))
+	if err := s.startEtcd(true); err != nil {
+		return err
+	}
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	return use(s)
+}

@@ -1,0 +1,216 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// patience bounds every wait, only so that a hang is reported as one.
+const patience = 60 * time.Second
+
+var testKey = [32]byte{1, 2, 3}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t testing.TB, what string, ok func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !ok(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+func patient(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+var portsGiven sync.Map
+
+// freeAddress picks a port below those that the kernel hands out, so that it
+// stays free while its node is down.
+func freeAddress() string {
+	for {
+		address := fmt.Sprint("127.0.0.1:", 2000+rand.N(8000))
+		if _, given := portsGiven.LoadOrStore(address, true); given {
+			continue
+		}
+		if l, err := net.Listen("tcp", address); err == nil {
+			l.Close()
+			return address
+		}
+	}
+}
+
+// create lays out a cluster of n nodes.
+func create(t testing.TB, n int) []Config {
+	var addresses []string
+	for range n {
+		addresses = append(addresses, freeAddress())
+	}
+	var configs []Config
+	for _, address := range addresses {
+		cfg := Config{Dir: t.TempDir(), Key: testKey, Address: address, Peers: addresses}
+		cfg.Log = slog.New(slog.NewTextHandler(t.Output(), nil)).With("at", address)
+		must(t, Create(cfg))
+		configs = append(configs, cfg)
+	}
+	return configs
+}
+
+// counters is a service that keeps a counter for each shard, in memory as an
+// intake keeps its sessions. Each call adds one, and answers once that is saved.
+// So no answer may ever be given twice: that would be a lost write, or two owners.
+type counters struct {
+	mu      sync.Mutex
+	counts  map[*Shard]int
+	packets atomic.Int64
+}
+
+func (c *counters) handler() Handler {
+	c.counts = map[*Shard]int{}
+	return Handler{Own: c.own, Packet: func(*Shard, []byte) { c.packets.Add(1) }, Call: c.call}
+}
+
+func (c *counters) own(sh *Shard) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e, err := sh.Get(fmt.Sprint("count/", sh.Index)); err == nil {
+		c.counts[sh], _ = strconv.Atoi(string(e.Value))
+	}
+}
+
+func (c *counters) call(_ context.Context, sh *Shard, request []byte) ([]byte, error) {
+	if len(request) > 0 {
+		return nil, errors.New(string(request))
+	}
+	saved := make(chan error, 1)
+	c.mu.Lock()
+	c.counts[sh]++
+	count := []byte(strconv.Itoa(c.counts[sh]))
+	sh.Commit([]Change{{Key: fmt.Sprint("count/", sh.Index), Value: count}}, func(err error) { saved <- err })
+	c.mu.Unlock()
+	return count, <-saved
+}
+
+// A ledger checks the answers of counters.
+type ledger struct {
+	t       testing.TB
+	mu      sync.Mutex
+	given   map[[2]int]bool
+	highest [Shards]int
+}
+
+// count asks once, and reports whether there was an answer.
+func (l *ledger) count(shard int, ask func() ([]byte, error)) bool {
+	l.mu.Lock()
+	before := l.highest[shard]
+	l.mu.Unlock()
+	answer, err := ask()
+	if err != nil {
+		return false
+	}
+	n, _ := strconv.Atoi(string(answer))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.given == nil {
+		l.given = map[[2]int]bool{}
+	}
+	if n <= before || l.given[[2]int{shard, n}] {
+		l.t.Errorf("shard %d answered %d, which is a repeat or not above the %d that was already saved", shard, n, before)
+	}
+	l.given[[2]int{shard, n}], l.highest[shard] = true, max(l.highest[shard], n)
+	return true
+}
+
+// A testNode runs in the test's own process.
+type testNode struct {
+	*Store
+	counters
+	served chan error
+	halt   func()
+}
+
+// start opens the nodes side by side, since each may wait for the others.
+func start(t testing.TB, configs ...Config) []*testNode {
+	nodes := make([]*testNode, len(configs))
+	errs := make([]error, len(configs))
+	var wg sync.WaitGroup
+	for i, cfg := range configs {
+		wg.Go(func() {
+			n := &testNode{served: make(chan error, 1)}
+			if n.Store, errs[i] = Open(patient(t), cfg); errs[i] != nil {
+				return
+			}
+			ctx, cancel := context.WithCancel(context.Background())
+			var serving sync.WaitGroup
+			serving.Go(func() { n.served <- n.Serve(ctx, n.handler()) })
+			n.halt = sync.OnceFunc(func() {
+				cancel()
+				serving.Wait()
+				n.Close()
+			})
+			t.Cleanup(n.halt)
+			nodes[i] = n
+		})
+	}
+	wg.Wait()
+	must(t, errors.Join(errs...))
+	return nodes
+}
+
+func (n *testNode) shards() (owned []*Shard) {
+	r := n.routes.Load()
+	for i := range Shards {
+		if sh := r.owned(i); sh != nil {
+			owned = append(owned, sh)
+		}
+	}
+	return owned
+}
+
+func (n *testNode) anyShard(t testing.TB) (sh *Shard) {
+	eventually(t, "a shard", func() bool {
+		if owned := n.shards(); owned != nil {
+			sh = owned[len(owned)-1] // the last to be handed over
+		}
+		return sh != nil
+	})
+	return sh
+}
+
+func save(sh *Shard, changes ...Change) error {
+	saved := make(chan error, 1)
+	sh.Commit(changes, func(err error) { saved <- err })
+	return <-saved
+}
+
+func countAll(t testing.TB, l *ledger, via *testNode) {
+	t.Helper()
+	var wg sync.WaitGroup
+	ctx := patient(t)
+	for shard := range Shards {
+		wg.Go(func() {
+			if !l.count(shard, func() ([]byte, error) { return via.Call(ctx, shard, nil) }) {
+				t.Errorf("shard %d is not served", shard)
+			}
+		})
+	}
+	wg.Wait()
+}

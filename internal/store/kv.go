@@ -1,0 +1,252 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+	"iter"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// The parts of etcd's key space.
+const (
+	dataSpace   = "d"  // the callers' keys
+	tableSpace  = "c/" // who is alive, and who owns what
+	fenceSpace  = tableSpace + "f/"
+	ownerSpace  = tableSpace + "o/"
+	inviteSpace = "i/" // addresses that may join
+	holdKey     = "h"  // a backup is reading old revisions
+	probeKey    = "p"  // written to show that a majority works
+)
+
+var errCorrupt = errors.New("a saved value does not decrypt: check the cluster's key, or restore a backup")
+
+// A Change sets or deletes a key. All shards, and Swap, share one key space.
+type Change struct {
+	Key    string
+	Value  []byte
+	Delete bool
+	Prefix bool // with Delete: every key that starts with Key
+}
+
+// An Entry is a key's value.
+type Entry struct {
+	Key      string
+	Value    []byte // nil only if the key is absent, or deleted in a watch
+	Revision int64  // of its last change; zero if the key is absent
+}
+
+// newAEAD has nonces long enough to draw at random for ever. A counter would
+// repeat after a rollback.
+func newAEAD(cfg Config, purpose string) cipher.AEAD {
+	aead, _ := chacha20poly1305.NewX(cfg.derive(purpose)) // fails only for a key of another size
+	return aead
+}
+
+func seal(aead cipher.AEAD, plain, context []byte) []byte {
+	nonce := make([]byte, aead.NonceSize(), aead.NonceSize()+len(plain)+aead.Overhead())
+	rand.Read(nonce)
+	return aead.Seal(nonce, nonce, plain, context)
+}
+
+func unseal(aead cipher.AEAD, sealed, context []byte) ([]byte, error) {
+	n := aead.NonceSize()
+	if len(sealed) < n {
+		return nil, errCorrupt
+	}
+	plain, err := aead.Open([]byte{}, sealed[:n], sealed[n:], context)
+	if err != nil {
+		return nil, errCorrupt
+	}
+	return plain, nil
+}
+
+// encode binds the value to its key, so that values cannot be swapped on disk.
+func (s *Store) encode(c Change) *pb.RequestOp {
+	key := []byte(dataSpace + c.Key)
+	switch {
+	case c.Delete && c.Prefix:
+		return deleteOp(key, prefixEnd(dataSpace+c.Key))
+	case c.Delete:
+		return deleteOp(key, nil)
+	}
+	return putOp(key, seal(s.aead, c.Value, key))
+}
+
+func (s *Store) decode(kv *mvccpb.KeyValue) (Entry, error) {
+	value, err := unseal(s.aead, kv.Value, kv.Key)
+	return Entry{Key: string(kv.Key[len(dataSpace):]), Value: value, Revision: kv.ModRevision}, err
+}
+
+// Get returns the key's latest saved value. It waits for a majority.
+func (s *Store) Get(ctx context.Context, key string) (Entry, error) {
+	entries, _, err := s.read(ctx, &pb.RangeRequest{Key: []byte(dataSpace + key)})
+	if len(entries) == 0 {
+		return Entry{Key: key}, err
+	}
+	return entries[0], nil
+}
+
+// Range returns, in order, the latest entries whose keys start with prefix and
+// sort later than after: at most limit of them, unless that is zero. It also
+// returns the revision that it read, for Watch. It waits for a majority.
+func (s *Store) Range(ctx context.Context, prefix, after string, limit int) ([]Entry, int64, error) {
+	return s.read(ctx, rangeRequest(prefix, after, limit))
+}
+
+func rangeRequest(prefix, after string, limit int) *pb.RangeRequest {
+	from := prefix
+	if after != "" {
+		from = max(from, after+"\x00")
+	}
+	return &pb.RangeRequest{Key: []byte(dataSpace + from), RangeEnd: prefixEnd(dataSpace + prefix), Limit: int64(limit)}
+}
+
+func (s *Store) read(ctx context.Context, req *pb.RangeRequest) ([]Entry, int64, error) {
+	if !req.Serializable {
+		if err := s.persist(ctx, s.etcd.LinearizableReadNotify); err != nil {
+			return nil, 0, err
+		}
+	}
+	kvs, revision, err := s.local(req)
+	if err != nil {
+		return nil, 0, err
+	}
+	entries := make([]Entry, len(kvs))
+	for i, kv := range kvs {
+		if entries[i], err = s.decode(kv); err != nil {
+			return nil, 0, err
+		}
+	}
+	return entries, revision, nil
+}
+
+// local reads this node's copy as it stands.
+func (s *Store) local(req *pb.RangeRequest) ([]*mvccpb.KeyValue, int64, error) {
+	s.readMu.RLock()
+	defer s.readMu.RUnlock()
+	if s.ctx.Err() != nil {
+		return nil, 0, errStopped
+	}
+	// Unlike etcd's Range, this neither counts the keys beyond the limit nor
+	// copies the buffer of recent writes.
+	tx := s.etcd.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
+	defer tx.End()
+	r, err := tx.Range(s.ctx, req.Key, req.RangeEnd, mvcc.RangeOptions{Limit: req.Limit, Rev: req.Revision})
+	if err != nil {
+		return nil, 0, err
+	}
+	return r.KVs, r.Rev, nil
+}
+
+func (s *Store) localPrefix(prefix string) ([]*mvccpb.KeyValue, error) {
+	kvs, _, err := s.local(&pb.RangeRequest{Key: []byte(prefix), RangeEnd: prefixEnd(prefix)})
+	return kvs, err
+}
+
+// Watch yields every change under prefix that is later than the given revision,
+// in order. It ends with an error: ctx's, or ErrCompacted.
+func (s *Store) Watch(ctx context.Context, prefix string, after int64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		stream := s.etcd.Watchable().NewWatchStream()
+		defer stream.Close()
+		_, err := stream.Watch(ctx, clientv3.AutoWatchID, []byte(dataSpace+prefix), prefixEnd(dataSpace+prefix), after+1)
+		for err == nil {
+			select {
+			case <-ctx.Done():
+				err = ctx.Err()
+			case <-s.ctx.Done():
+				err = errStopped
+			case r := <-stream.Chan():
+				if r.CompactRevision != 0 {
+					err = ErrCompacted
+				}
+				for _, ev := range r.Events {
+					e, err := s.decode(ev.Kv)
+					if ev.Type == mvccpb.DELETE {
+						err = nil
+					}
+					if !yield(e, err) || err != nil {
+						return
+					}
+				}
+			}
+		}
+		yield(Entry{}, err)
+	}
+}
+
+// Swap makes the change only if the key is still at the given revision, which
+// is zero for a key that is absent. It is for keys that belong to no shard.
+func (s *Store) Swap(ctx context.Context, c Change, revision int64) error {
+	if err := s.room([]Change{c}); err != nil {
+		return err
+	}
+	key, op := []byte(dataSpace+c.Key), s.encode(c)
+	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: []*pb.RequestOp{op}, Failure: []*pb.RequestOp{getOp(key)}}
+	var resp *pb.TxnResponse
+	tries := 0
+	err := s.persist(ctx, func(ctx context.Context) (err error) {
+		tries++
+		resp, err = s.etcd.Txn(ctx, txn)
+		return err
+	})
+	switch {
+	case err != nil:
+		return errors.Join(ErrUnknown, err)
+	case resp.Succeeded:
+		return nil
+	case tries == 1:
+		return ErrConflict
+	}
+	// An earlier try may be what changed the key. Its nonce would show.
+	if kv := found(resp); kv != nil && bytes.Equal(kv.Value, op.GetRequestPut().GetValue()) {
+		return nil
+	}
+	return ErrUnknown
+}
+
+func prefixEnd(prefix string) []byte { return []byte(clientv3.GetPrefixRangeEnd(prefix)) }
+
+func suffix(kv *mvccpb.KeyValue, space string) (string, bool) {
+	return strings.CutPrefix(string(kv.Key), space)
+}
+
+func putOp(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func deleteOp(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}}
+}
+
+func getOp(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+}
+
+// ifUnchanged does op only if key is still at the given revision.
+func ifUnchanged(key []byte, revision int64, op *pb.RequestOp) *pb.RequestOp {
+	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: []*pb.RequestOp{op}}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
+}
+
+func unchanged(key []byte, revision int64) []*pb.Compare {
+	return []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
+}
+
+// found returns what a failed transaction's one getOp read, if anything.
+func found(resp *pb.TxnResponse) *mvccpb.KeyValue {
+	if kvs := resp.Responses[0].GetResponseRange().Kvs; len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// stallTimeout gives up on a connection that has stopped moving. It is
+	// etcd's own figure: its streams beat three times as often.
+	stallTimeout = 5 * time.Second
+	// maxIdleConns are kept to each node, so that a burst of calls costs few handshakes.
+	maxIdleConns = 64
+	// maxJSON is far above a report on five members.
+	maxJSON = 64 << 10
+)
+
+var errStranger = errors.New("the other end has a different cluster key")
+
+// peers is the only way from one node to another, for etcd and for us: HTTP
+// inside TLS 1.3, where both ends prove that they hold the cluster's key.
+type peers struct {
+	tls      *tls.Config
+	requests *http.Transport // ours, which each bring a deadline
+	streams  *http.Transport // etcd's endless responses
+	messages *http.Transport // etcd's other requests
+}
+
+func newPeers(cfg Config) (*peers, error) {
+	if cfg.Key == [32]byte{} {
+		return nil, errors.New("the cluster has no key: make one with `wick keygen`, and give it to every node")
+	}
+	key := ed25519.NewKeyFromSeed(cfg.derive("links"))
+	public := key.Public().(ed25519.PublicKey)
+	cert, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), public, key)
+	if err != nil {
+		return nil, err
+	}
+	p := &peers{tls: &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // there is no chain: the key itself is pinned
+		VerifyConnection: func(c tls.ConnectionState) error {
+			if len(c.PeerCertificates) == 0 || !public.Equal(c.PeerCertificates[0].PublicKey) {
+				return errStranger
+			}
+			return nil
+		},
+	}}
+	p.requests, p.streams, p.messages = p.transport(cfg, false), p.transport(cfg, true), p.transport(cfg, false)
+	p.streams.DisableKeepAlives = true
+	p.messages.ResponseHeaderTimeout = stallTimeout
+	return p, nil
+}
+
+func (p *peers) transport(cfg Config, timeReads bool) *http.Transport {
+	return &http.Transport{
+		MaxIdleConnsPerHost: maxIdleConns,
+		IdleConnTimeout:     stallTimeout, // so that few outlive a partition
+		DisableCompression:  true,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, stallTimeout/2)
+			defer cancel()
+			raw, err := cfg.Dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			conn := tls.Client(timedConn{raw, timeReads}, p.tls)
+			if err := conn.HandshakeContext(ctx); err != nil {
+				raw.Close()
+				return nil, err
+			}
+			return conn, nil
+		},
+	}
+}
+
+func (p *peers) secure(l net.Listener) net.Listener { return tls.NewListener(timedListener{l}, p.tls) }
+
+func (p *peers) close() {
+	p.requests.CloseIdleConnections()
+	p.messages.CloseIdleConnections()
+}
+
+// A timedConn fails a write that stalls, and if asked a read.
+type timedConn struct {
+	net.Conn
+	timeReads bool
+}
+
+func (c timedConn) Read(b []byte) (int, error) {
+	if c.timeReads {
+		c.SetReadDeadline(time.Now().Add(stallTimeout))
+	}
+	return c.Conn.Read(b)
+}
+
+func (c timedConn) Write(b []byte) (int, error) {
+	c.SetWriteDeadline(time.Now().Add(stallTimeout))
+	return c.Conn.Write(b)
+}
+
+type timedListener struct{ net.Listener }
+
+func (l timedListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return timedConn{Conn: c}, nil
+}
+
+// A refusal is another node's considered answer, as opposed to a failure to reach it.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func refuse(w http.ResponseWriter, err error) {
+	w.WriteHeader(http.StatusConflict)
+	io.WriteString(w, err.Error())
+}
+
+// post sends a request, and returns the body of a successful response.
+func (p *peers) post(ctx context.Context, address, path string, body []byte) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/wick/"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	resp, err := p.requests.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(resp.Body, maxJSON))
+	if err == nil && resp.StatusCode == http.StatusConflict {
+		return nil, refusal(text)
+	}
+	return nil, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
+}
+
+func (p *peers) exchange(ctx context.Context, address, path string, request []byte) ([]byte, error) {
+	body, err := p.post(ctx, address, path, request)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, maxCall))
+}
+
+type none struct{}
+
+func askJSON[Out any](ctx context.Context, p *peers, address, path string, in any) (out Out, err error) {
+	text, err := json.Marshal(in)
+	if err == nil {
+		text, err = p.exchange(ctx, address, path, text)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &out)
+	}
+	return out, err
+}
+
+func serveJSON[In, Out any](answer func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		var in In
+		var out Out
+		text, err := readBody(req, maxJSON)
+		if err == nil {
+			err = json.Unmarshal(text, &in)
+		}
+		if err == nil {
+			out, err = answer(req.Context(), in)
+		}
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		json.NewEncoder(w).Encode(out)
+	}
+}

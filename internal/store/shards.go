@@ -1,0 +1,336 @@
+package store
+
+import (
+	"context"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// Shards divides evenly among any number of nodes up to six.
+	Shards = 60
+
+	// A node is taken for dead once its fence has stood still for deadAfter,
+	// and for deadRounds rounds in which ours moved. The first rides out a slow
+	// disk. The second gives it time to recover from an outage that we shared.
+	deadAfter  = 2 * time.Second
+	deadRounds = 4
+	roundEvery = beatEvery
+	// handOverEvery spreads out the refills that follow each move of a shard.
+	handOverEvery = 500 * time.Millisecond
+	// gatherFor is how long the first node of a cluster to start waits for the
+	// rest, sooner than take every shard only to hand most of them over.
+	gatherFor = 2 * time.Second
+)
+
+// ShardOf returns the shard of the session with the given ID.
+func ShardOf(id []byte) int { return int(crc32.ChecksumIEEE(id) % Shards) }
+
+// A Handler serves the shards that this node owns. Own and Packet must be brief.
+type Handler struct {
+	// Own announces a shard, before any packet or call for it. Whatever was in
+	// memory for an earlier Shard with that index is stale.
+	Own func(*Shard)
+	// Packet receives what was given to Send, and must not keep it.
+	Packet func(sh *Shard, packet []byte)
+	// Call answers Store.Call. If it fails with ErrLost, the next owner is asked.
+	Call func(ctx context.Context, sh *Shard, request []byte) ([]byte, error)
+}
+
+// A Shard is this node's ownership of one shard, from when it was gained until
+// it is lost. Only a successful Commit proves that it has not been lost yet.
+type Shard struct {
+	Index int
+
+	tenure *tenure
+	ctx    context.Context
+	lose   context.CancelFunc
+}
+
+// Done is closed once this node knows that it has lost the shard.
+func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
+
+// Range is like Store.Range, but asks no other node. For the shard's own keys
+// it sees all that earlier owners saved, and every Commit that has finished.
+func (sh *Shard) Range(prefix, after string, limit int) ([]Entry, error) {
+	req := rangeRequest(prefix, after, limit)
+	req.Serializable = true
+	entries, _, err := sh.tenure.store.read(sh.ctx, req)
+	return entries, err
+}
+
+// Get is like Range, for one key.
+func (sh *Shard) Get(key string) (Entry, error) {
+	entries, _, err := sh.tenure.store.read(sh.ctx, &pb.RangeRequest{Key: []byte(dataSpace + key), Serializable: true})
+	if len(entries) == 0 {
+		return Entry{Key: key}, err
+	}
+	return entries[0], nil
+}
+
+// Serve takes this node's share of the shards, and serves them until ctx ends,
+// when it gives them up and returns nil, or until the store stops.
+func (s *Store) Serve(ctx context.Context, h Handler) error {
+	gatherUntil := time.Now().Add(gatherFor)
+	for ctx.Err() == nil {
+		t, err := s.beginTenure(ctx)
+		if err == nil {
+			k := &keeper{tenure: t, handler: h, gatherUntil: gatherUntil, fences: map[string]*fence{}}
+			err = k.serve(ctx)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if s.ctx.Err() != nil {
+			return errStopped
+		}
+		s.cfg.Log.Warn("gave up this node's shards; it takes its share again once it reaches a majority", "why", err)
+	}
+	return nil
+}
+
+// A keeper looks after the table of owners for the length of one tenure.
+//
+// A shard's entry names a tenure. It changes in only two ways: that tenure
+// hands it over, or its fence is gone and another claims it. So a group that
+// passes the fence is from the owner of every shard in it.
+type keeper struct {
+	tenure  *tenure
+	handler Handler
+	owned   [Shards]*Shard
+	fences  map[string]*fence // by the tenure's name
+
+	saved        int64 // the tenure's count at the last round
+	gatherUntil  time.Time
+	nextHandOver time.Time
+}
+
+type fence struct {
+	revision int64
+	since    time.Time // when we first saw that revision
+	rounds   int       // since then, in which our own fence moved
+}
+
+// A table is who is alive and who owns what, at one revision.
+type table struct {
+	fences    map[string]int64 // each live tenure's revision
+	owners    [Shards]string   // empty if the shard is free
+	revisions [Shards]int64
+}
+
+func (k *keeper) serve(parent context.Context) error {
+	s := k.tenure.store
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		defer cancel()
+		k.watch(ctx)
+	})
+	err := k.tenure.run(ctx, cancel)
+	wg.Wait()
+	s.routes.Store(new(routes))
+
+	// If this fails, the fence's silence has the same effect.
+	farewell, cancel := context.WithTimeout(s.ctx, beatEvery)
+	defer cancel()
+	s.write(farewell, deleteOp(k.tenure.fence(), nil))
+	return err
+}
+
+// watch runs a round on every tick, and as soon as a shard has moved.
+func (k *keeper) watch(ctx context.Context) {
+	moves := k.tenure.store.etcd.Watchable().NewWatchStream()
+	defer moves.Close()
+	if _, err := moves.Watch(ctx, clientv3.AutoWatchID, []byte(ownerSpace), prefixEnd(ownerSpace), 0); err != nil {
+		return
+	}
+	ticker := time.NewTicker(roundEvery)
+	defer ticker.Stop()
+	for tick := false; ; {
+		acted, err := k.round(ctx, tick)
+		if err != nil {
+			return
+		}
+		if tick = false; acted {
+			continue
+		}
+		select {
+		case <-ticker.C:
+			tick = true
+		case <-moves.Chan():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// round follows the table, and makes at most one change to it.
+func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
+	tab, err := k.tenure.store.readTable()
+	if err != nil {
+		return false, err
+	}
+	k.observe(tab, tick)
+	k.follow(ctx, tab)
+	ops := k.evictions()
+	if ops == nil {
+		ops = k.claims(tab)
+	}
+	if ops == nil {
+		ops = k.handOver(tab)
+	}
+	if ops == nil {
+		return false, nil
+	}
+	return true, k.tenure.do(ops...)
+}
+
+func (s *Store) readTable() (*table, error) {
+	kvs, err := s.localPrefix(tableSpace)
+	tab := &table{fences: map[string]int64{}}
+	for _, kv := range kvs { // the fences sort first
+		if name, ok := suffix(kv, fenceSpace); ok {
+			tab.fences[name] = kv.ModRevision
+		} else if i, ok := suffix(kv, ownerSpace); ok && len(i) == 1 && i[0] < Shards {
+			tab.revisions[i[0]] = kv.ModRevision
+			if tab.fences[string(kv.Value)] != 0 {
+				tab.owners[i[0]] = string(kv.Value)
+			}
+		}
+	}
+	return tab, err
+}
+
+func ownerKey(shard int) []byte { return append([]byte(ownerSpace), byte(shard)) }
+
+func addressOf(tenure string) string {
+	address, _, _ := strings.Cut(tenure, "/")
+	return address
+}
+
+func (k *keeper) observe(tab *table, tick bool) {
+	moved := false
+	if tick {
+		saved := k.tenure.saved.Load()
+		moved, k.saved = saved != k.saved, saved
+	}
+	fences := make(map[string]*fence, len(tab.fences))
+	for name, revision := range tab.fences {
+		f := k.fences[name]
+		if f == nil || f.revision != revision {
+			f = &fence{revision: revision, since: time.Now()}
+		} else if moved {
+			f.rounds++
+		}
+		fences[name] = f
+	}
+	k.fences = fences
+}
+
+// follow opens the shards that have become ours, and publishes the routes.
+func (k *keeper) follow(ctx context.Context, tab *table) {
+	s := k.tenure.store
+	r := &routes{handler: k.handler}
+	gained := 0
+	for i, owner := range tab.owners {
+		if owner == k.tenure.name && k.owned[i] == nil {
+			sh := &Shard{Index: i, tenure: k.tenure}
+			sh.ctx, sh.lose = context.WithCancel(ctx)
+			k.owned[i] = sh
+			k.handler.Own(sh)
+			gained++
+		}
+		if address := addressOf(owner); address != s.cfg.Address {
+			r.remote[i] = address
+		}
+	}
+	r.local = k.owned
+	s.routes.Store(r)
+	if gained > 0 {
+		s.cfg.Log.Debug("took shards", "count", gained)
+	}
+}
+
+// evictions ends the tenures of the silent, and this node's own earlier ones.
+func (k *keeper) evictions() (ops []*pb.RequestOp) {
+	s := k.tenure.store
+	for name, f := range k.fences {
+		silent := f.rounds >= deadRounds && time.Since(f.since) >= deadAfter
+		if name == k.tenure.name || !silent && addressOf(name) != s.cfg.Address {
+			continue
+		}
+		if silent {
+			s.cfg.Log.Warn("taking over the shards of a silent node", "node", addressOf(name))
+		}
+		key := []byte(fenceSpace + name)
+		ops = append(ops, ifUnchanged(key, f.revision, deleteOp(key, nil)))
+	}
+	return ops
+}
+
+// claims takes our part of the free shards. Every node deals them out alike.
+func (k *keeper) claims(tab *table) (ops []*pb.RequestOp) {
+	load := tab.load()
+	if len(load) == 0 || len(load) < len(k.tenure.store.etcd.Cluster().Members()) && time.Now().Before(k.gatherUntil) {
+		return nil
+	}
+	for i, owner := range tab.owners {
+		if owner != "" {
+			continue
+		}
+		heir := lightest(load)
+		load[heir]++
+		if heir == k.tenure.name {
+			ops = append(ops, ifUnchanged(ownerKey(i), tab.revisions[i], putOp(ownerKey(i), []byte(heir))))
+		}
+	}
+	return ops
+}
+
+// handOver gives one shard to a node that has too few. Commits already queued
+// for it go first, and no more can follow.
+func (k *keeper) handOver(tab *table) []*pb.RequestOp {
+	load := tab.load()
+	if load[k.tenure.name] == 0 || slices.Contains(tab.owners[:], "") || time.Now().Before(k.nextHandOver) {
+		return nil
+	}
+	heir := lightest(load)
+	if load[k.tenure.name] < load[heir]+2 || k.fences[heir].rounds > 1 {
+		return nil
+	}
+	k.nextHandOver = time.Now().Add(handOverEvery)
+	i := slices.Index(tab.owners[:], k.tenure.name)
+	k.owned[i].lose()
+	k.owned[i] = nil
+	return []*pb.RequestOp{putOp(ownerKey(i), []byte(heir))}
+}
+
+// load counts each live tenure's shards.
+func (tab *table) load() map[string]int {
+	load := map[string]int{}
+	for name := range tab.fences {
+		load[name] = 0
+	}
+	for _, owner := range tab.owners {
+		if owner != "" {
+			load[owner]++
+		}
+	}
+	return load
+}
+
+func lightest(load map[string]int) (least string) {
+	for name, n := range load {
+		if least == "" || n < load[least] || n == load[least] && name < least {
+			least = name
+		}
+	}
+	return least
+}

@@ -1,0 +1,406 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func lone(t testing.TB) Config {
+	cfg := Config{Dir: t.TempDir(), Key: testKey}
+	must(t, Create(cfg))
+	return cfg
+}
+
+func keys(entries []Entry) string {
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Key)
+	}
+	return strings.Join(names, " ")
+}
+
+func TestCommitsSurviveARestart(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	secret := []byte("the minister took the money")
+	n := start(t, cfg)[0]
+	sh := n.anyShard(t)
+	must(t, save(sh, Change{Key: "a/1", Value: secret}, Change{Key: "a/2"}, Change{Key: "a/3"}, Change{Key: "b/1"}, Change{Key: "b/2"}, Change{Key: "c"}))
+	must(t, save(sh, Change{Key: "b/", Delete: true, Prefix: true}, Change{Key: "b/3"}, Change{Key: "c", Delete: true}))
+	must(t, save(sh))
+	if _, err := Open(patient(t), cfg); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("opening it twice: %v", err)
+	}
+	n.halt()
+	if err := save(sh); err != ErrLost {
+		t.Errorf("a commit after the end: %v", err)
+	}
+
+	must(t, filepath.WalkDir(cfg.Dir, func(path string, d fs.DirEntry, err error) error {
+		if text, _ := os.ReadFile(path); bytes.Contains(text, secret) {
+			t.Errorf("%s holds a value in the clear", path)
+		}
+		return err
+	}))
+	wrong := cfg
+	wrong.Key[0]++
+	if _, err := Open(patient(t), wrong); err == nil || !strings.Contains(err.Error(), "another key") {
+		t.Errorf("opening with the wrong key: %v", err)
+	}
+	if Create(cfg) == nil {
+		t.Error("Create overwrote a cluster")
+	}
+
+	cfg.Address = freeAddress() // a lone node may gain one
+	sh = start(t, cfg)[0].anyShard(t)
+	for _, c := range []struct {
+		prefix, after string
+		limit         int
+		want          string
+	}{
+		{"", "", 0, "a/1 a/2 a/3 b/3"},
+		{"a/", "", 2, "a/1 a/2"},
+		{"a/", "a/2", 2, "a/3"},
+		{"a/", "b", 0, ""},
+	} {
+		if got, err := sh.Range(c.prefix, c.after, c.limit); err != nil || keys(got) != c.want {
+			t.Errorf("Range(%+v) = %q, %v", c, keys(got), err)
+		}
+	}
+	if e, err := sh.Get("a/1"); err != nil || !bytes.Equal(e.Value, secret) {
+		t.Errorf("Get = %q, %v", e.Value, err)
+	}
+}
+
+func TestAnEmptyDiskIsNotACluster(t *testing.T) {
+	if _, err := Open(patient(t), Config{Dir: t.TempDir(), Key: testKey}); err != ErrNoCluster {
+		t.Fatal(err)
+	}
+}
+
+func TestTheCap(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	cfg.Cap = 2 << 20
+	n := start(t, cfg)[0]
+	sh := n.anyShard(t)
+	must(t, save(sh, Change{Key: "upload/1", Value: make([]byte, 2<<20)}))
+	eventually(t, "the cap", n.Full)
+	must(t, save(sh, Change{Key: "chat", Value: []byte("hello")}))
+	must(t, save(sh, Change{Key: "upload/2", Value: make([]byte, 2<<20)}))
+	eventually(t, "twice the cap", func() bool { return save(sh, Change{Key: "chat"}) == ErrFull })
+	if err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)}); err != ErrTooLarge {
+		t.Errorf("an oversized commit: %v", err)
+	}
+	must(t, save(sh))
+	must(t, save(sh, Change{Key: "upload/", Delete: true, Prefix: true}))
+
+	eventually(t, "room", func() bool {
+		_, revision, err := n.Range(patient(t), "chat", "", 0)
+		must(t, err)
+		(&compactor{revision: revision}).step(n.Store)
+		return !n.Full()
+	})
+	for _, err := range n.Watch(patient(t), "", 1) {
+		if err != ErrCompacted {
+			t.Fatalf("watching old history: %v", err)
+		}
+	}
+}
+
+func TestAnyNodeReachesAnyShard(t *testing.T) {
+	t.Parallel()
+	nodes := start(t, create(t, 3)...)
+	ctx := patient(t)
+	eventually(t, "an even spread", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *testNode) bool { return len(n.shards()) != Shards/3 })
+	})
+	l := &ledger{t: t}
+	for _, n := range nodes {
+		countAll(t, l, n)
+	}
+	for shard := range Shards {
+		nodes[0].Send(shard, []byte("packet"))
+		if _, err := nodes[0].Call(ctx, shard, []byte("no")); err == nil || err.Error() != "no" {
+			t.Errorf("the handler's error came back as %v", err)
+		}
+	}
+	for _, n := range nodes {
+		eventually(t, "the packets", func() bool { return n.packets.Load() == Shards/3 })
+	}
+
+	// Every node adds to one shared entry, and a watch sees each step once.
+	const each = 5
+	_, from, err := nodes[0].Range(ctx, "shared", "", 0)
+	must(t, err)
+	var wg sync.WaitGroup
+	for _, n := range nodes {
+		wg.Go(func() {
+			for done := 0; done < each && ctx.Err() == nil; {
+				e, _ := n.Get(ctx, "shared")
+				count, _ := strconv.Atoi(string(e.Value))
+				if n.Swap(ctx, Change{Key: e.Key, Value: fmt.Append(nil, count+1)}, e.Revision) == nil {
+					done++
+				}
+			}
+		})
+	}
+	wg.Wait()
+	if err := nodes[1].Swap(ctx, Change{Key: "shared"}, 0); err != ErrConflict {
+		t.Errorf("a stale swap: %v", err)
+	}
+	must(t, save(nodes[1].anyShard(t), Change{Key: "shared", Delete: true}))
+	steps := 0
+	for e, err := range nodes[2].Watch(ctx, "shared", from) {
+		if must(t, err); e.Value == nil {
+			break
+		}
+		if steps++; string(e.Value) != strconv.Itoa(steps) {
+			t.Errorf("step %d is %q", steps, e.Value)
+		}
+	}
+	if steps < each*len(nodes) {
+		t.Errorf("only %d steps", steps)
+	}
+}
+
+// A cutter isolates a node through its hooks.
+type cutter struct{ cut atomic.Bool }
+
+type cutConn struct {
+	net.Conn
+	*cutter
+}
+
+func (c cutConn) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || !c.cut.Load() {
+			return n, err
+		}
+	}
+}
+
+func (c cutConn) Write(b []byte) (int, error) {
+	if c.cut.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+type cutListener struct {
+	net.Listener
+	*cutter
+}
+
+func (l cutListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return cutConn{c, l.cutter}, err
+}
+
+func (c *cutter) hook(cfg *Config) {
+	cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return cutConn{conn, c}, err
+	}
+	cfg.Listen = func(network, address string) (net.Listener, error) {
+		l, err := net.Listen(network, address)
+		return cutListener{l, c}, err
+	}
+}
+
+func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	var c cutter
+	c.hook(&configs[0])
+	nodes := start(t, configs...)
+	l := &ledger{t: t}
+	countAll(t, l, nodes[1])
+	sh := nodes[0].anyShard(t)
+
+	c.cut.Store(true)
+	stale := make(chan error, 2)
+	go func() { stale <- save(sh, Change{Key: "stale"}) }()
+	go func() { stale <- save(sh) }()
+	countAll(t, l, nodes[1])
+	c.cut.Store(false)
+	for range 2 {
+		if err := <-stale; err != ErrLost {
+			t.Errorf("the old owner's commit: %v", err)
+		}
+	}
+	<-sh.Done()
+
+	nodes[0].anyShard(t)
+	countAll(t, l, nodes[0])
+	if e, err := nodes[0].Get(patient(t), "stale"); err != nil || e.Revision != 0 {
+		t.Errorf("the old owner's write is there: %v, %v", e, err)
+	}
+}
+
+func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s, err := Open(ctx, lone(t))
+	must(t, err)
+	defer s.Close()
+	first, err := s.beginTenure(ctx)
+	must(t, err)
+	again := &tenure{store: s, name: first.name, version: first.version}
+	late := &tenure{store: s, name: first.name, version: first.version}
+	put := func(value string) []commit {
+		c := commit{}
+		c.ops = append(c.ops, s.encode(Change{Key: "k", Value: []byte(value)}))
+		return []commit{c}
+	}
+	must(t, first.save(ctx, put("one")))
+	must(t, again.save(ctx, put("one")))
+	must(t, first.save(ctx, put("two")))
+	late.save(ctx, put("one"))
+	must(t, s.write(ctx, deleteOp(first.fence(), nil)))
+	if err := first.save(ctx, put("three")); err != errFenced {
+		t.Errorf("a group behind a fallen fence: %v", err)
+	}
+	if e, _ := s.Get(ctx, "k"); string(e.Value) != "two" {
+		t.Errorf("k = %q", e.Value)
+	}
+}
+
+func TestStrangersAreShutOut(t *testing.T) {
+	t.Parallel()
+	cfg := create(t, 1)[0]
+	start(t, cfg)
+	other := cfg.withDefaults()
+	other.Key[0]++
+	stranger, err := newPeers(other)
+	must(t, err)
+	if _, err := askJSON[report](patient(t), stranger, cfg.Address, "report", none{}); !errors.Is(err, errStranger) {
+		t.Errorf("we trusted a node with another key: %v", err)
+	}
+	for _, certificates := range [][]tls.Certificate{nil, stranger.tls.Certificates} {
+		client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true, Certificates: certificates}}}
+		if resp, err := client.Get("https://" + cfg.Address + "/members"); err == nil {
+			t.Errorf("etcd answered a stranger: %s", resp.Status)
+		}
+	}
+}
+
+func TestReplacingANode(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	l := &ledger{t: t}
+	countAll(t, l, nodes[0])
+	ctx := patient(t)
+	admin, err := NewAdmin(configs[0])
+	must(t, err)
+	defer admin.Close()
+
+	must(t, admin.Remove(ctx, configs[2].Address))
+	if err := <-nodes[2].served; err != errStopped {
+		t.Errorf("the removed node: %v", err)
+	}
+	nodes[2].halt()
+
+	fresh := configs[2]
+	fresh.Dir, fresh.Address = t.TempDir(), freeAddress()
+	invited := make(chan error, 1)
+	go func() {
+		watch, _ := NewAdmin(fresh)
+		defer watch.Close()
+		for ctx.Err() == nil && !strings.Contains(fmt.Sprint(watch.Status(ctx)), "wick cluster add") {
+			nodes[0].sleep(ctx, pollEvery)
+		}
+		invited <- admin.Add(ctx, fresh.Address)
+	}()
+	joined := start(t, fresh)[0]
+	must(t, <-invited)
+	joined.anyShard(t)
+
+	nodes[0].halt()
+	countAll(t, l, joined)
+	if err := admin.Remove(ctx, configs[1].Address); err == nil || !strings.Contains(err.Error(), "no majority") {
+		t.Errorf("removing a node that the majority needs: %v", err)
+	}
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	l := &ledger{t: t}
+	countAll(t, l, nodes[0])
+	for i := range 3 { // several frames
+		must(t, nodes[0].Swap(patient(t), Change{Key: fmt.Sprint("big/", i), Value: make([]byte, maxGroup)}, 0))
+	}
+	ctx := patient(t)
+	admin, err := NewAdmin(configs[0])
+	must(t, err)
+	defer admin.Close()
+	var backup, salvaged bytes.Buffer
+	must(t, admin.Backup(ctx, &backup))
+	era := nodes[0].Era()
+	for _, n := range nodes {
+		n.halt()
+	}
+	must(t, Salvage(ctx, configs[0], &salvaged))
+	if salvaged.Len() != backup.Len() {
+		t.Errorf("salvaged %d bytes of %d", salvaged.Len(), backup.Len())
+	}
+
+	if Restore(ctx, configs[0], &backup) == nil {
+		t.Error("restored over a node's data")
+	}
+	for i := range configs {
+		configs[i].Dir = t.TempDir()
+	}
+	if err := Restore(ctx, configs[0], bytes.NewReader(backup.Bytes()[:backup.Len()-44])); !errors.Is(err, errBadBackup) {
+		t.Errorf("restoring all but the last frame: %v", err)
+	}
+	must(t, Restore(ctx, configs[0], &backup))
+	nodes = start(t, configs...)
+	if nodes[1].Era() == era {
+		t.Error("the era did not change")
+	}
+	countAll(t, l, nodes[1])
+	if got, _, err := nodes[2].Range(ctx, "big/", "", 0); len(got) != 3 {
+		t.Errorf("restored %q, %v", keys(got), err)
+	}
+}
+
+func FuzzPackets(f *testing.F) {
+	f.Add([]byte{7, 0, 2, 'h', 'i', 8, 0, 0, 9, 1})
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		o := outbox{}
+		for shard, packet := range packets(batch) {
+			o.add(shard, packet)
+		}
+		if !bytes.HasPrefix(batch, o.batch) {
+			t.Errorf("%x came back as %x", batch, o.batch)
+		}
+	})
+}
+
+func FuzzBackup(f *testing.F) {
+	aead := newAEAD(Config{Key: testKey}, "backups")
+	valid := bytes.NewBufferString(backupMagic)
+	(&frameChain{aead: aead}).write(valid, nil)
+	f.Add(valid.Bytes())
+	f.Fuzz(func(t *testing.T, backup []byte) {
+		readBackup(aead, bytes.NewReader(backup), nil) // only a forged frame could reach the nil
+	})
+}

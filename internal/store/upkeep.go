@@ -1,0 +1,101 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+const (
+	// measureEvery lets at most a few megabytes past the cap.
+	measureEvery = 250 * time.Millisecond
+	// compactEvery is also the least history that is kept, for watches. Each
+	// compaction reads the whole database, so it is not done more often.
+	compactEvery = 15 * time.Second
+	// diskReserve is left free for etcd's log, which grows by 64 MB at a time.
+	// Should the disk fill even so, etcd ends the process.
+	diskReserve = 256 << 20
+)
+
+// Usage returns the bytes that the spool takes up, with its recent history, and its cap.
+func (s *Store) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap }
+
+// Full reports whether the spool has reached its cap, or the disk is nearly full.
+// Callers then hold back what can wait. What cannot may go on to twice the cap.
+func (s *Store) Full() bool {
+	return s.used.Load() >= s.cfg.Cap || s.diskFree.Load() < 2*diskReserve
+}
+
+// room refuses changes that do not fit. Any that delete something always do.
+func (s *Store) room(changes []Change) error {
+	if size(changes) > MaxCommit {
+		return ErrTooLarge
+	}
+	brimming := s.used.Load()/2 >= s.cfg.Cap || s.diskFree.Load() < diskReserve
+	if brimming && len(changes) > 0 && !slices.ContainsFunc(changes, func(c Change) bool { return c.Delete }) {
+		return ErrFull
+	}
+	return nil
+}
+
+func (s *Store) measure() {
+	s.used.Store(s.etcd.Backend().SizeInUse())
+	s.diskFree.Store(diskFree(s.cfg.Dir))
+}
+
+func (s *Store) upkeep() {
+	var c compactor
+	for full := false; s.sleep(s.ctx, measureEvery) == nil; {
+		s.measure()
+		if s.Full() != full {
+			full = !full
+			s.cfg.Log.Warn("the spool's state has changed", "full", full, "used", s.used.Load(), "cap", s.cfg.Cap, "disk_free", s.diskFree.Load())
+		}
+		s.trimMapping()
+		c.step(s)
+	}
+}
+
+// A compactor drops the history from before its previous turn.
+type compactor struct {
+	last     time.Time
+	revision int64
+}
+
+func (c *compactor) step(s *Store) {
+	if time.Since(c.last) < compactEvery {
+		return
+	}
+	hold, revision, err := s.local(&pb.RangeRequest{Key: []byte(holdKey)})
+	if err != nil {
+		return
+	}
+	before := c.revision
+	c.last, c.revision = time.Now(), revision
+	held := len(hold) > 0 && hold[0].ModRevision > before
+	if before == 0 || held || s.etcd.Leader() != s.etcd.MemberID() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, tryFor)
+	defer cancel()
+	s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: before}) // if this fails, the next covers it
+}
+
+// holdHistory brings this node up to date, and puts off compaction until release
+// is called. The hold must be renewed, so it ends if this node dies.
+func (s *Store) holdHistory(ctx context.Context) (release func(), err error) {
+	renew := func(ctx context.Context) error { return s.write(ctx, putOp([]byte(holdKey), nil)) }
+	first, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	if err := s.persist(first, renew); err != nil {
+		return nil, err
+	}
+	ctx, release = context.WithCancel(ctx)
+	go func() {
+		for s.sleep(ctx, compactEvery/3) == nil && s.persist(ctx, renew) == nil {
+		}
+	}()
+	return release, nil
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package store
+
+import "math"
+
+// Elsewhere than on Linux, a full disk shows only when a write fails, and the
+// kernel decides how much of the database stays mapped in.
+
+func diskFree(string) int64 { return math.MaxInt64 }
+
+func (s *Store) trimMapping() {}
