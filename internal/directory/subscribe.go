@@ -25,7 +25,8 @@ const (
 	// within three seconds of a pause.
 	HeartbeatEvery = 500 * time.Millisecond
 	// KeepaliveEvery is how often an authority shows that a link is alive.
-	KeepaliveEvery = 5 * time.Second
+	// A node soon gives up on a link, since TCP is slow to notice a healed cut.
+	KeepaliveEvery = 2 * time.Second
 
 	// redialAfter is short because a restarted authority waits for its nodes.
 	redialAfter = 400 * time.Millisecond

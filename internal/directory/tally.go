@@ -35,23 +35,42 @@ func count(n *Network, opinions []*opinion) (*tally, error) {
 		voters := slices.DeleteFunc(slices.Clone(opinions), func(o *opinion) bool {
 			return o == nil || o.signed < signed.Add(-staleAfter).UnixMicro()
 		})
-		if voters = agreeing(n, voters, func(o *opinion) Epoch { return o.epoch }); voters == nil {
+		if len(voters) < n.majority() {
 			return nil, errNoMajority
 		}
+		epoch := Epoch(granted(n, voters, func(o *opinion) int64 { return int64(o.epoch) }))
 		votes := make(map[sphinx.NodeID][]Entry)
 		for _, o := range voters {
 			for _, e := range o.entries {
+				// Authorities do not change epoch at quite the same moment. One that
+				// is out of step still votes on all but keys, or a liar would have a veto.
+				if o.epoch != epoch {
+					e.key = keyBytes{}
+				}
 				votes[e.ID] = append(votes[e.ID], e)
 			}
 		}
 		var entries []Entry
+		var listed, keyless int
 		for _, id := range slices.Sorted(maps.Keys(votes)) {
-			if same := agreeing(n, votes[id], func(e Entry) Node { return e.Node }); same != nil {
-				entries = append(entries, elect(n, same))
+			same := agreeing(n, votes[id], func(e Entry) Node { return e.Node })
+			if same == nil {
+				continue
+			}
+			e := elect(n, same)
+			entries = append(entries, e)
+			if e.Status.Listed() {
+				listed++
+				if e.key == (keyBytes{}) {
+					keyless++
+				}
 			}
 		}
+		if 2*keyless > listed {
+			return nil, errNoMajority
+		}
 		loss := granted(n, voters, func(o *opinion) int64 { return int64(o.loss) })
-		return &tally{internView(n, voters[0].epoch, uint8(loss), entries), signed}, nil
+		return &tally{internView(n, epoch, uint8(loss), entries), signed}, nil
 	})
 }
 
@@ -61,13 +80,16 @@ func elect(n *Network, votes []Entry) Entry {
 	e.Strikes = uint8(granted(n, votes, func(e Entry) int64 { return int64(e.Strikes) }))
 	type claim struct {
 		generation    Generation
-		key           keyBytes
 		listed, ended bool
 	}
-	same := agreeing(n, votes, func(e Entry) claim { return claim{e.Generation, e.key, e.Status.Listed(), e.Status == Ended} })
-	if same != nil && same[0].Status != Absent {
-		e.Generation, e.key = same[0].Generation, same[0].key
-		e.Status = Status(granted(n, same, func(e Entry) int64 { return int64(e.Status) }))
+	same := agreeing(n, votes, func(e Entry) claim { return claim{e.Generation, e.Status.Listed(), e.Status == Ended} })
+	if same == nil || same[0].Status == Absent {
+		return e
+	}
+	e.Generation = same[0].Generation
+	e.Status = Status(granted(n, same, func(e Entry) int64 { return int64(e.Status) }))
+	if same = agreeing(n, same, func(e Entry) keyBytes { return e.key }); same != nil {
+		e.key = same[0].key
 	}
 	return e
 }

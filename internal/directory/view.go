@@ -32,7 +32,7 @@ type View struct {
 
 type member struct {
 	Entry
-	public *sphinx.PublicKey // nil unless listed
+	public *sphinx.PublicKey // nil unless listed with a usable key
 }
 
 var (
@@ -79,17 +79,14 @@ func (v *View) index() {
 	for _, e := range v.entries {
 		m := &member{Entry: e}
 		if e.Status.Listed() {
-			var err error
-			m.public, err = publicKeys.get(e.key, func() (*sphinx.PublicKey, error) { return sphinx.ParsePublicKey(e.key[:]) })
-			if err != nil {
-				m.Status = Absent
-			}
+			// A node with no usable key is left out of Nodes, and so gets no packets.
+			m.public, _ = publicKeys.get(e.key, func() (*sphinx.PublicKey, error) { return sphinx.ParsePublicKey(e.key[:]) })
 		}
 		for len(v.members) <= int(e.ID) {
 			v.members = append(v.members, nobody)
 		}
 		v.members[e.ID], v.identities[e.Identity], v.roster = m, m, append(v.roster, e.Node)
-		if m.Status != Working {
+		if m.Status != Working || m.public == nil {
 			continue
 		}
 		ref := sphinx.Ref{Node: e.ID, Key: keyID(e.Generation, v.epoch)}
@@ -140,9 +137,9 @@ func (v *View) Forwards(ref sphinx.Ref) bool {
 func (v *View) Listed(id sphinx.NodeID) bool { return v.member(id).Status.Listed() }
 
 // Ref returns a listed node with the key to use now.
-func (v *View) Ref(id sphinx.NodeID) (ref sphinx.Ref, listed bool) {
+func (v *View) Ref(id sphinx.NodeID) (ref sphinx.Ref, ok bool) {
 	m := v.member(id)
-	return sphinx.Ref{Node: id, Key: keyID(m.Generation, v.epoch)}, m.Status.Listed()
+	return sphinx.Ref{Node: id, Key: keyID(m.Generation, v.epoch)}, m.public != nil
 }
 
 // PublicKey returns the key for a Ref that this View gave out, or else nil.

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+
+	"example.org/wick/internal/authority"
+	"example.org/wick/internal/node"
+)
+
+func init() { command("authority", "Nodes", "Run a directory authority.", &authorityCmd{}) }
+
+type authorityCmd struct {
+	Config string `arg:"" help:"The authority's TOML file."`
+}
+
+func (c *authorityCmd) Run(ctx context.Context) error {
+	cfg, err := authority.LoadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	return authority.Run(ctx, cfg, node.Hooks{})
+}

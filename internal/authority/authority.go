@@ -1,0 +1,294 @@
+// Package authority runs a directory authority: it hears the nodes' heartbeats,
+// probes the network, and signs its opinion of which nodes work.
+//
+//	heartbeats, descriptors ──▶ judge ◀── inquest ◀──▶ loop probes
+//	the others' opinions ─────▶   │
+//	                              ▼
+//	                   its own opinion, to every node
+//
+// The judge and the inquest are pure state machines; this file and prober.go
+// are their clock and sockets.
+//
+// It promises to vote against a crashed or paused node within three seconds,
+// and against a silent one only on the word of paths that work; to evict nobody
+// for its own deafness; and never to list again a generation that has left the
+// view. It keeps nothing on disk, so it has no old state to come back with: it
+// catches up from the nodes and the other authorities before it votes.
+package authority
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/node"
+)
+
+const (
+	// The steps come at random, so that no relay can tell probes by their phase.
+	meanStep = 50 * time.Millisecond
+	maxStep  = 3 * meanStep
+
+	// idleAfter frees the link of a node that has long been given up.
+	idleAfter = 30 * time.Second
+
+	// A node needs one descriptor for each start or eviction, and a gateway sends
+	// one update. More only make the authority work, and are made to wait.
+	maxFrameRate  = 1
+	maxFrameBurst = 4
+)
+
+// The backlog fits a day's keys of the largest roster.
+var limits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 << 20}
+
+// Config is an authority's file.
+type Config struct {
+	node.Config
+	Roster string `toml:"roster"` // the file of the nodes that may join
+}
+
+// LoadConfig reads an authority's file.
+func LoadConfig(path string) (Config, error) {
+	var cfg Config
+	if err := node.Load(path, &cfg); err != nil {
+		return cfg, err
+	}
+	if cfg.Roster == "" {
+		return cfg, fmt.Errorf("%s: set roster to the path of the roster file", path)
+	}
+	cfg.Roster = node.Beside(path, cfg.Roster)
+	return cfg, nil
+}
+
+type authority struct {
+	*node.Node
+	network *directory.Network
+	prober  *prober
+	states  *prometheus.GaugeVec
+	loss    prometheus.Gauge
+
+	mu          sync.Mutex
+	core        *core
+	subscribers map[link.Key]*subscriber
+	book        *directory.Book
+	edition     *directory.Edition
+}
+
+// A subscriber is a node's link, or another authority's.
+type subscriber struct {
+	conn    *link.Conn
+	edition *directory.Edition
+	sent    time.Time
+	// descriptors are those that it has been sent. It is nil for a relay, which
+	// has no use for the keys of the day ahead.
+	descriptors map[link.Key]*directory.Descriptor
+}
+
+// Run runs an authority until ctx ends.
+func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
+	network, err := directory.LoadNetwork(cfg.Network)
+	if err != nil {
+		return err
+	}
+	roster, err := directory.LoadRoster(cfg.Roster)
+	if err != nil {
+		return err
+	}
+	n, err := node.Open(cfg.Config, hooks)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	self := network.Authority(n.Endpoint.Identity.Key())
+	if self < 0 {
+		return fmt.Errorf("%s has no authority with the identity %v; add it there", cfg.Network, n.Endpoint.Identity.Key())
+	}
+	ln, err := n.Endpoint.Listen(cfg.Listen)
+	if err != nil {
+		return err
+	}
+
+	var seed [32]byte
+	rand.Read(seed[:])
+	metrics := promauto.With(n.Registry)
+	a := &authority{
+		Node:        n,
+		network:     network,
+		states:      metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "wick_authority_nodes", Help: "Nodes by this authority's verdict."}, []string{"status"}),
+		loss:        metrics.NewGauge(prometheus.GaugeOpts{Name: "wick_authority_loss", Help: "The one-way loss that this authority signs."}),
+		core:        newCore(network, roster, n.Endpoint.Identity, seed),
+		subscribers: make(map[link.Key]*subscriber),
+	}
+	a.prober = newProber(n, a.back)
+	n.Log.Info("authority running", "listen", cfg.Listen, "roster", len(roster.Nodes))
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { n.Endpoint.Serve(ctx, ln, a.admit, func(c *link.Conn) { a.serve(ctx, c) }) })
+	wg.Go(func() { a.prober.run(ctx) })
+	for i := range network.Authorities {
+		if i != self {
+			peer := directory.Subscription{Network: network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Opened: func(*link.Conn) {}, Heard: a.hear}
+			wg.Go(func() { peer.Run(ctx) })
+		}
+	}
+	for {
+		select {
+		case <-time.After(min(mix.DrawHold(meanStep), maxStep)):
+			a.step()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (a *authority) admit(key link.Key) bool {
+	return a.core.byKey[key] != nil || a.network.Authority(key) >= 0
+}
+
+func (a *authority) serve(ctx context.Context, c *link.Conn) {
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.SetLimits(limits)
+	key := c.Peer()
+	subject, s := a.core.byKey[key], &subscriber{conn: c}
+	if subject == nil || subject.Tier >= directory.GatewayTier {
+		s.descriptors = make(map[link.Key]*directory.Descriptor)
+	}
+	a.mu.Lock()
+	if old := a.subscribers[key]; old != nil {
+		old.conn.Close()
+	}
+	a.subscribers[key] = s
+	a.mu.Unlock()
+
+	var err error
+	if subject == nil {
+		_, _, err = c.Receive() // an authority has nothing to say here
+	} else {
+		err = a.listen(ctx, c)
+	}
+	a.Log.Debug("lost a link", "peer", key, "error", err)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.subscribers[key] == s {
+		delete(a.subscribers, key)
+		if subject != nil {
+			a.core.hangUp(time.Now(), key)
+		}
+	}
+}
+
+// listen takes a node's frames until its link fails.
+func (a *authority) listen(ctx context.Context, c *link.Conn) error {
+	limit := rate.NewLimiter(maxFrameRate, maxFrameBurst)
+	for {
+		c.SetReadDeadline(time.Now().Add(idleAfter))
+		kind, body, err := c.Receive()
+		if err == nil && kind != directory.KindHeartbeat {
+			err = limit.Wait(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		var d *directory.Descriptor
+		if kind == directory.KindDescriptor {
+			if d, err = directory.ParseDescriptor(body); err != nil {
+				return err
+			}
+			if d.Identity != c.Peer() || !d.Verify(a.network) {
+				a.Log.Warn("a node's keys are not signed for this network; compare its network file with this one", "identity", c.Peer())
+				return errors.New("bad descriptor")
+			}
+		}
+		a.mu.Lock()
+		switch now := time.Now(); kind {
+		case directory.KindHeartbeat:
+			a.core.heartbeat(now, c.Peer())
+		case directory.KindDescriptor:
+			a.core.publish(now, d)
+		case directory.KindUpdate:
+			a.core.remind(now, body)
+		}
+		a.mu.Unlock()
+	}
+}
+
+func (a *authority) hear(b *directory.Book) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.core.hear(time.Now(), b)
+}
+
+func (a *authority) back(p *probe) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.core.inquest.back(time.Now(), p)
+}
+
+func (a *authority) step() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now, before := time.Now(), a.core.said
+	book, probes := a.core.step(now)
+	if book != nil {
+		a.book, a.edition = book, a.edition.Next(a.network, book)
+		a.report(before)
+	}
+	for _, s := range a.subscribers {
+		if a.update(now, s) != nil {
+			s.conn.Close()
+		}
+	}
+	a.prober.submit(a.core.view, probes)
+}
+
+// update sends a subscriber what it lacks.
+func (a *authority) update(now time.Time, s *subscriber) error {
+	if s.edition == a.edition {
+		if now.Sub(s.sent) < directory.KeepaliveEvery {
+			return nil
+		}
+		s.sent = now
+		return s.conn.Send(directory.KindHeartbeat)
+	}
+	if s.descriptors != nil {
+		for key, d := range a.book.Descriptors() {
+			if s.descriptors[key] != d {
+				if err := s.conn.Queue(directory.KindDescriptor, d.Marshal()); err != nil {
+					return err
+				}
+			}
+		}
+		s.descriptors = a.book.Descriptors()
+	}
+	update := a.edition.Since(s.edition)
+	s.edition, s.sent = a.edition, now
+	return s.conn.Send(directory.KindUpdate, update)
+}
+
+// report logs and counts the verdicts that have just been signed.
+func (a *authority) report(before []directory.Entry) {
+	var counts [directory.Working + 1]float64
+	for i, e := range a.core.said {
+		counts[e.Status]++
+		if before != nil && (e.Status != before[i].Status || e.Strikes != before[i].Strikes) {
+			a.Log.Info("verdict", "node", e.ID, "status", e.Status, "generation", e.Generation, "strikes", e.Strikes)
+		}
+	}
+	for status, n := range counts {
+		a.states.WithLabelValues(directory.Status(status).String()).Set(n)
+	}
+	a.loss.Set(a.core.loss)
+}

@@ -1,0 +1,81 @@
+package authority
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+)
+
+// A core is a whole authority but for its clock and its sockets.
+type core struct {
+	*judge
+	identity *link.Identity
+	follower *directory.Follower
+
+	said        []directory.Entry
+	descriptors map[link.Key]*directory.Descriptor
+	loss        float64
+	signed      time.Time
+}
+
+const (
+	// signGap lets changes that come together be signed together.
+	signGap = 100 * time.Millisecond
+	// signEvery keeps an opinion fresh when nothing changes.
+	signEvery = 30 * time.Second
+)
+
+func newCore(n *directory.Network, roster *directory.Roster, identity *link.Identity, seed [32]byte) *core {
+	return &core{judge: newJudge(n, roster, newInquest(n.Hold, seed)), identity: identity, follower: directory.NewFollower(n)}
+}
+
+// hear takes an authority's opinion.
+func (c *core) hear(now time.Time, b *directory.Book) {
+	for _, d := range b.Descriptors() {
+		c.compare(now, d)
+	}
+	if c.follower.Add(now, b) {
+		c.see(now, c.follower.View())
+	}
+}
+
+// remind takes the opinions that a gateway last published. They prove
+// themselves, and tell an authority that has restarted what it had said.
+func (c *core) remind(now time.Time, update []byte) {
+	if changed, _ := c.follower.NewStream().Apply(now, update); changed {
+		c.see(now, c.follower.View())
+	}
+}
+
+// step returns a new opinion if one is due, and the probes to send.
+func (c *core) step(now time.Time) (*directory.Book, []*probe) {
+	probes := c.inquest.step(now)
+	entries := c.verdicts(now)
+	if entries == nil || now.Sub(c.signed) < signGap {
+		return nil, probes
+	}
+	descriptors := make(map[link.Key]*directory.Descriptor)
+	for i, s := range c.subjects {
+		if entries[i].Status.Listed() {
+			descriptors[s.Identity] = s.descriptor
+		}
+	}
+	loss := c.inquest.loss.published
+	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && loss == c.loss &&
+		now.Sub(c.signed) < signEvery && c.network.Epoch(now) == c.network.Epoch(c.signed) {
+		return nil, probes
+	}
+	c.said, c.descriptors, c.loss, c.signed = entries, descriptors, loss, now
+
+	// An opinion must be later than the last, even if the clock has gone back.
+	at := now.Round(0)
+	if last := c.follower.Signed(c.network.Authority(c.identity.Key())); at.Sub(last) < time.Microsecond {
+		at = last.Add(time.Microsecond)
+	}
+	book := directory.Sign(c.network, c.identity, at, loss, entries, descriptors)
+	c.hear(now, book)
+	return book, probes
+}

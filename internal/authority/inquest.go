@@ -1,0 +1,321 @@
+package authority
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// surveyRate is the probes a second that cross each working relay when
+	// nothing is suspected. It sets how soon a silence is first noticed.
+	surveyRate = 2.0
+	// minSurvey is the probes a second in all that a small network gets, so that
+	// its loss is known within a minute.
+	minSurvey = 10.0
+	// probationRate is the probes a second for each node on probation.
+	probationRate = 2.0
+	// maxRate bounds the probes a second when every node is suspect, and
+	// maxGatewayRate keeps them below a gateway's limit for one source.
+	maxRate        = 500.0
+	maxGatewayRate = 60.0
+
+	// From suspectAt losses in a row, each further one doubles the probes in
+	// flight through a node, up to maxInFlight.
+	suspectAt   = 3
+	maxInFlight = 32
+
+	// A run of losses convicts if a poor but tolerable node, which passes this
+	// share of what an average one does, would have it once in e^certainty runs.
+	tolerable = 0.75
+	certainty = 14
+	// maxSurvival keeps a network that loses nothing from convicting on a handful.
+	maxSurvival = 0.6
+
+	// The run must also touch this many slots of time, so that no stall shorter
+	// than a pause convicts. A newcomer gets more, for its links to come up.
+	slot          = 500 * time.Millisecond
+	minSlots      = 6
+	newcomerSlots = 12
+
+	// A probe that comes back within lateness of its time still counts.
+	lateness = 6 * time.Second
+	// maxLosses is the longest run remembered. It convicts even at 90% loss.
+	maxLosses = 256
+	// Controls are chosen from the nodes that have passed a probe within provenFor
+	// of the last in their tier to do so.
+	provenFor = 3 * time.Second
+	// minPasses is the fewest probes that can end a probation.
+	minPasses = 3
+)
+
+// tiers is the length of a probe's path: it enters and leaves by one gateway.
+const tiers = directory.Layers + 1
+
+// An inquest finds out with loop probes which nodes drop packets, and how many
+// are lost on the way through the rest. It has no clock and does no I/O.
+//
+// A lost probe counts against a node only if each other node on its path has
+// passed some probe since. So there is no verdict without a path that works,
+// and no node answers for its neighbours, however many of them are silent.
+type inquest struct {
+	hold    time.Duration
+	rand    *rand.Rand
+	records []*record
+
+	view     *directory.View
+	working  [tiers][]*record
+	eligible [tiers][]*record // to be a control: those working, or else those on probation
+
+	flight  []*probe
+	last    time.Time
+	survey  float64       // the probes owed to the survey
+	budget  float64       // and those that may be sent
+	transit time.Duration // a probe's usual time on links
+	loss    lossMeter
+}
+
+// A record is what the probes have shown of one node.
+type record struct {
+	directory.Node
+	ref    sphinx.Ref
+	status directory.Status
+
+	passed   time.Time // when it last took in a probe that came back
+	losses   []*probe  // that reached it later than that, if they did
+	inFlight int
+	budget   float64 // of a gateway
+
+	since     time.Time // earlier probes no longer count
+	passes    int
+	firstPass time.Time
+	newcomer  bool // it has passed no probe in this generation
+}
+
+// A probe is a reply that the authority sends to itself, as a source would send
+// a packet. Its holds are drawn as a source draws them, so no relay can tell.
+type probe struct {
+	path sphinx.Path
+
+	nodes   [tiers]*record
+	reaches [tiers]time.Time // not counting links; the gateway's is on the way back
+	due     time.Time
+	sample  bool // of the loss
+	state   probeState
+}
+
+type probeState uint8
+
+const (
+	flying probeState = iota
+	lost
+	returned
+)
+
+func newInquest(hold time.Duration, seed [32]byte) *inquest {
+	return &inquest{hold: hold, rand: rand.New(rand.NewChaCha8(seed)), transit: 300 * time.Millisecond, loss: newLossMeter()}
+}
+
+func (q *inquest) open(node directory.Node) *record {
+	r := &record{Node: node}
+	if node.Tier < tiers {
+		q.records = append(q.records, r)
+	}
+	return r
+}
+
+// pardon forgets the evidence, both for and against.
+func (r *record) pardon(now time.Time) { r.since, r.losses, r.passes = now, nil, 0 }
+
+// behaved reports whether the node has been passing probes for a whole term.
+func (r *record) behaved(term time.Duration) bool {
+	return r.passes >= minPasses && r.passed.Sub(r.firstPass) >= term
+}
+
+// see takes the majority's View, which says whom the hop before will send to.
+func (q *inquest) see(v *directory.View) {
+	old := q.view
+	q.view, q.working, q.eligible = v, [tiers][]*record{}, [tiers][]*record{}
+	for _, r := range q.records {
+		e := v.Entry(r.ID)
+		ref, ok := v.Ref(r.ID)
+		if r.ref, r.status = ref, e.Status; !ok || e.Node != r.Node {
+			r.status = directory.Absent
+		}
+		if old == nil || old.Entry(r.ID).Generation != e.Generation {
+			r.newcomer = true
+		}
+		switch r.status {
+		case directory.Working:
+			q.working[r.Tier] = append(q.working[r.Tier], r)
+		case directory.Probation:
+			q.eligible[r.Tier] = append(q.eligible[r.Tier], r)
+		}
+	}
+	for tier, working := range q.working {
+		if len(working) > 0 {
+			q.eligible[tier] = working
+		}
+	}
+	q.loss.adopt(v.Loss())
+}
+
+// back notes that a probe has returned intact.
+func (q *inquest) back(now time.Time, p *probe) {
+	if p.state == returned {
+		return
+	}
+	p.land(returned)
+	q.transit += (now.Sub(p.reaches[tiers-1]) - q.transit) / 16
+	for i, r := range p.nodes {
+		at := p.reaches[i]
+		if at.After(r.passed) {
+			r.passed = at
+			r.losses = slices.DeleteFunc(r.losses, func(l *probe) bool { return !l.reaches[i].After(at) })
+		}
+		if at.After(r.since) {
+			if r.passes++; r.passes == 1 {
+				r.firstPass = at
+			}
+			r.newcomer = r.newcomer && r.ref != p.path[i].Ref
+		}
+	}
+}
+
+func (p *probe) land(state probeState) {
+	if p.state == flying {
+		for _, r := range p.nodes {
+			r.inFlight--
+		}
+	}
+	p.state = state
+}
+
+// controlled reports whether every node on p's path, but the one at tier except,
+// has passed a probe since p should have left it.
+func (p *probe) controlled(except int) bool {
+	for i, r := range p.nodes {
+		if i != except && r.passed.Before(p.reaches[min(i+1, tiers-1)]) {
+			return false
+		}
+	}
+	return true
+}
+
+// silent reports whether the evidence convicts a node.
+func (q *inquest) silent(r *record) bool {
+	needed := int(math.Ceil(certainty / -math.Log1p(-tolerable*min(q.loss.recent, maxSurvival))))
+	if len(r.losses) < needed {
+		return false
+	}
+	slots := make(map[time.Time]bool)
+	for _, p := range r.losses {
+		if p.controlled(r.Tier) {
+			needed--
+			slots[p.reaches[r.Tier].Truncate(slot)] = true
+		}
+	}
+	return needed <= 0 && (len(slots) >= newcomerSlots || len(slots) >= minSlots && !r.newcomer)
+}
+
+// step gives up on overdue probes, and returns those to send now.
+func (q *inquest) step(now time.Time) []*probe {
+	q.flight = slices.DeleteFunc(q.flight, func(p *probe) bool { return q.expire(now, p) })
+
+	// What a stall has left unsent is not made up for.
+	elapsed := min(now.Sub(q.last), 200*time.Millisecond).Seconds()
+	q.last = now
+	if slices.ContainsFunc(q.eligible[:], func(tier []*record) bool { return len(tier) == 0 }) {
+		return nil
+	}
+	q.budget = min(q.budget+maxRate*elapsed, maxRate/4)
+	for _, r := range q.records {
+		r.budget = min(r.budget+maxGatewayRate*elapsed, maxGatewayRate/4)
+	}
+	sent := len(q.flight)
+
+	widest := max(len(q.working[0]), len(q.working[1]), len(q.working[2]))
+	for q.survey += max(surveyRate*float64(widest), minSurvey) * elapsed; q.survey >= 1; q.survey-- {
+		q.launch(now, q.eligible, nil)
+	}
+	controls := q.controls(now)
+	for _, i := range q.rand.Perm(len(q.records)) {
+		r := q.records[i]
+		run := len(r.losses)
+		suspect := r.status == directory.Working && run >= suspectAt && r.inFlight < min(1<<min(run-1, 30), maxInFlight)
+		if suspect || r.status == directory.Probation && q.rand.Float64() < probationRate*elapsed {
+			q.launch(now, controls, r)
+		}
+	}
+	return slices.Clone(q.flight[sent:])
+}
+
+// expire reports whether nothing more is to be learned from p.
+func (q *inquest) expire(now time.Time, p *probe) bool {
+	if p.state == flying && now.After(p.due) {
+		p.land(lost)
+		for i, r := range p.nodes {
+			if p.reaches[i].After(r.passed) && p.reaches[i].After(r.since) {
+				r.losses = append(r.losses[max(0, len(r.losses)-maxLosses+1):], p)
+			}
+		}
+	}
+	if now.Sub(p.due) < lateness {
+		return false
+	}
+	if p.sample && p.controlled(-1) {
+		q.loss.add(now, p.state == returned)
+	}
+	return true
+}
+
+// controls returns for each tier the nodes that are best known to work, or all
+// of them if none is.
+func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
+	for tier, all := range q.eligible {
+		latest := slices.MaxFunc(all, func(a, b *record) int { return a.passed.Compare(b.passed) }).passed
+		if now.Sub(latest) > provenFor+directory.Layers*q.hold {
+			proven[tier] = all
+			continue
+		}
+		for _, r := range all {
+			if latest.Sub(r.passed) < provenFor && (len(r.losses) < 2*suspectAt || r.passed.Equal(latest)) {
+				proven[tier] = append(proven[tier], r)
+			}
+		}
+	}
+	return proven
+}
+
+// launch adds a probe through target, if there is one, and nodes drawn from the
+// other tiers of from.
+func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) {
+	p := &probe{sample: target == nil}
+	for tier, nodes := range from {
+		r := nodes[q.rand.IntN(len(nodes))]
+		if target != nil && target.Tier == tier {
+			r = target
+		}
+		p.nodes[tier], p.reaches[tier] = r, now
+		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: q.view.PublicKey(r.ref)}
+		if tier < directory.Layers {
+			p.path[tier].Hold = min(time.Duration(q.rand.ExpFloat64()*float64(q.hold)), sphinx.MaxHold)
+			now = now.Add(p.path[tier].Hold)
+		}
+		p.sample = p.sample && r.status == directory.Working && !r.newcomer
+	}
+	gateway := p.nodes[directory.GatewayTier]
+	if q.budget < 1 || gateway.budget < 1 {
+		return
+	}
+	q.budget, gateway.budget = q.budget-1, gateway.budget-1
+	for _, r := range p.nodes {
+		r.inFlight++
+	}
+	p.due = now.Add(q.transit*3/2 + 50*time.Millisecond)
+	q.flight = append(q.flight, p)
+}

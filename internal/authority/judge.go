@@ -1,0 +1,292 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+)
+
+const (
+	// pauseAfter is how long a node may go unheard.
+	pauseAfter = 4 * directory.HeartbeatEvery
+	// crashAfter is how long after its link breaks a node is given up, provided
+	// that others are still heard.
+	crashAfter = 200 * time.Millisecond
+
+	// deafAfter without a word from any node, the fault is taken to be the
+	// authority's own: it was paused, or cut off.
+	deafAfter = 2 * directory.HeartbeatEvery
+	// calmFor is how long it then evicts nobody, while the nodes find it again.
+	calmFor = 5 * time.Second
+	// crowdPatience is the extra time given when most nodes fall quiet at once,
+	// which is likelier to be an overloaded machine or link than as many pauses.
+	crowdPatience = 4 * time.Second
+	// gatherFor is how long a starting authority waits for nodes that no View has.
+	gatherFor = 1500 * time.Millisecond
+
+	// standFor is the least time that a vote against a generation stands. If the
+	// others vote so too, all will see the majority, and end that generation.
+	standFor = 3 * time.Second
+
+	// firstProbation doubles with each strike, up to maxProbation.
+	firstProbation = 5 * time.Second
+	maxProbation   = 24 * time.Hour
+	// maxStrikes is enough to reach maxProbation.
+	maxStrikes = 16
+	// forgiveAfter a day's work, a strike is taken back.
+	forgiveAfter = 24 * time.Hour
+
+	// A node that ends maxChurn generations within churnWindow gets a strike: it
+	// wakes every source each time, and may be restarting to dodge the probes.
+	maxChurn    = 6
+	churnWindow = time.Minute
+)
+
+// A judge decides what one authority says of each node. It has no clock and
+// does no I/O.
+type judge struct {
+	network  *directory.Network
+	subjects []*subject // sorted by ID
+	byKey    map[link.Key]*subject
+	inquest  *inquest
+	view     *directory.View // the majority's; nil at first
+
+	started   time.Time // when the first node was heard
+	heard     time.Time // when any node last was
+	calmUntil time.Time
+	voting    bool
+}
+
+// A subject is one node of the roster, as the judge knows it.
+type subject struct {
+	directory.Node
+	record     *record
+	descriptor *directory.Descriptor
+	ended      map[directory.Generation]time.Time
+	seen       directory.Entry // in the last View
+
+	alive   bool
+	heard   time.Time
+	due     time.Time // when it is given up
+	hungUp  bool
+	against time.Time // until when the vote against this generation stands
+
+	strikes  uint8
+	charge   uint8     // if it is silent, the strikes that it will have once it has left
+	serving  bool      // a probation
+	standing time.Time // since when strikes is unchanged
+}
+
+func newJudge(n *directory.Network, roster *directory.Roster, q *inquest) *judge {
+	j := &judge{network: n, byKey: make(map[link.Key]*subject), inquest: q}
+	for _, node := range roster.Nodes {
+		s := &subject{Node: node, record: q.open(node), ended: make(map[directory.Generation]time.Time)}
+		j.subjects, j.byKey[node.Identity] = append(j.subjects, s), s
+	}
+	slices.SortFunc(j.subjects, func(a, b *subject) int { return int(a.ID) - int(b.ID) })
+	return j
+}
+
+// heartbeat notes a sign of life.
+func (j *judge) heartbeat(now time.Time, node link.Key) {
+	if j.started.IsZero() {
+		j.started = now
+	} else if now.Sub(j.heard) > deafAfter {
+		j.calmUntil = now.Add(calmFor)
+	}
+	j.heard = now
+
+	s := j.byKey[node]
+	if now.Sub(s.heard) > pauseAfter {
+		s.record.pardon(now) // a node that is not running is not silent
+	}
+	s.alive, s.heard, s.due, s.hungUp = true, now, now.Add(pauseAfter), false
+}
+
+// hangUp notes that a node's link has broken.
+func (j *judge) hangUp(now time.Time, node link.Key) {
+	s := j.byKey[node]
+	if s.hungUp = true; now.Add(crashAfter).Before(s.due) {
+		s.due = now.Add(crashAfter)
+	}
+}
+
+// publish takes a verified descriptor from the node itself.
+func (j *judge) publish(now time.Time, d *directory.Descriptor) {
+	s := j.byKey[d.Identity]
+	if old := s.descriptor; old != nil && !old.Agrees(d) {
+		j.end(now, s, old.Generation)
+		s.against = time.Time{}
+	}
+	s.descriptor = d
+	j.heartbeat(now, d.Identity)
+}
+
+// compare takes a descriptor that another authority holds. If the node has
+// since signed other keys than those it showed here, these are void. So a node
+// cannot leave two honest authorities with two keys for a liar to choose from.
+func (j *judge) compare(now time.Time, d *directory.Descriptor) {
+	s := j.byKey[d.Identity]
+	if s == nil || s.descriptor == nil || s.descriptor == d || s.over() {
+		return
+	}
+	if !d.Made.Before(s.descriptor.Made) && !d.Agrees(s.descriptor) && d.Verify(j.network) {
+		j.end(now, s, s.descriptor.Generation)
+	}
+}
+
+// see takes the majority's View.
+func (j *judge) see(now time.Time, v *directory.View) {
+	j.view = v
+	for _, s := range j.subjects {
+		e := v.Entry(s.ID)
+		if e.Node != s.Node {
+			e = directory.Entry{Status: directory.Absent} // the others have another roster
+		}
+		if s.seen.Status.Listed() && (e.Status < s.seen.Status || e.Generation != s.seen.Generation) {
+			j.end(now, s, s.seen.Generation)
+		}
+		if e.Status == directory.Ended {
+			j.end(now, s, e.Generation)
+		}
+		if e.Strikes > s.seen.Strikes {
+			s.strike(now, e.Strikes)
+		}
+		if e.Status == directory.Working && e.Strikes >= s.strikes {
+			s.serving = false
+		}
+		s.seen = e
+	}
+	j.inquest.see(v)
+}
+
+// end bars a generation for as long as blocks that name it could work.
+func (j *judge) end(now time.Time, s *subject, g directory.Generation) {
+	if _, done := s.ended[g]; done {
+		return
+	}
+	recent := 0
+	for old, at := range s.ended {
+		if now.Sub(at) < churnWindow {
+			recent++
+		} else if now.Sub(at) > 3*j.network.KeyLifetime {
+			delete(s.ended, old)
+		}
+	}
+	s.ended[g] = now
+	if recent+1 >= maxChurn && !s.serving {
+		s.strike(now, s.strikes+1)
+	}
+	s.strike(now, s.charge)
+	s.charge = 0
+}
+
+func (s *subject) strike(now time.Time, strikes uint8) {
+	// Intake nodes are not probed, and so could never serve a probation.
+	if strikes > s.strikes && s.Tier != directory.IntakeTier {
+		s.strikes, s.serving, s.standing = min(strikes, maxStrikes), true, now
+		s.record.pardon(now)
+	}
+}
+
+func (s *subject) over() bool {
+	_, over := s.ended[s.descriptor.Generation]
+	return over
+}
+
+// verdicts returns what the authority would sign now, or nil if it is in no
+// position to say.
+func (j *judge) verdicts(now time.Time) []directory.Entry {
+	if now.Sub(j.heard) > deafAfter || !j.caughtUp(now) {
+		return nil
+	}
+	var patience time.Duration
+	if j.crowdQuiet() {
+		patience = crowdPatience
+	}
+	entries := make([]directory.Entry, len(j.subjects))
+	for i, s := range j.subjects {
+		due := s.due
+		if !s.hungUp {
+			due = due.Add(patience)
+		}
+		// Time is measured by the others' heartbeats, and so stops for an
+		// authority that hears none.
+		if s.alive && j.heard.After(due) && j.heard.After(j.calmUntil) {
+			s.alive, s.against = false, now.Add(standFor)
+		}
+		if s.alive && now.Before(s.due) {
+			j.weigh(now, s)
+		}
+		entries[i] = s.verdict(now)
+	}
+	return entries
+}
+
+// caughtUp reports whether a starting authority has heard enough to vote.
+func (j *judge) caughtUp(now time.Time) bool {
+	if !j.voting {
+		age := now.Sub(j.started)
+		j.voting = age >= calmFor || !slices.ContainsFunc(j.subjects, func(s *subject) bool {
+			return !s.alive && (age < gatherFor || s.seen.Status.Listed())
+		})
+	}
+	return j.voting
+}
+
+func (j *judge) crowdQuiet() bool {
+	var linked, quiet int
+	for _, s := range j.subjects {
+		if s.alive && !s.hungUp {
+			linked++
+			if j.heard.Sub(s.heard) > deafAfter {
+				quiet++
+			}
+		}
+	}
+	return 2*quiet > linked
+}
+
+// weigh applies what the probes say of a running node.
+func (j *judge) weigh(now time.Time, s *subject) {
+	if s.descriptor == nil || s.over() || s.Tier == directory.IntakeTier {
+		return
+	}
+	switch silent := j.inquest.silent(s.record); {
+	case silent && s.serving:
+		s.record.pardon(now) // the probation starts again
+	case silent:
+		s.charge, s.against = s.strikes+1, now.Add(standFor)
+	case s.serving:
+		// With nothing to lose, one probe is enough.
+		needed := j.view != nil && len(j.view.Nodes(s.Tier)) == 0
+		term := min(firstProbation<<(s.strikes-1), maxProbation)
+		if needed && s.record.passes > 0 || s.record.behaved(term) {
+			s.serving, s.standing = false, now
+		}
+	case s.charge > 0 && now.After(s.against):
+		s.charge = 0 // the others did not agree, and a probe has come through
+	case s.strikes > 0 && now.Sub(s.standing) > forgiveAfter:
+		s.strikes, s.standing = s.strikes-1, now
+	}
+}
+
+func (s *subject) verdict(now time.Time) directory.Entry {
+	e := directory.Entry{Node: s.Node, Status: directory.Absent, Strikes: max(s.strikes, s.charge)}
+	if s.descriptor == nil {
+		return e
+	}
+	e.Generation = s.descriptor.Generation
+	switch {
+	case s.over():
+		e.Status = directory.Ended
+	case !s.alive || s.charge > 0 || now.Before(s.against):
+	case s.serving:
+		e.Status = directory.Probation
+	default:
+		e.Status = directory.Working
+	}
+	return e
+}

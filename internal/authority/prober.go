@@ -1,0 +1,190 @@
+package authority
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/port"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// redialAfter is well within the time that a new gateway is given.
+	redialAfter = 250 * time.Millisecond
+	// dialTimeout keeps an attempt made during an outage from outlasting it by much.
+	dialTimeout = 3 * time.Second
+	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows verdicts
+	// but makes none: it befalls all nodes alike.
+	maxRounds = 64
+)
+
+// A prober turns probes into packets. It is an anonymous source to each gateway,
+// and its packets are replies that it has made the blocks for.
+type prober struct {
+	node   *node.Node
+	back   func(*probe)
+	rounds chan round
+
+	mu      sync.Mutex
+	lines   map[sphinx.NodeID]*port.Line
+	pending map[sphinx.Label]pending
+}
+
+// A round is one step's probes.
+type round struct {
+	view   *directory.View
+	probes []*probe
+}
+
+type pending struct {
+	probe *probe
+	seed  sphinx.Seed
+}
+
+func newProber(n *node.Node, back func(*probe)) *prober {
+	return &prober{
+		node: n, back: back, rounds: make(chan round, maxRounds),
+		lines: make(map[sphinx.NodeID]*port.Line), pending: make(map[sphinx.Label]pending),
+	}
+}
+
+// submit never blocks.
+func (p *prober) submit(v *directory.View, probes []*probe) {
+	select {
+	case p.rounds <- round{v, probes}:
+	default:
+	}
+}
+
+func (p *prober) run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	type stay struct {
+		directory.Node
+		directory.Generation
+	}
+	dialled := make(map[stay]context.CancelFunc)
+	var view *directory.View
+	sweep := time.NewTicker(lateness)
+	defer sweep.Stop()
+	for {
+		select {
+		case r := <-p.rounds:
+			if r.view != view {
+				view = r.view
+				for s, cancel := range dialled {
+					if e := view.Entry(s.ID); !e.Status.Listed() || s != (stay{e.Node, e.Generation}) {
+						cancel()
+						delete(dialled, s)
+					}
+				}
+				for _, n := range view.Roster() {
+					if s := (stay{n, view.Entry(n.ID).Generation}); n.Tier == directory.GatewayTier && view.Listed(n.ID) && dialled[s] == nil {
+						ctx, cancel := context.WithCancel(ctx)
+						dialled[s] = cancel
+						wg.Go(func() { p.keepLine(ctx, n) })
+					}
+				}
+			}
+			p.send(r.probes)
+		case now := <-sweep.C:
+			p.forget(now.Add(-lateness))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// send leaves unsent a probe whose gateway cannot be reached. It then counts as
+// lost, as a source's packet would be.
+func (p *prober) send(probes []*probe) {
+	var specs []sphinx.BlockSpec
+	var lines []*port.Line
+	p.mu.Lock()
+	for _, probe := range probes {
+		if line := p.lines[probe.path[directory.GatewayTier].Ref.Node]; line != nil {
+			spec := sphinx.BlockSpec{Path: probe.path, To: line.Mailbox()}
+			rand.Read(spec.Seed[:])
+			rand.Read(spec.Label[:])
+			specs, lines = append(specs, spec), append(lines, line)
+			p.pending[spec.Label] = pending{probe, spec.Seed}
+		}
+	}
+	p.mu.Unlock()
+
+	blocks, err := sphinx.NewBlocks(specs)
+	if err != nil {
+		p.node.Log.Error("cannot make probes", "error", err)
+		return
+	}
+	for i, block := range blocks {
+		if packet, err := block.Reply(nil); err != nil || lines[i].Send(block.FirstHop(), packet) != nil {
+			lines[i].Close()
+			continue
+		}
+		p.node.Counters.Loops.Add(1)
+	}
+}
+
+func (p *prober) forget(due time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for label, sent := range p.pending {
+		if sent.probe.due.Before(due) {
+			delete(p.pending, label)
+		}
+	}
+}
+
+func (p *prober) keepLine(ctx context.Context, gateway directory.Node) {
+	for {
+		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+		line, err := port.Dial(dialing, p.node.Hooks.Dial, directory.Peer{Address: gateway.Address, Identity: gateway.Identity})
+		cancel()
+		if err == nil {
+			err = p.receive(ctx, gateway.ID, line)
+		}
+		p.node.Log.Debug("no line to a gateway", "node", gateway.ID, "error", err)
+		select {
+		case <-time.After(redialAfter):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *prober) receive(ctx context.Context, gateway sphinx.NodeID, line *port.Line) error {
+	defer context.AfterFunc(ctx, func() { line.Close() })()
+	p.mu.Lock()
+	p.lines[gateway] = line
+	p.mu.Unlock()
+	defer func() {
+		line.Close()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.lines[gateway] == line {
+			delete(p.lines, gateway)
+		}
+	}()
+	for {
+		label, payload, err := line.Receive()
+		if err != nil {
+			return err
+		}
+		p.mu.Lock()
+		sent, ok := p.pending[label]
+		delete(p.pending, label)
+		p.mu.Unlock()
+		if !ok {
+			continue
+		}
+		// A payload that a relay has tagged is as good as lost.
+		if _, err := sphinx.Open(&sent.seed, payload); err == nil {
+			p.back(sent.probe)
+		}
+	}
+}
