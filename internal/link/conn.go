@@ -3,6 +3,7 @@ package link
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -32,15 +33,12 @@ var (
 
 // A Conn is one link. Any goroutine may send; one at a time may receive.
 type Conn struct {
-	socket socket
-	tls    *tls.Conn
-	peer   Key
-	limits Limits
-
-	header [headerSize]byte
-	body   *[]byte // from buffers, so that an idle link holds none
-	have   int     // the bytes of the current frame read so far, header included
-	behind time.Time
+	socket  socket
+	tls     *tls.Conn
+	peer    Key
+	reader  reader
+	backlog int
+	behind  time.Time
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -54,7 +52,7 @@ func release(b *[]byte) {
 func (c *Conn) Peer() Key { return c.peer }
 
 // SetLimits must be called before the link is used, if at all.
-func (c *Conn) SetLimits(l Limits) { c.limits = l }
+func (c *Conn) SetLimits(l Limits) { c.reader.limit, c.backlog = l.Frame, l.Backlog }
 
 // Send sends one frame made of parts, which it does not keep. It never blocks.
 func (c *Conn) Send(kind Kind, parts ...[]byte) error {
@@ -67,12 +65,12 @@ func (c *Conn) Send(kind Kind, parts ...[]byte) error {
 // Queue is Send, but leaves the frame for the next Flush, so that many frames
 // cost one system call.
 func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
-	if c.socket.backlog() >= c.limits.Backlog {
+	if c.socket.backlog() >= c.backlog {
 		// The kernel may have room for what has only been queued.
 		if err := c.Flush(); err != nil {
 			return err
 		}
-		if c.socket.backlog() >= c.limits.Backlog {
+		if c.socket.backlog() >= c.backlog {
 			return ErrFull
 		}
 	}
@@ -96,33 +94,41 @@ func (c *Conn) Flush() error { return c.socket.flush() }
 
 // Receive waits for the next frame. The body is valid until the next call.
 // After a timeout it may be called again.
-func (c *Conn) Receive() (Kind, []byte, error) {
-	if c.have == 0 && c.body != nil {
-		release(c.body)
-		c.body = nil
+func (c *Conn) Receive() (Kind, []byte, error) { return c.reader.next(c.tls) }
+
+// A reader cuts a stream into frames, and keeps its place across errors.
+type reader struct {
+	limit  int
+	header [headerSize]byte
+	body   *[]byte // from buffers, so that an idle link holds none
+	have   int     // the bytes of the current frame read so far, header included
+}
+
+func (r *reader) next(stream io.Reader) (Kind, []byte, error) {
+	if r.have == 0 && r.body != nil {
+		release(r.body)
+		r.body = nil
 	}
-	for c.have < headerSize {
-		n, err := c.tls.Read(c.header[c.have:])
-		if c.have += n; n == 0 && err != nil {
+	if r.have < headerSize {
+		n, err := io.ReadFull(stream, r.header[r.have:])
+		if r.have += n; err != nil {
 			return 0, nil, err
 		}
 	}
-	size := int(c.header[1])<<16 | int(c.header[2])<<8 | int(c.header[3])
-	if size > c.limits.Frame {
+	size := int(r.header[1])<<16 | int(r.header[2])<<8 | int(r.header[3])
+	if size > r.limit {
 		return 0, nil, ErrOversized
 	}
-	if c.body == nil {
-		c.body = buffers.Get().(*[]byte)
-		*c.body = slices.Grow(*c.body, size)[:size]
+	if r.body == nil {
+		r.body = buffers.Get().(*[]byte)
+		*r.body = slices.Grow(*r.body, size)[:size]
 	}
-	for c.have < headerSize+size {
-		n, err := c.tls.Read((*c.body)[c.have-headerSize:])
-		if c.have += n; n == 0 && err != nil {
-			return 0, nil, err
-		}
+	n, err := io.ReadFull(stream, (*r.body)[r.have-headerSize:])
+	if r.have += n; err != nil {
+		return 0, nil, err
 	}
-	c.have = 0
-	return Kind(c.header[0]), *c.body, nil
+	r.have = 0
+	return Kind(r.header[0]), *r.body, nil
 }
 
 // Behind returns the time since which every Poll has left bytes unread on this

@@ -112,7 +112,8 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 
 func (e Endpoint) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, admit func(Key) bool) (*Conn, error) {
 	tune(raw)
-	c := &Conn{socket: socket{Conn: raw}, limits: defaultLimits}
+	c := &Conn{socket: socket{Conn: raw}}
+	c.SetLimits(defaultLimits)
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		NextProtos: []string{protocol},

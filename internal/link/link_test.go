@@ -1,0 +1,240 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+)
+
+// serve starts a node that admits whom admit does, and returns its address, its
+// key and the links that it accepts.
+func serve(t testing.TB, admit func(Key) bool) (string, Key, <-chan *Conn) {
+	e := Endpoint{Identity: NewIdentity()}
+	ln, err := e.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	conns := make(chan *Conn, 1)
+	var wg sync.WaitGroup
+	t.Cleanup(wg.Wait)
+	wg.Go(func() { e.Serve(t.Context(), ln, admit, func(c *Conn) { conns <- c }) })
+	return ln.Addr().String(), e.Identity.Key(), conns
+}
+
+func anyone(Key) bool { return true }
+
+func pair(t testing.TB) (near, far *Conn) {
+	address, key, conns := serve(t, anyone)
+	near, err := Endpoint{}.Dial(t.Context(), address, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	far = <-conns
+	t.Cleanup(func() { near.Close(); far.Close() })
+	return near, far
+}
+
+func TestIdentitiesArePinned(t *testing.T) {
+	friend := NewIdentity()
+	address, key, conns := serve(t, func(k Key) bool { return k == friend.Key() })
+
+	if _, err := (Endpoint{Identity: friend}).Dial(t.Context(), address, NewIdentity().Key()); err == nil {
+		t.Error("dialled a node with another identity than the one asked for")
+	}
+	// The impostor shows the friend's certificate without having its key.
+	impostor := NewIdentity()
+	impostor.cert.Certificate = friend.cert.Certificate
+	for name, id := range map[string]*Identity{"stranger": NewIdentity(), "source": nil, "impostor": impostor} {
+		// In TLS 1.3 a client learns of its refusal only when it reads.
+		if c, err := (Endpoint{Identity: id}).Dial(t.Context(), address, key); err == nil {
+			if _, _, err := c.Receive(); err == nil {
+				t.Errorf("the %s was admitted", name)
+			}
+			c.Close()
+		}
+	}
+	c, err := Endpoint{Identity: friend}.Dial(t.Context(), address, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	far := <-conns
+	defer far.Close()
+	if far.Peer() != friend.Key() || c.Peer() != key {
+		t.Error("the ends do not know each other")
+	}
+}
+
+func TestSilentConnectionsKeepNobodyOut(t *testing.T) {
+	address, key, conns := serve(t, anyone)
+	var first net.Conn
+	for range maxHandshakes {
+		c, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Skip("too few file descriptors:", err)
+		}
+		defer c.Close()
+		if first == nil {
+			first = c
+		}
+	}
+	c, err := Endpoint{}.Dial(t.Context(), address, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Close()
+	(<-conns).Close()
+	if _, err := first.Read(make([]byte, 1)); err == nil {
+		t.Error("the oldest silent connection is still open")
+	}
+}
+
+func TestFrames(t *testing.T) {
+	near, far := pair(t)
+	far.SetReadDeadline(time.Now())
+	if _, _, err := far.Receive(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("got %v, want a timeout", err)
+	}
+	far.SetReadDeadline(time.Time{})
+	for i, size := range []int{0, 1, 4096, 16384, 16385, 1 << 20} {
+		body := bytes.Repeat([]byte{byte(i)}, size)
+		if err := near.Send(Kind(i), body[:size/2], body[size/2:]); err != nil {
+			t.Fatal(err)
+		}
+		kind, got, err := far.Receive()
+		if err != nil || kind != Kind(i) || !bytes.Equal(got, body) {
+			t.Fatalf("a frame of %d bytes came as kind %d, %d bytes, %v", size, kind, len(got), err)
+		}
+	}
+	far.SetLimits(Limits{Frame: 10})
+	near.Send(0, make([]byte, 11))
+	if _, _, err := far.Receive(); !errors.Is(err, ErrOversized) {
+		t.Errorf("got %v, want ErrOversized", err)
+	}
+}
+
+// A recorder is a Receiver that keeps the kinds of its frames.
+type recorder struct {
+	kinds  []Kind
+	closed error
+}
+
+func (r *recorder) Opened(*Conn)     {}
+func (r *recorder) Closed(why error) { r.closed = why }
+
+func (r *recorder) Receive(kind Kind, _ []byte) error {
+	r.kinds = append(r.kinds, kind)
+	return nil
+}
+
+func poll(t *testing.T, c *Conn) (*Poller, *recorder) {
+	p, err := NewPoller()
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(p.Close)
+	r := new(recorder)
+	if err := p.Add(c, r); err != nil {
+		t.Fatal(err)
+	}
+	p.Poll()
+	return p, r
+}
+
+func TestPeerThatStopsReading(t *testing.T) {
+	for _, polled := range []bool{false, true} {
+		near, far := pair(t)
+		near.SetLimits(Limits{Backlog: 1 << 16})
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		if polled {
+			p, _ := poll(t, near)
+			wg.Go(func() {
+				for ctx.Err() == nil {
+					p.Poll()
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		body, sent := make([]byte, 4000), 0
+		for ; ; sent++ {
+			if err := near.Send(Kind(sent), body); errors.Is(err, ErrFull) {
+				break
+			} else if err != nil {
+				t.Fatal(err)
+			}
+		}
+		// What was accepted arrives whole and in order once the peer reads again.
+		for i := range sent {
+			if kind, got, err := far.Receive(); err != nil || kind != Kind(i) || len(got) != len(body) {
+				t.Fatalf("polled %v: frame %d of %d came as kind %d, %v", polled, i, sent, kind, err)
+			}
+		}
+		cancel()
+		wg.Wait()
+	}
+}
+
+func TestPoller(t *testing.T) {
+	near, far := pair(t)
+	p, r := poll(t, far)
+	const frames = 200 // several reads' worth, so records are split between polls
+	for i := range frames {
+		near.Queue(Kind(i), make([]byte, 4100))
+	}
+	near.Flush()
+	for len(r.kinds) < frames && r.closed == nil {
+		p.Poll()
+	}
+	for i, kind := range r.kinds {
+		if kind != Kind(i) {
+			t.Fatalf("frame %d came as %d", i, kind)
+		}
+	}
+	if r.closed != nil {
+		t.Fatal(r.closed)
+	}
+	far.Close()
+	for r.closed == nil {
+		p.Poll()
+	}
+	if _, _, err := near.Receive(); err == nil {
+		t.Error("the peer did not see the link close")
+	}
+	if far.Send(0) == nil {
+		t.Error("sent on a closed link")
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add([]byte{1, 0, 0, 2, 'h', 'i', 2, 0, 0, 0})
+	f.Add([]byte{1, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		r := reader{limit: 100}
+		for source := bytes.NewReader(stream); ; {
+			before := source.Len()
+			_, body, err := r.next(source)
+			if err != nil {
+				return
+			}
+			if len(body) > r.limit || before-source.Len() != headerSize+len(body) {
+				t.Fatalf("read %d bytes for a body of %d", before-source.Len(), len(body))
+			}
+		}
+	})
+}
+
+func FuzzKey(f *testing.F) {
+	f.Add([]byte(NewIdentity().Key().String()))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var k Key
+		if k.UnmarshalText(text) == nil && !bytes.EqualFold([]byte(k.String()), text) {
+			t.Errorf("%q became %v", text, k)
+		}
+	})
+}
