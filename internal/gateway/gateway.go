@@ -29,10 +29,8 @@ const (
 	maxParked = 1024
 	parkFor   = 5 * time.Second
 
-	// A new directory goes to sweepBatch sources a tick, so that packets keep
-	// moving, and at most once in sweepGap, so that a run of changes is one write.
+	// A new directory goes to sweepBatch sources a tick, so that packets keep moving.
 	sweepBatch = 128
-	sweepGap   = 250 * time.Millisecond
 )
 
 // A gateway is used only on its mixer's goroutine, but for edition.
@@ -50,7 +48,6 @@ type gateway struct {
 	padded    timetable      // sources on a fixed clock, by next slot
 
 	swept   *directory.Edition
-	sweptAt time.Time
 	unswept []*source
 }
 
@@ -161,9 +158,8 @@ func (g *gateway) tick(now time.Time) {
 // sweep brings some more sources up to the newest directory.
 func (g *gateway) sweep() {
 	e := g.edition.Load()
-	if len(g.unswept) == 0 && e != g.swept && g.now.Sub(g.sweptAt) >= sweepGap {
-		g.swept, g.sweptAt = e, g.now
-		g.unswept = slices.Collect(maps.Values(g.mailboxes))
+	if len(g.unswept) == 0 && e != g.swept {
+		g.swept, g.unswept = e, slices.Collect(maps.Values(g.mailboxes))
 	}
 	batch := g.unswept[:min(len(g.unswept), sweepBatch)]
 	for _, s := range batch {

@@ -1,0 +1,237 @@
+// Package testnet runs a small mix network inside one process, for tests: real
+// relays and gateways, on real loopback sockets, with short holds.
+package testnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/gateway"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/relay"
+	"example.org/wick/sphinx"
+)
+
+// patience is long, so that only a hang fails a test on a busy machine.
+const patience = time.Minute
+
+// Options describe a network. The zero value is a usable one.
+type Options struct {
+	Relays      int           // in each layer; 2 if zero
+	Gateways    int           // 2 if zero
+	Hold        time.Duration // 5 ms if zero
+	KeyLifetime time.Duration // an hour if zero
+	Loss        float64       // the share of packets that each relay and gateway drops
+
+	// Intakes nodes of Service are put on the roster, for the test to run.
+	Intakes int
+	Service [32]byte
+
+	// Hooks, if set, gives each relay's and gateway's hooks, whenever it starts.
+	Hooks func(*Node) node.Hooks
+}
+
+// A Net is a network's files and nodes.
+type Net struct {
+	Network     *directory.Network
+	NetworkFile string
+	Tiers       [directory.IntakeTier + 1][]*Node
+	Authorities []*Node
+
+	options Options
+	roster  directory.Roster
+}
+
+// A Node is one node of a Net.
+type Node struct {
+	directory.Node
+	Config   node.Config
+	Counters node.Counters
+
+	run  func(context.Context) error // nil for an intake node
+	stop func() error
+}
+
+// T is the part of testing.TB that a Net needs.
+type T interface {
+	TempDir() string
+	Cleanup(func())
+	Fatal(...any)
+	Error(...any)
+	Helper()
+}
+
+// Start runs a network until the test ends, and returns once all its relays and
+// gateways are in the view.
+func Start(t T, options Options) *Net {
+	t.Helper()
+	n, err := New(t.TempDir(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := n.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	for _, nd := range n.own() {
+		nd.Start()
+	}
+	n.Await(t, func(v *directory.View) bool {
+		for tier, nodes := range n.Tiers[:directory.IntakeTier] {
+			if len(v.Nodes(tier)) != len(nodes) {
+				return false
+			}
+		}
+		return true
+	})
+	return n
+}
+
+// New writes a network's files in dir, and starts nothing.
+func New(dir string, o Options) (*Net, error) {
+	n := &Net{
+		Network:     &directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour)},
+		NetworkFile: filepath.Join(dir, "network.toml"),
+		options:     o,
+	}
+	// Each Net has a loopback address to itself, so its ports are always free.
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	var err error
+	count := 0
+	add := func() (*Node, *link.Identity) {
+		count++
+		id, nd := link.NewIdentity(), new(Node)
+		nd.Address, nd.Identity = fmt.Sprintf("%s:%d", host, 14000+count), id.Key()
+		nd.Config = node.Config{
+			Identity: filepath.Join(dir, fmt.Sprintf("%d.key", count)),
+			Network:  n.NetworkFile,
+			Listen:   nd.Address,
+			Log:      slog.LevelError,
+		}
+		err = errors.Join(err, node.SaveIdentity(nd.Config.Identity, id))
+		return nd, id
+	}
+
+	relays := cmp.Or(o.Relays, 2)
+	for tier, size := range []int{relays, relays, relays, cmp.Or(o.Gateways, 2), o.Intakes} {
+		for range size {
+			nd, _ := add()
+			n.enrol(nd, tier)
+		}
+	}
+	nd, id := add()
+	nd.run = func(ctx context.Context) error {
+		return (&clerk{network: n.Network, roster: &n.roster, identity: id}).run(ctx, nd.Address)
+	}
+	n.Authorities, n.Network.Authorities = append(n.Authorities, nd), append(n.Network.Authorities, nd.Peer())
+
+	text, marshalErr := n.Network.Marshal()
+	return n, errors.Join(err, marshalErr, os.WriteFile(n.NetworkFile, text, 0o600))
+}
+
+func (n *Net) enrol(nd *Node, tier int) {
+	nd.ID, nd.Tier = sphinx.NodeID(len(n.roster.Nodes)+1), tier
+	switch tier {
+	case directory.IntakeTier:
+		nd.Service = n.options.Service
+	case directory.GatewayTier:
+		nd.run = func(ctx context.Context) error { return gateway.Run(ctx, nd.Config, n.hooks(nd)) }
+		n.Network.Gateways = append(n.Network.Gateways, nd.Peer())
+	default:
+		nd.run = func(ctx context.Context) error { return relay.Run(ctx, nd.Config, n.hooks(nd)) }
+	}
+	n.Tiers[tier], n.roster.Nodes = append(n.Tiers[tier], nd), append(n.roster.Nodes, nd.Node)
+}
+
+func (n *Net) hooks(nd *Node) node.Hooks {
+	var theirs node.Hooks
+	if n.options.Hooks != nil {
+		theirs = n.options.Hooks(nd)
+	}
+	hooks := theirs
+	hooks.Counters = &nd.Counters
+	hooks.In = func(next node.Sink) node.Sink {
+		next = theirs.Inbound(next)
+		return func(p *node.Packet) {
+			if rand.Float64() >= n.options.Loss {
+				next(p)
+			}
+		}
+	}
+	return hooks
+}
+
+// own returns the nodes that the Net itself runs.
+func (n *Net) own() []*Node {
+	return slices.Concat(n.Authorities, slices.Concat(n.Tiers[:directory.IntakeTier]...))
+}
+
+// Await returns the first view, as a source sees it, for which ok is true.
+func (n *Net) Await(t T, ok func(*directory.View) bool) *directory.View {
+	t.Helper()
+	c := port.NewClient(port.ClientConfig{Network: n.Network})
+	defer c.Close()
+	var v *directory.View
+	Eventually(t, "the view that the test waits for", func() bool {
+		v = c.View()
+		return v != nil && ok(v)
+	})
+	return v
+}
+
+// Eventually waits until ok is true, and fails the test if it never is.
+func Eventually(t T, what string, ok func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !ok(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for " + what)
+		}
+	}
+}
+
+// Close stops every node.
+func (n *Net) Close() error {
+	nodes := n.own()
+	errs := make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, nd := range nodes {
+		wg.Go(func() { errs[i] = nd.Stop() })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// Peer returns what it takes to dial the node.
+func (nd *Node) Peer() directory.Peer {
+	return directory.Peer{Address: nd.Address, Identity: nd.Identity}
+}
+
+// Start starts a node that is not running. It is not for intake nodes.
+func (nd *Node) Start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- nd.run(ctx) }()
+	nd.stop = func() error { cancel(); return <-done }
+}
+
+// Stop ends the node, which loses all but its identity, as in a crash.
+func (nd *Node) Stop() error {
+	stop := nd.stop
+	if nd.stop = nil; stop == nil {
+		return nil
+	}
+	return stop()
+}
