@@ -1,0 +1,270 @@
+//go:build unix
+
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The tests in this file run each node as a process of its own: the test binary
+// again, with its settings in this variable.
+const nodeVariable = "WICK_TEST_STORE_NODE"
+
+type settings struct {
+	Dir, Address string
+	Peers        []string
+}
+
+func TestMain(m *testing.M) {
+	if text := os.Getenv(nodeVariable); text != "" {
+		go func() { // die with the test, however that ends
+			io.Copy(io.Discard, os.Stdin)
+			os.Exit(1)
+		}()
+		fmt.Fprintln(os.Stderr, runNode(text))
+		os.Exit(1)
+	}
+	m.Run()
+}
+
+func runNode(text string) error {
+	var set settings
+	if err := json.Unmarshal([]byte(text), &set); err != nil {
+		return err
+	}
+	s, err := Open(context.Background(), Config{Dir: set.Dir, Key: testKey, Address: set.Address, Peers: set.Peers})
+	if err != nil {
+		return err
+	}
+	return s.Serve(context.Background(), new(counters).handler())
+}
+
+type process struct {
+	t *testing.T
+	settings
+	cmd  *exec.Cmd
+	copy string
+}
+
+func (p *process) start() {
+	text, err := json.Marshal(p.settings)
+	must(p.t, err)
+	p.cmd = exec.Command(os.Args[0])
+	p.cmd.Env = append(os.Environ(), nodeVariable+"="+string(text))
+	p.cmd.Stderr = p.t.Output()
+	_, err = p.cmd.StdinPipe()
+	must(p.t, err)
+	must(p.t, p.cmd.Start())
+}
+
+func (p *process) kill() {
+	if p.cmd == nil {
+		return
+	}
+	p.cmd.Process.Kill()
+	p.cmd.Wait()
+	if p.cmd.ProcessState.Exited() {
+		p.t.Errorf("%s had stopped by itself", p.Address)
+	}
+	p.cmd = nil
+}
+
+func (p *process) pause() {
+	must(p.t, p.cmd.Process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(p.cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
+	must(p.t, err)
+}
+
+func (p *process) resume() { must(p.t, p.cmd.Process.Signal(syscall.SIGCONT)) }
+
+func (p *process) wipe() { must(p.t, os.RemoveAll(p.Dir)) }
+
+// remember copies the disk, for rollBack.
+func (p *process) remember() {
+	p.copy = p.t.TempDir()
+	p.pause()
+	defer p.resume()
+	must(p.t, os.CopyFS(p.copy, os.DirFS(p.Dir)))
+}
+
+func (p *process) rollBack() {
+	p.wipe()
+	must(p.t, os.CopyFS(p.Dir, os.DirFS(p.copy)))
+}
+
+// A rig is a cluster of processes under load, with every answer checked.
+type rig struct {
+	ledger
+	nodes []*process
+	admin *Admin
+}
+
+func newRig(t *testing.T, n int) *rig {
+	t.Parallel()
+	r := &rig{ledger: ledger{t: t}}
+	configs := create(t, n)
+	for _, cfg := range configs {
+		p := &process{t: t, settings: settings{cfg.Dir, cfg.Address, cfg.Peers}}
+		t.Cleanup(p.kill)
+		p.start()
+		r.nodes = append(r.nodes, p)
+	}
+	var err error
+	r.admin, err = NewAdmin(configs[0])
+	must(t, err)
+
+	var load sync.WaitGroup
+	t.Cleanup(load.Wait)
+	for _, p := range r.nodes {
+		for range 4 {
+			load.Go(func() {
+				for t.Context().Err() == nil {
+					if !r.ask(t.Context(), p, rand.N(Shards)) {
+						time.Sleep(retryEvery)
+					}
+				}
+			})
+		}
+	}
+	r.served(r.nodes...)
+	return r
+}
+
+// ask goes straight to one node, which answers only if it thinks that it owns the shard.
+func (r *rig) ask(ctx context.Context, p *process, shard int) bool {
+	return r.count(shard, func() ([]byte, error) {
+		return r.admin.peers.exchange(ctx, p.Address, fmt.Sprint("call/", shard), nil)
+	})
+}
+
+// served waits until the given nodes are all serving, and have between them
+// saved one more count on every shard.
+func (r *rig) served(by ...*process) {
+	r.t.Helper()
+	for _, p := range by {
+		eventually(r.t, p.Address+" to own a shard", func() bool { return r.report(p).Shards > 0 })
+	}
+	ctx := patient(r.t)
+	var wg sync.WaitGroup
+	for shard := range Shards {
+		wg.Go(func() {
+			for ctx.Err() == nil && !slices.ContainsFunc(by, func(p *process) bool { return r.ask(ctx, p, shard) }) {
+				time.Sleep(pollEvery)
+			}
+		})
+	}
+	wg.Wait()
+	must(r.t, ctx.Err())
+}
+
+func (r *rig) report(p *process) report {
+	rep, _ := askJSON[report](patient(r.t), r.admin.peers, p.Address, "report", none{})
+	return rep
+}
+
+func (r *rig) waits(p *process, forWhat string) {
+	r.t.Helper()
+	eventually(r.t, p.Address+" to wait for "+forWhat, func() bool { return strings.Contains(r.report(p).Waiting, forWhat) })
+}
+
+func (r *rig) leaderFirst() {
+	eventually(r.t, "a leader", func() bool {
+		r.nodes = append(r.nodes[1:], r.nodes[0])
+		return r.report(r.nodes[0]).Leader
+	})
+}
+
+var badDisks = map[string]func(*process){"wiped": (*process).wipe, "rolled back": (*process).rollBack}
+
+// One node is behind. The other two acknowledge writes and are killed. One of
+// them returns without those writes, and would make a majority with the first.
+func TestTheOnlyCopyIsWaitedFor(t *testing.T) {
+	for name, spoil := range badDisks {
+		for _, how := range []string{"paused", "killed"} {
+			t.Run(name+", the one behind "+how, func(t *testing.T) {
+				r := newRig(t, 3)
+				behind, forgetful, keeper := r.nodes[0], r.nodes[1], r.nodes[2]
+				stop, back := behind.kill, behind.start
+				if how == "paused" {
+					stop, back = behind.pause, behind.resume
+				}
+				stop()
+				r.served(forgetful, keeper)
+				forgetful.remember() // more advanced than the one behind, but not enough
+				r.served(forgetful, keeper)
+				forgetful.kill()
+				keeper.kill()
+
+				spoil(forgetful)
+				back()
+				forgetful.start()
+				r.waits(forgetful, keeper.Address+" to answer")
+				ctx, cancel := context.WithTimeout(t.Context(), 2*tickMillis*electionTicks*time.Millisecond+tryFor)
+				defer cancel()
+				for shard := 0; ctx.Err() == nil; shard++ {
+					if r.ask(ctx, forgetful, shard%Shards) || r.report(forgetful).Running {
+						t.Fatal("it started without the only copy")
+					}
+					time.Sleep(retryEvery)
+				}
+
+				keeper.start()
+				r.served(r.nodes...)
+			})
+		}
+	}
+}
+
+func TestAllKilledAtOnce(t *testing.T) {
+	for _, n := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			r := newRig(t, n)
+			for _, p := range r.nodes {
+				p.cmd.Process.Kill()
+			}
+			for _, p := range r.nodes {
+				p.kill()
+				p.start()
+			}
+			r.served(r.nodes...)
+		})
+	}
+}
+
+func TestAPausedOwnerWakes(t *testing.T) {
+	r := newRig(t, 3)
+	r.leaderFirst()
+	r.nodes[0].pause() // the load's calls to it wait in its sockets
+	r.served(r.nodes[1:]...)
+	r.nodes[0].resume()
+	r.served(r.nodes...)
+}
+
+// The old disk comes from before the wipe too, so its member no longer exists.
+func TestBadDisksInARunningCluster(t *testing.T) {
+	r := newRig(t, 3)
+	r.leaderFirst()
+	victim := r.nodes[1]
+	victim.remember()
+	for _, spoil := range []func(){victim.rollBack, victim.wipe, victim.rollBack} {
+		r.served(r.nodes...)
+		victim.kill()
+		spoil()
+		victim.start()
+	}
+	r.served(r.nodes...)
+	r.nodes[0].kill() // now its vote is needed
+	r.served(r.nodes[1:]...)
+}
