@@ -104,7 +104,7 @@ func (s *source) ping(block *sphinx.Block) error { return s.Ping(block, []byte(g
 
 func TestThereAndBack(t *testing.T) {
 	t.Parallel()
-	net := testnet.Start(t, testnet.Options{Intakes: 1, Service: service, Loss: 0.1})
+	net := testnet.Start(t, testnet.Options{Intakes: 1, Service: service, Loss: 0.1, Authorities: 3})
 	echo(t, net.Tiers[directory.IntakeTier][0])
 	for _, padded := range []bool{false, true} {
 		s := newSource(t, port.ClientConfig{Network: net.Network, Padded: padded})

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/authority"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/gateway"
 	"example.org/wick/internal/link"
@@ -34,6 +35,10 @@ type Options struct {
 	Hold        time.Duration // 5 ms if zero
 	KeyLifetime time.Duration // an hour if zero
 	Loss        float64       // the share of packets that each relay and gateway drops
+
+	// Authorities is how many real ones to run. If it is zero, a stand-in that
+	// sends no probes lists every node for as long as it is connected.
+	Authorities int
 
 	// Intakes nodes of Service are put on the roster, for the test to run.
 	Intakes int
@@ -132,14 +137,26 @@ func New(dir string, o Options) (*Net, error) {
 			n.enrol(nd, tier)
 		}
 	}
-	nd, id := add()
-	nd.run = func(ctx context.Context) error {
-		return (&clerk{network: n.Network, roster: &n.roster, identity: id}).run(ctx, nd.Address)
+	rosterFile := filepath.Join(dir, "roster.toml")
+	for range max(o.Authorities, 1) {
+		nd, id := add()
+		nd.run = func(ctx context.Context) error {
+			if o.Authorities == 0 {
+				return (&clerk{network: n.Network, roster: &n.roster, identity: id}).run(ctx, nd.Address)
+			}
+			return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: rosterFile}, node.Hooks{})
+		}
+		n.Authorities, n.Network.Authorities = append(n.Authorities, nd), append(n.Network.Authorities, nd.Peer())
 	}
-	n.Authorities, n.Network.Authorities = append(n.Authorities, nd), append(n.Network.Authorities, nd.Peer())
+	return n, errors.Join(err, write(n.NetworkFile, n.Network.Marshal), write(rosterFile, n.roster.Marshal))
+}
 
-	text, marshalErr := n.Network.Marshal()
-	return n, errors.Join(err, marshalErr, os.WriteFile(n.NetworkFile, text, 0o600))
+func write(path string, marshal func() ([]byte, error)) error {
+	text, err := marshal()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
 }
 
 func (n *Net) enrol(nd *Node, tier int) {
