@@ -50,6 +50,7 @@ const (
 	Leak     = "leak"     // Node, Session, Why: an intake node held something that locates this source
 	Sampled  = "sample"   // Node, Sample
 	Named    = "named"    // Session, ID: lines may give this ID for the session, and Merge puts its name there
+	Crashed  = "crashed"  // Node, Why: a process failed with no fault to explain it
 	Clock    = "clock"    // Node, Offset, Doubt: how far a host's clock was ahead of the editors'
 )
 

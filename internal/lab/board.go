@@ -1,0 +1,218 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/lab/scenario"
+)
+
+const (
+	// boardPoll is how often sources and hosts look at the board.
+	boardPoll = 250 * time.Millisecond
+	// boardTimeout gives up one look, so that a lost connection is replaced.
+	boardTimeout = 5 * time.Second
+	// maxRequest holds the largest chat message, or all of one process's sessions.
+	maxRequest = 64 << 20
+)
+
+// A phase is how far a run has got.
+type phase int
+
+const (
+	warmingUp   phase = iota
+	running           // it is settled which sessions get traffic
+	readingBack       // the drain has ended
+	finished
+)
+
+// A tally is what a process of sources posts on the board.
+type tally struct {
+	Process string
+	Opened  []int // sessions, since its last tally
+	Refused []int // likewise
+	Counts  counts
+}
+
+type counts struct {
+	Open, Refused, Failed int // sessions
+	Delivered             int // messages, both ways
+	Owed                  int // planned messages that have not arrived, and still may
+	Drawn                 int // processes that have drawn their traffic
+}
+
+// A notice is what anyone can read on the board.
+type notice struct {
+	Now    time.Time
+	Phase  phase
+	Counts counts
+}
+
+// A board holds the few facts about a run that no plan can know: which
+// sessions opened, and whether anything is still under way. It lives in the
+// editors' process. It is told and asked, and never tells anyone what to do.
+type board struct {
+	mu      sync.Mutex
+	phase   phase
+	absent  []int
+	opened  map[int]bool
+	refused map[int]bool
+	counts  map[string]counts // by process
+}
+
+func newBoard() *board {
+	return &board{opened: map[int]bool{}, refused: map[int]bool{}, counts: map[string]counts{}}
+}
+
+func (b *board) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	route(mux, "/tally", func(_ context.Context, t tally) (notice, error) {
+		b.post(t)
+		return b.notice(), nil
+	})
+	route(mux, "/notice", func(context.Context, struct{}) (notice, error) { return b.notice(), nil })
+	route(mux, "/absent", func(context.Context, struct{}) ([]int, error) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.absent, nil
+	})
+	return mux
+}
+
+func (b *board) post(t tally) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, session := range t.Opened {
+		b.opened[session] = true
+	}
+	for _, session := range t.Refused {
+		b.refused[session] = true
+	}
+	b.counts[t.Process] = t.Counts
+}
+
+func (b *board) notice() notice {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n := notice{Now: time.Now(), Phase: b.phase}
+	for _, c := range b.counts {
+		n.Counts.Open += c.Open
+		n.Counts.Refused += c.Refused
+		n.Counts.Failed += c.Failed
+		n.Counts.Delivered += c.Delivered
+		n.Counts.Owed += c.Owed
+		n.Counts.Drawn += c.Drawn
+	}
+	return n
+}
+
+// endWarmup settles which of the first count sessions are not open, and so get no traffic.
+func (b *board) endWarmup(count int) (absent []int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for session := range count {
+		if !b.opened[session] {
+			b.absent = append(b.absent, session)
+		}
+	}
+	b.phase = running
+	return b.absent
+}
+
+func (b *board) enter(p phase) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.phase = p
+}
+
+// session says whether a session has ever opened, or has been refused.
+func (b *board) session(number int) (opened, refused bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.opened[number], b.refused[number]
+}
+
+func (b *board) refusals() []int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Sorted(maps.Keys(b.refused))
+}
+
+// route serves one JSON request and its answer at path.
+func route[Request, Answer any](mux *http.ServeMux, path string, serve func(context.Context, Request) (Answer, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&request); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		answer, err := serve(r.Context(), request)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		json.NewEncoder(w).Encode(answer) // an asker that has gone will ask again
+	})
+}
+
+// serve answers the run's own processes on one of p's ports, until ctx ends.
+func (l *Layout) serve(ctx context.Context, p Process, port int, mux *http.ServeMux) error {
+	listener, err := net.Listen("tcp", l.listenAddress(p, port))
+	if err != nil {
+		return err
+	}
+	server := &http.Server{ReadHeaderTimeout: boardTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte(l.Token)) != 1 {
+			http.Error(w, "this port belongs to another run", http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})}
+	context.AfterFunc(ctx, func() { server.Close() })
+	go server.Serve(listener)
+	return nil
+}
+
+// client keeps enough connections for a surge of editors' messages, and uses no proxy.
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512}}
+
+// ask is the other end of route.
+func (l *Layout) ask(ctx context.Context, address, path string, request, answer any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	r.Header.Set("Authorization", l.Token)
+	response, err := client.Do(r)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", address, bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, answer)
+}
+
+func (l *Layout) askBoard(ctx context.Context, path string, request, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, boardTimeout)
+	defer cancel()
+	return l.ask(ctx, l.address(l.withRole(scenario.Editor)[0], linkPort), path, request, answer)
+}

@@ -1,0 +1,222 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/scenario"
+)
+
+const (
+	// drawLead is how long before the warm-up's end it is settled who gets
+	// traffic, so that every process has drawn it in time.
+	drawLead = time.Second
+	// lastSample lets every process write the sample that covers the end of the duration.
+	lastSample = 1500 * time.Millisecond
+
+	// editorPatience is how long an editor waits for one intake node before also trying the next.
+	editorPatience = 500 * time.Millisecond
+	// retryPause keeps an editor from spinning when every node refuses at once.
+	retryPause = 50 * time.Millisecond
+	// shunTime is how long editors go first to other nodes after one has let them down.
+	shunTime = 2 * time.Second
+	// readers is how many sessions or folders are read back at once.
+	readers = 16
+)
+
+// A letter is an editor's message on its way to an intake node.
+type letter struct {
+	Session int
+	Number  int
+	Content []byte
+}
+
+// editors writes the editors' messages. It is a process of its own, so that no
+// fault at the intake can hold up the schedule.
+type editors struct {
+	*process
+	board   *board
+	intakes []intakeNode
+	turn    atomic.Uint64
+}
+
+type intakeNode struct {
+	address string
+	shunned atomic.Int64 // until when, as the record writes times
+}
+
+func (p *process) runEditors(ctx context.Context) error {
+	nodes := p.layout.withRole(scenario.Intake)
+	e := &editors{process: p, board: newBoard(), intakes: make([]intakeNode, len(nodes))}
+	for i, n := range nodes {
+		e.intakes[i].address = p.layout.address(n, editorPort)
+	}
+	if time.Now().After(p.zero) {
+		return errors.New("the editors' host cannot join a run after its warm-up; start a new run")
+	}
+	if err := p.layout.serve(ctx, p.self, linkPort, e.board.routes()); err != nil {
+		return err
+	}
+	if !sleepUntil(ctx, p.at(-drawLead)) {
+		return nil
+	}
+	o := outcome{Token: p.layout.Token, Start: p.Start, Absent: e.board.endWarmup(p.scenario.Sessions.Count)}
+	plan := p.scenario.Draw(o.Absent)
+
+	live, endTraffic := context.WithCancel(ctx)
+	var traffic sync.WaitGroup
+	traffic.Go(func() { e.schedule(live, plan) })
+	for i := range plan.Strikes {
+		traffic.Go(func() { follow(live, p.zero, plan.Strikes[i:i+1], e.recordStrike) })
+	}
+	e.awaitDrain(ctx)
+	endTraffic()
+	traffic.Wait()
+
+	o.End, o.Refused = time.Now(), e.board.refusals()
+	e.board.enter(readingBack)
+	if err := writeJSON(filepath.Join(partsOf(p.Records, p.Start), outcomeFile), o); err != nil {
+		return err
+	}
+	e.readBack(ctx, plan)
+	e.board.enter(finished)
+	<-ctx.Done()
+	return nil
+}
+
+// recordStrike writes a strike's one line. Its targets may be on many hosts,
+// and each of those ends the run if it cannot do its part.
+func (e *editors) recordStrike(s *scenario.Strike, on bool) {
+	event := record.Event{Ev: record.Undo, Do: s.Do, Nodes: append([]string{}, s.Nodes...)}
+	if on {
+		event.Ev = record.Fault
+		override(&event.Loss, s.Loss)
+	}
+	e.writer.Write(event)
+}
+
+// awaitDrain returns when the duration is over and nothing is under way, or the drain has run out.
+func (e *editors) awaitDrain(ctx context.Context) {
+	sleepUntil(ctx, e.at(e.scenario.Duration+lastSample))
+	sources := len(e.layout.withRole(scenario.Source))
+	for time.Now().Before(e.layout.drained(e.Start)) {
+		if c := e.board.notice().Counts; c.Drawn == sources && c.Owed == 0 || !sleep(ctx, boardPoll) {
+			return
+		}
+	}
+}
+
+// schedule starts each message at its time, behind the session's one before.
+func (e *editors) schedule(ctx context.Context, plan *scenario.Plan) {
+	previous := map[int]chan struct{}{}
+	for i := range plan.Messages {
+		m := &plan.Messages[i]
+		if m.From != scenario.Editor {
+			continue
+		}
+		if !sleepUntil(ctx, e.at(m.At)) {
+			return
+		}
+		if _, refused := e.board.session(m.Session); refused {
+			continue
+		}
+		content, _ := io.ReadAll(e.scenario.Content(m)) // a generator cannot fail
+		e.writer.Write(e.sendEvent(m, record.SHA(content)))
+		before, done := previous[m.Session], make(chan struct{})
+		previous[m.Session] = done
+		go func() {
+			defer close(done)
+			if before != nil {
+				<-before
+			}
+			askIntake[struct{}](ctx, e, "/write", letter{m.Session, m.Number, content})
+		}()
+	}
+}
+
+func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
+	return record.Event{
+		Ev: record.Send, T: p.at(m.At).UnixMicro(), Session: scenario.SessionName(m.Session),
+		Stream: m.Stream(), From: m.From, Seq: m.Seq(), Kind: m.Kind(), Bytes: m.Bytes, SHA: sha,
+	}
+}
+
+// askIntake puts a request to one intake node after another until one answers.
+// A slow node is not given up on, so a request may take effect more than once.
+func askIntake[Answer any](ctx context.Context, e *editors, path string, request any) (Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		node   int
+		answer Answer
+		err    error
+	}
+	results, asking := make(chan result, len(e.intakes)), make([]bool, len(e.intakes))
+	node := e.choose()
+	for {
+		if !asking[node] {
+			asking[node] = true
+			go func(r result) {
+				r.err = e.layout.ask(ctx, e.intakes[r.node].address, path, request, &r.answer)
+				results <- r
+			}(result{node: node})
+		}
+		select {
+		case r := <-results:
+			if r.err == nil {
+				return r.answer, nil
+			}
+			asking[r.node] = false
+			sleep(ctx, retryPause)
+		case <-time.After(editorPatience):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return *new(Answer), ctx.Err()
+		}
+		e.intakes[node].shunned.Store(record.Now() + shunTime.Microseconds())
+		node = (node + 1) % len(e.intakes)
+	}
+}
+
+// choose takes the intake nodes in turn, and passes over those that are shunned.
+func (e *editors) choose() (node int) {
+	for range e.intakes {
+		node = int(e.turn.Add(1) % uint64(len(e.intakes)))
+		if e.intakes[node].shunned.Load() < record.Now() {
+			break
+		}
+	}
+	return node
+}
+
+// readBack records what the intake has of the sources' messages, once it has
+// been killed and has come back from its disks.
+func (e *editors) readBack(ctx context.Context, plan *scenario.Plan) {
+	var group errgroup.Group
+	group.SetLimit(readers)
+	for number := range plan.Sessions {
+		if opened, _ := e.board.session(number); !opened {
+			continue
+		}
+		group.Go(func() error {
+			kept, err := askIntake[[]record.Event](ctx, e, "/kept", number)
+			if len(kept) > 0 {
+				e.writer.Write(kept...)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		slog.Error("the intake's disks were not all read back", "error", err)
+	}
+}

@@ -1,0 +1,345 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/scenario"
+)
+
+// The folders in a host's records.
+const (
+	partsDir = "parts"
+	logsDir  = "logs"
+)
+
+const (
+	// restartDelay keeps a process that crashes by itself from spinning.
+	restartDelay = time.Second
+	// copyLead is how long before the warm-up's end a disk is copied for a
+	// rollback. The node is paused meanwhile, which must not be measured.
+	copyLead = time.Second
+	// readBackLimit is the longest that reading the disks may take after the drain.
+	readBackLimit = 3 * time.Minute
+	// progressEvery is the time between lines of progress.
+	progressEvery = 5 * time.Second
+)
+
+// threads is GOMAXPROCS for the roles that are meant for small machines. On a
+// large one, each would otherwise spend CPU on idle threads that it would never have.
+var threads = map[string]int{scenario.Relay: 1, scenario.Gateway: 1, scenario.Authority: 2}
+
+// HostConfig is one host's share of a run.
+type HostConfig struct {
+	Index   int
+	Start   time.Time // of the warm-up; the same on every host
+	Data    string    // the folder for the nodes' and sources' disks
+	Records string    // the folder for records and logs, which no fault touches
+	Profile []string  // roles or processes to profile
+	Console io.Writer
+}
+
+// A host runs its processes, and does to them what only their parent can.
+type host struct {
+	HostConfig
+	layout   *Layout
+	children map[Process]*child
+	writer   *record.Writer
+	abort    context.CancelCauseFunc
+}
+
+// RunHost runs one host's share of a run, and leaves no process behind. Run
+// again with the same settings after a crash, it rejoins with what its disk has.
+func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
+	if cfg.Index < 0 || cfg.Index >= len(l.Hosts) {
+		return fmt.Errorf("the plan has hosts 0 to %d; there is no host %d", len(l.Hosts)-1, cfg.Index)
+	}
+	if time.Now().After(l.drained(cfg.Start)) {
+		return errors.New("a run with that start time is over; choose a time in the future")
+	}
+	name := "host-" + strconv.Itoa(cfg.Index)
+	cfg.Data = filepath.Join(cfg.Data, fmt.Sprintf("%s-%d", name, cfg.Start.UnixMilli()))
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	h, err := newHost(l, cfg, abort, roles)
+	if err != nil {
+		return err
+	}
+	if h.writer, err = record.Create(partsOf(cfg.Records, cfg.Start), name); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.writer.Close()) }()
+	defer h.end(roles...)
+	if err := h.format(); err != nil {
+		return err
+	}
+
+	live, endFaults := context.WithCancel(ctx)
+	defer endFaults()
+	var faults sync.WaitGroup
+	for _, p := range l.Processes {
+		if h.children[p] != nil {
+			faults.Go(func() { h.supervise(live, p) })
+		}
+	}
+	h.watch(ctx, name, readingBack, l.drained(cfg.Start).Add(boardTimeout))
+	endFaults()
+	faults.Wait()
+	if ctx.Err() == nil {
+		h.readBack(ctx, name)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx) // the disks stay, so that the host can rejoin
+	}
+	return os.RemoveAll(cfg.Data)
+}
+
+// newHost prepares the host's processes that have one of the given roles.
+func newHost(l *Layout, cfg HostConfig, abort context.CancelCauseFunc, only []string) (*host, error) {
+	h := &host{HostConfig: cfg, layout: l, children: map[Process]*child{}, abort: abort}
+	for _, p := range l.Processes {
+		if p.Host != cfg.Index || !slices.Contains(only, p.Role()) {
+			continue
+		}
+		c := &child{
+			args:    []string{"lab", "process", l.dir, p.Name, "--start", cfg.Start.Format(time.RFC3339Nano), "--disk", h.disk(p), "--out", cfg.Records},
+			logPath: filepath.Join(cfg.Records, logsDir, p.Name+".log"),
+			crashes: make(chan error, 1),
+		}
+		if slices.Contains(cfg.Profile, p.Name) || slices.Contains(cfg.Profile, p.Role()) {
+			c.args = append(c.args, "--profile")
+		}
+		if n := threads[p.Role()]; n > 0 {
+			c.env = []string{"GOMAXPROCS=" + strconv.Itoa(n)}
+		}
+		h.children[p] = c
+	}
+	return h, os.MkdirAll(filepath.Join(cfg.Records, logsDir), 0o755)
+}
+
+// partsOf keeps the parts of one run apart from those of any other.
+func partsOf(records string, start time.Time) string {
+	return filepath.Join(records, partsDir, strconv.FormatInt(start.UnixMilli(), 10))
+}
+
+// zero is the end of the warm-up, from which a scenario's times count.
+func (l *Layout) zero(start time.Time) time.Time { return start.Add(l.Scenario.Warmup) }
+
+// drained is the latest end of the drain.
+func (l *Layout) drained(start time.Time) time.Time {
+	return l.zero(start).Add(l.Scenario.Duration + l.Scenario.Drain)
+}
+
+func (h *host) disk(p Process) string { return filepath.Join(h.Data, p.Name) }
+
+// format creates the intake's spools, unless an earlier life of this host has.
+func (h *host) format() error {
+	mark := filepath.Join(h.Data, "formatted")
+	if _, err := os.Stat(mark); !errors.Is(err, fs.ErrNotExist) {
+		fmt.Fprintln(h.Console, "rejoining the run")
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(h.Data), os.MkdirAll(h.Data, 0o700)); err != nil {
+		return err
+	}
+	for p := range h.children {
+		if p.Role() == scenario.Intake {
+			if err := intake.Create(h.layout.intakeConfig(p, h.disk(p))); err != nil {
+				return err
+			}
+		}
+	}
+	for _, path := range []string{mark, filepath.Dir(h.Data)} {
+		if err := errors.Join(os.MkdirAll(path, 0o700), syncPath(path)); err != nil {
+			return err
+		}
+	}
+	return syncPath(h.Data)
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// supervise runs one process through its faults, until ctx ends.
+func (h *host) supervise(ctx context.Context, p Process) {
+	c, zero := h.children[p], h.layout.zero(h.Start)
+	strikes := strikesOn(p.Name, h.layout.Strikes)
+	h.check(c.start())
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { h.revive(ctx, p, strikes) })
+
+	old := h.disk(p) + ".old"
+	rollsBack := slices.ContainsFunc(strikes, func(s scenario.Strike) bool { return s.Do == scenario.Rollback })
+	if rollsBack && time.Now().Before(zero) && sleepUntil(ctx, zero.Add(-copyLead)) {
+		c.signal(syscall.SIGSTOP)
+		h.check(copyDisk(old, h.disk(p)))
+		c.signal(syscall.SIGCONT)
+	}
+	follow(ctx, zero, strikes, func(s *scenario.Strike, on bool) {
+		switch {
+		case s.Do == scenario.Pause && on:
+			c.signal(syscall.SIGSTOP)
+		case s.Do == scenario.Pause:
+			c.signal(syscall.SIGCONT)
+		case !kills(s):
+			// The process does the other faults to itself.
+		case on:
+			c.end(syscall.SIGKILL)
+			if s.Do == scenario.Wipe {
+				h.check(os.RemoveAll(h.disk(p))) // its identity and settings are in the plan's folder
+			} else if s.Do == scenario.Rollback {
+				h.check(copyDisk(h.disk(p), old))
+			}
+		default:
+			h.check(c.start())
+		}
+	})
+}
+
+func kills(s *scenario.Strike) bool {
+	return s.Do == scenario.Kill || s.Do == scenario.Wipe || s.Do == scenario.Rollback
+}
+
+// copyDisk replaces one folder with a copy of another, which need not exist.
+func copyDisk(to, from string) error {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700), os.MkdirAll(to, 0o700)); err != nil {
+		return err
+	}
+	return os.CopyFS(to, os.DirFS(from))
+}
+
+// revive restarts a process that crashes by itself, as a service manager
+// would, and sees that the crash is not overlooked.
+func (h *host) revive(ctx context.Context, p Process, strikes []scenario.Strike) {
+	c := h.children[p]
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case err := <-c.crashes:
+			if p.Role() == scenario.Editor || time.Now().Before(h.Start) {
+				h.abort(fmt.Errorf("%s failed: %w", p.Name, err))
+				return
+			}
+			fmt.Fprintf(h.Console, "%s crashed, and will be restarted: %v\n", p.Name, err)
+			h.writer.Write(record.Event{Ev: record.Crashed, Node: p.Name, Why: err.Error()})
+		}
+		if !sleep(ctx, restartDelay) {
+			return
+		}
+		at := time.Since(h.layout.zero(h.Start))
+		if !slices.ContainsFunc(strikes, func(s scenario.Strike) bool { return kills(&s) && inForce(&s, at) }) {
+			h.check(c.start())
+		}
+	}
+}
+
+func (h *host) check(err error) {
+	if err != nil {
+		h.abort(err)
+	}
+}
+
+// watch prints progress until the run reaches a phase, or the deadline passes.
+// It also compares this host's clock with the editors'.
+func (h *host) watch(ctx context.Context, name string, until phase, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var clock record.Event
+	printed := time.Now()
+	for sleep(ctx, boardPoll) {
+		var n notice
+		asked := time.Now()
+		if h.layout.askBoard(ctx, "/notice", struct{}{}, &n) != nil {
+			continue
+		}
+		// The board read its clock between the asking and the answer, so the
+		// quickest answer says the most.
+		if half := time.Since(asked) / 2; clock.Ev == "" || half.Microseconds() < clock.Doubt {
+			clock = record.Event{Ev: record.Clock, Node: name, Offset: asked.Add(half).Sub(n.Now).Microseconds(), Doubt: half.Microseconds()}
+		}
+		if n.Phase >= until {
+			break
+		}
+		if time.Since(printed) >= progressEvery && n.Phase < readingBack {
+			printed = printed.Add(progressEvery)
+			h.printProgress(n.Counts)
+		}
+	}
+	if clock.Ev != "" {
+		h.writer.Write(clock)
+	}
+}
+
+func (h *host) printProgress(c counts) {
+	sc := h.layout.Scenario
+	stage, at, length := "run", time.Since(h.layout.zero(h.Start)), sc.Duration
+	if at < 0 {
+		stage, at, length = "warm-up", at+sc.Warmup, sc.Warmup
+	} else if at > sc.Duration {
+		stage, at, length = "drain", at-sc.Duration, sc.Drain
+	}
+	fmt.Fprintf(h.Console, "%-7s %4.0f of %.0f s   sessions: %d open, %d refused, %d failed   messages: %d delivered, %d to go\n",
+		stage, at.Seconds(), length.Seconds(), c.Open, c.Refused, c.Failed, c.Delivered, c.Owed)
+}
+
+// readBack kills both ends, so that only their disks are left, and starts them
+// again with no network between them, to say what they have kept.
+func (h *host) readBack(ctx context.Context, name string) {
+	h.end(scenario.Source, scenario.Intake)
+	h.end(scenario.Relay, scenario.Gateway, scenario.Authority)
+	fmt.Fprintln(h.Console, "reading back the disks")
+	ctx, cancel := context.WithTimeout(ctx, readBackLimit)
+	defer cancel()
+	waitsForEditors := false
+	for p, c := range h.children {
+		if p.Role() == scenario.Source || p.Role() == scenario.Intake {
+			h.check(c.start("--read-back"))
+		}
+		waitsForEditors = waitsForEditors || p.Role() == scenario.Intake || p.Role() == scenario.Editor
+	}
+	for p, c := range h.children {
+		if p.Role() == scenario.Source {
+			h.check(c.await(ctx))
+		}
+	}
+	if waitsForEditors {
+		h.watch(ctx, name, finished, time.Now().Add(readBackLimit))
+	}
+	if _, here := h.children[h.layout.withRole(scenario.Editor)[0]]; here && len(h.layout.Hosts) > 1 {
+		sleep(ctx, boardTimeout) // the other hosts have yet to see the board
+	}
+}
+
+// end stops the processes with the given roles. The two ends get no warning.
+func (h *host) end(roles ...string) {
+	var all sync.WaitGroup
+	for p, c := range h.children {
+		signal := syscall.SIGTERM
+		if p.Role() == scenario.Source || p.Role() == scenario.Intake {
+			signal = syscall.SIGKILL
+		}
+		if slices.Contains(roles, p.Role()) {
+			all.Go(func() { c.end(signal) })
+		}
+	}
+	all.Wait()
+}

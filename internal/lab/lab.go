@@ -1,0 +1,131 @@
+// Package lab runs scenarios against real processes, sockets and disks.
+//
+//	scenario ──Plan──▶ Layout and keys ──RunHost, on each host──▶ records ──Merge──▶ report
+//	                                         │ starts, kills and pauses
+//	                                         ▼
+//	          RunProcess: a node, a share of the sources, or the editors
+//
+// A run is a layout and a start time. Every process works out its own traffic
+// and faults from those two, and takes no commands; [Run] is the case of one
+// host. The few facts that cannot be planned are on a board that the editors'
+// process keeps.
+//
+// The lab promises that the code under test is the code that ships, reached
+// only through its hooks and its public API; that the schedule never waits for
+// the system; and that no process outlives its host. docs/lab.md is the manual.
+package lab
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/report"
+	"example.org/wick/internal/lab/scenario"
+)
+
+// The time that the nodes get to start and find each other before the warm-up.
+const (
+	startLead        = 3 * time.Second
+	startLeadPerNode = 20 * time.Millisecond
+)
+
+// Run runs a scenario on this machine, and writes its record and its report to out.
+func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []string, console io.Writer) (*report.Report, error) {
+	// The disks go beside the records, since a temporary folder may be memory.
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return nil, err
+	}
+	work, err := os.MkdirTemp(out, "work-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(work)
+	l, err := planHere(work, sc)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now().Add(startLead + startLeadPerNode*time.Duration(len(l.Processes)))
+	fmt.Fprintf(console, "%s: %d processes, %d sessions; logs in %s\n", sc.Name, len(l.Processes), sc.Sessions.Count, filepath.Join(out, logsDir))
+	if err := RunHost(ctx, l, HostConfig{Start: start, Data: work, Records: out, Profile: profile, Console: console}); err != nil {
+		return nil, err
+	}
+	parts := partsOf(out, start)
+	r, err := Merge(l, parts, out)
+	if err != nil {
+		return nil, err
+	}
+	err = os.RemoveAll(parts)
+	os.Remove(filepath.Dir(parts)) // it stays if an interrupted run has parts in it
+	return r, err
+}
+
+// outcomeFile is left among its parts by the editors' process.
+const outcomeFile = "outcome.json"
+
+// An outcome is what the checker must know of a run, and the layout does not say.
+type outcome struct {
+	Token      string
+	Start, End time.Time // of the warm-up, and of the drain
+	Absent     []int     // sessions that were not open when the warm-up ended
+	Refused    []int
+}
+
+// Merge joins the records of one run, found anywhere below the folder
+// records, and writes the history and the report to out.
+func Merge(l *Layout, records, out string) (*report.Report, error) {
+	o, err := findOutcome(l, records)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return nil, err
+	}
+	if err := record.Merge(records, out); err != nil {
+		return nil, err
+	}
+	// Traffic is for open sessions only, and the plan could not know which of
+	// those that churn brings would be refused.
+	plan := l.Scenario.Draw(o.Absent)
+	plan.Messages = slices.DeleteFunc(plan.Messages, func(m scenario.Message) bool {
+		_, refused := slices.BinarySearch(o.Refused, m.Session)
+		return refused
+	})
+	for _, session := range o.Refused {
+		if session < len(plan.Sessions) {
+			plan.Sessions[session].Messages = nil
+		}
+	}
+	return report.Write(out, report.Run{Scenario: l.Scenario, Plan: plan, Start: l.zero(o.Start), End: o.End})
+}
+
+// findOutcome also makes sure that records holds one run, and of this layout.
+func findOutcome(l *Layout, records string) (o outcome, err error) {
+	runs := map[string]bool{}
+	err = filepath.WalkDir(records, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case filepath.Base(filepath.Dir(path)) == partsDir:
+			runs[entry.Name()] = true
+		case entry.Name() == outcomeFile:
+			return readJSON(path, &o)
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return o, err
+	case len(runs) > 1:
+		return o, fmt.Errorf("%s holds records with %d start times; keep those of one run", records, len(runs))
+	case o.Token != l.Token:
+		return o, fmt.Errorf("%s holds no finished run of this plan; fetch the records of the editors' host too", records)
+	}
+	return o, nil
+}

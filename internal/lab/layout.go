@@ -1,0 +1,274 @@
+package lab
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+// What a plan's folder holds.
+const (
+	layoutFile  = "plan.json"
+	networkFile = "network.toml"
+	rosterFile  = "roster.toml"
+	serviceFile = "service.key"
+	keysDir     = "keys"
+)
+
+const (
+	// Ports stay well below those that the kernel hands to outgoing connections.
+	// No two processes share one, so hosts may share a machine.
+	firstPort, lastPort = 10000, 16383
+
+	// sourcesPerProcess leaves each source its two gateways and its folder's
+	// files, twice over, under a limit of 20,000 open files.
+	sourcesPerProcess = 2500
+
+	editorsProcess = scenario.Editor + "-0"
+)
+
+// A Layout says which host runs what. With a start time it decides a whole run.
+type Layout struct {
+	Scenario  *scenario.Scenario
+	Hosts     []Host
+	Processes []Process
+	// Strikes are those on nodes. A node cannot afford to draw the whole
+	// scenario to find them: its memory is being measured.
+	Strikes []scenario.Strike
+	Service wick.Address
+	Token   string // keeps strangers from the board and the editors' ports
+	Bind    string // the address that every process listens on
+
+	dir string
+}
+
+// A Process is a node, a share of the sources, or the editors.
+type Process struct {
+	Name string
+	Host int
+	Port int // its first
+}
+
+// The ports of a process, counted from its first.
+const (
+	linkPort    = iota // a node's links, or the editors' board
+	clusterPort        // the other intake nodes
+	editorPort         // editors' requests
+)
+
+// Role is one of roles.
+func (p Process) Role() string { return scenario.RoleOf(p.Name) }
+
+func (p Process) ports() int {
+	if p.Role() == scenario.Intake {
+		return editorPort + 1
+	}
+	return 1
+}
+
+// Plan lays a scenario out over hosts, and writes the layout and new keys to dir.
+func Plan(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
+	return plan(dir, sc, hosts, "0.0.0.0")
+}
+
+// planHere is Plan for this machine alone.
+func planHere(dir string, sc *scenario.Scenario) (*Layout, error) {
+	address := loopback()
+	return plan(dir, sc, []Host{{Name: address}}, address)
+}
+
+func plan(dir string, sc *scenario.Scenario, hosts []Host, bind string) (*Layout, error) {
+	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), Bind: bind, dir: dir}
+	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
+	if err := l.place(); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(l.path(layoutFile)); err == nil {
+		return nil, fmt.Errorf("%s already holds a plan; remove it, or choose another folder", dir)
+	}
+	if err := os.MkdirAll(l.path(keysDir), 0o700); err != nil {
+		return nil, err
+	}
+	if err := l.writeKeys(); err != nil {
+		return nil, err
+	}
+	return l, writeJSON(l.path(layoutFile), l)
+}
+
+// LoadLayout reads what Plan wrote to dir.
+func LoadLayout(dir string) (*Layout, error) {
+	l := &Layout{dir: dir}
+	if err := readJSON(l.path(layoutFile), l); err != nil {
+		return nil, fmt.Errorf("%w; is this the folder that `wick lab plan` wrote?", err)
+	}
+	return l, nil
+}
+
+// place gives each process to the least loaded host that takes its role.
+func (l *Layout) place() error {
+	load, port := make([]int, len(l.Hosts)), firstPort
+	for _, role := range roles {
+		hosts, err := hostsFor(l.Hosts, role)
+		if err != nil {
+			return err
+		}
+		for _, name := range processNames(l.Scenario, role, len(hosts)) {
+			host := slices.MinFunc(hosts, func(a, b int) int { return load[a] - load[b] })
+			load[host]++
+			p := Process{Name: name, Host: host, Port: port}
+			l.Processes, port = append(l.Processes, p), port+p.ports()
+		}
+	}
+	if port > lastPort {
+		return fmt.Errorf("%d processes are more than the lab has ports for; use fewer nodes", len(l.Processes))
+	}
+	return nil
+}
+
+func processNames(sc *scenario.Scenario, role string, hosts int) []string {
+	switch role {
+	case scenario.Editor:
+		return []string{editorsProcess}
+	case scenario.Source:
+		count := sc.Sessions.Count
+		names := make([]string, max((count+sourcesPerProcess-1)/sourcesPerProcess, min(hosts, count)))
+		for i := range names {
+			names[i] = role + "-" + strconv.Itoa(i)
+		}
+		return names
+	}
+	return sc.Network.Nodes(role)
+}
+
+// writeKeys makes every identity, and the two files that list them.
+func (l *Layout) writeKeys() (err error) {
+	if l.Service, err = intake.NewKey(l.path(serviceFile)); err != nil {
+		return err
+	}
+	network := directory.Network{Hold: l.Scenario.Network.MixDelay, KeyLifetime: l.Scenario.Network.KeyLifetime}
+	var roster directory.Roster
+	for _, p := range l.Processes {
+		role := p.Role()
+		if role == scenario.Source || role == scenario.Editor {
+			continue
+		}
+		id := link.NewIdentity()
+		if err := node.SaveIdentity(l.nodeConfig(p).Identity, id); err != nil {
+			return err
+		}
+		peer := directory.Peer{Address: l.address(p, linkPort), Identity: id.Key()}
+		n := directory.Node{ID: sphinx.NodeID(len(roster.Nodes) + 1), Address: peer.Address, Identity: peer.Identity}
+		switch role {
+		case scenario.Authority:
+			network.Authorities = append(network.Authorities, peer)
+			continue
+		case scenario.Relay:
+			n.Tier = int(p.Name[len("relay-")] - '1')
+		case scenario.Gateway:
+			n.Tier = directory.GatewayTier
+			network.Gateways = append(network.Gateways, peer)
+		case scenario.Intake:
+			n.Tier, n.Service = directory.IntakeTier, l.Service
+		}
+		roster.Nodes = append(roster.Nodes, n)
+	}
+	return errors.Join(writeFile(l.path(networkFile), network.Marshal), writeFile(l.path(rosterFile), roster.Marshal))
+}
+
+// Print lists each host's processes.
+func (l *Layout) Print(w io.Writer) {
+	names := make([][]string, len(l.Hosts))
+	for _, p := range l.Processes {
+		names[p.Host] = append(names[p.Host], p.Name)
+	}
+	for i, h := range l.Hosts {
+		fmt.Fprintln(w, i, h.Name, strings.Join(names[i], " "))
+	}
+}
+
+func (l *Layout) path(name ...string) string {
+	return filepath.Join(l.dir, filepath.Join(name...))
+}
+
+// address is where the other hosts reach one of a process's ports.
+func (l *Layout) address(p Process, port int) string {
+	return net.JoinHostPort(l.Hosts[p.Host].Name, strconv.Itoa(p.Port+port))
+}
+
+// listenAddress is where the process itself listens for it.
+func (l *Layout) listenAddress(p Process, port int) string {
+	return net.JoinHostPort(l.Bind, strconv.Itoa(p.Port+port))
+}
+
+func (l *Layout) withRole(role string) []Process {
+	return slices.DeleteFunc(slices.Clone(l.Processes), func(p Process) bool { return p.Role() != role })
+}
+
+// owners gives the name of the process at each address.
+func (l *Layout) owners() map[string]string {
+	names := map[string]string{}
+	for _, p := range l.Processes {
+		for port := range p.ports() {
+			names[l.address(p, port)] = p.Name
+		}
+	}
+	return names
+}
+
+func (l *Layout) nodeConfig(p Process) node.Config {
+	return node.Config{Identity: l.path(keysDir, p.Name+".key"), Network: l.path(networkFile), Listen: l.listenAddress(p, linkPort)}
+}
+
+func (l *Layout) intakeConfig(p Process, disk string) intake.Config {
+	s := l.Scenario.Sessions
+	cfg := intake.Config{
+		Config: l.nodeConfig(p), Key: l.path(serviceFile), Dir: disk,
+		Capacity: s.Capacity, BlocksPerReply: s.BlocksPerReply, Admit: s.Admit,
+	}
+	for _, other := range l.withRole(scenario.Intake) {
+		if other != p {
+			cfg.Cluster = l.address(p, clusterPort)
+			cfg.Peers = append(cfg.Peers, l.address(other, clusterPort))
+		}
+	}
+	return cfg
+}
+
+func writeFile(path string, marshal func() ([]byte, error)) error {
+	text, err := marshal()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func writeJSON(path string, v any) error {
+	return writeFile(path, func() ([]byte, error) { return json.MarshalIndent(v, "", "\t") })
+}
+
+func readJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,314 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick"
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/lanternpost"
+)
+
+// A source is one simulated person with a conversation. It remembers what it
+// has recorded and nothing else: when it is killed, all the rest comes back
+// from its folder.
+type source struct {
+	*crowd
+	number    int
+	name, dir string
+	partition partition
+	posted    bool // the board knows whether it opened; for the crowd's goroutine
+
+	mu              sync.Mutex
+	opened          bool
+	ending          string          // record.Close, Refused or Failed, once there is one
+	sent            [2]int          // chat messages and documents
+	received, acked int             // chat messages
+	receipts        map[string]bool // by stream
+}
+
+// record writes a line. The lock keeps lines in the order in which they were noted.
+func (s *source) record(e record.Event) {
+	e.Session = s.name
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.note(&e)
+	s.writer.Write(e)
+}
+
+func (s *source) note(e *record.Event) {
+	upload := e.Stream != "chat"
+	switch {
+	case e.Ev == record.Open:
+		s.opened = true
+	case e.Ev == record.Close || e.Ev == record.Refused || e.Ev == record.Failed:
+		s.ending = e.Ev
+	case e.Ev == record.Send:
+		s.sent[lane(upload)]++
+	case e.Ev == record.Recv:
+		s.received = max(s.received, e.Seq+1)
+	case e.Ev == record.Acked && upload:
+		s.receipts[e.Stream] = true
+	case e.Ev == record.Acked:
+		s.acked = max(s.acked, e.Seq+1)
+	}
+}
+
+func lane(upload bool) int {
+	if upload {
+		return 1
+	}
+	return 0
+}
+
+// count adds the source to a tally, and reports whether that is news for the board.
+func (s *source) count(t *tally) (news bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.Counts.Delivered += s.delivered()
+	switch {
+	case s.ending == record.Refused:
+		t.Counts.Refused++
+	case s.ending == record.Failed:
+		t.Counts.Failed++
+	case s.ending == "" && s.opened:
+		t.Counts.Open++
+	}
+	if s.ending == "" && s.plan != nil {
+		t.Counts.Owed += max(0, len(s.plan.Sessions[s.number].Messages)-s.delivered())
+	}
+	switch {
+	case s.posted:
+		return false
+	case s.opened:
+		t.Opened = append(t.Opened, s.number)
+	case s.ending == record.Refused:
+		t.Refused = append(t.Refused, s.number)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *source) delivered() int { return s.received + s.acked + len(s.receipts) }
+
+// locked reads the source's state.
+func locked[T any](s *source, read func() T) T {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return read()
+}
+
+// run is the source's whole story, from its opening time on.
+func (s *source) run(ctx context.Context, open time.Duration) {
+	if !sleepUntil(ctx, s.at(open)) {
+		return
+	}
+	var kill func()
+	revive := func() {
+		life, cancel := context.WithCancel(ctx)
+		var living sync.WaitGroup
+		living.Go(func() { s.live(life) })
+		kill = func() { cancel(); living.Wait() }
+	}
+	revive()
+	select {
+	case <-ctx.Done():
+		return
+	case <-s.drawn:
+	}
+	follow(ctx, s.zero, strikesOn(s.name, s.plan.Strikes), func(strike *scenario.Strike, on bool) {
+		switch {
+		case strike.Do == scenario.Isolate:
+			s.partition.cut.Store(on)
+		case on:
+			kill()
+		default:
+			revive()
+		}
+	})
+}
+
+// live is one life of the source's program. It ends with ctx, or with the session.
+func (s *source) live(ctx context.Context) {
+	if locked(s, func() bool { return s.ending != "" }) {
+		return
+	}
+	err := s.converse(ctx)
+	switch {
+	case ctx.Err() != nil:
+	case err == nil:
+		s.record(record.Event{Ev: record.Close})
+	case errors.Is(err, wick.ErrRefused):
+		s.record(record.Event{Ev: record.Refused})
+	default:
+		s.record(record.Event{Ev: record.Failed, Why: err.Error()})
+	}
+}
+
+// converse returns nil once the session has ended as the plan says.
+func (s *source) converse(ctx context.Context) error {
+	var saved [2]int
+	resumed := locked(s, func() bool { return s.opened })
+	if resumed {
+		var err error
+		if saved, err = s.catchUp(); err != nil {
+			return err
+		}
+	}
+	c, err := lanternpost.Open(ctx, s.layout.Service, s.config())
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if !resumed {
+		s.record(record.Event{Ev: record.Open})
+	}
+	if err := await(ctx, c, s.drawn); err != nil {
+		return err
+	}
+
+	session := &s.plan.Sessions[s.number]
+	writing, ctx := errgroup.WithContext(ctx)
+	for _, upload := range []bool{false, true} {
+		own := slices.DeleteFunc(slices.Clone(session.Messages), func(m scenario.Message) bool {
+			return m.From != scenario.Source || m.Upload != upload || m.Number < saved[lane(upload)]
+		})
+		if len(own) > 0 {
+			writing.Go(func() error { return s.write(ctx, c, own) })
+		}
+	}
+	writing.Go(func() error { return s.leave(ctx, c, session) })
+	return writing.Wait()
+}
+
+func (s *source) config() lanternpost.Config {
+	cfg := lanternpost.Config{
+		Wick:   wick.Config{Network: s.network, Dir: s.dir, DialContext: s.dial, Trace: s.witnessSource(s.name)},
+		Secret: s.layout.secret(s.number),
+		Events: lanternpost.Events{
+			Received: func(e lanternpost.Entry) { s.record(entryEvent(record.Recv, s.name, e)) },
+			Saved: func(seq int) {
+				s.record(entryEvent(record.Acked, s.name, lanternpost.Entry{Kind: lanternpost.FromSource, Seq: seq}))
+			},
+			Receipt: func(e lanternpost.Entry) {
+				if e.Document.Verdict == lanternpost.Verified {
+					s.record(entryEvent(record.Acked, s.name, e))
+				}
+			},
+		},
+	}
+	if s.scenario.Sessions.ConstantPacing {
+		cfg.Wick.Pacing = wick.Constant
+	}
+	return cfg
+}
+
+// dial opens every socket of the source, so it would see one that gave it away to the intake.
+func (s *source) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if node := s.owners[address]; scenario.RoleOf(node) == scenario.Intake {
+		s.writer.Write(record.Event{Ev: record.Link, Node: node, Nodes: []string{s.name}})
+	}
+	return s.partition.dial(ctx, network, address)
+}
+
+// catchUp records what reached the folder just before a crash, and returns how
+// many of the source's own chat messages and documents are in it.
+func (s *source) catchUp() (saved [2]int, err error) {
+	entries, err := lanternpost.Read(s.dir, s.layout.secret(s.number))
+	for _, entry := range entries {
+		e := entryEvent(record.Acked, s.name, entry)
+		if entry.Kind == lanternpost.FromEditor {
+			e = entryEvent(record.Recv, s.name, entry)
+		} else {
+			saved[lane(entry.Kind == lanternpost.Upload)]++
+		}
+		if entry.Delivery == wick.DeliverySaved && !locked(s, func() bool { return s.recorded(entry, e.Stream) }) {
+			s.record(e)
+		}
+	}
+	return saved, err
+}
+
+func (s *source) recorded(entry lanternpost.Entry, stream string) bool {
+	switch entry.Kind {
+	case lanternpost.FromEditor:
+		return entry.Seq < s.received
+	case lanternpost.FromSource:
+		return entry.Seq < s.acked
+	}
+	return s.receipts[stream]
+}
+
+// write sends messages of one kind, each at its time or as soon after as the source is back.
+func (s *source) write(ctx context.Context, c *lanternpost.Conversation, messages []scenario.Message) error {
+	for i := range messages {
+		m := &messages[i]
+		if !sleepUntil(ctx, s.at(m.At)) {
+			return ctx.Err()
+		}
+		if locked(s, func() bool { return m.Number >= s.sent[lane(m.Upload)] }) {
+			sha, _, _ := record.ReadSHA(s.scenario.Content(m)) // a generator cannot fail
+			s.record(s.sendEvent(m, sha))
+		}
+		var err error
+		if id := m.Kind() + strconv.Itoa(m.Number); m.Upload {
+			_, err = c.Upload(ctx, id, m.Stream(), s.scenario.Content(m))
+		} else {
+			text, _ := io.ReadAll(s.scenario.Content(m))
+			_, err = c.Send(ctx, id, text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leave ends the session once its time has come and all its messages have
+// arrived. Until then it watches for the session to fail.
+func (s *source) leave(ctx context.Context, c *lanternpost.Conversation, session *scenario.Session) error {
+	due := make(chan struct{})
+	if session.Close != scenario.Never {
+		defer time.AfterFunc(time.Until(s.at(session.Close)), func() { close(due) }).Stop()
+	}
+	err := await(ctx, c, due)
+	for err == nil && locked(s, s.delivered) < len(session.Messages) {
+		if err = c.Session().Err(); !sleep(ctx, boardPoll) {
+			return ctx.Err()
+		}
+	}
+	if err == nil {
+		err = c.End(ctx)
+	}
+	if errors.Is(err, wick.ErrEnded) && time.Since(s.zero) > session.Close {
+		return nil // an earlier life had begun to end it
+	}
+	return err
+}
+
+// await waits for a channel to close, unless the session or ctx ends first.
+func await(ctx context.Context, c *lanternpost.Conversation, closed <-chan struct{}) error {
+	for {
+		changed := c.Session().Changed()
+		if err := c.Session().Err(); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-closed:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
