@@ -23,6 +23,7 @@ type labCmd struct {
 	Plan    labPlanCmd    `cmd:"" help:"Lay a scenario out over many hosts, and make its keys."`
 	Host    labHostCmd    `cmd:"" help:"Run one host's share of a plan."`
 	Merge   labMergeCmd   `cmd:"" help:"Join the hosts' records, and judge them."`
+	Bench   labBenchCmd   `cmd:"" help:"Measure what a reply block and a relayed packet cost on one core."`
 	Process labProcessCmd `cmd:"" hidden:""`
 }
 

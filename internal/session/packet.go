@@ -36,6 +36,9 @@ const (
 	pieceRoom = bodyRoom - maxBodyHeader - supply.MaxSnapshot
 )
 
+// BlocksPerPacket is how many blocks one packet of a source's can supply.
+const BlocksPerPacket = fullSupply
+
 // envelop returns a message: its kind, its length, because Sphinx pads it, and its session.
 func envelop(kind byte, id ID, size int) []byte {
 	message := append(make([]byte, 0, envelopeSize+size), kind)
