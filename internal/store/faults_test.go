@@ -52,7 +52,7 @@ func runNode(text string) error {
 }
 
 type process struct {
-	t *testing.T
+	t testing.TB
 	settings
 	cmd  *exec.Cmd
 	copy string
@@ -113,6 +113,10 @@ type rig struct {
 
 func newRig(t *testing.T, n int) *rig {
 	t.Parallel()
+	return startRig(t, n)
+}
+
+func startRig(t testing.TB, n int) *rig {
 	r := &rig{ledger: ledger{t: t}}
 	configs := create(t, n)
 	for _, cfg := range configs {

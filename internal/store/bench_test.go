@@ -1,0 +1,114 @@
+//go:build unix
+
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// BenchmarkCommits offers three nodes, in one process, a busy newsroom's load:
+// each second, 3,000 small updates of two keys and 1,000 of 4 KB that also
+// delete an earlier one. Run it with -benchtime 160000x, to span compactions.
+func BenchmarkCommits(b *testing.B) {
+	const perSecond, sessions = 4000, 40000
+	var shards []*Shard
+	nodes := start(b, create(b, 3)...)
+	eventually(b, "an even spread", func() bool {
+		shards = nil
+		for _, n := range nodes {
+			if owned := n.shards(); len(owned) == Shards/3 {
+				shards = append(shards, owned...)
+			}
+		}
+		return len(shards) == Shards
+	})
+	var wg sync.WaitGroup
+	for i := range sessions {
+		wg.Add(1)
+		shards[i%Shards].Commit([]Change{{Key: fmt.Sprint(i, "/reserve"), Value: make([]byte, 3500)}}, func(error) { wg.Done() })
+		if i%500 == 0 {
+			wg.Wait()
+		}
+	}
+	wg.Wait()
+
+	small, large := make([]byte, 150), make([]byte, 4000)
+	waits := make([]time.Duration, b.N)
+	b.ResetTimer()
+	began, cpu := time.Now(), cpuTime()
+	for i := range b.N {
+		due := began.Add(time.Duration(i) * time.Second / perSecond)
+		if i%(perSecond/200) == 0 {
+			time.Sleep(time.Until(due))
+		}
+		session := rand.N(sessions)
+		changes := []Change{{Key: fmt.Sprint(session, "/state"), Value: small}, {Key: fmt.Sprint(session, "/stream"), Value: small}}
+		if i%4 == 0 {
+			changes[1] = Change{Key: fmt.Sprint("upload/", i), Value: large}
+			changes = append(changes, Change{Key: fmt.Sprint("upload/", i-4*perSecond), Delete: true})
+		}
+		wg.Add(1)
+		sent := time.Now()
+		shards[session%Shards].Commit(changes, func(err error) {
+			if waits[i] = time.Since(sent); err != nil {
+				b.Error(err)
+			}
+			wg.Done()
+		})
+	}
+	wg.Wait()
+	b.ReportMetric((cpuTime()-cpu).Seconds()/time.Since(began).Seconds(), "cores")
+	slices.Sort(waits)
+	for unit, permille := range map[string]int{"p50-ms": 500, "p99-ms": 990, "p999-ms": 999} {
+		b.ReportMetric(waits[b.N*permille/1000].Seconds()*1000, unit)
+	}
+	used, _ := nodes[0].Usage()
+	b.ReportMetric(float64(used>>20), "spool-MiB")
+}
+
+func cpuTime() time.Duration {
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// BenchmarkTakeover times, from a node's fault, the first commit on every shard.
+func BenchmarkTakeover(b *testing.B) {
+	for victim, role := range []string{"leader", "follower"} {
+		for _, fault := range []string{"killed", "paused"} {
+			b.Run(role+"-"+fault, func(b *testing.B) {
+				r := startRig(b, 3)
+				var worst time.Duration
+				for b.Loop() {
+					b.StopTimer()
+					r.leaderFirst()
+					p := r.nodes[victim]
+					stop, back := p.kill, p.start
+					if fault == "paused" {
+						stop, back = p.pause, p.resume
+					}
+					b.StartTimer()
+					began := time.Now()
+					stop()
+					r.served(slices.Delete(slices.Clone(r.nodes), victim, victim+1)...)
+					worst = max(worst, time.Since(began))
+					b.StopTimer()
+					back()
+					eventually(b, "its return", func() bool {
+						a, b, c := r.report(r.nodes[0]).Shards, r.report(r.nodes[1]).Shards, r.report(r.nodes[2]).Shards
+						return a+b+c == Shards && min(a, b, c) > 2
+					})
+					r.served(r.nodes...)
+					b.StartTimer()
+				}
+				b.ReportMetric(worst.Seconds(), "worst-s")
+			})
+		}
+	}
+}
