@@ -50,9 +50,10 @@ type tenure struct {
 }
 
 type commit struct {
-	ops  []*pb.RequestOp
-	size int
-	done func(error)
+	ops   []*pb.RequestOp
+	size  int
+	done  func(error)
+	asked time.Time
 }
 
 func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
@@ -104,6 +105,7 @@ func (t *tenure) enqueue(sh *Shard, c commit) error {
 	if t.ended || sh != nil && sh.ctx.Err() != nil {
 		return ErrLost
 	}
+	c.asked = time.Now()
 	t.queue = append(t.queue, c)
 	signal(t.wake)
 	return nil
@@ -126,6 +128,7 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 	reporter.Go(func() {
 		for group := range saved {
 			for _, c := range group {
+				t.store.commitWait.Observe(time.Since(c.asked).Seconds())
 				c.done(nil)
 			}
 		}

@@ -83,11 +83,9 @@ func (s *Store) report(context.Context, none) (report, error) {
 		r.Commit, r.Members = disk.Commit, disk.Members // it is still replaying its log
 	}
 	r.Used, r.Cap = s.Usage()
-	routes := s.routes.Load()
-	for i := range Shards {
-		if routes.owned(i) != nil {
-			r.Shards++
-		}
+	r.Shards = s.routes.Load().count()
+	if r.Waiting == "" && s.etcd.Lead() == 0 {
+		r.Waiting = "a majority of the nodes to run and reach each other"
 	}
 	return r, nil
 }

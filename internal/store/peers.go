@@ -39,7 +39,7 @@ type peers struct {
 
 func newPeers(cfg Config) (*peers, error) {
 	if cfg.Key == [32]byte{} {
-		return nil, errors.New("the cluster has no key: make one with `wick keygen`, and give it to every node")
+		return nil, errors.New("the cluster has no key: make one with `wick keygen --service`, and give it to every node")
 	}
 	key := ed25519.NewKeyFromSeed(cfg.derive("links"))
 	public := key.Public().(ed25519.PublicKey)

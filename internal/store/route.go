@@ -42,6 +42,15 @@ func (r *routes) owned(shard int) *Shard {
 	return r.local[shard]
 }
 
+func (r *routes) count() (n int) {
+	for shard := range Shards {
+		if r.owned(shard) != nil {
+			n++
+		}
+	}
+	return n
+}
+
 // Send passes a packet of under 64 KiB to the Handler of the shard's owner, at
 // most once. It neither waits for the network nor keeps the packet.
 func (s *Store) Send(shard int, packet []byte) {

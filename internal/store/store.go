@@ -35,6 +35,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
@@ -124,6 +125,7 @@ type Store struct {
 	outboxes map[string]*outbox
 
 	used, diskFree atomic.Int64
+	commitWait     prometheus.Histogram
 }
 
 func newStore(cfg Config) (*Store, error) {
@@ -132,7 +134,7 @@ func newStore(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}}
+	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}, commitWait: newCommitWait()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.routes.Store(new(routes))
 	return s, nil
