@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/node"
+	"example.org/wick/internal/store"
 )
 
 const (
@@ -92,7 +93,22 @@ func (c Config) check() error {
 
 // Create makes this node's empty spool. Run it once on each node of a new cluster, before the
 // first start, and never again: a node that has lost its disk gets its data back from the others.
-func Create(cfg Config) error { return errors.ErrUnsupported }
+func Create(cfg Config) error {
+	spool, err := cfg.Store()
+	if err != nil {
+		return err
+	}
+	return store.Create(spool)
+}
+
+// Store returns the settings of the node's spool, for Wick's own commands. It reads the key.
+func (c Config) Store() (store.Config, error) {
+	s, err := loadSecret(c.Key)
+	return store.Config{
+		Dir: c.Dir, Key: s.derive("store"), Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
+		Dial: c.Hooks.Dial, Listen: c.Hooks.Listen,
+	}, err
+}
 
 // A secret is what a service's key file holds. Its keys are derived from it, one for each purpose.
 type secret [32]byte
