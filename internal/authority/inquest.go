@@ -28,6 +28,9 @@ const (
 	// flight through a node, up to maxInFlight.
 	suspectAt   = 3
 	maxInFlight = 32
+	// controlShare is the probes through controls alone, for each through a
+	// suspect. Where most nodes are silent, little else shows that controls work.
+	controlShare = 0.2
 
 	// A run of losses convicts if a poor but tolerable node, which passes this
 	// share of what an average one does, would have it once in e^certainty runs.
@@ -42,13 +45,19 @@ const (
 	minSlots      = 6
 	newcomerSlots = 12
 
+	// A node that has passed no probe for an outage may have been silent, and is
+	// no control for that time. It is too short to hold minSlots.
+	outage = (minSlots - 1) * slot
+
 	// A probe that comes back within lateness of its time still counts.
 	lateness = 6 * time.Second
+	// weighAfter its time, a probe's fate goes into what a verdict expects.
+	weighAfter = time.Second
 	// maxLosses is the longest run remembered. It convicts even at 90% loss.
 	maxLosses = 256
 	// Controls are chosen from the nodes that have passed a probe within provenFor
 	// of the last in their tier to do so.
-	provenFor = 3 * time.Second
+	provenFor = time.Second
 	// minPasses is the fewest probes that can end a probation.
 	minPasses = 3
 )
@@ -83,10 +92,12 @@ type inquest struct {
 type record struct {
 	directory.Node
 	ref    sphinx.Ref
+	key    *sphinx.PublicKey
 	status directory.Status
 
 	passed   time.Time // when it last took in a probe that came back
-	losses   []*probe  // that reached it later than that, if they did
+	resumed  time.Time // the first such time after its last outage
+	losses   []*probe  // that should have reached it after passed
 	inFlight int
 	budget   float64 // of a gateway
 
@@ -105,6 +116,7 @@ type probe struct {
 	reaches [tiers]time.Time // not counting links; the gateway's is on the way back
 	due     time.Time
 	sample  bool // of the loss
+	weighed bool
 	state   probeState
 }
 
@@ -142,12 +154,16 @@ func (q *inquest) see(v *directory.View) {
 	q.view, q.working, q.eligible = v, [tiers][]*record{}, [tiers][]*record{}
 	for _, r := range q.records {
 		e := v.Entry(r.ID)
-		ref, ok := v.Ref(r.ID)
-		if r.ref, r.status = ref, e.Status; !ok || e.Node != r.Node {
-			r.status = directory.Absent
-		}
 		if old == nil || old.Entry(r.ID).Generation != e.Generation {
-			r.newcomer = true
+			r.newcomer, r.key = true, nil
+		}
+		// While the authorities are split over a node, its key may lack a
+		// majority. The last one serves for the probes that will settle the matter.
+		if ref, ok := v.Ref(r.ID); ok {
+			r.ref, r.key = ref, v.PublicKey(ref)
+		}
+		if r.status = e.Status; r.key == nil || e.Node != r.Node {
+			r.status = directory.Absent
 		}
 		switch r.status {
 		case directory.Working:
@@ -174,6 +190,9 @@ func (q *inquest) back(now time.Time, p *probe) {
 	for i, r := range p.nodes {
 		at := p.reaches[i]
 		if at.After(r.passed) {
+			if at.Sub(r.passed) > outage {
+				r.resumed = at
+			}
 			r.passed = at
 			r.losses = slices.DeleteFunc(r.losses, func(l *probe) bool { return !l.reaches[i].After(at) })
 		}
@@ -195,11 +214,26 @@ func (p *probe) land(state probeState) {
 	p.state = state
 }
 
-// controlled reports whether every node on p's path, but the one at tier except,
-// has passed a probe since p should have left it.
-func (p *probe) controlled(except int) bool {
+// outlived reports whether the node at a tier of p's path has passed a probe
+// since p should have left it.
+func (p *probe) outlived(tier int) bool {
+	return !p.nodes[tier].passed.Before(p.reaches[min(tier+1, tiers-1)])
+}
+
+// blames reports whether all but one tier of p's path is known to have worked.
+func (p *probe) blames(tier int) bool {
 	for i, r := range p.nodes {
-		if i != except && r.passed.Before(p.reaches[min(i+1, tiers-1)]) {
+		if i != tier && (!p.outlived(i) || p.reaches[i].Before(r.resumed)) {
+			return false
+		}
+	}
+	return true
+}
+
+// fair reports whether p's fate says something of the loss on working paths.
+func (p *probe) fair() bool {
+	for i := range p.nodes {
+		if !p.outlived(i) {
 			return false
 		}
 	}
@@ -214,7 +248,7 @@ func (q *inquest) silent(r *record) bool {
 	}
 	slots := make(map[time.Time]bool)
 	for _, p := range r.losses {
-		if p.controlled(r.Tier) {
+		if p.blames(r.Tier) {
 			needed--
 			slots[p.reaches[r.Tier].Truncate(slot)] = true
 		}
@@ -240,7 +274,9 @@ func (q *inquest) step(now time.Time) []*probe {
 
 	widest := max(len(q.working[0]), len(q.working[1]), len(q.working[2]))
 	for q.survey += max(surveyRate*float64(widest), minSurvey) * elapsed; q.survey >= 1; q.survey-- {
-		q.launch(now, q.eligible, nil)
+		if p := q.launch(now, q.eligible, nil); p != nil {
+			p.sample = !slices.ContainsFunc(p.nodes[:], func(r *record) bool { return r.status != directory.Working || r.newcomer })
+		}
 	}
 	controls := q.controls(now)
 	for _, i := range q.rand.Perm(len(q.records)) {
@@ -249,6 +285,9 @@ func (q *inquest) step(now time.Time) []*probe {
 		suspect := r.status == directory.Working && run >= suspectAt && r.inFlight < min(1<<min(run-1, 30), maxInFlight)
 		if suspect || r.status == directory.Probation && q.rand.Float64() < probationRate*elapsed {
 			q.launch(now, controls, r)
+			if suspect && q.rand.Float64() < controlShare {
+				q.launch(now, controls, nil)
+			}
 		}
 	}
 	return slices.Clone(q.flight[sent:])
@@ -264,10 +303,15 @@ func (q *inquest) expire(now time.Time, p *probe) bool {
 			}
 		}
 	}
+	if !p.weighed && now.Sub(p.due) > weighAfter {
+		if p.weighed = true; p.fair() {
+			q.loss.note(p.state == returned)
+		}
+	}
 	if now.Sub(p.due) < lateness {
 		return false
 	}
-	if p.sample && p.controlled(-1) {
+	if p.sample && p.fair() {
 		q.loss.add(now, p.state == returned)
 	}
 	return true
@@ -278,7 +322,7 @@ func (q *inquest) expire(now time.Time, p *probe) bool {
 func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
 	for tier, all := range q.eligible {
 		latest := slices.MaxFunc(all, func(a, b *record) int { return a.passed.Compare(b.passed) }).passed
-		if now.Sub(latest) > provenFor+directory.Layers*q.hold {
+		if now.Sub(latest) > outage+directory.Layers*q.hold {
 			proven[tier] = all
 			continue
 		}
@@ -292,25 +336,24 @@ func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
 }
 
 // launch adds a probe through target, if there is one, and nodes drawn from the
-// other tiers of from.
-func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) {
-	p := &probe{sample: target == nil}
+// other tiers of from. It returns nil if that would be one too many.
+func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) *probe {
+	p := new(probe)
 	for tier, nodes := range from {
 		r := nodes[q.rand.IntN(len(nodes))]
 		if target != nil && target.Tier == tier {
 			r = target
 		}
 		p.nodes[tier], p.reaches[tier] = r, now
-		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: q.view.PublicKey(r.ref)}
+		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: r.key}
 		if tier < directory.Layers {
 			p.path[tier].Hold = min(time.Duration(q.rand.ExpFloat64()*float64(q.hold)), sphinx.MaxHold)
 			now = now.Add(p.path[tier].Hold)
 		}
-		p.sample = p.sample && r.status == directory.Working && !r.newcomer
 	}
 	gateway := p.nodes[directory.GatewayTier]
 	if q.budget < 1 || gateway.budget < 1 {
-		return
+		return nil
 	}
 	q.budget, gateway.budget = q.budget-1, gateway.budget-1
 	for _, r := range p.nodes {
@@ -318,4 +361,5 @@ func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) {
 	}
 	p.due = now.Add(q.transit*3/2 + 50*time.Millisecond)
 	q.flight = append(q.flight, p)
+	return p
 }

@@ -55,6 +55,7 @@ type judge struct {
 
 	started   time.Time // when the first node was heard
 	heard     time.Time // when any node last was
+	crowded   time.Time // when most nodes last were not
 	calmUntil time.Time
 	voting    bool
 }
@@ -202,8 +203,11 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 	if now.Sub(j.heard) > deafAfter || !j.caughtUp(now) {
 		return nil
 	}
-	var patience time.Duration
 	if j.crowdQuiet() {
+		j.crowded = j.heard
+	}
+	var patience time.Duration
+	if j.heard.Sub(j.crowded) < deafAfter { // they do not all wake at once
 		patience = crowdPatience
 	}
 	entries := make([]directory.Entry, len(j.subjects))

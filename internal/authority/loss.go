@@ -38,21 +38,32 @@ func (m *lossMeter) adopt(loss float64) {
 	}
 }
 
-func (m *lossMeter) add(now time.Time, survived bool) {
-	var x float64
+func share(survived bool) float64 {
 	if survived {
-		x = 1
+		return 1
 	}
+	return 0
+}
+
+// note takes the fate of any probe. Those sent after suspects make recent err
+// on the low side, which is the side of mercy.
+func (m *lossMeter) note(survived bool) {
+	m.recent = max(m.recent+(share(survived)-m.recent)/recentSamples, 1-maxLoss)
+}
+
+// add takes the fate of a probe whose path was drawn as a source would draw it.
+func (m *lossMeter) add(now time.Time, survived bool) {
 	m.samples = min(m.samples+1, lossSamples)
-	m.mean += (x - m.mean) / m.samples
-	m.recent = max(m.recent+(x-m.recent)/recentSamples, 1-maxLoss)
+	m.mean += (share(survived) - m.mean) / m.samples
 	if m.samples < recentSamples || now.Sub(m.changed) < lossGap {
 		return
 	}
 	// A probe crosses its gateway twice, and so five nodes to a packet's four.
 	loss := min(1-math.Pow(m.mean, 4.0/5), maxLoss)
-	// The margin is at least two standard errors past the edge of the step.
-	if math.Abs(loss-m.published) > lossStep/2+1/math.Sqrt(m.samples) {
+	// To pass the edge of a step is not enough. Too low a figure costs waiting,
+	// too high a one only packets, so it goes up more readily than down.
+	noise := 0.5 / math.Sqrt(m.samples) // the standard error, at most
+	if loss > m.published+lossStep/2+2*noise || loss < m.published-lossStep/2-4*noise {
 		m.published, m.changed = math.Round(loss/lossStep)*lossStep, now
 	}
 }
