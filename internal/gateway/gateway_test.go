@@ -1,0 +1,192 @@
+package gateway_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/sphinx"
+)
+
+type rig struct {
+	*testing.T
+	gateway *testnet.Node
+	view    *directory.View
+}
+
+func newRig(t *testing.T) rig {
+	t.Parallel()
+	net := testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1})
+	return rig{t, net.Tiers[directory.GatewayTier][0], net.Await(t, func(*directory.View) bool { return true })}
+}
+
+func (r rig) dial() *link.Conn {
+	c, err := link.Endpoint{}.Dial(r.Context(), r.gateway.Address, r.gateway.Identity)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { c.Close() })
+	c.SetReadDeadline(time.Now().Add(time.Minute))
+	return c
+}
+
+// greet returns once the gateway has taken the hello.
+func (r rig) greet(hello mix.Hello) *link.Conn {
+	c := r.dial()
+	c.Send(mix.FrameHello, hello.Bytes())
+	r.next(c, mix.FrameDirectory)
+	return c
+}
+
+// next returns the next frame, which must be of the given kind, or an update.
+func (r rig) next(c *link.Conn, want link.Kind) []byte {
+	r.Helper()
+	for {
+		kind, body, err := c.Receive()
+		if err == nil && kind == want {
+			return body
+		}
+		if err != nil || kind != mix.FrameDirectory {
+			r.Fatalf("got a frame of kind %d, %v; want kind %d", kind, err, want)
+		}
+	}
+}
+
+// post sends a reply through the network to a mailbox.
+func (r rig) post(c *link.Conn, to sphinx.Mailbox) sphinx.Label {
+	path, err := mix.DrawPath(r.view, 0, r.view.Nodes(directory.GatewayTier)[0])
+	if err != nil {
+		r.Fatal(err)
+	}
+	var seed sphinx.Seed
+	rand.Read(seed[:])
+	label := sphinx.Label([]byte(rand.Text()))
+	block, _ := sphinx.NewBlock(path, &seed, to, label)
+	p, _ := block.Reply(nil)
+	mix.QueuePacket(c, block.FirstHop(), p)
+	c.Flush()
+	return label
+}
+
+func (r rig) collects(c *link.Conn, label sphinx.Label) {
+	r.Helper()
+	if got := sphinx.Label(r.next(c, mix.FrameReply)); got != label {
+		r.Fatal("collected another reply than the one expected")
+	}
+}
+
+func (r rig) hungUp(c *link.Conn) {
+	for _, _, err := c.Receive(); ; _, _, err = c.Receive() {
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			r.Fatal("the gateway did not hang up")
+		} else if err != nil {
+			return
+		}
+	}
+}
+
+func (r rig) dropped(why node.Drop) int64 { return r.gateway.Counters.Dropped[why].Load() }
+
+func TestOnlyTheOwnerCollects(t *testing.T) {
+	r := newRig(t)
+	owner := mix.Hello{Secret: [32]byte{1}}
+	// The thief knows the mailbox's name, and tries it as the secret.
+	var thief mix.Hello
+	name := owner.Mailbox()
+	copy(thief.Secret[:], name[:])
+	thiefs := r.greet(thief)
+
+	early := r.post(thiefs, owner.Mailbox())
+	r.collects(thiefs, r.post(thiefs, thief.Mailbox()))
+	owners := r.greet(owner)
+	r.collects(owners, early)
+
+	again := r.greet(owner)
+	r.hungUp(owners)
+	r.collects(again, r.post(thiefs, owner.Mailbox()))
+	r.collects(thiefs, r.post(thiefs, thief.Mailbox()))
+}
+
+func TestUncollectedRepliesExpire(t *testing.T) {
+	r := newRig(t)
+	r.post(r.greet(mix.Hello{}), sphinx.Mailbox{1})
+	testnet.Eventually(t, "the reply to expire", func() bool { return r.dropped(node.DropMailbox) == 1 })
+}
+
+func TestRateLimit(t *testing.T) {
+	r := newRig(t)
+	honest, flooder := mix.Hello{Secret: [32]byte{1}}, r.greet(mix.Hello{})
+	honests := r.greet(honest)
+	began := time.Now()
+	first, sent := r.view.Nodes(0)[0], int64(0)
+	for r.dropped(node.DropRate) <= 2000 {
+		for range 100 {
+			if mix.QueuePacket(flooder, first, new(sphinx.Packet)) == nil {
+				sent++
+			}
+		}
+		flooder.Flush()
+		r.collects(honests, r.post(honests, honest.Mailbox()))
+	}
+	r.hungUp(flooder)
+	// Besides the flood, the gateway has seen loops and two packets for each post.
+	seconds := time.Since(began).Seconds()
+	if got, most := r.gateway.Counters.Received.Load(), 200+int64(100*seconds)+sent/50+int64(60*(seconds+2)); got > most {
+		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
+	}
+}
+
+func TestMisbehavingSources(t *testing.T) {
+	r := newRig(t)
+	rude, oversized := r.dial(), r.greet(mix.Hello{})
+	rude.Send(mix.FramePacket, make([]byte, mix.PacketFrameSize))
+	r.hungUp(rude)
+	oversized.Send(mix.FramePacket, make([]byte, mix.PacketFrameSize+1))
+	r.hungUp(oversized)
+
+	// A source may send only to the first layer, and so not to the gateway itself.
+	c := r.greet(mix.Hello{})
+	for tier := 1; tier <= directory.GatewayTier; tier++ {
+		mix.QueuePacket(c, r.view.Nodes(tier)[0], new(sphinx.Packet))
+	}
+	c.Send(mix.FramePacket, []byte("short"))
+	c.Send(mix.FramePing)
+	r.next(c, mix.FramePing)
+	if malformed, route := r.dropped(node.DropMalformed), r.dropped(node.DropRoute); malformed != 3 || route < 3 {
+		t.Errorf("counted %d malformed and %d misrouted, want 3 of each", malformed, route)
+	}
+}
+
+func TestPaddedWayDown(t *testing.T) {
+	r := newRig(t)
+	hello := mix.Hello{Padded: true}
+	began := time.Now()
+	c := r.greet(hello)
+	size := len(r.next(c, mix.FramePadding))
+	for range 4 {
+		r.post(c, hello.Mailbox())
+	}
+	// Replies take the padding's slots, and none of their own.
+	for frames, replies := 1, 0; replies < 4; {
+		kind, body, err := c.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if kind == mix.FrameDirectory {
+			continue
+		}
+		if kind == mix.FrameReply {
+			replies++
+		}
+		if frames++; len(body) != size || float64(frames) > 4*time.Since(began).Seconds()+0.5 {
+			t.Fatalf("frame %d has %d bytes, and came after %v", frames, len(body), time.Since(began))
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package mix
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+	"example.org/wick/sphinx"
+)
+
+func TestTagSetForgetsNothing(t *testing.T) {
+	const n = 300_000
+	tags := newTagSet()
+	tag := func(i int) (tag sphinx.Tag) { binary.BigEndian.PutUint64(tag[:], uint64(i)); return tag }
+	for i := range n {
+		tags.add(tag(i))
+	}
+	if tags.len < n-2 { // 0.01 mistakes are expected
+		t.Errorf("only %d of %d fresh tags were taken as fresh", tags.len, n)
+	}
+	for i := range n {
+		if tags.add(tag(i)) {
+			t.Fatalf("tag %d passed twice", i)
+		}
+	}
+}
+
+func packetFor(t testing.TB, key directory.MixKey, hold time.Duration) *node.Packet {
+	hop := sphinx.Hop{Ref: sphinx.Ref{Node: 1, Key: key.ID}, Key: key.Private.Public(), Hold: hold}
+	data, err := sphinx.NewCover(sphinx.Path{hop, hop, hop, hop})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &node.Packet{To: hop.Ref, Data: *data}
+}
+
+func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
+	passed := false
+	u := unwrapper{counters: new(node.Counters), next: func(*node.Packet, *sphinx.Result) { passed = true }}
+	const pass node.Drop = -1
+	expect := func(what string, p *node.Packet, want node.Drop) {
+		t.Helper()
+		passed, *u.counters = false, node.Counters{}
+		u.add(p)
+		u.flush()
+		if passed != (want == pass) || !passed && u.counters.Dropped[want].Load() != 1 {
+			t.Errorf("%s: passed %v, or was dropped for the wrong reason", what, passed)
+		}
+	}
+	key := func(id sphinx.KeyID) directory.MixKey { return directory.MixKey{ID: id, Private: sphinx.GenerateKey()} }
+	old, next := key(1), key(2)
+	p := packetFor(t, old, 0)
+
+	u.setKeys([]directory.MixKey{old})
+	expect("a fresh packet", p, pass)
+	expect("its replay", p, node.DropReplay)
+
+	u.setKeys([]directory.MixKey{old, next})
+	expect("its replay in the overlap", p, node.DropReplay)
+	expect("the old key in the overlap", packetFor(t, old, 0), pass)
+
+	u.tagRoom = 0
+	expect("a fresh packet with no room for its tag", packetFor(t, next, 0), node.DropOverload)
+	expect("a replay with no room", p, node.DropOverload)
+
+	u.setKeys([]directory.MixKey{next})
+	expect("its replay after the overlap", p, node.DropKey)
+	expect("the new key, once there is room", packetFor(t, next, 0), pass)
+
+	u.setKeys([]directory.MixKey{key(old.ID)})
+	expect("its replay to another key of the same name", p, node.DropTampered)
+}
+
+func TestHoldQueueIsBounded(t *testing.T) {
+	m := Mixer{node: &node.Node{Counters: new(node.Counters)}}
+	for range maxHeld + 3 {
+		m.Hold(new(node.Packet))
+	}
+	if dropped := m.node.Counters.Dropped[node.DropOverload].Load(); len(m.held) != maxHeld || dropped != 3 {
+		t.Errorf("holds %d, and counts %d drops", len(m.held), dropped)
+	}
+}
+
+// The loop runs on a made-up clock here, with ticks that come a little late.
+func TestTicksDoNotBiasHolds(t *testing.T) {
+	const mean, tick, count = 450 * time.Millisecond, 25 * time.Millisecond, 50_000
+	poller, err := link.NewPoller()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer poller.Close()
+	random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(0, 0)
+	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}, tick: tick, poller: poller, view: new(directory.View), now: start}
+
+	var sent, left int
+	var total, worst time.Duration
+	next := start
+	m.role.Tick = func(now time.Time) {
+		for ; sent < count && next.Before(now); sent++ {
+			hold := time.Duration(random.ExpFloat64() * float64(mean))
+			// Arrived is borrowed to remember when the packet really ought to leave.
+			m.Hold(&node.Packet{Final: true, Arrived: next.Add(hold), Due: m.arrived.Add(hold)})
+			next = next.Add(time.Duration(random.ExpFloat64() * float64(4*time.Millisecond)))
+		}
+	}
+	m.role.Deliver = func(p *node.Packet) {
+		late := m.now.Sub(p.Arrived)
+		left, total, worst = left+1, total+late, max(worst, late.Abs())
+	}
+	for left < count {
+		m.step(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
+	}
+	if bias := total / count; bias.Abs() > mean/500 || worst > tick+time.Millisecond {
+		t.Errorf("holds are off by %v on average, and %v at worst", bias, worst)
+	}
+}
+
+func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
+	const mean, width, draws = 450 * time.Millisecond, 5, 40_000
+	var entries []directory.Entry
+	for i := range 4 * width {
+		n := directory.Node{ID: sphinx.NodeID(i), Tier: i / width, Identity: link.Key{byte(i)}}
+		entries = append(entries, directory.Entry{Node: n, Status: directory.Working})
+	}
+	v := directory.NewView(&directory.Network{Hold: mean, KeyLifetime: time.Hour}, time.Now(), 0, entries, sphinx.GenerateKey().Public())
+	var picked [4 * width]float64
+	var sum, long float64
+	for range draws {
+		path, err := DrawPath(v, 2, v.Nodes(1)[0]) // a loop from the middle layer
+		if err != nil || path[1].Hold != 0 {
+			t.Fatalf("got %v, and a hold of %v at the gateway", err, path[1].Hold)
+		}
+		for _, hop := range path[:3] {
+			picked[hop.Ref.Node]++
+		}
+		if sum += path[0].Hold.Seconds(); path[0].Hold > 2*mean {
+			long++
+		}
+	}
+	near := func(what string, got, want float64) { // over seven standard deviations
+		if math.Abs(got-want) > 0.1*want {
+			t.Errorf("%s is %.3f, want %.3f", what, got, want)
+		}
+	}
+	near("the mean hold", sum/draws, mean.Seconds())
+	near("the share of holds over two means", long/draws, math.Exp(-2))
+	for id, n := range picked {
+		if id/width != 1 {
+			near("a node's share of paths", n/draws, 1.0/width)
+		}
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(Hello{Padded: true}.Bytes())
+	f.Add(make([]byte, PacketFrameSize))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if h, ok := ParseHello(body); ok && !bytes.Equal(h.Bytes(), body) {
+			t.Errorf("%x is a second spelling of %+v", body, h)
+		}
+		if p := new(node.Packet); ParsePacket(p, body) && !bytes.Equal(p.Data[:], body[refSize:]) {
+			t.Error("the packet changed")
+		}
+	})
+}

@@ -1,0 +1,240 @@
+package relay_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/sphinx"
+)
+
+// A rig sends to the first relay of the first layer in an intake node's name,
+// and collects replies at the first gateway.
+type rig struct {
+	*testing.T
+	net   *testnet.Net
+	relay *testnet.Node
+	line  *port.Line
+	feed  *link.Conn
+}
+
+func newRig(t *testing.T, options testnet.Options) *rig {
+	t.Parallel()
+	options.Intakes, options.Gateways = 1, 1
+	r := &rig{T: t, net: testnet.Start(t, options)}
+	r.relay = r.net.Tiers[0][0]
+	var err error
+	if r.line, err = port.Dial(t.Context(), nil, r.net.Network.Gateways[0]); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { r.line.Close() })
+	timeout := time.AfterFunc(time.Minute, func() { r.line.Close() })
+	t.Cleanup(func() { timeout.Stop() })
+	r.feed = r.dial(r.net.Tiers[directory.IntakeTier][0])
+	return r
+}
+
+func (r *rig) dial(as *testnet.Node) *link.Conn {
+	var endpoint link.Endpoint
+	if as != nil {
+		endpoint.Identity, _ = node.LoadIdentity(as.Config.Identity)
+	}
+	c, err := endpoint.Dial(r.Context(), r.relay.Address, r.relay.Identity)
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { c.Close() })
+	return c
+}
+
+// path goes through the first node of each tier, with no holds.
+func (r *rig) path(v *directory.View) (path sphinx.Path) {
+	for tier := range path {
+		path[tier] = hop(v, r.net.Tiers[tier][0])
+	}
+	return path
+}
+
+func hop(v *directory.View, nd *testnet.Node) sphinx.Hop {
+	ref, _ := v.Ref(nd.ID)
+	return sphinx.Hop{Ref: ref, Key: v.PublicKey(ref)}
+}
+
+func (r *rig) view() *directory.View {
+	return r.net.Await(r, func(*directory.View) bool { return true })
+}
+
+type reply struct {
+	to    sphinx.Ref
+	data  sphinx.Packet
+	label sphinx.Label
+}
+
+func (r *rig) reply(path sphinx.Path) reply {
+	var seed sphinx.Seed
+	rand.Read(seed[:])
+	label := sphinx.Label([]byte(rand.Text()))
+	block, err := sphinx.NewBlock(path, &seed, r.line.Mailbox(), label)
+	if err != nil {
+		r.Fatal(err)
+	}
+	data, _ := block.Reply(nil)
+	return reply{path[0].Ref, *data, label}
+}
+
+func (r *rig) send(p reply) {
+	mix.QueuePacket(r.feed, p.to, &p.data)
+	r.feed.Flush()
+}
+
+// passes sends p, which must be the next packet to come through.
+func (r *rig) passes(p reply) {
+	r.Helper()
+	r.send(p)
+	if label, _, err := r.line.Receive(); err != nil || label != p.label {
+		r.Fatalf("another packet came through than the one expected, or %v", err)
+	}
+}
+
+// drops waits for the relay to count a drop after do.
+func (r *rig) drops(what string, why node.Drop, do func()) {
+	r.Helper()
+	count := &r.relay.Counters.Dropped[why]
+	before := count.Load()
+	do()
+	testnet.Eventually(r, what+" to be counted as "+why.String(), func() bool { return count.Load() > before })
+}
+
+func TestHostileInput(t *testing.T) {
+	r := newRig(t, testnet.Options{})
+	v := r.view()
+	for _, c := range []struct {
+		what   string
+		why    node.Drop
+		path   func(*sphinx.Path)
+		packet func(*reply)
+	}{
+		{"a changed header", node.DropTampered, nil, func(p *reply) { p.data[50] ^= 1 }},
+		{"a point of low order", node.DropTampered, nil, func(p *reply) { clear(p.data[:sphinx.KeySize]) }},
+		{"another generation's key", node.DropKey, nil, func(p *reply) { p.to.Key ^= 0x8000 }},
+		{"another node's packet", node.DropRoute, nil, func(p *reply) { p.to.Node++ }},
+		{"an absurd hold", node.DropHold, func(p *sphinx.Path) { p[0].Hold = sphinx.MaxHold }, nil},
+		{"an unknown next hop", node.DropRoute, func(p *sphinx.Path) { p[1].Ref.Node = 60000 }, nil},
+		{"a next hop's ended generation", node.DropRoute, func(p *sphinx.Path) { p[1].Ref.Key ^= 0x8000 }, nil},
+		{"a skipped layer", node.DropRoute, func(p *sphinx.Path) { p[1] = p[2] }, nil},
+		{"a next hop that is the relay itself", node.DropRoute, func(p *sphinx.Path) { p[1] = p[0] }, nil},
+	} {
+		path := r.path(v)
+		if c.path != nil {
+			c.path(&path)
+		}
+		p := r.reply(path)
+		if c.packet != nil {
+			c.packet(&p)
+		}
+		r.drops(c.what, c.why, func() { r.send(p) })
+	}
+	r.drops("a truncated packet", node.DropMalformed, func() { r.feed.Send(mix.FramePacket, make([]byte, 100)) })
+	r.drops("an unknown frame", node.DropMalformed, func() { r.feed.Send(99, make([]byte, mix.PacketFrameSize)) })
+	r.passes(r.reply(r.path(v)))
+
+	r.drops("an oversized packet", node.DropMalformed, func() { r.feed.Send(mix.FramePacket, make([]byte, 1<<20)) })
+	r.feed = r.dial(r.net.Tiers[directory.IntakeTier][0])
+	r.passes(r.reply(r.path(v)))
+}
+
+func TestOnlyTheTierBeforeIsAdmitted(t *testing.T) {
+	r := newRig(t, testnet.Options{})
+	for _, as := range []*testnet.Node{nil, r.net.Authorities[0], r.net.Tiers[0][1], r.net.Tiers[1][0], r.net.Tiers[2][0]} {
+		c := r.dial(as)
+		c.SetReadDeadline(time.Now().Add(10 * time.Second))
+		if _, _, err := c.Receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the relay kept a link from %+v", as)
+		}
+	}
+}
+
+func TestReplayAcrossRestart(t *testing.T) {
+	r := newRig(t, testnet.Options{})
+	p := r.reply(r.path(r.view()))
+	r.passes(p)
+	r.drops("a replay", node.DropReplay, func() { r.send(p) })
+
+	r.relay.Stop()
+	r.net.Await(t, func(v *directory.View) bool { return !v.Listed(r.relay.ID) })
+	r.relay.Start()
+	v := r.net.Await(t, func(v *directory.View) bool { return v.Listed(r.relay.ID) })
+	r.feed = r.dial(r.net.Tiers[directory.IntakeTier][0])
+	p.to = r.path(v)[0].Ref
+	r.drops("a replay under the new key's name", node.DropTampered, func() { r.send(p) })
+	r.passes(r.reply(r.path(v)))
+}
+
+func TestKeysRotateWithAnOverlap(t *testing.T) {
+	const lifetime = 4 * time.Second
+	r := newRig(t, testnet.Options{Relays: 1, KeyLifetime: lifetime})
+	old := r.net.Await(t, func(v *directory.View) bool { return time.Until(v.Expiry()) > lifetime+lifetime/2 })
+	inOverlap, tooLate := r.reply(r.path(old)), r.reply(r.path(old))
+
+	r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry()) })
+	r.passes(inOverlap)
+
+	v := r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry().Add(lifetime)) })
+	r.passes(r.reply(r.path(v)))
+	r.drops("an expired block", node.DropKey, func() { r.send(tooLate) })
+}
+
+func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
+	// The second relay of the middle layer stops reading, but stays in the view.
+	var frozen atomic.Pointer[testnet.Node]
+	r := newRig(t, testnet.Options{Hooks: func(nd *testnet.Node) node.Hooks {
+		return node.Hooks{
+			In: func(next node.Sink) node.Sink {
+				return func(p *node.Packet) {
+					if frozen.Load() == nd {
+						<-t.Context().Done()
+					}
+					next(p)
+				}
+			},
+			// Each packet for it counts a hundred times, to fill the kernel's buffers.
+			Out: func(next node.Sink) node.Sink {
+				return func(p *node.Packet) {
+					next(p)
+					for i := 0; i < 100 && frozen.Load() != nil && p.To.Node == frozen.Load().ID; i++ {
+						next(p)
+					}
+				}
+			},
+		}
+	}})
+	v := r.view()
+	frozen.Store(r.net.Tiers[1][1])
+	stuck := r.path(v)
+	stuck[1] = hop(v, frozen.Load())
+	for dropped := &r.relay.Counters.Dropped[node.DropNeighbour]; dropped.Load() < 1000; {
+		r.send(r.reply(stuck))
+		r.passes(r.reply(r.path(v)))
+	}
+	if n := r.relay.Counters.Dropped[node.DropOverload].Load(); n != 0 {
+		t.Errorf("%d drops for a neighbour's sake were counted as overload", n)
+	}
+}
+
+func TestLoopsComeHome(t *testing.T) {
+	// With one relay in a layer and no other traffic, a relay that has received
+	// more than the others have started has had loops of its own back.
+	r := newRig(t, testnet.Options{Relays: 1})
+	testnet.Eventually(t, "a loop to come home", func() bool {
+		return r.relay.Counters.Received.Load() > r.net.Tiers[1][0].Counters.Loops.Load()+r.net.Tiers[2][0].Counters.Loops.Load()
+	})
+}
