@@ -86,7 +86,7 @@ const (
 	Unfinished = format.Unfinished // there is no receipt yet
 	Verified   = format.Verified   // all of it is safe, and has its hash
 	Damaged    = format.Damaged    // it was cut short, or has another hash
-	Declined   = format.Declined   // the conversation holds all the documents that one can
+	Declined   = format.Declined   // the newsroom takes no more documents in this conversation
 )
 
 // CheckText returns an error unless text can be sent as one message.

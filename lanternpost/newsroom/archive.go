@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -66,12 +68,10 @@ func (f Folder) Delete(_ context.Context, document string) error {
 
 // BucketConfig says where an S3-compatible bucket is.
 type BucketConfig struct {
-	Endpoint  string // host, or host:port
-	Name      string
+	URL       string // https://host/bucket
 	Region    string // may be empty
 	AccessKey string
 	SecretKey string
-	PlainHTTP bool // for a store on a private network
 }
 
 // A Bucket is an archive in an S3-compatible store, for a cluster.
@@ -83,15 +83,19 @@ type Bucket struct {
 // NewBucket returns the archive in a bucket, without contacting it: a store
 // that is down must delay uploads, not keep the newsroom from starting.
 func NewBucket(cfg BucketConfig) (*Bucket, error) {
-	client, err := minio.New(cfg.Endpoint, &minio.Options{
+	u, err := url.Parse(cfg.URL)
+	if err != nil || u.Scheme != "https" && u.Scheme != "http" || s3utils.CheckValidBucketName(strings.Trim(u.Path, "/")) != nil {
+		return nil, errors.New("a bucket's url looks like https://s3.example.org/name: correct it")
+	}
+	client, err := minio.New(u.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(cfg.AccessKey, cfg.SecretKey, ""),
-		Secure: !cfg.PlainHTTP,
+		Secure: u.Scheme == "https",
 		Region: cfg.Region,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("the bucket's endpoint should be a host or host:port: %w", err)
+		return nil, err
 	}
-	return &Bucket{client, cfg.Name}, nil
+	return &Bucket{client, strings.Trim(u.Path, "/")}, nil
 }
 
 // Put implements Archive.

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// maxName bounds an id, a label or an editor's name, and maxLabels their number, to keep the head small.
-	maxName   = 64
+	// MaxName is the most bytes in an id, a label or an editor's name.
+	MaxName = 64
+	// maxLabels keeps the head small.
 	maxLabels = 12
 	// maxRemembered bounds the table of conversations' sessions. It is only a cache, so when full it is emptied.
 	maxRemembered = 1 << 18
@@ -28,7 +29,7 @@ const (
 
 var (
 	// ErrLongName and ErrManyLabels refuse what would not fit a conversation's head.
-	ErrLongName   = fmt.Errorf("an id, a label or a name holds up to %d bytes: shorten it", maxName)
+	ErrLongName   = fmt.Errorf("an id, a label or a name holds up to %d bytes: shorten it", MaxName)
 	ErrManyLabels = fmt.Errorf("a conversation takes up to %d labels: remove one first", maxLabels)
 
 	errMoved  = errors.New("the conversation is passing to a new session: try again")
@@ -66,6 +67,7 @@ type request struct {
 	Records map[string][]byte `json:",omitempty"`
 	Head    *head             `json:",omitempty"` // the predecessor's
 	From    wick.SessionID    `json:",omitzero"`
+	Before  time.Time         `json:",omitzero"`
 	Prefix  string            `json:",omitempty"`
 }
 
@@ -199,6 +201,9 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opChange:
 		err = s.change(*req.Change)
 	case opDelete:
+		if !req.Before.IsZero() && !s.Active.Before(req.Before) {
+			return nil
+		}
 		s.Stage, s.dirty = deleting, true
 		s.abort(reasonDeleted)
 	default:

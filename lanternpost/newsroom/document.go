@@ -126,7 +126,7 @@ func (s *step) takeOffer(st wick.StreamStatus) error {
 	if err := s.tx.Release(st.ID, n); err != nil {
 		return err
 	}
-	if s.Stored+max(o.Size, minStored) > maxStored {
+	if s.Spam || s.Stored+max(o.Size, minStored) > maxStored {
 		return s.receipt(st.ID, lanternpost.Declined)
 	}
 	s.Stored += max(o.Size, minStored)

@@ -85,7 +85,8 @@ type Summary struct {
 	Last     lanternpost.Kind `json:",omitempty"`
 	Labels   []string         `json:",omitempty"`
 	Assignee string           `json:",omitempty"`
-	Spam     bool             `json:",omitempty"`
+	// Spam also declines the source's further documents.
+	Spam bool `json:",omitempty"`
 	// Returns counts the times that the source has come back by codename.
 	Returns int `json:",omitempty"`
 	// Over says that its session has ended or failed. Messages then wait for a return.
@@ -156,7 +157,7 @@ func (n *Newsroom) Send(ctx context.Context, id lanternpost.ID, m Message) (lant
 	if err := lanternpost.CheckText(m.Text); err != nil {
 		return lanternpost.Entry{}, err
 	}
-	if len(m.ID) > maxName || len(m.Author) > maxName {
+	if len(m.ID) > MaxName || len(m.Author) > MaxName {
 		return lanternpost.Entry{}, ErrLongName
 	}
 	if m.ID == "" {
@@ -181,7 +182,7 @@ type Change struct {
 
 // Change edits how a conversation is filed.
 func (n *Newsroom) Change(ctx context.Context, id lanternpost.ID, c Change) error {
-	if len(c.Label) > maxName || c.Assignee != nil && len(*c.Assignee) > maxName {
+	if len(c.Label) > MaxName || c.Assignee != nil && len(*c.Assignee) > MaxName {
 		return ErrLongName
 	}
 	_, _, err := n.ask(ctx, id, request{Op: opChange, Change: &c})
@@ -265,7 +266,12 @@ func (n *Newsroom) History(ctx context.Context, id lanternpost.ID) ([]lanternpos
 // Delete removes a conversation with its documents, and fails its session. Once
 // begun, the deletion goes on even if ctx ends or this node dies.
 func (n *Newsroom) Delete(ctx context.Context, id lanternpost.ID) error {
-	_, session, err := n.ask(ctx, id, request{Op: opDelete})
+	return n.Expire(ctx, id, time.Time{})
+}
+
+// Expire is Delete, unless either side has added to the conversation since a time.
+func (n *Newsroom) Expire(ctx context.Context, id lanternpost.ID, idleSince time.Time) error {
+	_, session, err := n.ask(ctx, id, request{Op: opDelete, Before: idleSince})
 	if err != nil {
 		return err
 	}
@@ -283,9 +289,11 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 		if r.Value != nil && json.Unmarshal(r.Value, &h) == nil && h.Over && h.unsettled() {
 			n.start(job{session: r.Session}, func(ctx context.Context) error { return n.settle(ctx, r.Session) })
 		}
-		if h.Stage == live || h.Stage == sealed {
+		switch h.Stage {
+		case joining:
+		case live, sealed:
 			fn(r.Session, &h.Summary)
-		} else {
+		default:
 			fn(r.Session, nil)
 		}
 	})

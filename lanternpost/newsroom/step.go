@@ -15,9 +15,9 @@ import (
 // previewSize is about a line of an inbox.
 const previewSize = 120
 
-// What a source is told when its session is failed.
+// Why a session was failed, as editors are told.
 const (
-	reasonMalformed = "the newsroom could not take what was sent"
+	reasonMalformed = "the source broke the protocol or its limits"
 	reasonReplaced  = "the codename was used somewhere else"
 	reasonDeleted   = "the newsroom deleted the conversation"
 	reasonTaken     = "the codename already has a conversation"

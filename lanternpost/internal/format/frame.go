@@ -82,7 +82,7 @@ const (
 	Unfinished Verdict = iota
 	Verified           // all of it is safe, and has the hash that was offered
 	Damaged            // it was cut short, or has another hash
-	Declined           // the conversation is at its limit
+	Declined           // the newsroom takes no more in this conversation
 )
 
 func (v Verdict) String() string {

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// maxKeepDays is a century, well short of what overflows a time.Duration.
+const maxKeepDays = 36500
+
+// config is the desk's file. docs/desk.md explains each key.
+type config struct {
+	Intake         string `toml:"intake"`
+	Listen         string `toml:"listen"`
+	Host           string `toml:"host"`
+	Certificate    string `toml:"certificate"`
+	CertificateKey string `toml:"certificate_key"`
+	KeepDays       int    `toml:"keep_days"`
+	Documents      string `toml:"documents"`
+	Bucket         *struct {
+		URL         string `toml:"url"`
+		Region      string `toml:"region"`
+		Credentials string `toml:"credentials"`
+	} `toml:"bucket"`
+
+	node intake.Config
+	key  desk.Key
+}
+
+func loadConfig(path string) (c config, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return c, fmt.Errorf("%w: docs/deploy.md shows how to write it", err)
+	}
+	if err := c.parse(text); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	paths := []*string{&c.Intake, &c.Certificate, &c.CertificateKey, &c.Documents}
+	if c.Bucket != nil {
+		paths = append(paths, &c.Bucket.Credentials)
+	}
+	for _, p := range paths {
+		if *p != "" && !filepath.IsAbs(*p) {
+			*p = filepath.Join(filepath.Dir(path), *p)
+		}
+	}
+	if c.node, err = intake.LoadConfig(c.Intake); err != nil {
+		return c, err
+	}
+	if c.Documents != "" && len(c.node.Peers) > 0 {
+		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], or neither", path)
+	}
+	if _, err := intake.KeyAddress(c.node.Key); err != nil {
+		return c, err
+	}
+	// Whoever holds the service's secret can read the spool anyway, so it may sign invitations too.
+	secret, err := os.ReadFile(c.node.Key)
+	c.key = sha256.Sum256(append([]byte("lanternpost desk 1 "), bytes.TrimSpace(secret)...))
+	return c, err
+}
+
+func (c *config) parse(text []byte) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q: remove it, or check its spelling", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, bad)
+	}
+	if err != nil {
+		return err
+	}
+	host, _, err := net.SplitHostPort(c.Listen)
+	switch {
+	case c.Intake == "":
+		return errors.New("set intake to the path of this node's intake file")
+	case err != nil:
+		return errors.New(`set listen to the host and port for editors, such as "10.0.0.5:8443"`)
+	case (c.Certificate == "") != (c.CertificateKey == ""):
+		return errors.New("set both certificate and certificate_key")
+	case c.Certificate == "" && !net.ParseIP(host).IsLoopback():
+		return errors.New("set certificate and certificate_key: only a desk that listens on 127.0.0.1 may go without TLS")
+	case c.KeepDays < 0 || c.KeepDays > maxKeepDays:
+		return errors.New("set keep_days to a number of days, or leave it out to keep conversations for ever")
+	case c.Documents != "" && c.Bucket != nil:
+		return errors.New("documents go to one place: remove either documents or [bucket]")
+	}
+	return nil
+}
+
+// host is the name that editors reach this node by.
+func (c config) host() string {
+	host, _, _ := net.SplitHostPort(c.Listen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _ = os.Hostname()
+	}
+	return cmp.Or(c.Host, host)
+}
+
+func (c config) url() string {
+	_, port, _ := net.SplitHostPort(c.Listen)
+	if c.Certificate == "" {
+		return "http://" + net.JoinHostPort(c.host(), port)
+	}
+	return "https://" + net.JoinHostPort(c.host(), port)
+}
+
+func (c config) archive() (newsroom.Archive, error) {
+	if c.Documents != "" {
+		return newsroom.Folder(c.Documents), os.MkdirAll(c.Documents, 0o700)
+	}
+	if c.Bucket == nil {
+		return nil, nil
+	}
+	text, err := os.ReadFile(c.Bucket.Credentials)
+	keys := strings.Fields(string(text))
+	if err != nil || len(keys) != 2 {
+		return nil, errors.Join(errors.New("set the bucket's credentials to a file of two lines: the access key, then the secret key"), err)
+	}
+	return newsroom.NewBucket(newsroom.BucketConfig{URL: c.Bucket.URL, Region: c.Bucket.Region, AccessKey: keys[0], SecretKey: keys[1]})
+}

@@ -1,0 +1,144 @@
+// Lanternpost-desk is a newsroom's end of the tip line: a Wick intake node, with
+// the editors' web application and HTTP API. docs/deploy.md sets one up.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/desk"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+var cli struct {
+	Run         runCmd         `cmd:"" help:"Run an intake node and its desk."`
+	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
+	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
+	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal kills
+	err := kong.Parse(&cli,
+		kong.Name("lanternpost-desk"),
+		kong.Description("A newsroom's end of the Lanternpost tip line."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	).Run()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "lanternpost-desk:", err)
+		os.Exit(1)
+	}
+}
+
+type configArg struct {
+	Config string `arg:"" help:"The desk's TOML file."`
+}
+
+type runCmd struct{ configArg }
+
+func (c runCmd) Run(ctx context.Context) error {
+	cfg, err := loadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.node.Log}))
+	archive, err := cfg.archive()
+	if err != nil {
+		return err
+	}
+	listener, err := cfg.listen()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: archive, Log: log})
+	if err != nil {
+		return err
+	}
+	d := desk.New(room, desk.Config{Key: cfg.key, Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Log: log})
+	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
+
+	g, running := errgroup.WithContext(ctx)
+	server := &http.Server{
+		Handler: d, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
+		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	g.Go(func() error { return server.Serve(listener) })
+	g.Go(func() error { return d.Run(running) })
+	g.Go(room.Node().Wait)
+	<-running.Done()
+	server.Close()
+	closeErr := room.Close()
+	if err := g.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return closeErr
+}
+
+func (c config) listen() (net.Listener, error) {
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%w: stop what is using it, or change listen", err)
+	}
+	if c.Certificate == "" {
+		return listener, nil
+	}
+	// The files are read for each connection, so that a renewal needs no restart.
+	load := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(c.Certificate, c.CertificateKey)
+		return &pair, err
+	}
+	if _, err := load(nil); err != nil {
+		return nil, errors.Join(fmt.Errorf("%w: put your certificate there, or make one with `lanternpost-desk certificate`", err), listener.Close())
+	}
+	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: load, NextProtos: []string{"h2", "http/1.1"}}), nil
+}
+
+type inviteCmd struct {
+	configArg
+	Name  string `arg:"" help:"The name that they will sign in with."`
+	Admin bool   `help:"Let them manage people and read the audit log."`
+}
+
+func (c inviteCmd) Run() error {
+	cfg, err := loadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	path, err := cfg.key.Invite(c.Name, c.Admin, time.Now())
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Give this link to %s. It works once, within a day, on any node.\n", c.Name)
+	fmt.Println(cfg.url() + path)
+	return nil
+}
+
+type addressCmd struct{ configArg }
+
+func (c addressCmd) Run() error {
+	cfg, err := loadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	address, err := intake.KeyAddress(cfg.node.Key)
+	if err == nil {
+		fmt.Println(address)
+	}
+	return err
+}

@@ -1,0 +1,233 @@
+package desk
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// apiWait is the longest that a request with ?wait is held. It leaves time within patience to answer.
+const apiWait = 10 * time.Second
+
+type conversationJSON struct {
+	ID        lanternpost.ID `json:"id"`
+	Nickname  string         `json:"nickname"`
+	Opened    time.Time      `json:"opened"`
+	Active    time.Time      `json:"active"`
+	Length    int            `json:"length"`
+	Unread    int            `json:"unread"`
+	Documents int            `json:"documents"`
+	Preview   string         `json:"preview"`
+	Labels    []string       `json:"labels"`
+	Assignee  string         `json:"assignee"`
+	Spam      bool           `json:"spam"`
+	Returns   int            `json:"returns"`
+}
+
+func conversationOf(s newsroom.Summary) conversationJSON {
+	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread, s.Count[lanternpost.Upload],
+		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, s.Spam, s.Returns}
+}
+
+type entryJSON struct {
+	Position int           `json:"position"`
+	Kind     string        `json:"kind"`
+	Time     time.Time     `json:"time"`
+	ID       string        `json:"id,omitempty"`
+	Author   string        `json:"author,omitempty"`
+	Text     string        `json:"text,omitempty"`
+	Delivery string        `json:"delivery,omitempty"`
+	Document *documentJSON `json:"document,omitempty"`
+}
+
+type documentJSON struct {
+	Name    string           `json:"name"`
+	Size    int64            `json:"size"`
+	Saved   int64            `json:"saved"`
+	SHA256  lanternpost.Hash `json:"sha256"`
+	Verdict string           `json:"verdict"`
+}
+
+func entryOf(e lanternpost.Entry) entryJSON {
+	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), ID: e.ID, Author: e.Author, Text: clean(string(e.Text))}
+	if e.Kind == lanternpost.FromEditor {
+		j.Delivery = delivery(e.Delivery).Name
+	}
+	if doc := e.Document; doc != nil {
+		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String()}
+	}
+	return j
+}
+
+func (v *visit) json(status int, body any) error {
+	v.w.Header().Set("Content-Type", "application/json")
+	v.w.WriteHeader(status)
+	json.NewEncoder(v.w).Encode(body) // it fails only if the client has gone
+	return nil
+}
+
+func (v *visit) done() error {
+	v.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (v *visit) decode(body any) error {
+	dec := json.NewDecoder(v.r.Body)
+	dec.DisallowUnknownFields()
+	if err := dec.Decode(body); err != nil {
+		return badInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
+	}
+	return nil
+}
+
+func (d *Desk) apiLogin(v *visit) error {
+	var body struct{ Name, Passphrase, Code string }
+	if err := v.decode(&body); err != nil {
+		return err
+	}
+	a, err := d.authenticate(v, body.Name, body.Passphrase, body.Code)
+	if err != nil {
+		return err
+	}
+	token, expires, err := d.signIn(v, a)
+	if err != nil {
+		return err
+	}
+	return v.json(http.StatusOK, map[string]any{"token": token, "expires": expires.UTC()})
+}
+
+func (d *Desk) apiLogout(v *visit) error {
+	if err := d.signOut(v); err != nil {
+		return err
+	}
+	return v.done()
+}
+
+func (d *Desk) apiList(v *visit) error {
+	q, err := parseQuery(v.r.URL.Query())
+	if err != nil {
+		return err
+	}
+	rows, next, err := d.find(v.ctx, v.editor.Name, q, pageSize)
+	if err != nil {
+		return err
+	}
+	list := make([]conversationJSON, len(rows))
+	for i, r := range rows {
+		list[i] = conversationOf(r.Summary)
+	}
+	return v.json(http.StatusOK, map[string]any{"conversations": list, "next": next})
+}
+
+func (d *Desk) apiConversation(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	form, from := v.r.URL.Query(), 0
+	if form.Has("from") {
+		if from, err = strconv.Atoi(form.Get("from")); err != nil || from < 0 {
+			return badInput("Set from to an entry's position: 0 or more.")
+		}
+	}
+	if err := d.recordReading(v, id); err != nil {
+		return err
+	}
+	changed := d.index.changed(id)
+	t, err := d.thread(v, id, from)
+	if err == nil && len(t.Items) == 0 && form.Has("wait") {
+		d.await(v, changed, apiWait)
+		t, err = d.thread(v, id, from)
+	}
+	if err != nil {
+		return err
+	}
+	entries := make([]entryJSON, len(t.Items))
+	for i, e := range t.Items {
+		entries[i] = entryOf(e)
+	}
+	return v.json(http.StatusOK, struct {
+		conversationJSON
+		Source  string      `json:"source"`
+		Entries []entryJSON `json:"entries"`
+	}{conversationOf(t.Summary), t.Source(), entries})
+}
+
+func (d *Desk) apiSend(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	var body struct {
+		ID, Text string
+		Note     bool
+	}
+	if err := v.decode(&body); err != nil {
+		return err
+	}
+	if body.ID == "" {
+		return badInput("Give the message an id of your own, so that a retry is delivered once.")
+	}
+	e, err := d.send(v, id, newsroom.Message{ID: body.ID, Text: []byte(body.Text), Note: body.Note})
+	if err != nil {
+		return err
+	}
+	if string(e.Text) != body.Text {
+		return problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
+	}
+	return v.json(http.StatusOK, map[string]int{"position": e.Position})
+}
+
+func (d *Desk) apiChange(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	var body struct {
+		Read, Spam               *bool
+		Assignee, Label, Unlabel *string
+	}
+	if err := v.decode(&body); err != nil {
+		return err
+	}
+	for name, on := range map[string]*bool{"read": body.Read, "spam": body.Spam} {
+		if on != nil && !*on {
+			name = "un" + name
+		}
+		if on != nil && err == nil {
+			err = d.act(v, name, "", id)
+		}
+	}
+	for name, argument := range map[string]*string{"assign": body.Assignee, "label": body.Label, "unlabel": body.Unlabel} {
+		if argument != nil && err == nil {
+			err = d.act(v, name, *argument, id)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return v.done()
+}
+
+func (d *Desk) apiDelete(v *visit) error {
+	id, err := v.conversation()
+	if err == nil {
+		err = d.act(v, "delete", "", id)
+	}
+	if err != nil {
+		return err
+	}
+	return v.done()
+}
+
+func (d *Desk) apiAudit(v *visit) error {
+	events, next, err := d.events(v.ctx, v.r.URL.Query().Get("after"))
+	if err != nil {
+		return err
+	}
+	return v.json(http.StatusOK, map[string]any{"events": events, "next": next})
+}

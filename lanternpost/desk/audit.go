@@ -1,0 +1,105 @@
+package desk
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+)
+
+const (
+	// auditLifetime bounds the audit log, which shares the spool with the conversations.
+	auditLifetime = 366 * 24 * time.Hour
+	auditPageSize = 100
+	readingLasts  = 10 * time.Minute
+)
+
+// An event is one line of the audit log. It never holds what anyone wrote.
+type event struct {
+	Time          time.Time        `json:"time"`
+	Editor        string           `json:"editor,omitempty"`
+	From          string           `json:"from,omitempty"` // the editor's address
+	Action        string           `json:"action"`
+	Detail        string           `json:"detail,omitempty"`
+	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+}
+
+func (v *visit) from() string {
+	host, _, _ := net.SplitHostPort(v.r.RemoteAddr)
+	return host
+}
+
+// record notes what the visit's editor is about to do.
+func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
+	return d.audit(v.ctx, event{Editor: v.editor.Name, From: v.from(), Action: action, Detail: detail, Conversations: ids})
+}
+
+// recordReading is record for reading a conversation. A live page reads every
+// second, so a node notes one editor's reading of it only once in a while.
+func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
+	key, now := reading{v.editor.Name, id}, d.now()
+	if last, ok := d.readings.Load(key); ok && now.Sub(last.(time.Time)) < readingLasts {
+		return nil
+	}
+	if _, err := d.room.Look(v.ctx, id); err != nil {
+		return err
+	}
+	err := d.record(v, "read", "", id)
+	if err == nil {
+		d.readings.Store(key, now)
+	}
+	return err
+}
+
+type reading struct {
+	editor string
+	id     lanternpost.ID
+}
+
+func (d *Desk) audit(ctx context.Context, e event) error {
+	e.Time = d.now().UTC()
+	// The keys count down, so that the newest sorts first.
+	key := fmt.Sprintf("audit/%016x%s", math.MaxInt64-e.Time.UnixNano(), rand.Text()[:8])
+	return d.store(ctx, intake.Entry{Key: key}, e)
+}
+
+// events returns a page of the log, newest first, and the cursor of the next page if there is one.
+func (d *Desk) events(ctx context.Context, after string) (page []event, next string, err error) {
+	page = []event{}
+	for entry, err := range d.node.Entries(ctx, "audit/") {
+		if err != nil {
+			return nil, "", err
+		}
+		if len(page) == auditPageSize {
+			return page, next, nil
+		}
+		if next = entry.Key[len("audit/"):]; next > after {
+			var e event
+			if err := json.Unmarshal(entry.Value, &e); err != nil {
+				return nil, "", err
+			}
+			page = append(page, e)
+		}
+	}
+	return page, "", nil
+}
+
+func (d *Desk) expireAudit(ctx context.Context) error {
+	d.readings.Clear()
+	oldest := fmt.Sprintf("audit/%016x", math.MaxInt64-d.now().Add(-auditLifetime).UnixNano())
+	for entry, err := range d.node.Entries(ctx, "audit/") {
+		if err == nil && entry.Key > oldest {
+			err = d.forget(ctx, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

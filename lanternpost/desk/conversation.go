@@ -1,0 +1,212 @@
+package desk
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"mime"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+const (
+	// threadSize is the most entries on one page.
+	threadSize = 100
+	// liveWait is the longest that a live request waits for a change. A message's
+	// passing states, such as waiting for reply blocks, are in no record, so they are polled.
+	liveWait = time.Second
+)
+
+func (v *visit) conversation() (id lanternpost.ID, err error) {
+	if id.UnmarshalText([]byte(v.r.PathValue("id"))) != nil {
+		err = errNoPage
+	}
+	return id, err
+}
+
+// A thread is a stretch of a conversation.
+type thread struct {
+	*newsroom.View
+	From  int
+	Items []lanternpost.Entry
+}
+
+// thread reads a page of entries from a position, or the last page if that is negative.
+func (d *Desk) thread(v *visit, id lanternpost.ID, from int) (t thread, err error) {
+	if t.View, err = d.room.Look(v.ctx, id); err != nil {
+		return t, err
+	}
+	if t.From = from; from < 0 {
+		t.From = max(t.Entries-threadSize, 0)
+	}
+	for e, err := range d.room.Entries(v.ctx, t.View, t.From) {
+		if err != nil {
+			return t, err
+		}
+		if t.Items = append(t.Items, e); len(t.Items) == threadSize {
+			break
+		}
+	}
+	return t, nil
+}
+
+// Source says where the source stands: "connected", "away", "ended" or "failed".
+func (t thread) Source() string {
+	switch {
+	case t.Status.State == wick.Failed:
+		return "failed"
+	case t.Status.State == wick.Ended || t.Status.State == wick.Ending:
+		return "ended"
+	case t.Status.Away:
+		return "away"
+	}
+	return "connected"
+}
+
+// Earlier and Later are where the neighbouring pages start.
+func (t thread) Earlier() int { return max(t.From-threadSize, 0) }
+func (t thread) Later() int   { return t.From + len(t.Items) }
+
+func (d *Desk) await(v *visit, changed <-chan struct{}, limit time.Duration) {
+	select {
+	case <-changed:
+	case <-time.After(limit):
+	case <-v.ctx.Done():
+	}
+}
+
+type conversationPage struct {
+	thread
+	Editors   []account
+	Labels    []labelCount
+	Expires   time.Time
+	MessageID string
+}
+
+func (d *Desk) conversationPage(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	if err := d.recordReading(v, id); err != nil {
+		return err
+	}
+	if v.live() {
+		d.await(v, d.index.changed(id), liveWait)
+	}
+	from, err := strconv.Atoi(v.r.Form.Get("from"))
+	if err != nil {
+		from = -1
+	}
+	p := conversationPage{MessageID: rand.Text()}
+	if p.thread, err = d.thread(v, id, from); err != nil {
+		return err
+	}
+	if !v.live() {
+		p.Labels = d.index.tally("").Labels
+	}
+	if p.Editors, err = d.accounts(v.ctx); err != nil {
+		return err
+	}
+	if d.cfg.Keep > 0 {
+		p.Expires = p.Active.Add(d.cfg.Keep)
+	}
+	if p.Unread > 0 && p.Later() > 0 {
+		if err := d.room.Change(v.ctx, id, newsroom.Change{Read: new(p.Later())}); err != nil {
+			return err
+		}
+	}
+	return d.render(v, "conversation", page{Title: nickname(id), Data: p})
+}
+
+func (d *Desk) send(v *visit, id lanternpost.ID, m newsroom.Message) (lanternpost.Entry, error) {
+	if err := lanternpost.CheckText(m.Text); err != nil {
+		return lanternpost.Entry{}, err
+	}
+	action := "wrote to the source"
+	if m.Note {
+		action = "added a note"
+	}
+	if err := d.record(v, action, "", id); err != nil {
+		return lanternpost.Entry{}, err
+	}
+	m.Author = v.editor.Name
+	return d.room.Send(v.ctx, id, m)
+}
+
+func (d *Desk) sendForm(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	form := v.r.PostForm
+	m := newsroom.Message{Text: []byte(strings.TrimSpace(strings.ReplaceAll(form.Get("text"), "\r\n", "\n"))), Note: form.Get("as") == "note"}
+	// A retry repeats the form's id. One that was edited first is another message, and must not be dropped.
+	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", form.Get("id"), m.Note, m.Text)))
+	if _, err := d.send(v, id, m); err != nil {
+		return err
+	}
+	if v.live() {
+		return v.done()
+	}
+	return v.redirect("/c/" + id.String() + "#compose")
+}
+
+func (d *Desk) fileForm(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	name := v.r.PostForm.Get("do")
+	if name == "delete" {
+		return errNoPage // only by way of the page that asks
+	}
+	if err := d.act(v, name, v.r.PostForm.Get("argument"), id); err != nil {
+		return err
+	}
+	if name == "unread" || name == "spam" {
+		return v.redirect("/?did=" + name + "&n=1")
+	}
+	return v.redirect("/c/" + id.String())
+}
+
+func (d *Desk) download(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	position, err := strconv.Atoi(v.r.PathValue("position"))
+	if err != nil {
+		return errNoPage
+	}
+	if err := d.record(v, "downloaded a document", "entry "+strconv.Itoa(position), id); err != nil {
+		return err
+	}
+	doc, content, err := d.room.Document(v.r.Context(), id, position) // 500 MB takes longer than patience
+	if err != nil {
+		return err
+	}
+	first := make([]byte, min(doc.Size, 1))
+	if _, err := io.ReadFull(content, first); err != nil {
+		return err // while it can still be put into words
+	}
+	h := v.w.Header()
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(doc.Name)}))
+	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	h.Set("Content-Length", strconv.FormatInt(doc.Size, 10))
+	h.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(doc.Hash[:])+":")
+	v.w.Write(first)
+	// A damaged document stops short of its length, which every client reports as a failed download.
+	if _, err := io.Copy(v.w, content); err != nil {
+		d.cfg.Log.Warn("a download stopped short", "err", err)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package desk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"html/template"
+	"io/fs"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/look"
+)
+
+type page struct {
+	Title   string
+	Editor  *account
+	Problem problem
+	Data    any
+}
+
+// Trouble is the problem's text, if there is one.
+func (p page) Trouble() string { return p.Problem.text }
+
+var templates = func() map[string]*template.Template {
+	layout := template.Must(template.New("layout.html").Funcs(template.FuncMap{
+		"clean": func(b []byte) string { return clean(string(b)) }, "preview": preview, "fileName": fileName,
+		"nickname": nickname, "size": look.Size, "count": count, "number": number, "ago": ago, "delivery": delivery,
+		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
+		"when":  func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04 UTC") },
+	}).ParseFS(files, "pages/layout.html"))
+	all := make(map[string]*template.Template)
+	names, _ := fs.Glob(files, "pages/*.html") // the pattern is valid
+	for _, name := range names {
+		all[strings.TrimSuffix(path.Base(name), ".html")] = template.Must(template.Must(layout.Clone()).ParseFS(files, name))
+	}
+	return all
+}()
+
+func (d *Desk) render(v *visit, name string, p page) error {
+	p.Editor = v.editor
+	var b bytes.Buffer
+	if err := templates[name].Execute(&b, p); err != nil {
+		return err
+	}
+	v.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	v.w.WriteHeader(cmp.Or(p.Problem.status, http.StatusOK))
+	v.w.Write(b.Bytes())
+	return nil
+}
+
+// clean makes a stranger's text safe to look at. Invalid bytes, control
+// characters and the overrides that make text read backwards all show as �.
+func clean(text string) string {
+	return strings.Map(func(r rune) rune {
+		switch {
+		case r == '\r':
+			return -1
+		case r == '\n' || r == '\t':
+		case unicode.IsControl(r) || r >= '\u202a' && r <= '\u202e' || r >= '\u2066' && r <= '\u2069':
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text)
+}
+
+// preview is clean for one line, whose last character may have been cut in two.
+func preview(b []byte) string {
+	return strings.Join(strings.Fields(clean(strings.ToValidUTF8(string(b), ""))), " ")
+}
+
+// fileName makes a source's name for a document safe to show and to save under.
+func fileName(name string) string {
+	name = strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) || strings.ContainsRune(" .-()+,", r) {
+			return r
+		}
+		return '_'
+	}, name)
+	return cmp.Or(strings.Trim(name, ". -"), "document")
+}
+
+func span(d time.Duration) string { return look.Span(max(d, time.Second)) }
+
+func ago(t time.Time) string {
+	if time.Since(t) < time.Minute {
+		return "just now"
+	}
+	return span(time.Since(t)) + " ago"
+}
+
+// number writes n with commas.
+func number(n int) string {
+	s := strconv.Itoa(n)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}
+
+func count(n int, thing string) string {
+	if n != 1 {
+		thing += "s"
+	}
+	return number(n) + " " + thing
+}
+
+// A state is a message's delivery: as the API names it, as the page says it, and in which colour.
+type state struct{ Name, Words, Class string }
+
+func delivery(d wick.Delivery) state {
+	switch d {
+	case wick.DeliveryQueued:
+		return state{"queued", "Queued", "wait"}
+	case wick.DeliveryStarved:
+		return state{"waiting", "Waiting for reply blocks", "wait"}
+	case wick.DeliverySent:
+		return state{"sent", "Sent", "wait"}
+	case wick.DeliverySaved:
+		return state{"saved", "Saved by the source", "ok"}
+	case wick.DeliveryAway:
+		return state{"away", "Source away; it will wait", "wait"}
+	}
+	return state{"failed", "Failed; it goes again if the source returns", "bad"}
+}
+
+var (
+	shades = strings.Fields(`Amber Ashen Azure Brass Bronze Cedar Chalk Cobalt Copper Coral Crimson Dusky Ember Flint Frost Golden
+		Hazel Indigo Ivory Jade Lilac Misty Mossy Ochre Olive Pearl Russet Saffron Scarlet Silver Slate Violet`)
+	birds = strings.Fields(`Avocet Bittern Crane Curlew Dove Egret Falcon Finch Gannet Grebe Heron Ibis Jay Kestrel Lapwing Lark
+		Linnet Magpie Merlin Oriole Osprey Owl Petrel Plover Puffin Raven Robin Siskin Starling Swift Tern Wren`)
+)
+
+// nickname is what editors call a source. It comes from the conversation's ID,
+// says nothing of the codename, and is not proof: only the whole ID is.
+func nickname(id lanternpost.ID) string {
+	parts := nicknameParts(id)
+	return strings.Join(parts[:], " ")
+}
+
+func nicknameParts(id lanternpost.ID) [3]string {
+	return [3]string{shades[int(id[2])%len(shades)], birds[int(id[3])%len(birds)], hex.EncodeToString(id[:2])}
+}

@@ -1,0 +1,111 @@
+// The desk works without this file. It keeps a page live by fetching it again,
+// sends without leaving the page, and keeps a draft until it has been saved.
+"use strict";
+const $ = (selector) => document.querySelector(selector);
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+function tell(notice, text) {
+  notice.hidden = !text;
+  if (notice.textContent !== text) notice.textContent = text;
+}
+
+// ask resolves to the response's text, or rejects with words for the editor.
+async function ask(address, options) {
+  const response = await fetch(address, { ...options, headers: { Live: "1" }, signal: AbortSignal.timeout(30000) })
+    .catch(() => { throw new Error("The desk cannot be reached. Nothing that you typed is lost."); });
+  const text = await response.text();
+  if (!response.ok) throw new Error(text);
+  return text;
+}
+
+function localTimes(root) {
+  for (const time of root.querySelectorAll("time")) {
+    const date = new Date(time.dateTime), today = date.toDateString() === new Date().toDateString();
+    time.textContent = date.toLocaleString([], { dateStyle: today ? undefined : "medium", timeStyle: "short" });
+  }
+}
+
+// patch makes a node like a fresh one, and touches only what differs, so that a
+// selection or the focus survives, and a screen reader hears only the news.
+function patch(node, fresh) {
+  if (node.isEqualNode(fresh)) return;
+  if (!node.cloneNode().isEqualNode(fresh.cloneNode())) return node.replaceWith(fresh);
+  for (const child of [...node.children]) {
+    if (child.id && !fresh.querySelector("#" + child.id)) child.remove();
+  }
+  const children = [...fresh.childNodes];
+  children.forEach((child, i) => {
+    const old = node.childNodes[i];
+    if (old && old.id === child.id) patch(old, child);
+    else node.insertBefore(child, old ?? null);
+  });
+  while (node.childNodes.length > children.length) node.lastChild.remove();
+}
+
+function tidy(root) {
+  localTimes(root);
+  for (const region of root.querySelectorAll("ol[data-live]")) region.replaceChildren(...region.children);
+}
+
+async function refresh() {
+  const fresh = new DOMParser().parseFromString(await ask(location.href), "text/html");
+  tidy(fresh);
+  // Rows must not move while the editor is choosing among them.
+  const choosing = $(".list :checked, .list:focus-within") || (matchMedia("(hover)").matches && $("#rows a:hover, #rows input:hover"));
+  for (const region of document.querySelectorAll("[data-live]")) {
+    if (!(choosing && region.dataset.live === "still")) patch(region, fresh.getElementById(region.id));
+  }
+  if (!choosing && $("#drawn")) $("#drawn").value = fresh.getElementById("drawn").value;
+}
+
+async function stayLive(every) {
+  for (;;) {
+    await pause(every);
+    if (document.hidden) { await pause(500); continue; } // a hidden tab must not mark anything as read
+    try {
+      await refresh();
+      tell($("#offline"), "");
+    } catch (error) {
+      tell($("#offline"), "This page is not up to date. " + error.message);
+      await pause(2000);
+    }
+  }
+}
+
+function compose(form) {
+  const { text, as, id } = form.elements, key = "draft " + form.action;
+  const keep = () => sessionStorage.setItem(key, JSON.stringify([text.value, as.value, id.value]));
+  const draft = JSON.parse(sessionStorage.getItem(key));
+  if (draft?.[0]) [text.value, as.value, id.value] = draft;
+  form.addEventListener("input", keep);
+  text.addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
+  });
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    if (text.readOnly) return;
+    text.readOnly = true;
+    try {
+      await ask(form.action, { method: "POST", body: new URLSearchParams(new FormData(form)) });
+      [text.value, id.value] = ["", crypto.randomUUID()];
+      keep();
+      tell($("#unsent"), "");
+      $(".scroll").scrollTop = 0;
+      refresh().catch(() => {}); // stayLive reports it
+    } catch (error) {
+      tell($("#unsent"), error.message);
+    }
+    text.readOnly = false;
+    text.focus();
+  });
+}
+
+tidy(document);
+if ($("[data-every]")) stayLive(Number($("[data-every]").dataset.every));
+if ($("#compose")) compose($("#compose"));
+if ($("#page")) {
+  $("#page").hidden = false;
+  $("#page").addEventListener("change", ({ target }) => {
+    for (const box of document.querySelectorAll("#rows input")) box.checked = target.checked;
+  });
+}
