@@ -1,0 +1,277 @@
+// Package source is the program that a source runs, apart from its two faces:
+// package page for a browser, and package terminal.
+//
+// A [Client] owns one folder. It takes the source from a codename to an open
+// conversation, and says in plain words how that is doing. It promises that
+// nothing in the folder can be read without the codename, not even which
+// newsroom it is for, and that nothing written is given up because a session
+// failed: the old conversation is kept until a new session has brought it back.
+package source
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+)
+
+// Test for these with [errors.Is].
+var (
+	ErrCodename = errors.New("this is not the codename of the conversation on this computer: check the words and their order")
+	ErrLocked   = errors.New("the conversation is locked: open it with your codename")
+	ErrOccupied = errors.New("this computer already holds a conversation: open it with its codename, or erase it first")
+)
+
+// A Client is safe for concurrent use. Its methods that take a context may
+// wait for the network for as long as that allows.
+type Client struct {
+	dir     string
+	network *wick.Network
+
+	turn sync.Mutex // held while the conversation is being opened, replaced or erased
+
+	mu     sync.Mutex
+	open   *opened // nil when locked
+	speeds map[int]speedometer
+}
+
+// opened is what the codename has unlocked. It is replaced, never changed.
+type opened struct {
+	settings     settings
+	key          settingsKey
+	secret       lanternpost.Secret
+	conversation *lanternpost.Conversation
+}
+
+// New returns a locked client for the folder dir, which need not exist.
+func New(dir string, network *wick.Network) *Client {
+	return &Client{dir: dir, network: network}
+}
+
+// Stored reports whether the folder holds a conversation.
+func (c *Client) Stored() bool {
+	_, err := os.Stat(filepath.Join(c.dir, settingsFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Unlocked reports whether a conversation is open.
+func (c *Client) Unlocked() bool { return c.current() != nil }
+
+func (c *Client) current() *opened {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open
+}
+
+// replace makes o the open conversation, and lets go of the one before.
+func (c *Client) replace(o *opened) {
+	c.mu.Lock()
+	old := c.open
+	c.open, c.speeds = o, map[int]speedometer{}
+	c.mu.Unlock()
+	if old != nil {
+		old.conversation.Close()
+	}
+}
+
+// An Entrance is what it takes to reach a conversation that this computer does not hold.
+type Entrance struct {
+	Address  wick.Address
+	Codename lanternpost.Codename
+	Constant bool // pacing
+	// Return brings back the codename's conversation, and ends its session on
+	// any other computer. Otherwise the codename is new, and begins one.
+	Return bool
+}
+
+// Enter opens a conversation in an empty folder. If it fails, it leaves nothing behind.
+func (c *Client) Enter(ctx context.Context, e Entrance) error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	if c.Stored() {
+		return ErrOccupied
+	}
+	return c.connect(ctx, opened{
+		settings: settings{Address: e.Address, Constant: e.Constant},
+		key:      newSettingsKey(e.Codename),
+		secret:   e.Codename.Secret(e.Address.String()),
+	}, e.Return)
+}
+
+// connect opens a new session in a new subfolder. Saving the settings, which
+// name that subfolder, is the one step that makes it the conversation.
+func (c *Client) connect(ctx context.Context, o opened, returning bool) (err error) {
+	o.settings.Folder = folderPrefix + rand.Text()
+	dir := filepath.Join(c.dir, o.settings.Folder)
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return err
+	}
+	if o.conversation, err = c.dial(ctx, o, returning); err == nil {
+		// Until the newsroom has it, the codename would bring nothing back.
+		if err = o.conversation.WaitReady(ctx); err == nil {
+			err = o.settings.save(c.dir, o.key)
+		}
+		if err != nil {
+			o.conversation.Close()
+		}
+	}
+	if err != nil {
+		lanternpost.Erase(dir)
+		os.Remove(c.dir) // if that leaves it empty
+		return err
+	}
+	c.replace(&o)
+	return sweep(c.dir, o.settings.Folder)
+}
+
+func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
+	cfg := wick.Config{Network: c.network, Dir: filepath.Join(c.dir, o.settings.Folder)}
+	if o.settings.Constant {
+		cfg.Pacing = wick.Constant
+	}
+	return lanternpost.Open(ctx, o.settings.Address, lanternpost.Config{Wick: cfg, Secret: o.secret, Return: returning})
+}
+
+// Unlock opens the conversation in the folder. It needs no network.
+func (c *Client) Unlock(ctx context.Context, codename lanternpost.Codename) (err error) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	var o opened
+	if o.settings, o.key, err = loadSettings(c.dir, codename); err != nil {
+		return err
+	}
+	o.secret = codename.Secret(o.settings.Address.String())
+	if err := c.resume(ctx, o); err != nil {
+		return err
+	}
+	return sweep(c.dir, o.settings.Folder)
+}
+
+func (c *Client) resume(ctx context.Context, o opened) (err error) {
+	c.replace(nil)
+	// If the session has gone from the folder, the newsroom still has the conversation.
+	if o.conversation, err = c.dial(ctx, o, true); err == nil {
+		c.replace(&o)
+	}
+	return err
+}
+
+// Reconnect replaces a session that is over with a new one. Messages that had
+// not been saved are remembered, and [Client.View] offers them again.
+func (c *Client) Reconnect(ctx context.Context) error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	o := c.current()
+	if o == nil {
+		return ErrLocked
+	}
+	if errors.Is(o.conversation.Session().Err(), wick.ErrNotSaved) {
+		return c.resume(ctx, *o) // the session is sound, if the disk now is
+	}
+	history, err := o.conversation.History(ctx)
+	if err != nil {
+		return err
+	}
+	next := *o
+	next.settings.Unsent = missing(o.settings.Unsent, history)
+	for _, e := range history {
+		if e.Kind != lanternpost.FromEditor && e.Delivery != wick.DeliverySaved {
+			next.settings.Unsent = append(next.settings.Unsent, e)
+		}
+	}
+	return c.connect(ctx, next, true)
+}
+
+// missing picks those of an old session's entries that have not turned up
+// since. Some did arrive, and only their acknowledgement was lost.
+func missing(unsent, history []lanternpost.Entry) []lanternpost.Entry {
+	return slices.DeleteFunc(slices.Clone(unsent), func(old lanternpost.Entry) bool {
+		return slices.ContainsFunc(history, func(e lanternpost.Entry) bool {
+			if e.Kind == lanternpost.Upload && old.Kind == e.Kind {
+				return e.Document.Hash == old.Document.Hash
+			}
+			return e.Kind == old.Kind && e.Seq >= old.Seq && string(e.Text) == string(old.Text)
+		})
+	})
+}
+
+// SetConstant turns constant pacing on or off, for now and for later.
+func (c *Client) SetConstant(ctx context.Context, constant bool) error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	o := c.current()
+	if o == nil {
+		return ErrLocked
+	}
+	next := *o
+	next.settings.Constant = constant
+	if err := next.settings.save(c.dir, next.key); err != nil {
+		return err
+	}
+	return c.resume(ctx, next)
+}
+
+// Send puts a message on its way. One id sends one message, however often it is given.
+func (c *Client) Send(ctx context.Context, id, text string) error {
+	o := c.current()
+	if o == nil {
+		return ErrLocked
+	}
+	_, err := o.conversation.Send(ctx, id, []byte(text))
+	return err
+}
+
+// Upload puts a document on its way, exactly as it is, under the given name.
+func (c *Client) Upload(ctx context.Context, d *Document, name string) error {
+	o := c.current()
+	if o == nil {
+		return ErrLocked
+	}
+	_, err := o.conversation.Upload(ctx, d.ID, strings.TrimSpace(name), d.reader())
+	return err
+}
+
+// Lock closes the conversation. What is under way goes on when it is next unlocked.
+func (c *Client) Lock() {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.replace(nil)
+}
+
+// Erase destroys all that the folder holds. It needs no codename. The newsroom
+// keeps its copy, which the codename can still bring back.
+func (c *Client) Erase() error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.replace(nil)
+	if err := errors.Join(sweep(c.dir, ""), eraseSettings(c.dir)); err != nil {
+		return fmt.Errorf("not everything could be erased: delete the folder %s yourself (%w)", c.dir, err)
+	}
+	os.Remove(c.dir) // unless it holds something that is not ours
+	return nil
+}
+
+const folderPrefix = "conversation-"
+
+// sweep erases the conversations in dir other than keep, and any staged documents.
+func sweep(dir, keep string) (err error) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		switch name := e.Name(); {
+		case strings.HasPrefix(name, folderPrefix) && name != keep:
+			err = errors.Join(err, lanternpost.Erase(filepath.Join(dir, name)))
+		case strings.HasPrefix(name, stagedPrefix):
+			os.Remove(filepath.Join(dir, name)) // its key died with its process
+		}
+	}
+	return err
+}

@@ -1,0 +1,125 @@
+package source
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/crypto/chacha20"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/metadata"
+)
+
+// A Document is a file that has been chosen and inspected, and not yet sent.
+type Document struct {
+	ID   string
+	Name string
+	Size int64
+	metadata.Result
+
+	content interface {
+		io.ReaderAt
+		io.Closer
+	}
+}
+
+// OpenDocument inspects the file at path.
+func OpenDocument(path string) (*Document, error) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("cannot find %s: check its name", path)
+	case !info.Mode().IsRegular():
+		return nil, fmt.Errorf("%s is not a file: to send a folder, make a ZIP archive of it", path)
+	case info.Size() > lanternpost.MaxDocument:
+		return nil, lanternpost.ErrTooLarge
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %s: check its permissions", path)
+	}
+	return &Document{rand.Text(), filepath.Base(path), info.Size(), metadata.Inspect(f, info.Size()), f}, nil
+}
+
+const stagedPrefix = "staged-"
+
+// Stage inspects a document that arrives as a stream, as one from a browser
+// does. Its copy is encrypted under a key that is only ever in memory.
+func (c *Client) Stage(name string, r io.Reader) (*Document, error) {
+	f, err := os.CreateTemp(c.dir, stagedPrefix)
+	if err != nil {
+		return nil, err
+	}
+	s := &staged{file: f}
+	rand.Read(s.key[:])
+	_, err = io.Copy(s, io.LimitReader(r, lanternpost.MaxDocument+1))
+	if err == nil && s.size > lanternpost.MaxDocument {
+		err = lanternpost.ErrTooLarge
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return &Document{rand.Text(), name, s.size, metadata.Inspect(s, s.size), s}, nil
+}
+
+func (d *Document) reader() io.Reader { return io.NewSectionReader(d.content, 0, d.Size) }
+
+// Close lets go of the file, and removes any copy.
+func (d *Document) Close() error { return d.content.Close() }
+
+// Warning says what the inspection means for the source.
+func (d *Document) Warning() string {
+	switch {
+	case len(d.Findings) > 0 && d.Checked:
+		return "This file carries hidden details that could point to you or to someone else."
+	case len(d.Findings) > 0:
+		return "This file carries hidden details that could point to you or to someone else. It could not be checked in full, so there may be more."
+	case d.Checked:
+		return "No names or places were found in this file's hidden details."
+	}
+	return "This file could not be checked for hidden names and places. Assume that it has some."
+}
+
+// Caution holds for every document.
+const Caution = "Lanternpost sends a file exactly as it is, and removes nothing. It cannot tell what the words or pictures give away, or find a hidden watermark. If few people have seen this document, having it may be enough to identify you."
+
+// A staged file is written once from start to end, and read anywhere.
+type staged struct {
+	file *os.File
+	key  [chacha20.KeySize]byte
+	size int64
+}
+
+// crypt encrypts or decrypts the bytes that belong at an offset.
+func (s *staged) crypt(dst, src []byte, offset int64) {
+	const blockSize = 64
+	// The key is used for one file, so the nonce can be zero.
+	c, _ := chacha20.NewUnauthenticatedCipher(s.key[:], make([]byte, chacha20.NonceSize))
+	c.SetCounter(uint32(offset / blockSize))
+	skip := make([]byte, offset%blockSize)
+	c.XORKeyStream(skip, skip)
+	c.XORKeyStream(dst, src)
+}
+
+func (s *staged) Write(p []byte) (int, error) {
+	sealed := make([]byte, len(p))
+	s.crypt(sealed, p, s.size)
+	n, err := s.file.Write(sealed)
+	s.size += int64(n)
+	return n, err
+}
+
+func (s *staged) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := s.file.ReadAt(p, offset)
+	if n > 0 {
+		s.crypt(p, p[:n], offset)
+	}
+	return n, err
+}
+
+func (s *staged) Close() error { return errors.Join(s.file.Close(), os.Remove(s.file.Name())) }

@@ -1,0 +1,98 @@
+package source
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// The settings file is a salt, and then the settings sealed with AES-GCM.
+const (
+	settingsFile = "settings"
+	nextSettings = "settings.new"
+)
+
+// settings are what must be known before the conversation can be opened.
+type settings struct {
+	Address  wick.Address
+	Constant bool
+	Folder   string              // the subfolder that holds the conversation
+	Unsent   []lanternpost.Entry // what earlier sessions may have failed to deliver
+}
+
+// A settingsKey cannot come from the conversation's secret, which is salted
+// with the address that the settings hide. It is a second stretch of the codename.
+type settingsKey struct {
+	salt [16]byte
+	aead cipher.AEAD
+}
+
+func newSettingsKey(codename lanternpost.Codename) settingsKey {
+	var salt [16]byte
+	rand.Read(salt[:])
+	return deriveSettingsKey(codename, salt)
+}
+
+func deriveSettingsKey(codename lanternpost.Codename, salt [16]byte) settingsKey {
+	key := codename.Secret("settings " + hex.EncodeToString(salt[:]))
+	block, _ := aes.NewCipher(key[:]) // neither can fail with a key of this size
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return settingsKey{salt, aead}
+}
+
+func loadSettings(dir string, codename lanternpost.Codename) (s settings, key settingsKey, err error) {
+	sealed, err := os.ReadFile(filepath.Join(dir, settingsFile))
+	if err != nil {
+		return s, key, err
+	}
+	if len(sealed) < len(key.salt) {
+		return s, key, fmt.Errorf("the folder %s is damaged: erase it, and bring the conversation back with your codename", dir)
+	}
+	key = deriveSettingsKey(codename, [16]byte(sealed))
+	text, err := key.aead.Open(nil, nil, sealed[len(key.salt):], nil)
+	if err != nil {
+		return s, key, ErrCodename
+	}
+	err = json.Unmarshal(text, &s)
+	return s, key, err
+}
+
+func (s settings) save(dir string, key settingsKey) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	next := filepath.Join(dir, nextSettings)
+	f, err := os.OpenFile(next, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(key.aead.Seal(key.salt[:], nil, text, nil))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(next, filepath.Join(dir, settingsFile)); err != nil {
+		return err
+	}
+	return format.SyncDir(dir)
+}
+
+func eraseSettings(dir string) error {
+	for _, name := range []string{nextSettings, settingsFile} {
+		if err := os.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
