@@ -17,8 +17,9 @@ const (
 	// maxGroup closes a group early, so that raft's heartbeats are not held up behind it.
 	maxGroup = 1 << 20
 	// groupEvery is the least time between the starts of two groups. A group
-	// costs every node a sync and several wake-ups, whatever its size.
-	groupEvery = 10 * time.Millisecond
+	// costs every node a sync and several wake-ups, whatever its size; see
+	// journal/group-commit.md.
+	groupEvery = 20 * time.Millisecond
 	// beatEvery is how often an idle node commits anyway, to show that it lives.
 	beatEvery = 200 * time.Millisecond
 	// giveUpAfter is how long a group is retried. By then the shards have been

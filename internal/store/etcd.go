@@ -26,7 +26,7 @@ const (
 	// A dead leader is replaced in half a second to a second.
 	tickMillis    = 50
 	electionTicks = 10
-	// logEntries are kept in memory for a follower that lags: several seconds'
+	// logEntries are kept in memory for a follower that lags: a dozen seconds'
 	// worth. One that lags more is sent the whole spool.
 	logEntries = 2000
 	// tryFor is how long a request may go unanswered under one leader before it
@@ -54,8 +54,8 @@ func (s *Store) startEtcd(alone bool) error {
 		MaxLearners:                 maxMembers,
 		MaxRequestBytes:             MaxCommit + maxGroup + 1<<16,
 		BackendFreelistType:         bbolt.FreelistMapType,
-		BackendBatchInterval:        time.Second, // the log is what makes a commit durable
-		QuotaBackendBytes:           -1,          // etcd's quota would stop the fences, and so all deleting; see room
+		BackendBatchInterval:        100 * time.Millisecond,
+		QuotaBackendBytes:           -1, // etcd's quota would stop the fences, and so all deleting; see room
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,
 		DowngradeCheckTime:          time.Hour,

@@ -5,6 +5,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -93,6 +94,7 @@ func (p *process) wipe() { must(p.t, os.RemoveAll(p.Dir)) }
 
 // remember copies the disk, for rollBack.
 func (p *process) remember() {
+	must(p.t, os.RemoveAll(p.copy))
 	p.copy = p.t.TempDir()
 	p.pause()
 	defer p.resume()
@@ -271,4 +273,70 @@ func TestBadDisksInARunningCluster(t *testing.T) {
 	r.served(r.nodes...)
 	r.nodes[0].kill() // now its vote is needed
 	r.served(r.nodes[1:]...)
+}
+
+var (
+	soak     = flag.Duration("soak", 0, "how long TestRandomFaults runs")
+	soakSeed = flag.Uint64("seed", 1, "draws its faults")
+)
+
+// Any nodes are paused or killed, at overlapping times, and any minority of the
+// disks is spoiled. Outages are long enough, at times, to need the whole spool sent.
+func TestRandomFaults(t *testing.T) {
+	if *soak == 0 {
+		t.Skip("give -soak a duration")
+	}
+	for _, n := range []int{3, 5} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			r := newRig(t, n)
+			rng := rand.New(rand.NewPCG(*soakSeed, uint64(n)))
+			linger := func() { time.Sleep(time.Duration(rng.ExpFloat64() * float64(100*time.Millisecond<<rng.IntN(7)))) }
+			for _, p := range r.nodes {
+				p.remember()
+			}
+			rounds := 0
+			for end := time.Now().Add(*soak); time.Now().Before(end) && !t.Failed(); rounds++ {
+				var returns []func()
+				spoiled := 0
+				for _, i := range rng.Perm(n)[:1+rng.IntN(n)] {
+					p, fault := r.nodes[i], []string{"pause", "kill", "wiped", "rolled back"}[rng.IntN(4)]
+					if badDisks[fault] != nil {
+						if spoiled++; spoiled > n/2 {
+							fault = "kill"
+						}
+					}
+					t.Log("round", rounds, p.Address, fault)
+					if fault == "pause" {
+						p.pause()
+						returns = append(returns, p.resume)
+					} else {
+						p.kill()
+						returns = append(returns, p.start)
+					}
+					if spoil := badDisks[fault]; spoil != nil {
+						spoil(p)
+					}
+					linger()
+				}
+				for _, i := range rng.Perm(len(returns)) {
+					returns[i]()
+					linger()
+				}
+				for _, p := range r.nodes {
+					eventually(t, p.Address+" to serve", func() bool { rep := r.report(p); return rep.Running && rep.Waiting == "" })
+				}
+				r.served(r.nodes...)
+				if rng.IntN(3) == 0 {
+					r.nodes[rng.IntN(n)].remember()
+				}
+			}
+			t.Log(rounds, "rounds,", r.answers(), "answers checked")
+		})
+	}
+}
+
+func (l *ledger) answers() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.given)
 }

@@ -21,12 +21,17 @@ func diskFree(dir string) int64 {
 	return int64(fs.Bavail) * int64(fs.Bsize)
 }
 
+func mappedBytes() int {
+	var size, resident, mapped int
+	statm, _ := os.ReadFile("/proc/self/statm")
+	fmt.Sscan(string(statm), &size, &resident, &mapped)
+	return mapped * os.Getpagesize()
+}
+
 // trimMapping unmaps the pages of etcd's database, which would otherwise all come
 // to count as this process's memory. They stay in the kernel's cache.
 func (s *Store) trimMapping() {
-	var size, resident, mapped int
-	statm, _ := os.ReadFile("/proc/self/statm")
-	if fmt.Sscan(string(statm), &size, &resident, &mapped); mapped*os.Getpagesize() < maxMapped {
+	if mappedBytes() < maxMapped {
 		return
 	}
 	s.readMu.RLock()
