@@ -31,15 +31,15 @@ const (
 // fractional, so that the cost follows the loss smoothly.
 func packets(need int, loss, miss float64) float64 {
 	loss = min(loss, maxLoss)
-	if loss <= 0 {
-		return float64(max(need, minCopies))
-	}
 	// short is the chance that fewer than need of n arrive; next, that the need-th is number n+1.
-	n, short := need, 1-math.Pow(1-loss, float64(need))
-	next, before := float64(need)*loss*(1-short), 1.0
+	all := math.Pow(1-loss, float64(need))
+	n, short, next, before := need, 1-all, float64(need)*loss*all, 1.0
 	for ; short > miss; n++ {
 		before, short = short, short-next
 		next *= float64(n+1) / float64(n+2-need) * loss
+	}
+	if n == need {
+		return float64(max(need, minCopies))
 	}
 	over := math.Log(miss/max(short, 1e-12)) / math.Log(before/max(short, 1e-12))
 	return max(float64(n)-over, float64(need), minCopies)
