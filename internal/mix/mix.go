@@ -116,6 +116,11 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer m.poller.Close()
+	ticker, err := link.NewTicker(m.tick)
+	if err != nil {
+		return err
+	}
+	defer ticker.Close()
 	ln, err := m.node.Endpoint.Listen(m.node.Config.Listen)
 	if err != nil {
 		return err
@@ -134,7 +139,7 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 			return err
 		}
 		if more := m.step(time.Now()); !more {
-			time.Sleep(m.tick - time.Since(m.now))
+			ticker.Wait()
 		}
 	}
 	return nil
