@@ -1,16 +1,23 @@
 package wick
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/folder"
 )
 
 // A Network is a mix network's public description: its authorities, and gateways to start from.
-type Network struct{}
+type Network = directory.Network
 
 // LoadNetwork reads a network file, as the network's operators publish it.
-func LoadNetwork(path string) (*Network, error) { return nil, errors.ErrUnsupported }
+func LoadNetwork(path string) (*Network, error) { return directory.LoadNetwork(path) }
 
 // Pacing is the rule for when a source sends. A slot with nothing to carry is a cover packet.
 type Pacing uint8
@@ -48,14 +55,54 @@ type Config struct {
 // once, even offline, and even if the session has ended or failed, so that its records can be
 // read: see [Session.Status]. The context bounds Dial alone, not the session.
 func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
-	return nil, errors.ErrUnsupported
+	switch {
+	case cfg.Network == nil:
+		return nil, errors.New("set Config.Network: LoadNetwork reads it from the network's file")
+	case cfg.Dir == "":
+		return nil, errors.New("set Config.Dir to a folder for the session")
+	case cfg.Key == [32]byte{}:
+		return nil, errors.New("set Config.Key to 32 secret bytes, which encrypt the folder")
+	}
+	s, err := startSource(address, cfg)
+	if err != nil {
+		return nil, err
+	}
+	var step driver.Step
+	err = s.driver().Await(ctx, func(tx *driver.Tx) error {
+		if tx.Status().Opening {
+			return cmp.Or(tx.Err(), driver.ErrWait)
+		}
+		step = tx.Step()
+		return nil
+	})
+	if err == nil {
+		err = s.driver().Await(ctx, step.Saved)
+	}
+	if err != nil {
+		if ctx.Err() != nil && s.Status().Gateways == 0 {
+			err = fmt.Errorf("no gateway could be reached; check the connection and the network file: %w", err)
+		}
+		s.Close()
+		return nil, err
+	}
+	return s, nil
 }
 
 // ReadRecords returns the application's records in a folder. It changes nothing and sends nothing.
 // If the folder holds no session, the error wraps [io/fs.ErrNotExist].
 func ReadRecords(dir string, key [32]byte) (map[string][]byte, error) {
-	return nil, errors.ErrUnsupported
+	values, err := folder.Read(dir, key)
+	if err != nil {
+		return nil, err
+	}
+	records := map[string][]byte{}
+	for key, value := range values {
+		if key, ok := strings.CutPrefix(key, recordSpace); ok {
+			records[key] = value
+		}
+	}
+	return records, nil
 }
 
-// Erase destroys the session and records in dir, and removes dir. It needs no key.
-func Erase(dir string) error { return errors.ErrUnsupported }
+// Erase destroys the session and records in dir, and removes dir if nothing else is in it. It needs no key.
+func Erase(dir string) error { return folder.Erase(dir) }

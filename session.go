@@ -1,30 +1,72 @@
 package wick
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
 )
 
 // A Session is one end of a conversation between a source and a service. It is safe for
 // concurrent use.
-type Session struct{}
+type Session driver.Session
+
+func (s *Session) driver() *driver.Session { return (*driver.Session)(s) }
+
+func (s *Session) look(fn func(*driver.Tx)) {
+	s.driver().Try(func(tx *driver.Tx) error {
+		fn(tx)
+		return nil
+	})
+}
 
 // ID returns the session's name.
-func (s *Session) ID() SessionID { return SessionID{} }
+func (s *Session) ID() SessionID { return SessionID(s.driver().ID()) }
 
 // OpenStream opens a stream. It costs no round trip, and waits only if too many are open.
 func (s *Session) OpenStream(ctx context.Context, class Class) (*Stream, error) {
-	return nil, errors.ErrUnsupported
+	var id stream.ID
+	err := s.driver().Await(ctx, func(tx *driver.Tx) (err error) {
+		if id, err = tx.Open(class == Bulk); err == ErrNoRoom {
+			return driver.ErrWait
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.Stream(StreamID(id))
 }
 
 // AcceptStream waits for the next stream that the other end opens. After a resumption it starts
 // again with those that are not finished.
 func (s *Session) AcceptStream(ctx context.Context) (*Stream, error) {
-	return nil, errors.ErrUnsupported
+	accepted := &Stream{session: s.driver()}
+	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
+		if accepted.state = tx.Unaccepted(); accepted.state == nil || tx.Stopped() != nil {
+			return cmp.Or(tx.Err(), driver.ErrWait)
+		}
+		tx.Accept(accepted.state.ID())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return accepted, nil
 }
 
 // Stream returns the stream with that ID, or [ErrNoStream].
-func (s *Session) Stream(id StreamID) (*Stream, error) { return nil, errors.ErrUnsupported }
+func (s *Session) Stream(id StreamID) (*Stream, error) {
+	found := &Stream{session: s.driver()}
+	s.look(func(tx *driver.Tx) { found.state = tx.State(stream.ID(id)) })
+	if found.state == nil {
+		return nil, ErrNoStream
+	}
+	return found, nil
+}
 
 // Update calls fn once, and makes all that fn asked of the [Tx] happen as one atomic step. When
 // it returns nil, the step is on this end's disk, and so is all that fn saw. If fn returns an
@@ -33,24 +75,62 @@ func (s *Session) Stream(id StreamID) (*Stream, error) { return nil, errors.ErrU
 //
 // The session is locked while fn runs, so fn must be quick, and must use the session only
 // through the Tx. Records can be changed even after the session has ended or failed.
-func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error { return errors.ErrUnsupported }
+func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
+	return s.driver().Update(ctx, func(tx *driver.Tx) error { return fn((*Tx)(tx)) })
+}
 
 // Status returns the session's state and its streams' progress.
-func (s *Session) Status() Status { return Status{} }
+func (s *Session) Status() Status {
+	var status Status
+	s.look(func(tx *driver.Tx) { status = (*Tx)(tx).Status() })
+	return status
+}
 
 // Changed returns a channel that is closed when next there may be news: bytes to read, bytes
 // saved, room to write, a new stream or a new status. Take the channel first, then look, then wait.
-func (s *Session) Changed() <-chan struct{} { return nil }
+func (s *Session) Changed() <-chan struct{} {
+	changed, _ := s.driver().Try(func(*driver.Tx) error { return driver.ErrWait })
+	return changed
+}
 
 // Err returns nil while the session can carry bytes, and afterwards an error that wraps one of
 // [ErrEnded], [ErrFailed], [ErrClosed] and [ErrNotSaved].
-func (s *Session) Err() error { return errors.ErrUnsupported }
+func (s *Session) Err() error {
+	_, err := s.driver().Try((*driver.Tx).Err)
+	return err
+}
 
 // End ends the session for good, at both ends. It waits until the other end has saved all that
 // was written and has agreed. If ctx is done first, the ending goes on.
-func (s *Session) End(ctx context.Context) error { return errors.ErrUnsupported }
+func (s *Session) End(ctx context.Context) error {
+	s.look((*driver.Tx).End)
+	var step driver.Step
+	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
+		switch status := tx.Status(); {
+		case status.Cause != session.Closed:
+			return cmp.Or(tx.Err(), driver.ErrWait)
+		case status.Reason != "":
+			return fmt.Errorf("%w: %s", ErrFailed, status.Reason)
+		case tx.Stopped() != nil:
+			return nil
+		case !status.Agreed:
+			return driver.ErrWait
+		}
+		step = tx.Step()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.driver().Await(ctx, step.Saved)
+}
 
 // Close lets go of a source's session: its memory, its connections and its folder. It sends
 // nothing and saves nothing, exactly as a crash would, and [Dial] resumes the session. At the
 // intake the node holds the sessions, and Close does nothing.
-func (s *Session) Close() error { return errors.ErrUnsupported }
+func (s *Session) Close() error {
+	if _, ok := s.driver().End().(*source); ok {
+		<-s.driver().Stop(ErrClosed)
+	}
+	return nil
+}

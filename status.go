@@ -3,7 +3,11 @@ package wick
 import (
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
+
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/session"
 )
 
 // A SessionID names a session, and is the same at both ends. It says nothing about the source.
@@ -45,6 +49,20 @@ const (
 	Failed
 )
 
+func stateOf(p driver.Status) State {
+	switch {
+	case p.Cause > session.Closed:
+		return Failed
+	case p.Cause == session.Closed:
+		return Ended
+	case p.Closing:
+		return Ending
+	case p.Opening:
+		return Opening
+	}
+	return Open
+}
+
 func (s State) String() string {
 	return [...]string{"opening", "open", "ending", "ended", "failed"}[min(s, Failed)]
 }
@@ -52,7 +70,7 @@ func (s State) String() string {
 // Status is a session at one instant.
 type Status struct {
 	State State
-	// Reason says why the session failed.
+	// Reason says why the session failed, or why an ended one did not deliver all that was written.
 	Reason string
 	// Heard is when the other end was last heard from, or zero if not since this end started.
 	Heard time.Time
@@ -84,7 +102,8 @@ type StreamStatus struct {
 	Released int64 // by this end's application; Peek starts here
 	EOF      bool  // the other end has closed its half, and Received is final
 
-	Reset bool // abandoned by either end
+	Refused bool // the other end has stopped reading, so what is not Saved never will be
+	Reset   bool // abandoned by either end
 }
 
 // A Delivery says how far some written bytes have got.
@@ -104,5 +123,27 @@ func (d Delivery) String() string {
 }
 
 // Delivery says how far the first end bytes of a stream have got. For one message, end is what
-// [Tx.Write] returned.
-func (s Status) Delivery(stream StreamID, end int64) Delivery { return DeliveryQueued }
+// [Tx.Write] returned. A finished stream is forgotten and counts as saved, so note a reset when
+// you see it.
+func (s Status) Delivery(stream StreamID, end int64) Delivery {
+	at := slices.IndexFunc(s.Streams, func(p StreamStatus) bool { return p.ID == stream })
+	if at < 0 {
+		if s.Reason != "" {
+			return DeliveryFailed
+		}
+		return DeliverySaved
+	}
+	switch p := s.Streams[at]; {
+	case p.Saved >= end:
+		return DeliverySaved
+	case s.State >= Ended || p.Reset || p.Refused:
+		return DeliveryFailed
+	case s.Away:
+		return DeliveryAway
+	case p.Sent >= end:
+		return DeliverySent
+	case s.Starved:
+		return DeliveryStarved
+	}
+	return DeliveryQueued
+}

@@ -1,54 +1,195 @@
 package wick
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"io"
 	"net"
+	"os"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
 )
 
 // A Stream is an ordered, reliable, flow-controlled flow of bytes in each direction.
-type Stream struct{}
+type Stream struct {
+	session *driver.Session
+	state   *stream.Stream // guarded by the session's lock; it outlasts the stream
+
+	writing                     sync.Mutex // keeps one Write's bytes together
+	readDeadline, writeDeadline atomic.Pointer[time.Time]
+}
 
 var _ net.Conn = (*Stream)(nil)
 
 // ID returns the stream's name within its session.
-func (s *Stream) ID() StreamID { return 0 }
+func (s *Stream) ID() StreamID { return StreamID(s.state.ID()) }
 
 // Session returns the session that carries the stream.
-func (s *Stream) Session() *Session { return nil }
+func (s *Stream) Session() *Session { return (*Session)(s.session) }
 
 // Read reads bytes that this end has saved, and releases them. The release is saved a moment
 // later, so after a crash the last bytes read may be read again; [Tx.Peek] has no such gap.
-func (s *Stream) Read(p []byte) (int, error) { return 0, errors.ErrUnsupported }
+func (s *Stream) Read(p []byte) (n int, err error) {
+	err = s.await(&s.readDeadline, func(tx *driver.Tx) error {
+		status := s.state.Status()
+		switch {
+		case status.Reset:
+			return ErrReset
+		case status.Stopped:
+			return ErrClosed
+		case status.Received > status.Released && tx.Stopped() != nil:
+			return tx.Stopped()
+		case status.Readable > status.Released:
+			n = copy(p, s.state.Peek()[:status.Readable-status.Released])
+			return tx.Release(s.state.ID(), n)
+		case status.Received > status.Released:
+			return driver.ErrWait
+		case status.EOF:
+			return io.EOF
+		case tx.Err() != nil || len(p) == 0:
+			return tx.Err()
+		}
+		return driver.ErrWait
+	})
+	return n, err
+}
 
 // Write returns once p is on this end's disk, from where Wick delivers it whatever crashes. It
-// waits while the other end has no room.
-func (s *Stream) Write(p []byte) (int, error) { return 0, errors.ErrUnsupported }
+// waits while the other end has no room. If the deadline passes, the n bytes taken are still sent.
+func (s *Stream) Write(p []byte) (n int, err error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	var step driver.Step
+	for more := true; more && err == nil; more = n < len(p) {
+		err = s.await(&s.writeDeadline, func(tx *driver.Tx) error {
+			if err := cmp.Or(driver.Writable(s.state.Status()), tx.Crowded()); err != nil {
+				return err
+			}
+			status, _ := tx.Stream(s.state.ID())
+			part := p[n:min(len(p), n+status.Room)]
+			if _, err := tx.Write(s.state.ID(), part); err != nil {
+				return err
+			}
+			if len(part) == 0 && len(p) > 0 {
+				return driver.ErrWait
+			}
+			n, step = n+len(part), tx.Step()
+			return nil
+		})
+	}
+	if err != nil {
+		return n, err
+	}
+	return n, s.await(&s.writeDeadline, step.Saved)
+}
+
+// await is [driver.Session.Await] under a deadline that may move meanwhile.
+func (s *Stream) await(deadline *atomic.Pointer[time.Time], try func(*driver.Tx) error) error {
+	for {
+		var expired <-chan time.Time
+		changed, err := s.session.Try(func(tx *driver.Tx) error {
+			if t := deadline.Load(); t != nil && !t.IsZero() {
+				if !time.Now().Before(*t) {
+					return os.ErrDeadlineExceeded
+				}
+				expired = time.After(time.Until(*t))
+			}
+			return try(tx)
+		})
+		if err != driver.ErrWait {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-expired:
+		}
+	}
+}
 
 // WaitSaved waits until all that has been written so far is on the other end's disk.
-func (s *Stream) WaitSaved(ctx context.Context) error { return errors.ErrUnsupported }
+func (s *Stream) WaitSaved(ctx context.Context) error {
+	var goal uint64
+	return s.session.Await(ctx, func(tx *driver.Tx) error {
+		status := s.state.Status()
+		if goal == 0 {
+			goal = status.Written
+		}
+		switch {
+		case status.Acked >= goal:
+			return nil
+		case status.Reset || status.Refused:
+			return ErrReset
+		case tx.Err() != nil:
+			return tx.Err()
+		}
+		return driver.ErrWait
+	})
+}
 
 // CloseWrite closes this end's half: the other end reads what was written, then [io.EOF].
-func (s *Stream) CloseWrite() error { return errors.ErrUnsupported }
+func (s *Stream) CloseWrite() error { return s.close((*driver.Tx).CloseWrite) }
 
-// Close closes this end's half, and discards whatever else arrives. What was written is still delivered.
-func (s *Stream) Close() error { return errors.ErrUnsupported }
+// Close closes this end's half and stops reading, after which the other end's writes fail. What
+// this end has written is still delivered.
+func (s *Stream) Close() error { return s.close((*driver.Tx).Close) }
 
 // Reset abandons the stream in both directions: see [Tx.Reset].
-func (s *Stream) Reset() error { return errors.ErrUnsupported }
+func (s *Stream) Reset() error { return s.close((*driver.Tx).Reset) }
+
+// close, like Write, returns once the step is on this end's disk.
+func (s *Stream) close(how func(*driver.Tx, stream.ID) error) error {
+	var step driver.Step
+	_, err := s.session.Try(func(tx *driver.Tx) error {
+		if tx.State(s.state.ID()) == nil || tx.Stopped() != nil && tx.Status().Cause != session.Running {
+			return nil // the stream or the whole session has finished
+		}
+		step = tx.Step()
+		return how(tx, s.state.ID())
+	})
+	if err != nil {
+		return err
+	}
+	s.session.Wake() // a Read or Write that waits need not wait for the disk too
+	return s.session.Await(context.Background(), step.Saved)
+}
+
+// streamAddr is all the address that a stream has.
+type streamAddr struct {
+	session SessionID
+	stream  StreamID
+}
+
+func (streamAddr) Network() string  { return "wick" }
+func (a streamAddr) String() string { return fmt.Sprintf("%s:%d", a.session, a.stream) }
 
 // LocalAddr names the session and the stream. Neither end has an address that the other could learn.
-func (s *Stream) LocalAddr() net.Addr { return nil }
+func (s *Stream) LocalAddr() net.Addr { return streamAddr{s.Session().ID(), s.ID()} }
 
 // RemoteAddr is the same as LocalAddr.
-func (s *Stream) RemoteAddr() net.Addr { return nil }
+func (s *Stream) RemoteAddr() net.Addr { return s.LocalAddr() }
 
 // SetDeadline implements [net.Conn].
-func (s *Stream) SetDeadline(t time.Time) error { return errors.ErrUnsupported }
+func (s *Stream) SetDeadline(t time.Time) error {
+	s.readDeadline.Store(&t)
+	return s.SetWriteDeadline(t)
+}
 
 // SetReadDeadline implements [net.Conn].
-func (s *Stream) SetReadDeadline(t time.Time) error { return errors.ErrUnsupported }
+func (s *Stream) SetReadDeadline(t time.Time) error {
+	s.readDeadline.Store(&t)
+	s.session.Wake()
+	return nil
+}
 
 // SetWriteDeadline implements [net.Conn].
-func (s *Stream) SetWriteDeadline(t time.Time) error { return errors.ErrUnsupported }
+func (s *Stream) SetWriteDeadline(t time.Time) error {
+	s.writeDeadline.Store(&t)
+	s.session.Wake()
+	return nil
+}

@@ -1,9 +1,13 @@
 package wick
 
-import "time"
+import (
+	"time"
+
+	"example.org/wick/internal/session"
+)
 
 // A BlockID names a reply block within its session, for ever, and is the same at both ends.
-type BlockID uint64
+type BlockID = session.BlockID
 
 // A Trace is told what happens to blocks and packets, for measurement. Any hook may be nil. Hooks
 // are called in order for one session and concurrently for different ones. They must be quick,

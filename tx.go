@@ -1,9 +1,13 @@
 package wick
 
-import "errors"
+import (
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/stream"
+)
 
-// MaxRecord is the largest value of one record. A whole Update must fit one write to the intake's store.
-const MaxRecord = 256 << 10
+// MaxRecord is the largest value of one record. A key may have 256 bytes, and one step may write
+// and put 5 MiB in all.
+const MaxRecord = driver.MaxRecord
 
 // A Tx is one atomic step of a session: see [Session.Update]. It sees its own changes, and is
 // valid only until the function that was given it returns.
@@ -11,62 +15,99 @@ const MaxRecord = 256 << 10
 // A record is a key and a value of the application's own, kept beside the session and encrypted
 // at rest. Records are never sent, and outlive the session until they are deleted. At the intake
 // their keys are not encrypted, and the part of a key before its first slash is its table, which
-// can be watched across all sessions.
-type Tx struct{}
+// can be watched across all sessions. Keep to a few tables.
+type Tx driver.Tx
+
+func (tx *Tx) step() *driver.Tx { return (*driver.Tx)(tx) }
 
 // A Handler is called when a session has opened or resumed, and whenever it has news: bytes have
 // arrived, bytes were sent or saved, an Update has run, or its status has changed. It is not told
 // which; it looks. What it does is saved in the very write that saves the news, and it costs no
 // goroutine in between. The rules of [Session.Update] apply. If it returns an error, nothing that
 // it asked for happens, and it is called again in a second.
+//
+// The bytes that it sees may not be saved yet. Whatever must not happen twice, and cannot be done
+// through the Tx, belongs in [Tx.OnSaved].
 type Handler func(*Tx) error
 
 // Session returns the session, for its ID, or for use after the Tx.
-func (tx *Tx) Session() *Session { return nil }
+func (tx *Tx) Session() *Session { return (*Session)(tx.step().Session()) }
 
 // OnSaved has fn called once this step is on disk, in the order of the session's steps, and never
 // if it is not. It must be quick, and must not wait for an Update. A crash may come first.
-func (tx *Tx) OnSaved(fn func()) {}
+func (tx *Tx) OnSaved(fn func()) { tx.step().OnSaved(fn) }
 
 // Status is [Session.Status], with this step's changes.
-func (tx *Tx) Status() Status { return Status{} }
+func (tx *Tx) Status() Status {
+	p := tx.step().Status()
+	status := Status{
+		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
+		Gateways: p.Gateways, Stock: p.Stock, Starved: p.Starved,
+	}
+	for _, id := range tx.step().Streams() {
+		st, _ := tx.Stream(StreamID(id))
+		status.Streams = append(status.Streams, st)
+	}
+	return status
+}
 
 // Stream returns one stream's status, and whether there is such a stream. A stream is finished,
 // and forgotten, once both halves are closed, all written is saved and all received is released.
-func (tx *Tx) Stream(id StreamID) (StreamStatus, bool) { return StreamStatus{}, false }
+func (tx *Tx) Stream(id StreamID) (StreamStatus, bool) {
+	p, ok := tx.step().Stream(stream.ID(id))
+	if !ok {
+		return StreamStatus{}, false
+	}
+	status := StreamStatus{
+		ID: id, Local: tx.step().Local(stream.ID(id)),
+		Written: int64(p.Written), Sent: int64(p.Sent), Saved: int64(p.Acked), Room: p.Room, WriteClosed: p.Closed,
+		Received: int64(p.Received), Released: int64(p.Released), EOF: p.EOF,
+		Refused: p.Refused, Reset: p.Reset,
+	}
+	if stream.ID(id).Bulk() {
+		status.Class = Bulk
+	}
+	return status, true
+}
 
 // Open opens a stream, or returns [ErrNoRoom] if too many are open.
-func (tx *Tx) Open(class Class) (StreamID, error) { return 0, errors.ErrUnsupported }
+func (tx *Tx) Open(class Class) (StreamID, error) {
+	id, err := tx.step().Open(class == Bulk)
+	return StreamID(id), err
+}
 
 // Write appends all of p to a stream, or none of it with [ErrNoRoom]. It returns the stream's new
 // length, for [Status.Delivery].
-func (tx *Tx) Write(id StreamID, p []byte) (end int64, err error) { return 0, errors.ErrUnsupported }
+func (tx *Tx) Write(id StreamID, p []byte) (end int64, err error) {
+	length, err := tx.step().Write(stream.ID(id), p)
+	return int64(length), err
+}
 
 // CloseWrite closes this end's half of a stream.
-func (tx *Tx) CloseWrite(id StreamID) error { return errors.ErrUnsupported }
+func (tx *Tx) CloseWrite(id StreamID) error { return tx.step().CloseWrite(stream.ID(id)) }
 
 // Peek returns the bytes of a stream that have been received and not released. They must not be
 // changed, or kept beyond the Tx. Flow control bounds them, so release a long message in parts.
-func (tx *Tx) Peek(id StreamID) []byte { return nil }
+func (tx *Tx) Peek(id StreamID) []byte { return tx.step().Peek(stream.ID(id)) }
 
 // Release gives up the first n bytes that Peek returns, which makes room for the other end to send more.
-func (tx *Tx) Release(id StreamID, n int) error { return errors.ErrUnsupported }
+func (tx *Tx) Release(id StreamID, n int) error { return tx.step().Release(stream.ID(id), n) }
 
 // Reset abandons a stream in both directions, and drops what is still under way.
-func (tx *Tx) Reset(id StreamID) error { return errors.ErrUnsupported }
+func (tx *Tx) Reset(id StreamID) error { return tx.step().Reset(stream.ID(id)) }
 
 // Abort fails the session at both ends, and drops what is still under way. The reason stays at this end.
-func (tx *Tx) Abort(reason string) {}
+func (tx *Tx) Abort(reason string) { tx.step().Abort(reason) }
 
 // Get returns a record's value, or nil if there is none. The value must not be changed. If the
 // record cannot be read, the Update fails.
-func (tx *Tx) Get(key string) []byte { return nil }
+func (tx *Tx) Get(key string) []byte { return tx.step().Get(key) }
 
 // Keys returns the keys of the records that start with prefix, in order.
-func (tx *Tx) Keys(prefix string) []string { return nil }
+func (tx *Tx) Keys(prefix string) []string { return tx.step().Keys(prefix) }
 
 // Put sets a record to a copy of value. If it is longer than [MaxRecord], the Update fails.
-func (tx *Tx) Put(key string, value []byte) {}
+func (tx *Tx) Put(key string, value []byte) { tx.step().Set(key, append([]byte{}, value...)) }
 
 // Delete removes a record, if there is one.
-func (tx *Tx) Delete(key string) {}
+func (tx *Tx) Delete(key string) { tx.step().Set(key, nil) }

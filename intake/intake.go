@@ -8,109 +8,204 @@
 // It promises that no byte is acknowledged and no block is spent until a majority of the nodes has
 // saved the fact, that only a session's owner can do either, and that no more sessions than
 // [Config.Admit] are open in the whole cluster.
+//
+// A packet's way through the files:
+//
+//	intake.go    from the relays, to the node that owns its shard
+//	shard.go     to its session, which is loaded if need be; or, if it is a hello,
+//	door.go      past the proof of work, and
+//	seats.go     the cluster's limit
+//	resident.go  through the state machine, the handler and the store, and then its replies go out
 package intake
 
 import (
+	"cmp"
 	"context"
+	"crypto/hpke"
 	"errors"
-	"iter"
+	"fmt"
+	"log/slog"
 	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
 	"example.org/wick"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
 )
 
 var (
 	// ErrNoSession means that the cluster has neither such a session nor any record of it.
 	ErrNoSession = errors.New("no such session")
 	// ErrConflict means that a shared entry has changed since it was read.
-	ErrConflict = errors.New("the entry has changed: read it and try again")
+	ErrConflict = store.ErrConflict
 )
 
+// maxLobby bounds each of the two queues of packets that have no session in memory to go to. It is
+// 16 MiB, and more than a second of all that a node receives.
+const maxLobby = 4096
+
 // A Node is one member of a service's intake.
-type Node struct{}
+type Node struct {
+	cfg      Config
+	address  wick.Address
+	key      hpke.PrivateKey
+	protocol session.IntakeConfig
+	log      *slog.Logger
+	counters *node.Counters
+	metrics  metrics
+
+	store   *store.Store
+	port    *port.Server
+	shards  [store.Shards]atomic.Pointer[shard]
+	door    door
+	seats   seats
+	backlog backlog
+
+	// Hellos have a queue of their own, so that a flood of them cannot hold up a takeover.
+	hellos, strays chan visitor
+
+	buffered atomic.Int64 // bytes in sessions' streams
+	queued   atomic.Int64 // bytes in packets that wait for their session's next pass
+	budget   int64
+
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	wg   sync.WaitGroup
+	done chan struct{}
+}
 
 var _ net.Listener = (*Node)(nil)
 
-// Listen starts a node, and returns once it has joined its cluster. The node runs until ctx ends
-// or Close is called.
-func Listen(ctx context.Context, cfg Config) (*Node, error) { return nil, errors.ErrUnsupported }
-
-// Address returns what sources dial.
-func (n *Node) Address() wick.Address { return wick.Address{} }
-
-// Addr implements [net.Listener].
-func (n *Node) Addr() net.Addr { return nil }
-
-// Accept returns the next stream that a source has opened, as a [*wick.Stream]. When this node
-// takes over a session, its unfinished streams are accepted again, from the first unreleased byte.
-func (n *Node) Accept() (net.Conn, error) { return nil, errors.ErrUnsupported }
-
-// Close stops the node. Its sessions pass to the other nodes, or wait for it to return.
-func (n *Node) Close() error { return errors.ErrUnsupported }
-
-// Wait waits for the node to stop, and returns the fault that stopped it, if any.
-func (n *Node) Wait() error { return errors.ErrUnsupported }
-
-// Call runs [Config.Answer] on the node that owns the session, and returns its answer once its
-// Update is saved. It works on an ended session too, as long as that has records.
-//
-// Call tries again across failovers until ctx ends, so Answer may see one request more than once.
-// To act on it once, give the request an ID, and have Answer note that in a record. An error of
-// Answer's own comes back as its text alone, and is not retried.
-func (n *Node) Call(ctx context.Context, id wick.SessionID, request []byte) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+// Listen starts a node, and returns once it has caught up with its cluster and has a view of the
+// mix network. Its log says what it waits for. The node runs until ctx ends or Close is called.
+func Listen(ctx context.Context, cfg Config) (*Node, error) {
+	n, err := newNode(cfg)
+	if err != nil {
+		return nil, err
+	}
+	host, err := node.Open(cfg.Config, cfg.Hooks)
+	if err != nil {
+		return nil, err
+	}
+	n.log, n.counters = host.Log, host.Counters
+	n.ctx, n.stop = context.WithCancelCause(ctx)
+	err = n.start(host)
+	go func() {
+		<-n.ctx.Done()
+		n.wg.Wait()
+		if n.store != nil {
+			n.store.Close()
+		}
+		host.Close()
+		close(n.done)
+	}()
+	if err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
 }
 
-// Status returns a session's status, from the node that owns it.
-func (n *Node) Status(ctx context.Context, id wick.SessionID) (wick.Status, error) {
-	return wick.Status{}, errors.ErrUnsupported
+func newNode(cfg Config) (*Node, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	secret, err := loadSecret(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		cfg: cfg, address: secret.address(),
+		protocol: session.IntakeConfig{
+			Capacity: cmp.Or(cfg.Capacity, defaultCapacity), BlocksPerReply: cfg.BlocksPerReply, Trace: cfg.Trace != nil,
+		},
+		door:    door{key: secret.derive("challenge"), patience: max(minAbandoned, cmp.Or(cfg.Admit, defaultAdmit)/abandonedShare)},
+		seats:   seats{limit: cmp.Or(cfg.Admit, defaultAdmit), wake: make(chan struct{}, 1), waiting: map[*shard][]*session.Hello{}},
+		backlog: backlog{wake: make(chan struct{}, 1)},
+		hellos:  make(chan visitor, maxLobby), strays: make(chan visitor, maxLobby),
+		budget: cmp.Or(cfg.MemoryMiB, defaultMemory) << 20,
+		done:   make(chan struct{}),
+	}
+	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())
+	return n, err
 }
 
-// A Record is one of the application's records: see [wick.Tx].
-type Record struct {
-	Session wick.SessionID
-	Key     string
-	Value   []byte // nil, in a watch, if the record was deleted
-}
+// start opens the store before the port, so that sources send nothing to a node that is still
+// waiting for its cluster.
+func (n *Node) start(host *node.Node) error {
+	settings, err := n.cfg.Store()
+	if err != nil {
+		return err
+	}
+	viewed := make(chan struct{}, 1)
+	n.port, err = port.NewServer(host, port.ServerConfig{OnMessage: n.route, OnView: func(*directory.View) {
+		signal(viewed)
+		n.rouseStarved()
+	}})
+	if err != nil {
+		return err
+	}
+	settings.Log = n.log
+	if n.store, err = store.Open(n.ctx, settings); err != nil {
+		return err
+	}
+	n.seats.store = n.store
+	n.register(host.Registry)
 
-// Record returns the latest saved value of one record, or nil if there is none.
-func (n *Node) Record(ctx context.Context, id wick.SessionID, key string) ([]byte, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// Records yields a session's saved records that start with prefix, in order, a few at a time.
-func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) iter.Seq2[Record, error] {
+	n.wg.Go(func() { n.stop(n.port.Run(n.ctx)) })
+	n.log.Info("waiting for the authorities' view")
+	select {
+	case <-viewed:
+	case <-n.ctx.Done():
+		return fmt.Errorf("joining the mix network: %w", context.Cause(n.ctx))
+	}
+	n.wg.Go(func() { n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer})) })
+	n.wg.Go(func() { n.seats.run(n.ctx) })
+	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
+		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })
+		n.wg.Go(func() { n.attend(n.strays, (*shard).stray) })
+	}
+	n.log.Info("serving", "address", n.address)
 	return nil
 }
 
-// Watch calls fn for every record of a table in every session, and then for each change, until
-// ctx ends. A record's table is the part of its key before the first slash. A value may be
-// repeated or skipped, but the latest always comes.
-func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {
-	return errors.ErrUnsupported
+// route passes a source's message to the owner of its session.
+func (n *Node) route(message []byte) {
+	id, _, message, err := session.Route(message)
+	if err != nil {
+		n.counters.Drop(node.DropMalformed)
+		return
+	}
+	n.store.Send(store.ShardOf(id[:]), message)
 }
 
-// An Entry is a key and a value that belong to the whole cluster, and to no session. Values are
-// encrypted at rest, and keys are not.
-type Entry struct {
-	Key     string
-	Value   []byte // nil if there is no such entry
-	Version int64  // zero if there is no such entry
+// send spends blocks. A reply that cannot be sent is lost like any other.
+func (n *Node) send(replies []session.Reply) {
+	for i := range replies {
+		n.port.Reply(&replies[i].Block, replies[i].Message)
+	}
+	n.metrics.replies.Add(int64(len(replies)))
 }
 
-// Get returns the latest value of a shared entry.
-func (n *Node) Get(ctx context.Context, key string) (Entry, error) {
-	return Entry{}, errors.ErrUnsupported
+// Address returns what sources dial.
+func (n *Node) Address() wick.Address { return n.address }
+
+// Close stops the node. Its sessions pass to the other nodes, or wait for it to return.
+func (n *Node) Close() error {
+	n.stop(nil)
+	return n.Wait()
 }
 
-// Swap sets the entry e.Key to e.Value, or deletes it if that is nil, provided that its version is
-// still e.Version. If not, it returns [ErrConflict].
-func (n *Node) Swap(ctx context.Context, e Entry) error { return errors.ErrUnsupported }
-
-// Entries yields the shared entries that start with prefix, in order.
-func (n *Node) Entries(ctx context.Context, prefix string) iter.Seq2[Entry, error] { return nil }
-
-// WatchEntries is [Node.Watch] for the shared entries that start with prefix.
-func (n *Node) WatchEntries(ctx context.Context, prefix string, fn func(Entry)) error {
-	return errors.ErrUnsupported
+// Wait waits for the node to stop, and returns the fault that stopped it, if any.
+func (n *Node) Wait() error {
+	<-n.done
+	if err := context.Cause(n.ctx); !errors.Is(err, n.ctx.Err()) {
+		return err
+	}
+	return nil
 }

@@ -1,0 +1,68 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"example.org/wick"
+)
+
+// A backlog is the sessions that may have a stream to accept, each at most once.
+type backlog struct {
+	wake chan struct{}
+
+	mu       sync.Mutex
+	sessions []*resident
+}
+
+func (b *backlog) push(r *resident) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !r.waiting {
+		r.waiting, b.sessions = true, append(b.sessions, r)
+	}
+	signal(b.wake)
+}
+
+func (b *backlog) pop() *resident {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.sessions) == 0 {
+		return nil
+	}
+	r := b.sessions[0]
+	r.waiting, b.sessions[0], b.sessions = false, nil, b.sessions[1:]
+	return r
+}
+
+// Accept returns the next stream that a source has opened, as a [*wick.Stream]. When this node
+// takes over a session, its unfinished streams are accepted again, from the first unreleased byte.
+func (n *Node) Accept() (net.Conn, error) {
+	if n.cfg.Handle != nil {
+		return nil, errors.New("this node's streams go to Config.Handle: leave that unset to use Accept")
+	}
+	now, cancel := context.WithCancel(n.ctx)
+	cancel() // so that AcceptStream looks, and does not wait
+	for n.ctx.Err() == nil {
+		r := n.backlog.pop()
+		if r == nil {
+			select {
+			case <-n.backlog.wake:
+			case <-n.ctx.Done():
+			}
+		} else if stream, err := (*wick.Session)(r.driver).AcceptStream(now); err == nil {
+			n.backlog.push(r) // it may have more, which wait their turn
+			return stream, nil
+		}
+	}
+	return nil, net.ErrClosed
+}
+
+type serviceAddr struct{ wick.Address }
+
+func (serviceAddr) Network() string { return "wick" }
+
+// Addr returns [Node.Address] as a [net.Addr].
+func (n *Node) Addr() net.Addr { return serviceAddr{n.address} }

@@ -1,0 +1,55 @@
+package intake
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// metrics are the node's totals. They say nothing of any one session.
+type metrics struct {
+	openings, refusals, demands, replies atomic.Int64
+	saves                                prometheus.Histogram
+}
+
+func (n *Node) register(r prometheus.Registerer) {
+	const prefix = "wick_intake_"
+	counter := func(name, help string, v *atomic.Int64) {
+		opts := prometheus.CounterOpts{Name: prefix + name, Help: help}
+		r.MustRegister(prometheus.NewCounterFunc(opts, func() float64 { return float64(v.Load()) }))
+	}
+	gauge := func(name, help string, read func() int64) {
+		opts := prometheus.GaugeOpts{Name: prefix + name, Help: help}
+		r.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 { return float64(read()) }))
+	}
+	overShards := func(count func(*shard) int) func() int64 {
+		return func() (sum int64) {
+			for sh := range n.owned() {
+				sum += int64(count(sh))
+			}
+			return sum
+		}
+	}
+	m := &n.metrics
+	counter("openings_total", "Sessions opened.", &m.openings)
+	counter("refusals_total", "Hellos refused because the cluster is at its limit.", &m.refusals)
+	counter("demands_total", "Hellos sent back for a proof of work.", &m.demands)
+	counter("blocks_spent_total", "Replies sent.", &m.replies)
+
+	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
+	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
+	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
+	gauge("sessions_starved", "Sessions that wait for reply blocks.", overShards(func(sh *shard) int { return len(sh.starved()) }))
+	gauge("openings_abandoned", "Openings that their sources have not followed up.", n.door.abandoned.Load)
+	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.door.demanded()) })
+	gauge("buffered_bytes", "Bytes of streams in memory.", n.buffered.Load)
+	gauge("buffered_limit_bytes", "The buffered bytes at which bulk streams wait.", func() int64 { return n.budget })
+	gauge("spool_bytes", "The size of the spool.", func() int64 { used, _ := n.store.Usage(); return used })
+	gauge("spool_limit_bytes", "The size at which bulk streams wait.", func() int64 { _, limit := n.store.Usage(); return limit })
+
+	m.saves = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: prefix + "save_seconds", Help: "Time from a session's flush until a majority has synced it.",
+		Buckets: []float64{.005, .01, .015, .02, .03, .05, .1, .25, 1, 4},
+	})
+	r.MustRegister(m.saves)
+}

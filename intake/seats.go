@@ -1,0 +1,131 @@
+package intake
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+)
+
+// seatsEvery spaces a node's turns at the ledger, so that five nodes seldom collide. It is small
+// beside an opening's round trip.
+const seatsEvery = 40 * time.Millisecond
+
+// seats keeps the whole cluster to its limit of sessions, exactly.
+//
+// One entry in the store, the ledger, has a count for each shard. An owner raises its count before
+// it saves a new session, and lowers it after it has saved a session's end, so the ledger is never
+// too low. A crash in between leaves it too high, until the next owner counts the shard's sessions.
+type seats struct {
+	store *store.Store
+	limit int
+	wake  chan struct{}
+
+	mu      sync.Mutex
+	waiting map[*shard][]*session.Hello // an entry with no requests asks for a recount
+}
+
+// A ledger has each shard's count as four bytes.
+type ledger [4 * store.Shards]byte
+
+func (l *ledger) set(shard, count int) { binary.BigEndian.PutUint32(l[4*shard:], uint32(count)) }
+
+func (l *ledger) total() (sum int) {
+	for count := range slices.Chunk(l[:], 4) {
+		sum += int(binary.BigEndian.Uint32(count))
+	}
+	return sum
+}
+
+// ask has the shard's count brought up to date, and each request admitted or refused. A refusal,
+// too, comes only from a proven owner. If the shard is lost first, the source's next hello does.
+func (s *seats) ask(sh *shard, requests ...*session.Hello) {
+	s.mu.Lock()
+	s.waiting[sh] = append(s.waiting[sh], requests...)
+	s.mu.Unlock()
+	signal(s.wake)
+}
+
+func (s *seats) run(ctx context.Context) {
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		turn := s.waiting
+		s.waiting = map[*shard][]*session.Hello{}
+		s.mu.Unlock()
+
+		if err := s.settle(ctx, turn); err != nil {
+			for sh, requests := range turn {
+				s.ask(sh, requests...)
+			}
+		}
+		time.Sleep(rand.N(2 * seatsEvery))
+	}
+}
+
+// settle answers one turn's requests with at most one write.
+func (s *seats) settle(ctx context.Context, turn map[*shard][]*session.Hello) error {
+	// The fence is checked between the read and the swap. So if a shard has a new owner by the
+	// time of the swap, and that owner has touched the ledger, the swap fails.
+	entry, err := s.store.Get(ctx, seatsKey)
+	if err != nil {
+		return err
+	}
+	fenced := make(chan error, len(turn))
+	maps.DeleteFunc(turn, func(sh *shard, _ []*session.Hello) bool { return sh.lost() })
+	for sh := range turn {
+		sh.Commit(nil, func(err error) { fenced <- err })
+	}
+	for range turn {
+		err = errors.Join(err, <-fenced)
+	}
+	if err != nil {
+		return err
+	}
+
+	var before ledger
+	copy(before[:], entry.Value)
+	after, seated, granted := before, map[*shard]int{}, map[*shard]int{}
+	for sh := range turn {
+		seated[sh] = sh.count()
+		after.set(sh.Index, seated[sh])
+	}
+	free := max(0, s.limit-after.total())
+	offered := free
+	for sh, requests := range turn {
+		granted[sh] = min(len(requests), free)
+		free -= granted[sh]
+		after.set(sh.Index, seated[sh]+granted[sh])
+	}
+	// A grant is written even if it changes no count, to stop a former owner's swap.
+	if after != before || free < offered {
+		if err := s.store.Swap(ctx, store.Change{Key: seatsKey, Value: after[:]}, entry.Revision); err != nil {
+			return err
+		}
+	}
+	for sh, requests := range turn {
+		for i, hello := range requests {
+			sh.decide(hello, i < granted[sh])
+		}
+	}
+	return nil
+}
+
+// signal wakes whoever waits on c, which has room for one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,363 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+)
+
+// reloadAfter is the pause before reading the store again after an error, and before loading a
+// session again after the store has refused its changes.
+const reloadAfter = time.Second
+
+// errMoved is why a session stops on a node that has lost its shard.
+var errMoved = fmt.Errorf("%w: %w", wick.ErrClosed, store.ErrLost)
+
+// A shard is the sessions of one [store.Shard], for as long as this node owns it.
+type shard struct {
+	*store.Shard
+	node *Node
+
+	// loading is held from finding that a session is not in memory until it is, so that no
+	// session ever has two state machines.
+	loading sync.Mutex
+
+	mu        sync.Mutex
+	residents map[wick.SessionID]*resident
+	seated    map[wick.SessionID]bool // the sessions that count against the limit
+	opening   map[wick.SessionID]bool // those whose hello waits for a seat
+	counted   bool                    // every session has been loaded, so seated is complete
+}
+
+func (n *Node) own(owned *store.Shard) {
+	sh := &shard{
+		Shard: owned, node: n, residents: map[wick.SessionID]*resident{},
+		seated: map[wick.SessionID]bool{}, opening: map[wick.SessionID]bool{},
+	}
+	n.shards[sh.Index].Store(sh)
+	n.wg.Go(sh.run)
+}
+
+// shard returns what own made of owned, or nil if the shard has been lost and gained again since.
+func (n *Node) shard(owned *store.Shard) *shard {
+	if sh := n.shards[owned.Index].Load(); sh != nil && sh.Shard == owned {
+		return sh
+	}
+	return nil
+}
+
+// run loads every session, while those that a packet or a call wants jump the queue. When the
+// shard is lost, it stops them all.
+func (sh *shard) run() {
+	for err := sh.loadAll(); err != nil && !sh.lost(); err = sh.loadAll() {
+		sh.node.log.Error("cannot load a shard", "shard", sh.Index, "why", err)
+		time.Sleep(reloadAfter)
+	}
+	<-sh.Done()
+	sh.node.shards[sh.Index].CompareAndSwap(sh, nil)
+	sh.loading.Lock() // a load that is under way either finishes first, or sees the loss
+	residents := sh.all()
+	sh.loading.Unlock()
+	var stopping []<-chan struct{}
+	for _, r := range residents {
+		stopping = append(stopping, r.driver.Stop(errMoved))
+	}
+	for _, done := range stopping {
+		<-done
+	}
+}
+
+func (sh *shard) loadAll() error {
+	prefix := shardPrefix(sh.Index)
+	for after := ""; ; {
+		next, err := sh.Range(prefix, after, 1)
+		if err != nil {
+			return err
+		}
+		if len(next) == 0 {
+			break
+		}
+		digits := next[0].Key[len(prefix):]
+		id, err := wick.ParseSessionID(digits[:min(idDigits, len(digits))])
+		if err == nil {
+			_, err = sh.load(id)
+		}
+		if err != nil && !errors.Is(err, ErrNoSession) {
+			return err
+		}
+		after = statePrefix(id) + "~"
+	}
+	sh.mu.Lock()
+	sh.counted = true
+	sh.mu.Unlock()
+	sh.node.seats.ask(sh)
+	return nil
+}
+
+func (sh *shard) lost() bool {
+	select {
+	case <-sh.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+func (sh *shard) all() []*resident {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return slices.Collect(maps.Values(sh.residents))
+}
+
+// find returns the session if it is in memory, and whether all that are open have been loaded.
+func (sh *shard) find(id wick.SessionID) (r *resident, counted bool) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return sh.residents[id], sh.counted
+}
+
+// load returns the session, from the store if need be, or [ErrNoSession].
+func (sh *shard) load(id wick.SessionID) (*resident, error) {
+	if r, _ := sh.find(id); r != nil {
+		return r, nil
+	}
+	sh.loading.Lock()
+	defer sh.loading.Unlock()
+	if r, _ := sh.find(id); r != nil {
+		return r, nil
+	}
+	r, err := sh.restore(id)
+	if sh.lost() {
+		return nil, errMoved
+	}
+	if err != nil {
+		return nil, err
+	}
+	sh.house(r)
+	return r, nil
+}
+
+// house puts a session in the table and starts it. The caller holds sh.loading.
+func (sh *shard) house(r *resident) {
+	sh.setSeat(r.id, r.seated)
+	sh.mu.Lock()
+	sh.residents[r.id] = r
+	sh.mu.Unlock()
+	r.driver.Kick()
+}
+
+// evict takes a session that has stopped out of the table. If its save was refused, it is loaded
+// again as the store has it.
+func (sh *shard) evict(r *resident, why error) {
+	sh.mu.Lock()
+	delete(sh.residents, r.id)
+	sh.mu.Unlock()
+	if !errors.Is(why, wick.ErrNotSaved) {
+		return
+	}
+	sh.node.log.Warn("a session's changes were not saved", "why", why)
+	time.AfterFunc(reloadAfter, func() {
+		if _, err := sh.load(r.id); errors.Is(err, ErrNoSession) {
+			sh.unseatAbsent(r.id)
+		}
+	})
+}
+
+// unseatAbsent frees the seat of a session whose very first save was refused.
+func (sh *shard) unseatAbsent(id wick.SessionID) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.residents[id] == nil && !sh.opening[id] {
+		delete(sh.seated, id)
+		sh.node.seats.ask(sh)
+	}
+}
+
+func (sh *shard) setSeat(id wick.SessionID, seated bool) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if seated {
+		sh.seated[id] = true
+	} else if sh.seated[id] {
+		delete(sh.seated, id)
+		if sh.counted {
+			sh.node.seats.ask(sh)
+		}
+	}
+}
+
+func (sh *shard) count() int {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return len(sh.seated)
+}
+
+// A visitor is a packet that cannot go straight to its session.
+type visitor struct {
+	shard   *shard
+	id      wick.SessionID
+	message []byte
+}
+
+// deliver takes a packet for a shard of this node's. It never waits.
+func (n *Node) deliver(owned *store.Shard, message []byte) {
+	sh := n.shard(owned)
+	name, hello, _, err := session.Route(message)
+	if sh == nil || err != nil || store.ShardOf(name[:]) != sh.Index {
+		return
+	}
+	id, lobby := wick.SessionID(name), n.hellos
+	if !hello {
+		r, counted := sh.find(id)
+		if r != nil {
+			r.receive(bytes.Clone(message))
+		}
+		if r != nil || counted {
+			return
+		}
+		lobby = n.strays
+	}
+	select {
+	case lobby <- visitor{sh, id, bytes.Clone(message)}:
+	default:
+		n.counters.Drop(node.DropOverload)
+	}
+}
+
+func (n *Node) attend(lobby <-chan visitor, serve func(*shard, wick.SessionID, []byte)) {
+	for {
+		select {
+		case v := <-lobby:
+			serve(v.shard, v.id, v.message)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// stray takes a packet that came before its shard was all loaded.
+func (sh *shard) stray(id wick.SessionID, message []byte) {
+	if r, err := sh.load(id); err == nil {
+		r.receive(message)
+	}
+}
+
+func (sh *shard) hello(id wick.SessionID, message []byte) {
+	n := sh.node
+	hello, err := session.ParseHello(n.key, message)
+	if err != nil {
+		n.counters.Drop(node.DropTampered)
+		return
+	}
+	r, err := sh.load(id)
+	switch {
+	case err == nil && r.machine != nil:
+		r.post(len(message), func(now time.Time) { r.machine.Hello(now, n.port.View(), hello) })
+	case err != nil && !errors.Is(err, ErrNoSession):
+		// The store cannot say, so neither can we.
+	case hello.Knock:
+		sh.confirm(hello.Disown())
+	case err == nil:
+		// A late copy of the hello of a session that is over.
+	default:
+		sh.queue(hello)
+	}
+}
+
+// confirm sends replies that save nothing, once the fence shows that this node may speak for the shard.
+func (sh *shard) confirm(replies []session.Reply) {
+	n, size := sh.node, len(replies)*replySize
+	if !n.reserve(size) {
+		return
+	}
+	sh.Commit(nil, func(err error) {
+		if n.queued.Add(-int64(size)); err == nil {
+			go n.send(replies)
+		}
+	})
+}
+
+// queue has a new session's hello wait for a seat, if it gets past the door.
+func (sh *shard) queue(hello *session.Hello) {
+	n, id := sh.node, wick.SessionID(hello.ID)
+	if demand := n.door.check(time.Now(), hello); demand != nil {
+		n.metrics.demands.Add(1)
+		sh.confirm(demand)
+		return
+	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.counted && !sh.opening[id] && !sh.seated[id] && len(sh.opening) < maxOpening {
+		sh.opening[id] = true
+		n.seats.ask(sh, hello)
+	}
+}
+
+// decide takes the ledger's answer to a hello. A seat is counted before decide returns.
+func (sh *shard) decide(hello *session.Hello, admit bool) {
+	n, id := sh.node, wick.SessionID(hello.ID)
+	if admit {
+		sh.setSeat(id, true)
+	}
+	go func() {
+		switch {
+		case admit:
+			sh.open(hello)
+		case !n.door.crowded(): // or else the seats are held by a flood, and are about to come free
+			n.metrics.refusals.Add(1)
+			n.send(hello.Refuse())
+		}
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		delete(sh.opening, id)
+	}()
+}
+
+func (sh *shard) open(hello *session.Hello) {
+	n, id := sh.node, wick.SessionID(hello.ID)
+	machine, err := session.Accept(time.Now(), n.port.View(), &n.protocol, hello)
+	if err != nil {
+		sh.setSeat(id, false)
+		return
+	}
+	sh.loading.Lock()
+	defer sh.loading.Unlock()
+	if r, _ := sh.find(id); r == nil && !sh.lost() {
+		n.metrics.openings.Add(1)
+		sh.house(newResident(sh, id, machine))
+	}
+}
+
+// rouseStarved has every session that waits for blocks look at the new view, in which some of its
+// stock may be usable again.
+func (n *Node) rouseStarved() {
+	for sh := range n.owned() {
+		for _, r := range sh.starved() {
+			r.driver.Kick()
+		}
+	}
+}
+
+func (sh *shard) starved() []*resident {
+	return slices.DeleteFunc(sh.all(), func(r *resident) bool { return !r.starved.Load() })
+}
+
+func (n *Node) owned() iter.Seq[*shard] {
+	return func(yield func(*shard) bool) {
+		for i := range n.shards {
+			if sh := n.shards[i].Load(); sh != nil && !yield(sh) {
+				return
+			}
+		}
+	}
+}

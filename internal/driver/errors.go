@@ -1,0 +1,22 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"net"
+)
+
+// ErrWait is how a step says that it cannot be taken yet.
+var ErrWait = errors.New("not yet")
+
+// Package wick exports these, and says what they mean.
+var (
+	ErrRefused  = errors.New("the service is full: try again later")
+	ErrFailed   = errors.New("the session has failed")
+	ErrEnded    = errors.New("the session has ended: open a new one")
+	ErrClosed   = fmt.Errorf("the session or stream is closed here: %w", net.ErrClosed)
+	ErrNotSaved = errors.New("the session could not be saved")
+	ErrNoRoom   = errors.New("no room until the other end has taken more: wait and try again")
+	ErrNoStream = errors.New("no such stream")
+	ErrReset    = errors.New("the stream was reset")
+)

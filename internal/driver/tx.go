@@ -1,0 +1,272 @@
+package driver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick/internal/stream"
+)
+
+const (
+	// MaxRecord keeps one value small beside a group commit.
+	MaxRecord = 256 << 10
+	// MaxKey leaves room for a name and a hash.
+	MaxKey = 256
+	// maxStep bounds the bytes that one step writes and puts, so that it fits one write to the intake's store. It
+	// is enough to move a whole bulk window into records.
+	maxStep = stream.BulkWindow + 1<<20
+)
+
+// A Tx collects one step, and shows the session as it would be after it. Nothing happens to the
+// session until commit, which cannot fail.
+type Tx struct {
+	s       *Session
+	streams map[stream.ID]*stream.Status // those that the step has opened or changed
+	opened  [2]int                       // interactive, bulk
+	ops     []func()
+	records records
+	size    int
+	onSaved []func()
+	confirm bool
+	aborted bool
+	reason  string
+	err     error // a record could not be read or kept
+}
+
+// Session returns the session that the step belongs to.
+func (tx *Tx) Session() *Session { return tx.s }
+
+// OnSaved has fn called once the step is on disk.
+func (tx *Tx) OnSaved(fn func()) { tx.onSaved = append(tx.onSaved, fn) }
+
+// Step returns the pass that will save this step, and has it confirmed even if it changes nothing.
+func (tx *Tx) Step() Step {
+	tx.confirm = true
+	return tx.s.flushed + 1
+}
+
+// Fault returns the error, if any, that dooms this step whatever its function returns.
+func (tx *Tx) Fault() error { return tx.err }
+
+func (tx *Tx) changes() bool { return len(tx.ops) > 0 || len(tx.records) > 0 }
+
+func (tx *Tx) commit() {
+	for _, op := range tx.ops {
+		op()
+	}
+	s := tx.s
+	if s.unsaved == nil {
+		s.unsaved = tx.records
+	} else {
+		maps.Copy(s.unsaved, tx.records)
+	}
+	s.unsavedSize += tx.size
+	s.confirm = s.confirm || tx.confirm
+	s.onSaved = append(s.onSaved, tx.onSaved...)
+}
+
+// Streams returns the IDs of the unfinished streams, in order.
+func (tx *Tx) Streams() []stream.ID {
+	ids := slices.Collect(maps.Keys(tx.streams))
+	for _, st := range tx.s.streams.Streams() {
+		ids = append(ids, st.ID())
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Stream returns an unfinished stream's status.
+func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
+	var status stream.Status
+	if changed := tx.streams[id]; changed != nil {
+		status = *changed
+	} else if st := tx.State(id); st != nil {
+		status = st.Status()
+	} else {
+		return status, false
+	}
+	status.Room = min(status.Room, max(0, maxStep-tx.size))
+	if id.Bulk() && status.Room > 0 && tx.s.end.Condition(time.Now()).Tight {
+		status.Room = 0
+	}
+	return status, true
+}
+
+// change notes a stream's new status, and the operation that will bring it about.
+func (tx *Tx) change(id stream.ID, status stream.Status, op func(*stream.Stream)) {
+	if tx.streams == nil {
+		tx.streams = map[stream.ID]*stream.Status{}
+	}
+	tx.streams[id] = &status
+	tx.ops = append(tx.ops, func() {
+		// An earlier operation of this step may have finished the stream.
+		if st := tx.s.streams.Stream(id); st != nil {
+			op(st)
+		}
+	})
+}
+
+// Open opens a stream.
+func (tx *Tx) Open(bulk bool) (stream.ID, error) {
+	if err := tx.writable(); err != nil {
+		return 0, err
+	}
+	opened := &tx.opened[class(bulk)]
+	window := [...]int{stream.InteractiveWindow, stream.BulkWindow}[class(bulk)]
+	id, room := tx.s.streams.Next(bulk)
+	if room <= *opened {
+		return 0, ErrNoRoom
+	}
+	id += stream.ID(4 * *opened)
+	*opened++
+	tx.ops = append(tx.ops, func() { tx.s.streams.Open(bulk) })
+	tx.change(id, stream.Status{Room: window}, func(*stream.Stream) {})
+	return id, nil
+}
+
+// Write appends all of p to a stream, or none of it, and returns the stream's new length.
+func (tx *Tx) Write(id stream.ID, p []byte) (uint64, error) {
+	if err := tx.writable(); err != nil {
+		return 0, err
+	}
+	status, ok := tx.Stream(id)
+	if !ok {
+		return 0, ErrNoStream
+	}
+	if err := Writable(status); err != nil {
+		return 0, err
+	}
+	if len(p) > status.Room {
+		return 0, ErrNoRoom
+	}
+	status.Written += uint64(len(p))
+	status.Room -= len(p)
+	tx.size += len(p)
+	p = slices.Clone(p)
+	tx.change(id, status, func(st *stream.Stream) { st.Write(p) })
+	return status.Written, nil
+}
+
+// Writable returns why a stream takes no more bytes, or nil.
+func Writable(status stream.Status) error {
+	switch {
+	case status.Reset:
+		return ErrReset
+	case status.Closed:
+		return ErrClosed
+	case status.Refused:
+		return fmt.Errorf("%w: the other end has stopped reading", ErrReset)
+	}
+	return nil
+}
+
+// CloseWrite closes this end's half of a stream.
+func (tx *Tx) CloseWrite(id stream.ID) error {
+	status, ok := tx.Stream(id)
+	if !ok {
+		return ErrNoStream
+	}
+	status.Closed, status.Room = true, 0
+	tx.change(id, status, (*stream.Stream).CloseWrite)
+	return nil
+}
+
+// Close is CloseWrite, and also stops reading.
+func (tx *Tx) Close(id stream.ID) error { return tx.close(id, false) }
+
+// Reset is Close, and also drops what is under way.
+func (tx *Tx) Reset(id stream.ID) error { return tx.close(id, true) }
+
+func (tx *Tx) close(id stream.ID, reset bool) error {
+	status, ok := tx.Stream(id)
+	if !ok {
+		return ErrNoStream
+	}
+	status.Closed, status.Room, status.Stopped, status.Released = true, 0, true, status.Received
+	op := (*stream.Stream).Close
+	if reset {
+		status.Reset, op = true, (*stream.Stream).Reset
+	}
+	tx.change(id, status, op)
+	return nil
+}
+
+// Peek returns a stream's bytes that are received and not released.
+func (tx *Tx) Peek(id stream.ID) []byte {
+	st := tx.s.streams.Stream(id)
+	if st == nil {
+		return nil
+	}
+	status, _ := tx.Stream(id)
+	return slices.Clip(st.Peek()[status.Released-st.Status().Released:])
+}
+
+// Release gives up the first n bytes that Peek returns.
+func (tx *Tx) Release(id stream.ID, n int) error {
+	status, ok := tx.Stream(id)
+	switch held := len(tx.Peek(id)); {
+	case !ok:
+		return ErrNoStream
+	case n < 0 || n > held:
+		return fmt.Errorf("cannot release %d bytes of the %d that Peek returns", n, held)
+	case n > 0:
+		status.Released += uint64(n)
+		tx.change(id, status, func(st *stream.Stream) { st.Release(n) })
+	}
+	return nil
+}
+
+// Get returns a record, or nil.
+func (tx *Tx) Get(key string) []byte {
+	for _, newer := range []records{tx.records, tx.s.unsaved, tx.s.saving} {
+		if value, ok := newer[key]; ok {
+			return value
+		}
+	}
+	value, err := tx.s.end.Record(key)
+	tx.fail(err)
+	return value
+}
+
+// Keys returns the keys of the records that start with prefix, in order.
+func (tx *Tx) Keys(prefix string) []string {
+	saved, err := tx.s.end.Keys(prefix)
+	tx.fail(err)
+	present := map[string]bool{}
+	for _, key := range saved {
+		present[key] = true
+	}
+	for _, newer := range []records{tx.s.saving, tx.s.unsaved, tx.records} {
+		for key, value := range newer {
+			present[key] = value != nil && strings.HasPrefix(key, prefix)
+		}
+	}
+	maps.DeleteFunc(present, func(_ string, ok bool) bool { return !ok })
+	return slices.Sorted(maps.Keys(present))
+}
+
+// Set keeps value as a record, or deletes the record if value is nil.
+func (tx *Tx) Set(key string, value []byte) {
+	tx.size += len(key) + len(value)
+	switch {
+	case len(key) > MaxKey:
+		tx.fail(fmt.Errorf("a record's key has %d bytes: keep it to %d", len(key), MaxKey))
+	case len(value) > MaxRecord:
+		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), MaxRecord))
+	case tx.size > maxStep:
+		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", maxStep))
+	}
+	if tx.records == nil {
+		tx.records = records{}
+	}
+	tx.records[key] = value
+}
+
+func (tx *Tx) fail(err error) {
+	if tx.err == nil {
+		tx.err = err
+	}
+}

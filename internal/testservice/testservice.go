@@ -1,0 +1,120 @@
+// Package testservice runs a service's intake nodes on a [testnet], for tests: real sockets, real
+// disks and real cryptography, all in one process.
+package testservice
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/testnet"
+)
+
+// Patience is long, so that only a hang fails a test on a busy machine.
+const Patience = 2 * time.Minute
+
+// A Service is a network, and the intake nodes of one service on it.
+type Service struct {
+	Net     *testnet.Net
+	Address wick.Address
+	Configs []intake.Config
+	Nodes   []*intake.Node // nil for one that is not running
+
+	t testnet.T
+}
+
+// New starts a network, and creates a cluster of options.Intakes nodes, or one, each with the
+// settings in common. It starts none of them.
+func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
+	t.Helper()
+	dir := t.TempDir()
+	common.Key = filepath.Join(dir, "service.key")
+	address, err := intake.NewKey(common.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Service, options.Intakes = address, max(options.Intakes, 1)
+	s := &Service{Net: testnet.Start(t, options), Address: address, Nodes: make([]*intake.Node, options.Intakes), t: t}
+
+	nodes := s.Net.Tiers[directory.IntakeTier]
+	host, _, _ := net.SplitHostPort(nodes[0].Address)
+	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
+	for i, nd := range nodes {
+		cfg := common
+		cfg.Config, cfg.Dir, cfg.Cluster = nd.Config, filepath.Join(dir, fmt.Sprint("spool-", i)), cluster(i)
+		for j := range nodes {
+			if j != i {
+				cfg.Peers = append(cfg.Peers, cluster(j))
+			}
+		}
+		if err := intake.Create(cfg); err != nil {
+			t.Fatal(err)
+		}
+		s.Configs = append(s.Configs, cfg)
+	}
+	t.Cleanup(func() {
+		for i := range s.Nodes {
+			s.Stop(i)
+		}
+	})
+	return s
+}
+
+// Start is New, and then starts every node.
+func Start(t testnet.T, options testnet.Options, common intake.Config) *Service {
+	t.Helper()
+	s := New(t, options, common)
+	s.Start()
+	return s
+}
+
+// Start starts, side by side, all the nodes that are not running, and waits until sources know of them.
+func (s *Service) Start() {
+	s.t.Helper()
+	var wg sync.WaitGroup
+	errs := make([]error, len(s.Nodes))
+	for i, n := range s.Nodes {
+		if n == nil {
+			wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(context.Background(), s.Configs[i]) })
+		}
+	}
+	wg.Wait()
+	for _, err := range errs {
+		if err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	s.Net.Await(s.t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == len(s.Nodes) })
+}
+
+// Stop stops a node, which saves nothing on its way out.
+func (s *Service) Stop(i int) {
+	if s.Nodes[i] != nil {
+		if err := s.Nodes[i].Close(); err != nil {
+			s.t.Error(err)
+		}
+		s.Nodes[i] = nil
+	}
+}
+
+// Source returns the settings for a new source.
+func (s *Service) Source() wick.Config {
+	return wick.Config{Network: s.Net.Network, Dir: filepath.Join(s.t.TempDir(), "source"), Key: [32]byte{1}}
+}
+
+// Dial opens or resumes a session, which is closed when the test ends.
+func (s *Service) Dial(cfg wick.Config) (*wick.Session, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	session, err := wick.Dial(ctx, s.Address, cfg)
+	if err == nil {
+		s.t.Cleanup(func() { session.Close() })
+	}
+	return session, err
+}

@@ -1,0 +1,313 @@
+package wick
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"encoding/json"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/folder"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/supply"
+	"example.org/wick/sphinx"
+)
+
+// The folder's keys.
+const (
+	stateSpace  = "s/"
+	recordSpace = "r/"
+	addressKey  = "address"
+	gatewaysKey = "gateways"
+)
+
+const (
+	// awayAfter is some ten round trips: far more silence than loss explains.
+	awayAfter = 30 * time.Second
+	// steadyDelay holds every packet of constant pacing back from its slot, for longer than
+	// making blocks or saving takes, so that its timing does not show whether either was done.
+	steadyDelay = 50 * time.Millisecond
+)
+
+// A source is the source's [driver.End]: a state machine, a folder, and two gateways.
+type source struct {
+	machine *session.Source
+	driver  *driver.Session
+	folder  *folder.Folder
+	address Address
+	pacing  Pacing
+	trace   *Trace
+
+	// Set by the port's goroutines.
+	moved    atomic.Bool // the view or the mailboxes may have changed
+	links    atomic.Int32
+	cutOff   atomic.Bool
+	gateways atomic.Pointer[[]directory.Peer] // a choice that is not saved yet
+
+	mailboxes int // guarded by the session's lock
+
+	// The rest belongs to the pass.
+	port        *port.Client // nil once the session has nothing left to say
+	slots       []slot
+	id          SessionID
+	finished    bool
+	puzzle      atomic.Pointer[session.Puzzle] // the one being solved
+	credentials struct{ now, peak int }
+}
+
+// A slot is a message to send, or nil for cover.
+type slot struct {
+	at      time.Time
+	message []byte
+}
+
+func startSource(address Address, cfg Config) (*Session, error) {
+	f, err := folder.Open(cfg.Dir, cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	if saved := f.Get(addressKey); saved != nil && !bytes.Equal(saved, address[:]) {
+		return nil, fmt.Errorf("%s holds a session with another service: check the address, or use another folder", cfg.Dir)
+	}
+	s := &source{folder: f, address: address, pacing: cfg.Pacing, trace: cfg.Trace}
+	if err := s.load(); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
+	var handle func(*driver.Tx) error
+	if cfg.Handle != nil {
+		handle = func(tx *driver.Tx) error { return cfg.Handle((*Tx)(tx)) }
+	}
+	s.driver = driver.New(s.machine, s.machine.Streams, s, handle)
+	// The port's callbacks start passes, which must find the port in place.
+	s.driver.Try(func(*driver.Tx) error {
+		if !s.machine.Finished() {
+			s.connect(cfg)
+		}
+		return nil
+	})
+	s.driver.Kick()
+	return (*Session)(s.driver), nil
+}
+
+// load restores the state machine from the folder, or makes a new one.
+func (s *source) load() (err error) {
+	config := session.SourceConfig{Constant: s.pacing == Constant, Trace: s.trace != nil}
+	if config.Service, err = ecdh.X25519().NewPublicKey(s.address[:]); err != nil {
+		return err
+	}
+	var entries []session.Change
+	for _, key := range s.folder.Keys(stateSpace) {
+		entries = append(entries, session.Change{Key: key[len(stateSpace):], Value: s.folder.Get(key)})
+	}
+	if entries == nil {
+		s.machine, err = session.NewSource(time.Now(), config)
+	} else {
+		s.machine, err = session.RestoreSource(time.Now(), config, entries)
+	}
+	return err
+}
+
+func (s *source) connect(cfg Config) {
+	var gateways []directory.Peer
+	json.Unmarshal(s.folder.Get(gatewaysKey), &gateways) // if there are none, the port chooses
+	moved := func() {
+		s.moved.Store(true)
+		s.driver.Kick()
+	}
+	s.port = port.NewClient(port.ClientConfig{
+		Network: cfg.Network, Service: s.address, Gateways: gateways,
+		Padded: cfg.Pacing == Constant, Dial: cfg.DialContext,
+		OnReply: func(label sphinx.Label, payload []byte) {
+			payload = bytes.Clone(payload)
+			// A reply that cannot be opened is a copy or a forgery, and the trace hears of it.
+			s.driver.Post(func(now time.Time) { s.machine.Receive(now, label, payload) })
+		},
+		OnView: func(*directory.View) { moved() },
+		OnLink: func(up bool) {
+			if up {
+				s.links.Add(1)
+			} else if s.links.Add(-1) == 0 {
+				s.cutOff.Store(true)
+			}
+			moved()
+		},
+		OnGateways: func(chosen []directory.Peer) {
+			s.gateways.Store(&chosen)
+			s.driver.Kick()
+		},
+	})
+}
+
+func (s *source) Condition(now time.Time) driver.Condition {
+	return driver.Condition{
+		Opening:  !s.machine.Established(),
+		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > awayAfter,
+		Gateways: s.mailboxes,
+	}
+}
+
+func (s *source) Record(key string) ([]byte, error) { return s.folder.Get(recordSpace + key), nil }
+
+func (s *source) Keys(prefix string) ([]string, error) {
+	keys := s.folder.Keys(recordSpace + prefix)
+	for i := range keys {
+		keys[i] = keys[i][len(recordSpace):]
+	}
+	return keys, nil
+}
+
+// Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
+func (s *source) Begin(now time.Time) {
+	if s.port == nil {
+		s.mailboxes = 0
+		return
+	}
+	if s.moved.Swap(false) {
+		s.follow(now)
+	}
+	for at := s.machine.NextSlot(); !at.After(now); at = s.machine.NextSlot() {
+		s.slots = append(s.slots, slot{at, s.machine.Slot(now)})
+	}
+}
+
+// follow tells the state machine of the present view and mailboxes.
+func (s *source) follow(now time.Time) {
+	view := s.port.View()
+	if view == nil {
+		return
+	}
+	var mailboxes []supply.Mailbox
+	for _, box := range s.port.Mailboxes() {
+		mailboxes = append(mailboxes, supply.Mailbox{Gateway: box.Gateway, Mailbox: box.Name})
+	}
+	s.mailboxes = len(mailboxes)
+	s.machine.SetNetwork(now, view, mailboxes)
+	if s.mailboxes > 0 && s.cutOff.Swap(false) {
+		s.machine.Reconnected(now)
+	}
+}
+
+func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
+	batch := s.machine.Flush(now)
+	s.id, s.finished = SessionID(s.machine.ID()), s.machine.Finished()
+	if s.trace != nil {
+		s.credentials.now = s.machine.CredentialBytes()
+	}
+	if puzzle := s.machine.Puzzle(); s.puzzle.Swap(puzzle) != puzzle && puzzle != nil {
+		go s.solve(puzzle)
+	}
+	if s.finished {
+		return batch, time.Time{}
+	}
+	return batch, driver.Earliest(s.machine.Deadline(), s.machine.NextSlot())
+}
+
+// solve works until it has the answer, or the puzzle is no longer wanted.
+func (s *source) solve(puzzle *session.Puzzle) {
+	for nonce := uint64(0); s.puzzle.Load() == puzzle; nonce++ {
+		if puzzle.Work(nonce) >= puzzle.Bits {
+			s.driver.Post(func(time.Time) { s.machine.Solved(puzzle, nonce) })
+			return
+		}
+	}
+}
+
+func (s *source) Save(batch *session.Batch, records []session.Change, _ bool) error {
+	s.send() // these rest on the last save, so they need not wait for this one
+	var changes []folder.Change
+	for _, c := range batch.Changes {
+		changes = append(changes, folder.Change{Key: stateSpace + c.Key, Value: c.Value})
+	}
+	for _, c := range records {
+		changes = append(changes, folder.Change{Key: recordSpace + c.Key, Value: c.Value})
+	}
+	// Until the service has answered nothing is written, so a refusal leaves no trace.
+	exists := s.folder.Get(addressKey) != nil
+	if !exists && changes != nil {
+		changes, exists = append(changes, folder.Change{Key: addressKey, Value: s.address[:]}), true
+	}
+	if exists && s.gateways.Load() != nil {
+		chosen, _ := json.Marshal(s.gateways.Swap(nil)) // addresses and keys always marshal
+		changes = append(changes, folder.Change{Key: gatewaysKey, Value: chosen})
+	}
+	if changes != nil {
+		if err := s.folder.Commit(changes); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotSaved, err)
+		}
+	}
+	if s.trace != nil {
+		s.report(batch.Events)
+	}
+	if s.finished {
+		s.Stopped(nil)
+	}
+	return nil
+}
+
+func (s *source) send() {
+	for _, slot := range s.slots {
+		port, id := s.port, s.id
+		send := func() {
+			var err error
+			if slot.message == nil {
+				err = port.SendCover()
+			} else {
+				err = port.Send(slot.message)
+			}
+			// A packet that could not be sent is lost like any other.
+			if err == nil && s.trace != nil && s.trace.Sent != nil {
+				s.trace.Sent(id, slot.message == nil)
+			}
+		}
+		if s.pacing == Constant {
+			time.AfterFunc(time.Until(slot.at.Add(steadyDelay)), send)
+		} else {
+			send()
+		}
+	}
+	s.slots = nil
+}
+
+func (s *source) Stopped(error) {
+	s.puzzle.Store(nil)
+	if s.port != nil {
+		s.port.Close()
+		s.port = nil
+	}
+}
+
+func (s *source) report(events []session.Event) {
+	t := s.trace
+	for _, e := range events {
+		switch {
+		case e.Kind == session.Issued && t.Issued != nil:
+			t.Issued(s.id, issuedBlock(e))
+		case e.Kind == session.Opened && t.Arrived != nil:
+			t.Arrived(s.id, Arrival{Label: e.Label, Opened: true, ID: e.Blocks[0]})
+		case e.Kind == session.Unopened && t.Arrived != nil:
+			t.Arrived(s.id, Arrival{Label: e.Label})
+		case e.Kind == session.Gone && t.Gone != nil:
+			t.Gone(s.id, e.Blocks)
+		}
+	}
+	if c := &s.credentials; c.now > c.peak && t.Credentials != nil {
+		c.peak = c.now
+		t.Credentials(s.id, c.peak)
+	}
+}
+
+func issuedBlock(e session.Event) IssuedBlock {
+	spec := e.Issued.Spec
+	block := IssuedBlock{ID: e.Blocks[0], Label: spec.Label, Expiry: e.Issued.Expiry}
+	for i, hop := range spec.Path {
+		block.Route[i] = uint16(hop.Ref.Node)
+	}
+	for i := range block.Holds {
+		block.Holds[i] = spec.Path[i].Hold
+	}
+	return block
+}
