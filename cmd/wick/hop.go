@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"os"
+	"runtime"
 
 	"example.org/wick/internal/gateway"
 	"example.org/wick/internal/node"
@@ -23,6 +25,10 @@ func (c *hopCmd) Run(ctx context.Context) error {
 	var cfg node.Config
 	if err := node.Load(c.Config, &cfg); err != nil {
 		return err
+	}
+	// One goroutine does a hop's work, and spare threads would only spin.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
 	}
 	return c.run(ctx, cfg, node.Hooks{})
 }

@@ -16,6 +16,9 @@ const (
 	// one link delays no other.
 	readSize = 128 << 10
 
+	// After a read of busyRead, TCP's window may have been holding more back.
+	busyRead = 32 << 10
+
 	// maxEvents is the most links served in one Poll. The kernel rotates the rest.
 	maxEvents = 256
 )
@@ -78,7 +81,7 @@ func (p *Poller) Add(c *Conn, r Receiver) error {
 
 // Poll hands every frame that has arrived to its link's Receiver, and sends
 // what slow peers now have room for. It never blocks, and reports whether it
-// left anything unread.
+// is worth calling again at once.
 func (p *Poller) Poll() (more bool) {
 	p.adopt()
 	n := raw(unix.SYS_EPOLL_PWAIT, p.epoll, unsafe.Pointer(&p.events), len(p.events))
@@ -102,10 +105,11 @@ func (p *Poller) Poll() (more bool) {
 		default:
 			if n < readSize {
 				l.conn.behind = time.Time{}
-			} else if more = true; l.conn.behind.IsZero() {
+			} else if l.conn.behind.IsZero() {
 				l.conn.behind = time.Now()
 			}
 			p.deliver(l, p.buffer[:n])
+			more = more || n >= busyRead
 		}
 	}
 	return more || n == maxEvents

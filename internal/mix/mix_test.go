@@ -89,7 +89,7 @@ func TestHoldQueueIsBounded(t *testing.T) {
 
 // The loop runs on a made-up clock here, with ticks that come a little late.
 func TestTicksDoNotBiasHolds(t *testing.T) {
-	const mean, tick, count = 450 * time.Millisecond, 25 * time.Millisecond, 50_000
+	const mean, tick, count = 450 * time.Millisecond, 450 * time.Millisecond / ticksPerHold, 50_000
 	poller, err := link.NewPoller()
 	if err != nil {
 		t.Skip(err)

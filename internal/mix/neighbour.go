@@ -27,8 +27,8 @@ const (
 	maxLag = time.Second
 )
 
-// A neighbour that stops reading costs 64 packets, beyond the kernel's buffer.
-var neighbourLimits = link.Limits{Frame: PacketFrameSize, Backlog: 64 * PacketFrameSize}
+// A neighbour that stops reading costs 256 packets, beyond the kernel's buffer.
+var neighbourLimits = link.Limits{Frame: PacketFrameSize, Backlog: 256 * PacketFrameSize}
 
 var errUnexpected = errors.New("unexpected frame")
 
