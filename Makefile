@@ -29,6 +29,7 @@ lint:
 	$(GO) run $(STATICCHECK) ./...
 
 test-go:
+	$(GO) test -tags purego ./sphinx ./internal/x25519
 	$(GO) test -race -timeout 12m ./...
 
 test-browser: build $(BROWSERTEST)/node_modules
