@@ -8,6 +8,7 @@ import (
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/wire"
+	"example.org/wick/sphinx"
 )
 
 const (
@@ -46,10 +47,10 @@ type Intake struct {
 	welcome []byte // until the source has shown that it has the keys
 	started time.Time
 
-	sent    uint64 // replies, which numbers them
+	sent    uint64 // flights of replies, which numbers them
 	count   count
-	picked  []supply.Pick // for the receipt that is due
-	replies []Reply       // for the next batch
+	drafts  []draft // for the next batch
+	replies []Reply // for the next batch
 
 	receiptAt time.Time // when a reply is owed, with or without data
 	repliedAt time.Time
@@ -171,7 +172,7 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte, tigh
 	}
 	if p.life > s.life {
 		s.emitBlocks(Discarded, s.stock.Clear()) // the source has lost their credentials
-		s.life, s.count, s.picked, s.dirty = p.life, count{}, nil, true
+		s.life, s.count, s.dirty = p.life, count{}, true
 	}
 	if !s.Confirmed() {
 		s.welcome, s.repliedAt, s.receiptAt = nil, time.Time{}, now
@@ -222,8 +223,8 @@ func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 		s.owe(now)
 	} else if s.owe(now.Add(receiptEvery)); s.stock.Overflows(fresh) && now.Sub(s.repliedAt) >= receiptEvery {
 		// Blocks that are about to be pushed out carry the snapshot, so the stock ends up full.
-		for s.receiptAt = now; len(s.picked) < minCopies && s.stock.Len() > 0; {
-			s.picked = append(s.picked, s.pick())
+		for s.receiptAt = now; len(s.drafts) < minCopies && s.stock.Len() > 0; {
+			s.draft(now, false)
 		}
 	}
 	discarded, stocked := s.stock.Take(fresh, net)
@@ -269,6 +270,7 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 		s.owe(now)
 	}
 	s.reply(now, net)
+	s.seal()
 	if s.dirty {
 		if reserve := s.stock.RenewReserve(); reserve != nil {
 			s.changes = append(s.changes, Change{Key: KeyReserve, Value: reserve})
@@ -310,13 +312,13 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 
 	// Below the floor, blocks are kept for messages that have not been sent at all.
 	floor := s.stock.Capacity() / int(Tune.Floor)
-	sent, fresh := 0, false
-	for s.stock.Len()+len(s.picked) >= max(minCopies-sent, 1) && (supply.Passable(net) || len(s.picked) > 0) {
+	sent, fresh := len(s.drafts), false
+	for s.stock.Len() >= max(minCopies-sent, 1) && supply.Passable(net) {
 		spare := s.stock.Len() > floor
 		if !(owed.Must > 0 || spare && (topUp && owed.Want > 0 || owed.Bulk > 0) || sent < receipts || sent == 1) {
 			break
 		}
-		load := s.send(now, spare)
+		load := s.draft(now, spare)
 		sent, fresh = sent+1, fresh || load.Data && !load.Repair && owed.Must > 0
 		if s.cause == Running {
 			owed = s.Streams.Backlog()
@@ -355,50 +357,54 @@ func (s *Intake) receiptCopies(net supply.Network) int {
 	return max(s.config.BlocksPerReply, minCopies)
 }
 
-// pick takes a block, and notes where its Spent event goes.
-func (s *Intake) pick() supply.Pick {
-	pick := s.stock.Pick()
-	s.emit(Event{Kind: Spent, Blocks: s.life.blocks(pick.Number), Purpose: ForControl})
-	return pick
+// A draft is a reply that lacks only its snapshot.
+type draft struct {
+	block  sphinx.Block
+	frames []byte
+	ask    bool
 }
 
-// send spends one block on one reply.
-func (s *Intake) send(now time.Time, bulk bool) (load stream.Load) {
-	if len(s.picked) == 0 {
-		s.picked = append(s.picked, s.pick())
+// draft spends one block on one reply.
+func (s *Intake) draft(now time.Time, bulk bool) stream.Load {
+	pick := s.stock.Pick()
+	order := stream.Order{Room: pieceRoom, Worth: max(pick.Worth, worthless), Bulk: bulk}
+	if s.config.BlocksPerReply > 0 {
+		order.Worth = 1
 	}
-	pick := s.picked[0]
-	if s.picked = s.picked[1:]; len(s.picked) == 0 {
-		s.picked = nil
-	}
-	s.sent++
-	p := body{cause: s.cause, life: s.life, number: s.sent, count: s.count, snapshot: s.stock.Snapshot()}
-	p.ask = s.cause != Running && !s.peerEnded
-	plain := p.appendHeader(make([]byte, 0, 512), true)
-	kind := byte(kindWelcome)
-	if s.Confirmed() {
-		worth := max(pick.Worth, worthless)
-		if s.config.BlocksPerReply > 0 {
-			worth = 1
+	frames, load := s.fill(now, order)
+	s.drafts = append(s.drafts, draft{pick.Block, frames, load.Ask})
+	if s.trace {
+		spent := Event{Kind: Spent, Blocks: s.life.blocks(pick.Number), Purpose: ForControl}
+		if load.Repair {
+			spent.Purpose = ForRepair
+		} else if load.Data {
+			spent.Purpose = ForData
 		}
-		kind = kindReply
-		plain, load = s.fill(plain, now, stream.Order{Room: bodyRoom - len(plain), Worth: worth, Bulk: bulk})
+		s.emit(spent)
 	}
-	s.replies = append(s.replies, Reply{pick.Block, s.keys.reply.seal(kind, s.id, s.welcome, plain)})
-	s.purpose(pick, load)
 	return load
 }
 
-// purpose tells a block's Spent event what the block was spent on.
-func (s *Intake) purpose(pick supply.Pick, load stream.Load) {
-	for i := len(s.events) - 1; i >= 0 && load.Data; i-- {
-		if e := &s.events[i]; e.Kind == Spent && e.Blocks[0] == s.life.blocks(pick.Number)[0] {
-			if e.Purpose = ForData; load.Repair {
-				e.Purpose = ForRepair
-			}
-			return
+// seal turns the drafts into replies. They all carry the snapshot from after the last of them, so
+// whichever arrives first tells the source the whole shortfall.
+func (s *Intake) seal() {
+	if len(s.drafts) == 0 {
+		return
+	}
+	s.sent++
+	p := body{cause: s.cause, life: s.life, number: s.sent, count: s.count, snapshot: s.stock.Snapshot()}
+	kind := byte(kindWelcome)
+	if s.Confirmed() {
+		kind = kindReply
+	}
+	for _, d := range s.drafts {
+		p.ask = d.ask || s.cause != Running && !s.peerEnded
+		// A snapshot of an honest source's blocks always leaves room.
+		if message := s.keys.reply.seal(kind, s.id, s.welcome, append(p.appendHeader(nil, true), d.frames...)); len(message) <= sphinx.PayloadSize {
+			s.replies = append(s.replies, Reply{d.block, message})
 		}
 	}
+	s.drafts = nil
 }
 
 // Deadline returns when Flush next has something to do, or Finished turns true, or zero for a

@@ -112,9 +112,6 @@ type body struct {
 // of a few blocks would give its gateways away.
 type count struct{ highest, arrived uint64 }
 
-// askBit is set in a body's first byte, after the frames have shown whether to ask.
-const askBit = 1
-
 // appendHeader appends all of a body but its frames.
 func (p *body) appendHeader(b []byte, reply bool) []byte {
 	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil), uint64(p.cause), uint64(p.life), p.number)

@@ -205,17 +205,13 @@ func (e *end) receive(now time.Time, net supply.Network, body *body, newest, tig
 	return news
 }
 
-// fill completes a body with the streams' frames. Those of a session that was closed in good order
-// hold its last acknowledgements; those of one that failed can no longer be trusted.
-func (e *end) fill(plain []byte, now time.Time, order stream.Order) ([]byte, stream.Load) {
+// fill returns the streams' frames for one packet. Those of a session that was closed in good
+// order hold its last acknowledgements; those of one that failed can no longer be trusted.
+func (e *end) fill(now time.Time, order stream.Order) ([]byte, stream.Load) {
 	if e.cause > Closed {
-		return plain, stream.Load{}
+		return nil, stream.Load{}
 	}
-	plain, load := e.Streams.Fill(plain, now, order)
-	if load.Ask {
-		plain[0] |= askBit
-	}
-	return plain, load
+	return e.Streams.Fill(now, order)
 }
 
 // settle completes a Close that has nothing left to wait for.

@@ -356,10 +356,7 @@ func (s *Source) Slot(now time.Time) []byte {
 	if s.errand > 0 {
 		s.errand--
 		s.errandAt = now.Add(min(max(s.expected(s.net)*5/4+slack, s.Silence(now)/2), sourcePatience*s.expected(s.net)))
-		if s.offer != nil {
-			return s.hello(now)
-		}
-		if s.knockDue(now) {
+		if s.offer != nil || s.knockDue(now) {
 			return s.hello(now)
 		}
 		return s.forward(now, a, true)
@@ -441,26 +438,25 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 	room := bodyRoom - maxBodyHeader
 	messageFirst := a.streams.Want > 0 && s.sent%3 != 0
 	if messageFirst {
-		frames, load = s.Streams.Fill(nil, now, stream.Order{Room: room, Worth: 1})
+		frames, load = s.fill(now, stream.Order{Room: room, Worth: 1})
 	}
 	if a.need.Blocks > 0 {
 		const reports = 64 // room for a few streams' acknowledgements
 		p.supply = s.issue(now, a.need.Blocks, room-max(len(frames), reports), probe)
 	}
-	p.ask = p.ask || load.Ask
-	plain := append(p.appendHeader(make([]byte, 0, bodyRoom), false), frames...)
 	if !messageFirst {
-		plain, load = s.fill(plain, now, stream.Order{Room: bodyRoom - len(plain), Worth: 1, Bulk: true})
+		frames, load = s.fill(now, stream.Order{Room: bodyRoom - len(p.appendHeader(nil, false)), Worth: 1, Bulk: true})
 	}
+	p.ask = p.ask || load.Ask
 
 	if load.Data {
 		s.talkedAt = now
 		s.crowding.sent(now, s.sent)
 	}
-	if ask || load.Ask || p.supply != nil && !probe {
+	if p.ask || p.supply != nil && !probe {
 		s.asked(now)
 	}
 	s.receipts = max(s.receipts-1, 0)
 	s.probeAt = now.Add(ProbeEvery/3 + time.Duration(s.pacer.rand.Int64N(int64(ProbeEvery*2/3))))
-	return s.keys.forward.seal(kindForward, s.id, nil, plain)
+	return s.keys.forward.seal(kindForward, s.id, nil, append(p.appendHeader(make([]byte, 0, bodyRoom), false), frames...))
 }

@@ -92,14 +92,12 @@ type Load struct {
 	Repair bool // and not in its first round
 }
 
-// Fill appends one packet's frames to b: the piece that is owed most, then reports, and in the
+// Fill returns one packet's frames: the piece that is owed most, then reports, and in the
 // room that is left the short pieces that have been carried least. That last step is the tail
 // code: a later packet mends an earlier one without waiting a round trip.
-func (m *Mux) Fill(b []byte, now time.Time, order Order) ([]byte, Load) {
-	var load Load
-	end := len(b) + order.Room
+func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 	put := func(s *Stream, p *piece) bool {
-		if len(b)+maxDataHeader+symbolSize(p.length(), p.need) > end {
+		if len(b)+maxDataHeader+symbolSize(p.length(), p.need) > order.Room {
 			return false
 		}
 		d := s.out.frame(s.id, p)
@@ -115,13 +113,13 @@ func (m *Mux) Fill(b []byte, now time.Time, order Order) ([]byte, Load) {
 	for i := range m.streams {
 		s := m.streams[(m.turn+i)%len(m.streams)]
 		p := s.report()
-		if with := p.append(b); len(with) <= end {
+		if with := p.append(b); len(with) <= order.Room {
 			b, s.in.told = with, p.received+p.window
 			load.Ask = load.Ask || s.note.owes(s.note.must) > 0
 			s.note.carry(now, order.Worth)
 		}
 	}
-	for len(m.forgotten) > 0 && len(b)+6 <= end {
+	for len(m.forgotten) > 0 && len(b)+6 <= order.Room {
 		b = wire.AppendUints(b, frameForgotten, uint64(m.forgotten[0]))
 		m.forgotten = m.forgotten[1:]
 	}

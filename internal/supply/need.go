@@ -78,11 +78,14 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	}
 	need := Need{Blocks: int(want) + answerCost, Urgent: c.Talking || stock+arriving*underWay < target/4}
 	if want <= max(target/8, answerCost) && stock+underWay >= answerCost {
-		return Need{}
+		need.Blocks = 0
 	}
-	if c.Silence > 4*c.RoundTrip {
-		// More blocks are no use until one packet gets through, and each costs a credential.
-		need.Blocks, need.Most = min(need.Blocks, 4*probeSize-int(underWay)), probeSize
+	// An empty intake cannot say so, so silence calls the last snapshot into doubt. After a long
+	// one, more blocks are no use until some packet gets through, and each costs a credential.
+	if probes := 3*probeSize - int(underWay); c.Silence > 4*c.RoundTrip {
+		need.Blocks, need.Most = probes, probeSize
+	} else if c.Silence > 2*c.RoundTrip {
+		need.Blocks = max(need.Blocks, probes)
 	}
 	if need.Blocks = min(need.Blocks, s.allowance(now)); need.Blocks < answerCost {
 		return Need{}

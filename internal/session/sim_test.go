@@ -1,0 +1,180 @@
+package session
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/stream"
+)
+
+var (
+	seeds   = flag.Uint64("seeds", 2000, "how many seeds TestSimulation runs")
+	oneSeed = flag.Uint64("seed", 0, "replay this seed of TestSimulation alone")
+)
+
+// TestSimulation drives both ends through loss, duplication, reordering and crashes. The world
+// checks promises 1 to 4 and 6 after every step, and the end of each run checks promise 5.
+func TestSimulation(t *testing.T) {
+	if *oneSeed != 0 {
+		simulate(t, *oneSeed)
+		return
+	}
+	const groups = 16
+	for group := range uint64(groups) {
+		t.Run(fmt.Sprint(group), func(t *testing.T) {
+			t.Parallel()
+			for seed := 1 + group; seed <= *seeds; seed += groups {
+				simulate(t, seed)
+			}
+		})
+	}
+}
+
+func TestSimulationReplays(t *testing.T) {
+	first, second := simulate(t, 7), simulate(t, 7)
+	if first.tally != second.tally || !first.now.Equal(second.now) {
+		t.Errorf("one seed gave two runs: %+v and %+v", first.tally, second.tally)
+	}
+}
+
+func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// resumeBound is promise 5 with no random loss, as docs/resumption.md derives it, for the worst
+// case: a quiet source, which nothing has told that the intake is dry.
+const resumeBound = 6 * time.Minute
+
+func simulate(t *testing.T, seed uint64) *world {
+	r := rand.New(rand.NewPCG(seed, 1))
+	w := newWorld(t, seed, conditions{
+		relays: oneOf(r, 1, 3, 10), gateways: oneOf(r, 2, 3),
+		hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), keyLifetime: oneOf(r, time.Minute, time.Hour),
+		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0,
+		config: IntakeConfig{Capacity: oneOf(r, 4, 16, 64, 300), BlocksPerReply: oneOf(r, 0, 0, 2)},
+	}.losing(oneOf(r, 0, 0.1, 0.25)))
+
+	const storm = time.Minute
+	for range r.IntN(40) {
+		w.after(w.uniform(0, storm), w.act)
+	}
+	for range r.IntN(8) {
+		w.after(w.uniform(0, storm), w.misfortune)
+	}
+	w.run(storm + 30*time.Second)
+
+	// Promise 5: all is well again, and a reply gets through.
+	w.loss, w.dawdle = 0, 0
+	w.require(w.until(resumeBound, func() bool { return w.mux(stream.Intake) != nil }), "the session never opened")
+	s, err := w.intake.Streams.Open(false)
+	w.require(err == nil, "opening a stream: %v", err)
+	w.require(w.until(resumeBound, w.say(stream.Intake, s.ID(), 100)), "the reverse stream stalled")
+	w.require(w.until(time.Hour, w.idle), "bytes were never delivered")
+	w.checkComplete()
+
+	// Every stream ends, and then the session does, at both ends.
+	w.require(w.until(time.Hour, w.closeStreams), "streams never finished")
+	if r.IntN(2) == 0 {
+		w.source.Close()
+	} else {
+		w.intake.Close()
+	}
+	w.flushSource()
+	w.flushIntake()
+	w.require(w.until(resumeBound, w.source.Finished), "the source never finished")
+	w.require(w.source.Cause() == Closed || w.source.Cause() == Unknown, "the source ended as %v", w.source.Cause())
+	w.require(w.until(resumeBound, func() bool { return w.intake == nil || w.intake.Finished(w.now) }), "the intake never finished")
+	for side, p := range w.ends {
+		for key := range p.disk {
+			w.require(len(key) == 1, "end %d left the chunk %s on its disk", side, key)
+		}
+	}
+	return w
+}
+
+// act has one of the applications do something.
+func (w *world) act() {
+	side := stream.Side(w.rand.IntN(2))
+	m := w.mux(side)
+	if m == nil {
+		return
+	}
+	if len(m.Streams()) == 0 || w.rand.IntN(6) == 0 {
+		if _, err := m.Open(w.rand.IntN(3) == 0); err != nil {
+			return
+		}
+	}
+	switch s := oneOf(w.rand, m.Streams()...); w.rand.IntN(20) {
+	case 0, 1:
+		s.CloseWrite()
+	case 2:
+		s.Close()
+	case 3:
+		s.Reset()
+	default:
+		w.write(side, s, 1+w.rand.IntN(oneOf(w.rand, 10, 300, 300, 3000, 3000, 20_000, 150_000)))
+	}
+	w.flush(side)
+	if w.rand.IntN(10) == 0 {
+		w.after(w.uniform(0, 15*time.Millisecond), func() { w.crashIntake(time.Second) }) // in mid-commit
+	}
+}
+
+// misfortune breaks something for up to 20 s.
+func (w *world) misfortune() {
+	outage := w.uniform(0, 20*time.Second)
+	switch w.rand.IntN(6) {
+	case 0:
+		w.crashSource(outage)
+	case 1:
+		w.crashIntake(outage)
+	case 2:
+		w.isolate(outage)
+	case 3:
+		w.tight = true
+		w.after(outage, func() { w.tight = false })
+	default:
+		tier := w.rand.IntN(tiers)
+		nodes := w.rand.Perm(len(w.nodes[tier]))
+		w.crash(tier, nodes[:1+w.rand.IntN(len(nodes))], w.uniform(0, 12*time.Second), outage)
+	}
+}
+
+// isolate cuts the source off from its gateways.
+func (w *world) isolate(outage time.Duration) {
+	w.cutOff = true
+	w.tellSource()
+	w.after(outage, func() {
+		if w.cutOff = false; w.source != nil {
+			w.source.Reconnected(w.now)
+		}
+		w.tellSource()
+	})
+}
+
+// checkComplete checks that nothing was skipped in a stream that neither end gave up on.
+func (w *world) checkComplete() {
+	w.require(w.source.Cause() == Running && w.intake.Cause() == Running, "the session ended: %v, %v", w.source.Cause(), w.intake.Cause())
+	for side := range stream.Side(2) {
+		for _, s := range w.mux(side).Streams() {
+			if status := s.Status(); !status.Reset && !status.Refused {
+				written, got := len(w.ends[side].ledger(s.ID()).written), w.ends[1-side].ledger(s.ID()).saved.received
+				w.require(uint64(written) == got, "stream %d delivered %d of %d bytes", s.ID(), got, written)
+			}
+		}
+	}
+}
+
+// closeStreams half-closes whatever is open, and reports whether no stream is left.
+func (w *world) closeStreams() bool {
+	for side := range stream.Side(2) {
+		streams := w.mux(side).Streams()
+		if at := slices.IndexFunc(streams, func(s *stream.Stream) bool { return !s.Status().Closed }); at >= 0 {
+			streams[at].CloseWrite()
+			w.flush(side)
+		}
+	}
+	return len(w.source.Streams.Streams())+len(w.intake.Streams.Streams()) == 0
+}

@@ -1,0 +1,558 @@
+package session
+
+import (
+	"bytes"
+	"container/heap"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/stream"
+	"example.org/wick/sphinx"
+)
+
+// A world is one session with all around it simulated: the clock, the network, two disks and two
+// applications. It drives the state machines as the package comment asks, and checks the promises
+// after every step. All its chance comes from one seed.
+type world struct {
+	conditions
+	tb     testing.TB
+	seed   uint64
+	rand   *rand.Rand
+	now    time.Time
+	agenda timeline
+
+	nodes  [tiers][]node
+	view   *view
+	mint   mint
+	cutOff bool // the source has no gateway
+
+	source     *Source
+	intake     *Intake
+	intakeDown bool
+	tight      bool
+	ends       [2]party // by stream.Side
+	commitAt   time.Time
+
+	slotAt, sourceAt, intakeAt time.Time // the timers that are set
+
+	admit  func(*Hello) []Reply  // turns a hello away, if it returns anything
+	filter func(reply bool) bool // drops a packet, if it returns false
+
+	stocked     map[BlockID]bool
+	used        map[uint32]bool            // blocks that a reply has left on
+	live        map[sphinx.Label]time.Time // credentials that must work, and until when
+	labels      map[BlockID]sphinx.Label
+	opened      map[BlockID]bool
+	tally       tally
+	onDelivered func(to stream.Side, id stream.ID, upTo uint64)
+}
+
+// conditions are the settings of a world.
+type conditions struct {
+	relays, gateways int
+	hold             time.Duration
+	keyLifetime      time.Duration
+	loss             float64 // at each of four hops
+	listedLoss       float64 // what the view says of a whole path
+	duplicate        float64 // of whole paths: more than the replay filters would let through
+	dawdle           float64
+	config           IntakeConfig
+	constant         bool
+}
+
+// lossy is the network that the main scenarios use.
+func lossy() conditions {
+	return conditions{relays: 50, gateways: 12, hold: 450 * time.Millisecond, keyLifetime: time.Hour, config: IntakeConfig{Capacity: 64}}.losing(0.1)
+}
+
+func (c conditions) losing(loss float64) conditions {
+	c.loss, c.listedLoss = loss, 1-math.Pow(1-loss, 4)
+	return c
+}
+
+type tally struct {
+	slots, forward, issued, starved int
+	spent                           [ForControl + 1]int
+	credentialBytes                 int
+}
+
+// A party is one end's disk, and what its application knows.
+type party struct {
+	disk    map[string][]byte
+	streams map[stream.ID]*ledger
+}
+
+// A ledger follows one stream at one end. Its saved counts move only when a batch reaches the disk.
+type ledger struct {
+	written []byte
+	read    uint64
+	saved   struct{ written, received, read uint64 }
+}
+
+func (p *party) ledger(id stream.ID) *ledger {
+	if p.streams[id] == nil {
+		p.streams[id] = new(ledger)
+	}
+	return p.streams[id]
+}
+
+func (p *party) entries() (entries []Change) {
+	for _, key := range slices.Sorted(maps.Keys(p.disk)) {
+		entries = append(entries, Change{Key: key, Value: p.disk[key]})
+	}
+	return entries
+}
+
+// crash forgets all that was not saved.
+func (p *party) crash() {
+	for _, l := range p.streams {
+		l.written, l.read = l.written[:l.saved.written], l.saved.read
+	}
+}
+
+var (
+	genesis       = time.Unix(1_800_000_000, 0)
+	serviceKey, _ = ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{7}, 32))
+	serviceKEM, _ = hpke.NewDHKEMPrivateKey(serviceKey)
+)
+
+func newWorld(tb testing.TB, seed uint64, c conditions) *world {
+	w := &world{
+		conditions: c, tb: tb, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), now: genesis,
+		stocked: map[BlockID]bool{}, used: map[uint32]bool{}, opened: map[BlockID]bool{},
+	}
+	w.config.Trace = true
+	for side := range w.ends {
+		w.ends[side] = party{map[string][]byte{}, map[stream.ID]*ledger{}}
+	}
+	for tier := range gatewayTier {
+		w.nodes[tier] = make([]node, c.relays)
+	}
+	w.nodes[gatewayTier] = make([]node, c.gateways)
+	var rotate func()
+	rotate = func() {
+		w.publish()
+		w.after(w.keyLifetime, rotate)
+	}
+	rotate()
+	w.startSource()
+	return w
+}
+
+func (w *world) require(ok bool, format string, args ...any) {
+	if !ok {
+		w.tb.Helper()
+		w.tb.Fatalf("seed %d, at %v: %s", w.seed, w.now.Sub(genesis), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) uniform(from, to time.Duration) time.Duration {
+	return from + time.Duration(w.rand.Int64N(int64(to-from)))
+}
+
+func (w *world) exponential(mean time.Duration) time.Duration {
+	return time.Duration(w.rand.ExpFloat64() * float64(mean))
+}
+
+type step struct {
+	at    time.Time
+	order int
+	do    func()
+}
+
+type timeline struct {
+	steps []step
+	count int
+}
+
+func (t *timeline) Len() int      { return len(t.steps) }
+func (t *timeline) Swap(i, j int) { t.steps[i], t.steps[j] = t.steps[j], t.steps[i] }
+func (t *timeline) Push(s any)    { t.steps = append(t.steps, s.(step)) }
+func (t *timeline) Less(i, j int) bool {
+	a, b := t.steps[i], t.steps[j]
+	return a.at.Before(b.at) || a.at.Equal(b.at) && a.order < b.order
+}
+
+func (t *timeline) Pop() any {
+	last := t.steps[len(t.steps)-1]
+	t.steps = t.steps[:len(t.steps)-1]
+	return last
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.agenda.count++
+	heap.Push(&w.agenda, step{w.now.Add(max(d, 0)), w.agenda.count, do})
+}
+
+// timer moves one of the drivers' timers.
+func (w *world) timer(set *time.Time, at time.Time, do func()) {
+	if at.Equal(*set) {
+		return
+	}
+	if *set = at; !at.IsZero() {
+		w.after(at.Sub(w.now), func() {
+			if set.Equal(at) {
+				*set = time.Time{}
+				do()
+			}
+		})
+	}
+}
+
+// until runs the world until done, or for at most limit, and reports whether done came true.
+func (w *world) until(limit time.Duration, done func() bool) bool {
+	end := w.now.Add(limit)
+	for spins := 0; !done(); spins++ {
+		if w.agenda.steps[0].at.After(end) {
+			w.now = end
+			return false
+		}
+		next := heap.Pop(&w.agenda).(step)
+		if next.at.After(w.now) {
+			spins = 0
+		}
+		w.require(spins < 10_000, "time has stopped")
+		w.now = next.at
+		next.do()
+		w.check()
+	}
+	return true
+}
+
+func (w *world) run(d time.Duration) { w.until(d, func() bool { return false }) }
+
+// open runs until the session is established and its stock is full.
+func (w *world) open() *world {
+	w.require(w.until(5*time.Minute, w.source.Established), "the session never opened")
+	w.run(30 * time.Second)
+	return w
+}
+
+// mux returns an end's streams, or nil while its application cannot use them.
+func (w *world) mux(side stream.Side) *stream.Mux {
+	switch {
+	case side == stream.Source && w.source != nil && w.source.Established():
+		return w.source.Streams
+	case side == stream.Intake && w.intake != nil && w.intake.Confirmed():
+		return w.intake.Streams
+	}
+	return nil
+}
+
+func (w *world) flush(side stream.Side) {
+	if side == stream.Source {
+		w.flushSource()
+	} else {
+		w.flushIntake()
+	}
+}
+
+// write has an application write size fresh bytes, and returns the stream's new length.
+func (w *world) write(side stream.Side, s *stream.Stream, size int) uint64 {
+	p := make([]byte, size+8)
+	for i := 0; i < size; i += 8 {
+		binary.LittleEndian.PutUint64(p[i:], w.rand.Uint64())
+	}
+	l := w.ends[side].ledger(s.ID())
+	if s.Write(p[:size]) == nil {
+		l.written = append(l.written, p[:size]...)
+	}
+	w.flush(side)
+	return uint64(len(l.written))
+}
+
+// read has an application take all that has arrived. This is promise 3.
+func (w *world) read(side stream.Side, m *stream.Mux) {
+	for _, s := range m.Streams() {
+		status, got := s.Status(), s.Peek()
+		mine, theirs := w.ends[side].ledger(s.ID()), w.ends[1-side].ledger(s.ID())
+		if len(got) == 0 {
+			continue
+		}
+		w.require(status.Released == mine.read, "stream %d resumes at %d, not %d", s.ID(), status.Released, mine.read)
+		w.require(status.Received <= theirs.saved.written, "stream %d has bytes that its writer never saved", s.ID())
+		w.require(bytes.Equal(got, theirs.written[mine.read:status.Received]), "stream %d has the wrong bytes", s.ID())
+		mine.read = status.Received
+		s.Release(len(got))
+	}
+}
+
+// saver returns the function that puts a batch, just flushed from streams, on an end's disk.
+func (w *world) saver(side stream.Side, streams []*stream.Stream, b *Batch) func() {
+	w.require(len(b.Changes) > 0 || len(b.Replies) == 0, "replies that wait for no save")
+	p := &w.ends[side]
+	saved := make([]ledger, len(streams))
+	for i, s := range streams {
+		saved[i].saved.written, saved[i].saved.received, saved[i].saved.read = s.Status().Written, s.Status().Received, p.ledger(s.ID()).read
+	}
+	return func() {
+		if len(b.Changes) == 0 {
+			return
+		}
+		for _, c := range b.Changes {
+			if p.disk[c.Key] = bytes.Clone(c.Value); c.Value == nil {
+				delete(p.disk, c.Key)
+			}
+		}
+		for i, s := range streams {
+			l := p.ledger(s.ID())
+			delivered := saved[i].saved.read > l.saved.read
+			if l.saved = saved[i].saved; delivered && w.onDelivered != nil {
+				w.onDelivered(side, s.ID(), l.saved.read)
+			}
+		}
+	}
+}
+
+func (w *world) startSource() {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], w.rand.Uint64())
+	config := SourceConfig{Service: serviceKey.PublicKey(), Constant: w.constant, Trace: true, Mint: &w.mint, Rand: rand.NewChaCha8(seed)}
+	var err error
+	if entries := w.ends[stream.Source].entries(); len(entries) > 0 {
+		w.source, err = RestoreSource(w.now, config, entries)
+	} else {
+		w.source, err = NewSource(w.now, config)
+	}
+	w.require(err == nil, "starting the source: %v", err)
+	w.live, w.labels = map[sphinx.Label]time.Time{}, map[BlockID]sphinx.Label{}
+	w.tellSource()
+}
+
+func (w *world) crashSource(outage time.Duration) {
+	if w.source != nil {
+		w.source, w.slotAt, w.sourceAt = nil, time.Time{}, time.Time{}
+		w.ends[stream.Source].crash()
+		w.after(outage, w.startSource)
+	}
+}
+
+func (w *world) flushSource() {
+	s := w.source
+	streams := s.Streams.Streams()
+	w.read(stream.Source, s.Streams)
+	b := s.Flush(w.now)
+	w.saver(stream.Source, streams, b)()
+	b.Saved()
+	w.observe(b.Events)
+	w.timer(&w.sourceAt, s.Deadline(), w.flushSource)
+	w.timer(&w.slotAt, s.NextSlot(), w.slot)
+}
+
+func (w *world) slot() {
+	w.tally.slots++
+	if message := w.source.Slot(w.now); message != nil {
+		w.require(len(message) <= sphinx.PayloadSize, "a message of %d bytes", len(message))
+		if w.tally.forward++; w.filter == nil || w.filter(false) {
+			w.carry(w.forwardPath(), func(duplicate bool) { w.reachIntake(message, duplicate) })
+		}
+	}
+	w.flushSource()
+}
+
+func (w *world) reachIntake(message []byte, duplicate bool) {
+	id, isHello, message, err := Route(message)
+	w.require(err == nil, "routing: %v", err)
+	if w.intakeDown {
+		return
+	}
+	if w.intake != nil && w.intake.Finished(w.now) {
+		w.intake, w.stocked = nil, map[BlockID]bool{}
+		clear(w.ends[stream.Intake].disk)
+	}
+	known := w.intake != nil && w.intake.ID() == id
+	switch {
+	case isHello:
+		w.helloAtIntake(message, known, duplicate)
+	case known:
+		w.require(w.intake.Receive(w.now, w.view, message, w.tight) == nil || !w.intake.Confirmed(), "a packet was taken for a forgery")
+		w.stateless(&w.intake.replies, duplicate)
+	}
+	w.flushIntake()
+}
+
+func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
+	hello, err := ParseHello(serviceKEM, message)
+	w.require(err == nil, "hello: %v", err)
+	var replies []Reply
+	switch {
+	case known:
+		w.intake.Hello(w.now, w.view, hello)
+		w.stateless(&w.intake.replies, duplicate)
+	case duplicate || w.intake != nil: // a world holds one session
+	case hello.Knock:
+		replies = hello.Disown()
+	default:
+		if w.admit != nil {
+			replies = w.admit(hello)
+		}
+		if replies == nil {
+			w.intake, err = Accept(w.now, w.view, &w.config, hello)
+			w.require(err == nil, "accepting: %v", err)
+		}
+	}
+	w.stateless(&replies, duplicate)
+}
+
+// stateless sends the replies whose blocks were in no stock. Only the replay filters, which a
+// world leaves out, keep those from being used twice.
+func (w *world) stateless(replies *[]Reply, duplicate bool) {
+	for _, reply := range *replies {
+		if !duplicate && !w.used[binary.BigEndian.Uint32(reply.Block[4:])] {
+			w.send(reply)
+		}
+	}
+	*replies = nil
+}
+
+func (w *world) crashIntake(outage time.Duration) {
+	if w.intakeDown {
+		return
+	}
+	id := ID{}
+	if w.intake != nil {
+		id = w.intake.ID()
+	}
+	w.intake, w.intakeDown, w.intakeAt, w.stocked = nil, true, time.Time{}, map[BlockID]bool{}
+	w.ends[stream.Intake].crash()
+	w.after(outage, func() {
+		if w.intakeDown = false; len(w.ends[stream.Intake].disk) > 0 {
+			var err error
+			w.intake, err = RestoreIntake(w.now, &w.config, id, w.ends[stream.Intake].entries())
+			w.require(err == nil, "restoring the intake: %v", err)
+			w.flushIntake()
+		}
+	})
+}
+
+// flushIntake commits a little later, with other batches still on their way. A crash can come
+// before the save, or between the save and the replies.
+func (w *world) flushIntake() {
+	s := w.intake
+	if s == nil {
+		return
+	}
+	streams := s.Streams.Streams()
+	w.read(stream.Intake, s.Streams)
+	b := s.Flush(w.now, w.view)
+	w.timer(&w.intakeAt, s.Deadline(w.now, w.view), w.flushIntake)
+	if len(b.Changes)+len(b.Events) == 0 {
+		return
+	}
+	save := w.saver(stream.Intake, streams, b)
+	w.commitAt = latest(w.commitAt, w.now.Add(w.uniform(2*time.Millisecond, 20*time.Millisecond)))
+	w.after(w.commitAt.Sub(w.now), func() {
+		if w.intake == s {
+			save()
+		}
+	})
+	w.after(w.commitAt.Sub(w.now)+time.Millisecond, func() {
+		if w.intake == s {
+			b.Saved()
+			w.observe(b.Events)
+			for _, reply := range b.Replies {
+				w.send(reply)
+			}
+		}
+	})
+}
+
+func (w *world) send(reply Reply) {
+	index := binary.BigEndian.Uint32(reply.Block[4:])
+	w.require(!w.used[index], "a block was spent twice")
+	w.require(len(reply.Message) <= sphinx.PayloadSize, "a reply of %d bytes", len(reply.Message))
+	w.used[index] = true
+	spec := w.mint.specs[index]
+	if w.filter != nil && !w.filter(true) {
+		return
+	}
+	w.carry(spec.Path, func(bool) {
+		if w.source != nil && !w.cutOff {
+			_ = w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...)) // observe judges it
+			w.flushSource()
+		}
+	})
+}
+
+// observe keeps its own account of the blocks, for promises 1, 2 and 6.
+func (w *world) observe(events []Event) {
+	for _, e := range events {
+		switch e.Kind {
+		case Starved:
+			w.tally.starved++
+		case Unopened:
+			w.require(!w.now.Before(w.live[e.Label]), "a live key was dropped")
+		case Spent:
+			w.tally.spent[e.Purpose]++
+		}
+		for _, id := range e.Blocks {
+			switch e.Kind {
+			case Stocked:
+				w.stocked[id] = true
+				w.require(len(w.stocked) <= w.config.Capacity, "the intake holds %d blocks", len(w.stocked))
+			case Spent, Discarded:
+				w.require(w.stocked[id], "block %x left a stock that it was not in", id)
+				delete(w.stocked, id)
+			case Issued:
+				w.tally.issued++
+				w.labels[id], w.live[e.Issued.Spec.Label] = e.Issued.Spec.Label, e.Issued.Expiry
+			case Gone:
+				if until, ok := w.live[w.labels[id]]; ok {
+					w.live[w.labels[id]] = earliest(until, w.now.Add(time.Minute))
+				}
+			case Opened:
+				w.require(!w.opened[id], "block %x opened two replies", id)
+				w.opened[id] = true
+				delete(w.live, e.Label)
+			}
+		}
+	}
+}
+
+// check runs after every step.
+func (w *world) check() {
+	if w.intake != nil {
+		w.require(w.intake.Stock() <= w.config.Capacity, "the intake holds %d blocks", w.intake.Stock())
+	}
+	if w.source != nil {
+		w.tally.credentialBytes = max(w.tally.credentialBytes, w.source.CredentialBytes())
+		w.require(w.tally.credentialBytes <= 16<<10, "%d bytes of credentials", w.tally.credentialBytes)
+	}
+	for side := range stream.Side(2) {
+		if m := w.mux(side); m != nil {
+			for _, s := range m.Streams() {
+				acked, saved := s.Status().Acked, w.ends[1-side].ledger(s.ID()).saved.received
+				w.require(acked <= saved, "stream %d is acknowledged to %d, but saved only to %d", s.ID(), acked, saved)
+			}
+		}
+	}
+}
+
+// idle reports whether both ends are up, and have had all that they wrote acknowledged.
+func (w *world) idle() bool {
+	source, intake := w.mux(stream.Source), w.mux(stream.Intake)
+	return source != nil && intake != nil && source.Idle() && intake.Idle()
+}
+
+// chat opens a stream from the source, and returns it once both ends have it.
+func (w *world) chat(bulk bool) stream.ID {
+	s, err := w.source.Streams.Open(bulk)
+	w.require(err == nil, "opening a stream: %v", err)
+	w.flushSource()
+	w.require(w.until(2*time.Minute, w.idle), "the stream never opened")
+	return s.ID()
+}
+
+// say writes to a stream at one end, and returns a function that reports whether it has arrived.
+func (w *world) say(side stream.Side, id stream.ID, size int) (arrived func() bool) {
+	end := w.write(side, w.mux(side).Stream(id), size)
+	return func() bool { return w.ends[1-side].ledger(id).saved.read >= end }
+}
