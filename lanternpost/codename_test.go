@@ -1,0 +1,55 @@
+package lanternpost
+
+import (
+	"math"
+	"strings"
+	"testing"
+)
+
+func TestCodenameHoldsNinetyBits(t *testing.T) {
+	// The words are drawn without repeats.
+	var bits float64
+	for i := range CodenameWords {
+		bits += math.Log2(float64(len(wordList()) - i))
+	}
+	if bits < 90 {
+		t.Errorf("%.1f bits", bits)
+	}
+}
+
+func TestParseCodename(t *testing.T) {
+	c := NewCodename()
+	if got, err := ParseCodename(" " + strings.ToUpper(strings.ReplaceAll(string(c), " ", ",\n ")) + "\n"); got != c || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+	for typed, want := range map[string]string{
+		"abacus abdomen": "this has 2",
+		"abacus abdomen abiding abilitty ablaze able abnormal": "word 4",
+	} {
+		if _, err := ParseCodename(typed); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "abil") {
+			t.Errorf("%q: %v", typed, err)
+		}
+	}
+}
+
+// If this changes, no codename that a source has written down works any more.
+func TestCodenameVector(t *testing.T) {
+	const c = Codename("abacus abdomen abiding ability ablaze able abnormal")
+	if got := c.Secret("wick1one").ID().String(); got != "686be1ff67eb83928d46d5ca22ba071e" {
+		t.Errorf("got %s", got)
+	}
+	if c.Secret("wick1two").ID().String() == "686be1ff67eb83928d46d5ca22ba071e" {
+		t.Error("two newsrooms can link one codename")
+	}
+}
+
+func FuzzParseCodename(f *testing.F) {
+	f.Add(string(NewCodename()))
+	f.Fuzz(func(t *testing.T, typed string) {
+		if c, err := ParseCodename(typed); err == nil {
+			if again, err := ParseCodename(string(c)); again != c || err != nil {
+				t.Errorf("%q is not canonical", c)
+			}
+		}
+	})
+}

@@ -1,0 +1,283 @@
+package desk
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pquerna/otp/totp"
+
+	"example.org/wick"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+const (
+	passphrase = "four unrelated words here"
+	secret     = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
+)
+
+// An office is two desks that share nothing but the cluster, and a clock that the test moves.
+type office struct {
+	*rig.Rig
+	t     *testing.T
+	desks [2]*Desk
+	urls  [2]string
+	clock atomic.Int64
+}
+
+func open(t *testing.T) *office {
+	t.Parallel()
+	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{}), t: t}
+	o.clock.Store(time.Now().Add(time.Hour).UnixNano())
+	for i := range o.desks {
+		d := New(o.Rooms[0], Config{Key: Key{1}, Keep: 30 * 24 * time.Hour, Log: slog.New(slog.DiscardHandler)})
+		d.now = o.now
+		go d.Run(t.Context())
+		server := httptest.NewServer(d)
+		t.Cleanup(server.Close)
+		o.desks[i], o.urls[i] = d, server.URL
+	}
+	return o
+}
+
+func (o *office) now() time.Time       { return time.Unix(0, o.clock.Load()) }
+func (o *office) pass(d time.Duration) { o.clock.Add(int64(d)) }
+
+func (o *office) code() string {
+	code, _ := totp.GenerateCode(secret, o.now())
+	return code
+}
+
+// A client is a browser, and a program once it has a token. It goes to each desk in turn.
+type client struct {
+	*office
+	http   http.Client
+	turn   int
+	token  string
+	header http.Header // of the last response
+}
+
+func (o *office) stranger() *client {
+	jar, _ := cookiejar.New(nil)
+	return &client{office: o, http: http.Client{Jar: jar}}
+}
+
+func (o *office) editor(name string, admin bool) *client {
+	o.pass(time.Second)
+	c := o.stranger()
+	path, _ := Key{1}.Invite(name, admin, o.now())
+	c.want(200, "POST", path, url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {o.code()}}, "Inbox")
+	return c
+}
+
+func (c *client) do(method, path string, body any) (int, string) {
+	c.t.Helper()
+	b, _ := json.Marshal(body)
+	form, isForm := body.(url.Values)
+	if isForm {
+		b = []byte(form.Encode())
+	}
+	c.turn++
+	req, err := http.NewRequest(method, c.urls[c.turn%2]+path, bytes.NewReader(b))
+	rig.Check(c.t, err)
+	if req.Header.Set("Authorization", "Bearer "+c.token); isForm {
+		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	}
+	resp, err := c.http.Do(req)
+	rig.Check(c.t, err)
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(resp.Body)
+	c.header = resp.Header
+	return resp.StatusCode, string(text)
+}
+
+func (c *client) want(status int, method, path string, body any, parts ...string) string {
+	c.t.Helper()
+	got, text := c.do(method, path, body)
+	for _, part := range append(parts, "") {
+		if got != status || !strings.Contains(text, part) {
+			c.t.Fatalf("%s %s: want %d with %q, got %d:\n%s", method, path, status, part, got, text)
+		}
+	}
+	return text
+}
+
+// await waits until both desks show, or do not show, some text.
+func (c *client) await(path, part string, shown bool) {
+	c.t.Helper()
+	testnet.Eventually(c.t, fmt.Sprintf("%s showing %q is %t", path, part, shown), func() bool {
+		_, a := c.do("GET", path, nil)
+		_, b := c.do("GET", path, nil)
+		return strings.Contains(a, part) == shown && strings.Contains(b, part) == shown
+	})
+}
+
+func (c *client) login(status int, name, passphrase, code string) {
+	c.t.Helper()
+	var reply struct{ Token string }
+	json.Unmarshal([]byte(c.want(status, "POST", "/api/login", map[string]string{"name": name, "passphrase": passphrase, "code": code})), &reply)
+	c.token = reply.Token
+}
+
+func TestSigningIn(t *testing.T) {
+	o := open(t)
+	c := o.stranger()
+	path, _ := Key{1}.Invite("ada", true, o.now())
+	forged, _ := Key{2}.Invite("ada", true, o.now())
+	join := func(passphrase, code string) url.Values {
+		return url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {code}}
+	}
+	c.want(403, "GET", forged, nil)
+	c.want(200, "GET", path, nil, "data:image/png")
+	c.want(400, "POST", path, join("short", o.code()), "at least 15", secret)
+	c.want(400, "POST", path, join(passphrase, "abcdef"), "does not match", passphrase)
+	c.want(200, "POST", path, join(passphrase, o.code()), "Inbox")
+	c.want(403, "GET", path, nil, "has been used")
+
+	c.login(401, "ada", passphrase, o.code()) // it was used to join
+	o.pass(time.Minute)
+	c.login(401, "ada", "the wrong passphrase", o.code())
+	c.login(401, "ada", passphrase, "")
+	c.login(401, "my secret words", passphrase, o.code())
+	c.login(401, "ada", passphrase, "")
+	c.login(401, "ada", passphrase, "")
+	c.login(429, "ada", passphrase, o.code()) // on either desk
+	c.login(429, "ada", passphrase, o.code())
+	o.pass(firstWait)
+	c.login(200, "Ada", passphrase, o.code())
+	if log := c.want(200, "GET", "/api/audit", nil, "failed to sign in", "signed in"); strings.Contains(log, "secret words") {
+		t.Error("an unknown name is in the audit log")
+	}
+	c.want(204, "POST", "/api/logout", nil)
+	c.want(401, "GET", "/api/conversations", nil)
+
+	bo := o.editor("bo", false)
+	bo.want(403, "GET", "/people", nil)
+	bo.want(403, "GET", "/audit", nil)
+	c.want(400, "POST", "/people", url.Values{"name": {"Not Valid"}}, "not valid")
+	c.want(400, "POST", "/people", url.Values{"remove": {"ada"}})
+	c.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	bo.want(200, "GET", "/", nil, "<h1>Sign in")
+	o.pass(loginLifetime)
+	c.want(200, "GET", "/", nil, "<h1>Sign in")
+	c.want(200, "POST", "/login", url.Values{"name": {"ada"}, "passphrase": {passphrase}, "code": {o.code()}, "next": {"//elsewhere.example"}}, "<h1>Inbox")
+}
+
+func TestNothingWithoutALogin(t *testing.T) {
+	o := open(t)
+	id, c := o.Begin().ID.String(), o.stranger()
+	for _, path := range []string{"/", "/c/" + id, "/c/" + id + "/documents/0", "/people", "/audit"} {
+		c.want(200, "GET", path, nil, "<h1>Sign in")
+	}
+	for _, path := range []string{"/bulk", "/c/" + id + "/file", "/people"} {
+		c.want(401, "POST", path, url.Values{})
+	}
+	c.want(401, "POST", "/c/"+id+"/send", url.Values{"text": {"a long draft"}}, "a long draft")
+
+	c = o.editor("ada", true) // a cookie, which another site's page could ride on, is no use to the API
+	for _, route := range []string{"GET /api/conversations", "GET /api/audit", "GET @", "PATCH @", "DELETE @", "POST @/messages", "GET @/documents/0"} {
+		method, path, _ := strings.Cut(strings.Replace(route, "@", "/api/conversations/"+id, 1), " ")
+		c.want(401, method, path, nil, "Bearer")
+	}
+	req, _ := http.NewRequest("POST", o.urls[0]+"/logout", nil)
+	req.Header.Set("Sec-Fetch-Site", "same-site")
+	if resp, err := c.http.Do(req); err != nil || resp.Body.Close() != nil || resp.StatusCode != http.StatusForbidden {
+		t.Errorf("another origin's form: %v, %v", resp, err)
+	}
+}
+
+func TestAConversation(t *testing.T) {
+	o := open(t)
+	c, s := o.editor("ada", true), o.Begin()
+	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	const content = "<script>alert(1)</script>"
+	s.Say("The <b>harbour</b> contract\u202e\x1b[2J\xff")
+	rig.Check(t, s.WaitSent(t.Context()))
+	_, err := s.Upload(t.Context(), "", "../\"evil\u202e\r\n.html", strings.NewReader(content))
+	rig.Check(t, err)
+	rig.Check(t, s.WaitSent(t.Context()))
+
+	c.await("/?view=unread", nickname(s.ID), true)
+	c.want(200, "GET", page, nil, "&lt;b&gt;harbour&lt;/b&gt; contract��[2J�", "Verified")
+	c.await("/?view=unread", nickname(s.ID), false)
+	if c.want(200, "GET", page+"/documents/1", nil) != content || c.header.Get("Content-Type") != "application/octet-stream" ||
+		c.header.Get("Content-Disposition") != "attachment; filename=__evil___.html" {
+		t.Errorf("the download's headers: %v", c.header)
+	}
+	c.want(404, "GET", page+"/documents/0", nil)
+
+	for range 2 {
+		c.want(200, "POST", page+"/send", url.Values{"id": {"form"}, "text": {"Which one?"}})
+	}
+	c.want(200, "POST", page+"/send", url.Values{"id": {"form"}, "text": {"Check with legal"}, "as": {"note"}}, "Note by ada")
+	c.want(400, "POST", page+"/send", url.Values{"text": {strings.Repeat("long ", 9000)}}, "in parts", "long long long")
+	o.pass(time.Minute)
+	c.login(200, "ada", passphrase, o.code())
+	for range 2 {
+		c.want(200, "POST", api+"/messages", map[string]string{"id": "1", "text": "When?"}, `"position":4`)
+	}
+	c.want(409, "POST", api+"/messages", map[string]string{"id": "1", "text": "Where?"})
+	c.want(400, "POST", api+"/messages", map[string]string{"txet": "Where?"}, "txet")
+	c.await(api+"?from=4", `"delivery":"saved"`, true)
+	if entries, _ := s.History(t.Context()); len(entries) != 4 {
+		t.Errorf("the source should have its two and the two replies: %+v", entries)
+	}
+
+	c.want(204, "PATCH", api, map[string]any{"label": "port", "assignee": "ada"})
+	c.want(400, "PATCH", api, map[string]any{"assignee": "nobody"})
+	for _, path := range []string{"/?label=port", "/?view=mine", "/?q=HARBOUR+legal", "/?q=evil", "/?q=" + url.QueryEscape(nickname(s.ID))} {
+		c.await(path, `href="`+page, true)
+	}
+	c.await("/?q=harbour+airport", `href="`+page, false)
+
+	c.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "id": {s.ID.String()}}, "Delete for good")
+	c.want(200, "GET", api, nil)
+	c.want(204, "DELETE", api, nil)
+	c.want(404, "GET", page, nil)
+	c.await("/", nickname(s.ID), false)
+	if log := c.want(200, "GET", "/audit", nil, "read", "downloaded", "wrote to the source", "deleted"); strings.Contains(log, "Which one") {
+		t.Error("a message is in the audit log")
+	}
+}
+
+func TestSpamInBulkAndExpiry(t *testing.T) {
+	o := open(t)
+	c := o.editor("ada", true)
+	var sources []*rig.Source
+	for _, text := range []string{"cheap watches", "watches, cheap!", "a real tip"} {
+		sources = append(sources, o.Begin())
+		sources[len(sources)-1].Say(text)
+		c.await("/?q="+url.QueryEscape(text), text+"</bdi>", true)
+	}
+	c.want(200, "POST", "/bulk", url.Values{"do": {"spam"}, "all": {"on"}, "q": {"cheap watches"}}, "2 conversations: marked as spam")
+	c.await("/", "watches", false)
+	c.await("/", "a real tip", true)
+
+	o.pass(29 * 24 * time.Hour)
+	rig.Check(t, o.desks[0].sweep(t.Context()))
+	_, err := o.Rooms[0].Look(t.Context(), sources[2].ID)
+	rig.Check(t, err)
+	o.pass(24 * time.Hour)
+	rig.Check(t, o.desks[0].sweep(t.Context()))
+	for _, s := range sources {
+		if _, err := o.Rooms[0].Look(t.Context(), s.ID); err != newsroom.ErrNotFound {
+			t.Errorf("after its time: %v", err)
+		}
+	}
+	testnet.Eventually(t, "the source is told", func() bool { return sources[2].Session().Status().State == wick.Failed })
+	for e := range o.desks[0].node.Entries(t.Context(), "login/") {
+		t.Errorf("%s has outlived its time", e.Key)
+	}
+}

@@ -1,0 +1,150 @@
+// Package rig runs a whole tip line inside one test: a small mix network with
+// short holds, a newsroom of one node or more, and sources.
+package rig
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A Rig is a running tip line. It stops with its test.
+type Rig struct {
+	Address wick.Address
+	Network *wick.Network
+	// Rooms holds nil for a node that is stopped.
+	Rooms []*newsroom.Newsroom
+
+	t       *testing.T
+	configs []newsroom.Config
+}
+
+// Start runs a network that loses a share of packets at each hop, and a newsroom of some nodes.
+func Start(t *testing.T, nodes int, loss float64, cfg newsroom.Config) *Rig {
+	t.Helper()
+	r, key := &Rig{t: t, Rooms: make([]*newsroom.Newsroom, nodes)}, filepath.Join(t.TempDir(), "key")
+	var err error
+	r.Address, err = intake.NewKey(key)
+	Check(t, err)
+	mix := testnet.Start(t, testnet.Options{Relays: 3, Loss: loss, Intakes: nodes, Service: r.Address})
+	r.Network, err = wick.LoadNetwork(mix.NetworkFile)
+	Check(t, err)
+
+	var cluster []string
+	for range nodes {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		Check(t, err)
+		cluster = append(cluster, l.Addr().String())
+		l.Close()
+	}
+	cfg.Log = slog.New(slog.DiscardHandler)
+	for i, n := range mix.Tiers[directory.IntakeTier] {
+		cfg.Intake = intake.Config{Config: n.Config, Key: key, Dir: filepath.Join(t.TempDir(), "spool")}
+		if nodes > 1 {
+			cfg.Intake.Cluster, cfg.Intake.Peers = cluster[i], slices.Delete(slices.Clone(cluster), i, i+1)
+		}
+		Check(t, intake.Create(cfg.Intake))
+		r.configs = append(r.configs, cfg)
+	}
+	t.Cleanup(func() { r.each(r.Stop) })
+	r.each(r.Restart)
+	if t.Failed() {
+		t.FailNow()
+	}
+	return r
+}
+
+func (r *Rig) each(fn func(node int)) {
+	var wg sync.WaitGroup
+	for i := range r.Rooms {
+		wg.Go(func() { fn(i) })
+	}
+	wg.Wait()
+}
+
+// Stop stops a node, which loses all that it had in memory.
+func (r *Rig) Stop(node int) {
+	if r.Rooms[node] != nil {
+		r.Rooms[node].Close()
+		r.Rooms[node] = nil
+	}
+}
+
+// Restart stops a node if it is running, and starts it on the same disk.
+func (r *Rig) Restart(node int) {
+	r.Stop(node)
+	var err error
+	if r.Rooms[node], err = newsroom.Open(r.t.Context(), r.configs[node]); err != nil {
+		r.t.Error(err)
+	}
+}
+
+// A Source is a conversation that can be crashed.
+type Source struct {
+	*lanternpost.Conversation
+	Config lanternpost.Config
+	ID     lanternpost.ID
+	rig    *Rig
+}
+
+// Begin opens a conversation under a fresh secret, and waits until editors can write to it.
+func (r *Rig) Begin() *Source {
+	r.t.Helper()
+	var cfg lanternpost.Config
+	rand.Read(cfg.Secret[:])
+	s := r.Open(cfg)
+	Check(r.t, s.WaitReady(r.t.Context()))
+	testnet.Eventually(r.t, "the newsroom lists the conversation", func() bool {
+		room := r.Rooms[slices.IndexFunc(r.Rooms, func(n *newsroom.Newsroom) bool { return n != nil })]
+		_, err := room.Look(r.t.Context(), s.ID)
+		return err == nil
+	})
+	return s
+}
+
+// Open opens a conversation in a fresh folder.
+func (r *Rig) Open(cfg lanternpost.Config) *Source {
+	r.t.Helper()
+	cfg.Wick = wick.Config{Network: r.Network, Dir: r.t.TempDir()}
+	s := &Source{Config: cfg, ID: cfg.Secret.ID(), rig: r}
+	s.Resume()
+	r.t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// Resume crashes the source if it is running, and opens its folder again.
+func (s *Source) Resume() {
+	s.rig.t.Helper()
+	if s.Conversation != nil {
+		s.Close()
+	}
+	var err error
+	s.Conversation, err = lanternpost.Open(s.rig.t.Context(), s.rig.Address, s.Config)
+	Check(s.rig.t, err)
+}
+
+// Say sends a message.
+func (s *Source) Say(text string) {
+	s.rig.t.Helper()
+	_, err := s.Send(s.rig.t.Context(), "", []byte(text))
+	Check(s.rig.t, err)
+}
+
+// Check fails the test on an error.
+func Check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

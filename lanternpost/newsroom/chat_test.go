@@ -1,0 +1,284 @@
+package newsroom_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+var check = rig.Check
+
+// texts returns the entries of one kind, and checks that they are numbered in order.
+func texts(t *testing.T, kind lanternpost.Kind, entries []lanternpost.Entry, err error) (out []string) {
+	t.Helper()
+	check(t, err)
+	for _, e := range entries {
+		if e.Kind == kind {
+			if e.Seq != len(out) {
+				t.Fatalf("%v message %d is numbered %d", kind, len(out), e.Seq)
+			}
+			out = append(out, string(e.Text))
+		}
+	}
+	return out
+}
+
+// agree waits until both ends have exactly these messages, and know that the other has.
+func agree(t *testing.T, room *newsroom.Newsroom, s *rig.Source, source, editor []string) {
+	t.Helper()
+	check(t, s.WaitSent(t.Context()))
+	testnet.Eventually(t, "the editors' messages are saved", func() bool {
+		v, err := room.Look(t.Context(), s.ID)
+		check(t, err)
+		return v.Delivery(len(editor)-1) == wick.DeliverySaved
+	})
+	for kind, want := range [][]string{lanternpost.FromSource: source, lanternpost.FromEditor: editor} {
+		entries, err := s.History(t.Context())
+		if got := texts(t, lanternpost.Kind(kind), entries, err); !slices.Equal(got, want) {
+			t.Errorf("the source has %.20q, want %.20q", got, want)
+		}
+		entries, err = room.History(t.Context(), s.ID)
+		if got := texts(t, lanternpost.Kind(kind), entries, err); !slices.Equal(got, want) {
+			t.Errorf("the newsroom has %.20q, want %.20q", got, want)
+		}
+	}
+}
+
+func reply(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, text string) {
+	t.Helper()
+	_, err := room.Send(t.Context(), id, newsroom.Message{ID: fmt.Sprintf("%.40s", text), Text: []byte(text)})
+	check(t, err)
+}
+
+func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0.1, newsroom.Config{})
+	s := r.Begin()
+	var source, editor []string
+	for i := range 30 {
+		source, editor = append(source, fmt.Sprint("tip ", i)), append(editor, fmt.Sprint("reply ", i, strings.Repeat(".", 200*i)))
+		for range 2 { // each is retried, once across a crash
+			_, err := s.Send(t.Context(), source[i], []byte(source[i]))
+			check(t, err)
+			reply(t, r.Rooms[0], s.ID, editor[i])
+			if i%10 == 4 {
+				s.Resume()
+			} else if i == 17 {
+				r.Restart(0)
+			}
+		}
+	}
+	agree(t, r.Rooms[0], s, source, editor)
+
+	check(t, s.End(t.Context()))
+	s.Close()
+	entries, err := lanternpost.Read(s.Config.Wick.Dir, s.Config.Secret)
+	if got := texts(t, lanternpost.FromEditor, entries, err); !slices.Equal(got, editor) {
+		t.Errorf("the folder has %d replies", len(got))
+	}
+	if _, err := lanternpost.Read(s.Config.Wick.Dir, lanternpost.Secret{}); !errors.Is(err, wick.ErrWrongKey) {
+		t.Errorf("another secret: %v", err)
+	}
+	if check(t, lanternpost.Erase(s.Config.Wick.Dir)); lanternpost.Exists(s.Config.Wick.Dir) {
+		t.Error("the folder is still there")
+	}
+}
+
+func TestRetriesAcrossFailoversAreDeliveredOnce(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 3, 0, newsroom.Config{})
+	s := r.Begin()
+	var source, editor []string
+	for down := range 3 { // so the owner is among them
+		text := fmt.Sprint("reply ", down)
+		source, editor = append(source, fmt.Sprint("tip ", down)), append(editor, text)
+		s.Say(source[down])
+		var wg sync.WaitGroup
+		for _, room := range r.Rooms {
+			wg.Go(func() { room.Send(t.Context(), s.ID, newsroom.Message{ID: text, Text: []byte(text)}) })
+		}
+		r.Stop(down)
+		wg.Wait()
+		reply(t, r.Rooms[(down+1)%3], s.ID, text)
+		r.Restart(down)
+	}
+	agree(t, r.Rooms[0], s, source, editor)
+}
+
+func TestMoreThanAWindowWaitsForAnAbsentSource(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var saved []int
+	r := rig.Start(t, 1, 0, newsroom.Config{Events: newsroom.Events{Saved: func(_ newsroom.Ref, seq int) {
+		mu.Lock()
+		defer mu.Unlock()
+		saved = append(saved, seq)
+	}}})
+	s := r.Begin()
+	s.Close()
+	var editor []string
+	for i := range 8 {
+		editor = append(editor, fmt.Sprint(i, strings.Repeat("x", lanternpost.MaxText-1)))
+		reply(t, r.Rooms[0], s.ID, editor[i])
+	}
+	s.Resume()
+	agree(t, r.Rooms[0], s, nil, editor)
+	mu.Lock()
+	defer mu.Unlock()
+	if !slices.Equal(saved, []int{0, 1, 2, 3, 4, 5, 6, 7}) {
+		t.Errorf("receipts: %v", saved)
+	}
+}
+
+func failsOpenly(t *testing.T, session *wick.Session) {
+	t.Helper()
+	testnet.Eventually(t, "the session fails", func() bool { return errors.Is(session.Err(), wick.ErrFailed) })
+}
+
+func TestReturnByCodename(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, old := r.Rooms[0], r.Begin()
+	old.Say("first")
+	content := upload(t, old, 1000)
+	reply(t, room, old.ID, "seen")
+	agree(t, room, old, []string{"first"}, []string{"seen"})
+	old.Close()
+	reply(t, room, old.ID, "unseen")
+	_, err := room.Send(t.Context(), old.ID, newsroom.Message{Text: []byte("between us"), Note: true})
+	check(t, errors.Join(err, room.Change(t.Context(), old.ID, newsroom.Change{Label: "city"})))
+
+	s := r.Open(lanternpost.Config{Secret: old.Config.Secret, Return: true})
+	r.Restart(0) // somewhere in the takeover
+	room = r.Rooms[0]
+	check(t, s.WaitReady(t.Context()))
+	reply(t, room, s.ID, "unseen") // a late retry
+	reply(t, room, s.ID, "welcome back")
+	s.Say("second")
+	agree(t, room, s, []string{"first", "second"}, []string{"seen", "unseen", "welcome back"})
+	download(t, room, s.ID, 0, content)
+	entries, _ := s.History(t.Context())
+	if len(entries) != 6 || !slices.ContainsFunc(entries, func(e lanternpost.Entry) bool {
+		return e.Kind == lanternpost.Upload && e.Delivery == wick.DeliverySaved
+	}) {
+		t.Errorf("want five messages, the document and no note: %+v", entries)
+	}
+	if v, _ := room.Look(t.Context(), s.ID); v.Returns != 1 || !slices.Equal(v.Labels, []string{"city"}) {
+		t.Errorf("the summary is %+v", v.Summary)
+	}
+	old.Resume()
+	failsOpenly(t, old.Session())
+
+	check(t, room.Delete(t.Context(), s.ID))
+	failsOpenly(t, s.Session())
+	nothingLeft(t, room, old.Session().ID(), s.Session().ID())
+	if err := r.Open(lanternpost.Config{Secret: old.Config.Secret, Return: true}).WaitReady(t.Context()); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("returning to a deleted conversation: %v", err)
+	}
+}
+
+func nothingLeft(t *testing.T, room *newsroom.Newsroom, sessions ...wick.SessionID) {
+	t.Helper()
+	for _, session := range sessions {
+		for rec, err := range room.Node().Records(t.Context(), session, "") {
+			t.Fatalf("%q is left: %v", rec.Key, err)
+		}
+	}
+	for e, err := range room.Node().Entries(t.Context(), "conversation/") {
+		t.Fatalf("%q is left: %v", e.Key, err)
+	}
+}
+
+func TestReturnsAtOnceTakeTurns(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, first := r.Rooms[0], r.Begin()
+	var editor []string
+	for i := range 300 { // more than one batch of records, and more than one page of them
+		editor = append(editor, fmt.Sprint("reply ", i))
+		reply(t, room, first.ID, editor[i])
+	}
+	sources := make([]*rig.Source, 3)
+	var wg sync.WaitGroup
+	for i := range sources {
+		wg.Go(func() { sources[i] = r.Open(lanternpost.Config{Secret: first.Config.Secret, Return: true}) })
+	}
+	wg.Wait()
+	var v *newsroom.View
+	testnet.Eventually(t, "all have returned", func() bool {
+		editor = append(editor, fmt.Sprint("meanwhile ", len(editor)))
+		reply(t, room, first.ID, editor[len(editor)-1])
+		v, _ = room.Look(t.Context(), first.ID)
+		return v.Returns == len(sources)
+	})
+	for _, s := range append(sources, first) {
+		if s.Session().ID() == v.Session {
+			agree(t, room, s, nil, editor)
+		} else {
+			failsOpenly(t, s.Session())
+		}
+	}
+}
+
+func TestBeginningUnderATakenSecretChangesNothing(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	s := r.Begin()
+	s.Say("mine")
+	failsOpenly(t, r.Open(lanternpost.Config{Secret: s.Config.Secret}).Session())
+	agree(t, r.Rooms[0], s, []string{"mine"}, nil)
+}
+
+func TestHostileSourceFailsOnlyItself(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	bystander := r.Begin()
+	hello := func(n byte) []byte { return format.Encode(format.Hello{Proof: format.Proof{n}}) }
+	offer := format.Encode(format.Offer{Size: 10, Name: "x"})
+	t.Run("each", func(t *testing.T) {
+		for name, c := range map[string]struct{ chats, bulks [][]byte }{
+			"noise":             {chats: [][]byte{[]byte("\x01\x00\x01x")}},
+			"text before hello": {chats: [][]byte{format.Encode(format.Text("x"))}},
+			"two hellos":        {chats: [][]byte{append(hello(1), hello(2)...)}},
+			"endless text":      {chats: [][]byte{append(hello(3), 2, 0xff, 0xff)}},
+			"two chats":         {chats: [][]byte{hello(4), hello(5)}},
+			"too large":         {[][]byte{hello(6)}, [][]byte{format.Encode(format.Offer{Size: lanternpost.MaxDocument + 1})}},
+			"too many uploads":  {[][]byte{hello(7)}, slices.Repeat([][]byte{offer}, format.MaxUploads+1)},
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				failsOpenly(t, raw(t, r, c.chats, c.bulks))
+			})
+		}
+	})
+	bystander.Say("still here")
+	agree(t, r.Rooms[0], bystander, []string{"still here"}, nil)
+}
+
+// raw opens a session that writes whatever it is told to.
+func raw(t *testing.T, r *rig.Rig, chats, bulks [][]byte) *wick.Session {
+	session, err := wick.Dial(t.Context(), r.Address, wick.Config{Network: r.Network, Dir: t.TempDir(), Key: [32]byte{1}})
+	check(t, err)
+	t.Cleanup(func() { session.Close() })
+	check(t, session.Update(t.Context(), func(tx *wick.Tx) (err error) {
+		for class, streams := range [][][]byte{wick.Interactive: chats, wick.Bulk: bulks} {
+			for _, b := range streams {
+				id, openErr := tx.Open(wick.Class(class))
+				_, writeErr := tx.Write(id, b)
+				err = errors.Join(err, openErr, writeErr)
+			}
+		}
+		return err
+	}))
+	return session
+}

@@ -1,0 +1,197 @@
+package newsroom_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func upload(t *testing.T, s *rig.Source, size int) []byte {
+	t.Helper()
+	content := make([]byte, size)
+	rand.Read(content)
+	_, err := s.Upload(t.Context(), "", "minutes.pdf", bytes.NewReader(content))
+	check(t, err)
+	return content
+}
+
+// document returns the entry of the document numbered seq, or one with no Document.
+func document(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, seq int) lanternpost.Entry {
+	entries, _ := room.History(t.Context(), id)
+	if i := slices.IndexFunc(entries, func(e lanternpost.Entry) bool { return e.Kind == lanternpost.Upload && e.Seq == seq }); i >= 0 {
+		return entries[i]
+	}
+	return lanternpost.Entry{}
+}
+
+func download(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, seq int, want []byte) {
+	t.Helper()
+	_, r, err := room.Document(t.Context(), id, document(t, room, id, seq).Position)
+	check(t, err)
+	if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("document %d: got %d bytes of %d, %v", seq, len(got), len(want), err)
+	}
+}
+
+func files(dir string) (paths []string) {
+	filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+func TestDocumentsResumeAfterCrashes(t *testing.T) {
+	t.Parallel()
+	store := s3mem.New()
+	check(t, store.CreateBucket("tips"))
+	server := httptest.NewServer(gofakes3.New(store).Server())
+	t.Cleanup(server.Close)
+	bucket, err := newsroom.NewBucket(newsroom.BucketConfig{URL: server.URL + "/tips", Region: "here", AccessKey: "a", SecretKey: "b"})
+	check(t, err)
+	folder := t.TempDir()
+
+	for name, c := range map[string]struct {
+		archive newsroom.Archive
+		parts   func() int
+	}{
+		"spool":  {nil, func() int { return 0 }},
+		"folder": {newsroom.Folder(folder), func() int { return len(files(folder)) }},
+		"bucket": {bucket, func() int {
+			list, _ := store.ListBucket("tips", nil, gofakes3.ListBucketPage{})
+			return len(list.Contents)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := rig.Start(t, 1, 0, newsroom.Config{Archive: c.archive})
+			s := r.Begin()
+			var contents [][]byte
+			for _, size := range []int{2*format.PartSize + 1, 0, 1, format.PartSize, 5000, 70_000} { // more than travel at once
+				contents = append(contents, upload(t, s, size))
+			}
+			testnet.Eventually(t, "the first part has moved", func() bool {
+				e := document(t, r.Rooms[0], s.ID, 0)
+				return e.Document != nil && e.Document.Saved > 0
+			})
+			s.Resume()
+			r.Restart(0)
+			check(t, s.WaitSent(t.Context()))
+			entries, err := s.History(t.Context())
+			check(t, err)
+			for seq, want := range contents {
+				if entries[seq].Document.Verdict != lanternpost.Verified {
+					t.Errorf("document %d is %v", seq, entries[seq].Document.Verdict)
+				}
+				download(t, r.Rooms[0], s.ID, seq, want)
+			}
+			testnet.Eventually(t, "the outbox is empty", func() bool { return len(files(filepath.Join(s.Config.Wick.Dir, "outbox"))) == 0 })
+
+			check(t, r.Rooms[0].Delete(t.Context(), s.ID))
+			if nothingLeft(t, r.Rooms[0], s.Session().ID()); c.parts() > 0 {
+				t.Errorf("%d parts are left", c.parts())
+			}
+		})
+	}
+}
+
+type flakyArchive struct {
+	newsroom.Folder
+	down    atomic.Bool
+	refused atomic.Int32
+}
+
+func (a *flakyArchive) Put(ctx context.Context, document string, n int, part []byte) error {
+	if a.down.Load() {
+		a.refused.Add(1)
+		return errors.New("down")
+	}
+	return a.Folder.Put(ctx, document, n, part)
+}
+
+func TestNoReceiptUntilTheArchiveHasIt(t *testing.T) {
+	t.Parallel()
+	archive := &flakyArchive{Folder: newsroom.Folder(t.TempDir())}
+	archive.down.Store(true)
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
+	s := r.Begin()
+	content := upload(t, s, 10_000)
+	testnet.Eventually(t, "the archive has refused twice", func() bool { return archive.refused.Load() >= 2 })
+	s.Say("chat goes on")
+	testnet.Eventually(t, "the message arrives", func() bool {
+		v, err := r.Rooms[0].Look(t.Context(), s.ID)
+		return err == nil && v.Count[lanternpost.FromSource] == 1
+	})
+	if entries, _ := s.History(t.Context()); entries[0].Document.Verdict != lanternpost.Unfinished {
+		t.Fatal("a receipt was given early")
+	}
+	for _, path := range files(s.Config.Wick.Dir) {
+		if b, _ := os.ReadFile(path); bytes.Contains(b, content[:32]) || bytes.Contains(b, []byte("minutes.pdf")) {
+			t.Errorf("%s is not encrypted", path)
+		}
+	}
+	r.Stop(0)
+	archive.down.Store(false)
+	r.Restart(0)
+	check(t, s.WaitSent(t.Context()))
+	download(t, r.Rooms[0], s.ID, 0, content)
+
+	path := files(string(archive.Folder))[0]
+	part, _ := os.ReadFile(path)
+	if bytes.Contains(part, content[:32]) {
+		t.Error("the archive is not encrypted")
+	}
+	part[100]++
+	check(t, os.WriteFile(path, part, 0o600))
+	_, reader, err := r.Rooms[0].Document(t.Context(), s.ID, document(t, r.Rooms[0], s.ID, 0).Position)
+	check(t, err)
+	if got, err := io.ReadAll(reader); len(got) > 0 || !errors.Is(err, newsroom.ErrDamaged) {
+		t.Errorf("an altered part gave %d bytes, %v", len(got), err)
+	}
+}
+
+func TestBadDocuments(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, proof := r.Rooms[0], format.Proof{1}
+	raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{append(format.Encode(format.Offer{Size: 3, Name: "liar"}), "abc"...)})
+	testnet.Eventually(t, "a wrong hash is noticed", func() bool {
+		e := document(t, room, proof.ID(), 0)
+		return e.Document != nil && e.Document.Verdict == lanternpost.Damaged
+	})
+	if _, _, err := room.Document(t.Context(), proof.ID(), 0); !errors.Is(err, newsroom.ErrDamaged) {
+		t.Errorf("downloading it: %v", err)
+	}
+
+	s := r.Begin()
+	if _, err := s.Upload(t.Context(), "", "cut", iotest.ErrReader(io.ErrUnexpectedEOF)); err == nil {
+		t.Error("a reader that was cut off was taken for a whole document")
+	}
+	check(t, room.Change(t.Context(), s.ID, newsroom.Change{Spam: new(true)}))
+	upload(t, s, 50_000)
+	check(t, s.WaitSent(t.Context()))
+	if entries, _ := s.History(t.Context()); len(entries) != 1 || entries[0].Document.Verdict != lanternpost.Declined {
+		t.Errorf("spam's document: %+v", entries)
+	}
+}
