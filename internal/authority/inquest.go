@@ -21,12 +21,13 @@ const (
 	probationRate = 2.0
 	// maxRate bounds the probes a second when every node is suspect, and
 	// maxGatewayRate keeps them below a gateway's limit for one source.
-	maxRate        = 500.0
-	maxGatewayRate = 60.0
+	maxRate        = 1000.0
+	maxGatewayRate = 80.0
 
-	// From suspectAt losses in a row, each further one doubles the probes in
-	// flight through a node, up to maxInFlight.
-	suspectAt   = 3
+	// A lost probe casts suspicion on the node of its path that has gone longest
+	// without passing one. From suspectAt on, each such loss doubles the probes in
+	// flight through that node, up to maxInFlight.
+	suspectAt   = 2
 	maxInFlight = 32
 	// controlShare is the probes through controls alone, for each through a
 	// suspect. Where most nodes are silent, little else shows that controls work.
@@ -95,11 +96,13 @@ type record struct {
 	key    *sphinx.PublicKey
 	status directory.Status
 
-	passed   time.Time // when it last took in a probe that came back
-	resumed  time.Time // the first such time after its last outage
-	losses   []*probe  // that should have reached it after passed
-	inFlight int
-	budget   float64 // of a gateway
+	passed    time.Time // when it last took in a probe that came back
+	resumed   time.Time // the first such time after its last outage
+	losses    []*probe  // that should have reached it after passed
+	suspicion int       // how many of them it was the likeliest to have lost
+	enough    bool      // they would convict, were they spread over more time
+	inFlight  int
+	budget    float64 // of a gateway
 
 	since     time.Time // earlier probes no longer count
 	passes    int
@@ -140,8 +143,10 @@ func (q *inquest) open(node directory.Node) *record {
 	return r
 }
 
+func byLastPass(a, b *record) int { return a.passed.Compare(b.passed) }
+
 // pardon forgets the evidence, both for and against.
-func (r *record) pardon(now time.Time) { r.since, r.losses, r.passes = now, nil, 0 }
+func (r *record) pardon(now time.Time) { r.since, r.losses, r.suspicion, r.passes = now, nil, 0, 0 }
 
 // behaved reports whether the node has been passing probes for a whole term.
 func (r *record) behaved(term time.Duration) bool {
@@ -193,7 +198,7 @@ func (q *inquest) back(now time.Time, p *probe) {
 			if at.Sub(r.passed) > outage {
 				r.resumed = at
 			}
-			r.passed = at
+			r.passed, r.suspicion = at, 0
 			r.losses = slices.DeleteFunc(r.losses, func(l *probe) bool { return !l.reaches[i].After(at) })
 		}
 		if at.After(r.since) {
@@ -243,7 +248,7 @@ func (p *probe) fair() bool {
 // silent reports whether the evidence convicts a node.
 func (q *inquest) silent(r *record) bool {
 	needed := int(math.Ceil(certainty / -math.Log1p(-tolerable*min(q.loss.recent, maxSurvival))))
-	if len(r.losses) < needed {
+	if r.enough = false; len(r.losses) < needed {
 		return false
 	}
 	slots := make(map[time.Time]bool)
@@ -253,7 +258,8 @@ func (q *inquest) silent(r *record) bool {
 			slots[p.reaches[r.Tier].Truncate(slot)] = true
 		}
 	}
-	return needed <= 0 && (len(slots) >= newcomerSlots || len(slots) >= minSlots && !r.newcomer)
+	r.enough = needed <= 0
+	return r.enough && (len(slots) >= newcomerSlots || len(slots) >= minSlots && !r.newcomer)
 }
 
 // step gives up on overdue probes, and returns those to send now.
@@ -281,8 +287,7 @@ func (q *inquest) step(now time.Time) []*probe {
 	controls := q.controls(now)
 	for _, i := range q.rand.Perm(len(q.records)) {
 		r := q.records[i]
-		run := len(r.losses)
-		suspect := r.status == directory.Working && run >= suspectAt && r.inFlight < min(1<<min(run-1, 30), maxInFlight)
+		suspect := r.status == directory.Working && r.suspicion >= suspectAt && r.inFlight < r.wanted()
 		if suspect || r.status == directory.Probation && q.rand.Float64() < probationRate*elapsed {
 			q.launch(now, controls, r)
 			if suspect && q.rand.Float64() < controlShare {
@@ -293,13 +298,25 @@ func (q *inquest) step(now time.Time) []*probe {
 	return slices.Clone(q.flight[sent:])
 }
 
+// wanted is the number of probes to have in flight through a suspect.
+func (r *record) wanted() int {
+	if r.enough {
+		return minSlots
+	}
+	return min(2<<min(r.suspicion, maxInFlight), maxInFlight)
+}
+
 // expire reports whether nothing more is to be learned from p.
 func (q *inquest) expire(now time.Time, p *probe) bool {
 	if p.state == flying && now.After(p.due) {
 		p.land(lost)
+		prime := slices.MinFunc(p.nodes[:], byLastPass)
 		for i, r := range p.nodes {
 			if p.reaches[i].After(r.passed) && p.reaches[i].After(r.since) {
 				r.losses = append(r.losses[max(0, len(r.losses)-maxLosses+1):], p)
+				if r == prime {
+					r.suspicion++
+				}
 			}
 		}
 	}
@@ -321,13 +338,13 @@ func (q *inquest) expire(now time.Time, p *probe) bool {
 // of them if none is.
 func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
 	for tier, all := range q.eligible {
-		latest := slices.MaxFunc(all, func(a, b *record) int { return a.passed.Compare(b.passed) }).passed
+		latest := slices.MaxFunc(all, byLastPass).passed
 		if now.Sub(latest) > outage+directory.Layers*q.hold {
 			proven[tier] = all
 			continue
 		}
 		for _, r := range all {
-			if latest.Sub(r.passed) < provenFor && (len(r.losses) < 2*suspectAt || r.passed.Equal(latest)) {
+			if latest.Sub(r.passed) < provenFor && (r.suspicion < suspectAt || r.passed.Equal(latest)) {
 				proven[tier] = append(proven[tier], r)
 			}
 		}
