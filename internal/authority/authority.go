@@ -251,7 +251,7 @@ func (a *authority) step() {
 			s.conn.Close()
 		}
 	}
-	a.prober.submit(a.core.view, probes)
+	a.prober.submit(a.core.inquest.view, probes)
 }
 
 // update sends a subscriber what it lacks.

@@ -24,10 +24,9 @@ const (
 	maxRate        = 1000.0
 	maxGatewayRate = 80.0
 
-	// A lost probe casts suspicion on the node of its path that has gone longest
-	// without passing one. From suspectAt on, each such loss doubles the probes in
-	// flight through that node, up to maxInFlight.
-	suspectAt   = 2
+	// From suspectAt losses in a row, each further one doubles the probes in
+	// flight through a node, up to maxInFlight.
+	suspectAt   = 3
 	maxInFlight = 32
 	// controlShare is the probes through controls alone, for each through a
 	// suspect. Where most nodes are silent, little else shows that controls work.
@@ -77,7 +76,7 @@ type inquest struct {
 	rand    *rand.Rand
 	records []*record
 
-	view     *directory.View
+	view     *directory.View // the majority's; nil at first
 	working  [tiers][]*record
 	eligible [tiers][]*record // to be a control: those working, or else those on probation
 
@@ -96,13 +95,12 @@ type record struct {
 	key    *sphinx.PublicKey
 	status directory.Status
 
-	passed    time.Time // when it last took in a probe that came back
-	resumed   time.Time // the first such time after its last outage
-	losses    []*probe  // that should have reached it after passed
-	suspicion int       // how many of them it was the likeliest to have lost
-	enough    bool      // they would convict, were they spread over more time
-	inFlight  int
-	budget    float64 // of a gateway
+	passed   time.Time // when it last took in a probe that came back
+	resumed  time.Time // the first such time after its last outage
+	losses   []*probe  // that should have reached it after passed
+	enough   bool      // they are as many as a verdict needs
+	inFlight int
+	budget   float64 // of a gateway
 
 	since     time.Time // earlier probes no longer count
 	passes    int
@@ -120,6 +118,7 @@ type probe struct {
 	due     time.Time
 	sample  bool // of the loss
 	weighed bool
+	excused bool // it met some node's outage, which has since ended
 	state   probeState
 }
 
@@ -143,10 +142,8 @@ func (q *inquest) open(node directory.Node) *record {
 	return r
 }
 
-func byLastPass(a, b *record) int { return a.passed.Compare(b.passed) }
-
 // pardon forgets the evidence, both for and against.
-func (r *record) pardon(now time.Time) { r.since, r.losses, r.suspicion, r.passes = now, nil, 0, 0 }
+func (r *record) pardon(now time.Time) { r.since, r.losses, r.passes = now, nil, 0 }
 
 // behaved reports whether the node has been passing probes for a whole term.
 func (r *record) behaved(term time.Duration) bool {
@@ -197,8 +194,11 @@ func (q *inquest) back(now time.Time, p *probe) {
 		if at.After(r.passed) {
 			if at.Sub(r.passed) > outage {
 				r.resumed = at
+				for _, l := range r.losses {
+					l.excused = true
+				}
 			}
-			r.passed, r.suspicion = at, 0
+			r.passed = at
 			r.losses = slices.DeleteFunc(r.losses, func(l *probe) bool { return !l.reaches[i].After(at) })
 		}
 		if at.After(r.since) {
@@ -227,12 +227,12 @@ func (p *probe) outlived(tier int) bool {
 
 // blames reports whether all but one tier of p's path is known to have worked.
 func (p *probe) blames(tier int) bool {
-	for i, r := range p.nodes {
-		if i != tier && (!p.outlived(i) || p.reaches[i].Before(r.resumed)) {
+	for i := range p.nodes {
+		if i != tier && !p.outlived(i) {
 			return false
 		}
 	}
-	return true
+	return !p.excused
 }
 
 // fair reports whether p's fate says something of the loss on working paths.
@@ -287,7 +287,7 @@ func (q *inquest) step(now time.Time) []*probe {
 	controls := q.controls(now)
 	for _, i := range q.rand.Perm(len(q.records)) {
 		r := q.records[i]
-		suspect := r.status == directory.Working && r.suspicion >= suspectAt && r.inFlight < r.wanted()
+		suspect := r.status == directory.Working && r.inFlight < r.wanted()
 		if suspect || r.status == directory.Probation && q.rand.Float64() < probationRate*elapsed {
 			q.launch(now, controls, r)
 			if suspect && q.rand.Float64() < controlShare {
@@ -298,25 +298,26 @@ func (q *inquest) step(now time.Time) []*probe {
 	return slices.Clone(q.flight[sent:])
 }
 
-// wanted is the number of probes to have in flight through a suspect.
+// wanted is the number of probes to have in flight through a working node.
 func (r *record) wanted() int {
-	if r.enough {
+	switch run := len(r.losses); {
+	case run < suspectAt:
+		return 0
+	case r.enough:
 		return minSlots
+	default:
+		return min(1<<min(run-1, 30), maxInFlight)
 	}
-	return min(2<<min(r.suspicion, maxInFlight), maxInFlight)
 }
 
 // expire reports whether nothing more is to be learned from p.
 func (q *inquest) expire(now time.Time, p *probe) bool {
 	if p.state == flying && now.After(p.due) {
 		p.land(lost)
-		prime := slices.MinFunc(p.nodes[:], byLastPass)
 		for i, r := range p.nodes {
+			p.excused = p.excused || p.reaches[i].Before(r.resumed)
 			if p.reaches[i].After(r.passed) && p.reaches[i].After(r.since) {
 				r.losses = append(r.losses[max(0, len(r.losses)-maxLosses+1):], p)
-				if r == prime {
-					r.suspicion++
-				}
 			}
 		}
 	}
@@ -338,13 +339,13 @@ func (q *inquest) expire(now time.Time, p *probe) bool {
 // of them if none is.
 func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
 	for tier, all := range q.eligible {
-		latest := slices.MaxFunc(all, byLastPass).passed
+		latest := slices.MaxFunc(all, func(a, b *record) int { return a.passed.Compare(b.passed) }).passed
 		if now.Sub(latest) > outage+directory.Layers*q.hold {
 			proven[tier] = all
 			continue
 		}
 		for _, r := range all {
-			if latest.Sub(r.passed) < provenFor && (r.suspicion < suspectAt || r.passed.Equal(latest)) {
+			if latest.Sub(r.passed) < provenFor && (len(r.losses) < 2*suspectAt || r.passed.Equal(latest)) {
 				proven[tier] = append(proven[tier], r)
 			}
 		}

@@ -9,15 +9,16 @@ import (
 )
 
 const (
-	// pauseAfter is how long a node may go unheard.
-	pauseAfter = 4 * directory.HeartbeatEvery
+	// pauseAfter is how long a node may go unheard. It leaves a second of the
+	// three for signing, and for gateways to gather changes.
+	pauseAfter = 1850 * time.Millisecond
 	// crashAfter is how long after its link breaks a node is given up, provided
 	// that others are still heard.
 	crashAfter = 200 * time.Millisecond
 
 	// deafAfter without a word from any node, the fault is taken to be the
 	// authority's own: it was paused, or cut off.
-	deafAfter = 2 * directory.HeartbeatEvery
+	deafAfter = time.Second
 	// calmFor is how long it then evicts nobody, while the nodes find it again.
 	calmFor = 5 * time.Second
 	// crowdPatience is the extra time given when most nodes fall quiet at once,
@@ -51,7 +52,6 @@ type judge struct {
 	subjects []*subject // sorted by ID
 	byKey    map[link.Key]*subject
 	inquest  *inquest
-	view     *directory.View // the majority's; nil at first
 
 	started   time.Time // when the first node was heard
 	heard     time.Time // when any node last was
@@ -140,7 +140,6 @@ func (j *judge) compare(now time.Time, d *directory.Descriptor) {
 
 // see takes the majority's View.
 func (j *judge) see(now time.Time, v *directory.View) {
-	j.view = v
 	for _, s := range j.subjects {
 		e := v.Entry(s.ID)
 		if e.Node != s.Node {
@@ -265,7 +264,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 		s.charge, s.against = s.strikes+1, now.Add(standFor)
 	case s.serving:
 		// With nothing to lose, one probe is enough.
-		needed := j.view != nil && len(j.view.Nodes(s.Tier)) == 0
+		needed := len(j.inquest.working[s.Tier]) == 0
 		term := min(firstProbation<<(s.strikes-1), maxProbation)
 		if needed && s.record.passes > 0 || s.record.behaved(term) {
 			s.serving, s.standing = false, now

@@ -108,6 +108,14 @@ func TestMostOfEveryLayerSilent(t *testing.T) {
 	})
 }
 
+func TestAllButOneOfALayerSilent(t *testing.T) {
+	eachSeed(t, 50, 12, func(t *testing.T, w *world) {
+		silence(w.tiers[1][1:], true)
+		t.Log("out:", w.untilOut(silenceLimit, w.tiers[1][1:]...))
+		w.onlyDeparted(w.tiers[1][1:]...)
+	})
+}
+
 // The faults of scenarios/last-relay.toml.
 func TestLastRelay(t *testing.T) {
 	eachSeed(t, 50, 12, func(t *testing.T, w *world) {
