@@ -11,7 +11,7 @@ import (
 const (
 	// pauseAfter is how long a node may go unheard. It leaves a second of the
 	// three for signing, and for gateways to gather changes.
-	pauseAfter = 1850 * time.Millisecond
+	pauseAfter = 4 * directory.HeartbeatEvery
 	// crashAfter is how long after its link breaks a node is given up, provided
 	// that others are still heard.
 	crashAfter = 200 * time.Millisecond
@@ -211,13 +211,13 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 	}
 	entries := make([]directory.Entry, len(j.subjects))
 	for i, s := range j.subjects {
-		due := s.due
-		if !s.hungUp {
-			due = due.Add(patience)
+		overdue := now.After(s.due.Add(patience))
+		if s.hungUp {
+			// All links break at once for an authority that is cut off, so
+			// another node must have been heard since.
+			overdue = j.heard.After(s.due)
 		}
-		// Time is measured by the others' heartbeats, and so stops for an
-		// authority that hears none.
-		if s.alive && j.heard.After(due) && j.heard.After(j.calmUntil) {
+		if s.alive && overdue && now.After(j.calmUntil) {
 			s.alive, s.against = false, now.Add(standFor)
 		}
 		if s.alive && now.Before(s.due) {

@@ -23,7 +23,7 @@ const (
 const (
 	// HeartbeatEvery lets a node miss three heartbeats and still leave the view
 	// within three seconds of a pause.
-	HeartbeatEvery = 400 * time.Millisecond
+	HeartbeatEvery = 500 * time.Millisecond
 	// KeepaliveEvery is how often an authority shows that a link is alive.
 	// A node soon gives up on a link, since TCP is slow to notice a healed cut.
 	KeepaliveEvery = 2 * time.Second
