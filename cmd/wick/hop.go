@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	command("relay", "Nodes", "Run a relay.", &hopCmd{run: relay.Run})
+	command("relay", "Nodes", "Run a relay.", &hopCmd{run: runRelay})
 	command("gateway", "Nodes", "Run a gateway.", &hopCmd{run: gateway.Run})
 }
 
@@ -21,14 +21,19 @@ type hopCmd struct {
 	run func(context.Context, node.Config, node.Hooks) error
 }
 
+func runRelay(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
+	// One goroutine does a relay's work, and spare threads would only spin. A
+	// gateway keeps its own, for its sources' handshakes.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+	return relay.Run(ctx, cfg, hooks)
+}
+
 func (c *hopCmd) Run(ctx context.Context) error {
 	var cfg node.Config
 	if err := node.Load(c.Config, &cfg); err != nil {
 		return err
-	}
-	// One goroutine does a hop's work, and spare threads would only spin.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
 	}
 	return c.run(ctx, cfg, node.Hooks{})
 }

@@ -66,7 +66,7 @@ func (c *pingCmd) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	for began := time.Now(); len(p.client.Mailboxes()) == 0; <-ticker.C {
 		if ctx.Err() != nil || time.Since(began) > connectPatience {
-			return fmt.Errorf("no working gateway answered; check that the network in %s is up", c.Network)
+			return errors.Join(fmt.Errorf("no working gateway answered; check that the network in %s is up", c.Network), p.client.Trouble())
 		}
 	}
 	v := p.client.View()

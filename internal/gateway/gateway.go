@@ -42,6 +42,7 @@ type gateway struct {
 	now       time.Time
 	scratch   node.Packet
 	room      int // for more sources
+	queued    int // replies that wait for slots, over all sources
 	mailboxes map[sphinx.Mailbox]*source
 	parked    []*node.Packet // oldest first
 	silent    timetable      // sources that owe a hello, by deadline

@@ -31,8 +31,11 @@ const (
 	// padInterval is the clock of the way down, for sources that ask for one.
 	padInterval = 250 * time.Millisecond
 
-	// maxQueued replies may wait for that clock: 16 s of them.
-	maxQueued = 64
+	// maxQueued replies of one source may wait for that clock: 16 s of them. Once
+	// all sources' together take 64 MiB, each may have only minQueued.
+	maxQueued     = 64
+	minQueued     = 2
+	crowdedQueued = 1 << 14
 )
 
 // A source that stops reading costs 16 replies, beyond the kernel's buffer.
@@ -86,6 +89,7 @@ func (s *source) Closed(why error) {
 	s.g.counters.Dropped[node.DropMailbox].Add(int64(len(s.queued)))
 	s.g.counters.Sources.Add(-1)
 	s.g.room++
+	s.g.queued -= len(s.queued)
 	s.conn, s.queued = nil, nil
 }
 
@@ -143,7 +147,8 @@ func (s *source) deliver(p *node.Packet) {
 	switch payload := p.Data[:sphinx.SealedSize]; {
 	case !s.hello.Padded:
 		s.send(p.Label[:], payload)
-	case len(s.queued) < maxQueued:
+	case len(s.queued) < minQueued || len(s.queued) < maxQueued && s.g.queued < crowdedQueued:
+		s.g.queued++
 		s.queued = append(s.queued, slices.Concat(p.Label[:], payload))
 	default:
 		s.g.counters.Drop(node.DropMailbox)
@@ -157,6 +162,7 @@ func (s *source) sendSlot() {
 		return
 	}
 	s.send(s.queued[0])
+	s.g.queued--
 	s.queued[0], s.queued = nil, s.queued[1:]
 }
 

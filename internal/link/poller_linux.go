@@ -31,6 +31,7 @@ const (
 // raw because an ordinary one wakes the runtime's monitor thread.
 type Poller struct {
 	epoll  int
+	polls  uint64
 	links  map[int32]*polled
 	events [maxEvents]unix.EpollEvent
 	buffer [readSize]byte
@@ -46,8 +47,9 @@ type polled struct {
 	receiver Receiver
 	fd       int32
 	epoll    int
-	blocked  bool // the kernel took less than was pending; guarded by the socket's lock
-	written  int  // the part of pending that it has taken
+	lastRead uint64 // the poll in which it last had bytes
+	blocked  bool   // the kernel took less than was pending; guarded by the socket's lock
+	written  int    // the part of pending that it has taken
 }
 
 // NewPoller returns a Poller with no links.
@@ -84,6 +86,7 @@ func (p *Poller) Add(c *Conn, r Receiver) error {
 // is worth calling again at once.
 func (p *Poller) Poll() (more bool) {
 	p.adopt()
+	p.polls++
 	n := raw(unix.SYS_EPOLL_PWAIT, p.epoll, unsafe.Pointer(&p.events), len(p.events))
 	for _, event := range p.events[:max(n, 0)] {
 		l := p.links[event.Fd]
@@ -105,9 +108,10 @@ func (p *Poller) Poll() (more bool) {
 		default:
 			if n < readSize {
 				l.conn.behind = time.Time{}
-			} else if l.conn.behind.IsZero() {
+			} else if l.conn.behind.IsZero() || l.lastRead != p.polls-1 {
 				l.conn.behind = time.Now()
 			}
+			l.lastRead = p.polls
 			p.deliver(l, p.buffer[:n])
 			more = more || n >= busyRead
 		}

@@ -79,8 +79,13 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 
 func TestHoldQueueIsBounded(t *testing.T) {
 	m := Mixer{node: &node.Node{Counters: new(node.Counters)}}
-	for range maxHeld + 3 {
-		m.Hold(new(node.Packet))
+	soon, late := time.Unix(1, 0), time.Unix(9, 0)
+	for range maxHeld + 2 {
+		m.Hold(&node.Packet{Due: late})
+	}
+	m.Hold(&node.Packet{Due: soon})
+	if !m.held[0].Due.Equal(soon) {
+		t.Error("long holds kept a short one out")
 	}
 	if dropped := m.node.Counters.Dropped[node.DropOverload].Load(); len(m.held) != maxHeld || dropped != 3 {
 		t.Errorf("holds %d, and counts %d drops", len(m.held), dropped)

@@ -23,13 +23,19 @@ func clone(p *node.Packet) *node.Packet {
 // A queue is a heap of packets, the soonest due first.
 type queue []*node.Packet
 
-// add keeps a copy of p, unless the queue is full.
+// add keeps a copy of p, and reports whether there was room. If not, it drops p
+// or one of the packets due late, whichever would stay longer, so that a flood
+// of long holds crowds out mostly itself.
 func (q *queue) add(p *node.Packet) bool {
-	if len(*q) >= maxHeld {
-		return false
+	if len(*q) < maxHeld {
+		heap.Push(q, clone(p))
+		return true
 	}
-	heap.Push(q, clone(p))
-	return true
+	if leaf := maxHeld/2 + Rand.IntN(maxHeld/2); p.Due.Before((*q)[leaf].Due) {
+		*(*q)[leaf] = *p
+		heap.Fix(q, leaf)
+	}
+	return false
 }
 
 // takeDue moves every packet that is due by the given time to the end of due.

@@ -63,8 +63,9 @@ type Client struct {
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
 
-	mu    sync.Mutex
-	slots []*slot
+	mu      sync.Mutex
+	slots   []*slot
+	trouble error
 }
 
 // NewClient starts to connect, and returns at once.
@@ -87,6 +88,14 @@ func (c *Client) Close() {
 
 // View returns the newest view, or nil before the first.
 func (c *Client) View() *directory.View { return c.follower.View() }
+
+// Trouble returns why a link to a gateway last failed, or nil. It is for telling
+// a person why there are no Mailboxes.
+func (c *Client) Trouble() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.trouble
+}
 
 // Mailboxes returns ours at each gateway that is connected and in the view. A
 // mailbox keeps its name across reconnections, for as long as the Client lives.
@@ -135,7 +144,11 @@ func carrying(message []byte) func(sphinx.Path) (*sphinx.Packet, error) {
 func (c *Client) send(lastHops func(*directory.View) []sphinx.Ref, wrap func(sphinx.Path) (*sphinx.Packet, error)) error {
 	v := c.View()
 	line := c.pickLine(v, time.Now())
-	if v == nil || line == nil {
+	if line == nil {
+		return ErrOffline
+	}
+	defer line.conn.Flush() // a ping must leave even if no packet does
+	if v == nil {
 		return ErrOffline
 	}
 	last := lastHops(v)
@@ -169,6 +182,6 @@ func (c *Client) pickLine(v *directory.View, now time.Time) *Line {
 	if best == nil {
 		return nil
 	}
-	best.probe(now)
-	return best.line
+	best.line.probe(now)
+	return best.line.Line
 }

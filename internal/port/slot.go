@@ -1,12 +1,15 @@
 package port
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
 )
 
@@ -28,6 +31,10 @@ const (
 	// packet, and has pingPatience to answer. TCP would not notice a frozen one.
 	quietLimit   = 15 * time.Second
 	pingPatience = 5 * time.Second
+
+	// dialPatience covers a handshake and the directory, at a gateway to which
+	// thousands of sources have turned at once.
+	dialPatience = 10 * time.Second
 )
 
 // A slot is the place of one of a source's gateways. Its fields are guarded by
@@ -37,11 +44,17 @@ type slot struct {
 	gateway directory.Peer
 	proven  bool // it was saved, or has answered; until then any other is as good
 
-	line      *Line // nil while down
-	stream    *directory.Stream
-	heard     time.Time
-	pinged    bool
-	downSince time.Time // zero while it is connected and in the view
+	line      *attachment // nil while down
+	downSince time.Time   // zero while it is connected and in the view
+}
+
+// An attachment is a Line that has brought the directory.
+type attachment struct {
+	*Line
+	gateway directory.Peer
+	stream  *directory.Stream
+	heard   time.Time
+	pinged  bool
 }
 
 // chooseGateways fills the slots, with the saved choice first.
@@ -89,7 +102,7 @@ func (c *Client) uses(peer directory.Peer) bool {
 
 func (s *slot) run(ctx context.Context) {
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
-		if line := s.connect(ctx); line != nil {
+		if line := s.connect(ctx); line != nil && s.adopt(line) {
 			began := time.Now()
 			s.serve(ctx, line)
 			if time.Since(began) > maxRedial {
@@ -104,69 +117,99 @@ func (s *slot) run(ctx context.Context) {
 	}
 }
 
-// connect dials the slot's gateway, or a spare if its time is up. A spare takes
-// the slot only by answering, so a source that is merely offline keeps its own.
-func (s *slot) connect(ctx context.Context) *Line {
+// connect dials the slot's gateway, or a spare if its time is up.
+func (s *slot) connect(ctx context.Context) *attachment {
 	c := s.c
 	c.mu.Lock()
 	evicted := s.evicted(c.View(), time.Now())
 	c.mu.Unlock()
 	if !evicted {
-		if line := s.dial(ctx, s.gateway); line != nil {
+		if line := c.attach(ctx, s.gateway); line != nil {
 			return line
 		}
 	}
 	c.mu.Lock()
-	spare, ok := c.spare()
+	peer, ok := c.spare()
 	ok = ok && (!s.proven || s.overdue(time.Now()))
 	c.mu.Unlock()
 	if !ok {
 		return nil
 	}
-	return s.dial(ctx, spare)
+	spare := c.attach(ctx, peer)
+	if spare == nil || evicted || !s.proven {
+		return spare
+	}
+	// It may be the source that has just come back from being offline.
+	ctx, cancel := context.WithTimeout(ctx, pingPatience)
+	defer cancel()
+	if line := c.attach(ctx, s.gateway); line != nil {
+		spare.Close()
+		return line
+	}
+	return spare
 }
 
-func (s *slot) dial(ctx context.Context, gateway directory.Peer) *Line {
-	c := s.c
+// attach returns nil unless gateway answers with a directory.
+func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment {
+	ctx, cancel := context.WithTimeout(ctx, dialPatience)
+	defer cancel()
 	// Each gateway sees a mailbox of its own, so that two cannot match theirs up.
 	hello := mix.Hello{Secret: sha256.Sum256(append(c.secret[:], gateway.Identity[:]...)), Padded: c.cfg.Padded}
 	line, err := dialLine(ctx, c.cfg.Dial, gateway, hello)
-	if err != nil {
-		return nil
+	if err == nil {
+		defer context.AfterFunc(ctx, func() { line.Close() })()
+		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream()}
+		var kind link.Kind
+		if kind, err = c.receive(a); err == nil && kind == mix.FrameDirectory {
+			return a
+		}
+		line.Close()
 	}
 	c.mu.Lock()
-	if gateway != s.gateway && c.uses(gateway) { // the other slot drew it meanwhile
+	defer c.mu.Unlock()
+	c.trouble = fmt.Errorf("gateway %s: %w", gateway.Address, cmp.Or(err, errBadFrame))
+	return nil
+}
+
+// adopt gives the slot its link, unless the other slot has drawn the same spare.
+func (s *slot) adopt(line *attachment) bool {
+	c := s.c
+	c.mu.Lock()
+	if line.gateway != s.gateway && c.uses(line.gateway) {
 		c.mu.Unlock()
 		line.Close()
-		return nil
+		return false
 	}
 	var choice []directory.Peer
-	if gateway != s.gateway || !s.proven {
-		s.gateway, s.proven, s.downSince = gateway, true, time.Now()
+	if line.gateway != s.gateway || !s.proven {
+		s.gateway, s.proven, s.downSince = line.gateway, true, time.Now()
 		for _, s := range c.slots {
 			choice = append(choice, s.gateway)
 		}
 	}
-	s.line, s.stream, s.heard, s.pinged = line, c.follower.NewStream(), time.Now(), false
+	s.line = line
+	s.review(c.View(), time.Now())
 	c.mu.Unlock()
 	if choice != nil && c.cfg.OnGateways != nil {
 		c.cfg.OnGateways(choice)
 	}
-	return line
+	return true
 }
 
-// serve reads line until it fails.
-func (s *slot) serve(ctx context.Context, line *Line) {
+// serve reads the slot's link until it fails.
+func (s *slot) serve(ctx context.Context, line *attachment) {
 	c := s.c
 	defer context.AfterFunc(ctx, func() { line.Close() })()
 	if c.cfg.OnLink != nil {
 		c.cfg.OnLink(true)
 	}
-	for s.receive(line) == nil {
+	var err error
+	for err == nil {
+		_, err = c.receive(line)
 	}
 	line.Close()
 	c.mu.Lock()
-	s.line, s.stream = nil, nil
+	s.line, c.trouble = nil, fmt.Errorf("gateway %s: %w", s.gateway.Address, err)
 	s.review(c.View(), time.Now())
 	c.mu.Unlock()
 	if c.cfg.OnLink != nil && ctx.Err() == nil {
@@ -174,20 +217,20 @@ func (s *slot) serve(ctx context.Context, line *Line) {
 	}
 }
 
-func (s *slot) receive(line *Line) error {
-	c := s.c
+// receive waits for one frame, and acts on it.
+func (c *Client) receive(line *attachment) (link.Kind, error) {
 	kind, body, err := line.conn.Receive()
 	if err != nil {
-		return err
+		return kind, err
 	}
 	now, changed := time.Now(), false
 	c.mu.Lock()
-	if s.heard = now; s.pinged {
-		s.pinged = false
+	if line.heard = now; line.pinged {
+		line.pinged = false
 		line.conn.SetReadDeadline(time.Time{})
 	}
 	if kind == mix.FrameDirectory {
-		changed, err = s.stream.Apply(now, body)
+		changed, err = line.stream.Apply(now, body)
 		for _, s := range c.slots {
 			s.review(c.View(), now)
 		}
@@ -202,16 +245,16 @@ func (s *slot) receive(line *Line) error {
 		if err == nil && c.cfg.OnReply != nil {
 			c.cfg.OnReply(label, payload)
 		}
-		return err
+		return kind, err
 	}
-	return err
+	return kind, err
 }
 
 // review brings downSince up to date, hangs up on a gateway that is no use, and
 // reports whether the link is still up.
 func (s *slot) review(v *directory.View, now time.Time) bool {
 	_, listed := working(v, s.gateway.Identity)
-	withholds := s.line != nil && s.stream.Behind()
+	withholds := s.line != nil && s.line.stream.Behind()
 	if listed && s.line != nil && !withholds {
 		s.downSince = time.Time{}
 	} else if s.downSince.IsZero() {
@@ -246,10 +289,10 @@ func (s *slot) evicted(v *directory.View, now time.Time) bool {
 }
 
 // probe queues a ping, if one is due, to go in the same write as a packet.
-func (s *slot) probe(now time.Time) {
-	if !s.pinged && now.Sub(s.heard) > quietLimit {
-		s.pinged = true
-		s.line.conn.Queue(mix.FramePing)
-		s.line.conn.SetReadDeadline(now.Add(pingPatience))
+func (a *attachment) probe(now time.Time) {
+	if !a.pinged && now.Sub(a.heard) > quietLimit {
+		a.pinged = true
+		a.conn.Queue(mix.FramePing)
+		a.conn.SetReadDeadline(now.Add(pingPatience))
 	}
 }

@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	rounds = 9
+	rounds = 25
 
-	exchangesPerRound = 1000
-	suppliesPerRound  = 100
+	exchangesPerRound = 400
+	suppliesPerRound  = 30
 
 	// layerSize keys in each tier keep the cache as cold as in a large network.
 	layerSize = 50

@@ -26,7 +26,7 @@ const (
 
 	// A round's packets are sent all at once, and are few enough to be unwrapped
 	// before the relay would shed its backlog.
-	packetsPerRound = 4096
+	packetsPerRound = 1024
 
 	// packetHold is short, so that the relay is saturated for most of a round.
 	packetHold = 10 * time.Millisecond

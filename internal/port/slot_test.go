@@ -1,0 +1,168 @@
+package port
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
+	"example.org/wick/sphinx"
+)
+
+// A town is four make-believe gateways on pipes, for testing a source's long
+// timers. Its view has no relays, so a source there can never send a packet.
+type town struct {
+	network  *directory.Network
+	gateways map[string]*fakeGateway
+	offline  atomic.Bool // the source's dials hang
+	client   *Client
+	choices  atomic.Int64
+}
+
+type fakeGateway struct {
+	pipes  chan net.Conn
+	frozen atomic.Bool
+	links  atomic.Int64
+	done   <-chan struct{}
+}
+
+func (g *fakeGateway) Close() error   { return nil }
+func (g *fakeGateway) Addr() net.Addr { return nil }
+
+func (g *fakeGateway) Accept() (net.Conn, error) {
+	select {
+	case c := <-g.pipes:
+		return c, nil
+	case <-g.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func newTown(t *testing.T) *town {
+	authority := link.NewIdentity()
+	w := &town{
+		network:  &directory.Network{KeyLifetime: time.Hour, Authorities: []directory.Peer{{Identity: authority.Key()}}},
+		gateways: make(map[string]*fakeGateway),
+	}
+	var entries []directory.Entry
+	var update []byte
+	var wg sync.WaitGroup
+	t.Cleanup(wg.Wait)
+	descriptors := make(map[link.Key]*directory.Descriptor)
+	for i, address := range []string{"a:1", "b:1", "c:1", "d:1"} {
+		id, g := link.NewIdentity(), &fakeGateway{pipes: make(chan net.Conn), done: t.Context().Done()}
+		w.gateways[address] = g
+		w.network.Gateways = append(w.network.Gateways, directory.Peer{Address: address, Identity: id.Key()})
+		n := directory.Node{ID: sphinx.NodeID(i), Tier: directory.GatewayTier, Address: address, Identity: id.Key()}
+		entries = append(entries, directory.Entry{Node: n, Status: directory.Working})
+		descriptors[id.Key()] = &directory.Descriptor{
+			First: w.network.Epoch(time.Now()),
+			Keys:  slices.Repeat([][sphinx.KeySize]byte{sphinx.GenerateKey().Public().Bytes()}, 30),
+		}
+		wg.Go(func() {
+			link.Endpoint{Identity: id}.Serve(t.Context(), g, func(link.Key) bool { return true }, func(c *link.Conn) {
+				defer c.Close()
+				g.links.Add(1)
+				for kind, _, err := c.Receive(); err == nil; kind, _, err = c.Receive() {
+					switch {
+					case g.frozen.Load() || w.offline.Load():
+					case kind == mix.FrameHello:
+						c.Send(mix.FrameDirectory, update)
+					case kind == mix.FramePing:
+						c.Send(mix.FramePing)
+					}
+				}
+			})
+		})
+	}
+	book := directory.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
+	update = (*directory.Edition)(nil).Next(w.network, book).Since(nil)
+
+	w.client = NewClient(ClientConfig{
+		Network:    w.network,
+		Gateways:   w.network.Gateways[:guards],
+		Dial:       w.dial,
+		OnGateways: func([]directory.Peer) { w.choices.Add(1) },
+	})
+	t.Cleanup(w.client.Close)
+	return w
+}
+
+func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	for ; w.offline.Load(); time.Sleep(time.Second) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	near, far := net.Pipe()
+	w.gateways[address].pipes <- far
+	return near, nil
+}
+
+// after lets the source try to send for d, and returns the gateways that it then has.
+func (w *town) after(d time.Duration) (ids []sphinx.NodeID) {
+	for range 10 * d / time.Second {
+		w.client.SendCover()
+		time.Sleep(time.Second / 10)
+	}
+	for _, box := range w.client.Mailboxes() {
+		ids = append(ids, box.Gateway.Node)
+	}
+	return ids
+}
+
+func TestQuietLinksStayUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		if got := w.after(5 * time.Minute); !slices.Equal(got, []sphinx.NodeID{0, 1}) || w.gateways["a:1"].links.Load() != 1 {
+			t.Errorf("has gateways %v, and dialled the first %d times", got, w.gateways["a:1"].links.Load())
+		}
+	})
+}
+
+func TestFrozenGatewayIsReplacedOnlyAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.after(time.Second)
+		w.gateways["a:1"].frozen.Store(true)
+		if got := w.after(outage); !slices.Equal(got, []sphinx.NodeID{1}) || w.gateways["c:1"].links.Load()+w.gateways["d:1"].links.Load() > 0 {
+			t.Errorf("during the outage the source has %v, or has tried a spare", got)
+		}
+		if got := w.after(time.Minute); len(got) != 2 || got[0] < 2 || got[1] != 1 || w.choices.Load() != 1 {
+			t.Errorf("after the outage the source has %v, and has chosen %d times", got, w.choices.Load())
+		}
+	})
+}
+
+func TestBeingOfflineCostsNoGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		for away := time.Minute; away < 2*time.Minute; away += 7 * time.Second {
+			w.after(time.Second)
+			w.offline.Store(true)
+			if got := w.after(away); len(got) > 0 || w.client.Trouble() == nil {
+				t.Errorf("offline, the source has %v", got)
+			}
+			w.offline.Store(false)
+			if got := w.after(15 * time.Second); !slices.Equal(got, []sphinx.NodeID{0, 1}) || w.choices.Load() != 0 {
+				t.Fatalf("after %v offline the source has %v", away, got)
+			}
+		}
+	})
+}
+
+func FuzzParseReply(f *testing.F) {
+	f.Add(make([]byte, mix.ReplyFrameSize))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if _, payload, err := parseReply(body); err == nil && len(payload) != sphinx.SealedSize {
+			t.Errorf("a payload of %d bytes", len(payload))
+		}
+	})
+}
