@@ -1,0 +1,44 @@
+package page
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"example.org/wick/lanternpost/source"
+)
+
+// The pages themselves are played in a browser, in lanternpost/browsertest.
+func TestOnlyTheSourceCanDriveThePage(t *testing.T) {
+	s, err := Listen(source.New(t.TempDir(), nil), 0, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.listener.Close()
+	origin := "http://" + s.listener.Addr().String()
+	for _, c := range []struct {
+		name, method, url, header, value string
+		want                             int
+	}{
+		{"the source", "GET", s.URL(), "", "", http.StatusOK},
+		{"the source's form", "POST", s.URL() + "lock", "Sec-Fetch-Site", "same-origin", http.StatusSeeOther},
+		{"another user", "GET", origin + "/", "", "", http.StatusNotFound},
+		{"another user, guessing", "POST", origin + s.root[:len(s.root)-1] + "0/erase", "", "", http.StatusNotFound},
+		{"a rebound name", "GET", strings.Replace(s.URL(), "127.0.0.1", "site.example", 1), "", "", http.StatusNotFound},
+		{"another site", "POST", s.URL() + "erase", "Sec-Fetch-Site", "cross-site", http.StatusForbidden},
+		{"another port", "POST", s.URL() + "erase", "Sec-Fetch-Site", "same-site", http.StatusForbidden},
+		{"another site, in an old browser", "POST", s.URL() + "erase", "Origin", "http://site.example", http.StatusForbidden},
+		{"a link", "GET", s.URL() + "erase", "", "", http.StatusMethodNotAllowed},
+	} {
+		r, w := httptest.NewRequest(c.method, c.url, nil), httptest.NewRecorder()
+		r.Header.Set(c.header, c.value)
+		s.handler().ServeHTTP(w, r)
+		if w.Code != c.want {
+			t.Errorf("%s: status %d, want %d", c.name, w.Code, c.want)
+		}
+		if w.Code >= 400 && strings.Contains(w.Body.String()+w.Header().Get("Location"), s.root) {
+			t.Errorf("%s was told the address", c.name)
+		}
+	}
+}

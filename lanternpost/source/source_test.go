@@ -1,0 +1,93 @@
+package source
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+)
+
+func TestSettingsNeedTheCodename(t *testing.T) {
+	dir, codename := t.TempDir(), lanternpost.NewCodename()
+	want := settings{Address: wick.Address{1, 2, 3}, Constant: true, Folder: "conversation-A"}
+	if err := want.save(dir, newSettingsKey(codename)); err != nil {
+		t.Fatal(err)
+	}
+	if sealed, _ := os.ReadFile(filepath.Join(dir, settingsFile)); bytes.Contains(sealed, []byte("wick1")) {
+		t.Error("the file names the newsroom")
+	}
+	if got, _, err := loadSettings(dir, codename); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if _, _, err := loadSettings(dir, lanternpost.NewCodename()); !errors.Is(err, ErrCodename) {
+		t.Errorf("another codename gave %v", err)
+	}
+}
+
+func TestStagedDocumentIsEncryptedAndReadsBackAnywhere(t *testing.T) {
+	c := New(t.TempDir(), nil)
+	content := []byte("%PDF-1.4 /Author(Ada)" + strings.Repeat("secret words ", 9000))
+	d, err := c.Stage("a.pdf", bytes.NewReader(content))
+	if err != nil || len(d.Findings) != 1 {
+		t.Fatal(d, err)
+	}
+	files, _ := filepath.Glob(filepath.Join(c.dir, "*"))
+	if onDisk, _ := os.ReadFile(files[0]); len(onDisk) != len(content) || bytes.Contains(onDisk, []byte("secret")) {
+		t.Error("the copy on disk is not encrypted")
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		from, got := rng.IntN(len(content)), make([]byte, rng.IntN(5000))
+		n, err := d.content.ReadAt(got, int64(from))
+		if want := content[from:min(from+len(got), len(content))]; err != nil && err != io.EOF || !bytes.Equal(got[:n], want) {
+			t.Fatalf("at %d: %v", from, err)
+		}
+	}
+}
+
+func TestEraseTakesOnlyWhatIsOurs(t *testing.T) {
+	c := New(t.TempDir(), nil)
+	for _, name := range []string{settingsFile, stagedPrefix + "1", folderPrefix + "A/outbox/1", "holiday.jpg"} {
+		path := filepath.Join(c.dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := c.Erase(); err != nil {
+		t.Fatal(err)
+	}
+	if left, _ := os.ReadDir(c.dir); len(left) != 1 || left[0].Name() != "holiday.jpg" || c.Stored() {
+		t.Errorf("left %v", left)
+	}
+}
+
+func TestOnlyWhatNeverArrivedIsOfferedAgain(t *testing.T) {
+	said := func(seq int, text string) lanternpost.Entry { return lanternpost.Entry{Seq: seq, Text: []byte(text)} }
+	history := []lanternpost.Entry{said(0, "yes"), said(1, "arrived"), said(2, "from elsewhere")}
+	got := missing([]lanternpost.Entry{said(1, "arrived"), said(2, "yes")}, history)
+	if len(got) != 1 || string(got[0].Text) != "yes" {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestProgressLeavesOutTheFirstRoundTrip(t *testing.T) {
+	c := &Client{speeds: map[int]speedometer{}}
+	e := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Size: 30e6}}
+	var item Item
+	for second := range int64(15) {
+		e.Document.Saved = max(0, second-4) * 100e3
+		item = c.item(e, time.Unix(second, 0))
+	}
+	if want := "1.0 MB of 30.0 MB · 100 kB a second · about 5 minutes left"; item.Progress != want {
+		t.Errorf("got %q", item.Progress)
+	}
+}
