@@ -153,7 +153,7 @@ func (d *Desk) expireConversations(ctx context.Context) error {
 		return nil
 	}
 	idleSince := d.now().Add(-d.cfg.Keep)
-	for _, r := range d.index.list(func(r *row) bool { return r.Active.Before(idleSince) }) {
+	for r := range d.index.list(func(r *row) bool { return r.Active.Before(idleSince) }) {
 		if err := d.room.Expire(ctx, r.ID, idleSince); errors.Is(err, newsroom.ErrNotFound) {
 			continue // another node got there first
 		} else if err != nil {

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
@@ -98,14 +99,16 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 	}
 	rows := d.index.list(func(r *row) bool {
 		return q.View.has(r, editor) && (q.Label == "" || slices.Contains(r.Labels, q.Label)) &&
-			(q.After == "" || r.place().compare(after) > 0) && (r.holder.words.covers(&wanted) || r.named(terms))
+			(q.After == "" || r.place().compare(after) > 0) && (r.named(terms) || r.holder.words.covers(&wanted))
 	})
 	deadline := time.Now().Add(searchTime)
-	for i, r := range rows {
-		if i > 0 && (len(found) == limit || time.Now().After(deadline)) {
-			return found, rows[i-1].place().String(), nil
+	var last *row
+	for r := range rows {
+		if last != nil && (len(found) == limit || time.Now().After(deadline)) {
+			return found, last.place().String(), nil
 		}
-		match := len(terms) == 0 || r.named(terms)
+		last = r
+		match := r.named(terms)
 		if !match {
 			if match, err = d.mentions(ctx, r.ID, terms); err != nil && !errors.Is(err, newsroom.ErrNotFound) {
 				return nil, "", err
@@ -118,14 +121,13 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 	return found, "", nil
 }
 
-// named reports whether the terms are the conversation's ID, or all part of its nickname.
+// named reports whether the terms are the conversation's ID, or all part of its nickname, as no terms are.
 func (r *row) named(terms []string) bool {
 	if len(terms) == 1 && len(terms[0]) == 2*len(r.ID) {
 		return terms[0] == r.ID.String()
 	}
-	parts := nicknameParts(r.ID)
 	for _, t := range terms {
-		if !strings.EqualFold(t, parts[0]) && !strings.EqualFold(t, parts[1]) && t != parts[2] {
+		if !strings.EqualFold(t, shade(r.ID)) && !strings.EqualFold(t, bird(r.ID)) && (len(t) != 4 || t != hex.EncodeToString(r.ID[:2])) {
 			return false
 		}
 	}

@@ -3,6 +3,7 @@ package desk
 import (
 	"bytes"
 	"cmp"
+	"container/heap"
 	"hash/maphash"
 	"iter"
 	"maps"
@@ -96,18 +97,39 @@ func (x *index) changed(id lanternpost.ID) <-chan struct{} {
 	return x.waiting[id]
 }
 
-// list returns the rows that keep wants, the latest first. It calls keep under the lock.
-func (x *index) list(keep func(*row) bool) []*row {
-	x.mu.RLock()
-	var rows []*row
-	for _, r := range x.rows {
-		if keep(r) {
-			rows = append(rows, r)
+// list yields the rows that keep wants, the latest first. It calls keep under
+// the lock. A page needs only the first few, so it uses a heap and not a sort.
+func (x *index) list(keep func(*row) bool) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		x.mu.RLock()
+		rows := make(queue, 0, len(x.rows))
+		for _, r := range x.rows {
+			if keep(r) {
+				rows = append(rows, placed{r.place(), r})
+			}
+		}
+		x.mu.RUnlock()
+		for heap.Init(&rows); len(rows) > 0 && yield(heap.Pop(&rows).(placed).row); {
 		}
 	}
-	x.mu.RUnlock()
-	slices.SortFunc(rows, func(a, b *row) int { return a.place().compare(b.place()) })
-	return rows
+}
+
+type placed struct {
+	place place
+	row   *row
+}
+
+type queue []placed
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].place.compare(q[j].place) < 0 }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *queue) Push(p any)        { *q = append(*q, p.(placed)) }
+
+func (q *queue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
 }
 
 // A place is a position in the inbox's order. A page starts after one, and so
@@ -180,7 +202,7 @@ func (s *sketch) add(word string) {
 
 func (s *sketch) covers(t *sketch) bool {
 	for i := range s {
-		if s[i]&t[i] != t[i] {
+		if t[i] != 0 && s[i]&t[i] != t[i] {
 			return false
 		}
 	}

@@ -140,10 +140,8 @@ var (
 // nickname is what editors call a source. It comes from the conversation's ID,
 // says nothing of the codename, and is not proof: only the whole ID is.
 func nickname(id lanternpost.ID) string {
-	parts := nicknameParts(id)
-	return strings.Join(parts[:], " ")
+	return shade(id) + " " + bird(id) + " " + hex.EncodeToString(id[:2])
 }
 
-func nicknameParts(id lanternpost.ID) [3]string {
-	return [3]string{shades[int(id[2])%len(shades)], birds[int(id[3])%len(birds)], hex.EncodeToString(id[:2])}
-}
+func shade(id lanternpost.ID) string { return shades[int(id[2])%len(shades)] }
+func bird(id lanternpost.ID) string  { return birds[int(id[3])%len(birds)] }

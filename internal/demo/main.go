@@ -1,0 +1,179 @@
+// Demo runs a whole tip line on this machine: a lossy mix network, a desk and a
+// source, each the real program. It is what `make demo` starts, and it leaves
+// nothing behind.
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/pquerna/otp/totp"
+
+	"example.org/wick/lanternpost"
+)
+
+const (
+	editor = "editor"
+	// stopLimit is how long a program has to stop before it is killed.
+	stopLimit = 10 * time.Second
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	if err := run(ctx); err != nil && ctx.Err() == nil {
+		fmt.Fprintln(os.Stderr, "demo:", err)
+		os.Exit(1)
+	}
+}
+
+type demo struct {
+	ctx      context.Context
+	fail     context.CancelCauseFunc
+	dir      string
+	programs sync.WaitGroup
+}
+
+func run(ctx context.Context) (err error) {
+	var d demo
+	if d.dir, err = os.MkdirTemp("", "lanternpost-demo-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(d.dir)
+	defer d.programs.Wait()
+	d.ctx, d.fail = context.WithCancelCause(ctx)
+	defer d.fail(nil)
+
+	fmt.Println("Starting 12 relays, 2 gateways and 3 authorities. Each relay and gateway drops one packet in ten.")
+	address, err := d.start(`wick1[a-z2-7]+`, "wick", "lab", "up", "--dir", d.dir, "--relays", "4", "--loss", "0.1")
+	if err != nil {
+		return err
+	}
+	fmt.Println("Starting the newsroom's desk, and a source.")
+	passphrase := strings.Join(strings.Fields(string(lanternpost.NewCodename()))[:4], " ")
+	secret := (rand.Text() + rand.Text())[:32]
+	desk, err := d.startDesk(passphrase, secret)
+	if err != nil {
+		return err
+	}
+	source, err := d.start(`http://\S+`, "lanternpost", "--dir", d.path("source"), "--network", d.path("network.toml"), address)
+	if err != nil {
+		return err
+	}
+	fmt.Printf(`
+Open these side by side. Ctrl-C stops everything and erases it.
+
+  The source   %s
+
+  The desk     %s
+               name        %s
+               passphrase  %s
+`, source, desk, editor, passphrase)
+	return d.showCodes(secret)
+}
+
+func (d *demo) path(name string) string { return filepath.Join(d.dir, name) }
+
+// program finds one of the programs beside this one.
+func program(name string) string {
+	self, _ := os.Executable()
+	return filepath.Join(filepath.Dir(self), name)
+}
+
+// start runs a program until the demo ends, and returns the first of its output that matches a pattern.
+func (d *demo) start(pattern, name string, args ...string) (string, error) {
+	cmd := exec.CommandContext(d.ctx, program(name), args...)
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopLimit
+	output, err := cmd.StdoutPipe()
+	if cmd.Stderr = cmd.Stdout; err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w: run `make demo`, which builds it", err)
+	}
+	found, want := make(chan string, 1), regexp.MustCompile(pattern)
+	d.programs.Go(func() {
+		lines, last := bufio.NewScanner(output), ""
+		for lines.Scan() {
+			if last = lines.Text(); want != nil && want.MatchString(last) {
+				found <- want.FindString(last)
+				want = nil
+			}
+		}
+		d.fail(errors.Join(fmt.Errorf("%s has stopped: %s", name, last), cmd.Wait()))
+	})
+	select {
+	case match := <-found:
+		return match, nil
+	case <-d.ctx.Done():
+		return "", context.Cause(d.ctx)
+	}
+}
+
+// startDesk starts the desk, and sets up an account on it as an invited editor would.
+func (d *demo) startDesk(passphrase, secret string) (string, error) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	free.Close()
+	config := fmt.Sprintf("intake = 'intake-0.toml'\nlisten = '%s'\ndocuments = 'documents'\nkeep_days = 90\n", free.Addr())
+	if err := os.WriteFile(d.path("desk.toml"), []byte(config), 0o600); err != nil {
+		return "", err
+	}
+	desk, err := d.start(`http://[0-9.:]+`, "lanternpost-desk", "run", d.path("desk.toml"))
+	if err != nil {
+		return "", err
+	}
+	link, err := exec.Command(program("lanternpost-desk"), "invite", d.path("desk.toml"), editor, "--admin").Output()
+	if err != nil {
+		return "", err
+	}
+	// A code works once, so this takes the last one and leaves the present one for the visitor.
+	if time.Now().Unix()%30 >= 27 {
+		time.Sleep(3 * time.Second)
+	}
+	code, _ := totp.GenerateCode(secret, time.Now().Add(-30*time.Second))
+	response, err := http.PostForm(strings.TrimSpace(string(link)), url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {code}})
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		page, _ := io.ReadAll(response.Body)
+		return "", fmt.Errorf("the desk would not make an account:\n%s", page)
+	}
+	return desk, nil
+}
+
+// showCodes stands in for the editor's phone.
+func (d *demo) showCodes(secret string) error {
+	defer fmt.Println()
+	for shown := ""; ; {
+		if code, _ := totp.GenerateCode(secret, time.Now()); code != shown {
+			fmt.Printf("\r               code        %s   (it changes every 30 seconds)", code)
+			shown = code
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		}
+	}
+}
