@@ -1,4 +1,5 @@
 # make build   every program, in bin/
+# make demo    a whole tip line on this machine, until Ctrl-C
 # make test    every check and test; on Debian it first installs what they need
 # make dist    static builds, in dist/
 
@@ -12,10 +13,14 @@ TOOLS := gcc spin chromium node npm curl
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: build test lint test-go test-browser tools dist clean
+.PHONY: build demo test lint test-go test-browser tools dist clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/...
+
+demo: build
+	CGO_ENABLED=0 $(GO) build -o bin/ ./internal/demo
+	@bin/demo
 
 # One after another, even under -j: some tests run a whole network in real time.
 test: tools

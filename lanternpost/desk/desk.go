@@ -34,6 +34,9 @@ const (
 	patience = 20 * time.Second
 	// maxBody fits the longest message, escaped, and a bulk action's list.
 	maxBody = 512 << 10
+	// loiterLimit is how long a session may go without beginning a conversation. A
+	// source's program does so at once, but its laptop may close just then.
+	loiterLimit = 7 * 24 * time.Hour
 	// sweepEvery is how often each node looks for what has expired.
 	sweepEvery = 10 * time.Minute
 )
@@ -145,7 +148,7 @@ func (d *Desk) Run(ctx context.Context) error {
 }
 
 func (d *Desk) sweep(ctx context.Context) error {
-	return errors.Join(d.expireConversations(ctx), d.expireLogins(ctx), d.expireAudit(ctx))
+	return errors.Join(d.room.Evict(ctx, d.now().Add(-loiterLimit)), d.expireConversations(ctx), d.expireLogins(ctx), d.expireAudit(ctx))
 }
 
 func (d *Desk) expireConversations(ctx context.Context) error {

@@ -56,6 +56,7 @@ const (
 	opRefuse op = "refuse"
 	opTidied op = "tidied"
 	opPurge  op = "purge"
+	opEvict  op = "evict"
 	opDrop   op = "drop"
 )
 
@@ -180,6 +181,11 @@ func (s *step) serve(req request, r *response) (err error) {
 		return s.join(req)
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
+		return nil
+	case opEvict:
+		if s.loitering() {
+			s.abort(reasonLoitered)
+		}
 		return nil
 	case opPurge:
 		r.More = s.purge()

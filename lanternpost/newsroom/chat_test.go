@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/testnet"
@@ -263,6 +264,20 @@ func TestHostileSourceFailsOnlyItself(t *testing.T) {
 	})
 	bystander.Say("still here")
 	agree(t, r.Rooms[0], bystander, []string{"still here"}, nil)
+}
+
+func TestASessionWithNoConversationIsEvicted(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, loiterer, s := r.Rooms[0], raw(t, r, nil, nil), r.Begin()
+	go room.Watch(t.Context(), func(wick.SessionID, *newsroom.Summary) {})
+	testnet.Eventually(t, "it is evicted, and forgotten", func() bool {
+		check(t, room.Evict(t.Context(), time.Now()))
+		head, err := room.Node().Record(t.Context(), loiterer.ID(), "head/")
+		return errors.Is(loiterer.Err(), wick.ErrFailed) && head == nil && err == nil
+	})
+	s.Say("still here")
+	agree(t, room, s, []string{"still here"}, nil)
 }
 
 // raw opens a session that writes whatever it is told to.

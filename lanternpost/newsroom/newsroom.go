@@ -23,6 +23,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -102,9 +103,10 @@ type Newsroom struct {
 	stop    context.CancelFunc
 	working sync.WaitGroup
 
-	mu       sync.Mutex
-	jobs     map[job]bool // running; true if it must look again before it stops
-	sessions map[lanternpost.ID]wick.SessionID
+	mu        sync.Mutex
+	jobs      map[job]bool // running; true if it must look again before it stops
+	sessions  map[lanternpost.ID]wick.SessionID
+	loiterers map[wick.SessionID]time.Time // when each opened, as Watch has seen
 }
 
 // Open starts a node, and returns once it has joined its cluster. It runs until
@@ -113,7 +115,10 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.Default()
 	}
-	n := &Newsroom{cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool), sessions: make(map[lanternpost.ID]wick.SessionID)}
+	n := &Newsroom{
+		cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool),
+		sessions: make(map[lanternpost.ID]wick.SessionID), loiterers: make(map[wick.SessionID]time.Time),
+	}
 	n.ctx, n.stop = context.WithCancel(ctx)
 	cfg.Intake.Handle = func(tx *wick.Tx) error { return n.step(tx, nil) }
 	cfg.Intake.Answer = n.answer
@@ -289,14 +294,35 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 		if r.Value != nil && json.Unmarshal(r.Value, &h) == nil && h.Over && h.unsettled() {
 			n.start(job{session: r.Session}, func(ctx context.Context) error { return n.settle(ctx, r.Session) })
 		}
+		n.mu.Lock()
+		if delete(n.loiterers, r.Session); h.loitering() {
+			n.loiterers[r.Session] = h.Opened
+		}
+		n.mu.Unlock()
 		switch h.Stage {
-		case joining:
+		case mute, joining:
 		case live, sealed:
 			fn(r.Session, &h.Summary)
 		default:
 			fn(r.Session, nil)
 		}
 	})
+}
+
+// Evict fails the sessions that opened before a time and have no conversation,
+// so that they do not hold their seats for ever. It knows of them from Watch.
+func (n *Newsroom) Evict(ctx context.Context, openedBefore time.Time) error {
+	n.mu.Lock()
+	loiterers := maps.Clone(n.loiterers)
+	n.mu.Unlock()
+	for session, opened := range loiterers {
+		if opened.Before(openedBefore) {
+			if err := n.repeat(ctx, session, request{Op: opEvict}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // WatchEntries calls fn for every entry of every session, and then for each

@@ -21,18 +21,20 @@ const (
 	reasonReplaced  = "the codename was used somewhere else"
 	reasonDeleted   = "the newsroom deleted the conversation"
 	reasonTaken     = "the codename already has a conversation"
+	reasonLoitered  = "the source never began a conversation"
 	reasonUnknown   = "the newsroom does not know the codename"
 )
 
 // A stage is where a session stands with its conversation.
 //
-//	absent → joining → live → sealed → absent    a later session took over
-//	            ↓        ↓
-//	        stranger  deleting → absent
+//	absent → mute → joining → live → sealed → absent    a later session took over
+//	                   ↓        ↓
+//	               stranger  deleting → absent
 type stage uint8
 
 const (
-	absent   stage = iota // there is no head: the source has not said hello, or all is removed
+	absent   stage = iota // there is no head
+	mute                  // the source has not said hello
 	joining               // taking its place in the conversation's line
 	live                  // it carries the conversation
 	sealed                // frozen, for its successor to copy
@@ -58,8 +60,11 @@ type head struct {
 	Uploads []upload `json:",omitempty"`
 }
 
+// loitering reports that the session holds a seat, and no conversation that an editor could delete.
+func (h *head) loitering() bool { return h.Stage == mute || h.Stage == stranger }
+
 func (h *head) unsettled() bool {
-	return h.Stage == joining || h.Stage == deleting || h.Stage == stranger && h.Over || h.Tidy != wick.SessionID{}
+	return h.Stage == joining || h.Stage == deleting || h.loitering() && h.Over || h.Tidy != wick.SessionID{}
 }
 
 // A step is the head, open for change within one Tx.
@@ -110,6 +115,9 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 
 func (s *step) advance() error {
 	if s.Stage == absent && !ledger.Over(s.status) {
+		s.Stage, s.Opened, s.dirty = mute, time.Now(), true
+	}
+	if s.Stage == mute && !ledger.Over(s.status) {
 		if err := s.greet(); err != nil {
 			return err
 		}
@@ -131,7 +139,7 @@ func (s *step) abort(reason string) {
 // end notes, once, that the session will carry nothing more.
 func (s *step) end() error {
 	s.Over, s.dirty = true, true
-	if over := s.n.cfg.Events.Over; over != nil {
+	if over := s.n.cfg.Events.Over; over != nil && s.Stage != mute {
 		ref, state := s.ref(), s.status.State
 		s.tx.OnSaved(func() { over(ref, state) })
 	}
