@@ -9,7 +9,7 @@ import (
 
 const (
 	// The published loss moves in steps, and seldom, because each move wakes every source.
-	lossStep = 0.05
+	lossStep = 0.02
 	lossGap  = 30 * time.Second
 	// maxLoss keeps what sources spend on redundancy finite.
 	maxLoss = 0.9

@@ -54,9 +54,8 @@ type Intake struct {
 
 	receiptAt time.Time // when a reply is owed, with or without data
 	repliedAt time.Time
-	topUpAt   time.Time     // when the packets that a message is still owed go out
-	wroteAt   time.Time     // when the last message was first sent
-	gap       time.Duration // between the last few messages
+	trickleAt time.Time // when the next of the packets that messages could wait for go out
+	cadence   cadence
 	round     float64
 	starved   bool
 	shedAt    time.Time
@@ -237,19 +236,8 @@ func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
 	return intakePolicy{
 		patience: patience{net.Loss(), s.expected(net), s.heard, intakePatience},
 		fixed:    s.config.BlocksPerReply, stock: s.stock.Len(), round: s.round,
-		rapid: s.nextGap(now, net) < time.Duration(Tune.Gap*float64(net.Hold())),
+		rapid: s.cadence.rapid(now, net.Hold()),
 	}
-}
-
-// nextGap returns the recent gap between messages, if one were written now.
-func (s *Intake) nextGap(now time.Time, net supply.Network) time.Duration {
-	since := now.Sub(s.wroteAt)
-	if since > 4*net.Hold() {
-		return math.MaxInt64
-	} else if s.gap == math.MaxInt64 {
-		return (since + net.Hold()) / 2
-	}
-	return s.gap + (since-s.gap)/3
 }
 
 // Flush sends what is due, and returns what is to be saved first.
@@ -303,19 +291,18 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 	if !s.receiptAt.IsZero() && !now.Before(s.receiptAt) {
 		receipts = s.receiptCopies(net)
 	}
-	topUp := !now.Before(s.topUpAt)
+	trickle := !now.Before(s.trickleAt)
 	if s.starved = false; owed == (stream.Backlog{}) && receipts == 0 {
-		s.topUpAt = time.Time{}
+		s.trickleAt = time.Time{}
 		return
 	}
 	s.emitBlocks(Discarded, s.stock.Review(now, net))
 
-	// Below the floor, blocks are kept for messages that have not been sent at all.
-	floor := s.stock.Capacity() / int(Tune.Floor)
+	floor := s.stock.Capacity() / floorShare
 	sent, fresh := len(s.drafts), false
 	for s.stock.Len() >= max(minCopies-sent, 1) && supply.Passable(net) {
 		spare := s.stock.Len() > floor
-		if !(owed.Must > 0 || spare && (topUp && owed.Want > 0 || owed.Bulk > 0) || sent < receipts || sent == 1) {
+		if !(owed.Must > 0 || spare && (trickle && owed.Want > 0 && sent < minCopies || owed.Bulk > 0) || sent < receipts || sent == 1) {
 			break
 		}
 		load := s.draft(now, spare)
@@ -332,12 +319,13 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 		s.receiptAt = time.Time{} // with no blocks to send it on, the next supply brings it back
 	}
 	if fresh {
-		s.gap, s.wroteAt = s.nextGap(now, net), now
-		s.topUpAt = now.Add(time.Duration(Tune.Wait * float64(net.Hold())))
+		s.cadence.note(now, net.Hold())
 		s.round = math.Mod(s.round+0.5+math.Phi, 1) - 0.5
 	}
-	if owed.Want == 0 || topUp && !fresh {
-		s.topUpAt = time.Time{}
+	if sent > 0 && owed.Want > 0 {
+		s.trickleAt = now.Add(net.Hold() / trickleShare)
+	} else if trickle {
+		s.trickleAt = time.Time{} // nothing is owed, or it waits for a supply
 	}
 	if s.starved = owed.Must > 0; s.starved && s.trace {
 		for _, st := range s.Streams.Streams() {
@@ -410,7 +398,7 @@ func (s *Intake) seal() {
 // Deadline returns when Flush next has something to do, or Finished turns true, or zero for a
 // quiet session. A Starved session should also be flushed when the view changes.
 func (s *Intake) Deadline(now time.Time, net supply.Network) time.Time {
-	next := earliest(s.receiptAt, s.topUpAt, s.shedAt, s.farewellAt(net))
+	next := earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net))
 	if s.cause == Running {
 		next = earliest(next, s.Streams.Retry(s.policy(now, net)))
 	}

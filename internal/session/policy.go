@@ -11,7 +11,7 @@ import (
 const (
 	// missUrgent looks needlessly small, but copies also race: the reply waits only for the
 	// fastest that arrives.
-	missUrgent = 0.001
+	missUrgent = 0.0012
 	// missSourceUrgent is larger because a source's copies leave one slot at a time, and do not race.
 	missSourceUrgent = 0.004
 	missLast         = 0.02
@@ -76,12 +76,25 @@ func (p sourcePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
 	return n, n
 }
 
+const (
+	// stockShare keeps a burst from emptying the stock before a refill can arrive: no message
+	// takes more than one part in this many at once. The rest follows if blocks do.
+	stockShare = 4
+	// floorShare is the part of the capacity that is kept for messages not yet sent at all.
+	floorShare = 8
+	// trickleShare sets the pace of the packets that a message can wait for: a pair for each such
+	// part of a hold.
+	trickleShare = 3
+	// lateness makes up for their being late.
+	lateness = 1.1
+)
+
 // intakePolicy spends blocks, which are scarce.
 type intakePolicy struct {
 	patience
 	fixed int     // blocks for each reply, or zero
 	stock int     // blocks in hand
-	rapid bool    // messages are following each other so closely that the next will mend this one
+	rapid bool    // see cadence
 	round float64 // in [-0.5, 0.5), so that fractions of a packet come out right on average
 }
 
@@ -89,15 +102,37 @@ func (p intakePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
 	if p.fixed > 0 {
 		return float64(p.fixed * need), float64(p.fixed * need)
 	}
-	want = max(packets(need, p.loss, missFor(kind, Tune.Miss))+p.round, minCopies)
+	want = max(packets(need, p.loss, missFor(kind, missUrgent))+p.round, minCopies)
 	must = want
-	if p.rapid && need == 1 {
-		must = want * Tune.Rapid
+	if p.rapid && need == 1 && want > minCopies {
+		must, want = minCopies, want*lateness
 	}
-	// A burst must not empty the stock before a refill can arrive, so no one message takes more
-	// than a share of it. The rest follows if blocks do.
-	must = min(must, float64(p.stock)/Tune.Share)
-	return max(must, min(want, float64(minCopies*need))), want
+	return max(min(must, float64(p.stock)/stockShare), min(want, float64(minCopies*need))), want
 }
 
-var Tune = struct{ Rapid, Share, Gap, Wait, Floor, Miss float64 }{0.55, 5, 0.9, 0.45, 4, 0.001}
+// A cadence follows the gaps between a session's messages. While they are shorter than a hold, one
+// message's packets arrive in time to mend the last one, so a steady trickle protects them all
+// for about half the blocks of a volley for each.
+type cadence struct {
+	last time.Time
+	gap  time.Duration // zero if the last message began a burst
+}
+
+// next returns the recent gap if a message were written now, or zero if it would begin a burst.
+func (c *cadence) next(now time.Time, hold time.Duration) time.Duration {
+	switch since := now.Sub(c.last); {
+	case since > 4*hold:
+		return 0
+	case c.gap == 0:
+		return (since + hold) / 2
+	default:
+		return c.gap + (since-c.gap)/3
+	}
+}
+
+func (c *cadence) rapid(now time.Time, hold time.Duration) bool {
+	gap := c.next(now, hold)
+	return gap > 0 && gap < hold
+}
+
+func (c *cadence) note(now time.Time, hold time.Duration) { c.last, c.gap = now, c.next(now, hold) }
