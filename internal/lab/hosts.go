@@ -2,6 +2,7 @@ package lab
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -18,6 +19,18 @@ const maxHosts = 1000
 type Host struct {
 	Name  string   // what the other hosts call it: a name or an address
 	Roles []string // what it takes; none means whatever no other host names
+}
+
+// thisMachine is the list of hosts for a run that stays on loopback.
+func thisMachine() []Host { return []Host{{Name: loopback()}} }
+
+// bind is the address that the host's processes listen on: every one that it
+// has, unless it is named by a loopback address.
+func (h Host) bind() string {
+	if net.ParseIP(h.Name).IsLoopback() {
+		return h.Name
+	}
+	return "0.0.0.0"
 }
 
 // ParseHosts reads a list of hosts: one a line, its name and then its roles.

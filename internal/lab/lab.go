@@ -47,7 +47,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []strin
 		return nil, err
 	}
 	defer os.RemoveAll(work)
-	l, err := planHere(work, sc)
+	l, err := Plan(work, sc, thisMachine())
 	if err != nil {
 		return nil, err
 	}

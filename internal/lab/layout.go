@@ -53,7 +53,6 @@ type Layout struct {
 	Strikes []scenario.Strike
 	Service wick.Address
 	Token   string // keeps strangers from the board and the editors' ports
-	Bind    string // the address that every process listens on
 
 	dir string
 }
@@ -84,17 +83,7 @@ func (p Process) ports() int {
 
 // Plan lays a scenario out over hosts, and writes the layout and new keys to dir.
 func Plan(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
-	return plan(dir, sc, hosts, "0.0.0.0")
-}
-
-// planHere is Plan for this machine alone.
-func planHere(dir string, sc *scenario.Scenario) (*Layout, error) {
-	address := loopback()
-	return plan(dir, sc, []Host{{Name: address}}, address)
-}
-
-func plan(dir string, sc *scenario.Scenario, hosts []Host, bind string) (*Layout, error) {
-	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), Bind: bind, dir: dir}
+	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir}
 	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
 	if err := l.place(); err != nil {
 		return nil, err
@@ -213,7 +202,7 @@ func (l *Layout) address(p Process, port int) string {
 
 // listenAddress is where the process itself listens for it.
 func (l *Layout) listenAddress(p Process, port int) string {
-	return net.JoinHostPort(l.Bind, strconv.Itoa(p.Port+port))
+	return net.JoinHostPort(l.Hosts[p.Host].bind(), strconv.Itoa(p.Port+port))
 }
 
 func (l *Layout) withRole(role string) []Process {

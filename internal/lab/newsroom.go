@@ -26,6 +26,7 @@ func (p *process) runIntake(ctx context.Context) error {
 		cfg.Intake.Hooks, cfg.Intake.Trace, cfg.Events = p.hooks(ctx), w.trace(), w.events()
 		cfg.Intake.Hooks.Dial = w.dial(cfg.Intake.Hooks.Dial)
 	}
+	cfg.Intake.Hooks.Listen = p.rebind(cfg.Intake.Hooks.Listen)
 	room, err := newsroom.Open(ctx, cfg)
 	if err != nil {
 		return err
@@ -45,6 +46,18 @@ func (p *process) runIntake(ctx context.Context) error {
 		return err
 	}
 	return room.Node().Wait()
+}
+
+// rebind makes a node listen where its host does. A cluster's port would
+// otherwise be bound to its host's name, which may mean loopback on that host.
+func (p *process) rebind(next link.ListenFunc) link.ListenFunc {
+	if next == nil {
+		next = net.Listen
+	}
+	return func(network, address string) (net.Listener, error) {
+		_, port, _ := net.SplitHostPort(address) // the layout wrote it
+		return next(network, net.JoinHostPort(p.layout.Hosts[p.self.Host].bind(), port))
+	}
 }
 
 // dial records whom the node connects to: a gateway would give sources away.

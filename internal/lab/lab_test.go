@@ -1,0 +1,195 @@
+//go:build linux
+
+package lab_test
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/lab/record"
+)
+
+// program is the real wick, which these tests run as an operator would.
+var program string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "wick-lab-test-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	program = filepath.Join(dir, "wick")
+	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/wick").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, output))
+	}
+	m.Run()
+}
+
+func wick(t *testing.T, args ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), program, args...)
+}
+
+// expect runs wick, checks its exit code, and returns what it printed.
+func expect(t *testing.T, code int, args ...string) string {
+	t.Helper()
+	cmd := wick(t, args...)
+	output, _ := cmd.CombinedOutput()
+	if got := cmd.ProcessState.ExitCode(); got != code {
+		t.Fatalf("wick %s: exit code %d, want %d\n%s", strings.Join(args, " "), got, code, output)
+	}
+	return string(output)
+}
+
+// processes lists those that have dir on their command line.
+func processes(dir string) (pids []int) {
+	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, file := range files {
+		if args, _ := os.ReadFile(file); bytes.Contains(args, []byte(dir)) {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(file)))
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func awaitNoProcess(t *testing.T, dir string) {
+	t.Helper()
+	for began := time.Now(); len(processes(dir)) > 0; time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("left behind: %v", processes(dir))
+		}
+	}
+}
+
+// checkRecord makes sure that a run which passed had something in it to judge.
+func checkRecord(t *testing.T, out string, faults int) {
+	t.Helper()
+	lines := map[string]int{}
+	if err := record.Read(out, func(e *record.Event) { lines[e.Ev]++ }); err != nil {
+		t.Fatal(err)
+	}
+	if lines[record.Send] == 0 || lines[record.Kept] != lines[record.Send] || lines[record.Fault] != faults || lines[record.Crashed] > 0 {
+		t.Errorf("the record has %v", lines)
+	}
+	for _, ev := range []string{record.Recv, record.Acked, record.Open, record.Spent, record.Opened, record.Sampled, record.Clock} {
+		if lines[ev] == 0 {
+			t.Errorf("the record has no %q", ev)
+		}
+	}
+	if text, _ := os.ReadFile(filepath.Join(out, "report.json")); !json.Valid(text) {
+		t.Error("there is no report.json")
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each takes most of a minute")
+	}
+	t.Parallel()
+	for file, faults := range map[string]int{"../../scenarios/smoke.toml": 1, "testdata/every-fault.toml": 16} {
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			t.Parallel()
+			out := t.TempDir()
+			t.Log(expect(t, 0, "lab", "run", file, "--out", out))
+			checkRecord(t, out, faults)
+			awaitNoProcess(t, out)
+		})
+	}
+}
+
+// TestManyHosts also kills the hosts of the intake and of half the sources in
+// the middle of the run, and starts them again with the same commands.
+func TestManyHosts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	path := func(name string) string { return filepath.Join(dir, name) }
+	hosts := []string{"editor source", "", "", "source", "intake"}
+	var list []byte
+	for i, roles := range hosts {
+		list = fmt.Appendf(list, "127.0.%d.%d %s\n", 1+os.Getpid()%255, 1+i, roles)
+	}
+	if err := os.WriteFile(path("hosts"), list, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, 0, "lab", "plan", "../../scenarios/smoke.toml", "--hosts", path("hosts"), "--out", path("plan"), "--scale", "0.5",
+		"--set", "warmup=6s", "--set", "duration=9s", "--set", "network.mix_delay=20ms", "--set", "network.loss=0.02")
+
+	start := time.Now().Add(3 * time.Second)
+	running := make([]*exec.Cmd, len(hosts))
+	boot := func(i int) {
+		running[i] = wick(t, "lab", "host", path("plan"), "--index", strconv.Itoa(i), "--start", start.Format(time.RFC3339Nano),
+			"--data", path("data"), "--out", path("records/"+strconv.Itoa(i)))
+		running[i].Stderr = t.Output()
+		if err := running[i].Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range hosts {
+		boot(i)
+	}
+	time.Sleep(time.Until(start.Add(9 * time.Second)))
+	for _, i := range []int{3, 4} {
+		running[i].Process.Kill()
+		running[i].Wait()
+		awaitNoProcess(t, path("records/"+strconv.Itoa(i)))
+		boot(i)
+	}
+	for i, host := range running {
+		if err := host.Wait(); err != nil {
+			t.Fatalf("host %d: %v", i, err)
+		}
+	}
+	t.Log(expect(t, 0, "lab", "merge", path("plan"), path("records"), "--out", path("out")))
+	checkRecord(t, path("out"), 1)
+}
+
+func TestWrongFileNamesItsLine(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "wrong.toml")
+	if err := os.WriteFile(file, []byte("name = \"wrong\"\ncolour = 1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if output := expect(t, 2, "lab", "run", file, "--out", t.TempDir()); !strings.Contains(output, "wrong.toml:2") {
+		t.Errorf("it said: %s", output)
+	}
+}
+
+func TestUpLeavesNoProcessHoweverItEnds(t *testing.T) {
+	dir := t.TempDir()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		up := wick(t, "lab", "up", "--dir", dir, "--mix-delay", "5ms")
+		stdout, _ := up.StdoutPipe()
+		if err := up.Start(); err != nil {
+			t.Fatal(err)
+		}
+		if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
+			t.Fatalf("it said %q, %v", line, err)
+		}
+		pids := processes(dir)
+		if len(pids) != 15 {
+			t.Errorf("%d processes, want itself and 14 nodes", len(pids))
+		}
+		for _, pid := range pids {
+			if pid != up.Process.Pid {
+				syscall.Kill(pid, syscall.SIGSTOP) // even these must go
+			}
+		}
+		up.Process.Signal(signal)
+		if err := up.Wait(); err != nil && signal == syscall.SIGINT {
+			t.Errorf("interrupted, it ended with %v", err)
+		}
+		awaitNoProcess(t, dir)
+	}
+}

@@ -1,0 +1,71 @@
+package lab
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/lab/scenario"
+)
+
+func TestPlanGivesEachRoleToItsHosts(t *testing.T) {
+	sc, err := scenario.Load("../../scenarios/newsday.toml", 1, []string{`duration="60s"`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	list := "# the large ones\na intake\nb intake\nc intake\nd source editor\ne source\n\n"
+	for i := range 165 {
+		list += fmt.Sprintf("small%d\n", i)
+	}
+	hosts, err := ParseHosts(list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	l, err := Plan(dir, sc, hosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	load := map[string]int{}
+	for _, p := range l.Processes {
+		load[hosts[p.Host].Name]++
+	}
+	maps.DeleteFunc(load, func(_ string, n int) bool { return n == 1 })
+	if want := map[string]int{"d": 9, "e": 8}; !maps.Equal(load, want) {
+		t.Errorf("hosts with several processes: %v, want %v", load, want)
+	}
+	if got, want := len(l.owners()), len(l.Processes)+2*sc.Network.Intake; got != want {
+		t.Errorf("%d addresses, want %d", got, want)
+	}
+	if again, err := LoadLayout(dir); err != nil || !reflect.DeepEqual(again.Processes, l.Processes) || again.Service != l.Service {
+		t.Errorf("the layout did not come back from its folder: %v", err)
+	}
+	if roster, err := directory.LoadRoster(l.path(rosterFile)); err != nil || len(roster.Nodes) != 165 {
+		t.Errorf("the roster: %v", err)
+	}
+	if _, err := Plan(dir, sc, hosts); err == nil {
+		t.Error("a plan was written over another")
+	}
+	if _, err := Plan(t.TempDir(), sc, hosts[:5]); err == nil || !strings.Contains(err.Error(), "no host takes") {
+		t.Errorf("with no host for the nodes: %v", err)
+	}
+}
+
+func TestParseHostsNamesTheLine(t *testing.T) {
+	if _, err := ParseHosts("a relay\nb relays\n"); err == nil || !strings.HasPrefix(err.Error(), "line 2:") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzParseHosts(f *testing.F) {
+	f.Add("a relay gateway # small\n\nb\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		if hosts, err := ParseHosts(text); err == nil && (len(hosts) == 0 || hosts[0].Name == "") {
+			t.Errorf("accepted %q as %v", text, hosts)
+		}
+	})
+}
