@@ -33,6 +33,8 @@ const (
 	copyLead = time.Second
 	// readBackLimit is the longest that reading the disks may take after the drain.
 	readBackLimit = 3 * time.Minute
+	// lastLook is how long the other hosts get to see the board change.
+	lastLook = 3 * time.Second
 	// progressEvery is the time between lines of progress.
 	progressEvery = 5 * time.Second
 )
@@ -86,7 +88,8 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 		return err
 	}
 
-	live, endFaults := context.WithCancel(ctx)
+	// A host that cannot see the board runs to the end of the longest drain.
+	live, endFaults := context.WithDeadline(ctx, l.drained(cfg.Start).Add(lastSample+lastLook))
 	defer endFaults()
 	var faults sync.WaitGroup
 	for _, p := range l.Processes {
@@ -94,7 +97,7 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 			faults.Go(func() { h.supervise(live, p) })
 		}
 	}
-	h.watch(ctx, name, readingBack, l.drained(cfg.Start).Add(boardTimeout))
+	h.watch(live, name, readingBack)
 	endFaults()
 	faults.Wait()
 	if ctx.Err() == nil {
@@ -258,14 +261,12 @@ func (h *host) check(err error) {
 	}
 }
 
-// watch prints progress until the run reaches a phase, or the deadline passes.
-// It also compares this host's clock with the editors'.
-func (h *host) watch(ctx context.Context, name string, until phase, deadline time.Time) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+// watch prints progress until the run reaches a phase, and reports whether it
+// did before ctx ended. It also compares this host's clock with the editors'.
+func (h *host) watch(ctx context.Context, name string, until phase) (reached bool) {
 	var clock record.Event
 	printed := time.Now()
-	for sleep(ctx, boardPoll) {
+	for !reached && sleep(ctx, boardPoll) {
 		var n notice
 		asked := time.Now()
 		if h.layout.askBoard(ctx, "/notice", struct{}{}, &n) != nil {
@@ -276,9 +277,7 @@ func (h *host) watch(ctx context.Context, name string, until phase, deadline tim
 		if half := time.Since(asked) / 2; clock.Ev == "" || half.Microseconds() < clock.Doubt {
 			clock = record.Event{Ev: record.Clock, Node: name, Offset: asked.Add(half).Sub(n.Now).Microseconds(), Doubt: half.Microseconds()}
 		}
-		if n.Phase >= until {
-			break
-		}
+		reached = n.Phase >= until
 		if time.Since(printed) >= progressEvery && n.Phase < readingBack {
 			printed = printed.Add(progressEvery)
 			h.printProgress(n.Counts)
@@ -287,6 +286,7 @@ func (h *host) watch(ctx context.Context, name string, until phase, deadline tim
 	if clock.Ev != "" {
 		h.writer.Write(clock)
 	}
+	return reached
 }
 
 func (h *host) printProgress(c counts) {
@@ -302,31 +302,38 @@ func (h *host) printProgress(c counts) {
 }
 
 // readBack kills both ends, so that only their disks are left, and starts them
-// again with no network between them, to say what they have kept.
+// again with no relay between them, to say what they have kept. The
+// authorities stay, since an intake node does not start without them.
 func (h *host) readBack(ctx context.Context, name string) {
 	h.end(scenario.Source, scenario.Intake)
-	h.end(scenario.Relay, scenario.Gateway, scenario.Authority)
+	h.end(scenario.Relay, scenario.Gateway)
 	fmt.Fprintln(h.Console, "reading back the disks")
 	ctx, cancel := context.WithTimeout(ctx, readBackLimit)
 	defer cancel()
-	waitsForEditors := false
 	for p, c := range h.children {
-		if p.Role() == scenario.Source || p.Role() == scenario.Intake {
+		switch p.Role() {
+		case scenario.Source, scenario.Intake:
 			h.check(c.start("--read-back"))
+		case scenario.Authority:
+			c.signal(syscall.SIGCONT) // its fault may never have been undone
+			h.check(c.start())
 		}
-		waitsForEditors = waitsForEditors || p.Role() == scenario.Intake || p.Role() == scenario.Editor
+	}
+	if h.has(scenario.Intake, scenario.Authority, scenario.Editor) && !h.watch(ctx, name, finished) {
+		h.abort(fmt.Errorf("the intake did not come back from its disks; see its logs in %s", filepath.Join(h.Records, logsDir)))
 	}
 	for p, c := range h.children {
 		if p.Role() == scenario.Source {
 			h.check(c.await(ctx))
 		}
 	}
-	if waitsForEditors {
-		h.watch(ctx, name, finished, time.Now().Add(readBackLimit))
+	if h.has(scenario.Editor) && len(h.layout.Hosts) > 1 {
+		sleep(ctx, lastLook)
 	}
-	if _, here := h.children[h.layout.withRole(scenario.Editor)[0]]; here && len(h.layout.Hosts) > 1 {
-		sleep(ctx, boardTimeout) // the other hosts have yet to see the board
-	}
+}
+
+func (h *host) has(roles ...string) bool {
+	return slices.ContainsFunc(h.layout.Processes, func(p Process) bool { return p.Host == h.Index && slices.Contains(roles, p.Role()) })
 }
 
 // end stops the processes with the given roles. The two ends get no warning.
