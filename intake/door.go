@@ -16,8 +16,6 @@ const (
 	// freeOpenings is how many hellos for new sessions a node takes in a second before it asks for
 	// work. Each costs about 0.3 ms, and 40,000 sources that arrive in a minute make 700 a second.
 	freeOpenings = 2000
-	// maxOpening bounds a shard's hellos that wait for a seat: seconds' worth, at the free rate.
-	maxOpening = 256
 
 	// An opening counts as abandoned when its source has not followed it up for several round
 	// trips. A node asks for work once those take up one in abandonedShare of the cluster's seats,
@@ -25,6 +23,9 @@ const (
 	abandonedAfter = 15 * time.Second
 	abandonedShare = 50
 	minAbandoned   = 64
+	// The work is then set so that whoever abandons them could afford at most tolerated times that
+	// many. Holding them to fewer would cost honest sources more, and the seats are to spare.
+	tolerated = 4
 
 	// leastWork takes a few milliseconds. Less would not be worth the round trip that asks for it.
 	leastWork = 16
@@ -40,9 +41,13 @@ const (
 // of either kind: more openings than it can afford, or seats held by openings that go nowhere.
 // Every node issues the same challenges, and nothing is kept about a source that is sent one.
 type door struct {
-	key       [32]byte
-	patience  int          // how many abandoned openings are not yet pressure
-	abandoned atomic.Int64 // in memory now
+	key      [32]byte
+	patience int64 // how many abandoned openings are not yet pressure
+
+	// Of the sessions in memory now:
+	unconfirmed atomic.Int64
+	abandoned   atomic.Int64
+	wasted      atomic.Int64 // the hashes that the abandoned ones had to pay
 
 	mu       sync.Mutex
 	work     int // in bits
@@ -51,20 +56,17 @@ type door struct {
 	passedAt time.Time
 }
 
-// check returns nil if the hello may pass, and otherwise the replies that demand work of it.
-func (d *door) check(now time.Time, hello *session.Hello) []session.Reply {
+// check returns the bits of work that an opening costs now, and whether the hello has paid.
+func (d *door) check(now time.Time, hello *session.Hello) (work int, paid bool) {
 	proved := 0
 	if hello.Challenge != 0 && d.issued(now, hello.Challenge) {
 		proved = hello.Work()
 	}
-	if work := d.admit(now, proved); work > 0 {
-		return hello.Demand(d.challenge(now), work)
-	}
-	return nil
+	return d.admit(now, proved)
 }
 
-// admit counts a hello that proves so many bits and returns zero, or returns the bits that it needs.
-func (d *door) admit(now time.Time, proved int) int {
+// admit is check for a hello that proves so many bits.
+func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if calm := int(now.Sub(d.workAt) / calmEvery); calm > 0 {
@@ -72,12 +74,13 @@ func (d *door) admit(now time.Time, proved int) int {
 			d.work = 0
 		}
 	}
-	// Abandonment shows late, so the work follows its size and does not keep climbing while it lasts.
-	if over := int(d.abandoned.Load()) / d.patience; over > 0 {
-		d.raise(now, leastWork+2*bits.Len(uint(over)))
+	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
+	// the attacker's means, whatever the price was then.
+	if d.abandoned.Load() >= d.patience {
+		d.raise(now, max(leastWork, bits.Len64(uint64(d.wasted.Load()/(tolerated*d.patience)))))
 	}
-	if proved < d.work {
-		return d.work
+	if work = d.work; proved < work {
+		return work, false
 	}
 	if now.Sub(d.passedAt) >= time.Second {
 		d.passed, d.passedAt = 0, now
@@ -86,7 +89,13 @@ func (d *door) admit(now time.Time, proved int) int {
 		d.raise(now, max(leastWork, d.work+1))
 		d.passed, d.passedAt = 0, now
 	}
-	return 0
+	return work, true
+}
+
+// abandon counts so many more openings, or fewer, that each cost that much work.
+func (d *door) abandon(count int64, work int) {
+	d.abandoned.Add(count)
+	d.wasted.Add(count << work)
 }
 
 func (d *door) raise(now time.Time, work int) {
@@ -95,11 +104,14 @@ func (d *door) raise(now time.Time, work int) {
 	}
 }
 
-// crowded reports whether abandoned openings are holding many seats.
-func (d *door) crowded() bool { return int(d.abandoned.Load()) >= d.patience }
+// crowded reports whether many seats are held by openings that may yet come to nothing.
+func (d *door) crowded() bool { return d.unconfirmed.Load() >= d.patience }
 
-// demanded returns the bits of work that were last demanded.
-func (d *door) demanded() int { return d.admit(time.Now(), -1) }
+// price returns the bits of work that an opening costs.
+func (d *door) price(now time.Time) int {
+	work, _ := d.admit(now, -1)
+	return work
+}
 
 func (d *door) challenge(now time.Time) uint64 {
 	mac := hmac.New(sha256.New, d.key[:])

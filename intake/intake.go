@@ -12,9 +12,8 @@
 // A packet's way through the files:
 //
 //	intake.go    from the relays, to the node that owns its shard
-//	shard.go     to its session, which is loaded if need be; or, if it is a hello,
-//	door.go      past the proof of work, and
-//	seats.go     the cluster's limit
+//	shard.go     to its session, which is loaded if need be
+//	hello.go     or, for a new one, past the proof of work (door.go) and the limit (seats.go)
 //	resident.go  through the state machine, the handler and the store, and then its replies go out
 package intake
 
@@ -119,13 +118,14 @@ func newNode(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	limit := cmp.Or(cfg.Admit, defaultAdmit)
 	n := &Node{
 		cfg: cfg, address: secret.address(),
 		protocol: session.IntakeConfig{
 			Capacity: cmp.Or(cfg.Capacity, defaultCapacity), BlocksPerReply: cfg.BlocksPerReply, Trace: cfg.Trace != nil,
 		},
-		door:    door{key: secret.derive("challenge"), patience: max(minAbandoned, cmp.Or(cfg.Admit, defaultAdmit)/abandonedShare)},
-		seats:   seats{limit: cmp.Or(cfg.Admit, defaultAdmit), wake: make(chan struct{}, 1), waiting: map[*shard][]*session.Hello{}},
+		door:    door{key: secret.derive("challenge"), patience: max(minAbandoned, int64(limit/abandonedShare))},
+		seats:   seats{limit: limit, wake: make(chan struct{}, 1), waiting: map[*shard][]opening{}},
 		backlog: backlog{wake: make(chan struct{}, 1)},
 		hellos:  make(chan visitor, maxLobby), strays: make(chan visitor, maxLobby),
 		budget: cmp.Or(cfg.MemoryMiB, defaultMemory) << 20,

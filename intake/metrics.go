@@ -2,6 +2,7 @@ package intake
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -9,7 +10,6 @@ import (
 // metrics are the node's totals. They say nothing of any one session.
 type metrics struct {
 	openings, refusals, demands, replies atomic.Int64
-	saves                                prometheus.Histogram
 }
 
 func (n *Node) register(r prometheus.Registerer) {
@@ -41,15 +41,11 @@ func (n *Node) register(r prometheus.Registerer) {
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
 	gauge("sessions_starved", "Sessions that wait for reply blocks.", overShards(func(sh *shard) int { return len(sh.starved()) }))
 	gauge("openings_abandoned", "Openings that their sources have not followed up.", n.door.abandoned.Load)
-	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.door.demanded()) })
+	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.door.price(time.Now())) })
 	gauge("buffered_bytes", "Bytes of streams in memory.", n.buffered.Load)
 	gauge("buffered_limit_bytes", "The buffered bytes at which bulk streams wait.", func() int64 { return n.budget })
 	gauge("spool_bytes", "The size of the spool.", func() int64 { used, _ := n.store.Usage(); return used })
 	gauge("spool_limit_bytes", "The size at which bulk streams wait.", func() int64 { _, limit := n.store.Usage(); return limit })
 
-	m.saves = prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: prefix + "save_seconds", Help: "Time from a session's flush until a majority has synced it.",
-		Buckets: []float64{.005, .01, .015, .02, .03, .05, .1, .25, 1, 4},
-	})
-	r.MustRegister(m.saves)
+	n.store.Register(r)
 }

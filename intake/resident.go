@@ -25,8 +25,6 @@ const (
 
 	// Packets that wait for a save may take up one in queuedShare of the node's memory budget.
 	queuedShare = 4
-	// replySize is about what a reply that carries no stream costs while it waits.
-	replySize = 512
 	// heavy is what a session may buffer once the node has used three quarters of its budget, so
 	// that those who hold the most wait first.
 	heavy = 1 << 20
@@ -51,15 +49,17 @@ type resident struct {
 	waiting bool         // in the backlog, whose lock guards this
 
 	// The rest belongs to the pass.
-	since     time.Time // when it was loaded; or for a tomb, last used
-	owedSince time.Time // when it began to wait for an acknowledgement; zero if it does not
-	buffered  int64     // its part of Node.buffered
-	abandoned bool      // its part of door.abandoned
-	seated    bool
-	ended     bool // as of the last flush
-	told      bool // the handler has seen that the session is over
-	retiring  bool
-	traced    []wick.BlockID // the stock, as the trace knows it
+	since       time.Time // when it was loaded; or for a tomb, last used
+	owedSince   time.Time // when it began to wait for an acknowledgement; zero if it does not
+	buffered    int64     // its part of Node.buffered
+	work        int       // the bits that its opening cost
+	unconfirmed bool      // its part of door.unconfirmed
+	abandoned   bool      // its part of door.abandoned
+	seated      bool
+	ended       bool // as of the last flush
+	told        bool // the handler has seen that the session is over
+	retiring    bool
+	traced      []wick.BlockID // the stock, as the trace knows it
 }
 
 func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *resident {
@@ -248,7 +248,7 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	next := m.Deadline(now, view)
 	r.starved.Store(m.Starved())
 	r.setBuffered(int64(m.Streams.Buffered()))
-	r.setAbandoned(!m.Confirmed() && now.Sub(r.since) >= abandonedAfter)
+	r.setOpening(!m.Confirmed(), !m.Confirmed() && now.Sub(r.since) >= abandonedAfter)
 
 	if m.Streams.Idle() {
 		r.owedSince = time.Time{}
@@ -277,13 +277,22 @@ func (r *resident) setBuffered(size int64) {
 	r.buffered = size
 }
 
-func (r *resident) setAbandoned(abandoned bool) {
-	if count := &r.shard.node.door.abandoned; abandoned && !r.abandoned {
-		count.Add(1)
-	} else if !abandoned && r.abandoned {
-		count.Add(-1)
+func (r *resident) setOpening(unconfirmed, abandoned bool) {
+	d := &r.shard.node.door
+	if unconfirmed != r.unconfirmed {
+		d.unconfirmed.Add(sign(unconfirmed))
 	}
-	r.abandoned = abandoned
+	if abandoned != r.abandoned {
+		d.abandon(sign(abandoned), r.work)
+	}
+	r.unconfirmed, r.abandoned = unconfirmed, abandoned
+}
+
+func sign(more bool) int64 {
+	if more {
+		return 1
+	}
+	return -1
 }
 
 func (r *resident) Save(batch *session.Batch, records []session.Change, confirm bool) error {
@@ -329,7 +338,7 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 }
 
 func (r *resident) commit(changes []store.Change) error {
-	start, done := time.Now(), make(chan error, 1)
+	done := make(chan error, 1)
 	r.shard.Commit(changes, func(err error) { done <- err })
 	switch err := <-done; {
 	case errors.Is(err, store.ErrLost):
@@ -337,7 +346,6 @@ func (r *resident) commit(changes []store.Change) error {
 	case err != nil:
 		return fmt.Errorf("%w: %w", wick.ErrNotSaved, err)
 	}
-	r.shard.node.metrics.saves.Observe(time.Since(start).Seconds())
 	return nil
 }
 
@@ -367,7 +375,7 @@ func (r *resident) retire() error {
 func (r *resident) Stopped(why error) {
 	r.unreserve()
 	r.setBuffered(0)
-	r.setAbandoned(false)
+	r.setOpening(false, false)
 	if len(r.traced) > 0 {
 		r.report([]session.Event{{Kind: session.Discarded, Blocks: slices.Clone(r.traced)}})
 	}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 )
 
@@ -29,7 +28,7 @@ type seats struct {
 	wake  chan struct{}
 
 	mu      sync.Mutex
-	waiting map[*shard][]*session.Hello // an entry with no requests asks for a recount
+	waiting map[*shard][]opening // an entry with no requests asks for a recount
 }
 
 // A ledger has each shard's count as four bytes.
@@ -46,7 +45,7 @@ func (l *ledger) total() (sum int) {
 
 // ask has the shard's count brought up to date, and each request admitted or refused. A refusal,
 // too, comes only from a proven owner. If the shard is lost first, the source's next hello does.
-func (s *seats) ask(sh *shard, requests ...*session.Hello) {
+func (s *seats) ask(sh *shard, requests ...opening) {
 	s.mu.Lock()
 	s.waiting[sh] = append(s.waiting[sh], requests...)
 	s.mu.Unlock()
@@ -62,7 +61,7 @@ func (s *seats) run(ctx context.Context) {
 		}
 		s.mu.Lock()
 		turn := s.waiting
-		s.waiting = map[*shard][]*session.Hello{}
+		s.waiting = map[*shard][]opening{}
 		s.mu.Unlock()
 
 		if err := s.settle(ctx, turn); err != nil {
@@ -75,7 +74,7 @@ func (s *seats) run(ctx context.Context) {
 }
 
 // settle answers one turn's requests with at most one write.
-func (s *seats) settle(ctx context.Context, turn map[*shard][]*session.Hello) error {
+func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 	// The fence is checked between the read and the swap. So if a shard has a new owner by the
 	// time of the swap, and that owner has touched the ledger, the swap fails.
 	entry, err := s.store.Get(ctx, seatsKey)
@@ -83,7 +82,7 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]*session.Hello) er
 		return err
 	}
 	fenced := make(chan error, len(turn))
-	maps.DeleteFunc(turn, func(sh *shard, _ []*session.Hello) bool { return sh.lost() })
+	maps.DeleteFunc(turn, func(sh *shard, _ []opening) bool { return sh.lost() })
 	for sh := range turn {
 		sh.Commit(nil, func(err error) { fenced <- err })
 	}
@@ -115,8 +114,8 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]*session.Hello) er
 		}
 	}
 	for sh, requests := range turn {
-		for i, hello := range requests {
-			sh.decide(hello, i < granted[sh])
+		for i, o := range requests {
+			sh.decide(o, i < granted[sh])
 		}
 	}
 	return nil

@@ -1,0 +1,110 @@
+package intake
+
+import (
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+)
+
+var epoch = time.Unix(1_800_000_000, 0)
+
+func TestHonestCrowdsDoNoWork(t *testing.T) {
+	// All on one node, and with every hello of a refused source arriving, since those count too.
+	for _, crowd := range []struct {
+		hellos int
+		over   time.Duration
+	}{{40_000, time.Minute}, {2_000 + 4*1_000, 20 * time.Second}} {
+		d, now, rng := door{patience: minAbandoned}, epoch, rand.New(rand.NewPCG(1, 1))
+		for range crowd.hellos {
+			now = now.Add(time.Duration(rng.ExpFloat64() * float64(crowd.over) / float64(crowd.hellos)))
+			if work, paid := d.admit(now, 0); !paid {
+				t.Fatalf("%d in %v: asked for %d bits", crowd.hellos, crowd.over, work)
+			}
+		}
+	}
+}
+
+// flood plays an attacker who can try so many nonces a second and send 20,000 hellos, and who
+// follows up no opening. It returns the most work asked for and the most seats held once it has
+// been noticed.
+func flood(d *door, hashRate float64) (work, seats int, end time.Time) {
+	const tick, ticks, seatTicks, abandonedTicks = 100 * time.Millisecond, 6000, 450, 150
+	var opened [ticks][]int // the work that each cost
+	hashes, held := 0.0, 0
+	for i := range ticks {
+		end = epoch.Add(time.Duration(i) * tick)
+		hashes += hashRate * tick.Seconds()
+		for range 2000 {
+			bits := d.price(end)
+			cost := math.Exp2(float64(bits))
+			if hashes < cost {
+				break
+			}
+			d.admit(end, bits)
+			hashes, opened[i] = hashes-cost, append(opened[i], bits)
+		}
+		hashes = min(hashes, math.Exp2(session.MaxWork))
+		held += len(opened[i])
+		if i >= abandonedTicks {
+			for _, bits := range opened[i-abandonedTicks] {
+				d.abandon(1, bits)
+			}
+		}
+		if i >= seatTicks {
+			for _, bits := range opened[i-seatTicks] {
+				d.abandon(-1, bits)
+				held--
+			}
+		}
+		if i > 2*seatTicks {
+			work, seats = max(work, d.work), max(seats, held)
+		}
+	}
+	return work, seats, end
+}
+
+func TestWorkGrowsWithAFloodAndEndsAfterIt(t *testing.T) {
+	const limit, core = 5000, 10e6
+	last := 0
+	for _, cores := range []float64{1, 10, 100} {
+		d := door{patience: limit / abandonedShare}
+		work, seats, end := flood(&d, cores*core)
+		t.Logf("%3.0f cores: up to %d bits, and %d seats", cores, work, seats)
+		if work <= last || cores <= 10 && seats > limit/2 {
+			t.Errorf("%.0f cores: %d bits after %d, and %d seats held", cores, work, last, seats)
+		}
+		last = work
+		if d.abandoned.Store(0); d.price(end.Add(3*time.Minute)) > 0 {
+			t.Error("work is still asked for")
+		}
+	}
+}
+
+func TestChallengesExpire(t *testing.T) {
+	d, other := door{key: [32]byte{1}}, door{key: [32]byte{2}}
+	c := d.challenge(epoch)
+	if !d.issued(epoch.Add(2*challengePeriod), c) || d.issued(epoch.Add(3*challengePeriod), c) ||
+		d.issued(epoch.Add(-challengePeriod), c) || other.issued(epoch, c) {
+		t.Error("a challenge is honoured at the wrong time, or by the wrong service")
+	}
+}
+
+func FuzzRecordKey(f *testing.F) {
+	for _, key := range []string{"", "head", "log/1/2", "/"} {
+		f.Add(key)
+	}
+	f.Fuzz(func(t *testing.T, key string) {
+		parseRecord(store.Entry{Key: key})
+		id := wick.SessionID{7}
+		r, err := parseRecord(store.Entry{Key: recordKey(id, key)})
+		if err != nil || r.Session != id || r.Key != key || !strings.HasPrefix(recordKey(id, key), recordSpace) {
+			t.Errorf("%q came back as %+v, %v", key, r, err)
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package intake
+
+import (
+	"errors"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/session"
+)
+
+const (
+	// maxOpening bounds a shard's hellos that wait for a seat: seconds' worth, at the door's free rate.
+	maxOpening = 256
+	// replySize is about what a reply that carries no stream costs while it waits.
+	replySize = 512
+)
+
+// An opening is a hello that has got past the door.
+type opening struct {
+	*session.Hello
+	work int // the bits that it had to pay
+}
+
+// hello takes a request for a new session, a copy of one, or a knock.
+func (sh *shard) hello(id wick.SessionID, message []byte) {
+	n := sh.node
+	hello, err := session.ParseHello(n.key, message)
+	if err != nil {
+		n.counters.Drop(node.DropTampered)
+		return
+	}
+	r, err := sh.load(id)
+	switch {
+	case err == nil && r.machine != nil:
+		r.post(len(message), func(now time.Time) { r.machine.Hello(now, n.port.View(), hello) })
+	case err != nil && !errors.Is(err, ErrNoSession):
+		// The store cannot say, so neither can we.
+	case hello.Knock:
+		sh.confirm(hello.Disown())
+	case err == nil:
+		// A late copy of the hello of a session that is over.
+	default:
+		sh.queue(hello)
+	}
+}
+
+// confirm sends replies that save nothing, once the fence shows that this node may speak for the shard.
+func (sh *shard) confirm(replies []session.Reply) {
+	n, size := sh.node, len(replies)*replySize
+	if !n.reserve(size) {
+		return
+	}
+	sh.Commit(nil, func(err error) {
+		if n.queued.Add(-int64(size)); err == nil {
+			go n.send(replies)
+		}
+	})
+}
+
+// queue has a new session's hello wait for a seat, if it gets past the door.
+func (sh *shard) queue(hello *session.Hello) {
+	n, id := sh.node, wick.SessionID(hello.ID)
+	now := time.Now()
+	work, paid := n.door.check(now, hello)
+	if !paid {
+		n.metrics.demands.Add(1)
+		sh.confirm(hello.Demand(n.door.challenge(now), work))
+		return
+	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.counted && !sh.opening[id] && !sh.seated[id] && len(sh.opening) < maxOpening {
+		sh.opening[id] = true
+		n.seats.ask(sh, opening{hello, work})
+	}
+}
+
+// decide takes the ledger's answer to a hello. A seat is counted before decide returns.
+func (sh *shard) decide(hello opening, admit bool) {
+	n, id := sh.node, wick.SessionID(hello.ID)
+	if admit {
+		sh.setSeat(id, true)
+	}
+	go func() {
+		switch {
+		case admit:
+			sh.open(hello)
+		case !n.door.crowded(): // a refusal is final, so in doubt leave it to the next hello
+			n.metrics.refusals.Add(1)
+			n.send(hello.Refuse())
+		}
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		delete(sh.opening, id)
+	}()
+}
+
+func (sh *shard) open(hello opening) {
+	n, id := sh.node, wick.SessionID(hello.ID)
+	machine, err := session.Accept(time.Now(), n.port.View(), &n.protocol, hello.Hello)
+	if err != nil {
+		sh.setSeat(id, false)
+		return
+	}
+	sh.loading.Lock()
+	defer sh.loading.Unlock()
+	if r, _ := sh.find(id); r == nil && !sh.lost() {
+		n.metrics.openings.Add(1)
+		r = newResident(sh, id, machine)
+		r.work = hello.work
+		sh.house(r)
+	}
+}
