@@ -1,7 +1,6 @@
 package wick
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
@@ -28,11 +27,11 @@ func ParseAddress(s string) (Address, error) {
 		return a, errors.New("an address starts with " + addressPrefix + ": copy it again from where the service publishes it")
 	}
 	raw, err := addressEncoding.DecodeString(text)
-	if err != nil || len(raw) != len(a)+checkSize {
+	if err != nil || len(raw) != len(a)+checkSize || addressEncoding.EncodeToString(raw) != text {
 		return a, errors.New("the address is cut short or has stray characters: copy all of it again")
 	}
 	copy(a[:], raw)
-	if !bytes.Equal(raw[len(a):], a.check()) {
+	if a.String() != addressPrefix+text {
 		return Address{}, errors.New("the address has a typing mistake in it: copy it again")
 	}
 	return a, nil

@@ -2,6 +2,17 @@
 // mix network. The service's end is package [example.org/wick/intake], which hands out the same
 // [Session], [Stream] and [Tx].
 //
+//	network, err := wick.LoadNetwork("network.toml")
+//	address, err := wick.ParseAddress("wick1...")
+//	session, err := wick.Dial(ctx, address, wick.Config{Network: network, Dir: dir, Key: key})
+//	defer session.Close()
+//
+//	stream, err := session.OpenStream(ctx, wick.Interactive)
+//	fmt.Fprintln(stream, "hello")
+//	stream.CloseWrite()
+//	err = stream.WaitSaved(ctx) // the service has it on disk
+//	io.Copy(os.Stdout, stream)
+//
 // A session carries many streams, and each is a [net.Conn]. A stream delivers its bytes exactly
 // once and in order, or the session fails with an error that wraps [ErrFailed]. Bytes are
 // acknowledged only when the receiver has them on disk. The service never learns where the source

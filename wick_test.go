@@ -6,7 +6,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.org/wick"
@@ -68,7 +71,6 @@ func TestEchoThroughLoss(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{Loss: 0.1}, intake.Config{})
 	go echo(s.Nodes[0])
 	session := must(s.Dial(s.Source()))(t)
-	t.Log("open")
 
 	for _, class := range []wick.Class{wick.Interactive, wick.Bulk} {
 		stream, want := must(session.OpenStream(ctx, class))(t), random(20_000)
@@ -83,4 +85,115 @@ func TestEchoThroughLoss(t *testing.T) {
 	wantErr(t, "after End", session.Err(), wick.ErrEnded)
 	_, err := session.OpenStream(ctx, wick.Interactive)
 	wantErr(t, "opening after End", err, wick.ErrEnded)
+}
+
+func TestKilledEndsKeepTheirPlace(t *testing.T) {
+	t.Parallel()
+	const total = 40_000
+	s := testservice.Start(t, testnet.Options{Loss: 0.05}, intake.Config{Handle: testservice.Echo})
+	cfg := s.Source()
+	var echoed atomic.Int64
+	cfg.Handle = testservice.Exchange(total, 8000, func(n int) { echoed.Store(int64(n)) })
+
+	for life := 0; echoed.Load() < total; life++ {
+		before := echoed.Load()
+		session := must(s.Dial(cfg))(t)
+		testnet.Eventually(t, "more of the echo", func() bool { return echoed.Load() > before || session.Err() != nil })
+		check(t, session.Err())
+		if life%2 == 1 {
+			s.Stop(0)
+			s.Start()
+		}
+		session.Close()
+		wantErr(t, "after Close", session.Err(), wick.ErrClosed)
+	}
+	check(t, testservice.CheckExchange(must(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
+}
+
+func TestFolder(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	cfg := s.Source()
+	first := must(s.Dial(cfg))(t)
+	stream := must(first.OpenStream(ctx, wick.Interactive))(t)
+	must(stream.Write([]byte("?")))(t)
+	served := must(s.Nodes[0].Accept())(t).(*wick.Stream)
+	if served.Session().ID() != first.ID() {
+		t.Error("the two ends have different names for the session")
+	}
+
+	wrong := cfg
+	wrong.Key[1]++
+	_, err := s.Dial(wrong)
+	wantErr(t, "another key", err, wick.ErrWrongKey)
+	if _, err := wick.Dial(ctx, wick.Address{9}, cfg); err == nil {
+		t.Error("resumed with another service")
+	}
+
+	// That opened the folder, so the first opener can save nothing, and must acknowledge nothing.
+	must(served.Write([]byte("!")))(t)
+	_, err = stream.Read(make([]byte, 1))
+	wantErr(t, "reading with no disk", err, wick.ErrNotSaved)
+	if status := served.Session().Status(); status.Delivery(served.ID(), 1) == wick.DeliverySaved {
+		t.Error("acknowledged what was not saved")
+	}
+
+	offline := cfg
+	offline.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	must(s.Dial(offline))(t).Close()
+
+	stream = must(must(s.Dial(cfg))(t).Stream(stream.ID()))(t)
+	got := make([]byte, 2)
+	if n := must(stream.Read(got))(t); string(got[:n]) != "!" {
+		t.Errorf("read %q", got[:n])
+	}
+	check(t, served.WaitSaved(ctx))
+	stream.Session().Close()
+
+	check(t, wick.Erase(cfg.Dir))
+	_, err = wick.ReadRecords(cfg.Dir, cfg.Key)
+	wantErr(t, "after Erase", err, fs.ErrNotExist)
+}
+
+func TestConstantPacing(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
+	cfg := s.Source()
+	var echoed, cover atomic.Int64
+	cfg.Pacing, cfg.Handle = wick.Constant, testservice.Exchange(10, 10, func(n int) { echoed.Store(int64(n)) })
+	cfg.Trace = &wick.Trace{Sent: func(_ wick.SessionID, isCover bool) {
+		if isCover {
+			cover.Add(1)
+		}
+	}}
+	must(s.Dial(cfg))(t)
+	testnet.Eventually(t, "the echo, and cover", func() bool { return echoed.Load() == 10 && cover.Load() > 0 })
+}
+
+func TestAddress(t *testing.T) {
+	want := wick.Address(random(32))
+	text := want.String()
+	if got := must(wick.ParseAddress(" " + strings.ToUpper(text) + "\n"))(t); got != want {
+		t.Errorf("read %v as %v", want, got)
+	}
+	fixed := wick.Address{1}.String()
+	for _, bad := range []string{"", fixed[1:], fixed[:60], fixed + "a", fixed[:20] + "b" + fixed[21:]} {
+		if _, err := wick.ParseAddress(bad); err == nil {
+			t.Errorf("accepted %q", bad)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(wick.Address{1}.String())
+	f.Add(wick.SessionID{1}.String())
+	f.Fuzz(func(t *testing.T, s string) {
+		if a, err := wick.ParseAddress(s); err == nil && must(wick.ParseAddress(a.String()))(t) != a {
+			t.Error("the address changed")
+		}
+		if id, err := wick.ParseSessionID(s); err == nil && !strings.EqualFold(id.String(), s) {
+			t.Error("the ID changed")
+		}
+	})
 }

@@ -1,0 +1,18 @@
+package intake
+
+// Abandon makes the node believe that so many more openings have gone nowhere.
+func (n *Node) Abandon(count int64) { n.door.abandon(count, 0) }
+
+// Demands returns how many hellos were sent back for work.
+func (n *Node) Demands() int64 { return n.metrics.demands.Load() }
+
+// Buffered returns the bytes that count against the memory budget.
+func (n *Node) Buffered() int64 { return n.buffered.Load() }
+
+// Residents returns how many sessions are in memory.
+func (n *Node) Residents() (count int) {
+	for sh := range n.owned() {
+		count += len(sh.all())
+	}
+	return count
+}

@@ -1,0 +1,344 @@
+package intake_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/store"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func must[T any](v T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		check(t, err)
+		return v
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testservice.Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// dialAll opens sessions side by side, and returns those that were admitted.
+func dialAll(t *testing.T, s *testservice.Service, configs ...wick.Config) []*wick.Session {
+	sessions := make([]*wick.Session, len(configs))
+	var wg sync.WaitGroup
+	for i, cfg := range configs {
+		wg.Go(func() {
+			var err error
+			if sessions[i], err = s.Dial(cfg); errors.Is(err, wick.ErrRefused) {
+				if _, err := os.Stat(cfg.Dir); err == nil {
+					t.Error("a refusal left a folder behind")
+				}
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(sessions, func(s *wick.Session) bool { return s == nil })
+}
+
+func sources(s *testservice.Service, n int) (configs []wick.Config) {
+	for range n {
+		configs = append(configs, s.Source())
+	}
+	return configs
+}
+
+func TestTheLimitIsExactAcrossTheCluster(t *testing.T) {
+	t.Parallel()
+	const limit = 7
+	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{Admit: limit})
+	inside := dialAll(t, s, sources(s, 20)...)
+	if held := s.Nodes[0].Residents() + s.Nodes[1].Residents() + s.Nodes[2].Residents(); len(inside) != limit || held > limit {
+		t.Fatalf("admitted %d, and holds %d", len(inside), held)
+	}
+	s.Stop(0)
+	if more := dialAll(t, s, sources(s, 6)...); len(more) != 0 {
+		t.Fatalf("admitted %d more after a takeover", len(more))
+	}
+	check(t, inside[0].End(patient(t)))
+	testnet.Eventually(t, "the freed seat", func() bool {
+		more := dialAll(t, s, sources(s, 3)...)
+		if len(more) > 1 {
+			t.Errorf("admitted %d to one seat", len(more))
+		}
+		return len(more) > 0
+	})
+}
+
+// tell writes a request to its session's first stream, once however often it is asked.
+func tell(tx *wick.Tx, request []byte) ([]byte, error) {
+	if tx.Get("told/"+string(request)) != nil {
+		return nil, nil
+	}
+	streams := slices.DeleteFunc(tx.Status().Streams, func(st wick.StreamStatus) bool { return !st.Local })
+	if len(streams) == 0 {
+		id, err := tx.Open(wick.Interactive)
+		if err != nil {
+			return nil, err
+		}
+		streams = append(streams, wick.StreamStatus{ID: id})
+	}
+	tx.Put("told/"+string(request), nil)
+	_, err := tx.Write(streams[0].ID, request)
+	return nil, err
+}
+
+func expect(t *testing.T, r io.Reader, want string) {
+	t.Helper()
+	got := make([]byte, len(want))
+	if _, err := io.ReadFull(r, got); err != nil || string(got) != want {
+		t.Errorf("read %q, %v; want %q", got, err, want)
+	}
+}
+
+func TestFailoverUnderLoad(t *testing.T) {
+	t.Parallel()
+	const talkers, total = 8, 24_000
+	ctx := patient(t)
+	var mu sync.Mutex
+	spent := map[string]bool{}
+	trace := &wick.Trace{Spent: func(id wick.SessionID, block wick.BlockID, _ wick.Purpose) {
+		mu.Lock()
+		defer mu.Unlock()
+		if key := fmt.Sprint(id, block); spent[key] {
+			t.Error("spent twice:", key)
+		} else {
+			spent[key] = true
+		}
+	}}
+	s := testservice.Start(t, testnet.Options{Intakes: 3, Loss: 0.05}, intake.Config{Handle: testservice.Echo, Answer: tell, Trace: trace})
+	configs, echoed := sources(s, talkers), make([]atomic.Int64, talkers)
+	for i := range configs {
+		configs[i].Handle = testservice.Exchange(total, 3000, func(n int) { echoed[i].Store(int64(n)) })
+	}
+	sessions := dialAll(t, s, configs...)
+
+	// An editor at the node that stays up writes to every source throughout.
+	var stop atomic.Bool
+	var editors sync.WaitGroup
+	for _, session := range sessions {
+		editors.Go(func() {
+			var want strings.Builder
+			for i := 0; !stop.Load(); i++ {
+				message := fmt.Sprintf("%d,", i)
+				if _, err := s.Nodes[2].Call(ctx, session.ID(), []byte(message)); err != nil {
+					t.Error(err)
+					return
+				}
+				want.WriteString(message)
+			}
+			if stream, err := session.AcceptStream(ctx); err != nil {
+				t.Error(err)
+			} else {
+				expect(t, stream, want.String())
+			}
+		})
+	}
+	reach := func(goal int64) {
+		for i := range echoed {
+			testnet.Eventually(t, fmt.Sprint("an echo of ", goal), func() bool { return echoed[i].Load() >= goal })
+		}
+	}
+	reach(1)
+	s.Stop(0)
+	reach(total / 4)
+	check(t, os.RemoveAll(s.Configs[0].Dir))
+	s.Start()
+	s.Stop(1)
+	reach(total / 2)
+	stop.Store(true)
+	reach(total)
+	editors.Wait()
+	for _, cfg := range configs {
+		check(t, testservice.CheckExchange(must(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
+	}
+}
+
+func TestAfterARestore(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
+	roundTrip := func(stream *wick.Stream, text string) {
+		must(stream.Write([]byte(text)))(t)
+		expect(t, stream, text)
+	}
+	var streams []*wick.Stream
+	for _, session := range dialAll(t, s, sources(s, 2)...) {
+		stream := must(session.OpenStream(ctx, wick.Interactive))(t)
+		roundTrip(stream, "before")
+		streams = append(streams, stream)
+	}
+	spool := must(s.Configs[0].Store())(t)
+	var backup bytes.Buffer
+	check(t, must(store.NewAdmin(spool))(t).Backup(ctx, &backup))
+	quiet, talker := streams[0], streams[1]
+	roundTrip(talker, "lost")
+	late := must(must(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
+
+	s.Stop(0)
+	check(t, os.RemoveAll(spool.Dir))
+	check(t, store.Restore(ctx, spool, &backup))
+	s.Start()
+
+	for _, stream := range []*wick.Stream{talker, late} {
+		stream.Write([]byte("more")) // it may have failed already
+	}
+	roundTrip(quiet, "after")
+	for _, stream := range []*wick.Stream{talker, late} {
+		testnet.Eventually(t, "an open failure", func() bool { return errors.Is(stream.Session().Err(), wick.ErrFailed) })
+		if n, err := stream.Read(make([]byte, 1)); n > 0 || !errors.Is(err, wick.ErrFailed) {
+			t.Errorf("read %d bytes, %v", n, err)
+		}
+	}
+}
+
+func TestASourceGetsInUnderAFlood(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 100})
+	s.Nodes[0].Abandon(64)
+	must(s.Dial(s.Source()))(t)
+	if s.Nodes[0].Demands() == 0 {
+		t.Error("no work was asked for")
+	}
+}
+
+func TestAtTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
+	t.Parallel()
+	const budget, size = 1 << 20, 100_000
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
+	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 2)...)
+
+	// What is written to an absent source uses the budget up.
+	must(sessions[0].OpenStream(ctx, wick.Bulk))(t)
+	hoard := must(node.Accept())(t).(*wick.Stream)
+	sessions[0].Close()
+	must(hoard.Write(make([]byte, budget)))(t)
+
+	upload, chat := must(sessions[1].OpenStream(ctx, wick.Bulk))(t), must(sessions[1].OpenStream(ctx, wick.Interactive))(t)
+	must(upload.Write(make([]byte, size)))(t)
+	testnet.Eventually(t, "the upload's start", func() bool {
+		return sessions[1].Status().Delivery(upload.ID(), size) == wick.DeliverySent
+	})
+	must(chat.Write([]byte("hello")))(t)
+	check(t, chat.WaitSaved(ctx))
+	if used := node.Buffered(); used > budget+1000 || sessions[1].Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
+		t.Errorf("the upload did not wait: %d bytes are buffered", used)
+	}
+	check(t, hoard.Reset())
+	check(t, upload.WaitSaved(ctx))
+}
+
+// edit serves "key=value" by putting that record, and "key" by deleting it. It answers with all keys.
+func edit(tx *wick.Tx, request []byte) ([]byte, error) {
+	if key, value, put := strings.Cut(string(request), "="); key == "" {
+		return nil, errors.New("no key")
+	} else if put {
+		tx.Put(key, []byte(value))
+	} else {
+		tx.Delete(key)
+	}
+	return []byte(strings.Join(tx.Keys(""), " ")), nil
+}
+
+func TestRecordsOutliveTheirSession(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
+	node, session := s.Nodes[0], must(s.Dial(s.Source()))(t)
+	id := session.ID()
+	call := func(request, want string) {
+		t.Helper()
+		if got := must(node.Call(ctx, id, []byte(request)))(t); string(got) != want {
+			t.Errorf("%s: got %q, want %q", request, got, want)
+		}
+	}
+	call("head=1", "head")
+	call("log/a=2", "head log/a")
+	seen := make(chan intake.Record, 8)
+	go node.Watch(ctx, "log", func(r intake.Record) { seen <- r })
+	if r := <-seen; r.Session != id || r.Key != "log/a" || string(r.Value) != "2" {
+		t.Errorf("watched %+v", r)
+	}
+	if _, err := node.Call(ctx, id, nil); err == nil || err.Error() != "no key" {
+		t.Errorf("the service's own error came back as %v", err)
+	}
+	if _, err := node.Status(ctx, wick.SessionID{1}); !errors.Is(err, intake.ErrNoSession) {
+		t.Errorf("an unknown session: %v", err)
+	}
+
+	check(t, session.End(ctx))
+	testnet.Eventually(t, "the session's retirement", func() bool { return node.Residents() == 0 })
+	if status := must(node.Status(ctx, id))(t); status.State != wick.Ended || status.Reason != "" {
+		t.Errorf("status %+v", status)
+	}
+	var keys []string
+	for r, err := range node.Records(ctx, id, "") {
+		keys = append(keys, must(r, err)(t).Key)
+	}
+	if head := must(node.Record(ctx, id, "head"))(t); string(head) != "1" || len(keys) != 2 {
+		t.Errorf("head %q, keys %q", head, keys)
+	}
+	call("log/a", "head")
+	if r := <-seen; r.Value != nil {
+		t.Errorf("watched %+v", r)
+	}
+	call("head", "")
+	testnet.Eventually(t, "the tomb's removal", func() bool { return node.Residents() == 0 })
+	if _, err := node.Status(ctx, id); !errors.Is(err, intake.ErrNoSession) {
+		t.Errorf("with no records left: %v", err)
+	}
+}
+
+func TestSharedEntries(t *testing.T) {
+	t.Parallel()
+	const count = 30 // more than a page
+	ctx := patient(t)
+	node := testservice.Start(t, testnet.Options{}, intake.Config{}).Nodes[0]
+	for i := range count {
+		check(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprintf("a/%02d", i), Value: []byte{byte(i)}}))
+	}
+	if err := node.Swap(ctx, intake.Entry{Key: "a/00", Value: []byte{1}}); !errors.Is(err, intake.ErrConflict) {
+		t.Errorf("a stale swap: %v", err)
+	}
+	seen := make(chan intake.Entry, count+1)
+	go node.WatchEntries(ctx, "a/", func(e intake.Entry) { seen <- e })
+	listed := 0
+	for e, err := range node.Entries(ctx, "a/") {
+		if watched := <-seen; err != nil || e.Value[0] != byte(listed) || watched.Key != e.Key {
+			t.Fatalf("listed %+v, %v, and watched %+v", e, err, watched)
+		}
+		listed++
+	}
+	e := must(node.Get(ctx, "a/07"))(t)
+	e.Value = nil
+	check(t, node.Swap(ctx, e))
+	if e := <-seen; listed != count || e.Key != "a/07" || e.Value != nil || e.Version != 0 {
+		t.Errorf("listed %d, and then watched %+v", listed, e)
+	}
+}

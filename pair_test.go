@@ -1,0 +1,259 @@
+package wick_test
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/nettest"
+
+	"example.org/wick"
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/wire"
+)
+
+// A bare end has the real driver and the real streams, joined straight to another with no blocks,
+// pacing or disk. It lets the API be tested at thousands of round trips a second.
+type bare struct {
+	driver  *driver.Session
+	streams *stream.Mux
+	peer    *bare
+	cause   session.Cause
+	receipt bool
+	packets [][]byte
+	mark    stream.Mark
+
+	broken  atomic.Bool
+	mu      sync.Mutex
+	records map[string][]byte
+}
+
+const bareRoom = 16 << 10
+
+func pair(t *testing.T, handle wick.Handler) (source, service *bare) {
+	var ends [2]*bare
+	for side := range ends {
+		b := &bare{streams: stream.New(stream.Side(side), bareRoom), records: map[string][]byte{}}
+		var h func(*driver.Tx) error
+		if stream.Side(side) == stream.Intake && handle != nil {
+			h = func(tx *driver.Tx) error { return handle((*wick.Tx)(tx)) }
+		}
+		b.driver, ends[side] = driver.New(b, b.streams, b, h), b
+		t.Cleanup(func() { <-b.driver.Stop(wick.ErrClosed) })
+	}
+	ends[0].peer, ends[1].peer = ends[1], ends[0]
+	return ends[0], ends[1]
+}
+
+func (b *bare) session() *wick.Session { return (*wick.Session)(b.driver) }
+
+func (*bare) ID() session.ID                       { return session.ID{} }
+func (b *bare) Cause() session.Cause               { return b.cause }
+func (*bare) Closing() bool                        { return false }
+func (*bare) Agreed() bool                         { return false }
+func (*bare) Heard() time.Time                     { return time.Time{} }
+func (*bare) Stock() int                           { return 0 }
+func (*bare) Close()                               {}
+func (b *bare) Abort()                             { b.cause = session.Aborted }
+func (*bare) Condition(time.Time) driver.Condition { return driver.Condition{} }
+func (*bare) Stopped(error)                        {}
+func (b *bare) Begin(time.Time)                    { b.mark.Saved() }
+
+func (*bare) Packets(_ stream.Kind, need int) (must, want float64) {
+	return float64(need), float64(need)
+}
+
+func (*bare) Retry(_, last time.Time, _ float64) time.Time { return last.Add(time.Second) }
+
+func (b *bare) Record(key string) ([]byte, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.records[key], nil
+}
+
+func (b *bare) Keys(prefix string) ([]string, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.records)), func(k string) bool { return !strings.HasPrefix(k, prefix) }), nil
+}
+
+func (b *bare) Flush(now time.Time) (*session.Batch, time.Time) {
+	b.receipt = b.receipt || b.streams.Widened()
+	for owed := b.streams.Plan(now, b); b.receipt || owed != (stream.Backlog{}); owed = b.streams.Backlog() {
+		frames, load := b.streams.Fill(now, stream.Order{Room: bareRoom, Worth: 1, Bulk: true})
+		packet := append([]byte{0}, frames...)
+		if load.Ask {
+			packet[0] = 1
+		}
+		b.packets, b.receipt = append(b.packets, packet), false
+	}
+	batch := new(session.Batch)
+	if b.streams.Dirty() || b.mark != nil {
+		batch.Changes = []session.Change{{Key: "state"}}
+		_, b.mark = b.streams.Flush(nil)
+	}
+	return batch, b.streams.Retry(b)
+}
+
+func (b *bare) Save(_ *session.Batch, records []session.Change, _ bool) error {
+	if b.broken.Load() {
+		return wick.ErrNotSaved
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range records {
+		if b.records[c.Key] = c.Value; c.Value == nil {
+			delete(b.records, c.Key)
+		}
+	}
+	for _, packet := range b.packets {
+		b.peer.driver.Post(func(time.Time) {
+			var frames stream.Frames
+			frames.Parse(wire.NewReader(packet[1:]))
+			news, _ := b.peer.streams.Receive(&frames, true, false)
+			b.peer.receipt = b.peer.receipt || packet[0] == 1 || news.Changed
+		})
+	}
+	if b.packets = nil; b.mark != nil {
+		b.driver.Kick() // so that Begin makes the bytes readable
+	}
+	return nil
+}
+
+func TestStreamIsAConn(t *testing.T) {
+	nettest.TestConn(t, func() (net.Conn, net.Conn, func(), error) {
+		source, service := pair(t, nil)
+		opened, err := source.session().OpenStream(t.Context(), wick.Interactive)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		accepted, err := service.session().AcceptStream(t.Context())
+		return opened, accepted, func() { opened.Close(); accepted.Close() }, err
+	})
+}
+
+func TestUpdateIsAllOrNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, service := pair(t, nil)
+		step := func(outcome error, value []byte) error {
+			return source.session().Update(t.Context(), func(tx *wick.Tx) error {
+				first, second := must(tx.Open(wick.Interactive))(t), must(tx.Open(wick.Interactive))(t)
+				must(tx.Write(second, []byte("ab")))(t)
+				if end := must(tx.Write(second, []byte("c")))(t); end != 3 || first == second {
+					t.Errorf("streams %d and %d, end %d", first, second, end)
+				}
+				_, err := tx.Write(second, make([]byte, stream.InteractiveWindow))
+				wantErr(t, "beyond the window", err, wick.ErrNoRoom)
+				check(t, tx.CloseWrite(second))
+				tx.Put("t/a", value)
+				tx.Put("t/b", nil)
+				tx.Put("t/c", nil)
+				tx.Delete("t/c")
+				if keys := tx.Keys("t/"); !slices.Equal(keys, []string{"t/a", "t/b"}) || tx.Get("t/b") == nil {
+					t.Errorf("the step does not see itself: %q", keys)
+				}
+				return outcome
+			})
+		}
+		wantErr(t, "a step that gives up", step(io.ErrNoProgress, nil), io.ErrNoProgress)
+		if step(nil, make([]byte, wick.MaxRecord+1)) == nil {
+			t.Error("an oversized record was put")
+		}
+		synctest.Wait()
+		if len(source.records) > 0 || len(source.session().Status().Streams) > 0 {
+			t.Fatal("a step that failed has left something behind")
+		}
+
+		check(t, step(nil, []byte("x")))
+		must(service.session().AcceptStream(t.Context()))(t)
+		second := must(service.session().AcceptStream(t.Context()))(t)
+		if got := must(io.ReadAll(second))(t); string(got) != "abc" || len(source.records) != 2 {
+			t.Errorf("read %q, with records %q", got, source.records)
+		}
+		synctest.Wait()
+		if d := source.session().Status().Delivery(second.ID(), 3); d != wick.DeliverySaved {
+			t.Errorf("delivery is %v", d)
+		}
+	})
+}
+
+func TestFailedSaveAcknowledgesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, service := pair(t, func(tx *wick.Tx) error {
+			tx.OnSaved(func() { t.Error("told of a save that failed") })
+			return nil
+		})
+		service.broken.Store(true)
+		st := must(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		must(st.Write([]byte("a")))(t)
+		if err := st.WaitSaved(patient(t)); err == nil {
+			t.Error("acknowledged")
+		}
+		if d := source.session().Status().Delivery(st.ID(), 1); d != wick.DeliverySent {
+			t.Errorf("delivery is %v", d)
+		}
+		wantErr(t, "the receiver", service.session().Err(), wick.ErrNotSaved)
+	})
+}
+
+func TestHandlerIsRetriedAndThenLeftAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls, failures := 0, 0
+		source, service := pair(t, func(tx *wick.Tx) error {
+			calls++
+			for _, st := range tx.Status().Streams {
+				if got := tx.Peek(st.ID); len(got) > 0 {
+					tx.Put("got", append(slices.Clone(tx.Get("got")), got...))
+					check(t, tx.Release(st.ID, len(got)))
+					if failures < 2 {
+						failures++
+						return errors.New("not now")
+					}
+				}
+			}
+			return nil
+		})
+		must(must(source.session().OpenStream(t.Context(), wick.Bulk))(t).Write([]byte("once")))(t)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		var settled int
+		service.driver.Try(func(*driver.Tx) error { settled = calls; return nil })
+		time.Sleep(time.Hour)
+		synctest.Wait()
+		if got := service.records["got"]; string(got) != "once" || calls != settled {
+			t.Errorf("got %q, and %d calls with no news", got, calls-settled)
+		}
+	})
+}
+
+func TestResetAndAbort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, service := pair(t, nil)
+		opened := must(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		accepted := must(service.session().AcceptStream(t.Context()))(t)
+		check(t, opened.Reset())
+		_, err := accepted.Read(make([]byte, 1))
+		wantErr(t, "reading", err, wick.ErrReset)
+
+		opened = must(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		go source.session().Update(t.Context(), func(tx *wick.Tx) error {
+			tx.Abort("enough")
+			return nil
+		})
+		_, err = opened.Read(make([]byte, 1))
+		wantErr(t, "reading", err, wick.ErrFailed)
+		if status := source.session().Status(); status.State != wick.Failed || status.Reason != "enough" {
+			t.Errorf("status %+v", status)
+		}
+	})
+}
