@@ -92,7 +92,9 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 		s.welcome = bytes.Clone(secrets.Bytes(welcomeEncSize))
 	}
 	r := s.restore(entries)
-	s.sent, s.count = r.Uint(), count{r.Uint(), r.Uint()}
+	// The clock carries the numbers past those that a backup has forgotten, or the source would
+	// take every snapshot for an old one.
+	s.sent, s.count = max(r.Uint(), uint64(now.UnixMilli())%maxPacketNumber), count{r.Uint(), r.Uint()}
 	s.emitBlocks(Stocked, s.stock.Restore(r, lookup(entries, KeyReserve)))
 	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged

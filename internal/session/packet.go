@@ -31,7 +31,9 @@ const (
 	// bodyRoom is what a message has left for its body.
 	bodyRoom = sphinx.PayloadSize - envelopeSize - sealSize
 	// maxBodyHeader bounds a body but for its supply or snapshot and its frames.
-	maxBodyHeader = 2 + 5 + 3*6
+	maxBodyHeader = 2 + 5 + 3*7
+	// maxPacketNumber is more than the milliseconds from 1970 to any date that matters.
+	maxPacketNumber = 1 << 48
 	// pieceRoom is the room for frames that every reply has, and every packet with no supply.
 	pieceRoom = bodyRoom - maxBodyHeader - supply.MaxSnapshot
 )
@@ -128,7 +130,7 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 	var supplied bool
 	p := new(body)
 	r.Flags(&p.ask, &supplied)
-	p.cause, p.life, p.number = Cause(r.Int(int(LostState))), life(r.Uint32()), r.Max(1<<42-1)
+	p.cause, p.life, p.number = Cause(r.Int(int(LostState))), life(r.Uint32()), r.Max(2*maxPacketNumber-1)
 	if r.Require(!supplied || !reply); supplied {
 		p.supply = new(supply.Supply)
 		p.supply.Parse(r)

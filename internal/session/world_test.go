@@ -38,6 +38,7 @@ type world struct {
 	intake     *Intake
 	intakeDown bool
 	tight      bool
+	oldDisk    bool     // an end has been restored from a backup, so acknowledged bytes may be gone
 	ends       [2]party // by stream.Side
 	commitAt   time.Time
 
@@ -527,7 +528,7 @@ func (w *world) check() {
 		w.require(w.tally.credentialBytes <= 16<<10, "%d bytes of credentials", w.tally.credentialBytes)
 	}
 	for side := range stream.Side(2) {
-		if m := w.mux(side); m != nil {
+		if m := w.mux(side); m != nil && !w.oldDisk {
 			for _, s := range m.Streams() {
 				acked, saved := s.Status().Acked, w.ends[1-side].ledger(s.ID()).saved.received
 				w.require(acked <= saved, "stream %d is acknowledged to %d, but saved only to %d", s.ID(), acked, saved)

@@ -1,0 +1,306 @@
+package session
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
+)
+
+// upload has the source write size bytes as fast as there is room, and returns a function that
+// reports whether they have all arrived.
+func (w *world) upload(id stream.ID, size int) (done func() bool) {
+	left := size
+	var feed func()
+	feed = func() {
+		s := w.source.Streams.Stream(id)
+		n := min(left, s.Status().Room)
+		w.write(stream.Source, s, n)
+		if left -= n; left > 0 {
+			w.after(100*time.Millisecond, feed)
+		}
+	}
+	feed()
+	return func() bool { return w.ends[stream.Intake].ledger(id).saved.read == uint64(size) }
+}
+
+func TestPackets(t *testing.T) {
+	for _, c := range []struct {
+		need             int
+		loss, miss, want float64
+	}{
+		{1, 0, 0.001, 2}, {5, 0, 0.001, 5}, {1, 0.1, 0.001, 3}, {1, 0.5, 1.0 / 1024, 10},
+		{2, 0.5, 11.0 / 1024, 10}, {32, 1, 0.5, 211},
+	} {
+		if got := packets(c.need, c.loss, c.miss); math.Abs(got-c.want) > 0.3 {
+			t.Errorf("packets(%d, %v, %v) = %v, want %v", c.need, c.loss, c.miss, got, c.want)
+		}
+	}
+}
+
+func TestRedundancyFollowsLoss(t *testing.T) {
+	for _, c := range []struct {
+		loss        float64
+		fixed       int
+		least, most float64
+	}{{0, 0, 2, 2}, {0.03, 0, 2.5, 4}, {0.1, 0, 5.5, 7}, {0.1, 2, 2, 2}} {
+		conditions := lossy().losing(c.loss)
+		conditions.config.BlocksPerReply = c.fixed
+		w := newWorld(t, 1, conditions).open()
+		id := w.chat(false)
+		for range 50 {
+			w.say(stream.Intake, id, 100)
+			w.run(time.Minute)
+		}
+		spent := float64(w.tally.spent[ForData]) / 50
+		w.require(spent >= c.least && spent <= c.most, "%v blocks a message at a loss of %v", spent, c.loss)
+	}
+}
+
+func TestLaterPacketsMendEarlierOnes(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.filter = func(reply bool) bool { return !reply }
+	first := w.say(stream.Intake, id, 1000)
+	w.run(100 * time.Millisecond)
+	w.filter = nil
+	w.require(w.until(time.Minute, w.say(stream.Intake, id, 1000)) && first(), "the messages did not arrive")
+	w.require(w.tally.spent[ForRepair] == 0, "the first message needed a repair")
+}
+
+func TestNeighboursShareNoNode(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	specs := w.mint.specs
+	for i := range len(specs) - 8 {
+		for j := i + 1; j < i+8; j++ {
+			for tier := range tiers {
+				shared := specs[i].Path[tier].Ref.Node == specs[j].Path[tier].Ref.Node
+				w.require(!shared || tier == gatewayTier && j > i+1, "blocks %d and %d share a node of tier %d", i, j, tier)
+			}
+		}
+	}
+}
+
+func TestUploadTellsLossFromCongestion(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	done := w.upload(w.chat(true), 40<<20)
+	w.tally = tally{}
+	w.run(time.Minute)
+	w.require(w.source.crowding.ceiling == uploading, "random loss was taken for congestion")
+	w.require(w.tally.spent[ForControl] < w.tally.forward/20, "%d blocks acknowledged %d packets", w.tally.spent[ForControl], w.tally.forward)
+
+	// A bottleneck that passes 30 packets a second.
+	var free time.Time
+	w.filter = func(reply bool) bool {
+		if reply || free.Sub(w.now) > time.Second {
+			return reply
+		}
+		free = latest(free, w.now).Add(time.Second / 30)
+		return true
+	}
+	w.run(20 * time.Second)
+	w.tally = tally{}
+	w.run(2 * time.Minute)
+	w.require(w.tally.slots < 120*55, "%d packets in two minutes of congestion", w.tally.slots)
+
+	w.filter = nil
+	w.require(w.until(time.Minute, func() bool { return w.source.pacer.level == uploading }), "the rate never recovered")
+	w.require(w.until(10*time.Minute, done), "the upload never finished")
+}
+
+func TestConstantPacingNeverVaries(t *testing.T) {
+	c := lossy()
+	c.constant = true
+	w := newWorld(t, 1, c).open()
+	done := w.upload(w.chat(true), 100<<10)
+	w.require(w.until(5*time.Minute, func() bool {
+		w.require(w.source.NextSlot().Sub(genesis)%ConstantInterval == 0, "a slot is off the clock")
+		return done()
+	}), "the upload never finished")
+	w.require(w.tally.slots == int(w.now.Sub(genesis)/ConstantInterval), "%d slots", w.tally.slots)
+}
+
+func TestQuietSessionCostsTheIntakeNothing(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	w.chat(false)
+	w.run(3 * time.Minute)
+	disk := maps.Clone(w.ends[stream.Intake].disk)
+	w.require(!w.until(30*time.Minute, func() bool { return !w.intakeAt.IsZero() }), "the intake set a timer")
+	w.require(maps.EqualFunc(disk, w.ends[stream.Intake].disk, slices.Equal), "the intake wrote to its disk")
+}
+
+func TestSourceAwayForDays(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.crashSource(72 * time.Hour)
+	arrived := w.say(stream.Intake, id, 5000)
+	w.run(72 * time.Hour)
+	w.require(w.until(time.Minute, arrived), "what was written did not wait")
+}
+
+func TestTakeoverRepliesAtOnce(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	w.crashIntake(time.Second)
+	w.run(2 * time.Second)
+	w.filter = func(reply bool) bool { return reply } // the source is not heard from
+	w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "the reserve did not carry a reply")
+}
+
+// Every source must renew alike, or the intake could tell whose gateway it was.
+func TestLostGatewayRenewsEveryStock(t *testing.T) {
+	for _, gateway := range []int{0, 5} { // the source's, and another
+		w := newWorld(t, 1, lossy().losing(0)).open()
+		w.run(time.Minute)
+		before := maps.Clone(w.stocked)
+		w.crash(gatewayTier, []int{gateway}, time.Second, time.Hour)
+		w.run(3 * time.Minute)
+		maps.DeleteFunc(before, func(id BlockID, _ bool) bool { return !w.stocked[id] })
+		w.require(len(before) <= 8 && w.intake.Stock() >= 56, "after gateway %d, %d of %d blocks are old", gateway, len(before), w.intake.Stock())
+	}
+}
+
+func TestHoarderGetsOnlyTheBudget(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.tally = tally{}
+	const span = 20 * time.Minute
+	for start := w.now; w.now.Sub(start) < span; w.run(200 * time.Millisecond) {
+		for w.intake.Stock() > minCopies { // as if spent, but kept
+			w.intake.emitBlocks(Discarded, []supply.Number{w.intake.stock.Pick().Number})
+		}
+		w.say(stream.Intake, id, 1)
+		w.run(30 * time.Millisecond)
+	}
+	w.require(w.tally.issued > 1000 && w.tally.issued <= supply.Budget(span+time.Second), "%d blocks issued", w.tally.issued)
+}
+
+func TestRefusal(t *testing.T) {
+	w := newWorld(t, 1, lossy())
+	w.admit = (*Hello).Refuse
+	w.require(w.until(time.Minute, w.source.Finished) && w.source.Cause() == Refused, "the source was not refused")
+	w.require(w.intake == nil && len(w.ends[0].disk)+len(w.ends[1].disk) == 0, "state was kept")
+}
+
+func TestProofOfWork(t *testing.T) {
+	w := newWorld(t, 1, lossy())
+	w.admit = func(h *Hello) []Reply {
+		if h.Challenge == 42 && h.Work() >= 10 {
+			return nil
+		}
+		return h.Demand(42, 10)
+	}
+	w.require(w.until(time.Minute, func() bool { return w.source.Puzzle() != nil }), "no work was demanded")
+	puzzle, nonce := w.source.Puzzle(), uint64(0)
+	for puzzle.Work(nonce) < puzzle.Bits {
+		nonce++
+	}
+	w.source.Solved(puzzle, nonce)
+	w.flushSource()
+	w.open()
+}
+
+// backup returns a function that crashes one end, and puts its disk back as it is now.
+func (w *world) backup(side stream.Side) (restore func()) {
+	disk, ledgers := maps.Clone(w.ends[side].disk), map[stream.ID]ledger{}
+	delete(disk, KeyReserve)
+	for id, l := range w.ends[side].streams {
+		ledgers[id] = *l
+	}
+	return func() {
+		if side == stream.Source {
+			w.crashSource(time.Second)
+		} else {
+			w.crashIntake(time.Second)
+		}
+		w.ends[side] = party{disk, map[stream.ID]*ledger{}}
+		for id, l := range ledgers {
+			l.written = slices.Clone(l.written)
+			w.ends[side].streams[id] = &l
+		}
+		w.oldDisk = true
+		w.run(2 * time.Second)
+	}
+}
+
+func TestOldDiskFailsOpenly(t *testing.T) {
+	for name, c := range map[string]struct {
+		restored, lost, then stream.Side // whose disk; who wrote what it lacks; who writes next
+	}{
+		"intake forgot what it wrote": {stream.Intake, stream.Intake, stream.Intake},
+		"intake forgot what it read":  {stream.Intake, stream.Source, stream.Source},
+		"source forgot what it wrote": {stream.Source, stream.Source, stream.Source},
+		"source forgot what it read":  {stream.Source, stream.Intake, stream.Intake},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, size := range []int{50, 100, 200} { // shorter than what was lost, as long, and longer
+				w := newWorld(t, 1, lossy()).open()
+				id := w.chat(false)
+				restore := w.backup(c.restored)
+				w.say(c.lost, id, 100)
+				w.require(w.until(time.Minute, w.idle), "the message never arrived")
+				restore()
+				before := w.mux(c.then).Stream(id).Status().Acked
+				w.say(c.then, id, size)
+				w.until(10*time.Minute, func() bool { return w.source.Cause() != Running && w.intake.Cause() != Running })
+				w.require(w.source.Cause() == LostState && w.intake.Cause() == LostState, "it ended as %v and %v", w.source.Cause(), w.intake.Cause())
+				w.require(w.mux(c.then).Stream(id).Status().Acked == before, "bytes were acknowledged after the loss")
+			}
+		})
+	}
+}
+
+func TestOldDiskThatLostNothingCarriesOn(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	restore := w.backup(stream.Intake)
+	for range 100 { // much supply and many snapshots, but no bytes
+		w.source.Reconnected(w.now)
+		w.run(time.Minute)
+	}
+	restore()
+	w.require(w.until(5*time.Minute, w.say(stream.Intake, id, 100)), "the first reply stalled")
+	for range 30 {
+		w.require(w.until(20*time.Second, w.say(stream.Intake, id, 100)), "a later reply stalled")
+	}
+	w.require(w.until(time.Minute, w.idle), "the replies were never acknowledged")
+	w.run(3 * time.Minute)
+	w.require(w.intake.Stock() >= 48, "the stock stayed at %d", w.intake.Stock())
+}
+
+func TestOldFolderIsSuperseded(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	restore := w.backup(stream.Source)
+	for range 2 {
+		w.crashSource(time.Second)
+		w.run(time.Minute)
+	}
+	restore()
+	w.require(w.until(time.Minute, w.source.Finished) && w.source.Cause() == Superseded, "the old folder ended as %v", w.source.Cause())
+	w.require(w.intake.Cause() == Running, "it took the session with it")
+}
+
+func TestForgottenSessionFailsAtTheSource(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.crashIntake(time.Second)
+	clear(w.ends[stream.Intake].disk)
+	w.say(stream.Source, id, 100)
+	w.require(w.until(3*time.Minute, w.source.Finished) && w.source.Cause() == Unknown, "it ended as %v", w.source.Cause())
+}
+
+func TestAbortReachesTheOtherEnd(t *testing.T) {
+	for side := range stream.Side(2) {
+		w := newWorld(t, 1, lossy()).open()
+		ends := [...]*end{&w.source.end, &w.intake.end}
+		ends[side].Abort()
+		w.flush(side)
+		w.require(w.until(time.Minute, func() bool { return ends[0].Agreed() && ends[1].Agreed() }), "the ends never agreed")
+		w.require(ends[1-side].Cause() == Aborted, "the other end has %v", ends[1-side].Cause())
+	}
+}
