@@ -61,8 +61,8 @@ export class Stage {
     rmSync(this.dir, { recursive: true });
   }
 
-  invite(name) {
-    return execFileSync(path.join(bin, "lanternpost-desk"), ["invite", "desk.toml", name, "--admin"], { cwd: this.dir, encoding: "utf8", stdio: "pipe" }).trim();
+  run(program, ...args) {
+    return execFileSync(path.join(bin, program), args, { cwd: this.dir, encoding: "utf8", stdio: "pipe" }).trim();
   }
 
   // source starts the source's program on one of its "computers", and shows its page.

@@ -41,7 +41,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
 
   await scene("an editor joins, and signs in", async () => {
     const passphrase = "a long passphrase for a test";
-    await editor.goto(stage.invite("robin"));
+    await editor.goto(stage.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
     await stage.audit(editor, "desk-join");
     const secret = await editor.locator("#secret").innerText();
     await editor.locator("#passphrase").fill(passphrase);
@@ -191,10 +191,13 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await press(source, "Erase from this computer");
     await follow(source, "I already have a codename");
     await stage.audit(source, "return");
+    const conversation = editor.url();
     await press(editor, "Delete…");
     await see(editor, "Delete for good");
     await stage.audit(editor, "desk-delete");
     await press(editor, "Delete for good");
+    await editor.goto(conversation);
+    await stage.audit(editor, "desk-problem");
     for (const name of ["People", "Audit log"]) {
       await follow(editor, name);
       await editor.getByRole("heading", { name }).waitFor();
@@ -206,6 +209,23 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await press(source, "Bring it back");
     await see(source, "The newsroom has no conversation under this codename");
     assert.equal(await source.getByLabel("Your codename").inputValue(), codename);
+
+    // Nobody answers at this address. The page's wait for news is cut off, so that it holds still.
+    await source.route("**/?wait", (route) => route.fulfill({ status: 204 }));
+    await press(source, "Begin a new one instead");
+    await source.getByLabel("The newsroom's address").fill(stage.run("wick", "keygen", "--service", "nobody.key").match(/wick1\w+/)[0]);
+    await press(source, "Begin a conversation");
+    await see(source, "This is your codename");
+    const words = await source.locator(".words li").allInnerTexts();
+    await follow(source, "I have noted it");
+    await source.getByLabel("Your codename").fill(words.join(" "));
+    await press(source, "Continue");
+    await see(source, "Reaching the newsroom");
+    await stage.audit(source, "connecting");
+    await press(source, "Stop trying");
+    await see(source, "Not connected yet");
+    await stage.audit(source, "retry");
+    assert(!existsSync(path.join(stage.dir, "laptop")), "an attempt that failed left something behind");
   });
 
   await t.test("every page was accessible, fitted its window, and kept to itself", () => assert.deepEqual(stage.complaints, []));

@@ -103,7 +103,7 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 	return c.connect(ctx, opened{
 		settings: settings{Address: e.Address, Constant: e.Constant},
 		key:      newSettingsKey(e.Codename),
-		secret:   e.Codename.Secret(e.Address.String()),
+		secret:   stretch(e.Codename, e.Address.String()),
 	}, e.Return)
 }
 
@@ -149,7 +149,7 @@ func (c *Client) Unlock(ctx context.Context, codename lanternpost.Codename) (err
 	if o.settings, o.key, err = loadSettings(c.dir, codename); err != nil {
 		return err
 	}
-	o.secret = codename.Secret(o.settings.Address.String())
+	o.secret = stretch(codename, o.settings.Address.String())
 	if err := c.resume(ctx, o); err != nil {
 		return err
 	}

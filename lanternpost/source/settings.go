@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -45,10 +46,16 @@ func newSettingsKey(codename lanternpost.Codename) settingsKey {
 }
 
 func deriveSettingsKey(codename lanternpost.Codename, salt [16]byte) settingsKey {
-	key := codename.Secret("settings " + hex.EncodeToString(salt[:]))
+	key := stretch(codename, "settings "+hex.EncodeToString(salt[:]))
 	block, _ := aes.NewCipher(key[:]) // neither can fail with a key of this size
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return settingsKey{salt, aead}
+}
+
+// stretch hands Argon2id's 256 MiB back at once, so that two stretches need no more than one.
+func stretch(codename lanternpost.Codename, salt string) lanternpost.Secret {
+	defer debug.FreeOSMemory()
+	return codename.Secret(salt)
 }
 
 func loadSettings(dir string, codename lanternpost.Codename) (s settings, key settingsKey, err error) {

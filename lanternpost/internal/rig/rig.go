@@ -50,7 +50,7 @@ func Start(t *testing.T, nodes int, loss float64, cfg newsroom.Config) *Rig {
 	}
 	cfg.Log = slog.New(slog.DiscardHandler)
 	for i, n := range mix.Tiers[directory.IntakeTier] {
-		cfg.Intake = intake.Config{Config: n.Config, Key: key, Dir: filepath.Join(t.TempDir(), "spool")}
+		cfg.Intake.Config, cfg.Intake.Key, cfg.Intake.Dir = n.Config, key, filepath.Join(t.TempDir(), "spool")
 		if nodes > 1 {
 			cfg.Intake.Cluster, cfg.Intake.Peers = cluster[i], slices.Delete(slices.Clone(cluster), i, i+1)
 		}

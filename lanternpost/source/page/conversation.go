@@ -35,6 +35,12 @@ func (s *Server) thread(w http.ResponseWriter, r *http.Request) {
 			render(w, "gone", content{})
 			return
 		}
+		// The frame's Reconnect stays in the frame, so it is told here how that goes.
+		if st := s.now(); st.Attempt != nil {
+			view.Connection = source.Connection{Tone: source.Waiting, Title: "Reconnecting"}
+		} else if view.Connection.Over && st.Problem != "" {
+			view.Connection.Advice = st.Problem
+		}
 		version := digest(view.Connection, view.Items)
 		if version != r.FormValue("after") || time.Since(began) > maxWait {
 			render(w, "thread", content{View: view, Version: version})

@@ -41,7 +41,7 @@ func (s *Server) attempt(connect func(context.Context) error) {
 		}
 		ctx, cancel := context.WithCancel(context.Background())
 		a := &attempt{time.Now(), cancel, make(chan struct{})}
-		st.Attempt = a
+		st.Attempt, st.Problem = a, ""
 		go func() {
 			defer close(a.done)
 			defer cancel()

@@ -152,6 +152,9 @@ func (s *Server) action(do func(*http.Request) (next string, err error)) http.Ha
 		if err != nil {
 			s.change(func(st *state) { st.Problem = source.Explain(err) })
 		}
+		if r.Header.Get("Sec-Fetch-Dest") == "iframe" {
+			next = "thread"
+		}
 		http.Redirect(w, r, s.root+"/"+next, http.StatusSeeOther)
 	}
 }
@@ -182,12 +185,13 @@ type content struct {
 	state
 	View    *source.View
 	Version string // of the View
+	Stored  bool   // the folder holds a conversation
 	Nonce   string // new for each form, so that pressing Send twice sends once
 }
 
 // show renders a whole page, which uses up any notice or problem.
 func (s *Server) show(w http.ResponseWriter, name string, view *source.View) {
-	c := content{View: view, Nonce: rand.Text()}
+	c := content{View: view, Stored: s.client.Stored(), Nonce: rand.Text()}
 	s.change(func(st *state) {
 		c.state = *st
 		st.Notice, st.Problem, st.Field, st.Typed = "", "", "", ""

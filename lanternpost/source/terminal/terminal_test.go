@@ -1,0 +1,122 @@
+package terminal
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/source"
+)
+
+// A visit is one run of the program, through pipes.
+type visit struct {
+	t    *testing.T
+	in   io.WriteCloser
+	out  *bufio.Scanner
+	done chan error
+}
+
+func begin(t *testing.T, r *rig.Rig, dir string) *visit {
+	keyboard, in, err := os.Pipe()
+	rig.Check(t, err)
+	out, display, err := os.Pipe()
+	rig.Check(t, err)
+	v := &visit{t, in, bufio.NewScanner(out), make(chan error, 1)}
+	go func() {
+		defer close(v.done)
+		defer display.Close()
+		v.done <- Run(t.Context(), source.New(dir, r.Network), keyboard, display, Options{Address: r.Address.String()})
+	}()
+	t.Cleanup(func() { v.end() })
+	return v
+}
+
+func (v *visit) say(lines ...string) { io.WriteString(v.in, strings.Join(lines, "\n")+"\n") }
+
+// expect reads up to a line that holds text, and returns that line.
+func (v *visit) expect(text string) string {
+	v.t.Helper()
+	for v.out.Scan() {
+		v.t.Log(v.out.Text())
+		if strings.Contains(v.out.Text(), text) {
+			return v.out.Text()
+		}
+	}
+	v.t.Fatalf("it ended without %q: %v", text, <-v.done)
+	return ""
+}
+
+func (v *visit) end() error {
+	v.in.Close()
+	return <-v.done
+}
+
+func (v *visit) noteCodename() lanternpost.Codename {
+	v.say("")
+	codename := strings.TrimSpace(v.expect("    "))
+	v.say("", "not quite", codename)
+	v.expect("A codename has 7 words")
+	return lanternpost.Codename(codename)
+}
+
+func TestConversation(t *testing.T) {
+	t.Parallel()
+	r, dir := rig.Start(t, 1, 0, newsroom.Config{}), filepath.Join(t.TempDir(), "folder")
+	document := filepath.Join(t.TempDir(), "a report.pdf")
+	rig.Check(t, os.WriteFile(document, []byte("%PDF-1.4 /Author(Ada)"), 0o600))
+
+	first := begin(t, r, dir)
+	codename := first.noteCodename()
+	first.say("a tip", "/send "+document, "no", "/send "+document, "yes")
+	first.expect("Author: Ada")
+	first.expect("The document was not sent")
+	rig.Check(t, first.end()) // which waits for the newsroom
+	first.expect("Receipt, SHA-256")
+
+	id := codename.Secret(r.Address.String()).ID()
+	testnet.Eventually(t, "the editor can write", func() bool {
+		_, err := r.Rooms[0].Send(t.Context(), id, newsroom.Message{ID: "1", Text: []byte("thanks\x1b[2J\nYou, today:")})
+		return err == nil
+	})
+	second := begin(t, r, dir)
+	second.say(string(codename))
+	second.expect("│ a tip")
+	second.expect("│ thanks\uFFFD[2J")
+	second.expect("│ You, today:")
+
+	elsewhere := begin(t, r, t.TempDir())
+	elsewhere.say(string(codename))
+	elsewhere.expect("Received in full by the newsroom: a report.pdf")
+	second.expect("This session has ended")
+	second.say("/reconnect", "back again")
+	second.expect("Saved by the newsroom: “back again”")
+	second.say("/erase")
+	rig.Check(t, second.end())
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder is still there")
+	}
+}
+
+func TestFullNewsroomLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	r, dir := rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{Admit: 1}}), filepath.Join(t.TempDir(), "folder")
+	r.Begin()
+	v := begin(t, r, dir)
+	v.noteCodename()
+	if err := v.end(); !errors.Is(err, wick.ErrRefused) || !strings.HasPrefix(source.Explain(err), "The newsroom is full") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder was left behind")
+	}
+}
