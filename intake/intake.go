@@ -15,6 +15,7 @@
 //	shard.go     to its session, which is loaded if need be
 //	hello.go     or, for a new one, past the proof of work (door.go) and the limit (seats.go)
 //	resident.go  through the state machine, the handler and the store, and then its replies go out
+//	tomb.go      when the session is over, all but its records is deleted
 package intake
 
 import (

@@ -82,6 +82,6 @@ func forward(ctx context.Context, ln net.Listener, session *wick.Session) {
 			conn.Close()
 			return
 		}
-		go splice(ctx, stream, conn.(*net.TCPConn))
+		go splice(stream, conn.(*net.TCPConn))
 	}
 }

@@ -68,12 +68,12 @@ func (c *serveCmd) serve(ctx context.Context, stream *wick.Stream) {
 		stream.Reset()
 		return
 	}
-	splice(ctx, stream, server.(*net.TCPConn))
+	splice(stream, server.(*net.TCPConn))
 }
 
 // splice copies both ways until both are done. A fault on one side resets the other, so that a
 // cut is never taken for a clean end.
-func splice(ctx context.Context, stream *wick.Stream, tcp *net.TCPConn) {
+func splice(stream *wick.Stream, tcp *net.TCPConn) {
 	type halfCloser interface {
 		io.Writer
 		CloseWrite() error
@@ -90,8 +90,11 @@ func splice(ctx context.Context, stream *wick.Stream, tcp *net.TCPConn) {
 	go pass(tcp, stream)
 	defer tcp.Close()
 	defer stream.Close()
-	if <-done != nil || <-done != nil || stream.WaitSaved(ctx) != nil {
-		tcp.SetLinger(0)
-		stream.Reset()
+	for range cap(done) {
+		if <-done != nil {
+			tcp.SetLinger(0)
+			stream.Reset()
+			return
+		}
 	}
 }

@@ -1,0 +1,71 @@
+package intake
+
+import (
+	"fmt"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+	"example.org/wick/internal/stream"
+)
+
+// tombStays is how long a session that is over stays in memory after its last use.
+const tombStays = 5 * time.Second
+
+// errRetired is why a session stops once the protocol and the application are done with it.
+var errRetired = fmt.Errorf("%w: it is over, so reach its records with Call", wick.ErrClosed)
+
+// A tomb is the state machine of a session whose state has been deleted.
+type tomb struct {
+	id     session.ID
+	cause  session.Cause
+	unsaid bool
+}
+
+func (t *tomb) ID() session.ID       { return t.id }
+func (t *tomb) Cause() session.Cause { return t.cause }
+func (*tomb) Closing() bool          { return false }
+func (*tomb) Agreed() bool           { return true }
+func (*tomb) Heard() time.Time       { return time.Time{} }
+func (*tomb) Stock() int             { return 0 }
+func (*tomb) Close()                 {}
+func (*tomb) Abort()                 {}
+
+func (t *tomb) marshal() []byte {
+	if t.unsaid {
+		return []byte{byte(t.cause), 1}
+	}
+	return []byte{byte(t.cause)}
+}
+
+func newTomb(sh *shard, id wick.SessionID, saved []byte) *resident {
+	r := &resident{shard: sh, id: id, since: time.Now()}
+	r.tomb = tomb{id: session.ID(id), cause: session.Cause(saved[0]), unsaid: len(saved) > 1}
+	r.driver = driver.New(&r.tomb, stream.New(stream.Intake, 0), r, r.handle)
+	return r
+}
+
+// retire deletes the session's state, keys included. A tomb stays for as long as there are records.
+func (r *resident) retire() error {
+	bare := true
+	for range pager(r.shard.Range).records(r.id, "") {
+		bare = false // or they cannot be read, and may be there
+		break
+	}
+	var changes []store.Change
+	if r.machine != nil {
+		changes = append(changes, store.Change{Key: statePrefix(r.id), Delete: true, Prefix: true})
+	}
+	if r.machine != nil || bare {
+		changes = append(changes, store.Change{Key: tombKey(r.id), Value: r.tomb.marshal(), Delete: bare})
+	}
+	if changes != nil {
+		if err := r.commit(changes); err != nil {
+			return err
+		}
+	}
+	r.shard.setSeat(r.id, false)
+	return errRetired
+}
