@@ -18,10 +18,11 @@ const stopGrace = 10 * time.Second
 
 // A child is one process of a plan, through all its lives.
 type child struct {
-	args    []string // for this same program
-	env     []string
-	logPath string
-	crashes chan error // told, if it has room, when the process fails by itself
+	args     []string // for this same program
+	env      []string
+	niceness int
+	logPath  string
+	crashes  chan error // told, if it has room, when the process fails by itself
 
 	mu   sync.Mutex
 	life *life // the latest
@@ -78,6 +79,9 @@ func (c *child) start(extra ...string) error {
 		return err
 	}
 	l.process, c.life = cmd.Process, l
+	if c.niceness > 0 {
+		syscall.Setpriority(syscall.PRIO_PGRP, l.process.Pid, c.niceness) // the group, so as to reach every thread; best effort
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -39,9 +40,9 @@ const (
 	progressEvery = 5 * time.Second
 )
 
-// threads is GOMAXPROCS for the roles that are meant for small machines. On a
-// large one, each would otherwise spend CPU on idle threads that it would never have.
-var threads = map[string]int{scenario.Relay: 1, scenario.Gateway: 1, scenario.Authority: 2}
+// sourceNiceness makes the sources yield when a host is short of CPU. In the
+// field they have machines of their own, and cannot starve the nodes.
+const sourceNiceness = 5
 
 // HostConfig is one host's share of a run.
 type HostConfig struct {
@@ -124,12 +125,39 @@ func newHost(l *Layout, cfg HostConfig, abort context.CancelCauseFunc, only []st
 		if slices.Contains(cfg.Profile, p.Name) || slices.Contains(cfg.Profile, p.Role()) {
 			c.args = append(c.args, "--profile")
 		}
-		if n := threads[p.Role()]; n > 0 {
+		if n := h.threads(p.Role()); n > 0 {
 			c.env = []string{"GOMAXPROCS=" + strconv.Itoa(n)}
+		}
+		if p.Role() == scenario.Source {
+			c.niceness = sourceNiceness
 		}
 		h.children[p] = c
 	}
 	return h, os.MkdirAll(filepath.Join(cfg.Records, logsDir), 0o755)
+}
+
+// threads is GOMAXPROCS for a role, or zero to leave it. Hundreds of processes
+// that each take a large machine for their own spend it on idle threads.
+func (h *host) threads(role string) int {
+	switch role {
+	case scenario.Relay, scenario.Gateway:
+		return 1
+	case scenario.Authority:
+		return 2
+	case scenario.Source:
+		return max(2, runtime.GOMAXPROCS(0)/h.count(role))
+	}
+	return 0
+}
+
+// count is the number of this host's processes that have one of the roles.
+func (h *host) count(roles ...string) (n int) {
+	for _, p := range h.layout.Processes {
+		if p.Host == h.Index && slices.Contains(roles, p.Role()) {
+			n++
+		}
+	}
+	return n
 }
 
 // partsOf keeps the parts of one run apart from those of any other.
@@ -291,6 +319,9 @@ func (h *host) watch(ctx context.Context, name string, until phase) (reached boo
 
 func (h *host) printProgress(c counts) {
 	sc := h.layout.Scenario
+	if time.Now().Before(h.Start) {
+		return
+	}
 	stage, at, length := "run", time.Since(h.layout.zero(h.Start)), sc.Duration
 	if at < 0 {
 		stage, at, length = "warm-up", at+sc.Warmup, sc.Warmup
@@ -319,7 +350,7 @@ func (h *host) readBack(ctx context.Context, name string) {
 			h.check(c.start())
 		}
 	}
-	if h.has(scenario.Intake, scenario.Authority, scenario.Editor) && !h.watch(ctx, name, finished) {
+	if h.count(scenario.Intake, scenario.Authority, scenario.Editor) > 0 && !h.watch(ctx, name, finished) {
 		h.abort(fmt.Errorf("the intake did not come back from its disks; see its logs in %s", filepath.Join(h.Records, logsDir)))
 	}
 	for p, c := range h.children {
@@ -327,13 +358,9 @@ func (h *host) readBack(ctx context.Context, name string) {
 			h.check(c.await(ctx))
 		}
 	}
-	if h.has(scenario.Editor) && len(h.layout.Hosts) > 1 {
+	if h.count(scenario.Editor) > 0 && len(h.layout.Hosts) > 1 {
 		sleep(ctx, lastLook)
 	}
-}
-
-func (h *host) has(roles ...string) bool {
-	return slices.ContainsFunc(h.layout.Processes, func(p Process) bool { return p.Host == h.Index && slices.Contains(roles, p.Role()) })
 }
 
 // end stops the processes with the given roles. The two ends get no warning.
