@@ -156,7 +156,7 @@ func (t *terminal) connect(ctx context.Context, e source.Entrance) error {
 			return err
 		}
 		t.say("%s Press Enter to try again, or Ctrl-C to leave.", source.Explain(err))
-		if _, err := t.ask(ctx, ""); err != nil {
+		if _, err := t.ask(ctx, "> "); err != nil {
 			return err
 		}
 	}
@@ -173,7 +173,7 @@ func (t *terminal) patiently(ctx context.Context, connect func(context.Context) 
 	defer cancel()
 	done := make(chan error, 1)
 	go func() { done <- connect(ctx) }()
-	t.setPrompt("")
+	t.setPrompt("… ") // an empty one would not be redrawn
 	for {
 		select {
 		case err := <-done:
