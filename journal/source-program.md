@@ -1,0 +1,33 @@
+# The source's program
+
+**The page's secret is in its path.** Another user of the same computer can reach any loopback port, so
+the page needs a secret. A cookie is the usual place, but browsers do not separate cookies by port: that
+user's own server, once visited, would be sent it. So everything is served below a random path that dies
+with the process. For the same reason no browser is started for the source: the address would be on a
+command line, which every user can read.
+
+**Live without JavaScript.** A page that refreshes itself wipes what is being typed. The thread is
+therefore a frame, whose refresh asks for the version after its own, and the server answers when there is
+one. The script, if there is one, fetches the same document and patches it in, which keeps the reader's
+place and lets a screen reader announce replies. There is one template and one handler for both. The first
+version lost a draft when the frame's Reconnect button reloaded the whole page; it now stays in the frame.
+
+**The folder does not name the newsroom.** The conversation's secret is salted with the address, so the
+address is needed before anything can be decrypted. Keeping it in the clear would tell whoever takes the
+laptop whom the source wrote to; asking each time would mean noting 61 characters beside the codename. It
+is sealed under a second stretch of the codename instead, which doubles the time to unlock. That left the
+process at 548 MB, until each stretch handed its memory back.
+
+**A failed session is replaced beside the old one.** The simple way to reconnect is to erase and return by
+codename. But if the newsroom has deleted the conversation, that destroys the only copy, and it always
+destroys what had not been sent. So the new session gets a folder of its own, and one rename switches to it
+once its history is back. Messages that the newsroom turns out not to have are offered again, not resent:
+days may have passed, and someone else may have been using the codename.
+
+**A document is inspected before it is sent, and never lies on disk in the clear.** `net/http` spills a large
+form to a temporary file. The form is streamed instead into a file under a key that is only in memory.
+
+**Metadata is searched for, not parsed.** Photographs go to a library. For PDFs, a parser follows the
+file's index, and so misses the earlier versions that an edited PDF still holds, with their authors. A
+search for the few fields that matter finds those too, and is far less code to trust with a hostile file. It
+misses a field that is stored as a reference to another object, so the page never calls a file safe.
