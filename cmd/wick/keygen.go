@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/link"
@@ -22,6 +23,7 @@ func (c *keygenCmd) Run() error {
 		address, err := intake.NewKey(c.File)
 		if err == nil {
 			fmt.Println(address)
+			fmt.Fprintf(os.Stderr, "That is the address for sources. The roster takes it as: service = \"%x\"\n", address[:])
 		}
 		return err
 	}
