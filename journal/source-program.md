@@ -15,8 +15,9 @@ version lost a draft when the frame's Reconnect button reloaded the whole page; 
 **The folder does not name the newsroom.** The conversation's secret is salted with the address, so the
 address is needed before anything can be decrypted. Keeping it in the clear would tell whoever takes the
 laptop whom the source wrote to; asking each time would mean noting 61 characters beside the codename. It
-is sealed under a second stretch of the codename instead, which doubles the time to unlock. That left the
-process at 548 MB, until each stretch handed its memory back.
+is sealed under a second stretch of the codename instead, which doubles the time to unlock (1.1 s in all on
+a server's cores). That left the process at 548 MB. With each stretch handing its memory back, the peak is
+279 MB and it rests at 28.
 
 **A failed session is replaced beside the old one.** The simple way to reconnect is to erase and return by
 codename. But if the newsroom has deleted the conversation, that destroys the only copy, and it always
@@ -25,7 +26,8 @@ once its history is back. Messages that the newsroom turns out not to have are o
 days may have passed, and someone else may have been using the codename.
 
 **A document is inspected before it is sent, and never lies on disk in the clear.** `net/http` spills a large
-form to a temporary file. The form is streamed instead into a file under a key that is only in memory.
+form to a temporary file. The form is streamed instead into a file under a key that is only in memory. A
+document of 520 MB took 3.7 s to stage and inspect, and 1.9 s more to put on its way.
 
 **Metadata is searched for, not parsed.** Photographs go to a library. For PDFs, a parser follows the
 file's index, and so misses the earlier versions that an edited PDF still holds, with their authors. A
