@@ -240,10 +240,10 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 	c.cut.Store(false)
 	for range 2 {
 		if err := <-stale; err != ErrLost {
-			t.Errorf("the old owner's commit: %v", err)
+			t.Fatalf("the old owner's commit: %v", err)
 		}
 	}
-	<-sh.Done()
+	eventually(t, "the old owner to let go", func() bool { return sh.ctx.Err() != nil })
 
 	nodes[0].anyShard(t)
 	countAll(t, l, nodes[0])
