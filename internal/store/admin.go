@@ -99,7 +99,7 @@ func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	body, err := a.peers.post(ctx, via, "backup", nil)
+	body, err := post(ctx, a.peers.requests, via, "backup", nil)
 	if err != nil {
 		return err
 	}

@@ -22,9 +22,10 @@ const (
 	groupEvery = 20 * time.Millisecond
 	// beatEvery is how often an idle node commits anyway, to show that it lives.
 	beatEvery = 200 * time.Millisecond
-	// giveUpAfter is how long a group is retried. By then the shards have been
-	// taken over, if there is a majority anywhere.
-	giveUpAfter = 4 * time.Second
+	// giveUpAfter is how long a group is retried. Safety does not depend on it.
+	// It is long because, when the whole cluster stalls, nobody takes the shards
+	// over, and to drop and reload them all would only add to the load.
+	giveUpAfter = 30 * time.Second
 	// maxUnreported is how many saved groups may wait for their callbacks.
 	maxUnreported = 64
 )

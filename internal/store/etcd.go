@@ -30,8 +30,10 @@ const (
 	// worth. One that lags more is sent the whole spool.
 	logEntries = 2000
 	// tryFor is how long a request may go unanswered under one leader before it
-	// is taken for lost; retryEvery separates the tries.
+	// is taken for lost. It may only be slow, and a second copy would slow it
+	// further, so that doubles up to maxTryFor. retryEvery separates the tries.
 	tryFor     = time.Second
+	maxTryFor  = 8 * time.Second
 	retryEvery = 20 * time.Millisecond
 )
 
@@ -136,8 +138,8 @@ func (r redirect) RoundTrip(req *http.Request) (*http.Response, error) {
 // take effect later. Raft drops requests silently when the leader changes, so
 // that ends a try at once.
 func (s *Store) persist(ctx context.Context, try func(context.Context) error) error {
-	for ctx.Err() == nil && s.ctx.Err() == nil {
-		tryCtx, cancel := context.WithTimeout(ctx, tryFor)
+	for patience := tryFor; ctx.Err() == nil && s.ctx.Err() == nil; {
+		tryCtx, cancel := context.WithTimeout(ctx, patience)
 		changed := s.etcd.LeaderChangedNotify()
 		go func() {
 			select {
@@ -150,6 +152,9 @@ func (s *Store) persist(ctx context.Context, try func(context.Context) error) er
 		cancel()
 		if err == nil {
 			return nil
+		}
+		if tryCtx.Err() == context.DeadlineExceeded {
+			patience = min(2*patience, maxTryFor)
 		}
 		s.sleep(ctx, retryEvery)
 	}

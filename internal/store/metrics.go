@@ -6,7 +6,7 @@ func newCommitWait() prometheus.Histogram {
 	return prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    "wick_store_commit_seconds",
 		Help:    "Time from asking for a commit to its being saved by a majority.",
-		Buckets: []float64{0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 1, giveUpAfter.Seconds()},
+		Buckets: []float64{0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 1, 4},
 	})
 }
 

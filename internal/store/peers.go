@@ -20,8 +20,10 @@ const (
 	// stallTimeout gives up on a connection that has stopped moving. It is
 	// etcd's own figure: its streams beat three times as often.
 	stallTimeout = 5 * time.Second
-	// maxIdleConns are kept to each node, so that a burst of calls costs few handshakes.
-	maxIdleConns = 64
+	// maxIdleConns to each node is enough for etcd's four senders and its probes.
+	maxIdleConns = 8
+	// maxCalls may be under way to one node: one for each session that it has.
+	maxCalls = 50_000
 	// maxJSON is far above a report on five members.
 	maxJSON = 64 << 10
 )
@@ -33,6 +35,7 @@ var errStranger = errors.New("the other end has a different cluster key")
 type peers struct {
 	tls      *tls.Config
 	requests *http.Transport // ours, which each bring a deadline
+	calls    *http.Transport // HTTP/2, so that no burst of calls, or of giving up, costs a handshake
 	streams  *http.Transport // etcd's endless responses
 	messages *http.Transport // etcd's other requests
 }
@@ -60,13 +63,19 @@ func newPeers(cfg Config) (*peers, error) {
 			return nil
 		},
 	}}
-	p.requests, p.streams, p.messages = p.transport(cfg, false), p.transport(cfg, true), p.transport(cfg, false)
+	multiplexed := p.tls.Clone()
+	multiplexed.NextProtos = []string{"h2"}
+	p.requests, p.messages = transport(cfg, p.tls, false), transport(cfg, p.tls, false)
+	p.streams, p.calls = transport(cfg, p.tls, true), transport(cfg, multiplexed, false)
+	p.tls = multiplexed // a client that names no protocol gets HTTP/1
+	p.calls.ForceAttemptHTTP2, p.calls.MaxConnsPerHost = true, 1
+	p.calls.HTTP2 = &http.HTTP2Config{SendPingTimeout: tryFor, PingTimeout: stallTimeout}
 	p.streams.DisableKeepAlives = true
 	p.messages.ResponseHeaderTimeout = stallTimeout
 	return p, nil
 }
 
-func (p *peers) transport(cfg Config, timeReads bool) *http.Transport {
+func transport(cfg Config, secure *tls.Config, timeReads bool) *http.Transport {
 	return &http.Transport{
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     stallTimeout, // so that few outlive a partition
@@ -78,7 +87,7 @@ func (p *peers) transport(cfg Config, timeReads bool) *http.Transport {
 			if err != nil {
 				return nil, err
 			}
-			conn := tls.Client(timedConn{raw, timeReads}, p.tls)
+			conn := tls.Client(timedConn{raw, timeReads}, secure)
 			if err := conn.HandshakeContext(ctx); err != nil {
 				raw.Close()
 				return nil, err
@@ -92,6 +101,7 @@ func (p *peers) secure(l net.Listener) net.Listener { return tls.NewListener(tim
 
 func (p *peers) close() {
 	p.requests.CloseIdleConnections()
+	p.calls.CloseIdleConnections()
 	p.messages.CloseIdleConnections()
 }
 
@@ -134,12 +144,12 @@ func refuse(w http.ResponseWriter, err error) {
 }
 
 // post sends a request, and returns the body of a successful response.
-func (p *peers) post(ctx context.Context, address, path string, body []byte) (io.ReadCloser, error) {
+func post(ctx context.Context, via *http.Transport, address, path string, body []byte) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/wick/"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	resp, err := p.requests.RoundTrip(req)
+	resp, err := via.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
@@ -154,8 +164,8 @@ func (p *peers) post(ctx context.Context, address, path string, body []byte) (io
 	return nil, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
 }
 
-func (p *peers) exchange(ctx context.Context, address, path string, request []byte) ([]byte, error) {
-	body, err := p.post(ctx, address, path, request)
+func exchange(ctx context.Context, via *http.Transport, address, path string, request []byte) ([]byte, error) {
+	body, err := post(ctx, via, address, path, request)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +178,7 @@ type none struct{}
 func askJSON[Out any](ctx context.Context, p *peers, address, path string, in any) (out Out, err error) {
 	text, err := json.Marshal(in)
 	if err == nil {
-		text, err = p.exchange(ctx, address, path, text)
+		text, err = exchange(ctx, p.requests, address, path, text)
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &out)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -23,6 +24,9 @@ const (
 	maxOutbox = 4 << 20
 	// maxCall bounds a request and its answer.
 	maxCall = 2 * MaxCommit
+	// maxCallPause keeps thousands of waiting calls from swamping a node that is
+	// already struggling. A change of owner cuts the pause short.
+	maxCallPause = time.Second
 	// packetHeader is a shard and a length.
 	packetHeader = 3
 )
@@ -32,6 +36,25 @@ type routes struct {
 	handler Handler
 	local   [Shards]*Shard
 	remote  [Shards]string // the owner's address
+	// Each tenancy ends when its shard's route is replaced by another.
+	tenancy [Shards]context.Context
+	end     [Shards]context.CancelFunc
+}
+
+// publish replaces the routes. Only one goroutine at a time calls it.
+func (s *Store) publish(r *routes) {
+	old := s.routes.Load()
+	for i := range Shards {
+		if old != nil && old.local[i] == r.local[i] && old.remote[i] == r.remote[i] {
+			r.tenancy[i], r.end[i] = old.tenancy[i], old.end[i]
+			continue
+		}
+		r.tenancy[i], r.end[i] = context.WithCancel(s.ctx)
+		if old != nil {
+			defer old.end[i]()
+		}
+	}
+	s.routes.Store(r)
 }
 
 // owned returns the shard if this node serves it.
@@ -108,7 +131,7 @@ func (s *Store) drain(o *outbox, address string) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, sendTimeout)
-		if _, err := s.peers.exchange(ctx, address, "packets", batch); err != nil {
+		if _, err := exchange(ctx, s.peers.requests, address, "packets", batch); err != nil {
 			s.cfg.Log.Debug("dropped packets", "to", address, "why", err)
 		}
 		cancel()
@@ -150,19 +173,27 @@ func (s *Store) Call(ctx context.Context, shard int, request []byte) ([]byte, er
 	if len(request) > maxCall {
 		return nil, ErrTooLarge
 	}
-	for {
-		answer, err := s.callOnce(ctx, shard, request)
+	for pause := retryEvery; ; pause = min(2*pause, maxCallPause) {
+		r := s.routes.Load()
+		answer, err := s.callOnce(ctx, r, shard, request)
 		if !errors.Is(err, ErrLost) {
 			return answer, err
 		}
-		if err := s.sleep(ctx, retryEvery); err != nil {
-			return nil, fmt.Errorf("no node answered for the session: %w", err)
+		select {
+		case <-r.tenancy[shard].Done():
+		case <-time.After(pause/2 + rand.N(pause)):
+		case <-ctx.Done():
+		}
+		if s.ctx.Err() != nil {
+			return nil, errStopped
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("no node answered for the session: %w", ctx.Err())
 		}
 	}
 }
 
-func (s *Store) callOnce(ctx context.Context, shard int, request []byte) ([]byte, error) {
-	r := s.routes.Load()
+func (s *Store) callOnce(ctx context.Context, r *routes, shard int, request []byte) ([]byte, error) {
 	address := r.remote[shard]
 	if address == "" {
 		return r.answer(ctx, shard, request)
@@ -170,12 +201,8 @@ func (s *Store) callOnce(ctx context.Context, shard int, request []byte) ([]byte
 	// A paused owner neither answers nor hangs up, so leave once it is replaced.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		defer cancel()
-		for s.sleep(ctx, roundEvery/2) == nil && s.routes.Load().remote[shard] == address {
-		}
-	}()
-	answer, err := s.peers.exchange(ctx, address, "call/"+strconv.Itoa(shard), request)
+	defer context.AfterFunc(r.tenancy[shard], cancel)()
+	answer, err := exchange(ctx, s.peers.calls, address, "call/"+strconv.Itoa(shard), request)
 	if _, refused := errors.AsType[refusal](err); err != nil && !refused {
 		return nil, ErrLost
 	}

@@ -135,7 +135,7 @@ func (k *keeper) serve(parent context.Context) error {
 	})
 	err := k.tenure.run(ctx, cancel)
 	wg.Wait()
-	s.routes.Store(new(routes))
+	s.publish(new(routes))
 
 	// If this fails, the fence's silence has the same effect.
 	farewell, cancel := context.WithTimeout(s.ctx, beatEvery)
@@ -252,7 +252,7 @@ func (k *keeper) follow(ctx context.Context, tab *table) {
 		}
 	}
 	r.local = k.owned
-	s.routes.Store(r)
+	s.publish(r)
 	if gained > 0 {
 		s.cfg.Log.Debug("took shards", "count", gained)
 	}

@@ -136,7 +136,7 @@ func newStore(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}, commitWait: newCommitWait()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.routes.Store(new(routes))
+	s.publish(new(routes))
 	return s, nil
 }
 
@@ -197,6 +197,7 @@ func (s *Store) listen() error {
 	s.server = &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: stallTimeout, // covers a stranger's handshake too
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxCalls, SendPingTimeout: stallTimeout, PingTimeout: stallTimeout},
 		ErrorLog:          slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelDebug),
 	}
 	s.wg.Go(func() { s.server.Serve(s.peers.secure(l)) })

@@ -404,3 +404,35 @@ func FuzzBackup(f *testing.F) {
 		readBackup(aead, bytes.NewReader(backup), nil) // only a forged frame could reach the nil
 	})
 }
+
+func TestABurstOfCallsSharesOneConnection(t *testing.T) {
+	t.Parallel()
+	cfg := create(t, 1)[0]
+	start(t, cfg)[0].anyShard(t)
+	var dials atomic.Int64
+	cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	p, err := newPeers(cfg)
+	must(t, err)
+	defer p.close()
+	ctx := patient(t)
+	var wg sync.WaitGroup
+	for i := range 2000 {
+		wg.Go(func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if i%2 == 0 {
+				go cancel()
+			}
+			if _, err := exchange(ctx, p.calls, cfg.Address, fmt.Sprint("call/", i%Shards), nil); err != nil && i%2 != 0 {
+				t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	if dials.Load() > 4 { // until the server's settings arrive, a connection seems to hold only a hundred
+		t.Errorf("%d connections", dials.Load())
+	}
+}
