@@ -15,7 +15,7 @@ const (
 	// nothing is suspected. It sets how soon a silence is first noticed.
 	surveyRate = 2.0
 	// minSurvey is the probes a second in all that a small network gets, so that
-	// its loss is known within a minute.
+	// its loss is known within two minutes.
 	minSurvey = 10.0
 	// probationRate is the probes a second for each node on probation.
 	probationRate = 2.0

@@ -10,12 +10,14 @@ import (
 const (
 	// The published loss moves in steps, and seldom, because each move wakes every source.
 	lossStep = 0.02
-	lossGap  = 30 * time.Second
+	lossGap  = time.Minute
 	// maxLoss keeps what sources spend on redundancy finite.
 	maxLoss = 0.9
 
 	// The mean is over about lossSamples probes: a minute's worth for 50 relays a layer.
 	lossSamples = 6000
+	// Fewer than minSamples say too little to be worth a move.
+	minSamples = 1000
 	// recentSamples is few, so that verdicts soon allow for a worse network.
 	recentSamples = 100
 )
@@ -33,7 +35,7 @@ func newLossMeter() lossMeter { return lossMeter{recent: 0.5, published: directo
 
 // adopt lets an authority that has just started agree with the others.
 func (m *lossMeter) adopt(loss float64) {
-	if m.samples < recentSamples {
+	if m.samples < minSamples {
 		m.published = loss
 	}
 }
@@ -55,7 +57,7 @@ func (m *lossMeter) note(survived bool) {
 func (m *lossMeter) add(now time.Time, survived bool) {
 	m.samples = min(m.samples+1, lossSamples)
 	m.mean += (share(survived) - m.mean) / m.samples
-	if m.samples < recentSamples || now.Sub(m.changed) < lossGap {
+	if m.samples < minSamples || now.Sub(m.changed) < lossGap {
 		return
 	}
 	// A probe crosses its gateway twice, and so five nodes to a packet's four.

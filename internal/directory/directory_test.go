@@ -20,6 +20,7 @@ type bench struct {
 	authorities []*link.Identity
 	nodes       []*benchNode
 	gateway     *benchNode
+	loss        float64
 }
 
 type benchNode struct {
@@ -81,7 +82,7 @@ func (b *bench) book(authority int) *Book {
 	for _, n := range b.nodes {
 		entries, descriptors[n.Identity] = append(entries, n.Entry), n.descriptor
 	}
-	return Sign(b.network, b.authorities[authority], b.now, 0.35, entries, descriptors)
+	return Sign(b.network, b.authorities[authority], b.now, b.loss, entries, descriptors)
 }
 
 // say has authorities tell the gateway.
@@ -177,6 +178,13 @@ func TestUpdatesAreFewAndSmall(t *testing.T) {
 	size("ten probations", 0, 0, func() { set(b.nodes[50:60], Probation) })
 	size("ten returns", 1, 1600, func() { set(b.nodes[50:60], Working) })
 	size("a beacon", 1, 400, func() { b.say(0, 1, 2); b.wait(beaconEvery) })
+	size("a minute of flapping loss", 2, 16_000, func() {
+		for i := range 60 {
+			b.loss = float64(i) / 100
+			b.say(0, 1, 2)
+			b.wait(time.Second)
+		}
+	})
 	size("an epoch", 1, 6600, func() {
 		b.now = b.now.Add(time.Hour)
 		b.say(0, 1, 2)

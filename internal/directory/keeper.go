@@ -11,10 +11,13 @@ import (
 
 const (
 	// An update wakes every source, so changes that come together go out
-	// together. A loss is urgent; a return can wait for its companions.
-	settleLoss   = 150 * time.Millisecond
+	// together. A departure is urgent; a return can wait for its companions.
+	settleLeave  = 150 * time.Millisecond
 	settleReturn = 750 * time.Millisecond
 	editionGap   = 750 * time.Millisecond
+	// estimateGap is the gap if only the loss estimate has changed. Where the honest
+	// authorities differ by a step, a liar can move the median at will.
+	estimateGap = 30 * time.Second
 
 	// patience is how long an unlisted node waits before one authority's refusal
 	// makes it start again. A liar must not keep it from ever being listed.
@@ -136,13 +139,16 @@ func (k *keeper) publish(now time.Time, t *turn) {
 	due := k.beaconAt
 	if k.published == nil || k.published.public == k.view.public {
 		k.differsFrom = time.Time{}
+		if k.published != nil && k.published.loss != k.view.loss {
+			due = k.publishedAt.Add(estimateGap)
+		}
 	} else {
 		if k.differsFrom.IsZero() {
 			k.differsFrom = now
 		}
 		due = k.differsFrom.Add(settleReturn)
 		if k.published.lostIn(k.view) {
-			due = k.differsFrom.Add(settleLoss)
+			due = k.differsFrom.Add(settleLeave)
 		}
 		if earliest := k.publishedAt.Add(editionGap); due.Before(earliest) {
 			due = earliest

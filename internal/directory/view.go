@@ -27,7 +27,7 @@ type View struct {
 	tiers      [GatewayTier + 1][]sphinx.Ref
 	intakes    map[[32]byte][]sphinx.Ref
 	digest     uint32
-	public     hash // of all that matters to a source
+	public     hash // of the working nodes and their keys
 }
 
 type member struct {
@@ -55,8 +55,8 @@ func NewView(n *Network, now time.Time, loss float64, nodes []Entry, key *sphinx
 // internView takes entries sorted by ID.
 func internView(n *Network, epoch Epoch, loss uint8, entries []Entry) *View {
 	network := n.id()
-	header := append(binary.BigEndian.AppendUint64(network[:], uint64(epoch)), loss)
-	all, working := slices.Clone(header), slices.Clone(header)
+	working := binary.BigEndian.AppendUint64(network[:], uint64(epoch))
+	all := append(slices.Clone(working), loss)
 	for i := range entries {
 		e := &entries[i]
 		all = appendEntry(all, e, hasNode|hasVerdict|hasKey)
@@ -175,7 +175,7 @@ func (v *View) Entry(id sphinx.NodeID) Entry { return v.member(id).Entry }
 func (v *View) Expiry() time.Time { return v.network.start(v.epoch + 2) }
 
 // Loss returns the share of packets lost one way on a working path, as the
-// authorities' probes measure it. It moves seldom, in steps of 0.05.
+// authorities' probes measure it. It moves seldom, and in steps.
 func (v *View) Loss() float64 { return float64(v.loss) / 100 }
 
 // Hold returns the mean hold at a relay.
