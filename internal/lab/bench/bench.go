@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	rounds = 25
+	rounds = 11
 
 	exchangesPerRound = 400
 	suppliesPerRound  = 30
