@@ -64,11 +64,15 @@ func (u upload) next() int { return int(min(u.Left, format.PartSize)) }
 
 // takeUploads reads offers, and wakes the mover if a whole part has arrived.
 func (s *step) takeUploads() error {
+	// A source may abandon an upload. Once that is noted, the stream needs nothing more.
+	err := s.dropUploads(func(u upload) bool {
+		st, ok := s.tx.Stream(u.Stream)
+		return !ok || st.Reset
+	})
 	open := 0
 	for _, st := range s.status.Streams {
-		var err error
 		switch {
-		case st.ID == s.Chat || ledger.Over(s.status):
+		case err != nil || st.ID == s.Chat || st.Reset || ledger.Over(s.status):
 		case st.WriteClosed: // it has its receipt
 			if n := len(s.tx.Peek(st.ID)); n > 0 {
 				err = s.tx.Release(st.ID, n)
@@ -79,11 +83,8 @@ func (s *step) takeUploads() error {
 			open++
 			err = s.takeUpload(st)
 		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }
 
 func (s *step) findUpload(stream wick.StreamID) int {
@@ -103,7 +104,7 @@ func (s *step) takeUpload(st wick.StreamStatus) error {
 	u := s.Uploads[i]
 	if st, _ = s.tx.Stream(st.ID); st.Received-st.Released >= int64(u.next()) {
 		session := s.tx.Session()
-		s.n.start(job{session.ID(), session}, func(ctx context.Context) error { return s.n.move(ctx, session) })
+		s.n.start(job{mover: session}, s.n.moving, func(ctx context.Context) error { return s.n.move(ctx, session) })
 	} else if st.EOF {
 		var r record
 		if err := ledger.Entry(s.tx, u.Position, &r); err != nil {
@@ -143,7 +144,7 @@ func (s *step) takeOffer(st wick.StreamStatus) error {
 }
 
 func (s *step) receipt(stream wick.StreamID, verdict lanternpost.Verdict) error {
-	if s.status.State != wick.Open {
+	if st, ok := s.tx.Stream(stream); !ok || st.Reset || s.status.State != wick.Open {
 		return nil
 	}
 	if _, err := s.tx.Write(stream, format.Encode(format.Receipt{Verdict: verdict})); err != nil {
@@ -164,14 +165,14 @@ func (s *step) finish(i int, r *record, verdict lanternpost.Verdict) error {
 	return err
 }
 
-// dropUploads gives up on the documents of a session that is over.
-func (s *step) dropUploads() error {
-	for len(s.Uploads) > 0 {
+// dropUploads gives up on the documents that are lost.
+func (s *step) dropUploads(lost func(upload) bool) error {
+	for i := slices.IndexFunc(s.Uploads, lost); i >= 0; i = slices.IndexFunc(s.Uploads, lost) {
 		var r record
-		if err := ledger.Entry(s.tx, s.Uploads[0].Position, &r); err != nil {
+		if err := ledger.Entry(s.tx, s.Uploads[i].Position, &r); err != nil {
 			return err
 		}
-		if err := s.finish(0, &r, lanternpost.Damaged); err != nil {
+		if err := s.finish(i, &r, lanternpost.Damaged); err != nil {
 			return err
 		}
 	}
@@ -233,7 +234,7 @@ func (n *Newsroom) movePart(ctx context.Context, session *wick.Session, u upload
 		return n.step(tx, func(s *step) error {
 			deleted = s.Stage == deleting
 			i := slices.Index(s.Uploads, u)
-			if i < 0 || ledger.Over(s.status) {
+			if i < 0 || len(tx.Peek(u.Stream)) < len(part) || ledger.Over(s.status) {
 				return nil
 			}
 			if r.Parts.inSpool() {

@@ -18,6 +18,7 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
+	"example.org/wick"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
@@ -183,6 +184,17 @@ func TestBadDocuments(t *testing.T) {
 	if _, _, err := room.Document(t.Context(), proof.ID(), 0); !errors.Is(err, newsroom.ErrDamaged) {
 		t.Errorf("downloading it: %v", err)
 	}
+
+	proof = format.Proof{2}
+	quitter := raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{format.Encode(format.Offer{Size: 3, Name: "quitter"})})
+	testnet.Eventually(t, "the offer arrives", func() bool { return document(t, room, proof.ID(), 0).Document != nil })
+	check(t, quitter.Update(t.Context(), func(tx *wick.Tx) error {
+		streams := tx.Status().Streams
+		return tx.Reset(streams[slices.IndexFunc(streams, func(st wick.StreamStatus) bool { return st.Class == wick.Bulk })].ID)
+	}))
+	testnet.Eventually(t, "an abandoned upload is noticed", func() bool {
+		return document(t, room, proof.ID(), 0).Document.Verdict == lanternpost.Damaged
+	})
 
 	s := r.Begin()
 	if _, err := s.Upload(t.Context(), "", "cut", iotest.ErrReader(io.ErrUnexpectedEOF)); err == nil {

@@ -14,7 +14,7 @@
 //	document.go  moving documents to the archive, and reading them back
 //	settle.go    the slow jobs: joining, taking over from an old session, deleting
 //
-// Only the last two ever have a goroutine, and only while there is work.
+// Only the last two ever have a goroutine (job.go), and only while there is work.
 package newsroom
 
 import (
@@ -26,6 +26,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -101,7 +103,10 @@ type Newsroom struct {
 	started chan struct{} // closed once node is set; handlers may run before that
 	ctx     context.Context
 	stop    context.CancelFunc
-	working sync.WaitGroup
+
+	working          sync.WaitGroup
+	settling, moving chan struct{} // the jobs' slots
+	complaints       rate.Sometimes
 
 	mu        sync.Mutex
 	jobs      map[job]bool // running; true if it must look again before it stops
@@ -117,6 +122,7 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	}
 	n := &Newsroom{
 		cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool),
+		settling: make(chan struct{}, maxSettling), moving: make(chan struct{}, maxMoving), complaints: rate.Sometimes{Interval: maxRetry},
 		sessions: make(map[lanternpost.ID]wick.SessionID), loiterers: make(map[wick.SessionID]time.Time),
 	}
 	n.ctx, n.stop = context.WithCancel(ctx)
@@ -292,7 +298,7 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 	return n.node.Watch(ctx, "head", func(r intake.Record) {
 		var h head
 		if r.Value != nil && json.Unmarshal(r.Value, &h) == nil && h.Over && h.unsettled() {
-			n.start(job{session: r.Session}, func(ctx context.Context) error { return n.settle(ctx, r.Session) })
+			n.startSettling(r.Session, &h)
 		}
 		n.mu.Lock()
 		if delete(n.loiterers, r.Session); h.loitering() {

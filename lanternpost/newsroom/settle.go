@@ -28,54 +28,23 @@ const (
 	// batchBytes and batchRecords keep one step of copying or removing well within one write to the store.
 	batchBytes   = 128 << 10
 	batchRecords = 256
-	// A failing job is tried again after a pause that doubles between these.
-	minRetry = 20 * time.Millisecond
-	maxRetry = 10 * time.Second
 )
 
-// A job is slow work for one session: settling it, or moving its documents.
-type job struct {
-	session wick.SessionID
-	mover   *wick.Session // each time a node takes a session over is another value
-}
-
-// start has fn run to success, once more than it has so far begun to.
-func (n *Newsroom) start(j job, fn func(context.Context) error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	_, running := n.jobs[j]
-	n.jobs[j] = true
-	if running || n.ctx.Err() != nil {
-		return
-	}
-	n.working.Go(func() {
-		select {
-		case <-n.started:
-		case <-n.ctx.Done():
-		}
-		for n.again(j) {
-			for pause := minRetry; ; pause = min(2*pause, maxRetry) {
-				err := fn(n.ctx)
-				if err == nil || sleep(n.ctx, pause) != nil {
-					break
-				}
-				if pause == maxRetry {
-					n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err)
+// startSettling has a session settled. Each stage is a job of its own, which
+// ends only once the stage is past, so asking again meanwhile asks nothing.
+func (n *Newsroom) startSettling(session wick.SessionID, h *head) {
+	id, begins := h.ID, h.Stage == joining && !h.Return
+	n.start(job{session: session, stage: h.Stage}, n.settling, func(ctx context.Context) error {
+		if begins { // nearly always, and it need read nothing
+			if err := n.setLine(ctx, line{intake.Entry{Key: lineKey(id)}, []wick.SessionID{session}}); err == nil {
+				n.remember(id, session)
+				if _, err := n.call(ctx, session, request{Op: opJoin}); err == nil {
+					return nil
 				}
 			}
 		}
+		return n.settle(ctx, session)
 	})
-}
-
-func (n *Newsroom) again(j job) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !n.jobs[j] || n.ctx.Err() != nil {
-		delete(n.jobs, j)
-		return false
-	}
-	n.jobs[j] = false
-	return true
 }
 
 // settle does what a session's head says is outstanding.
@@ -266,10 +235,11 @@ type line struct {
 	sessions []wick.SessionID
 }
 
+func lineKey(id lanternpost.ID) string { return "conversation/" + id.String() }
+
 func (n *Newsroom) line(ctx context.Context, id lanternpost.ID) (l line, err error) {
-	key := "conversation/" + id.String()
-	l.entry, err = n.node.Get(ctx, key)
-	l.entry.Key = key
+	l.entry, err = n.node.Get(ctx, lineKey(id))
+	l.entry.Key = lineKey(id)
 	for b := range slices.Chunk(l.entry.Value, len(wick.SessionID{})) {
 		l.sessions = append(l.sessions, wick.SessionID(b))
 	}

@@ -2,7 +2,6 @@ package newsroom
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"time"
 
@@ -104,8 +103,7 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 		}
 	}
 	if s.unsettled() {
-		session := tx.Session().ID()
-		n.start(job{session: session}, func(ctx context.Context) error { return n.settle(ctx, session) })
+		n.startSettling(tx.Session().ID(), &s.head)
 	}
 	if s.dirty {
 		ledger.Put(tx, ledger.Head, &s.head)
@@ -143,7 +141,7 @@ func (s *step) end() error {
 		ref, state := s.ref(), s.status.State
 		s.tx.OnSaved(func() { over(ref, state) })
 	}
-	return s.dropUploads()
+	return s.dropUploads(func(upload) bool { return true })
 }
 
 // greet reads the hello, on the first interactive stream.
@@ -228,8 +226,8 @@ func (s *step) append(r *record) {
 // what waits: to a returning source the history and a welcome, then messages.
 func (s *step) send() error {
 	chat, ok := s.tx.Stream(s.Chat)
-	if !ok {
-		return nil
+	if (!ok || chat.Reset || chat.Refused) && s.status.State == wick.Open {
+		return format.ErrMalformed // the chat lasts as long as the session
 	}
 	from, to := s.Out.Land(chat.Saved)
 	s.dirty = s.dirty || from < to

@@ -1,0 +1,78 @@
+package newsroom
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"example.org/wick"
+)
+
+const (
+	// maxSettling is the most sessions that one node settles at once. Without it,
+	// a rush of sources piles calls on a cluster just when it is slow.
+	maxSettling = 128
+	// maxMoving is the most whose documents it moves at once, each with a part of every upload in memory.
+	maxMoving = 32
+	// A failing job is tried again after a pause that doubles between these.
+	minRetry = 50 * time.Millisecond
+	maxRetry = 10 * time.Second
+)
+
+// A job is slow work for one session: settling a stage, or moving its documents.
+type job struct {
+	session wick.SessionID
+	stage   stage
+	mover   *wick.Session // each time a node takes a session over is another value
+}
+
+// start has fn run until it succeeds, holding one of the slots while it does. A
+// mover that is already running runs once more, since a new part may have come.
+func (n *Newsroom) start(j job, slots chan struct{}, fn func(context.Context) error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if _, running := n.jobs[j]; running || n.ctx.Err() != nil {
+		n.jobs[j] = j.mover != nil
+		return
+	}
+	n.jobs[j] = false
+	n.working.Go(func() {
+		select {
+		case <-n.started:
+		case <-n.ctx.Done():
+			return
+		}
+		for n.persist(slots, fn); n.again(j); {
+			n.persist(slots, fn)
+		}
+	})
+}
+
+func (n *Newsroom) persist(slots chan struct{}, fn func(context.Context) error) {
+	for pause := minRetry; ; pause = min(2*pause, maxRetry) {
+		select {
+		case slots <- struct{}{}:
+		case <-n.ctx.Done():
+			return
+		}
+		err := fn(n.ctx)
+		<-slots
+		if err == nil || sleep(n.ctx, pause/2+rand.N(pause/2)) != nil {
+			return
+		}
+		if pause == maxRetry {
+			n.complaints.Do(func() { n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err) })
+		}
+	}
+}
+
+func (n *Newsroom) again(j job) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.jobs[j] || n.ctx.Err() != nil {
+		delete(n.jobs, j)
+		return false
+	}
+	n.jobs[j] = false
+	return true
+}
