@@ -16,3 +16,21 @@ func (n *Node) Residents() (count int) {
 	}
 	return count
 }
+
+// Forget drops every session from memory, and LoadAll reads them back as a new owner would.
+func (n *Node) Forget() {
+	for sh := range n.owned() {
+		for _, r := range sh.all() {
+			<-r.driver.Stop(errMoved)
+		}
+	}
+}
+
+func (n *Node) LoadAll() error {
+	for sh := range n.owned() {
+		if err := sh.loadAll(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

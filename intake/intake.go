@@ -29,6 +29,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/directory"
@@ -48,6 +49,9 @@ var (
 // maxLobby bounds each of the two queues of packets that have no session in memory to go to. It is
 // 16 MiB, and more than a second of all that a node receives.
 const maxLobby = 4096
+
+// strandedAfter is longer than a node that has just started waits for its first shard.
+const strandedAfter = 3 * time.Second
 
 // A Node is one member of a service's intake.
 type Node struct {
@@ -144,7 +148,7 @@ func (n *Node) start(host *node.Node) error {
 		return err
 	}
 	viewed := make(chan struct{}, 1)
-	n.port, err = port.NewServer(host, port.ServerConfig{OnMessage: n.route, OnView: func(*directory.View) {
+	n.port, err = port.NewServer(host, port.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), OnView: func(*directory.View) {
 		signal(viewed)
 		n.rouseStarved()
 	}})
@@ -173,6 +177,22 @@ func (n *Node) start(host *node.Node) error {
 	}
 	n.log.Info("serving", "address", n.address)
 	return nil
+}
+
+// stranded returns a check of whether the node has been without shards for long. It is then cut
+// off from its cluster, and would swallow its share of every source's packets.
+func (n *Node) stranded() func() bool {
+	var since time.Time
+	return func() bool {
+		for range n.owned() {
+			since = time.Time{}
+			return false
+		}
+		if since.IsZero() {
+			since = time.Now()
+		}
+		return time.Since(since) > strandedAfter
+	}
 }
 
 // route passes a source's message to the owner of its session.

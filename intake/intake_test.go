@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -177,6 +178,16 @@ func TestFailoverUnderLoad(t *testing.T) {
 	for _, cfg := range configs {
 		check(t, testservice.CheckExchange(must(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
 	}
+}
+
+func TestANodeWithoutItsClusterLeavesTheView(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Intakes: 3, Authorities: 3}, intake.Config{})
+	s.Stop(0)
+	s.Stop(1)
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == 0 })
+	s.Start() // which waits until all three are back in it
+	must(s.Dial(s.Source()))(t)
 }
 
 func TestAfterARestore(t *testing.T) {

@@ -25,6 +25,10 @@ type AgentConfig struct {
 	OnView func(*View)
 	// OnEdition is given, at a gateway, what to pass on to sources.
 	OnEdition func(*Edition)
+
+	// Unfit, if set, is asked at each heartbeat, from another goroutine. While it
+	// is true the node keeps silent, and so leaves the View, which it still follows.
+	Unfit func() bool
 }
 
 // An Agent is the directory's part in a relay, a gateway or an intake node. It
@@ -39,6 +43,7 @@ type Agent struct {
 	conns      []*link.Conn // by authority; some may be nil or closed
 	descriptor []byte
 	edition    *Edition
+	silent     bool
 }
 
 // NewAgent returns an Agent that does nothing until it is run.
@@ -129,7 +134,9 @@ func (a *Agent) greet(authority int, c *link.Conn) {
 	if a.edition != nil {
 		c.Queue(KindUpdate, a.edition.whole)
 	}
-	c.Send(KindDescriptor, a.descriptor)
+	if !a.silent {
+		c.Send(KindDescriptor, a.descriptor)
+	}
 }
 
 func (a *Agent) beat(ctx context.Context) {
@@ -138,7 +145,12 @@ func (a *Agent) beat(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
+			unfit := a.cfg.Unfit != nil && a.cfg.Unfit()
 			a.mu.Lock()
+			recovered := a.silent && !unfit
+			if a.silent = unfit; recovered {
+				a.sendAll(KindDescriptor, a.descriptor)
+			}
 			a.sendAll(KindHeartbeat, nil)
 			a.mu.Unlock()
 		case <-ctx.Done():
@@ -150,7 +162,7 @@ func (a *Agent) beat(ctx context.Context) {
 // sendAll closes a link that fails, so that its Subscription makes a new one.
 func (a *Agent) sendAll(kind link.Kind, body []byte) {
 	for i, c := range a.conns {
-		if c != nil && c.Send(kind, body) != nil {
+		if c != nil && !a.silent && c.Send(kind, body) != nil {
 			c.Close()
 			a.conns[i] = nil
 		}

@@ -52,6 +52,7 @@ type Role struct {
 	Source    func() link.Receiver     // a source has connected; any goroutine
 	OnView    func(*directory.View)    // any goroutine
 	OnEdition func(*directory.Edition) // any goroutine
+	Unfit     func() bool              // to stay out of the view; any goroutine
 }
 
 // A Mixer is one hop. Only Run and View may be called from outside its Role.
@@ -100,6 +101,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		OnKeys:    func(keys []directory.MixKey) { keys = slices.Clone(keys); m.newKeys.Store(&keys) },
 		OnView:    role.OnView,
 		OnEdition: role.OnEdition,
+		Unfit:     role.Unfit,
 	})
 	return m, nil
 }

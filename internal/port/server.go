@@ -24,7 +24,7 @@ const (
 // ErrOverload means that replies are being made faster than they can be sent.
 var ErrOverload = errors.New("too many replies are waiting to be sent")
 
-// ServerConfig is what an intake node brings to the network. Neither callback
+// ServerConfig is what an intake node brings to the network. No callback
 // may block.
 type ServerConfig struct {
 	// OnMessage is given each message once, padded with zeros to
@@ -33,6 +33,8 @@ type ServerConfig struct {
 	OnMessage func(message []byte)
 	// OnView, if set, is told of each new view.
 	OnView func(*directory.View)
+	// Unfit, if set, keeps the node out of the view for as long as it is true.
+	Unfit func() bool
 }
 
 // A Server is an intake node's attachment: the last hop of sources' packets,
@@ -65,6 +67,7 @@ func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
 		Deliver:   func(p *node.Packet) { cfg.OnMessage(p.Data[:sphinx.PayloadSize]) },
 		Tick:      s.tick,
 		OnView:    cfg.OnView,
+		Unfit:     cfg.Unfit,
 	})
 	if err != nil {
 		return nil, err
