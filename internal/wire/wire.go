@@ -95,7 +95,7 @@ func (r *Reader) Flags(flags ...*bool) {
 
 // Bytes takes n bytes.
 func (r *Reader) Bytes(n int) []byte {
-	if r.Require(n <= len(r.rest)); r.failed {
+	if r.Require(0 <= n && n <= len(r.rest)); r.failed {
 		return nil
 	}
 	p := r.rest[:n:n]
