@@ -9,6 +9,9 @@ import (
 // maxForgotten bounds the finished streams that wait to be named in a packet. The other end asks again.
 const maxForgotten = 16
 
+// maxOpened is how many streams of one kind have an ID.
+const maxOpened = 1<<30 - 1
+
 // A Mux is one end of all of a session's streams.
 type Mux struct {
 	side    Side
@@ -58,7 +61,7 @@ func (m *Mux) vacancies(kind ID) int {
 			room--
 		}
 	}
-	return min(room, 1<<30-1-int(m.opened[kind]))
+	return min(room, maxOpened-int(m.opened[kind]))
 }
 
 // Open opens a stream, or returns [ErrNoRoom].
@@ -243,22 +246,22 @@ func (s *Stream) apply(p *report, newest bool, news *News) error {
 	if sent.After(news.Sent) {
 		news.Sent = sent
 	}
-	s.out.limit = max(s.out.limit, p.received+p.window)
+	s.out.limit = max(s.out.limit, min(p.received, s.out.log.end())+p.window)
 	s.out.closeSeen = s.out.closeSeen || p.closeSeen
 	s.peerSettled = s.peerSettled || p.settled
 	if newest {
 		s.out.count(p.tallies)
 	}
+	s.out.doubtFirst()
 	if p.closed && !s.in.closed {
 		s.in.closed, s.in.final, news.Changed = true, p.final, true
 	}
-	if p.stopped && !s.out.refused {
+	if (p.stopped || p.reset) && !s.out.refused {
 		s.out.refused, news.Changed = true, true
 		s.out.abandon()
 	}
 	if p.reset && !s.peerReset {
 		s.reset, s.peerReset, news.Changed = true, true, true
-		s.out.abandon()
 		s.in.shed()
 	}
 	s.mux.dirty = s.mux.dirty || s.durable() != before

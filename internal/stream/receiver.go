@@ -6,6 +6,10 @@ import (
 	"slices"
 )
 
+// symbolOverhead is the memory that a symbol takes beside its bytes. Left out, tiny symbols could
+// fill memory unseen.
+const symbolOverhead = 64
+
 // A partial is a piece that lacks symbols, or waits for an earlier one. It is never saved.
 type partial struct {
 	shape
@@ -17,7 +21,7 @@ type receiver struct {
 	log      log
 	sum      uint32    // of the bytes received in order
 	partials []partial // by their start
-	pending  int       // bytes in partials
+	pending  int       // the memory that partials take
 	told     uint64    // the last limit reported
 
 	closed  bool // by the sender
@@ -61,7 +65,7 @@ func (r *receiver) take(d *data) (bool, error) {
 		return false, nil
 	}
 	p.have = append(p.have, symbol{d.index, bytes.Clone(d.bytes)})
-	r.pending += len(d.bytes)
+	r.pending += symbolOverhead + len(d.bytes)
 	return true, r.advance()
 }
 
@@ -89,7 +93,7 @@ func (r *receiver) advance() error {
 		if p.to > r.log.end() {
 			return false
 		}
-		r.pending -= len(p.have) * len(p.have[0].bytes)
+		r.pending -= len(p.have) * (symbolOverhead + len(p.have[0].bytes))
 		return true
 	})
 	if len(r.partials) == 0 {

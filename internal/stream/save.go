@@ -82,10 +82,12 @@ func (m *Mux) AppendState(b []byte) []byte {
 // are in the order of their keys. If anything is missing, r fails.
 func (m *Mux) Restore(r *wire.Reader, entries []Change) {
 	for kind := range m.opened {
-		m.opened[kind] = r.Uint32()
+		m.opened[kind] = uint32(r.Int(maxOpened))
 	}
 	for range r.Int(kinds * MaxStreams) {
-		s := m.add(ID(r.Uint32()))
+		id := ID(r.Uint32())
+		r.Require(m.Stream(id) == nil && uint32(id/kinds) < m.opened[id%kinds])
+		s := m.add(id)
 		r.Flags(s.flags()...)
 		s.out.acked, s.out.sum, s.out.limit = r.Uint(), r.Uint32(), r.Uint()
 		s.out.log.restore(r, entries, outbound, s.id)
@@ -114,5 +116,5 @@ func (l *log) restore(r *wire.Reader, entries []Change, direction byte, id ID) {
 		l.append(e.Value[uint64(len(e.Value))-(end-l.end()):])
 		l.chunks = append(l.chunks, end)
 	}
-	r.Require(l.end() == l.saved)
+	r.Require(l.end() == l.saved && uint64(len(l.bytes)) <= id.window())
 }

@@ -130,6 +130,14 @@ func (s *sender) count(tallies []tally) {
 	}
 }
 
+// doubtFirst disbelieves a tally that has the first piece whole, since the receiver would then have
+// acknowledged it. It must have shed it, and the report that said so may never count as the newest.
+func (s *sender) doubtFirst() {
+	if len(s.pieces) > 0 && s.pieces[0].missing() == 0 {
+		s.pieces[0].have = 0
+	}
+}
+
 func (s *sender) abandon() {
 	s.log.trim(s.log.end())
 	s.pieces = nil

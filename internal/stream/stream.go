@@ -193,7 +193,7 @@ func (s *Stream) topics() topics {
 		stop:    s.in.stopped && !s.peerSettled,
 		reset:   s.reset && !s.peerReset,
 		blocked: s.out.blocked(),
-		finish:  s.settled() && s.in.complete() && !s.peerSettled,
+		finish:  s.settled() && (s.in.complete() || s.peerReset) && !s.peerSettled,
 	}
 }
 

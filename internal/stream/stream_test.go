@@ -1,0 +1,209 @@
+package stream
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestAnySymbolsRebuildAPiece(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for need := 1; need <= maxNeed; need++ {
+		for _, length := range []int{need, need + 1, 7*need - 1, 1000} {
+			piece := noise(length)
+			var have []symbol
+			for _, index := range r.Perm(symbols)[:need] {
+				have = append(have, symbol{index, encode(piece, need, index)})
+			}
+			if got, err := decode(have, length); err != nil || !bytes.Equal(got, piece) {
+				t.Fatalf("%d bytes in %d symbols came back wrong: %v", length, need, err)
+			}
+		}
+	}
+}
+
+func TestDeliversThroughLossAndRestarts(t *testing.T) {
+	for seed := range uint64(30) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		a, b := newPair(t)
+		content := noise(1 + r.IntN(60_000))
+		id := a.open(seed%2 == 0, content).ID()
+		a.save()
+		b.save()
+		for round := 0; !a.Idle(); round++ {
+			if round == 500 {
+				t.Fatalf("seed %d: stalled at %+v", seed, a.Stream(id).Status())
+			}
+			packets := a.owed()
+			r.Shuffle(len(packets), func(i, j int) { packets[i], packets[j] = packets[j], packets[i] })
+			for _, packet := range packets {
+				b.hear(slices.Repeat([][]byte{packet}, r.IntN(3))...)
+			}
+			a.hear(b.packet())
+			if r.IntN(8) == 0 {
+				a.must([]*peer{a, b}[r.IntN(2)].restart())
+			}
+		}
+		if !bytes.Equal(b.Stream(id).Peek(), content) {
+			t.Fatalf("seed %d: the wrong bytes arrived", seed)
+		}
+	}
+}
+
+func TestBytesAreReadableOnlyOnceSaved(t *testing.T) {
+	a, b := newPair(t)
+	id := a.open(false, []byte("hello")).ID()
+	b.hear(a.owed()...)
+	before := b.Stream(id).Status()
+	b.save()
+	if after := b.Stream(id).Status(); before.Received != 5 || before.Readable != 0 || after.Readable != 5 {
+		t.Errorf("before the save %+v, and after it %+v", before, after)
+	}
+}
+
+func TestWindowHoldsTheSenderUntilRelease(t *testing.T) {
+	a, b := newPair(t)
+	s := a.open(false, noise(InteractiveWindow))
+	if err := s.Write([]byte{1}); !errors.Is(err, ErrNoRoom) {
+		t.Fatalf("a write beyond the window: %v", err)
+	}
+	settle(a, b)
+	a.must(s.Write(noise(100)))
+	b.hear(a.owed()...)
+	if b.Buffered() != InteractiveWindow || b.Widened() {
+		t.Fatalf("the receiver holds %d bytes", b.Buffered())
+	}
+	if b.Stream(s.ID()).Release(InteractiveWindow); !b.Widened() {
+		t.Error("the open window is not to be reported")
+	}
+	settle(a, b) // with no word from the receiver until it is asked
+	if got := b.Stream(s.ID()).Peek(); !bytes.Equal(got, noise(100)) {
+		t.Errorf("%d bytes followed the release", len(got))
+	}
+}
+
+func TestEveryEndingLeavesNothingBehind(t *testing.T) {
+	endings := map[string]func(*Stream){"half-close": (*Stream).CloseWrite, "close": (*Stream).Close, "reset": (*Stream).Reset}
+	for first, endFirst := range endings {
+		for second, endSecond := range endings {
+			a, b := newPair(t)
+			s := a.open(false, noise(2000))
+			settle(a, b)
+			other := b.Stream(s.ID())
+			b.must(other.Write(noise(2000)))
+			endFirst(s)
+			settle(a, b)
+			endSecond(other)
+			settle(a, b)
+			s.Release(2000)
+			other.Release(2000)
+			settle(a, b)
+			a.save()
+			b.save()
+			if len(a.Streams())+len(b.Streams()) > 0 || len(a.disk)+len(b.disk) > 2 || !errors.Is(s.Write([]byte{1}), ErrClosed) {
+				t.Errorf("%s, then %s: %+v and %+v", first, second, s.Status(), other.Status())
+			}
+		}
+	}
+}
+
+func TestStreamsAreCapped(t *testing.T) {
+	a, b := newPair(t)
+	for range MaxStreams {
+		a.open(false, nil)
+	}
+	if _, err := a.Open(false); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("one stream too many: %v", err)
+	}
+	b.hear((&report{id: MaxStreams * kinds}).append(nil))
+	if len(b.Streams()) > 0 {
+		t.Errorf("a frame beyond the cap opened %d streams", len(b.Streams()))
+	}
+}
+
+func TestTightTakesChatButNoBulk(t *testing.T) {
+	a, b := newPair(t)
+	chat, bulk := a.open(false, noise(100)), a.open(true, noise(100))
+	for _, packet := range a.owed() {
+		b.must(b.take(packet, true, true))
+	}
+	if len(b.Stream(chat.ID()).Peek()) != 100 || len(b.Stream(bulk.ID()).Peek()) != 0 {
+		t.Errorf("took %d bytes", b.Buffered())
+	}
+}
+
+func TestOldDiskCannotSplice(t *testing.T) {
+	a, b := newPair(t)
+	a.open(false, []byte("pay Ann"))
+	settle(a, b)
+	rolledBack := newPeer(t, Source)
+	rolledBack.open(false, []byte("pay Bob 100"))
+	if err := b.take(rolledBack.owed()[0], true, false); !errors.Is(err, ErrLostState) || string(b.Stream(0).Peek()) != "pay Ann" {
+		t.Errorf("the stream holds %q, with %v", b.Stream(0).Peek(), err)
+	}
+}
+
+func TestMissingChunkFailsTheRestore(t *testing.T) {
+	for _, end := range []uint64{maxChunk, 2 * maxChunk, 3 * maxChunk} {
+		a := newPeer(t, Source)
+		id := a.open(true, noise(3*maxChunk)).ID()
+		a.save()
+		if delete(a.disk, chunkKey(outbound, id, end)); a.restart() == nil {
+			t.Errorf("restored without the chunk that ends at %d", end)
+		}
+	}
+}
+
+// A tally is no promise. If the report that takes it back is overtaken, the sender must still
+// see that the receiver cannot have the piece whole, since it would have acknowledged it.
+func TestStaleTallyDoesNotStallTheStream(t *testing.T) {
+	a, b := newPair(t)
+	s := a.open(false, noise(500))
+	a.owed() // lost
+	a.must(s.Write(noise(500)))
+	a.Plan(a.now, once{})
+	b.hear(a.packet())
+	a.hear(b.packet())
+	b.must(b.restart())
+	b.hear(a.owed()...)
+	a.must(a.take(b.packet(), false, false))
+	if settle(a, b); s.Status().Acked != 1000 {
+		t.Errorf("stalled at %+v", s.Status())
+	}
+}
+
+func TestTinySymbolsCountForTheirMemory(t *testing.T) {
+	b := newPeer(t, Intake)
+	const sent = 2 * maxPieces * (maxNeed - 1)
+	for i := range sent {
+		from := uint64(1 + i/(maxNeed-1))
+		b.hear((&data{0, shape{span{from, from + maxNeed}, maxNeed, 0}, symbol{i % (maxNeed - 1), []byte{0}}}).append(nil))
+	}
+	kept := 0
+	for _, p := range b.Stream(0).in.partials {
+		kept += len(p.have)
+	}
+	if b.Buffered() < 32*kept {
+		t.Errorf("%d symbols count for %d bytes", kept, b.Buffered())
+	}
+}
+
+func TestAbsurdReportCannotSpoilTheSavedState(t *testing.T) {
+	a := newPeer(t, Source)
+	s := a.open(false, noise(10))
+	s.Reset()
+	a.hear((&report{id: s.ID(), received: 1<<62 - 1, window: BulkWindow}).append(nil))
+	a.save()
+	a.must(a.restart())
+}
+
+func TestResetAloneRefusesWrites(t *testing.T) {
+	a := newPeer(t, Source)
+	s := a.open(false, noise(10))
+	a.hear((&report{id: s.ID(), reset: true}).append(nil))
+	if err := s.Write([]byte{1}); !errors.Is(err, ErrClosed) {
+		t.Errorf("a write that can never be acknowledged: %v", err)
+	}
+}
