@@ -87,8 +87,8 @@ func (c Config) check() error {
 		return errors.New("set cluster to the host and port at which the peers reach this node")
 	case min(c.Capacity, c.BlocksPerReply, c.Admit) < 0 || min(c.SpoolMiB, c.MemoryMiB) < 0:
 		return errors.New("a limit is negative: leave it out to have the default")
-	case capacity < 2 || capacity > supply.MaxCapacity:
-		return fmt.Errorf("set capacity to a number from 2 to %d", supply.MaxCapacity)
+	case capacity < supply.MinCapacity || capacity > supply.MaxCapacity:
+		return fmt.Errorf("set capacity to a number from %d to %d", supply.MinCapacity, supply.MaxCapacity)
 	case c.BlocksPerReply > capacity:
 		return fmt.Errorf("blocks_per_reply is more than the capacity, %d: lower it", capacity)
 	}

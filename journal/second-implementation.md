@@ -3,7 +3,7 @@
 **The problem.** Vectors that the Go code makes and the Go code checks show only that it agrees with
 itself. They cannot show that `docs/protocol.md` says what the code does, or says enough.
 
-**What was done.** `sphinx/second` is about 230 lines of JavaScript, on Node's standard library,
+**What was done.** `sphinx/second` is 260 lines of JavaScript, on Node's standard library,
 written from the document and the vectors before its author had opened anything under `sphinx/` or
 `internal/x25519`. It shares no library with the Go code: X25519, ChaCha20, AES and HMAC are
 OpenSSL's, and Adiantum (ChaCha12, Poly1305, NH) is written out from the appendix. It blinds one

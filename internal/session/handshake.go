@@ -95,15 +95,18 @@ type Hello struct {
 	supply supply.Supply
 }
 
-func (h *Hello) seal(service *ecdh.PublicKey) ([]byte, error) {
+func (h *Hello) plaintext() []byte {
 	plain := append(wire.AppendFlags(nil, h.Knock), h.secret[:]...)
 	plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(plain, h.Challenge), h.Nonce)
-	plain = h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
+	return h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
+}
+
+func (h *Hello) seal(service *ecdh.PublicKey) ([]byte, error) {
 	to, err := hpke.NewDHKEMPublicKey(service)
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := hpke.Seal(to, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), append([]byte(helloContext), h.ID[:]...), plain)
+	sealed, err := hpke.Seal(to, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), append([]byte(helloContext), h.ID[:]...), h.plaintext())
 	return append(envelop(kindHello, h.ID, len(sealed)), sealed...), err
 }
 
@@ -179,7 +182,7 @@ func answer(s *supply.Supply, message func() []byte) (replies []Reply) {
 // welcome makes the session's keys, and returns what the source needs to make them too.
 func (h *Hello) welcome() (enc []byte, k keys, err error) {
 	offer, err := hpke.MLKEM768X25519().NewPublicKey(h.offer)
-	if err != nil {
+	if err != nil || h.Knock {
 		return nil, k, ErrForged
 	}
 	enc, sender, err := hpke.NewSender(offer, hpke.HKDFSHA256(), hpke.ExportOnly(), append([]byte(welcomeContext), h.secret[:]...))

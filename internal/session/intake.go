@@ -31,7 +31,7 @@ const (
 
 // IntakeConfig is the same for all of a service's sessions.
 type IntakeConfig struct {
-	// Capacity is the most blocks held for one session: from 2 to [supply.MaxCapacity].
+	// Capacity is the most blocks held for one session: from [supply.MinCapacity] to [supply.MaxCapacity].
 	Capacity int
 	// BlocksPerReply, if not zero, replaces the redundancy that follows the loss and the stock.
 	BlocksPerReply int
@@ -63,7 +63,7 @@ type Intake struct {
 
 func newIntake(now time.Time, config *IntakeConfig, id ID) *Intake {
 	return &Intake{
-		end:    end{Streams: stream.New(stream.Intake, pieceRoom), id: id, trace: config.Trace},
+		end:    end{Streams: stream.New(stream.Intake, pieceRoom-reportRoom), id: id, trace: config.Trace},
 		config: config, stock: supply.NewStock(config.Capacity), started: now,
 		round: float64(id[0])/256 - 0.5,
 	}
@@ -300,7 +300,7 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 	}
 	s.emitBlocks(Discarded, s.stock.Review(now, net))
 
-	floor := s.stock.Capacity() / floorShare
+	floor := s.stock.Full() / floorShare
 	sent, fresh := len(s.drafts), false
 	for s.stock.Len() >= max(minCopies-sent, 1) && supply.Passable(net) {
 		spare := s.stock.Len() > floor

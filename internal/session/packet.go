@@ -36,6 +36,9 @@ const (
 	maxPacketNumber = 1 << 48
 	// pieceRoom is the room for frames that every reply has, and every packet with no supply.
 	pieceRoom = bodyRoom - maxBodyHeader - supply.MaxSnapshot
+	// reportRoom is what the intake's longest symbols leave for reports, so that a reply that is
+	// full of a download is still a receipt. A source's packets have the snapshot's room for that.
+	reportRoom = 96
 )
 
 // BlocksPerPacket is how many blocks one packet of a source's can supply.

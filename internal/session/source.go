@@ -70,6 +70,7 @@ type Source struct {
 	talkedAt time.Time
 	askedAt  time.Time // of the first packet since the intake was heard that it must answer
 	knockAt  time.Time
+	knocked  bool // the last packet was a knock
 	probeAt  time.Time
 	wakeAt   time.Time
 }
@@ -372,12 +373,13 @@ func (s *Source) Slot(now time.Time) []byte {
 }
 
 // knockDue reports whether to ask if the service still has the session: without its keys, it
-// could neither read our packets nor say so.
+// could neither read our packets nor say so. If it has, a knock does nothing, so two never follow
+// each other: a quiet source's slots could all go on them.
 func (s *Source) knockDue(now time.Time) bool {
-	if s.Silence(now) < 3*s.expected(s.net) || now.Before(s.knockAt) {
+	if s.Silence(now) < 3*s.expected(s.net) || now.Before(s.knockAt) || s.knocked {
 		return false
 	}
-	s.knockAt = now.Add(min(max(s.expected(s.net), s.Silence(now)/4), ProbeEvery))
+	s.knocked, s.knockAt = true, now.Add(min(max(s.expected(s.net), s.Silence(now)/4), ProbeEvery))
 	return true
 }
 
@@ -421,7 +423,7 @@ func (s *Source) hello(now time.Time) []byte {
 
 // forward returns a packet under the session's keys.
 func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
-	s.sent++
+	s.sent, s.knocked = s.sent+1, false
 	p := body{ask: ask, cause: s.cause, life: s.life, number: s.sent}
 	if a.need.Most > 0 {
 		a.need.Blocks = min(a.need.Blocks, a.need.Most)

@@ -17,9 +17,9 @@ const (
 	maxSpan = 32768
 	// eraSize is how many blocks share one step of the ratchet.
 	eraSize = 256
-	// linger is how long a credential outlives the news that its block has gone. A paused relay
-	// delivers late.
-	linger = 65 * time.Second
+	// linger is how long a credential outlives the news that its block has gone: the longest holds
+	// on a path, and some time for its links. That also covers a relay that was paused.
+	linger = layers*sphinx.MaxHold + 5*time.Second
 )
 
 // credentials open replies. A block's keys are derived from its number, so all that is kept of

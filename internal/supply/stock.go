@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// MinCapacity leaves blocks for one reply after those that confirm a supply. With fewer, supplies
+	// and their confirmations would chase each other for ever.
+	MinCapacity = 2 * answerCost
 	// MaxCapacity bounds what an intake may advertise.
 	MaxCapacity = 4096
 	// reserveSize is how many of a stock's blocks are saved. They are enough for the next owner to
@@ -18,6 +21,10 @@ const (
 	// gatewayDoubt is what a block is worth once any gateway has been lost since it was made. The
 	// source never says whether the gateway was its own.
 	gatewayDoubt = 0.75
+	// maxBehind is how far a number may fall behind the newest supply before the stock gives up on
+	// it, held or awaited. The source cannot issue more than maxSpan past a block that may be held.
+	// At the source's budget this is at least a minute.
+	maxBehind = 4096
 )
 
 // A held block is one in stock.
@@ -47,8 +54,8 @@ func NewStock(capacity int) *Stock { return &Stock{capacity: capacity} }
 // Len returns the number of blocks held.
 func (s *Stock) Len() int { return len(s.blocks) }
 
-// Capacity returns the most that the stock will hold.
-func (s *Stock) Capacity() int { return s.capacity }
+// Full returns the number of blocks at which a source stops supplying. It can be below the capacity.
+func (s *Stock) Full() int { return min(s.capacity, maxTarget) }
 
 // Short reports whether the stock needs a supply that was sent as a probe.
 func (s *Stock) Short() bool {
@@ -56,7 +63,7 @@ func (s *Stock) Short() bool {
 	for i := range s.blocks {
 		worth += float64(s.blocks[i].worth)
 	}
-	return worth < 0.7*float64(s.capacity)
+	return worth < 0.7*float64(s.Full())
 }
 
 // discard drops the blocks that match, and returns their numbers.
@@ -142,6 +149,10 @@ func (s *Stock) Revoke(supply *Supply, net Network) (discarded []Number) {
 // Take stocks a supply's blocks, but for any that it has seen before. The discarded blocks make
 // way for them, and so go first.
 func (s *Stock) Take(supply *Supply, net Network) (discarded, stocked []Number) {
+	if supply.First > maxBehind {
+		s.closed.add(0, supply.First-maxBehind)
+		discarded = s.discard(func(b *held) bool { return b.number < supply.First-maxBehind })
+	}
 	var fresh []held
 	for i := range supply.Blocks {
 		b, n := &supply.Blocks[i], supply.First+Number(i)
@@ -249,6 +260,7 @@ func (s *Stock) Restore(state *wire.Reader, reserve []byte) (stocked []Number) {
 	reserved.parse(state, reserveSize)
 	for r := wire.NewReader(reserve); r.More() && len(s.blocks) < s.capacity; {
 		b := held{number: Number(r.Uint32()), expiry: parseTime(r).Unix(), worth: 1, reserved: true}
+		r.Require(len(stocked) == 0 || b.number > stocked[len(stocked)-1])
 		if r.Fill(b.block[:]); r.Err() == nil && reserved.Has(b.number) {
 			s.blocks, stocked = append(s.blocks, b), append(stocked, b.number)
 		}

@@ -203,6 +203,9 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	}
 
 	s.forgetRoutes(len(s.routes) + count - maxRoutes)
+	if size := len(s.routes) + count; size > cap(s.routes) { // append would overshoot maxRoutes
+		s.routes = append(make([]route, 0, min(max(3*size/2, 96), maxRoutes)), s.routes...)
+	}
 	specs, issued := make([]sphinx.BlockSpec, count), make([]Issued, count)
 	for i := range specs {
 		n := supply.First + Number(i)

@@ -1,0 +1,315 @@
+package supply
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/wire"
+	"example.org/wick/sphinx"
+)
+
+var start = time.Unix(1_800_000_000, 0)
+
+// A network has four nodes in each tier, numbered from four times the tier.
+type network struct{ down []sphinx.NodeID }
+
+func (n *network) Nodes(tier int) (refs []sphinx.Ref) {
+	for i := range 4 {
+		if ref := (sphinx.Ref{Node: sphinx.NodeID(4*tier + i)}); n.Accepts(ref) {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
+}
+func (n *network) Accepts(ref sphinx.Ref) bool            { return !slices.Contains(n.down, ref.Node) }
+func (n *network) PublicKey(sphinx.Ref) *sphinx.PublicKey { return nil }
+func (n *network) Expiry() time.Time                      { return start.Add(24 * time.Hour) }
+func (n *network) Loss() float64                          { return 0 }
+func (n *network) Hold() time.Duration                    { return time.Second }
+func (n *network) Digest() uint32                         { return uint32(len(n.down)) }
+
+// A mint's blocks are only a first hop, and its replies only a seed.
+type mint struct{}
+
+func (mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
+	blocks := make([]sphinx.Block, len(specs))
+	for i := range specs {
+		binary.BigEndian.PutUint16(blocks[i][:], uint16(specs[i].Path[0].Ref.Node))
+	}
+	return blocks, nil
+}
+
+func (mint) Open(seed *sphinx.Seed, payload []byte) ([]byte, error) {
+	if !bytes.Equal(payload, seed[:]) {
+		return nil, errors.New("wrong seed")
+	}
+	return nil, nil
+}
+
+// A pair is the two ends, with a clock and nothing between them.
+type pair struct {
+	*Supplier
+	stock *Stock
+	now   time.Time
+	specs []*sphinx.BlockSpec // by number
+}
+
+func newPair(capacity int) *pair {
+	p := &pair{Supplier: NewSupplier(mint{}, rand.NewChaCha8([32]byte{})), stock: NewStock(capacity), now: start}
+	p.SetNetwork(start, new(network), false)
+	return p
+}
+
+func (p *pair) issue(count int) *Supply {
+	supply, issued := p.Issue(p.now, count, sphinx.PayloadSize, false, []Mailbox{{}})
+	for _, block := range issued {
+		p.specs = append(p.specs, block.Spec)
+	}
+	return supply
+}
+
+func (p *pair) take(supply *Supply) (stocked []Number) {
+	p.stock.Revoke(supply, p.net)
+	_, stocked = p.stock.Take(supply, p.net)
+	return stocked
+}
+
+// report carries a snapshot to the source, by way of its encoding.
+func (p *pair) report() {
+	sent, got := p.stock.Snapshot(), new(Snapshot)
+	got.Parse(wire.NewReader(sent.Append(nil)))
+	p.Observe(p.now, got)
+}
+
+func (p *pair) open(n Number) error {
+	_, _, err := p.Open(p.specs[n].Label, p.specs[n].Seed[:])
+	return err
+}
+
+// wait passes time at a source that goes on planning.
+func (p *pair) wait(d time.Duration) {
+	for end := p.now.Add(d); p.now.Before(end); p.now = p.now.Add(time.Second) {
+		p.Need(p.now, Conditions{RoundTrip: time.Second})
+	}
+}
+
+func TestSetAgreesWithAMap(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		var set Set
+		var want [70]bool
+		for range 12 {
+			from, length := r.IntN(64), r.IntN(5)
+			set.add(Number(from), Number(from+length))
+			copy(want[from:], slices.Repeat([]bool{true}, length))
+		}
+		coarse := slices.Clone(set)
+		coarse.coarsen(3)
+		for n, has := range want {
+			if set.Has(Number(n)) != has || has && !coarse.Has(Number(n)) || len(coarse) > 3 {
+				t.Fatalf("%v, or coarsely %v, is wrong at %d", set, coarse, n)
+			}
+		}
+	}
+}
+
+func TestNewestPushOutTheOldest(t *testing.T) {
+	p := newPair(8)
+	p.take(p.issue(6))
+	if discarded, _ := p.stock.Take(p.issue(4), p.net); !slices.Equal(discarded, []Number{0, 1}) {
+		t.Errorf("discarded %v", discarded)
+	}
+	if p.take(p.issue(17)); p.stock.Len() != 8 || p.stock.Pick().Number != 10 {
+		t.Errorf("an oversized supply left %v", p.stock.Snapshot().Held)
+	}
+}
+
+func TestLateSupplyIsTakenButOnlyOnce(t *testing.T) {
+	p := newPair(64)
+	late := p.issue(4)
+	p.take(p.issue(4))
+	if len(p.take(late)) != 4 || p.stock.Pick().Number != 0 || len(p.take(late)) != 0 {
+		t.Errorf("the stock is %+v", p.stock.Snapshot())
+	}
+}
+
+func TestTakeoverKeepsOnlyTheUnspentReserve(t *testing.T) {
+	p := newPair(64)
+	first, second := p.issue(10), p.issue(10)
+	p.take(first)
+	p.take(second)
+	reserve := p.stock.RenewReserve()
+	for range 6 {
+		p.stock.Pick()
+	}
+	state := p.stock.AppendState(nil)
+	p.stock = NewStock(64)
+	stocked := p.stock.Restore(wire.NewReader(state), reserve)
+	if len(stocked) != 14 || stocked[0] != 6 || len(p.take(first))+len(p.take(second)) != 0 {
+		t.Errorf("restored %v, and then held %v", stocked, p.stock.Snapshot().Held)
+	}
+}
+
+func TestBlockOpensOnceAndSurvivesForgery(t *testing.T) {
+	p := newPair(8)
+	p.issue(1)
+	_, _, forged := p.Open(p.specs[0].Label, []byte("forged"))
+	_, _, unknown := p.Open(sphinx.Label{}, nil)
+	if first, second := p.open(0), p.open(0); forged == nil || unknown != ErrNoCredential || first != nil || second != ErrNoCredential {
+		t.Errorf("forged: %v; unknown: %v; first: %v; second: %v", forged, unknown, first, second)
+	}
+}
+
+func TestDeadBlocksAreRevoked(t *testing.T) {
+	p := newPair(64)
+	p.take(p.issue(16))
+	p.report()
+	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{5}}, false)
+	working := p.Stock()
+	if p.take(p.issue(1)); working == 16 || p.stock.Len() != working+1 {
+		t.Fatalf("%d blocks work, and %d are held", working+1, p.stock.Len())
+	}
+	for p.stock.Len() > 0 {
+		if pick := p.stock.Pick(); p.specs[pick.Number].Path[1].Ref.Node == 5 || pick.Worth != 1 {
+			t.Errorf("block %d is dead, or doubted", pick.Number)
+		}
+	}
+}
+
+func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
+	for phase := range 200 {
+		p := newPair(8)
+		p.take(p.issue(3))
+		p.wait(time.Duration(phase) * time.Second)
+		p.stock.Pick()
+		p.stock.Pick()
+		p.report()
+		if p.wait(layers * sphinx.MaxHold); p.open(0) != nil {
+			t.Fatalf("a block spent after %d s lost its credential while its reply was held", phase)
+		}
+		if p.wait(3 * linger); p.open(1) == nil || p.open(2) != nil {
+			t.Fatal("a lost block's credential was kept, or a held one's dropped")
+		}
+	}
+}
+
+// One old live block holds the credentials' window still, and at maxSpan the source can issue
+// no more until that block expires.
+func TestOneOldBlockDoesNotStopTheSupply(t *testing.T) {
+	for name, prepare := range map[string]func(*pair){
+		"a lost supply":                func(p *pair) { p.issue(4) },
+		"a block that is never picked": func(p *pair) { p.take(p.issue(1)); p.stock.blocks[0].worth, p.stock.blocks[0].doubted = 0.5, true },
+	} {
+		p := newPair(64)
+		for prepare(p); p.credentials.next < 2*maxSpan; p.now = p.now.Add(time.Second) {
+			supply := p.issue(16)
+			if supply == nil || len(supply.Blocks) < 16 {
+				t.Fatalf("%s: the supply stopped at block %d", name, p.credentials.next)
+			}
+			for range p.take(supply) {
+				p.stock.Pick()
+			}
+			p.report()
+		}
+	}
+}
+
+func TestBudgetAndMemoryHoldAgainstALiar(t *testing.T) {
+	p := newPair(64)
+	for range 3600 {
+		for p.issue(17) != nil {
+		}
+		p.Observe(p.now, &Snapshot{Capacity: MaxCapacity, Held: Set{{0, maxNumber}}})
+		if issued := len(p.specs); issued > min(Budget(p.now.Sub(start)), maxSpan) || p.CredentialBytes() > 16<<10 {
+			t.Fatalf("%d blocks and %d bytes after %v", issued, p.CredentialBytes(), p.now.Sub(start))
+		}
+		p.now = p.now.Add(time.Second)
+	}
+	if err := p.open(0); err != nil {
+		t.Errorf("the oldest live credential: %v", err)
+	}
+}
+
+// FuzzStock gives a stock any supplies, with a byte after each that says how much to spend.
+func FuzzStock(f *testing.F) {
+	p := newPair(8)
+	first := append(p.issue(2).Append(nil), 1)
+	f.Add(slices.Concat(first, p.issue(1).Append(nil), []byte{2}, first))
+	f.Fuzz(func(t *testing.T, script []byte) {
+		p, spent := newPair(3), map[Number]bool{}
+		var reserve []byte
+		for r := wire.NewReader(script); ; {
+			var supply Supply
+			supply.Parse(r)
+			picks := r.Int(3)
+			if r.Err() != nil {
+				return
+			}
+			p.stock.Review(p.now, p.net)
+			p.take(&supply)
+			for range min(picks, p.stock.Len()) {
+				n := p.stock.Pick().Number
+				if spent[n] {
+					t.Fatalf("block %d was spent twice", n)
+				}
+				spent[n] = true
+			}
+			if renewed := p.stock.RenewReserve(); renewed != nil {
+				reserve = renewed
+			}
+			state := wire.NewReader(p.stock.AppendState(nil))
+			if picks == 1 {
+				p.stock = NewStock(3)
+				p.stock.Restore(state, reserve)
+			}
+			if p.stock.Len() > 3 || state.Err() != nil {
+				t.Fatalf("the stock holds %d blocks, with %v", p.stock.Len(), state.Err())
+			}
+		}
+	})
+}
+
+// FuzzSupplier gives a source any snapshots.
+func FuzzSupplier(f *testing.F) {
+	honest := Snapshot{Capacity: 64, Spent: 2, Held: Set{{2, 17}}, Closed: Set{{0, 17}}}
+	f.Add(honest.Append(honest.Append(nil)))
+	f.Fuzz(func(t *testing.T, script []byte) {
+		p := newPair(0)
+		p.issue(17)
+		for r := wire.NewReader(script); ; p.now = p.now.Add(linger / 3) {
+			snapshot := new(Snapshot)
+			if snapshot.Parse(r); r.Err() != nil {
+				return
+			}
+			p.Observe(p.now, snapshot)
+			p.issue(p.Need(p.now, Conditions{RoundTrip: time.Second, Talking: true}).Blocks)
+			if len(p.specs) > Budget(p.now.Sub(start)) || p.CredentialBytes() > 16<<10 {
+				t.Fatalf("%d blocks and %d bytes", len(p.specs), p.CredentialBytes())
+			}
+		}
+	})
+}
+
+// FuzzRestore restores a stock from damaged state.
+func FuzzRestore(f *testing.F) {
+	p := newPair(4)
+	p.take(p.issue(2))
+	reserve := p.stock.RenewReserve()
+	f.Add(p.stock.AppendState(nil), reserve)
+	f.Add(p.stock.AppendState(nil), slices.Concat(reserve, reserve))
+	f.Fuzz(func(t *testing.T, state, reserve []byte) {
+		p := newPair(4)
+		stocked := p.stock.Restore(wire.NewReader(state), reserve)
+		if len(stocked) > 4 || !slices.IsSorted(stocked) || len(slices.Compact(stocked)) != p.stock.Len() {
+			t.Fatalf("restored %v", stocked)
+		}
+		p.stock.Review(p.now, p.net)
+		p.take(p.issue(3))
+		p.report()
+	})
+}
