@@ -72,11 +72,13 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	arriving := 1 - s.net.Loss()
 
 	want := target - stock - arriving*underWay
-	if c.Talking {
-		// In conversation the supply has to arrive the first time, so allow for losing one more.
-		want += min(s.net.Loss()*2, 1)*arriving*largest + min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
+	urgent := c.Talking || stock < target/4
+	if urgent {
+		// The supply has to arrive the first time, so allow for losing one more than is likely.
+		want += min(s.net.Loss()*2, 1) * arriving * largest
+		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
 	}
-	need := Need{Blocks: int(want) + answerCost, Urgent: c.Talking || stock+arriving*underWay < target/4}
+	need := Need{Blocks: int(want) + answerCost, Urgent: urgent}
 	if want <= max(target/8, answerCost) && stock+underWay >= answerCost {
 		need.Blocks = 0
 	}
