@@ -24,6 +24,9 @@ type receiver struct {
 	pending  int       // the memory that partials take
 	told     uint64    // the last limit reported
 
+	equations []data
+	history   []byte // the last bytes delivered, which equations are written in
+
 	closed  bool // by the sender
 	final   uint64
 	stopped bool
@@ -41,6 +44,9 @@ func (r *receiver) shed() { r.partials, r.pending = nil, 0 }
 
 // take stores a symbol, and reports whether it was news.
 func (r *receiver) take(d *data) (bool, error) {
+	if d.need == 0 {
+		return r.takeCombination(d)
+	}
 	window := d.id.window()
 	if r.stopped || d.to <= r.log.end() || d.to > r.log.start+window {
 		return false, nil
@@ -86,8 +92,7 @@ func (r *receiver) advance() error {
 		if extend(r.sum, fresh) != p.sum {
 			return ErrLostState
 		}
-		r.log.append(fresh)
-		r.sum = p.sum
+		r.deliver(fresh, p.sum)
 	}
 	r.partials = slices.DeleteFunc(r.partials, func(p partial) bool {
 		if p.to > r.log.end() {
