@@ -96,22 +96,7 @@ type Load struct {
 // room that is left the short pieces that have been carried least. That last step is the tail
 // code: a later packet mends an earlier one without waiting a round trip.
 func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
-	var coded []*Stream
 	put := func(s *Stream, p *piece) bool {
-		if !s.id.Bulk() {
-			to, _ := s.out.cut()
-			if slices.Contains(coded, s) || len(b)+maxDataHeader+min(m.symbol, int(to-s.out.log.start)) > order.Room {
-				return false
-			}
-			d := s.out.window(s.id, m.symbol)
-			b, coded = d.append(b), append(coded, s)
-			for i := range s.out.pieces {
-				if p := &s.out.pieces[i]; p.to <= d.to {
-					p.attempt.carry(now, order.Worth)
-				}
-			}
-			return true
-		}
 		if len(b)+maxDataHeader+symbolSize(p.length(), p.need) > order.Room {
 			return false
 		}

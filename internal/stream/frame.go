@@ -33,13 +33,10 @@ type data struct {
 }
 
 // maxDataHeader bounds a data frame but for its symbol.
-const maxDataHeader = 1 + 5 + 9 + 3 + 1 + 5 + 2 + 2
+const maxDataHeader = 1 + 5 + 9 + 3 + 1 + 5 + 2
 
 func (d *data) append(b []byte) []byte {
 	b = wire.AppendUints(b, frameData, uint64(d.id), d.from, uint64(d.length()), uint64(d.need), uint64(d.sum), uint64(d.index))
-	if d.need == 0 {
-		return wire.AppendBlob(b, d.bytes)
-	}
 	return append(b, d.bytes...)
 }
 
@@ -47,10 +44,7 @@ func (d *data) parse(r *wire.Reader) {
 	d.id, d.from = ID(r.Uint32()), r.Uint()
 	d.to = d.from + r.Max(InteractiveWindow)
 	d.need, d.sum, d.index = r.Int(maxNeed), r.Uint32(), r.Int(symbols-1)
-	if d.need == 0 {
-		d.bytes = r.Blob()
-		r.Require(len(d.bytes) > 0)
-	} else if r.Require(d.need > 0 && d.need <= d.length()); r.Err() == nil {
+	if r.Require(d.need > 0 && d.need <= d.length()); r.Err() == nil {
 		d.bytes = r.Bytes(symbolSize(d.length(), d.need))
 	}
 }

@@ -24,9 +24,6 @@ type receiver struct {
 	pending  int       // the memory that partials take
 	told     uint64    // the last limit reported
 
-	equations []data
-	history   []byte // the last bytes delivered, which equations are written in
-
 	closed  bool // by the sender
 	final   uint64
 	stopped bool
@@ -44,9 +41,6 @@ func (r *receiver) shed() { r.partials, r.pending = nil, 0 }
 
 // take stores a symbol, and reports whether it was news.
 func (r *receiver) take(d *data) (bool, error) {
-	if d.need == 0 {
-		return r.takeCombination(d)
-	}
 	window := d.id.window()
 	if r.stopped || d.to <= r.log.end() || d.to > r.log.start+window {
 		return false, nil
@@ -92,7 +86,8 @@ func (r *receiver) advance() error {
 		if extend(r.sum, fresh) != p.sum {
 			return ErrLostState
 		}
-		r.deliver(fresh, p.sum)
+		r.log.append(fresh)
+		r.sum = p.sum
 	}
 	r.partials = slices.DeleteFunc(r.partials, func(p partial) bool {
 		if p.to > r.log.end() {

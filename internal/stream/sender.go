@@ -32,8 +32,6 @@ type sender struct {
 	limit  uint64  // the receiver takes no byte from here on
 	pieces []piece // they run without a gap from log.start
 
-	combinations int
-
 	closed    bool
 	closeSeen bool
 	refused   bool
