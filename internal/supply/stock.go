@@ -17,7 +17,7 @@ const (
 	MaxCapacity = 4096
 	// reserveSize is how many of a stock's blocks are saved. They are enough for the next owner to
 	// reply at once, and that reply's snapshot brings the rest; see journal/stock-reserve.md.
-	reserveSize = MaxCapacity
+	reserveSize = 16
 	// gatewayDoubt is what a block is worth once any gateway has been lost since it was made. The
 	// source never says whether the gateway was its own.
 	gatewayDoubt = 0.75
