@@ -19,7 +19,7 @@ import (
 
 const (
 	// PacketSize is the size of every packet.
-	PacketSize = 2272
+	PacketSize = 4096
 	// PayloadSize is the longest message that a packet carries, either way.
 	PayloadSize = SealedSize - checkSize
 	// SealedSize is the size of a payload while it is encrypted, as in a reply
