@@ -284,7 +284,7 @@ func (a *authority) report(before []directory.Entry) {
 	for i, e := range a.core.said {
 		counts[e.Status]++
 		if before != nil && (e.Status != before[i].Status || e.Strikes != before[i].Strikes) {
-			a.Log.Info("verdict", "node", e.ID, "status", e.Status, "generation", e.Generation, "strikes", e.Strikes)
+			a.Log.Info("verdict", "node", e.ID, "status", e.Status.String(), "generation", e.Generation, "strikes", e.Strikes)
 		}
 	}
 	for status, n := range counts {

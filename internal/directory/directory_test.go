@@ -195,6 +195,18 @@ func TestUpdatesAreFewAndSmall(t *testing.T) {
 	}
 }
 
+func TestReturnToAnEmptyLayerIsUrgent(t *testing.T) {
+	b := newBench(t, 1, time.Hour)
+	b.nodes[1].Status = Absent
+	b.say(0, 1, 2)
+	b.wait(5 * time.Second)
+	b.nodes[1].Status = Working
+	b.say(0, 1, 2)
+	if b.wait(settleUrgent); len(b.gateway.published.Nodes(1)) == 0 {
+		t.Error("sources were kept waiting")
+	}
+}
+
 func TestKeySchedule(t *testing.T) {
 	b := newBench(t, 1, time.Hour)
 	n, first := b.nodes[0], b.gateway.view

@@ -11,8 +11,8 @@ import (
 
 const (
 	// An update wakes every source, so changes that come together go out
-	// together. A departure is urgent; a return can wait for its companions.
-	settleLeave  = 150 * time.Millisecond
+	// together. A return can wait for its companions.
+	settleUrgent = 150 * time.Millisecond
 	settleReturn = 750 * time.Millisecond
 	editionGap   = 750 * time.Millisecond
 	// estimateGap is the gap if only the loss estimate has changed. Where the honest
@@ -147,8 +147,8 @@ func (k *keeper) publish(now time.Time, t *turn) {
 			k.differsFrom = now
 		}
 		due = k.differsFrom.Add(settleReturn)
-		if k.published.lostIn(k.view) {
-			due = k.differsFrom.Add(settleLeave)
+		if urgent(k.published, k.view) {
+			due = k.differsFrom.Add(settleUrgent)
 		}
 		if earliest := k.publishedAt.Add(editionGap); due.Before(earliest) {
 			due = earliest
@@ -166,8 +166,14 @@ func (k *keeper) publish(now time.Time, t *turn) {
 	t.wakeBy(k.beaconAt)
 }
 
-// lostIn reports whether some node works in v and not in next.
-func (v *View) lostIn(next *View) bool {
+// urgent reports whether sources lose packets until they go from v to next: a
+// node has left, or a tier that had none has one again.
+func urgent(v, next *View) bool {
+	for tier, nodes := range v.tiers {
+		if len(nodes) == 0 && len(next.tiers[tier]) > 0 {
+			return true
+		}
+	}
 	return slices.ContainsFunc(v.entries, func(e Entry) bool {
 		after := next.Entry(e.ID)
 		return e.Status == Working && (after.Status != Working || after.Generation != e.Generation)
