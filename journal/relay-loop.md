@@ -69,3 +69,11 @@ loss in 1,000, where the injected loss explains 61.3%.
 
 The benchmark first sent 4,096 packets at once. On a slow build that kept the relay behind for a second,
 so it shed load as it should, and the benchmark failed. It now sends 1,024.
+
+## A gateway's share of `newsday`
+
+Two gateways, with 6,700 links each, carried 1,200 pings a second between them. One used 0.19 of a core
+and 144 MiB, with no goroutine for any link. A source's two idle links cost its own process 21 KiB of heap
+and 16 KiB of stack. We then killed that gateway and started it 2 s later, on one thread. It was in the
+view 0.2 s after starting, and stayed there through the handshakes. 95% of its sources' links were back
+within 6 s, and all within 9 s. One run, with the machine's load at 86.
