@@ -36,7 +36,7 @@ const (
 	Fault = "fault" // Do, Nodes, and Loss if it degrades that
 	Undo  = "undo"  // Do, Nodes
 
-	Spent     = "spent"     // Session, Block, Purpose, and the block's first Hop if it is known
+	Spent     = "spent"     // Session, Block, Purpose
 	Opened    = "opened"    // Session, Block; for every reply opened, whether or not it was news
 	Stocked   = "stocked"   // Session, Node, Blocks; for Audited sessions
 	Discarded = "discarded" // Session, Node, Blocks; for Audited sessions
@@ -47,7 +47,6 @@ const (
 	Starved  = "starved"  // Session, Stream, From, Seq: an editor's message waited for a block; may repeat
 	Unopened = "unopened" // Session, Block, Live: a reply reached its source, which could not open it
 	Link     = "link"     // Node, Nodes: an intake node had a connection with these
-	Leak     = "leak"     // Node, Session, Why: an intake node held something that locates this source
 	Sampled  = "sample"   // Node, Sample
 	Named    = "named"    // Session, ID: lines may give this ID for the session, and Merge puts its name there
 	Crashed  = "crashed"  // Node, Why: a process failed with no fault to explain it
@@ -84,7 +83,6 @@ type Event struct {
 	Block   string   `json:"block,omitempty"` // unique within its session, across restarts too
 	Blocks  []string `json:"blocks,omitempty"`
 	Purpose string   `json:"purpose,omitempty"`
-	Hop     string   `json:"hop,omitempty"`
 	Live    bool     `json:"live,omitempty"`
 	Why     string   `json:"why,omitempty"`
 

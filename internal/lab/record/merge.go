@@ -57,7 +57,7 @@ func Merge(parts, dir string) (err error) {
 	return eachLine(parts, "", func(line []byte) error {
 		to := files[0]
 		switch eventOf(line) {
-		case Starved, Unopened, Link, Leak, Sampled, Named, Crashed, Clock:
+		case Starved, Unopened, Link, Sampled, Named, Crashed, Clock:
 			to = files[1]
 		}
 		if key := bytes.Index(line, []byte(sessionKey)); key >= 0 {

@@ -92,7 +92,6 @@ type block struct{ spent, opened, arrived moment }
 
 type session struct {
 	open, close, refused, failed moment
-	why                          string
 }
 
 type stockChange struct {
@@ -141,7 +140,7 @@ func (l *ledger) add(e *record.Event) {
 		}
 	case record.Clock:
 		l.clockError = max(l.clockError, moment(max(e.Offset, -e.Offset)))
-	case record.Link, record.Leak:
+	case record.Link:
 		l.checkWhereabouts(e, t)
 	}
 }
@@ -194,7 +193,7 @@ func (l *ledger) addToSession(e *record.Event, t moment) {
 	case record.Refused:
 		s.refused = min(s.refused, t)
 	case record.Failed:
-		s.failed, s.why = min(s.failed, t), cmp.Or(s.why, e.Why)
+		s.failed = min(s.failed, t)
 	}
 }
 

@@ -86,7 +86,7 @@ func writePage(w io.Writer, l *ledger, r *Report) error {
 		p.Faults = append(p.Faults, place(s.span, s.label(), s.when()))
 	}
 	every := roundStep((t.end - t.start).seconds() / 7)
-	for s := math.Ceil(t.start.seconds()/every) * every; s <= t.end.seconds(); s += every {
+	for s := 0 - math.Floor(-t.start.seconds()/every)*every; s <= t.end.seconds(); s += every {
 		p.Ticks = append(p.Ticks, tick{t.x(moment(s * float64(second))), fmt.Sprint(Figure(s), " s")})
 	}
 	p.Charts = []chart{

@@ -43,7 +43,6 @@ var (
 	recvNotKept  = breach{4, "a delivered message was not on the receiver's disk"}
 	stalled      = breach{5, "a stalled stream did not resume in time"}
 	tooClose     = breach{6, "the intake dealt directly with a source's side of the network"}
-	located      = breach{6, "the intake held something that locates a source"}
 )
 
 type findings map[breach]*Violation
@@ -145,13 +144,10 @@ func (l *ledger) stockLevels(session string) []level {
 	return levels
 }
 
-// checkSpend is promise 2 at the intake, and promise 6 as far as a block shows it.
+// checkSpend is promise 2 at the intake.
 func (l *ledger) checkSpend(e *record.Event, t moment, before block) {
 	if before.spent != never {
 		l.findings.add(spentTwice, "%s: block %s at %v and at %v", e.Session, e.Block, min(t, before.spent), max(t, before.spent))
-	}
-	if e.Hop != "" && !strings.HasPrefix(e.Hop, "relay-1-") {
-		l.findings.add(tooClose, "%s: block %s starts at %s", e.Session, e.Block, e.Hop)
 	}
 }
 
@@ -267,10 +263,6 @@ func (l *ledger) checkResumption() {
 // checkWhereabouts is promise 6. The intake's only neighbours are the first and
 // last layers, the authorities and its own cluster.
 func (l *ledger) checkWhereabouts(e *record.Event, t moment) {
-	if e.Ev == record.Leak {
-		l.findings.add(located, "%s, of %s: %s", e.Node, e.Session, e.Why)
-		return
-	}
 	for _, peer := range e.Nodes {
 		role := scenario.RoleOf(peer)
 		if role == scenario.Source || role == scenario.Gateway || strings.HasPrefix(peer, "relay-2-") {

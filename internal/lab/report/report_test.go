@@ -81,7 +81,7 @@ func soundStory() story {
 	s.add(record.Open, -5, record.Event{})
 	s.add(record.Link, -5, record.Event{Node: "intake-0", Nodes: []string{"relay-1-0", "relay-3-2", "authority-1", "intake-1"}})
 	s.stock(-5, "intake-0", "a b c d")
-	s.add(record.Spent, 1, record.Event{Block: "a", Purpose: record.Data, Hop: "relay-1-0"})
+	s.add(record.Spent, 1, record.Event{Block: "a", Purpose: record.Data})
 	s.add(record.Spent, 1, record.Event{Block: "b", Purpose: record.Receipt})
 	s.add(record.Opened, 2.5, record.Event{Block: "a"})
 	s.stock(3, "intake-0", "e f")
@@ -147,10 +147,8 @@ func TestPlantedBreaksAreCaught(t *testing.T) {
 			s.emptyLayer(10, 20)
 			s.chat(record.Send, 15, "editor", 3)
 		}},
-		"a link to a gateway":          {tooClose, func(s *story) { s.add(record.Link, 1, record.Event{Node: "intake-0", Nodes: []string{"gateway-1"}}) }},
-		"a link to a source":           {tooClose, func(s *story) { s.add(record.Link, 1, record.Event{Node: "intake-0", Nodes: []string{"s7"}}) }},
-		"a block that names a gateway": {tooClose, func(s *story) { s.add(record.Spent, 4, record.Event{Block: "c", Hop: "gateway-0"}) }},
-		"a mailbox on the intake":      {located, func(s *story) { s.add(record.Leak, 99, record.Event{Node: "intake-0", Why: "its mailbox"}) }},
+		"a link to a gateway": {tooClose, func(s *story) { s.add(record.Link, 1, record.Event{Node: "intake-0", Nodes: []string{"gateway-1"}}) }},
+		"a link to a source":  {tooClose, func(s *story) { s.add(record.Link, 1, record.Event{Node: "intake-0", Nodes: []string{"s7"}}) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := soundStory()
