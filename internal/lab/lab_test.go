@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -91,29 +92,28 @@ func checkRecord(t *testing.T, out string, faults int) {
 	}
 }
 
-func TestScenarios(t *testing.T) {
+// TestRuns starts its runs together, whatever -parallel says: they mostly wait.
+func TestRuns(t *testing.T) {
 	if testing.Short() {
-		t.Skip("each takes most of a minute")
+		t.Skip("it takes a minute")
 	}
-	t.Parallel()
-	for file, faults := range map[string]int{"../../scenarios/smoke.toml": 1, "testdata/every-fault.toml": 16} {
-		t.Run(filepath.Base(file), func(t *testing.T) {
-			t.Parallel()
-			out := t.TempDir()
-			t.Log(expect(t, 0, "lab", "run", file, "--out", out))
-			checkRecord(t, out, faults)
-			awaitNoProcess(t, out)
-		})
-	}
+	var runs sync.WaitGroup
+	runs.Go(func() { t.Run("smoke", func(t *testing.T) { testOneHost(t, "../../scenarios/smoke.toml", 1) }) })
+	runs.Go(func() { t.Run("every fault", func(t *testing.T) { testOneHost(t, "testdata/every-fault.toml", 16) }) })
+	runs.Go(func() { t.Run("many hosts", testManyHosts) })
+	runs.Wait()
 }
 
-// TestManyHosts also kills the hosts of the intake and of half the sources in
+func testOneHost(t *testing.T, file string, faults int) {
+	out := t.TempDir()
+	t.Log(expect(t, 0, "lab", "run", file, "--out", out))
+	checkRecord(t, out, faults)
+	awaitNoProcess(t, out)
+}
+
+// testManyHosts also kills the hosts of the intake and of half the sources in
 // the middle of the run, and starts them again with the same commands.
-func TestManyHosts(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half a minute")
-	}
-	t.Parallel()
+func testManyHosts(t *testing.T) {
 	dir := t.TempDir()
 	path := func(name string) string { return filepath.Join(dir, name) }
 	hosts := []string{"editor source", "", "", "source", "intake"}
