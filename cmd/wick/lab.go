@@ -192,7 +192,7 @@ func (c *labMergeCmd) Run() error {
 	if err != nil {
 		return exitError{err, exitBadFile}
 	}
-	return verdict(lab.Merge(l, c.Records, c.Out))
+	return verdict(lab.Merge(l, c.Records, c.Out, os.Stderr))
 }
 
 // labProcessCmd is how a host starts each of its processes.

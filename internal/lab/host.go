@@ -72,7 +72,7 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 	if time.Now().After(l.drained(cfg.Start)) {
 		return errors.New("a run with that start time is over; choose a time in the future")
 	}
-	name := "host-" + strconv.Itoa(cfg.Index)
+	name := hostName(cfg.Index)
 	cfg.Data = filepath.Join(cfg.Data, fmt.Sprintf("%s-%d", name, cfg.Start.UnixMilli()))
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
@@ -160,6 +160,8 @@ func (h *host) count(roles ...string) (n int) {
 	return n
 }
 
+func hostName(index int) string { return "host-" + strconv.Itoa(index) }
+
 // partsOf keeps the parts of one run apart from those of any other.
 func partsOf(records string, start time.Time) string {
 	return filepath.Join(records, partsDir, strconv.FormatInt(start.UnixMilli(), 10))
@@ -180,6 +182,7 @@ func (h *host) format() error {
 	mark := filepath.Join(h.Data, "formatted")
 	if _, err := os.Stat(mark); !errors.Is(err, fs.ErrNotExist) {
 		fmt.Fprintln(h.Console, "rejoining the run")
+		h.recordOutage()
 		return err
 	}
 	if err := errors.Join(os.RemoveAll(h.Data), os.MkdirAll(h.Data, 0o700)); err != nil {
@@ -198,6 +201,36 @@ func (h *host) format() error {
 		}
 	}
 	return syncPath(h.Data)
+}
+
+// recordOutage writes the time for which this host was down into the record, as
+// a kill of all that it runs. Every process writes at least once a second.
+func (h *host) recordOutage() {
+	var cut time.Time
+	var names []string
+	sources := h.layout.withRole(scenario.Source)
+	for _, p := range h.layout.Processes {
+		if h.children[p] == nil {
+			continue
+		}
+		if last := record.LastWritten(partsOf(h.Records, h.Start), p.Name); last.After(cut) {
+			cut = last
+		}
+		first := slices.Index(sources, p)
+		if first < 0 {
+			names = append(names, p.Name)
+			continue
+		}
+		for number, count := first, len(h.layout.Scenario.Draw(nil).Sessions); number < count; number += len(sources) {
+			names = append(names, scenario.SessionName(number))
+		}
+	}
+	if !cut.IsZero() {
+		h.writer.Write(
+			record.Event{Ev: record.Fault, T: cut.UnixMicro(), Do: scenario.Kill, Nodes: names},
+			record.Event{Ev: record.Undo, Do: scenario.Kill, Nodes: names},
+		)
+	}
 }
 
 func syncPath(path string) error {
@@ -350,13 +383,13 @@ func (h *host) readBack(ctx context.Context, name string) {
 			h.check(c.start())
 		}
 	}
-	if h.count(scenario.Intake, scenario.Authority, scenario.Editor) > 0 && !h.watch(ctx, name, finished) {
-		h.abort(fmt.Errorf("the intake did not come back from its disks; see its logs in %s", filepath.Join(h.Records, logsDir)))
-	}
 	for p, c := range h.children {
 		if p.Role() == scenario.Source {
 			h.check(c.await(ctx))
 		}
+	}
+	if h.count(scenario.Intake, scenario.Authority, scenario.Editor) > 0 && !h.watch(ctx, name, finished) {
+		fmt.Fprintln(h.Console, "the intake did not come back from its disks, so what it had counts as lost; see its logs")
 	}
 	if h.count(scenario.Editor) > 0 && len(h.layout.Hosts) > 1 {
 		sleep(ctx, lastLook)

@@ -23,6 +23,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/wick/internal/lab/record"
@@ -57,7 +58,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []strin
 		return nil, err
 	}
 	parts := partsOf(out, start)
-	r, err := Merge(l, parts, out)
+	r, err := Merge(l, parts, out, console)
 	if err != nil {
 		return nil, err
 	}
@@ -79,8 +80,8 @@ type outcome struct {
 
 // Merge joins the records of one run, found anywhere below the folder
 // records, and writes the history and the report to out.
-func Merge(l *Layout, records, out string) (*report.Report, error) {
-	o, err := findOutcome(l, records)
+func Merge(l *Layout, records, out string, console io.Writer) (*report.Report, error) {
+	o, err := findOutcome(l, records, console)
 	if err != nil {
 		return nil, err
 	}
@@ -90,24 +91,27 @@ func Merge(l *Layout, records, out string) (*report.Report, error) {
 	if err := record.Merge(records, out); err != nil {
 		return nil, err
 	}
+	refused := func(session int) bool {
+		_, found := slices.BinarySearch(o.Refused, session)
+		return found
+	}
 	// Traffic is for open sessions only, and the plan could not know which of
 	// those that churn brings would be refused.
 	plan := l.Scenario.Draw(o.Absent)
-	plan.Messages = slices.DeleteFunc(plan.Messages, func(m scenario.Message) bool {
-		_, refused := slices.BinarySearch(o.Refused, m.Session)
-		return refused
-	})
+	plan.Messages = slices.DeleteFunc(plan.Messages, func(m scenario.Message) bool { return refused(m.Session) })
 	for _, session := range o.Refused {
 		if session < len(plan.Sessions) {
 			plan.Sessions[session].Messages = nil
 		}
 	}
-	return report.Write(out, report.Run{Scenario: l.Scenario, Plan: plan, Start: l.zero(o.Start), End: o.End})
+	late := len(slices.DeleteFunc(o.Absent, refused))
+	return report.Write(out, report.Run{Scenario: l.Scenario, Plan: plan, Start: l.zero(o.Start), End: o.End, Late: late})
 }
 
 // findOutcome also makes sure that records holds one run, and of this layout.
-func findOutcome(l *Layout, records string) (o outcome, err error) {
-	runs := map[string]bool{}
+// It warns of hosts that are missing: one may have been destroyed on purpose.
+func findOutcome(l *Layout, records string, console io.Writer) (o outcome, err error) {
+	runs, writers := map[string]bool{}, map[string]bool{}
 	err = filepath.WalkDir(records, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -116,6 +120,9 @@ func findOutcome(l *Layout, records string) (o outcome, err error) {
 			runs[entry.Name()] = true
 		case entry.Name() == outcomeFile:
 			return readJSON(path, &o)
+		default:
+			name, _, _ := strings.Cut(entry.Name(), ".")
+			writers[name] = true
 		}
 		return nil
 	})
@@ -126,6 +133,11 @@ func findOutcome(l *Layout, records string) (o outcome, err error) {
 		return o, fmt.Errorf("%s holds records with %d start times; keep those of one run", records, len(runs))
 	case o.Token != l.Token:
 		return o, fmt.Errorf("%s holds no finished run of this plan; fetch the records of the editors' host too", records)
+	}
+	for i, h := range l.Hosts {
+		if !writers[hostName(i)] {
+			fmt.Fprintf(console, "host %d (%s) has no records here; what it saw will count as not having happened\n", i, h.Name)
+		}
 	}
 	return o, nil
 }

@@ -153,7 +153,7 @@ func testManyHosts(t *testing.T) {
 		}
 	}
 	t.Log(expect(t, 0, "lab", "merge", path("plan"), path("records"), "--out", path("out")))
-	checkRecord(t, path("out"), 1)
+	checkRecord(t, path("out"), 3) // smoke's own, and the two outages
 }
 
 func TestWrongFileNamesItsLine(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
+	"strings"
 	"sync"
+	"time"
 )
 
 const partSuffix = ".part.jsonl"
@@ -33,6 +35,20 @@ func Create(dir, process string) (*Writer, error) {
 	w := &Writer{file: file}
 	w.enc = json.NewEncoder(&w.buf)
 	return w, nil
+}
+
+// LastWritten is when a process last wrote to dir, or zero if it never has.
+func LastWritten(dir, process string) (last time.Time) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), process+".") {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+			last = info.ModTime()
+		}
+	}
+	return last
 }
 
 // Write hands the events to the kernel, in one call, before it returns. Those

@@ -46,6 +46,7 @@ type ledger struct {
 	stocks   map[string][]stockChange // of the audited sessions
 	samples  []sample
 	strikes  []strike // faults and undos as they were written, until settle pairs them
+	crashes  []string
 	findings findings
 
 	liveKeysDropped, reopened, spent, spentOnData, heldMax int
@@ -138,6 +139,8 @@ func (l *ledger) add(e *record.Event) {
 		if e.Sample != nil {
 			l.samples = append(l.samples, sample{*e.Sample, t, scenario.RoleOf(e.Node)})
 		}
+	case record.Crashed:
+		l.crashes = append(l.crashes, fmt.Sprintf("%s at %v: %s", e.Node, t, e.Why))
 	case record.Clock:
 		l.clockError = max(l.clockError, moment(max(e.Offset, -e.Offset)))
 	case record.Link:

@@ -35,6 +35,7 @@ type Run struct {
 	Plan     *scenario.Plan // if given, a planned message that was never sent counts as undelivered
 	Start    time.Time      // the end of the warm-up
 	End      time.Time      // the end of the drain
+	Late     int            // sessions that got no traffic, being neither open nor refused when the warm-up ended
 }
 
 // A Report is report.json, whose keys docs/scenarios.md explains.
@@ -57,6 +58,7 @@ type Report struct {
 		Peak    int `json:"peak"`
 		Refused int `json:"refused"`
 		Failed  int `json:"failed"`
+		Late    int `json:"late"`
 	} `json:"sessions"`
 	StarvedShare Figure `json:"starved_share"`
 	Blocks       struct {
@@ -88,7 +90,8 @@ type Report struct {
 	Cores map[string]Figure `json:"cores"`
 	RSS   map[string]Figure `json:"rss_mib_max"`
 
-	ClockError Figure `json:"clock_error_s"`
+	ClockError Figure   `json:"clock_error_s"`
+	Crashes    []string `json:"crashes"`
 
 	Expect     []Outcome   `json:"expect"`
 	Violations []Violation `json:"violations"`
@@ -182,6 +185,7 @@ func (l *ledger) judge() (*Report, error) {
 	l.settle()
 	r.Violations = l.check()
 	l.measure(r)
+	r.Sessions.Late, r.Crashes = l.Late, append([]string{}, l.crashes...)
 	return r, r.expect(s.Expect)
 }
 
@@ -279,7 +283,7 @@ func (r *Report) Summary() []Row {
 		rows = append(rows, row("upload, KiB/s", "p50 %v, p10 %v, over %d documents", r.Upload.P50, r.Upload.P10, r.Upload.Count))
 	}
 	return append(rows,
-		row("sessions", "%d at the peak, %d refused, %d failed", r.Sessions.Peak, r.Sessions.Refused, r.Sessions.Failed),
+		row("sessions", "%d at the peak, %d refused, %d failed, %d too late for traffic", r.Sessions.Peak, r.Sessions.Refused, r.Sessions.Failed, r.Sessions.Late),
 		row("blocks", "%v a message, %d held at most, %v%% of messages starved", r.Blocks.PerMessage, r.Blocks.HeldMax, 100*r.StarvedShare),
 		row("credentials", "%d bytes at most, %d live keys dropped", r.CredentialBytesMax, r.LiveKeysDropped),
 		row("packets", "%d forward (%d cover), %d replies, %d dropped by overload", r.Packets.Forward, r.Packets.Cover, r.Packets.Reply, r.Packets.DroppedByOverload),
@@ -299,6 +303,9 @@ func (r *Report) Print(w io.Writer) {
 		if !o.Met {
 			fmt.Fprintf(table, "MISSED\t%s is %v; wanted %s\n", o.Key, o.Value, o.Wanted())
 		}
+	}
+	for _, crash := range r.Crashes {
+		fmt.Fprintf(table, "CRASHED\t%s\n", crash)
 	}
 	for _, v := range r.Violations {
 		fmt.Fprintf(table, "BROKEN\tpromise %d: %s (%d found)\n\t%s\n", v.Promise, v.What, v.Count, v.Evidence[0])

@@ -318,7 +318,7 @@ func TestWriteCountsWhatWasPlannedAndNeverSent(t *testing.T) {
 	s := load(t, "bad-disks", 0.01)
 	plan := s.Draw(nil)
 	dir := enact(t, s, plan, plan.Messages[:len(plan.Messages)-10])
-	r, err := Write(dir, Run{s, plan, start, start.Add(s.Duration + 30*time.Second)})
+	r, err := Write(dir, Run{Scenario: s, Plan: plan, Start: start, End: start.Add(s.Duration + 30*time.Second)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -347,7 +347,7 @@ func BenchmarkNewsday(b *testing.B) {
 	plan := s.Draw(nil)
 	dir := enact(b, s, plan, plan.Messages)
 	for b.Loop() {
-		if _, err := Write(dir, Run{s, plan, start, start.Add(s.Duration + 30*time.Second)}); err != nil {
+		if _, err := Write(dir, Run{Scenario: s, Plan: plan, Start: start, End: start.Add(s.Duration + 30*time.Second)}); err != nil {
 			b.Fatal(err)
 		}
 	}
