@@ -1,0 +1,52 @@
+# Old and empty disks
+
+Raft assumes that a member remembers what it acknowledged. Let one node be behind, and the other two
+acknowledge a write and die. If one of those returns with an older disk, it and the laggard are a
+majority, and elect a leader without the write. With the guard's wait taken out,
+`TestTheOnlyCopyIsWaitedFor` lost acknowledged writes in 5 of 6 runs. (In the sixth the laggard had been
+paused, not killed, and presumably caught up from its own socket buffers.)
+
+No node can tell that its disk is old, so every start is treated as if it were. The rule is at the top
+of `internal/store/guard.go`. The starting design had it as a central script. These are the changes
+that it needed in order to run on each node with no coordinator.
+
+**"Start the most advanced majority" is not safe if a node is still running.** Say the laggard never
+stopped. Start the best two logs beside it, and the second best, which was rolled back, can be elected
+with the laggard's vote alone. So the waiting nodes start one at a time, best first, until *exactly* a
+majority runs, those already running included. Every vote is then needed, and the best log's is among
+them. This also means that no running node has to be stopped, or to have its log read.
+
+**Creating a cluster writes a log.** The alternative was a marker file that lets etcd bootstrap, and
+then a first start is a case of its own, with its own crashes. A created disk is simply a very old one,
+so running `create` again on a wiped node by mistake is a rollback, which the guard handles.
+
+**A disk can be older than its member.** A node that is wiped gets a new ID. If it is then rolled back
+to before the wipe, its disk is that of a member who was removed. So the leader, not the disk, says who
+a node is, and such a disk is treated as empty.
+
+**Overruling the wait is a restore.** A flag that starts a minority would keep the cluster's identity,
+and with it saved blocks that may since have been spent. `salvage` makes a backup from one disk, and a
+restore always begins a new era, in which those blocks are not used.
+
+The cost is availability. If a second of three nodes restarts while one is down, the cluster waits for
+the third, although both disks are probably fine. A counter kept off the disk could tell; we have
+nowhere to keep one. Each return of a node also moves the leader, which delays commits briefly.
+
+`TestRandomFaults` pauses, kills, wipes and rolls back any nodes at overlapping times, with at most a
+minority of disks spoiled at once, under a load that checks every answer. Seeds 1 to 3, on three nodes
+and on five, 150 s each, at 08642c9 but with groups every 10 ms: 91 rounds, 126,335 answers, none
+repeated or lost, and no node stuck. These are SIGKILLs, which keep unsynced writes; they say nothing
+about a real loss of power.
+
+## etcd's network
+
+All of a node's traffic should go through one authenticated port, and through sockets that the lab can
+cut. etcd lets an embedder serve its handlers, but has no setting for a dialer, and wants TLS keys in
+files. A local proxy for each peer fails because a member's URL is replicated, so nodes on one machine
+would all dial the same proxy. A fork is too much to keep up for three lines. So `carry` finds etcd's
+three HTTP clients by reflection, and registers our transport with each through `net/http`'s own hook.
+Members' URLs point at port zero: should a later etcd gain a fourth client, it will fail, not leak. If
+the fields move, the node refuses to start and every test fails.
+
+etcd's quota is off, against the starting design. Past it etcd refuses every put, the fence's too, so
+nothing could be deleted to make room. The store keeps the cap itself.
