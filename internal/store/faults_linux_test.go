@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -24,26 +23,18 @@ func TestAFailedDiskAcknowledgesNothing(t *testing.T) {
 }
 
 func TestTheSpoolDoesNotStayMapped(t *testing.T) {
-	if testing.Short() {
-		t.Skip("writes several hundred megabytes")
-	}
+	const mebibytes = 16
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
-	value := make([]byte, MaxCommit/2)
-	for i := range maxMapped/len(value) + 8 {
-		must(t, save(sh, Change{Key: fmt.Sprint(i), Value: value}))
+	for i := range mebibytes {
+		must(t, save(sh, Change{Key: fmt.Sprint(i), Value: make([]byte, 1<<20)}))
 	}
 	n.etcd.Backend().ForceCommit()
-	for after := ""; ; {
-		page, err := sh.Range("", after, 1)
-		if must(t, err); len(page) == 0 {
-			break
-		}
-		after = page[0].Key
-	}
-	n.trimMapping()
-	if mappedBytes() >= maxMapped {
-		maps, _ := os.ReadFile("/proc/self/maps")
-		t.Errorf("%d MiB are still mapped in, of:\n%s", mappedBytes()>>20, maps)
+	_, err := sh.Range("", "", 0)
+	must(t, err)
+	before := mappedBytes()
+	n.trimMapping(0)
+	if freed := (before - mappedBytes()) >> 20; freed < mebibytes/2 {
+		t.Errorf("only %d MiB were unmapped", freed)
 	}
 }

@@ -151,7 +151,7 @@ func startRig(t testing.TB, n int) *rig {
 // ask goes straight to one node, which answers only if it thinks that it owns the shard.
 func (r *rig) ask(ctx context.Context, p *process, shard int) bool {
 	return r.count(shard, func() ([]byte, error) {
-		return exchange(ctx, r.admin.peers.requests, p.Address, fmt.Sprint("call/", shard), nil)
+		return exchange(ctx, r.admin.peers.calls, p.Address, fmt.Sprint("call/", shard), nil)
 	})
 }
 

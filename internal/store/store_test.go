@@ -95,14 +95,28 @@ func TestAnEmptyDiskIsNotACluster(t *testing.T) {
 func TestTheCap(t *testing.T) {
 	t.Parallel()
 	cfg := lone(t)
-	cfg.Cap = 2 << 20
+	cfg.Cap = 4 << 20
 	n := start(t, cfg)[0]
 	sh := n.anyShard(t)
-	must(t, save(sh, Change{Key: "upload/1", Value: make([]byte, 2<<20)}))
-	eventually(t, "the cap", n.Full)
+	uploaded := int64(0)
+	upload := func() error { // in pieces far smaller than the cap, which is measured in pages
+		uploaded += 128 << 10
+		defer n.measure()
+		defer n.etcd.Backend().ForceCommit()
+		return save(sh, Change{Key: fmt.Sprint("upload/", uploaded), Value: make([]byte, 128<<10)})
+	}
+	for !n.Full() && uploaded <= cfg.Cap {
+		must(t, upload())
+	}
+	if !n.Full() || uploaded < cfg.Cap/2 {
+		t.Fatalf("after %d bytes, Full is %v", uploaded, n.Full())
+	}
 	must(t, save(sh, Change{Key: "chat", Value: []byte("hello")}))
-	must(t, save(sh, Change{Key: "upload/2", Value: make([]byte, 2<<20)}))
-	eventually(t, "twice the cap", func() bool { return save(sh, Change{Key: "chat"}) == ErrFull })
+	for err := upload(); err != ErrFull; err = upload() {
+		if err != nil || uploaded > 2*cfg.Cap {
+			t.Fatalf("after %d bytes: %v", uploaded, err)
+		}
+	}
 	if err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)}); err != ErrTooLarge {
 		t.Errorf("an oversized commit: %v", err)
 	}

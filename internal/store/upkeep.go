@@ -17,6 +17,9 @@ const (
 	// diskReserve is left free for etcd's log, which grows by 64 MB at a time.
 	// Should the disk fill even so, etcd ends the process.
 	diskReserve = 256 << 20
+	// maxMapped is how much of its files the process may keep mapped in: the
+	// program itself, and the recent end of the database.
+	maxMapped = 192 << 20
 )
 
 // Usage returns the bytes that the spool takes up, with its recent history, and its cap.
@@ -53,7 +56,7 @@ func (s *Store) upkeep() {
 			full = !full
 			s.cfg.Log.Warn("the spool's state has changed", "full", full, "used", s.used.Load(), "cap", s.cfg.Cap, "disk_free", s.diskFree.Load())
 		}
-		s.trimMapping()
+		s.trimMapping(maxMapped)
 		c.step(s)
 	}
 }

@@ -10,9 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxMapped is how much of its files the process may keep mapped in.
-const maxMapped = 192 << 20
-
 func diskFree(dir string) int64 {
 	var fs unix.Statfs_t
 	if unix.Statfs(dir, &fs) != nil {
@@ -28,10 +25,10 @@ func mappedBytes() int {
 	return mapped * os.Getpagesize()
 }
 
-// trimMapping unmaps the pages of etcd's database, which would otherwise all come
-// to count as this process's memory. They stay in the kernel's cache.
-func (s *Store) trimMapping() {
-	if mappedBytes() < maxMapped {
+// trimMapping, past the limit, unmaps the pages of etcd's database, which would all
+// come to count as this process's memory. They stay in the kernel's cache.
+func (s *Store) trimMapping(limit int) {
+	if mappedBytes() < limit {
 		return
 	}
 	s.readMu.RLock()

@@ -9,4 +9,4 @@ import "math"
 
 func diskFree(string) int64 { return math.MaxInt64 }
 
-func (s *Store) trimMapping() {}
+func (s *Store) trimMapping(int) {}
