@@ -48,7 +48,9 @@ type source struct {
 	cutOff   atomic.Bool
 	gateways atomic.Pointer[[]directory.Peer] // a choice that is not saved yet
 
-	mailboxes int // guarded by the session's lock
+	// Guarded by the session's lock.
+	mailboxes int
+	stale     bool
 
 	// The rest belongs to the pass.
 	port        *port.Client // nil once the session has nothing left to say
@@ -147,6 +149,7 @@ func (s *source) Condition(now time.Time) driver.Condition {
 		Opening:  !s.machine.Established(),
 		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > awayAfter,
 		Gateways: s.mailboxes,
+		Stale:    s.stale,
 	}
 }
 
@@ -163,12 +166,13 @@ func (s *source) Keys(prefix string) ([]string, error) {
 // Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
 func (s *source) Begin(now time.Time) {
 	if s.port == nil {
-		s.mailboxes = 0
+		s.mailboxes, s.stale = 0, false
 		return
 	}
 	if s.moved.Swap(false) {
 		s.follow(now)
 	}
+	s.stale = s.mailboxes > 0 && !s.port.Current(now)
 	for at := s.machine.NextSlot(); !at.After(now); at = s.machine.NextSlot() {
 		s.slots = append(s.slots, slot{at, s.machine.Slot(now)})
 	}

@@ -78,6 +78,9 @@ type Status struct {
 	Away bool
 	// Gateways is the number of gateways that a source is connected to. The intake never knows.
 	Gateways int
+	// Stale reports that a source has no recent word from the authorities: they are down, or both
+	// its gateways withhold it. The session goes on, but cannot route around relays that fail.
+	Stale bool
 	// Stock is the number of reply blocks that the intake holds, as far as this end knows.
 	Stock int
 	// Starved reports that the intake has bytes to send and too few blocks to send them on.

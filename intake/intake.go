@@ -50,8 +50,8 @@ var (
 // 16 MiB, and more than a second of all that a node receives.
 const maxLobby = 4096
 
-// strandedAfter is longer than a node that has just started waits for its first shard.
-const strandedAfter = 3 * time.Second
+// strandedAfter is longer than an election, and than a new node waits for its first shard.
+const strandedAfter = 5 * time.Second
 
 // A Node is one member of a service's intake.
 type Node struct {
@@ -179,17 +179,18 @@ func (n *Node) start(host *node.Node) error {
 	return nil
 }
 
-// stranded returns a check of whether the node has been without shards for long. It is then cut
-// off from its cluster, and would swallow its share of every source's packets.
+// stranded returns a check of whether the node has long been unable to save. It is then cut off
+// from its cluster, and would swallow its share of every source's packets.
 func (n *Node) stranded() func() bool {
+	var last int64
 	var since time.Time
 	return func() bool {
-		for range n.owned() {
-			since = time.Time{}
-			return false
+		pulse := last
+		for sh := range n.owned() {
+			pulse = sh.Pulse()
 		}
-		if since.IsZero() {
-			since = time.Now()
+		if pulse != last || since.IsZero() {
+			last, since = pulse, time.Now()
 		}
 		return time.Since(since) > strandedAfter
 	}

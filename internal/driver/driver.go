@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// maxInbox is a dozen seconds of the fastest source, which is longer than any save may take.
+	// maxInbox is a dozen seconds of the fastest source, by when it has sent them all again anyway.
 	maxInbox = 1024
 	// maxUnsaved is how many of the application's bytes may wait for a pass before it must wait too.
 	maxUnsaved = 1 << 20
@@ -54,6 +54,7 @@ type Condition struct {
 	Tight    bool // bulk streams must wait
 	Unsaid   bool // the streams are forgotten, and not all that was written had been delivered
 	Gateways int
+	Stale    bool // the source's view of the network
 }
 
 // An End is what differs between a source and the intake. All but Save and Stopped are called

@@ -97,6 +97,9 @@ func (c *Client) Trouble() error {
 	return c.trouble
 }
 
+// Current reports whether a majority of the authorities has stood by the view of late.
+func (c *Client) Current(now time.Time) bool { return c.follower.Current(now) }
+
 // Mailboxes returns ours at each gateway that is connected and in the view. A
 // mailbox keeps its name across reconnections, for as long as the Client lives.
 func (c *Client) Mailboxes() []Mailbox {

@@ -56,6 +56,10 @@ type Shard struct {
 // Done is closed once this node knows that it has lost the shard.
 func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
 
+// Pulse counts this node's groups. It rises several times a second, even when
+// the node is idle, for as long as the node reaches a majority.
+func (sh *Shard) Pulse() int64 { return sh.tenure.saved.Load() }
+
 // Range is like Store.Range, but asks no other node. For the shard's own keys
 // it sees all that earlier owners saved, and every Commit that has finished.
 func (sh *Shard) Range(prefix, after string, limit int) ([]Entry, error) {
