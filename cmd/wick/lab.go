@@ -24,6 +24,7 @@ type labCmd struct {
 	Host    labHostCmd    `cmd:"" help:"Run one host's share of a plan."`
 	Merge   labMergeCmd   `cmd:"" help:"Join the hosts' records, and judge them."`
 	Bench   labBenchCmd   `cmd:"" help:"Measure what a reply block and a relayed packet cost on one core."`
+	Attack  labAttackCmd  `cmd:"" help:"Attack the real code, and report what each attacker gains."`
 	Process labProcessCmd `cmd:"" hidden:""`
 }
 

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+
+	"example.org/wick/internal/lab/attack"
+)
+
+type labAttackCmd struct {
+	Names []string `arg:"" optional:"" help:"The attacks to run. The default is all of them."`
+	Short bool     `help:"Run the short forms that the tests use."`
+	Seed  uint64   `default:"1" help:"Fixes what the lab draws at random."`
+	JSON  string   `placeholder:"FILE" help:"Also write the results here."`
+}
+
+func (c *labAttackCmd) Run(ctx context.Context) error {
+	attacks, err := attack.Select(c.Names)
+	if err != nil {
+		return exitError{err, exitBadFile}
+	}
+	var results []*attack.Result
+	var shortfall error
+	for _, a := range attacks {
+		result, err := a.Mount(ctx, c.Short, c.Seed)
+		if err != nil {
+			return labFailed(err)
+		}
+		result.Print(os.Stdout)
+		results = append(results, result)
+		if !result.Held() {
+			shortfall = errors.New("an attack passed its limit, or a control did not: see the verdicts above")
+		}
+	}
+	if c.JSON != "" {
+		text, err := json.MarshalIndent(results, "", "  ")
+		if err == nil {
+			err = os.WriteFile(c.JSON, append(text, '\n'), 0o644)
+		}
+		if err != nil {
+			return labFailed(err)
+		}
+	}
+	return shortfall
+}
