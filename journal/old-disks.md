@@ -24,6 +24,13 @@ so running `create` again on a wiped node by mistake is a rollback, which the gu
 to before the wipe, its disk is that of a member who was removed. So the leader, not the disk, says who
 a node is, and such a disk is treated as empty.
 
+**A disk can be from before the cluster grew**, when its node was a majority by itself. A node that
+finds itself alone therefore waits for the peers in its file as well.
+
+**An old disk may vote while it is still behind.** It is let in only after the others have committed
+without it, so any majority includes a node that has everything, and that node's vote decides. Making it
+a learner at every restart would add no safety, and would leave three nodes with two votes meanwhile.
+
 **Overruling the wait is a restore.** A flag that starts a minority would keep the cluster's identity,
 and with it saved blocks that may since have been spent. `salvage` makes a backup from one disk, and a
 restore always begins a new era, in which those blocks are not used.

@@ -204,7 +204,7 @@ func (c *clusterRestore) Run(ctx context.Context) error {
 	if err := store.Restore(ctx, cfg, f); err != nil {
 		return err
 	}
-	fmt.Println("Restored. Start this node, and then any peers with empty folders.")
+	fmt.Println("Restored. Start this node, and any peers with empty folders.")
 	fmt.Println("Sessions that have moved on since the backup will fail, and say so.")
 	return nil
 }

@@ -53,6 +53,7 @@ func TestClusterCommands(t *testing.T) {
 	expect((&clusterRestore{file, backup}).Run(ctx), "")
 	cfg, err := file.load()
 	expect(err, "")
+	cfg.Peers = nil
 	restored, err := store.Open(ctx, cfg)
 	expect(err, "")
 	defer restored.Close()

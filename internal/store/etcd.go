@@ -40,6 +40,10 @@ const (
 // startEtcd runs etcd on the disk as it is. With alone, it drops the other members.
 func (s *Store) startEtcd(alone bool) error {
 	log := etcdLogger(s.cfg.Log)
+	kept := uint64(logEntries)
+	if alone {
+		kept = logEntries / 20 // there is no follower, and a restore's entries are a megabyte each
+	}
 	etcd, err := etcdserver.NewServer(config.ServerConfig{
 		Name:                        s.cfg.Address,
 		PeerURLs:                    types.URLs{*peerURL(s.cfg.Address)},
@@ -49,8 +53,8 @@ func (s *Store) startEtcd(alone bool) error {
 		ElectionTicks:               electionTicks,
 		InitialElectionTickAdvance:  true,
 		PreVote:                     true,
-		SnapshotCount:               logEntries,
-		SnapshotCatchUpEntries:      logEntries,
+		SnapshotCount:               kept,
+		SnapshotCatchUpEntries:      kept,
 		MaxSnapFiles:                2,
 		MaxWALFiles:                 2,
 		MaxLearners:                 maxMembers,

@@ -113,7 +113,7 @@ func (s *Store) guard(ctx context.Context) error {
 	var complained time.Time
 	for {
 		reports := s.peers.survey(ctx, addresses, map[string]report{self.Address: self})
-		leader, waiting := decide(self, reports)
+		leader, waiting := decide(self, s.cfg.Peers, reports)
 		if leader != "" {
 			if err := s.askAdmission(ctx, leader, self); err != nil {
 				waiting = fmt.Sprintf("%s to admit this node: %v", leader, err)
@@ -175,7 +175,7 @@ func (p *peers) survey(ctx context.Context, addresses []string, reports map[stri
 // decide is the guard's rule. It returns the leader to ask for admission, or
 // else what to wait for. If it returns neither, this node may start.
 // The reports, by address, include this node's own.
-func decide(self report, reports map[string]report) (leader, waiting string) {
+func decide(self report, peers []string, reports map[string]report) (leader, waiting string) {
 	for _, r := range reports {
 		// An old leader that is cut off may linger, but not with the latest commit.
 		if r.Leader && (leader == "" || r.Commit > reports[leader].Commit) {
@@ -208,6 +208,8 @@ func decide(self report, reports map[string]report) (leader, waiting string) {
 			candidates = append(candidates, r)
 		}
 	}
+	// The disk of a lone node may be from before its cluster grew.
+	unheard := slices.IndexFunc(peers, func(address string) bool { return reports[address].Address == "" })
 	majority := voters/2 + 1
 	switch {
 	case voters == 0:
@@ -217,6 +219,8 @@ func decide(self report, reports map[string]report) (leader, waiting string) {
 	case len(silent) > 0:
 		slices.Sort(silent)
 		return "", strings.Join(silent, " and ") + " to answer: no majority is running, and only that disk may hold the latest writes"
+	case voters == 1 && unheard >= 0:
+		return "", peers[unheard] + " to answer: start it, or if it has left the cluster, take it out of this node's peers"
 	case running+len(candidates) < majority:
 		return "", "an operator: most of the nodes have lost their data; see `wick cluster salvage`"
 	}

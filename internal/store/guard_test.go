@@ -15,6 +15,7 @@ func TestDecide(t *testing.T) {
 	running := func(r report) report { r.Running = true; return r }
 	leading := func(r report) report { r.Running, r.Leader = true, true; return r }
 	foreign := func(r report) report { r.Cluster = 8; return r }
+	alone := func(r report) report { r.Members = members[:1]; return r }
 	empty := func(address string) report { return report{Address: address} }
 
 	for name, c := range map[string]struct {
@@ -30,6 +31,9 @@ func TestDecide(t *testing.T) {
 		"the second follows":         {[]report{disk(2, 2, 8), running(disk(1, 2, 9)), disk(3, 2, 7)}, "start"},
 		"the third does not":         {[]report{disk(3, 2, 7), running(disk(1, 2, 9)), running(disk(2, 2, 8))}, "elect"},
 		"an empty disk never does":   {[]report{empty("a"), disk(2, 2, 8), running(disk(3, 2, 7))}, "b to start first"},
+		"a disk from before it grew": {[]report{alone(disk(1, 2, 9)), empty("b")}, "c to answer"},
+		"learns of the others":       {[]report{alone(disk(1, 2, 9)), disk(2, 2, 20), disk(3, 2, 19)}, "b to start first"},
+		"a restored node starts":     {[]report{alone(disk(1, 2, 9)), empty("b"), empty("c")}, "start"},
 		"two empty disks":            {[]report{disk(1, 2, 9), empty("b"), empty("c")}, "salvage"},
 		"three":                      {[]report{empty("a"), empty("b"), empty("c")}, "cluster create"},
 	} {
@@ -37,7 +41,7 @@ func TestDecide(t *testing.T) {
 		for _, r := range c.reports {
 			reports[r.Address] = r
 		}
-		leader, got := decide(c.reports[0], reports)
+		leader, got := decide(c.reports[0], []string{"b", "c"}, reports)
 		if leader != "" {
 			got = "ask " + leader
 		}
@@ -70,7 +74,7 @@ func TestTheMostAdvancedLogHasAVeto(t *testing.T) {
 		for range n {
 			for _, i := range rng.Perm(n) {
 				r := reports[members[i].Address]
-				if _, waiting := decide(r, reports); waiting == "" && !r.Running {
+				if _, waiting := decide(r, nil, reports); waiting == "" && !r.Running {
 					r.Running = true
 					reports[r.Address] = r
 					running++
