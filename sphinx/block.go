@@ -29,17 +29,21 @@ func NewBlock(path Path, seed *Seed, to Mailbox, label Label) (Block, error) {
 
 // NewBlocks is [NewBlock] for each of specs, and cheaper.
 func NewBlocks(specs []BlockSpec) ([]Block, error) {
-	blocks, drafts := make([]Block, len(specs)), make([]draft, len(specs))
+	blocks, drafts := make([]Block, len(specs)), make([]*draft, len(specs))
 	for i := range specs {
-		s, b := &specs[i], &blocks[i]
-		if err := s.Path.check(); err != nil {
+		if err := specs[i].Path.check(); err != nil {
 			return nil, err
 		}
-		drafts[i].init(b.header(), &s.Path, &s.Seed, KindReply, s.To[:], s.Label[:])
-		s.Path[0].Ref.append(b[:0])
-		*b.inner() = drafts[i].inner
+		drafts[i] = new(draft)
+		drafts[i].init(&specs[i].Path, &specs[i].Seed)
 	}
-	finish(drafts)
+	exchange(drafts)
+	for i, d := range drafts {
+		s, b := &specs[i], &blocks[i]
+		s.Path[0].Ref.append(b[:0])
+		d.wrap(b.header(), KindReply, s.To[:], s.Label[:])
+		*b.inner() = d.inner
+	}
 	return blocks, nil
 }
 

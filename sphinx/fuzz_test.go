@@ -10,7 +10,7 @@ import (
 // FuzzUnwrap plays someone on a link: only the true header may pass.
 func FuzzUnwrap(f *testing.F) {
 	path, keys := testPath()
-	good := must(newPacket(&path, new(Seed), nil))
+	good := must(envelope(path, new(Seed)).Seal(nil))
 	f.Add(good[:headerSize])
 	f.Add(orderEight)
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -107,7 +107,7 @@ func FuzzRoundTrip(f *testing.F) {
 		message = message[:min(len(message), PayloadSize)]
 		seed, want := namedSeed(string(message)), padded(string(message))
 		block := must(NewBlock(path, seed, Mailbox{}, Label{}))
-		forward := travel(t, path, keys, must(newPacket(&path, seed, message))).Payload
+		forward := travel(t, path, keys, must(envelope(path, seed).Seal(message))).Payload
 		back := must(Open(seed, travel(t, path, keys, must(block.Reply(message))).Payload))
 		if !bytes.Equal(forward, want) || !bytes.Equal(back, want) {
 			t.Fatal("the message changed")

@@ -31,25 +31,16 @@ func (p *Path) check() error {
 // A draft is a header in the making.
 type draft struct {
 	path *Path
-	out  *header
 	seedSecrets
-	last [lastFieldSize]byte
-	hops [hops]hopSecrets
+	point [pointSize]byte
+	hops  [hops]hopSecrets
 }
 
-// init sets the last hop's field to kind and parts, and random padding.
-func (d *draft) init(out *header, path *Path, seed *Seed, kind Kind, parts ...[]byte) {
-	d.path, d.out, d.seedSecrets = path, out, seed.secrets()
-	d.last = d.padding
-	field := append(d.last[:0], byte(kind))
-	for _, p := range parts {
-		field = append(field, p...)
-	}
-}
+func (d *draft) init(path *Path, seed *Seed) { d.path, d.seedSecrets = path, seed.secrets() }
 
-// finish writes the drafts' headers. Each hop's exchange depends on the one
+// exchange works out the drafts' secrets. Each hop's exchange depends on the one
 // before, so it is across drafts that the curve arithmetic is batched.
-func finish(drafts []draft) {
+func exchange(drafts []*draft) {
 	exchanges := make([]x25519.Exchange, len(drafts))
 	for j := range drafts {
 		exchanges[j].Start(&drafts[j].ephemeral)
@@ -60,22 +51,25 @@ func finish(drafts []draft) {
 		}
 		x25519.ExchangeAll(exchanges)
 		for j := range drafts {
-			d, e := &drafts[j], &exchanges[j]
+			d, e := drafts[j], &exchanges[j]
 			if i == 0 {
-				*d.out.point() = e.Public
+				d.point = e.Public
 			}
 			d.hops[i].derive(&e.Public, &e.Shared)
 			e.Blind(&d.hops[i].blind)
 		}
 	}
-	for j := range drafts {
-		drafts[j].wrap()
-	}
 }
 
-// wrap encrypts the route from the last hop back to the first.
-func (d *draft) wrap() {
-	route, mac := d.out.route(), d.out.mac()
+// wrap writes the header, encrypting the route from the last hop back to the
+// first. The last hop's field is kind and parts, and random padding.
+func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) {
+	*out.point() = d.point
+	route, mac, last := out.route(), out.mac(), d.padding
+	field := append(last[:0], byte(kind))
+	for _, p := range parts {
+		field = append(field, p...)
+	}
 
 	// Each relay shifts its field out and key stream in. The last hop's MAC
 	// covers that filler, so the sender has to foresee it.
@@ -85,7 +79,7 @@ func (d *draft) wrap() {
 		n, stream := (i+1)*relayFieldSize, d.hops[i].stream[:]
 		subtle.XORBytes(filler[:n], filler[:n], stream[len(stream)-n:])
 	}
-	subtle.XORBytes(route, d.last[:], d.hops[relays].stream[:])
+	subtle.XORBytes(route, last[:], d.hops[relays].stream[:])
 	copy(mac, d.hops[relays].mac(route))
 
 	for i := relays - 1; i >= 0; i-- {

@@ -63,6 +63,9 @@ var (
 // ErrTooLong means that a message does not fit in a packet.
 var ErrTooLong = errors.New("sphinx: the message is longer than PayloadSize; split it")
 
+// ErrUsed means that an [Envelope] has already become a packet.
+var ErrUsed = errors.New("sphinx: the envelope has been used; make another")
+
 // A NodeID is a node's number in the roster.
 type NodeID uint16
 

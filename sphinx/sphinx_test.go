@@ -2,6 +2,7 @@ package sphinx
 
 import (
 	"bytes"
+	cryptorand "crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -238,4 +239,10 @@ func TestKeysAreSafeToShare(t *testing.T) {
 	if keys[0].scalar != [KeySize]byte{} {
 		t.Fatal("the key is still there")
 	}
+}
+
+func randomSeed() *Seed {
+	seed := new(Seed)
+	cryptorand.Read(seed[:])
+	return seed
 }

@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 )
@@ -117,9 +119,9 @@ func journeys(t *testing.T) []journey {
 		var p *Packet
 		switch j.Kind {
 		case "message":
-			p = must(newPacket(&path, seed, j.Message))
+			p = must(envelope(path, seed).Seal(j.Message))
 		case "cover":
-			p = must(newCover(&path, seed))
+			p = must(envelope(path, seed).Cover())
 		case "reply":
 			j.Mailbox, j.Label = namedSeed("mailbox")[:16], namedSeed("label")[:16]
 			block := must(NewBlock(path, seed, Mailbox(j.Mailbox), Label(j.Label)))
@@ -144,9 +146,10 @@ func forge(hop int, firstHold time.Duration, kind Kind) Packet {
 	path, keys := testPath()
 	path[0].Hold = firstHold
 	var p Packet
-	d := make([]draft, 1)
-	d[0].init(p.header(), &path, namedSeed("forged"), kind)
-	finish(d)
+	var d draft
+	d.init(&path, namedSeed("forged"))
+	exchange([]*draft{&d})
+	d.wrap(p.header(), kind)
 	for _, key := range keys[:hop] {
 		must(Unwrap(key, &p))
 	}
@@ -172,7 +175,7 @@ func badPackets(t *testing.T) (all []badPacket) {
 		}
 		all = append(all, v)
 	}
-	good := *must(newPacket(&path, namedSeed("bad"), []byte("unread")))
+	good := *must(envelope(path, namedSeed("bad")).Seal([]byte("unread")))
 	flip := func(i int, bit byte) Packet {
 		p := good
 		p[i] ^= bit
@@ -242,4 +245,31 @@ func badPublicKeys(t *testing.T) []badPublicKey {
 		}
 	}
 	return all
+}
+
+func envelope(path Path, seed *Seed) *Envelope {
+	return &must(newEnvelopes([]Path{path}, []Seed{*seed}))[0]
+}
+
+func TestEnvelopeMakesOnePacket(t *testing.T) {
+	path, _ := testPath()
+	e := envelope(path, namedSeed("once"))
+	must(e.Cover())
+	if _, err := e.Seal(nil); err != ErrUsed {
+		t.Errorf("a second use gave %v", err)
+	}
+}
+
+func BenchmarkEnvelopes(b *testing.B) {
+	path, _ := testPath()
+	for _, count := range []int{1, 4} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for b.Loop() {
+				for _, e := range must(NewEnvelopes(slices.Repeat([]Path{path}, count))) {
+					must(e.Seal(nil))
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "us/packet")
+		})
+	}
 }

@@ -66,6 +66,12 @@ type Client struct {
 	mu      sync.Mutex
 	slots   []*slot
 	trouble error
+
+	ready struct {
+		sync.Mutex
+		view      *directory.View
+		envelopes []sphinx.Envelope
+	}
 }
 
 // NewClient starts to connect, and returns at once.
@@ -127,24 +133,62 @@ func working(v *directory.View, gateway link.Key) (sphinx.Ref, bool) {
 
 // Send sends message to a random intake node of the service, over a fresh path.
 // It never blocks. An error means only that this packet is lost.
-func (c *Client) Send(message []byte) error { return c.send(c.intakes, carrying(message)) }
+func (c *Client) Send(message []byte) error { return c.send(c.toService, carrying(message)) }
 
 // SendCover is Send with nothing to say, which only the intake node can tell.
-func (c *Client) SendCover() error { return c.send(c.intakes, sphinx.NewCover) }
+func (c *Client) SendCover() error { return c.send(c.toService, (*sphinx.Envelope).Cover) }
 
 // Ping asks a random gateway, reached like a service, to send message back on block.
 func (c *Client) Ping(block *sphinx.Block, message []byte) error {
-	gateways := func(v *directory.View) []sphinx.Ref { return v.Nodes(directory.GatewayTier) }
-	return c.send(gateways, carrying(slices.Concat(block[:], message)))
+	toGateway := func(v *directory.View) (*sphinx.Envelope, error) {
+		envelopes, err := address(v, v.Nodes(directory.GatewayTier), 1)
+		if err != nil {
+			return nil, err
+		}
+		return &envelopes[0], nil
+	}
+	return c.send(toGateway, carrying(slices.Concat(block[:], message)))
 }
 
-func (c *Client) intakes(v *directory.View) []sphinx.Ref { return v.Intakes(c.cfg.Service) }
+// envelopeBatch fills the eight lanes of the curve arithmetic, which makes a
+// packet a third of the work.
+const envelopeBatch = 4
 
-func carrying(message []byte) func(sphinx.Path) (*sphinx.Packet, error) {
-	return func(path sphinx.Path) (*sphinx.Packet, error) { return sphinx.NewPacket(path, message) }
+// toService returns the next envelope. None outlives its view, so paths are as
+// uniform as if each were drawn at the last moment.
+func (c *Client) toService(v *directory.View) (_ *sphinx.Envelope, err error) {
+	c.ready.Lock()
+	defer c.ready.Unlock()
+	if c.ready.view != v || len(c.ready.envelopes) == 0 {
+		c.ready.view = v
+		if c.ready.envelopes, err = address(v, v.Intakes(c.cfg.Service), envelopeBatch); err != nil {
+			return nil, err
+		}
+	}
+	next := &c.ready.envelopes[0]
+	c.ready.envelopes = c.ready.envelopes[1:]
+	return next, nil
 }
 
-func (c *Client) send(lastHops func(*directory.View) []sphinx.Ref, wrap func(sphinx.Path) (*sphinx.Packet, error)) error {
+// address returns count envelopes, each on a fresh path to one of lastHops.
+func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []sphinx.Envelope, err error) {
+	if len(lastHops) == 0 {
+		return nil, ErrNoService
+	}
+	paths := make([]sphinx.Path, count)
+	for i := range paths {
+		if paths[i], err = mix.DrawPath(v, 0, lastHops[mix.Rand.IntN(len(lastHops))]); err != nil {
+			return nil, err
+		}
+	}
+	return sphinx.NewEnvelopes(paths)
+}
+
+func carrying(message []byte) func(*sphinx.Envelope) (*sphinx.Packet, error) {
+	return func(e *sphinx.Envelope) (*sphinx.Packet, error) { return e.Seal(message) }
+}
+
+func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill func(*sphinx.Envelope) (*sphinx.Packet, error)) error {
 	v := c.View()
 	line := c.pickLine(v, time.Now())
 	if line == nil {
@@ -154,19 +198,15 @@ func (c *Client) send(lastHops func(*directory.View) []sphinx.Ref, wrap func(sph
 	if v == nil {
 		return ErrOffline
 	}
-	last := lastHops(v)
-	if len(last) == 0 {
-		return ErrNoService
-	}
-	path, err := mix.DrawPath(v, 0, last[mix.Rand.IntN(len(last))])
+	envelope, err := next(v)
 	if err != nil {
 		return err
 	}
-	p, err := wrap(path)
+	p, err := fill(envelope)
 	if err != nil {
 		return err
 	}
-	return line.Send(path[0].Ref, p)
+	return line.Send(envelope.FirstHop(), p)
 }
 
 // pickLine returns a link at random, to a gateway in the view if there is one.

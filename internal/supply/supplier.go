@@ -18,6 +18,8 @@ const (
 	runLength = 12
 	// probeSize is enough blocks for the intake to answer on, twice.
 	probeSize = 4
+	// mintBatch blocks cost as much to make as one, so large supplies come in multiples of it.
+	mintBatch = 4
 	// demandMemory is how long a burst of replies goes on counting as demand.
 	demandMemory = 5 * time.Second
 	// gatewaySpread is the time over which quiet sources renew their stock when a gateway is lost.
@@ -200,6 +202,9 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	room -= maxSupplyHeader + len(supply.Dead.append(nil))
 	if count = min(count, room/sphinx.BlockSize, s.allowance(now)); count <= 0 {
 		return nil, nil
+	}
+	if count > 3*mintBatch {
+		count -= count % mintBatch
 	}
 
 	s.forgetRoutes(len(s.routes) + count - maxRoutes)
