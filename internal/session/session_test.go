@@ -244,6 +244,7 @@ func TestOldDiskFailsOpenly(t *testing.T) {
 				restore := w.backup(c.restored)
 				w.say(c.lost, id, 100)
 				w.require(w.until(time.Minute, w.idle), "the message never arrived")
+				w.run(time.Minute) // or a copy still on its way would put back what the disk forgot
 				restore()
 				before := w.mux(c.then).Stream(id).Status().Acked
 				w.say(c.then, id, size)
