@@ -1,0 +1,299 @@
+/*
+ * The supply protocol of internal/supply and internal/session, for spin.
+ *
+ * A run is a storm and then a calm. In the storm, every packet ever sent can arrive at any time,
+ * any number of times, or never; timers fire when they like; the source restarts, relays die, and
+ * the intake is taken over while its old owner lives on. Promises 1 and 2 are asserted throughout.
+ *
+ * The calm can start in any state of the storm. From then on nothing fails, a message waits at
+ * the intake, and the source's timers fire only when nothing else can happen. The message must
+ * arrive before they fire a second time: that is promise 5.
+ *
+ * Sets of block numbers are bit masks. Each BUG_ name plants a fault that the check must find;
+ * supply_test.go runs them all. journal/supply-model.md says what is left out.
+ */
+
+#define CAPACITY 2
+#ifndef SUPPLIES
+#define SUPPLIES 2 /* in the storm: two blocks, or a probe of one */
+#endif
+#ifndef FAULTS
+#define FAULTS 3
+#endif
+#define PACKETS 3 /* no fewer than SUPPLIES */
+#define BLOCKS  (2 * PACKETS)
+
+#define lowest(set) ((set) & -(set))
+#define rest(set)   ((set) & ((set) - 1))
+#define count(set)  (((set) != 0) + (rest(set) != 0) + (rest(rest(set)) != 0)) /* up to three */
+
+typedef Supply { bit life, probe; short blocks, dead }
+typedef Reply  { bit life; byte number; short block, held, closed }
+typedef Stock  { bit life; byte sent; short held, closed, reserve }
+
+/* The network. In the calm, the packets from these places on have yet to arrive. */
+Supply supplies[PACKETS];
+Reply  replies[BLOCKS];
+byte   nSupplies, nReplies, nextSupply, nextReply;
+
+/* The source. Only its life is saved. */
+bit   life;
+short next = 1;                /* the bit of the next number */
+short live;                    /* credentials */
+short dead, underWay;
+byte  newest;                  /* the number of the snapshot that it believes */
+short heardHeld, heardClosed;
+
+/* The intake: its disk, and two nodes' memories. On disk, held is what is left of the reserve. */
+Stock disk, node[2];
+short picked[2];               /* the block of a reply that waits for its commit */
+bit   pickedLife[2], dirty[2];
+bit   owner;
+
+/* What only the checker knows. */
+short spent[2], opened[2];     /* by life */
+byte  faults, waits;
+bit   calm, resumed;
+
+hidden short fresh;
+
+/* The source. */
+
+#define wanting (count((heardHeld | underWay) & ~dead) < CAPACITY)
+
+inline issue(size, isProbe) {
+	fresh = next * ((1 << size) - 1);
+	next = next << size;
+	live = live | fresh;
+	underWay = underWay | (isProbe -> 0 : fresh);
+	supplies[nSupplies].life = life;
+	supplies[nSupplies].probe = isProbe;
+	supplies[nSupplies].blocks = fresh;
+	supplies[nSupplies].dead = dead;
+	nSupplies++
+}
+
+#define openable(i) (replies[i].life == life && (replies[i].block & live & ~dead) != 0)
+
+inline open(i) {
+	assert(!(opened[life] & replies[i].block)); /* promise 2 */
+	opened[life] = opened[life] | replies[i].block;
+#ifndef BUG_CREDENTIAL_KEPT
+	live = live & ~replies[i].block;
+#endif
+	if
+	:: replies[i].number > newest ->
+		newest = replies[i].number;
+		heardHeld = replies[i].held;
+		heardClosed = replies[i].closed;
+		underWay = underWay & ~heardClosed
+	:: else
+	fi;
+	resumed = calm
+}
+
+/* The source retires these credentials, once the replies already sent have had time to arrive. */
+#ifdef BUG_GONE_IF_NOT_HELD
+#define gone (newest > 0 -> (next - 1) & ~heardHeld : 0)
+#else
+#define gone (heardClosed & ~heardHeld)
+#endif
+
+inline restart() {
+	life = 1; next = 1; live = 0; dead = 0; underWay = 0;
+	newest = 0; heardHeld = 0; heardClosed = 0
+}
+
+/* The intake. */
+
+inline take(n, i) {
+#ifdef BUG_NO_CLOSED_SET
+	fresh = supplies[i].blocks & ~node[n].held;
+#else
+	fresh = supplies[i].blocks & ~node[n].closed;
+#endif
+	node[n].closed = node[n].closed | supplies[i].blocks;
+#ifndef BUG_NO_EVICTION
+	do
+	:: count(node[n].held) + count(fresh) > CAPACITY -> node[n].held = rest(node[n].held)
+	:: else -> break
+	od;
+#endif
+	node[n].held = node[n].held | fresh;
+	assert(count(node[n].held) <= CAPACITY); /* promise 1 */
+	dirty[n] = 1
+}
+
+inline receive(n, i) {
+	if
+#ifdef BUG_ANY_LIFE
+	:: supplies[i].life != node[n].life ->
+#else
+	:: supplies[i].life > node[n].life ->
+#endif
+		node[n].life = supplies[i].life;
+		node[n].held = 0;
+		node[n].reserve = 0;
+#ifndef BUG_CLOSED_OUTLIVES_SOURCE
+		node[n].closed = 0;
+#endif
+		dirty[n] = 1
+	:: else
+	fi;
+	if
+	:: supplies[i].life == node[n].life ->
+		node[n].held = node[n].held & ~supplies[i].dead;
+		if
+		:: !supplies[i].probe || count(node[n].held) < CAPACITY -> take(n, i)
+		:: else
+		fi
+	:: else
+	fi
+}
+
+inline send(n) {
+	assert(!(spent[pickedLife[n]] & picked[n]));          /* promise 2 */
+	assert(pickedLife[n] != life || !(gone & picked[n])); /* no live key is thrown away */
+	spent[pickedLife[n]] = spent[pickedLife[n]] | picked[n];
+	node[n].sent++;
+	replies[nReplies].life = pickedLife[n];
+	replies[nReplies].block = picked[n];
+	replies[nReplies].number = node[n].sent;
+	replies[nReplies].held = node[n].held;
+	replies[nReplies].closed = node[n].closed;
+	nReplies++;
+	picked[n] = 0
+}
+
+#define canPick(n) (node[n].held != 0 && picked[n] == 0)
+
+inline pick(n) {
+	picked[n] = lowest(node[n].held);
+	pickedLife[n] = node[n].life;
+	node[n].held = rest(node[n].held);
+#ifdef BUG_SEND_BEFORE_COMMIT
+	send(n);
+#endif
+	dirty[n] = 1
+}
+
+inline forget(n) {
+	node[n].life = 0; node[n].sent = 0; node[n].held = 0; node[n].closed = 0; node[n].reserve = 0;
+	picked[n] = 0; pickedLife[n] = 0; dirty[n] = 0
+}
+
+#ifdef BUG_NO_FENCE
+#define fence(n) true
+#else
+#define fence(n) (n == owner)
+#endif
+
+/* A crash between the save and the send is no different from losing the reply. */
+inline commit(n) {
+	if
+	:: fence(n) ->
+		if
+		:: picked[n] != 0 -> send(n)
+		:: else
+		fi;
+		if /* the reserve is the newest block, and is renewed once that has gone */
+		:: !(node[n].reserve & node[n].held) && node[n].held != 0 ->
+			node[n].reserve = (rest(node[n].held) != 0 -> rest(node[n].held) : node[n].held)
+		:: else
+		fi;
+		disk.life = node[n].life;
+		disk.sent = node[n].sent;
+		disk.closed = node[n].closed;
+#ifdef BUG_WHOLE_RESERVE_RESTORED
+		disk.held = node[n].reserve;
+#else
+		disk.held = node[n].reserve & node[n].held;
+#endif
+		pickedLife[n] = 0;
+		dirty[n] = 0
+	:: else -> forget(n)
+	fi
+}
+
+/* The old owner is not told. If it takes no further step, this is a crash. */
+inline takeOver() {
+	owner = 1 - owner;
+	forget(owner);
+	node[owner].life = disk.life;
+	node[owner].sent = disk.sent;
+	node[owner].closed = disk.closed;
+	node[owner].held = disk.held;
+	node[owner].reserve = disk.held
+}
+
+/* All that is still in flight is lost: what was to arrive could have done so just before. */
+inline becalm() {
+	forget(1 - owner);
+	for (i : 0 .. PACKETS - 1) {
+		supplies[i].life = 0; supplies[i].probe = 0; supplies[i].blocks = 0; supplies[i].dead = 0
+	}
+	for (i : 0 .. BLOCKS - 1) {
+		replies[i].life = 0; replies[i].number = 0; replies[i].block = 0; replies[i].held = 0; replies[i].closed = 0
+	}
+	i = 0; nSupplies = 0; nReplies = 0; faults = 0; calm = 1
+}
+
+inline below(limit) {
+	do
+	:: i + 1 < limit -> i++
+	:: break
+	od
+}
+
+#define mayIssue (nSupplies < SUPPLIES)
+#define gap      lowest(~node[owner].closed) /* a lost supply, which the stock may give up on */
+#define mayFail  (faults < FAULTS)
+
+active proctype world() {
+	byte i;
+
+	do /* the storm */
+	:: d_step { mayIssue -> issue(2, 0) }
+	:: d_step { mayIssue -> issue(1, 1) }
+	:: atomic { nReplies > 0 -> below(nReplies); d_step { if :: openable(i) -> open(i) :: else fi; i = 0 } }
+	:: atomic { nSupplies > 0 -> below(nSupplies); d_step { receive(owner, i); i = 0 } }
+	:: d_step { canPick(owner) -> pick(owner) }
+	:: d_step { dirty[owner] -> commit(owner) }
+	:: d_step { dirty[owner] && gap < node[owner].closed -> node[owner].closed = node[owner].closed | gap }
+	:: d_step { canPick(1 - owner) -> pick(1 - owner); commit(1 - owner) } /* the old owner wakes */
+	:: d_step { dirty[1 - owner] -> commit(1 - owner) }
+	:: d_step { mayFail && life == 0 -> faults++; restart() }
+	:: d_step { mayFail -> faults++; takeOver() }
+	:: d_step { mayFail && dead != next - 1 -> faults++; dead = next - 1 }            /* a whole layer */
+	:: d_step { mayFail && next > 1 && !(dead & next >> 1) -> faults++; dead = dead | next >> 1 } /* one relay */
+	:: d_step { becalm() }; break
+	od;
+
+	do /* the calm. The intake has backed off for good, and tries only when it hears the source. */
+	:: resumed -> break
+	:: d_step { !resumed && !dirty[owner] && nextSupply < nSupplies ->
+		receive(owner, nextSupply);
+		nextSupply++;
+		if
+		:: canPick(owner) -> pick(owner)
+		:: else
+		fi }
+	:: d_step { !resumed && dirty[owner] -> commit(owner) }
+	:: d_step { !resumed && nextReply < nReplies ->
+		if
+		:: openable(nextReply) -> open(nextReply)
+		:: else
+		fi;
+		nextReply++ }
+	:: d_step { !resumed && nSupplies < PACKETS - 1 && wanting -> issue(2, 0) }
+	:: else ->
+		d_step {
+			assert(waits == 0); /* promise 5 */
+			waits++;
+			underWay = 0;
+#ifndef BUG_SNAPSHOT_TRUSTED
+			issue(1, 1)
+#endif
+		}
+	od
+}

@@ -1,0 +1,96 @@
+// Package model holds a Promela model of the supply protocol. It has no Go code but the test that
+// checks it with spin, and shows that the check can fail.
+package model
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A part of each assertion, as spin prints it.
+const (
+	overCapacity = "node[owner].held!=0"
+	spentTwice   = "spent["
+	openedTwice  = "opened["
+	keyDropped   = "!=life"
+	stalled      = "waits==0"
+)
+
+// bugs are the faults that the model can plant, and what each must break.
+var bugs = map[string]string{
+	"BUG_NO_EVICTION":            overCapacity,
+	"BUG_NO_CLOSED_SET":          spentTwice,
+	"BUG_SEND_BEFORE_COMMIT":     spentTwice,
+	"BUG_NO_FENCE":               spentTwice,
+	"BUG_WHOLE_RESERVE_RESTORED": spentTwice,
+	"BUG_ANY_LIFE":               spentTwice,
+	"BUG_CREDENTIAL_KEPT":        openedTwice,
+	"BUG_GONE_IF_NOT_HELD":       keyDropped,
+	"BUG_SNAPSHOT_TRUSTED":       stalled,
+	"BUG_CLOSED_OUTLIVES_SOURCE": stalled,
+}
+
+func TestSupplyKeepsItsPromises(t *testing.T) {
+	t.Parallel()
+	// spin reports no errors, and exits with 0, when a search runs out of depth or memory.
+	out := check(t, "-O2")
+	if !strings.Contains(out, "errors: 0") || regexp.MustCompile(`too small|not completed|MEMLIM`).MatchString(out) {
+		t.Fatal(out)
+	}
+	if !regexp.MustCompile(`unreached in proctype world\s+\(0 of`).MatchString(out) {
+		t.Fatalf("some of the model never runs:\n%s", out)
+	}
+	t.Log(regexp.MustCompile(`\d+ states, stored`).FindString(out))
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	for _, bug := range regexp.MustCompile(`BUG_\w+`).FindAllString(string(source(t)), -1) {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			out := check(t, "-O0", "-D"+bug, "-DFAULTS=1")
+			violated := regexp.MustCompile(`assertion violated .*`).FindString(out)
+			if bugs[bug] == "" || !strings.Contains(violated, bugs[bug]) {
+				t.Fatalf("want a violation with %q:\n%s", bugs[bug], out)
+			}
+		})
+	}
+}
+
+func source(t *testing.T) []byte {
+	model, err := os.ReadFile("supply.pml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return model
+}
+
+// check searches all of the model's states, and returns what the verifier printed.
+func check(t *testing.T, optimise string, defines ...string) (out string) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "supply.pml"), source(t), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, tool := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skipf("needs %s, which make test installs", tool)
+		}
+	}
+	for _, args := range [][]string{
+		append(append([]string{"spin"}, defines...), "-a", "supply.pml"),
+		{"gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=1024", "-o", "pan", "pan.c"},
+		{"./pan", "-w22", "-m1000"},
+	} {
+		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+		cmd.Dir = dir
+		printed, err := cmd.CombinedOutput()
+		if out = string(printed); err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, out)
+		}
+	}
+	return out
+}
