@@ -139,6 +139,7 @@ func (w *world) carry(path sphinx.Path, arrive func(duplicate bool)) {
 	if w.rand.Float64() < w.dawdle {
 		transit += w.uniform(0, 50*time.Second) // a paused relay
 	}
+	w.landing = latest(w.landing, w.now.Add(transit))
 	w.after(transit, func() { arrive(false) })
 	if w.rand.Float64() < w.duplicate {
 		w.after(transit+w.uniform(0, 20*time.Second), func() { arrive(true) })

@@ -43,9 +43,8 @@ func TestSimulationReplays(t *testing.T) {
 
 func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
-// resumeBound is promise 5 with no random loss, as docs/resumption.md derives it, for the worst
-// case: a quiet source, which nothing has told that the intake is dry.
-const resumeBound = 6 * time.Minute
+// eventually bounds the waits that no promise puts a figure on.
+const eventually = 6 * time.Minute
 
 func simulate(t *testing.T, seed uint64) *world {
 	r := rand.New(rand.NewPCG(seed, 1))
@@ -67,10 +66,13 @@ func simulate(t *testing.T, seed uint64) *world {
 
 	// Promise 5: all is well again, and a reply gets through.
 	w.loss, w.dawdle = 0, 0
-	w.require(w.until(resumeBound, func() bool { return w.mux(stream.Intake) != nil }), "the session never opened")
+	w.require(w.until(eventually, func() bool { return w.mux(stream.Intake) != nil }), "the session never opened")
 	s, err := w.intake.Streams.Open(false)
 	w.require(err == nil, "opening a stream: %v", err)
-	w.require(w.until(resumeBound, w.say(stream.Intake, s.ID(), 100)), "the reverse stream stalled")
+	w.carrying = map[BlockID]bool{}
+	arrived, deadline := w.say(stream.Intake, s.ID(), 100), w.now.Add(eventually)
+	w.require(w.within(untold, w.resumed(arrived)), "the reverse streams did not resume within the bound")
+	w.require(w.until(deadline.Sub(w.now), arrived), "the reverse stream stalled")
 	w.require(w.until(time.Hour, w.idle), "bytes were never delivered")
 	w.checkComplete()
 
@@ -83,9 +85,9 @@ func simulate(t *testing.T, seed uint64) *world {
 	}
 	w.flushSource()
 	w.flushIntake()
-	w.require(w.until(resumeBound, w.source.Finished), "the source never finished")
+	w.require(w.until(eventually, w.source.Finished), "the source never finished")
 	w.require(w.source.Cause() == Closed || w.source.Cause() == Unknown, "the source ended as %v", w.source.Cause())
-	w.require(w.until(resumeBound, func() bool { return w.intake == nil || w.intake.Finished(w.now) }), "the intake never finished")
+	w.require(w.until(eventually, func() bool { return w.intake == nil || w.intake.Finished(w.now) }), "the intake never finished")
 	for side, p := range w.ends {
 		for key := range p.disk {
 			w.require(len(key) == 1, "end %d left the chunk %s on its disk", side, key)

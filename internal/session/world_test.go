@@ -38,8 +38,9 @@ type world struct {
 	intake     *Intake
 	intakeDown bool
 	tight      bool
-	oldDisk    bool     // an end has been restored from a backup, so acknowledged bytes may be gone
-	ends       [2]party // by stream.Side
+	oldDisk    bool      // an end has been restored from a backup, so acknowledged bytes may be gone
+	ends       [2]party  // by stream.Side
+	landing    time.Time // when all the packets that are in flight will have arrived
 	commitAt   time.Time
 
 	slotAt, sourceAt, intakeAt time.Time // the timers that are set
@@ -52,6 +53,7 @@ type world struct {
 	live        map[sphinx.Label]time.Time // credentials that must work, and until when
 	labels      map[BlockID]sphinx.Label
 	opened      map[BlockID]bool
+	carrying    map[BlockID]bool // blocks spent on data, if the map has been made
 	tally       tally
 	onDelivered func(to stream.Side, id stream.ID, upTo uint64)
 }
@@ -500,6 +502,9 @@ func (w *world) observe(events []Event) {
 				w.stocked[id] = true
 				w.require(len(w.stocked) <= w.config.Capacity, "the intake holds %d blocks", len(w.stocked))
 			case Spent, Discarded:
+				if w.carrying != nil && e.Kind == Spent && e.Purpose != ForControl {
+					w.carrying[id] = true
+				}
 				w.require(w.stocked[id], "block %x left a stock that it was not in", id)
 				delete(w.stocked, id)
 			case Issued:

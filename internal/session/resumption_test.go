@@ -1,0 +1,179 @@
+package session
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/stream"
+)
+
+// This file holds the code to promise 5 as docs/resumption.md derives it. Slots and holds are
+// random, so a bound is not one duration but a list of stages, each of which lasts exactly as long
+// as it does in that run. The figures are written out, so that a change of constant fails here.
+
+// A stage runs the world for its length, and reports whether done came true meanwhile.
+type stage func(w *world, done func() bool) bool
+
+var (
+	// told bounds the wait once a source with nothing of its own to send knows of the trouble.
+	told = []stage{slots(2), crossing, timer(0, time.Second), commit, crossing}
+	// toldBusy is the same for a source whose own messages compete for its slots.
+	toldBusy = slices.Concat([]stage{slots(4)}, told)
+	// toldAgain is each further attempt, if packets are lost at random.
+	toldAgain = slices.Concat([]stage{timer(6, 0)}, toldBusy)
+	// untold bounds the wait if nothing tells the source.
+	untold = []stage{crossing, receipts, timer(0, 90*time.Second), slots(2), crossing, timer(2, time.Second), commit, crossing}
+)
+
+// slots waits for the source's next n slots.
+func slots(n int) stage {
+	return func(w *world, done func() bool) bool {
+		last := w.tally.slots + n
+		w.until(time.Hour, func() bool { return done() || w.tally.slots >= last })
+		return done()
+	}
+}
+
+// receipts waits for as many slots as the source acknowledges a reply in.
+func receipts(w *world, done func() bool) bool { return slots(w.source.copies())(w, done) }
+
+// crossing waits for the packets that are now in flight.
+func crossing(w *world, done func() bool) bool { return w.until(max(w.landing.Sub(w.now), 0), done) }
+
+// commit waits for the intake's batches that are now on their way to the disk.
+func commit(w *world, done func() bool) bool {
+	return w.until(max(w.commitAt.Sub(w.now), 0)+time.Millisecond, done)
+}
+
+// timer waits for so many of the round trips that the ends plan with, and a fixed time.
+func timer(roundTrips, fixed time.Duration) stage {
+	return func(w *world, done func() bool) bool {
+		return w.until(roundTrips*max(w.source.expected(w.view), w.intake.expected(w.view))+fixed, done)
+	}
+}
+
+func (w *world) within(bound []stage, done func() bool) bool {
+	return slices.ContainsFunc(bound, func(s stage) bool { return s(w, done) })
+}
+
+// resumed returns a function that reports whether a message has arrived, or any other reply of
+// data that was sent since w.carrying was made. A message can have to wait its turn behind those.
+func (w *world) resumed(arrived func() bool) func() bool {
+	return func() bool {
+		for id := range w.carrying {
+			if w.opened[id] {
+				return true
+			}
+		}
+		return arrived()
+	}
+}
+
+// A stall breaks the way back, calls write while it is broken, and returns as it is mended.
+type stall struct {
+	told  bool
+	cause func(w *world, outage time.Duration, write func())
+}
+
+var stalls = map[string]stall{
+	"a layer dies, and one relay returns": {true, func(w *world, outage time.Duration, write func()) {
+		layer, all := w.rand.IntN(gatewayTier), w.rand.Perm(w.relays)
+		noticed := w.uniform(0, 12*time.Second)
+		w.crash(layer, all[1:], noticed, 24*time.Hour)
+		w.crash(layer, all[:1], noticed, noticed+outage)
+		write()
+		w.run(noticed + outage)
+	}},
+	"the source is cut off": {true, func(w *world, outage time.Duration, write func()) {
+		w.isolate(outage)
+		write()
+		w.run(outage)
+	}},
+	"the source restarts": {true, func(w *world, outage time.Duration, write func()) {
+		write()
+		w.crashSource(outage)
+		w.run(outage)
+	}},
+	"replies vanish until the intake has backed off": {false, func(w *world, outage time.Duration, write func()) {
+		w.filter = func(reply bool) bool { return !reply }
+		write()
+		w.run(outage)
+		w.filter = nil
+	}},
+	"the intake comes back with no blocks": {false, func(w *world, outage time.Duration, write func()) {
+		w.crashIntake(outage)
+		delete(w.ends[stream.Intake].disk, KeyReserve)
+		w.run(outage)
+		write()
+	}},
+}
+
+// stalled returns a world that has just been mended, and whether its stalled message has arrived.
+func (s stall) stalled(t *testing.T, seed uint64, c conditions, busy bool) (w *world, arrived func() bool) {
+	w = newWorld(t, seed, c).open()
+	id := w.chat(false)
+	w.run(w.uniform(0, 2*time.Minute))
+	s.cause(w, w.uniform(time.Second, oneOf(w.rand, 20*time.Second, 20*time.Minute)), func() {
+		if arrived = w.say(stream.Intake, id, 1+w.rand.IntN(3000)); busy {
+			w.say(stream.Source, id, 100_000)
+		}
+	})
+	return w, arrived
+}
+
+func TestResumesWithinTheHardBound(t *testing.T) {
+	for name, s := range stalls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seeds / 20 {
+				c, busy := lossy(), seed%3 == 0
+				c.loss = 0 // though the view may still say otherwise
+				c.listedLoss = []float64{0, c.listedLoss}[seed/3%2]
+				c.config.Capacity = []int{4, 16, 64, 192}[seed/6%4]
+				c.hold = []time.Duration{c.hold, 50 * time.Millisecond}[seed/24%2]
+				bound := untold
+				if s.told && busy {
+					bound = toldBusy
+				} else if s.told {
+					bound = told
+				}
+				w, arrived := s.stalled(t, seed, c, busy)
+				w.require(w.within(bound, arrived), "the message did not arrive within the bound")
+			}
+		})
+	}
+}
+
+// TestResumesWithinTheQuantile loses a tenth of all packets at each hop. With -v it prints the waits.
+func TestResumesWithinTheQuantile(t *testing.T) {
+	const attempts, miss = 6, 0.01
+	for name, s := range stalls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bound := slices.Repeat(untold, attempts)
+			if s.told {
+				bound = slices.Concat(told, slices.Repeat(toldAgain, attempts-1))
+			}
+			var waits []float64
+			late := 0
+			for seed := range *seeds / 10 {
+				w, arrived := s.stalled(t, seed, lossy(), false)
+				mended := w.now
+				if !w.within(bound, arrived) {
+					late++
+				}
+				w.require(w.until(time.Hour, arrived), "the message never arrived")
+				waits = append(waits, w.now.Sub(mended).Seconds())
+			}
+			if float64(late) > miss*float64(len(waits)) {
+				t.Errorf("%d of %d took more than %d attempts", late, len(waits), attempts)
+			}
+			slices.Sort(waits)
+			at := func(q float64) string { return fmt.Sprintf("%.1f s", waits[int(math.Ceil(q*float64(len(waits))))-1]) }
+			t.Logf("p50 %s, p99 %s, most %s; %d of %d late", at(0.5), at(0.99), at(1), late, len(waits))
+		})
+	}
+}
