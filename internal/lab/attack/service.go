@@ -1,0 +1,104 @@
+package attack
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/supply"
+	"example.org/wick/internal/wire"
+)
+
+// This file is a hostile service's own reading and writing of a session's packets, by
+// docs/sessions.md. It holds the keys by right: it is one end.
+
+const (
+	kindForward  = 2
+	kindReply    = 4
+	envelopeSize = 1 + 2 + len(session.ID{})
+	secretsEntry = "k"
+)
+
+var errFormat = errors.New("the session's format has changed: bring service.go in package attack up to date")
+
+type sessionKeys struct {
+	id             session.ID
+	forward, reply cipher.AEAD
+}
+
+// learn takes the keys from what the intake saves.
+func (k *sessionKeys) learn(id session.ID, changes []session.Change) {
+	const size = chacha20poly1305.KeySize
+	for _, c := range changes {
+		if c.Key == secretsEntry && len(c.Value) >= 2*size {
+			k.id = id
+			k.forward, _ = chacha20poly1305.NewX(c.Value[:size]) // the sizes are right
+			k.reply, _ = chacha20poly1305.NewX(c.Value[size : 2*size])
+		}
+	}
+}
+
+// heard is a forward packet, as the service reads it.
+type heard struct {
+	plain        []byte
+	ask          bool
+	life, number uint64
+	supply       supply.Supply
+}
+
+// A sighting is all that a packet tells the service, but for its blocks and its streams' bytes.
+type sighting struct {
+	at                float64
+	number            int
+	first, blocks     int // of its supply
+	ask, probe, knock bool
+	dead              bool // it revokes blocks
+}
+
+func (h *heard) sighting(at float64) sighting {
+	s := &h.supply
+	return sighting{at, int(h.number), int(s.First), len(s.Blocks), h.ask, s.Probe, false, len(s.Dead) > 0}
+}
+
+func (k *sessionKeys) read(message []byte) (*heard, error) {
+	const nonceEnd = envelopeSize + chacha20poly1305.NonceSizeX
+	if k.forward == nil || len(message) < nonceEnd {
+		return nil, errFormat
+	}
+	plain, err := k.forward.Open(nil, message[envelopeSize:nonceEnd], message[nonceEnd:], []byte{kindForward})
+	h, r := &heard{plain: plain}, wire.NewReader(plain)
+	var supplied bool
+	r.Flags(&h.ask, &supplied)
+	_, h.life, h.number = r.Uint(), r.Uint(), r.Uint()
+	if supplied {
+		h.supply.Parse(r)
+	}
+	if err != nil || r.Err() != nil {
+		return nil, errFormat
+	}
+	return h, nil
+}
+
+// forge returns a reply that asks for an answer. The source believes its snapshot if its number is
+// the greatest yet.
+func (k *sessionKeys) forge(life, number uint64, snapshot *supply.Snapshot) []byte {
+	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), life, number, 0, 0)
+	plain = snapshot.Append(plain)
+	var nonce [chacha20poly1305.NonceSizeX]byte
+	rand.Read(nonce[:])
+	message := binary.BigEndian.AppendUint16([]byte{kindReply}, uint16(len(nonce)+len(plain)+chacha20poly1305.Overhead))
+	return k.reply.Seal(append(append(message, k.id[:]...), nonce[:]...), nonce[:], plain, []byte{kindReply})
+}
+
+// span returns the set of the block numbers from one to before another.
+func span(from, to supply.Number) supply.Set {
+	var snapshot supply.Snapshot
+	if from < to {
+		snapshot.Parse(wire.NewReader(wire.AppendUints(nil, 0, 0, 1, uint64(from), uint64(to-from), 0)))
+	}
+	return snapshot.Held
+}

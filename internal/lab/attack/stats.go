@@ -1,0 +1,118 @@
+package attack
+
+import (
+	"math"
+	"slices"
+	"sort"
+)
+
+// auc returns the chance that a score of those sought beats one of the others. A tie counts half.
+func auc(sought, others []float64) float64 {
+	others = slices.Sorted(slices.Values(others))
+	wins := 0.0
+	for _, s := range sought {
+		below := sort.SearchFloat64s(others, s)
+		upTo := sort.Search(len(others), func(i int) bool { return others[i] > s })
+		wins += float64(below+upTo) / 2
+	}
+	return wins / float64(len(sought)*len(others))
+}
+
+func mean(values []float64) float64 {
+	sum := 0.0
+	for _, v := range values {
+		sum += v
+	}
+	return sum / float64(len(values))
+}
+
+func quantile(values []float64, q float64) float64 {
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)-1))]
+}
+
+// A sample is what an attacker saw of one session, as small counts, and the truth about it.
+type sample struct {
+	features []uint8
+	sought   bool
+}
+
+// learnAndGuess returns the AUC, on half of the samples, of an attacker who has learnt from the
+// other half: it can run sources of its own, and so knows what each case looks like. It estimates
+// the log likelihood ratio with boosted trees.
+func learnAndGuess(samples []sample) float64 {
+	const rounds, depth = 60, 3
+	half := len(samples) / 2
+	b := booster{samples, make([]float64, len(samples))}
+	all := make([]int, len(samples))
+	for i := range all {
+		all[i] = i
+	}
+	for range rounds {
+		b.grow(all[:half], all, depth)
+	}
+	var scores [2][]float64
+	for i, s := range samples[half:] {
+		scores[count(s.sought)] = append(scores[count(s.sought)], b.scores[half+i])
+	}
+	return auc(scores[1], scores[0])
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+type booster struct {
+	samples []sample
+	scores  []float64
+}
+
+// A slope is the first two derivatives of the log likelihood of some samples.
+type slope struct{ first, second float64 }
+
+const (
+	learningRate = 0.2
+	prior        = 10 // keeps small leaves from fitting noise
+)
+
+func (s slope) plus(t slope) slope { return slope{s.first + t.first, s.second + t.second} }
+func (s slope) gain() float64      { return s.first * s.first / (s.second + prior) }
+
+// grow fits one tree to the taught samples, and adds it to the scores of all.
+func (b *booster) grow(taught, all []int, depth int) {
+	var total slope
+	bins := make([][256]slope, len(b.samples[0].features))
+	for _, i := range taught {
+		p := 1 / (1 + math.Exp(-b.scores[i]))
+		s := slope{float64(count(b.samples[i].sought)) - p, p * (1 - p)}
+		total = total.plus(s)
+		for f, value := range b.samples[i].features {
+			bins[f][value] = bins[f][value].plus(s)
+		}
+	}
+	best, feature, bound := total.gain()+2, -1, 0
+	for f := 0; f < len(bins) && depth > 0; f++ {
+		var low slope
+		for value, s := range bins[f] {
+			low = low.plus(s)
+			if gain := low.gain() + (slope{total.first - low.first, total.second - low.second}).gain(); gain > best {
+				best, feature, bound = gain, f, value
+			}
+		}
+	}
+	if feature < 0 {
+		for _, i := range all {
+			b.scores[i] += learningRate * total.first / (total.second + prior)
+		}
+		return
+	}
+	for _, high := range []bool{false, true} {
+		other := func(i int) bool { return int(b.samples[i].features[feature]) > bound != high }
+		b.grow(slices.DeleteFunc(slices.Clone(taught), other), slices.DeleteFunc(slices.Clone(all), other), depth-1)
+	}
+}

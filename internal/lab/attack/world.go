@@ -1,0 +1,381 @@
+package attack
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
+	"example.org/wick/sphinx"
+)
+
+const virtualStage = "the real state machines at both ends, on a virtual clock, over a model of newsday's network"
+
+// A world is one real session on a virtual clock. Its blocks take the paths and holds that the
+// source chose. Sessions do not affect each other, so a crowd is many worlds.
+type world struct {
+	terms
+	rand   *rand.Rand
+	now    float64
+	agenda []step // latest first
+	err    error
+
+	mint      mint
+	gateways  [2]gatewayModel
+	source    *session.Source
+	intake    *session.Intake
+	keys      sessionKeys
+	chat      stream.ID
+	timers    struct{ slot, source, intake float64 }
+	hastenAt  float64 // from when the source's clock runs fast
+	takenOver bool    // a hostile service has stopped the real intake
+
+	onHeard func(*heard) // the service has read a packet
+	onRead  func(to stream.Side, bytes int)
+	onTrip  func(trip)
+
+	// What can be seen of it: on the source's links, at the service, and at the source's gateways.
+	up, down, replied, delivered []float64
+	heard                        []sighting
+}
+
+// terms are a world's settings.
+type terms struct {
+	view     *view
+	constant bool
+	copies   int // blocks for each reply, or zero
+
+	// These take defences away.
+	bias  func(*sphinx.Path) // changes every path
+	eager bool               // a constant source that offers cover is asked again
+	haste float64            // how many seconds its clock gains in a second, after hastenAt
+}
+
+type step struct {
+	at float64
+	do func()
+}
+
+// A gatewayModel is one of the source's two gateways.
+type gatewayModel struct {
+	ref            sphinx.Ref
+	dead, unlinked bool
+	tick           float64 // of its padding clock: the last that is taken
+}
+
+// A trip is one packet's way through the layers.
+type trip struct {
+	path    sphinx.Path
+	reply   bool
+	hops    int             // the relays that it entered
+	in, out [layers]float64 // when it entered and left each
+	arrives bool
+}
+
+var (
+	serviceKey, _ = ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{7}, 32))
+	serviceKEM, _ = hpke.NewDHKEMPrivateKey(serviceKey)
+)
+
+// settled is when every world's session has been open for a while, and its attack begins.
+const settled = 120.0
+
+// crowd runs n worlds side by side. Each is handed to run at time settled, with a stream open.
+func crowd[T any](ctx context.Context, seed uint64, n int, t terms, run func(i int, w *world) T) ([]T, error) {
+	results := make([]T, n)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := 0; i < n && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			for try := uint64(0); try < 8; try++ { // loss can make an opening late
+				if w := openWorld(rand.New(rand.NewPCG(seed, uint64(i)<<3|try)), t); w.chat != noStream {
+					results[i] = run(i, w)
+					return errors.Join(w.err, ctx.Err())
+				}
+			}
+			return errors.New("a simulated session never opened")
+		})
+	}
+	return results, group.Wait()
+}
+
+const noStream = ^stream.ID(0)
+
+func openWorld(rng *rand.Rand, t terms) *world {
+	w := &world{terms: t, rand: rng, now: 20 * rng.Float64(), mint: mint{bias: t.bias}, chat: noStream, hastenAt: settled}
+	for i, at := range rng.Perm(gatewayCount)[:2] {
+		w.gateways[i] = gatewayModel{ref: ref(gatewayTier, at), tick: w.now + rng.Float64()}
+	}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], rng.Uint64())
+	config := session.SourceConfig{Service: serviceKey.PublicKey(), Constant: t.constant, Mint: &w.mint, Rand: rand.NewChaCha8(seed)}
+	if w.source, w.err = session.NewSource(w.clock(), config); w.err != nil {
+		return w
+	}
+	w.tellSource(w.view)
+	for w.now < settled/2 && !w.source.Established() {
+		w.runUntil(w.now + 1)
+	}
+	if !w.source.Established() {
+		return w
+	}
+	s, err := w.source.Streams.Open(false)
+	w.flushSource()
+	if w.runUntil(settled); err == nil && w.intake.Streams.Stream(s.ID()) != nil {
+		w.chat, w.up, w.down, w.replied, w.delivered = s.ID(), nil, nil, nil, nil
+	}
+	return w
+}
+
+func (w *world) at(at float64, do func()) {
+	at = max(at, w.now)
+	i := sort.Search(len(w.agenda), func(i int) bool { return w.agenda[i].at <= at })
+	w.agenda = slices.Insert(w.agenda, i, step{at, do})
+}
+
+func (w *world) runUntil(end float64) {
+	for len(w.agenda) > 0 && w.agenda[len(w.agenda)-1].at <= end {
+		next := w.agenda[len(w.agenda)-1]
+		w.agenda, w.now = w.agenda[:len(w.agenda)-1], next.at
+		next.do()
+	}
+	w.now = end
+}
+
+// timer moves one of the drivers' timers.
+func (w *world) timer(set *float64, at float64, do func()) {
+	if at += 1e-6; at != *set { // so that rounding never makes it early
+		*set = at
+		w.at(at, func() {
+			if *set == at {
+				*set = 0
+				do()
+			}
+		})
+	}
+}
+
+// clock is the source's clock.
+func (w *world) clock() time.Time {
+	return genesis.Add(duration(w.now + w.haste*max(w.now-w.hastenAt, 0)))
+}
+
+func (w *world) fromClock(t time.Time) float64 {
+	at := t.Sub(genesis).Seconds()
+	return at - max(at-w.hastenAt, 0)*w.haste/(1+w.haste)
+}
+
+// linked returns the gateways that the source is connected to, and finds in the view.
+func (w *world) linked() (linked []*gatewayModel) {
+	for i := range w.gateways {
+		if g := &w.gateways[i]; !g.unlinked && w.view.Accepts(g.ref) {
+			linked = append(linked, g)
+		}
+	}
+	return linked
+}
+
+func (w *world) tellSource(v *view) {
+	var mailboxes []supply.Mailbox
+	for _, g := range w.linked() {
+		mailboxes = append(mailboxes, supply.Mailbox{Gateway: g.ref})
+	}
+	w.source.SetNetwork(w.clock(), v, mailboxes)
+	w.flushSource()
+}
+
+// read has an application take all that has arrived.
+func (w *world) read(side stream.Side, m *stream.Mux) {
+	for _, s := range m.Streams() {
+		if n := len(s.Peek()); n > 0 {
+			if s.Release(n); w.onRead != nil {
+				w.onRead(side, n)
+			}
+		}
+	}
+}
+
+func (w *world) flushSource() {
+	w.read(stream.Source, w.source.Streams)
+	w.source.Flush(w.clock()).Saved()
+	if at := w.source.Deadline(); !at.IsZero() {
+		w.timer(&w.timers.source, w.fromClock(at), w.flushSource)
+	}
+	if !w.eager {
+		w.timer(&w.timers.slot, w.fromClock(w.source.NextSlot()), w.slot)
+	} else if w.timers.slot == 0 {
+		w.timer(&w.timers.slot, w.now+session.ConstantInterval.Seconds()-1e-6, w.slot)
+	}
+}
+
+func (w *world) slot() {
+	message := w.source.Slot(w.clock())
+	for tries := 4; message == nil && w.eager && tries > 0; tries-- {
+		message = w.source.Slot(w.clock())
+	}
+	w.flushSource()
+	w.up = append(w.up, w.now)
+	if message == nil && w.onTrip == nil {
+		return
+	}
+	var path sphinx.Path
+	for tier := range layers {
+		path[tier] = sphinx.Hop{Ref: ref(tier, w.rand.IntN(len(w.view.nodes[tier]))), Hold: duration(w.rand.ExpFloat64() * meanHold)}
+	}
+	if w.bias != nil {
+		w.bias(&path)
+	}
+	if linked := w.linked(); !linked[w.rand.IntN(len(linked))].dead && w.rand.Float64() >= hopLoss {
+		if at, ok := w.carry(path, false); ok && message != nil {
+			w.at(at, func() { w.reachIntake(message) })
+		}
+	}
+}
+
+func (w *world) link() float64 { return linkDelay * (1 + w.rand.Float64()) }
+
+// carry takes a packet through the layers, and returns when it reaches the far end.
+func (w *world) carry(path sphinx.Path, reply bool) (at float64, ok bool) {
+	t := trip{path: path, reply: reply}
+	for at = w.now + w.link(); t.hops < layers && w.rand.Float64() >= hopLoss; t.hops++ {
+		t.in[t.hops] = at + w.link()
+		at = t.in[t.hops] + path[t.hops].Hold.Seconds()
+		t.out[t.hops] = at
+	}
+	if t.arrives = t.hops == layers && (!reply || w.rand.Float64() >= hopLoss); w.onTrip != nil {
+		w.onTrip(t)
+	}
+	return at + w.link(), t.arrives
+}
+
+func (w *world) reachIntake(message []byte) {
+	id, isHello, message, err := session.Route(message)
+	now, known := genesis.Add(duration(w.now)), w.intake != nil && w.intake.ID() == id
+	switch {
+	case err != nil:
+	case isHello:
+		var hello *session.Hello
+		if hello, err = session.ParseHello(serviceKEM, message); err == nil && known {
+			w.heard = append(w.heard, sighting{at: w.now, knock: true})
+			w.intake.Hello(now, w.view, hello)
+		} else if err == nil && !hello.Knock {
+			w.intake, err = session.Accept(now, w.view, &session.IntakeConfig{Capacity: 64, BlocksPerReply: w.copies}, hello)
+		}
+	case known:
+		var h *heard
+		if h, err = w.keys.read(message); err != nil {
+			break
+		}
+		w.heard = append(w.heard, h.sighting(w.now))
+		if w.onHeard != nil {
+			w.onHeard(h)
+		}
+		if !w.takenOver {
+			err = w.intake.Receive(now, w.view, message, false)
+		}
+	}
+	w.err = errors.Join(w.err, err)
+	w.flushIntake()
+}
+
+func (w *world) flushIntake() {
+	if w.intake == nil || w.takenOver {
+		return
+	}
+	now := genesis.Add(duration(w.now))
+	w.read(stream.Intake, w.intake.Streams)
+	b := w.intake.Flush(now, w.view)
+	b.Saved()
+	w.keys.learn(w.intake.ID(), b.Changes)
+	for i := range b.Replies {
+		w.fire(&b.Replies[i].Block, b.Replies[i].Message)
+	}
+	if at := w.intake.Deadline(now, w.view); !at.IsZero() {
+		w.timer(&w.timers.intake, at.Sub(genesis).Seconds(), w.flushIntake)
+	}
+}
+
+// fire sends a reply on a block, unless the block has been spent.
+func (w *world) fire(block *sphinx.Block, message []byte) {
+	r := w.mint.route(block)
+	if r.spent {
+		return
+	}
+	r.spent, w.replied = true, append(w.replied, w.now)
+	g, label := &w.gateways[0], r.label
+	if g.ref != r.path[gatewayTier].Ref {
+		g = &w.gateways[1]
+	}
+	if at, ok := w.carry(r.path, true); ok {
+		w.at(at, func() { w.deliver(g, label, message) })
+	}
+}
+
+// deliver is a gateway's last step. Under constant pacing a reply takes the place of padding.
+func (w *world) deliver(g *gatewayModel, label sphinx.Label, message []byte) {
+	const interval, longestQueue = 0.25, 16 // as in package gateway
+	at := w.now
+	if g.dead || w.constant && g.tick > at+longestQueue {
+		return
+	}
+	if w.delivered = append(w.delivered, at); w.constant {
+		g.tick += interval * max(1, math.Ceil((at-g.tick)/interval))
+		at = g.tick
+	} else {
+		w.down = append(w.down, at)
+	}
+	w.at(at, func() {
+		_ = w.source.Receive(w.clock(), label, message) // a block may have outlived its credential
+		w.flushSource()
+	})
+}
+
+// write has an application write size bytes at that time.
+func (w *world) write(side stream.Side, at float64, size int) {
+	w.at(at, func() {
+		mux, flush := w.source.Streams, w.flushSource
+		if side == stream.Intake {
+			mux, flush = w.intake.Streams, w.flushIntake
+		}
+		w.err = errors.Join(w.err, mux.Stream(w.chat).Write(make([]byte, size)))
+		flush()
+	})
+}
+
+// upload has the source start to send a document.
+func (w *world) upload(size int) {
+	s, err := w.source.Streams.Open(true)
+	if err == nil {
+		err = s.Write(make([]byte, size))
+	}
+	w.err = errors.Join(w.err, err)
+	w.flushSource()
+}
+
+// converse has one side write bursts of short messages, so many a second on average, until end.
+// It returns when each message is written.
+func (w *world) converse(side stream.Side, perSecond, end float64) (written []float64) {
+	for at := w.now + w.rand.ExpFloat64()/perSecond; at < end; at += w.rand.ExpFloat64() / perSecond {
+		for next, more := at, true; more; next, more = next+0.7*w.rand.ExpFloat64(), w.rand.Float64() < 0.6 {
+			w.write(side, next, messageSize)
+			written = append(written, next)
+		}
+	}
+	slices.Sort(written)
+	return written
+}
+
+const messageSize = 150
