@@ -207,3 +207,27 @@ func TestResetAloneRefusesWrites(t *testing.T) {
 		t.Errorf("a write that can never be acknowledged: %v", err)
 	}
 }
+
+// The code is part of the protocol, so it must stay as docs/sessions.md has it, whatever the library does.
+func TestParityIsAsDocumented(t *testing.T) {
+	times := func(a, b byte) (product byte) {
+		for ; b > 0; a, b = a<<1^a>>7*0x1d, b>>1 {
+			product ^= a * (b & 1)
+		}
+		return product
+	}
+	piece := noise(5)
+	for index := len(piece); index < symbols; index++ {
+		var want byte
+		for j, b := range piece {
+			var quotient byte
+			for times(quotient, byte(index^j)) != b {
+				quotient++
+			}
+			want ^= quotient
+		}
+		if got := encode(piece, len(piece), index); got[0] != want {
+			t.Fatalf("symbol %d is %#x, not %#x", index, got[0], want)
+		}
+	}
+}
