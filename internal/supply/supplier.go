@@ -86,7 +86,8 @@ type Supplier struct {
 	routes    []route   // by number
 	shipments []shipment
 
-	stale   Number // blocks below this no longer count, though they may still work
+	stale   Number           // blocks below this no longer count, though they may still work
+	homes   []sphinx.Mailbox // those of the first supply since the last renewal
 	renewal struct {
 		below Number
 		at    time.Time // when stale moves up to below; zero if it is there
@@ -177,7 +178,21 @@ func (s *Supplier) Renew(now time.Time, spread time.Duration) {
 	if s.renewal.at.IsZero() || at.Before(s.renewal.at) {
 		s.renewal.at = at
 	}
-	s.renewal.below = s.credentials.next
+	s.renewal.below, s.homes = s.credentials.next, nil
+}
+
+// settleIn renews the stock once the source has replaced every gateway that the stock was made
+// for. It waits for both replacements: acting on a loss would tell the intake whose it was.
+func (s *Supplier) settleIn(now time.Time, mailboxes []Mailbox) {
+	kept := slices.ContainsFunc(mailboxes, func(m Mailbox) bool { return slices.Contains(s.homes, m.Mailbox) })
+	if s.homes != nil && !kept && len(mailboxes) > 1 {
+		s.Renew(now, 0)
+	}
+	if s.homes == nil {
+		for _, m := range mailboxes {
+			s.homes = append(s.homes, m.Mailbox)
+		}
+	}
 }
 
 // An Issued block is what only the source knows of one.
@@ -193,6 +208,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	if !Passable(s.net) || len(mailboxes) == 0 {
 		return nil, nil
 	}
+	s.settleIn(now, mailboxes)
 	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Probe: probe, Digest: s.net.Digest()}
 	for _, r := range s.routes {
 		if r.dead {

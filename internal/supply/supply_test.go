@@ -181,6 +181,25 @@ func TestDeadBlocksAreRevoked(t *testing.T) {
 	}
 }
 
+// A source may have to replace gateways that are still in the view. Renewing after the first would
+// say too much, but after the second none of its blocks works, and nobody else knows.
+func TestStockIsRenewedOnceAllItsGatewaysAreReplaced(t *testing.T) {
+	p := newPair(8)
+	for i, gateways := range [][]byte{{1, 2}, {2}, {2, 3}, {3}, {3, 4}} {
+		var mailboxes []Mailbox
+		for _, g := range gateways {
+			mailboxes = append(mailboxes, Mailbox{Mailbox: sphinx.Mailbox{g}})
+		}
+		if supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, i > 0, mailboxes); i == 0 {
+			p.take(supply)
+			p.report()
+		}
+		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (i == 4) {
+			t.Errorf("with the gateways %v, the source wants %d blocks", gateways, need.Blocks)
+		}
+	}
+}
+
 func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
 	for phase := range 200 {
 		p := newPair(8)
