@@ -22,8 +22,8 @@ Blocks that are about to be pushed out carry the snapshot that confirms the supp
 ends at 16 and not at 14.
 
 The price is waste. In the model of `newsday` sources make 15,000 blocks a second and the intake
-spends 3,800. Of the rest, a third is lost on the way, 4,300 replace those that the crash killed,
-and 2,700 are probes that a full intake ignores. At about 35 µs a block that is half a core for
+spends 3,800. By estimate, a third are lost on the way, 4,300 a second replace those that the crash
+killed, and 2,700 are probes that a full intake ignores. At about 35 µs a block that is half a core for
 40,000 sources.
 
 ## What the source believes
@@ -46,6 +46,10 @@ died stepped up for two packets, and left the rest to its lingering. Both are lo
 and the lingering is sometimes very short, which put ten-second slots into the tail of `last-relay`.
 A dry stock is now refilled in full at the talking rate.
 
+**Wrong guess: that two blocks always do for a receipt.** At 30% loss a hop both are lost 58% of the
+time, and one source in 150 heard nothing for two minutes. Receipts now follow the loss too, though
+they stay at two up to about 45% one way.
+
 ## A quiet source
 
 A quiet source's slots are cover, which names no session. Every 30 to 90 s one carries four blocks
@@ -60,8 +64,7 @@ The source names the blocks whose relays have left the view, in each supply unti
 them gone. Until it does, the intake discounts each old block by the share of the second and third
 layers that has gone since it was stocked (it sees the first hop itself), and sends more to match.
 A source that has lost a fifth of its stock replaces it in quiet slots, over a minute or so; one that
-has lost three quarters steps up at once. That is all there is against a stampede, and on `newsday`
-the crash of ten relays moves no source's rate.
+has lost three quarters steps up at once. That is all there is against a stampede.
 
 Blocks are never revoked by gateway. When any gateway leaves, every source renews everything.
 

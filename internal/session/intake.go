@@ -339,12 +339,16 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 }
 
 // receiptCopies returns how many blocks a reply with no data gets. A lost welcome costs a source
-// two round trips, so it gets more.
+// two round trips, so it gets more. A receipt must cost less than the source will overlook, or
+// each would call for the supply that calls for the next.
 func (s *Intake) receiptCopies(net supply.Network) int {
-	if s.config.BlocksPerReply == 0 && !s.Confirmed() {
+	switch {
+	case s.config.BlocksPerReply > 0:
+		return max(s.config.BlocksPerReply, minCopies)
+	case !s.Confirmed():
 		return int(math.Round(packets(1, net.Loss(), missNote)))
 	}
-	return max(s.config.BlocksPerReply, minCopies)
+	return max(min(int(packets(1, net.Loss(), missReceipt)), s.stock.Full()/floorShare), minCopies)
 }
 
 // A draft is a reply that lacks only its snapshot.

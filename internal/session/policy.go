@@ -16,6 +16,8 @@ const (
 	missSourceUrgent = 0.004
 	missLast         = 0.02
 	missNote         = 0.03
+	// missReceipt is large because nobody is kept waiting by a lost receipt, only by a run of them.
+	missReceipt = 0.1
 	// missSteady is large because a repair costs nothing while there is more to send meanwhile.
 	missSteady = 0.2
 
