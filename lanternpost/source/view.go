@@ -118,6 +118,8 @@ func connection(status wick.Status, err error) Connection {
 		return Connection{Waiting, "The newsroom is not answering", "Lanternpost keeps trying. " + kept, false}
 	case status.Heard.IsZero():
 		return Connection{Waiting, "Reaching the newsroom", "This takes a few seconds. " + kept, false}
+	case status.Stale:
+		return Connection{Waiting, "Connected, with an old map of the network", "Messages may be slow, and someone could be keeping the new map from you. If what you have to send can wait, let it.", false}
 	}
 	return Connection{Tone: Good, Title: "Connected to the newsroom"}
 }

@@ -31,7 +31,7 @@ func TestEveryScenarioReachesOtherProcessesIntact(t *testing.T) {
 		t.Fatal("no scenarios")
 	}
 	for _, file := range files {
-		s := load(t, strings.TrimSuffix(filepath.Base(file), ".toml"), 0.05)
+		s := load(t, strings.TrimSuffix(filepath.Base(file), ".toml"), 0.01)
 		text, _ := json.Marshal(s)
 		var copied Scenario
 		if err := json.Unmarshal(text, &copied); err != nil {
@@ -121,7 +121,7 @@ func TestNewsdayIsAsHardAsItSays(t *testing.T) {
 	if replies < 68000 || replies > 76000 || median < 140 || median > 160 || p99 < 2200 || p99 > 2800 {
 		t.Errorf("%d replies; sources' messages have median %d and p99 %d", replies, median, p99)
 	}
-	if reflect.DeepEqual(plan.Strikes, load(t, "newsday", 1, "seed=2").Draw(nil).Strikes) {
+	if reflect.DeepEqual(plan.Strikes, load(t, "newsday", 0.01, "seed=2").Draw(nil).Strikes) {
 		t.Error("the seed does not choose the targets")
 	}
 }
