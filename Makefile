@@ -33,9 +33,13 @@ lint:
 	$(GO) vet ./...
 	$(GO) run $(STATICCHECK) ./...
 
+# The simulation of sessions shares nothing between goroutines, and is many times
+# slower under the race detector. So it runs in full without, and briefly with.
 test-go:
 	$(GO) test -tags purego ./sphinx ./internal/x25519
-	$(GO) test -race -timeout 12m ./...
+	$(GO) test ./internal/session
+	$(GO) test -race ./internal/session -seeds 40
+	$(GO) test -race -timeout 12m $$($(GO) list ./... | grep -v '/internal/session$$')
 
 test-browser: build $(BROWSERTEST)/node_modules
 	cd $(BROWSERTEST) && node --test
