@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	meanGap   = 2 * time.Second  // between the starts of faults
+	longFault = 10 * time.Second // they last up to this, so about three overlap
+)
+
+// A blow is one fault: the seed settles all of it before the run starts.
+type blow struct {
+	at, lasts time.Duration
+	name      string
+	targets   []*machine
+	others    []*machine // for a cut, the far side
+	size      int64      // of a jump or a delay
+}
+
+// A faultKind says whom a fault can hit, and what it does. do breaks, calls wait, and mends.
+type faultKind struct {
+	name   string
+	weight int
+	whom   string // kinds of machine or names, by their beginnings; one is drawn, and then one machine
+	all    bool   // hit every machine that was drawn
+	shared bool   // it needs no hold on the machine, and so overlaps the others there too
+	do     func(w *world, b blow, m *machine, wait func())
+}
+
+const (
+	anyone = "authority relay gateway intake intake source"
+	disks  = "intake intake source"
+	// Only one of the sources' machines loses its data, so that the others have no excuse.
+	forgetful = "intake intake source-0"
+)
+
+var faultKinds = []faultKind{
+	{name: "kill", weight: 5, whom: anyone, do: kill},
+	{name: "restart", weight: 1, whom: "authority relay gateway intake", do: restart},
+	{name: "pause", weight: 5, whom: anyone, do: pause},
+	{name: "cut", weight: 3, whom: anyone, shared: true, do: cut(true, true)},
+	{name: "mute", weight: 2, whom: anyone, shared: true, do: cut(true, false)},
+	{name: "deafen", weight: 2, whom: anyone, shared: true, do: cut(false, true)},
+	{name: "power cut", weight: 3, whom: disks, do: powerCut},
+	{name: "power cut", weight: 1, whom: "intake source", all: true, do: powerCut},
+	{name: "wipe", weight: 2, whom: forgetful, do: forget(false)},
+	{name: "roll back", weight: 3, whom: forgetful, do: forget(true)},
+	{name: "lose a write", weight: 1, whom: "intake", all: true},
+	{name: "full disk", weight: 2, whom: disks, do: fillDisk},
+	{name: "failed disk", weight: 1, whom: disks, do: failDisk},
+	{name: "slow disk", weight: 2, whom: disks, shared: true, do: turn(syncKnob)},
+	{name: "clock jump", weight: 3, whom: anyone, shared: true, do: turn(clockKnob)},
+	{name: "outage", weight: 1, whom: "authority", all: true, do: kill},
+	{name: "outage", weight: 1, whom: "gateway relay1 relay2 relay3", all: true, do: kill},
+}
+
+// storm deals blows for a time, and returns when all are mended.
+func (w *world) storm(ctx context.Context, dice *rand.Rand, length time.Duration) {
+	var deck []faultKind
+	for _, k := range faultKinds {
+		deck = append(deck, slices.Repeat([]faultKind{k}, k.weight)...)
+	}
+	var wg sync.WaitGroup
+	for at := time.Duration(0); at < length; at += time.Duration(dice.ExpFloat64() * float64(meanGap)) {
+		k := draw(dice, deck)
+		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(longFault))), name: k.name}
+		b.targets = w.find(draw(dice, strings.Fields(k.whom)))
+		if dice.Shuffle(len(b.targets), func(i, j int) { b.targets[i], b.targets[j] = b.targets[j], b.targets[i] }); !k.all {
+			b.targets = b.targets[:1]
+		}
+		switch k.name {
+		case "cut", "mute", "deafen": // from everyone, or from a random half
+			whole := dice.IntN(2) == 0
+			b.others = slices.DeleteFunc(w.find(""), func(m *machine) bool { return dice.IntN(2) == 0 && !whole })
+		case "slow disk":
+			b.size = int64(draw(dice, []time.Duration{20, 200, 2000}) * time.Millisecond)
+		case "clock jump":
+			b.size = draw(dice, []int64{3, 25, 200, 2 * 3600, 3 * 86400}) * draw(dice, []int64{-1, 1})
+		}
+		wg.Go(func() { w.strike(ctx, k, b) })
+	}
+	wg.Wait()
+}
+
+func draw[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from))] }
+
+func (w *world) strike(ctx context.Context, k faultKind, b blow) {
+	sleep(ctx, b.at)
+	var names []string
+	for _, m := range w.machines { // in one order, so that two blows cannot wait for each other
+		if slices.Contains(b.targets, m) {
+			names = append(names, m.name)
+			if !k.shared {
+				m.busy.Lock()
+				defer m.busy.Unlock()
+			}
+		}
+	}
+	w.write(line{Kind: fault, Text: fmt.Sprintf("%s %v for %v, size %d, from %d", b.name, names, b.lasts.Round(time.Millisecond), b.size, len(b.others))})
+	wait := func() { sleep(ctx, b.lasts) }
+	if k.do == nil {
+		w.loseAWrite(b, wait)
+		return
+	}
+	var wg sync.WaitGroup
+	for _, m := range b.targets {
+		wg.Go(func() { k.do(w, b, m, wait) })
+	}
+	wg.Wait()
+}
+
+func kill(_ *world, _ blow, m *machine, wait func()) {
+	m.stop(syscall.SIGKILL)
+	wait()
+	m.start()
+}
+
+func restart(_ *world, _ blow, m *machine, _ func()) {
+	m.stop(syscall.SIGTERM)
+	m.start()
+}
+
+func pause(_ *world, _ blow, m *machine, wait func()) {
+	m.signal(syscall.SIGSTOP)
+	wait()
+	m.signal(syscall.SIGCONT)
+}
+
+// cut has the router drop packets from the machine, or to it, without a word to either side.
+func cut(from, to bool) func(*world, blow, *machine, func()) {
+	return func(w *world, b blow, m *machine, wait func()) {
+		var rules []string
+		for _, other := range b.others {
+			if from {
+				rules = append(rules, "from "+m.ip+" to "+other.ip)
+			}
+			if to {
+				rules = append(rules, "from "+other.ip+" to "+m.ip)
+			}
+		}
+		// Each blow has its own priority, so that mending one leaves another's rules alone.
+		script := `verb=$1 priority=$2; shift 2; for rule; do echo rule $verb priority $priority $rule blackhole; done | ip -batch -`
+		priority := fmt.Sprint(w.cuts.Add(1))
+		w.must(shell(script, append([]string{"add", priority}, rules...)...))
+		wait()
+		w.must(shell(script, append([]string{"delete", priority}, rules...)...))
+	}
+}
+
+func turn(knob int64) func(*world, blow, *machine, func()) {
+	return func(_ *world, b blow, m *machine, wait func()) {
+		m.turn(knob, b.size)
+		wait()
+		m.turn(knob, 0)
+	}
+}
+
+func powerCut(_ *world, _ blow, m *machine, wait func()) {
+	m.stop(syscall.SIGKILL)
+	m.failDisk()
+	wait()
+	m.remount()
+	m.start()
+}
+
+func failDisk(_ *world, _ blow, m *machine, wait func()) {
+	m.failDisk()
+	wait()
+	m.stop(syscall.SIGKILL)
+	m.remount()
+	m.start()
+}
+
+func fillDisk(w *world, _ blow, m *machine, wait func()) {
+	m.ail()
+	// What the program frees meanwhile it may use again, as on any full disk.
+	w.must(shell(`fallocate -l $2 $1/filler || cat /dev/zero >$1/rest || true`, m.disk, fmt.Sprint(diskSize)))
+	wait()
+	w.must(shell(`rm -f $1/filler $1/rest`, m.disk))
+}
+
+// forget wipes a disk, or puts back a copy that was made when the blow began.
+func forget(rollBack bool) func(*world, blow, *machine, func()) {
+	return func(w *world, b blow, m *machine, wait func()) {
+		if m.kind == "intake" && !w.mayForget() {
+			kill(w, b, m, wait)
+			return
+		}
+		if rollBack {
+			w.copyDisk(m)
+			wait()
+		}
+		m.stop(syscall.SIGKILL)
+		w.replaceDisk(m)
+		if !rollBack {
+			wait()
+		}
+		m.start()
+	}
+}
+
+// loseAWrite is the case in which etcd alone loses what it has acknowledged: one node is behind, the
+// other two are killed, and one of those returns with an old disk while the other stays down.
+func (w *world) loseAWrite(b blow, wait func()) {
+	behind, forgets, keeps := b.targets[0], b.targets[1], b.targets[2]
+	may := w.mayForget()
+	if may {
+		w.copyDisk(forgets)
+	}
+	behind.stop(syscall.SIGKILL)
+	time.Sleep(5 * time.Second) // its shards move in four
+	wait()
+	forgets.stop(syscall.SIGKILL)
+	keeps.stop(syscall.SIGKILL)
+	if may {
+		w.replaceDisk(forgets)
+	}
+	behind.start()
+	forgets.start()
+	time.Sleep(5 * time.Second)
+	keeps.start()
+}
+
+// mayForget reports whether an intake node may lose its data now. A write is promised to survive
+// only while one disk that acknowledged it does, so the last such node must have caught up first.
+func (w *world) mayForget() bool {
+	may := w.whole.CompareAndSwap(true, false)
+	if !may {
+		w.write(line{Kind: note, Text: "no disk is lost this time: the last to be lost has not caught up"})
+	}
+	return may
+}
+
+func (w *world) copyDisk(m *machine) {
+	m.signal(syscall.SIGSTOP)
+	w.must(shell(`sleep 0.2; [ ! -e $1 ] || cp -a --sparse=always $1 $2.old`, m.data(), m.disk))
+	m.signal(syscall.SIGCONT)
+}
+
+// replaceDisk puts the copy in the data's place, or nothing if there is none.
+func (w *world) replaceDisk(m *machine) {
+	os.Remove(filepath.Join(m.disk+".old", eraFile)) // only a source has one
+	w.must(shell(`rm -rf $1; [ ! -e $2.old ] || mv $2.old $1; sync --file-system $2`, m.data(), m.disk))
+	if m.kind == "intake" {
+		go func() {
+			for w.mark.serving() != nil {
+				time.Sleep(500 * time.Millisecond)
+			}
+			w.whole.Store(true)
+		}()
+	}
+}

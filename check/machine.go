@@ -1,0 +1,191 @@
+package main
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The places of the knobs in a machine's file of them: see knobs.toml.
+const (
+	clockKnob = 0 // seconds added to the time of day
+	syncKnob  = 8 // nanoseconds added to each fsync
+)
+
+// diskSize is enough for an intake node not to push back.
+const diskSize = 2 << 30
+
+// The main thread must stay in the network namespace that routes between the machines.
+func init() { runtime.LockOSThread() }
+
+// A machine runs one program, in a network namespace of its own. If it has a disk, that is an ext4
+// file system on a loop device, so that a power cut loses what a real one would.
+type machine struct {
+	w       *world
+	name    string
+	kind    string
+	ip      string
+	program []string
+	disk    string // where it is mounted, or empty
+	knobs   *os.File
+	inside  chan func() // run on a thread in the namespace
+
+	// busy is held by a fault that stops the program or touches the disk.
+	busy sync.Mutex
+
+	mu      sync.Mutex
+	process *os.Process
+	exited  chan struct{}
+	wanted  bool // to be running
+	ailing  bool // its disk has been full or failing since the program started
+}
+
+// connect gives the machine its namespace, and a link to the router, which is process 1's.
+func (m *machine) connect(n int) (err error) {
+	m.ip, m.inside = fmt.Sprintf("10.201.%d.2", n), make(chan func())
+	router := fmt.Sprintf("10.201.%d.1", n)
+	go func() {
+		runtime.LockOSThread()
+		for fn := range m.inside {
+			fn()
+		}
+	}()
+	m.do(func() {
+		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+			err = shell(`ip link set lo up; ip link add name eth0 type veth peer name $1 netns 1
+				ip address add $2/24 dev eth0; ip link set eth0 up; ip route add default via $3`, m.name, m.ip, router)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if m.knobs, err = os.Create(filepath.Join(m.w.scratch, m.name+".knobs")); err != nil {
+		return err
+	}
+	return errors.Join(m.knobs.Truncate(16), shell(`ip address add $2/24 dev $1; ip link set $1 up`, m.name, router))
+}
+
+func (m *machine) do(fn func()) {
+	done := make(chan struct{})
+	m.inside <- func() { fn(); close(done) }
+	<-done
+}
+
+func shell(script string, args ...string) error {
+	return command("sh", append([]string{"-ec", script, "sh"}, args...)...)
+}
+
+func (m *machine) turn(knob, value int64) {
+	_, err := m.knobs.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(value)), knob)
+	m.w.must(err)
+}
+
+func (m *machine) format() error {
+	m.disk = filepath.Join(m.w.scratch, m.name)
+	return shell(`truncate -s $2 $1.image; mkfs.ext4 -q -m 0 $1.image; mkdir $1; mount -o loop $1.image $1`, m.disk, fmt.Sprint(diskSize))
+}
+
+// data is the folder that the program keeps on the disk.
+func (m *machine) data() string { return filepath.Join(m.disk, "spool") }
+
+// failDisk stops the file system dead, without writing what has not been synced.
+func (m *machine) failDisk() {
+	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its harshest mode
+	m.ail()
+	dir, err := os.Open(m.disk)
+	if m.w.must(err); err == nil {
+		m.w.must(errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush), dir.Close()))
+	}
+}
+
+// remount replays the file system's journal, as a boot would. The program must be stopped.
+func (m *machine) remount() {
+	// A child that is being started may hold the folder open for a moment.
+	m.w.must(shell(`for try in 1 2 3 4 5; do umount $1 && break; sleep 1; done; mount -o loop $1.image $1`, m.disk))
+}
+
+func (m *machine) ail() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ailing = true
+}
+
+// start runs the program, and again a second after it stops by itself, as an init system would.
+func (m *machine) start() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.wanted, m.ailing = true, false
+	m.launch()
+}
+
+func (m *machine) launch() {
+	if !m.wanted || m.process != nil {
+		return
+	}
+	log, err := os.OpenFile(filepath.Join(m.w.Out, "logs", m.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if m.w.must(err); err != nil {
+		return
+	}
+	defer log.Close()
+	fmt.Fprintln(log, "--- started at", time.Now().Format("15:04:05.000"))
+	cmd := exec.Command(m.program[0], m.program[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(os.Environ(), "CHECK_KNOBS="+m.knobs.Name(), "GOMAXPROCS=2")
+	m.do(func() { err = cmd.Start() })
+	if m.w.must(err); err != nil {
+		return
+	}
+	m.process, m.exited = cmd.Process, make(chan struct{})
+	go func() {
+		err := cmd.Wait()
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.process = nil
+		close(m.exited)
+		if !m.wanted || err == nil && m.kind == "source" {
+			return
+		}
+		if !m.ailing {
+			m.w.write(line{Kind: crashed, Text: fmt.Sprintf("%s (%v): see its log", m.name, err)})
+		}
+		time.AfterFunc(time.Second, func() {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.launch()
+		})
+	}()
+}
+
+// stop ends the program with a signal, and waits for it.
+func (m *machine) stop(sig syscall.Signal) {
+	m.mu.Lock()
+	m.wanted = false
+	exited := m.exited
+	m.mu.Unlock()
+	m.signal(sig)
+	select {
+	case <-exited:
+	case <-time.After(30 * time.Second):
+		m.signal(syscall.SIGKILL)
+		<-exited
+	}
+}
+
+// signal returns the program's process ID, or zero if it is not running.
+func (m *machine) signal(sig syscall.Signal) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.process == nil || m.process.Signal(sig) != nil {
+		return 0
+	}
+	return m.process.Pid
+}

@@ -1,0 +1,66 @@
+// Check tests Wick's promises from the outside. It has its own source and service, written on the
+// public API; its own record of what they sent and got back; and its own judge of that record.
+// It imports nothing under internal/, and shares nothing with the lab. README.md says how to run it.
+//
+//	ledger.go    what both ends do with a session, and what they note of it
+//	source.go    the sources' program          service.go  the intake nodes' program
+//	record.go    the lines that they write     judge.go    the promises, held against those lines
+//	search.go    looks for a source's traces in the service's memory and on its disk
+//	plan.go      keys and files for a network, on one machine or on many
+//	run.go       one seed from start to verdict, on machines (machine.go) that fail (faults.go)
+//	build.go     builds the programs, with a planted bug if asked
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	Run     runCmd     `cmd:"" help:"Run seeds on this machine, and judge them. Needs root."`
+	Plants  plantsCmd  `cmd:"" help:"Plant each bug in turn, and fail unless it is caught. Needs root."`
+	Plan    planCmd    `cmd:"" help:"Make the keys and files for a network on separate machines."`
+	Source  sourceCmd  `cmd:"" help:"Run sources until they are drained."`
+	Service serviceCmd `cmd:"" help:"Run one intake node."`
+	Mark    markCmd    `cmd:"" help:"Wait until the network and the cluster work, and record that instant."`
+	Search  searchCmd  `cmd:"" help:"Search a service's memory and disk for traces of the sources."`
+	Judge   judgeCmd   `cmd:"" help:"Hold the records under a folder against the promises."`
+	Seed    seedCmd    `cmd:"" hidden:""`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	k := kong.Parse(&commands{}, kong.BindTo(ctx, (*context.Context)(nil)))
+	k.FatalIfErrorf(k.Run())
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// await polls done, and reports whether it held within the limit.
+func await(ctx context.Context, limit time.Duration, done func() bool) bool {
+	for start := time.Now(); !done(); {
+		if time.Since(start) > limit || !sleep(ctx, 200*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

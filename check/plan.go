@@ -1,0 +1,171 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+)
+
+// clusterPort is how far above an intake node's port the other nodes reach it.
+const clusterPort = 100
+
+type planCmd struct {
+	Dir         string        `arg:"" help:"The folder to make. Copy it to every machine."`
+	Wick        string        `default:"wick" help:"The wick program."`
+	Authority   []string      `required:"" help:"Three addresses, as host:port."`
+	Layer1      []string      `required:"" name:"layer1" help:"The first layer's relays."`
+	Layer2      []string      `required:"" name:"layer2"`
+	Layer3      []string      `required:"" name:"layer3"`
+	Gateway     []string      `required:""`
+	Intake      []string      `required:"" help:"Each also uses the port 100 above its own."`
+	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
+	Capacity    int           `default:"64"`
+	Hold        time.Duration `default:"100ms"`
+	KeyLifetime time.Duration `default:"1m"`
+}
+
+// A plan is what the check's sources need to know beyond the network file.
+type plan struct {
+	Address  wick.Address
+	Gateways []string
+}
+
+func loadPlan(dir string) (p plan, err error) {
+	b, err := os.ReadFile(filepath.Join(dir, "plan.json"))
+	if err != nil {
+		return p, err
+	}
+	return p, json.Unmarshal(b, &p)
+}
+
+// Run writes the files as docs/deploy.md describes them: KIND-N.toml for each node.
+func (c *planCmd) Run() error {
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	service, err := intake.NewKey(filepath.Join(c.Dir, "service.key"))
+	if err != nil {
+		return err
+	}
+	files := map[string]string{"network.toml": fmt.Sprintf("hold = %q\nkey_lifetime = %q\n", c.Hold, c.KeyLifetime)}
+	id := 0
+	for _, tier := range []struct {
+		kind, role string
+		addresses  []string
+	}{
+		{"authority", "", c.Authority}, {"gateway", "gateway", c.Gateway}, {"intake", "intake", c.Intake},
+		{"relay1", "relay:1", c.Layer1}, {"relay2", "relay:2", c.Layer2}, {"relay3", "relay:3", c.Layer3},
+	} {
+		for i, address := range tier.addresses {
+			name := fmt.Sprint(tier.kind, "-", i)
+			_, port, err := net.SplitHostPort(address)
+			if err != nil {
+				return err
+			}
+			key, err := exec.Command(c.Wick, "keygen", filepath.Join(c.Dir, name+".key")).Output()
+			if err != nil {
+				return fmt.Errorf("%s keygen: %w", c.Wick, err)
+			}
+			entry := fmt.Sprintf("address = %q\nidentity = %q\n", address, bytes.TrimSpace(key))
+			file := fmt.Sprintf("identity = %q\nnetwork = \"network.toml\"\nlisten = \"0.0.0.0:%s\"\n", name+".key", port)
+			switch tier.kind {
+			case "authority":
+				file += "roster = \"roster.toml\"\n"
+				fallthrough
+			case "gateway":
+				files["network.toml"] += fmt.Sprintf("\n[[%s]]\n%s", tier.kind, entry)
+			case "intake":
+				entry += fmt.Sprintf("service = %q\n", hex.EncodeToString(service[:]))
+				file += c.intakeKeys(name, i)
+			}
+			if tier.role != "" {
+				id++
+				files["roster.toml"] += fmt.Sprintf("[[node]]\nid = %d\nrole = %q\n%s\n", id, tier.role, entry)
+			}
+			files[name+".toml"] = file
+		}
+	}
+	b, err := json.Marshal(plan{service, c.Gateway})
+	files["plan.json"] = string(b)
+	for name, text := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.Dir, name), []byte(text), 0o600))
+	}
+	return err
+}
+
+func (c *planCmd) intakeKeys(name string, self int) string {
+	var own string
+	var peers []string
+	for i, address := range c.Intake {
+		host, port, _ := net.SplitHostPort(address)
+		n, _ := strconv.Atoi(port)
+		if address = strconv.Quote(net.JoinHostPort(host, strconv.Itoa(n+clusterPort))); i == self {
+			own = address
+		} else {
+			peers = append(peers, address)
+		}
+	}
+	return fmt.Sprintf("key = \"service.key\"\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\n",
+		filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity)
+}
+
+// recovery is how long the network and the cluster may take to work again once every fault is undone.
+// It allows for a relay's probation after several strikes.
+const recovery = 2 * time.Minute
+
+type markCmd struct {
+	Plan    string `required:"" help:"The folder that 'check plan' made."`
+	Records string `required:""`
+	Wick    string `default:"wick" help:"The wick program."`
+}
+
+func (c *markCmd) Run(ctx context.Context) error {
+	r, err := newRecorder(c.Records, process{Name: "mark"}, 0)
+	if err != nil {
+		return err
+	}
+	if err := c.await(ctx); err != nil {
+		r.write(line{Kind: stuck, Text: err.Error()})
+		return err
+	}
+	r.write(line{Kind: calm})
+	return nil
+}
+
+// await waits until every intake node serves, and a packet gets through the network and back.
+func (c *markCmd) await(ctx context.Context) (err error) {
+	await(ctx, recovery, func() bool {
+		if err = c.serving(); err == nil {
+			err = command(c.Wick, "ping", "--count=3", "--interval=100ms", filepath.Join(c.Plan, "network.toml"))
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (c *markCmd) serving() error {
+	return command(c.Wick, "cluster", "status", filepath.Join(c.Plan, "intake-0.toml"))
+}
+
+// command runs a short-lived program, and puts what it printed in the error.
+func command(name string, args ...string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if out, err := exec.CommandContext(ctx, name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", filepath.Base(name), strings.Join(args, " "), err, out)
+	}
+	return nil
+}

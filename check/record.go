@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/wick"
+)
+
+// The kinds of line.
+const (
+	born      = "born"      // a process has started; N is a service's capacity
+	tried     = "tried"     // a step is writing a message, and may or may not be saved
+	saved     = "saved"     // a step is on disk; the ledger has only the flows that it changed
+	final     = "final"     // a whole ledger, read back from the disk at the end
+	torn      = "torn"      // a stream disagrees with the ledger that was saved with it
+	stocked   = "stocked"   // blocks have joined the stock
+	discarded = "discarded" // blocks have left it unspent
+	spent     = "spent"     // a reply is leaving on a block
+	opened    = "opened"    // a reply has been opened
+	keyless   = "keyless"   // a reply on a live block could not be opened
+	memory    = "memory"    // N bytes are held for opening replies
+	address   = "address"   // Text is one of a source's own addresses
+	dialled   = "dialled"   // a source has dialled Text, which is not a gateway of the roster
+	peer      = "peer"      // a service has a connection with the address Text
+	searched  = "searched"  // a service's memory and disk have been searched
+	found     = "found"     // and Text was found there
+	drained   = "drained"   // a process has finished all its sessions
+	audited   = "audited"   // a service has read back every ledger
+	fault     = "fault"     // something was broken on purpose
+	note      = "note"      // for whoever reads the record
+	calm      = "calm"      // the network and the cluster work again, and no more faults will come
+	stuck     = "stuck"     // Text did not happen, though every fault had been undone
+	crashed   = "crashed"   // a program has stopped by itself, on a sound disk
+)
+
+// The files by which a run is steered, in the folder of records.
+const (
+	drainFile = "drain" // write no more, deliver what was written, and end every session
+	auditFile = "audit" // read back every ledger
+)
+
+// A line is one event. Only promise 5 compares the times of different processes.
+type line struct {
+	At      int64 // Unix microseconds
+	Kind    string
+	Session string         `json:",omitempty"`
+	Stream  wick.StreamID  `json:",omitempty"`
+	Tally   *tally         `json:",omitempty"`
+	Ledger  *ledger        `json:",omitempty"`
+	Blocks  []wick.BlockID `json:",omitempty"`
+	N       int            `json:",omitempty"`
+	Text    string         `json:",omitempty"`
+	Who     *process       `json:",omitempty"` // written on the first line only
+}
+
+// A process is one life of one program.
+type process struct {
+	Name string
+	End  end
+	// Era names a source's disk. It changes when the disk is wiped or put back.
+	Era string `json:",omitempty"`
+}
+
+type end string
+
+const (
+	sourceEnd  end = "source"
+	serviceEnd end = "service"
+)
+
+func (e end) other() end {
+	if e == sourceEnd {
+		return serviceEnd
+	}
+	return sourceEnd
+}
+
+// A recorder writes one process's lines, each in one system call so that a kill loses none.
+// Its folder must not be on a disk that is made to fail.
+type recorder struct {
+	dir  string
+	file *os.File
+}
+
+func newRecorder(dir string, who process, n int) (*recorder, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, who.Name+"."+rand.Text()[:8]+".jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	r := &recorder{dir, file}
+	r.write(line{Kind: born, Who: &who, N: n})
+	return r, nil
+}
+
+func (r *recorder) write(l line) {
+	l.At = now()
+	b, err := json.Marshal(l)
+	if err == nil {
+		_, err = r.file.Write(append(b, '\n'))
+	}
+	if err != nil {
+		log.Fatalf("a run with holes in its record proves nothing: %v", err)
+	}
+}
+
+func (r *recorder) told(file string) bool { return exists(filepath.Join(r.dir, file)) }
+
+// now asks the kernel, because time.Now is one of the things that a run tampers with.
+func now() int64 {
+	var t unix.Timeval
+	unix.Gettimeofday(&t)
+	return t.Nano() / 1000
+}
+
+// readRecords returns the lines of every record under dir, each process's together and in order.
+func readRecords(dir string) (lines []line, err error) {
+	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".jsonl") {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		var who *process
+		for r := bufio.NewReader(file); ; {
+			b, err := r.ReadBytes('\n')
+			if err != nil {
+				return nil // a last line with no end was still being written
+			}
+			l := line{}
+			if err := json.Unmarshal(b, &l); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			if who == nil {
+				who = l.Who
+			}
+			if l.Who = who; who == nil {
+				return fmt.Errorf("%s is not a record of the check: move it away", path)
+			}
+			lines = append(lines, l)
+		}
+	})
+	return lines, err
+}
