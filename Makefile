@@ -1,6 +1,8 @@
 # make build   every program, in bin/
 # make demo    a whole tip line on this machine, until Ctrl-C
 # make test    every check and test; on Debian it first installs what they need
+# make check   the promises, tested from the outside under 20 seeds of faults; needs root
+# make plants  shows that the check catches a bug planted for each promise
 # make dist    static builds, in dist/
 
 GO          ?= go
@@ -13,7 +15,7 @@ TOOLS := gcc spin chromium node npm curl
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: build demo test lint test-go test-browser tools dist clean
+.PHONY: check plants build demo test lint test-go test-browser tools dist clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/...
@@ -47,6 +49,12 @@ test-browser: build $(BROWSERTEST)/node_modules
 $(BROWSERTEST)/node_modules: $(BROWSERTEST)/package-lock.json
 	cd $(BROWSERTEST) && npm ci --no-audit --no-fund
 	@touch $@
+
+check:
+	$(GO) run ./check run
+
+plants:
+	$(GO) run ./check plants
 
 tools:
 	@missing=$$(for tool in $(TOOLS); do command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/'); \

@@ -81,7 +81,7 @@ func (w *world) storm(ctx context.Context, dice *rand.Rand, length time.Duration
 		switch k.name {
 		case "cut", "mute", "deafen": // from everyone, or from a random half
 			whole := dice.IntN(2) == 0
-			b.others = slices.DeleteFunc(w.find(""), func(m *machine) bool { return dice.IntN(2) == 0 && !whole })
+			b.others = slices.DeleteFunc(w.find(""), func(m *machine) bool { return dice.IntN(2) == 0 && !whole || m == b.targets[0] })
 		case "slow disk":
 			b.size = int64(draw(dice, []time.Duration{20, 200, 2000}) * time.Millisecond)
 		case "clock jump":
