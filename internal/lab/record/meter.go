@@ -10,6 +10,10 @@ import (
 	"time"
 )
 
+// rssEvery is how many samples share one reading of the peak memory. Reading it
+// for each was a fifth of a quiet relay's profile, and a peak does not go away.
+const rssEvery = 10
+
 // A Sample is what one process did since its last sample.
 type Sample struct {
 	Span    int64 `json:"span"` // microseconds, ending at the event's time
@@ -54,8 +58,8 @@ func (m *Meter) Add(s Sample) {
 func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	last, lastCPU := Now(), int64(0)
-	for done := false; !done; {
+	last, lastCPU, rss := Now(), int64(0), int64(0)
+	for n, done := 0, false; !done; n++ {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
@@ -66,8 +70,11 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 		m.counts = Sample{}
 		m.mu.Unlock()
 
+		if n%rssEvery == 0 || done {
+			rss = peakRSS()
+		}
 		now, cpu := Now(), cpuTime()
-		s.Span, s.CPU, s.PeakRSS = now-last, cpu-lastCPU, peakRSS()
+		s.Span, s.CPU, s.PeakRSS = now-last, cpu-lastCPU, rss
 		last, lastCPU = now, cpu
 		w.Write(Event{Ev: Sampled, T: now, Node: process, Sample: &s})
 	}

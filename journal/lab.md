@@ -1,0 +1,67 @@
+# The lab: a run is a plan and a start time
+
+**The problem.** One scenario has to run on one machine and on a thousand, survive the killing of
+almost any of its processes, and measure a system whose CPU is counted, without being counted in it.
+
+## Who decides what happens
+
+*A conductor* that draws the traffic as the run goes, and tells each source what to send, would
+follow the format most closely: it always knows which sessions are open and idle. But it is an agent
+on every host that takes commands, it puts a control link inside every measured wait, and a host
+that has lost power must be told what it missed. It was not built.
+
+*A plan* is what there is. Every process draws the same traffic and faults from the seed, and a run
+on one machine is a run on one host. A restarted process needs only the clock and its own lines of
+the record. Two facts cannot be planned, and go on a board: which sessions opened, and whether
+anything is still under way. The price:
+
+- Traffic is drawn over the sessions that are open a second before the warm-up ends. One that opens
+  later gets none, and is counted in `sessions.late`. That was 0 of 4,000 on `newsday` at a tenth,
+  but about 40 of 100 on `smoke`, whose warm-up leaves 4 s for a handshake that takes 3 or more.
+- A session that churn brings gets traffic after seven round trips, open or not, and the wait
+  counts. If it is refused, its traffic is dropped rather than drawn again.
+
+## Keeping out of the figures
+
+Link delay moves a packet's time of arrival, from which its hold already counts, so it needs no
+timer. A delay line with a 4 ms grain was written for the gateway and the intake, and deleted unused
+when their loops turned out to hold packets too. On `smoke`, with 450 ms holds and five links of
+30 ms, replies were measured at 1.49 s on the way; theory says 1.50.
+
+Profiles of `newsday` at a tenth, on a busy machine:
+
+| process | the lab's share of the samples |
+| --- | --- |
+| intake | 1% writing the record; 5% serving HTTP, which is editors' requests and the cluster's own |
+| gateway | 1 sample of 69 |
+| relay | 25 of 70 in the meter, 15 of them reading `/proc/self/status` |
+
+The guess had been that the packet hooks would be the cost. They were one sample. Peak memory is now
+read every tenth second. The profiler saw only about half of a relay's CPU, so the shares are rough.
+
+## What the first full run taught
+
+Sixteen processes of sources, each with a thread for all 32 cores, starved the intake: the load
+average passed 300, the cluster lost its majority, and opening stopped at 9,300 of 40,000 sessions.
+That found real faults (calls between nodes retried every 20 ms, each on a new TLS connection), but
+the starving was the lab's: real sources have their own machines. They now share out the cores, and
+run at niceness 5 (bcdd144). The next run reached 21,700 by the end of the warm-up, on about 18
+cores. Other work was running during both, so this is not a clean comparison.
+
+## Reading back
+
+`kept` is read after both ends have been killed with SIGKILL and started again. Asking the live
+intake would be quicker, but would not show that anything is on a disk. The first attempt stopped
+the whole network first. An intake node does not serve until it has a view, so nothing came back,
+and the checker rightly reported 126 acknowledged messages lost. The authorities now stay up.
+
+That the lab catches real losses, and not only planted ones, can be seen by rolling back a lone
+intake node, which no design survives. It exits 1, with blocks spent twice, a message delivered
+twice and acknowledged messages missing.
+
+## What it does not show
+
+- A killed source is a session dropped inside a living process. Its page cache survives, as a
+  killed node's does. Only real power cuts test fsync.
+- An isolated node's kernel still acknowledges TCP, so peers find out by their own timeouts, not the kernel's.
+- With constant pacing, a reply's wait for the gateway's clock is counted in `measured.reply_hold_s`.
