@@ -297,3 +297,52 @@ func raw(t *testing.T, r *rig.Rig, chats, bulks [][]byte) *wick.Session {
 	}))
 	return session
 }
+
+// Sources return again and again, editors write through every node, and the nodes go down in turn.
+func TestReturnsDuringFailoversUnderLoad(t *testing.T) {
+	t.Parallel()
+	const conversations = 10
+	r := rig.Start(t, 3, 0.05, newsroom.Config{})
+	sources, editor := make([]*rig.Source, conversations), make([][]string, conversations)
+	each := func(fn func(i int)) *sync.WaitGroup {
+		wg := new(sync.WaitGroup)
+		for i := range conversations {
+			wg.Go(func() { fn(i) })
+		}
+		return wg
+	}
+	each(func(i int) { sources[i] = r.Begin() }).Wait()
+	var source []string
+	for down := range 3 {
+		rooms, tip := slices.Clone(r.Rooms), fmt.Sprint("tip ", down)
+		source = append(source, tip)
+		returned := make(chan struct{}, conversations)
+		ids := make([]lanternpost.ID, conversations)
+		for i, s := range sources {
+			ids[i] = s.ID
+		}
+		returning := each(func(i int) {
+			sources[i] = r.Open(lanternpost.Config{Secret: sources[i].Config.Secret, Return: true})
+			returned <- struct{}{}
+			check(t, sources[i].WaitReady(t.Context()))
+			sources[i].Say(tip)
+			check(t, sources[i].WaitSent(t.Context()))
+		})
+		writing := each(func(i int) {
+			for n := range 25 {
+				text := fmt.Sprint("reply ", len(editor[i]))
+				editor[i] = append(editor[i], text)
+				rooms[n%3].Send(t.Context(), ids[i], newsroom.Message{ID: text, Text: []byte(text)}) // its node may be down
+				reply(t, rooms[(down+1)%3], ids[i], text)
+			}
+		})
+		<-returned // its hello is now on the way
+		r.Stop(down)
+		writing.Wait()
+		r.Restart(down)
+		returning.Wait()
+	}
+	for i, s := range sources {
+		agree(t, r.Rooms[i%3], s, source, editor[i])
+	}
+}
