@@ -189,7 +189,8 @@ func (n *Node) stranded() func() bool {
 		for sh := range n.owned() {
 			pulse = sh.Pulse()
 		}
-		if pulse != last || since.IsZero() {
+		// It takes no shard before it has a view, and a silent node might never be sent one.
+		if pulse != last || since.IsZero() || n.port.View() == nil {
 			last, since = pulse, time.Now()
 		}
 		return time.Since(since) > strandedAfter
