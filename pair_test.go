@@ -187,6 +187,29 @@ func TestUpdateIsAllOrNothing(t *testing.T) {
 	})
 }
 
+func TestLookingIsNotAChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, _ := pair(t, nil)
+		changes := func(fn func(*wick.Tx)) bool {
+			changed := source.session().Changed()
+			check(t, source.session().Update(t.Context(), func(tx *wick.Tx) error { fn(tx); return nil }))
+			synctest.Wait()
+			select {
+			case <-changed:
+				return true
+			default:
+				return false
+			}
+		}
+		if !changes(func(tx *wick.Tx) { tx.Put("t/a", []byte("a")) }) {
+			t.Error("a new record is not news")
+		}
+		if changes(func(tx *wick.Tx) { tx.Get("t/a") }) {
+			t.Error("reading a record is news, so a loop that looks and waits would spin")
+		}
+	})
+}
+
 func TestFailedSaveAcknowledgesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, service := pair(t, func(tx *wick.Tx) error {

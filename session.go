@@ -88,10 +88,7 @@ func (s *Session) Status() Status {
 
 // Changed returns a channel that is closed when next there may be news: bytes to read, bytes
 // saved, room to write, a new stream or a new status. Take the channel first, then look, then wait.
-func (s *Session) Changed() <-chan struct{} {
-	changed, _ := s.driver().Try(func(*driver.Tx) error { return driver.ErrWait })
-	return changed
-}
+func (s *Session) Changed() <-chan struct{} { return s.driver().News() }
 
 // Err returns nil while the session can carry bytes, and afterwards an error that wraps one of
 // [ErrEnded], [ErrFailed], [ErrClosed] and [ErrNotSaved].

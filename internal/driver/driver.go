@@ -94,6 +94,7 @@ type Session struct {
 	stopped     error
 	timer       *time.Timer
 	changed     chan struct{} // nil while nobody waits
+	news        chan struct{} // likewise, but a pass that only confirms a step leaves it open
 	unsaved     records
 	unsavedSize int
 	saving      records
@@ -200,11 +201,14 @@ func (s *Session) pass(inbox []func(time.Time)) error {
 		return s.stopped
 	}
 	batch.Saved()
+	changes := len(batch.Changes) + len(s.saving)
 	s.saving, s.saved = nil, s.flushed
 	present := s.digest(now)
-	if confirm || len(batch.Changes) > 0 || present != s.announced {
+	if changes > 0 || present != s.announced {
 		s.announced = present
 		s.wake()
+	} else if confirm {
+		release(&s.changed)
 	}
 	if s.handle != nil && present != s.handled && !present.Opening {
 		if now.Before(s.handleAt) {
@@ -364,10 +368,26 @@ func (s *Session) Wake() {
 }
 
 func (s *Session) wake() {
-	if s.changed != nil {
-		close(s.changed)
-		s.changed = nil
+	release(&s.changed)
+	release(&s.news)
+}
+
+func release(waiters *chan struct{}) {
+	if *waiters != nil {
+		close(*waiters)
+		*waiters = nil
 	}
+}
+
+// News returns a channel that is closed when the session next changes. Looking at the session in
+// an Update is no change, or a loop that looks and then waits would never rest.
+func (s *Session) News() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.news == nil {
+		s.news = make(chan struct{})
+	}
+	return s.news
 }
 
 // Stop starts no further save. The channel is closed once the one under way, if any, is over and
