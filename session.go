@@ -98,7 +98,8 @@ func (s *Session) Err() error {
 }
 
 // End ends the session for good, at both ends. It waits until the other end has saved all that
-// was written and has agreed. If ctx is done first, the ending goes on.
+// was written and has agreed. If ctx is done first, the ending goes on, after a crash too.
+// A source should keep its folder until the state is [Ended], or the service keeps its seat.
 func (s *Session) End(ctx context.Context) error {
 	s.look((*driver.Tx).End)
 	var step driver.Step
@@ -108,6 +109,8 @@ func (s *Session) End(ctx context.Context) error {
 			return cmp.Or(tx.Err(), driver.ErrWait)
 		case status.Reason != "":
 			return fmt.Errorf("%w: %s", ErrFailed, status.Reason)
+		case status.Parting:
+			return cmp.Or(tx.Stopped(), driver.ErrWait)
 		case tx.Stopped() != nil:
 			return nil
 		case !status.Agreed:

@@ -147,6 +147,7 @@ func (s *source) connect(cfg Config) {
 func (s *source) Condition(now time.Time) driver.Condition {
 	return driver.Condition{
 		Opening:  !s.machine.Established(),
+		Parting:  s.machine.Cause() == session.Closed && !s.machine.Agreed(),
 		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > awayAfter,
 		Gateways: s.mailboxes,
 		Stale:    s.stale,

@@ -44,7 +44,7 @@ type State uint8
 const (
 	Opening State = iota // the service has not answered yet
 	Open
-	Ending // End was called, and what was written is still being delivered
+	Ending // End was called, and what was written, or word of the end, is still being delivered
 	Ended
 	Failed
 )
@@ -53,7 +53,7 @@ func stateOf(p driver.Status) State {
 	switch {
 	case p.Cause > session.Closed:
 		return Failed
-	case p.Cause == session.Closed:
+	case p.Cause == session.Closed && !p.Parting:
 		return Ended
 	case p.Closing:
 		return Ending

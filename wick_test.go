@@ -156,6 +156,33 @@ func TestFolder(t *testing.T) {
 	wantErr(t, "after Erase", err, fs.ErrNotExist)
 }
 
+// A source that erased its folder on seeing Ended would leave the service waiting for ever.
+func TestASourceIsEndingUntilTheServiceKnows(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	cfg := s.Source()
+	must(s.Dial(cfg))(t).Close()
+
+	offline := cfg
+	offline.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	session := must(s.Dial(offline))(t)
+	ended := make(chan error)
+	go func() { ended <- session.End(ctx) }()
+	testnet.Eventually(t, "the source's own end", func() bool { return session.Err() != nil })
+	check(t, session.Update(ctx, func(tx *wick.Tx) error { tx.Put("saved", []byte{1}); return nil }))
+	session.Close()
+	wantErr(t, "End, with no word from the service", <-ended, wick.ErrClosed)
+
+	session = must(s.Dial(offline))(t)
+	if state := session.Status().State; state != wick.Ending {
+		t.Errorf("it is %v, and the service has not been told", state)
+	}
+	session.Close()
+	session = must(s.Dial(cfg))(t)
+	testnet.Eventually(t, "the service's agreement", func() bool { return session.Status().State == wick.Ended })
+}
+
 func TestConstantPacing(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})

@@ -107,11 +107,10 @@ func (c *sourceCmd) session(ctx context.Context, cfg wick.Config, i int) error {
 		return err
 	}
 	defer s.Close()
-	for s.Err() == nil && err == nil {
-		err = c.act(ctx, s, i)
-	}
-	if over := s.Err(); !errors.Is(over, wick.ErrEnded) && !errors.Is(over, wick.ErrFailed) {
-		return errors.Join(err, over)
+	for s.Status().State < wick.Ended {
+		if err := c.act(ctx, s, i); err != nil && !errors.Is(err, wick.ErrFailed) {
+			return err
+		}
 	}
 	if err := s.Update(ctx, c.clerk.handle); err != nil {
 		return err

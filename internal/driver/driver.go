@@ -49,6 +49,7 @@ type Machine interface {
 // A Condition is what only one end can tell of a session.
 type Condition struct {
 	Opening  bool // the application is not to see the session yet
+	Parting  bool // the source has closed the session, and must stay until the service knows
 	Away     bool
 	Starved  bool
 	Tight    bool // bulk streams must wait
