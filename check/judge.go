@@ -93,7 +93,7 @@ func judge(lines []line) *verdict {
 		switch l.Kind {
 		case born:
 			limit = max(limit, l.N)
-			if l.Who.End != "" && l.At > newest[l.Who.Name].At {
+			if was, ok := newest[l.Who.Name]; l.Who.End != "" && (!ok || l.At > was.At) {
 				newest[l.Who.Name] = l
 			}
 		case drained, audited:
@@ -161,7 +161,7 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 	for _, l := range lines {
 		if l.Who.End == sourceEnd {
 			h.putBack = h.putBack || latest.Who != nil && latest.Who.Era != l.Who.Era
-			if l.At >= latest.At {
+			if latest.Who == nil || l.At >= latest.At {
 				latest = l
 			}
 		}

@@ -63,6 +63,12 @@ type line struct {
 	Who     *process       `json:",omitempty"` // written on the first line only
 }
 
+// whole reports whether the line has the fields that go with its kind.
+func (l line) whole() bool {
+	return l.Who != nil && (l.Ledger != nil) == (l.Kind == saved || l.Kind == final) &&
+		(l.Tally != nil || l.Kind != tried) && (len(l.Blocks) == 1 || l.Kind != spent && l.Kind != opened)
+}
+
 // A process is one life of one program.
 type process struct {
 	Name string
@@ -146,10 +152,10 @@ func readRecords(dir string) (lines []line, err error) {
 			if err := json.Unmarshal(b, &l); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
-			if who == nil {
+			if who == nil && l.Kind == born {
 				who = l.Who
 			}
-			if l.Who = who; who == nil {
+			if l.Who = who; !l.whole() {
 				return fmt.Errorf("%s is not a record of the check: move it away", path)
 			}
 			lines = append(lines, l)
