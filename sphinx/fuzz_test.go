@@ -40,7 +40,7 @@ func FuzzRoute(f *testing.F) {
 		*h.point() = point
 		copy(h.route(), route)
 		subtle.XORBytes(h.route(), h.route(), s.stream[:])
-		copy(h.mac(), s.mac(h.route()))
+		*h.mac() = s.mac(h.route())
 		r, err := Unwrap(keys[0], &p)
 		if err == ErrMAC || err == nil && (r.Kind < KindForward || r.Kind > KindCover || r.Hold > MaxHold) {
 			t.Fatalf("got %+v, %v", r, err)

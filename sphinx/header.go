@@ -14,7 +14,7 @@ type header [headerSize]byte
 
 func (h *header) point() *[pointSize]byte { return (*[pointSize]byte)(h[:pointSize]) }
 func (h *header) route() []byte           { return h[pointSize : pointSize+routeSize] }
-func (h *header) mac() []byte             { return h[pointSize+routeSize:] }
+func (h *header) mac() *[macSize]byte     { return (*[macSize]byte)(h[pointSize+routeSize:]) }
 
 func (p *Path) check() error {
 	for i, hop := range p {
@@ -80,7 +80,7 @@ func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) {
 		subtle.XORBytes(filler[:n], filler[:n], stream[len(stream)-n:])
 	}
 	subtle.XORBytes(route, last[:], d.hops[relays].stream[:])
-	copy(mac, d.hops[relays].mac(route))
+	*mac = d.hops[relays].mac(route)
 
 	for i := relays - 1; i >= 0; i-- {
 		copy(route[relayFieldSize:], route)
@@ -88,8 +88,8 @@ func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) {
 		field = d.path[i+1].Ref.append(field)
 		field = binary.BigEndian.AppendUint16(field, uint16(d.path[i].Hold.Round(time.Millisecond).Milliseconds()))
 		field = append(field, d.layers[i][:]...)
-		copy(route[len(field):], mac)
+		copy(route[len(field):], mac[:])
 		subtle.XORBytes(route, route, d.hops[i].stream[:])
-		copy(mac, d.hops[i].mac(route))
+		*mac = d.hops[i].mac(route)
 	}
 }

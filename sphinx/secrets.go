@@ -48,10 +48,20 @@ func (s *hopSecrets) derive(point, shared *[pointSize]byte) {
 	expand(hash(nameHop, point[:], shared[:]), s.macKey[:], s.blind[:], s.tag[:], s.stream[:])
 }
 
-func (s *hopSecrets) mac(route []byte) []byte {
-	h := hmac.New(sha256.New, s.macKey[:])
-	h.Write(route)
-	return h.Sum(nil)[:macSize]
+// mac is HMAC-SHA256, spelled out because crypto/hmac allocates six times for
+// each new key, which was an eighth of a block's cost.
+func (s *hopSecrets) mac(route []byte) [macSize]byte {
+	padded := func(pad byte, message []byte) [sha256.Size]byte {
+		var b [sha256.BlockSize + routeSize]byte
+		copy(b[:], s.macKey[:])
+		for i := range sha256.BlockSize {
+			b[i] ^= pad
+		}
+		return sha256.Sum256(append(b[:sha256.BlockSize], message...))
+	}
+	inner := padded(0x36, route)
+	outer := padded(0x5c, inner[:])
+	return [macSize]byte(outer[:])
 }
 
 // A layerKey is the key of one layer of a payload's encryption.

@@ -105,7 +105,7 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 	}
 	var s hopSecrets
 	s.derive(h.point(), shared)
-	if !hmac.Equal(s.mac(h.route()), h.mac()) {
+	if mac := s.mac(h.route()); !hmac.Equal(mac[:], h.mac()[:]) {
 		return Result{}, ErrMAC
 	}
 	plain := s.stream
@@ -125,7 +125,7 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 			return Result{}, ErrHold
 		}
 		(*layerKey)(take(layerKeySize)).decrypt(p.payload())
-		copy(h.mac(), take(macSize))
+		copy(h.mac()[:], take(macSize))
 		copy(h.route(), rest)
 		r.Blinding = Blinding{x25519.Product{Scalar: s.blind, Point: *h.point()}, true}
 		clear(h.point()[:])

@@ -2,6 +2,7 @@ package x25519
 
 import (
 	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -32,63 +33,72 @@ func (e *Exchange) Blind(scalar *[32]byte) {
 	e.eighth.Multiply(&e.eighth, &s)
 }
 
-var oneEighth = func() *edwards25519.Scalar {
-	eight, _ := new(edwards25519.Scalar).SetCanonicalBytes((&[32]byte{8})[:])
-	return eight.Invert(eight)
-}()
+var oneHalf, oneEighth = inverse(2), inverse(8)
+
+func inverse(n byte) *edwards25519.Scalar {
+	s, _ := new(edwards25519.Scalar).SetCanonicalBytes((&[32]byte{n})[:])
+	return s.Invert(s)
+}
+
+// A multiple is one multiplication of a known point, and its result.
+type multiple struct {
+	base   *Base
+	digits digits
+	y, z   field.Element
+}
+
+// maxShared is how many exchanges share an inversion. By then it is a small
+// part of their cost.
+const maxShared = 16
+
+// A workspace is pooled, being too large for the stack of a passing goroutine.
+type workspace struct {
+	multiples      [2 * maxShared]multiple
+	below, scratch [2 * maxShared]field.Element
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // ExchangeAll multiplies the generator and each Peer by the secret.
 func ExchangeAll(exchanges []Exchange) {
-	if hasLanes {
-		exchangeInLanes(exchanges)
-	} else {
-		exchangeByTables(exchanges)
-	}
-}
-
-// exchangeInLanes is as quick as tables even for one exchange, and spares
-// their memory.
-func exchangeInLanes(exchanges []Exchange) {
-	var products [lanes]Product
-	defer clear(products[:])
-	for batch := range slices.Chunk(exchanges, lanes/2) {
+	w := workspaces.Get().(*workspace)
+	for batch := range slices.Chunk(exchanges, maxShared) {
+		ms, below := w.multiples[:2*len(batch)], w.below[:2*len(batch)]
 		for i := range batch {
-			var secret [32]byte
-			var carry byte
-			for j, b := range batch[i].eighth.Bytes() {
-				secret[j], carry = b<<3|carry, b>>5
+			public, shared := &ms[2*i], &ms[2*i+1]
+			public.digits.set(&batch[i].eighth)
+			public.base, shared.base, shared.digits = generator, batch[i].Peer, public.digits
+		}
+		combAll(ms)
+
+		// Montgomery's u is (Z+Y)/(Z-Y). No point here is the identity, so Z ≠ Y.
+		for i := range ms {
+			below[i].Subtract(&ms[i].z, &ms[i].y)
+		}
+		invertAll(below, w.scratch[:])
+		for i := range batch {
+			for j, out := range [2]*[32]byte{&batch[i].Public, &batch[i].Shared} {
+				var u field.Element
+				m := &ms[2*i+j]
+				copy(out[:], u.Multiply(u.Add(&m.z, &m.y), &below[2*i+j]).Bytes())
 			}
-			products[2*i] = Product{secret, generator.u}
-			products[2*i+1] = Product{secret, batch[i].Peer.u}
-		}
-		multiplyLanes(products[:2*len(batch)])
-		for i := range batch {
-			batch[i].Public, batch[i].Shared = products[2*i].Point, products[2*i+1].Point
 		}
 	}
+	*w = workspace{}
+	workspaces.Put(w)
 }
 
-func exchangeByTables(exchanges []Exchange) {
-	// Montgomery's u is (Z+Y)/(Z-Y). No point here is the identity, so Z ≠ Y.
-	n := 2 * len(exchanges)
-	scratch := make([]field.Element, 3*n)
-	above, below := scratch[:n], scratch[n:2*n]
-	for i := range exchanges {
-		e := &exchanges[i]
-		digits := signedDigits(&e.eighth)
-		for j, base := range [2]*Base{generator, e.Peer} {
-			p := base.table().multiply(&digits)
-			above[2*i+j].Add(&p.z, &p.y)
-			below[2*i+j].Subtract(&p.z, &p.y)
+func combAll(multiples []multiple) {
+	if hasLanes {
+		for batch := range slices.Chunk(multiples, lanes) {
+			combLanes(batch)
 		}
+		return
 	}
-	invertAll(below, scratch[2*n:])
-	for i := range exchanges {
-		e := &exchanges[i]
-		for j, out := range [2]*[32]byte{&e.Public, &e.Shared} {
-			u := &above[2*i+j]
-			copy(out[:], u.Multiply(u, &below[2*i+j]).Bytes())
-		}
+	for i := range multiples {
+		m := &multiples[i]
+		p := m.base.table().multiply(&m.digits)
+		m.y, m.z = p.y, p.z
 	}
 }
 

@@ -10,17 +10,9 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-//go:generate go run -C _gen . -out ../step_amd64.s -stubs ../step_amd64.go -pkg x25519
+//go:generate go run -C _gen . -out ../lanes_amd64.s -stubs ../lanes_amd64.go -pkg x25519
 
 var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
-
-// An elements is eight field elements, limb by limb, in radix 2^51.
-type elements = [5][lanes]uint64
-
-const (
-	limbBits = 51
-	limbMask = 1<<limbBits - 1
-)
 
 // A ladder is RFC 7748's variables, and four more for step to work in.
 type ladder = [9]elements
@@ -76,14 +68,6 @@ func multiplyLanes(products []Product) {
 	clear(swaps[:])
 	clear(l[:])
 	ladders.Put(l)
-}
-
-// setLane ignores the top bit, as RFC 7748 asks.
-func setLane(e *elements, lane int, b *[32]byte) {
-	for i := range e {
-		at := min(i*limbBits/8, len(b)-8)
-		e[i][lane] = binary.LittleEndian.Uint64(b[at:]) >> (i*limbBits - 8*at) & limbMask
-	}
 }
 
 func getLane(e *elements, lane int) (v field.Element) {

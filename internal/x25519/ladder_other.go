@@ -5,3 +5,4 @@ package x25519
 var hasLanes = false
 
 func multiplyLanes([]Product) { panic("x25519: unreachable without hasLanes") }
+func combLanes([]multiple)    { panic("x25519: unreachable without hasLanes") }

@@ -7,6 +7,7 @@
 package x25519
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -14,6 +15,22 @@ import (
 
 // lanes is how many multiplications AVX-512 does at once.
 const lanes = 8
+
+// An elements is eight field elements, limb by limb, in radix 2^51.
+type elements = [5][lanes]uint64
+
+const (
+	limbBits = 51
+	limbMask = 1<<limbBits - 1
+)
+
+// setLane ignores the top bit, as RFC 7748 asks.
+func setLane(e *elements, lane int, b *[32]byte) {
+	for i := range e {
+		at := min(i*limbBits/8, len(b)-8)
+		e[i][lane] = binary.LittleEndian.Uint64(b[at:]) >> (i*limbBits - 8*at) & limbMask
+	}
+}
 
 // A Product is one multiplication of any point by a scalar.
 type Product struct {

@@ -172,12 +172,31 @@ func TestExchange(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
 	// Half of all strings are on the curve, and most of those have a component
 	// of low order.
-	for n := 0; n < 2*lanes; {
+	for n := 0; n < maxShared+lanes; {
 		if peer, err := NewBase(random(r)); err == nil {
 			checkChain(t, n, peer, random(r), random(r))
 			n++
 		}
 	}
+}
+
+// Each lane must read its own peer's table.
+func TestExchangeWithManyPeers(t *testing.T) {
+	r := rand.NewChaCha8([32]byte{})
+	eachPath(t, func(t *testing.T) {
+		exchanges, secrets := make([]Exchange, 2*maxShared+3), make([][32]byte, 2*maxShared+3)
+		for i := range exchanges {
+			peer := random(r)
+			exchanges[i].Peer, secrets[i] = PublicBase(&peer), random(r)
+			exchanges[i].Start(&secrets[i])
+		}
+		ExchangeAll(exchanges)
+		for i, e := range exchanges {
+			if e.Public != standard(secrets[i], [32]byte{9}) || e.Shared != standard(secrets[i], e.Peer.Bytes()) {
+				t.Fatalf("exchange %d is wrong", i)
+			}
+		}
+	})
 }
 
 func FuzzExchange(f *testing.F) {

@@ -1,66 +1,48 @@
-// This program writes step_amd64.s: one step of the Montgomery ladder for
-// eight independent points, in AVX-512 IFMA. It is a module of its own so that
-// Wick does not depend on avo.
+// This program writes lanes_amd64.s: a step of the Montgomery ladder, and the
+// addition and doubling of a comb, each for eight independent points in AVX-512
+// IFMA. It is a module of its own so that Wick does not depend on avo.
 //
 // A field element is five limbs in radix 2^51, and a register holds one limb
 // of eight elements. IFMA reads only the low 52 bits of a factor, so the code
 // has two types: a tight element has limbs below 2^52 and can be multiplied,
 // a loose one must be carried first.
 //
-// The step has no branch, and its addresses depend only on its arguments'.
+// No function has a branch, or an address that depends on a scalar.
 package main
 
 import (
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
-	"github.com/mmcloughlin/avo/reg"
-)
-
-const (
-	limbs    = 5
-	limbBits = 51
-	limbMask = 1<<limbBits - 1
-	a24      = 121665
-)
-
-type (
-	vector = reg.VecVirtual
-	tight  [limbs]vector
-	loose  [limbs]vector
-)
-
-// The elements of a ladder, as in ladder_amd64.go.
-const (
-	x1 = iota
-	x2
-	z2
-	x3
-	z3
-	t0
-	t1
-	t2
-	t3
-)
-
-var (
-	state          reg.Register
-	mask, nineteen vector
-	bias           [limbs]vector // 1024p, limb by limb: more than any product's limbs
 )
 
 func main() {
 	build.ConstraintExpr("!purego")
-	build.TEXT("step", build.NOSPLIT, "func(l *[9][5][8]uint64, swaps *[8]uint64, bit uint64)")
-	build.Pragma("noescape")
-	build.Doc("step advances eight ladders. It exchanges the two points first in each lane whose word in swaps has bit set.")
-	state = build.Load(build.Param("l"), build.GP64())
+	step()
+	combAdd()
+	combDouble()
+	build.Generate()
+}
+
+func step() {
+	// The elements of a ladder, as in ladder_amd64.go.
+	const (
+		x1 = iota
+		x2
+		z2
+		x3
+		z3
+		t0
+		t1
+		t2
+		t3
+	)
+
+	const a24 = 121665
+	begin("step", "func(s *[9][5][8]uint64, swaps *[8]uint64, bit uint64)",
+		"step advances eight ladders. It exchanges the two points first in each lane whose word in swaps has bit set.")
 	bit, swap := build.ZMM(), build.K()
 	build.VPBROADCASTQ(build.Load(build.Param("bit"), build.GP64()), bit)
 	build.VPTESTMQ(operand.Mem{Base: build.Load(build.Param("swaps"), build.GP64())}, bit, swap)
-
-	mask, nineteen = constant(limbMask), constant(19)
-	high := constant(limbMask << 10)
-	bias = [limbs]vector{constant((limbMask - 18) << 10), high, high, high, high}
 
 	// The letters are those of RFC 7748, section 5. The sum of the two points
 	// is the same in either order, so only the one to be doubled is selected.
@@ -89,147 +71,104 @@ func main() {
 	store(x2, mul(load[loose](x2).carry(), load[loose](z2).carry()))
 	store(z3, mul(load[tight](x1), load[tight](t0)))
 	store(z2, mul(load[tight](t2), load[tight](t3)))
-
-	build.VZEROUPPER()
-	build.RET()
-	build.Generate()
+	end()
 }
 
-func constant(c uint64) vector {
-	r, v := build.GP64(), build.ZMM()
-	build.MOVQ(operand.U64(c), r)
-	build.VPBROADCASTQ(r, v)
-	return v
+// The elements of a comb's sum, as in comb_amd64.go: a point, room for an
+// addend, and the values named by the formulas in comb.go.
+const (
+	pointX = iota
+	pointY
+	pointZ
+	pointT
+	yPlusX
+	yMinusX
+	xy2d
+	tempA
+	tempB
+	tempC
+	tempE
+	tempF
+	tempG
+	tempH
+)
+
+func combAdd() {
+	begin("combAdd", "func(s *[14][5][8]uint64, rows *[8]*[3][5][8]uint64, digits *[8]uint8)",
+		"combAdd adds to each lane's point the entry of that lane's row that its digit names.")
+	digits := build.ZMM()
+	build.VPMOVZXBQ(operand.Mem{Base: build.Load(build.Param("digits"), build.GP64())}, digits)
+	lookup(digits)
+	negative := build.K()
+	build.VPTESTMQ(constant(8), digits, negative)
+
+	// To negate the addend is to exchange yPlusX with yMinusX, and F with G.
+	x, y := load[loose](pointX), load[loose](pointY)
+	store(tempA, sub(y, x).carry())
+	store(tempB, add(y, x).carry())
+	store(tempC, mul(load[loose](pointT).carry(), load[tight](xy2d)))
+	store(tempA, mul(load[tight](tempA), choose(negative, yPlusX, yMinusX)))
+	store(tempB, mul(load[tight](tempB), choose(negative, yMinusX, yPlusX)))
+
+	z, c := load[loose](pointZ), load[loose](tempC)
+	d := add(z, z)
+	store(tempF, sub(d, c).carry())
+	store(tempG, add(d, c).carry())
+	f, g := choose(negative, tempG, tempF), choose(negative, tempF, tempG)
+	store(tempF, f)
+	store(tempG, g)
+	a, b := load[loose](tempA), load[loose](tempB)
+	store(tempE, sub(b, a).carry())
+	store(tempH, add(b, a).carry())
+	setPoint()
+	end()
 }
 
-func address(field, limb int) operand.Mem {
-	return operand.Mem{Base: state, Disp: 64 * (limbs*field + limb)}
-}
-
-func load[E tight | loose](field int) (e E) {
-	for i := range limbs {
-		e[i] = build.ZMM()
-		build.VMOVDQU64(address(field, i), e[i])
-	}
-	return e
-}
-
-func store[E tight | loose](field int, e E) {
-	for i := range limbs {
-		build.VMOVDQU64(e[i], address(field, i))
-	}
-}
-
-// choose loads both fields whole: a masked load might skip the memory.
-func choose(k reg.OpmaskVirtual, ifSet, ifClear int) tight {
-	a, b := load[tight](ifSet), load[tight](ifClear)
-	for i := range limbs {
-		build.VPBLENDMQ(a[i], b[i], k, b[i])
-	}
-	return b
-}
-
-// add and sub take products, whose limbs are below 2^61 - 2^15.
-func add(a, b loose) (c loose) {
-	for i := range limbs {
-		c[i] = build.ZMM()
-		build.VPADDQ(a[i], b[i], c[i])
-	}
-	return c
-}
-
-func sub(a, b loose) loose {
-	c := add(a, bias)
-	for i := range limbs {
-		build.VPSUBQ(b[i], c[i], c[i])
-	}
-	return c
-}
-
-// carry moves each limb's excess, at most 13 bits, one limb up; 2^255 is 19.
-func (a loose) carry() (c tight) {
-	var excess [limbs]vector
-	for i := range limbs {
-		excess[i], c[i] = build.ZMM(), build.ZMM()
-		build.VPSRLQ(operand.U8(limbBits), a[i], excess[i])
-		build.VPANDQ(mask, a[i], c[i])
-	}
-	build.VPMADD52LUQ(nineteen, excess[limbs-1], c[0])
-	for i := 1; i < limbs; i++ {
-		build.VPADDQ(excess[i-1], c[i], c[i])
-	}
-	return c
-}
-
-// columns is a product before reduction. IFMA splits a partial product at bit
-// 52 and the radix is 2^51, so high halves count twice: they are summed first,
-// and doubled. A column is nil while it is zero.
-type columns [2 * limbs]vector
-
-func (c *columns) at(k int) vector {
-	if c[k] == nil {
-		c[k] = build.ZMM()
-		build.VPXORQ(mask, mask, c[k])
-	}
-	return c[k]
-}
-
-func (c *columns) double() {
-	for _, v := range c {
-		if v != nil {
-			build.VPADDQ(v, v, v)
+// lookup fills the addend. A vector in a row is one limb of all eight entries,
+// so the whole row is read, and the entry is picked within a register.
+func lookup(digits vector) {
+	rows := build.Load(build.Param("rows"), build.GP64())
+	var addend [3]tight
+	for lane := range lanes {
+		row, bit, only := build.GP64(), build.GP32(), build.K()
+		build.MOVQ(operand.Mem{Base: rows, Disp: 8 * lane}, row)
+		build.MOVL(operand.U32(1<<lane), bit)
+		build.KMOVW(bit, only)
+		for i := range len(addend) * limbs {
+			limb, entries := &addend[i/limbs][i%limbs], operand.Mem{Base: row, Disp: 64 * i}
+			if lane == 0 {
+				*limb = build.ZMM()
+				build.VPERMQ(entries, digits, *limb)
+			} else {
+				build.VPERMQ(entries, digits, only, *limb)
+			}
 		}
 	}
+	for i, e := range addend {
+		store(yPlusX+i, e)
+	}
 }
 
-// reduce folds the top five columns down. A column is at most 14 times 2^52,
-// and a limb of the result at most 1 + 19×14 times 2^52, which is below 2^61.
-func (c *columns) reduce() loose {
-	for i, v := range c[limbs:] {
-		if v != nil {
-			build.VPMULLQ(nineteen, v, v)
-			build.VPADDQ(v, c[i], c[i])
-		}
-	}
-	return loose(c[:limbs])
+func combDouble() {
+	begin("combDouble", "func(s *[14][5][8]uint64)", "combDouble doubles each lane's point.")
+	store(tempA, square(load[loose](pointX).carry()))
+	store(tempB, square(load[loose](pointY).carry()))
+	store(tempC, square(load[loose](pointZ).carry()))
+	store(tempE, square(add(load[loose](pointX), load[loose](pointY)).carry()))
+
+	h := add(load[loose](tempA), load[loose](tempB))
+	store(tempH, h.carry())
+	store(tempE, sub(h, load[loose](tempE)).carry())
+	g, c := sub(load[loose](tempA), load[loose](tempB)), load[loose](tempC)
+	store(tempG, g.carry())
+	store(tempF, add(add(c, c), g).carry())
+	setPoint()
+	end()
 }
 
-func mul(a, b tight) loose { return product(a[:], b[:]) }
-
-func product(a, b []vector) loose {
-	var c columns
-	for i := range a {
-		for j := range b {
-			build.VPMADD52HUQ(a[i], b[j], c.at(i+j+1))
-		}
-	}
-	c.double()
-	for i := range a {
-		for j := range b {
-			build.VPMADD52LUQ(a[i], b[j], c.at(i+j))
-		}
-	}
-	return c.reduce()
-}
-
-// square computes each cross product once, and so doubles once more.
-func square(a tight) loose {
-	var c columns
-	for i := range limbs {
-		for j := range i {
-			build.VPMADD52HUQ(a[i], a[j], c.at(i+j+1))
-		}
-	}
-	c.double()
-	for i := range limbs {
-		build.VPMADD52HUQ(a[i], a[i], c.at(2*i+1))
-		for j := range i {
-			build.VPMADD52LUQ(a[i], a[j], c.at(i+j))
-		}
-	}
-	c.double()
-	for i := range limbs {
-		build.VPMADD52LUQ(a[i], a[i], c.at(2*i))
-	}
-	return c.reduce()
+func setPoint() {
+	store(pointX, mul(load[tight](tempE), load[tight](tempF)))
+	store(pointY, mul(load[tight](tempG), load[tight](tempH)))
+	store(pointZ, mul(load[tight](tempF), load[tight](tempG)))
+	store(pointT, mul(load[tight](tempE), load[tight](tempH)))
 }

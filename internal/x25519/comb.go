@@ -1,0 +1,175 @@
+package x25519
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"math/bits"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+// A known point is multiplied by the signed comb of Hamburg, "Fast and compact
+// elliptic-curve cryptography". Every bit of the scalar counts as -1 or +1. A
+// pass takes one bit of each byte, and one addition does for four of them.
+const (
+	passes  = 8
+	teeth   = 4 // so that one limb of a row's entries fills a vector
+	rows    = 256 / passes / teeth
+	entries = 1 << (teeth - 1)
+)
+
+// A table holds, in row i, (±1 ± 2^8 ± 2^16 + 2^24) × 2^(32i) times a point.
+// The edwards25519 package has a table only for the generator.
+type table [rows][entries]addend
+
+// An addend is an affine point in the form that is cheapest to add.
+type addend struct{ yPlusX, yMinusX, xy2d field.Element }
+
+// A point is in extended coordinates.
+type point struct{ x, y, z, t field.Element }
+
+// twoD is twice the Edwards curve's d, which is -121665/121666.
+var twoD = func() *field.Element {
+	one := new(field.Element).One()
+	d := new(field.Element).Mult32(one, 121666)
+	return d.Negate(d.Mult32(d.Invert(d), 2*121665))
+}()
+
+func newTable(p *edwards25519.Point) *table {
+	t := new(table)
+	zs := make([]field.Element, 0, rows*entries)
+	for i := range t {
+		// Start with every tooth but the last subtracted. To add one instead
+		// is to add it twice.
+		var sums [entries]edwards25519.Point
+		var twice [teeth]edwards25519.Point
+		sums[0].Set(edwards25519.NewIdentityPoint())
+		for tooth := range teeth {
+			if tooth < teeth-1 {
+				sums[0].Subtract(&sums[0], p)
+			} else {
+				sums[0].Add(&sums[0], p)
+			}
+			twice[tooth].Double(p)
+			for range passes {
+				p.Double(p)
+			}
+		}
+		for j := range uint(entries) {
+			if j > 0 {
+				sums[j].Add(&sums[j&(j-1)], &twice[bits.TrailingZeros(j)])
+			}
+			x, y, z, xy := sums[j].ExtendedCoordinates()
+			t[i][j].yPlusX.Add(y, x)
+			t[i][j].yMinusX.Subtract(y, x)
+			t[i][j].xy2d.Multiply(xy, twoD)
+			zs = append(zs, *z)
+		}
+	}
+	invertAll(zs, make([]field.Element, len(zs)))
+	for k := range zs {
+		a := &t[k/entries][k%entries]
+		a.yPlusX.Multiply(&a.yPlusX, &zs[k])
+		a.yMinusX.Multiply(&a.yMinusX, &zs[k])
+		a.xy2d.Multiply(&a.xy2d, &zs[k])
+	}
+	return t
+}
+
+// A laneTable is a table in which each elements is one coordinate of all the
+// entries of a row.
+type laneTable [rows][3]elements
+
+func (t *table) transpose() *laneTable {
+	l := new(laneTable)
+	for i := range t {
+		for j, a := range t[i] {
+			for k, v := range [3]field.Element{a.yPlusX, a.yMinusX, a.xy2d} {
+				setLane(&l[i][k], j, (*[32]byte)(v.Bytes()))
+			}
+		}
+	}
+	return l
+}
+
+// digits is a scalar as the comb reads it, highest pass first. A digit's low
+// three bits name an entry, and the fourth says to subtract it.
+type digits [passes][rows]uint8
+
+// With its bits read as -1 and +1, b stands for 2b - (2^256 - 1).
+var allOnes, _ = new(edwards25519.Scalar).SetUniformBytes(append(bytes.Repeat([]byte{255}, 32), make([]byte, 32)...))
+
+func (d *digits) set(s *edwards25519.Scalar) {
+	var half edwards25519.Scalar
+	b := half.Multiply(half.Add(s, allOnes), oneHalf).Bytes()
+	for row := range rows {
+		word := binary.LittleEndian.Uint32(b[teeth*row:])
+		for pass := range passes {
+			// The multiplication gathers one bit of each byte.
+			signs := uint8((word >> (passes - 1 - pass) & 0x01010101) * 0x01020408 >> 24)
+			negative := signs>>3 - 1
+			d[pass][row] = (signs^negative)&7 | negative&8
+		}
+	}
+}
+
+func (t *table) multiply(d *digits) (p point) {
+	p.y.One()
+	p.z.One()
+	var a addend
+	for pass := range d {
+		if pass > 0 {
+			p.double()
+		}
+		for row, digit := range d[pass] {
+			a.lookup(&t[row], digit)
+			p.add(&a)
+		}
+	}
+	return p
+}
+
+// lookup reads the whole row, whatever the digit.
+func (a *addend) lookup(row *[entries]addend, digit uint8) {
+	for j := range row {
+		hit := subtle.ConstantTimeByteEq(digit&7, uint8(j))
+		a.yPlusX.Select(&row[j].yPlusX, &a.yPlusX, hit)
+		a.yMinusX.Select(&row[j].yMinusX, &a.yMinusX, hit)
+		a.xy2d.Select(&row[j].xy2d, &a.xy2d, hit)
+	}
+	negative := int(digit >> 3)
+	a.yPlusX.Swap(&a.yMinusX, negative)
+	a.xy2d.Select(new(field.Element).Negate(&a.xy2d), &a.xy2d, negative)
+}
+
+// add and double are the complete formulas of Hisil, Wong, Carter and Dawson,
+// "Twisted Edwards Curves Revisited", with their letters.
+func (p *point) add(q *addend) {
+	var a, b, c, d, e, f, g, h field.Element
+	a.Multiply(a.Subtract(&p.y, &p.x), &q.yMinusX)
+	b.Multiply(b.Add(&p.y, &p.x), &q.yPlusX)
+	c.Multiply(&p.t, &q.xy2d)
+	d.Add(&p.z, &p.z)
+	p.set(e.Subtract(&b, &a), f.Subtract(&d, &c), g.Add(&d, &c), h.Add(&b, &a))
+}
+
+func (p *point) double() {
+	var a, b, c, e, f, g, h field.Element
+	a.Square(&p.x)
+	b.Square(&p.y)
+	c.Square(&p.z)
+	c.Add(&c, &c)
+	h.Add(&a, &b)
+	e.Subtract(&h, e.Square(e.Add(&p.x, &p.y)))
+	g.Subtract(&a, &b)
+	p.set(&e, f.Add(&c, &g), &g, &h)
+}
+
+func (p *point) set(e, f, g, h *field.Element) {
+	p.x.Multiply(e, f)
+	p.y.Multiply(g, h)
+	p.z.Multiply(f, g)
+	p.t.Multiply(e, h)
+}
