@@ -54,6 +54,7 @@ type door struct {
 	workAt   time.Time
 	passed   int // since passedAt
 	passedAt time.Time
+	spent    map[session.ID]bool // the openings among those passed
 }
 
 // check returns the bits of work that an opening costs now, and whether the hello has paid.
@@ -62,13 +63,20 @@ func (d *door) check(now time.Time, hello *session.Hello) (work int, paid bool) 
 	if hello.Challenge != 0 && d.issued(now, hello.Challenge) {
 		proved = hello.Work()
 	}
-	return d.admit(now, proved)
-}
-
-// admit is check for a hello that proves so many bits.
-func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	// Copies count once, or a single proof sent over and over would raise the price.
+	if d.spent[hello.ID] && proved >= d.work {
+		return d.work, true
+	}
+	if work, paid = d.admit(now, proved); paid {
+		d.spent[hello.ID] = true
+	}
+	return work, paid
+}
+
+// admit is check, with the door locked, for a new opening that proves so many bits.
+func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 	if calm := int(now.Sub(d.workAt) / calmEvery); calm > 0 {
 		if d.work, d.workAt = d.work-calm, now; d.work < leastWork {
 			d.work = 0
@@ -83,13 +91,17 @@ func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 		return work, false
 	}
 	if now.Sub(d.passedAt) >= time.Second {
-		d.passed, d.passedAt = 0, now
+		d.recount(now)
 	}
 	if d.passed++; d.passed >= freeOpenings {
 		d.raise(now, max(leastWork, d.work+1))
-		d.passed, d.passedAt = 0, now
+		d.recount(now)
 	}
 	return work, true
+}
+
+func (d *door) recount(now time.Time) {
+	d.passed, d.passedAt, d.spent = 0, now, map[session.ID]bool{}
 }
 
 // abandon counts so many more openings, or fewer, that each cost that much work.
@@ -109,6 +121,8 @@ func (d *door) crowded() bool { return d.unconfirmed.Load() >= d.patience }
 
 // price returns the bits of work that an opening costs.
 func (d *door) price(now time.Time) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	work, _ := d.admit(now, -1)
 	return work
 }

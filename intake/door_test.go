@@ -86,6 +86,22 @@ func TestWorkGrowsWithAFloodAndEndsAfterIt(t *testing.T) {
 	}
 }
 
+func TestOneProofSentOverAndOverRaisesNoPrice(t *testing.T) {
+	d, hello := door{patience: minAbandoned}, new(session.Hello)
+	for range 3 * freeOpenings {
+		d.check(epoch, hello)
+	}
+	if work := d.price(epoch); work > 0 {
+		t.Errorf("copies of one hello raised the price to %d bits", work)
+	}
+	for i := range freeOpenings {
+		d.check(epoch, &session.Hello{ID: session.ID{1, byte(i), byte(i >> 8)}})
+	}
+	if d.price(epoch) == 0 {
+		t.Error("as many different ones did not")
+	}
+}
+
 func TestChallengesExpire(t *testing.T) {
 	d, other := door{key: [32]byte{1}}, door{key: [32]byte{2}}
 	c := d.challenge(epoch)

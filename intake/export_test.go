@@ -9,6 +9,9 @@ func (n *Node) Demands() int64 { return n.metrics.demands.Load() }
 // Buffered returns the bytes that count against the memory budget.
 func (n *Node) Buffered() int64 { return n.buffered.Load() }
 
+// Full reports whether the spool has reached its cap.
+func (n *Node) Full() bool { return n.store.Full() }
+
 // Residents returns how many sessions are in memory.
 func (n *Node) Residents() (count int) {
 	for sh := range n.owned() {

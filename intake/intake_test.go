@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -263,6 +264,58 @@ func TestAtTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	}
 	check(t, hoard.Reset())
 	check(t, upload.WaitSaved(ctx))
+}
+
+func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
+	t.Parallel()
+	const size = 100_000
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
+	node, session := s.Nodes[0], must(s.Dial(s.Source()))(t)
+	for i := 0; !node.Full(); i++ {
+		check(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
+		time.Sleep(20 * time.Millisecond) // the spool is measured only now and then
+	}
+	upload, chat := must(session.OpenStream(ctx, wick.Bulk))(t), must(session.OpenStream(ctx, wick.Interactive))(t)
+	must(upload.Write(make([]byte, size)))(t)
+	testnet.Eventually(t, "the upload's start", func() bool {
+		return session.Status().Delivery(upload.ID(), size) == wick.DeliverySent
+	})
+	must(chat.Write([]byte("hello")))(t)
+	check(t, chat.WaitSaved(ctx))
+	if used := node.Buffered(); used > 1000 || session.Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
+		t.Errorf("the upload did not wait: %d bytes are buffered", used)
+	}
+
+	s.Stop(0)
+	s.Configs[0].SpoolMiB = 64
+	s.Start()
+	check(t, upload.WaitSaved(ctx))
+}
+
+func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
+	t.Parallel()
+	const budget, size = 1 << 20, 30_000
+	ctx := patient(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
+	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 3)...)
+	must(sessions[0].OpenStream(ctx, wick.Bulk))(t)
+	hoard := must(node.Accept())(t).(*wick.Stream)
+	sessions[0].Close()
+	must(hoard.Write(make([]byte, 2*budget)))(t)
+
+	long, short := must(sessions[1].OpenStream(ctx, wick.Interactive))(t), must(sessions[2].OpenStream(ctx, wick.Interactive))(t)
+	must(long.Write(make([]byte, size)))(t)
+	testnet.Eventually(t, "the long message's start", func() bool {
+		return sessions[1].Status().Delivery(long.ID(), size) >= wick.DeliverySent
+	})
+	must(short.Write([]byte("hello")))(t)
+	check(t, short.WaitSaved(ctx))
+	if used := node.Buffered(); used > 2*budget+size/2 {
+		t.Errorf("the long message did not wait: %d bytes are buffered", used)
+	}
+	check(t, hoard.Reset())
+	check(t, long.WaitSaved(ctx))
 }
 
 // edit serves "key=value" by putting that record, and "key" by deleting it. It answers with all keys.

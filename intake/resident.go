@@ -28,6 +28,10 @@ const (
 	// heavy is what a session may buffer once the node has used three quarters of its budget, so
 	// that those who hold the most wait first.
 	heavy = 1 << 20
+	// Past the budget or the spool's cap, what a session may hold of chat is halved for each further
+	// eighth, down to one packet's worth. So nothing but that grows past seven quarters of either.
+	rationSteps = 8
+	maxHalvings = 6
 	// tightEvery is how often a session whose bulk streams wait for room looks again.
 	tightEvery = time.Second
 )
@@ -103,6 +107,7 @@ func (r *resident) receive(message []byte) {
 	}
 	n := r.shard.node
 	r.post(len(message), func(now time.Time) {
+		r.machine.Streams.Ration(n.ration())
 		if r.machine.Receive(now, n.port.View(), message, r.tight()) != nil {
 			n.counters.Drop(node.DropTampered)
 		}
@@ -137,6 +142,13 @@ func (r *resident) tight() bool {
 	n := r.shard.node
 	used := n.buffered.Load()
 	return used >= n.budget || used >= n.budget/4*3 && r.buffered > heavy || n.store.Full()
+}
+
+// ration returns how much chat a session may hold, and still take more, while room is short.
+func (n *Node) ration() int {
+	used, limit := n.store.Usage()
+	steps := max(n.buffered.Load()*rationSteps/n.budget, used*rationSteps/limit) - rationSteps
+	return stream.InteractiveWindow >> min(max(steps, 0), maxHalvings)
 }
 
 func (r *resident) Condition(now time.Time) driver.Condition {

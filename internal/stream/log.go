@@ -20,6 +20,7 @@ type Change struct {
 type log struct {
 	start  uint64
 	bytes  []byte
+	pinned int      // at most this many trimmed bytes share an array with the rest
 	saved  uint64   // the bytes before this are on disk
 	chunks []uint64 // where each chunk handed to the disk ends
 }
@@ -30,11 +31,13 @@ func (l *log) slice(from, to uint64) []byte { return l.bytes[from-l.start : to-l
 
 func (l *log) append(p []byte) { l.bytes = append(l.bytes, p...) }
 
-// trim drops the bytes before to.
+// trim drops the bytes before to. It moves the rest once they are the lesser part, or a peer that
+// leaves one byte could keep a whole window in memory, and be charged for the byte.
 func (l *log) trim(to uint64) {
+	l.pinned += int(to - l.start)
 	l.bytes, l.start = l.bytes[to-l.start:], to
-	if len(l.bytes) == 0 {
-		l.bytes = nil
+	if l.pinned >= len(l.bytes) {
+		l.bytes, l.pinned = append([]byte(nil), l.bytes...), 0
 	}
 }
 

@@ -19,6 +19,7 @@ type Mux struct {
 	streams []*Stream     // by ID
 	opened  [kinds]uint32 // how many there have been of each kind
 	turn    int           // which stream is served first
+	ration  int
 
 	forgotten []ID      // finished streams that the other end has asked about
 	swept     []*Stream // finished streams that still have chunks on disk
@@ -27,7 +28,13 @@ type Mux struct {
 
 // New returns a Mux with no streams. Fill will be given at least room bytes for a packet that is
 // to carry a piece.
-func New(side Side, room int) *Mux { return &Mux{side: side, symbol: room - maxDataHeader} }
+func New(side Side, room int) *Mux {
+	return &Mux{side: side, symbol: room - maxDataHeader, ration: InteractiveWindow}
+}
+
+// Ration sets what the interactive streams may hold, both ways and all together, and still take
+// data when room is short. It starts as one [InteractiveWindow].
+func (m *Mux) Ration(size int) { m.ration = size }
 
 // Streams returns the unfinished streams in the order of their IDs. The slice is never changed.
 func (m *Mux) Streams() []*Stream { return m.streams }
@@ -175,13 +182,14 @@ func (m *Mux) admits(d *data) bool {
 		if s.id.Bulk() {
 			s.in.shed()
 		} else {
-			held += len(s.in.log.bytes) + s.in.pending
+			// Answers count too, or a peer that asks and never reads could fill every window.
+			held += len(s.in.log.bytes) + s.in.pending + len(s.out.log.bytes)
 		}
 	}
-	if held > InteractiveWindow {
+	if held > m.ration {
 		m.Shed() // or they could keep out the very bytes that they wait for
 	}
-	return !d.id.Bulk() && held <= InteractiveWindow
+	return !d.id.Bulk() && held <= m.ration
 }
 
 // mentioned returns the stream that a frame names, opening it and those before it if they are

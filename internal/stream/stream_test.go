@@ -231,3 +231,30 @@ func TestParityIsAsDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestRationCountsAnswersThatAreNotRead(t *testing.T) {
+	a, b := newPair(t)
+	b.Ration(2 * room)
+	b.open(false, noise(3*room))
+	question := a.open(false, []byte("more"))
+	asked := a.owed()[0]
+	b.must(b.take(asked, true, true))
+	if len(b.Stream(question.ID()).Peek()) > 0 {
+		t.Error("a question was taken while answers wait")
+	}
+	a.hear(b.owed()...)
+	b.hear(a.packet())
+	b.must(b.take(asked, false, true))
+	if len(b.Stream(question.ID()).Peek()) == 0 {
+		t.Error("the question was not taken once they were read")
+	}
+}
+
+func TestOneByteDoesNotPinAWindow(t *testing.T) {
+	var l log
+	l.append(noise(BulkWindow))
+	last := &l.bytes[BulkWindow-1]
+	if l.trim(BulkWindow - 1); len(l.bytes) != 1 || l.bytes[0] != *last || &l.bytes[0] == last {
+		t.Error("the last byte is wrong, or is still in the window's array")
+	}
+}
