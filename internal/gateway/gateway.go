@@ -2,8 +2,9 @@
 // packets to the first layer, and gives them their replies and the directory.
 //
 // It promises that only a mailbox's owner collects from it, that no source can
-// send faster than a fixed rate or cost more than a fixed amount of memory, and
-// that nothing about a source is logged or saved.
+// send faster than a fixed rate or cost more than a fixed amount of memory, that
+// no one address can keep the others out, and that nothing about a source is
+// logged or saved.
 package gateway
 
 import (
@@ -41,7 +42,7 @@ type gateway struct {
 
 	now       time.Time
 	scratch   node.Packet
-	room      int // for more sources
+	places    places
 	queued    int // replies that wait for slots, over all sources
 	mailboxes map[sphinx.Mailbox]*source
 	parked    []*node.Packet // oldest first
@@ -59,7 +60,7 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 		return err
 	}
 	defer n.Close()
-	g := &gateway{counters: n.Counters, now: time.Now(), room: maxSources(), mailboxes: make(map[sphinx.Mailbox]*source)}
+	g := &gateway{counters: n.Counters, now: time.Now(), places: newPlaces(maxSources()), mailboxes: make(map[sphinx.Mailbox]*source)}
 	g.mixer, err = mix.New(n, mix.Role{
 		Name:      "gateway",
 		Tiers:     []int{directory.GatewayTier},

@@ -72,9 +72,8 @@ func (s *source) Opened(c *link.Conn) {
 	s.conn, s.limiter = c, rate.NewLimiter(maxRate, maxBurst)
 	c.SetLimits(sourceLimits)
 	s.g.counters.Sources.Add(1)
-	if s.g.room--; s.g.room < 0 {
-		c.Close()
-		return
+	if loser := s.g.places.take(s, c.Remote()); loser != nil {
+		loser.conn.Close()
 	}
 	s.g.silent.add(s.g.now.Add(helloTimeout), s)
 }
@@ -88,7 +87,7 @@ func (s *source) Closed(why error) {
 	}
 	s.g.counters.Dropped[node.DropMailbox].Add(int64(len(s.queued)))
 	s.g.counters.Sources.Add(-1)
-	s.g.room++
+	s.g.places.free(s)
 	s.g.queued -= len(s.queued)
 	s.conn, s.queued = nil, nil
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -50,6 +52,12 @@ func release(b *[]byte) {
 
 // Peer returns the other end's identity, which is zero for a source.
 func (c *Conn) Peer() Key { return c.peer }
+
+// Remote returns the other end's IP address, or zero if the link is not over TCP.
+func (c *Conn) Remote() netip.Addr {
+	tcp, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	return tcp.AddrPort().Addr().Unmap()
+}
 
 // SetLimits must be called before the link is used, if at all.
 func (c *Conn) SetLimits(l Limits) { c.reader.limit, c.backlog = l.Frame, l.Backlog }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ const (
 	// thousands of sources have turned at once.
 	dialPatience = 10 * time.Second
 )
+
+var errWithholds = errors.New("its directory is far behind that of the other gateway")
 
 // A slot is the place of one of a source's gateways. Its fields are guarded by
 // the Client's lock, and only its own goroutine changes gateway and line.
@@ -149,7 +152,7 @@ func (s *slot) connect(ctx context.Context) *attachment {
 	return spare
 }
 
-// attach returns nil unless gateway answers with a directory.
+// attach returns nil unless gateway answers with a directory that is not far behind.
 func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment {
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
@@ -160,7 +163,9 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 		defer context.AfterFunc(ctx, func() { line.Close() })()
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream()}
 		var kind link.Kind
-		if kind, err = c.receive(a); err == nil && kind == mix.FrameDirectory {
+		if kind, err = c.receive(a); err == nil && a.stream.Behind() {
+			err = errWithholds
+		} else if err == nil && kind == mix.FrameDirectory {
 			return a
 		}
 		line.Close()

@@ -24,12 +24,15 @@ type town struct {
 	offline  atomic.Bool // the source's dials hang
 	client   *Client
 	choices  atomic.Int64
+	sign     func() []byte // the directory as of now
 }
 
 type fakeGateway struct {
 	pipes  chan net.Conn
 	frozen atomic.Bool
 	links  atomic.Int64
+	update atomic.Pointer[[]byte] // for a new link
+	latest atomic.Pointer[link.Conn]
 	done   <-chan struct{}
 }
 
@@ -52,7 +55,6 @@ func newTown(t *testing.T) *town {
 		gateways: make(map[string]*fakeGateway),
 	}
 	var entries []directory.Entry
-	var update []byte
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
 	descriptors := make(map[link.Key]*directory.Descriptor)
@@ -70,11 +72,12 @@ func newTown(t *testing.T) *town {
 			link.Endpoint{Identity: id}.Serve(t.Context(), g, func(link.Key) bool { return true }, func(c *link.Conn) {
 				defer c.Close()
 				g.links.Add(1)
+				g.latest.Store(c)
 				for kind, _, err := c.Receive(); err == nil; kind, _, err = c.Receive() {
 					switch {
 					case g.frozen.Load() || w.offline.Load():
 					case kind == mix.FrameHello:
-						c.Send(mix.FrameDirectory, update)
+						c.Send(mix.FrameDirectory, *g.update.Load())
 					case kind == mix.FramePing:
 						c.Send(mix.FramePing)
 					}
@@ -82,8 +85,14 @@ func newTown(t *testing.T) *town {
 			})
 		})
 	}
-	book := directory.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
-	update = (*directory.Edition)(nil).Next(w.network, book).Since(nil)
+	w.sign = func() []byte {
+		book := directory.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
+		return (*directory.Edition)(nil).Next(w.network, book).Since(nil)
+	}
+	update := w.sign()
+	for _, g := range w.gateways {
+		g.update.Store(&update)
+	}
 
 	w.client = NewClient(ClientConfig{
 		Network:    w.network,
@@ -154,6 +163,40 @@ func TestBeingOfflineCostsNoGateway(t *testing.T) {
 			if got := w.after(15 * time.Second); !slices.Equal(got, []sphinx.NodeID{0, 1}) || w.choices.Load() != 0 {
 				t.Fatalf("after %v offline the source has %v", away, got)
 			}
+		}
+	})
+}
+
+func TestWithholdingGatewayIsHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		honest := w.gateways["b:1"]
+		w.after(11 * time.Minute)
+		honest.latest.Load().Send(mix.FrameDirectory, w.sign())
+		if got := w.after(2 * time.Minute); !slices.Equal(got, []sphinx.NodeID{0, 1}) {
+			t.Errorf("with one gateway a little behind, the source has %v", got)
+		}
+		honest.latest.Load().Send(mix.FrameDirectory, w.sign())
+		if got := w.after(time.Minute); !slices.Equal(got, []sphinx.NodeID{1}) || !w.client.Current(time.Now()) {
+			t.Errorf("with one gateway withholding, the source has %v", got)
+		}
+		if w.after(12 * time.Minute); w.client.Current(time.Now()) {
+			t.Error("with both withholding, the view passes for current")
+		}
+	})
+}
+
+func TestWithholdingGatewayIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.after(13 * time.Minute)
+		update := w.sign()
+		for _, address := range []string{"b:1", "c:1", "d:1"} {
+			w.gateways[address].update.Store(&update)
+		}
+		w.gateways["b:1"].latest.Load().Send(mix.FrameDirectory, update)
+		if got := w.after(outage + time.Minute); len(got) != 2 || got[0] < 2 || got[1] != 1 {
+			t.Errorf("the source has %v", got)
 		}
 	})
 }

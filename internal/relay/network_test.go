@@ -230,6 +230,43 @@ func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestLaggingLinkIsShed(t *testing.T) {
+	// The relay is slow to take the flood's packets, and quick with the rest.
+	r := newRig(t, testnet.Options{Hooks: func(*testnet.Node) node.Hooks {
+		return node.Hooks{In: func(next node.Sink) node.Sink {
+			return func(p *node.Packet) {
+				if p.Data == (sphinx.Packet{}) {
+					time.Sleep(time.Millisecond)
+				}
+				next(p)
+			}
+		}}
+	}})
+	v := r.view()
+	shed, first := &r.relay.Counters.Dropped[node.DropOverload], v.Nodes(0)[0]
+	testnet.Eventually(t, "the flood to be shed", func() bool {
+		for mix.QueuePacket(r.feed, first, new(sphinx.Packet)) == nil && shed.Load() == 0 {
+		}
+		// Another link's packets pass meanwhile.
+		if p := r.reply(r.path(v)); r.line.Send(p.to, &p.data) != nil {
+			t.Fatal("the gateway takes no packets")
+		} else if label, _, err := r.line.Receive(); err != nil || label != p.label {
+			t.Fatalf("another link's packet was lost: %v", err)
+		}
+		return shed.Load() > 0
+	})
+	// The link is served again once it has caught up.
+	var served atomic.Bool
+	go func() {
+		_, _, err := r.line.Receive()
+		served.Store(err == nil)
+	}()
+	testnet.Eventually(t, "the link to be served again", func() bool {
+		r.send(r.reply(r.path(v)))
+		return served.Load()
+	})
+}
+
 func TestLoopsComeHome(t *testing.T) {
 	// With one relay in a layer and no other traffic, a relay that has received
 	// more than the others have started has had loops of its own back.
