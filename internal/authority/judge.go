@@ -40,7 +40,8 @@ const (
 	forgiveAfter = 24 * time.Hour
 
 	// A node that ends maxChurn generations within churnWindow gets a strike: it
-	// wakes every source each time, and may be restarting to dodge the probes.
+	// wakes every source each time, and may be restarting to dodge the probes. An
+	// intake node can serve no probation, and is kept out for churnWindow instead.
 	maxChurn    = 6
 	churnWindow = time.Minute
 )
@@ -73,6 +74,7 @@ type subject struct {
 	due     time.Time // when it is given up
 	hungUp  bool
 	against time.Time // until when the vote against this generation stands
+	barred  time.Time // until when an intake node is kept out, whatever its generation
 
 	strikes  uint8
 	charge   uint8     // if it is silent, the strikes that it will have once it has left
@@ -178,6 +180,9 @@ func (j *judge) end(now time.Time, s *subject, g directory.Generation) {
 	s.ended[g] = now
 	if recent+1 >= maxChurn && !s.serving {
 		s.strike(now, s.strikes+1)
+		if s.Tier == directory.IntakeTier {
+			s.barred = now.Add(churnWindow)
+		}
 	}
 	s.strike(now, s.charge)
 	s.charge = 0
@@ -285,7 +290,7 @@ func (s *subject) verdict(now time.Time) directory.Entry {
 	switch {
 	case s.over():
 		e.Status = directory.Ended
-	case !s.alive || s.charge > 0 || now.Before(s.against):
+	case !s.alive || s.charge > 0 || now.Before(s.against) || now.Before(s.barred):
 	case s.serving:
 		e.Status = directory.Probation
 	default:

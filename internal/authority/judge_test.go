@@ -353,3 +353,18 @@ func TestTwoFacedRelay(t *testing.T) {
 		w.onlyDeparted(n)
 	})
 }
+
+func TestRestartingIntakeCannotKeepSourcesAwake(t *testing.T) {
+	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
+		n := w.tiers[directory.IntakeTier][0]
+		for range 90 {
+			w.start(n)
+			w.run(time.Second)
+		}
+		if w.departures[n] > maxChurn {
+			t.Errorf("90 restarts changed the view %d times", w.departures[n])
+		}
+		w.untilIn(churnWindow+time.Second, n)
+		w.onlyDeparted(n)
+	})
+}

@@ -19,6 +19,7 @@ type clerk struct {
 	network  *directory.Network
 	roster   *directory.Roster
 	identity *link.Identity
+	lie      func(to link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor) // may be nil
 
 	mu          sync.Mutex
 	descriptors map[link.Key]*directory.Descriptor
@@ -39,14 +40,13 @@ func (c *clerk) run(ctx context.Context, address string) error {
 		endpoint.Serve(ctx, ln, func(link.Key) bool { return true }, func(conn *link.Conn) { c.follow(ctx, conn) })
 	})
 
-	var edition *directory.Edition
 	var signed time.Time
 	for ctx.Err() == nil {
 		time.Sleep(clerkTick)
 		c.mu.Lock()
 		if now := time.Now(); c.changed || now.Sub(signed) > directory.KeepaliveEvery {
-			edition, signed, c.changed = edition.Next(c.network, c.sign(now)), now, false
-			c.publish(edition)
+			signed, c.changed = now, false
+			c.publish(now)
 		}
 		c.mu.Unlock()
 	}
@@ -57,6 +57,9 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	defer conn.Close()
 	var mine *directory.Descriptor
+	c.mu.Lock()
+	c.sent[conn] = nil // another authority listens, and says nothing
+	c.mu.Unlock()
 	for {
 		kind, body, err := conn.Receive()
 		if err != nil {
@@ -77,7 +80,7 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 	c.changed = true
 }
 
-func (c *clerk) sign(now time.Time) *directory.Book {
+func (c *clerk) sign(now time.Time, to link.Key) *directory.Book {
 	entries := make([]directory.Entry, len(c.roster.Nodes))
 	for i, n := range c.roster.Nodes {
 		entries[i] = directory.Entry{Node: n, Status: directory.Absent}
@@ -85,15 +88,23 @@ func (c *clerk) sign(now time.Time) *directory.Book {
 			entries[i].Generation, entries[i].Status = d.Generation, directory.Working
 		}
 	}
-	return directory.Sign(c.network, c.identity, now, directory.UnknownLoss, entries, maps.Clone(c.descriptors))
+	keys := maps.Clone(c.descriptors)
+	if c.lie != nil {
+		c.lie(to, entries, keys)
+	}
+	return directory.Sign(c.network, c.identity, now, directory.UnknownLoss, entries, keys)
 }
 
-func (c *clerk) publish(e *directory.Edition) {
+func (c *clerk) publish(now time.Time) {
+	var book *directory.Book
 	for conn, last := range c.sent {
-		for _, d := range c.descriptors {
+		if book == nil || c.lie != nil {
+			book = c.sign(now, conn.Peer())
+		}
+		for _, d := range book.Descriptors() {
 			conn.Queue(directory.KindDescriptor, d.Marshal())
 		}
-		conn.Send(directory.KindUpdate, e.Since(last))
-		c.sent[conn] = e
+		c.sent[conn] = last.Next(c.network, book)
+		conn.Send(directory.KindUpdate, c.sent[conn].Since(last))
 	}
 }

@@ -40,6 +40,11 @@ type Options struct {
 	// sends no probes lists every node for as long as it is connected.
 	Authorities int
 
+	// Liars of those authorities, the last ones, are stand-ins that sign for each
+	// listener what Lie makes of the truth. Lie may change both entries and keys.
+	Liars int
+	Lie   func(to link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor)
+
 	// Intakes nodes of Service are put on the roster, for the test to run.
 	Intakes int
 	Service [32]byte
@@ -138,11 +143,11 @@ func New(dir string, o Options) (*Net, error) {
 		}
 	}
 	rosterFile := filepath.Join(dir, "roster.toml")
-	for range max(o.Authorities, 1) {
+	for i := range max(o.Authorities, 1) {
 		nd, id := add()
 		nd.run = func(ctx context.Context) error {
-			if o.Authorities == 0 {
-				return (&clerk{network: n.Network, roster: &n.roster, identity: id}).run(ctx, nd.Address)
+			if i >= o.Authorities-o.Liars {
+				return (&clerk{network: n.Network, roster: &n.roster, identity: id, lie: o.Lie}).run(ctx, nd.Address)
 			}
 			return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: rosterFile}, node.Hooks{})
 		}
