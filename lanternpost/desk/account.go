@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -271,11 +272,7 @@ func (d *Desk) authenticate(v *visit, name, passphrase, code string) (*account, 
 		return nil, err
 	}
 	if subtle.ConstantTimeCompare(hash, a.Hash) != 1 || !a.takeCode(code, d.now()) {
-		// An unknown name is not written down: it may be a passphrase in the wrong box.
-		if err := d.audit(v.ctx, event{Editor: a.Name, Action: "failed to sign in", From: v.from()}); err != nil {
-			return nil, err
-		}
-		return nil, errLogin
+		return nil, cmp.Or[error](d.recordFailure(v, a.Name), errLogin)
 	}
 	a.LastLogin = d.now()
 	if err := d.store(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {

@@ -57,6 +57,16 @@ func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
 	return err
 }
 
+// recordFailure notes a failed sign-in. The name is empty if it has no account,
+// since it may be a passphrase in the wrong box. No lock-out limits guesses at
+// such names, so only one a minute is noted, or they could fill the spool.
+func (d *Desk) recordFailure(v *visit, name string) error {
+	if name == "" && !d.strangers.Allow() {
+		return nil
+	}
+	return d.audit(v.ctx, event{Editor: name, Action: "failed to sign in", From: v.from()})
+}
+
 type reading struct {
 	editor string
 	id     lanternpost.ID

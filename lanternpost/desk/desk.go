@@ -62,16 +62,18 @@ type Desk struct {
 	handler http.Handler
 	now     func() time.Time
 
-	logins   *rate.Limiter
-	hashing  chan struct{}
-	readings sync.Map // when each was last audited
+	logins    *rate.Limiter
+	strangers *rate.Limiter
+	hashing   chan struct{}
+	readings  sync.Map // when each was last audited
 }
 
 // New returns the desk of a newsroom node.
 func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	d := &Desk{
 		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: time.Now,
-		logins: rate.NewLimiter(loginsPerSecond, loginBurst), hashing: make(chan struct{}, maxHashing),
+		logins: rate.NewLimiter(loginsPerSecond, loginBurst), strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
+		hashing: make(chan struct{}, maxHashing),
 	}
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()
