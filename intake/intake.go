@@ -87,6 +87,9 @@ var _ net.Listener = (*Node)(nil)
 
 // Listen starts a node, and returns once it has caught up with its cluster and has a view of the
 // mix network. Its log says what it waits for. The node runs until ctx ends or Close is called.
+//
+// Once the heap passes 384 MiB, the node has the process collect garbage sooner, unless GOGC or
+// GOMEMLIMIT is set.
 func Listen(ctx context.Context, cfg Config) (*Node, error) {
 	n, err := newNode(cfg)
 	if err != nil {
@@ -171,6 +174,7 @@ func (n *Node) start(host *node.Node) error {
 	}
 	n.wg.Go(func() { n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer})) })
 	n.wg.Go(func() { n.seats.run(n.ctx) })
+	n.wg.Go(func() { boundGarbage(n.ctx) })
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })
 		n.wg.Go(func() { n.attend(n.strays, (*shard).stray) })

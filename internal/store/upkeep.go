@@ -19,7 +19,7 @@ const (
 	diskReserve = 256 << 20
 	// maxMapped is how much of its files the process may keep mapped in: the
 	// program itself, and the recent end of the database.
-	maxMapped = 192 << 20
+	maxMapped = 96 << 20
 )
 
 // Usage returns the bytes that the spool takes up, with its recent history, and its cap.
