@@ -47,8 +47,9 @@ Values of 3.5 to 4 KB took up about twice their size: 530 MiB for some 280 of da
 
 A node is taken for dead when its fence has stood still for 2 s, during at least four rounds in which
 the observer's own moved. Without the second condition, whoever recovered first from an election would
-evict the rest. `BenchmarkTakeover`, from the fault to a commit on all 60 shards, worst of six: leader
-killed 2.9 s, leader paused 2.4 s, follower killed 2.5 s, follower paused 2.4 s. That is the store
+evict the rest. `BenchmarkTakeover`, from the fault to a commit on all 60 shards, worst of five: leader
+killed 2.5 s, leader paused 2.5 s, follower killed 2.4 s, follower paused 2.3 s. The worst seen in an
+earlier run was 2.9 s, with the leader killed. That is the store
 alone; sessions are then loaded as they are wanted.
 
 ## What failed under overload
