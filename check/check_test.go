@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +22,7 @@ func TestOneSeed(t *testing.T) {
 	if err := build(bin); err != nil {
 		t.Fatal(err)
 	}
-	v, err := runSeed(t.Context(), seedCmd{1, bin, filepath.Join(dir, "out"), load{Storm: 10 * time.Second, Sources: 3}})
+	v, err := runSeed(t.Context(), seedCmd{1, bin, filepath.Join(dir, "out"), load{Storm: 10 * time.Second, Gap: 2 * time.Second, Longest: 10 * time.Second, Sources: 3}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,6 +47,29 @@ func TestOnlyThePublicAPIIsImported(t *testing.T) {
 	out, err := exec.Command("go", "list", "-f", "{{.Imports}}").Output()
 	if err != nil || strings.Contains(string(out), "internal/") {
 		t.Fatalf("%s %v", out, err)
+	}
+}
+
+func TestWhatThePromisesCiteExists(t *testing.T) {
+	page, err := os.ReadFile("../docs/promises.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tests []byte
+	err = filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, "_test.go") {
+			b, _ := os.ReadFile(path)
+			tests = append(tests, b...)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(string(page), -1) {
+		if !bytes.Contains(tests, []byte("func "+name+"(")) {
+			t.Errorf("docs/promises.md cites %s, which is gone", name)
+		}
 	}
 }
 

@@ -13,11 +13,6 @@ import (
 	"time"
 )
 
-const (
-	meanGap   = 2 * time.Second  // between the starts of faults
-	longFault = 10 * time.Second // they last up to this, so about three overlap
-)
-
 // A blow is one fault: the seed settles all of it before the run starts.
 type blow struct {
 	at, lasts time.Duration
@@ -65,15 +60,15 @@ var faultKinds = []faultKind{
 }
 
 // storm deals blows for a time, and returns when all are mended.
-func (w *world) storm(ctx context.Context, dice *rand.Rand, length time.Duration) {
+func (w *world) storm(ctx context.Context, dice *rand.Rand) {
 	var deck []faultKind
 	for _, k := range faultKinds {
 		deck = append(deck, slices.Repeat([]faultKind{k}, k.weight)...)
 	}
 	var wg sync.WaitGroup
-	for at := time.Duration(0); at < length; at += time.Duration(dice.ExpFloat64() * float64(meanGap)) {
+	for at := time.Duration(0); at < w.Load.Storm; at += time.Duration(dice.ExpFloat64() * float64(w.Load.Gap)) {
 		k := draw(dice, deck)
-		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(longFault))), name: k.name}
+		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(w.Load.Longest))), name: k.name}
 		b.targets = w.find(draw(dice, strings.Fields(k.whom)))
 		if dice.Shuffle(len(b.targets), func(i, j int) { b.targets[i], b.targets[j] = b.targets[j], b.targets[i] }); !k.all {
 			b.targets = b.targets[:1]

@@ -26,6 +26,8 @@ const draining = 4 * time.Minute
 // A load is the size of one run.
 type load struct {
 	Storm   time.Duration `default:"60s" help:"How long faults keep coming."`
+	Gap     time.Duration `default:"2s" help:"The mean time between their starts."`
+	Longest time.Duration `default:"10s" help:"The longest that one lasts."`
 	Sources int           `default:"15" help:"How many sources each of three machines has."`
 }
 
@@ -79,7 +81,7 @@ func runSeed(ctx context.Context, s seedCmd) (*verdict, error) {
 		return nil, err
 	}
 	cmd := exec.CommandContext(ctx, filepath.Join(s.Bin, "check"), "seed", fmt.Sprint(s.Seed), s.Bin, s.Out,
-		fmt.Sprint("--storm=", s.Load.Storm), fmt.Sprint("--sources=", s.Load.Sources))
+		fmt.Sprint("--storm=", s.Load.Storm), fmt.Sprint("--gap=", s.Load.Gap), fmt.Sprint("--longest=", s.Load.Longest), fmt.Sprint("--sources=", s.Load.Sources))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNS}
 	// The seed ends when this pipe closes, however this process dies.
 	if _, err := cmd.StdinPipe(); err != nil {
@@ -141,7 +143,7 @@ func (c *seedCmd) Run(ctx context.Context) error {
 		return err
 	}
 	sleep(ctx, 3*time.Second)
-	w.storm(ctx, dice, c.Load.Storm)
+	w.storm(ctx, dice)
 	if err := w.finish(ctx, dice); err != nil {
 		w.write(line{Kind: stuck, Text: err.Error()})
 	}

@@ -125,7 +125,12 @@ func (c *sourceCmd) session(ctx context.Context, cfg wick.Config, i int) error {
 		return err
 	}
 	c.clerk.write(line{Kind: final, Session: s.ID().String(), Ledger: &l})
-	return wick.Erase(cfg.Dir)
+	// A folder that was half erased when the power went cannot be opened, so it is moved aside first.
+	over := cfg.Dir + ".over"
+	if err := errors.Join(os.RemoveAll(over), os.Rename(cfg.Dir, over)); err != nil {
+		return err
+	}
+	return wick.Erase(over)
 }
 
 // act waits a while, and does one thing. A third of the sources only listen, a third talk for the

@@ -256,6 +256,26 @@ func TestOldDiskFailsOpenly(t *testing.T) {
 	}
 }
 
+// Copies that are still on their way may put back what a disk forgot. Then the session may go on,
+// but only with every byte in its place.
+func TestOldDiskAmongLateCopiesFailsOrIsRight(t *testing.T) {
+	for seed := range uint64(200) {
+		restored, lost, then := stream.Side(seed&1), stream.Side(seed>>1&1), stream.Side(seed>>2&1)
+		w := newWorld(t, seed, lossy()).open()
+		id := w.chat(false)
+		restore := w.backup(restored)
+		w.say(lost, id, 100)
+		w.require(w.until(5*time.Minute, w.idle), "the message never arrived")
+		restore()
+		if w.source.Cause() == Running && w.intake.Cause() == Running {
+			w.say(then, id, 100)
+		}
+		if !w.until(20*time.Minute, func() bool { return w.source.Cause() == LostState && w.intake.Cause() == LostState }) {
+			w.checkComplete()
+		}
+	}
+}
+
 func TestOldDiskThatLostNothingCarriesOn(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	id := w.chat(false)
