@@ -48,6 +48,15 @@ the starving was the lab's: real sources have their own machines. They now share
 run at niceness 5 (bcdd144). The next run reached 21,700 by the end of the warm-up, on about 18
 cores. Other work was running during both, so this is not a clean comparison.
 
+## Editors who made a surge worse
+
+At first an editor also tried the next intake node whenever an answer took half a second. In the
+surge of a full `newsday`, messages waited up to 22 s for their commit, so by that rule each was put
+to all three nodes, and each losing request cost a new connection. How much of the wait was the
+lab's own doing was not measured. The first remedy, to move on only from a node that answers nobody,
+still put 1,000 requests 1,324 times to a simulated slow cluster: a node that editors avoid answers
+nobody. A request must now also have waited twice as long as the latest answer took.
+
 ## Reading back
 
 `kept` is read after both ends have been killed with SIGKILL and started again. Asking the live

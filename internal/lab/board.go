@@ -183,8 +183,10 @@ func (l *Layout) serve(ctx context.Context, p Process, port int, mux *http.Serve
 	return nil
 }
 
-// client keeps enough connections for a surge of editors' messages, and uses no proxy.
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512}}
+// newClient keeps enough connections for a surge of editors' messages, and uses no proxy.
+func newClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
+}
 
 // ask is the other end of route.
 func (l *Layout) ask(ctx context.Context, address, path string, request, answer any) error {
@@ -197,7 +199,7 @@ func (l *Layout) ask(ctx context.Context, address, path string, request, answer 
 		return err
 	}
 	r.Header.Set("Authorization", l.Token)
-	response, err := client.Do(r)
+	response, err := l.client.Do(r)
 	if err != nil {
 		return err
 	}

@@ -23,14 +23,15 @@ const (
 	// lastSample lets every process write the sample that covers the end of the duration.
 	lastSample = 1500 * time.Millisecond
 
-	// editorPatience is how long an editor waits for one intake node before also trying the next.
+	// editorPatience is how long an intake node may answer nobody before editors also try the next.
 	editorPatience = 500 * time.Millisecond
 	// retryPause keeps an editor from spinning when every node refuses at once.
 	retryPause = 50 * time.Millisecond
 	// shunTime is how long editors go first to other nodes after one has let them down.
 	shunTime = 2 * time.Second
-	// readers is how many sessions or folders are read back at once.
-	readers = 16
+	// readers is how many sessions or folders are read back at once. Each read
+	// of a session waits for one of the intake's group commits, so it takes many.
+	readers = 256
 )
 
 // A letter is an editor's message on its way to an intake node.
@@ -47,11 +48,14 @@ type editors struct {
 	board   *board
 	intakes []intakeNode
 	turn    atomic.Uint64
+	usual   atomic.Int64 // microseconds that the latest answer took
 }
 
 type intakeNode struct {
 	address string
-	shunned atomic.Int64 // until when, as the record writes times
+	// Times, as the record writes them.
+	answered atomic.Int64 // when it last did, to anyone
+	shunned  atomic.Int64 // until when
 }
 
 func (p *process) runEditors(ctx context.Context) error {
@@ -151,7 +155,7 @@ func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
 }
 
 // askIntake puts a request to one intake node after another until one answers.
-// A slow node is not given up on, so a request may take effect more than once.
+// A silent node is not given up on, so a request may take effect more than once.
 func askIntake[Answer any](ctx context.Context, e *editors, path string, request any) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -161,12 +165,15 @@ func askIntake[Answer any](ctx context.Context, e *editors, path string, request
 		err    error
 	}
 	results, asking := make(chan result, len(e.intakes)), make([]bool, len(e.intakes))
-	node := e.choose()
-	for {
+	for node, asked := e.choose(), record.Now(); ; {
 		if !asking[node] {
 			asking[node] = true
 			go func(r result) {
-				r.err = e.layout.ask(ctx, e.intakes[r.node].address, path, request, &r.answer)
+				n, began := &e.intakes[r.node], record.Now()
+				if r.err = e.layout.ask(ctx, n.address, path, request, &r.answer); r.err == nil {
+					n.answered.Store(record.Now())
+					e.usual.Store(record.Now() - began)
+				}
 				results <- r
 			}(result{node: node})
 		}
@@ -178,13 +185,15 @@ func askIntake[Answer any](ctx context.Context, e *editors, path string, request
 			asking[r.node] = false
 			sleep(ctx, retryPause)
 		case <-time.After(editorPatience):
+			now := record.Now()
+			if now-e.intakes[node].answered.Load() < editorPatience.Microseconds() || now-asked < 2*e.usual.Load() {
+				continue // it is only busy, and asking twice would make the cluster busier
+			}
 		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
 			return *new(Answer), ctx.Err()
 		}
 		e.intakes[node].shunned.Store(record.Now() + shunTime.Microseconds())
-		node = (node + 1) % len(e.intakes)
+		node, asked = (node+1)%len(e.intakes), record.Now()
 	}
 }
 

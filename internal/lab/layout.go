@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,7 +55,8 @@ type Layout struct {
 	Service wick.Address
 	Token   string // keeps strangers from the board and the editors' ports
 
-	dir string
+	dir    string
+	client *http.Client
 }
 
 // A Process is a node, a share of the sources, or the editors.
@@ -83,7 +85,7 @@ func (p Process) ports() int {
 
 // Plan lays a scenario out over hosts, and writes the layout and new keys to dir.
 func Plan(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
-	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir}
+	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir, client: newClient()}
 	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
 	if err := l.place(); err != nil {
 		return nil, err
@@ -102,7 +104,7 @@ func Plan(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
 
 // LoadLayout reads what Plan wrote to dir.
 func LoadLayout(dir string) (*Layout, error) {
-	l := &Layout{dir: dir}
+	l := &Layout{dir: dir, client: newClient()}
 	if err := readJSON(l.path(layoutFile), l); err != nil {
 		return nil, fmt.Errorf("%w; is this the folder that `wick lab plan` wrote?", err)
 	}

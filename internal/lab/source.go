@@ -170,6 +170,7 @@ func (s *source) converse(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
+	s.record(record.Event{Ev: record.Named, ID: c.Session().ID().String()})
 	if !resumed {
 		s.record(record.Event{Ev: record.Open})
 	}

@@ -25,7 +25,7 @@ type sourceWitness struct {
 	name string
 
 	mu      sync.Mutex
-	named   bool
+	id      wick.SessionID          // the latest: a handshake that starts afresh has a new one
 	labels  map[uint64]wick.BlockID // by the start of the label
 	live    map[wick.BlockID]int64  // until when, as the record writes times
 	pruneAt int
@@ -54,8 +54,8 @@ func (w *sourceWitness) issued(id wick.SessionID, b wick.IssuedBlock) {
 	w.meter.Add(record.Sample{Issued: 1})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.named {
-		w.named = true
+	if id != w.id {
+		w.id = id
 		w.writer.Write(record.Event{Ev: record.Named, Session: w.name, ID: id.String()})
 	}
 	w.labels[labelKey(b.Label)], w.live[b.ID] = b.ID, b.Expiry.UnixMicro()
