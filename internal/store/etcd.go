@@ -165,6 +165,10 @@ func (s *Store) persist(ctx context.Context, try func(context.Context) error) er
 	if ctx.Err() == nil {
 		return errStopped
 	}
+	return noMajority(ctx)
+}
+
+func noMajority(ctx context.Context) error {
 	return fmt.Errorf("no majority of the cluster answered: %w", ctx.Err())
 }
 

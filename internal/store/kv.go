@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
@@ -183,36 +182,6 @@ func (s *Store) Watch(ctx context.Context, prefix string, after int64) iter.Seq2
 		}
 		yield(Entry{}, err)
 	}
-}
-
-// Swap makes the change only if the key is still at the given revision, which
-// is zero for a key that is absent. It is for keys that belong to no shard.
-func (s *Store) Swap(ctx context.Context, c Change, revision int64) error {
-	if err := s.room([]Change{c}); err != nil {
-		return err
-	}
-	key, op := []byte(dataSpace+c.Key), s.encode(c)
-	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: []*pb.RequestOp{op}, Failure: []*pb.RequestOp{getOp(key)}}
-	var resp *pb.TxnResponse
-	tries := 0
-	err := s.persist(ctx, func(ctx context.Context) (err error) {
-		tries++
-		resp, err = s.etcd.Txn(ctx, txn)
-		return err
-	})
-	switch {
-	case err != nil:
-		return errors.Join(ErrUnknown, err)
-	case resp.Succeeded:
-		return nil
-	case tries == 1:
-		return ErrConflict
-	}
-	// An earlier try may be what changed the key. Its nonce would show.
-	if kv := found(resp); kv != nil && bytes.Equal(kv.Value, op.GetRequestPut().GetValue()) {
-		return nil
-	}
-	return ErrUnknown
 }
 
 func prefixEnd(prefix string) []byte { return []byte(clientv3.GetPrefixRangeEnd(prefix)) }

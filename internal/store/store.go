@@ -124,6 +124,8 @@ type Store struct {
 	outboxMu sync.Mutex
 	outboxes map[string]*outbox
 
+	swaps chan *swap
+
 	used, diskFree atomic.Int64
 	commitWait     prometheus.Histogram
 }
@@ -134,7 +136,7 @@ func newStore(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}, commitWait: newCommitWait()}
+	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}, swaps: make(chan *swap), commitWait: newCommitWait()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.publish(new(routes))
 	return s, nil
@@ -174,6 +176,7 @@ func (s *Store) open(ctx context.Context) error {
 	}
 	s.measure()
 	s.wg.Go(s.upkeep)
+	s.wg.Go(s.groupSwaps)
 	return nil
 }
 
