@@ -127,6 +127,7 @@ type Store struct {
 	swaps chan *swap
 
 	used, diskFree atomic.Int64
+	atCap          atomic.Bool
 	commitWait     prometheus.Histogram
 }
 

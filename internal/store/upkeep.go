@@ -14,6 +14,9 @@ const (
 	// compactEvery is also the least history that is kept, for watches. Each
 	// compaction reads the whole database, so it is not done more often.
 	compactEvery = 15 * time.Second
+	// wobble is how far below its cap a full spool must fall to have room again.
+	// Usage counts the pages that a flush has just copied, so it dips by itself.
+	wobble = 8 << 20
 	// diskReserve is left free for etcd's log, which grows by 64 MB at a time.
 	// Should the disk fill even so, etcd ends the process.
 	diskReserve = 256 << 20
@@ -28,7 +31,7 @@ func (s *Store) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap }
 // Full reports whether the spool has reached its cap, or the disk is nearly full.
 // Callers then hold back what can wait. What cannot may go on to twice the cap.
 func (s *Store) Full() bool {
-	return s.used.Load() >= s.cfg.Cap || s.diskFree.Load() < 2*diskReserve
+	return s.atCap.Load() || s.diskFree.Load() < 2*diskReserve
 }
 
 // room refuses changes that do not fit. Any that delete something always do.
@@ -44,7 +47,12 @@ func (s *Store) room(changes []Change) error {
 }
 
 func (s *Store) measure() {
-	s.used.Store(s.etcd.Backend().SizeInUse())
+	used, limit := s.etcd.Backend().SizeInUse(), s.cfg.Cap
+	if s.atCap.Load() {
+		limit -= min(wobble, limit/4)
+	}
+	s.used.Store(used)
+	s.atCap.Store(used >= limit)
 	s.diskFree.Store(diskFree(s.cfg.Dir))
 }
 
