@@ -40,6 +40,13 @@ as previous and crashes, C replaces B, and B wakes to find C current and waits f
 The entry became a queue, and only a live session can be sealed. `TestReturnsAtOnceTakeTurns` and
 `TestReturnsDuringFailoversUnderLoad` hold it to that.
 
+## A document of 500 MB
+
+One was sent through a lossless network with 50 ms holds to a lone node with a folder, and each end was
+killed once with `SIGKILL` on the way. It took 29.5 minutes, which is the source's top rate, and came back
+from the folder with the right hash in 1.2 s. Peak resident memory was 104 MiB at the source and 236 MiB
+at the node, etcd included; the node had reached 190 MiB of that within the first 90 MB.
+
 ## What went wrong
 
 - **Unbounded jobs.** Each new conversation started a goroutine that made two calls, a read and a swap.
