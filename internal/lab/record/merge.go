@@ -39,19 +39,26 @@ func Merge(parts, dir string) (err error) {
 		files[i], _ = gzip.NewWriterLevel(buffered, gzip.BestSpeed)
 		defer func() { err = errors.Join(err, files[i].Close(), buffered.Flush(), f.Close()) }()
 	}
-	// The intake knows a session only by its ID.
-	names := map[string]string{}
+	// The intake knows a session only by its ID. One that a source abandoned in
+	// the handshake was another session, with a stock of its own, and gets no name.
+	latest := map[string]Event{}
 	err = eachLine(parts, "", func(line []byte) error {
 		if eventOf(line) != Named {
 			return nil
 		}
 		var e Event
 		err := json.Unmarshal(line, &e)
-		names[e.ID] = e.Session
+		if e.T >= latest[e.Session].T {
+			latest[e.Session] = e
+		}
 		return err
 	})
 	if err != nil {
 		return err
+	}
+	names := map[string]string{}
+	for name, e := range latest {
+		names[e.ID] = name
 	}
 	var renamed []byte
 	return eachLine(parts, "", func(line []byte) error {

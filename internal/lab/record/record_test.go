@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -76,4 +77,26 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%d events, and no error", events)
 		}
 	})
+}
+
+func TestMergeNamesASessionByItsLastID(t *testing.T) {
+	dir := t.TempDir()
+	w, err := Create(dir, "p")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Write(
+		Event{Ev: Named, T: 2, Session: "s1", ID: "bb"}, Event{Ev: Named, T: 1, Session: "s1", ID: "aa"},
+		Event{Ev: Spent, Session: "aa", Block: "abandoned"}, Event{Ev: Spent, Session: "bb", Block: "open"},
+	)
+	if err := errors.Join(w.Close(), Merge(dir, dir)); err != nil {
+		t.Fatal(err)
+	}
+	sessions := map[string]string{}
+	if err := Read(dir, func(e *Event) { sessions[e.Block] = e.Session }); err != nil {
+		t.Fatal(err)
+	}
+	if sessions["abandoned"] != "aa" || sessions["open"] != "s1" {
+		t.Errorf("the blocks' sessions: %v", sessions)
+	}
 }
