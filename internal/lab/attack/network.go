@@ -14,10 +14,14 @@ const (
 	layers       = 3
 	gatewayTier  = layers
 	gatewayCount = 12
-	wideLayer    = 50
+	layerWidth   = 50
 	meanHold     = 0.45
 	hopLoss      = 0.1
 	linkDelay    = 0.02 // and up to as much again
+
+	// These two are as in package gateway.
+	padInterval  = 0.25
+	longestQueue = 16
 )
 
 var genesis = time.Unix(1_800_000_000, 0)
@@ -34,15 +38,15 @@ func ref(tier, place int) sphinx.Ref { return sphinx.Ref{Node: sphinx.NodeID((ti
 
 func place(r sphinx.Ref) int { return int(r.Node & 0xff) }
 
-func newView(relays int) *view {
+var wholeView = func() *view {
 	v := new(view)
-	for tier, size := range []int{relays, relays, relays, gatewayCount} {
+	for tier, size := range []int{layerWidth, layerWidth, layerWidth, gatewayCount} {
 		for i := range size {
 			v.nodes[tier] = append(v.nodes[tier], ref(tier, i))
 		}
 	}
 	return v
-}
+}()
 
 func (v view) without(gateway sphinx.Ref) *view {
 	v.lost = gateway.Node
@@ -60,8 +64,9 @@ func (v *view) Digest() uint32                         { return 1 }
 
 // A mint is a [supply.Mint] with no cryptography: a block is its first hop, and a place in a list.
 type mint struct {
-	routes []route
-	bias   func(*sphinx.Path) // for controls
+	routes  []route
+	bias    func(*sphinx.Path) // for controls
+	onBlock func()
 }
 
 type route struct {
@@ -77,7 +82,9 @@ func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
 			m.bias(&spec.Path)
 		}
 		m.routes = append(m.routes, route{path: spec.Path, label: spec.Label})
-		m.name(&blocks[i], len(m.routes)-1)
+		if m.name(&blocks[i], len(m.routes)-1); m.onBlock != nil {
+			m.onBlock()
+		}
 	}
 	return blocks, nil
 }

@@ -32,7 +32,7 @@ const (
 
 func runOutage(ctx context.Context, s Setting) (findings []Finding, err error) {
 	measure := func(o outage, n int, activity func(*world) func() []int) float64 {
-		samples, e := crowd(ctx, s.Seed, n, terms{view: newView(wideLayer)}, func(i int, w *world) sample {
+		samples, e := crowd(ctx, s.Seed, n, terms{}, func(i int, w *world) sample {
 			return o.strike(w, i%2 == 0, activity)
 		})
 		if err = cmp.Or(err, e); err != nil {
@@ -40,7 +40,7 @@ func runOutage(ctx context.Context, s Setting) (findings []Finding, err error) {
 		}
 		return learnAndGuess(samples)
 	}
-	outages := []outage{{name: "killed", unlinks: true, noticed: 1}, {name: "paused", noticed: 3}, {name: "silent", noticed: 15}}
+	outages := []outage{{name: "killed", unlinks: true, noticed: 1}, {name: "paused", noticed: 3}, {name: "silent", noticed: 12}}
 	for _, o := range outages[:s.size(1, len(outages))] {
 		finding := func(who string, n int, activity func(*world) func() []int) Finding {
 			return Finding{What: o.name + ": " + who, Unit: "AUC", Chance: 0.5, Success: measure(o, n, activity)}

@@ -33,6 +33,7 @@ type world struct {
 	agenda []step // latest first
 	err    error
 
+	view      *view
 	mint      mint
 	gateways  [2]gatewayModel
 	source    *session.Source
@@ -54,7 +55,6 @@ type world struct {
 
 // terms are a world's settings.
 type terms struct {
-	view     *view
 	constant bool
 	copies   int // blocks for each reply, or zero
 
@@ -115,7 +115,7 @@ func crowd[T any](ctx context.Context, seed uint64, n int, t terms, run func(i i
 const noStream = ^stream.ID(0)
 
 func openWorld(rng *rand.Rand, t terms) *world {
-	w := &world{terms: t, rand: rng, now: 20 * rng.Float64(), mint: mint{bias: t.bias}, chat: noStream, hastenAt: settled}
+	w := &world{terms: t, view: wholeView, rand: rng, now: 20 * rng.Float64(), mint: mint{bias: t.bias}, chat: noStream, hastenAt: settled}
 	for i, at := range rng.Perm(gatewayCount)[:2] {
 		w.gateways[i] = gatewayModel{ref: ref(gatewayTier, at), tick: w.now + rng.Float64()}
 	}
@@ -231,18 +231,22 @@ func (w *world) slot() {
 	if message == nil && w.onTrip == nil {
 		return
 	}
-	var path sphinx.Path
+	if linked := w.linked(); !linked[w.rand.IntN(len(linked))].dead && w.rand.Float64() >= hopLoss {
+		if at, ok := w.carry(w.drawPath(), false); ok && message != nil {
+			w.at(at, func() { w.reachIntake(message) })
+		}
+	}
+}
+
+// drawPath draws a forward path as the source's port would.
+func (w *world) drawPath() (path sphinx.Path) {
 	for tier := range layers {
-		path[tier] = sphinx.Hop{Ref: ref(tier, w.rand.IntN(len(w.view.nodes[tier]))), Hold: duration(w.rand.ExpFloat64() * meanHold)}
+		path[tier] = sphinx.Hop{Ref: ref(tier, w.rand.IntN(layerWidth)), Hold: duration(w.rand.ExpFloat64() * meanHold)}
 	}
 	if w.bias != nil {
 		w.bias(&path)
 	}
-	if linked := w.linked(); !linked[w.rand.IntN(len(linked))].dead && w.rand.Float64() >= hopLoss {
-		if at, ok := w.carry(path, false); ok && message != nil {
-			w.at(at, func() { w.reachIntake(message) })
-		}
-	}
+	return path
 }
 
 func (w *world) link() float64 { return linkDelay * (1 + w.rand.Float64()) }
@@ -326,13 +330,12 @@ func (w *world) fire(block *sphinx.Block, message []byte) {
 
 // deliver is a gateway's last step. Under constant pacing a reply takes the place of padding.
 func (w *world) deliver(g *gatewayModel, label sphinx.Label, message []byte) {
-	const interval, longestQueue = 0.25, 16 // as in package gateway
 	at := w.now
 	if g.dead || w.constant && g.tick > at+longestQueue {
 		return
 	}
 	if w.delivered = append(w.delivered, at); w.constant {
-		g.tick += interval * max(1, math.Ceil((at-g.tick)/interval))
+		g.tick += padInterval * max(1, math.Ceil((at-g.tick)/padInterval))
 		at = g.tick
 	} else {
 		w.down = append(w.down, at)

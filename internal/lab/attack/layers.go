@@ -1,0 +1,303 @@
+package attack
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"example.org/wick/internal/stream"
+	"example.org/wick/sphinx"
+)
+
+var layersAttack = Attack{
+	Name: "layers", Title: "a watcher of all links follows replies through the layers",
+	Stage: virtualStage, Run: runLayers,
+}
+
+const (
+	// The replies that are followed leave in the middle of a longer stretch, so that relays are full.
+	followFrom  = settled + 15
+	followTail  = 10.0
+	mostVolleys = 400
+
+	burstsPerSession = 100.0 / 40000 // a second, each way
+	relayCrowd       = 2.5           // what a relay's loops keep it at, as in package relay
+	nobody           = -1
+)
+
+// A traffic is every packet of a stretch of time.
+type traffic struct {
+	trips   []trip
+	to      []int   // for each trip, the source whose link it comes out on, or nobody
+	volleys [][]int // the trips of one message's copies
+	events  [layers][layerWidth][]passage
+}
+
+// A passage is a packet entering or leaving a relay.
+type passage struct {
+	at      float64
+	trip    int32
+	leaving int32 // how many packets the relay held as this one left, or zero as it enters
+}
+
+func runLayers(ctx context.Context, s Setting) (findings []Finding, err error) {
+	record := func(sessions int, t terms) *traffic {
+		tr, e := recordTraffic(ctx, s, sessions, t)
+		err = cmp.Or(err, e)
+		return tr
+	}
+	var spent []trip
+	for _, sessions := range []int{400, 40000}[:s.size(1, 2)] {
+		add := func(what string, bits, named float64) {
+			what = fmt.Sprintf("%d sessions, %s: ", sessions, what)
+			findings = append(findings,
+				Finding{What: what + "entropy left (less is worse)", Unit: "bits", Chance: math.Log2(float64(sessions)), Success: bits},
+				Finding{What: what + "names the source", Unit: "share", Chance: 1 / float64(sessions), Success: named})
+		}
+		five := record(sessions, terms{copies: 5})
+		bits, named := five.follow(1)
+		add("one packet", bits, named)
+		if sessions == 40000 || s.Short {
+			_, control := record(sessions, terms{copies: 5, bias: noHolds}).follow(1)
+			findings[len(findings)-1] = findings[len(findings)-1].within(float64(s.size(75, 5))/100, "holds", control)
+		}
+		if !s.Short {
+			bits, named = record(sessions, terms{copies: 2}).follow(2)
+			add("two blocks a reply", bits, named)
+		}
+		bits, named = five.follow(5)
+		add("five blocks a reply", bits, named)
+		spent = five.trips
+	}
+
+	// An honest draw passes either limit less than once in a million runs.
+	skewed := record(400, terms{bias: favourSome}).trips
+	return append(findings,
+		Finding{What: "spent blocks: their holds' distance from exponential", Unit: "KS x root n", Chance: 0.87, Success: holdDistance(spent)}.
+			within(2.7, "independent holds", holdDistance(skewed)),
+		Finding{What: "spent blocks: their relays' distance from uniform", Unit: "chi-square/df", Chance: 1, Success: relayDistance(spent)}.
+			within(1.7, "uniform paths", relayDistance(skewed)),
+		Finding{What: "spent blocks: their mean hold", Unit: "s", Chance: meanHold, Success: mean(spentHolds(spent))},
+	), err
+}
+
+func noHolds(path *sphinx.Path) {
+	for i := range layers {
+		path[i].Hold = time.Millisecond
+	}
+}
+
+// favourSome is a source that is tempted by fast paths and by familiar relays.
+func favourSome(path *sphinx.Path) {
+	path[0].Hold, path[1].Ref = min(path[0].Hold, path[1].Hold), ref(1, place(path[1].Ref)&^1)
+}
+
+// recordTraffic runs a crowd that chats as newsday's does, and adds the relays' loops.
+func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traffic, error) {
+	end := followFrom + followTail + max(10, float64(s.size(60, 500))/burstsPerSession/float64(sessions))
+	var total float64
+	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -0.6) }
+	for rank := range sessions {
+		total += weight(rank)
+	}
+	type share struct {
+		trips   []trip
+		volleys map[float64][]int
+	}
+	shares, err := crowd(ctx, s.Seed, sessions, t, func(rank int, w *world) share {
+		bursts := burstsPerSession * float64(sessions) * weight(rank) / total
+		w.converse(stream.Source, bursts, end)
+		written, own := w.converse(stream.Intake, bursts, end), share{volleys: map[float64][]int{}}
+		w.onTrip = func(t trip) {
+			if t.reply && w.now > followFrom && w.now < end-followTail && slices.Contains(written, w.now) {
+				own.volleys[w.now] = append(own.volleys[w.now], len(own.trips))
+			}
+			own.trips = append(own.trips, t)
+		}
+		w.runUntil(end)
+		return own
+	})
+	tr, rng := new(traffic), rand.New(rand.NewPCG(s.Seed, 0))
+	for source, own := range shares {
+		for _, volley := range own.volleys {
+			for i := range volley {
+				volley[i] += len(tr.trips)
+			}
+			tr.volleys = append(tr.volleys, volley)
+		}
+		for _, t := range own.trips {
+			tr.trips, tr.to = append(tr.trips, t), append(tr.to, []int{nobody, source}[count(t.reply && t.arrives)])
+		}
+	}
+	slices.SortFunc(tr.volleys, slices.Compare)
+	rng.Shuffle(len(tr.volleys), func(i, j int) { tr.volleys[i], tr.volleys[j] = tr.volleys[j], tr.volleys[i] })
+	tr.addLoops(&world{terms: t, rand: rng, now: settled}, end)
+	tr.index()
+	return tr, err
+}
+
+// addLoops tops the middle layer up to relayCrowd, with packets that cross every layer.
+func (tr *traffic) addLoops(w *world, end float64) {
+	rate := layerWidth*relayCrowd/meanHold/math.Pow(1-hopLoss, 2) - float64(len(tr.trips))/(end-settled)
+	w.onTrip = func(t trip) { tr.trips, tr.to = append(tr.trips, t), append(tr.to, nobody) }
+	for ; rate > 0 && w.now < end; w.now += w.rand.ExpFloat64() / rate {
+		w.carry(w.drawPath(), false)
+	}
+}
+
+func (tr *traffic) index() {
+	for i, t := range tr.trips {
+		for layer := range t.hops {
+			events := &tr.events[layer][place(t.path[layer].Ref)]
+			*events = append(*events, passage{t.in[layer], int32(i), 0}, passage{t.out[layer], int32(i), 1})
+		}
+	}
+	for layer := range tr.events {
+		for _, events := range tr.events[layer] {
+			slices.SortStableFunc(events, func(a, b passage) int { return cmp.Compare(a.at, b.at) })
+			held := int32(0)
+			for i := range events {
+				if events[i].leaving == 0 {
+					held++
+				} else {
+					events[i].leaving, held = held, held-1
+				}
+			}
+		}
+	}
+}
+
+// trace returns the chance that one reply came out on each source's link. Holds have no memory, so
+// a packet that leaves a relay is equally likely to be any of those inside. This watcher is even
+// told which packets a relay drops.
+func (tr *traffic) trace(reply int) map[int]float64 {
+	chances, from := map[int32]float64{int32(reply): 1}, tr.trips[reply].in[0]
+	for layer := range layers {
+		next := map[int32]float64{}
+		for _, events := range tr.events[layer] {
+			inside := 0.0
+			for i := sort.Search(len(events), func(i int) bool { return events[i].at >= from }); i < len(events) && events[i].at < from+longestTransit; i++ {
+				if e := events[i]; e.leaving == 0 {
+					inside += chances[e.trip]
+				} else if inside > 0 {
+					next[e.trip] = inside / float64(e.leaving)
+					inside -= next[e.trip]
+				}
+			}
+		}
+		chances = next
+	}
+	sources := map[int]float64{}
+	for i, chance := range chances {
+		if tr.to[i] != nobody {
+			sources[tr.to[i]] += chance
+		}
+	}
+	return sources
+}
+
+// A lead is what tracing says of one message: for each source that it may be for, the chance that
+// each copy came out there. The true source is first.
+type lead [][]float64
+
+// follow traces so many copies of each message, of which one at least arrives. It returns the
+// entropy of the guess at their source, and how often the best guess is right.
+func (tr *traffic) follow(copies int) (bits, named float64) {
+	var leads []lead
+	for _, volley := range tr.volleys {
+		source := nobody
+		for _, reply := range volley[:min(copies, len(volley))] {
+			source = max(source, tr.to[reply])
+		}
+		if len(volley) >= copies && source != nobody && len(leads) < mostVolleys {
+			leads = append(leads, tr.lead(volley[:copies], source))
+		}
+	}
+	// The copies' fates are not independent, so the watcher tries out how to weigh them.
+	bits = math.NaN()
+	for _, floor := range []float64{1e-9, 1e-5, 1e-4, 1e-3, 1e-2, 0.03, 0.1, 0.3} {
+		for _, weight := range []float64{0.4, 0.6, 0.8, 1, 1.5, 2} {
+			if b, n := weigh(leads, floor, weight); !(b >= bits) {
+				bits, named = b, n
+			}
+		}
+	}
+	return bits, named
+}
+
+func (tr *traffic) lead(replies []int, source int) lead {
+	l, places := lead{make([]float64, len(replies))}, map[int]int{source: 0}
+	for i, reply := range replies {
+		if tr.trips[reply].hops == 0 {
+			continue
+		}
+		chances, total := tr.trace(reply), 0.0
+		for _, chance := range chances {
+			total += chance
+		}
+		for source, chance := range chances {
+			if _, ok := places[source]; !ok {
+				places[source], l = len(l), append(l, make([]float64, len(replies)))
+			}
+			l[places[source]][i] = chance / total
+		}
+	}
+	return l
+}
+
+// weigh multiplies the copies' chances, each raised by floor because the copy may have been lost.
+// It returns the mean surprise at the truth, and how often the truth is the likeliest.
+func weigh(leads []lead, floor, weight float64) (bits, named float64) {
+	for _, l := range leads {
+		odds := make([]float64, len(l))
+		for source, chances := range l {
+			product := 1.0
+			for _, chance := range chances {
+				product *= chance + floor
+			}
+			odds[source] = math.Pow(product, weight)
+		}
+		bits -= math.Log2(odds[0] / mean(odds) / float64(len(odds)))
+		named += float64(count(odds[0] == slices.Max(odds)))
+	}
+	return bits / float64(len(leads)), named / float64(len(leads))
+}
+
+func spentHolds(trips []trip) (holds []float64) {
+	for _, t := range trips {
+		for _, hop := range t.path[:layers*count(t.reply)] {
+			holds = append(holds, hop.Hold.Seconds())
+		}
+	}
+	return holds
+}
+
+// holdDistance is the Kolmogorov-Smirnov statistic of the replies' holds, times the root of their number.
+func holdDistance(trips []trip) (distance float64) {
+	holds := slices.Sorted(slices.Values(spentHolds(trips)))
+	n := float64(len(holds))
+	for i, hold := range holds {
+		distance = max(distance, math.Abs((float64(i)+0.5)/n-(1-math.Exp(-hold/meanHold)))+0.5/n)
+	}
+	return distance * math.Sqrt(n)
+}
+
+// relayDistance is the chi-square of the replies' relays, over its degrees of freedom.
+func relayDistance(trips []trip) (chiSquare float64) {
+	var uses [layers * layerWidth]float64
+	for _, t := range trips {
+		for layer, hop := range t.path[:layers*count(t.reply)] {
+			uses[layer*layerWidth+place(hop.Ref)]++
+		}
+	}
+	expected := mean(uses[:])
+	for _, n := range uses {
+		chiSquare += (n - expected) * (n - expected) / expected
+	}
+	return chiSquare / (layers * (layerWidth - 1))
+}
