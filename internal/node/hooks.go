@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io"
 	"time"
 
 	"example.org/wick/internal/link"
@@ -46,8 +47,13 @@ type Hooks struct {
 	// run on the node's one goroutine for packets.
 	In, Out func(next Sink) Sink
 
+	// Read is shown each message that an intake node unwraps, and may not keep it.
+	Read func(message []byte)
+
 	// Counters receives the node's counts, in place of a set of its own.
 	Counters *Counters
+	// Log receives the node's log, in place of standard error.
+	Log io.Writer
 }
 
 // Inbound returns next behind the In hook.

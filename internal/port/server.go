@@ -43,6 +43,7 @@ type Server struct {
 	cfg      ServerConfig
 	mixer    *mix.Mixer
 	counters *node.Counters
+	read     func([]byte) // a hook
 
 	mu     sync.Mutex
 	outbox []outgoing
@@ -57,7 +58,7 @@ type outgoing struct {
 
 // NewServer returns a Server that has not started.
 func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
-	s := &Server{cfg: cfg, counters: n.Counters}
+	s := &Server{cfg: cfg, counters: n.Counters, read: n.Hooks.Read}
 	var err error
 	s.mixer, err = mix.New(n, mix.Role{
 		Name:      "intake",
@@ -115,6 +116,9 @@ func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
 	if r.Kind != sphinx.KindMessage {
 		s.counters.Drop(node.DropRoute)
 		return
+	}
+	if s.read != nil {
+		s.read(r.Payload)
 	}
 	p.Final, p.Due = true, p.Arrived
 	copy(p.Data[:], r.Payload)

@@ -14,7 +14,7 @@ import (
 
 // All returns the attacks, in the order of the threat model.
 func All() []Attack {
-	return []Attack{outageAttack, hoardAttack, watcherAttack, layersAttack}
+	return []Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, layersAttack}
 }
 
 // An Attack is one attacker with one aim.

@@ -45,6 +45,9 @@ type sample struct {
 func learnAndGuess(samples []sample) float64 {
 	const rounds, depth = 60, 3
 	half := len(samples) / 2
+	if half == 0 {
+		return math.NaN()
+	}
 	b := booster{samples, make([]float64, len(samples))}
 	all := make([]int, len(samples))
 	for i := range all {

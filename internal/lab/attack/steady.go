@@ -1,0 +1,155 @@
+package attack
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+const realStage = "real nodes and sources in one process, on loopback sockets, with holds of 5 ms"
+
+var steadyAttack = Attack{
+	Name: "steady", Title: "the service acts on half of its sessions, and a watcher counts the bytes on sources' links",
+	Stage: realStage, Run: runSteady,
+}
+
+// steadyMargin is a few frames, which the edges of the count can cut off.
+const steadyMargin = 0.2
+
+func runSteady(ctx context.Context, s Setting) ([]Finding, error) {
+	burst := func(tx *wick.Tx) error {
+		id, err := tx.Open(wick.Interactive)
+		if err == nil {
+			_, err = tx.Write(id, make([]byte, 100<<10))
+		}
+		return err
+	}
+	abort := func(tx *wick.Tx) error {
+		tx.Abort("to see whose link falls silent")
+		return nil
+	}
+	trials := []trial{
+		{act: burst, pacing: wick.Constant}, {act: burst, pacing: wick.Stepped},
+		{act: abort, pacing: wick.Constant}, {act: abort, pacing: wick.Constant, hangsUp: true},
+	}
+	var group errgroup.Group
+	contrasts := make([]float64, len(trials))
+	for i, tr := range trials {
+		group.Go(func() error { return s.stage(func(t testnet.T) { contrasts[i] = tr.run(ctx, t, s) }) })
+	}
+	err := group.Wait()
+	return []Finding{
+		Finding{What: "firing a burst: constant pacing", Unit: "contrast", Success: contrasts[0]}.within(steadyMargin, "constant pacing", contrasts[1]),
+		Finding{What: "ending the session: constant pacing", Unit: "contrast", Success: contrasts[2]}.within(steadyMargin, "cover after the end", contrasts[3]),
+	}, err
+}
+
+// A trial is one thing that a service can do to a session.
+type trial struct {
+	act     func(*wick.Tx) error
+	pacing  wick.Pacing
+	hangsUp bool // the source lets go of its session as soon as it is over
+}
+
+// run returns the contrast between the links of the sessions acted on and the others, in the
+// direction in which it is greater: 0 for the same bytes, 1 if only one half has any.
+func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float64) {
+	service := testservice.Start(t, testnet.Options{}, intake.Config{
+		Handle: func(*wick.Tx) error { return nil },
+		Answer: func(tx *wick.Tx, _ []byte) ([]byte, error) { return nil, tr.act(tx) },
+	})
+	var taps [2]tap
+	configs := make([]wick.Config, s.size(4, 24))
+	for i := range configs {
+		configs[i] = service.Source()
+		configs[i].Pacing, configs[i].DialContext = tr.pacing, taps[i%2].dial
+	}
+	sessions := dialAll(t, service, configs)
+	for i := 0; i < len(sessions); i += 2 {
+		if _, err := service.Nodes[0].Call(ctx, sessions[i].ID(), nil); err != nil {
+			t.Fatal(err)
+		}
+		if tr.hangsUp {
+			testnet.Eventually(t, "the session's end", func() bool { return sessions[i].Err() != nil })
+			sessions[i].Close()
+		}
+	}
+	for i := range taps {
+		taps[i].bytes[0].Store(0)
+		taps[i].bytes[1].Store(0)
+	}
+	select {
+	case <-time.After(time.Duration(s.size(5, 20)) * time.Second):
+	case <-ctx.Done():
+		t.Fatal(ctx.Err())
+	}
+	for direction := range 2 {
+		a, b := float64(taps[0].bytes[direction].Load()), float64(taps[1].bytes[direction].Load())
+		contrast = max(contrast, math.Abs(a-b)/max(a, b, 1))
+	}
+	return contrast
+}
+
+func dialAll(t testnet.T, service *testservice.Service, configs []wick.Config) []*wick.Session {
+	sessions, errs := make([]*wick.Session, len(configs)), make([]error, len(configs))
+	var dials sync.WaitGroup
+	for i, cfg := range configs {
+		dials.Go(func() { sessions[i], errs[i] = service.Dial(cfg) })
+	}
+	dials.Wait()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	return sessions
+}
+
+// A tap counts the bytes on some sources' links, up and down. It is a proxy, because a link writes
+// straight to its socket.
+type tap struct{ bytes [2]atomic.Int64 }
+
+func (p *tap) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	listener, err := net.Listen(network, "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	source, err := dialer.DialContext(ctx, network, listener.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	near, err := listener.Accept()
+	if err != nil {
+		return nil, errors.Join(err, source.Close())
+	}
+	far, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, errors.Join(err, source.Close(), near.Close())
+	}
+	pass := func(to, from net.Conn, count *atomic.Int64) {
+		io.Copy(io.MultiWriter(meter{count}, to), from) // any error is the end of the link
+		to.Close()
+	}
+	go pass(far, near, &p.bytes[0])
+	go pass(near, far, &p.bytes[1])
+	return source, nil
+}
+
+type meter struct{ count *atomic.Int64 }
+
+func (m meter) Write(p []byte) (int, error) {
+	m.count.Add(int64(len(p)))
+	return len(p), nil
+}
