@@ -113,11 +113,10 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 		}
 		configs[i].Trace = &wick.Trace{Issued: s.issued}
 	}
-	sessions := dialAll(t, service, configs)
 	var talks sync.WaitGroup
-	for i, session := range sessions {
+	for i, cfg := range configs {
 		talks.Go(func() {
-			if err := errors.Join(s.talk(ctx, session, i, configs[i].Key), session.Close()); err != nil {
+			if err := s.talk(ctx, service.Address, cfg, i); err != nil {
 				t.Error(err)
 			}
 		})
@@ -215,8 +214,8 @@ func (s *search) serve(tx *wick.Tx, log *os.File) error {
 }
 
 // talk sends messages and reads their echoes, until the source has made a stock or two of blocks.
-func (s *search) talk(ctx context.Context, session *wick.Session, n int, key [32]byte) error {
-	message := make([]byte, 256)
+func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config, n int) error {
+	message, key := make([]byte, 256), cfg.Key
 	if !s.careless {
 		key[2] = byte(n + 1)
 	}
@@ -226,6 +225,11 @@ func (s *search) talk(ctx context.Context, session *wick.Session, n int, key [32
 	}
 	ctx, cancel := context.WithTimeout(ctx, testservice.Patience)
 	defer cancel()
+	session, err := wick.Dial(ctx, address, cfg)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
 	st, err := session.OpenStream(ctx, wick.Interactive)
 	if err != nil {
 		return err

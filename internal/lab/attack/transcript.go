@@ -88,6 +88,8 @@ func handshakeKey(path string) (hpke.PrivateKey, error) {
 
 // guessGateways learns to tell, from a block's bytes, whether its gateway's number is even.
 func (s *search) guessGateways(read []transcript) float64 {
+	// The first hop is in the clear. In a layer of two it alternates, as the gateways do.
+	const firstHopSize = 4
 	var samples []sample
 	for _, c := range read {
 		for number, block := range c.blocks {
@@ -95,7 +97,7 @@ func (s *search) guessGateways(read []transcript) float64 {
 			if s.careless {
 				block[sphinx.BlockSize/2] = byte(gateway)
 			}
-			samples = append(samples, sample{block[:], gateway%2 == 0})
+			samples = append(samples, sample{block[firstHopSize:], gateway%2 == 0})
 		}
 	}
 	return learnAndGuess(samples)
