@@ -20,6 +20,9 @@ const (
 	// ConstantInterval is the time between the slots of constant pacing. They are not Poisson: the
 	// service would see a session's packets follow the clumps in one source's link.
 	ConstantInterval = 250 * time.Millisecond
+	// restShare of those slots go to cover, whatever there is to send. In a run of numbered packets
+	// with no cover between them the service could average the holds away, and read the clock's phase.
+	restShare = 0.125
 	// drainWithin picks the level: the lowest that clears the backlog in this time.
 	drainWithin = 3.0 // seconds
 	// A level outlasts its need by an exponential time, so its end does not mark the last real packet.
@@ -55,6 +58,9 @@ func (p *pacer) draw(after time.Time) {
 
 // pass uses up the slot that is due.
 func (p *pacer) pass(now time.Time) { p.draw(latest(p.next, now.Add(-maxCatchUp))) }
+
+// rests reports whether a slot is to go unused.
+func (p *pacer) rests() bool { return p.constant && p.rand.Float64() < restShare }
 
 // pace follows a backlog of so many packets, at no level above ceiling.
 func (p *pacer) pace(now time.Time, backlog float64, ceiling int) {

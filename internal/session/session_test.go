@@ -124,6 +124,17 @@ func TestConstantPacingNeverVaries(t *testing.T) {
 	w.require(w.tally.slots == int(w.now.Sub(genesis)/ConstantInterval), "%d slots", w.tally.slots)
 }
 
+func TestPacketNumbersDoNotCountConstantSlots(t *testing.T) {
+	c := lossy()
+	c.constant = true
+	w := newWorld(t, 1, c).open()
+	w.upload(w.chat(true), 3<<20)
+	w.tally = tally{}
+	w.run(3 * time.Minute)
+	rested := 1 - float64(w.tally.forward)/float64(w.tally.slots)
+	w.require(rested > restShare/2 && rested < 2*restShare, "%.3f of an upload's slots were cover", rested)
+}
+
 func TestQuietSessionCostsTheIntakeNothing(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	w.chat(false)

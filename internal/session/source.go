@@ -350,7 +350,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 // afterwards, for the events.
 func (s *Source) Slot(now time.Time) []byte {
 	s.pacer.pass(now)
-	if s.dirty || s.Streams.Dirty() || !supply.Passable(s.net) || len(s.mailboxes) == 0 {
+	if s.pacer.rests() || s.dirty || s.Streams.Dirty() || !supply.Passable(s.net) || len(s.mailboxes) == 0 {
 		return nil
 	}
 	a := s.plan(now)
