@@ -222,8 +222,9 @@ func (s *Intake) owe(at time.Time) {
 func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 	if !s.Confirmed() {
 		s.owe(now)
-	} else if s.owe(now.Add(receiptEvery)); s.stock.Overflows(fresh) && now.Sub(s.repliedAt) >= receiptEvery {
+	} else if s.owe(now.Add(receiptEvery)); s.stock.Overflows(fresh) && !s.stock.Doubted() && now.Sub(s.repliedAt) >= receiptEvery {
 		// Blocks that are about to be pushed out carry the snapshot, so the stock ends up full.
+		// Not after a gateway's loss, when their fate would show in what the source does next.
 		for s.receiptAt = now; len(s.drafts) < minCopies && s.stock.Len() > 0; {
 			s.draft(now, false)
 		}

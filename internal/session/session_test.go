@@ -176,6 +176,20 @@ func TestLostGatewayRenewsEveryStock(t *testing.T) {
 	}
 }
 
+func TestRenewalIsConfirmedOnFreshBlocks(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, lossy().losing(0)).open()
+		w.run(time.Minute)
+		before := len(w.mint.specs)
+		w.crash(gatewayTier, []int{0}, 0, time.Hour)
+		clear(w.used)
+		w.run(3 * time.Minute)
+		for block := range w.used {
+			w.require(int(block) >= before, "block %d was spent, though its gateway may be the lost one", block)
+		}
+	}
+}
+
 func TestHoarderGetsOnlyTheBudget(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	id := w.chat(false)

@@ -126,6 +126,11 @@ func (s *Stock) appraise(net Network, vetted bool) {
 	s.reviewed = net
 }
 
+// Doubted reports whether a gateway has been lost since the newest block was made.
+func (s *Stock) Doubted() bool {
+	return !slices.ContainsFunc(s.blocks, func(b held) bool { return !b.doubted })
+}
+
 // Overflows reports whether taking supply would push blocks out.
 func (s *Stock) Overflows(supply *Supply) bool {
 	after := len(supply.Blocks)
