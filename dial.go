@@ -27,7 +27,8 @@ const (
 	// the source's link can tell when it is active.
 	Stepped Pacing = iota
 	// Constant keeps one rate in both directions, and shows that watcher nothing. It costs
-	// bandwidth all the time, and uploads are slow.
+	// bandwidth all the time, and uploads are slow. The rate goes on after the session has ended,
+	// until [Session.Close]: leave that to a person, because a service can end a session at will.
 	Constant
 )
 

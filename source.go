@@ -25,13 +25,8 @@ const (
 	gatewaysKey = "gateways"
 )
 
-const (
-	// awayAfter is some ten round trips: far more silence than loss explains.
-	awayAfter = 30 * time.Second
-	// steadyDelay holds every packet of constant pacing back from its slot, for longer than
-	// making blocks or saving takes, so that its timing does not show whether either was done.
-	steadyDelay = 50 * time.Millisecond
-)
+// awayAfter is some ten round trips: far more silence than loss explains.
+const awayAfter = 30 * time.Second
 
 // A source is the source's [driver.End]: a state machine, a folder, and two gateways.
 type source struct {
@@ -53,18 +48,12 @@ type source struct {
 	stale     bool
 
 	// The rest belongs to the pass.
-	port        *port.Client // nil once the session has nothing left to say
-	slots       []slot
+	port        *port.Client // nil once it has hung up
+	slots       [][]byte     // a message to send, or nil for cover
 	id          SessionID
 	finished    bool
 	puzzle      atomic.Pointer[session.Puzzle] // the one being solved
 	credentials struct{ now, peak int }
-}
-
-// A slot is a message to send, or nil for cover.
-type slot struct {
-	at      time.Time
-	message []byte
 }
 
 func startSource(address Address, cfg Config) (*Session, error) {
@@ -174,8 +163,8 @@ func (s *source) Begin(now time.Time) {
 		s.follow(now)
 	}
 	s.stale = s.mailboxes > 0 && !s.port.Current(now)
-	for at := s.machine.NextSlot(); !at.After(now); at = s.machine.NextSlot() {
-		s.slots = append(s.slots, slot{at, s.machine.Slot(now)})
+	for !s.finished && !s.machine.NextSlot().After(now) {
+		s.slots = append(s.slots, s.machine.Slot(now))
 	}
 }
 
@@ -247,31 +236,24 @@ func (s *source) Save(batch *session.Batch, records []session.Change, _ bool) er
 	if s.trace != nil {
 		s.report(batch.Events)
 	}
-	if s.finished {
+	// Constant links outlast the session, or a service could end one to see whose links fall silent.
+	if s.finished && s.pacing != Constant {
 		s.Stopped(nil)
 	}
 	return nil
 }
 
 func (s *source) send() {
-	for _, slot := range s.slots {
-		port, id := s.port, s.id
-		send := func() {
-			var err error
-			if slot.message == nil {
-				err = port.SendCover()
-			} else {
-				err = port.Send(slot.message)
-			}
-			// A packet that could not be sent is lost like any other.
-			if err == nil && s.trace != nil && s.trace.Sent != nil {
-				s.trace.Sent(id, slot.message == nil)
-			}
-		}
-		if s.pacing == Constant {
-			time.AfterFunc(time.Until(slot.at.Add(steadyDelay)), send)
+	for _, message := range s.slots {
+		var err error
+		if message == nil {
+			err = s.port.SendCover()
 		} else {
-			send()
+			err = s.port.Send(message)
+		}
+		// A packet that could not be sent is lost like any other.
+		if err == nil && s.trace != nil && s.trace.Sent != nil {
+			s.trace.Sent(s.id, message == nil)
 		}
 	}
 	s.slots = nil

@@ -68,6 +68,10 @@ func (c *connectCmd) Run(ctx context.Context) error {
 			return nil
 		}
 	}
+	if c.Constant {
+		fmt.Println("The session is over. Cover goes on, so that nobody can see when; interrupt to stop it.")
+		<-ctx.Done()
+	}
 	return session.Err()
 }
 

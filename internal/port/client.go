@@ -33,7 +33,8 @@ type ClientConfig struct {
 	// Gateways is the choice that OnGateways last reported, if any.
 	Gateways []directory.Peer
 
-	// Padded makes each gateway send four frames a second, replies or padding.
+	// Padded puts both ways on fixed clocks. The Client sends four packets a second,
+	// messages or cover, and each gateway four frames, replies or padding.
 	Padded bool
 
 	Dial link.DialFunc // nil means the system's
@@ -55,16 +56,18 @@ type Mailbox struct {
 }
 
 // A Client is a source's attachment. It keeps two gateways, follows the
-// directory through both, and runs no timer while its links are up.
+// directory through both, and unless padded runs no timer while its links are up.
 type Client struct {
 	cfg      ClientConfig
 	secret   [32]byte // from which each gateway's mailbox is derived
 	follower *directory.Follower
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
+	waiting  chan []byte // messages, for a padded Client's clock
 
 	mu      sync.Mutex
 	slots   []*slot
+	turn    int // the slot to try first
 	trouble error
 
 	ready struct {
@@ -82,6 +85,10 @@ func NewClient(cfg ClientConfig) *Client {
 	c.chooseGateways()
 	for _, s := range c.slots {
 		c.done.Go(func() { s.run(ctx) })
+	}
+	if cfg.Padded {
+		c.waiting = make(chan []byte, maxWaiting)
+		c.done.Go(func() { c.keepTime(ctx) })
 	}
 	return c
 }
@@ -133,10 +140,20 @@ func working(v *directory.View, gateway link.Key) (sphinx.Ref, bool) {
 
 // Send sends message to a random intake node of the service, over a fresh path.
 // It never blocks. An error means only that this packet is lost.
-func (c *Client) Send(message []byte) error { return c.send(c.toService, carrying(message)) }
+func (c *Client) Send(message []byte) error {
+	if c.cfg.Padded {
+		return c.wait(message)
+	}
+	return c.send(c.toService, carrying(message))
+}
 
 // SendCover is Send with nothing to say, which only the intake node can tell.
-func (c *Client) SendCover() error { return c.send(c.toService, (*sphinx.Envelope).Cover) }
+func (c *Client) SendCover() error {
+	if c.cfg.Padded {
+		return nil // the clock sees to it
+	}
+	return c.send(c.toService, (*sphinx.Envelope).Cover)
+}
 
 // Ping asks a random gateway, reached like a service, to send message back on block.
 func (c *Client) Ping(block *sphinx.Block, message []byte) error {
@@ -215,9 +232,13 @@ func (c *Client) pickLine(v *directory.View, now time.Time) *Line {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var best *slot
-	first := mix.Rand.IntN(guards)
+	// A padded Client takes turns. A random order would be a signature on its links, which the
+	// service could find again in its packets' fates if one gateway were slower or lost more.
+	if c.turn = (c.turn + 1) % guards; !c.cfg.Padded {
+		c.turn = mix.Rand.IntN(guards)
+	}
 	for i := range c.slots {
-		s := c.slots[(first+i)%len(c.slots)]
+		s := c.slots[(c.turn+i)%len(c.slots)]
 		if s.review(v, now) && (best == nil || !best.downSince.IsZero() && s.downSince.IsZero()) {
 			best = s
 		}

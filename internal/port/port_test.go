@@ -119,6 +119,16 @@ func TestThereAndBack(t *testing.T) {
 	}
 }
 
+func TestPaddedClientKeepsTimeByItself(t *testing.T) {
+	t.Parallel()
+	net := testnet.Start(t, testnet.Options{Intakes: 1, Service: service})
+	echo(t, net.Tiers[directory.IntakeTier][0])
+	s := newSource(t, port.ClientConfig{Network: net.Network, Padded: true})
+	received := &net.Tiers[directory.IntakeTier][0].Counters.Received
+	testnet.Eventually(t, "cover that nobody asked for", func() bool { return received.Load() >= 4 })
+	testnet.Eventually(t, "a refusal to hurry", func() bool { return s.Send(nil) == port.ErrTooFast })
+}
+
 func TestWholeLayerComesBack(t *testing.T) {
 	t.Parallel()
 	net := testnet.Start(t, testnet.Options{})

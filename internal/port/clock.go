@@ -1,0 +1,62 @@
+package port
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"example.org/wick/sphinx"
+)
+
+const (
+	// tickInterval is the clock of a padded Client's way up. A session's slots come as often.
+	tickInterval = 250 * time.Millisecond
+	// tickLead is how long before it leaves a packet is begun: far more than making any takes, so
+	// that its timing does not show whether it is cover.
+	tickLead = 20 * time.Millisecond
+	// maxWaiting messages may wait for the clock, after a stall has bunched them up.
+	maxWaiting = 4
+)
+
+// ErrTooFast means that messages are being sent faster than a padded Client's clock takes them.
+var ErrTooFast = errors.New("too many messages are waiting for the clock")
+
+// wait leaves message for the next tick.
+func (c *Client) wait(message []byte) error {
+	select {
+	case c.waiting <- bytes.Clone(message):
+		return nil
+	default:
+		return ErrTooFast
+	}
+}
+
+// keepTime sends one packet at each tick: a message if one is waiting, or else cover. It waits for
+// nothing of the session's, because a service can make a session slow, or end it, when it likes.
+func (c *Client) keepTime(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case tick := <-ticker.C:
+			c.sendAt(tick.Add(tickLead))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Client) sendAt(at time.Time) {
+	fill := (*sphinx.Envelope).Cover
+	select {
+	case message := <-c.waiting:
+		fill = carrying(message)
+	default:
+	}
+	// A packet that cannot be sent is lost like any other.
+	_ = c.send(c.toService, func(e *sphinx.Envelope) (*sphinx.Packet, error) {
+		defer func() { time.Sleep(time.Until(at)) }()
+		return fill(e)
+	})
+}
