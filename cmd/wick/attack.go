@@ -17,6 +17,7 @@ type labAttackCmd struct {
 }
 
 func (c *labAttackCmd) Run(ctx context.Context) error {
+	attack.ServeIfAsked()
 	attacks, err := attack.Select(c.Names)
 	if err != nil {
 		return exitError{err, exitBadFile}

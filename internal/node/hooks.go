@@ -1,7 +1,6 @@
 package node
 
 import (
-	"io"
 	"time"
 
 	"example.org/wick/internal/link"
@@ -52,8 +51,6 @@ type Hooks struct {
 
 	// Counters receives the node's counts, in place of a set of its own.
 	Counters *Counters
-	// Log receives the node's log, in place of standard error.
-	Log io.Writer
 }
 
 // Inbound returns next behind the In hook.

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -42,7 +40,7 @@ func Open(cfg Config, hooks Hooks) (*Node, error) {
 		Config:   cfg,
 		Hooks:    hooks,
 		Endpoint: link.Endpoint{Identity: id, Dialer: hooks.Dial, Listener: hooks.Listen},
-		Log:      slog.New(slog.NewJSONHandler(cmp.Or[io.Writer](hooks.Log, os.Stderr), &slog.HandlerOptions{Level: cfg.Log})),
+		Log:      slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.Log})),
 		Counters: hooks.Counters,
 		Registry: prometheus.NewRegistry(),
 	}

@@ -7,15 +7,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -28,7 +27,7 @@ import (
 
 var aloneAttack = Attack{
 	Name: "alone", Title: "the service searches all that it has for where its sources are",
-	Stage: realStage, Run: runAlone,
+	Stage: "real nodes and sources on loopback sockets, with the service in a process of its own", Run: runAlone,
 }
 
 // A search is one run of a service whose sources each hold two conversations, from one address and
@@ -38,22 +37,9 @@ type search struct {
 	careless bool
 
 	mu        sync.Mutex
-	addresses []masked
-	mailboxes map[masked]bool
+	addresses []net.IP
+	mailboxes map[sphinx.Mailbox]bool
 	gateways  map[issue]sphinx.NodeID
-	packets   []byte   // as they were on the service's links
-	messages  [][]byte // as it unwrapped them
-}
-
-// A masked secret has its bits flipped, so that the lab's own copy is not found in memory.
-type masked string
-
-func flip(b []byte) []byte {
-	b = bytes.Clone(b)
-	for i := range b {
-		b[i] = ^b[i]
-	}
-	return b
 }
 
 // An issue names a block.
@@ -71,11 +57,15 @@ type loot struct {
 var places = []string{"traffic, decrypted", "memory", "disk", "log"}
 
 func runAlone(ctx context.Context, s Setting) (findings []Finding, err error) {
-	conversations := 2 * s.size(8, 50)
+	conversations := 2 * s.size(14, 50)
 	var found [2]loot
+	var searches errgroup.Group
 	for i := range found {
-		err = errors.Join(err, s.stage(func(t testnet.T) { found[i] = (&search{careless: i == 1}).run(ctx, t, conversations) }))
+		searches.Go(func() error {
+			return s.stage(func(t testnet.T) { found[i] = (&search{careless: i == 1}).run(ctx, t, conversations) })
+		})
 	}
+	err = searches.Wait()
 	const without = "a source that keeps quiet about itself"
 	for _, where := range places {
 		findings = append(findings, Finding{What: "addresses and mailboxes in its " + where, Unit: "found", Success: found[0].secrets[where]}.
@@ -90,19 +80,17 @@ func runAlone(ctx context.Context, s Setting) (findings []Finding, err error) {
 }
 
 func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
-	s.mailboxes, s.gateways = map[masked]bool{}, map[issue]sphinx.NodeID{}
-	dir := t.TempDir()
-	log, err := os.Create(filepath.Join(dir, "log"))
+	s.mailboxes, s.gateways = map[sphinx.Mailbox]bool{}, map[issue]sphinx.NodeID{}
+	service := testservice.New(t, testnet.Options{Gateways: 4, Hooks: s.watchGateway}, intake.Config{})
+	own := service.Configs[0]
+	searched := suspect{own.Config, own.Key, own.Dir, t.TempDir(), s.careless}
+	stop, err := searched.start(ctx)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { log.Close() })
-	service := testservice.New(t, testnet.Options{Gateways: 4, Hooks: s.watchGateway}, intake.Config{
-		Handle: func(tx *wick.Tx) error { return s.serve(tx, log) },
-		Hooks:  node.Hooks{In: s.record, Out: s.record, Read: s.read, Log: log},
-	})
-	service.Configs[0].Log = slog.LevelDebug
-	service.Start()
+	stop = sync.OnceValue(stop)
+	t.Cleanup(func() { stop() })
+	service.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(service.Address)) > 0 })
 
 	configs := make([]wick.Config, conversations)
 	for i := range configs {
@@ -123,17 +111,18 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 	}
 	talks.Wait()
 
-	// With all else stopped and collected, what is left in this process is the service.
-	err = service.Net.Close()
-	memory, dumpErr := dumpMemory(filepath.Join(dir, "memory"))
-	service.Stop(0)
-	disk, diskErr := readAll(service.Configs[0].Dir)
-	logged, logErr := os.ReadFile(log.Name())
-	read, readErr := decrypt(service.Configs[0].Key, configs, s.messages)
-	if err := errors.Join(err, dumpErr, diskErr, logErr, readErr); err != nil {
-		t.Fatal(err)
+	err = stop()
+	evidence := func(path string) []byte {
+		text, readErr := readAll(path)
+		err = errors.Join(err, readErr)
+		return text
 	}
-	traffic := s.packets
+	traffic, memory, disk, logged := evidence(searched.file("packets")), evidence(searched.file("memory")), evidence(own.Dir), evidence(searched.file("log"))
+	messages, readErr := os.ReadFile(searched.file("messages"))
+	read, decryptErr := decrypt(own.Key, configs, slices.Collect(slices.Chunk(messages, sphinx.PayloadSize)))
+	if err := errors.Join(err, readErr, decryptErr); err != nil {
+		t.Fatal(err, ", and the service logged: ", string(logged))
+	}
 	for _, c := range read {
 		traffic = append(traffic, c.plain...)
 	}
@@ -149,22 +138,21 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 func (s *search) secrets() (secrets [][]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, address := range s.addresses {
-		ip := net.IP(flip([]byte(address)))
+	for _, ip := range s.addresses {
 		secrets = append(secrets, ip, []byte(ip.String()))
 	}
 	for mailbox := range s.mailboxes {
-		secrets = append(secrets, flip([]byte(mailbox)))
+		secrets = append(secrets, mailbox[:])
 	}
 	return secrets
 }
 
 // newAddress returns a dialler with a loopback address of its own, which no node's begins like.
 func (s *search) newAddress() func(context.Context, string, string) (net.Conn, error) {
-	address := flip(net.IPv4(127, 254, byte(100+rand.N(150)), byte(100+rand.N(150))))
-	s.addresses = append(s.addresses, masked(address))
+	address := net.IPv4(127, 254, byte(100+rand.N(150)), byte(100+rand.N(150)))
+	s.addresses = append(s.addresses, address)
 	return func(ctx context.Context, network, to string) (net.Conn, error) {
-		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: flip(address)}}).DialContext(ctx, network, to)
+		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: address}}).DialContext(ctx, network, to)
 	}
 }
 
@@ -173,7 +161,7 @@ func (s *search) watchGateway(n *testnet.Node) node.Hooks {
 		return func(p *node.Packet) {
 			if n.Tier == directory.GatewayTier && p.Final {
 				s.mu.Lock()
-				s.mailboxes[masked(flip(p.Mailbox[:]))] = true
+				s.mailboxes[p.Mailbox] = true
 				s.mu.Unlock()
 			}
 			next(p)
@@ -181,39 +169,13 @@ func (s *search) watchGateway(n *testnet.Node) node.Hooks {
 	}}
 }
 
-func (s *search) record(next node.Sink) node.Sink {
-	return func(p *node.Packet) {
-		s.packets = append(s.packets, p.Data[:]...)
-		next(p)
-	}
-}
-
-func (s *search) read(message []byte) { s.messages = append(s.messages, bytes.Clone(message)) }
-
 func (s *search) issued(id wick.SessionID, block wick.IssuedBlock) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gateways[issue{id, uint32(block.ID)}] = sphinx.NodeID(block.Route[gatewayTier])
 }
 
-func (s *search) hasIssued(block issue) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, ok := s.gateways[block]
-	return ok
-}
-
-func (s *search) serve(tx *wick.Tx, log *os.File) error {
-	for _, st := range tx.Status().Streams {
-		if said := tx.Peek(st.ID); s.careless && len(said) > 0 {
-			tx.Put(fmt.Sprintf("said/%x", said[:min(len(said), 100)]), said)
-			fmt.Fprintf(log, "%x\n", said)
-		}
-	}
-	return testservice.Echo(tx)
-}
-
-// talk sends messages and reads their echoes, until the source has made a stock or two of blocks.
+// talk sends messages and reads their echoes, until the service is well stocked.
 func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config, n int) error {
 	message, key := make([]byte, 256), cfg.Key
 	if !s.careless {
@@ -235,7 +197,7 @@ func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { session.Close() })()
-	for !s.hasIssued(issue{session.ID(), 100}) {
+	for echoed := false; !echoed || session.Status().Stock < 48; echoed = true {
 		if _, err := st.Write(message); err != nil {
 			return err
 		}
@@ -246,22 +208,9 @@ func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config
 	return nil
 }
 
-func dumpMemory(path string) ([]byte, error) {
-	f, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	for range 3 { // pools and finalizers each keep things for one more round
-		runtime.GC()
-	}
-	debug.WriteHeapDump(f.Fd())
-	return os.ReadFile(path)
-}
-
-// readAll returns the files under dir, without the zeros that databases set aside at their ends.
-func readAll(dir string) (all []byte, err error) {
-	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+// readAll returns the file, or those in the folder, without the zeros that databases set aside at their ends.
+func readAll(root string) (all []byte, err error) {
+	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var text []byte
 			text, err = os.ReadFile(path)

@@ -18,11 +18,9 @@ import (
 	"example.org/wick/internal/testservice"
 )
 
-const realStage = "real nodes and sources in one process, on loopback sockets, with holds of 5 ms"
-
 var steadyAttack = Attack{
 	Name: "steady", Title: "the service acts on half of its sessions, and a watcher counts the bytes on sources' links",
-	Stage: realStage, Run: runSteady,
+	Stage: "real nodes and sources in one process, on loopback sockets", Run: runSteady,
 }
 
 // steadyMargin is a few frames, which the edges of the count can cut off.

@@ -1,0 +1,113 @@
+package attack
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/testservice"
+	"example.org/wick/sphinx"
+)
+
+// suspectVariable holds a suspect's settings in the environment of its process.
+const suspectVariable = "WICK_ATTACK_SUSPECT"
+
+// A suspect is an intake node that is to be searched. It has a process to itself, so that all the
+// memory is its own, garbage included.
+type suspect struct {
+	Node       node.Config
+	Key, Spool string
+	// Evidence is the folder for its log, its memory, its packets and the messages in them.
+	Evidence string
+	// Careless has it keep and log whatever sources say.
+	Careless bool
+}
+
+// ServeIfAsked does not return in a process that an attack has started, which is this same program
+// with the same arguments. Call it before any attack is mounted.
+func ServeIfAsked() {
+	settings, asked := os.LookupEnv(suspectVariable)
+	if !asked {
+		return
+	}
+	var s suspect
+	err := json.Unmarshal([]byte(settings), &s)
+	if err == nil {
+		err = s.serve()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// start starts the process. It leaves its evidence when it is stopped.
+func (s suspect) start(ctx context.Context) (stop func() error, err error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.Create(s.file("log"))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	settings, _ := json.Marshal(s) // strings and numbers always marshal
+	cmd := exec.CommandContext(ctx, program, os.Args[1:]...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), suspectVariable+"="+string(settings)), log
+	lifeline, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	return func() error { return errors.Join(lifeline.Close(), cmd.Wait()) }, cmd.Start()
+}
+
+func (s suspect) file(name string) string { return filepath.Join(s.Evidence, name) }
+
+// serve runs the node until its standard input ends.
+func (s suspect) serve() error {
+	var packets, messages []byte
+	record := func(next node.Sink) node.Sink {
+		return func(p *node.Packet) {
+			packets = append(packets, p.Data[:]...)
+			next(p)
+		}
+	}
+	read := func(message []byte) { messages = append(messages, message[:sphinx.PayloadSize]...) }
+	s.Node.Log = slog.LevelDebug
+	n, err := intake.Listen(context.Background(), intake.Config{
+		Config: s.Node, Key: s.Key, Dir: s.Spool, Handle: s.handle, Hooks: node.Hooks{In: record, Out: record, Read: read},
+	})
+	if err != nil {
+		return err
+	}
+	io.Copy(io.Discard, os.Stdin)
+	memory, err := os.Create(s.file("memory"))
+	if err != nil {
+		return err
+	}
+	debug.WriteHeapDump(memory.Fd())
+	err = errors.Join(memory.Close(), n.Close())
+	return errors.Join(err, os.WriteFile(s.file("packets"), packets, 0o600), os.WriteFile(s.file("messages"), messages, 0o600))
+}
+
+func (s suspect) handle(tx *wick.Tx) error {
+	for _, st := range tx.Status().Streams {
+		if said := tx.Peek(st.ID); s.Careless && len(said) > 0 {
+			tx.Put(fmt.Sprintf("said/%x", said[:min(len(said), 100)]), said)
+			fmt.Fprintf(os.Stderr, "%x\n", said)
+		}
+	}
+	return testservice.Echo(tx)
+}
