@@ -22,7 +22,7 @@ const (
 	ConstantInterval = 250 * time.Millisecond
 	// restShare of those slots go to cover, whatever there is to send. In a run of numbered packets
 	// with no cover between them the service could average the holds away, and read the clock's phase.
-	restShare = 0.125
+	restShare = 1.0 / 3
 	// drainWithin picks the level: the lowest that clears the backlog in this time.
 	drainWithin = 3.0 // seconds
 	// A level outlasts its need by an exponential time, so its end does not mark the last real packet.

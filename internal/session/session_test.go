@@ -132,7 +132,7 @@ func TestPacketNumbersDoNotCountConstantSlots(t *testing.T) {
 	w.tally = tally{}
 	w.run(3 * time.Minute)
 	rested := 1 - float64(w.tally.forward)/float64(w.tally.slots)
-	w.require(rested > restShare/2 && rested < 2*restShare, "%.3f of an upload's slots were cover", rested)
+	w.require(math.Abs(rested-restShare) < 0.1, "%.3f of an upload's slots were cover", rested)
 }
 
 func TestQuietSessionCostsTheIntakeNothing(t *testing.T) {

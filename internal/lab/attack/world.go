@@ -223,7 +223,7 @@ func (w *world) flushSource() {
 
 func (w *world) slot() {
 	message := w.source.Slot(w.clock())
-	for tries := 4; message == nil && w.eager && tries > 0; tries-- {
+	for tries := 8; message == nil && w.eager && tries > 0; tries-- {
 		message = w.source.Slot(w.clock())
 	}
 	w.flushSource()
