@@ -52,6 +52,7 @@ type tenure struct {
 }
 
 type commit struct {
+	shard *Shard // nil for the tenure's own
 	ops   []*pb.RequestOp
 	size  int
 	done  func(error)
@@ -107,7 +108,7 @@ func (t *tenure) enqueue(sh *Shard, c commit) error {
 	if t.ended || sh != nil && sh.ctx.Err() != nil {
 		return ErrLost
 	}
-	c.asked = time.Now()
+	c.shard, c.asked = sh, time.Now()
 	t.queue = append(t.queue, c)
 	signal(t.wake)
 	return nil
@@ -203,6 +204,15 @@ func (t *tenure) save(ctx context.Context, group []commit) error {
 	t.version++
 	if !resp.Succeeded && found(resp).GetVersion() != t.version {
 		return errFenced
+	}
+	revision := resp.Header.Revision
+	if !resp.Succeeded {
+		revision = found(resp).ModRevision // an earlier copy saved it, and a shard may have been handed over since
+	}
+	for _, c := range group {
+		if c.shard != nil {
+			c.shard.ownedAt(revision)
+		}
 	}
 	return nil
 }

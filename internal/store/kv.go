@@ -147,11 +147,6 @@ func (s *Store) local(req *pb.RangeRequest) ([]*mvccpb.KeyValue, int64, error) {
 	return r.KVs, r.Rev, nil
 }
 
-func (s *Store) localPrefix(prefix string) ([]*mvccpb.KeyValue, error) {
-	kvs, _, err := s.local(&pb.RangeRequest{Key: []byte(prefix), RangeEnd: prefixEnd(prefix)})
-	return kvs, err
-}
-
 // Watch yields every change under prefix that is later than the given revision,
 // in order. It ends with an error: ctx's, or ErrCompacted.
 func (s *Store) Watch(ctx context.Context, prefix string, after int64) iter.Seq2[Entry, error] {

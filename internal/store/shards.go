@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -51,6 +52,14 @@ type Shard struct {
 	tenure *tenure
 	ctx    context.Context
 	lose   context.CancelFunc
+	// revision is the latest at which the shard is known to have been ours. Reads go no further.
+	revision atomic.Int64
+}
+
+func (sh *Shard) ownedAt(revision int64) {
+	for was := sh.revision.Load(); was < revision && !sh.revision.CompareAndSwap(was, revision); {
+		was = sh.revision.Load()
+	}
 }
 
 // Done is closed once this node knows that it has lost the shard.
@@ -61,17 +70,19 @@ func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
 func (sh *Shard) Pulse() int64 { return sh.tenure.saved.Load() }
 
 // Range is like Store.Range, but asks no other node. For the shard's own keys
-// it sees all that earlier owners saved, and every Commit that has finished.
+// it sees all that earlier owners saved, and every Commit that has finished,
+// and nothing that a later owner saves.
 func (sh *Shard) Range(prefix, after string, limit int) ([]Entry, error) {
 	req := rangeRequest(prefix, after, limit)
-	req.Serializable = true
+	req.Serializable, req.Revision = true, sh.revision.Load()
 	entries, _, err := sh.tenure.store.read(sh.ctx, req)
 	return entries, err
 }
 
 // Get is like Range, for one key.
 func (sh *Shard) Get(key string) (Entry, error) {
-	entries, _, err := sh.tenure.store.read(sh.ctx, &pb.RangeRequest{Key: []byte(dataSpace + key), Serializable: true})
+	req := &pb.RangeRequest{Key: []byte(dataSpace + key), Serializable: true, Revision: sh.revision.Load()}
+	entries, _, err := sh.tenure.store.read(sh.ctx, req)
 	if len(entries) == 0 {
 		return Entry{Key: key}, err
 	}
@@ -123,6 +134,7 @@ type fence struct {
 
 // A table is who is alive and who owns what, at one revision.
 type table struct {
+	revision  int64
 	fences    map[string]int64 // each live tenure's revision
 	owners    [Shards]string   // empty if the shard is free
 	revisions [Shards]int64
@@ -197,8 +209,8 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 }
 
 func (s *Store) readTable() (*table, error) {
-	kvs, err := s.localPrefix(tableSpace)
-	tab := &table{fences: map[string]int64{}}
+	kvs, revision, err := s.local(&pb.RangeRequest{Key: []byte(tableSpace), RangeEnd: prefixEnd(tableSpace)})
+	tab := &table{revision: revision, fences: map[string]int64{}}
 	for _, kv := range kvs { // the fences sort first
 		if name, ok := suffix(kv, fenceSpace); ok {
 			tab.fences[name] = kv.ModRevision
@@ -244,8 +256,11 @@ func (k *keeper) follow(ctx context.Context, tab *table) {
 	r := &routes{handler: k.handler}
 	gained := 0
 	for i, owner := range tab.owners {
-		if owner == k.tenure.name && k.owned[i] == nil {
+		if owner == k.tenure.name && k.owned[i] != nil {
+			k.owned[i].ownedAt(tab.revision) // or an idle shard's revision would be compacted away
+		} else if owner == k.tenure.name {
 			sh := &Shard{Index: i, tenure: k.tenure}
+			sh.ownedAt(tab.revision)
 			sh.ctx, sh.lose = context.WithCancel(ctx)
 			k.owned[i] = sh
 			k.handler.Own(sh)

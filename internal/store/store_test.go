@@ -450,3 +450,22 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 		t.Errorf("%d connections", dials.Load())
 	}
 }
+
+// A node that was cut off can copy what the next owner wrote before it learns that it was replaced.
+// If it read that, a handler would be given new records beside old streams.
+func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
+	t.Parallel()
+	n := start(t, lone(t))[0]
+	sh := n.anyShard(t)
+	must(t, save(sh, Change{Key: "k", Value: []byte("mine")}))
+	must(t, n.write(patient(t), deleteOp(sh.tenure.fence(), nil)))
+	must(t, n.write(patient(t), n.encode(Change{Key: "k", Value: []byte("theirs")})))
+
+	e, err := sh.Get("k")
+	must(t, err)
+	all, err := sh.Range("k", "", 0)
+	must(t, err)
+	if string(e.Value) != "mine" || len(all) != 1 || string(all[0].Value) != "mine" {
+		t.Errorf("it read %q and %v", e.Value, all)
+	}
+}
