@@ -63,4 +63,7 @@ const (
 	ForData    Purpose = iota // stream bytes, sent for the first time
 	ForRepair                 // stream bytes, sent again
 	ForControl                // a handshake, an acknowledgement or a snapshot alone
+	// ForVerdict is a refusal, a demand for work, or word that the session is gone or the folder is an
+	// old copy. Its block was never stocked, and it is reported in no order with the session's other events.
+	ForVerdict
 )

@@ -214,6 +214,9 @@ func (n *Node) route(message []byte) {
 // send spends blocks. A reply that cannot be sent is lost like any other.
 func (n *Node) send(replies []session.Reply) {
 	for i := range replies {
+		if r, t := &replies[i], n.cfg.Trace; r.Loose != 0 && t != nil && t.Spent != nil {
+			t.Spent(wick.SessionID(r.Session), r.Loose, wick.ForVerdict)
+		}
 		n.port.Reply(&replies[i].Block, replies[i].Message)
 	}
 	n.metrics.replies.Add(int64(len(replies)))

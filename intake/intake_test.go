@@ -118,6 +118,29 @@ func expect(t *testing.T, r io.Reader, want string) {
 	}
 }
 
+func TestTheTraceHearsOfVerdicts(t *testing.T) {
+	t.Parallel()
+	type block struct {
+		session wick.SessionID
+		id      wick.BlockID
+	}
+	var verdicts sync.Map
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 1, Trace: &wick.Trace{
+		Spent: func(session wick.SessionID, id wick.BlockID, purpose wick.Purpose) {
+			verdicts.Store(block{session, id}, purpose == wick.ForVerdict)
+		},
+	}})
+	must(s.Dial(s.Source()))(t)
+	cfg, opened := s.Source(), make(chan block, 1000)
+	cfg.Trace = &wick.Trace{Arrived: func(session wick.SessionID, a wick.Arrival) { opened <- block{session, a.ID} }}
+	if _, err := s.Dial(cfg); !errors.Is(err, wick.ErrRefused) {
+		t.Fatal(err)
+	}
+	if told, _ := verdicts.Load(<-opened); told != true {
+		t.Error("the refusal came on a block that was not reported spent on a verdict")
+	}
+}
+
 func TestFailoverUnderLoad(t *testing.T) {
 	t.Parallel()
 	const talkers, total = 8, 24_000

@@ -172,6 +172,9 @@ func (w *intakeWitness) stock(ev string, id wick.SessionID, blocks []wick.BlockI
 }
 
 func (w *intakeWitness) spent(id wick.SessionID, block wick.BlockID, purpose wick.Purpose) {
+	if purpose == wick.ForVerdict {
+		return // the record follows the stock, which this block never joined
+	}
 	w.count(id, -1)
 	e := record.Event{Ev: record.Spent, Session: id.String(), Node: w.Name, Block: blockName(block), Purpose: record.Data}
 	if purpose == wick.ForControl {

@@ -157,7 +157,7 @@ func (h *Hello) Demand(challenge uint64, bits int) []Reply {
 
 func (h *Hello) verdict(cause Cause, puzzle Puzzle) []Reply {
 	plain := wire.AppendUints(binary.BigEndian.AppendUint64(nil, puzzle.Challenge), uint64(cause), uint64(puzzle.Bits))
-	return answer(&h.supply, func() []byte { return h.secret.seal(kindVerdict, h.ID, nil, plain) })
+	return answer(h.ID, h.life, &h.supply, func() []byte { return h.secret.seal(kindVerdict, h.ID, nil, plain) })
 }
 
 func parseVerdict(secret *key, id ID, sealed []byte) (Cause, Puzzle, error) {
@@ -172,9 +172,9 @@ func parseVerdict(secret *key, id ID, sealed []byte) (Cause, Puzzle, error) {
 
 // answer replies on the blocks of a supply that no stock has taken. The Sphinx replay filter sees
 // to it that a packet, and so its blocks, comes here only once.
-func answer(s *supply.Supply, message func() []byte) (replies []Reply) {
-	for _, block := range s.Blocks[:min(len(s.Blocks), verdictCopies)] {
-		replies = append(replies, Reply{block, message()})
+func answer(id ID, l life, s *supply.Supply, message func() []byte) (replies []Reply) {
+	for i, block := range s.Blocks[:min(len(s.Blocks), verdictCopies)] {
+		replies = append(replies, Reply{block, message(), l.blocks(s.First + supply.Number(i))[0], id})
 	}
 	return replies
 }

@@ -209,7 +209,7 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte, tigh
 func (s *Intake) supersede(p *body) {
 	if p.supply != nil {
 		plain := (&body{life: s.life}).appendHeader(nil, true)
-		s.replies, s.dirty = append(s.replies, answer(p.supply, func() []byte { return s.keys.reply.seal(kindReply, s.id, nil, plain) })...), true
+		s.replies, s.dirty = append(s.replies, answer(s.id, p.life, p.supply, func() []byte { return s.keys.reply.seal(kindReply, s.id, nil, plain) })...), true
 	}
 }
 
@@ -396,7 +396,7 @@ func (s *Intake) seal() {
 		p.ask = d.ask || s.cause != Running && !s.peerEnded
 		// A snapshot of an honest source's blocks always leaves room.
 		if message := s.keys.reply.seal(kind, s.id, s.welcome, append(p.appendHeader(nil, true), d.frames...)); len(message) <= sphinx.PayloadSize {
-			s.replies = append(s.replies, Reply{d.block, message})
+			s.replies = append(s.replies, Reply{Block: d.block, Message: message})
 		}
 	}
 	s.drafts = nil

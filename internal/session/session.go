@@ -81,6 +81,9 @@ func (b *Batch) Saved() { b.mark.Saved() }
 type Reply struct {
 	Block   sphinx.Block
 	Message []byte
+	// Loose names the block if it never was in a stock, so that no Event tells of it. Otherwise it is zero.
+	Loose   BlockID
+	Session ID // if Loose
 }
 
 // A BlockID names a block within its session, for ever.
