@@ -93,7 +93,7 @@ func judge(lines []line) *verdict {
 		switch l.Kind {
 		case born:
 			limit = max(limit, l.N)
-			if was, ok := newest[l.Who.Name]; l.Who.End != "" && (!ok || l.At > was.At) {
+			if was, ok := newest[l.Who.Name]; l.Who.End != "" && (!ok || l.Who.Life > was.Who.Life) {
 				newest[l.Who.Name] = l
 			}
 		case drained, audited:
@@ -161,7 +161,7 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 	for _, l := range lines {
 		if l.Who.End == sourceEnd {
 			h.putBack = h.putBack || latest.Who != nil && latest.Who.Era != l.Who.Era
-			if latest.Who == nil || l.At >= latest.At {
+			if latest.Who == nil || l.Who.Life > latest.Who.Life {
 				latest = l
 			}
 		}

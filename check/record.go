@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -73,6 +72,8 @@ func (l line) whole() bool {
 type process struct {
 	Name string
 	End  end
+	// Life counts its starts, so that their order does not rest on a clock.
+	Life int
 	// Era names a source's disk. It changes when the disk is wiped or put back.
 	Era string `json:",omitempty"`
 }
@@ -102,7 +103,11 @@ func newRecorder(dir string, who process, n int) (*recorder, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, who.Name+"."+rand.Text()[:8]+".jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	path := func() string { return filepath.Join(dir, fmt.Sprint(who.Name, ".", who.Life, ".jsonl")) }
+	for exists(path()) {
+		who.Life++
+	}
+	file, err := os.OpenFile(path(), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}

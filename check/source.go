@@ -52,7 +52,7 @@ func (c *sourceCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r, err := newRecorder(c.Records, process{c.Name, sourceEnd, era}, 0)
+	r, err := newRecorder(c.Records, process{Name: c.Name, End: sourceEnd, Era: era}, 0)
 	if err != nil {
 		return err
 	}
