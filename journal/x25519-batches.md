@@ -7,6 +7,9 @@ process 2.5, or 1 with AVX-512 IFMA. Plain library calls would cost 8 and 2 for 
 All figures are from a shared AMD EPYC (Zen 5), where a yardstick ran from 31 to 63 µs as other work
 came and went. Compare within a table only. `GODEBUG=cpu.avx512f=off` gives the portable path.
 
+Senders have since moved from the ladder to a comb, which makes a block less than half as dear: see
+[cpu.md](cpu.md). What follows is how it stood before.
+
 ## The arithmetic
 
 `go test ./internal/x25519 -run - -bench . -cpu 1`, least of six runs, yardstick 45 µs:
