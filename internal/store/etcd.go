@@ -61,6 +61,7 @@ func (s *Store) startEtcd(alone bool) error {
 		MaxRequestBytes:             MaxCommit + maxGroup + 1<<16,
 		BackendFreelistType:         bbolt.FreelistMapType,
 		BackendBatchInterval:        100 * time.Millisecond,
+		CompactionSleepInterval:     compactPause,
 		QuotaBackendBytes:           -1, // etcd's quota would stop the fences, and so all deleting; see room
 		WarningApplyDuration:        time.Second,
 		WarningUnaryRequestDuration: time.Second,

@@ -11,9 +11,14 @@ import (
 const (
 	// measureEvery lets at most a few megabytes past the cap.
 	measureEvery = 250 * time.Millisecond
-	// compactEvery is also the least history that is kept, for watches. Each
-	// compaction reads the whole database, so it is not done more often.
+	// compactEvery is also the least history that is kept, for watches.
 	compactEvery = 15 * time.Second
+	// Each compaction reads the whole database, so unless room is short it waits
+	// until that has grown by half. compactWithin bounds how long deleted data stays.
+	compactWithin = 3 * time.Minute
+	// compactPause follows each thousand keys, during which nothing is applied.
+	// With etcd's 10 ms, commits in a surge took five times as long.
+	compactPause = 30 * time.Millisecond
 	// wobble is how far below its cap a full spool must fall to have room again.
 	// Usage counts the pages that a flush has just copied, so it dips by itself.
 	wobble = 8 << 20
@@ -73,10 +78,17 @@ func (s *Store) upkeep() {
 type compactor struct {
 	last     time.Time
 	revision int64
+	done     time.Time // the last compaction
+	least    int64     // usage since then
+}
+
+func (c *compactor) worthwhile(s *Store) bool {
+	used, limit := s.Usage()
+	return used > c.least*3/2 || used > limit/2 || s.Full() || time.Since(c.done) > compactWithin
 }
 
 func (c *compactor) step(s *Store) {
-	if time.Since(c.last) < compactEvery {
+	if c.least = min(c.least, s.used.Load()); time.Since(c.last) < compactEvery {
 		return
 	}
 	hold, revision, err := s.local(&pb.RangeRequest{Key: []byte(holdKey)})
@@ -86,9 +98,10 @@ func (c *compactor) step(s *Store) {
 	before := c.revision
 	c.last, c.revision = time.Now(), revision
 	held := len(hold) > 0 && hold[0].ModRevision > before
-	if before == 0 || held || s.etcd.Leader() != s.etcd.MemberID() {
+	if before == 0 || held || s.etcd.Leader() != s.etcd.MemberID() || !c.worthwhile(s) {
 		return
 	}
+	c.done, c.least = time.Now(), s.used.Load()
 	ctx, cancel := context.WithTimeout(s.ctx, tryFor)
 	defer cancel()
 	s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: before}) // if this fails, the next covers it
