@@ -362,7 +362,7 @@ type draft struct {
 // draft spends one block on one reply.
 func (s *Intake) draft(now time.Time, bulk bool) stream.Load {
 	pick := s.stock.Pick()
-	order := stream.Order{Room: pieceRoom, Worth: 1, Bulk: bulk}
+	order := stream.Order{Room: pieceRoom, Worth: max(pick.Worth, worthless), Bulk: bulk}
 	if s.config.BlocksPerReply > 0 {
 		order.Worth = 1
 	}

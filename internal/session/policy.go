@@ -74,7 +74,8 @@ func (p patience) Retry(first, last time.Time, copies float64) time.Time {
 type sourcePolicy struct{ patience }
 
 func (p sourcePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
-	return copies(kind), copies(kind)
+	n := packets(need, p.loss, missFor(kind, missSourceUrgent))
+	return n, n
 }
 
 const (
@@ -100,15 +101,15 @@ type intakePolicy struct {
 }
 
 func (p intakePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
-	return minCopies, minCopies
-}
-
-// copies is two, but for the body of an upload, which can afford to wait for repairs.
-func copies(kind stream.Kind) float64 {
-	if kind == stream.Steady {
-		return 1
+	if p.fixed > 0 {
+		return float64(p.fixed * need), float64(p.fixed * need)
 	}
-	return minCopies
+	want = max(packets(need, p.loss, missFor(kind, missUrgent))+p.round, minCopies)
+	must = want
+	if p.rapid && need == 1 && want > minCopies {
+		must, want = minCopies, want*lateness
+	}
+	return max(min(must, float64(p.stock)/stockShare), min(want, float64(minCopies*need))), want
 }
 
 // A cadence follows the gaps between a session's messages. While they are shorter than a hold, one

@@ -42,6 +42,36 @@ func TestPackets(t *testing.T) {
 	}
 }
 
+func TestRedundancyFollowsLoss(t *testing.T) {
+	for _, c := range []struct {
+		loss        float64
+		fixed       int
+		least, most float64
+	}{{0, 0, 2, 2}, {0.03, 0, 2.5, 4}, {0.1, 0, 5.5, 7}, {0.1, 2, 2, 2}} {
+		conditions := lossy().losing(c.loss)
+		conditions.config.BlocksPerReply = c.fixed
+		w := newWorld(t, 1, conditions).open()
+		id := w.chat(false)
+		for range 50 {
+			w.say(stream.Intake, id, 100)
+			w.run(time.Minute)
+		}
+		spent := float64(w.tally.spent[ForData]) / 50
+		w.require(spent >= c.least && spent <= c.most, "%v blocks a message at a loss of %v", spent, c.loss)
+	}
+}
+
+func TestLaterPacketsMendEarlierOnes(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.filter = func(reply bool) bool { return !reply }
+	first := w.say(stream.Intake, id, 1000)
+	w.run(100 * time.Millisecond)
+	w.filter = nil
+	w.require(w.until(time.Minute, w.say(stream.Intake, id, 1000)) && first(), "the messages did not arrive")
+	w.require(w.tally.spent[ForRepair] == 0, "the first message needed a repair")
+}
+
 func TestNeighboursShareNoNode(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	specs := w.mint.specs
@@ -53,6 +83,33 @@ func TestNeighboursShareNoNode(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUploadTellsLossFromCongestion(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	done := w.upload(w.chat(true), 40<<20)
+	w.tally = tally{}
+	w.run(time.Minute)
+	w.require(w.source.crowding.ceiling == uploading, "random loss was taken for congestion")
+	w.require(w.tally.spent[ForControl] < w.tally.forward/20, "%d blocks acknowledged %d packets", w.tally.spent[ForControl], w.tally.forward)
+
+	// A bottleneck that passes 30 packets a second.
+	var free time.Time
+	w.filter = func(reply bool) bool {
+		if reply || free.Sub(w.now) > time.Second {
+			return reply
+		}
+		free = latest(free, w.now).Add(time.Second / 30)
+		return true
+	}
+	w.run(20 * time.Second)
+	w.tally = tally{}
+	w.run(2 * time.Minute)
+	w.require(w.tally.slots < 120*55, "%d packets in two minutes of congestion", w.tally.slots)
+
+	w.filter = nil
+	w.require(w.until(time.Minute, func() bool { return w.source.pacer.level == uploading }), "the rate never recovered")
+	w.require(w.until(10*time.Minute, done), "the upload never finished")
 }
 
 func TestConstantPacingNeverVaries(t *testing.T) {
@@ -207,7 +264,7 @@ func TestOldDiskFailsOpenly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, size := range []int{50, 100, 200} { // shorter than what was lost, as long, and longer
-				w := newWorld(t, 1, lossy().losing(0)).open()
+				w := newWorld(t, 1, lossy()).open()
 				id := w.chat(false)
 				restore := w.backup(c.restored)
 				w.say(c.lost, id, 100)

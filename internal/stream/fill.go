@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/wire"
@@ -35,8 +37,10 @@ func (m *Mux) Backlog() Backlog {
 		switch {
 		case s.id.Bulk():
 			alone.Bulk += want
-		default:
+		case p.need > 1:
 			alone.Must, alone.Want = alone.Must+must, alone.Want+want
+		default:
+			shared.Must, shared.Want = max(shared.Must, must), max(shared.Want, want)
 		}
 	}
 	for _, s := range m.streams {
@@ -88,7 +92,9 @@ type Load struct {
 	Repair bool // and not in its first round
 }
 
-// Fill returns one packet's frames: the piece that is owed most, then reports.
+// Fill returns one packet's frames: the piece that is owed most, then reports, and in the
+// room that is left the short pieces that have been carried least. That last step is the tail
+// code: a later packet mends an earlier one without waiting a round trip.
 func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 	put := func(s *Stream, p *piece) bool {
 		if len(b)+maxDataHeader+symbolSize(p.length(), p.need) > order.Room {
@@ -117,6 +123,9 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 		b = wire.AppendUints(b, frameForgotten, uint64(m.forgotten[0]))
 		m.forgotten = m.forgotten[1:]
 	}
+	for _, r := range m.riders(lead) {
+		put(r.stream, r.piece)
+	}
 	m.turn = (m.turn + 1) % (kinds * MaxStreams)
 	return b, load
 }
@@ -141,4 +150,23 @@ func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
 		}
 	}
 	return stream, lead
+}
+
+type rider struct {
+	stream *Stream
+	piece  *piece
+}
+
+// riders returns the short pieces but for lead, those that have been carried least first.
+func (m *Mux) riders(lead *piece) []rider {
+	var riders []rider
+	for s, p := range m.wanting {
+		if p != lead && p.need == 1 {
+			riders = append(riders, rider{s, p})
+		}
+	}
+	slices.SortStableFunc(riders, func(a, b rider) int {
+		return cmp.Or(cmp.Compare(a.stream.id&2, b.stream.id&2), cmp.Compare(a.piece.attempt.carried, b.piece.attempt.carried))
+	})
+	return riders
 }

@@ -72,7 +72,7 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 
 func (s *sender) cutPiece(symbol int) bool {
 	from, sum := s.cut()
-	to := min(s.log.end(), from+uint64(symbol))
+	to := min(s.log.end(), from+uint64(maxNeed*symbol))
 	if to > s.limit && len(s.pieces) == 0 {
 		to = s.limit // a sliver, but there is nothing else to wait for
 	}

@@ -68,11 +68,16 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 		return Need{}
 	}
 	target, stock := float64(s.target()), float64(s.Stock())
-	underWay, _ := s.underWay()
+	underWay, largest := s.underWay()
 	arriving := 1 - s.net.Loss()
 
 	want := target - stock - arriving*underWay
 	urgent := c.Talking || stock < target/4
+	if urgent {
+		// The supply has to arrive the first time, so allow for losing one more than is likely.
+		want += min(s.net.Loss()*2, 1) * arriving * largest
+		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
+	}
 	need := Need{Blocks: int(want) + answerCost, Urgent: urgent}
 	if want <= max(target/8, answerCost) && stock+underWay >= answerCost {
 		need.Blocks = 0
