@@ -14,7 +14,7 @@ import (
 
 // All returns the attacks, in the order of the threat model.
 func All() []Attack {
-	return []Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, layersAttack}
+	return append([]Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, layersAttack}, hostileAttacks...)
 }
 
 // An Attack is one attacker with one aim.

@@ -1,0 +1,141 @@
+package hostile
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/sphinx"
+)
+
+// A rogue is a node of the roster that runs the attacker's own program. It forgets no key, keeps
+// no replay tags, holds nothing back, and says what it likes to each authority.
+type rogue struct {
+	*troupe
+	net      *testnet.Net
+	endpoint link.Endpoint
+	// before may change a packet that is about to be unwrapped. after is shown the outcome.
+	before func(*sphinx.Packet)
+	after  func(*sphinx.Packet, sphinx.Result, error)
+
+	mu   sync.Mutex
+	keys []*sphinx.PrivateKey
+	next map[sphinx.NodeID]*link.Conn
+}
+
+// usurp puts r in a node's place. It is in no view until it claims to be.
+func (r *rogue) usurp(t testnet.T, net *testnet.Net, nd *testnet.Node) {
+	if err := nd.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	r.troupe, r.net, r.next = newTroupe(t), net, map[sphinx.NodeID]*link.Conn{}
+	r.endpoint.Identity = must(node.LoadIdentity(nd.Config.Identity))(t)
+	ln := must(r.endpoint.Listen(nd.Address))(t)
+	r.Go(func() {
+		r.endpoint.Serve(r.ctx, ln, func(link.Key) bool { return true }, func(c *link.Conn) {
+			context.AfterFunc(r.ctx, func() { c.Close() })
+			var p node.Packet
+			for _, body, err := c.Receive(); err == nil && mix.ParsePacket(&p, body); _, body, err = c.Receive() {
+				r.unwrap(&p.Data)
+			}
+		})
+	})
+}
+
+func (r *rogue) unwrap(p *sphinx.Packet) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.before != nil {
+		r.before(p)
+	}
+	for _, key := range r.keys {
+		data := *p
+		result, err := sphinx.Unwrap(key, &data)
+		if r.after != nil {
+			r.after(&data, result, err)
+		}
+		if err == nil && result.Kind == sphinx.KindForward {
+			r.forward(result.Next, &data)
+		}
+	}
+}
+
+func (r *rogue) forward(to sphinx.Ref, p *sphinx.Packet) {
+	for _, tier := range r.net.Tiers {
+		for _, nd := range tier {
+			if nd.ID == to.Node && r.next[nd.ID] == nil {
+				if c, err := r.endpoint.Dial(r.ctx, nd.Address, nd.Identity); err == nil {
+					context.AfterFunc(r.ctx, func() { c.Close() })
+					r.next[nd.ID] = c
+				}
+			}
+		}
+	}
+	if c := r.next[to.Node]; c != nil && (mix.QueuePacket(c, to, p) != nil || c.Flush() != nil) {
+		delete(r.next, to.Node)
+	}
+}
+
+// invent returns the descriptor of a new key, in the given generation.
+func (r *rogue) invent(generation directory.Generation) *directory.Descriptor {
+	key := sphinx.GenerateKey()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.keys = append(r.keys, key)
+	return describe(r.net.Network, r.endpoint.Identity, generation, key)
+}
+
+func describe(n *directory.Network, signer *link.Identity, generation directory.Generation, key *sphinx.PrivateKey) *directory.Descriptor {
+	const epochs = 30 // more than a day of them
+	now := time.Now()
+	d := &directory.Descriptor{Made: now, Generation: generation, First: n.Epoch(now)}
+	for range epochs {
+		d.Keys = append(d.Keys, key.Public().Bytes())
+	}
+	d.Sign(n, signer)
+	return d
+}
+
+// fresh returns a generation other than the node's in the view.
+func fresh(v *directory.View, nd *testnet.Node) directory.Generation {
+	const generations = 1 << 12
+	return (v.Entry(nd.ID).Generation + 1 + rand.N[directory.Generation](generations-1)) % generations
+}
+
+// claim shows the authorities these descriptors, in turn, and beats until leave is called.
+func (r *rogue) claim(descriptors ...*directory.Descriptor) (leave func()) {
+	ctx, leave := context.WithCancel(r.ctx)
+	for i := range r.net.Authorities {
+		r.Go(func() {
+			directory.Subscription{
+				Network: r.net.Network, Authority: i, Endpoint: r.endpoint, Log: slog.New(slog.DiscardHandler),
+				Heard: func(*directory.Book) {},
+				Opened: func(c *link.Conn) {
+					c.Send(directory.KindDescriptor, descriptors[i%len(descriptors)].Marshal())
+					r.Go(func() {
+						for ctx.Err() == nil && c.Send(directory.KindHeartbeat) == nil {
+							time.Sleep(directory.HeartbeatEvery)
+						}
+					})
+				},
+			}.Run(ctx)
+		})
+	}
+	return leave
+}
+
+// join has the rogue enter the view as an honest node would, and returns that view.
+func (r *rogue) join(t testnet.T, nd *testnet.Node) (v *directory.View, d *directory.Descriptor, leave func()) {
+	d = r.invent(fresh(r.net.Await(t, func(*directory.View) bool { return true }), nd))
+	leave = r.claim(d)
+	return r.net.Await(t, func(v *directory.View) bool {
+		return working(v, nd) && v.Entry(nd.ID).Generation == d.Generation
+	}), d, leave
+}
