@@ -1,0 +1,64 @@
+package hostile
+
+import (
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/testnet"
+)
+
+// A Flood is openings that are never followed up, sent to take every seat of one intake node,
+// while a real source tries to get in every second.
+type Flood struct {
+	Admit  int // the node's setting
+	Hellos int // a second, each for a new session
+	Hashes float64
+	Length time.Duration
+}
+
+// Flooded is what a Flood came to.
+type Flooded struct {
+	Seats float64   // that the flood held at the end
+	Bits  float64   // the most work that was asked for
+	Waits []float64 // the seconds that each real source took to get in
+}
+
+// Mount runs the flood. It goes on until the last real source is in, and it is an error if one is
+// refused or gives up.
+func (f Flood) Mount(t testnet.T) (result Flooded) {
+	const hellosPerLink = 20
+	s := startService(t, testnet.Options{Hold: shortHold}, intake.Config{Admit: f.Admit})
+	m := newMob(t, s, f.Hashes)
+	for range f.Hellos / hellosPerLink {
+		m.send(time.Second/hellosPerLink, flood)
+	}
+	var mu sync.Mutex
+	var sources sync.WaitGroup
+	defer sources.Wait()
+	for range f.Length / time.Second {
+		cfg := s.Source()
+		sources.Go(func() {
+			start := time.Now()
+			session, err := s.Dial(cfg)
+			if err != nil {
+				t.Error("a real source did not get in: ", err)
+				return
+			}
+			mu.Lock()
+			result.Waits = append(result.Waits, time.Since(start).Seconds())
+			mu.Unlock()
+			session.Update(m.ctx, abort) // to give its seat back
+		})
+		time.Sleep(time.Second)
+		g := scrape(t, s)
+		result.Seats, result.Bits = g.sum["sessions"], max(result.Bits, g.most["work_bits"])
+	}
+	return result
+}
+
+func abort(tx *wick.Tx) error {
+	tx.Abort("done")
+	return nil
+}

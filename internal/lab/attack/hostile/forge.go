@@ -1,0 +1,157 @@
+package hostile
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
+	"example.org/wick/internal/wire"
+	"example.org/wick/sphinx"
+)
+
+// The formats are those of docs/sessions.md. Should they change, the controls fail.
+const (
+	kindHello    = 1
+	kindForward  = 2
+	frameData    = 0
+	secretsEntry = "k" // of a source's saved state: its ID, a secret, and the two keys
+
+	// forgedLife is later than any that a new source has.
+	forgedLife = 1 << 20
+	// pieceSize nearly fills a packet.
+	pieceSize = 3700
+)
+
+// A forger has a session's key, and writes whatever it likes under it.
+type forger struct {
+	*intruder
+	id     session.ID
+	aead   cipher.AEAD
+	sent   uint64
+	issued supply.Number
+}
+
+func newForger(in *intruder, secrets []byte) *forger {
+	const keySize = chacha20poly1305.KeySize
+	aead, _ := chacha20poly1305.NewX(secrets[len(session.ID{})+keySize:][:keySize]) // the size is right
+	return &forger{intruder: in, id: session.ID(secrets), aead: aead}
+}
+
+func noise(size int) []byte {
+	b := make([]byte, size)
+	rand.Read(b)
+	return b
+}
+
+func envelop(kind byte, id session.ID, content []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(content))), id[:], content)
+}
+
+// write sends an authentic packet, which always asks for an answer. It may have no supply.
+func (f *forger) write(encodedSupply, frames []byte) {
+	f.sent++
+	body := wire.AppendUints(wire.AppendFlags(nil, true, encodedSupply != nil), uint64(session.Running), forgedLife, f.sent)
+	nonce := noise(f.aead.NonceSize())
+	f.post(envelop(kindForward, f.id, f.aead.Seal(nonce, nonce, slices.Concat(body, encodedSupply, frames), []byte{kindForward})))
+}
+
+func (f *forger) supply(blocks []sphinx.Block, expiry time.Time) []byte {
+	s := supply.Supply{First: f.issued, Blocks: blocks, Expiry: expiry, Digest: f.follower.View().Digest()}
+	f.issued += supply.Number(len(blocks))
+	return s.Append(nil)
+}
+
+// piece returns a frame with a stream's bytes from an offset. Its checksum is right if that is zero.
+func piece(id stream.ID, from int, content []byte) []byte {
+	sum := crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))
+	return append(wire.AppendUints(nil, frameData, uint64(id), uint64(from), uint64(len(content)), 1, uint64(sum), 0), content...)
+}
+
+// nthStream goes round all the streams, of both classes, that a source may open.
+func nthStream(n int) stream.ID { return stream.ID(n % (2 * stream.MaxStreams) * 2) }
+
+// oversupply sends full supplies without end, of blocks that are noise but for their first hop
+// and never expire. One in four claims more blocks than it has, and one in 64 skips far ahead.
+func oversupply(in *intruder, tick func() bool) {
+	for f := in.enter(tick); tick(); {
+		blocks, relays := make([]sphinx.Block, session.BlocksPerPacket), f.follower.View().Nodes(0)
+		for i := 0; i < len(blocks) && len(relays) > 0; i++ {
+			first := relays[i%len(relays)]
+			rand.Read(blocks[i][:])
+			binary.BigEndian.PutUint32(blocks[i][:], uint32(first.Node)<<16|uint32(first.Key))
+		}
+		if f.sent%64 == 63 {
+			f.issued += 1 << 20
+		}
+		encoded := f.supply(blocks, time.Now().AddDate(100, 0, 0))
+		if f.sent%4 == 3 {
+			encoded[len(encoded)-len(blocks)*sphinx.BlockSize-1] = 127
+		}
+		f.write(encoded, nil)
+	}
+}
+
+// neverFinish fills every stream's window but for its first byte.
+func neverFinish(in *intruder, tick func() bool) {
+	content := noise(pieceSize)
+	for f, n := in.enter(tick), 0; tick(); n++ {
+		f.write(nil, piece(nthStream(n), 1+n/(2*stream.MaxStreams)*pieceSize, content))
+	}
+}
+
+// neverRead asks for answer after answer and supplies good blocks for them, but acknowledges
+// nothing, and leaves its link unread.
+func neverRead(in *intruder, tick func() bool) {
+	for f, n := in.enter(tick), 0; tick(); n++ {
+		var blocks []sphinx.Block
+		v := f.follower.View()
+		if path, err := mix.DrawPath(v, 0, f.gateway); err == nil {
+			block, _ := sphinx.NewBlock(path, (*sphinx.Seed)(noise(len(sphinx.Seed{}))), f.line.Mailbox(), sphinx.Label{})
+			blocks = append(blocks, block)
+		}
+		// Each request repeats those before it on its stream, so that loss leaves no gap.
+		requests := make([]byte, min(1+n/(2*stream.MaxStreams), pieceSize/2))
+		f.write(f.supply(blocks, v.Expiry()), piece(nthStream(n), 0, requests))
+	}
+}
+
+// babble sends noise at every depth: as a packet, as a message, as a hello, as its own session's
+// packet, and as the frames of an authentic one.
+func babble(in *intruder, tick func() bool) {
+	for f, n := in.enter(tick), 0; tick(); n++ {
+		switch content := noise(1 + mix.Rand.IntN(pieceSize)); n % 5 {
+		case 0:
+			in.emitNoise()
+		case 1:
+			f.post(content)
+		case 2:
+			f.post(envelop(kindHello, session.ID(noise(len(f.id))), content))
+		case 3:
+			f.post(envelop(kindForward, f.id, content))
+		case 4:
+			f.write(nil, content)
+		}
+	}
+}
+
+// shout sends packets of noise, and is meant to be run far faster than a gateway allows.
+func shout(in *intruder, tick func() bool) {
+	for tick() {
+		in.emitNoise()
+	}
+}
+
+func (in *intruder) emitNoise() {
+	if relays := in.follower.View().Nodes(0); len(relays) > 0 {
+		in.emit(relays[mix.Rand.IntN(len(relays))], (*sphinx.Packet)(noise(sphinx.PacketSize)))
+	}
+}

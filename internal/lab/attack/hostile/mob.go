@@ -1,0 +1,238 @@
+package hostile
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"maps"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/supply"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// solvers share the mob's hashes. Each can do some five million a second on a busy machine.
+	solvers   = 4
+	hashBatch = 1 << 12
+	// answerWithin is how long an opening that has had no answer is remembered.
+	answerWithin = 20 * time.Second
+)
+
+// A mob is hostile sources under one command. They share a view, and the means to solve puzzles.
+type mob struct {
+	*troupe
+	service  *testservice.Service
+	key      *ecdh.PublicKey
+	follower *port.Client
+	puzzles  chan *opening
+}
+
+func newMob(t testnet.T, s *testservice.Service, hashesPerSecond float64) *mob {
+	m := &mob{
+		service: s, key: must(ecdh.X25519().NewPublicKey(s.Address[:]))(t),
+		follower: follow(t, port.ClientConfig{Network: s.Net.Network}),
+		troupe:   newTroupe(t), puzzles: make(chan *opening, solvers),
+	}
+	hashes := rate.NewLimiter(rate.Limit(hashesPerSecond), 16*hashBatch)
+	for range solvers {
+		m.Go(func() { m.solve(hashes) })
+	}
+	return m
+}
+
+func (m *mob) solve(hashes *rate.Limiter) {
+	for {
+		var o *opening
+		select {
+		case o = <-m.puzzles:
+		case <-m.ctx.Done():
+			return
+		}
+		for o.nonce = 0; o.puzzle.Work(o.nonce) < o.puzzle.Bits; o.nonce++ {
+			if o.nonce%hashBatch == 0 && hashes.WaitN(m.ctx, hashBatch) != nil {
+				return
+			}
+		}
+		select {
+		case o.solved <- o:
+		default: // its intruder has got in some other way
+		}
+	}
+}
+
+// An intruder is one hostile source. It has one link, and dials again when it is hung up on.
+type intruder struct {
+	*mob
+	line     *port.Line
+	gateway  sphinx.Ref
+	replies  chan reply // a link whose replies are not taken from here is not read
+	solved   chan *opening
+	openings map[sphinx.Label]*opening
+}
+
+type reply struct {
+	label   sphinx.Label
+	payload []byte
+}
+
+// An opening is a handshake, made by the real state machine.
+type opening struct {
+	machine *session.Source
+	sent    time.Time
+	solved  chan *opening
+	puzzle  *session.Puzzle // with the solvers, if not nil
+	nonce   uint64
+}
+
+// send starts an intruder, which does act every so often.
+func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)) {
+	m.Go(func() {
+		in := &intruder{mob: m, replies: make(chan reply, 64), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
+		next := time.Now()
+		act(in, func() bool {
+			if next = next.Add(mix.DrawHold(every)); time.Since(next) > time.Second {
+				next = time.Now()
+			}
+			time.Sleep(time.Until(next))
+			for in.line == nil && m.ctx.Err() == nil {
+				in.dial()
+			}
+			return m.ctx.Err() == nil
+		})
+		if in.line != nil {
+			in.line.Close()
+		}
+	})
+}
+
+func (in *intruder) dial() {
+	gateways := in.service.Net.Tiers[directory.GatewayTier]
+	nd := gateways[mix.Rand.IntN(len(gateways))]
+	line, err := port.Dial(in.ctx, nil, nd.Peer())
+	if err != nil {
+		time.Sleep(spacing)
+		return
+	}
+	in.line = line
+	in.gateway, _ = in.follower.View().Ref(nd.ID)
+	in.Go(func() {
+		for label, payload, err := line.Receive(); err == nil; label, payload, err = line.Receive() {
+			select {
+			case in.replies <- reply{label, bytes.Clone(payload)}:
+			case <-in.ctx.Done():
+			}
+		}
+	})
+}
+
+func (in *intruder) emit(to sphinx.Ref, p *sphinx.Packet) {
+	if in.line != nil && in.line.Send(to, p) != nil {
+		in.line.Close()
+		in.line = nil
+	}
+}
+
+// post sends a message to the service. What cannot be sent is lost, like so much else.
+func (in *intruder) post(message []byte) {
+	v := in.follower.View()
+	intakes := v.Intakes(in.service.Address)
+	if len(intakes) == 0 {
+		return
+	}
+	path, err := mix.DrawPath(v, 0, intakes[mix.Rand.IntN(len(intakes))])
+	if err != nil {
+		return
+	}
+	if p, err := sphinx.NewPacket(path, message); err == nil {
+		in.emit(path[0].Ref, p)
+	}
+}
+
+// begin sends the hello of a new session.
+func (in *intruder) begin() {
+	maps.DeleteFunc(in.openings, func(_ sphinx.Label, o *opening) bool { return time.Since(o.sent) > answerWithin })
+	if machine, err := session.NewSource(time.Now(), session.SourceConfig{Service: in.key, Trace: true}); err == nil {
+		in.hello(&opening{machine: machine, solved: in.solved})
+	}
+}
+
+func (in *intruder) hello(o *opening) (sent bool) {
+	if in.line == nil {
+		return false
+	}
+	o.sent = time.Now()
+	o.machine.SetNetwork(o.sent, in.follower.View(), []supply.Mailbox{{Gateway: in.gateway, Mailbox: in.line.Mailbox()}})
+	message := o.machine.Slot(o.sent)
+	for _, e := range o.machine.Flush(o.sent).Events {
+		if e.Kind == session.Issued {
+			in.openings[e.Issued.Spec.Label] = o
+		}
+	}
+	if message != nil {
+		in.post(message)
+	}
+	return message != nil
+}
+
+// attend answers what has come, and returns the secrets of a session that was opened, if one was.
+func (in *intruder) attend() (secrets []byte) {
+	for {
+		select {
+		case o := <-in.solved:
+			o.machine.Solved(o.puzzle, o.nonce)
+			for o.puzzle = nil; in.hello(o); { // work is worth all its copies
+			}
+		case r := <-in.replies:
+			o := in.openings[r.label]
+			if o == nil || o.machine.Receive(time.Now(), r.label, r.payload) != nil {
+				continue
+			}
+			for _, c := range o.machine.Flush(time.Now()).Changes {
+				if c.Key == secretsEntry {
+					secrets = c.Value
+				}
+			}
+			if puzzle := o.machine.Puzzle(); puzzle != nil && o.puzzle == nil {
+				o.puzzle = puzzle
+				select {
+				case in.puzzles <- o:
+				default: // the solvers are busy
+				}
+			}
+		default:
+			return secrets
+		}
+	}
+}
+
+// flood opens sessions, pays what it can for them, and follows none up.
+func flood(in *intruder, tick func() bool) {
+	for tick() {
+		in.attend()
+		in.begin()
+	}
+}
+
+// enter opens one session, and returns the means to forge its packets, or nil if the time is up.
+func (in *intruder) enter(tick func() bool) *forger {
+	var begun time.Time
+	for tick() {
+		if secrets := in.attend(); secrets != nil {
+			clear(in.openings)
+			return newForger(in, secrets)
+		}
+		if time.Since(begun) > 8*in.follower.View().Hold() {
+			begun = time.Now()
+			in.begin()
+		}
+	}
+	return nil
+}

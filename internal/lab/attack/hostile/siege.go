@@ -1,0 +1,293 @@
+package hostile
+
+import (
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+const (
+	// AnswerSize is what the besieged service writes for each request, as a web server might.
+	AnswerSize = 32 << 10
+	// messageSize is about the median of the scenarios' chat. It begins with its phase and time.
+	messageSize = 128
+
+	// An honest crowd opens at this pace, and then has settleFor to fall quiet, in holds.
+	openEvery = 4 * time.Millisecond
+	settleFor = 40
+	// One hostile source in shoutShare sends every shoutEvery, ten times a gateway's limit.
+	shoutShare = 100
+	shoutEvery = time.Millisecond
+	// saveTakes is about the least that a synced write takes.
+	saveTakes = time.Millisecond
+)
+
+// The phases of a siege, which index its waits.
+const (
+	Calm     = iota // before the hostile sources come
+	Besieged        // while they are there
+	Serial          // and while each packet holds its intake node up for as long as a save
+	phases
+)
+
+// A Siege is hostile sources of every kind, a fifth of each, beside honest ones in conversation.
+type Siege struct {
+	Network testnet.Options
+	Intake  intake.Config
+
+	Honest   int
+	Messages int // a second, each from an editor to a random honest source, which answers it
+	Hostile  int
+	Every    time.Duration // between one hostile source's packets; twice that between openings
+	Hashes   float64
+
+	Lengths [phases]time.Duration
+	// Enough, if set, draws the siege out, up to a minute, until every peak is above it.
+	Enough Usage
+}
+
+// Usage is what an intake holds.
+type Usage struct {
+	Buffered float64 // bytes in memory, on all nodes together
+	Spool    float64 // bytes on one node's disk
+	Stock    float64 // blocks of one session
+}
+
+// Withstood is what a Siege came to.
+type Withstood struct {
+	Peak Usage
+	// Heap is the growth in bytes of the whole process's live heap, the attacker's own included.
+	Heap float64
+	// Packets is how many a second the gateways took in, while calm and while besieged.
+	Packets [phases]float64
+	Bits    float64
+	// Replies and Answers are the seconds that honest messages took, to sources and from them.
+	Replies, Answers [phases][]float64
+}
+
+// A siege is a Siege under way.
+type siege struct {
+	Siege
+	t        testnet.T
+	service  *testservice.Service
+	sessions []*wick.Session
+	serial   atomic.Bool
+	owed     atomic.Int64 // messages whose answer has not come back
+
+	mu     sync.Mutex
+	result Withstood
+}
+
+// Mount runs the siege. It is an error if an honest source is kept out, or a message is lost.
+func (cfg Siege) Mount(t testnet.T) Withstood {
+	s := &siege{Siege: cfg, t: t}
+	cfg.Intake.Handle, cfg.Intake.Answer = s.serve, tell
+	cfg.Intake.Hooks.In = wrap(func(p *node.Packet, next node.Sink) {
+		if s.serial.Load() {
+			time.Sleep(saveTakes)
+		}
+		next(p)
+	})
+	s.service = startService(t, cfg.Network, cfg.Intake)
+	editors := newTroupe(t)
+	s.open()
+	s.converse(editors, Calm, cfg.Lengths[Calm])
+	before := liveHeap()
+
+	s.unleash()
+	s.converse(editors, Besieged, cfg.Lengths[Besieged])
+	for start := time.Now(); !s.enough() && time.Since(start) < time.Minute; {
+		s.converse(editors, Besieged, time.Second)
+	}
+	growth := liveHeap() - before
+	s.drain()
+
+	s.serial.Store(true)
+	s.converse(editors, Serial, cfg.Lengths[Serial])
+	s.serial.Store(false)
+	s.drain()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.result.Heap = growth
+	return s.result
+}
+
+func liveHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+func (s *siege) enough() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	peak := s.result.Peak
+	return s.Enough == Usage{} || peak.Buffered > s.Enough.Buffered && peak.Spool > s.Enough.Spool && peak.Stock > s.Enough.Stock
+}
+
+func (s *siege) open() {
+	s.sessions = make([]*wick.Session, s.Honest)
+	errs := make([]error, s.Honest)
+	var dials sync.WaitGroup
+	for i := range s.sessions {
+		cfg := s.service.Source()
+		cfg.Handle = s.answer
+		dials.Go(func() { s.sessions[i], errs[i] = s.service.Dial(cfg) })
+		time.Sleep(openEvery)
+	}
+	dials.Wait()
+	for _, err := range errs {
+		if err != nil {
+			s.t.Fatal("an honest source did not get in: ", err)
+		}
+	}
+	if s.Honest > 0 {
+		time.Sleep(settleFor * s.Network.Hold)
+	}
+}
+
+func (s *siege) unleash() {
+	m := newMob(s.t, s.service, s.Hashes)
+	for i := range s.Hostile {
+		switch {
+		case i%shoutShare == 4:
+			m.send(shoutEvery, shout)
+		case i%5 == 0:
+			m.send(2*s.Every, flood)
+		default:
+			m.send(s.Every, [...]func(*intruder, func() bool){1: oversupply, neverFinish, neverRead, babble}[i%5])
+		}
+	}
+}
+
+// converse has editors write for a while, on a clock that waits for nobody, and watches the intake.
+func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
+	start, taken := time.Now(), s.taken()
+	end := start.Add(length)
+	editors.Go(func() {
+		for at := start; s.Honest > 0 && at.Before(end); at = at.Add(mix.DrawHold(time.Second / time.Duration(s.Messages))) {
+			time.Sleep(time.Until(at))
+			id, desk := s.sessions[mix.Rand.IntN(s.Honest)].ID(), s.service.Nodes[mix.Rand.IntN(len(s.service.Nodes))]
+			s.owed.Add(1)
+			editors.Go(func() {
+				if _, err := desk.Call(editors.ctx, id, stamp(phase, at)); err != nil && editors.ctx.Err() == nil {
+					s.t.Error("an editor could not write: ", err)
+				}
+			})
+		}
+	})
+	for time.Now().Before(end) {
+		time.Sleep(time.Second / 2)
+		g := scrape(s.t, s.service)
+		s.mu.Lock()
+		r := &s.result
+		r.Peak.Buffered, r.Peak.Spool = max(r.Peak.Buffered, g.sum["buffered_bytes"]), max(r.Peak.Spool, g.most["spool_bytes"])
+		r.Bits, r.Packets[phase] = max(r.Bits, g.most["work_bits"]), float64(s.taken()-taken)/time.Since(start).Seconds()
+		s.mu.Unlock()
+	}
+}
+
+// taken returns how many packets the gateways have taken in, from sources and from relays.
+func (s *siege) taken() (sum int64) {
+	for _, nd := range s.service.Net.Tiers[directory.GatewayTier] {
+		sum += nd.Counters.Received.Load()
+	}
+	return sum
+}
+
+func (s *siege) drain() {
+	testnet.Eventually(s.t, "the answer to every honest message", func() bool { return s.owed.Load() <= 0 })
+}
+
+func stamp(phase byte, at time.Time) []byte {
+	message := make([]byte, messageSize)
+	message[0] = phase
+	binary.BigEndian.PutUint64(message[1:], uint64(at.UnixNano()))
+	return message
+}
+
+// take releases a stream's whole messages, and once that is saved adds their waits to waits.
+func (s *siege) take(tx *wick.Tx, id wick.StreamID, waits *[phases][]float64, each func(phase byte)) error {
+	arrived := tx.Peek(id)
+	arrived = arrived[:len(arrived)/messageSize*messageSize]
+	for message := range slices.Chunk(arrived, messageSize) {
+		phase, sent := message[0], time.Unix(0, int64(binary.BigEndian.Uint64(message[1:])))
+		each(phase)
+		tx.OnSaved(func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			waits[phase] = append(waits[phase], time.Since(sent).Seconds())
+		})
+	}
+	if len(arrived) == 0 {
+		return nil
+	}
+	return tx.Release(id, len(arrived))
+}
+
+// tell writes an editor's message on the one stream that the service opens.
+func tell(tx *wick.Tx, message []byte) (_ []byte, err error) {
+	const first = wick.StreamID(stream.Intake)
+	if _, ok := tx.Stream(first); !ok {
+		if _, err := tx.Open(wick.Interactive); err != nil {
+			return nil, err
+		}
+	}
+	_, err = tx.Write(first, message)
+	return nil, err
+}
+
+// answer is an honest source's handler.
+func (s *siege) answer(tx *wick.Tx) error {
+	for _, st := range tx.Status().Streams {
+		err := s.take(tx, st.ID, &s.result.Replies, func(phase byte) {
+			if _, err := tx.Write(st.ID, stamp(phase, time.Now())); err != nil {
+				s.t.Error("an honest source could not answer: ", err)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var answerText = make([]byte, AnswerSize)
+
+// serve is the service's handler. It takes whatever comes on a source's own stream for a request.
+func (s *siege) serve(tx *wick.Tx) error {
+	status := tx.Status()
+	s.mu.Lock()
+	s.result.Peak.Stock = max(s.result.Peak.Stock, float64(status.Stock))
+	s.mu.Unlock()
+	for _, st := range status.Streams {
+		var err error
+		switch requests := len(tx.Peek(st.ID)); {
+		case st.Local:
+			err = s.take(tx, st.ID, &s.result.Answers, func(byte) { tx.OnSaved(func() { s.owed.Add(-1) }) })
+		case requests > 0 && st.Room >= AnswerSize && status.State == wick.Open:
+			if _, err = tx.Write(st.ID, answerText); err == nil {
+				err = tx.Release(st.ID, requests)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("stream %d: %w", st.ID, err)
+		}
+	}
+	return nil
+}
