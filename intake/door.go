@@ -23,6 +23,8 @@ const (
 	abandonedAfter = 15 * time.Second
 	abandonedShare = 50
 	minAbandoned   = 64
+	// If a source then finds no seat, they lose theirs, but still count for as long as they would have.
+	abandonedFor = 30 * time.Second
 	// The work is then set so that whoever abandons them could afford at most tolerated times that
 	// many. Holding them to fewer would cost honest sources more, and the seats are to spare.
 	tolerated = 4
@@ -44,7 +46,9 @@ type door struct {
 	key      [32]byte
 	patience int64 // how many abandoned openings are not yet pressure
 
-	// Of the sessions in memory now:
+	shortAt atomic.Int64 // when a hello last found no seat, in Unix nanoseconds
+
+	// Of the sessions in memory now, and those lately put out:
 	unconfirmed atomic.Int64
 	abandoned   atomic.Int64
 	wasted      atomic.Int64 // the hashes that the abandoned ones had to pay
@@ -117,7 +121,18 @@ func (d *door) raise(now time.Time, work int) {
 }
 
 // crowded reports whether many seats are held by openings that may yet come to nothing.
-func (d *door) crowded() bool { return d.unconfirmed.Load() >= d.patience }
+func (d *door) crowded() bool { return max(d.unconfirmed.Load(), d.abandoned.Load()) >= d.patience }
+
+// overrun reports whether abandoned openings are keeping sources out, and so are to be put out.
+func (d *door) overrun(now time.Time) bool {
+	return d.abandoned.Load() >= d.patience && now.Sub(time.Unix(0, d.shortAt.Load())) < abandonedAfter
+}
+
+// remember counts an abandoned opening that is put out.
+func (d *door) remember(work int) {
+	d.abandon(1, work)
+	time.AfterFunc(abandonedFor, func() { d.abandon(-1, work) })
+}
 
 // price returns the bits of work that an opening costs.
 func (d *door) price(now time.Time) int {

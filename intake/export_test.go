@@ -3,6 +3,9 @@ package intake
 // Abandon makes the node believe that so many more openings have gone nowhere.
 func (n *Node) Abandon(count int64) { n.door.abandon(count, 0) }
 
+// Abandoned returns how many openings count as having gone nowhere.
+func (n *Node) Abandoned() int64 { return n.door.abandoned.Load() }
+
 // Demands returns how many hellos were sent back for work.
 func (n *Node) Demands() int64 { return n.metrics.demands.Load() }
 

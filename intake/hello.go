@@ -81,6 +81,8 @@ func (sh *shard) decide(hello opening, admit bool) {
 	n, id := sh.node, wick.SessionID(hello.ID)
 	if admit {
 		sh.setSeat(id, true)
+	} else {
+		n.door.shortAt.Store(time.Now().UnixNano())
 	}
 	go func() {
 		switch {

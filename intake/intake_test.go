@@ -3,6 +3,7 @@ package intake_test
 import (
 	"bytes"
 	"context"
+	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,10 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/supply"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 )
@@ -259,6 +263,29 @@ func TestASourceGetsInUnderAFlood(t *testing.T) {
 	must(s.Dial(s.Source()))(t)
 	if s.Nodes[0].Demands() == 0 {
 		t.Error("no work was asked for")
+	}
+}
+
+func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 1})
+	node := s.Nodes[0]
+	client := port.NewClient(port.ClientConfig{Network: s.Net.Network, Service: s.Address})
+	defer client.Close()
+	testnet.Eventually(t, "a mailbox", func() bool { return len(client.Mailboxes()) > 0 })
+	machine := must(session.NewSource(time.Now(), session.SourceConfig{Service: must(ecdh.X25519().NewPublicKey(s.Address[:]))(t)}))(t)
+	machine.SetNetwork(time.Now(), client.View(), []supply.Mailbox{{Gateway: client.Mailboxes()[0].Gateway}})
+	testnet.Eventually(t, "an opening", func() bool {
+		if hello := machine.Slot(time.Now()); hello != nil {
+			client.Send(hello)
+		}
+		return node.Residents() > 0
+	})
+	node.Abandon(64)
+	must(s.Dial(s.Source()))(t)
+	// Had it only expired, it would be forgotten.
+	if node.Abandoned() != 65 {
+		t.Error("the opening was not put out, or no longer counts towards the price")
 	}
 }
 

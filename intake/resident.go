@@ -32,7 +32,8 @@ const (
 	// eighth, down to one packet's worth. So nothing but that grows past seven quarters of either.
 	rationSteps = 8
 	maxHalvings = 6
-	// tightEvery is how often a session whose bulk streams wait for room looks again.
+	// tightEvery is how often a session whose bulk streams wait for room looks again, and an
+	// abandoned one whether its seat is wanted.
 	tightEvery = time.Second
 )
 
@@ -235,14 +236,18 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	switch c := r.Condition(now); {
 	case c.Opening && !r.abandoned:
 		next = driver.Earliest(next, r.since.Add(abandonedAfter))
-	case c.Tight:
+	case c.Tight || r.abandoned:
 		next = driver.Earliest(next, now.Add(tightEvery))
 	case !c.Away && !r.owedSince.IsZero() && m.Cause() == session.Running:
 		next = driver.Earliest(next, now.Add(awayAfter)) // so that the handler hears of an absence
 	}
 
 	done := r.told || n.cfg.Handle == nil && !r.hasUnread()
-	if r.retiring = m.Finished(now) && (done || !m.Confirmed()); r.retiring {
+	unseated := r.abandoned && n.door.overrun(now)
+	if unseated && !r.retiring {
+		n.door.remember(r.work)
+	}
+	if r.retiring = unseated || m.Finished(now) && (done || !m.Confirmed()); r.retiring {
 		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams)}
 	}
 	r.ended = m.Cause() != session.Running

@@ -83,6 +83,7 @@ func nthStream(n int) stream.ID { return stream.ID(n % (2 * stream.MaxStreams) *
 // and never expire. One in four claims more blocks than it has, and one in 64 skips far ahead.
 func oversupply(in *intruder, tick func() bool) {
 	for f := in.enter(tick); tick(); {
+		f.supplier.CompareAndSwap(nil, &f.id)
 		blocks, relays := make([]sphinx.Block, session.BlocksPerPacket), f.follower.View().Nodes(0)
 		for i := 0; i < len(blocks) && len(relays) > 0; i++ {
 			first := relays[i%len(relays)]

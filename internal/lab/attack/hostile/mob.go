@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,7 @@ type mob struct {
 	key      *ecdh.PublicKey
 	follower *port.Client
 	puzzles  chan *opening
+	supplier atomic.Pointer[session.ID] // one of the sessions that oversupply
 }
 
 func newMob(t testnet.T, s *testservice.Service, hashesPerSecond float64) *mob {

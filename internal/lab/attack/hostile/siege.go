@@ -83,6 +83,7 @@ type siege struct {
 	Siege
 	t        testnet.T
 	service  *testservice.Service
+	mob      *mob
 	sessions []*wick.Session
 	serial   atomic.Bool
 	owed     atomic.Int64 // messages whose answer has not come back
@@ -102,6 +103,7 @@ func (cfg Siege) Mount(t testnet.T) Withstood {
 		next(p)
 	})
 	s.service = startService(t, cfg.Network, cfg.Intake)
+	s.mob = newMob(t, s.service, s.Hashes)
 	editors := newTroupe(t)
 	s.open()
 	s.converse(editors, Calm, cfg.Lengths[Calm])
@@ -162,7 +164,7 @@ func (s *siege) open() {
 }
 
 func (s *siege) unleash() {
-	m := newMob(s.t, s.service, s.Hashes)
+	m := s.mob
 	for i := range s.Hostile {
 		switch {
 		case i%shoutShare == 4:
@@ -193,9 +195,14 @@ func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
 	})
 	for time.Now().Before(end) {
 		time.Sleep(time.Second / 2)
-		g := scrape(s.t, s.service)
+		g, stock := scrape(s.t, s.service), 0
+		if id := s.mob.supplier.Load(); id != nil {
+			status, _ := s.service.Nodes[0].Status(editors.ctx, wick.SessionID(*id)) // it may not be open yet
+			stock = status.Stock
+		}
 		s.mu.Lock()
 		r := &s.result
+		r.Peak.Stock = max(r.Peak.Stock, float64(stock))
 		r.Peak.Buffered, r.Peak.Spool = max(r.Peak.Buffered, g.sum["buffered_bytes"]), max(r.Peak.Spool, g.most["spool_bytes"])
 		r.Bits, r.Packets[phase] = max(r.Bits, g.most["work_bits"]), float64(s.taken()-taken)/time.Since(start).Seconds()
 		s.mu.Unlock()
@@ -272,9 +279,6 @@ var answerText = make([]byte, AnswerSize)
 // serve is the service's handler. It takes whatever comes on a source's own stream for a request.
 func (s *siege) serve(tx *wick.Tx) error {
 	status := tx.Status()
-	s.mu.Lock()
-	s.result.Peak.Stock = max(s.result.Peak.Stock, float64(status.Stock))
-	s.mu.Unlock()
 	for _, st := range status.Streams {
 		var err error
 		switch requests := len(tx.Peek(st.ID)); {
