@@ -89,7 +89,11 @@ func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
 	// the attacker's means, whatever the price was then.
 	if d.abandoned.Load() >= d.patience {
-		d.raise(now, max(leastWork, bits.Len64(uint64(d.wasted.Load()/(tolerated*d.patience)))))
+		affordable := tolerated * d.patience
+		if d.overrun(now) {
+			affordable = d.patience // they ran out of seats to buy, so their means are greater
+		}
+		d.raise(now, max(leastWork, bits.Len64(uint64(d.wasted.Load()/affordable))))
 	}
 	if work = d.work; proved < work {
 		return work, false
