@@ -72,7 +72,12 @@ type courier struct {
 
 func newCourier(t testnet.T, net *testnet.Net) courier {
 	line := must(port.Dial(context.Background(), nil, net.Network.Gateways[0]))(t)
-	t.Cleanup(func() { line.Close() })
+	g := newTroupe(t)
+	context.AfterFunc(g.ctx, func() { line.Close() })
+	g.Go(func() { // a gateway hangs up on a link that is not read
+		for _, _, err := line.Receive(); err == nil; _, _, err = line.Receive() {
+		}
+	})
 	return courier{t, line}
 }
 
