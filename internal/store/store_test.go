@@ -117,6 +117,13 @@ func TestTheCap(t *testing.T) {
 			t.Fatalf("after %d bytes: %v", uploaded, err)
 		}
 	}
+	if uploaded < cfg.Cap*5/4 {
+		t.Errorf("refused after only %d bytes", uploaded)
+	}
+	eventually(t, "chat to be refused too", func() bool {
+		upload() // usage dips after a flush, and one more piece may fit
+		return save(sh, Change{Key: "chat"}) == ErrFull
+	})
 	if err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)}); err != ErrTooLarge {
 		t.Errorf("an oversized commit: %v", err)
 	}
