@@ -97,7 +97,7 @@ type opening struct {
 // send starts an intruder, which does act every so often.
 func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)) {
 	m.Go(func() {
-		in := &intruder{mob: m, replies: make(chan reply, 64), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
+		in := &intruder{mob: m, replies: make(chan reply, 16), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
 		next := time.Now()
 		act(in, func() bool {
 			if next = next.Add(mix.DrawHold(every)); time.Since(next) > time.Second {

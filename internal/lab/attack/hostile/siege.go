@@ -39,7 +39,7 @@ const (
 const (
 	Calm     = iota // before the hostile sources come
 	Besieged        // while they are there
-	Serial          // and while each packet holds its intake node up for as long as a save
+	Serial          // and while each packet, in or out, holds its intake node up for as long as a save
 	phases
 )
 
@@ -102,6 +102,7 @@ func (cfg Siege) Mount(t testnet.T) Withstood {
 		}
 		next(p)
 	})
+	cfg.Intake.Hooks.Out = cfg.Intake.Hooks.In
 	s.service = startService(t, cfg.Network, cfg.Intake)
 	s.mob = newMob(t, s.service, s.Hashes)
 	editors := newTroupe(t)
