@@ -11,7 +11,7 @@ import (
 const (
 	// missUrgent looks needlessly small, but copies also race: the reply waits only for the
 	// fastest that arrives.
-	missUrgent = 0.0012
+	missUrgent = 0.0014
 	// missSourceUrgent is larger because a source's copies leave one slot at a time, and do not race.
 	missSourceUrgent = 0.004
 	missLast         = 0.02
