@@ -25,6 +25,7 @@ type watched struct {
 	replied             []float64
 	up, down, delivered []float64
 	waits               []float64
+	uploaded            int
 }
 
 // A script is what the service and the source do while they are watched.
@@ -85,6 +86,13 @@ func runWatcher(ctx context.Context, s Setting) (findings []Finding, err error) 
 	findings = append(findings, Finding{What: "during an upload, by the phase of its clock: constant pacing", Unit: "AUC", Chance: 0.5, Success: hidden}.
 		within(watchAUC, "slots left to cover at random", open))
 
+	if !s.Short {
+		var speeds []float64
+		for _, l := range steady {
+			speeds = append(speeds, float64(l.uploaded)/1024/seconds)
+		}
+		findings = append(findings, Finding{What: "cost of constant pacing: an upload's speed", Unit: "KiB/s", Success: mean(speeds)})
+	}
 	for _, pacing := range []string{"default", "constant"}[:s.size(0, 2)] {
 		var waits, up []float64
 		for _, l := range watch(terms{constant: pacing == "constant"}, 2000, chatting) {
@@ -110,6 +118,7 @@ func runWatcher(ctx context.Context, s Setting) (findings []Finding, err error) 
 func (w *world) watch(play script, end float64) (seen watched) {
 	written, read := play(w, end), 0
 	w.onRead = func(to stream.Side, bytes int) {
+		seen.uploaded += bytes * count(to == stream.Intake && w.now <= end)
 		for read += bytes * count(to == stream.Source); len(written) > 0 && read >= messageSize; read -= messageSize {
 			seen.waits, written = append(seen.waits, w.now-written[0]), written[1:]
 		}

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"crypto/hpke"
@@ -96,20 +97,20 @@ const settled = 120.0
 // crowd runs n worlds side by side. Each is handed to run at time settled, with a stream open.
 func crowd[T any](ctx context.Context, seed uint64, n int, t terms, run func(i int, w *world) T) ([]T, error) {
 	results := make([]T, n)
-	group, ctx := errgroup.WithContext(ctx)
+	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := 0; i < n && ctx.Err() == nil; i++ {
+	for i := 0; i < n && running.Err() == nil; i++ {
 		group.Go(func() error {
 			for try := uint64(0); try < 8; try++ { // loss can make an opening late
 				if w := openWorld(rand.New(rand.NewPCG(seed, uint64(i)<<3|try)), t); w.chat != noStream {
 					results[i] = run(i, w)
-					return errors.Join(w.err, ctx.Err())
+					return w.err
 				}
 			}
 			return errors.New("a simulated session never opened")
 		})
 	}
-	return results, group.Wait()
+	return results, cmp.Or(group.Wait(), ctx.Err())
 }
 
 const noStream = ^stream.ID(0)
