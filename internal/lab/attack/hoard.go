@@ -20,7 +20,6 @@ type liar struct {
 	w      *world
 	every  float64 // between its lies, each of which costs two blocks
 	hoard  []sphinx.Block
-	life   uint64
 	next   supply.Number
 	lies   uint64
 	issued []float64 // when each block was made
@@ -34,7 +33,7 @@ func (w *world) startLying(every float64) *liar {
 }
 
 func (l *liar) hear(h *heard) {
-	l.life, l.hoard = h.life, append(l.hoard, h.supply.Blocks...)
+	l.hoard = append(l.hoard, h.supply.Blocks...)
 	l.next = max(l.next, h.supply.First+supply.Number(len(h.supply.Blocks)))
 	if len(l.hoard) > 0 && !l.w.takenOver {
 		l.w.takenOver = true
@@ -46,7 +45,7 @@ func (l *liar) lie() {
 	const firstNumber = 1 << 32 // beyond any that the real intake has used
 	l.lies++
 	snapshot := supply.Snapshot{Capacity: supply.MaxCapacity, Spent: uint32(l.lies) * supply.MaxCapacity, Closed: span(0, l.next)}
-	l.fire(2, l.w.keys.forge(l.life, firstNumber+l.lies, &snapshot))
+	l.fire(2, l.w.keys.forge(firstNumber+l.lies, &snapshot))
 	l.w.at(l.w.now+l.every, l.lie)
 }
 

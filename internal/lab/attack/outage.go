@@ -148,10 +148,7 @@ func talking(side stream.Side) func(*world) func() []int {
 // Blocks with odd numbers end at one gateway, and even ones at the other.
 func probing(w *world) func() []int {
 	const probes, every = 16, 5.0
-	var life uint64
 	var answered [2]int
-	w.onHeard = func(h *heard) { life = h.life }
-	w.write(stream.Source, w.now, 1) // so that it is heard at least once
 	w.at(outageAt, func() {
 		fired := 0
 		for n := len(w.mint.routes) - 1; n >= 0 && fired < probes; n-- {
@@ -161,7 +158,7 @@ func probing(w *world) func() []int {
 			var block sphinx.Block
 			w.mint.name(&block, n)
 			at := w.now + every*float64(fired)
-			w.at(at, func() { w.fire(&block, w.keys.forge(life, 0, new(supply.Snapshot))) })
+			w.at(at, func() { w.fire(&block, w.keys.forge(0, new(supply.Snapshot))) })
 			w.at(at+every+1, func() {
 				answered[n%2] += count(slices.ContainsFunc(w.heard, func(s sighting) bool { return s.at > at+2 && s.blocks == 0 }))
 			})

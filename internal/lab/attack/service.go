@@ -27,6 +27,7 @@ var errFormat = errors.New("the session's format has changed: bring service.go i
 
 type sessionKeys struct {
 	id             session.ID
+	life           uint64 // the source's, from its last packet
 	forward, reply cipher.AEAD
 }
 
@@ -44,10 +45,10 @@ func (k *sessionKeys) learn(id session.ID, changes []session.Change) {
 
 // heard is a forward packet, as the service reads it.
 type heard struct {
-	plain        []byte
-	ask          bool
-	life, number uint64
-	supply       supply.Supply
+	plain  []byte
+	ask    bool
+	number uint64
+	supply supply.Supply
 }
 
 // A sighting is all that a packet tells the service, but for its blocks and its streams' bytes.
@@ -73,7 +74,7 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 	h, r := &heard{plain: plain}, wire.NewReader(plain)
 	var supplied bool
 	r.Flags(&h.ask, &supplied)
-	_, h.life, h.number = r.Uint(), r.Uint(), r.Uint()
+	_, k.life, h.number = r.Uint(), r.Uint(), r.Uint()
 	if supplied {
 		h.supply.Parse(r)
 	}
@@ -85,8 +86,8 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 
 // forge returns a reply that asks for an answer. The source believes its snapshot if its number is
 // the greatest yet.
-func (k *sessionKeys) forge(life, number uint64, snapshot *supply.Snapshot) []byte {
-	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), life, number, 0, 0)
+func (k *sessionKeys) forge(number uint64, snapshot *supply.Snapshot) []byte {
+	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), k.life, number, 0, 0)
 	plain = snapshot.Append(plain)
 	var nonce [chacha20poly1305.NonceSizeX]byte
 	rand.Read(nonce[:])

@@ -273,7 +273,7 @@ func (w *world) fireAtRelay(hoarding float64) float64 {
 			see(place(t.path[gatewayTier].Ref), t.out[layers-1]+1.5*linkDelay)
 		}
 	}
-	l.fire(blocks, w.keys.forge(l.life, 0, new(supply.Snapshot)))
+	l.fire(blocks, w.keys.forge(0, new(supply.Snapshot)))
 	for gateway := range scores {
 		for at := w.rand.ExpFloat64() / others; at < longestTransit; at += w.rand.ExpFloat64() / others {
 			see(gateway, firedAt+at)
