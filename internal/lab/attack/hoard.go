@@ -73,7 +73,7 @@ func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 	const (
 		minute, tenSeconds = 60.0, 10.0
 		topRate            = 80 // packets a second, as docs/sessions.md states it
-		haste              = 19
+		haste              = 39
 	)
 	long := float64(s.size(120, 3600))
 	type haul struct{ minute, long, rate float64 }

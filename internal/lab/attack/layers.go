@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"example.org/wick/internal/stream"
@@ -21,9 +20,8 @@ var layersAttack = Attack{
 
 const (
 	// The replies that are followed leave in the middle of a longer stretch, so that relays are full.
-	followFrom  = settled + 15
-	followTail  = 10.0
-	mostVolleys = 400
+	followFrom = settled + 15
+	followTail = 10.0
 
 	burstsPerSession = 100.0 / 40000 // a second, each way
 	relayCrowd       = 2.5           // what a relay's loops keep it at, as in package relay
@@ -32,10 +30,11 @@ const (
 
 // A traffic is every packet of a stretch of time.
 type traffic struct {
-	trips   []trip
-	to      []int   // for each trip, the source whose link it comes out on, or nobody
-	volleys [][]int // the trips of one message's copies
-	events  [layers][layerWidth][]passage
+	trips    []trip
+	to       []int             // for each trip, the source whose link it comes out on, or nobody
+	volleys  [][]int           // the trips of one message's copies
+	arrivals map[int][]float64 // when each source's replies left the last layer, in order
+	events   [layers][layerWidth][]passage
 }
 
 // A passage is a packet entering or leaving a relay.
@@ -60,17 +59,17 @@ func runLayers(ctx context.Context, s Setting) (findings []Finding, err error) {
 				Finding{What: what + "names the source", Unit: "share", Chance: 1 / float64(sessions), Success: named})
 		}
 		five := record(sessions, terms{copies: 5})
-		bits, named := five.follow(1)
+		bits, named := five.followOne()
 		add("one packet", bits, named)
 		if sessions == 40000 || s.Short {
-			_, control := record(sessions, terms{copies: 5, bias: noHolds}).follow(1)
+			_, control := record(sessions, terms{copies: 5, bias: noHolds}).followOne()
 			findings[len(findings)-1] = findings[len(findings)-1].within(float64(s.size(75, 5))/100, "holds", control)
 		}
 		if !s.Short {
-			bits, named = record(sessions, terms{copies: 2}).follow(2)
+			bits, named = record(sessions, terms{copies: 2}).followCopies(2)
 			add("two blocks a reply", bits, named)
 		}
-		bits, named = five.follow(5)
+		bits, named = five.followCopies(5)
 		add("five blocks a reply", bits, named)
 		spent = five.trips
 	}
@@ -99,7 +98,7 @@ func favourSome(path *sphinx.Path) {
 
 // recordTraffic runs a crowd that chats as newsday's does, and adds the relays' loops.
 func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traffic, error) {
-	end := followFrom + followTail + max(10, float64(s.size(60, 500))/burstsPerSession/float64(sessions))
+	end := followFrom + followTail + max(10, float64(s.size(150, 700))/burstsPerSession/float64(sessions))
 	var total float64
 	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -0.6) }
 	for rank := range sessions {
@@ -151,11 +150,18 @@ func (tr *traffic) addLoops(w *world, end float64) {
 }
 
 func (tr *traffic) index() {
+	tr.arrivals = map[int][]float64{}
 	for i, t := range tr.trips {
+		if source := tr.to[i]; source != nobody {
+			tr.arrivals[source] = append(tr.arrivals[source], t.out[layers-1])
+		}
 		for layer := range t.hops {
 			events := &tr.events[layer][place(t.path[layer].Ref)]
 			*events = append(*events, passage{t.in[layer], int32(i), 0}, passage{t.out[layer], int32(i), 1})
 		}
+	}
+	for _, times := range tr.arrivals {
+		slices.Sort(times)
 	}
 	for layer := range tr.events {
 		for _, events := range tr.events[layer] {
@@ -170,102 +176,6 @@ func (tr *traffic) index() {
 			}
 		}
 	}
-}
-
-// trace returns the chance that one reply came out on each source's link. Holds have no memory, so
-// a packet that leaves a relay is equally likely to be any of those inside. This watcher is even
-// told which packets a relay drops.
-func (tr *traffic) trace(reply int) map[int]float64 {
-	chances, from := map[int32]float64{int32(reply): 1}, tr.trips[reply].in[0]
-	for layer := range layers {
-		next := map[int32]float64{}
-		for _, events := range tr.events[layer] {
-			inside := 0.0
-			for i := sort.Search(len(events), func(i int) bool { return events[i].at >= from }); i < len(events) && events[i].at < from+longestTransit; i++ {
-				if e := events[i]; e.leaving == 0 {
-					inside += chances[e.trip]
-				} else if inside > 0 {
-					next[e.trip] = inside / float64(e.leaving)
-					inside -= next[e.trip]
-				}
-			}
-		}
-		chances = next
-	}
-	sources := map[int]float64{}
-	for i, chance := range chances {
-		if tr.to[i] != nobody {
-			sources[tr.to[i]] += chance
-		}
-	}
-	return sources
-}
-
-// A lead is what tracing says of one message: for each source that it may be for, the chance that
-// each copy came out there. The true source is first.
-type lead [][]float64
-
-// follow traces so many copies of each message, of which one at least arrives. It returns the
-// entropy of the guess at their source, and how often the best guess is right.
-func (tr *traffic) follow(copies int) (bits, named float64) {
-	var leads []lead
-	for _, volley := range tr.volleys {
-		source := nobody
-		for _, reply := range volley[:min(copies, len(volley))] {
-			source = max(source, tr.to[reply])
-		}
-		if len(volley) >= copies && source != nobody && len(leads) < mostVolleys {
-			leads = append(leads, tr.lead(volley[:copies], source))
-		}
-	}
-	// The copies' fates are not independent, so the watcher tries out how to weigh them.
-	bits = math.NaN()
-	for _, floor := range []float64{1e-9, 1e-5, 1e-4, 1e-3, 1e-2, 0.03, 0.1, 0.3} {
-		for _, weight := range []float64{0.4, 0.6, 0.8, 1, 1.5, 2} {
-			if b, n := weigh(leads, floor, weight); !(b >= bits) {
-				bits, named = b, n
-			}
-		}
-	}
-	return bits, named
-}
-
-func (tr *traffic) lead(replies []int, source int) lead {
-	l, places := lead{make([]float64, len(replies))}, map[int]int{source: 0}
-	for i, reply := range replies {
-		if tr.trips[reply].hops == 0 {
-			continue
-		}
-		chances, total := tr.trace(reply), 0.0
-		for _, chance := range chances {
-			total += chance
-		}
-		for source, chance := range chances {
-			if _, ok := places[source]; !ok {
-				places[source], l = len(l), append(l, make([]float64, len(replies)))
-			}
-			l[places[source]][i] = chance / total
-		}
-	}
-	return l
-}
-
-// weigh multiplies the copies' chances, each raised by floor because the copy may have been lost.
-// It returns the mean surprise at the truth, and how often the truth is the likeliest.
-func weigh(leads []lead, floor, weight float64) (bits, named float64) {
-	for _, l := range leads {
-		odds := make([]float64, len(l))
-		for source, chances := range l {
-			product := 1.0
-			for _, chance := range chances {
-				product *= chance + floor
-			}
-			odds[source] = math.Pow(product, weight)
-		}
-		bits -= math.Log2(odds[0] / mean(odds) / float64(len(odds)))
-		named += float64(count(odds[0] == slices.Max(odds)))
-	}
-	return bits / float64(len(leads)), named / float64(len(leads))
 }
 
 func spentHolds(trips []trip) (holds []float64) {

@@ -82,7 +82,7 @@ func (o outage) strike(w *world, used bool, activity func(*world) func() []int) 
 	w.runUntil(outageAt + outageSeen)
 	s := sample{sought: used}
 	for _, n := range append(outageFeatures(w.heard, outageAt+o.noticed), more()...) {
-		s.features = append(s.features, uint8(min(max(n, 0), math.MaxUint8)))
+		s.features = append(s.features, small(n))
 	}
 	return s
 }

@@ -40,28 +40,36 @@ type sample struct {
 }
 
 // learnAndGuess returns the AUC, on half of the samples, of an attacker who has learnt from the
-// other half: it can run sources of its own, and so knows what each case looks like. It estimates
-// the log likelihood ratio with boosted trees.
+// other half: it can run sources of its own, and so knows what each case looks like.
 func learnAndGuess(samples []sample) float64 {
-	const rounds, depth = 60, 3
 	half := len(samples) / 2
 	if half == 0 {
 		return math.NaN()
 	}
-	b := booster{samples, make([]float64, len(samples))}
-	all := make([]int, len(samples))
-	for i := range all {
-		all[i] = i
-	}
-	for range rounds {
-		b.grow(all[:half], all, depth)
-	}
 	var scores [2][]float64
-	for i, s := range samples[half:] {
-		scores[count(s.sought)] = append(scores[count(s.sought)], b.scores[half+i])
+	for i, score := range learn(samples[:half], samples[half:]) {
+		sought := count(samples[half+i].sought)
+		scores[sought] = append(scores[sought], score)
 	}
 	return auc(scores[1], scores[0])
 }
+
+// learn estimates the log odds that each of the unknown samples is sought, with boosted trees.
+func learn(taught, unknown []sample) []float64 {
+	const rounds, depth = 60, 3
+	all := make([]int, len(taught)+len(unknown))
+	for i := range all {
+		all[i] = i
+	}
+	b := booster{slices.Concat(taught, unknown), make([]float64, len(all))}
+	for range rounds {
+		b.grow(all[:len(taught)], all, depth)
+	}
+	return b.scores[len(taught):]
+}
+
+// small clamps a count into a feature.
+func small(n int) uint8 { return uint8(min(max(n, 0), math.MaxUint8)) }
 
 func count(b bool) int {
 	if b {
