@@ -8,7 +8,7 @@ code's slack.
 **Constant pacing is a clock, not a Poisson process.** The design said only "one rate". With Poisson
 slots, each packet that the service receives is one more than chance on the true source's link, 1.5 s
 earlier, and that evidence adds up without limit. A tick much shorter than the spread of the holds
-leaves none.
+leaves none, unless the packets are numbered: see [attacks.md](attacks.md).
 
 **Uploads.** A piece is up to 32 symbols of a Reed-Solomon code, sent until it has an 80% chance of
 being whole, and topped up a round trip later from the receiver's count. The last piece gets 98%,

@@ -68,7 +68,7 @@ func (c *pageCmd) Run(ctx context.Context, cli *cli) error {
 
 type chatCmd struct {
 	newsroom
-	Constant bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 120 MB an hour."`
+	Constant bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 175 MB an hour."`
 }
 
 func (c *chatCmd) Run(ctx context.Context, cli *cli) error {

@@ -15,11 +15,11 @@ import (
 	"example.org/wick/lanternpost/look"
 )
 
-// What constant pacing gives, and what it costs: four packets of 4 kB a second,
-// each way, of which a third may be lost.
+// What constant pacing gives, and what it costs: four packets of 4 kB a second up,
+// and as many down from each gateway.
 const (
 	ConstantGives = "Someone who watches your internet connection can see that Lanternpost is running, and normally also when you write or send a document. Constant pacing hides when, by sending at one rate all the time."
-	ConstantCosts = "It uses about 120 MB of data an hour, even when you do nothing. Documents are slow: about 35 minutes for every 10 MB."
+	ConstantCosts = "It uses about 175 MB of data an hour, even when you do nothing. Documents are slow: about 35 minutes for every 10 MB."
 )
 
 // Erased is what to tell the source after [Client.Erase].

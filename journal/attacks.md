@@ -1,0 +1,60 @@
+# Attacking our own design
+
+**Problem.** "The service never learns where a source is" was a claim. We wrote attackers that use all
+that they can see, and gave each a control, so that a weak attacker cannot pass for a good defence.
+The figures as they stand are in [the threat model](../docs/threat-model.md). These are the changes.
+
+## A renewal was confirmed on the blocks that it replaced
+
+When a gateway leaves the view every source renews its stock, so that all look alike. But the intake
+confirmed a supply on the two blocks about to be pushed out. For the lost gateway's sources one of
+those is dead, the confirmation is lost a third of the time and not an eighth, and they supply again.
+
+| AUC, sessions sent no message | killed | paused | silent |
+| --- | --- | --- | --- |
+| before (1ffc248; silent for 15 s) | 0.545 | 0.562 | 0.575 |
+| confirming on fresh blocks (7e087e7; silent for 12 s) | 0.504 | 0.491 | 0.518 |
+
+It was within the limit of 0.6, and 1,600 sessions could not see it; 12,000 could. The fix costs two
+blocks for each session when a gateway is lost, and nothing otherwise.
+
+We expected a killed gateway to show in talking sessions, and it does not (0.5): its links break at
+once, and a reply's copies cover for each other. A paused or silent one does. Sending every packet through
+both gateways would hide the gaps going up, at twice the gateways' load, and we have not built it: a service
+that probes with old blocks wins anyway (0.99). Refusing all blocks from before the outage would stop
+that only after the view changes, would throw live keys away, and would stall every reply for a round trip.
+
+## An upload showed the phase of a constant source's clock
+
+[pacing.md](pacing.md) argued that a tick much shorter than the holds leaves no evidence. That is true of
+packets taken one at a time. But they are numbered. In an upload every slot carries one, so packet *n* left at
+*phase* + *n*/4 s, and a thousand of them average the holds away to about 15 ms. The watcher sees the phase
+directly. Leaving slots to cover at random turns the count of slots into a random walk, which our
+attacker follows with a hidden Markov model:
+
+| slots left to cover | none (ec316f5) | 1 in 8 (2d76134) | 1 in 4 | **1 in 3** (9e116cd) |
+| --- | --- | --- | --- | --- |
+| AUC after a 400 s upload, 1,500 sources, ± 0.008 | 0.90 (600 s, 400 sources) | 0.567 | 0.554 | **0.526** |
+
+We had calculated that one in eight would leave nothing, by treating the holds as Gaussian. It did not.
+One in three costs a third of a constant upload's speed, and still leaves a trace. Not built: one phase for
+all sources, which needs their clocks to agree and would hit gateways all at once; and a secret addition
+to each source's holds, which relays could see.
+
+## The session could stop its own clock
+
+A service had only to end a session, and that source's links closed: a contrast of 0.7 against the
+others' on real sockets (31c6d9c). Reading the code for this showed three more ways in which the session
+reached the wire, which we closed without measuring them. A save slower than 50 ms, which a service can cause by
+sending, delayed a slot. Cover is quicker to make than a message. And the random choice of gateway for each packet
+was a signature. The clock now belongs to the port, waits for nothing, takes the gateways in turn, and
+runs until the program closes it (bc68367). The contrast is 0.
+
+## Where the attacks were wrong
+
+- The search of the service's memory first shared a process with sources and gateways, and found one or
+  two secrets in four runs of six. With the service in its own process (2949085) it finds none, garbage included.
+- A block's bytes seemed to give its gateway away (0.63). In a test network with two relays a layer, first hops
+  alternate just as gateways do, so eight sessions were eight coin tosses. Without the first hop it is 0.50.
+- Multiplying the chances of a message's copies made five look *safer* than one, because it favoured
+  whoever was sent most. The watcher now learns how to weigh them, and finds five and two alike.
