@@ -1,0 +1,47 @@
+# How many blocks a reply gets, and when
+
+**The problem.** The p99 of the reply wait, for at most six blocks a message.
+
+**What the arithmetic says.** A copy arrives with probability 0.656, after three exponential holds. The
+reply waits only for the first, so copies buy speed as well as safety. For one message alone, p99 is 2.1 s
+with six copies, 1.7 s with eight and 1.5 s with ten. Nothing may be gained from the holds or the paths, so
+the one thing left to choose is where the blocks go.
+
+Policies were tried in `BenchmarkReplyWait`, which runs the real state machines on a simulated network in
+seconds. It has agreed with the lab to within 0.03 s on every calm run.
+
+| policy | blocks a message | p99 |
+| --- | --- | --- |
+| the baseline (6a6df65): two plain copies | 2.5 | 13.1 s |
+| a volley for each message; in a rapid burst 55% of it, and the rest 0.2 s later (88a31f2) | 6.21 | 1.93 s |
+| a volley for each message, and no more (a more crowded workload) | 5.59 | 2.02 s |
+| in a rapid burst, a pair at once and a pair every 0.15 s | 5.60 | 1.80 s |
+
+**Why the trickle wins.** Every packet carries all the unacknowledged messages. One sent 0.2 s after a
+message is still worth 83% of one sent with it. So while messages come faster than a hold, what protects
+them is the *rate* of packets, about ten a second, and not the count for each. Twelve quick messages need
+some 45 blocks that way, against 75 in volleys, which a stock of 64 does not even have. What is saved goes
+to the messages that come alone.
+
+For slower bursts there is nothing to gain: holding two of seven copies back for 0.2 s saves them 16% of
+the time, and wastes 17% of their worth otherwise.
+
+**The settings are on a plateau.** Eleven variations of the pace, of the test for a rapid burst and of the
+share of the stock all gave 1.72 to 1.80 s, in step with the blocks that they spent. They are written in
+terms of the hold and the loss, not of any scenario's gaps.
+
+**The count** is the least for which all copies are lost with a chance of 0.14%: two on a clean network, six
+at 10% a hop, and whatever the stock allows at 30%. The loss is the directory's, which the authorities
+measure with their probes. A session sees too few packets to measure it, and reporting which blocks arrived
+would give its gateways away. A message never takes more than a quarter of the stock at once.
+
+**Wrong guesses.**
+
+* That the first policy was short of blocks in the surge. It had spent them too early: the last message of
+  a burst, which nothing mends, found the stock at its floor.
+* That 0.12% left room under the limit. It gave 5.6 at the true loss, but 5.8 when the authorities' estimate
+  was one step high, and two steps would have passed 6. 0.14% costs about 0.02 s.
+* The directory first published the loss in steps of 5 points. One step was 15% more blocks. It is now 2.
+
+**Not tried.** A governor over all sessions could spend exactly 6.0 and reach about 1.73 s. It would couple
+sessions, for 4%.
