@@ -152,7 +152,8 @@ type history struct {
 	last map[end]*ledger
 	// putBack: the source's folder was replaced by an old copy that has this session.
 	// abandoned: it was wiped, or replaced by one that does not.
-	putBack, abandoned bool
+	// revived: it was put back after the other copy had ended the session, or seen it fail.
+	putBack, abandoned, revived bool
 }
 
 func newHistory(v *verdict, id string, lines []line, newest map[string]line) *history {
@@ -168,6 +169,7 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 	}
 	for _, l := range lines {
 		e := l.Who.End
+		h.revived = h.revived || e == sourceEnd && l.Who.Era != latest.Who.Era && l.Ledger != nil && l.Ledger.State >= wick.Ending
 		if l.Kind != final || e == sourceEnd && l.Who.Era != latest.Who.Era {
 			continue
 		}
@@ -368,7 +370,8 @@ func (h *history) judgeEnding() {
 			h.breaks(exactly, "it is %v at the %s, and the %s was not told", other.State, e.other(), e)
 		case l.Reason == "" && l.State == wick.Ended:
 			for id, f := range l.Flows {
-				if in := other.Flows[id].In; in != f.Out {
+				// A service that has deleted a session cannot tell a revived copy that it is one.
+				if in := other.Flows[id].In; in != f.Out && !(h.revived && in.N > f.Out.N) {
 					h.breaks(exactly, "stream %d: the %s wrote %d messages and ended in good order, and the %s has %d", id, e, f.Out.N, e.other(), in.N)
 				}
 			}

@@ -301,6 +301,33 @@ func TestOldDiskAmongLateCopiesFailsOrIsRight(t *testing.T) {
 	}
 }
 
+// An old copy of a folder has nothing left to deliver, so it closes without waiting for a word.
+func TestOldFolderThatClosesAtOnceStillFails(t *testing.T) {
+	for want, restarts := range map[Cause]int{LostState: 0, Superseded: 2} {
+		for lost := range stream.Side(2) {
+			w := newWorld(t, 1, lossy()).open()
+			id := w.chat(false)
+			w.say(stream.Source, id, 100)
+			w.run(5 * time.Minute)
+			restore := w.backup(stream.Source)
+			for range restarts {
+				w.crashSource(time.Second)
+				w.run(time.Minute)
+			}
+			w.say(lost, id, 100)
+			w.run(5 * time.Minute)
+			loss := w.loss
+			w.loss = 1
+			restore()
+			w.source.Close()
+			w.flushSource()
+			w.loss = loss
+			w.require(w.until(10*time.Minute, w.source.Finished), "it never finished")
+			w.require(w.source.Cause() == want, "it ended as %q, and not %q", w.source.Cause(), want)
+		}
+	}
+}
+
 func TestOldDiskThatLostNothingCarriesOn(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	id := w.chat(false)

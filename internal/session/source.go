@@ -257,8 +257,11 @@ func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 // reply takes an authentic reply.
 func (s *Source) reply(now time.Time, p *body) {
 	if p.life != s.life {
-		s.finish(Superseded, true)
+		s.fail(Superseded)
 		return
+	}
+	if s.cause == Closed && s.Streams.Behind(&p.frames) {
+		s.fail(LostState)
 	}
 	newest, wasRunning := p.number > s.newest, s.cause == Running
 	if newest {
@@ -277,6 +280,15 @@ func (s *Source) reply(now time.Time, p *body) {
 	if news.Interactive || news.Bulk || news.Changed || p.ask && (wasRunning != (s.cause == Running) || now.Sub(s.ackedAt) > s.expected(s.net)) {
 		s.receipts, s.ackedAt = s.copies(), now
 	}
+}
+
+// fail is finish, but also takes back a close that the intake has not yet agreed to: an old copy of
+// a folder may close before it has heard anything.
+func (s *Source) fail(cause Cause) {
+	if s.cause == Closed && !s.peerEnded {
+		s.cause = cause
+	}
+	s.finish(cause, true)
 }
 
 // copies returns how many packets carry something that is small and not urgent.

@@ -175,6 +175,18 @@ func (m *Mux) Receive(f *Frames, newest, tight bool) (News, error) {
 	return news, nil
 }
 
+// Behind reports whether the frames show that this end has forgotten something. It is for an end
+// that no longer calls Receive.
+func (m *Mux) Behind(f *Frames) bool {
+	return slices.ContainsFunc(f.reports, func(p report) bool {
+		s := m.Stream(p.id)
+		return s != nil && (p.acked > s.in.log.end() || p.received > s.out.log.end())
+	}) || slices.ContainsFunc(f.forgotten, func(id ID) bool {
+		s := m.Stream(id)
+		return s != nil && !s.settled()
+	})
+}
+
 // admits says whether there is room for d even when room is short.
 func (m *Mux) admits(d *data) bool {
 	held := 0
