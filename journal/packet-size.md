@@ -5,8 +5,8 @@ went back. One run each, seed 11, on machines of 8 cores.
 
 | | 2 KB | 4 KB |
 | --- | --- | --- |
-| blocks in a supply | 8 | 16 |
-| blocks beside a hello's post-quantum key | 3 | 8 |
+| blocks in a supply | 8 | 17 |
+| blocks beside a hello's post-quantum key | 2 | 8 |
 | `newsday --scale 0.12`: reply p99, p99.9 | 1.82 s, 2.83 s | 1.79 s, 2.56 s |
 | its uploads, median | 37 KiB/s | 61 KiB/s |
 | its packets, forward and back | 302,000 | 279,000 |

@@ -8,7 +8,7 @@ with six copies, 1.7 s with eight and 1.5 s with ten. Nothing may be gained from
 the one thing left to choose is where the blocks go.
 
 Policies were tried in `BenchmarkReplyWait`, which runs the real state machines on a simulated network in
-seconds. It has agreed with the lab to within 0.03 s on every calm run.
+seconds. It has agreed with the lab to within 0.05 s on the runs that were not short of CPU.
 
 | policy | blocks a message | p99 |
 | --- | --- | --- |
@@ -26,7 +26,7 @@ to the messages that come alone.
 For slower bursts there is nothing to gain: holding two of seven copies back for 0.2 s saves them 16% of
 the time, and wastes 17% of their worth otherwise.
 
-**The settings are on a plateau.** Eleven variations of the pace, of the test for a rapid burst and of the
+**The settings are on a plateau.** Eight variations of the pace, of the test for a rapid burst and of the
 share of the stock all gave 1.72 to 1.80 s, in step with the blocks that they spent. They are written in
 terms of the hold and the loss, not of any scenario's gaps.
 
@@ -40,7 +40,7 @@ would give its gateways away. A message never takes more than a quarter of the s
 * That the first policy was short of blocks in the surge. It had spent them too early: the last message of
   a burst, which nothing mends, found the stock at its floor.
 * That 0.12% left room under the limit. It gave 5.6 at the true loss, but 5.8 when the authorities' estimate
-  was one step high, and two steps would have passed 6. 0.14% costs about 0.02 s.
+  was one step high, and two steps would have passed 6. By the arithmetic, 0.14% costs about 0.02 s.
 * The directory first published the loss in steps of 5 points. One step was 15% more blocks. It is now 2.
 
 **Not tried.** A governor over all sessions could spend exactly 6.0 and reach about 1.73 s. It would couple
