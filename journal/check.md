@@ -1,0 +1,63 @@
+# The check from the outside
+
+The lab measures scenarios, and was written beside the system. [The check](../check/README.md) was written
+from the promises, the documents and `go doc`, and its first run came before any of the code was read.
+
+## What it found
+
+Four faults, all of which the simulation, the lab and the tests had passed. None lost an acknowledged byte.
+
+**A source was `Ended` before the service knew** (the first run; 431fb52). A source called `End`, its disk
+failed, it came back, saw `Ended`, and erased its folder. The service had not been told, and would have
+kept the seat, and the editors' messages, for ever. `End` also returned nil if the session was closed
+under it. A source is now `Ending` until the service agrees.
+
+**A former owner saw its successor's records** (seed 14; 55ec774). A node that had been cut off caught up
+with the log before it learned that it had been replaced. For a moment its handler was given streams from
+its own memory and records from the store, which the next owner had moved on. The fence kept that step
+from being saved, but a handler that trusts the two to agree could panic, or act outside the `Tx`.
+Checking the fence at each read would only have turned a wrong record into a missing one. A shard now
+reads at the last revision at which it is known to have been ours, which costs no further read.
+
+**The trace missed some replies** (seeds 31 and 33, with longer faults; f76540c). Sources opened replies on
+blocks that no node had reported spent. They were verdicts, and answers to a source's earlier life, which
+go on blocks that are never stocked. No block was used twice, but nobody could have told from outside.
+
+**An old folder could end in good order** (seed 5, on its second run; 150e659). A source was put back by
+six seconds, and called `End` before it had heard anything. It had nothing to deliver, so it closed, and a
+closed end no longer read the reports that showed it had lost saved messages. It now fails. One case
+cannot be mended: once the service has deleted a session, it answers a revived copy just as it answers one
+whose farewell was lost. The judge allows that copy to end with the service holding more than it wrote.
+
+Seed 5 passed the first time, and seed 14 needed a window of milliseconds. A seed fixes the faults and not
+the scheduling, so a clean run is evidence, and a repeat is worth as much as a new seed.
+
+## How it is made
+
+**Namespaces and real file systems, not proxies.** A TCP proxy acknowledges what it then holds back, and
+hides the addresses that promise 6 is about. A killed process keeps its page cache, so without a file
+system that can be stopped dead, a missing `fsync` passes. The price is root.
+
+**A ledger inside the session.** Each end counts its steps and hashes its messages in a record, saved with
+the very steps that it counts. So a forgotten write or a second owner shows as a step number that comes
+round again, and a line lost to a kill leaves no hole, because the next hash covers it. No verdict on safety
+needs two clocks to agree. Even the cluster's stock is counted by step: by the clock, a paused owner that
+wakes to send what it had already saved would look like a second stock.
+
+**Clocks and slow disks** are two knobs patched into Go's library for the check's builds. A time namespace
+cannot move the time of day, and Go does not ask libc for it.
+
+## The planted bugs
+
+All eleven are caught. Under seed 1, five were not. Four needed a fault that seed 1 lacks or has only
+briefly: a power cut of all three nodes, the old disk with one node behind, a takeover from an owner that
+then wakes, and a source put back after it had written. Each plant now names a seed that has its fault.
+`4-no-fence` and `3-splice` were each missed under one more seed, so no one seed is enough. The fifth,
+`4-source-sync`, at first synced nothing at all, which left folders that could not be opened: the run
+failed, but not as promise 4.
+
+## What it does not show
+
+The faults are dense: in three seeds that were looked at, no reply moved for a fifth to a half of the
+storm, so some blows land on a system that is already still. The load is 45 sources, or 120 in the longer
+runs. Packets are lost only to faults. It uses handlers and `Update`, not `Read` and `Accept`, and not the tip line.
