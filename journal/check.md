@@ -58,6 +58,6 @@ failed, but not as promise 4.
 
 ## What it does not show
 
-The faults are dense: in three seeds that were looked at, no reply moved for a fifth to a half of the
+The faults are dense: in three seeds that were looked at, no reply moved for a quarter to a half of the
 storm, so some blows land on a system that is already still. The load is 45 sources, or 120 in the longer
 runs. Packets are lost only to faults. It uses handlers and `Update`, not `Read` and `Accept`, and not the tip line.

@@ -257,6 +257,37 @@ func TestSheddingOneLinkSparesTheOthers(t *testing.T) {
 	})
 }
 
+// A relay that cannot keep up with a link sheds its backlog, counts each packet that it sheds, and
+// then carries on.
+func TestALaggingRelayShedsAndRecovers(t *testing.T) {
+	const burst = 4096
+	r := newRig(t, testnet.Options{Hooks: func(*testnet.Node) node.Hooks {
+		return node.Hooks{In: func(next node.Sink) node.Sink {
+			return func(p *node.Packet) {
+				time.Sleep(time.Millisecond)
+				next(p)
+			}
+		}}
+	}})
+	v := r.view()
+	junk := r.reply(r.path(v))
+	junk.data[50] ^= 1
+	r.feed.SetLimits(link.Limits{Backlog: 2 * burst * mix.PacketFrameSize})
+	for range burst {
+		mix.QueuePacket(r.feed, junk.to, &junk.data)
+	}
+	r.feed.Flush()
+	shed, read := &r.relay.Counters.Dropped[node.DropOverload], &r.relay.Counters.Dropped[node.DropTampered]
+	testnet.Eventually(t, "every packet to be counted", func() bool { return shed.Load()+read.Load() == burst })
+	if shed.Load() == 0 {
+		t.Error("nothing was shed")
+	}
+	for before := read.Load(); read.Load() == before; time.Sleep(10 * time.Millisecond) {
+		r.send(junk) // until the relay has seen the link empty
+	}
+	r.passes(r.reply(r.path(v)))
+}
+
 func TestLoopsComeHome(t *testing.T) {
 	// With one relay in a layer and no other traffic, a relay that has received
 	// more than the others have started has had loops of its own back.
