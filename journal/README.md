@@ -1,0 +1,48 @@
+# The journal
+
+One entry for each decision: the problem, what was tried with its numbers, and the guesses that proved wrong. Figures are
+those of the day and the machine named in the entry. For how things are now, read [docs/](../docs/architecture.md).
+
+## Replies
+
+- [supply](supply.md): the intake always takes the newest blocks and lets the oldest go, so a lost snapshot cannot stall it.
+- [supply-model](supply-model.md): spin finds no fault in 2.2 million states, and catches ten planted bugs of eleven.
+- [pacing](pacing.md): five rates; constant pacing must be a clock; congestion is loss beyond the network's own.
+- [handshake](handshake.md): two HPKE encapsulations give forward secrecy and a post-quantum exchange in one round trip.
+- [stream-checksums](stream-checksums.md): offsets cannot show that an end has an old disk; a running CRC can.
+- [core-review](core-review.md): reading the state machines found seven stalls, and the fuzzers none.
+
+## Packets
+
+- [sphinx-variant](sphinx-variant.md): classic Sphinx beats one key a hop on size, and draws on CPU.
+- [keys-derived](keys-derived.md): payload keys ride in the header, so a source keeps one bit for a block.
+- [x25519-batches](x25519-batches.md): eight multiplications at once cost 3.9 µs each, against 30.
+- [second-implementation](second-implementation.md): a second one, written from the document, passed every vector at once.
+
+## The network
+
+- [relay-loop](relay-loop.md): waking costs more than unwrapping, so a relay runs on a tick, at a third of the CPU.
+- [replay-tags](replay-tags.md): 5 to 11 bytes a tag, never saved, and a full table refuses.
+- [directory](directory.md): one signature over a chain of hashes vouches for a day of keys, and a source joins on 15 KB.
+- [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
+- [ping](ping.md): measured loss and delay match the arithmetic.
+
+## The intake
+
+- [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms commits in 31 ms at p99.
+- [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
+- [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
+- [keeping-your-place](keeping-your-place.md): the application's records are saved in the session's own write.
+
+## The tip line
+
+- [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
+- [desk](desk.md): the desk has no database, and a page of 40,000 conversations takes about 20 ms.
+- [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
+- [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
+
+## Measuring
+
+- [lab](lab.md): a run is a plan and a start time, with no conductor; and how the lab itself spoilt the first full runs.
+- [checker](checker.md): every process draws the same plan; a missing line can be excused, a repeated one never.
+- [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
