@@ -1,0 +1,24 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+// What runs on a source's computer must stay small enough to audit.
+func TestNeitherEtcdNorTheLabIsLinked(t *testing.T) {
+	unwanted := regexp.MustCompile(`(?m)^(go\.etcd\.io/|example\.org/wick/(intake|internal/(store|lab|test))).*`)
+	for _, system := range []string{"linux", "darwin", "windows"} {
+		list := exec.CommandContext(t.Context(), "go", "list", "-deps")
+		list.Env, list.Stderr = append(os.Environ(), "GOOS="+system), t.Output()
+		packages, err := list.Output()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if found := unwanted.FindAll(packages, -1); found != nil {
+			t.Errorf("on %s it links %s", system, found)
+		}
+	}
+}
