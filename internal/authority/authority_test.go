@@ -30,7 +30,6 @@ func TestVerdictsOnRealLinks(t *testing.T) {
 			}
 		}}
 	}})
-	first := net.Await(t, func(*directory.View) bool { return true })
 	crashed, dropper := net.Tiers[0][0], net.Tiers[1][0]
 
 	net.Authorities[0].Stop()
@@ -43,7 +42,7 @@ func TestVerdictsOnRealLinks(t *testing.T) {
 	silent.Store(nil)
 	last := net.Await(t, func(v *directory.View) bool { return has(v, crashed) && has(v, dropper) })
 	for _, n := range slices.Concat(net.Tiers[:]...) {
-		before, after := first.Entry(n.ID), last.Entry(n.ID)
+		before, after := net.First.Entry(n.ID), last.Entry(n.ID)
 		if renewed := before.Generation != after.Generation; renewed != (n == crashed || n == dropper) || (after.Strikes > 0) != (n == dropper) {
 			t.Errorf("node %d went from %+v to %+v", n.ID, before, after)
 		}

@@ -43,7 +43,7 @@ var (
 )
 
 // NewView returns the View of nodes, which are sorted by ID and all have the same
-// key. It is for simulations that run no authorities.
+// key. It is for tests that run no authorities.
 func NewView(n *Network, now time.Time, loss float64, nodes []Entry, key *sphinx.PublicKey) *View {
 	nodes = slices.Clone(nodes)
 	for i := range nodes {

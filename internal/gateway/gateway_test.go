@@ -24,7 +24,7 @@ type rig struct {
 func newRig(t *testing.T) rig {
 	t.Parallel()
 	net := testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1})
-	return rig{t, net.Tiers[directory.GatewayTier][0], net.Await(t, func(*directory.View) bool { return true })}
+	return rig{t, net.Tiers[directory.GatewayTier][0], net.First}
 }
 
 func (r rig) dial() *link.Conn {

@@ -165,6 +165,9 @@ func (m *Mixer) follow(ctx context.Context) error {
 	}
 	m.view, m.self = v, self
 	m.connect(ctx)
+	if shown := m.node.Hooks.View; shown != nil {
+		shown(v)
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/sphinx"
 )
@@ -48,6 +49,9 @@ type Hooks struct {
 
 	// Read is shown each message that an intake node unwraps, and may not keep it.
 	Read func(message []byte)
+
+	// View is shown each view as the node begins to route by it.
+	View func(*directory.View)
 
 	// Counters receives the node's counts, in place of a set of its own.
 	Counters *Counters

@@ -69,10 +69,6 @@ func hop(v *directory.View, nd *testnet.Node) sphinx.Hop {
 	return sphinx.Hop{Ref: ref, Key: v.PublicKey(ref)}
 }
 
-func (r *rig) view() *directory.View {
-	return r.net.Await(r, func(*directory.View) bool { return true })
-}
-
 type reply struct {
 	to    sphinx.Ref
 	data  sphinx.Packet
@@ -116,7 +112,7 @@ func (r *rig) drops(what string, why node.Drop, do func()) {
 
 func TestHostileInput(t *testing.T) {
 	r := newRig(t, testnet.Options{})
-	v := r.view()
+	v := r.net.First
 	for _, c := range []struct {
 		what   string
 		why    node.Drop
@@ -165,14 +161,14 @@ func TestOnlyTheTierBeforeIsAdmitted(t *testing.T) {
 
 func TestReplayAcrossRestart(t *testing.T) {
 	r := newRig(t, testnet.Options{})
-	p := r.reply(r.path(r.view()))
+	p := r.reply(r.path(r.net.First))
 	r.passes(p)
 	r.drops("a replay", node.DropReplay, func() { r.send(p) })
 
 	r.relay.Stop()
 	r.net.Await(t, func(v *directory.View) bool { return !v.Listed(r.relay.ID) })
 	r.relay.Start()
-	v := r.net.Await(t, func(v *directory.View) bool { return v.Listed(r.relay.ID) })
+	v := r.relay.Await(t, func(v *directory.View) bool { return v.Listed(r.relay.ID) })
 	r.feed = r.dial(r.net.Tiers[directory.IntakeTier][0])
 	p.to = r.path(v)[0].Ref
 	r.drops("a replay under the new key's name", node.DropTampered, func() { r.send(p) })
@@ -217,7 +213,7 @@ func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
 			},
 		}
 	}})
-	v := r.view()
+	v := r.net.First
 	frozen.Store(r.net.Tiers[1][1])
 	stuck := r.path(v)
 	stuck[1] = hop(v, frozen.Load())
@@ -242,7 +238,7 @@ func TestSheddingOneLinkSparesTheOthers(t *testing.T) {
 			}
 		}}
 	}})
-	v := r.view()
+	v := r.net.First
 	shed, first := &r.relay.Counters.Dropped[node.DropOverload], v.Nodes(0)[0]
 	testnet.Eventually(t, "the flood to be shed", func() bool {
 		for mix.QueuePacket(r.feed, first, new(sphinx.Packet)) == nil && shed.Load() == 0 {
@@ -269,7 +265,7 @@ func TestALaggingRelayShedsAndRecovers(t *testing.T) {
 			}
 		}}
 	}})
-	v := r.view()
+	v := r.net.First
 	junk := r.reply(r.path(v))
 	junk.data[50] ^= 1
 	r.feed.SetLimits(link.Limits{Backlog: 2 * burst * mix.PacketFrameSize})

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/authority"
@@ -59,6 +60,7 @@ type Net struct {
 	NetworkFile string
 	Tiers       [directory.IntakeTier + 1][]*Node
 	Authorities []*Node
+	First       *directory.View // as Start left it, with every relay and gateway
 
 	options Options
 	roster  directory.Roster
@@ -72,6 +74,7 @@ type Node struct {
 
 	run  func(context.Context) error // nil for an intake node
 	stop func() error
+	view atomic.Pointer[directory.View]
 }
 
 // T is the part of testing.TB that a Net needs.
@@ -84,7 +87,7 @@ type T interface {
 }
 
 // Start runs a network until the test ends, and returns once all its relays and
-// gateways are in the view.
+// gateways are in a source's view, and in one another's.
 func Start(t T, options Options) *Net {
 	t.Helper()
 	n, err := New(t.TempDir(), options)
@@ -99,15 +102,20 @@ func Start(t T, options Options) *Net {
 	for _, nd := range n.own() {
 		nd.Start()
 	}
-	n.Await(t, func(v *directory.View) bool {
-		for tier, nodes := range n.Tiers[:directory.IntakeTier] {
-			if len(v.Nodes(tier)) != len(nodes) {
-				return false
-			}
-		}
-		return true
-	})
+	for _, nd := range slices.Concat(n.Tiers[:directory.IntakeTier]...) {
+		nd.Await(t, n.complete)
+	}
+	n.First = n.Await(t, n.complete)
 	return n
+}
+
+func (n *Net) complete(v *directory.View) bool {
+	for tier, nodes := range n.Tiers[:directory.IntakeTier] {
+		if len(v.Nodes(tier)) != len(nodes) {
+			return false
+		}
+	}
+	return true
 }
 
 // New writes a network's files in dir, and starts nothing.
@@ -184,7 +192,7 @@ func (n *Net) hooks(nd *Node) node.Hooks {
 		theirs = n.options.Hooks(nd)
 	}
 	hooks := theirs
-	hooks.Counters = &nd.Counters
+	hooks.Counters, hooks.View = &nd.Counters, nd.view.Store
 	hooks.In = func(next node.Sink) node.Sink {
 		next = theirs.Inbound(next)
 		return func(p *node.Packet) {
@@ -206,9 +214,19 @@ func (n *Net) Await(t T, ok func(*directory.View) bool) *directory.View {
 	t.Helper()
 	c := port.NewClient(port.ClientConfig{Network: n.Network})
 	defer c.Close()
-	var v *directory.View
+	return await(t, c.View, ok)
+}
+
+// Await is the same for a relay's or a gateway's own view, which a source's can be ahead of.
+func (nd *Node) Await(t T, ok func(*directory.View) bool) *directory.View {
+	t.Helper()
+	return await(t, nd.view.Load, ok)
+}
+
+func await(t T, latest func() *directory.View, ok func(*directory.View) bool) (v *directory.View) {
+	t.Helper()
 	Eventually(t, "the view that the test waits for", func() bool {
-		v = c.View()
+		v = latest()
 		return v != nil && ok(v)
 	})
 	return v
@@ -245,6 +263,7 @@ func (nd *Node) Peer() directory.Peer {
 func (nd *Node) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
+	nd.view.Store(nil)
 	go func() { done <- nd.run(ctx) }()
 	nd.stop = func() error { cancel(); return <-done }
 }

@@ -47,7 +47,7 @@ func Replay(t testnet.T, packets int, tags bool) float64 {
 		}
 		return h
 	}})
-	v := net.Await(t, func(*directory.View) bool { return true })
+	v := net.First
 	if !tags {
 		r := new(rogue)
 		r.usurp(t, net, net.Tiers[1][0])
