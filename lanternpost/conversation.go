@@ -75,12 +75,6 @@ func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation,
 func sessionDir(dir string) string { return filepath.Join(dir, "session") }
 func outboxDir(dir string) string  { return filepath.Join(dir, "outbox") }
 
-// Exists reports whether dir holds a conversation, without opening it.
-func Exists(dir string) bool {
-	files, _ := os.ReadDir(sessionDir(dir))
-	return len(files) > 0
-}
-
 // Erase destroys the conversation in dir, which must be closed. The newsroom's
 // copy stays, and the codename still brings it back.
 func Erase(dir string) error {

@@ -3,6 +3,7 @@ package newsroom_test
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -90,8 +91,9 @@ func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
 	if _, err := lanternpost.Read(s.Config.Wick.Dir, lanternpost.Secret{}); !errors.Is(err, wick.ErrWrongKey) {
 		t.Errorf("another secret: %v", err)
 	}
-	if check(t, lanternpost.Erase(s.Config.Wick.Dir)); lanternpost.Exists(s.Config.Wick.Dir) {
-		t.Error("the folder is still there")
+	check(t, lanternpost.Erase(s.Config.Wick.Dir))
+	if left, _ := os.ReadDir(s.Config.Wick.Dir); len(left) > 0 {
+		t.Errorf("the folder still has %v", left)
 	}
 }
 

@@ -5,16 +5,13 @@ package rig
 import (
 	"crypto/rand"
 	"log/slog"
-	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/intake"
-	"example.org/wick/internal/directory"
 	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -33,28 +30,11 @@ type Rig struct {
 // Start runs a network that loses a share of packets at each hop, and a newsroom of some nodes.
 func Start(t *testing.T, nodes int, loss float64, cfg newsroom.Config) *Rig {
 	t.Helper()
-	r, key := &Rig{t: t, Rooms: make([]*newsroom.Newsroom, nodes)}, filepath.Join(t.TempDir(), "key")
-	var err error
-	r.Address, err = intake.NewKey(key)
-	Check(t, err)
-	mix := testnet.Start(t, testnet.Options{Relays: 3, Loss: loss, Intakes: nodes, Service: r.Address})
-	r.Network, err = wick.LoadNetwork(mix.NetworkFile)
-	Check(t, err)
-
-	var cluster []string
-	for range nodes {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		Check(t, err)
-		cluster = append(cluster, l.Addr().String())
-		l.Close()
-	}
+	service := testservice.New(t, testnet.Options{Relays: 3, Loss: loss, Intakes: nodes}, cfg.Intake)
+	r := &Rig{Address: service.Address, Network: service.Net.Network, Rooms: make([]*newsroom.Newsroom, nodes), t: t}
 	cfg.Log = slog.New(slog.DiscardHandler)
-	for i, n := range mix.Tiers[directory.IntakeTier] {
-		cfg.Intake.Config, cfg.Intake.Key, cfg.Intake.Dir = n.Config, key, filepath.Join(t.TempDir(), "spool")
-		if nodes > 1 {
-			cfg.Intake.Cluster, cfg.Intake.Peers = cluster[i], slices.Delete(slices.Clone(cluster), i, i+1)
-		}
-		Check(t, intake.Create(cfg.Intake))
+	for _, node := range service.Configs {
+		cfg.Intake = node
 		r.configs = append(r.configs, cfg)
 	}
 	t.Cleanup(func() { r.each(r.Stop) })
