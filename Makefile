@@ -12,16 +12,25 @@ BROWSERTEST := lanternpost/browsertest
 # The race detector needs gcc, the model of the supply spin, and the pages a browser.
 TOOLS := gcc spin chromium node npm curl
 
+# Every step builds alike, so that etcd is compiled only twice: with the race detector and without.
+export CGO_ENABLED := 0
+export GOFLAGS     := $(sort $(shell $(GO) env GOFLAGS) -trimpath)
+
+# Many tests run a whole network in real time, where a node that is starved counts as dead.
+GOTEST := $(GO) test -p $(shell n=$$(nproc 2>/dev/null || echo 2); echo $$((n < 4 ? n : 4)))
+RACE   := CGO_ENABLED=1 $(GOTEST) -race
+HEAVY  := TestShortForms/(alone|outage|hoard|watcher|layers|flood|siege)
+
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
 .PHONY: check plants build demo test lint test-go test-browser tools dist clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -o bin/ ./cmd/...
+	$(GO) build -o bin/ ./cmd/...
 
 demo: build
-	CGO_ENABLED=0 $(GO) build -o bin/ ./internal/demo
+	$(GO) build -o bin/ ./internal/demo
 	@bin/demo
 
 # One after another, even under -j: some tests run a whole network in real time.
@@ -35,13 +44,15 @@ lint:
 	$(GO) vet ./...
 	$(GO) run $(STATICCHECK) ./...
 
-# The simulation of sessions shares nothing between goroutines, and is many times
-# slower under the race detector. So it runs in full without, and briefly with.
+# The simulations share nothing between goroutines, and are many times slower under the race
+# detector, as are the attacks that measure a machine's worth of work. So all of them run in
+# full without it, and then a few seeds, and the other attacks, run with it.
 test-go:
-	$(GO) test -tags purego ./sphinx ./internal/x25519
-	$(GO) test ./internal/session
-	$(GO) test -race ./internal/session -seeds 40
-	$(GO) test -race -timeout 12m $$($(GO) list ./... | grep -v '/internal/session$$')
+	$(GOTEST) -tags purego ./sphinx ./internal/x25519
+	$(GOTEST) ./internal/session
+	$(GOTEST) ./internal/lab/attack
+	$(RACE) ./internal/session -seeds 16
+	$(RACE) -skip '$(HEAVY)' $$($(GO) list ./... | grep -v '/internal/session$$')
 
 test-browser: build $(BROWSERTEST)/node_modules
 	cd $(BROWSERTEST) && node --test
@@ -67,7 +78,7 @@ tools:
 
 # $(call cross,PLATFORMS,PACKAGES)
 cross = for p in $(1); do \
-	CGO_ENABLED=0 GOOS=$${p%/*} GOARCH=$${p\#*/} $(GO) build -trimpath -ldflags=-s -o dist/$${p%/*}-$${p\#*/}/ $(2) || exit; done
+	GOOS=$${p%/*} GOARCH=$${p\#*/} $(GO) build -ldflags=-s -o dist/$${p%/*}-$${p\#*/}/ $(2) || exit; done
 
 dist:
 	rm -rf dist

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -154,6 +155,15 @@ func testManyHosts(t *testing.T) {
 	}
 	t.Log(expect(t, 0, "lab", "merge", path("plan"), path("records"), "--out", path("out")))
 	checkRecord(t, path("out"), 3) // smoke's own, and the two outages
+}
+
+// The figures are not judged here, only that a real relay process gives them. One that is built
+// for the race detector can be so slow that it sheds the benchmark's load.
+func TestBench(t *testing.T) {
+	figures := regexp.MustCompile(`(?m)^\{"x25519_us":[0-9.]+,"block_us":[0-9.]+,"relay_us":[0-9.]+,"block_bytes":\d+,"blocks_per_packet":\d+\}$`)
+	if output := expect(t, 0, "lab", "bench"); !figures.MatchString(output) {
+		t.Errorf("it said: %s", output)
+	}
 }
 
 func TestWrongFileNamesItsLine(t *testing.T) {
