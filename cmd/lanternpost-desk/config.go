@@ -11,9 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"example.org/wick/intake"
+	"example.org/wick/internal/settings"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -73,16 +72,7 @@ func loadConfig(path string) (c config, err error) {
 }
 
 func (c *config) parse(text []byte) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q: remove it, or check its spelling", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %w", line, bad)
-	}
-	if err != nil {
+	if err := settings.Decode(text, c); err != nil {
 		return err
 	}
 	host, _, err := net.SplitHostPort(c.Listen)

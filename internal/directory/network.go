@@ -13,7 +13,6 @@
 package directory
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -28,6 +27,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/settings"
 	"example.org/wick/sphinx"
 )
 
@@ -71,7 +71,7 @@ func LoadNetwork(path string) (*Network, error) { return load(path, ParseNetwork
 // ParseNetwork parses the text of a network file.
 func ParseNetwork(text []byte) (*Network, error) {
 	file := networkFile{KeyLifetime: duration{defaultKeyLifetime}}
-	if err := decodeTOML(text, &file); err != nil {
+	if err := settings.Decode(text, &file); err != nil {
 		return nil, err
 	}
 	n := &Network{file.Hold.Duration, file.KeyLifetime.Duration, file.Authorities, file.Gateways}
@@ -155,7 +155,7 @@ func LoadRoster(path string) (*Roster, error) { return load(path, ParseRoster) }
 // ParseRoster parses the text of a roster file.
 func ParseRoster(text []byte) (*Roster, error) {
 	var file rosterFile
-	if err := decodeTOML(text, &file); err != nil {
+	if err := settings.Decode(text, &file); err != nil {
 		return nil, err
 	}
 	if len(file.Nodes) == 0 || len(file.Nodes) > maxNodes {
@@ -229,17 +229,4 @@ func load[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return v, nil
-}
-
-func decodeTOML(text []byte, v any) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q; remove it, or check its spelling", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %s", line, strings.TrimPrefix(bad.Error(), "toml: "))
-	}
-	return err
 }

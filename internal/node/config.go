@@ -6,7 +6,6 @@
 package node
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,9 +16,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/settings"
 )
 
 // Config is a relay's or a gateway's whole file. Other nodes embed it in theirs.
@@ -34,7 +32,7 @@ type Config struct {
 // Load reads the node's file at path into cfg, which is a *Config or embeds one.
 // Relative paths in it are taken from the file's own folder.
 func Load(path string, cfg interface{ common() *Config }) error {
-	if err := ReadTOML(path, cfg); err != nil {
+	if err := readTOML(path, cfg); err != nil {
 		return err
 	}
 	c := cfg.common()
@@ -64,26 +62,14 @@ func Beside(file, path string) string {
 	return filepath.Join(filepath.Dir(file), path)
 }
 
-// ReadTOML decodes the file at path into v. Errors name their line, and an
-// unknown key is one.
-func ReadTOML(path string, v any) error {
+func readTOML(path string, v any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	return decodeTOML(path, text, v)
-}
-
-func decodeTOML(path string, text []byte, v any) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown key %q; remove it, or check its spelling", path, line, strings.Join(first.Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(bad.Error(), "toml: "))
+	err = settings.Decode(text, v)
+	if m, ok := errors.AsType[settings.Mistake](err); ok {
+		return fmt.Errorf("%s:%d: %s", path, m.Line, m.What)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

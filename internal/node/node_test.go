@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/settings"
 )
 
 const goodFile = `identity = "identity.key"
@@ -87,5 +88,5 @@ func TestMetricsStayOnLoopback(t *testing.T) {
 
 func FuzzConfig(f *testing.F) {
 	f.Add([]byte(goodFile + `log = "debug"`))
-	f.Fuzz(func(t *testing.T, text []byte) { decodeTOML("node.toml", text, new(Config)) })
+	f.Fuzz(func(t *testing.T, text []byte) { settings.Decode(text, new(Config)) })
 }
