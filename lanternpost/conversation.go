@@ -160,15 +160,6 @@ func (c *Conversation) WaitReady(ctx context.Context) error {
 	return c.wait(ctx, (*step).isReady)
 }
 
-// Ready reports what [Conversation.WaitReady] waits for, without waiting.
-func (c *Conversation) Ready(ctx context.Context) (ok bool, err error) {
-	err = c.update(ctx, func(s *step) error {
-		ok, err = s.isReady()
-		return err
-	})
-	return ok, err
-}
-
 func (s *step) isReady() (bool, error) {
 	if s.Stage == unknown {
 		return false, ErrUnknown

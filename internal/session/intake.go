@@ -119,12 +119,6 @@ func (s *Intake) Stock() int { return s.stock.Len() }
 // Starved reports whether, at the last Flush, something had to wait for blocks.
 func (s *Intake) Starved() bool { return s.starved }
 
-// Busy reports whether the session has work of its own, so that a new owner must restore it at
-// once. One that has none can wait on disk until a packet or the application wants it.
-func (s *Intake) Busy() bool {
-	return !s.Confirmed() || s.cause != Running || s.closing || !s.Streams.Idle()
-}
-
 // Finished reports whether the protocol has no more use for the session, whose entries can then
 // be deleted. The application may still want to read what had arrived.
 func (s *Intake) Finished(now time.Time) bool {
