@@ -118,6 +118,28 @@ func TestSetAgreesWithAMap(t *testing.T) {
 	}
 }
 
+// The service reads a block's first hop, so that must say nothing of its gateway.
+func TestFirstHopIsIndependentOfTheGateway(t *testing.T) {
+	const sources, blocks = 2000, 8
+	r := rand.New(rand.NewPCG(1, 1))
+	gateways := new(network).Nodes(layers)
+	var seen [4][4]float64 // by gateway and first hop
+	for i := range sources {
+		s := NewSupplier(mint{}, rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}))
+		s.SetNetwork(start, new(network), false)
+		own := r.Perm(len(gateways))
+		_, issued := s.Issue(start, blocks, sphinx.PayloadSize, false, []Mailbox{{Gateway: gateways[own[0]]}, {Gateway: gateways[own[1]]}})
+		for _, block := range issued {
+			seen[block.Spec.Path[layers].Ref.Node%4][block.Spec.Path[0].Ref.Node]++
+		}
+	}
+	for gateway, hops := range seen {
+		if slices.Max(hops[:]) >= 1.2*slices.Min(hops[:]) {
+			t.Errorf("blocks for gateway %d begin at the four relays %v times", gateway, hops)
+		}
+	}
+}
+
 func TestNewestPushOutTheOldest(t *testing.T) {
 	p := newPair(8)
 	p.take(p.issue(6))
