@@ -5,6 +5,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## Replies
 
+- [redundancy](redundancy.md): copies buy speed; a trickle for rapid bursts gives a p99 of 1.8 s for 5.6 blocks a message.
+- [tail-or-window](tail-or-window.md): a window code is no quicker than repeating the unacknowledged messages.
 - [supply](supply.md): the intake always takes the newest blocks and lets the oldest go, so a lost snapshot cannot stall it.
 - [supply-model](supply-model.md): spin finds no fault in 2.2 million states, and catches ten planted bugs of eleven.
 - [pacing](pacing.md): five rates; constant pacing must be a clock; congestion is loss beyond the network's own.
@@ -14,6 +16,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## Packets
 
+- [packet-size](packet-size.md): 4 KB packets upload twice as fast as 2 KB, and the reply wait barely cares.
 - [sphinx-variant](sphinx-variant.md): classic Sphinx beats one key a hop on size, and draws on CPU.
 - [keys-derived](keys-derived.md): payload keys ride in the header, so a source keeps one bit for a block.
 - [x25519-batches](x25519-batches.md): eight multiplications at once cost 3.9 µs each, against 30.
@@ -30,6 +33,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## The intake
 
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms commits in 31 ms at p99.
+- [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
+- [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
 - [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
 - [keeping-your-place](keeping-your-place.md): the application's records are saved in the session's own write.
@@ -40,6 +45,11 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [desk](desk.md): the desk has no database, and a page of 40,000 conversations takes about 20 ms.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
+
+## Attacking and checking
+
+- [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
+- [check](check.md): a check from the outside found four faults that every other test had passed; none lost an acknowledged byte.
 
 ## Measuring
 
