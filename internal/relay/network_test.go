@@ -97,7 +97,7 @@ func (r *rig) passes(p reply) {
 	r.Helper()
 	r.send(p)
 	if label, _, err := r.line.Receive(); err != nil || label != p.label {
-		r.Fatalf("another packet came through than the one expected, or %v", err)
+		r.Fatalf("another packet came through than the one expected, or %v; dropped:%s", err, r.net.Drops())
 	}
 }
 
@@ -192,6 +192,7 @@ func TestKeysRotateWithAnOverlap(t *testing.T) {
 func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
 	// The second relay of the middle layer stops reading, but stays in the view.
 	var frozen atomic.Pointer[testnet.Node]
+	var copies atomic.Int64
 	r := newRig(t, testnet.Options{Hooks: func(nd *testnet.Node) node.Hooks {
 		return node.Hooks{
 			In: func(next node.Sink) node.Sink {
@@ -202,12 +203,15 @@ func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
 					next(p)
 				}
 			},
-			// Each packet for it counts a hundred times, to fill the kernel's buffers.
+			// Each packet that the test sends it counts a hundred times, to fill the kernel's
+			// buffers. The relays' loops do not: they wait for nobody, and would be a real overload.
 			Out: func(next node.Sink) node.Sink {
 				return func(p *node.Packet) {
 					next(p)
-					for i := 0; i < 100 && frozen.Load() != nil && p.To.Node == frozen.Load().ID; i++ {
-						next(p)
+					if to := frozen.Load(); to != nil && p.To.Node == to.ID {
+						for range copies.Swap(0) {
+							next(p)
+						}
 					}
 				}
 			},
@@ -218,6 +222,7 @@ func TestFrozenNeighbourDelaysNoOther(t *testing.T) {
 	stuck := r.path(v)
 	stuck[1] = hop(v, frozen.Load())
 	for dropped := &r.relay.Counters.Dropped[node.DropNeighbour]; dropped.Load() < 1000; {
+		copies.Store(100)
 		r.send(r.reply(stuck))
 		r.passes(r.reply(r.path(v)))
 	}

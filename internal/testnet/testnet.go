@@ -242,6 +242,18 @@ func Eventually(t T, what string, ok func() bool) {
 	}
 }
 
+// Drops says what each relay and gateway has dropped, for a test that has lost a packet.
+func (n *Net) Drops() (text string) {
+	for _, nd := range n.own() {
+		for why := range nd.Counters.Dropped {
+			if count := nd.Counters.Dropped[why].Load(); count > 0 {
+				text += fmt.Sprintf(" %d (%v) at node %d,", count, node.Drop(why), nd.ID)
+			}
+		}
+	}
+	return text
+}
+
 // Close stops every node.
 func (n *Net) Close() error {
 	nodes := n.own()
