@@ -5,7 +5,7 @@ from the promises, the documents and `go doc`, and its first run came before any
 
 ## What it found
 
-Four faults, all of which the simulation, the lab and the tests had passed. None lost an acknowledged byte.
+Five faults, all of which the simulation, the lab and the tests had passed. None lost an acknowledged byte.
 
 **A source was `Ended` before the service knew** (the first run; 431fb52). A source called `End`, its disk
 failed, it came back, saw `Ended`, and erased its folder. The service had not been told, and would have
@@ -28,6 +28,13 @@ six seconds, and called `End` before it had heard anything. It had nothing to de
 closed end no longer read the reports that showed it had lost saved messages. It now fails. One case
 cannot be mended: once the service has deleted a session, it answers a revived copy just as it answers one
 whose farewell was lost. The judge allows that copy to end with the service holding more than it wrote.
+
+**A clock that was put right left its node without keys** (seed 9, which passed). Streams had resumed in
+27 s, where other seeds took under 8. Two intake nodes' clocks had been two hours ahead, one for 142 ms.
+They erased their keys, stayed in the view, and would have swallowed their share of the packets for two
+hours. The third had crashed six times on a full disk, and was kept out for a minute. A node in that state
+now starts a new generation. The judge still would not see one such node among three, since sessions ride
+out a third of their packets being lost: read the figures of a run that passes.
 
 Seed 5 passed the first time, and seed 14 needed a window of milliseconds. A seed fixes the faults and not
 the scheduling, so a clean run is evidence, and a repeat is worth as much as a new seed.

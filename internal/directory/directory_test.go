@@ -483,3 +483,21 @@ func BenchmarkSign(b *testing.B) {
 		bench.book(0)
 	}
 }
+
+// A clock that runs ahead has the node erase the keys that senders are using. Nothing probes an
+// intake node, so it would stay in the view, and swallow packets for as long as the clock had been out.
+func TestAClockThatIsPutRightBringsNewKeys(t *testing.T) {
+	b := newBench(t, 1, time.Hour)
+	n := b.gateway
+	n.turn(b.now.Add(5 * time.Hour))
+	ahead := n.descriptor
+	b.now = b.now.Add(time.Second)
+	n.turn(b.now)
+	b.say(0, 1, 2)
+	if !delivers(b.gateway.view, n) {
+		t.Error("the view's key is not among the node's")
+	}
+	if !n.descriptor.Made.After(ahead.Made) {
+		t.Error("the authorities would take the old descriptor for the later")
+	}
+}

@@ -32,7 +32,8 @@ type keeper struct {
 	books    []*Book
 
 	ring  *keyring
-	epoch Epoch // that ring was last brought to
+	epoch Epoch     // that ring was last brought to
+	made  time.Time // of the last descriptor
 	view  *View
 
 	edition     *Edition
@@ -92,7 +93,7 @@ func (t *turn) wakeBy(at time.Time) {
 }
 
 func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
-	if k.ring != nil && k.ended(now, t) {
+	if k.ring != nil && (k.ended(now, t) || k.overshot(epoch)) {
 		t.erase, k.ring = k.ring.keys, nil
 	}
 	if k.ring == nil {
@@ -104,9 +105,23 @@ func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
 	expired, grown := k.ring.advance(epoch, k.network.span())
 	t.keys, t.erase = k.ring.live(epoch), append(t.erase, expired...)
 	if grown {
-		t.descriptor = k.ring.descriptor(now)
+		// Authorities tell the later of two descriptors by this, so it never goes back.
+		k.made = time.UnixMicro(max(now.UnixMicro(), k.made.UnixMicro()+1))
+		t.descriptor = k.ring.descriptor(k.made)
 		t.descriptor.Sign(k.network, k.identity)
 	}
+}
+
+// overshot reports whether the clock has been ahead, so that the present key is erased or was never
+// made. Most authorities must bear that out, or it may be that the clock is now behind.
+func (k *keeper) overshot(epoch Epoch) bool {
+	agree := 0
+	for _, b := range k.books {
+		if b != nil && k.network.Epoch(time.UnixMicro(b.opinion.signed)) < k.ring.first {
+			agree++
+		}
+	}
+	return epoch < k.ring.first && 2*agree > len(k.books)
 }
 
 // ended reports whether the node's present generation is over.
