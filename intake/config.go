@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/node"
+	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/supply"
 )
@@ -47,6 +48,9 @@ type Config struct {
 	BlocksPerReply int `toml:"blocks_per_reply,omitempty"`
 	// Admit is the most sessions open in the whole cluster. Zero means 100,000.
 	Admit int `toml:"admit,omitempty"`
+	// WorkBits is the least proof of work that a new session costs. It is the only remedy for a
+	// flood that completes its handshakes, which looks like a busy day. 23 bits take about a second.
+	WorkBits int `toml:"work_bits,omitempty"`
 	// SpoolMiB is the size of the spool at which bulk streams wait. Zero means the store's default.
 	SpoolMiB int64 `toml:"spool_mib,omitempty"`
 	// MemoryMiB is the most that this node's streams may buffer before bulk streams wait. Zero means 512.
@@ -85,10 +89,12 @@ func (c Config) check() error {
 		return errors.New("set dir to the folder for this node's spool")
 	case c.Cluster == "" && len(c.Peers) > 0:
 		return errors.New("set cluster to the host and port at which the peers reach this node")
-	case min(c.Capacity, c.BlocksPerReply, c.Admit) < 0 || min(c.SpoolMiB, c.MemoryMiB) < 0:
+	case min(c.Capacity, c.BlocksPerReply, c.Admit, c.WorkBits) < 0 || min(c.SpoolMiB, c.MemoryMiB) < 0:
 		return errors.New("a limit is negative: leave it out to have the default")
 	case capacity < supply.MinCapacity || capacity > supply.MaxCapacity:
 		return fmt.Errorf("set capacity to a number from %d to %d", supply.MinCapacity, supply.MaxCapacity)
+	case c.WorkBits > session.MaxWork:
+		return fmt.Errorf("sources do at most %d bits of work: lower work_bits", session.MaxWork)
 	case c.BlocksPerReply > capacity:
 		return fmt.Errorf("blocks_per_reply is more than the capacity, %d: lower it", capacity)
 	}

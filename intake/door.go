@@ -45,6 +45,7 @@ const (
 type door struct {
 	key      [32]byte
 	patience int64 // how many abandoned openings are not yet pressure
+	least    int   // the operator's price, in bits
 
 	shortAt atomic.Int64 // when a hello last found no seat, in Unix nanoseconds
 
@@ -86,6 +87,7 @@ func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 			d.work = 0
 		}
 	}
+	d.work = max(d.work, d.least)
 	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
 	// the attacker's means, whatever the price was then.
 	if d.abandoned.Load() >= d.patience {

@@ -132,7 +132,7 @@ func newNode(cfg Config) (*Node, error) {
 		protocol: session.IntakeConfig{
 			Capacity: cmp.Or(cfg.Capacity, defaultCapacity), BlocksPerReply: cfg.BlocksPerReply, Trace: cfg.Trace != nil,
 		},
-		door:    door{key: secret.derive("challenge"), patience: max(minAbandoned, int64(limit/abandonedShare))},
+		door:    door{key: secret.derive("challenge"), patience: max(minAbandoned, int64(limit/abandonedShare)), least: cfg.WorkBits},
 		seats:   seats{limit: limit, wake: make(chan struct{}, 1), waiting: map[*shard][]opening{}},
 		backlog: backlog{wake: make(chan struct{}, 1)},
 		hellos:  make(chan visitor, maxLobby), strays: make(chan visitor, maxLobby),

@@ -266,6 +266,15 @@ func TestASourceGetsInUnderAFlood(t *testing.T) {
 	}
 }
 
+func TestTheOperatorCanSetAPrice(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{WorkBits: 12})
+	must(s.Dial(s.Source()))(t)
+	if s.Nodes[0].Demands() == 0 {
+		t.Error("no work was asked for")
+	}
+}
+
 func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 1})

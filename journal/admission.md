@@ -35,7 +35,7 @@ rate whatever the price was, so there is no loop to swing. From the model in `in
 | 10 | 25, 1,473 | 23, 537 |
 | 100 | 26, 2,848 | 27, 336 |
 
-This is a model of the door alone. Until the flood is noticed it can hold every seat, and honest sources
+This is a model of the door alone; [hostile.md](hostile.md) has what a real flood then showed. Until the flood is noticed it can hold every seat, and honest sources
 then wait. An attacker who completes the handshake is a source like any other, and only the rate and the
 limit apply. SHA-256 also favours an attacker with special hardware.
 
