@@ -31,8 +31,8 @@ const (
 	// One hostile source in shoutShare sends every shoutEvery, ten times a gateway's limit.
 	shoutShare = 100
 	shoutEvery = time.Millisecond
-	// saveTakes is about the least that a synced write takes.
-	saveTakes = time.Millisecond
+	// saveTakes is about the median of a cluster's commit.
+	saveTakes = 2 * time.Millisecond
 )
 
 // The phases of a siege, which index its waits.
@@ -161,6 +161,10 @@ func (s *siege) open() {
 	}
 	if s.Honest > 0 {
 		time.Sleep(settleFor * s.Network.Hold)
+		// Redundancy follows the loss, so a calm with the first guess at it would flatter the siege.
+		testnet.Eventually(s.t, "the loss to be measured", func() bool {
+			return s.Network.Authorities == 0 || s.mob.follower.View().Loss() != directory.UnknownLoss
+		})
 	}
 }
 

@@ -1,0 +1,56 @@
+# What hostile nodes and sources found
+
+The attacks and their figures are in [docs/hostile.md](../docs/hostile.md). Replays, tags, silence, framing,
+forged keys and revoked blocks all failed at the first try. This is about what did not.
+
+## A flood of openings
+
+The door had been tried only against a model, which has no limit on seats and looks away for the first
+90 s. Against a real node with 1,000 seats, a flood with one core did much better. The price follows what
+abandoned openings have paid, and a flood that has run out of seats to buy stops paying: so the door took it
+for poorer than it was, and learned a little more only each time the seats expired, every 45 s. After 75 s:
+
+| | seats that it holds | bits | a real source's wait: median, longest |
+| --- | --- | --- | --- |
+| as it was (93e2cb7) | all | 18 | 21.6 s, 46.6 s |
+| abandoned openings lose their seats when a hello finds none (5296ae4) | 77% | 20 | 4.2 s, 21.9 s |
+| and the price is then two bits higher (60e43d5) | 43% | 21 | 2.4 s, 14.5 s |
+
+One run each; the first two shared a far busier machine, where the wait with no limit on seats was 2.2 to
+2.6 s, against 1.2 s. An opening that is put out still counts for 30 s, or putting it out would lower the price.
+
+Two other ways were thought through and not built. A price that rises as the last seats go would close the
+first 15 s, but every honest source of `full-house` would pay it. Letting more work outbid an opening under way
+would have an honest crowd outbid itself. Nothing tells a flood that completes its handshakes from a busy
+day, so that is left to the operator, with `work_bits`.
+
+Reading the door also showed that it counted hellos, not openings. One proof, sent 2,000 times, raised the
+price by a bit, so a single core could have taken it to the maximum. Copies now count once (16c0e9c).
+
+## Memory had no ceiling
+
+Past the budget each session could still hold 256 KiB of chat, which is 24 GiB for 100,000. That counted
+only what had come in: a source that asked and never read could have 32 windows of answers held for it, 8 MiB.
+And releasing all but one byte of a window kept the whole array, while the budget saw one byte.
+
+Now answers count, the rest of an array is moved once it is the lesser part, and the allowance is halved for
+each eighth over the budget or the spool's cap (16c0e9c). Halving makes those who hold most wait first, and
+leaves short messages alone. @@OLD@@
+
+## Gateways and the directory
+
+- A source hung up on a gateway that withheld the directory, and then dialled it again, for ever: any
+  directory counted as an answer. So it was left with one gateway. The first test of this found it (86f7942).
+- One address could take all of a gateway's places. A fixed limit for each address would shut out those behind
+  a proxy, so there is none until the gateway is full, and then the greediest gives way (86f7942).
+- An intake node cannot serve a probation, so nothing slowed one that kept restarting, and each restart woke
+  every source. Six in a minute now keep it out for a minute (ab743f3).
+- We expected one lying authority to be harmless. It is, while the other two agree, but a hostile relay can
+  see to it that they do not. That is still open. Having an authority follow another's vote against a node
+  would close it, and give the liar a veto over every relay.
+
+## Controls that failed
+
+The first control for the p99 made each arriving packet wait a millisecond at the intake, as if it were
+saved alone. The p99 did not move (1.98 s), since a reply does not wait for arrivals. It now holds up replies too.
+The first for the stock read it in the handler, which a supply does not call.
