@@ -35,7 +35,11 @@ And releasing all but one byte of a window kept the whole array, while the budge
 
 Now answers count, the rest of an array is moved once it is the lesser part, and the allowance is halved for
 each eighth over the budget or the spool's cap (16c0e9c). Halving makes those who hold most wait first, and
-leaves short messages alone. @@OLD@@
+leaves short messages alone. With answers not counted and no halving, the siege's slow readers took the
+spool to twice its cap, and honest editors' writes were refused. With them it peaked at 195 MiB, under a cap of 256.
+
+In a heap profile of the siege, the intake's largest growth beside the streams was 68 MB of stocks, most of
+it the openers'. That is bounded by the seats.
 
 ## Gateways and the directory
 
@@ -52,5 +56,11 @@ leaves short messages alone. @@OLD@@
 ## Controls that failed
 
 The first control for the p99 made each arriving packet wait a millisecond at the intake, as if it were
-saved alone. The p99 did not move (1.98 s), since a reply does not wait for arrivals. It now holds up replies too.
-The first for the stock read it in the handler, which a supply does not call.
+saved alone. The p99 did not move (1.98 s), since a reply does not wait for arrivals. Holding up replies too gave
+2.35 s, still within a fifth of the calm. It now takes 2 ms, the median of a commit. The first control for the
+stock read it in the handler, which a supply does not call.
+
+In both those runs the p99 was *lower* under siege than before it: 2.01 s against 2.24, and 1.97 against 2.09.
+We suspect that the calm was measured with the first guess at the loss, and so with less redundancy. It now waits
+for the probes' figure, and the layers have ten relays and not six so that this comes sooner. The next run
+had 2.10 s against 1.94.
