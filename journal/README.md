@@ -50,7 +50,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
-- [check](check.md): a check from the outside found four faults that every other test had passed; none lost an acknowledged byte.
+- [check](check.md): a check from the outside found five faults that every other test had passed; none lost an acknowledged byte.
 
 ## Measuring
 

@@ -29,7 +29,7 @@ closed end no longer read the reports that showed it had lost saved messages. It
 cannot be mended: once the service has deleted a session, it answers a revived copy just as it answers one
 whose farewell was lost. The judge allows that copy to end with the service holding more than it wrote.
 
-**A clock that was put right left its node without keys** (seed 9, which passed). Streams had resumed in
+**A clock that was put right left its node without keys** (seed 9, which passed; e98c9d5). Streams had resumed in
 27 s, where other seeds took under 8. Two intake nodes' clocks had been two hours ahead, one for 142 ms.
 They erased their keys, stayed in the view, and would have swallowed their share of the packets for two
 hours. The third had crashed six times on a full disk, and was kept out for a minute. A node in that state
@@ -38,6 +38,9 @@ out a third of their packets being lost: read the figures of a run that passes.
 
 Seed 5 passed the first time, and seed 14 needed a window of milliseconds. A seed fixes the faults and not
 the scheduling, so a clean run is evidence, and a repeat is worth as much as a new seed.
+
+After the fourth fix all 20 seeds passed (150e659): 649 faults, and about 59,000 messages. After the fifth,
+seeds 5, 9 and 14 were run again, and seed 9 resumed in 1.2 s.
 
 ## How it is made
 
