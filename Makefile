@@ -12,19 +12,26 @@ BROWSERTEST := lanternpost/browsertest
 # The race detector needs gcc, the model of the supply spin, and the pages a browser.
 TOOLS := gcc spin chromium node npm curl
 
-# Every step builds alike, so that etcd is compiled only twice: with the race detector and without.
+# Every step builds alike, and so do the tests that build programs. So etcd is compiled only
+# twice: with the race detector and without.
 export CGO_ENABLED := 0
 export GOFLAGS     := $(sort $(shell $(GO) env GOFLAGS) -trimpath)
 
-# Many tests run a whole network in real time, where a node that is starved counts as dead.
-GOTEST := $(GO) test -p $(shell n=$$(nproc 2>/dev/null || echo 2); echo $$((n < 4 ? n : 4)))
-RACE   := CGO_ENABLED=1 $(GOTEST) -race
-HEAVY  := TestShortForms/(alone|outage|hoard|watcher|layers|flood|siege)
+# Many tests run a whole network, where a node that is starved counts as dead. So few run at once.
+JOBS   := $(shell [ "$$(nproc 2>/dev/null)" -ge 16 ] 2>/dev/null && echo 4 || echo 2)
+GOTEST := $(GO) test -count 1 -p $(JOBS)
+RACE   := CGO_ENABLED=1 $(GOTEST) -race -exec 'env CGO_ENABLED=0'
+
+# The attacks that run without the race detector: simulations, and those that load a machine.
+VIRTUAL := outage|hoard|watcher|layers
+HEAVY   := alone|flood|siege
+
+MAKEFLAGS += --no-print-directory
 
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: check plants build demo test lint test-go test-browser tools dist clean
+.PHONY: check plants build demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -33,26 +40,37 @@ demo: build
 	$(GO) build -o bin/ ./internal/demo
 	@bin/demo
 
-# One after another, even under -j: some tests run a whole network in real time.
+# Tests that run a network in real time mostly wait, and must have the processor when they
+# want it. What only computes runs beside them, in the gaps.
 test: tools
-	$(MAKE) lint
-	$(MAKE) test-go
-	$(MAKE) test-browser
+	$(MAKE) build
+	$(MAKE) -j$(JOBS) in-the-gaps test-heavy test-browser test-race
+
+in-the-gaps:
+	CGO_ENABLED=1 nice -n 19 $(GO) build -race ./...
+	nice -n 19 $(MAKE) lint
+	nice -n 19 $(MAKE) test-pure
 
 lint:
 	@untidy=$$(gofmt -l .); [ -z "$$untidy" ] || { echo "Run gofmt -w on:" $$untidy; exit 1; }
 	$(GO) vet ./...
 	$(GO) run $(STATICCHECK) ./...
 
-# The simulations share nothing between goroutines, and are many times slower under the race
-# detector, as are the attacks that measure a machine's worth of work. So all of them run in
-# full without it, and then a few seeds, and the other attacks, run with it.
-test-go:
+# Simulations share nothing between goroutines, and are many times slower under the race
+# detector. So they run in full without it, and the sessions' briefly with.
+test-pure:
 	$(GOTEST) -tags purego ./sphinx ./internal/x25519
-	$(GOTEST) ./internal/session
-	$(GOTEST) ./internal/lab/attack
+	$(GOTEST) ./internal/session ./model
+	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(VIRTUAL))'
 	$(RACE) ./internal/session -seeds 16
-	$(RACE) -skip '$(HEAVY)' $$($(GO) list ./... | grep -v '/internal/session$$')
+
+# The lab's sources yield to every other process, so its tests have no other package beside them.
+test-heavy:
+	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(HEAVY))'
+	$(RACE) ./internal/lab
+
+test-race:
+	$(RACE) -skip 'TestShortForms/($(VIRTUAL)|$(HEAVY))' $$($(GO) list ./... | grep -vE '/(internal/session|internal/lab|model)$$')
 
 test-browser: build $(BROWSERTEST)/node_modules
 	cd $(BROWSERTEST) && node --test
