@@ -44,7 +44,7 @@ type Config struct {
 
 	// Capacity is the most reply blocks held for one session. Zero means 64.
 	Capacity int `toml:"capacity,omitempty"`
-	// BlocksPerReply, if set, is spent on every reply. Zero follows the loss, and is two or more.
+	// BlocksPerReply, if set, is spent on every reply that carries bytes. Zero follows the loss, and is two or more.
 	BlocksPerReply int `toml:"blocks_per_reply,omitempty"`
 	// Admit is the most sessions open in the whole cluster. Zero means 100,000.
 	Admit int `toml:"admit,omitempty"`

@@ -26,3 +26,11 @@ long between batches (05728d3).
 
 The log of one key is still the way to go if the store must take several times more: see
 [performance.md](../docs/performance.md).
+
+## When openings outrun the machine
+
+An opening is some 40 packets, and a source that waits for an answer goes on talking. So when a lab has too
+few cores for its warm-up, the delay feeds itself: 4,000 openings in 20 s on six cores left 760 open until the
+openings stopped, and nearly all 15 s later. It recovers by itself and loses nothing, but it spoils that run.
+Dropping an unanswered opening to the quiet rate, and taking the proof of work away, each made no clear
+difference (one run each), so neither was kept. In the field, sources do not share the relays' processors.

@@ -339,7 +339,7 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 func (s *Intake) receiptCopies(net supply.Network) int {
 	switch {
 	case s.config.BlocksPerReply > 0:
-		return max(s.config.BlocksPerReply, minCopies)
+		return minCopies
 	case !s.Confirmed():
 		return int(math.Round(packets(1, net.Loss(), missNote)))
 	}

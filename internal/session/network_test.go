@@ -37,7 +37,7 @@ func (v *view) Hold() time.Duration                    { return v.hold }
 func (v *view) Digest() uint32                         { return v.digest }
 
 func (v *view) Accepts(ref sphinx.Ref) bool {
-	nodes := v.nodes[ref.Node>>8]
+	nodes := v.nodes[ref.Node>>8%tiers] // a hostile block can name any node
 	at, ok := slices.BinarySearchFunc(nodes, ref.Node, func(r sphinx.Ref, n sphinx.NodeID) int { return int(r.Node) - int(n) })
 	return ok && nodes[at].Key>>8 == ref.Key>>8 && uint8(v.epoch)-uint8(ref.Key) <= 1
 }

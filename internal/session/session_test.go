@@ -377,3 +377,14 @@ func TestAbortReachesTheOtherEnd(t *testing.T) {
 		w.require(ends[1-side].Cause() == Aborted, "the other end has %v", ends[1-side].Cause())
 	}
 }
+
+// A receipt that cost as much as a reply left the stock short enough to call for the next supply.
+func TestManyBlocksPerReplyComeToRest(t *testing.T) {
+	c := lossy()
+	c.config.BlocksPerReply = 12
+	w := newWorld(t, 1, c).open()
+	w.run(2 * time.Minute)
+	w.tally = tally{}
+	w.run(10 * time.Minute)
+	w.require(w.tally.spent[ForControl] == 0, "a quiet session spent %d blocks", w.tally.spent[ForControl])
+}
