@@ -44,6 +44,16 @@ node's latest. It matters only if two authorities forget within three key lifeti
 - **That a node without an agreed key needs no probes.** With one authority down since the last epoch and one
   voting against a silent relay, the relay's key lost its majority, probes stopped, and the third never
   reached a verdict: 3 runs in 40. Probes now keep the last key (7e3132e).
+- **That two authorities must both convict a relay before it leaves.** That holds while the third's last opinion
+  lists it. If the third has no vote, the first to convict ended the generation, the second never finished, and the
+  strike had no majority. `TestVerdictsOnRealLinks` failed so in 5 runs of 120 on a busy machine, where it can
+  stop an authority before that one's first opinion is out, and in 7 of 20 with that authority started late. The charge now
+  comes first, and the vote once it has a majority: no failure in 120 and in 20, and an eviction takes 0.1 to 0.2 s longer
+  (means of 20 simulated worlds for each of five stories). Taking one authority's word for a strike was not built: a liar
+  could then turn every crash into a longer probation.
+- **That a strike can be taken as soon as the view shows it.** Taking it wipes out the evidence. So a liar who gave
+  every node 255 strikes and called it working turned one honest charge into a pardon by both, and the silent relay
+  outstayed its limit in 20 worlds of 20 (`TestLiarWhoUpholdsEveryCharge`). A strike now waits for the generation to leave.
 - **That every return can wait 0.75 s for companions.** On `last-relay`, that was most of the 0.85 s between the
   middle layer's one relay restarting and a source seeing it. A return to an empty layer is now as urgent as a
   departure.

@@ -30,6 +30,9 @@ const (
 	// standFor is the least time that a vote against a generation stands. If the
 	// others vote so too, all will see the majority, and end that generation.
 	standFor = 3 * time.Second
+	// aloneAfter a charge was made, it is a vote even if nobody has upheld it.
+	// Another authority that can probe at all convicts well before that.
+	aloneAfter = 10 * time.Second
 
 	// firstProbation doubles with each strike, up to maxProbation.
 	firstProbation = 5 * time.Second
@@ -67,7 +70,7 @@ type subject struct {
 	record     *record
 	descriptor *directory.Descriptor
 	ended      map[directory.Generation]time.Time
-	seen       directory.Entry // in the last View
+	seen       directory.Entry // in the last View, but without a strike that is only upheld
 
 	alive   bool
 	heard   time.Time
@@ -78,6 +81,9 @@ type subject struct {
 
 	strikes  uint8
 	charge   uint8     // if it is silent, the strikes that it will have once it has left
+	charged  time.Time // when the charge was made
+	pressed  time.Time // when the probes last bore it out
+	upheld   bool      // a majority charges the working generation
 	serving  bool      // a probation
 	standing time.Time // since when strikes is unchanged
 }
@@ -153,6 +159,12 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		if e.Status == directory.Ended {
 			j.end(now, s, e.Generation)
 		}
+		// A strike counts once the generation has left. Taken sooner, it would
+		// wipe out the evidence, and a liar could uphold charges to just that end.
+		stays := e.Status == directory.Working && s.seen.Status == e.Status && s.seen.Generation == e.Generation
+		if s.upheld = stays && e.Strikes > s.seen.Strikes; s.upheld {
+			e.Strikes = s.seen.Strikes
+		}
 		if e.Strikes > s.seen.Strikes {
 			s.strike(now, e.Strikes)
 		}
@@ -186,6 +198,14 @@ func (j *judge) end(now time.Time, s *subject, g directory.Generation) {
 	}
 	s.strike(now, s.charge)
 	s.charge = 0
+}
+
+// accuse charges a node with silence, or presses the charge that stands.
+func (s *subject) accuse(now time.Time) {
+	if s.charge == 0 {
+		s.charged = now
+	}
+	s.charge, s.pressed = max(s.strikes, s.seen.Strikes)+1, now
 }
 
 func (s *subject) strike(now time.Time, strikes uint8) {
@@ -228,6 +248,11 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 		if s.alive && now.Before(s.due) {
 			j.weigh(now, s)
 		}
+		// With one authority down, a single vote can end a generation, and with it
+		// the other's probes. A strike needs both, so the vote waits for the strike.
+		if s.charge > 0 && (s.upheld || s.pressed.Sub(s.charged) > aloneAfter) && !now.Before(s.against) {
+			s.against = now.Add(standFor)
+		}
 		entries[i] = s.verdict(now)
 	}
 	return entries
@@ -266,7 +291,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	case silent && s.serving:
 		s.record.pardon(now) // the probation starts again
 	case silent:
-		s.charge, s.against = s.strikes+1, now.Add(standFor)
+		s.accuse(now)
 	case s.serving:
 		// With nothing to lose, one probe is enough.
 		needed := len(j.inquest.working[s.Tier]) == 0
@@ -274,7 +299,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 		if needed && s.record.passes > 0 || s.record.behaved(term) {
 			s.serving, s.standing = false, now
 		}
-	case s.charge > 0 && now.After(s.against):
+	case s.charge > 0 && now.Sub(s.pressed) > standFor:
 		s.charge = 0 // the others did not agree, and a probe has come through
 	case s.strikes > 0 && now.Sub(s.standing) > forgiveAfter:
 		s.strikes, s.standing = s.strikes-1, now
@@ -290,7 +315,7 @@ func (s *subject) verdict(now time.Time) directory.Entry {
 	switch {
 	case s.over():
 		e.Status = directory.Ended
-	case !s.alive || s.charge > 0 || now.Before(s.against) || now.Before(s.barred):
+	case !s.alive || now.Before(s.against) || now.Before(s.barred):
 	case s.serving:
 		e.Status = directory.Probation
 	default:

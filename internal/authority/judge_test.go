@@ -368,3 +368,70 @@ func TestRestartingIntakeCannotKeepSourcesAwake(t *testing.T) {
 		w.onlyDeparted(n)
 	})
 }
+
+// An authority that is down has no vote if it never signed, or signed too long
+// ago. Either of the other two can then take a relay out of the view.
+func TestSilenceIsAStrikeWithOnlyTwoVotes(t *testing.T) {
+	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
+		third := w.authorities[0]
+		third.lie = func(entries []directory.Entry) {
+			for i := range entries {
+				entries[i].Status = directory.Absent
+			}
+		}
+		n := w.tiers[1][0]
+		for strike := range 3 {
+			w.boot(third)
+			w.run(3 * time.Second)
+			third.away = true // its last word vouches for nobody
+			n.silent = true
+			w.untilOut(silenceLimit, n)
+			n.silent = false
+			term := firstProbation << strike
+			took := w.untilIn(term+10*time.Second, n)
+			if got := w.view.Entry(n.ID).Strikes; int(got) != strike+1 || took < term {
+				t.Fatalf("after silence %d it was back in %v with %d strikes", strike+1, took, got)
+			}
+		}
+		w.onlyDeparted(n)
+	})
+}
+
+// A liar upholds every charge at once, and never votes anyone out. That must
+// neither cost an honest relay anything, nor wipe out the case against a silent one.
+func TestLiarWhoUpholdsEveryCharge(t *testing.T) {
+	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
+		w.authorities[0].lie = func(entries []directory.Entry) {
+			for i := range entries {
+				entries[i].Status, entries[i].Strikes = directory.Working, 255
+			}
+		}
+		w.run(signEvery)
+		honest, silent := w.tiers[0][0], w.tiers[1][0]
+		mistaken := w.authorities[1].byKey[honest.Identity]
+		mistaken.accuse(w.now)
+		w.run(10 * time.Second)
+		silent.silent = true
+		t.Log("out:", w.untilOut(silenceLimit, silent))
+		w.run(time.Second)
+		if h, s := w.view.Entry(honest.ID).Strikes, w.view.Entry(silent.ID).Strikes; h != 0 || s != 1 {
+			t.Errorf("the honest relay has %d strikes, and the silent one %d", h, s)
+		}
+		w.onlyDeparted(silent)
+	})
+}
+
+// With no third vote, an authority whose charge nobody upholds acts alone in the end.
+func TestChargeThatNobodyUpholds(t *testing.T) {
+	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
+		for i, status := range []directory.Status{directory.Absent, directory.Working} {
+			w.authorities[i].lie = func(entries []directory.Entry) {
+				entries[0].Status, entries[0].Strikes = status, 0
+			}
+		}
+		w.run(signEvery)
+		w.nodes[0].silent = true
+		w.untilOut(silenceLimit+aloneAfter, w.nodes[0])
+		w.onlyDeparted(w.nodes[0])
+	})
+}
