@@ -43,7 +43,7 @@ demo: build
 # Tests that run a network in real time mostly wait, and must have the processor when they
 # want it. What only computes runs beside them, in the gaps.
 test: tools
-	$(MAKE) build
+	$(MAKE) build $(BROWSERTEST)/node_modules
 	$(MAKE) -j$(JOBS) in-the-gaps test-heavy test-browser test-race
 
 in-the-gaps:
@@ -72,7 +72,8 @@ test-heavy:
 test-race:
 	$(RACE) -skip 'TestShortForms/($(VIRTUAL)|$(HEAVY))' $$($(GO) list ./... | grep -vE '/(internal/session|internal/lab|model)$$')
 
-test-browser: build $(BROWSERTEST)/node_modules
+test-browser: $(BROWSERTEST)/node_modules
+	$(MAKE) build
 	cd $(BROWSERTEST) && node --test
 
 $(BROWSERTEST)/node_modules: $(BROWSERTEST)/package-lock.json

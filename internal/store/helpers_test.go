@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,9 @@ func create(t testing.TB, n int) []Config {
 	var configs []Config
 	for _, address := range addresses {
 		cfg := Config{Dir: t.TempDir(), Key: testKey, Address: address, Peers: addresses}
-		cfg.Log = slog.New(slog.NewTextHandler(t.Output(), nil)).With("at", address)
+		// etcd exits after its gravest errors, and what the test had logged is then never printed.
+		grave := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})
+		cfg.Log = slog.New(slog.NewMultiHandler(slog.NewTextHandler(t.Output(), nil), grave)).With("test", t.Name(), "at", address)
 		must(t, Create(cfg))
 		configs = append(configs, cfg)
 	}
