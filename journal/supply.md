@@ -15,7 +15,7 @@ the source may guess high, and three things that looked like separate protocols 
 | to do this | the source |
 | --- | --- |
 | probe a silent intake | sends a few blocks |
-| renew after a lost gateway, or a key change | stops counting its old blocks, and so sends a stock's worth |
+| renew after a lost gateway, or a key change | sends a stock's worth |
 | hedge against a lost supply | sends one more than it needs |
 
 Blocks that are about to be pushed out carry the snapshot that confirms the supply, so a stock of 16
@@ -65,6 +65,13 @@ them gone. Until it does, the intake discounts each old block by the share of th
 layers that has gone since it was stocked (it sees the first hop itself), and sends more to match.
 A source that has lost a fifth of its stock replaces it in quiet slots, over a minute or so; one that
 has lost three quarters steps up at once. That is all there is against a stampede.
+
+**Wrong guess: that a key change could be renewed like a lost gateway.** Old blocks stopped counting at a
+random time within 45 s, so each source saw an empty stock and stepped up. In `soak` that was 10,000
+sources doing the work of an opening every three minutes. On four machines of 8 cores, p99 was 1.9 s between
+the changes and 10 to 27 s for a minute after six of the seven, and 16 s over all. Old blocks still work, so
+they now count against urgency until just before they expire, and are replaced in slots that would have been
+cover. A quiet source's rate through key changes fell from 0.19 packets a second to under 0.13.
 
 Blocks are never revoked by gateway. When any gateway leaves, every source renews everything.
 

@@ -388,3 +388,21 @@ func TestManyBlocksPerReplyComeToRest(t *testing.T) {
 	w.run(10 * time.Minute)
 	w.require(w.tally.spent[ForControl] == 0, "a quiet session spent %d blocks", w.tally.spent[ForControl])
 }
+
+// Every source's keys change at the same instant, so renewing at the talking rate is a stampede.
+func TestKeyChangeRenewsInQuietSlots(t *testing.T) {
+	const sources, lifetimes = 100, 4
+	c := lossy()
+	c.keyLifetime = 3 * time.Minute
+	slots, stock := 0, 0
+	for seed := range uint64(sources) {
+		w := newWorld(t, seed, c).open()
+		w.run(genesis.Add(c.keyLifetime).Sub(w.now))
+		w.tally = tally{}
+		w.run(lifetimes*c.keyLifetime + time.Second) // to just after a lot of blocks have expired
+		slots, stock = slots+w.tally.slots, stock+w.source.Stock()
+	}
+	if rate := float64(slots) / sources / (lifetimes * c.keyLifetime).Seconds(); rate > 1.3*levels[quiet] || stock/sources < 56 {
+		t.Errorf("quiet sources sent %.3f packets a second, and kept %d blocks in stock", rate, stock/sources)
+	}
+}

@@ -36,9 +36,11 @@ func (s *Supplier) target() int {
 }
 
 // Stock returns how many working blocks the intake last said it held.
-func (s *Supplier) Stock() (n int) {
+func (s *Supplier) Stock() int { return s.stockFrom(0) }
+
+func (s *Supplier) stockFrom(first Number) (n int) {
 	for _, r := range s.routes {
-		if s.counts(r) && s.snapshot != nil && s.snapshot.Held.Has(r.number) {
+		if r.number >= first && s.counts(r) && s.snapshot != nil && s.snapshot.Held.Has(r.number) {
 			n++
 		}
 	}
@@ -61,7 +63,10 @@ func (c Conditions) lapse() time.Duration {
 // way there, plus what it will spend before more can arrive.
 func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	if !s.renewal.at.IsZero() && !now.Before(s.renewal.at) {
-		s.stale, s.renewal.at = s.renewal.below, time.Time{}
+		s.stale, s.renewal.at = max(s.stale, s.renewal.below), time.Time{}
+	}
+	if !s.ageing.until.IsZero() && !now.Before(s.ageing.until) {
+		s.stale, s.ageing.until = max(s.stale, s.ageing.below), time.Time{}
 	}
 	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
 	if !Passable(s.net) {
@@ -70,8 +75,12 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	target, stock := float64(s.target()), float64(s.Stock())
 	underWay, largest := s.underWay()
 	arriving := 1 - s.net.Loss()
+	lasting := stock
+	if !now.Before(s.ageing.from) {
+		lasting = float64(s.stockFrom(s.ageing.below))
+	}
 
-	want := target - stock - arriving*underWay
+	want := target - lasting - arriving*underWay
 	urgent := c.Talking || stock < target/4
 	if urgent {
 		// The supply has to arrive the first time, so allow for losing one more than is likely.
@@ -113,6 +122,9 @@ func (s *Supplier) underWay() (all, largest float64) {
 // Changes returns when Need may next grow by itself, or zero.
 func (s *Supplier) Changes(c Conditions) time.Time {
 	next := s.renewal.at
+	if until := s.ageing.until; next.IsZero() || !until.IsZero() && until.Before(next) {
+		next = until
+	}
 	if len(s.shipments) > 0 {
 		if lapses := s.shipments[0].sent.Add(c.lapse()); next.IsZero() || lapses.Before(next) {
 			next = lapses

@@ -22,6 +22,8 @@ const (
 	mintBatch = 4
 	// demandMemory is how long a burst of replies goes on counting as demand.
 	demandMemory = 5 * time.Second
+	// lastCall is how long before they expire old blocks stop counting: time for a refill or two.
+	lastCall = 20 * time.Second
 	// gatewaySpread is the time over which quiet sources renew their stock when a gateway is lost.
 	gatewaySpread = time.Minute
 )
@@ -92,6 +94,11 @@ type Supplier struct {
 		below Number
 		at    time.Time // when stale moves up to below; zero if it is there
 	}
+	// Blocks made under the last keys still work, so they are replaced in slots that would be cover.
+	ageing struct {
+		below       Number
+		from, until time.Time // when to begin, and when they turn stale; zero if there are none
+	}
 
 	demand   float64 // blocks spent lately
 	demandAt time.Time
@@ -159,7 +166,8 @@ func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
 		return
 	}
 	if net.Expiry().After(old.Expiry()) {
-		s.Renew(now, old.Expiry().Sub(now)/4)
+		s.ageing.below, s.ageing.from = s.credentials.next, s.within(now, old.Expiry().Sub(now)/4)
+		s.ageing.until = old.Expiry().Add(-lastCall)
 	}
 	// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So
 	// every source renews its whole stock, whichever gateways it uses.
@@ -174,11 +182,15 @@ func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
 
 // Renew has all the blocks issued so far replaced, starting at a random time within spread.
 func (s *Supplier) Renew(now time.Time, spread time.Duration) {
-	at := now.Add(time.Duration(s.rand.Float64() * float64(max(spread, 0))))
+	at := s.within(now, spread)
 	if s.renewal.at.IsZero() || at.Before(s.renewal.at) {
 		s.renewal.at = at
 	}
 	s.renewal.below, s.homes = s.credentials.next, nil
+}
+
+func (s *Supplier) within(now time.Time, spread time.Duration) time.Time {
+	return now.Add(time.Duration(s.rand.Float64() * float64(max(spread, 0))))
 }
 
 // settleIn renews the stock once the source has replaced every gateway that the stock was made
