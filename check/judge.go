@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -152,7 +153,7 @@ type history struct {
 	last map[end]*ledger
 	// putBack: the source's folder was replaced by an old copy that has this session.
 	// abandoned: it was wiped, or replaced by one that does not.
-	// revived: it was put back after the other copy had ended the session, or seen it fail.
+	// revived: it was put back after the other copy had ended the session, and the service knew.
 	putBack, abandoned, revived bool
 }
 
@@ -169,7 +170,6 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 	}
 	for _, l := range lines {
 		e := l.Who.End
-		h.revived = h.revived || e == sourceEnd && l.Who.Era != latest.Who.Era && l.Ledger != nil && l.Ledger.State >= wick.Ending
 		if l.Kind != final || e == sourceEnd && l.Who.Era != latest.Who.Era {
 			continue
 		}
@@ -177,6 +177,7 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 			h.last[e] = l.Ledger
 		}
 	}
+	h.revived = h.putBack && endedBefore(lines, latest.Who.Era)
 	// A source that dies while it opens has noted nothing, and begins again under another name.
 	h.abandoned = h.last[sourceEnd] == nil && (latest.Who == nil || latest.Who.Era != newest[latest.Who.Name].Who.Era ||
 		!slices.ContainsFunc(lines, func(l line) bool { return l.Who.End == sourceEnd && l.Kind == saved }))
@@ -185,6 +186,24 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 		v.count["put back"]++
 	}
 	return h
+}
+
+// endedBefore reports whether a session was over at the service before the source's disk of one era
+// was first used. That another copy had begun to end it, or had failed, does not show that.
+func endedBefore(lines []line, era string) bool {
+	back, over := int64(math.MaxInt64), int64(math.MaxInt64)
+	for _, l := range lines {
+		switch {
+		case l.Who.End == sourceEnd && l.Who.Era == era:
+			back = min(back, l.At)
+		case l.Ledger == nil:
+		case l.Who.End == sourceEnd && l.Ledger.State == wick.Ended:
+			return true // the service had agreed
+		case l.Who.End == serviceEnd && l.Ledger.State >= wick.Ended:
+			over = min(over, l.At)
+		}
+	}
+	return over < back
 }
 
 func (h *history) breaks(promise, format string, args ...any) {

@@ -27,7 +27,8 @@ go on blocks that are never stocked. No block was used twice, but nobody could h
 six seconds, and called `End` before it had heard anything. It had nothing to deliver, so it closed, and a
 closed end no longer read the reports that showed it had lost saved messages. It now fails. One case
 cannot be mended: once the service has deleted a session, it answers a revived copy just as it answers one
-whose farewell was lost. The judge allows that copy to end with the service holding more than it wrote.
+whose farewell was lost. The judge allows that copy to end with the service holding more than it wrote,
+but only if the record shows that the session was over at the service before the copy was put back.
 
 **A clock that was put right left its node without keys** (seed 9, which passed; e98c9d5). Streams had resumed in
 27 s, where other seeds took under 8. Two intake nodes' clocks had been two hours ahead, one for 142 ms.
