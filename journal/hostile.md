@@ -62,5 +62,5 @@ stock read it in the handler, which a supply does not call.
 
 In both those runs the p99 was *lower* under siege than before it: 2.01 s against 2.24, and 1.97 against 2.09.
 We suspect that the calm was measured with the first guess at the loss, and so with less redundancy. It now waits
-for the probes' figure, and the layers have ten relays and not six so that this comes sooner. The next run
-had 2.10 s against 1.94.
+for the probes' figure. The next run had 2.10 s against 1.94, but with ten relays in a layer, so that the figure
+would come sooner. That eased each relay's load, so the layers are back to six: 1.95 s against 1.90.

@@ -43,7 +43,7 @@ func runFlood(_ context.Context, s Setting) ([]Finding, error) {
 
 func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 	siege := hostile.Siege{
-		Network: testnet.Options{Relays: 10, Gateways: 4, Authorities: 3, Intakes: 3, Hold: duration(meanHold), Loss: hopLoss},
+		Network: testnet.Options{Relays: 6, Gateways: 4, Authorities: 3, Intakes: 3, Hold: duration(meanHold), Loss: hopLoss},
 		Intake:  intake.Config{Capacity: 64, Admit: 10_000, MemoryMiB: 16, SpoolMiB: 256},
 		Honest:  4000, Messages: 100, Hostile: 1000, Every: 200 * time.Millisecond, Hashes: coreHashes,
 	}

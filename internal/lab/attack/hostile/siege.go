@@ -33,6 +33,8 @@ const (
 	shoutEvery = time.Millisecond
 	// saveTakes is about the median of a cluster's commit.
 	saveTakes = 2 * time.Millisecond
+	// lossKnownBy is twice what the smallest network's probes take to measure its loss.
+	lossKnownBy = 4 * time.Minute
 )
 
 // The phases of a siege, which index its waits.
@@ -162,9 +164,11 @@ func (s *siege) open() {
 	if s.Honest > 0 {
 		time.Sleep(settleFor * s.Network.Hold)
 		// Redundancy follows the loss, so a calm with the first guess at it would flatter the siege.
-		testnet.Eventually(s.t, "the loss to be measured", func() bool {
-			return s.Network.Authorities == 0 || s.mob.follower.View().Loss() != directory.UnknownLoss
-		})
+		for start := time.Now(); s.Network.Authorities > 0 && s.mob.follower.View().Loss() == directory.UnknownLoss; {
+			if time.Sleep(time.Second); time.Since(start) > lossKnownBy {
+				s.t.Fatal("the authorities have not measured the loss")
+			}
+		}
 	}
 }
 
