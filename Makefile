@@ -24,7 +24,7 @@ RACE   := CGO_ENABLED=1 $(GOTEST) -race -exec 'env CGO_ENABLED=0'
 
 # The attacks that run without the race detector: simulations, and those that load a machine.
 VIRTUAL := outage|hoard|watcher|layers
-HEAVY   := alone|flood|siege
+HEAVY   := alone
 
 MAKEFLAGS += --no-print-directory
 
