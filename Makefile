@@ -22,9 +22,9 @@ JOBS   := $(shell [ "$$(nproc 2>/dev/null)" -ge 16 ] 2>/dev/null && echo 4 || ec
 GOTEST := $(GO) test -count 1 -p $(JOBS)
 RACE   := CGO_ENABLED=1 $(GOTEST) -race -exec 'env CGO_ENABLED=0'
 
-# The attacks that run without the race detector: simulations, and those that load a machine.
+# The attacks that run apart from the other tests: simulations, and those that load a machine.
 VIRTUAL := outage|hoard|watcher|layers
-HEAVY   := alone
+HEAVY   := alone|flood|siege
 
 MAKEFLAGS += --no-print-directory
 
@@ -66,7 +66,8 @@ test-pure:
 
 # The lab's sources yield to every other process, so its tests have no other package beside them.
 test-heavy:
-	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(HEAVY))'
+	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/alone'
+	$(RACE) ./internal/lab/attack -run 'TestShortForms/(flood|siege)'
 	$(RACE) ./internal/lab
 
 test-race:
