@@ -34,7 +34,6 @@ func keys(entries []Entry) string {
 }
 
 func TestCommitsSurviveARestart(t *testing.T) {
-	t.Parallel()
 	cfg := lone(t)
 	secret := []byte("the minister took the money")
 	n := start(t, cfg)[0]
@@ -93,7 +92,6 @@ func TestAnEmptyDiskIsNotACluster(t *testing.T) {
 }
 
 func TestTheCap(t *testing.T) {
-	t.Parallel()
 	cfg := lone(t)
 	cfg.Cap = 4 << 20
 	n := start(t, cfg)[0]
@@ -144,7 +142,6 @@ func TestTheCap(t *testing.T) {
 }
 
 func TestAnyNodeReachesAnyShard(t *testing.T) {
-	t.Parallel()
 	nodes := start(t, create(t, 3)...)
 	ctx := patient(t)
 	eventually(t, "an even spread", func() bool {
@@ -244,7 +241,6 @@ func (c *cutter) hook(cfg *Config) {
 }
 
 func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
-	t.Parallel()
 	configs := create(t, 3)
 	var c cutter
 	c.hook(&configs[0])
@@ -274,7 +270,6 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 }
 
 func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
-	t.Parallel()
 	ctx := patient(t)
 	s, err := Open(ctx, lone(t))
 	must(t, err)
@@ -302,7 +297,6 @@ func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
 }
 
 func TestStrangersAreShutOut(t *testing.T) {
-	t.Parallel()
 	cfg := create(t, 1)[0]
 	start(t, cfg)
 	other := cfg.withDefaults()
@@ -321,7 +315,6 @@ func TestStrangersAreShutOut(t *testing.T) {
 }
 
 func TestReplacingANode(t *testing.T) {
-	t.Parallel()
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	l := &ledger{t: t}
@@ -360,7 +353,6 @@ func TestReplacingANode(t *testing.T) {
 }
 
 func TestBackupAndRestore(t *testing.T) {
-	t.Parallel()
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	l := &ledger{t: t}
@@ -427,7 +419,6 @@ func FuzzBackup(f *testing.F) {
 }
 
 func TestABurstOfCallsSharesOneConnection(t *testing.T) {
-	t.Parallel()
 	cfg := create(t, 1)[0]
 	start(t, cfg)[0].anyShard(t)
 	var dials atomic.Int64
@@ -461,7 +452,6 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 // A node that was cut off can copy what the next owner wrote before it learns that it was replaced.
 // If it read that, a handler would be given new records beside old streams.
 func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
-	t.Parallel()
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
 	must(t, save(sh, Change{Key: "k", Value: []byte("mine")}))
