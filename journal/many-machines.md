@@ -1,0 +1,23 @@
+# What 200 machines showed
+
+The figures are in [performance.md](../docs/performance.md). This is what we had not expected.
+
+**Little changed.** With one relay to a machine, `newsday`'s p99 was 1.98 s against 1.8 on one machine. Each
+packet crosses five real links on top of the lab's delay, the editors' requests cross two more, and the clocks
+differed by up to 0.07 s, which the waits include.
+
+**More intake nodes are not more capacity.** We guessed that five nodes would carry more than three, since each
+owns fewer sessions. But every node applies every write, on one thread, and that is what gives way: at 80,000
+sessions the surge took 11 s at p99 with one node, 11 s with three and 14 s with five. Nodes buy survival. To
+serve more, a service must run several clusters.
+
+**Fewer relays are cheaper.** Thirty carried 80,000 sessions on 3.0 cores, where 150 took 5.0: a busy relay
+unwraps and writes more at each wake-up. What 150 buy is that each one sees, and can lose, less.
+
+**A lost machine at the worst moment** (an intake node, a gateway and four relays, five seconds into the surge)
+cost a p99 of 4.5 s and broke no promise. The two intake nodes that were left reached 2,013 MiB, so size them for
+half the sessions each, not a third.
+
+**Several small machines are a poor stand-in for one large one.** With all 150 relays on one machine of 8 cores,
+each warm-up outran it ([surge.md](surge.md)), and sessions that open late get no traffic. That is what exposed
+the stampede at each key change ([supply.md](supply.md)), which a larger machine would have hidden.
