@@ -170,6 +170,9 @@ func readDisk(cfg Config) (report, error) {
 		return r, nil
 	}
 	check, err := os.ReadFile(filepath.Join(datadir.ToMemberDir(dir), keyCheckFile))
+	if err == nil && len(check) == 0 {
+		err = errors.New("its files are empty")
+	}
 	if err == nil && !bytes.Equal(check, cfg.derive(keyCheckFile)) {
 		return r, fmt.Errorf("the data in %s was saved under another key: give this node its cluster's key", dir)
 	}
