@@ -127,7 +127,7 @@ func (w *world) crash(tier int, which []int, noticed, outage time.Duration) {
 
 // carry takes a packet along a path, and calls arrive as often as it comes out at the end.
 func (w *world) carry(path sphinx.Path, arrive func(duplicate bool)) {
-	transit := time.Duration(0)
+	transit := w.queue
 	for _, hop := range path {
 		n := w.node(hop.Ref)
 		if n.down || n.generation != uint8(hop.Ref.Key>>8) || uint8(w.view.epoch)-uint8(hop.Ref.Key) > 1 || w.rand.Float64() < w.loss {

@@ -169,3 +169,32 @@ func (c *congestion) limit(now time.Time) int {
 	}
 	return c.ceiling
 }
+
+const (
+	// jamWithin is how long a new session looks out for a jam, and jamFor how long one sign lasts.
+	jamWithin = time.Minute
+	jamFor    = 25 * time.Second
+)
+
+// A jam is congestion that a session meets as it opens. Openings come in crowds, and each is the
+// work of many messages, so a crowd that all tried again would keep itself out. In a jam a source
+// expects slow answers, does not linger, and puts off filling most of its stock.
+type jam struct {
+	watchUntil time.Time     // zero for a session that was resumed
+	roundTrip  time.Duration // zero if there is no jam
+	until      time.Time
+}
+
+// observe takes how long an answer took, or has been awaited, beside how long it should.
+func (j *jam) observe(now time.Time, took, unloaded time.Duration) {
+	if now.Before(j.watchUntil) && took > unloaded+unloaded/4+slack {
+		j.roundTrip, j.until = max(j.roundTrip, took), now.Add(jamFor)
+	}
+}
+
+func (j *jam) holds(now time.Time) bool {
+	if !now.Before(j.until) {
+		j.roundTrip = 0
+	}
+	return j.roundTrip > 0
+}

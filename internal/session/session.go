@@ -154,6 +154,7 @@ type end struct {
 
 	heard     time.Time
 	roundTrip time.Duration // as measured; zero before the first sample
+	jam       jam           // a source's only
 	dirty     bool
 	changes   []Change // for the next batch, beside the state and the chunks
 
@@ -227,9 +228,14 @@ func (e *end) settle() {
 // expected returns the round trip to plan with: the measured one, within reach of what the holds
 // imply. Copies race, so measuring alone would flatter it, and an outage would do the opposite.
 func (e *end) expected(net supply.Network) time.Duration {
+	least := unloaded(net)
+	return min(max(e.roundTrip, e.jam.roundTrip, least), 2*least+10*time.Second)
+}
+
+// unloaded returns the mean round trip of a network with no queues.
+func unloaded(net supply.Network) time.Duration {
 	const links = 300 * time.Millisecond
-	least := 6*net.Hold() + links
-	return min(max(e.roundTrip, least), 2*least+10*time.Second)
+	return 6*net.Hold() + links
 }
 
 // measure takes the round trip of something sent at that time and answered now.

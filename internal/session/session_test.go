@@ -406,3 +406,25 @@ func TestKeyChangeRenewsInQuietSlots(t *testing.T) {
 		t.Errorf("quiet sources sent %.3f packets a second, and kept %d blocks in stock", rate, stock/sources)
 	}
 }
+
+// A crowd of openings that all tried again whenever answers were slow kept itself out.
+func TestOpeningInAJamIsFrugal(t *testing.T) {
+	const sources = 100
+	var calm, jammed tally
+	for seed := range uint64(sources) {
+		for queue, total := range map[time.Duration]*tally{0: &calm, 6 * time.Second: &jammed} {
+			c := lossy()
+			c.queue = queue
+			w := newWorld(t, seed, c)
+			w.run(time.Minute)
+			total.slots, total.issued = total.slots+w.tally.slots, total.issued+w.tally.issued
+			w.queue = 0
+			w.open().run(5 * time.Minute)
+			w.require(w.intake.Stock() >= 44, "the stock stayed at %d", w.intake.Stock())
+		}
+	}
+	if jammed.slots > calm.slots*3/2 || jammed.issued > calm.issued*3/2 {
+		t.Errorf("%d packets and %d blocks in a jam, and %d and %d without", jammed.slots, jammed.issued, calm.slots, calm.issued)
+	}
+	t.Log(jammed.slots, jammed.issued, calm.slots, calm.issued)
+}

@@ -101,6 +101,7 @@ func newSource(now time.Time, config SourceConfig) *Source {
 func NewSource(now time.Time, config SourceConfig) (*Source, error) {
 	s := newSource(now, config)
 	s.nextLife()
+	s.jam.watchUntil = now.Add(jamWithin)
 	return s, s.startHandshake()
 }
 
@@ -266,6 +267,9 @@ func (s *Source) reply(now time.Time, p *body) {
 	newest, wasRunning := p.number > s.newest, s.cause == Running
 	if newest {
 		s.newest = p.number
+		if sent := s.supplier.Confirms(&p.snapshot); !sent.IsZero() {
+			s.jam.observe(now, now.Sub(sent), unloaded(s.net))
+		}
 		gone, sent := s.supplier.Observe(now, &p.snapshot)
 		s.emitBlocks(Gone, gone)
 		s.measure(now, s.net, sent)
@@ -323,9 +327,13 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		s.pacer.pace(now, 0, uploading)
 		return a
 	}
+	if !s.confirmed {
+		s.jam.observe(now, s.Silence(now)*2/3, unloaded(s.net)) // silence may also be loss
+	}
+	jammed := s.jam.holds(now)
 	roundTrip := s.expected(s.net)
 	policy := sourcePolicy{patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip}}
-	conditions := supply.Conditions{RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now)}
+	conditions := supply.Conditions{RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now), Jammed: jammed}
 
 	if s.cause == Running && !s.confirmed && s.puzzle == nil || s.cause != Running && !s.peerEnded {
 		if s.errand == 0 && !now.Before(s.errandAt) {
@@ -353,6 +361,9 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	ceiling := s.crowding.limit(now)
 	if conditions.Silence > 4*roundTrip+2*receiptEvery {
 		ceiling = talking // nobody is listening
+	}
+	if jammed && backlog == 0 {
+		ceiling = quiet
 	}
 	s.pacer.pace(now, backlog, ceiling)
 	return a

@@ -67,6 +67,7 @@ type conditions struct {
 	listedLoss       float64 // what the view says of a whole path
 	duplicate        float64 // of whole paths: more than the replay filters would let through
 	dawdle           float64
+	queue            time.Duration // added to every packet's way
 	config           IntakeConfig
 	constant         bool
 }

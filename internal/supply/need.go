@@ -13,6 +13,8 @@ type Conditions struct {
 	Talking bool
 	// Silence is how long the intake has owed an answer.
 	Silence time.Duration
+	// Jammed says that the network is congested, so that a quarter of a stock must do until it is used.
+	Jammed bool
 }
 
 // A Need is what the source should issue now.
@@ -26,6 +28,9 @@ type Need struct {
 
 // answerCost is what the intake spends on the snapshot that confirms a supply.
 const answerCost = 2
+
+// openingCost is more than the intake spends before a conversation has begun.
+const openingCost = 32
 
 // target is the stock to keep up. Before the first snapshot it is what a handshake takes.
 func (s *Supplier) target() int {
@@ -73,6 +78,10 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 		return Need{}
 	}
 	target, stock := float64(s.target()), float64(s.Stock())
+	frugal := c.Jammed && (s.snapshot == nil || s.snapshot.Spent < openingCost)
+	if frugal {
+		target = min(target, max(target/4, 4*probeSize)+float64(2*answerCost))
+	}
 	underWay, largest := s.underWay()
 	arriving := 1 - s.net.Loss()
 	lasting := stock
@@ -82,7 +91,7 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 
 	want := target - lasting - arriving*underWay
 	urgent := c.Talking || stock < target/4
-	if urgent {
+	if urgent && !frugal {
 		// The supply has to arrive the first time, so allow for losing one more than is likely.
 		want += min(s.net.Loss()*2, 1) * arriving * largest
 		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())

@@ -20,6 +20,8 @@ const (
 	probeSize = 4
 	// mintBatch blocks cost as much to make as one, so large supplies come in multiples of it.
 	mintBatch = 4
+	// maxTimed is more supplies than it takes to fill a stock.
+	maxTimed = 16
 	// demandMemory is how long a burst of replies goes on counting as demand.
 	demandMemory = 5 * time.Second
 	// lastCall is how long before they expire old blocks stop counting: time for a refill or two.
@@ -87,6 +89,7 @@ type Supplier struct {
 	snapshot  *Snapshot // the newest; nil before the first
 	routes    []route   // by number
 	shipments []shipment
+	sent      []shipment // the last few supplies, lapsed or not, for timing them
 
 	stale   Number           // blocks below this no longer count, though they may still work
 	homes   []sphinx.Mailbox // those of the first supply since the last renewal
@@ -129,6 +132,17 @@ func (s *Supplier) Open(label sphinx.Label, payload []byte) (Number, []byte, err
 		s.credentials.kill(n)
 	}
 	return n, message, err
+}
+
+// Confirms returns when the newest supply that a snapshot is the first to confirm was sent, or zero.
+func (s *Supplier) Confirms(snapshot *Snapshot) time.Time {
+	for i, p := range slices.Backward(s.sent) {
+		if snapshot.Held.Has(p.to - 1) {
+			s.sent = s.sent[i+1:]
+			return p.sent
+		}
+	}
+	return time.Time{}
 }
 
 // Observe takes a snapshot that is newer than any before it. It returns the blocks that it shows
@@ -256,6 +270,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	}
 	if !probe {
 		s.shipments = append(s.shipments, shipment{run{supply.First, s.credentials.next}, now})
+		s.sent = append(s.sent[max(0, len(s.sent)-maxTimed+1):], s.shipments[len(s.shipments)-1])
 	}
 	return supply, issued
 }
