@@ -226,6 +226,10 @@ func (h *host) recordOutage() {
 		}
 	}
 	if !cut.IsZero() {
+		// A file's time is that of the kernel's last tick, and so can be earlier than its last line,
+		// which would then pass for a line of the next life.
+		const twoTicks = 20 * time.Millisecond
+		cut = cut.Add(twoTicks)
 		h.writer.Write(
 			record.Event{Ev: record.Fault, T: cut.UnixMicro(), Do: scenario.Kill, Nodes: names},
 			record.Event{Ev: record.Undo, Do: scenario.Kill, Nodes: names},
