@@ -34,7 +34,9 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms commits in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
-- [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine.
+- [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
+- [baseline](baseline.md): two plain copies give a p99 of 17 s on `newsday` at 16 blocks.
+- [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
 - [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
 - [keeping-your-place](keeping-your-place.md): the application's records are saved in the session's own write.

@@ -7,7 +7,7 @@ packet crosses five real links on top of the lab's delay, the editors' requests 
 differed by up to 0.07 s, which the waits include.
 
 **More intake nodes are not more capacity.** We guessed that five nodes would carry more than three, since each
-owns fewer sessions. But every node applies every write, on one thread, and that is what gives way: at 80,000
+owns fewer sessions. But every node applies every write, on one thread, and that is most likely what gives way: at 80,000
 sessions the surge took 11 s at p99 with one node, 11 s with three and 14 s with five. Nodes buy survival. To
 serve more, a service must run several clusters.
 
@@ -17,6 +17,11 @@ unwraps and writes more at each wake-up. What 150 buy is that each one sees, and
 **A lost machine at the worst moment** (an intake node, a gateway and four relays, five seconds into the surge)
 cost a p99 of 4.5 s and broke no promise. The two intake nodes that were left reached 2,013 MiB, so size them for
 half the sessions each, not a third.
+
+**The lab's own disk was not safe.** The first `bad-disks` with real power cuts stopped for good. The lab had not synced
+the copy that it keeps for `rollback`, so a cut emptied its files, and the lab then put those back. The node refused to
+start on them, and after the next cut of all three the other two waited for it and said so, as they should. But it said
+"another key" where it meant "damaged". Both are mended.
 
 **Several small machines are a poor stand-in for one large one.** With all 150 relays on one machine of 8 cores,
 each warm-up outran it ([surge.md](surge.md)), and sessions that open late get no traffic. That is what exposed

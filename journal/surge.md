@@ -33,4 +33,19 @@ An opening is some 40 packets, and a source that waits for an answer goes on tal
 few cores for its warm-up, the delay feeds itself: 4,000 openings in 20 s on six cores left 760 open until the
 openings stopped, and nearly all 15 s later. It recovers by itself and loses nothing, but it spoils that run.
 Dropping an unanswered opening to the quiet rate, and taking the proof of work away, each made no clear
-difference (one run each), so neither was kept. In the field, sources do not share the relays' processors.
+difference (one run each), so neither was kept.
+
+We put that down to small machines, and were wrong to. On an idle 32-thread machine whose curve arithmetic is three
+times slower, the full warm-up jammed in the same way, in all six runs: 28,000 sessions opened late, and p99 was 26
+to 44 s, no better than the baseline's. Counting in the simulation showed why. With 6 s of queue each way, an opening
+sent 61 packets and made 218 blocks in its first minute, against 34 and 129 with no queue: its supplies lapsed before
+they could be confirmed, and since only unlapsed supplies were timed, it never learned that the network was slow.
+
+An opening now times its supplies whether or not they have lapsed. When they are slow it expects slow answers, does not
+linger between its steps, and makes do with a quarter of a stock (c565827). In the same queue it sends 25 packets and
+makes 85 blocks, so a jam now lessens the load. The full `newsday` with IFMA switched off then opened all but 175
+sessions in time, with a p99 of 1.93 s. We have not run it on that slower machine, and have no run of the old code
+with IFMA off to set beside it.
+
+**What it costs.** Less cover while an opening is jammed, which a watcher of the link can see anyway; and a few healthy
+openings take a slow answer for a jam, which in the simulation lowers their packets by 6% in all.
