@@ -177,7 +177,9 @@ func newHistory(v *verdict, id string, lines []line, newest map[string]line) *hi
 			h.last[e] = l.Ledger
 		}
 	}
-	h.revived = h.putBack && endedBefore(lines, latest.Who.Era)
+	h.revived = h.putBack && endedBefore(lines, latest.Who.Era) && slices.ContainsFunc(lines, func(l line) bool {
+		return l.Who.End == sourceEnd && l.Who.Era != latest.Who.Era && l.Ledger != nil && l.Ledger.State >= wick.Ending
+	})
 	// A source that dies while it opens has noted nothing, and begins again under another name.
 	h.abandoned = h.last[sourceEnd] == nil && (latest.Who == nil || latest.Who.Era != newest[latest.Who.Name].Who.Era ||
 		!slices.ContainsFunc(lines, func(l line) bool { return l.Who.End == sourceEnd && l.Kind == saved }))

@@ -43,6 +43,13 @@ the scheduling, so a clean run is evidence, and a repeat is worth as much as a n
 After the fourth fix all 20 seeds passed (150e659): 649 faults, and about 59,000 messages. After the fifth,
 seeds 5, 9 and 14 were run again, and seed 9 resumed in 1.2 s.
 
+**On the final code** (c565827) all 20 seeds passed again: 649 faults and 57,313 messages. Their records also pass
+the judge as it now stands, whose one exception was narrowed afterwards.
+
+**On eight real machines** (8d884f1), once: 200 sources, nine power cuts that lost unsynced writes (single intake nodes, all
+three at once, both sources' machines, and one of relays), and three partitions, two of them one-way. The judge found nothing
+in 797 sessions, 52,398 messages and 99,938 replies, and the last stalled stream resumed in 4.6 s.
+
 ## How it is made
 
 **Namespaces and real file systems, not proxies.** A TCP proxy acknowledges what it then holds back, and

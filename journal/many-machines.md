@@ -21,7 +21,9 @@ half the sessions each, not a third.
 **The lab's own disk was not safe.** The first `bad-disks` with real power cuts stopped for good. The lab had not synced
 the copy that it keeps for `rollback`, so a cut emptied its files, and the lab then put those back. The node refused to
 start on them, and after the next cut of all three the other two waited for it and said so, as they should. But it said
-"another key" where it meant "damaged". Both are mended.
+"another key" where it meant "damaged". Both are mended. The next run then reported 68 blocks held of 64. The record
+showed 52: the lab had dated a power cut from a file's time, a few milliseconds before the dying node's last line, and so
+counted that line's 16 blocks into its next life (7e521bc).
 
 **Several small machines are a poor stand-in for one large one.** With all 150 relays on one machine of 8 cores,
 each warm-up outran it ([surge.md](surge.md)), and sessions that open late get no traffic. That is what exposed

@@ -229,7 +229,7 @@ func (h *host) recordOutage() {
 		// A file's time is that of the kernel's last tick, and so can be earlier than its last line,
 		// which would then pass for a line of the next life.
 		const twoTicks = 20 * time.Millisecond
-		cut = cut.Add(twoTicks)
+		cut = cut.Add(min(twoTicks, time.Since(cut)/2)) // and before the undoing
 		h.writer.Write(
 			record.Event{Ev: record.Fault, T: cut.UnixMicro(), Do: scenario.Kill, Nodes: names},
 			record.Event{Ev: record.Undo, Do: scenario.Kill, Nodes: names},
