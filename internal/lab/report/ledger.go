@@ -309,7 +309,8 @@ func (l *ledger) timeStream(stream []*message) {
 }
 
 // lineMayBeLost allows for a receiver killed between saving a message and
-// writing that down. The message must then be on its disk.
+// writing that down, or an intake node cut off before it learned that the others
+// had saved it. The message must then be on the disk.
 func (l *ledger) lineMayBeLost(m *message) bool {
 	if len(m.kept) == 0 || m.send == nil {
 		return false
@@ -319,7 +320,8 @@ func (l *ledger) lineMayBeLost(m *message) bool {
 		receivers = l.Scenario.Network.Nodes(scenario.Intake)
 	}
 	return slices.ContainsFunc(receivers, func(node string) bool {
-		return l.faults.killedDuring(node, span{m.send.t, never})
+		return l.faults.killedDuring(node, span{m.send.t, never}) ||
+			m.from == scenario.Source && m.acked != never && l.faults.cutOffDuring(node, span{m.send.t, m.acked})
 	})
 }
 

@@ -66,6 +66,21 @@ func (s *story) emptyLayer(from, until float64) {
 }
 
 // line finds one of the editor's lines.
+// unannounced adds a source's message that is acknowledged with no line to say that it arrived, and
+// an intake node that is isolated at some time. last is the message's last line.
+func (s *story) unannounced(isolated float64, last string) {
+	seq := 0
+	for _, e := range *s {
+		if e.Ev == record.Send && e.From == "source" && e.Stream == "chat" {
+			seq++
+		}
+	}
+	s.chat(record.Send, 10, "source", seq)
+	s.chat(record.Acked, 13, "source", seq)
+	s.chat(last, 999, "source", seq)
+	s.fault(isolated, isolated+1, scenario.Isolate, "intake-0")
+}
+
 func (s *story) line(ev string, seq int) *record.Event {
 	return &(*s)[slices.IndexFunc(*s, func(e record.Event) bool { return e.Ev == ev && e.From == "editor" && e.Seq == seq })]
 }
@@ -189,7 +204,10 @@ func TestHardLuckBreaksNoPromise(t *testing.T) {
 			s.fault(4, 5, scenario.Kill, "s0")
 			s.drop(1, record.Recv)
 		}},
-		"a paused owner writes its line late": {0, func(s *story) { s.line(record.Recv, 1).T, s.line(record.Recv, 1).Node = at(9), "intake-1" }},
+		"isolated between saving and writing the line": {0, func(s *story) { s.unannounced(11, record.Kept) }},
+		"isolated only after the acknowledgement":      {3, func(s *story) { s.unannounced(14, record.Kept) }},
+		"isolated, and it is not on the disk":          {1, func(s *story) { s.unannounced(11, record.Acked) }},
+		"a paused owner writes its line late":          {0, func(s *story) { s.line(record.Recv, 1).T, s.line(record.Recv, 1).Node = at(9), "intake-1" }},
 		"resumes in time": {0, func(s *story) {
 			s.emptyLayer(10, 20)
 			s.deliver("editor", 3, 15, 30)
