@@ -34,7 +34,7 @@ type Handler func(*Tx) error
 func (tx *Tx) Session() *Session { return (*Session)(tx.step().Session()) }
 
 // OnSaved has fn called once this step is on disk, in the order of the session's steps, and never
-// if it is not. It must be quick, and must not wait for an Update. A crash may come first.
+// if it is not. It must be quick, and must not wait for an Update. A crash, or a takeover, may come first.
 func (tx *Tx) OnSaved(fn func()) { tx.step().OnSaved(fn) }
 
 // Status is [Session.Status], with this step's changes.

@@ -68,8 +68,7 @@ func (s *story) emptyLayer(from, until float64) {
 // line finds one of the editor's lines.
 // unannounced adds a source's message that is acknowledged with no line to say that it arrived, and
 // an intake node that is isolated at some time. last is the message's last line.
-func (s *story) unannounced(isolated float64, last string) {
-	seq := 0
+func (s *story) unannounced(isolated float64, last string) (seq int) {
 	for _, e := range *s {
 		if e.Ev == record.Send && e.From == "source" && e.Stream == "chat" {
 			seq++
@@ -79,6 +78,7 @@ func (s *story) unannounced(isolated float64, last string) {
 	s.chat(record.Acked, 13, "source", seq)
 	s.chat(last, 999, "source", seq)
 	s.fault(isolated, isolated+1, scenario.Isolate, "intake-0")
+	return seq
 }
 
 func (s *story) line(ev string, seq int) *record.Event {
@@ -207,6 +207,8 @@ func TestHardLuckBreaksNoPromise(t *testing.T) {
 		"isolated between saving and writing the line": {0, func(s *story) { s.unannounced(11, record.Kept) }},
 		"isolated only after the acknowledgement":      {3, func(s *story) { s.unannounced(14, record.Kept) }},
 		"isolated, and it is not on the disk":          {1, func(s *story) { s.unannounced(11, record.Acked) }},
+		"isolated, and the stream goes on":             {0, func(s *story) { s.deliver("source", s.unannounced(11, record.Kept)+1, 20, 21) }},
+		"the stream goes on with no excuse":            {1, func(s *story) { s.deliver("source", s.unannounced(14, record.Kept)+1, 20, 21) }},
 		"a paused owner writes its line late":          {0, func(s *story) { s.line(record.Recv, 1).T, s.line(record.Recv, 1).Node = at(9), "intake-1" }},
 		"resumes in time": {0, func(s *story) {
 			s.emptyLayer(10, 20)
