@@ -452,7 +452,7 @@ func TestSharedEntries(t *testing.T) {
 	seen := make(chan intake.Entry, count+1)
 	go node.WatchEntries(ctx, "a/", func(e intake.Entry) { seen <- e })
 	listed := 0
-	for e, err := range node.Entries(ctx, "a/") {
+	for e, err := range node.Entries(ctx, "a/", "") {
 		if watched := <-seen; err != nil || e.Value[0] != byte(listed) || watched.Key != e.Key {
 			t.Fatalf("listed %+v, %v, and watched %+v", e, err, watched)
 		}

@@ -53,10 +53,10 @@ const (
 	lightPage = 256 << 10 // bytes
 )
 
-// scan yields the entries that start with prefix, in order.
-func (page pager) scan(prefix string) iter.Seq2[store.Entry, error] {
+// scan yields the entries that start with prefix and sort later than after, in order.
+func (page pager) scan(prefix, after string) iter.Seq2[store.Entry, error] {
 	return func(yield func(store.Entry, error) bool) {
-		for after, limit := "", firstPage; ; {
+		for after, limit := after, firstPage; ; {
 			entries, err := page(prefix, after, limit)
 			if err != nil {
 				yield(store.Entry{}, err)
@@ -105,7 +105,7 @@ func (page pager) records(id wick.SessionID, prefix string) iter.Seq2[Record, er
 			return
 		}
 		for _, prefix := range ranges {
-			for e, err := range page.scan(prefix) {
+			for e, err := range page.scan(prefix, "") {
 				var r Record
 				if err == nil {
 					r, err = parseRecord(e)

@@ -67,10 +67,10 @@ func (n *Node) Swap(ctx context.Context, e Entry) error {
 	return n.store.Swap(ctx, store.Change{Key: sharedSpace + e.Key, Value: e.Value, Delete: e.Value == nil}, e.Version)
 }
 
-// Entries yields the shared entries that start with prefix, in order.
-func (n *Node) Entries(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+// Entries yields the shared entries that start with prefix and sort later than after, in order.
+func (n *Node) Entries(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for e, err := range n.pager(ctx).scan(sharedSpace + prefix) {
+		for e, err := range n.pager(ctx).scan(sharedSpace+prefix, sharedSpace+after) {
 			if !yield(shared(e), err) {
 				return
 			}
@@ -100,7 +100,7 @@ func (n *Node) follow(ctx context.Context, prefix string, fn func(store.Entry)) 
 			return err
 		}
 		present := make(map[string]int64, len(told))
-		for e, err := range n.pager(ctx).scan(prefix) {
+		for e, err := range n.pager(ctx).scan(prefix, "") {
 			if err != nil {
 				return err
 			}

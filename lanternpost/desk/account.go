@@ -128,7 +128,7 @@ func (d *Desk) accountKey(name string) string {
 
 func (d *Desk) accounts(ctx context.Context) ([]account, error) {
 	var all []account
-	for e, err := range d.node.Entries(ctx, "account/") {
+	for e, err := range d.node.Entries(ctx, "account/", "") {
 		var a account
 		if err == nil {
 			err = json.Unmarshal(e.Value, &a)
@@ -351,7 +351,7 @@ func (d *Desk) identify(v *visit) (*account, error) {
 }
 
 func (d *Desk) expireLogins(ctx context.Context) error {
-	for e, err := range d.node.Entries(ctx, "login/") {
+	for e, err := range d.node.Entries(ctx, "login/", "") {
 		var l login
 		if err == nil && json.Unmarshal(e.Value, &l) == nil && d.now().After(l.Expires) {
 			err = d.forget(ctx, e)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"strings"
 	"time"
 
 	"example.org/wick/intake"
@@ -72,39 +73,41 @@ type reading struct {
 	id     lanternpost.ID
 }
 
+const auditPrefix = "audit/"
+
+// auditKey counts down, so that the newest event sorts first.
+func auditKey(t time.Time) string {
+	return fmt.Sprintf("%s%016x", auditPrefix, math.MaxInt64-t.UnixNano())
+}
+
 func (d *Desk) audit(ctx context.Context, e event) error {
 	e.Time = d.now().UTC()
-	// The keys count down, so that the newest sorts first.
-	key := fmt.Sprintf("audit/%016x%s", math.MaxInt64-e.Time.UnixNano(), rand.Text()[:8])
-	return d.store(ctx, intake.Entry{Key: key}, e)
+	return d.store(ctx, intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8]}, e)
 }
 
 // events returns a page of the log, newest first, and the cursor of the next page if there is one.
 func (d *Desk) events(ctx context.Context, after string) (page []event, next string, err error) {
 	page = []event{}
-	for entry, err := range d.node.Entries(ctx, "audit/") {
+	for entry, err := range d.node.Entries(ctx, auditPrefix, auditPrefix+after) {
+		var e event
+		if err == nil {
+			err = json.Unmarshal(entry.Value, &e)
+		}
 		if err != nil {
 			return nil, "", err
 		}
 		if len(page) == auditPageSize {
 			return page, next, nil
 		}
-		if next = entry.Key[len("audit/"):]; next > after {
-			var e event
-			if err := json.Unmarshal(entry.Value, &e); err != nil {
-				return nil, "", err
-			}
-			page = append(page, e)
-		}
+		page, next = append(page, e), strings.TrimPrefix(entry.Key, auditPrefix)
 	}
 	return page, "", nil
 }
 
 func (d *Desk) expireAudit(ctx context.Context) error {
 	d.readings.Clear()
-	oldest := fmt.Sprintf("audit/%016x", math.MaxInt64-d.now().Add(-auditLifetime).UnixNano())
-	for entry, err := range d.node.Entries(ctx, "audit/") {
-		if err == nil && entry.Key > oldest {
+	for entry, err := range d.node.Entries(ctx, auditPrefix, auditKey(d.now().Add(-auditLifetime))) {
+		if err == nil {
 			err = d.forget(ctx, entry)
 		}
 		if err != nil {

@@ -277,7 +277,36 @@ func TestSpamInBulkAndExpiry(t *testing.T) {
 		}
 	}
 	testnet.Eventually(t, "the source is told", func() bool { return sources[2].Session().Status().State == wick.Failed })
-	for e := range o.desks[0].node.Entries(t.Context(), "login/") {
+	for e := range o.desks[0].node.Entries(t.Context(), "login/", "") {
 		t.Errorf("%s has outlived its time", e.Key)
 	}
+}
+
+func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
+	o := open(t)
+	d := o.desks[0]
+	const total = auditPageSize + 20
+	for i := range total {
+		o.pass(time.Hour)
+		rig.Check(t, d.audit(t.Context(), event{Detail: fmt.Sprint(i)}))
+	}
+	want := func(count int) {
+		t.Helper()
+		first, next, err := d.events(t.Context(), "")
+		rig.Check(t, err)
+		second, last, err := d.events(t.Context(), next)
+		rig.Check(t, err)
+		if len(first) != auditPageSize || len(first)+len(second) != count || last != "" {
+			t.Fatalf("pages of %d and %d, and then %q", len(first), len(second), last)
+		}
+		for i, e := range append(first, second...) {
+			if e.Detail != fmt.Sprint(total-1-i) {
+				t.Fatalf("event %s is in place %d", e.Detail, i)
+			}
+		}
+	}
+	want(total)
+	o.pass(auditLifetime - 110*time.Hour + time.Minute)
+	rig.Check(t, d.sweep(t.Context()))
+	want(110)
 }

@@ -197,7 +197,7 @@ func nothingLeft(t *testing.T, room *newsroom.Newsroom, sessions ...wick.Session
 			t.Fatalf("%q is left: %v", rec.Key, err)
 		}
 	}
-	for e, err := range room.Node().Entries(t.Context(), "conversation/") {
+	for e, err := range room.Node().Entries(t.Context(), "conversation/", "") {
 		t.Fatalf("%q is left: %v", e.Key, err)
 	}
 }
