@@ -21,8 +21,8 @@ import (
 	"example.org/wick/internal/testservice"
 )
 
-// It is not parallel: a fork would share the lock on the log of another test's intake node.
 func TestCurlFetchesAFileThroughLoss(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}

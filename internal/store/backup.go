@@ -180,12 +180,7 @@ func Salvage(ctx context.Context, cfg Config, w io.Writer) error {
 	cfg.Dir = scratch
 
 	// The end of the log may have been acknowledged without this node hearing so.
-	log, err := readLog(datadir.ToWALDir(scratch))
-	if err != nil {
-		return err
-	}
-	log.state.Commit = &disk.LastIndex
-	if err := errors.Join(log.wal.Save(log.state, nil), log.wal.Close()); err != nil {
+	if err := commitLog(datadir.ToWALDir(scratch), disk.LastIndex); err != nil {
 		return err
 	}
 	return runAlone(ctx, cfg, func(s *Store) error { return s.writeBackup(ctx, w) })

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,19 +16,22 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
 
-// keyCheckFile tells a wrong key from a right one before anything is saved under it.
-const keyCheckFile = "key-check"
+const (
+	// keyCheckFile tells a wrong key from a right one before anything is saved under it.
+	keyCheckFile = "key-check"
+	// lockPatience is how long a locked file is waited for, before the disk is called in use.
+	lockPatience = time.Second
+)
 
 // Create lays out the disk of one of a new cluster's nodes. Run it once on each,
 // with the same key and the same addresses in all. Nothing else makes a cluster,
@@ -113,14 +115,7 @@ func layDisk(cfg Config, cluster, id uint64, entries []*raftpb.Entry) error {
 	if err := os.Mkdir(datadir.ToMemberDir(scratch), 0o700); err != nil {
 		return err
 	}
-	w, err := wal.Create(zap.NewNop(), datadir.ToWALDir(scratch), metadata)
-	if err != nil {
-		return err
-	}
-	if len(entries) > 0 {
-		err = w.Save(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(len(entries)))}, entries)
-	}
-	if err := errors.Join(err, w.Close()); err != nil {
+	if err := createLog(datadir.ToWALDir(scratch), metadata, entries); err != nil {
 		return err
 	}
 	check := filepath.Join(datadir.ToMemberDir(scratch), keyCheckFile)
@@ -179,7 +174,7 @@ func readDisk(cfg Config) (report, error) {
 	if err == nil {
 		err = r.readFrom(dir)
 	}
-	if errors.Is(err, bbolterrors.ErrTimeout) {
+	if errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fileutil.ErrLocked) {
 		return r, fmt.Errorf("%s is in use: stop the node that is running on it", dir)
 	}
 	if err != nil {
@@ -200,9 +195,6 @@ func (r *report) readFrom(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := log.wal.Close(); err != nil {
-		return err
-	}
 	r.Cluster, r.ID = log.metadata.GetClusterID(), log.metadata.GetNodeID()
 	r.LastTerm, r.LastIndex = log.snapshot.GetTerm(), log.snapshot.GetIndex()
 	r.Commit = max(applied, log.state.GetCommit())
@@ -220,7 +212,7 @@ func (r *report) readFrom(dir string) error {
 // readMembers reads the members from etcd's database, and returns how much of
 // the log that has absorbed.
 func (r *report) readMembers(path string) (applied uint64, err error) {
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience})
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil // etcd has yet to run here
 	}
@@ -274,43 +266,3 @@ func (r *report) changeMembers(entry []byte) error {
 	return nil
 }
 
-// A raftLog is the part of etcd's log since its last snapshot.
-type raftLog struct {
-	wal      *wal.WAL // open for writing
-	metadata pb.Metadata
-	snapshot *walpb.Snapshot
-	state    *raftpb.HardState
-	entries  []*raftpb.Entry
-}
-
-func readLog(dir string) (*raftLog, error) {
-	log, err := openLog(dir)
-	// A torn last record was never synced, so never acknowledged.
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), dir) {
-		return openLog(dir)
-	}
-	return log, err
-}
-
-func openLog(dir string) (*raftLog, error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
-	if err != nil {
-		return nil, err
-	}
-	if len(snapshots) == 0 {
-		return nil, wal.ErrSnapshotNotFound
-	}
-	log := &raftLog{snapshot: snapshots[len(snapshots)-1]}
-	if log.wal, err = wal.Open(zap.NewNop(), dir, log.snapshot); err != nil {
-		return nil, err
-	}
-	var metadata []byte
-	if metadata, log.state, log.entries, err = log.wal.ReadAll(); err == nil {
-		err = proto.Unmarshal(metadata, &log.metadata)
-	}
-	if err != nil {
-		log.wal.Close()
-		return nil, err
-	}
-	return log, nil
-}

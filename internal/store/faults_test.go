@@ -21,9 +21,6 @@ import (
 
 // The tests in this file run each node as a process of its own: the test binary
 // again, with its settings in this variable.
-//
-// They are the only parallel ones. Until its exec, a child shares its parent's
-// lock on a log, and etcd ends the process if it finds its log locked.
 const nodeVariable = "WICK_TEST_STORE_NODE"
 
 type settings struct {

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -66,8 +65,6 @@ func create(t testing.TB, n int) []Config {
 	for range n {
 		addresses = append(addresses, freeAddress())
 	}
-	syscall.ForkLock.RLock() // so that no child inherits the lock on a new log
-	defer syscall.ForkLock.RUnlock()
 	var configs []Config
 	for _, address := range addresses {
 		cfg := Config{Dir: t.TempDir(), Key: testKey, Address: address, Peers: addresses}

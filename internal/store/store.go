@@ -12,7 +12,7 @@
 //
 // A node's life runs through the files in this order:
 //
-//	disk.go    lay out a new disk, or read how far an old one got
+//	disk.go    lay out a new disk, or read how far an old one got, with log.go
 //	guard.go   wait until it is safe to start; members.go is the other side
 //	etcd.go    start etcd, with peers.go as its only network
 //	shards.go  take, keep and hand over shards

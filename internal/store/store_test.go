@@ -34,6 +34,7 @@ func keys(entries []Entry) string {
 }
 
 func TestCommitsSurviveARestart(t *testing.T) {
+	t.Parallel()
 	cfg := lone(t)
 	secret := []byte("the minister took the money")
 	n := start(t, cfg)[0]
@@ -92,6 +93,7 @@ func TestAnEmptyDiskIsNotACluster(t *testing.T) {
 }
 
 func TestTheCap(t *testing.T) {
+	t.Parallel()
 	cfg := lone(t)
 	cfg.Cap = 4 << 20
 	n := start(t, cfg)[0]
@@ -142,6 +144,7 @@ func TestTheCap(t *testing.T) {
 }
 
 func TestAnyNodeReachesAnyShard(t *testing.T) {
+	t.Parallel()
 	nodes := start(t, create(t, 3)...)
 	ctx := patient(t)
 	eventually(t, "an even spread", func() bool {
@@ -241,6 +244,7 @@ func (c *cutter) hook(cfg *Config) {
 }
 
 func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
+	t.Parallel()
 	configs := create(t, 3)
 	var c cutter
 	c.hook(&configs[0])
@@ -270,6 +274,7 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 }
 
 func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
+	t.Parallel()
 	ctx := patient(t)
 	s, err := Open(ctx, lone(t))
 	must(t, err)
@@ -297,6 +302,7 @@ func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
 }
 
 func TestStrangersAreShutOut(t *testing.T) {
+	t.Parallel()
 	cfg := create(t, 1)[0]
 	start(t, cfg)
 	other := cfg.withDefaults()
@@ -315,6 +321,7 @@ func TestStrangersAreShutOut(t *testing.T) {
 }
 
 func TestReplacingANode(t *testing.T) {
+	t.Parallel()
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	l := &ledger{t: t}
@@ -353,6 +360,7 @@ func TestReplacingANode(t *testing.T) {
 }
 
 func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	l := &ledger{t: t}
@@ -419,6 +427,7 @@ func FuzzBackup(f *testing.F) {
 }
 
 func TestABurstOfCallsSharesOneConnection(t *testing.T) {
+	t.Parallel()
 	cfg := create(t, 1)[0]
 	start(t, cfg)[0].anyShard(t)
 	var dials atomic.Int64
@@ -452,6 +461,7 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 // A node that was cut off can copy what the next owner wrote before it learns that it was replaced.
 // If it read that, a handler would be given new records beside old streams.
 func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
+	t.Parallel()
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
 	must(t, save(sh, Change{Key: "k", Value: []byte("mine")}))

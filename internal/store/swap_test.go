@@ -9,6 +9,7 @@ import (
 
 // Swaps that are made together share a group, but each key has one winner.
 func TestSwapsTogether(t *testing.T) {
+	t.Parallel()
 	const keys, rivals = 20, 8
 	n := start(t, create(t, 1)...)[0]
 	ctx := patient(t)

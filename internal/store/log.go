@@ -1,0 +1,101 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// This file handles etcd's log while etcd is not running.
+//
+// An open log is locked, and a child process shares that lock from its fork
+// until its exec. etcd ends the process if it finds its log locked. So nothing
+// may fork while a log is open here: that is what syscall.ForkLock is held for.
+
+// createLog writes a new log, whose entries are committed.
+func createLog(dir string, metadata []byte, entries []*raftpb.Entry) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	w, err := wal.Create(zap.NewNop(), dir, metadata)
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 {
+		err = w.Save(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(len(entries)))}, entries)
+	}
+	return errors.Join(err, w.Close())
+}
+
+// A raftLog is the part of the log since its last snapshot.
+type raftLog struct {
+	metadata pb.Metadata
+	snapshot *walpb.Snapshot
+	state    *raftpb.HardState
+	entries  []*raftpb.Entry
+}
+
+// readLog returns the log, and leaves it ready for etcd: unlocked, and with no torn end.
+func readLog(dir string) (log *raftLog, err error) {
+	keep := func(_ *wal.WAL, l *raftLog) error { log = l; return nil }
+	// A child that was forked while etcd last ran here may still have the lock.
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(retryEvery) {
+		if err = withLog(dir, keep); !errors.Is(err, fileutil.ErrLocked) || time.Now().After(deadline) {
+			break
+		}
+	}
+	// A torn last record was never synced, so never acknowledged.
+	if errors.Is(err, io.ErrUnexpectedEOF) && repairLog(dir) {
+		err = withLog(dir, keep)
+	}
+	return log, err
+}
+
+func repairLog(dir string) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return wal.Repair(zap.NewNop(), dir)
+}
+
+// commitLog marks the log as committed up to index.
+func commitLog(dir string, index uint64) error {
+	return withLog(dir, func(w *wal.WAL, log *raftLog) error {
+		log.state.Commit = &index
+		return w.Save(log.state, nil)
+	})
+}
+
+// withLog calls use with the log open for writing, and with what it holds.
+func withLog(dir string, use func(*wal.WAL, *raftLog) error) error {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return err
+	}
+	if len(snapshots) == 0 {
+		return wal.ErrSnapshotNotFound
+	}
+	log := &raftLog{snapshot: snapshots[len(snapshots)-1]}
+
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	w, err := wal.Open(zap.NewNop(), dir, log.snapshot)
+	if err != nil {
+		return err
+	}
+	var metadata []byte
+	if metadata, log.state, log.entries, err = w.ReadAll(); err == nil {
+		err = proto.Unmarshal(metadata, &log.metadata)
+	}
+	if err == nil {
+		err = use(w, log)
+	}
+	return errors.Join(err, w.Close())
+}
