@@ -69,7 +69,7 @@ func (*bare) Condition(time.Time) driver.Condition { return driver.Condition{} }
 func (*bare) Stopped(error)                        {}
 func (b *bare) Begin(time.Time)                    { b.mark.Saved() }
 
-func (*bare) Packets(_ stream.Kind, need int) (must, want float64) {
+func (*bare) Packets(_ stream.Stake, need int) (must, want float64) {
 	return float64(need), float64(need)
 }
 

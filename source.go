@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/when"
 	"example.org/wick/sphinx"
 )
 
@@ -197,7 +198,7 @@ func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 	if s.finished {
 		return batch, time.Time{}
 	}
-	return batch, driver.Earliest(s.machine.Deadline(), s.machine.NextSlot())
+	return batch, when.Earliest(s.machine.Deadline(), s.machine.NextSlot())
 }
 
 // solve works until it has the answer, or the puzzle is no longer wanted.

@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/when"
 )
 
 const (
@@ -235,11 +236,11 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	}
 	switch c := r.Condition(now); {
 	case c.Opening && !r.abandoned:
-		next = driver.Earliest(next, r.since.Add(abandonedAfter))
+		next = when.Earliest(next, r.since.Add(abandonedAfter))
 	case c.Tight || r.abandoned:
-		next = driver.Earliest(next, now.Add(tightEvery))
+		next = when.Earliest(next, now.Add(tightEvery))
 	case !c.Away && !r.owedSince.IsZero() && m.Cause() == session.Running:
-		next = driver.Earliest(next, now.Add(awayAfter)) // so that the handler hears of an absence
+		next = when.Earliest(next, now.Add(awayAfter)) // so that the handler hears of an absence
 	}
 
 	done := r.told || n.cfg.Handle == nil && !r.hasUnread()

@@ -23,6 +23,7 @@ import (
 
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/when"
 )
 
 const (
@@ -213,7 +214,7 @@ func (s *Session) pass(inbox []func(time.Time)) error {
 	}
 	if s.handle != nil && present != s.handled && !present.Opening {
 		if now.Before(s.handleAt) {
-			next = Earliest(next, s.handleAt)
+			next = when.Earliest(next, s.handleAt)
 		} else {
 			s.Kick()
 		}
@@ -418,12 +419,4 @@ func (r records) changes() (changes []session.Change) {
 		changes = append(changes, session.Change{Key: key, Value: r[key]})
 	}
 	return changes
-}
-
-// Earliest returns the first of two times, of which zero means never.
-func Earliest(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
 }

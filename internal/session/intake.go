@@ -2,13 +2,12 @@ package session
 
 import (
 	"bytes"
-	"math"
 	"time"
 
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/when"
 	"example.org/wick/internal/wire"
-	"example.org/wick/sphinx"
 )
 
 const (
@@ -23,10 +22,10 @@ const (
 	intakePatience = 10 * time.Minute
 	// farewellFor is how long an ended session stays to tell its source. After that, a knock does.
 	farewellFor = 2 * time.Minute
+	// agreedFor is how long it stays once the source knows, to answer the packets still under way.
+	agreedFor = 15 * time.Second
 	// shedAfter is how long pieces that are out of order are kept for a source that has gone silent.
 	shedAfter = time.Minute
-	// worthless is the least that a block counts for, so that one reply cannot burn a doubtful stock.
-	worthless = 0.4
 )
 
 // IntakeConfig is the same for all of a service's sessions.
@@ -44,8 +43,8 @@ type Intake struct {
 	end
 	config  *IntakeConfig
 	stock   *supply.Stock
-	welcome []byte // until the source has shown that it has the keys
-	started time.Time
+	welcome []byte    // until the source has shown that it has the keys
+	since   time.Time // when it was accepted or taken over; once it is over, when it ended
 
 	sent    uint64 // flights of replies, which numbers them
 	count   count
@@ -64,7 +63,7 @@ type Intake struct {
 func newIntake(now time.Time, config *IntakeConfig, id ID) *Intake {
 	return &Intake{
 		end:    end{Streams: stream.New(stream.Intake, pieceRoom-reportRoom), id: id, trace: config.Trace},
-		config: config, stock: supply.NewStock(config.Capacity), started: now,
+		config: config, stock: supply.NewStock(config.Capacity), since: now,
 		round: float64(id[0])/256 - 0.5,
 	}
 }
@@ -122,18 +121,17 @@ func (s *Intake) Starved() bool { return s.starved }
 // Finished reports whether the protocol has no more use for the session, whose entries can then
 // be deleted. The application may still want to read what had arrived.
 func (s *Intake) Finished(now time.Time) bool {
-	at := s.finishAt()
-	return !at.IsZero() && !now.Before(at)
+	return when.Due(s.finishAt(), now)
 }
 
 func (s *Intake) finishAt() time.Time {
 	switch {
 	case !s.Confirmed():
-		return s.started.Add(confirmWithin)
+		return s.since.Add(confirmWithin)
 	case s.cause != Running && s.peerEnded:
-		return s.started.Add(farewellFor / 8)
+		return s.since.Add(agreedFor)
 	case s.cause != Running:
-		return s.started.Add(farewellFor)
+		return s.since.Add(farewellFor)
 	}
 	return time.Time{}
 }
@@ -177,15 +175,14 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte, tigh
 	s.count = count{max(s.count.highest, p.number), s.count.arrived + 1}
 
 	wasRunning := s.cause == Running
-	news := s.receive(now, net, p, newest, tight)
+	data, owed := s.receive(now, net, p, newest, tight, s.repliedAt)
 	if wasRunning && s.cause != Running {
-		s.started = now
+		s.since = now
 	}
-	if news.Interactive || news.Bulk {
+	if data {
 		s.shedAt = now.Add(shedAfter)
 	}
-	// The copies of one message arrive over a round trip or so, and one receipt answers them all.
-	if news.Interactive || news.Bulk || news.Changed || p.ask && (wasRunning != (s.cause == Running) || now.Sub(s.repliedAt) > s.expected(net)) {
+	if owed {
 		s.owe(now.Add(receiptDelay))
 	}
 	if p.supply != nil {
@@ -201,27 +198,33 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte, tigh
 // supersede tells a source that runs from an old copy of its folder that a newer one has been
 // used. A late packet from before a restart gets the same answer, which nobody can open.
 func (s *Intake) supersede(p *body) {
-	if p.supply != nil {
-		plain := (&body{life: s.life}).appendHeader(nil, true)
-		s.replies, s.dirty = append(s.replies, answer(s.id, p.life, p.supply, func() []byte { return s.keys.reply.seal(kindReply, s.id, nil, plain) })...), true
+	if p.supply == nil {
+		return
 	}
+	plain := (&body{life: s.life}).appendHeader(nil, true)
+	seal := func() []byte { return s.keys.reply.seal(kindReply, s.id, nil, plain) }
+	s.replies, s.dirty = append(s.replies, answer(s.id, p.life, p.supply, seal)...), true
 }
 
 // owe has a reply go out by at, or as soon after as receipts may follow each other.
 func (s *Intake) owe(at time.Time) {
-	s.receiptAt = earliest(s.receiptAt, latest(at, s.repliedAt.Add(receiptEvery)))
+	s.receiptAt = when.Earliest(s.receiptAt, latest(at, s.repliedAt.Add(receiptEvery)))
 }
 
 // take stocks a supply, which is then owed a snapshot.
 func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
-	if !s.Confirmed() {
+	switch {
+	case !s.Confirmed():
 		s.owe(now)
-	} else if s.owe(now.Add(receiptEvery)); s.stock.Overflows(fresh) && !s.stock.Doubted() && now.Sub(s.repliedAt) >= receiptEvery {
+	case s.stock.Overflows(fresh) && !s.stock.Doubted() && now.Sub(s.repliedAt) >= receiptEvery:
 		// Blocks that are about to be pushed out carry the snapshot, so the stock ends up full.
 		// Not after a gateway's loss, when their fate would show in what the source does next.
-		for s.receiptAt = now; len(s.drafts) < minCopies && s.stock.Len() > 0; {
+		s.receiptAt = now
+		for len(s.drafts) < minCopies && s.stock.Len() > 0 {
 			s.draft(now, false)
 		}
+	default:
+		s.owe(now.Add(receiptEvery))
 	}
 	discarded, stocked := s.stock.Take(fresh, net)
 	s.emitBlocks(Discarded, discarded)
@@ -229,28 +232,21 @@ func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 	s.dirty = true
 }
 
-func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
-	return intakePolicy{
-		patience: patience{net.Loss(), s.expected(net), s.heard, intakePatience},
-		fixed:    s.config.BlocksPerReply, stock: s.stock.Len(), round: s.round,
-		rapid: s.cadence.rapid(now, net.Hold()),
-	}
-}
-
 // Flush sends what is due, and returns what is to be saved first.
 func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 	wasRunning := s.cause == Running
-	if s.settle(); wasRunning && s.cause != Running || s.cause != Running && s.farewell.IsZero() {
-		s.started = now
+	s.settle()
+	if s.cause != Running && (wasRunning || s.farewell.IsZero()) {
+		s.since = now
 	}
-	if !s.shedAt.IsZero() && !now.Before(s.shedAt) {
+	if when.Due(s.shedAt, now) {
 		s.shedAt = time.Time{}
 		s.Streams.Shed()
 	}
 	if s.Streams.Widened() {
 		s.owe(now)
 	}
-	if at := s.farewellAt(net); !at.IsZero() && !now.Before(at) {
+	if when.Due(s.farewellAt(net), now) {
 		s.farewell = now
 		s.owe(now)
 	}
@@ -272,139 +268,20 @@ func (s *Intake) farewellAt(net supply.Network) time.Time {
 	case s.cause == Running || s.peerEnded && !s.farewell.IsZero():
 		return time.Time{}
 	case s.farewell.IsZero():
-		return s.started
+		return s.since
 	}
 	return s.farewell.Add(2*s.expected(net) + slack)
-}
-
-// reply spends blocks on all that is due: first what messages must have, then what they could do
-// with, then bulk, and if none of that went out, a receipt.
-func (s *Intake) reply(now time.Time, net supply.Network) {
-	var owed stream.Backlog
-	if s.cause == Running && s.Confirmed() {
-		owed = s.Streams.Plan(now, s.policy(now, net))
-	}
-	receipts := 0
-	if !s.receiptAt.IsZero() && !now.Before(s.receiptAt) {
-		receipts = s.receiptCopies(net)
-	}
-	trickle := !now.Before(s.trickleAt)
-	if s.starved = false; owed == (stream.Backlog{}) && receipts == 0 {
-		s.trickleAt = time.Time{}
-		return
-	}
-	s.emitBlocks(Discarded, s.stock.Review(now, net))
-
-	floor := s.stock.Full() / floorShare
-	sent, fresh := len(s.drafts), false
-	for s.stock.Len() >= max(minCopies-sent, 1) && supply.Passable(net) {
-		spare := s.stock.Len() > floor
-		if !(owed.Must > 0 || spare && (trickle && owed.Want > 0 && sent < minCopies || owed.Bulk > 0) || sent < receipts || sent == 1) {
-			break
-		}
-		load := s.draft(now, spare)
-		sent, fresh = sent+1, fresh || load.Data && !load.Repair && owed.Must > 0
-		if s.cause == Running {
-			owed = s.Streams.Backlog()
-		}
-	}
-
-	if sent > 0 {
-		s.repliedAt, s.dirty = now, true
-	}
-	if sent > 0 || receipts > 0 {
-		s.receiptAt = time.Time{} // with no blocks to send it on, the next supply brings it back
-	}
-	if fresh {
-		s.cadence.note(now, net.Hold())
-		s.round = math.Mod(s.round+0.5+math.Phi, 1) - 0.5
-	}
-	if sent > 0 && owed.Want > 0 {
-		s.trickleAt = now.Add(net.Hold() / trickleShare)
-	} else if trickle {
-		s.trickleAt = time.Time{} // nothing is owed, or it waits for a supply
-	}
-	if s.starved = owed.Must > 0; s.starved && s.trace {
-		for _, st := range s.Streams.Streams() {
-			if status := st.Status(); status.Sent < status.Written && !st.ID().Bulk() {
-				s.emit(Event{Kind: Starved, Stream: st.ID(), End: status.Written})
-			}
-		}
-	}
-}
-
-// receiptCopies returns how many blocks a reply with no data gets. A lost welcome costs a source
-// two round trips, so it gets more. A receipt must cost less than the source will overlook, or
-// each would call for the supply that calls for the next.
-func (s *Intake) receiptCopies(net supply.Network) int {
-	switch {
-	case s.config.BlocksPerReply > 0:
-		return minCopies
-	case !s.Confirmed():
-		return int(math.Round(packets(1, net.Loss(), missNote)))
-	}
-	return max(min(int(packets(1, net.Loss(), missReceipt)), s.stock.Full()/floorShare), minCopies)
-}
-
-// A draft is a reply that lacks only its snapshot.
-type draft struct {
-	block  sphinx.Block
-	frames []byte
-	ask    bool
-}
-
-// draft spends one block on one reply.
-func (s *Intake) draft(now time.Time, bulk bool) stream.Load {
-	pick := s.stock.Pick()
-	order := stream.Order{Room: pieceRoom, Worth: max(pick.Worth, worthless), Bulk: bulk}
-	if s.config.BlocksPerReply > 0 {
-		order.Worth = 1
-	}
-	frames, load := s.fill(now, order)
-	s.drafts = append(s.drafts, draft{pick.Block, frames, load.Ask})
-	if s.trace {
-		spent := Event{Kind: Spent, Blocks: s.life.blocks(pick.Number), Purpose: ForControl}
-		if load.Repair {
-			spent.Purpose = ForRepair
-		} else if load.Data {
-			spent.Purpose = ForData
-		}
-		s.emit(spent)
-	}
-	return load
-}
-
-// seal turns the drafts into replies. They all carry the snapshot from after the last of them, so
-// whichever arrives first tells the source the whole shortfall.
-func (s *Intake) seal() {
-	if len(s.drafts) == 0 {
-		return
-	}
-	s.sent++
-	p := body{cause: s.cause, life: s.life, number: s.sent, count: s.count, snapshot: s.stock.Snapshot()}
-	kind := byte(kindWelcome)
-	if s.Confirmed() {
-		kind = kindReply
-	}
-	for _, d := range s.drafts {
-		p.ask = d.ask || s.cause != Running && !s.peerEnded
-		// A snapshot of an honest source's blocks always leaves room.
-		if message := s.keys.reply.seal(kind, s.id, s.welcome, append(p.appendHeader(nil, true), d.frames...)); len(message) <= sphinx.PayloadSize {
-			s.replies = append(s.replies, Reply{Block: d.block, Message: message})
-		}
-	}
-	s.drafts = nil
 }
 
 // Deadline returns when Flush next has something to do, or Finished turns true, or zero for a
 // quiet session. A Starved session should also be flushed when the view changes.
 func (s *Intake) Deadline(now time.Time, net supply.Network) time.Time {
-	next := earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net))
+	next := when.Earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net))
 	if s.cause == Running {
-		next = earliest(next, s.Streams.Retry(s.policy(now, net)))
+		next = when.Earliest(next, s.Streams.Retry(s.policy(now, net)))
 	}
 	if s.Finished(now) {
 		return time.Time{}
 	}
-	return earliest(next, s.finishAt())
+	return when.Earliest(next, s.finishAt())
 }

@@ -42,7 +42,7 @@ const (
 )
 
 // BlocksPerPacket is how many blocks one packet of a source's can supply.
-const BlocksPerPacket = fullSupply
+const BlocksPerPacket = bodyRoom / sphinx.BlockSize
 
 // envelop returns a message: its kind, its length, because Sphinx pads it, and its session.
 func envelop(kind byte, id ID, size int) []byte {

@@ -47,8 +47,8 @@ func packets(need int, loss, miss float64) float64 {
 	return max(float64(n)-over, float64(need), minCopies)
 }
 
-func missFor(kind stream.Kind, urgent float64) float64 {
-	return [...]float64{stream.Urgent: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[kind]
+func missFor(stake stream.Stake, urgent float64) float64 {
+	return [...]float64{stream.Urgent: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[stake]
 }
 
 // patience decides when to try again. It is the part of a [stream.Policy] that both ends share.
@@ -73,8 +73,8 @@ func (p patience) Retry(first, last time.Time, copies float64) time.Time {
 // sourcePolicy spends slots, which are cheap: most would be cover otherwise.
 type sourcePolicy struct{ patience }
 
-func (p sourcePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
-	n := packets(need, p.loss, missFor(kind, missSourceUrgent))
+func (p sourcePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
+	n := packets(need, p.loss, missFor(stake, missSourceUrgent))
 	return n, n
 }
 
@@ -100,11 +100,11 @@ type intakePolicy struct {
 	round float64 // in [-0.5, 0.5), so that fractions of a packet come out right on average
 }
 
-func (p intakePolicy) Packets(kind stream.Kind, need int) (must, want float64) {
+func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
 	if p.fixed > 0 {
 		return float64(p.fixed * need), float64(p.fixed * need)
 	}
-	want = max(packets(need, p.loss, missFor(kind, missUrgent))+p.round, minCopies)
+	want = max(packets(need, p.loss, missFor(stake, missUrgent))+p.round, minCopies)
 	must = want
 	if p.rapid && need == 1 && want > minCopies {
 		must, want = minCopies, want*lateness

@@ -90,7 +90,7 @@ func TestUploadTellsLossFromCongestion(t *testing.T) {
 	done := w.upload(w.chat(true), 40<<20)
 	w.tally = tally{}
 	w.run(time.Minute)
-	w.require(w.source.crowding.ceiling == uploading, "random loss was taken for congestion")
+	w.require(w.source.congestion.ceiling == uploading, "random loss was taken for congestion")
 	w.require(w.tally.spent[ForControl] < w.tally.forward/20, "%d blocks acknowledged %d packets", w.tally.spent[ForControl], w.tally.forward)
 
 	// A bottleneck that passes 30 packets a second.

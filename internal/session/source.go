@@ -24,8 +24,6 @@ const (
 	sourcePatience = 4
 	// helloBlocks is enough for one welcome, and for another if that is lost.
 	helloBlocks = 8
-	// fullSupply is about how many blocks one packet refills.
-	fullSupply = bodyRoom / sphinx.BlockSize
 )
 
 // SourceConfig is what a source is made of.
@@ -44,10 +42,10 @@ type SourceConfig struct {
 // A Source is the source's end of one session.
 type Source struct {
 	end
-	service  *ecdh.PublicKey
-	supplier *supply.Supplier
-	pacer    pacer
-	crowding congestion
+	service    *ecdh.PublicKey
+	supplier   *supply.Supplier
+	pacer      pacer
+	congestion congestion
 
 	net       supply.Network // nil until the first SetNetwork
 	mailboxes []supply.Mailbox
@@ -69,10 +67,10 @@ type Source struct {
 	ackedAt  time.Time
 	talkedAt time.Time
 	askedAt  time.Time // of the first packet since the intake was heard that it must answer
-	knockAt  time.Time
-	knocked  bool // the last packet was a knock
-	probeAt  time.Time
-	wakeAt   time.Time
+	knockAt  time.Time // no knock goes before this
+	knocked  bool      // the last packet was a knock
+	probeAt  time.Time // when a source with nothing else to send sends a probe
+	wakeAt   time.Time // see Deadline
 }
 
 func newSource(now time.Time, config SourceConfig) *Source {
@@ -85,12 +83,12 @@ func newSource(now time.Time, config SourceConfig) *Source {
 		config.Rand = rand.NewChaCha8(seed)
 	}
 	s := &Source{
-		end:      end{Streams: stream.New(stream.Source, pieceRoom), trace: config.Trace},
-		service:  config.Service,
-		supplier: supply.NewSupplier(config.Mint, config.Rand),
-		pacer:    pacer{rand: rand.New(config.Rand), constant: config.Constant},
-		crowding: congestion{ceiling: uploading},
-		talkedAt: now, // so that the stock fills at once
+		end:        end{Streams: stream.New(stream.Source, pieceRoom), trace: config.Trace},
+		service:    config.Service,
+		supplier:   supply.NewSupplier(config.Mint, config.Rand),
+		pacer:      pacer{rand: rand.New(config.Rand), constant: config.Constant},
+		congestion: congestion{ceiling: uploading},
+		talkedAt:   now, // so that the stock fills at once
 	}
 	s.pacer.draw(now)
 	return s
@@ -264,7 +262,7 @@ func (s *Source) reply(now time.Time, p *body) {
 	if s.cause == Closed && s.Streams.Behind(&p.frames) {
 		s.fail(LostState)
 	}
-	newest, wasRunning := p.number > s.newest, s.cause == Running
+	newest := p.number > s.newest
 	if newest {
 		s.newest = p.number
 		if sent := s.supplier.Confirms(&p.snapshot); !sent.IsZero() {
@@ -273,15 +271,14 @@ func (s *Source) reply(now time.Time, p *body) {
 		gone, sent := s.supplier.Observe(now, &p.snapshot)
 		s.emitBlocks(Gone, gone)
 		s.measure(now, s.net, sent)
-		s.crowding.observe(now, &s.pacer, p.count, s.net.Loss(), 6*s.net.Hold()+slack)
+		s.congestion.observe(now, &s.pacer, p.count, s.net.Loss(), 6*s.net.Hold()+slack)
 	}
 	s.askedAt = time.Time{}
-	news := s.receive(now, s.net, p, newest, false)
-	if news.Interactive || news.Bulk {
+	data, owed := s.receive(now, s.net, p, newest, false, s.ackedAt)
+	if data {
 		s.talkedAt = now
 	}
-	// The copies of one reply arrive over a round trip or so, and one receipt answers them all.
-	if news.Interactive || news.Bulk || news.Changed || p.ask && (wasRunning != (s.cause == Running) || now.Sub(s.ackedAt) > s.expected(s.net)) {
+	if owed {
 		s.receipts, s.ackedAt = s.copies(), now
 	}
 }
@@ -313,175 +310,3 @@ func (s *Source) Deadline() time.Time { return s.wakeAt }
 
 // NextSlot returns when Slot should next be called. Any Flush can move it.
 func (s *Source) NextSlot() time.Time { return s.pacer.next }
-
-// An agenda is what the source has to send.
-type agenda struct {
-	streams stream.Backlog
-	need    supply.Need
-}
-
-// plan works out the agenda, and sets the pace and the next deadline by it.
-func (s *Source) plan(now time.Time) (a agenda) {
-	s.wakeAt = time.Time{}
-	if !supply.Passable(s.net) || len(s.mailboxes) == 0 {
-		s.pacer.pace(now, 0, uploading)
-		return a
-	}
-	if !s.confirmed {
-		s.jam.observe(now, s.Silence(now)*2/3, unloaded(s.net)) // silence may also be loss
-	}
-	jammed := s.jam.holds(now)
-	roundTrip := s.expected(s.net)
-	policy := sourcePolicy{patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip}}
-	conditions := supply.Conditions{RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now), Jammed: jammed}
-
-	if s.cause == Running && !s.confirmed && s.puzzle == nil || s.cause != Running && !s.peerEnded {
-		if s.errand == 0 && !now.Before(s.errandAt) {
-			s.errand = s.copies()
-		}
-		if s.errand == 0 {
-			s.wakeAt = s.errandAt
-		}
-	} else {
-		s.errand = 0
-	}
-	if s.cause == Running && s.offer == nil {
-		a.streams = s.Streams.Plan(now, policy)
-		a.need = s.supplier.Need(now, conditions)
-		s.wakeAt = earliest(s.wakeAt, s.Streams.Retry(policy), s.supplier.Changes(conditions))
-		if s.receipts == 0 && s.Streams.Widened() {
-			s.receipts = s.copies()
-		}
-	}
-
-	backlog := max(a.streams.Want+a.streams.Bulk, float64(s.errand), float64(s.receipts))
-	if a.need.Urgent {
-		backlog = max(backlog, math.Ceil(float64(a.need.Blocks)/float64(fullSupply)))
-	}
-	ceiling := s.crowding.limit(now)
-	if conditions.Silence > 4*roundTrip+2*receiptEvery {
-		ceiling = talking // nobody is listening
-	}
-	if jammed && backlog == 0 {
-		ceiling = quiet
-	}
-	s.pacer.pace(now, backlog, ceiling)
-	return a
-}
-
-// Slot uses the slot that is due. It returns the message to send in it, or nil for cover. Flush
-// afterwards, for the events.
-func (s *Source) Slot(now time.Time) []byte {
-	s.pacer.pass(now)
-	if s.pacer.rests() || s.dirty || s.Streams.Dirty() || !supply.Passable(s.net) || len(s.mailboxes) == 0 {
-		return nil
-	}
-	a := s.plan(now)
-	if s.errand > 0 {
-		s.errand--
-		s.errandAt = now.Add(min(max(s.expected(s.net)*5/4+slack, s.Silence(now)/2), sourcePatience*s.expected(s.net)))
-		if s.offer != nil || s.knockDue(now) {
-			return s.hello(now)
-		}
-		return s.forward(now, a, true)
-	}
-	probe := s.cause == Running && s.confirmed && !now.Before(s.probeAt)
-	switch idle := a == (agenda{}) && s.receipts == 0; {
-	case idle && !probe:
-		return nil
-	case s.knockDue(now):
-		return s.hello(now)
-	}
-	return s.forward(now, a, false)
-}
-
-// knockDue reports whether to ask if the service still has the session: without its keys, it
-// could neither read our packets nor say so. If it has, a knock does nothing, so two never follow
-// each other: a quiet source's slots could all go on them.
-func (s *Source) knockDue(now time.Time) bool {
-	if s.Silence(now) < 3*s.expected(s.net) || now.Before(s.knockAt) || s.knocked {
-		return false
-	}
-	s.knocked, s.knockAt = true, now.Add(min(max(s.expected(s.net), s.Silence(now)/4), ProbeEvery))
-	return true
-}
-
-func (s *Source) issue(now time.Time, count, room int, probe bool) *supply.Supply {
-	fresh, issued := s.supplier.Issue(now, count, room, probe, s.mailboxes)
-	for _, block := range issued {
-		if s.trace {
-			s.emit(Event{Kind: Issued, Blocks: s.life.blocks(block.Number), Issued: block})
-		}
-	}
-	return fresh
-}
-
-func (s *Source) asked(now time.Time) {
-	if s.askedAt.IsZero() {
-		s.askedAt = now
-	}
-}
-
-// hello returns a hello, or once there are keys a knock.
-func (s *Source) hello(now time.Time) []byte {
-	h := Hello{ID: s.id, Knock: s.offer == nil, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
-	count := helloBlocks
-	if h.Knock {
-		h.offer, count = s.keys.check(), verdictCopies
-	} else {
-		h.offer = s.offer.PublicKey().Bytes()
-	}
-	fresh := s.issue(now, count, helloRoom, h.Knock)
-	if fresh == nil {
-		return nil
-	}
-	h.supply = *fresh
-	s.asked(now)
-	message, err := h.seal(s.service)
-	if err != nil {
-		return nil // the service's key has low order, and no hello will ever be answered
-	}
-	return message
-}
-
-// forward returns a packet under the session's keys.
-func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
-	s.sent, s.knocked = s.sent+1, false
-	p := body{ask: ask, cause: s.cause, life: s.life, number: s.sent}
-	if a.need.Most > 0 {
-		a.need.Blocks = min(a.need.Blocks, a.need.Most)
-	}
-	probe := a == (agenda{}) && s.receipts == 0 && !ask
-	if probe || ask && s.cause != Running {
-		a.need = supply.Probe()
-	}
-
-	// A message gets the room that it needs, and the supply what is left, but for every third
-	// packet. Bulk comes after both, so an upload never starves its own session's chat.
-	var frames []byte
-	var load stream.Load
-	room := bodyRoom - maxBodyHeader
-	messageFirst := a.streams.Want > 0 && s.sent%3 != 0
-	if messageFirst {
-		frames, load = s.fill(now, stream.Order{Room: room, Worth: 1})
-	}
-	if a.need.Blocks > 0 {
-		const reports = 64 // room for a few streams' acknowledgements
-		p.supply = s.issue(now, a.need.Blocks, room-max(len(frames), reports), probe)
-	}
-	if !messageFirst {
-		frames, load = s.fill(now, stream.Order{Room: bodyRoom - len(p.appendHeader(nil, false)), Worth: 1, Bulk: true})
-	}
-	p.ask = p.ask || load.Ask
-
-	if load.Data {
-		s.talkedAt = now
-		s.crowding.sent(now, s.sent)
-	}
-	if p.ask || p.supply != nil && !probe {
-		s.asked(now)
-	}
-	s.receipts = max(s.receipts-1, 0)
-	s.probeAt = now.Add(ProbeEvery/3 + time.Duration(s.pacer.rand.Int64N(int64(ProbeEvery*2/3))))
-	return s.keys.forward.seal(kindForward, s.id, nil, append(p.appendHeader(make([]byte, 0, bodyRoom), false), frames...))
-}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/when"
 	"example.org/wick/sphinx"
 )
 
@@ -513,7 +514,7 @@ func (w *world) observe(events []Event) {
 				w.labels[id], w.live[e.Issued.Spec.Label] = e.Issued.Spec.Label, e.Issued.Expiry
 			case Gone:
 				if until, ok := w.live[w.labels[id]]; ok {
-					w.live[w.labels[id]] = earliest(until, w.now.Add(time.Minute))
+					w.live[w.labels[id]] = when.Earliest(until, w.now.Add(time.Minute))
 				}
 			case Opened:
 				w.require(!w.opened[id], "block %x opened two replies", id)

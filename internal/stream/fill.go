@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/when"
 	"example.org/wick/internal/wire"
 )
 
@@ -52,16 +53,11 @@ func (m *Mux) Backlog() Backlog {
 
 // Retry returns when Plan next has a round to start, or zero.
 func (m *Mux) Retry(policy Policy) (next time.Time) {
-	consider := func(a *attempt) {
-		if due := a.retry(policy); next.IsZero() || !due.IsZero() && due.Before(next) {
-			next = due
-		}
-	}
 	for _, p := range m.wanting {
-		consider(&p.attempt)
+		next = when.Earliest(next, p.attempt.retry(policy))
 	}
 	for _, s := range m.streams {
-		consider(&s.note.attempt)
+		next = when.Earliest(next, s.note.retry(policy))
 	}
 	return next
 }
@@ -119,7 +115,7 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 			s.note.carry(now, order.Worth)
 		}
 	}
-	for len(m.forgotten) > 0 && len(b)+6 <= order.Room {
+	for len(m.forgotten) > 0 && len(b)+maxForgottenFrame <= order.Room {
 		b = wire.AppendUints(b, frameForgotten, uint64(m.forgotten[0]))
 		m.forgotten = m.forgotten[1:]
 	}
@@ -132,18 +128,22 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 
 // lead returns the piece with the best claim to a packet, or nil if none is owed one.
 func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
-	best := 0
+	const (
+		none = iota
+		bulkClaim
+		wanted
+		needed
+	)
+	best := none
 	for s, p := range m.wanting {
-		claim := 0
+		claim := needed
 		switch a := &p.attempt; {
-		case a.owes(a.want) == 0:
-		case s.id.Bulk() && bulk:
-			claim = 1
+		case a.owes(a.want) == 0 || s.id.Bulk() && !bulk:
+			claim = none
 		case s.id.Bulk():
+			claim = bulkClaim
 		case a.owes(a.must) == 0:
-			claim = 2
-		default:
-			claim = 3
+			claim = wanted
 		}
 		if claim > best {
 			best, stream, lead = claim, s, p
@@ -157,7 +157,7 @@ type rider struct {
 	piece  *piece
 }
 
-// riders returns the short pieces but for lead, those that have been carried least first.
+// riders returns the short pieces but for lead: interactive ones first, then those carried least.
 func (m *Mux) riders(lead *piece) []rider {
 	var riders []rider
 	for s, p := range m.wanting {
@@ -166,7 +166,7 @@ func (m *Mux) riders(lead *piece) []rider {
 		}
 	}
 	slices.SortStableFunc(riders, func(a, b rider) int {
-		return cmp.Or(cmp.Compare(a.stream.id&2, b.stream.id&2), cmp.Compare(a.piece.attempt.carried, b.piece.attempt.carried))
+		return cmp.Or(cmp.Compare(a.stream.id&bulkBit, b.stream.id&bulkBit), cmp.Compare(a.piece.attempt.carried, b.piece.attempt.carried))
 	})
 	return riders
 }

@@ -94,6 +94,9 @@ func (p *report) parse(r *wire.Reader) {
 	}
 }
 
+// maxForgottenFrame bounds the frame that names a finished stream.
+const maxForgottenFrame = 1 + 5
+
 // Frames are the streams' part of one packet.
 type Frames struct {
 	data      []data

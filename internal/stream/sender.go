@@ -54,22 +54,26 @@ func (s *sender) blocked() bool {
 // plan cuts new pieces, and starts the rounds that are due.
 func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 	owed := 0.0
-	for i := 0; i < len(s.pieces) || (!bulk || owed < bulkAhead) && s.cutPiece(symbol); i++ {
-		p, kind := &s.pieces[i], Urgent
+	for i := 0; ; i++ {
+		if i == len(s.pieces) && (bulk && owed >= bulkAhead || !s.cutPiece(symbol)) {
+			return
+		}
+		p := &s.pieces[i]
 		if p.missing() == 0 {
 			continue
 		}
-		if bulk {
-			kind = Last
-			if p.attempt.need == 0 && s.log.end()-p.to >= uint64(maxNeed*symbol) {
-				kind = Steady
-			}
+		stake := Urgent
+		if followed := s.log.end()-p.to >= uint64(maxNeed*symbol); bulk && followed && p.attempt.need == 0 {
+			stake = Steady
+		} else if bulk {
+			stake = Last
 		}
-		p.attempt.plan(now, policy, kind, p.missing())
+		p.attempt.plan(now, policy, stake, p.missing())
 		owed += p.attempt.owes(p.attempt.want)
 	}
 }
 
+// cutPiece adds a piece, if there are bytes for one and the receiver has room for it.
 func (s *sender) cutPiece(symbol int) bool {
 	from, sum := s.cut()
 	to := min(s.log.end(), from+uint64(maxNeed*symbol))

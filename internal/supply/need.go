@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.org/wick/internal/when"
 )
 
 // Conditions are what the session knows that bears on the supply.
@@ -67,13 +69,7 @@ func (c Conditions) lapse() time.Duration {
 // Need works out what to issue: the target, less what the intake holds and what is likely on its
 // way there, plus what it will spend before more can arrive.
 func (s *Supplier) Need(now time.Time, c Conditions) Need {
-	if !s.renewal.at.IsZero() && !now.Before(s.renewal.at) {
-		s.stale, s.renewal.at = max(s.stale, s.renewal.below), time.Time{}
-	}
-	if !s.ageing.until.IsZero() && !now.Before(s.ageing.until) {
-		s.stale, s.ageing.until = max(s.stale, s.ageing.below), time.Time{}
-	}
-	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
+	s.age(now, c)
 	if !Passable(s.net) {
 		return Need{}
 	}
@@ -84,7 +80,7 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	}
 	underWay, largest := s.underWay()
 	arriving := 1 - s.net.Loss()
-	lasting := stock
+	lasting := stock // but for the blocks whose keys are on their way out
 	if !now.Before(s.ageing.from) {
 		lasting = float64(s.stockFrom(s.ageing.below))
 	}
@@ -96,6 +92,7 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 		want += min(s.net.Loss()*2, 1) * arriving * largest
 		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
 	}
+	// A small shortfall is overlooked, or each supply's confirmation would call for the next.
 	need := Need{Blocks: int(want) + answerCost, Urgent: urgent}
 	if want <= max(target/8, answerCost) && stock+underWay >= answerCost {
 		need.Blocks = 0
@@ -111,6 +108,17 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 		return Need{}
 	}
 	return need
+}
+
+// age stops counting the blocks that have turned stale, and the supplies that have lapsed.
+func (s *Supplier) age(now time.Time, c Conditions) {
+	if when.Due(s.renewal.at, now) {
+		s.stale, s.renewal.at = max(s.stale, s.renewal.below), time.Time{}
+	}
+	if when.Due(s.ageing.until, now) {
+		s.stale, s.ageing.until = max(s.stale, s.ageing.below), time.Time{}
+	}
+	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
 }
 
 // underWay returns the working blocks in all unconfirmed supplies, and in the largest of them.
@@ -130,16 +138,11 @@ func (s *Supplier) underWay() (all, largest float64) {
 
 // Changes returns when Need may next grow by itself, or zero.
 func (s *Supplier) Changes(c Conditions) time.Time {
-	next := s.renewal.at
-	if until := s.ageing.until; next.IsZero() || !until.IsZero() && until.Before(next) {
-		next = until
-	}
+	var lapses time.Time
 	if len(s.shipments) > 0 {
-		if lapses := s.shipments[0].sent.Add(c.lapse()); next.IsZero() || lapses.Before(next) {
-			next = lapses
-		}
+		lapses = s.shipments[0].sent.Add(c.lapse())
 	}
-	return next
+	return when.Earliest(s.renewal.at, s.ageing.until, lapses)
 }
 
 // Probe is the Need of a source that only wonders whether the intake has run short.

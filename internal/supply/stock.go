@@ -21,6 +21,11 @@ const (
 	// gatewayDoubt is what a block is worth once any gateway has been lost since it was made. The
 	// source never says whether the gateway was its own.
 	gatewayDoubt = 0.75
+	// shortBelow is the share of a full stock under which a probe is taken. Above it, a quiet
+	// session costs the intake no write.
+	shortBelow = 0.7
+	// crossing is how many mean holds a block must have left to live: its three seldom take more.
+	crossing = 10
 	// maxBehind is how far a number may fall behind the newest supply before the stock gives up on
 	// it, held or awaited. The source cannot issue more than maxSpan past a block that may be held.
 	// At the source's budget this is at least a minute.
@@ -63,7 +68,7 @@ func (s *Stock) Short() bool {
 	for i := range s.blocks {
 		worth += float64(s.blocks[i].worth)
 	}
-	return worth < 0.7*float64(s.Full())
+	return worth < shortBelow*float64(s.Full())
 }
 
 // discard drops the blocks that match, and returns their numbers.
@@ -91,7 +96,7 @@ func (s *Stock) Clear() []Number {
 // The intake sees only a block's first hop, but it sees the same view as the source, so it knows
 // what share of the rest has gone.
 func (s *Stock) Review(now time.Time, net Network) (discarded []Number) {
-	inTime := now.Add(10 * net.Hold()).Unix()
+	inTime := now.Add(crossing * net.Hold()).Unix()
 	changed := net != s.reviewed
 	discarded = s.discard(func(b *held) bool { return b.expiry < inTime || changed && !net.Accepts(b.block.FirstHop()) })
 	if changed {

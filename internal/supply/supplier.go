@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/when"
 	"example.org/wick/sphinx"
 )
 
@@ -29,15 +30,6 @@ const (
 	// gatewaySpread is the time over which quiet sources renew their stock when a gateway is lost.
 	gatewaySpread = time.Minute
 )
-
-// The source's stated budget. However the intake hoards or lies, it is issued no more blocks than
-// either of these allows: a burst, and then so many a second.
-var budgets = [...]budget{{burst: 256, rate: 64}, {burst: 8192, rate: 24}}
-
-// Budget returns the most blocks that a source issues in any stretch of that length.
-func Budget(d time.Duration) int {
-	return int(min(budgets[0].burst+budgets[0].rate*d.Seconds(), budgets[1].burst+budgets[1].rate*d.Seconds()))
-}
 
 // ErrNoCredential means that a reply's block was opened before, or is not this source's.
 var ErrNoCredential = errors.New("no credential for this reply")
@@ -186,20 +178,17 @@ func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
 	// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So
 	// every source renews its whole stock, whichever gateways it uses.
 	if surviving(old, net, gateways) < 1 {
+		spread := gatewaySpread
 		if talking {
-			s.Renew(now, 0)
-		} else {
-			s.Renew(now, gatewaySpread)
+			spread = 0
 		}
+		s.Renew(now, spread)
 	}
 }
 
 // Renew has all the blocks issued so far replaced, starting at a random time within spread.
 func (s *Supplier) Renew(now time.Time, spread time.Duration) {
-	at := s.within(now, spread)
-	if s.renewal.at.IsZero() || at.Before(s.renewal.at) {
-		s.renewal.at = at
-	}
+	s.renewal.at = when.Earliest(s.renewal.at, s.within(now, spread))
 	s.renewal.below, s.homes = s.credentials.next, nil
 }
 
@@ -235,12 +224,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 		return nil, nil
 	}
 	s.settleIn(now, mailboxes)
-	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Probe: probe, Digest: s.net.Digest()}
-	for _, r := range s.routes {
-		if r.dead {
-			supply.Dead.add(r.number, r.number+1)
-		}
-	}
+	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Probe: probe, Dead: s.dead(), Digest: s.net.Digest()}
 	room -= maxSupplyHeader + len(supply.Dead.append(nil))
 	if count = min(count, room/sphinx.BlockSize, s.allowance(now)); count <= 0 {
 		return nil, nil
@@ -249,10 +233,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 		count -= count % mintBatch
 	}
 
-	s.forgetRoutes(len(s.routes) + count - maxRoutes)
-	if size := len(s.routes) + count; size > cap(s.routes) { // append would overshoot maxRoutes
-		s.routes = append(make([]route, 0, min(max(3*size/2, 96), maxRoutes)), s.routes...)
-	}
+	s.roomForRoutes(count)
 	specs, issued := make([]sphinx.BlockSpec, count), make([]Issued, count)
 	for i := range specs {
 		n := supply.First + Number(i)
@@ -275,6 +256,16 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	return supply, issued
 }
 
+// dead returns the blocks that pass through a relay that has left the view.
+func (s *Supplier) dead() (set Set) {
+	for _, r := range s.routes {
+		if r.dead {
+			set.add(r.number, r.number+1)
+		}
+	}
+	return set
+}
+
 // path draws block n's path. Each relay is uniform in its layer, but for those of the last few
 // blocks, so that the copies of a reply do not die together. Holds are independent of everything.
 func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
@@ -294,39 +285,20 @@ func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
 	return path
 }
 
-// forgetRoutes forgets the oldest routes that the intake is not known to hold. Their credentials
-// stay: a forgotten block only stops counting, and cannot be revoked.
-func (s *Supplier) forgetRoutes(count int) {
+// roomForRoutes makes room for count more, by forgetting the oldest that the intake is not known to
+// hold. Their credentials stay: a forgotten block only stops counting, and cannot be revoked.
+func (s *Supplier) roomForRoutes(count int) {
+	excess := len(s.routes) + count - maxRoutes
 	s.routes = slices.DeleteFunc(s.routes, func(r route) bool {
-		if count <= 0 || s.snapshot != nil && s.snapshot.Held.Has(r.number) {
+		if excess <= 0 || s.snapshot != nil && s.snapshot.Held.Has(r.number) {
 			return false
 		}
-		count--
+		excess--
 		return true
 	})
-	s.routes = slices.Delete(s.routes, 0, max(count, 0)) // the intake claims more than it can have
-}
+	s.routes = slices.Delete(s.routes, 0, max(excess, 0)) // the intake claims more than it can have
 
-// allowance returns how many blocks may be issued now.
-func (s *Supplier) allowance(now time.Time) int {
-	s.credentials.retire(now, s.snapshot)
-	allowed := s.credentials.room()
-	for i := range s.budgets {
-		allowed = min(allowed, s.budgets[i].left(now))
+	if size := len(s.routes) + count; size > cap(s.routes) { // append would overshoot maxRoutes
+		s.routes = append(make([]route, 0, min(max(3*size/2, 96), maxRoutes)), s.routes...)
 	}
-	return allowed
-}
-
-// A budget is a token bucket that starts full.
-type budget struct {
-	burst, rate float64
-	used        float64
-	at          time.Time
-}
-
-func (b *budget) left(now time.Time) int {
-	if now.After(b.at) {
-		b.used, b.at = max(0, b.used-b.rate*now.Sub(b.at).Seconds()), now
-	}
-	return int(b.burst - b.used)
 }

@@ -1,0 +1,170 @@
+package session
+
+import (
+	"time"
+
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
+	"example.org/wick/internal/wire"
+)
+
+// A life is one run of a source, from start to crash. Later ones are greater. Its low bits are
+// random, so that two runs from copies of one folder differ.
+type life uint32
+
+const lifeSalt = 1 << 10
+
+// end is what the two ends have in common.
+type end struct {
+	// Streams is for the application to use, while the session is [Running].
+	Streams *stream.Mux
+
+	id   ID
+	keys keys
+	life life
+
+	cause     Cause
+	closing   bool      // it is to be Closed once the streams are idle
+	peerEnded bool      // the other end knows that it is over
+	farewell  time.Time // when it was last told
+
+	heard     time.Time
+	roundTrip time.Duration // as measured; zero before the first sample
+	jam       jam           // a source's only
+	dirty     bool
+	changes   []Change // for the next batch, beside the state and the chunks
+
+	trace  bool
+	events []Event
+}
+
+// ID returns the session's name.
+func (e *end) ID() ID { return e.id }
+
+// Cause returns why the session is over, or [Running]. Bytes already received can still be read.
+func (e *end) Cause() Cause { return e.cause }
+
+// Closing reports whether Close has been called.
+func (e *end) Closing() bool { return e.closing }
+
+// Agreed reports whether the other end knows that the session is over, or never can.
+func (e *end) Agreed() bool { return e.peerEnded }
+
+// Heard returns when the other end was last heard from, or zero if not since this end started.
+func (e *end) Heard() time.Time { return e.heard }
+
+// Close ends the session in good order, once the other end has saved all that was written.
+func (e *end) Close() { e.closing, e.dirty = true, true }
+
+// Abort ends the session at once.
+func (e *end) Abort() { e.finish(Aborted, false) }
+
+func (e *end) finish(cause Cause, agreed bool) {
+	if e.cause == Running {
+		e.cause, e.dirty = cause, true
+		e.Streams.Shed()
+	}
+	if agreed && !e.peerEnded {
+		e.peerEnded, e.dirty = true, true
+	}
+}
+
+// receive takes the streams' part of a packet, and the other end's word on whether all is over.
+// It reports whether the packet brought data, and whether it is owed a receipt, given that the last
+// one was sent at answered.
+func (e *end) receive(now time.Time, net supply.Network, p *body, newest, tight bool, answered time.Time) (data, owed bool) {
+	e.heard = now
+	var news stream.News
+	wasRunning := e.cause == Running
+	if wasRunning {
+		var err error
+		if news, err = e.Streams.Receive(&p.frames, newest, tight); err != nil {
+			e.finish(LostState, false)
+		}
+		e.measure(now, net, news.Sent)
+	}
+	if p.cause != Running {
+		e.finish(p.cause, true)
+	}
+	// The copies of one message arrive over a round trip or so, and one receipt answers them all.
+	asked := p.ask && (wasRunning && e.cause != Running || now.Sub(answered) > e.expected(net))
+	return news.Data, news.Data || news.Changed || asked
+}
+
+// fill returns the streams' frames for one packet. Those of a session that was closed in good
+// order hold its last acknowledgements; those of one that failed can no longer be trusted.
+func (e *end) fill(now time.Time, order stream.Order) ([]byte, stream.Load) {
+	if e.cause > Closed {
+		return nil, stream.Load{}
+	}
+	return e.Streams.Fill(now, order)
+}
+
+// settle completes a Close that has nothing left to wait for.
+func (e *end) settle() {
+	if e.closing && e.Streams.Idle() {
+		e.finish(Closed, false)
+	}
+}
+
+// expected returns the round trip to plan with: the measured one, within reach of what the holds
+// imply. Copies race, so measuring alone would flatter it, and an outage would do the opposite.
+func (e *end) expected(net supply.Network) time.Duration {
+	least := unloaded(net)
+	return min(max(e.roundTrip, e.jam.roundTrip, least), 2*least+10*time.Second)
+}
+
+// unloaded returns the mean round trip of a network with no queues.
+func unloaded(net supply.Network) time.Duration {
+	const links = 300 * time.Millisecond
+	return 6*net.Hold() + links
+}
+
+// measure takes the round trip of something sent at that time and answered now.
+func (e *end) measure(now time.Time, net supply.Network, sent time.Time) {
+	if !sent.IsZero() {
+		was := e.expected(net)
+		e.roundTrip = was + (min(now.Sub(sent), 2*was)-was)/8
+	}
+}
+
+const stateVersion = 1
+
+// batch collects the unsaved changes. appendOwn appends the state that only one end has.
+func (e *end) batch(appendOwn func([]byte) []byte) *Batch {
+	b := &Batch{Events: e.events}
+	if e.dirty || e.Streams.Dirty() {
+		b.Changes, b.mark = e.Streams.Flush(e.changes)
+		state := wire.AppendUints(make([]byte, 0, 128), stateVersion, uint64(e.life), uint64(e.cause))
+		state = e.Streams.AppendState(wire.AppendFlags(state, e.closing, e.peerEnded))
+		b.Changes = append(b.Changes, Change{Key: keyState, Value: appendOwn(state)})
+	}
+	e.dirty, e.changes, e.events = false, nil, nil
+	return b
+}
+
+// restore reads what batch saved, and returns a reader of the rest.
+func (e *end) restore(entries []Change) *wire.Reader {
+	r := wire.NewReader(lookup(entries, keyState))
+	r.Require(r.Uint() == stateVersion)
+	e.life, e.cause = life(r.Uint32()), Cause(r.Int(int(Refused)))
+	r.Flags(&e.closing, &e.peerEnded)
+	e.Streams.Restore(r, entries)
+	return r
+}
+
+func lookup(entries []Change, key string) []byte {
+	for _, e := range entries {
+		if e.Key == key {
+			return e.Value
+		}
+	}
+	return nil
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,69 @@
+package stream
+
+import (
+	"time"
+
+	"example.org/wick/internal/when"
+)
+
+// A Policy says how hard to try. The two ends have different means, so each has its own.
+type Policy interface {
+	// Packets says how many packets are to carry something of which need must arrive: must of
+	// them now, and want in all unless it is acknowledged first.
+	Packets(stake Stake, need int) (must, want float64)
+	// Retry says when to try again for something that was first sent at first, last sent at last,
+	// and so far carried in that many packets for each one needed.
+	Retry(first, last time.Time, copies float64) time.Time
+}
+
+// A Stake tells a Policy what a loss would cost.
+type Stake uint8
+
+const (
+	Urgent Stake = iota // interactive bytes
+	Last                // bulk bytes with none behind them, so that a repair costs a whole round trip
+	Steady              // bulk bytes with more behind them
+	Note                // no bytes: an opening, a closing, or a question about the window
+)
+
+// An attempt is the effort to get one thing across, in rounds.
+type attempt struct {
+	must, want  float64   // of this round
+	carried     float64   // in this round
+	need        int       // in this round; zero before the first
+	first, last time.Time // of the packets that have carried it in any round
+	repair      bool      // this is not the first round
+}
+
+// owes rounds to the nearest packet, because a block of doubtful health counts for less than one.
+func (a *attempt) owes(goal float64) float64 {
+	if goal-a.carried < 0.5 {
+		return 0
+	}
+	return goal - a.carried
+}
+
+// retry returns when the next round is due, or zero if this one is not yet out.
+func (a *attempt) retry(p Policy) time.Time {
+	if a.need == 0 || a.owes(a.must) > 0 {
+		return time.Time{}
+	}
+	return p.Retry(a.first, a.last, a.carried/float64(a.need))
+}
+
+// plan starts a round if one is due.
+func (a *attempt) plan(now time.Time, p Policy, stake Stake, need int) {
+	if a.need == 0 || when.Due(a.retry(p), now) {
+		a.repair = a.need > 0
+		a.must, a.want = p.Packets(stake, need)
+		a.need, a.carried = need, 0
+	}
+}
+
+func (a *attempt) carry(now time.Time, worth float64) {
+	if a.first.IsZero() {
+		a.first = now
+	}
+	a.last = now
+	a.carried += worth
+}

@@ -1,0 +1,173 @@
+package stream
+
+import (
+	"slices"
+	"time"
+)
+
+// News says what a packet brought.
+type News struct {
+	Data    bool      // a symbol that had not been seen
+	Changed bool      // a stream has opened, closed or grown
+	Sent    time.Time // when bytes that it acknowledged were first sent, or zero
+}
+
+// Receive takes one packet's frames. newest says that no later packet has been seen. tight says
+// that memory or disk is short, so that only a little interactive data is to be taken. After an
+// error the session must fail.
+func (m *Mux) Receive(f *Frames, newest, tight bool) (News, error) {
+	var news News
+	for i := range f.reports {
+		s, err := m.mentioned(f.reports[i].id, &news)
+		if s != nil {
+			err = s.apply(&f.reports[i], newest, &news)
+		}
+		if err != nil {
+			return news, err
+		}
+	}
+	for i := range f.data {
+		s, err := m.mentioned(f.data[i].id, &news)
+		if s != nil && (!tight || m.admits(&f.data[i])) {
+			err = s.take(&f.data[i], &news)
+		}
+		if err != nil {
+			return news, err
+		}
+	}
+	for _, id := range f.forgotten {
+		if s := m.Stream(id); s != nil {
+			if !s.settled() || !s.in.complete() && !s.in.stopped && !s.reset {
+				return news, ErrLostState
+			}
+			s.peerSettled, m.dirty = true, true
+		}
+	}
+	m.dirty = m.dirty || news.Changed
+	m.sweep()
+	return news, nil
+}
+
+// Behind reports whether the frames show that this end has forgotten something. It is for an end
+// that no longer calls Receive.
+func (m *Mux) Behind(f *Frames) bool {
+	return slices.ContainsFunc(f.reports, func(p report) bool {
+		s := m.Stream(p.id)
+		return s != nil && (p.acked > s.in.log.end() || p.received > s.out.log.end())
+	}) || slices.ContainsFunc(f.forgotten, func(id ID) bool {
+		s := m.Stream(id)
+		return s != nil && !s.settled()
+	})
+}
+
+// admits says whether there is room for d even when room is short.
+func (m *Mux) admits(d *data) bool {
+	held := 0
+	for _, s := range m.streams {
+		if s.id.Bulk() {
+			s.in.shed()
+		} else {
+			// Answers count too, or a peer that asks and never reads could fill every window.
+			held += len(s.in.log.bytes) + s.in.pending + len(s.out.log.bytes)
+		}
+	}
+	if held > m.ration {
+		m.Shed() // or they could keep out the very bytes that they wait for
+	}
+	return !d.id.Bulk() && held <= m.ration
+}
+
+// mentioned returns the stream that a frame names, opening it and those before it if they are
+// new. It returns nil for a finished stream, and for one that must wait for room.
+func (m *Mux) mentioned(id ID, news *News) (*Stream, error) {
+	kind, number := id%kinds, uint32(id/kinds)
+	if number >= m.opened[kind] {
+		if id.Opener() == m.side {
+			return nil, ErrLostState
+		}
+		if int(number-m.opened[kind]) >= m.vacancies(kind) {
+			return nil, nil
+		}
+		for ; m.opened[kind] <= number; m.opened[kind]++ {
+			m.add(ID(m.opened[kind])*kinds + kind).known = true
+		}
+		news.Changed = true
+	}
+	s := m.Stream(id)
+	if s != nil {
+		s.known = true
+	} else if len(m.forgotten) < maxForgotten && !slices.Contains(m.forgotten, id) {
+		m.forgotten = append(m.forgotten, id)
+	}
+	return s, nil
+}
+
+func (s *Stream) take(d *data, news *News) error {
+	before := s.in.log.end()
+	fresh, err := s.in.take(d)
+	news.Changed = news.Changed || s.in.log.end() > before
+	news.Data = news.Data || fresh
+	return err
+}
+
+func (s *Stream) report() report {
+	p := report{
+		id: s.id, acked: s.out.acked, closed: s.out.closed && !s.reset,
+		received: s.in.log.end(), sum: s.in.sum, window: s.id.window() - uint64(len(s.in.log.bytes)),
+		closeSeen: s.in.closed, stopped: s.in.stopped, tallies: s.in.tallies(),
+		reset: s.reset, settled: s.settled(),
+	}
+	if p.closed {
+		p.final = s.out.log.end()
+	}
+	return p
+}
+
+// contradicts reports whether p could not have been sent if both ends remembered all that they saved.
+func (s *Stream) contradicts(p *report) bool {
+	received := s.in.log.end()
+	switch {
+	case p.acked > received: // we acknowledged bytes that we no longer have
+	case p.closeSeen && !s.out.closed: // it saw a close that we have forgotten
+	case p.closed && (p.final < received || s.in.closed && p.final != s.in.final): // its end has moved
+	case p.settled && !s.in.stopped && !p.reset && !(p.closed && p.final == received): // it is done too soon
+	default:
+		return false
+	}
+	return true
+}
+
+// apply merges a report. All but its tallies only ever grow, so their order does not matter.
+func (s *Stream) apply(p *report, newest bool, news *News) error {
+	if s.contradicts(p) {
+		return ErrLostState
+	}
+	before := s.durable()
+	sent, err := s.out.acknowledge(p.received, p.sum)
+	if err != nil {
+		return err
+	}
+	if sent.After(news.Sent) {
+		news.Sent = sent
+	}
+	s.out.limit = max(s.out.limit, min(p.received, s.out.log.end())+p.window)
+	s.out.closeSeen = s.out.closeSeen || p.closeSeen
+	s.peerSettled = s.peerSettled || p.settled
+	if newest {
+		s.out.count(p.tallies)
+	}
+	s.out.doubtFirst()
+	if p.closed && !s.in.closed {
+		s.in.closed, s.in.final, news.Changed = true, p.final, true
+	}
+	if (p.stopped || p.reset) && !s.out.refused {
+		s.out.refused, news.Changed = true, true
+		s.out.abandon()
+	}
+	if p.reset && !s.peerReset {
+		s.reset, s.peerReset, news.Changed = true, true, true
+		s.in.shed()
+	}
+	s.mux.dirty = s.mux.dirty || s.durable() != before
+	return nil
+}
