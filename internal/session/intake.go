@@ -55,7 +55,7 @@ type Intake struct {
 	repliedAt time.Time
 	trickleAt time.Time // when the next of the packets that messages could wait for go out
 	cadence   cadence
-	round     float64
+	volleys   int // of messages sent for the first time; see dither
 	starved   bool
 	shedAt    time.Time
 }
@@ -64,7 +64,6 @@ func newIntake(now time.Time, config *IntakeConfig, id ID) *Intake {
 	return &Intake{
 		end:    end{Streams: stream.New(stream.Intake, pieceRoom-reportRoom), id: id, trace: config.Trace},
 		config: config, stock: supply.NewStock(config.Capacity), since: now,
-		round: float64(id[0])/256 - 0.5,
 	}
 }
 

@@ -79,7 +79,7 @@ func (p sourcePolicy) Packets(stake stream.Stake, need int) (must, want float64)
 }
 
 const (
-	// stockShare keeps a burst from emptying the stock before a refill can arrive: no message
+	// stockShare keeps a burst from emptying the stock before a supply can arrive: no message
 	// takes more than one part in this many at once. The rest follows if blocks do.
 	stockShare = 4
 	// floorShare is the part of the capacity that is kept for messages not yet sent at all.
@@ -94,17 +94,17 @@ const (
 // intakePolicy spends blocks, which are scarce.
 type intakePolicy struct {
 	patience
-	fixed int     // blocks for each reply, or zero
-	stock int     // blocks in hand
-	rapid bool    // see cadence
-	round float64 // in [-0.5, 0.5), so that fractions of a packet come out right on average
+	fixed  int     // blocks for each reply, or zero
+	stock  int     // blocks in hand
+	rapid  bool    // see cadence
+	dither float64 // see Intake.dither
 }
 
 func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
 	if p.fixed > 0 {
 		return float64(p.fixed * need), float64(p.fixed * need)
 	}
-	want = max(packets(need, p.loss, missFor(stake, missUrgent))+p.round, minCopies)
+	want = max(packets(need, p.loss, missFor(stake, missUrgent))+p.dither, minCopies)
 	must = want
 	if p.rapid && need == 1 && want > minCopies {
 		must, want = minCopies, want*lateness

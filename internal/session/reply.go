@@ -69,7 +69,7 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 	}
 	if fresh {
 		s.cadence.note(now, net.Hold())
-		s.round = math.Mod(s.round+0.5+math.Phi, 1) - 0.5
+		s.volleys++
 	}
 	return owed
 }
@@ -77,9 +77,16 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
 	return intakePolicy{
 		patience: patience{net.Loss(), s.expected(net), s.heard, intakePatience},
-		fixed:    s.config.BlocksPerReply, stock: s.stock.Len(), round: s.round,
+		fixed:    s.config.BlocksPerReply, stock: s.stock.Len(), dither: s.dither(),
 		rapid: s.cadence.rapid(now, net.Hold()),
 	}
+}
+
+// dither is added to a number of copies before it is rounded, so that fractions come out right on
+// average. Steps of the golden ratio cover [-0.5, 0.5) evenly, from a start that is random for each life.
+func (s *Intake) dither() float64 {
+	start := float64(s.life%lifeSalt) / lifeSalt
+	return math.Mod(start+float64(s.volleys)*math.Phi, 1) - 0.5
 }
 
 // receiptCopies returns how many blocks a reply with no data gets. A lost welcome costs a source

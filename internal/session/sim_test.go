@@ -35,9 +35,11 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationReplays(t *testing.T) {
-	first, second := simulate(t, 7), simulate(t, 7)
-	if first.tally != second.tally || !first.now.Equal(second.now) {
-		t.Errorf("one seed gave two runs: %+v and %+v", first.tally, second.tally)
+	for seed := range uint64(20) {
+		first, second := simulate(t, seed), simulate(t, seed)
+		if first.tally != second.tally || !first.now.Equal(second.now) {
+			t.Errorf("seed %d gave two runs: %+v and %+v", seed, first.tally, second.tally)
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	maxTimed = 16
 	// demandMemory is how long a burst of replies goes on counting as demand.
 	demandMemory = 5 * time.Second
-	// lastCall is how long before they expire old blocks stop counting: time for a refill or two.
+	// lastCall is how long before they expire old blocks stop counting: time for a supply or two.
 	lastCall = 20 * time.Second
 	// gatewaySpread is the time over which quiet sources renew their stock when a gateway is lost.
 	gatewaySpread = time.Minute
