@@ -33,7 +33,8 @@ type bare struct {
 	packets [][]byte
 	mark    stream.Mark
 
-	broken  atomic.Bool
+	broken  atomic.Bool // no save succeeds
+	tight   atomic.Bool // room is short
 	mu      sync.Mutex
 	records map[string][]byte
 }
@@ -57,17 +58,18 @@ func pair(t *testing.T, handle wick.Handler) (source, service *bare) {
 
 func (b *bare) session() *wick.Session { return (*wick.Session)(b.driver) }
 
-func (*bare) ID() session.ID                       { return session.ID{} }
-func (b *bare) Cause() session.Cause               { return b.cause }
-func (*bare) Closing() bool                        { return false }
-func (*bare) Agreed() bool                         { return false }
-func (*bare) Heard() time.Time                     { return time.Time{} }
-func (*bare) Stock() int                           { return 0 }
-func (*bare) Close()                               {}
-func (b *bare) Abort()                             { b.cause = session.Aborted }
-func (*bare) Condition(time.Time) driver.Condition { return driver.Condition{} }
-func (*bare) Stopped(error)                        {}
-func (b *bare) Begin(time.Time)                    { b.mark.Saved() }
+func (*bare) ID() session.ID         { return session.ID{} }
+func (b *bare) Cause() session.Cause { return b.cause }
+func (*bare) Closing() bool          { return false }
+func (*bare) Agreed() bool           { return false }
+func (*bare) Heard() time.Time       { return time.Time{} }
+func (*bare) Stock() int             { return 0 }
+func (b *bare) Close()               { b.cause = session.Closed }
+func (b *bare) Abort()               { b.cause = session.Aborted }
+func (*bare) Stopped(error)          {}
+func (b *bare) Begin(time.Time)      { b.mark.Saved() }
+
+func (b *bare) Condition(time.Time) driver.Condition { return driver.Condition{Tight: b.tight.Load()} }
 
 func (*bare) Packets(_ stream.Stake, need int) (must, want float64) {
 	return float64(need), float64(need)
@@ -227,6 +229,34 @@ func TestFailedSaveAcknowledgesNothing(t *testing.T) {
 		}
 		wantErr(t, "the receiver", service.session().Err(), wick.ErrNotSaved)
 	})
+}
+
+// The next owner of the session would go on with it, after the application had been told of its end.
+func TestEndFailsIfItIsNotSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, service := pair(t, nil)
+		service.broken.Store(true)
+		wantErr(t, "End", service.session().End(patient(t)), wick.ErrNotSaved)
+	})
+}
+
+// Other sessions take the room and give it back, so this one sees no packet and no step of its own.
+func TestAQuietSessionNoticesThatRoomIsBack(t *testing.T) {
+	for _, shortage := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			_, service := pair(t, nil)
+			st := must(service.session().OpenStream(t.Context(), wick.Bulk))(t)
+			time.Sleep(time.Minute)
+			check(t, st.SetWriteDeadline(time.Now().Add(time.Hour)))
+			service.tight.Store(true)
+			go func() {
+				synctest.Wait()
+				time.Sleep(shortage)
+				service.tight.Store(false)
+			}()
+			must(st.Write([]byte("a")))(t)
+		})
+	}
 }
 
 func TestHandlerIsRetriedAndThenLeftAlone(t *testing.T) {

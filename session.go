@@ -98,25 +98,23 @@ func (s *Session) Err() error {
 }
 
 // End ends the session for good, at both ends. It waits until the other end has saved all that
-// was written and has agreed. If ctx is done first, the ending goes on, after a crash too.
-// A source should keep its folder until the state is [Ended], or the service keeps its seat.
+// was written and has agreed; the intake waits two minutes at most for that agreement. If ctx is
+// done first, the ending goes on, after a crash too. A source should keep its folder until the
+// state is [Ended], or the service keeps its seat.
 func (s *Session) End(ctx context.Context) error {
 	s.look((*driver.Tx).End)
 	var step driver.Step
 	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
-		switch status := tx.Status(); {
+		switch status, stopped := tx.Status(), tx.Stopped(); {
 		case status.Cause != session.Closed:
 			return cmp.Or(tx.Err(), driver.ErrWait)
 		case status.Reason != "":
 			return fmt.Errorf("%w: %s", ErrFailed, status.Reason)
-		case status.Parting:
-			return cmp.Or(tx.Stopped(), driver.ErrWait)
-		case tx.Stopped() != nil:
-			return nil
-		case !status.Agreed:
-			return driver.ErrWait
+		case !status.Agreed && stopped != driver.ErrRetired:
+			return cmp.Or(stopped, driver.ErrWait)
+		case stopped == nil:
+			step = tx.Step()
 		}
-		step = tx.Step()
 		return nil
 	})
 	if err != nil {

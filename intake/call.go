@@ -85,7 +85,7 @@ func (n *Node) answer(ctx context.Context, owned *store.Shard, call []byte) (ans
 		}
 	}
 	switch {
-	case errors.Is(err, errRetired) || errors.Is(err, store.ErrLost) || sh.lost():
+	case errors.Is(err, driver.ErrRetired) || errors.Is(err, store.ErrLost) || sh.lost():
 		return nil, store.ErrLost // which has the caller try again
 	case ctx.Err() != nil:
 		return nil, ctx.Err()

@@ -33,9 +33,8 @@ const (
 	// eighth, down to one packet's worth. So nothing but that grows past seven quarters of either.
 	rationSteps = 8
 	maxHalvings = 6
-	// tightEvery is how often a session whose bulk streams wait for room looks again, and an
-	// abandoned one whether its seat is wanted.
-	tightEvery = time.Second
+	// wantedEvery is how often an abandoned opening looks whether its seat is wanted.
+	wantedEvery = time.Second
 )
 
 // A resident is a session in its owner's memory, and the intake's [driver.End].
@@ -237,8 +236,8 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	switch c := r.Condition(now); {
 	case c.Opening && !r.abandoned:
 		next = when.Earliest(next, r.since.Add(abandonedAfter))
-	case c.Tight || r.abandoned:
-		next = when.Earliest(next, now.Add(tightEvery))
+	case r.abandoned:
+		next = when.Earliest(next, now.Add(wantedEvery))
 	case !c.Away && !r.owedSince.IsZero() && m.Cause() == session.Running:
 		next = when.Earliest(next, now.Add(awayAfter)) // so that the handler hears of an absence
 	}

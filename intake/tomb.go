@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"fmt"
 	"time"
 
 	"example.org/wick"
@@ -13,9 +12,6 @@ import (
 
 // tombStays is how long a session that is over stays in memory after its last use.
 const tombStays = 5 * time.Second
-
-// errRetired is why a session stops once the protocol and the application are done with it.
-var errRetired = fmt.Errorf("%w: it is over, so reach its records with Call", wick.ErrClosed)
 
 // A tomb is the state machine of a session whose state has been deleted.
 type tomb struct {
@@ -67,5 +63,5 @@ func (r *resident) retire() error {
 		}
 	}
 	r.shard.setSeat(r.id, false)
-	return errRetired
+	return driver.ErrRetired
 }

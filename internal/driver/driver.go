@@ -33,6 +33,9 @@ const (
 	maxUnsaved = 1 << 20
 	// handleAgain is the pause after a handler's error.
 	handleAgain = time.Second
+	// tightEvery is how often a session whose bulk streams wait for room looks again. Room comes
+	// back through other sessions, so nothing else would tell it.
+	tightEvery = time.Second
 )
 
 // A Machine is what [session.Source] and [session.Intake] have in common.
@@ -212,6 +215,9 @@ func (s *Session) pass(inbox []func(time.Time)) error {
 	} else if confirm {
 		release(&s.changed)
 	}
+	if present.Tight {
+		next = when.Earliest(next, now.Add(tightEvery))
+	}
 	if s.handle != nil && present != s.handled && !present.Opening {
 		if now.Before(s.handleAt) {
 			next = when.Earliest(next, s.handleAt)
@@ -231,7 +237,8 @@ func (s *Session) callHandler(now time.Time) {
 	if present == s.handled || present.Opening {
 		return
 	}
-	if _, err := s.step(s.handle); err != nil {
+	tx := &Tx{s: s, seen: present.Condition, looked: true}
+	if _, err := tx.run(s.handle); err != nil {
 		s.handleAt = now.Add(handleAgain)
 	} else {
 		s.handled = present
@@ -282,29 +289,18 @@ func (s *Session) digest(now time.Time) digest {
 	return digest{s.end.Condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
 }
 
-// step runs fn as a Tx, and reports whether it has left work for a pass.
-func (s *Session) step(fn func(*Tx) error) (work bool, err error) {
-	tx := &Tx{s: s}
-	if err := fn(tx); err != nil || tx.err != nil {
-		return false, cmp.Or(tx.err, err)
-	}
-	if !tx.changes() && !tx.confirm && len(tx.onSaved) == 0 {
-		return false, nil
-	}
-	if s.stopped != nil {
-		return false, s.stopped
-	}
-	tx.commit()
-	return true, nil
-}
-
 // Try runs fn as one step, and does not wait for it to be saved. If fn returns [ErrWait], the
 // channel is closed when it is worth trying again.
 func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	size := s.unsavedSize
-	work, err := s.step(fn)
+	tx := &Tx{s: s}
+	work, err := tx.run(fn)
+	if tx.seen.Tight && !s.announced.Tight {
+		// The caller knows what no pass has seen, and may now wait for it to change.
+		s.announced.Tight, work = true, true
+	}
 	if s.unsavedSize != size {
 		s.handled = digest{} // the records are news too
 	}

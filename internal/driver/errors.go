@@ -9,6 +9,9 @@ import (
 // ErrWait is how a step says that it cannot be taken yet.
 var ErrWait = errors.New("not yet")
 
+// ErrRetired is why a session stops at the intake once the protocol and the application are done with it.
+var ErrRetired = fmt.Errorf("%w: it is over, so reach its records with Call", ErrClosed)
+
 // Package wick exports these, and says what they mean.
 var (
 	ErrRefused  = errors.New("the service is full: try again later")

@@ -24,7 +24,7 @@ type Status struct {
 // Status returns the session's status.
 func (tx *Tx) Status() Status {
 	s, m := tx.s, tx.s.machine
-	status := Status{s.end.Condition(time.Now()), tx.cause(), "", m.Closing(), m.Agreed(), m.Heard(), m.Stock()}
+	status := Status{tx.condition(), tx.cause(), "", m.Closing(), m.Agreed(), m.Heard(), m.Stock()}
 	switch {
 	case status.Cause > session.Closed:
 		status.Reason = cmp.Or(tx.reason, s.reason, status.Cause.String())

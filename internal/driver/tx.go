@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,7 +34,9 @@ type Tx struct {
 	confirm bool
 	aborted bool
 	reason  string
-	err     error // a record could not be read or kept
+	err     error     // a record could not be read or kept
+	seen    Condition // once looked is set
+	looked  bool
 }
 
 // Session returns the session that the step belongs to.
@@ -51,7 +54,28 @@ func (tx *Tx) Step() Step {
 // Fault returns the error, if any, that dooms this step whatever its function returns.
 func (tx *Tx) Fault() error { return tx.err }
 
-func (tx *Tx) changes() bool { return len(tx.ops) > 0 || len(tx.records) > 0 }
+// condition asks the End once, so that all of a step rests on one answer.
+func (tx *Tx) condition() Condition {
+	if !tx.looked {
+		tx.seen, tx.looked = tx.s.end.Condition(time.Now()), true
+	}
+	return tx.seen
+}
+
+// run calls fn, commits what it asked for, and reports whether that has left work for a pass.
+func (tx *Tx) run(fn func(*Tx) error) (work bool, err error) {
+	if err := fn(tx); err != nil || tx.err != nil {
+		return false, cmp.Or(tx.err, err)
+	}
+	if len(tx.ops) == 0 && len(tx.records) == 0 && len(tx.onSaved) == 0 && !tx.confirm {
+		return false, nil
+	}
+	if tx.s.stopped != nil {
+		return false, tx.s.stopped
+	}
+	tx.commit()
+	return true, nil
+}
 
 func (tx *Tx) commit() {
 	for _, op := range tx.ops {
@@ -89,7 +113,7 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 		return status, false
 	}
 	status.Room = min(status.Room, max(0, maxStep-tx.size))
-	if id.Bulk() && status.Room > 0 && tx.s.end.Condition(time.Now()).Tight {
+	if id.Bulk() && status.Room > 0 && tx.condition().Tight {
 		status.Room = 0
 	}
 	return status, true
