@@ -1,12 +1,10 @@
 package desk
 
 import (
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
@@ -30,16 +28,8 @@ const (
 	// Argon2id's costs are RFC 9106's second recommendation. maxHashing bounds the memory that guessers can take.
 	hashPasses, hashKiB, hashLanes = 3, 64 << 10, 4
 	maxHashing                     = 2
-	// One node takes this many attempts to sign in, from everyone together.
-	loginsPerSecond, loginBurst = 5, 30
-	// A name has freeAttempts on the whole cluster. Then it waits, twice as long each time.
-	freeAttempts           = 5
-	firstWait, longestWait = 30 * time.Second, 15 * time.Minute
-
-	codePeriod     = 30 // seconds
-	loginLifetime  = 12 * time.Hour
-	inviteLifetime = 24 * time.Hour
-	cookieName     = "lanternpost-desk"
+	codePeriod                     = 30 // seconds
+	inviteLifetime                 = 24 * time.Hour
 )
 
 var validName = regexp.MustCompile(`^[a-z][a-z0-9._-]{1,31}$`)
@@ -96,29 +86,6 @@ type account struct {
 	Secret     string // the authenticator's
 	Step       int64  // of the last code taken, so that none is taken twice
 	LastLogin  time.Time
-}
-
-// load decodes a shared entry into v, if it exists.
-func (d *Desk) load(ctx context.Context, key string, v any) (intake.Entry, error) {
-	e, err := d.node.Get(ctx, key)
-	if e.Key = key; err == nil && e.Value != nil {
-		err = json.Unmarshal(e.Value, v)
-	}
-	return e, err
-}
-
-// store replaces a shared entry with v, unless it has changed since it was loaded.
-func (d *Desk) store(ctx context.Context, e intake.Entry, v any) error {
-	e.Value, _ = json.Marshal(v) // plain structs always encode
-	return d.node.Swap(ctx, e)
-}
-
-func (d *Desk) forget(ctx context.Context, e intake.Entry) error {
-	e.Value = nil
-	if err := d.node.Swap(ctx, e); !errors.Is(err, intake.ErrConflict) {
-		return err
-	}
-	return nil
 }
 
 // Keys are not encrypted, so an account's does not hold its name.
@@ -219,146 +186,4 @@ func (a *account) takeCode(code string, now time.Time) bool {
 		}
 	}
 	return false
-}
-
-type attempts struct {
-	Count int
-	Next  time.Time
-}
-
-// attempt counts a try at a name before it is judged, so that guesses made in
-// parallel, or on several nodes, all count. Names with no account are counted
-// too, or the limit would give the others away; they share 65,536 entries.
-func (d *Desk) attempt(ctx context.Context, name string) (key string, err error) {
-	if !d.logins.Allow() {
-		return "", problem{http.StatusTooManyRequests, "Too many people are signing in at once. Wait a few seconds, then try again."}
-	}
-	key = fmt.Sprintf("attempts/%x", d.cfg.Key.sign("attempts", []byte(name))[:2])
-	for {
-		var a attempts
-		e, err := d.load(ctx, key, &a)
-		if err != nil {
-			return "", err
-		}
-		now := d.now()
-		if now.Before(a.Next) {
-			return "", problem{http.StatusTooManyRequests, "There have been too many attempts for this name. Try again in " + span(a.Next.Sub(now)) + "."}
-		}
-		if a.Count++; a.Count >= freeAttempts {
-			a.Next = now.Add(min(firstWait<<min(a.Count-freeAttempts, 10), longestWait))
-		}
-		if err := d.store(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
-			return key, err
-		}
-	}
-}
-
-var errLogin = problem{http.StatusUnauthorized, "The name, passphrase or code is wrong. Check all three; a code works only once, so wait for the next if you have just used it."}
-
-// authenticate checks both factors, and never says which was wrong.
-func (d *Desk) authenticate(v *visit, name, passphrase, code string) (*account, error) {
-	name = strings.ToLower(strings.TrimSpace(name))
-	counter, err := d.attempt(v.ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	a := new(account)
-	e, err := d.load(v.ctx, d.accountKey(name), a)
-	if err != nil {
-		return nil, err
-	}
-	hash, err := d.stretch(v.ctx, passphrase, a.Salt)
-	if err != nil {
-		return nil, err
-	}
-	if subtle.ConstantTimeCompare(hash, a.Hash) != 1 || !a.takeCode(code, d.now()) {
-		return nil, cmp.Or[error](d.recordFailure(v, a.Name), errLogin)
-	}
-	a.LastLogin = d.now()
-	if err := d.store(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
-		return nil, errLogin // the same code, at the same instant
-	} else if err != nil {
-		return nil, err
-	}
-	if e, err = d.load(v.ctx, counter, new(attempts)); err != nil {
-		return nil, err
-	}
-	return a, d.forget(v.ctx, e)
-}
-
-// A login is a signed-in browser or program. Only its token's hash is kept.
-type login struct {
-	Name    string
-	Account time.Time // the account's Changed
-	Expires time.Time
-}
-
-func loginKey(token string) string { return fmt.Sprintf("login/%x", sha256.Sum256([]byte(token))) }
-
-func (d *Desk) signIn(v *visit, a *account) (token string, expires time.Time, err error) {
-	v.editor = a
-	if err := d.record(v, "signed in", ""); err != nil {
-		return "", expires, err
-	}
-	token, expires = rand.Text(), d.now().Add(loginLifetime)
-	return token, expires, d.store(v.ctx, intake.Entry{Key: loginKey(token)}, login{a.Name, a.Changed, expires})
-}
-
-func (d *Desk) signOut(v *visit) error {
-	e, err := d.load(v.ctx, loginKey(v.token()), new(login))
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.forget(v.ctx, e), d.record(v, "signed out", ""))
-}
-
-// token is the API's bearer token or the pages' cookie. Neither takes the other's.
-func (v *visit) token() string {
-	if v.api() {
-		return strings.TrimPrefix(v.r.Header.Get("Authorization"), "Bearer ")
-	}
-	if c, err := v.r.Cookie(cookieName); err == nil {
-		return c.Value
-	}
-	return ""
-}
-
-func (v *visit) setCookie(token string, maxAge int) {
-	http.SetCookie(v.w, &http.Cookie{Name: cookieName, Value: token, Path: "/", MaxAge: maxAge,
-		HttpOnly: true, Secure: v.r.TLS != nil, SameSite: http.SameSiteStrictMode})
-}
-
-// identify asks the cluster every time, so that signing out or being removed holds on all nodes at once.
-func (d *Desk) identify(v *visit) (*account, error) {
-	if v.token() == "" {
-		return nil, errSignedOut
-	}
-	var l login
-	if _, err := d.load(v.ctx, loginKey(v.token()), &l); err != nil {
-		return nil, err
-	}
-	if !d.now().Before(l.Expires) {
-		return nil, errSignedOut
-	}
-	a := new(account)
-	if _, err := d.load(v.ctx, d.accountKey(l.Name), a); err != nil {
-		return nil, err
-	}
-	if a.Removed || !a.Changed.Equal(l.Account) {
-		return nil, errSignedOut
-	}
-	return a, nil
-}
-
-func (d *Desk) expireLogins(ctx context.Context) error {
-	for e, err := range d.node.Entries(ctx, "login/", "") {
-		var l login
-		if err == nil && json.Unmarshal(e.Value, &l) == nil && d.now().After(l.Expires) {
-			err = d.forget(ctx, e)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -63,18 +63,6 @@ func entryOf(e lanternpost.Entry) entryJSON {
 	return j
 }
 
-func (v *visit) json(status int, body any) error {
-	v.w.Header().Set("Content-Type", "application/json")
-	v.w.WriteHeader(status)
-	json.NewEncoder(v.w).Encode(body) // it fails only if the client has gone
-	return nil
-}
-
-func (v *visit) done() error {
-	v.w.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
 func (v *visit) decode(body any) error {
 	dec := json.NewDecoder(v.r.Body)
 	dec.DisallowUnknownFields()
@@ -176,7 +164,7 @@ func (d *Desk) apiSend(v *visit) error {
 	if err != nil {
 		return err
 	}
-	if string(e.Text) != body.Text {
+	if string(e.Text) != body.Text || (e.Kind == lanternpost.Note) != body.Note {
 		return problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
 	}
 	return v.json(http.StatusOK, map[string]int{"position": e.Position})

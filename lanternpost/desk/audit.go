@@ -18,7 +18,8 @@ const (
 	// auditLifetime bounds the audit log, which shares the spool with the conversations.
 	auditLifetime = 366 * 24 * time.Hour
 	auditPageSize = 100
-	readingLasts  = 10 * time.Minute
+	// readingLasts is how long one line of the log covers an editor's reading of a conversation.
+	readingLasts = 10 * time.Minute
 )
 
 // An event is one line of the audit log. It never holds what anyone wrote.
@@ -104,15 +105,13 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, next str
 	return page, "", nil
 }
 
-func (d *Desk) expireAudit(ctx context.Context) error {
-	d.readings.Clear()
-	for entry, err := range d.node.Entries(ctx, auditPrefix, auditKey(d.now().Add(-auditLifetime))) {
-		if err == nil {
-			err = d.forget(ctx, entry)
-		}
-		if err != nil {
-			return err
-		}
+func (d *Desk) auditPage(v *visit) error {
+	events, next, err := d.events(v.ctx, v.r.Form.Get("after"))
+	if err != nil {
+		return err
 	}
-	return nil
+	return d.render(v, "audit", page{Title: "Audit log", Data: struct {
+		Events []event
+		Next   string
+	}{events, next}})
 }

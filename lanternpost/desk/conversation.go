@@ -105,12 +105,9 @@ func (d *Desk) conversationPage(v *visit) error {
 	if err != nil {
 		from = -1
 	}
-	p := conversationPage{MessageID: rand.Text()}
+	p := conversationPage{Labels: d.index.labels(), MessageID: rand.Text()}
 	if p.thread, err = d.thread(v, id, from); err != nil {
 		return err
-	}
-	if !v.live() {
-		p.Labels = d.index.tally("").Labels
 	}
 	if p.Editors, err = d.accounts(v.ctx); err != nil {
 		return err

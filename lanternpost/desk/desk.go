@@ -5,18 +5,26 @@
 // the cluster's shared entries, and the inbox is an index in memory that follows
 // the cluster, so an editor can move between nodes in mid-sentence. It promises
 // that nothing of a conversation is shown or changed without a login, that an
-// action is in the audit log before it is taken, and that nothing from a source
-// reaches a browser except as escaped text or as a download.
+// editor's action is in the audit log before it is taken, and that nothing from
+// a source reaches a browser except as escaped text or as a download.
+//
+//	desk.go, visit.go, render.go     the routes, and what every request goes through
+//	account.go, people.go, login.go  who may come in
+//	index.go, inbox.go, search.go    finding conversations
+//	conversation.go, action.go       reading, answering and filing them
+//	api.go                           the same, as JSON
+//	audit.go, expiry.go              what was done, and what has had its time
 package desk
 
 import (
+	"cmp"
 	"context"
 	"embed"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,7 +32,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -34,11 +41,6 @@ const (
 	patience = 20 * time.Second
 	// maxBody fits the longest message, escaped, and a bulk action's list.
 	maxBody = 512 << 10
-	// loiterLimit is how long a session may go without beginning a conversation. A
-	// source's program does so at once, but its laptop may close just then.
-	loiterLimit = 7 * 24 * time.Hour
-	// sweepEvery is how often each node looks for what has expired.
-	sweepEvery = 10 * time.Minute
 )
 
 //go:embed pages static
@@ -50,7 +52,8 @@ type Config struct {
 	Key Key
 	// Keep is how long a conversation is kept after either side last added to it. Zero is for ever.
 	Keep time.Duration
-	Log  *slog.Logger
+	// Log is told of requests that fail. If it is nil, slog's default is used.
+	Log *slog.Logger
 }
 
 // A Desk is an [http.Handler]. It shows no conversations unless Run is running.
@@ -62,14 +65,15 @@ type Desk struct {
 	handler http.Handler
 	now     func() time.Time
 
-	logins    *rate.Limiter
-	strangers *rate.Limiter
-	hashing   chan struct{}
-	readings  sync.Map // when each was last audited
+	logins    *rate.Limiter // attempts to sign in
+	strangers *rate.Limiter // audited attempts at names with no account
+	hashing   chan struct{} // slots for stretching passphrases
+	readings  sync.Map      // when each reading was last audited
 }
 
 // New returns the desk of a newsroom node.
 func New(room *newsroom.Newsroom, cfg Config) *Desk {
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	d := &Desk{
 		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: time.Now,
 		logins: rate.NewLimiter(loginsPerSecond, loginBurst), strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
@@ -133,44 +137,9 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (d *Desk) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return d.room.Watch(ctx, d.index.setSummary) })
-	g.Go(func() error { return d.room.WatchEntries(ctx, d.index.addEntry) })
-	g.Go(func() error {
-		for tick := time.Tick(sweepEvery); ; {
-			select {
-			case <-tick:
-			case <-ctx.Done():
-				return nil
-			}
-			if err := d.sweep(ctx); err != nil && ctx.Err() == nil {
-				d.cfg.Log.Warn("could not remove all that has expired, and will try again", "err", err)
-			}
-		}
-	})
+	g.Go(func() error { return d.room.WatchEntries(ctx, d.index.setEntry) })
+	g.Go(func() error { return d.keepSweeping(ctx) })
 	return g.Wait()
-}
-
-func (d *Desk) sweep(ctx context.Context) error {
-	return errors.Join(d.room.Evict(ctx, d.now().Add(-loiterLimit)), d.expireConversations(ctx), d.expireLogins(ctx), d.expireAudit(ctx))
-}
-
-func (d *Desk) expireConversations(ctx context.Context) error {
-	if d.cfg.Keep == 0 {
-		return nil
-	}
-	idleSince := d.now().Add(-d.cfg.Keep)
-	for r := range d.index.list(func(r *row) bool { return r.Active.Before(idleSince) }) {
-		if err := d.room.Expire(ctx, r.ID, idleSince); errors.Is(err, newsroom.ErrNotFound) {
-			continue // another node got there first
-		} else if err != nil {
-			return err
-		}
-		if _, err := d.room.Look(ctx, r.ID); errors.Is(err, newsroom.ErrNotFound) {
-			if err := d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{r.ID}}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (d *Desk) health(v *visit) error {
@@ -181,86 +150,26 @@ func (d *Desk) health(v *visit) error {
 	return err
 }
 
-type access int
-
-const (
-	anyone access = iota
-	editors
-	admins
-)
-
-// A visit is one request, and who made it.
-type visit struct {
-	w      http.ResponseWriter
-	r      *http.Request
-	ctx    context.Context // ends after patience
-	editor *account
+// load decodes a shared entry into v, if it exists.
+func (d *Desk) load(ctx context.Context, key string, v any) (intake.Entry, error) {
+	e, err := d.node.Get(ctx, key)
+	if e.Key = key; err == nil && e.Value != nil {
+		err = json.Unmarshal(e.Value, v)
+	}
+	return e, err
 }
 
-func (v *visit) api() bool { return strings.HasPrefix(v.r.URL.Path, "/api/") }
+// store replaces a shared entry with v, unless it has changed since it was loaded.
+func (d *Desk) store(ctx context.Context, e intake.Entry, v any) error {
+	e.Value, _ = json.Marshal(v) // plain structs always encode
+	return d.node.Swap(ctx, e)
+}
 
-// live reports that desk.js made the request, for a page that is already shown.
-func (v *visit) live() bool { return v.r.Header.Get("Live") != "" }
-
-func (v *visit) redirect(to string) error {
-	http.Redirect(v.w, v.r, to, http.StatusSeeOther)
+// forget deletes a shared entry, unless it has changed since it was loaded.
+func (d *Desk) forget(ctx context.Context, e intake.Entry) error {
+	e.Value = nil
+	if err := d.node.Swap(ctx, e); !errors.Is(err, intake.ErrConflict) {
+		return err
+	}
 	return nil
-}
-
-func (d *Desk) serve(who access, fn func(*visit) error) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), patience)
-		defer cancel()
-		v := &visit{w: w, r: r, ctx: ctx}
-		var err error
-		if !v.api() && r.ParseForm() != nil {
-			err = problem{http.StatusBadRequest, "That was too much, or not readable. Go back, and send less at once."}
-		}
-		if err == nil && who != anyone {
-			v.editor, err = d.identify(v)
-		}
-		if err == nil && who == admins && !v.editor.Admin {
-			err = problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
-		}
-		if err == nil {
-			err = fn(v)
-		}
-		if err != nil {
-			d.fail(v, err)
-		}
-	})
-}
-
-// A problem is an error in words for an editor, which say what to do next.
-type problem struct {
-	status int
-	text   string
-}
-
-func (p problem) Error() string { return p.text }
-
-func badInput(text string) problem { return problem{http.StatusBadRequest, text} }
-
-var (
-	errNoPage    = problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, or have expired."}
-	errSignedOut = problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
-)
-
-// explain turns any error into a problem.
-func (d *Desk) explain(err error) problem {
-	if p, ok := errors.AsType[problem](err); ok {
-		return p
-	}
-	if errors.Is(err, newsroom.ErrNotFound) {
-		return errNoPage
-	}
-	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrDamaged} {
-		if text := known.Error(); errors.Is(err, known) {
-			return badInput(strings.ToUpper(text[:1]) + text[1:] + ".")
-		}
-	}
-	if !errors.Is(err, context.Canceled) {
-		d.cfg.Log.Warn("a request failed", "err", err)
-	}
-	return problem{http.StatusServiceUnavailable, "The newsroom's cluster did not answer. It is safe to try again; if this goes on, tell your operator."}
 }

@@ -229,6 +229,7 @@ func TestAConversation(t *testing.T) {
 		c.want(200, "POST", api+"/messages", map[string]string{"id": "1", "text": "When?"}, `"position":4`)
 	}
 	c.want(409, "POST", api+"/messages", map[string]string{"id": "1", "text": "Where?"})
+	c.want(409, "POST", api+"/messages", map[string]any{"id": "1", "text": "When?", "note": true})
 	c.want(400, "POST", api+"/messages", map[string]string{"txet": "Where?"}, "txet")
 	c.await(api+"?from=4", `"delivery":"saved"`, true)
 	if entries, _ := s.History(t.Context()); len(entries) != 4 {

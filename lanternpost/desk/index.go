@@ -2,27 +2,26 @@ package desk
 
 import (
 	"bytes"
-	"cmp"
-	"container/heap"
-	"hash/maphash"
 	"iter"
-	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
-	"unicode"
-	"unicode/utf8"
+
+	"github.com/google/btree"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// An index is the inbox: every conversation's summary, and a sketch of its
-// words. It takes about a kilobyte a conversation, however much a source writes.
+// An index is the inbox: every conversation's summary, and a sketch of its words.
+// The lists are kept in order as conversations change, so a page costs the same
+// however many there are.
 type index struct {
 	mu       sync.RWMutex
 	rows     map[lanternpost.ID]*row
+	lists    map[list]*btree.BTreeG[placed] // none is empty
 	sessions map[wick.SessionID]*holder
 	waiting  map[lanternpost.ID]chan struct{} // closed at the conversation's next change
 }
@@ -39,8 +38,59 @@ type holder struct {
 	words sketch // under the index's lock
 }
 
+// A list is the conversations of one view, of one editor's "mine", or of one label in the inbox.
+type list struct{ view, editor, label string }
+
+// lists returns those that the row is in.
+func (r *row) lists() []list {
+	switch {
+	case r.Spam:
+		return []list{{view: viewSpam}}
+	case r.Entries == 0: // there is nothing to read, and sessions are cheap
+		return []list{{view: viewSilent}}
+	}
+	in := []list{{view: viewInbox}, {view: viewMine, editor: r.Assignee}}
+	if r.Assignee == "" {
+		in[1].view = viewUnassigned
+	}
+	if r.Unread > 0 {
+		in = append(in, list{view: viewUnread})
+	}
+	if r.Count[lanternpost.Upload] > 0 {
+		in = append(in, list{view: viewDocuments})
+	}
+	for _, label := range r.Labels {
+		in = append(in, list{view: viewInbox, label: label})
+	}
+	return in
+}
+
+// A place is a position in a list, where the latest comes first. A page starts
+// after one, and so stays where it is while new conversations arrive above it.
+type place struct {
+	active int64
+	id     lanternpost.ID
+}
+
+// top is before every conversation's place.
+var top = place{active: math.MaxInt64}
+
+func (r *row) place() place { return place{r.Active.UnixNano(), r.ID} }
+
+type placed struct {
+	place
+	row *row
+}
+
+func (p placed) before(q placed) bool {
+	return p.active > q.active || p.active == q.active && bytes.Compare(p.id[:], q.id[:]) < 0
+}
+
 func newIndex() *index {
-	return &index{rows: make(map[lanternpost.ID]*row), sessions: make(map[wick.SessionID]*holder), waiting: make(map[lanternpost.ID]chan struct{})}
+	return &index{
+		rows: make(map[lanternpost.ID]*row), lists: make(map[list]*btree.BTreeG[placed]),
+		sessions: make(map[wick.SessionID]*holder), waiting: make(map[lanternpost.ID]chan struct{}),
+	}
 }
 
 func (x *index) holder(session wick.SessionID) *holder {
@@ -52,6 +102,7 @@ func (x *index) holder(session wick.SessionID) *holder {
 	return h
 }
 
+// setSummary follows [newsroom.Newsroom.Watch].
 func (x *index) setSummary(session wick.SessionID, s *newsroom.Summary) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -59,18 +110,46 @@ func (x *index) setSummary(session wick.SessionID, s *newsroom.Summary) {
 	if s == nil {
 		delete(x.sessions, session)
 		if r := x.rows[h.id]; r != nil && r.holder == h {
-			delete(x.rows, h.id)
+			x.remove(r)
 		}
 	} else if r := x.rows[s.ID]; r == nil || r.holder == h || r.Returns <= s.Returns {
-		h.id, x.rows[s.ID] = s.ID, &row{*s, h}
+		if r != nil {
+			x.remove(r)
+		}
+		h.id = s.ID
+		x.insert(&row{*s, h})
 	}
-	x.wake(h.id)
+	if c := x.waiting[h.id]; c != nil {
+		close(c)
+		delete(x.waiting, h.id)
+	}
 }
 
-func (x *index) addEntry(session wick.SessionID, e lanternpost.Entry) {
+func (x *index) insert(r *row) {
+	const degree = 32 // of the trees; it matters little
+	x.rows[r.ID] = r
+	for _, l := range r.lists() {
+		if x.lists[l] == nil {
+			x.lists[l] = btree.NewG(degree, placed.before)
+		}
+		x.lists[l].ReplaceOrInsert(placed{r.place(), r})
+	}
+}
+
+func (x *index) remove(r *row) {
+	delete(x.rows, r.ID)
+	for _, l := range r.lists() {
+		if x.lists[l].Delete(placed{place: r.place()}); x.lists[l].Len() == 0 {
+			delete(x.lists, l)
+		}
+	}
+}
+
+// setEntry follows [newsroom.Newsroom.WatchEntries].
+func (x *index) setEntry(session wick.SessionID, e *lanternpost.Entry) {
 	var s sketch
-	for w := range words(searchable(e)) {
-		s.add(w)
+	if e != nil {
+		s = sketchOf(words(searchable(*e)))
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -78,12 +157,9 @@ func (x *index) addEntry(session wick.SessionID, e lanternpost.Entry) {
 	for i := range s {
 		h.words[i] |= s[i]
 	}
-}
-
-func (x *index) wake(id lanternpost.ID) {
-	if c := x.waiting[id]; c != nil {
-		close(c)
-		delete(x.waiting, id)
+	// The two watches race, so a session's last entries may come after its summary has gone.
+	if e == nil && h.id == (lanternpost.ID{}) {
+		delete(x.sessions, session)
 	}
 }
 
@@ -97,61 +173,37 @@ func (x *index) changed(id lanternpost.ID) <-chan struct{} {
 	return x.waiting[id]
 }
 
-// list yields the rows that keep wants, the latest first. It calls keep under
-// the lock. A page needs only the first few, so it uses a heap and not a sort.
-func (x *index) list(keep func(*row) bool) iter.Seq[*row] {
+// walk yields the rows of a list that come after a place, and that keep wants.
+// It holds the lock while it calls keep, and not while it yields.
+func (x *index) walk(l list, after place, keep func(*row) bool) iter.Seq[*row] {
 	return func(yield func(*row) bool) {
-		x.mu.RLock()
-		rows := make(queue, 0, len(x.rows))
-		for _, r := range x.rows {
-			if keep(r) {
-				rows = append(rows, placed{r.place(), r})
+		for r := x.next(l, after, keep); r != nil && yield(r); {
+			r = x.next(l, r.place(), keep)
+		}
+	}
+}
+
+func (x *index) next(l list, after place, keep func(*row) bool) (found *row) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if rows := x.lists[l]; rows != nil {
+		rows.AscendGreaterOrEqual(placed{place: after}, func(p placed) bool {
+			if p.place != after && keep(p.row) {
+				found = p.row
 			}
-		}
-		x.mu.RUnlock()
-		for heap.Init(&rows); len(rows) > 0 && yield(heap.Pop(&rows).(placed).row); {
-		}
+			return found == nil
+		})
 	}
+	return found
 }
 
-type placed struct {
-	place place
-	row   *row
-}
-
-type queue []placed
-
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].place.compare(q[j].place) < 0 }
-func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *queue) Push(p any)        { *q = append(*q, p.(placed)) }
-
-func (q *queue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
-// A place is a position in the inbox's order. A page starts after one, and so
-// stays where it is while new conversations arrive above it.
-type place struct {
-	active int64
-	id     lanternpost.ID
-}
-
-func (r *row) place() place { return place{r.Active.UnixNano(), r.ID} }
-
-func (p place) compare(q place) int {
-	if c := cmp.Compare(q.active, p.active); c != 0 {
-		return c
+func (x *index) count(l list) int {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if rows := x.lists[l]; rows != nil {
+		return rows.Len()
 	}
-	return bytes.Compare(p.id[:], q.id[:])
-}
-
-// A tally is the numbers beside the inbox's views and labels.
-type tally struct {
-	Views  map[string]int
-	Labels []labelCount
+	return 0
 }
 
 type labelCount struct {
@@ -159,77 +211,15 @@ type labelCount struct {
 	Count int
 }
 
-func (x *index) tally(editor string) tally {
-	counts, labels := make([]int, len(views)), make(map[string]int)
+// labels returns those in use in the inbox, in order.
+func (x *index) labels() (labels []labelCount) {
 	x.mu.RLock()
-	for _, r := range x.rows {
-		for i, v := range views {
-			if v.has(r, editor) {
-				counts[i]++
-			}
-		}
-		for _, l := range r.Labels {
-			if !r.Spam {
-				labels[l]++
-			}
+	defer x.mu.RUnlock()
+	for l, rows := range x.lists {
+		if l.label != "" {
+			labels = append(labels, labelCount{l.label, rows.Len()})
 		}
 	}
-	x.mu.RUnlock()
-	t := tally{Views: make(map[string]int)}
-	for i, v := range views {
-		t.Views[v.Key] = counts[i]
-	}
-	for _, l := range slices.Sorted(maps.Keys(labels)) {
-		t.Labels = append(t.Labels, labelCount{l, labels[l]})
-	}
-	return t
-}
-
-// A sketch is a Bloom filter of 4,096 bits. It rules a conversation out of a
-// search; one that it lets through is read to be sure. With 100 different words
-// in it, it lets through one wrong word in 3,000; with 500, one in 35.
-type sketch [64]uint64
-
-var sketchSeed = maphash.MakeSeed() // random, so that no source can aim at a word
-
-func (s *sketch) add(word string) {
-	h := maphash.String(sketchSeed, word)
-	for range 3 {
-		s[h>>6&63] |= 1 << (h & 63)
-		h >>= 12
-	}
-}
-
-func (s *sketch) covers(t *sketch) bool {
-	for i := range s {
-		if t[i] != 0 && s[i]&t[i] != t[i] {
-			return false
-		}
-	}
-	return true
-}
-
-func searchable(e lanternpost.Entry) string {
-	if e.Document != nil {
-		return e.Document.Name
-	}
-	return string(e.Text)
-}
-
-// words yields the runs of letters and digits in text, in lower case. In the
-// scripts that put no spaces between words, each character is one.
-func words(text string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		text, start := strings.ToLower(text)+" ", 0
-		for i, r := range text {
-			alone := r > unicode.MaxLatin1 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
-			if !alone && (unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)) {
-				continue
-			}
-			if start < i && !yield(text[start:i]) || alone && !yield(string(r)) {
-				return
-			}
-			start = i + utf8.RuneLen(r) // ToLower has replaced what was invalid
-		}
-	}
+	slices.SortFunc(labels, func(a, b labelCount) int { return strings.Compare(a.Name, b.Name) })
+	return labels
 }

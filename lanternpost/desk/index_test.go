@@ -19,7 +19,7 @@ func (x *index) addSample(i int) {
 	sum := sha256.Sum256(fmt.Append(nil, i))
 	session := wick.SessionID(sum[16:])
 	x.setSummary(session, &newsroom.Summary{ID: lanternpost.ID(sum[:16]), Entries: 1, Unread: i % 2, Active: time.Unix(int64(i/7), 0)})
-	x.addEntry(session, lanternpost.Entry{Text: fmt.Appendf(nil, "tip number %d", i)})
+	x.setEntry(session, &lanternpost.Entry{Text: fmt.Appendf(nil, "tip number %d", i)})
 }
 
 func TestPagesStayPutWhileTipsArrive(t *testing.T) {
@@ -56,8 +56,46 @@ func TestAReturnKeepsOneRow(t *testing.T) {
 	if r := x.rows[id]; r == nil || r.Returns != 1 {
 		t.Fatalf("the row is %+v", r)
 	}
-	if x.setSummary(later, nil); len(x.rows)+len(x.sessions) > 0 {
+	if x.setSummary(later, nil); len(x.rows)+len(x.lists)+len(x.sessions) > 0 {
 		t.Error("a deleted conversation is remembered")
+	}
+	x.setEntry(later, &lanternpost.Entry{Text: []byte("its last words, told late")})
+	if x.setEntry(later, nil); len(x.sessions) > 0 {
+		t.Error("a deleted conversation's words are remembered")
+	}
+}
+
+func TestListsFollowTheFiling(t *testing.T) {
+	x := newIndex()
+	for _, c := range []struct {
+		summary newsroom.Summary
+		want    []list
+	}{
+		{newsroom.Summary{}, []list{{view: viewSilent}}},
+		{newsroom.Summary{Entries: 1, Unread: 1}, []list{{}, {view: viewUnread}, {view: viewUnassigned}}},
+		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Count: [4]int{lanternpost.Upload: 1}},
+			[]list{{}, {label: "port"}, {view: viewMine, editor: "ada"}, {view: viewDocuments}}},
+		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Spam: true}, []list{{view: viewSpam}}},
+	} {
+		c.summary.Active = time.Unix(int64(c.summary.Entries), 0)
+		x.setSummary(wick.SessionID{}, &c.summary)
+		if len(x.lists) != len(c.want) || slices.ContainsFunc(c.want, func(l list) bool { return x.count(l) != 1 }) {
+			t.Errorf("%+v: want it once in each of %q, and nowhere else", c.summary, c.want)
+		}
+	}
+}
+
+// Whatever a search finds may be marked as spam, or deleted, unseen.
+func TestASearchTakesNoBystanders(t *testing.T) {
+	d, id := &Desk{index: newIndex()}, lanternpost.ID{0x20, 0x27}
+	d.index.setSummary(wick.SessionID{}, &newsroom.Summary{ID: id, Entries: 1, Active: time.Unix(1, 0)})
+	for search, want := range map[string]int{
+		"$$$": 0, "amber": 0, "2027": 0, "amber avocet 2028": 0,
+		"amber avocet": 1, "Amber Avocet 2027": 1, id.String(): 1,
+	} {
+		if rows, _, err := d.find(t.Context(), "", query{Search: search}, pageSize); err != nil || len(rows) != want {
+			t.Errorf("%q found %d, %v", search, len(rows), err)
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"html/template"
 	"image/png"
-	"net/http"
 	"net/url"
 	"strings"
 
@@ -15,42 +14,6 @@ import (
 
 // secretLength is an authenticator's secret in base32: the 160 bits that RFC 4226 recommends.
 const secretLength = 32
-
-type loginPage struct{ Name, Next string }
-
-func (d *Desk) loginPage(v *visit) error {
-	return d.render(v, "login", page{Title: "Sign in", Data: loginPage{Next: v.r.Form.Get("next")}})
-}
-
-func (d *Desk) loginForm(v *visit) error {
-	form := v.r.PostForm
-	a, err := d.authenticate(v, form.Get("name"), form.Get("passphrase"), form.Get("code"))
-	if err != nil {
-		return d.render(v, "login", page{Title: "Sign in", Problem: d.explain(err), Data: loginPage{form.Get("name"), form.Get("next")}})
-	}
-	return d.admit(v, a, form.Get("next"))
-}
-
-func (d *Desk) admit(v *visit, a *account, next string) error {
-	token, _, err := d.signIn(v, a)
-	if err != nil {
-		return err
-	}
-	v.setCookie(token, 0) // it goes when the browser closes
-	if !strings.HasPrefix(next, "/c/") || strings.ContainsAny(next, `.\%`) {
-		next = "/" // never somewhere that a link chose
-	}
-	return v.redirect(next)
-}
-
-func (d *Desk) logoutForm(v *visit) error {
-	if err := d.signOut(v); err != nil {
-		return err
-	}
-	v.setCookie("", -1)
-	v.w.Header().Set("Clear-Site-Data", `"storage"`) // drafts
-	return v.redirect("/login")
-}
 
 func (d *Desk) joinPage(v *visit) error {
 	inv, _, err := d.invited(v.ctx, v.r.PathValue("token"))
@@ -138,36 +101,4 @@ func (d *Desk) renderPeople(v *visit, p peoplePage, cause error) (err error) {
 		shown.Problem = d.explain(cause)
 	}
 	return d.render(v, "people", shown)
-}
-
-func (d *Desk) auditPage(v *visit) error {
-	events, next, err := d.events(v.ctx, v.r.Form.Get("after"))
-	if err != nil {
-		return err
-	}
-	return d.render(v, "audit", page{Title: "Audit log", Data: struct {
-		Events []event
-		Next   string
-	}{events, next}})
-}
-
-// fail tells the editor what went wrong, in the form that the request wants.
-func (d *Desk) fail(v *visit, err error) {
-	p := d.explain(err)
-	switch {
-	case v.api():
-		if p == errSignedOut {
-			p.text = "Get a token from POST /api/login, and send it as \"Authorization: Bearer TOKEN\"."
-		}
-		v.json(p.status, map[string]string{"error": p.text})
-	case v.live() || v.r.URL.Path == "/healthz":
-		http.Error(v.w, p.text, p.status)
-	case p == errSignedOut && v.r.Method == http.MethodGet && v.r.URL.Path == "/":
-		v.redirect("/login")
-	case p == errSignedOut && v.r.Method == http.MethodGet:
-		v.redirect("/login?next=" + url.QueryEscape(v.r.URL.Path))
-	default:
-		// What the editor wrote comes back in a form that can be sent again.
-		d.render(v, "problem", page{Title: "That did not work", Problem: p, Data: v.r.PostForm})
-	}
 }

@@ -332,11 +332,12 @@ func (n *Newsroom) Evict(ctx context.Context, openedBefore time.Time) error {
 }
 
 // WatchEntries calls fn for every entry of every session, and then for each
-// that is added or changed, until ctx ends.
-func (n *Newsroom) WatchEntries(ctx context.Context, fn func(wick.SessionID, lanternpost.Entry)) error {
+// that is added or changed, until ctx ends. The entry is nil when one is removed,
+// which happens only to a session's whole history.
+func (n *Newsroom) WatchEntries(ctx context.Context, fn func(wick.SessionID, *lanternpost.Entry)) error {
 	return n.node.Watch(ctx, "log", func(r intake.Record) {
-		var e lanternpost.Entry
-		if r.Value != nil && json.Unmarshal(r.Value, &e) == nil {
+		var e *lanternpost.Entry
+		if r.Value == nil || json.Unmarshal(r.Value, &e) == nil {
 			fn(r.Session, e)
 		}
 	})

@@ -1,0 +1,134 @@
+package desk
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+const (
+	// maxBulk is the most conversations in one action, and bulkWorkers how many are changed at once.
+	maxBulk     = 2000
+	bulkWorkers = 32
+)
+
+// An action is something that an editor does to one conversation or many.
+type action struct {
+	done   string
+	change func(argument string) newsroom.Change
+}
+
+var actions = map[string]action{
+	"read":    {"marked as read", func(string) newsroom.Change { return newsroom.Change{Read: new(1 << 30)} }},
+	"unread":  {"marked as unread", func(string) newsroom.Change { return newsroom.Change{Read: new(0)} }},
+	"spam":    {"marked as spam", func(string) newsroom.Change { return newsroom.Change{Spam: new(true)} }},
+	"unspam":  {"marked as not spam", func(string) newsroom.Change { return newsroom.Change{Spam: new(false)} }},
+	"assign":  {"assigned", func(name string) newsroom.Change { return newsroom.Change{Assignee: &name} }},
+	"label":   {"labelled", func(label string) newsroom.Change { return newsroom.Change{Label: label} }},
+	"unlabel": {"unlabelled", func(label string) newsroom.Change { return newsroom.Change{Unlabel: label} }},
+	"delete":  {done: "deleted"},
+}
+
+// act audits an action, and takes it on each conversation that still exists.
+func (d *Desk) act(v *visit, name, argument string, ids ...lanternpost.ID) error {
+	a, ok := actions[name]
+	argument = strings.TrimSpace(argument)
+	switch {
+	case !ok:
+		return badInput("Go back, and choose what to do.")
+	case name == "label" && argument == "":
+		return badInput("The label is empty. Go back, and type one.")
+	case name == "assign" && argument != "":
+		var assignee account
+		if _, err := d.load(v.ctx, d.accountKey(argument), &assignee); err != nil {
+			return err
+		} else if assignee.Hash == nil {
+			return badInput("There is no editor of that name. Choose another.")
+		}
+	case name != "label" && name != "unlabel":
+		argument = ""
+	}
+	if len(argument) > newsroom.MaxName {
+		return newsroom.ErrLongName
+	}
+	if err := d.record(v, a.done, argument, ids...); err != nil {
+		return err
+	}
+	g, ctx := errgroup.WithContext(v.ctx)
+	g.SetLimit(bulkWorkers)
+	for _, id := range ids {
+		g.Go(func() (err error) {
+			if a.change == nil {
+				err = d.room.Delete(ctx, id)
+			} else {
+				err = d.room.Change(ctx, id, a.change(argument))
+			}
+			if len(ids) > 1 && errors.Is(err, newsroom.ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+func (d *Desk) bulkForm(v *visit) error {
+	form := v.r.PostForm
+	q, err := parseQuery(form)
+	if err != nil {
+		return err
+	}
+	ids, err := d.selected(v, q)
+	if err != nil {
+		return err
+	}
+	if len(ids) == 0 {
+		return badInput("Nothing was selected. Go back, and tick some conversations first.")
+	}
+	name, argument := form.Get("do"), form.Get("argument")
+	if name == "delete" && !form.Has("sure") {
+		return d.render(v, "delete", page{Title: "Delete", Data: struct {
+			query
+			IDs []lanternpost.ID
+		}{q, ids}})
+	}
+	if name == "assign" {
+		argument = v.editor.Name
+	}
+	if err := d.act(v, name, argument, ids...); err != nil {
+		return err
+	}
+	return v.redirect(withQuery(q.URL(q.After), fmt.Sprintf("did=%s&n=%d", name, len(ids))))
+}
+
+// selected returns the conversations that were ticked, or all that matched when the page was drawn.
+func (d *Desk) selected(v *visit, q query) (ids []lanternpost.ID, err error) {
+	form := v.r.PostForm
+	if form.Has("all") {
+		q.After = form.Get("drawn")
+		rows, _, err := d.find(v.ctx, v.editor.Name, q, maxBulk)
+		for _, r := range rows {
+			ids = append(ids, r.ID)
+		}
+		return ids, err
+	}
+	ids = make([]lanternpost.ID, min(len(form["id"]), maxBulk))
+	for i := range ids {
+		if ids[i].UnmarshalText([]byte(form["id"][i])) != nil {
+			return nil, errNoPage
+		}
+	}
+	return ids, nil
+}
+
+func withQuery(address, query string) string {
+	if strings.Contains(address, "?") {
+		return address + "&" + query
+	}
+	return address + "?" + query
+}

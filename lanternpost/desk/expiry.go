@@ -1,0 +1,91 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+const (
+	// loiterLimit is how long a session may go without beginning a conversation. A
+	// source's program does so at once, but its laptop may close just then.
+	loiterLimit = 7 * 24 * time.Hour
+	// sweepEvery is how often each node looks for what has expired.
+	sweepEvery = 10 * time.Minute
+)
+
+func (d *Desk) keepSweeping(ctx context.Context) error {
+	for tick := time.Tick(sweepEvery); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return nil
+		}
+		if err := d.sweep(ctx); err != nil && ctx.Err() == nil {
+			d.cfg.Log.Warn("could not remove all that has expired, and will try again", "err", err)
+		}
+	}
+}
+
+// sweep removes all that has had its time. Every node does so, and none minds the others.
+func (d *Desk) sweep(ctx context.Context) error {
+	d.readings.Clear()
+	return errors.Join(d.room.Evict(ctx, d.now().Add(-loiterLimit)), d.expireConversations(ctx), d.expireLogins(ctx), d.expireAudit(ctx))
+}
+
+func (d *Desk) expireConversations(ctx context.Context) error {
+	if d.cfg.Keep == 0 {
+		return nil
+	}
+	idleSince := d.now().Add(-d.cfg.Keep)
+	for _, view := range []string{viewInbox, viewSpam, viewSilent} { // each conversation is in one of these
+		for r := range d.index.walk(list{view: view}, place{active: idleSince.UnixNano()}, func(*row) bool { return true }) {
+			if err := d.expire(ctx, r.ID, idleSince); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.
+func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Time) error {
+	if err := d.room.Expire(ctx, id, idleSince); errors.Is(err, newsroom.ErrNotFound) {
+		return nil // another node got there first
+	} else if err != nil {
+		return err
+	}
+	if _, err := d.room.Look(ctx, id); !errors.Is(err, newsroom.ErrNotFound) {
+		return err
+	}
+	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
+}
+
+func (d *Desk) expireLogins(ctx context.Context) error {
+	for e, err := range d.node.Entries(ctx, "login/", "") {
+		var l login
+		if err == nil && json.Unmarshal(e.Value, &l) == nil && d.now().After(l.Expires) {
+			err = d.forget(ctx, e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Desk) expireAudit(ctx context.Context) error {
+	for entry, err := range d.node.Entries(ctx, auditPrefix, auditKey(d.now().Add(-auditLifetime))) {
+		if err == nil {
+			err = d.forget(ctx, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// access says who may use a route.
+type access int
+
+const (
+	anyone access = iota
+	editors
+	admins
+)
+
+// A visit is one request, and who made it.
+type visit struct {
+	w      http.ResponseWriter
+	r      *http.Request
+	ctx    context.Context // ends after patience
+	editor *account
+}
+
+func (v *visit) api() bool { return strings.HasPrefix(v.r.URL.Path, "/api/") }
+
+// live reports that desk.js made the request, for a page that is already shown.
+func (v *visit) live() bool { return v.r.Header.Get("Live") != "" }
+
+func (v *visit) redirect(to string) error {
+	http.Redirect(v.w, v.r, to, http.StatusSeeOther)
+	return nil
+}
+
+func (v *visit) json(status int, body any) error {
+	v.w.Header().Set("Content-Type", "application/json")
+	v.w.WriteHeader(status)
+	json.NewEncoder(v.w).Encode(body) // it fails only if the client has gone
+	return nil
+}
+
+func (v *visit) done() error {
+	v.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// serve runs fn for those who may, and puts its error into words.
+func (d *Desk) serve(who access, fn func(*visit) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		defer cancel()
+		v := &visit{w: w, r: r, ctx: ctx}
+		var err error
+		if !v.api() && r.ParseForm() != nil {
+			err = problem{http.StatusBadRequest, "That was too much, or not readable. Go back, and send less at once."}
+		}
+		if err == nil && who != anyone {
+			v.editor, err = d.identify(v)
+		}
+		if err == nil && who == admins && !v.editor.Admin {
+			err = problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
+		}
+		if err == nil {
+			err = fn(v)
+		}
+		if err != nil {
+			d.fail(v, err)
+		}
+	})
+}
+
+// A problem is an error in words for an editor, which say what to do next.
+type problem struct {
+	status int
+	text   string
+}
+
+func (p problem) Error() string { return p.text }
+
+func badInput(text string) problem { return problem{http.StatusBadRequest, text} }
+
+var (
+	errNoPage    = problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, or have expired."}
+	errSignedOut = problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
+)
+
+// explain turns any error into a problem.
+func (d *Desk) explain(err error) problem {
+	if p, ok := errors.AsType[problem](err); ok {
+		return p
+	}
+	if errors.Is(err, newsroom.ErrNotFound) {
+		return errNoPage
+	}
+	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrDamaged} {
+		if text := known.Error(); errors.Is(err, known) {
+			return badInput(strings.ToUpper(text[:1]) + text[1:] + ".")
+		}
+	}
+	if !errors.Is(err, context.Canceled) {
+		d.cfg.Log.Warn("a request failed", "err", err)
+	}
+	return problem{http.StatusServiceUnavailable, "The newsroom's cluster did not answer. It is safe to try again; if this goes on, tell your operator."}
+}
+
+// fail tells the editor what went wrong, in the form that the request wants.
+func (d *Desk) fail(v *visit, err error) {
+	p := d.explain(err)
+	switch {
+	case v.api():
+		if p == errSignedOut {
+			p.text = "Get a token from POST /api/login, and send it as \"Authorization: Bearer TOKEN\"."
+		}
+		v.json(p.status, map[string]string{"error": p.text})
+	case v.live() || v.r.URL.Path == "/healthz":
+		http.Error(v.w, p.text, p.status)
+	case p == errSignedOut && v.r.Method == http.MethodGet && v.r.URL.Path == "/":
+		v.redirect("/login")
+	case p == errSignedOut && v.r.Method == http.MethodGet:
+		v.redirect("/login?next=" + url.QueryEscape(v.r.URL.Path))
+	default:
+		// What the editor wrote comes back in a form that can be sent again.
+		d.render(v, "problem", page{Title: "That did not work", Problem: p, Data: v.r.PostForm})
+	}
+}
