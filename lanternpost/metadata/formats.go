@@ -119,7 +119,9 @@ func (i *inspector) markup(text []byte, properties bool) {
 					a.Name.Local == "name" && (name == "cmAuthor" || name == "author"):
 					i.found(editedBy, a.Value)
 				case name == "absPath" && a.Name.Local == "url":
-					i.found("Saved in the folder", a.Value)
+					i.found(folder, a.Value)
+				case name == "Relationship" && a.Name.Local == "Target" && strings.HasPrefix(a.Value, "file:"):
+					i.found(linked, a.Value) // such as its template, in its author's home folder
 				}
 			}
 		case xml.CharData:

@@ -42,6 +42,8 @@ const (
 	made     = "Made on"
 	title    = "Title"
 	comment  = "Comment"
+	folder   = "Saved in the folder"
+	linked   = "Linked to the file"
 )
 
 // fields says what is told by each name that EXIF, IPTC, XMP, PDF and the office
@@ -74,11 +76,12 @@ type inspector struct {
 	in       string
 	depth    int
 	unpacked int
+	marks    map[string]int // how many of each have been read
 }
 
 // Inspect looks through a file.
 func Inspect(r io.ReaderAt, size int64) Result {
-	i := inspector{Result: Result{Checked: true}}
+	i := inspector{Result: Result{Checked: true}, marks: make(map[string]int)}
 	i.file(io.NewSectionReader(r, 0, size))
 	return i.Result
 }

@@ -51,15 +51,21 @@ var document = zipped(
 	"docProps/core.xml", "<p><dc:creator>Ada</dc:creator>\n<cp:lastModifiedBy>Bo</cp:lastModifiedBy></p>",
 	"word/document.xml", `<w:body><w:ins w:author="Cy"><w:title>only words</w:title></w:ins></w:body>`)
 
+var manyMarks = "%PDF-1.4" + strings.Repeat("/Author", maxMarks)
+
 var files = []struct {
 	name, content, want string
 	checked             bool
 }{
 	{"photograph", photograph(), inPhotograph, true},
 	{"document", document, "Author: Ada; Edited or commented on by: Bo; Edited or commented on by: Cy", true},
+	{"document's template", zipped("[Content_Types].xml", "<Types/>", "word/_rels/settings.xml.rels",
+		`<Relationship Target="styles.xml"/><Relationship Target="file:///C:/Users/ada/a.dotm"/>`), "Linked to the file: file:///C:/Users/ada/a.dotm", true},
 	{"archive", zipped("a/b.jpg", photograph()), "Author: Ada in a/b.jpg; Place: latitude 51.50000, longitude -0.25000 in a/b.jpg", true},
 	{"PDF and its earlier version", "%PDF-1.4 <</Author (Ada \\(Zo\\353\\))>> <</Author<FEFF 0042 0142>>>", "Author: Ada (Zoë); Author: Bł", true},
 	{"compressed PDF", "%PDF-1.7 <</Type/ObjStm>>stream\n" + deflated("<</Author(Ada)>> <</Title(Part 1)/Parent 2 0 R>>"), "Author: Ada", true},
+	{"PDF packed some other way", "%PDF-1.7 <</Type/ObjStm/Filter/LZWDecode>>stream\n\x80\x0b", "", false},
+	{"too many marks, spread over an archive", zipped("1", manyMarks, "2", manyMarks), "", false},
 	{"photograph in a PDF", "%PDF-1.4 stream\n" + photograph(), inPhotograph, true},
 	{"locked PDF", "%PDF-1.4 /Encrypt 5 0 R", "", false},
 	{"XMP across two strides", "%PDF-1.4" + strings.Repeat(" ", stride-12) +

@@ -42,29 +42,28 @@ var (
 )
 
 const (
-	stride   = 8 << 20 // bytes searched at a time
-	reach    = 1 << 20 // bytes after a mark that can be read
-	maxXMP   = 256 << 10
-	maxField = 4 << 10
-	maxMarks = 5000 // of one kind in one file
+	stride   = 8 << 20   // bytes searched at a time
+	reach    = 1 << 20   // bytes after a mark that can be read
+	maxXMP   = 256 << 10 // bytes of a packet of XMP or EXIF, whose names come before any thumbnail
+	maxField = 4 << 10   // bytes of one field, far more than is shown
+	maxMarks = 5000      // of one kind, in a file and all that is packed in it
 )
 
 func (i *inspector) scan(r *io.SectionReader, marks []mark) {
 	buf := make([]byte, min(stride+reach, r.Size()))
-	seen := make([]int, len(marks))
 	for offset := int64(0); offset < r.Size(); offset += stride {
 		n, err := r.ReadAt(buf, offset)
 		if err != nil && err != io.EOF {
 			i.Checked = false
 			return
 		}
-		for k, m := range marks {
+		for _, m := range marks {
 			for at := 0; ; {
 				next := bytes.Index(buf[at:n], []byte(m.bytes))
 				if next < 0 || at+next >= stride {
 					break
 				}
-				if seen[k]++; seen[k] > maxMarks {
+				if i.marks[m.bytes]++; i.marks[m.bytes] > maxMarks {
 					i.Checked = false
 					break
 				}
@@ -151,11 +150,15 @@ func pdfString(b []byte) string {
 func (i *inspector) pdfObjects(rest []byte) {
 	at := pdfStream.FindIndex(field(rest))
 	if at == nil {
+		i.Checked = false
 		return
 	}
-	if z, err := zlib.NewReader(bytes.NewReader(rest[at[1]:])); err == nil {
-		i.scan(section(i.unpack(z)), pdfFieldMarks)
+	z, err := zlib.NewReader(bytes.NewReader(rest[at[1]:]))
+	if err != nil {
+		i.Checked = false
+		return
 	}
+	i.scan(section(i.unpack(z)), pdfFieldMarks)
 }
 
 // pdfPhotograph reads a JPEG that was placed in a PDF, where it keeps its own metadata.

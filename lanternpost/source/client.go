@@ -4,8 +4,9 @@
 // A [Client] owns one folder. It takes the source from a codename to an open
 // conversation, and says in plain words how that is doing. It promises that
 // nothing in the folder can be read without the codename, not even which
-// newsroom it is for, and that nothing written is given up because a session
-// failed: the old conversation is kept until a new session has brought it back.
+// newsroom it is for, and that no message is given up because a session failed:
+// the old conversation is kept until a new session has brought it back, and what
+// never arrived is offered again.
 package source
 
 import (
@@ -16,7 +17,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -37,7 +37,8 @@ type Client struct {
 	dir     string
 	network *wick.Network
 
-	turn sync.Mutex // held while the conversation is being opened, replaced or erased
+	turn  sync.Mutex     // held while the conversation is being opened, replaced or erased
+	begun lanternpost.ID // of the last conversation that Enter may have begun; under turn
 
 	mu     sync.Mutex
 	open   *opened // nil when locked
@@ -100,11 +101,22 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 	if c.Stored() {
 		return ErrOccupied
 	}
-	return c.connect(ctx, opened{
+	o := opened{
 		settings: settings{Address: e.Address, Constant: e.Constant},
 		key:      newSettingsKey(e.Codename),
 		secret:   stretch(e.Codename, e.Address.String()),
-	}, e.Return)
+	}
+	if e.Return {
+		return c.connect(ctx, o, true)
+	}
+	// A try that was given up may have reached the newsroom, which would fail a second beginning.
+	if c.begun == o.secret.ID() {
+		if err := c.connect(ctx, o, true); !errors.Is(err, lanternpost.ErrUnknown) {
+			return err
+		}
+	}
+	c.begun = o.secret.ID()
+	return c.connect(ctx, o, false)
 }
 
 // connect opens a new session in a new subfolder. Saving the settings, which
@@ -165,45 +177,6 @@ func (c *Client) resume(ctx context.Context, o opened) (err error) {
 	return err
 }
 
-// Reconnect replaces a session that is over with a new one. Messages that had
-// not been saved are remembered, and [Client.View] offers them again.
-func (c *Client) Reconnect(ctx context.Context) error {
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	o := c.current()
-	if o == nil {
-		return ErrLocked
-	}
-	if errors.Is(o.conversation.Session().Err(), wick.ErrNotSaved) {
-		return c.resume(ctx, *o) // the session is sound, if the disk now is
-	}
-	history, err := o.conversation.History(ctx)
-	if err != nil {
-		return err
-	}
-	next := *o
-	next.settings.Unsent = missing(o.settings.Unsent, history)
-	for _, e := range history {
-		if e.Kind != lanternpost.FromEditor && e.Delivery != wick.DeliverySaved {
-			next.settings.Unsent = append(next.settings.Unsent, e)
-		}
-	}
-	return c.connect(ctx, next, true)
-}
-
-// missing picks those of an old session's entries that have not turned up
-// since. Some did arrive, and only their acknowledgement was lost.
-func missing(unsent, history []lanternpost.Entry) []lanternpost.Entry {
-	return slices.DeleteFunc(slices.Clone(unsent), func(old lanternpost.Entry) bool {
-		return slices.ContainsFunc(history, func(e lanternpost.Entry) bool {
-			if e.Kind == lanternpost.Upload && old.Kind == e.Kind {
-				return e.Document.Hash == old.Document.Hash
-			}
-			return e.Kind == old.Kind && e.Seq >= old.Seq && string(e.Text) == string(old.Text)
-		})
-	})
-}
-
 // SetConstant turns constant pacing on or off, for now and for later.
 func (c *Client) SetConstant(ctx context.Context, constant bool) error {
 	c.turn.Lock()
@@ -217,7 +190,7 @@ func (c *Client) SetConstant(ctx context.Context, constant bool) error {
 	if err := next.settings.save(c.dir, next.key); err != nil {
 		return err
 	}
-	return c.resume(ctx, next)
+	return c.resume(context.WithoutCancel(ctx), next) // or giving up half-way would lock the conversation
 }
 
 // Send puts a message on its way. One id sends one message, however often it is given.

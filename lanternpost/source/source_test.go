@@ -71,11 +71,32 @@ func TestEraseTakesOnlyWhatIsOurs(t *testing.T) {
 }
 
 func TestOnlyWhatNeverArrivedIsOfferedAgain(t *testing.T) {
-	said := func(seq int, text string) lanternpost.Entry { return lanternpost.Entry{Seq: seq, Text: []byte(text)} }
-	history := []lanternpost.Entry{said(0, "yes"), said(1, "arrived"), said(2, "from elsewhere")}
-	got := missing([]lanternpost.Entry{said(1, "arrived"), said(2, "yes")}, history)
-	if len(got) != 1 || string(got[0].Text) != "yes" {
-		t.Errorf("got %+v", got)
+	var history []lanternpost.Entry
+	say := func(id, text string, d wick.Delivery) {
+		history = append(history, lanternpost.Entry{ID: id, Seq: len(history), Text: []byte(text), Delivery: d})
+	}
+	say("", "yes", wick.DeliverySaved)
+	for _, text := range []string{"arrived", "yes", "yes", "last"} {
+		say("", text, wick.DeliveryFailed)
+	}
+	unsent := leftBehind(nil, history)
+	want := func(when string, want ...lanternpost.Entry) {
+		t.Helper()
+		if got := missing(unsent, history); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %+v", when, got)
+		}
+	}
+	history = history[:1]
+	say("", "arrived", wick.DeliverySaved)
+	want("after the return", unsent[1:]...)
+	say("", "last", wick.DeliverySaved)
+	want("with the last typed again, out of turn", unsent[1:3]...)
+	say(unsent[2].ID, "yes", wick.DeliverySent)
+	want("with one of two that are alike sent again", unsent[1])
+
+	unsent = leftBehind(unsent, history)
+	if history = history[:3]; len(missing(unsent, history)) != 2 {
+		t.Errorf("after another failure, both should be offered: %+v", missing(unsent, history))
 	}
 }
 

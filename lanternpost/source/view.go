@@ -66,7 +66,7 @@ type Item struct {
 
 	Tone   Tone
 	State  string // of the source's own
-	Unsent bool   // it was left behind by an earlier session, and can be sent again
+	Unsent bool   // it was left behind by an earlier session: see [Client.Resend]
 }
 
 // UnderWay counts what the newsroom has yet to save.
@@ -95,10 +95,10 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 	for _, e := range history {
 		v.Items = append(v.Items, c.item(e, time.Now()))
 	}
-	for i, e := range missing(o.settings.Unsent, history) {
+	for _, e := range missing(o.settings.Unsent, history) {
 		e.Delivery = wick.DeliveryFailed
 		item := c.item(e, time.Now())
-		item.Key, item.Unsent = fmt.Sprint("unsent-", i), true
+		item.Key, item.Unsent = unsentKey(e), true
 		item.State = "Not delivered"
 		v.Items = append(v.Items, item)
 	}
@@ -144,9 +144,9 @@ func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
 	item.Name, item.Size = d.Name, look.Size(d.Size)
 	switch {
 	case d.Verdict == lanternpost.Verified:
-		item.State, item.Receipt = "Received in full by the newsroom", fmt.Sprintf("%x", d.Hash[:])
+		item.State, item.Receipt = "Received in full by the newsroom", d.Hash.String()
 	case d.Verdict == lanternpost.Declined:
-		item.State = "Not taken: this conversation holds all the documents that it can"
+		item.State = "Not taken: the newsroom takes no more documents in this conversation"
 	case item.Tone == Bad:
 		item.State = "Did not arrive whole: send it again"
 	case d.Saved >= d.Size:

@@ -71,11 +71,11 @@ func (s *Server) send(r *http.Request) (string, error) {
 		return "", errCutShort
 	}
 	defer io.Copy(io.Discard, r.Body) // or the browser would show a broken connection, and not the reason
-	var nonce []byte
+	var nonce, text string
 	for {
 		part, err := parts.NextPart()
 		if err == io.EOF {
-			return "", s.sendDraft(r, string(nonce))
+			return "", s.sendDraft(r, nonce, text)
 		} else if err != nil {
 			return "", errCutShort
 		}
@@ -87,9 +87,10 @@ func (s *Server) send(r *http.Request) (string, error) {
 		case err != nil:
 			return "", errCutShort
 		case part.FormName() == "nonce":
-			nonce = value
+			nonce = string(value)
 		case part.FormName() == "text":
-			s.change(func(st *state) { st.Draft = string(value) })
+			text = string(value)
+			s.change(func(st *state) { st.Draft = text })
 		}
 	}
 }
@@ -113,8 +114,8 @@ func (s *Server) hold(d *source.Document) {
 	}
 }
 
-func (s *Server) sendDraft(r *http.Request, nonce string) error {
-	text := strings.TrimSpace(strings.ReplaceAll(s.now().Draft, "\r\n", "\n"))
+func (s *Server) sendDraft(r *http.Request, nonce, draft string) error {
+	text := strings.TrimSpace(strings.ReplaceAll(draft, "\r\n", "\n"))
 	if err := s.client.Send(r.Context(), digest(nonce, text), text); err != nil {
 		s.change(func(st *state) { st.Field = "text" })
 		return err
@@ -138,7 +139,7 @@ func (s *Server) sendDocument(r *http.Request) (string, error) {
 	if strings.TrimSpace(st.Draft) == "" {
 		return "", nil
 	}
-	return "", s.sendDraft(r, st.Document.ID)
+	return "", s.sendDraft(r, st.Document.ID, st.Draft)
 }
 
 func (s *Server) discard(*http.Request) (string, error) {
@@ -150,16 +151,7 @@ func (s *Server) discard(*http.Request) (string, error) {
 // resend sends again a message that an earlier session left behind.
 func (s *Server) resend(r *http.Request) (string, error) {
 	s.keepDraft(r)
-	view, err := s.client.View(r.Context())
-	if err != nil {
-		return "", err
-	}
-	for _, item := range view.Items {
-		if item.Unsent && item.Key == r.FormValue("item") {
-			return "", s.client.Send(r.Context(), "", item.Text)
-		}
-	}
-	return "", nil
+	return "", s.client.Resend(r.Context(), r.FormValue("item"))
 }
 
 func (s *Server) pacing(r *http.Request) (string, error) {

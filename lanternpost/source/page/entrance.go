@@ -122,7 +122,7 @@ func (s *Server) comeBack(r *http.Request) (string, error) {
 }
 
 func (s *Server) retry(*http.Request) (string, error) {
-	if st := s.now(); st.Noted {
+	if st := s.now(); st.Noted && st.Entrance != nil {
 		s.attempt(func(ctx context.Context) error { return s.client.Enter(ctx, *st.Entrance) })
 	}
 	return "", nil

@@ -17,6 +17,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"embed"
+	"errors"
 	"fmt"
 	"html/template"
 	"net"
@@ -149,7 +150,8 @@ func (s *Server) guard(next http.Handler) http.Handler {
 func (s *Server) action(do func(*http.Request) (next string, err error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		next, err := do(r)
-		if err != nil {
+		// A button pressed twice cancels its first request, which is no problem of the source's.
+		if err != nil && !errors.Is(err, context.Canceled) {
 			s.change(func(st *state) { st.Problem = source.Explain(err) })
 		}
 		if r.Header.Get("Sec-Fetch-Dest") == "iframe" {

@@ -1,9 +1,9 @@
 // Package terminal is the source's program in a terminal.
 //
-// It can do all that the page can. It promises that nothing the newsroom
-// writes can control the terminal, and that the codename is wiped from the
-// screen. Given a pipe instead of a terminal, it reads the same answers line
-// by line, and at the end waits until the newsroom has saved everything.
+// It promises that nothing the newsroom writes can control the terminal, and
+// that the codename is wiped from the screen. Given a pipe instead of a terminal,
+// it reads the same answers line by line, and at the end waits until the newsroom
+// has saved everything.
 package terminal
 
 import (
