@@ -37,6 +37,10 @@ func (tx *Tx) Session() *Session { return (*Session)(tx.step().Session()) }
 // if it is not. It must be quick, and must not wait for an Update. A crash, or a takeover, may come first.
 func (tx *Tx) OnSaved(fn func()) { tx.step().OnSaved(fn) }
 
+// First reports that the [Handler] has yet to complete a step since the session was opened or
+// resumed here. That is the time to make up for an OnSaved that a crash or a takeover prevented.
+func (tx *Tx) First() bool { return tx.step().First() }
+
 // Status is [Session.Status], with this step's changes.
 func (tx *Tx) Status() Status {
 	p := tx.step().Status()

@@ -110,6 +110,7 @@ type Session struct {
 	handled     digest // as the handler last saw it; zero to have it called
 	announced   digest // as the waiters last saw it
 	handleAt    time.Time
+	greeted     bool         // the handler has run
 	accepted    [2]stream.ID // beyond the last that Accept returned, of each class
 	reason      string
 }
@@ -241,7 +242,7 @@ func (s *Session) callHandler(now time.Time) {
 	if _, err := tx.run(s.handle); err != nil {
 		s.handleAt = now.Add(handleAgain)
 	} else {
-		s.handled = present
+		s.handled, s.greeted = present, true
 	}
 }
 

@@ -45,6 +45,9 @@ func (tx *Tx) Session() *Session { return tx.s }
 // OnSaved has fn called once the step is on disk.
 func (tx *Tx) OnSaved(fn func()) { tx.onSaved = append(tx.onSaved, fn) }
 
+// First reports that the handler has yet to complete a step.
+func (tx *Tx) First() bool { return !tx.s.greeted }
+
 // Step returns the pass that will save this step, and has it confirmed even if it changes nothing.
 func (tx *Tx) Step() Step {
 	tx.confirm = true

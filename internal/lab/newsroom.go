@@ -76,24 +76,36 @@ func (w *intakeWitness) dial(next link.DialFunc) link.DialFunc {
 }
 
 func (w *intakeWitness) events() newsroom.Events {
-	write := func(e record.Event) {
-		e.Node = w.Name
+	write := func(e record.Event, again bool) {
+		e.Node, e.Again = w.Name, again
 		w.writer.Write(e)
 	}
 	return newsroom.Events{
+		Resumed: func(ref newsroom.Ref, state wick.State, history []lanternpost.Entry) {
+			for _, e := range history {
+				if whole(e) {
+					write(entryEvent(record.Recv, ref.Session.String(), e), true)
+				} else if e.Kind == lanternpost.FromEditor && e.Delivery == wick.DeliverySaved {
+					write(entryEvent(record.Acked, ref.Session.String(), e), true)
+				}
+			}
+			if state == wick.Failed {
+				write(record.Event{Ev: record.Failed, Session: ref.Session.String()}, true)
+			}
+		},
 		Received: func(ref newsroom.Ref, e lanternpost.Entry) {
 			if whole(e) {
-				write(entryEvent(record.Recv, ref.Session.String(), e))
+				write(entryEvent(record.Recv, ref.Session.String(), e), false)
 			}
 		},
 		Written: func(ref newsroom.Ref, seq int, _ wick.StreamID, end int64) { w.written(ref.Session, seq, end) },
 		Saved: func(ref newsroom.Ref, seq int) {
 			w.saved(ref.Session, seq)
-			write(entryEvent(record.Acked, ref.Session.String(), lanternpost.Entry{Kind: lanternpost.FromEditor, Seq: seq}))
+			write(entryEvent(record.Acked, ref.Session.String(), lanternpost.Entry{Kind: lanternpost.FromEditor, Seq: seq}), false)
 		},
 		Over: func(ref newsroom.Ref, state wick.State) {
 			if state == wick.Failed {
-				write(record.Event{Ev: record.Failed, Session: ref.Session.String()})
+				write(record.Event{Ev: record.Failed, Session: ref.Session.String()}, false)
 			}
 		},
 	}

@@ -222,8 +222,8 @@ func (s *source) dial(ctx context.Context, network, address string) (net.Conn, e
 	return s.partition.dial(ctx, network, address)
 }
 
-// catchUp records what reached the folder just before a crash, and returns how
-// many of the source's own chat messages and documents are in it.
+// catchUp records again what is in the folder, since a crash may have come before
+// its line. It returns how many of the source's own chat messages and documents are there.
 func (s *source) catchUp() (saved [2]int, err error) {
 	entries, err := lanternpost.Read(s.dir, s.layout.secret(s.number))
 	for _, entry := range entries {
@@ -233,21 +233,12 @@ func (s *source) catchUp() (saved [2]int, err error) {
 		} else {
 			saved[lane(entry.Kind == lanternpost.Upload)]++
 		}
-		if entry.Delivery == wick.DeliverySaved && !locked(s, func() bool { return s.recorded(entry, e.Stream) }) {
+		if entry.Delivery == wick.DeliverySaved {
+			e.Again = true
 			s.record(e)
 		}
 	}
 	return saved, err
-}
-
-func (s *source) recorded(entry lanternpost.Entry, stream string) bool {
-	switch entry.Kind {
-	case lanternpost.FromEditor:
-		return entry.Seq < s.received
-	case lanternpost.FromSource:
-		return entry.Seq < s.acked
-	}
-	return s.receipts[stream]
 }
 
 // write sends messages of one kind, each at its time or as soon after as the source is back.

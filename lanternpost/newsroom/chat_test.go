@@ -143,6 +143,42 @@ func TestMoreThanAWindowWaitsForAnAbsentSource(t *testing.T) {
 	}
 }
 
+// The first owner tells nobody of anything, as if it had died after each commit.
+func TestTheNextOwnerTellsWhatTheLastDidNot(t *testing.T) {
+	t.Parallel()
+	told := make(chan string, 100)
+	r := rig.Start(t, 1, 0, newsroom.Config{Events: newsroom.Events{
+		Resumed: func(_ newsroom.Ref, _ wick.State, history []lanternpost.Entry) {
+			for _, e := range history {
+				told <- fmt.Sprintf("found %s, saved %v", e.Text, e.Delivery == wick.DeliverySaved)
+			}
+		},
+		Received: func(_ newsroom.Ref, e lanternpost.Entry) {
+			if e.Seq > 0 {
+				told <- fmt.Sprintf("received %s", e.Text)
+			}
+		},
+	}})
+	s := r.Begin()
+	s.Say("tip")
+	check(t, s.WaitSent(t.Context()))
+	reply(t, r.Rooms[0], s.ID, "seen")
+	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"seen"})
+	s.Close()
+	reply(t, r.Rooms[0], s.ID, "unseen")
+	r.Restart(0) // and it must speak without waiting for a packet or a call
+	for _, want := range []string{"found tip, saved true", "found seen, saved true", "found unseen, saved false"} {
+		if got := <-told; got != want {
+			t.Fatalf("told %q, want %q", got, want)
+		}
+	}
+	s.Resume()
+	s.Say("more")
+	if got := <-told; got != "received more" {
+		t.Errorf("told %q, want only what is new", got)
+	}
+}
+
 func failsOpenly(t *testing.T, session *wick.Session) {
 	t.Helper()
 	testnet.Eventually(t, "the session fails", func() bool { return errors.Is(session.Err(), wick.ErrFailed) })

@@ -51,9 +51,13 @@ type Config struct {
 
 // Events are told what has just become durable, on the node that owns the
 // conversation, in order. Any may be nil, and all must be quick. None is ever
-// repeated, but a crash can come between a commit and its event: to miss
-// nothing, catch up from [Newsroom.History].
+// repeated, but a node can die, or be cut off, between a commit and its event:
+// to miss nothing, catch up in Resumed.
 type Events struct {
+	// Resumed: this node has taken the conversation over, after a restart or from
+	// another node. It comes before the node's other events, perhaps twice, with
+	// the whole history, of which the last owner may not have told everything.
+	Resumed func(Ref, wick.State, []lanternpost.Entry)
 	// Opened: editors can now write to the conversation.
 	Opened func(Ref)
 	// Received: a source's message is filed, or a document has its verdict.

@@ -62,6 +62,10 @@ type head struct {
 // loitering reports that the session holds a seat, and no conversation that an editor could delete.
 func (h *head) loitering() bool { return h.Stage == mute || h.Stage == stranger }
 
+// filing reports that what arrives is filed. A new conversation has no history
+// to wait for, so its first words are filed at once.
+func (h *head) filing() bool { return h.Stage == live || h.Stage == joining && !h.Return }
+
 func (h *head) unsettled() bool {
 	return h.Stage == joining || h.Stage == deleting || h.loitering() && h.Over || h.Tidy != wick.SessionID{}
 }
@@ -82,6 +86,9 @@ func (s *step) ref() Ref { return Ref{s.ID, s.tx.Session().ID()} }
 func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 	s := &step{n: n, tx: tx, status: tx.Status()}
 	if _, err := ledger.Get(tx, ledger.Head, &s.head); err != nil {
+		return err
+	}
+	if err := s.reportResumed(); err != nil {
 		return err
 	}
 	if fn != nil {
@@ -111,6 +118,28 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 	return nil
 }
 
+// reportResumed tells of the history that this node has found. Nothing says how
+// much of it the last owner told, since that would take a second commit each time.
+func (s *step) reportResumed() error {
+	resumed := s.n.cfg.Events.Resumed
+	if resumed == nil || !s.tx.First() || !s.filing() {
+		return nil
+	}
+	history := make([]lanternpost.Entry, s.Entries)
+	for i := range history {
+		e := &history[i]
+		if err := ledger.Entry(s.tx, i, e); err != nil {
+			return err
+		}
+		if e.Delivery = wick.DeliverySaved; e.Kind == lanternpost.FromEditor {
+			e.Delivery = s.Out.Delivery(s.status, s.Chat, e.Seq)
+		}
+	}
+	ref, state := s.ref(), s.status.State
+	s.tx.OnSaved(func() { resumed(ref, state, history) })
+	return nil
+}
+
 func (s *step) advance() error {
 	if s.Stage == absent && !ledger.Over(s.status) {
 		s.Stage, s.Opened, s.dirty = mute, time.Now(), true
@@ -120,8 +149,7 @@ func (s *step) advance() error {
 			return err
 		}
 	}
-	// A new conversation has no history to wait for, so its first words are filed at once.
-	if s.Stage == live || s.Stage == joining && !s.Return {
+	if s.filing() {
 		return errors.Join(s.receive(), s.send(), s.takeUploads())
 	}
 	return nil

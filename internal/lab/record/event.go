@@ -74,6 +74,9 @@ type Event struct {
 	Kind    string `json:"kind,omitempty"`
 	Bytes   int    `json:"bytes,omitempty"`
 	SHA     string `json:"sha,omitempty"`
+	// Again marks what an application found on its disk when it came back, and
+	// so may have written before. Merge keeps only the earliest, unmarked.
+	Again bool `json:"again,omitempty"`
 
 	Do    string   `json:"do,omitempty"`
 	Nodes []string `json:"nodes,omitzero"`

@@ -3,12 +3,14 @@ package record
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -39,48 +41,104 @@ func Merge(parts, dir string) (err error) {
 		files[i], _ = gzip.NewWriterLevel(buffered, gzip.BestSpeed)
 		defer func() { err = errors.Join(err, files[i].Close(), buffered.Flush(), f.Close()) }()
 	}
+	m := &merger{history: files[0], samples: files[1], named: map[string]Event{}, names: map[string]string{}, found: map[fact]Event{}}
+	if err := eachLine(parts, "", m.survey); err != nil {
+		return err
+	}
 	// The intake knows a session only by its ID. One that a source abandoned in
 	// the handshake was another session, with a stock of its own, and gets no name.
-	latest := map[string]Event{}
-	err = eachLine(parts, "", func(line []byte) error {
-		if eventOf(line) != Named {
+	for name, e := range m.named {
+		m.names[e.ID] = name
+	}
+	if err := eachLine(parts, "", m.copy); err != nil {
+		return err
+	}
+	for _, e := range slices.SortedFunc(maps.Values(m.found), func(a, b Event) int { return cmp.Or(cmp.Compare(a.T, b.T), a.Seq-b.Seq) }) {
+		if err := m.writeEvent(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A merger reads the parts twice: to survey them, and to copy them.
+type merger struct {
+	history, samples io.Writer
+
+	named map[string]Event  // each session's latest Named line
+	names map[string]string // by ID
+	found map[fact]Event    // the earliest line marked Again, until it is written
+}
+
+// A fact is what a line says, whoever wrote it and whenever.
+type fact struct {
+	ev, session, stream, from, sha string
+	seq, bytes                     int
+}
+
+func (e *Event) fact() fact { return fact{e.Ev, e.Session, e.Stream, e.From, e.SHA, e.Seq, e.Bytes} }
+
+func saidAgain(line []byte) bool { return bytes.Contains(line, []byte(`"again":true`)) }
+
+func (m *merger) survey(line []byte) error {
+	if eventOf(line) != Named && !saidAgain(line) {
+		return nil
+	}
+	var e Event
+	if err := json.Unmarshal(line, &e); err != nil {
+		return err
+	}
+	if e.Ev == Named && e.T >= m.named[e.Session].T {
+		m.named[e.Session] = e
+	} else if first, ok := m.found[e.fact()]; e.Again && (!ok || e.T < first.T) {
+		m.found[e.fact()] = e
+	}
+	return nil
+}
+
+// copy passes a line on. What was found on a disk stands in for one line that
+// was written at the time, and never for two: two deliveries stay two lines.
+func (m *merger) copy(line []byte) error {
+	switch eventOf(line) {
+	case Starved, Unopened, Link, Sampled, Named, Crashed, Clock:
+		return m.write(m.samples, line)
+	case Recv, Acked, Failed:
+		if saidAgain(line) {
 			return nil
 		}
 		var e Event
-		err := json.Unmarshal(line, &e)
-		if e.T >= latest[e.Session].T {
-			latest[e.Session] = e
+		if err := json.Unmarshal(line, &e); err != nil {
+			return err
 		}
-		return err
-	})
-	if err != nil {
-		return err
+		found, ok := m.found[e.fact()]
+		if delete(m.found, e.fact()); ok && found.T < e.T {
+			return m.writeEvent(found) // its first writer was paused, and woke after the takeover
+		}
 	}
-	names := map[string]string{}
-	for name, e := range latest {
-		names[e.ID] = name
-	}
-	var renamed []byte
-	return eachLine(parts, "", func(line []byte) error {
-		to := files[0]
-		switch eventOf(line) {
-		case Starved, Unopened, Link, Sampled, Named, Crashed, Clock:
-			to = files[1]
-		}
-		if key := bytes.Index(line, []byte(sessionKey)); key >= 0 {
-			before, rest := line[:key+len(sessionKey)], line[key+len(sessionKey):]
-			id, _, _ := bytes.Cut(rest, []byte(`"`))
-			if name, ok := names[string(id)]; ok {
-				renamed = append(append(append(renamed[:0], before...), name...), rest[len(id):]...)
-				line = renamed
-			}
-		}
-		_, err := to.Write(line)
-		return err
-	})
+	return m.write(m.history, line)
 }
 
-const sessionKey = `"session":"`
+func (m *merger) writeEvent(e Event) error {
+	var line bytes.Buffer
+	e.Again = false
+	if err := e.encode(json.NewEncoder(&line)); err != nil {
+		return err
+	}
+	return m.write(m.history, line.Bytes())
+}
+
+// write puts a session's name in place of its ID.
+func (m *merger) write(to io.Writer, line []byte) error {
+	const key = `"session":"`
+	if before, rest, ok := bytes.Cut(line, []byte(key)); ok {
+		id, _, _ := bytes.Cut(rest, []byte(`"`))
+		if name, ok := m.names[string(id)]; ok {
+			line = slices.Concat(before, []byte(key), []byte(name), rest[len(id):])
+		}
+	}
+	_, err := to.Write(line)
+	return err
+}
 
 func eventOf(line []byte) string {
 	ev, _, _ := bytes.Cut(bytes.TrimPrefix(line, []byte(`{"ev":"`)), []byte(`"`))

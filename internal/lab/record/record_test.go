@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -98,5 +99,36 @@ func TestMergeNamesASessionByItsLastID(t *testing.T) {
 	}
 	if sessions["abandoned"] != "aa" || sessions["open"] != "s1" {
 		t.Errorf("the blocks' sessions: %v", sessions)
+	}
+}
+
+func TestMergeWritesWhatWasSaidAgainOnce(t *testing.T) {
+	first := func(t int64) Event {
+		return Event{Ev: Recv, T: t, Session: "aa", Stream: "chat", From: "source", SHA: "x"}
+	}
+	again := func(t int64) Event { e := first(t); e.Again = true; return e }
+	other := again(7)
+	other.SHA = "y"
+	for name, c := range map[string]struct {
+		lines []Event
+		want  []int64
+	}{
+		"its writer died first":      {[]Event{again(9), again(7)}, []int64{7}},
+		"its writer lived":           {[]Event{again(7), first(5), again(9)}, []int64{5}},
+		"its writer was paused":      {[]Event{first(8), again(7)}, []int64{7}},
+		"it was delivered twice":     {[]Event{first(5), again(7), first(8)}, []int64{5, 8}},
+		"the disk has other content": {[]Event{first(5), other}, []int64{5, 7}},
+	} {
+		dir := t.TempDir()
+		create(t, dir, "p").Write(append(c.lines, Event{Ev: Named, Session: "s1", ID: "aa"})...)
+		var got []int64
+		err := errors.Join(Merge(dir, dir), Read(dir, func(e *Event) {
+			if e.Ev == Recv && e.Session == "s1" && !e.Again {
+				got = append(got, e.T)
+			}
+		}))
+		if err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%s: received at %v, want %v: %v", name, got, c.want, err)
+		}
 	}
 }

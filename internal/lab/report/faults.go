@@ -82,12 +82,6 @@ func (f *faults) killedDuring(node string, during span) bool {
 	return slices.ContainsFunc(f.byNode[node], func(s strike) bool { return s.kills() && during.holds(s.start) })
 }
 
-func (f *faults) cutOffDuring(node string, during span) bool {
-	return slices.ContainsFunc(f.byNode[node], func(s strike) bool {
-		return (s.do == scenario.Pause || s.do == scenario.Isolate) && during.holds(s.start)
-	})
-}
-
 // outages lists the times when fewer than need of the nodes worked.
 func (f *faults) outages(nodes []string, need int) []span {
 	var changes []moment

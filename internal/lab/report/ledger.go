@@ -249,9 +249,7 @@ func (l *ledger) settle() {
 		}
 		l.streams[len(l.streams)-1] = append(l.streams[len(l.streams)-1], m)
 		slices.SortFunc(m.recv, func(a, b sighting) int { return cmp.Compare(a.t, b.t) })
-	}
-	for _, stream := range l.streams {
-		l.timeStream(stream)
+		l.timeMessage(m)
 	}
 }
 
@@ -283,46 +281,19 @@ func (l *ledger) addSpendsToStocks() {
 	}
 }
 
-// timeStream works out when each message's wait began and ended.
-func (l *ledger) timeStream(stream []*message) {
-	next := never // when the following message arrived
-	for _, m := range slices.Backward(stream) {
-		m.until = never
-		if m.send == nil {
-			continue
-		}
-		m.since = m.send.t
-		if back := l.faults.downUntil(m.session, m.since); back != never {
-			m.since = back
-		}
-		switch {
-		case len(m.recv) > 0:
-			m.until = m.recv[0].t
-		case l.lineMayBeLost(m):
-			m.until = min(m.acked, next, l.end) // no sooner than it really did
-		}
-		if m.until > l.end {
-			m.until = never
-		}
-		next = m.until
+// timeMessage works out when a message's wait began and ended.
+func (l *ledger) timeMessage(m *message) {
+	m.until = never
+	if m.send == nil {
+		return
 	}
-}
-
-// lineMayBeLost allows for a receiver killed between saving a message and
-// writing that down, or an intake node cut off before it learned that the others
-// had saved it. The message must then be on the disk.
-func (l *ledger) lineMayBeLost(m *message) bool {
-	if len(m.kept) == 0 || m.send == nil {
-		return false
+	m.since = m.send.t
+	if back := l.faults.downUntil(m.session, m.since); back != never {
+		m.since = back
 	}
-	receivers := []string{m.session}
-	if m.from == scenario.Source {
-		receivers = l.Scenario.Network.Nodes(scenario.Intake)
+	if len(m.recv) > 0 && m.recv[0].t <= l.end {
+		m.until = m.recv[0].t
 	}
-	return slices.ContainsFunc(receivers, func(node string) bool {
-		return l.faults.killedDuring(node, span{m.send.t, never}) ||
-			m.from == scenario.Source && m.acked != never && l.faults.cutOffDuring(node, span{m.send.t, m.acked})
-	})
 }
 
 // wait is in seconds, and infinite for a message that never arrived.

@@ -166,7 +166,7 @@ func (l *ledger) checkDelivery(stream []*message) {
 	for _, m := range stream {
 		l.checkContent(m)
 		l.checkSaved(m)
-		if len(m.recv) == 0 && !l.lineMayBeLost(m) {
+		if len(m.recv) == 0 {
 			continue
 		}
 		due := 0
@@ -176,11 +176,8 @@ func (l *ledger) checkDelivery(stream []*message) {
 		if m.seq != due {
 			l.findings.add(skipped, "%v arrived, and message %d did not", m, due)
 		}
-		// An intake node that was paused writes its last lines after its successor's first.
-		if last != nil && len(last.recv) > 0 && len(m.recv) > 0 {
-			if a, b := last.recv[0], m.recv[0]; b.t < a.t && a.node == b.node {
-				l.findings.add(disordered, "%v at %v, and message %d at %v", m, b.t, last.seq, a.t)
-			}
+		if last != nil && m.recv[0].t < last.recv[0].t {
+			l.findings.add(disordered, "%v at %v, and message %d at %v", m, m.recv[0].t, last.seq, last.recv[0].t)
 		}
 		last = m
 	}

@@ -66,21 +66,6 @@ func (s *story) emptyLayer(from, until float64) {
 }
 
 // line finds one of the editor's lines.
-// unannounced adds a source's message that is acknowledged with no line to say that it arrived, and
-// an intake node that is isolated at some time. last is the message's last line.
-func (s *story) unannounced(isolated float64, last string) (seq int) {
-	for _, e := range *s {
-		if e.Ev == record.Send && e.From == "source" && e.Stream == "chat" {
-			seq++
-		}
-	}
-	s.chat(record.Send, 10, "source", seq)
-	s.chat(record.Acked, 13, "source", seq)
-	s.chat(last, 999, "source", seq)
-	s.fault(isolated, isolated+1, scenario.Isolate, "intake-0")
-	return seq
-}
-
 func (s *story) line(ev string, seq int) *record.Event {
 	return &(*s)[slices.IndexFunc(*s, func(e record.Event) bool { return e.Ev == ev && e.From == "editor" && e.Seq == seq })]
 }
@@ -148,7 +133,19 @@ func TestPlantedBreaksAreCaught(t *testing.T) {
 		"a gap":                                {skipped, func(s *story) { s.drop(1, record.Recv, record.Acked, record.Kept) }},
 		"a gap at the head":                    {skipped, func(s *story) { s.drop(0, record.Send, record.Recv, record.Acked, record.Kept) }},
 		"saved but never shown, with no crash": {skipped, func(s *story) { s.drop(1, record.Recv) }},
-		"acknowledged and lost":                {ackedNotKept, func(s *story) { s.drop(2, record.Kept) }},
+		"saved but never shown, with a crash": {skipped, func(s *story) {
+			s.fault(4, 5, scenario.Kill, "s0")
+			s.drop(1, record.Recv)
+		}},
+		"saved but never shown, by a node that was cut off": {skipped, func(s *story) {
+			s.chat(record.Send, 10, "source", 1)
+			s.fault(11, 12, scenario.Isolate, "intake-0")
+			s.chat(record.Acked, 13, "source", 1)
+			s.chat(record.Kept, 999, "source", 1)
+			s.deliver("source", 2, 20, 21)
+		}},
+		"overtaken on another node": {disordered, func(s *story) { s.line(record.Recv, 1).T, s.line(record.Recv, 1).Node = at(9), "intake-1" }},
+		"acknowledged and lost":     {ackedNotKept, func(s *story) { s.drop(2, record.Kept) }},
 		"lost by a session that then failed": {ackedNotKept, func(s *story) {
 			s.drop(2, record.Recv, record.Kept)
 			s.add(record.Failed, 9, record.Event{})
@@ -200,16 +197,6 @@ func TestHardLuckBreaksNoPromise(t *testing.T) {
 			s.add(record.Discarded, 4, record.Event{Blocks: []string{"c", "g"}})
 		}},
 		"two sessions name a block alike": {0, func(s *story) { s.add(record.Spent, 9, record.Event{Session: "s1", Block: "a"}) }},
-		"killed between saving and writing the line": {0, func(s *story) {
-			s.fault(4, 5, scenario.Kill, "s0")
-			s.drop(1, record.Recv)
-		}},
-		"isolated between saving and writing the line": {0, func(s *story) { s.unannounced(11, record.Kept) }},
-		"isolated only after the acknowledgement":      {3, func(s *story) { s.unannounced(14, record.Kept) }},
-		"isolated, and it is not on the disk":          {1, func(s *story) { s.unannounced(11, record.Acked) }},
-		"isolated, and the stream goes on":             {0, func(s *story) { s.deliver("source", s.unannounced(11, record.Kept)+1, 20, 21) }},
-		"the stream goes on with no excuse":            {1, func(s *story) { s.deliver("source", s.unannounced(14, record.Kept)+1, 20, 21) }},
-		"a paused owner writes its line late":          {0, func(s *story) { s.line(record.Recv, 1).T, s.line(record.Recv, 1).Node = at(9), "intake-1" }},
 		"resumes in time": {0, func(s *story) {
 			s.emptyLayer(10, 20)
 			s.deliver("editor", 3, 15, 30)
