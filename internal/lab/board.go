@@ -30,8 +30,7 @@ const (
 type phase int
 
 const (
-	warmingUp   phase = iota
-	running           // it is settled which sessions get traffic
+	running     phase = iota
 	readingBack       // the drain has ended
 	finished
 )
@@ -48,13 +47,15 @@ type counts struct {
 	Open, Refused, Failed int // sessions
 	Delivered             int // messages, both ways
 	Owed                  int // planned messages that have not arrived, and still may
-	Drawn                 int // processes that have drawn their traffic
+	Opening               int // sessions that have been neither let in nor refused
+	Drawn                 int // processes that have the whole plan
 }
 
 // A notice is what anyone can read on the board.
 type notice struct {
 	Now    time.Time
 	Phase  phase
+	Until  time.Duration // of the roll
 	Counts counts
 }
 
@@ -64,7 +65,7 @@ type notice struct {
 type board struct {
 	mu      sync.Mutex
 	phase   phase
-	absent  []int
+	roll    roll
 	opened  map[int]bool
 	refused map[int]bool
 	counts  map[string]counts // by process
@@ -81,10 +82,10 @@ func (b *board) routes() *http.ServeMux {
 		return b.notice(), nil
 	})
 	route(mux, "/notice", func(context.Context, struct{}) (notice, error) { return b.notice(), nil })
-	route(mux, "/absent", func(context.Context, struct{}) ([]int, error) {
+	route(mux, "/roll", func(context.Context, struct{}) (roll, error) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		return b.absent, nil
+		return b.roll, nil
 	})
 	return mux
 }
@@ -104,29 +105,47 @@ func (b *board) post(t tally) {
 func (b *board) notice() notice {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	n := notice{Now: time.Now(), Phase: b.phase}
+	n := notice{Now: time.Now(), Phase: b.phase, Until: b.roll.Until}
 	for _, c := range b.counts {
 		n.Counts.Open += c.Open
 		n.Counts.Refused += c.Refused
 		n.Counts.Failed += c.Failed
 		n.Counts.Delivered += c.Delivered
 		n.Counts.Owed += c.Owed
+		n.Counts.Opening += c.Opening
 		n.Counts.Drawn += c.Drawn
 	}
 	return n
 }
 
-// endWarmup settles which of the first count sessions are not open, and so get no traffic.
-func (b *board) endWarmup(count int) (absent []int) {
+// callRoll settles who gets traffic for one more rollEvery. Whoever has opened
+// since the last call gets it from the start of that.
+func (b *board) callRoll(s *scenario.Scenario) roll {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for session := range count {
-		if !b.opened[session] {
-			b.absent = append(b.absent, session)
+	a := scenario.Attendance{Late: map[int]time.Duration{}}
+	if last := b.roll.Attendance; last != nil {
+		a.Refused, a.Late = last.Refused, maps.Clone(last.Late)
+	} else {
+		for session := range s.Sessions.Count {
+			if b.refused[session] {
+				a.Refused = append(a.Refused, session)
+			} else if !b.opened[session] {
+				a.Late[session] = scenario.Never
+			}
 		}
 	}
-	b.phase = running
-	return b.absent
+	awaited := false
+	for session, from := range a.Late {
+		if from == scenario.Never && b.opened[session] {
+			a.Late[session] = b.roll.Until
+		}
+		awaited = awaited || !b.opened[session] && !b.refused[session]
+	}
+	if b.roll = (roll{&a, b.roll.Until + rollEvery}); !awaited || b.roll.Until >= s.Duration {
+		b.roll.Until = scenario.Never
+	}
+	return b.roll
 }
 
 func (b *board) enter(p phase) {

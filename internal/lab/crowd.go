@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,21 +23,21 @@ import (
 // A crowd is one process's share of the sources: every so-many'th session.
 type crowd struct {
 	*process
-	first, step int
-	network     *wick.Network
-	owners      map[string]string // by address
+	step      int
+	network   *wick.Network
+	owners    map[string]string // by address
+	timetable *timetable
 
-	drawn chan struct{} // closed once plan is set
-	plan  *scenario.Plan
-
-	sources map[int]*source // for the process's main goroutine alone
+	// For the process's main goroutine alone.
+	sources map[int]*source
+	next    int // the first session that has not been launched
 }
 
 func (p *process) runSources(ctx context.Context) (err error) {
 	all := p.layout.withRole(scenario.Source)
 	c := &crowd{
-		process: p, first: slices.Index(all, p.self), step: len(all),
-		owners: p.layout.owners(), drawn: make(chan struct{}), sources: map[int]*source{},
+		process: p, next: slices.Index(all, p.self), step: len(all),
+		owners: p.layout.owners(), sources: map[int]*source{},
 	}
 	if err := record.Recall(partsOf(p.Records, p.Start), p.Name, c.recall); err != nil {
 		return err
@@ -48,11 +49,13 @@ func (p *process) runSources(ctx context.Context) (err error) {
 		return err
 	}
 
-	// Only the first sessions' opening times are known before the warm-up has ended.
-	c.launch(ctx, p.scenario.Draw(nil).Sessions[:p.scenario.Sessions.Count], 0)
-	for sleep(ctx, boardPoll) {
-		if c.post(ctx) > warmingUp && c.plan == nil {
-			c.draw(ctx)
+	c.timetable = newTimetable(p.scenario)
+	for c.launch(ctx); sleep(ctx, boardPoll); {
+		var r roll
+		// After an error, it is asked again at the next tally.
+		if c.post(ctx) > c.timetable.latest.Load().Until && c.layout.askBoard(ctx, "/roll", struct{}{}, &r) == nil {
+			c.timetable.extend(r)
+			c.launch(ctx)
 		}
 	}
 	return nil
@@ -79,45 +82,34 @@ func (c *crowd) recall(e *record.Event) {
 	}
 }
 
-// launch starts this process's sessions, from a number on, each at its time.
-func (c *crowd) launch(ctx context.Context, sessions []scenario.Session, from int) {
-	for number := c.first; number < len(sessions); number += c.step {
-		if number >= from {
-			go c.source(number).run(ctx, sessions[number].Open)
-		}
+// launch starts those of this process's sessions that have become firm, each at its time.
+func (c *crowd) launch(ctx context.Context) {
+	e := c.timetable.latest.Load()
+	for ; c.next < len(e.plan.Sessions) && e.plan.Sessions[c.next].Open < e.Until; c.next += c.step {
+		go c.source(c.next).run(ctx, e.plan.Sessions[c.next].Open)
 	}
 }
 
-func (c *crowd) draw(ctx context.Context) {
-	var absent []int
-	if c.layout.askBoard(ctx, "/absent", struct{}{}, &absent) != nil {
-		return // it is asked again after the next tally
-	}
-	c.plan = c.scenario.Draw(absent)
-	close(c.drawn)
-	c.launch(ctx, c.plan.Sessions, c.scenario.Sessions.Count)
-}
-
-// post puts a tally on the board, and returns the phase that the board shows.
-func (c *crowd) post(ctx context.Context) phase {
-	t := tally{Process: c.Name}
-	if c.plan != nil {
+// post puts a tally on the board, and returns how far the board's roll goes.
+func (c *crowd) post(ctx context.Context) time.Duration {
+	t, e := tally{Process: c.Name}, c.timetable.latest.Load()
+	if e.Until == scenario.Never {
 		t.Counts.Drawn = 1
 	}
 	var news []*source
 	for _, s := range c.sources {
-		if s.count(&t) {
+		if s.number < c.next && s.count(&t, len(e.plan.Sessions[s.number].Messages)) {
 			news = append(news, s)
 		}
 	}
 	var n notice
 	if c.layout.askBoard(ctx, "/tally", t, &n) != nil {
-		return warmingUp
+		return 0
 	}
 	for _, s := range news {
 		s.posted = true
 	}
-	return n.Phase
+	return n.Until
 }
 
 // readBack records the editors' messages that are in the sources' folders.

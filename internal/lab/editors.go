@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// drawLead is how long before the warm-up's end it is settled who gets
-	// traffic, so that every process has drawn it in time.
-	drawLead = time.Second
+	// While sessions are late, the board settles who gets traffic rollEvery at a
+	// time, and rollLead ahead, so that every process has drawn it in time.
+	rollEvery = time.Second
+	rollLead  = time.Second
 	// lastSample lets every process write the sample that covers the end of the duration.
 	lastSample = 1500 * time.Millisecond
 
@@ -45,10 +46,11 @@ type letter struct {
 // fault at the intake can hold up the schedule.
 type editors struct {
 	*process
-	board   *board
-	intakes []intakeNode
-	turn    atomic.Uint64
-	usual   atomic.Int64 // microseconds that the latest answer took
+	board     *board
+	timetable *timetable
+	intakes   []intakeNode
+	turn      atomic.Uint64
+	usual     atomic.Int64 // microseconds that the latest answer took
 }
 
 type intakeNode struct {
@@ -60,7 +62,7 @@ type intakeNode struct {
 
 func (p *process) runEditors(ctx context.Context) error {
 	nodes := p.layout.withRole(scenario.Intake)
-	e := &editors{process: p, board: newBoard(), intakes: make([]intakeNode, len(nodes))}
+	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), intakes: make([]intakeNode, len(nodes))}
 	for i, n := range nodes {
 		e.intakes[i].address = p.layout.address(n, editorPort)
 	}
@@ -70,28 +72,36 @@ func (p *process) runEditors(ctx context.Context) error {
 	if err := p.layout.serve(ctx, p.self, linkPort, e.board.routes()); err != nil {
 		return err
 	}
-	if !sleepUntil(ctx, p.at(-drawLead)) {
-		return nil
-	}
-	o := outcome{Token: p.layout.Token, Start: p.Start, Absent: e.board.endWarmup(p.scenario.Sessions.Count)}
-	plan := p.scenario.Draw(o.Absent)
 
 	live, endTraffic := context.WithCancel(ctx)
 	var traffic sync.WaitGroup
-	traffic.Go(func() { e.schedule(live, plan) })
-	for i := range plan.Strikes {
-		traffic.Go(func() { follow(live, p.zero, plan.Strikes[i:i+1], e.recordStrike) })
-	}
+	traffic.Go(func() {
+		for until := time.Duration(0); until != scenario.Never && sleepUntil(live, p.at(until-rollLead)); {
+			r := e.board.callRoll(p.scenario)
+			e.timetable.extend(r)
+			until = r.Until
+		}
+	})
+	traffic.Go(func() { e.schedule(live) })
+	traffic.Go(func() {
+		for s := range firm(live, e.timetable, func(p *scenario.Plan) []scenario.Strike { return p.Strikes }, strikeTime) {
+			traffic.Go(func() { follow(live, p.zero, []scenario.Strike{*s}, e.recordStrike) })
+		}
+	})
 	e.awaitDrain(ctx)
 	endTraffic()
 	traffic.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
 
-	o.End, o.Refused = time.Now(), e.board.refusals()
+	last := e.timetable.latest.Load()
+	o := outcome{Token: p.layout.Token, Start: p.Start, End: time.Now(), Attendance: last.Attendance, Refused: e.board.refusals()}
 	e.board.enter(readingBack)
 	if err := writeJSON(filepath.Join(partsOf(p.Records, p.Start), outcomeFile), o); err != nil {
 		return err
 	}
-	e.readBack(ctx, plan)
+	e.readBack(ctx, last.plan)
 	e.board.enter(finished)
 	<-ctx.Done()
 	return nil
@@ -113,17 +123,16 @@ func (e *editors) awaitDrain(ctx context.Context) {
 	sleepUntil(ctx, e.at(e.scenario.Duration+lastSample))
 	sources := len(e.layout.withRole(scenario.Source))
 	for time.Now().Before(e.layout.drained(e.Start)) {
-		if c := e.board.notice().Counts; c.Drawn == sources && c.Owed == 0 || !sleep(ctx, boardPoll) {
+		if c := e.board.notice().Counts; c.Drawn == sources && c.Owed+c.Opening == 0 || !sleep(ctx, boardPoll) {
 			return
 		}
 	}
 }
 
 // schedule starts each message at its time, behind the session's one before.
-func (e *editors) schedule(ctx context.Context, plan *scenario.Plan) {
+func (e *editors) schedule(ctx context.Context) {
 	previous := map[int]chan struct{}{}
-	for i := range plan.Messages {
-		m := &plan.Messages[i]
+	for m := range firm(ctx, e.timetable, func(p *scenario.Plan) []scenario.Message { return p.Messages }, messageTime) {
 		if m.From != scenario.Editor {
 			continue
 		}

@@ -74,8 +74,8 @@ const outcomeFile = "outcome.json"
 type outcome struct {
 	Token      string
 	Start, End time.Time // of the warm-up, and of the drain
-	Absent     []int     // sessions that were not open when the warm-up ended
-	Refused    []int
+	Attendance *scenario.Attendance
+	Refused    []int // at any time
 }
 
 // Merge joins the records of one run, found anywhere below the folder
@@ -97,15 +97,9 @@ func Merge(l *Layout, records, out string, console io.Writer) (*report.Report, e
 	}
 	// Traffic is for open sessions only, and the plan could not know which of
 	// those that churn brings would be refused.
-	plan := l.Scenario.Draw(o.Absent)
+	plan := l.Scenario.Draw(o.Attendance)
 	plan.Messages = slices.DeleteFunc(plan.Messages, func(m scenario.Message) bool { return refused(m.Session) })
-	for _, session := range o.Refused {
-		if session < len(plan.Sessions) {
-			plan.Sessions[session].Messages = nil
-		}
-	}
-	late := len(slices.DeleteFunc(o.Absent, refused))
-	return report.Write(out, report.Run{Scenario: l.Scenario, Plan: plan, Start: l.zero(o.Start), End: o.End, Late: late})
+	return report.Write(out, report.Run{Scenario: l.Scenario, Plan: plan, Start: l.zero(o.Start), End: o.End})
 }
 
 // findOutcome also makes sure that records holds one run, and of this layout.

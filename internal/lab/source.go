@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -71,7 +70,7 @@ func lane(upload bool) int {
 }
 
 // count adds the source to a tally, and reports whether that is news for the board.
-func (s *source) count(t *tally) (news bool) {
+func (s *source) count(t *tally, planned int) (news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t.Counts.Delivered += s.delivered()
@@ -80,11 +79,13 @@ func (s *source) count(t *tally) (news bool) {
 		t.Counts.Refused++
 	case s.ending == record.Failed:
 		t.Counts.Failed++
-	case s.ending == "" && s.opened:
+	case !s.opened:
+		t.Counts.Opening++
+	case s.ending == "":
 		t.Counts.Open++
 	}
-	if s.ending == "" && s.plan != nil {
-		t.Counts.Owed += max(0, len(s.plan.Sessions[s.number].Messages)-s.delivered())
+	if s.ending == "" {
+		t.Counts.Owed += max(0, planned-s.delivered())
 	}
 	switch {
 	case s.posted:
@@ -121,12 +122,7 @@ func (s *source) run(ctx context.Context, open time.Duration) {
 		kill = func() { cancel(); living.Wait() }
 	}
 	revive()
-	select {
-	case <-ctx.Done():
-		return
-	case <-s.drawn:
-	}
-	follow(ctx, s.zero, strikesOn(s.name, s.plan.Strikes), func(strike *scenario.Strike, on bool) {
+	strike := func(strike *scenario.Strike, on bool) {
 		switch {
 		case strike.Do == scenario.Isolate:
 			s.partition.cut.Store(on)
@@ -135,7 +131,10 @@ func (s *source) run(ctx context.Context, open time.Duration) {
 		default:
 			revive()
 		}
-	})
+	}
+	for next := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Strike { return strikesOn(s.name, p.Strikes) }, strikeTime) {
+		follow(ctx, s.zero, []scenario.Strike{*next}, strike)
+	}
 }
 
 // live is one life of the source's program. It ends with ctx, or with the session.
@@ -174,21 +173,12 @@ func (s *source) converse(ctx context.Context) error {
 	if !resumed {
 		s.record(record.Event{Ev: record.Open})
 	}
-	if err := await(ctx, c, s.drawn); err != nil {
-		return err
-	}
 
-	session := &s.plan.Sessions[s.number]
 	writing, ctx := errgroup.WithContext(ctx)
 	for _, upload := range []bool{false, true} {
-		own := slices.DeleteFunc(slices.Clone(session.Messages), func(m scenario.Message) bool {
-			return m.From != scenario.Source || m.Upload != upload || m.Number < saved[lane(upload)]
-		})
-		if len(own) > 0 {
-			writing.Go(func() error { return s.write(ctx, c, own) })
-		}
+		writing.Go(func() error { return s.write(ctx, c, upload, saved[lane(upload)]) })
 	}
-	writing.Go(func() error { return s.leave(ctx, c, session) })
+	writing.Go(func() error { return s.leave(ctx, c) })
 	return writing.Wait()
 }
 
@@ -241,10 +231,13 @@ func (s *source) catchUp() (saved [2]int, err error) {
 	return saved, err
 }
 
-// write sends messages of one kind, each at its time or as soon after as the source is back.
-func (s *source) write(ctx context.Context, c *lanternpost.Conversation, messages []scenario.Message) error {
-	for i := range messages {
-		m := &messages[i]
+// write sends the source's chat or its documents, from a number on, each at its
+// time or as soon after as the source is back.
+func (s *source) write(ctx context.Context, c *lanternpost.Conversation, upload bool, from int) error {
+	for m := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Message { return p.Sessions[s.number].Messages }, messageTime) {
+		if m.From != scenario.Source || m.Upload != upload || m.Number < from {
+			continue
+		}
 		if !sleepUntil(ctx, s.at(m.At)) {
 			return ctx.Err()
 		}
@@ -268,12 +261,17 @@ func (s *source) write(ctx context.Context, c *lanternpost.Conversation, message
 
 // leave ends the session once its time has come and all its messages have
 // arrived. Until then it watches for the session to fail.
-func (s *source) leave(ctx context.Context, c *lanternpost.Conversation, session *scenario.Session) error {
+func (s *source) leave(ctx context.Context, c *lanternpost.Conversation) error {
 	due := make(chan struct{})
-	if session.Close != scenario.Never {
-		defer time.AfterFunc(time.Until(s.at(session.Close)), func() { close(due) }).Stop()
-	}
+	go func() {
+		for session := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Session { return p.Sessions[s.number:][:1] }, closingTime) {
+			if sleepUntil(ctx, s.at(session.Close)) {
+				close(due)
+			}
+		}
+	}()
 	err := await(ctx, c, due)
+	session := s.timetable.latest.Load().plan.Sessions[s.number]
 	for err == nil && locked(s, s.delivered) < len(session.Messages) {
 		if err = c.Session().Err(); !sleep(ctx, boardPoll) {
 			return ctx.Err()

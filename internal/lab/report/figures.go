@@ -51,6 +51,7 @@ func (l *ledger) measure(r *Report) {
 
 	l.measureUploads(r)
 	l.measureSessions(r)
+	l.measureAttendance(r)
 	l.measureReplies(r)
 	l.measureResumption(r, replies)
 	l.measureProcesses(r)
@@ -108,6 +109,24 @@ func (l *ledger) measureSessions(r *Report) {
 		ended, _ := slices.BinarySearch(ends, t+1)
 		r.Sessions.Peak = max(r.Sessions.Peak, i+1-ended)
 	}
+}
+
+// measureAttendance sees that a run cannot pass by having had no sessions, or no traffic.
+func (l *ledger) measureAttendance(r *Report) {
+	if l.Plan == nil {
+		return
+	}
+	for i := range l.Plan.Sessions {
+		switch s := l.session(scenario.SessionName(i)); {
+		case s.turnedAway():
+		case s.open > l.end:
+			r.Sessions.Unopened++
+		case s.open > 0 && i < l.Scenario.Sessions.Count:
+			r.Sessions.Late++
+		}
+	}
+	silent := len(l.sent(func(*message) bool { return true })) == 0
+	r.empty = r.Sessions.Peak == 0 || silent && len(l.Scenario.Draw(nil).Messages) > 0
 }
 
 // lastJudged is the last time at which a reply was sent early enough to be

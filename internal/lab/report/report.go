@@ -20,6 +20,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -32,10 +33,9 @@ import (
 // A Run is what the checker is told beside the record.
 type Run struct {
 	Scenario *scenario.Scenario
-	Plan     *scenario.Plan // if given, a planned message that was never sent counts as undelivered
+	Plan     *scenario.Plan // if given, a planned message that was never sent is undelivered, and a planned session must open
 	Start    time.Time      // the end of the warm-up
 	End      time.Time      // the end of the drain
-	Late     int            // sessions that got no traffic, being neither open nor refused when the warm-up ended
 }
 
 // A Report is report.json, whose keys docs/scenarios.md explains.
@@ -55,10 +55,11 @@ type Report struct {
 		Count int    `json:"count"`
 	} `json:"upload_kib_s"`
 	Sessions struct {
-		Peak    int `json:"peak"`
-		Refused int `json:"refused"`
-		Failed  int `json:"failed"`
-		Late    int `json:"late"`
+		Peak     int `json:"peak"`
+		Refused  int `json:"refused"`
+		Failed   int `json:"failed"`
+		Late     int `json:"late"`
+		Unopened int `json:"unopened"`
 	} `json:"sessions"`
 	StarvedShare Figure `json:"starved_share"`
 	Blocks       struct {
@@ -95,6 +96,8 @@ type Report struct {
 
 	Expect     []Outcome   `json:"expect"`
 	Violations []Violation `json:"violations"`
+
+	empty bool // the record has no session, or none of the traffic that the scenario asks for
 }
 
 // Waits describes how long one side's chat took to arrive.
@@ -185,7 +188,7 @@ func (l *ledger) judge() (*Report, error) {
 	l.settle()
 	r.Violations = l.check()
 	l.measure(r)
-	r.Sessions.Late, r.Crashes = l.Late, append([]string{}, l.crashes...)
+	r.Crashes = append([]string{}, l.crashes...)
 	return r, r.expect(s.Expect)
 }
 
@@ -220,22 +223,29 @@ func (r *Report) expect(limits []scenario.Limit) error {
 	return nil
 }
 
-func (r *Report) missed() (lines int) {
-	for _, o := range r.Expect {
-		if !o.Met {
-			lines++
-		}
+// shortfalls lists what, short of a broken promise, keeps a run from passing.
+func (r *Report) shortfalls() (list []string) {
+	if r.empty {
+		list = append(list, "there was nothing to judge")
 	}
-	return lines
+	if r.Sessions.Unopened > 0 {
+		list = append(list, fmt.Sprintf("%d of the sessions never opened", r.Sessions.Unopened))
+	}
+	if r.Undelivered > 0 {
+		list = append(list, fmt.Sprintf("%d of the messages and documents did not arrive", r.Undelivered))
+	}
+	if missed := slices.DeleteFunc(slices.Clone(r.Expect), func(o Outcome) bool { return o.Met }); len(missed) > 0 {
+		list = append(list, fmt.Sprintf("the run missed %d of its %d limits", len(missed), len(r.Expect)))
+	}
+	return list
 }
 
-// ExitCode is 1 if a promise was broken, 3 if something was undelivered or an
-// [expect] line was missed, and otherwise 0.
+// ExitCode is 1 if a promise was broken, 3 if the run fell short in another way, and otherwise 0.
 func (r *Report) ExitCode() int {
 	switch {
 	case len(r.Violations) > 0:
 		return 1
-	case r.Undelivered > 0 || r.missed() > 0:
+	case len(r.shortfalls()) > 0:
 		return 3
 	}
 	return 0
@@ -246,14 +256,7 @@ func (r *Report) Verdict() string {
 	if len(r.Violations) > 0 {
 		return "A promise was broken."
 	}
-	var buts []string
-	if r.Undelivered > 0 {
-		buts = append(buts, fmt.Sprintf("%d of the messages and documents did not arrive", r.Undelivered))
-	}
-	if n := r.missed(); n > 0 {
-		buts = append(buts, fmt.Sprintf("the run missed %d of its %d limits", n, len(r.Expect)))
-	}
-	if len(buts) > 0 {
+	if buts := r.shortfalls(); len(buts) > 0 {
 		return "Every promise held, but " + strings.Join(buts, ", and ") + "."
 	}
 	return "Every promise held, everything arrived, and every limit was met."
@@ -283,7 +286,7 @@ func (r *Report) Summary() []Row {
 		rows = append(rows, row("upload, KiB/s", "p50 %v, p10 %v, over %d documents", r.Upload.P50, r.Upload.P10, r.Upload.Count))
 	}
 	return append(rows,
-		row("sessions", "%d at the peak, %d refused, %d failed, %d too late for traffic", r.Sessions.Peak, r.Sessions.Refused, r.Sessions.Failed, r.Sessions.Late),
+		row("sessions", "%d at the peak, %d refused, %d failed, %d opened late, %d never", r.Sessions.Peak, r.Sessions.Refused, r.Sessions.Failed, r.Sessions.Late, r.Sessions.Unopened),
 		row("blocks", "%v a message, %d held at most, %v%% of messages starved", r.Blocks.PerMessage, r.Blocks.HeldMax, 100*r.StarvedShare),
 		row("credentials", "%d bytes at most, %d live keys dropped", r.CredentialBytesMax, r.LiveKeysDropped),
 		row("packets", "%d forward (%d cover), %d replies, %d dropped by overload", r.Packets.Forward, r.Packets.Cover, r.Packets.Reply, r.Packets.DroppedByOverload),

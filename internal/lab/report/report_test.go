@@ -349,6 +349,32 @@ func TestWriteCountsWhatWasPlannedAndNeverSent(t *testing.T) {
 	}
 }
 
+func TestARunCannotPassByDoingNothing(t *testing.T) {
+	s := load(t, "smoke", 0.1, "sessions.churn_per_s=0")
+	for name, c := range map[string]struct {
+		messages bool
+		sessions int
+		want     string
+	}{
+		"nobody opens":    {want: "nothing to judge, and 10 of the sessions never opened"},
+		"nobody writes":   {sessions: 10, want: "but there was nothing to judge."},
+		"one never opens": {sessions: 9, messages: true, want: "but 1 of the sessions never opened."},
+	} {
+		plan := &scenario.Plan{Sessions: s.Draw(nil).Sessions}
+		if c.messages {
+			plan.Messages = s.Draw(&scenario.Attendance{Late: map[int]time.Duration{9: scenario.Never}}).Messages
+		}
+		dir := enact(t, s, &scenario.Plan{Sessions: plan.Sessions[:c.sessions]}, plan.Messages)
+		r, err := Write(dir, Run{Scenario: s, Plan: plan, Start: start, End: start.Add(s.Duration + s.Drain)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r.ExitCode() != 3 || !strings.Contains(r.Verdict(), c.want) {
+			t.Errorf("%s: exit %d: %s", name, r.ExitCode(), r.Verdict())
+		}
+	}
+}
+
 func BenchmarkNewsday(b *testing.B) {
 	s := load(b, "newsday", 1)
 	plan := s.Draw(nil)

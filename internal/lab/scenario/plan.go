@@ -91,7 +91,7 @@ func (s *Strike) Undo() time.Duration {
 // The plan is drawn without watching the run, so it allows a generous time for
 // what only the run can know. These count round trips of the scenario's network.
 const (
-	settleTrips = 7  // from a new session's first packet until it is given traffic
+	settleTrips = 7  // from the first packet of a session that churn brings until it is given traffic
 	quietTrips  = 10 // from a session's last message until it may be closed
 
 	// minRoundTrip stands in on a fast network, where a source's pacing is what takes time.
@@ -102,12 +102,21 @@ const (
 	maxTries = 1000
 )
 
-// Draw makes the plan. Traffic goes to open sessions only, so absent lists
-// those of the first Sessions.Count that were not open when the warm-up ended.
-// Their opening times do not depend on it: Draw(nil) serves until then.
-func (s *Scenario) Draw(absent []int) *Plan {
+// Attendance is what only a run can know of the first Sessions.Count sessions.
+// Those that it does not name were open when the warm-up ended.
+type Attendance struct {
+	// Refused had been refused by then, and have no rank.
+	Refused []int
+	// Late were still opening. Each gets traffic from the time given, which is Never until it is open.
+	Late map[int]time.Duration
+}
+
+// Draw makes the plan. Traffic goes to open sessions only, so it takes the
+// attendance, which is nil if nobody is missing. A late session changes nothing
+// that comes before its time, so a run can follow a plan and draw it again.
+func (s *Scenario) Draw(a *Attendance) *Plan {
 	d := &drawer{s: s, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
-	d.openSessions(absent)
+	d.openSessions(cmp.Or(a, new(Attendance)))
 
 	// Steps that fall together run in this order. Each table has a generator of
 	// its own, so that changing one leaves the others' times and sizes alone.
@@ -197,16 +206,16 @@ func (d *drawer) open(at time.Duration) int {
 	return len(d.busy) - 1
 }
 
-func (d *drawer) openSessions(absent []int) {
+func (d *drawer) openSessions(a *Attendance) {
 	count, warmup := d.s.Sessions.Count, d.s.Warmup
 	for i := range count {
 		d.open(seconds(warmup.Seconds()*2/3*float64(i)/float64(count)) - warmup)
 	}
-	absent = slices.Sorted(slices.Values(absent))
+	refused := slices.Sorted(slices.Values(a.Refused))
 	// Ranks are shuffled, or the busiest would be the oldest, and share a process.
 	for _, i := range d.s.rand("ranks", 0).Perm(count) {
-		if _, found := slices.BinarySearch(absent, i); !found {
-			d.ranks = append(d.ranks, seat{session: i})
+		if _, found := slices.BinarySearch(refused, i); !found {
+			d.ranks = append(d.ranks, seat{session: i, ready: a.Late[i]})
 		}
 	}
 }

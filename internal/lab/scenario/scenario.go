@@ -201,7 +201,7 @@ var Figures = map[string]bool{
 
 	"upload_kib_s.p50": false, "upload_kib_s.p10": false, "upload_kib_s.count": true,
 
-	"sessions.peak": true, "sessions.refused": true, "sessions.failed": true,
+	"sessions.peak": true, "sessions.refused": true, "sessions.failed": true, "sessions.late": true, "sessions.unopened": true,
 
 	"blocks.issued": true, "blocks.spent": true, "blocks.reopened": true,
 	"blocks.per_message": false, "blocks.held_max": false,

@@ -135,13 +135,13 @@ func TestFaultsTakeOnlyFreeTargets(t *testing.T) {
 	}
 }
 
-func TestAbsentSessionsGetNothing(t *testing.T) {
+func TestRefusedSessionsGetNothing(t *testing.T) {
 	s := load(t, "smoke", 1)
 	var absent []int
 	for i := range 50 {
 		absent = append(absent, 2*i)
 	}
-	plan := s.Draw(absent)
+	plan := s.Draw(&Attendance{Refused: absent})
 	for _, i := range absent {
 		if session := plan.Sessions[i]; len(session.Messages) > 0 || session.Close != Never || session.Open != s.Draw(nil).Sessions[i].Open {
 			t.Errorf("session %d: %+v", i, session)
@@ -154,6 +154,32 @@ func TestAbsentSessionsGetNothing(t *testing.T) {
 			t.Errorf("%+v has %d bytes, or another's", m, len(content))
 		}
 		seen[string(content[:min(8, m.Bytes)])] = true
+	}
+}
+
+func TestLateSessionsGetTheirShareOnceOpen(t *testing.T) {
+	const opening = 265 * time.Second // between two faults
+	s := load(t, "bad-disks", 0.1)
+	never, late := &Attendance{Late: map[int]time.Duration{}}, &Attendance{Late: map[int]time.Duration{}}
+	for i := range s.Sessions.Count / 2 {
+		never.Late[i], late.Late[i] = Never, opening
+	}
+	before, after := s.Draw(never), s.Draw(late)
+	var all, toLate int
+	for i, m := range after.Messages {
+		if m.At < opening && (m != before.Messages[i] || late.Late[m.Session] > 0) {
+			t.Fatalf("%+v came before the late sessions opened; it had been %+v", m, before.Messages[i])
+		}
+		if m.At >= opening {
+			all++
+			toLate += int(late.Late[m.Session] / opening)
+		}
+	}
+	if toLate < all/3 || toLate > all*2/3 {
+		t.Errorf("half the sessions got %d of %d messages", toLate, all)
+	}
+	if !reflect.DeepEqual(before.Strikes[:9], after.Strikes[:9]) {
+		t.Errorf("the strikes were %v, and became %v", before.Strikes, after.Strikes)
 	}
 }
 
