@@ -34,11 +34,14 @@ const (
 
 // Config is what a source needs to open or resume a session.
 type Config struct {
+	// Network is what [LoadNetwork] returns.
 	Network *Network
-	// Dir is the folder that holds the session, and is made if need be. One folder holds one session.
+	// Dir is the folder that holds the session, and is made if need be. One folder holds one
+	// session. A second Dial takes it over, and the first then fails with [ErrNotSaved].
 	Dir string
 	// Key encrypts the folder. Draw it at random, or stretch it from a passphrase.
-	Key    [32]byte
+	Key [32]byte
+	// Pacing is [Stepped] unless set.
 	Pacing Pacing
 
 	// Handle, if set, is given the session's news: see [Handler].
@@ -105,5 +108,6 @@ func ReadRecords(dir string, key [32]byte) (map[string][]byte, error) {
 	return records, nil
 }
 
-// Erase destroys the session and records in dir, and removes dir if nothing else is in it. It needs no key.
+// Erase destroys the session and records in dir, and removes dir if nothing else is in it. It needs
+// no key. A disk may keep deleted bytes, which only the key then protects.
 func Erase(dir string) error { return folder.Erase(dir) }

@@ -18,7 +18,8 @@ var (
 	// lives on: in the source's folder, or on the intake node that has taken it over.
 	ErrClosed = driver.ErrClosed
 	// ErrNotSaved means that a disk failed or is full. Nothing unsaved was acknowledged, and the
-	// last Update either happened in full or did not. Close the session and Dial again to find out.
+	// last Update either happened in full or did not. To find out, a source closes the session and
+	// dials again; the intake loads it again by itself.
 	ErrNotSaved = driver.ErrNotSaved
 	// ErrNoRoom means that a [Tx] asked for more than there is room for now: see
 	// [StreamStatus.Room]. Try again after [Session.Changed].
@@ -29,4 +30,6 @@ var (
 	ErrReset = driver.ErrReset
 	// ErrWrongKey means that the folder was made with another key.
 	ErrWrongKey = folder.ErrWrongKey
+	// ErrDamaged means that the folder can no longer be read, with any key: see [Erase].
+	ErrDamaged = folder.ErrDamaged
 )

@@ -124,7 +124,7 @@ func (b *bare) Save(_ *session.Batch, records []session.Change, _ bool) error {
 			frames.Parse(wire.NewReader(packet[1:]))
 			news, _ := b.peer.streams.Receive(&frames, true, false)
 			b.peer.receipt = b.peer.receipt || packet[0] == 1 || news.Changed
-		})
+		}, nil)
 	}
 	if b.packets = nil; b.mark != nil {
 		b.driver.Kick() // so that Begin makes the bytes readable

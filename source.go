@@ -41,8 +41,10 @@ type source struct {
 	// Set by the port's goroutines.
 	moved    atomic.Bool // the view or the mailboxes may have changed
 	links    atomic.Int32
-	cutOff   atomic.Bool
+	cutOff   atomic.Bool                      // every link has been down since the state machine was last told
 	gateways atomic.Pointer[[]directory.Peer] // a choice that is not saved yet
+
+	puzzle atomic.Pointer[session.Puzzle] // the one being solved
 
 	// Guarded by the session's lock.
 	mailboxes int
@@ -53,8 +55,7 @@ type source struct {
 	slots       [][]byte     // a message to send, or nil for cover
 	id          SessionID
 	finished    bool
-	puzzle      atomic.Pointer[session.Puzzle] // the one being solved
-	credentials struct{ now, peak int }
+	credentials struct{ now, peak int } // their bytes, for the trace
 }
 
 func startSource(address Address, cfg Config) (*Session, error) {
@@ -97,10 +98,12 @@ func (s *source) load() (err error) {
 	}
 	if entries == nil {
 		s.machine, err = session.NewSource(time.Now(), config)
-	} else {
-		s.machine, err = session.RestoreSource(time.Now(), config, entries)
+		return err
 	}
-	return err
+	if s.machine, err = session.RestoreSource(time.Now(), config, entries); err != nil {
+		return fmt.Errorf("%w: %w", err, ErrDamaged)
+	}
+	return nil
 }
 
 func (s *source) connect(cfg Config) {
@@ -116,7 +119,7 @@ func (s *source) connect(cfg Config) {
 		OnReply: func(label sphinx.Label, payload []byte) {
 			payload = bytes.Clone(payload)
 			// A reply that cannot be opened is a copy or a forgery, and the trace hears of it.
-			s.driver.Post(func(now time.Time) { s.machine.Receive(now, label, payload) })
+			s.driver.Post(func(now time.Time) { s.machine.Receive(now, label, payload) }, nil)
 		},
 		OnView: func(*directory.View) { moved() },
 		OnLink: func(up bool) {
@@ -205,7 +208,7 @@ func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 func (s *source) solve(puzzle *session.Puzzle) {
 	for nonce := uint64(0); s.puzzle.Load() == puzzle; nonce++ {
 		if puzzle.Work(nonce) >= puzzle.Bits {
-			s.driver.Post(func(time.Time) { s.machine.Solved(puzzle, nonce) })
+			s.driver.Post(func(time.Time) { s.machine.Solved(puzzle, nonce) }, nil)
 			return
 		}
 	}
@@ -213,23 +216,7 @@ func (s *source) solve(puzzle *session.Puzzle) {
 
 func (s *source) Save(batch *session.Batch, records []session.Change, _ bool) error {
 	s.send() // these rest on the last save, so they need not wait for this one
-	var changes []folder.Change
-	for _, c := range batch.Changes {
-		changes = append(changes, folder.Change{Key: stateSpace + c.Key, Value: c.Value})
-	}
-	for _, c := range records {
-		changes = append(changes, folder.Change{Key: recordSpace + c.Key, Value: c.Value})
-	}
-	// Until the service has answered nothing is written, so a refusal leaves no trace.
-	exists := s.folder.Get(addressKey) != nil
-	if !exists && changes != nil {
-		changes, exists = append(changes, folder.Change{Key: addressKey, Value: s.address[:]}), true
-	}
-	if exists && s.gateways.Load() != nil {
-		chosen, _ := json.Marshal(s.gateways.Swap(nil)) // addresses and keys always marshal
-		changes = append(changes, folder.Change{Key: gatewaysKey, Value: chosen})
-	}
-	if changes != nil {
+	if changes := s.changes(batch, records); changes != nil {
 		if err := s.folder.Commit(changes); err != nil {
 			return fmt.Errorf("%w: %w", ErrNotSaved, err)
 		}
@@ -239,9 +226,30 @@ func (s *source) Save(batch *session.Batch, records []session.Change, _ bool) er
 	}
 	// Constant links outlast the session, or a service could end one to see whose links fall silent.
 	if s.finished && s.pacing != Constant {
-		s.Stopped(nil)
+		s.hangUp()
 	}
 	return nil
+}
+
+// changes returns all that a pass has for the folder.
+func (s *source) changes(batch *session.Batch, records []session.Change) (changes []folder.Change) {
+	for _, c := range batch.Changes {
+		changes = append(changes, folder.Change{Key: stateSpace + c.Key, Value: c.Value})
+	}
+	for _, c := range records {
+		changes = append(changes, folder.Change{Key: recordSpace + c.Key, Value: c.Value})
+	}
+	if s.folder.Get(addressKey) == nil {
+		if changes == nil {
+			return nil // until the service has answered nothing is written, so a refusal leaves no trace
+		}
+		changes = append(changes, folder.Change{Key: addressKey, Value: s.address[:]})
+	}
+	if gateways := s.gateways.Swap(nil); gateways != nil {
+		chosen, _ := json.Marshal(gateways) // addresses and keys always marshal
+		changes = append(changes, folder.Change{Key: gatewaysKey, Value: chosen})
+	}
+	return changes
 }
 
 func (s *source) send() {
@@ -260,42 +268,12 @@ func (s *source) send() {
 	s.slots = nil
 }
 
-func (s *source) Stopped(error) {
+func (s *source) Stopped(error) { s.hangUp() }
+
+func (s *source) hangUp() {
 	s.puzzle.Store(nil)
 	if s.port != nil {
 		s.port.Close()
 		s.port = nil
 	}
-}
-
-func (s *source) report(events []session.Event) {
-	t := s.trace
-	for _, e := range events {
-		switch {
-		case e.Kind == session.Issued && t.Issued != nil:
-			t.Issued(s.id, issuedBlock(e))
-		case e.Kind == session.Opened && t.Arrived != nil:
-			t.Arrived(s.id, Arrival{Label: e.Label, Opened: true, ID: e.Blocks[0]})
-		case e.Kind == session.Unopened && t.Arrived != nil:
-			t.Arrived(s.id, Arrival{Label: e.Label})
-		case e.Kind == session.Gone && t.Gone != nil:
-			t.Gone(s.id, e.Blocks)
-		}
-	}
-	if c := &s.credentials; c.now > c.peak && t.Credentials != nil {
-		c.peak = c.now
-		t.Credentials(s.id, c.peak)
-	}
-}
-
-func issuedBlock(e session.Event) IssuedBlock {
-	spec := e.Issued.Spec
-	block := IssuedBlock{ID: e.Blocks[0], Label: spec.Label, Expiry: e.Issued.Expiry}
-	for i, hop := range spec.Path {
-		block.Route[i] = uint16(hop.Ref.Node)
-	}
-	for i := range block.Holds {
-		block.Holds[i] = spec.Path[i].Hold
-	}
-	return block
 }

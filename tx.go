@@ -107,7 +107,8 @@ func (tx *Tx) Abort(reason string) { tx.step().Abort(reason) }
 // record cannot be read, the Update fails.
 func (tx *Tx) Get(key string) []byte { return tx.step().Get(key) }
 
-// Keys returns the keys of the records that start with prefix, in order.
+// Keys returns the keys of the records that start with prefix, in order. At the intake it costs as
+// much as reading their values.
 func (tx *Tx) Keys(prefix string) []string { return tx.step().Keys(prefix) }
 
 // Put sets a record to a copy of value. If it is longer than [MaxRecord], the Update fails.

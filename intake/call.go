@@ -61,7 +61,7 @@ func (n *Node) call(ctx context.Context, verb byte, id wick.SessionID, request [
 
 // answer serves a call at the owner. Every outcome waits for the fence, since a former owner's
 // "no" may be as wrong as its "yes".
-func (n *Node) answer(ctx context.Context, owned *store.Shard, call []byte) (answer []byte, err error) {
+func (n *Node) answer(ctx context.Context, owned *store.Shard, call []byte) ([]byte, error) {
 	const header = 1 + len(wick.SessionID{})
 	if len(call) < header {
 		return nil, errors.New("the call is cut short")
@@ -70,35 +70,38 @@ func (n *Node) answer(ctx context.Context, owned *store.Shard, call []byte) (ans
 	if sh == nil {
 		return nil, store.ErrLost
 	}
-	r, err := sh.load(wick.SessionID(call[1:]))
-	if err == nil {
-		err = r.driver.Update(ctx, func(tx *driver.Tx) error {
-			if tx.Status().Opening {
-				return ErrNoSession
-			}
-			var err error
-			answer, err = n.respond((*wick.Tx)(tx), call[0], call[header:])
-			return err
-		})
-		if err == nil {
-			return append([]byte{answered}, answer...), nil
-		}
-	}
+	answer, err := sh.update(ctx, wick.SessionID(call[1:]), call[0], call[header:])
 	switch {
+	case err == nil:
+		return append([]byte{answered}, answer...), nil
 	case errors.Is(err, driver.ErrRetired) || errors.Is(err, store.ErrLost) || sh.lost():
 		return nil, store.ErrLost // which has the caller try again
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	}
-	fenced := make(chan error, 1)
-	sh.Commit(nil, func(err error) { fenced <- err })
-	if err := <-fenced; err != nil {
+	if err := sh.commit(ctx, nil); err != nil {
 		return nil, err
 	}
 	if errors.Is(err, ErrNoSession) {
 		return []byte{noSession}, nil
 	}
 	return fmt.Append([]byte{failed}, err), nil
+}
+
+// update answers a request in one step of its session, and waits until that is saved.
+func (sh *shard) update(ctx context.Context, id wick.SessionID, verb byte, request []byte) (answer []byte, err error) {
+	r, err := sh.load(id)
+	if err != nil {
+		return nil, err
+	}
+	err = r.driver.Update(ctx, func(tx *driver.Tx) (err error) {
+		if tx.Status().Opening {
+			return ErrNoSession
+		}
+		answer, err = sh.node.respond((*wick.Tx)(tx), verb, request)
+		return err
+	})
+	return answer, err
 }
 
 func (n *Node) respond(tx *wick.Tx, verb byte, request []byte) ([]byte, error) {

@@ -82,6 +82,22 @@ func (d *door) check(now time.Time, hello *session.Hello) (work int, paid bool) 
 
 // admit is check, with the door locked, for a new opening that proves so many bits.
 func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
+	d.adjust(now)
+	if work = d.work; proved < work {
+		return work, false
+	}
+	if now.Sub(d.passedAt) >= time.Second {
+		d.recount(now)
+	}
+	if d.passed++; d.passed >= freeOpenings {
+		d.raise(now, max(leastWork, d.work+1))
+		d.recount(now)
+	}
+	return work, true
+}
+
+// adjust lowers the work for the calm that has passed, and raises it for abandoned openings.
+func (d *door) adjust(now time.Time) {
 	if calm := int(now.Sub(d.workAt) / calmEvery); calm > 0 {
 		if d.work, d.workAt = d.work-calm, now; d.work < leastWork {
 			d.work = 0
@@ -97,17 +113,6 @@ func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 		}
 		d.raise(now, max(leastWork, bits.Len64(uint64(d.wasted.Load()/affordable))))
 	}
-	if work = d.work; proved < work {
-		return work, false
-	}
-	if now.Sub(d.passedAt) >= time.Second {
-		d.recount(now)
-	}
-	if d.passed++; d.passed >= freeOpenings {
-		d.raise(now, max(leastWork, d.work+1))
-		d.recount(now)
-	}
-	return work, true
 }
 
 func (d *door) recount(now time.Time) {
@@ -144,8 +149,8 @@ func (d *door) remember(work int) {
 func (d *door) price(now time.Time) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	work, _ := d.admit(now, -1)
-	return work
+	d.adjust(now)
+	return d.work
 }
 
 func (d *door) challenge(now time.Time) uint64 {

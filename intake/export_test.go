@@ -1,5 +1,10 @@
 package intake
 
+import (
+	"example.org/wick"
+	"example.org/wick/internal/store"
+)
+
 // Abandon makes the node believe that so many more openings have gone nowhere.
 func (n *Node) Abandon(count int64) { n.door.abandon(count, 0) }
 
@@ -14,6 +19,12 @@ func (n *Node) Buffered() int64 { return n.buffered.Load() }
 
 // Full reports whether the spool has reached its cap.
 func (n *Node) Full() bool { return n.store.Full() }
+
+// Owns reports whether the node believes that it owns the session's shard.
+func (n *Node) Owns(id wick.SessionID) bool {
+	sh := n.shards[store.ShardOf(id[:])].Load()
+	return sh != nil && !sh.lost()
+}
 
 // Residents returns how many sessions are in memory.
 func (n *Node) Residents() (count int) {

@@ -47,13 +47,13 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 
 // confirm sends replies that save nothing, once the fence shows that this node may speak for the shard.
 func (sh *shard) confirm(replies []session.Reply) {
-	n, size := sh.node, len(replies)*replySize
-	if !n.reserve(size) {
+	release := sh.node.charge(len(replies) * replySize)
+	if release == nil {
 		return
 	}
 	sh.Commit(nil, func(err error) {
-		if n.queued.Add(-int64(size)); err == nil {
-			go n.send(replies)
+		if release(); err == nil {
+			go sh.node.send(replies)
 		}
 	})
 }

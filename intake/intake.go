@@ -1,22 +1,33 @@
 // Package intake is the service's end of Wick. One, three or five nodes share the sessions among
 // them, and keep them in embedded etcd.
 //
-// A simple service calls [Listen] and treats the [Node] as a [net.Listener] of streams. A large one
-// sets [Config.Handle], so that a quiet session costs no goroutine, and reaches any session from
-// any node with [Node.Call].
+// A service needs a key, from [NewKey], and each node a spool, from [Create]. Both are made once,
+// and the wick command can make them too. A simple service then treats the [Node] as a
+// [net.Listener] of streams:
+//
+//	cfg, err := intake.LoadConfig("node.toml")
+//	node, err := intake.Listen(ctx, cfg)
+//	defer node.Close()
+//	fmt.Println(node.Address()) // what sources dial
+//	err = http.Serve(node, handler)
+//
+// A large one sets [Config.Handle], so that a quiet session costs no goroutine. It keeps its own
+// state in the sessions' records ([Node.Records], [Node.Watch]) and in shared entries ([Node.Swap]),
+// and reaches any session from any node with [Node.Call].
 //
 // It promises that no byte is acknowledged and no block is spent until a majority of the nodes has
 // saved the fact, that only a session's owner can do either, and that no more sessions than
 // [Config.Admit] are open in the whole cluster.
-//
+package intake
+
 // A packet's way through the files:
 //
-//	intake.go    from the relays, to the node that owns its shard
+//	packets.go   from the relays, to the node that owns its shard
 //	shard.go     to its session, which is loaded if need be
 //	hello.go     or, for a new one, past the proof of work (door.go) and the limit (seats.go)
-//	resident.go  through the state machine, the handler and the store, and then its replies go out
+//	resident.go  through the state machine, the handler and the store, as far as there is room (room.go)
+//	packets.go   and then its replies go out
 //	tomb.go      when the session is over, all but its records is deleted
-package intake
 
 import (
 	"cmp"
@@ -46,10 +57,6 @@ var (
 	ErrConflict = store.ErrConflict
 )
 
-// maxLobby bounds each of the two queues of packets that have no session in memory to go to. It is
-// 16 MiB, and more than a second of all that a node receives.
-const maxLobby = 4096
-
 // strandedAfter is longer than an election, and than a new node waits for its first shard.
 const strandedAfter = 5 * time.Second
 
@@ -75,7 +82,7 @@ type Node struct {
 
 	buffered atomic.Int64 // bytes in sessions' streams
 	queued   atomic.Int64 // bytes in packets that wait for their session's next pass
-	budget   int64
+	budget   int64        // for buffered; queued may have a share of it besides
 
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -199,27 +206,6 @@ func (n *Node) stranded() func() bool {
 		}
 		return time.Since(since) > strandedAfter
 	}
-}
-
-// route passes a source's message to the owner of its session.
-func (n *Node) route(message []byte) {
-	id, _, message, err := session.Route(message)
-	if err != nil {
-		n.counters.Drop(node.DropMalformed)
-		return
-	}
-	n.store.Send(store.ShardOf(id[:]), message)
-}
-
-// send spends blocks. A reply that cannot be sent is lost like any other.
-func (n *Node) send(replies []session.Reply) {
-	for i := range replies {
-		if r, t := &replies[i], n.cfg.Trace; r.Loose != 0 && t != nil && t.Spent != nil {
-			t.Spent(wick.SessionID(r.Session), r.Loose, wick.ForVerdict)
-		}
-		n.port.Reply(&replies[i].Block, replies[i].Message)
-	}
-	n.metrics.replies.Add(int64(len(replies)))
 }
 
 // Address returns what sources dial.

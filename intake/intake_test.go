@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ecdh"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -211,8 +212,24 @@ func TestFailoverUnderLoad(t *testing.T) {
 func TestANodeWithoutItsClusterLeavesTheView(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Intakes: 3, Authorities: 3}, intake.Config{})
+	var absent wick.SessionID
+	owned := func() bool {
+		rand.Read(absent[:])
+		return s.Nodes[2].Owns(absent)
+	}
+	testnet.Eventually(t, "the last node's first shard", owned)
 	s.Stop(0)
 	s.Stop(1)
+	testnet.Eventually(t, "a session that would be the last node's", owned)
+
+	// It cannot say that there is no such session, and must not keep a caller past its deadline for that.
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := s.Nodes[2].Status(brief, absent)
+	if !errors.Is(err, context.DeadlineExceeded) || !s.Nodes[2].Owns(absent) {
+		t.Errorf("a call outlasted the node's hold on the shard, or was answered: %v", err)
+	}
+
 	s.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == 0 })
 	s.Start() // which waits until all three are back in it
 	must(s.Dial(s.Source()))(t)
@@ -449,19 +466,20 @@ func TestSharedEntries(t *testing.T) {
 	if err := node.Swap(ctx, intake.Entry{Key: "a/00", Value: []byte{1}}); !errors.Is(err, intake.ErrConflict) {
 		t.Errorf("a stale swap: %v", err)
 	}
-	seen := make(chan intake.Entry, count+1)
-	go node.WatchEntries(ctx, "a/", func(e intake.Entry) { seen <- e })
-	listed := 0
-	for e, err := range node.Entries(ctx, "a/", "") {
-		if watched := <-seen; err != nil || e.Value[0] != byte(listed) || watched.Key != e.Key {
-			t.Fatalf("listed %+v, %v, and watched %+v", e, err, watched)
-		}
-		listed++
-	}
 	e := must(node.Get(ctx, "a/07"))(t)
 	e.Value = nil
 	check(t, node.Swap(ctx, e))
-	if e := <-seen; listed != count || e.Key != "a/07" || e.Value != nil || e.Version != 0 {
-		t.Errorf("listed %d, and then watched %+v", listed, e)
+	if e := must(node.Get(ctx, "a/07"))(t); e.Value != nil || e.Version != 0 {
+		t.Errorf("deleted, and then read %+v", e)
+	}
+	next := byte(8)
+	for e, err := range node.Entries(ctx, "a/", "a/06") {
+		if err != nil || e.Key != fmt.Sprintf("a/%02d", next) || e.Value[0] != next {
+			t.Fatalf("listed %+v, %v; want number %d", e, err, next)
+		}
+		next++
+	}
+	if next != count {
+		t.Errorf("the list stopped before number %d", next)
 	}
 }

@@ -2,8 +2,7 @@ package intake
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
+	"context"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -24,15 +23,6 @@ const (
 	awayAfter      = 30 * time.Second
 	quietAwayAfter = 5 * session.ProbeEvery
 
-	// Packets that wait for a save may take up one in queuedShare of the node's memory budget.
-	queuedShare = 4
-	// heavy is what a session may buffer once the node has used three quarters of its budget, so
-	// that those who hold the most wait first.
-	heavy = 1 << 20
-	// Past the budget or the spool's cap, what a session may hold of chat is halved for each further
-	// eighth, down to one packet's worth. So nothing but that grows past seven quarters of either.
-	rationSteps = 8
-	maxHalvings = 6
 	// wantedEvery is how often an abandoned opening looks whether its seat is wanted.
 	wantedEvery = time.Second
 )
@@ -45,20 +35,19 @@ type resident struct {
 	machine *session.Intake // nil if only records are left
 	tomb    tomb            // how it ended, once it is retiring
 	starved atomic.Bool
-	posted  atomic.Int64 // its part of Node.queued
-	waiting bool         // in the backlog, whose lock guards this
+	waiting bool // in the backlog, whose lock guards this
 
 	// The rest belongs to the pass.
-	since       time.Time // when it was loaded; or for a tomb, last used
-	owedSince   time.Time // when it began to wait for an acknowledgement; zero if it does not
-	buffered    int64     // its part of Node.buffered
-	work        int       // the bits that its opening cost
-	unconfirmed bool      // its part of door.unconfirmed
-	abandoned   bool      // its part of door.abandoned
-	seated      bool
-	ended       bool // as of the last flush
-	told        bool // the handler has seen that the session is over
-	retiring    bool
+	since       time.Time      // when it was loaded, or for a tomb when it was last used
+	owedSince   time.Time      // when it began to wait for an acknowledgement; zero if it does not
+	buffered    int64          // its part of Node.buffered
+	work        int            // the bits that its opening cost
+	unconfirmed bool           // its part of door.unconfirmed
+	abandoned   bool           // its part of door.abandoned
+	seated      bool           // it counts against the cluster's limit
+	ended       bool           // as of the last flush
+	told        bool           // the handler has seen that the session is over
+	retiring    bool           // this pass is to be its last
 	traced      []wick.BlockID // the stock, as the trace knows it
 }
 
@@ -90,9 +79,11 @@ func (sh *shard) restore(id wick.SessionID) (*resident, error) {
 	}
 	entries := make([]session.Change, len(saved))
 	for i, e := range saved {
-		if entries[i] = (session.Change{Key: e.Key[len(prefix):], Value: e.Value}); entries[i].Key == reserve {
-			entries[i].Key = session.KeyReserve
+		key := e.Key[len(prefix):]
+		if key == reserve {
+			key = session.KeyReserve
 		}
+		entries[i] = session.Change{Key: key, Value: e.Value}
 	}
 	machine, err := session.RestoreIntake(time.Now(), &sh.node.protocol, session.ID(id), entries)
 	if err != nil {
@@ -118,52 +109,26 @@ func (r *resident) receive(message []byte) {
 // post has fn, which holds a packet of that size, called in the session's next pass.
 func (r *resident) post(size int, fn func(time.Time)) {
 	n := r.shard.node
-	if !n.reserve(size) {
-		return
-	}
-	r.posted.Add(int64(size))
-	if !r.driver.Post(fn) {
+	if release := n.charge(size); release != nil && !r.driver.Post(fn, release) {
 		n.counters.Drop(node.DropOverload)
-		r.unreserve()
 	}
-}
-
-// reserve counts a packet as queued, or drops it if too many are.
-func (n *Node) reserve(size int) bool {
-	if n.queued.Add(int64(size)) > n.budget/queuedShare {
-		n.queued.Add(-int64(size))
-		n.counters.Drop(node.DropOverload)
-		return false
-	}
-	return true
-}
-
-// tight reports whether the session's bulk streams must wait.
-func (r *resident) tight() bool {
-	n := r.shard.node
-	used := n.buffered.Load()
-	return used >= n.budget || used >= n.budget/4*3 && r.buffered > heavy || n.store.Full()
-}
-
-// ration returns how much chat a session may hold, and still take more, while room is short.
-func (n *Node) ration() int {
-	used, limit := n.store.Usage()
-	steps := max(n.buffered.Load()*rationSteps/n.budget, used*rationSteps/limit) - rationSteps
-	return stream.InteractiveWindow >> min(max(steps, 0), maxHalvings)
 }
 
 func (r *resident) Condition(now time.Time) driver.Condition {
 	if r.machine == nil {
 		return driver.Condition{Unsaid: r.tomb.unsaid}
 	}
-	silence := min(now.Sub(r.machine.Heard()), now.Sub(r.since))
-	owed := !r.owedSince.IsZero() && min(silence, now.Sub(r.owedSince)) >= awayAfter
 	return driver.Condition{
 		Opening: !r.machine.Confirmed(),
-		Away:    r.machine.Cause() == session.Running && (owed || silence >= quietAwayAfter),
+		Away:    r.machine.Cause() == session.Running && r.away(now),
 		Starved: r.machine.Starved(),
 		Tight:   r.tight() && r.hasBulk(),
 	}
+}
+
+func (r *resident) away(now time.Time) bool {
+	silence := min(now.Sub(r.machine.Heard()), now.Sub(r.since))
+	return silence >= quietAwayAfter || !r.owedSince.IsZero() && min(silence, now.Sub(r.owedSince)) >= awayAfter
 }
 
 func (r *resident) hasBulk() bool {
@@ -211,54 +176,59 @@ func (r *resident) handle(tx *driver.Tx) error {
 	return nil
 }
 
-func (r *resident) Begin(time.Time) { r.unreserve() }
-
-func (r *resident) unreserve() { r.shard.node.queued.Add(-r.posted.Swap(0)) }
+func (*resident) Begin(time.Time) {}
 
 func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
-	if r.machine == nil {
-		r.retiring = now.Sub(r.since) >= tombStays
-		return new(session.Batch), now.Add(tombStays)
+	m := r.machine
+	if m == nil {
+		leaveAt := r.since.Add(tombStays)
+		r.retiring = !now.Before(leaveAt)
+		return new(session.Batch), leaveAt
 	}
-	n, m := r.shard.node, r.machine
-	view := n.port.View()
+	view := r.shard.node.port.View()
 	batch := m.Flush(now, view)
-	next := m.Deadline(now, view)
+
 	r.starved.Store(m.Starved())
 	r.setBuffered(int64(m.Streams.Buffered()))
 	r.setOpening(!m.Confirmed(), !m.Confirmed() && now.Sub(r.since) >= abandonedAfter)
-
 	if m.Streams.Idle() {
 		r.owedSince = time.Time{}
 	} else if r.owedSince.IsZero() {
 		r.owedSince = now
 	}
-	switch c := r.Condition(now); {
-	case c.Opening && !r.abandoned:
-		next = when.Earliest(next, r.since.Add(abandonedAfter))
-	case r.abandoned:
-		next = when.Earliest(next, now.Add(wantedEvery))
-	case !c.Away && !r.owedSince.IsZero() && m.Cause() == session.Running:
-		next = when.Earliest(next, now.Add(awayAfter)) // so that the handler hears of an absence
-	}
+	r.ended = m.Cause() != session.Running
+	r.considerRetiring(now)
+	return batch, when.Earliest(m.Deadline(now, view), r.deadline(now))
+}
 
-	done := r.told || n.cfg.Handle == nil && !r.hasUnread()
-	unseated := r.abandoned && n.door.overrun(now)
-	if unseated && !r.retiring {
+// deadline returns when the resident wants a pass for reasons of its own, or zero.
+func (r *resident) deadline(now time.Time) time.Time {
+	switch {
+	case r.abandoned:
+		return now.Add(wantedEvery)
+	case r.unconfirmed:
+		return r.since.Add(abandonedAfter)
+	case !r.owedSince.IsZero() && !r.ended && !r.away(now):
+		return now.Add(awayAfter) // so that the handler hears of an absence
+	}
+	return time.Time{}
+}
+
+// considerRetiring lets a session go once both the protocol and the application are done with it,
+// or if it is an abandoned opening whose seat is wanted.
+func (r *resident) considerRetiring(now time.Time) {
+	n, m := r.shard.node, r.machine
+	putOut := r.abandoned && n.door.overrun(now)
+	if putOut && !r.retiring {
 		n.door.remember(r.work)
 	}
-	if r.retiring = unseated || m.Finished(now) && (done || !m.Confirmed()); r.retiring {
+	r.retiring = putOut || m.Finished(now) && (r.unconfirmed || r.told || n.cfg.Handle == nil && !r.hasUnread())
+	if r.retiring {
 		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams)}
 	}
-	r.ended = m.Cause() != session.Running
-	return batch, next
 }
 
-func (r *resident) setBuffered(size int64) {
-	r.shard.node.buffered.Add(size - r.buffered)
-	r.buffered = size
-}
-
+// setOpening keeps the door's counts in step with the session.
 func (r *resident) setOpening(unconfirmed, abandoned bool) {
 	d := &r.shard.node.door
 	if unconfirmed != r.unconfirmed {
@@ -280,7 +250,7 @@ func sign(more bool) int64 {
 func (r *resident) Save(batch *session.Batch, records []session.Change, confirm bool) error {
 	n := r.shard.node
 	if used := confirm || len(records) > 0; used || len(batch.Changes) > 0 {
-		if err := r.commit(r.changes(batch, records)); err != nil {
+		if err := r.shard.commit(context.Background(), r.changes(batch, records)); err != nil {
 			return err
 		}
 		if used && r.machine == nil {
@@ -319,45 +289,9 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 	return changes
 }
 
-func (r *resident) commit(changes []store.Change) error {
-	done := make(chan error, 1)
-	r.shard.Commit(changes, func(err error) { done <- err })
-	switch err := <-done; {
-	case errors.Is(err, store.ErrLost):
-		return errMoved
-	case err != nil:
-		return fmt.Errorf("%w: %w", wick.ErrNotSaved, err)
-	}
-	return nil
-}
-
 func (r *resident) Stopped(why error) {
-	r.unreserve()
 	r.setBuffered(0)
 	r.setOpening(false, false)
-	if len(r.traced) > 0 {
-		r.report([]session.Event{{Kind: session.Discarded, Blocks: slices.Clone(r.traced)}})
-	}
+	r.reportStopped()
 	r.shard.evict(r, why)
-}
-
-func (r *resident) report(events []session.Event) {
-	t := r.shard.node.cfg.Trace
-	for _, e := range events {
-		if e.Kind == session.Stocked {
-			r.traced = append(r.traced, e.Blocks...)
-		} else {
-			r.traced = slices.DeleteFunc(r.traced, func(b wick.BlockID) bool { return slices.Contains(e.Blocks, b) })
-		}
-		switch {
-		case e.Kind == session.Stocked && t.Stocked != nil:
-			t.Stocked(r.id, e.Blocks)
-		case e.Kind == session.Discarded && t.Discarded != nil:
-			t.Discarded(r.id, e.Blocks)
-		case e.Kind == session.Spent && t.Spent != nil:
-			t.Spent(r.id, e.Blocks[0], wick.Purpose(e.Purpose))
-		case e.Kind == session.Starved && t.Starved != nil:
-			t.Starved(r.id, wick.StreamID(e.Stream), int64(e.End))
-		}
-	}
 }

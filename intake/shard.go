@@ -1,7 +1,7 @@
 package intake
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 )
 
@@ -113,6 +111,24 @@ func (sh *shard) lost() bool {
 	}
 }
 
+// commit saves the changes, or with none only checks the fence, and waits for the outcome.
+func (sh *shard) commit(ctx context.Context, changes []store.Change) error {
+	done := make(chan error, 1)
+	sh.Commit(changes, func(err error) { done <- err })
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case err := <-done:
+		if errors.Is(err, store.ErrLost) {
+			return errMoved
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", wick.ErrNotSaved, err)
+		}
+		return nil
+	}
+}
+
 func (sh *shard) all() []*resident {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
@@ -200,56 +216,6 @@ func (sh *shard) count() int {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	return len(sh.seated)
-}
-
-// A visitor is a packet that cannot go straight to its session.
-type visitor struct {
-	shard   *shard
-	id      wick.SessionID
-	message []byte
-}
-
-// deliver takes a packet for a shard of this node's. It never waits.
-func (n *Node) deliver(owned *store.Shard, message []byte) {
-	sh := n.shard(owned)
-	name, hello, _, err := session.Route(message)
-	if sh == nil || err != nil || store.ShardOf(name[:]) != sh.Index {
-		return
-	}
-	id, lobby := wick.SessionID(name), n.hellos
-	if !hello {
-		r, counted := sh.find(id)
-		if r != nil {
-			r.receive(bytes.Clone(message))
-		}
-		if r != nil || counted {
-			return
-		}
-		lobby = n.strays
-	}
-	select {
-	case lobby <- visitor{sh, id, bytes.Clone(message)}:
-	default:
-		n.counters.Drop(node.DropOverload)
-	}
-}
-
-func (n *Node) attend(lobby <-chan visitor, serve func(*shard, wick.SessionID, []byte)) {
-	for {
-		select {
-		case v := <-lobby:
-			serve(v.shard, v.id, v.message)
-		case <-n.ctx.Done():
-			return
-		}
-	}
-}
-
-// stray takes a packet that came before its shard was all loaded.
-func (sh *shard) stray(id wick.SessionID, message []byte) {
-	if r, err := sh.load(id); err == nil {
-		r.receive(message)
-	}
 }
 
 // rouseStarved has every session that waits for blocks look at the new view, in which some of its

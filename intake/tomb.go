@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"context"
 	"time"
 
 	"example.org/wick"
@@ -58,7 +59,7 @@ func (r *resident) retire() error {
 		changes = append(changes, store.Change{Key: tombKey(r.id), Value: r.tomb.marshal(), Delete: bare})
 	}
 	if changes != nil {
-		if err := r.commit(changes); err != nil {
+		if err := r.shard.commit(context.Background(), changes); err != nil {
 			return err
 		}
 	}

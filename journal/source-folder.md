@@ -26,4 +26,5 @@ taken for a commit that never returned. If it was in fact acknowledged, the fold
 streams' checksums then fail the session openly.
 
 **Erasing** overwrites the salt before it unlinks, so that the key no longer opens whatever is left. A disk
-that remaps its blocks may keep the old salt. Against that there is only the key.
+that remaps its blocks may keep the old salt, and any disk may keep the logs that rewrites replaced, each with
+a salt of its own. Against that there is only the key.

@@ -11,13 +11,16 @@
 //
 // It promises that nothing is reported or sent before the write that it rests on, and that after
 // a failed write the session does nothing more.
+//
+//	inbox.go   packets wait for a pass
+//	driver.go  the pass
+//	step.go    the application takes a step, and waits for its pass
+//	tx.go      what a step can do; status.go and records.go have the rest
+//	news.go    who is woken, and when
 package driver
 
 import (
 	"cmp"
-	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +30,6 @@ import (
 )
 
 const (
-	// maxInbox is a dozen seconds of the fastest source, by when it has sent them all again anyway.
-	maxInbox = 1024
 	// maxUnsaved is how many of the application's bytes may wait for a pass before it must wait too.
 	maxUnsaved = 1 << 20
 	// handleAgain is the pause after a handler's error.
@@ -54,12 +55,12 @@ type Machine interface {
 type Condition struct {
 	Opening  bool // the application is not to see the session yet
 	Parting  bool // the source has closed the session, and must stay until the service knows
-	Away     bool
-	Starved  bool
+	Away     bool // the other end has been silent for longer than loss explains
+	Starved  bool // the intake has too few blocks for what it has to send
 	Tight    bool // bulk streams must wait
 	Unsaid   bool // the streams are forgotten, and not all that was written had been delivered
-	Gateways int
-	Stale    bool // the source's view of the network
+	Gateways int  // that a source is connected to
+	Stale    bool // the source's view of the network is old
 }
 
 // An End is what differs between a source and the intake. All but Save and Stopped are called
@@ -88,31 +89,32 @@ type Session struct {
 	streams *stream.Mux
 	end     End
 	handle  func(*Tx) error
+	inbox   inbox
 	done    chan struct{} // closed after End.Stopped
 
-	// Packets arrive on goroutines that must not wait for mu.
-	door               sync.Mutex
-	inbox              []func(now time.Time)
-	due, running, shut bool
+	mu      sync.Mutex
+	stopped error
+	timer   *time.Timer
 
-	mu          sync.Mutex
-	stopped     error
-	timer       *time.Timer
-	changed     chan struct{} // nil while nobody waits
-	news        chan struct{} // likewise, but a pass that only confirms a step leaves it open
+	// What the steps since the last flush have left for the next.
 	unsaved     records
 	unsavedSize int
-	saving      records
 	onSaved     []func()
 	confirm     bool
-	flushed     Step // the last pass to have flushed
-	saved       Step
-	handled     digest // as the handler last saw it; zero to have it called
-	announced   digest // as the waiters last saw it
-	handleAt    time.Time
-	greeted     bool         // the handler has run
-	accepted    [2]stream.ID // beyond the last that Accept returned, of each class
-	reason      string
+
+	saving  records // flushed, and not yet on disk
+	flushed Step    // the last pass to have flushed
+	saved   Step
+
+	changed   chan struct{} // nil while nobody waits
+	news      chan struct{} // likewise, but a pass that only confirms a step leaves it open
+	announced digest        // as the waiters last saw it
+	handled   digest        // as the handler last saw it; zero to have it called
+	handleAt  time.Time     // not before this, after an error
+	greeted   bool          // the handler has run
+
+	accepted [2]stream.ID // beyond the last that Accept returned, of each class
+	reason   string       // what Abort was given
 }
 
 // New returns a Session that does nothing until it is kicked. handle may be nil.
@@ -127,47 +129,32 @@ func (s *Session) ID() session.ID { return s.machine.ID() }
 func (s *Session) End() End { return s.end }
 
 // Post has fn called in the next pass, with the session locked. It never waits, and reports false
-// if too much is waiting already, or the session has stopped.
-func (s *Session) Post(fn func(now time.Time)) bool {
-	s.door.Lock()
-	room := len(s.inbox) < maxInbox && !s.shut
-	if room {
-		s.inbox = append(s.inbox, fn)
-	}
-	s.door.Unlock()
+// if too much is waiting already, or the session has stopped. Whether fn is called or dropped,
+// release is then called once, unless it is nil.
+func (s *Session) Post(fn func(now time.Time), release func()) bool {
+	taken := s.inbox.put(letter{fn, release})
 	s.Kick()
-	return room
+	return taken
 }
 
 // Kick has a pass run soon. It never waits.
 func (s *Session) Kick() {
-	if s.claim() {
+	if s.inbox.claim() {
 		go s.run()
 	}
 }
 
-// claim makes a pass due, and reports whether it falls to the caller to run it.
-func (s *Session) claim() bool {
-	s.door.Lock()
-	defer s.door.Unlock()
-	idle := !s.running
-	s.due, s.running = true, true
-	return idle
-}
-
+// run makes passes for as long as one is due.
 func (s *Session) run() {
 	for {
-		s.door.Lock()
-		inbox, due := s.inbox, s.due
-		s.inbox, s.due, s.running = nil, false, due
-		s.door.Unlock()
+		letters, due := s.inbox.take()
 		if !due {
 			return
 		}
-		if err := s.pass(inbox); err != nil {
-			s.door.Lock()
-			s.inbox, s.shut = nil, true // and running stays set, so no pass follows
-			s.door.Unlock()
+		err := s.pass(letters)
+		letters.release()
+		if err != nil {
+			s.inbox.shut()
 			s.end.Stopped(err)
 			close(s.done)
 			return
@@ -176,7 +163,7 @@ func (s *Session) run() {
 }
 
 // pass returns an error once the session has stopped.
-func (s *Session) pass(inbox []func(time.Time)) error {
+func (s *Session) pass(letters letters) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopped != nil {
@@ -184,42 +171,29 @@ func (s *Session) pass(inbox []func(time.Time)) error {
 	}
 	now := time.Now()
 	s.end.Begin(now)
-	for _, fn := range inbox {
-		fn(now)
+	for _, l := range letters {
+		l.fn(now)
 	}
 	s.callHandler(now)
 	batch, next := s.end.Flush(now)
-	onSaved, confirm := s.onSaved, s.confirm || len(s.onSaved) > 0
-	s.saving, s.unsaved, s.unsavedSize, s.onSaved, s.confirm = s.unsaved, nil, 0, nil, false
-	s.flushed++
 
-	s.mu.Unlock()
-	err := s.end.Save(batch, s.saving.changes(), confirm)
-	if err == nil {
-		for _, fn := range onSaved {
-			fn()
-		}
-	}
-	s.mu.Lock()
-
-	if err != nil {
+	changed, confirm := len(batch.Changes)+len(s.unsaved) > 0, s.confirm || len(s.onSaved) > 0
+	if err := s.save(batch, confirm); err != nil {
 		s.stop(err)
 		return s.stopped
 	}
-	batch.Saved()
-	changes := len(batch.Changes) + len(s.saving)
-	s.saving, s.saved = nil, s.flushed
+
 	present := s.digest(now)
-	if changes > 0 || present != s.announced {
+	if changed || present != s.announced {
 		s.announced = present
 		s.wake()
 	} else if confirm {
-		release(&s.changed)
+		closeAndForget(&s.changed)
 	}
 	if present.Tight {
 		next = when.Earliest(next, now.Add(tightEvery))
 	}
-	if s.handle != nil && present != s.handled && !present.Opening {
+	if s.unhandled(present) {
 		if now.Before(s.handleAt) {
 			next = when.Earliest(next, s.handleAt)
 		} else {
@@ -230,12 +204,39 @@ func (s *Session) pass(inbox []func(time.Time)) error {
 	return nil
 }
 
+// save unlocks the session while the disk works. Steps taken meanwhile belong to the next pass.
+func (s *Session) save(batch *session.Batch, confirm bool) error {
+	saving, onSaved := s.unsaved, s.onSaved
+	s.saving, s.unsaved, s.unsavedSize, s.onSaved, s.confirm = saving, nil, 0, nil, false
+	s.flushed++
+
+	s.mu.Unlock()
+	err := s.end.Save(batch, saving.changes(), confirm)
+	if err == nil {
+		for _, fn := range onSaved {
+			fn()
+		}
+	}
+	s.mu.Lock()
+
+	if err == nil {
+		batch.Saved()
+		s.saving, s.saved = nil, s.flushed
+	}
+	return err
+}
+
+// unhandled reports whether there is a handler, and news that it has not seen.
+func (s *Session) unhandled(present digest) bool {
+	return s.handle != nil && present != s.handled && !present.Opening
+}
+
 func (s *Session) callHandler(now time.Time) {
 	if s.handle == nil || s.unsavedSize > maxUnsaved || now.Before(s.handleAt) {
 		return
 	}
 	present := s.digest(now)
-	if present == s.handled || present.Opening {
+	if !s.unhandled(present) {
 		return
 	}
 	tx := &Tx{s: s, seen: present.Condition, looked: true}
@@ -254,139 +255,13 @@ func (s *Session) schedule(next time.Time) {
 		}
 	case s.timer == nil:
 		s.timer = time.AfterFunc(time.Until(next), func() {
-			if s.claim() {
+			if s.inbox.claim() {
 				s.run()
 			}
 		})
 	default:
 		s.timer.Reset(time.Until(next))
 	}
-}
-
-// A digest changes whenever there is news for the application.
-type digest struct {
-	Condition
-	cause           session.Cause
-	closing, agreed bool
-	streams         uint64 // a hash, and never zero
-}
-
-func (s *Session) digest(now time.Time) digest {
-	const prime = 1099511628211 // FNV's
-	hash := uint64(1)
-	for _, st := range s.streams.Streams() {
-		p := st.Status()
-		flags := uint64(st.ID())
-		for _, flag := range [...]bool{p.Closed, p.Refused, p.EOF, p.Stopped, p.Reset} {
-			if flags <<= 1; flag {
-				flags++
-			}
-		}
-		for _, n := range [...]uint64{flags, p.Written, p.Sent, p.Acked, p.Received, p.Released} {
-			hash = (hash ^ n) * prime
-			hash ^= hash >> 32
-		}
-	}
-	return digest{s.end.Condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
-}
-
-// Try runs fn as one step, and does not wait for it to be saved. If fn returns [ErrWait], the
-// channel is closed when it is worth trying again.
-func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	size := s.unsavedSize
-	tx := &Tx{s: s}
-	work, err := tx.run(fn)
-	if tx.seen.Tight && !s.announced.Tight {
-		// The caller knows what no pass has seen, and may now wait for it to change.
-		s.announced.Tight, work = true, true
-	}
-	if s.unsavedSize != size {
-		s.handled = digest{} // the records are news too
-	}
-	if work {
-		s.Kick()
-	}
-	if err != ErrWait {
-		return nil, err
-	}
-	if s.changed == nil {
-		s.changed = make(chan struct{})
-	}
-	return s.changed, err
-}
-
-// Await tries fn until it returns something other than [ErrWait].
-func (s *Session) Await(ctx context.Context, fn func(*Tx) error) error {
-	for {
-		changed, err := s.Try(fn)
-		if err != ErrWait {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// Update runs fn once, and waits until its step is saved.
-func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
-	var step Step
-	err := s.Await(ctx, func(tx *Tx) error {
-		if err := cmp.Or(ctx.Err(), tx.Stopped(), tx.Crowded()); err != nil {
-			return err
-		}
-		step = tx.Step()
-		return fn(tx)
-	})
-	if err != nil {
-		return err
-	}
-	return s.Await(ctx, step.Saved)
-}
-
-// A Step numbers the passes.
-type Step uint64
-
-// Saved returns nil once the step is on disk, and until then [ErrWait].
-func (step Step) Saved(tx *Tx) error {
-	if tx.s.saved >= step {
-		return nil
-	}
-	return cmp.Or(tx.s.stopped, ErrWait)
-}
-
-// Wake has every waiter look again.
-func (s *Session) Wake() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wake()
-}
-
-func (s *Session) wake() {
-	release(&s.changed)
-	release(&s.news)
-}
-
-func release(waiters *chan struct{}) {
-	if *waiters != nil {
-		close(*waiters)
-		*waiters = nil
-	}
-}
-
-// News returns a channel that is closed when the session next changes. Looking at the session in
-// an Update is no change, or a loop that looks and then waits would never rest.
-func (s *Session) News() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.news == nil {
-		s.news = make(chan struct{})
-	}
-	return s.news
 }
 
 // Stop starts no further save. The channel is closed once the one under way, if any, is over and
@@ -403,17 +278,4 @@ func (s *Session) stop(why error) {
 	s.stopped = cmp.Or(s.stopped, why)
 	s.schedule(time.Time{})
 	s.wake()
-}
-
-// records are changes to the application's records. A nil value is a deletion.
-type records map[string][]byte
-
-func (r records) changes() (changes []session.Change) {
-	if len(r) == 0 {
-		return nil
-	}
-	for _, key := range slices.Sorted(maps.Keys(r)) {
-		changes = append(changes, session.Change{Key: key, Value: r[key]})
-	}
-	return changes
 }

@@ -10,7 +10,7 @@ import (
 	"example.org/wick/internal/stream"
 )
 
-// Status is a session at one instant, but for its streams.
+// Status is a session at one instant, without its streams.
 type Status struct {
 	Condition
 	Cause   session.Cause
@@ -24,7 +24,10 @@ type Status struct {
 // Status returns the session's status.
 func (tx *Tx) Status() Status {
 	s, m := tx.s, tx.s.machine
-	status := Status{tx.condition(), tx.cause(), "", m.Closing(), m.Agreed(), m.Heard(), m.Stock()}
+	status := Status{
+		Condition: tx.condition(), Cause: tx.cause(),
+		Closing: m.Closing(), Agreed: m.Agreed(), Heard: m.Heard(), Stock: m.Stock(),
+	}
 	switch {
 	case status.Cause > session.Closed:
 		status.Reason = cmp.Or(tx.reason, s.reason, status.Cause.String())
@@ -73,8 +76,8 @@ func (tx *Tx) Crowded() error {
 	return nil
 }
 
-// writable returns why nothing new can be started, or nil.
-func (tx *Tx) writable() error {
+// over returns why nothing new can be started, or nil. Unlike Err, it counts an end that is under way.
+func (tx *Tx) over() error {
 	if err := tx.Err(); err != nil || !tx.s.machine.Closing() {
 		return err
 	}
@@ -83,7 +86,7 @@ func (tx *Tx) writable() error {
 
 // End ends the session once all that was written has been delivered.
 func (tx *Tx) End() {
-	if tx.writable() == nil {
+	if tx.over() == nil {
 		tx.ops = append(tx.ops, tx.s.machine.Close)
 	}
 }
@@ -94,34 +97,4 @@ func (tx *Tx) Abort(reason string) {
 		tx.aborted, tx.reason = true, reason
 		tx.ops = append(tx.ops, tx.s.machine.Abort, func() { tx.s.reason = reason })
 	}
-}
-
-// Unaccepted returns the first stream of the other end's that has not been accepted, or nil.
-func (tx *Tx) Unaccepted() *stream.Stream {
-	for _, st := range tx.s.streams.Streams() {
-		if !tx.Local(st.ID()) && st.ID() >= tx.s.accepted[class(st.ID().Bulk())] && !st.Status().Stopped {
-			return st
-		}
-	}
-	return nil
-}
-
-// Accept notes that a stream has been given to the application. Unlike the rest of a step, it
-// takes effect at once and is not saved.
-func (tx *Tx) Accept(id stream.ID) { tx.s.accepted[class(id.Bulk())] = id + 1 }
-
-// Local reports whether this end opened the stream.
-func (tx *Tx) Local(id stream.ID) bool {
-	next, _ := tx.s.streams.Next(false)
-	return id.Opener() == next.Opener()
-}
-
-// State returns an unfinished stream's state, or nil. It may be read in any later step.
-func (tx *Tx) State(id stream.ID) *stream.Stream { return tx.s.streams.Stream(id) }
-
-func class(bulk bool) int {
-	if bulk {
-		return 1
-	}
-	return 0
 }

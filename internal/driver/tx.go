@@ -1,25 +1,17 @@
 package driver
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"example.org/wick/internal/stream"
 )
 
-const (
-	// MaxRecord keeps one value small beside a group commit.
-	MaxRecord = 256 << 10
-	// MaxKey leaves room for a name and a hash.
-	MaxKey = 256
-	// maxStep bounds the bytes that one step writes and puts, so that it fits one write to the intake's store. It
-	// is enough to move a whole bulk window into records.
-	maxStep = stream.BulkWindow + 1<<20
-)
+// maxStep bounds the bytes that one step writes and puts, so that it fits one write to the intake's
+// store. It is enough to move a whole bulk window into records.
+const maxStep = stream.BulkWindow + 1<<20
 
 // A Tx collects one step, and shows the session as it would be after it. Nothing happens to the
 // session until commit, which cannot fail.
@@ -33,7 +25,7 @@ type Tx struct {
 	onSaved []func()
 	confirm bool
 	aborted bool
-	reason  string
+	reason  string    // if aborted
 	err     error     // a record could not be read or kept
 	seen    Condition // once looked is set
 	looked  bool
@@ -63,36 +55,6 @@ func (tx *Tx) condition() Condition {
 		tx.seen, tx.looked = tx.s.end.Condition(time.Now()), true
 	}
 	return tx.seen
-}
-
-// run calls fn, commits what it asked for, and reports whether that has left work for a pass.
-func (tx *Tx) run(fn func(*Tx) error) (work bool, err error) {
-	if err := fn(tx); err != nil || tx.err != nil {
-		return false, cmp.Or(tx.err, err)
-	}
-	if len(tx.ops) == 0 && len(tx.records) == 0 && len(tx.onSaved) == 0 && !tx.confirm {
-		return false, nil
-	}
-	if tx.s.stopped != nil {
-		return false, tx.s.stopped
-	}
-	tx.commit()
-	return true, nil
-}
-
-func (tx *Tx) commit() {
-	for _, op := range tx.ops {
-		op()
-	}
-	s := tx.s
-	if s.unsaved == nil {
-		s.unsaved = tx.records
-	} else {
-		maps.Copy(s.unsaved, tx.records)
-	}
-	s.unsavedSize += tx.size
-	s.confirm = s.confirm || tx.confirm
-	s.onSaved = append(s.onSaved, tx.onSaved...)
 }
 
 // Streams returns the IDs of the unfinished streams, in order.
@@ -138,7 +100,7 @@ func (tx *Tx) change(id stream.ID, status stream.Status, op func(*stream.Stream)
 
 // Open opens a stream.
 func (tx *Tx) Open(bulk bool) (stream.ID, error) {
-	if err := tx.writable(); err != nil {
+	if err := tx.over(); err != nil {
 		return 0, err
 	}
 	opened := &tx.opened[class(bulk)]
@@ -156,7 +118,7 @@ func (tx *Tx) Open(bulk bool) (stream.ID, error) {
 
 // Write appends all of p to a stream, or none of it, and returns the stream's new length.
 func (tx *Tx) Write(id stream.ID, p []byte) (uint64, error) {
-	if err := tx.writable(); err != nil {
+	if err := tx.over(); err != nil {
 		return 0, err
 	}
 	status, ok := tx.Stream(id)
@@ -246,54 +208,32 @@ func (tx *Tx) Release(id stream.ID, n int) error {
 	return nil
 }
 
-// Get returns a record, or nil.
-func (tx *Tx) Get(key string) []byte {
-	for _, newer := range []records{tx.records, tx.s.unsaved, tx.s.saving} {
-		if value, ok := newer[key]; ok {
-			return value
+// Unaccepted returns the first stream of the other end's that has not been accepted, or nil.
+func (tx *Tx) Unaccepted() *stream.Stream {
+	for _, st := range tx.s.streams.Streams() {
+		if !tx.Local(st.ID()) && st.ID() >= tx.s.accepted[class(st.ID().Bulk())] && !st.Status().Stopped {
+			return st
 		}
 	}
-	value, err := tx.s.end.Record(key)
-	tx.fail(err)
-	return value
+	return nil
 }
 
-// Keys returns the keys of the records that start with prefix, in order.
-func (tx *Tx) Keys(prefix string) []string {
-	saved, err := tx.s.end.Keys(prefix)
-	tx.fail(err)
-	present := map[string]bool{}
-	for _, key := range saved {
-		present[key] = true
-	}
-	for _, newer := range []records{tx.s.saving, tx.s.unsaved, tx.records} {
-		for key, value := range newer {
-			present[key] = value != nil && strings.HasPrefix(key, prefix)
-		}
-	}
-	maps.DeleteFunc(present, func(_ string, ok bool) bool { return !ok })
-	return slices.Sorted(maps.Keys(present))
+// Accept notes that a stream has been given to the application. Unlike the rest of a step, it
+// takes effect at once and is not saved.
+func (tx *Tx) Accept(id stream.ID) { tx.s.accepted[class(id.Bulk())] = id + 1 }
+
+// Local reports whether this end opened the stream.
+func (tx *Tx) Local(id stream.ID) bool {
+	next, _ := tx.s.streams.Next(false)
+	return id.Opener() == next.Opener()
 }
 
-// Set keeps value as a record, or deletes the record if value is nil.
-func (tx *Tx) Set(key string, value []byte) {
-	tx.size += len(key) + len(value)
-	switch {
-	case len(key) > MaxKey:
-		tx.fail(fmt.Errorf("a record's key has %d bytes: keep it to %d", len(key), MaxKey))
-	case len(value) > MaxRecord:
-		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), MaxRecord))
-	case tx.size > maxStep:
-		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", maxStep))
-	}
-	if tx.records == nil {
-		tx.records = records{}
-	}
-	tx.records[key] = value
-}
+// State returns an unfinished stream's state, or nil. It may be read in any later step.
+func (tx *Tx) State(id stream.ID) *stream.Stream { return tx.s.streams.Stream(id) }
 
-func (tx *Tx) fail(err error) {
-	if tx.err == nil {
-		tx.err = err
+func class(bulk bool) int {
+	if bulk {
+		return 1
 	}
+	return 0
 }

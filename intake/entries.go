@@ -1,0 +1,47 @@
+package intake
+
+import (
+	"context"
+	"iter"
+
+	"example.org/wick/internal/store"
+)
+
+// An Entry is a key and a value that belong to the whole cluster, and to no session. Values are
+// encrypted at rest, and keys are not.
+type Entry struct {
+	Key     string
+	Value   []byte // nil if there is no such entry
+	Version int64  // zero if there is no such entry
+}
+
+func shared(e store.Entry) Entry {
+	if e.Value == nil {
+		e.Revision = 0
+	}
+	return Entry{Key: e.Key[min(len(sharedSpace), len(e.Key)):], Value: e.Value, Version: e.Revision}
+}
+
+// Get returns the latest value of a shared entry.
+func (n *Node) Get(ctx context.Context, key string) (Entry, error) {
+	e, err := n.store.Get(ctx, sharedSpace+key)
+	return shared(e), err
+}
+
+// Swap sets the entry e.Key to e.Value, or deletes it if that is nil, provided that its version is
+// still e.Version. If not, it returns [ErrConflict]. After any other error, read the entry to
+// learn what happened.
+func (n *Node) Swap(ctx context.Context, e Entry) error {
+	return n.store.Swap(ctx, store.Change{Key: sharedSpace + e.Key, Value: e.Value, Delete: e.Value == nil}, e.Version)
+}
+
+// Entries yields the shared entries that start with prefix and sort later than after, in order.
+func (n *Node) Entries(ctx context.Context, prefix, after string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for e, err := range n.pager(ctx).scan(sharedSpace+prefix, sharedSpace+after) {
+			if !yield(shared(e), err) {
+				return
+			}
+		}
+	}
+}

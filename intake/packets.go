@@ -1,0 +1,85 @@
+package intake
+
+import (
+	"bytes"
+
+	"example.org/wick"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+)
+
+// maxLobby bounds each of the two queues of packets that have no session in memory to go to. It is
+// 16 MiB, and more than a second of all that a node receives.
+const maxLobby = 4096
+
+// route passes a source's message to the owner of its session.
+func (n *Node) route(message []byte) {
+	id, _, message, err := session.Route(message)
+	if err != nil {
+		n.counters.Drop(node.DropMalformed)
+		return
+	}
+	n.store.Send(store.ShardOf(id[:]), message)
+}
+
+// A visitor is a packet that cannot go straight to its session.
+type visitor struct {
+	shard   *shard
+	id      wick.SessionID
+	message []byte
+}
+
+// deliver takes a packet for a shard of this node's. It never waits.
+func (n *Node) deliver(owned *store.Shard, message []byte) {
+	sh := n.shard(owned)
+	name, hello, _, err := session.Route(message)
+	if sh == nil || err != nil || store.ShardOf(name[:]) != sh.Index {
+		return
+	}
+	id, lobby := wick.SessionID(name), n.hellos
+	if !hello {
+		r, counted := sh.find(id)
+		if r != nil {
+			r.receive(bytes.Clone(message))
+		}
+		if r != nil || counted {
+			return
+		}
+		lobby = n.strays
+	}
+	select {
+	case lobby <- visitor{sh, id, bytes.Clone(message)}:
+	default:
+		n.counters.Drop(node.DropOverload)
+	}
+}
+
+func (n *Node) attend(lobby <-chan visitor, serve func(*shard, wick.SessionID, []byte)) {
+	for {
+		select {
+		case v := <-lobby:
+			serve(v.shard, v.id, v.message)
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// stray takes a packet that came before its shard was all loaded.
+func (sh *shard) stray(id wick.SessionID, message []byte) {
+	if r, err := sh.load(id); err == nil {
+		r.receive(message)
+	}
+}
+
+// send spends blocks. A reply that cannot be sent is lost like any other.
+func (n *Node) send(replies []session.Reply) {
+	for i := range replies {
+		if r, t := &replies[i], n.cfg.Trace; r.Loose != 0 && t != nil && t.Spent != nil {
+			t.Spent(wick.SessionID(r.Session), r.Loose, wick.ForVerdict)
+		}
+		n.port.Reply(&replies[i].Block, replies[i].Message)
+	}
+	n.metrics.replies.Add(int64(len(replies)))
+}

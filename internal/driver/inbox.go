@@ -1,0 +1,76 @@
+package driver
+
+import (
+	"sync"
+	"time"
+)
+
+// maxInbox is a dozen seconds of the fastest source, by when it has sent them all again anyway.
+const maxInbox = 1024
+
+// An inbox holds what waits for the next pass, and sees that only one pass runs at a time. It has
+// a lock of its own, because packets arrive on goroutines that must not wait for the session's.
+type inbox struct {
+	mu      sync.Mutex
+	letters letters
+	due     bool // another pass is wanted
+	running bool // some goroutine makes the passes, or the last has been made
+	closed  bool
+}
+
+// A letter is what [Session.Post] was given.
+type letter struct {
+	fn      func(now time.Time)
+	release func()
+}
+
+type letters []letter
+
+func (ls letters) release() {
+	for _, l := range ls {
+		if l.release != nil {
+			l.release()
+		}
+	}
+}
+
+func (in *inbox) put(l letter) (taken bool) {
+	in.mu.Lock()
+	if taken = len(in.letters) < maxInbox && !in.closed; taken {
+		in.letters = append(in.letters, l)
+	}
+	in.mu.Unlock()
+	if !taken {
+		letters{l}.release()
+	}
+	return taken
+}
+
+// claim makes a pass due, and reports whether it falls to the caller to run it.
+func (in *inbox) claim() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	idle := !in.running
+	in.due, in.running = true, true
+	return idle
+}
+
+// take returns the letters for the pass that is due. If none is, the caller's claim ends.
+func (in *inbox) take() (taken letters, due bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.running = in.due; !in.due {
+		return nil, false
+	}
+	taken, in.letters, in.due = in.letters, nil, false
+	return taken, true
+}
+
+// shut drops every letter, now and later. The caller's claim never ends, so no pass follows.
+func (in *inbox) shut() {
+	in.mu.Lock()
+	dropped := in.letters
+	in.letters, in.closed = nil, true
+	in.mu.Unlock()
+	dropped.release()
+}

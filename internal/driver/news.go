@@ -1,0 +1,64 @@
+package driver
+
+import (
+	"time"
+
+	"example.org/wick/internal/session"
+)
+
+// A digest changes whenever there is news for the application.
+type digest struct {
+	Condition
+	cause           session.Cause
+	closing, agreed bool
+	streams         uint64 // a hash, and never zero
+}
+
+func (s *Session) digest(now time.Time) digest {
+	const prime = 1099511628211 // FNV's
+	hash := uint64(1)
+	for _, st := range s.streams.Streams() {
+		p := st.Status()
+		flags := uint64(st.ID())
+		for _, flag := range [...]bool{p.Closed, p.Refused, p.EOF, p.Stopped, p.Reset} {
+			if flags <<= 1; flag {
+				flags++
+			}
+		}
+		for _, n := range [...]uint64{flags, p.Written, p.Sent, p.Acked, p.Received, p.Released} {
+			hash = (hash ^ n) * prime
+			hash ^= hash >> 32
+		}
+	}
+	return digest{s.end.Condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
+}
+
+// Wake has every waiter look again.
+func (s *Session) Wake() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.wake()
+}
+
+func (s *Session) wake() {
+	closeAndForget(&s.changed)
+	closeAndForget(&s.news)
+}
+
+func closeAndForget(waiters *chan struct{}) {
+	if *waiters != nil {
+		close(*waiters)
+		*waiters = nil
+	}
+}
+
+// News returns a channel that is closed when the session next changes. Looking at the session in
+// an Update is no change, or a loop that looks and then waits would never rest.
+func (s *Session) News() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.news == nil {
+		s.news = make(chan struct{})
+	}
+	return s.news
+}

@@ -1,0 +1,82 @@
+package driver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.org/wick/internal/session"
+)
+
+const (
+	// MaxRecord keeps one value small beside a group commit.
+	MaxRecord = 256 << 10
+	// maxKey leaves room for a name and a hash.
+	maxKey = 256
+)
+
+// records are changes to the application's records. A nil value is a deletion.
+type records map[string][]byte
+
+func (r records) changes() (changes []session.Change) {
+	if len(r) == 0 {
+		return nil
+	}
+	for _, key := range slices.Sorted(maps.Keys(r)) {
+		changes = append(changes, session.Change{Key: key, Value: r[key]})
+	}
+	return changes
+}
+
+// Get returns a record, or nil.
+func (tx *Tx) Get(key string) []byte {
+	for _, newer := range []records{tx.records, tx.s.unsaved, tx.s.saving} {
+		if value, ok := newer[key]; ok {
+			return value
+		}
+	}
+	value, err := tx.s.end.Record(key)
+	tx.fail(err)
+	return value
+}
+
+// Keys returns the keys of the records that start with prefix, in order.
+func (tx *Tx) Keys(prefix string) []string {
+	saved, err := tx.s.end.Keys(prefix)
+	tx.fail(err)
+	present := map[string]bool{}
+	for _, key := range saved {
+		present[key] = true
+	}
+	for _, newer := range []records{tx.s.saving, tx.s.unsaved, tx.records} {
+		for key, value := range newer {
+			present[key] = value != nil && strings.HasPrefix(key, prefix)
+		}
+	}
+	maps.DeleteFunc(present, func(_ string, ok bool) bool { return !ok })
+	return slices.Sorted(maps.Keys(present))
+}
+
+// Set keeps value as a record, or deletes the record if value is nil.
+func (tx *Tx) Set(key string, value []byte) {
+	tx.size += len(key) + len(value)
+	switch {
+	case len(key) > maxKey:
+		tx.fail(fmt.Errorf("a record's key has %d bytes: keep it to %d", len(key), maxKey))
+	case len(value) > MaxRecord:
+		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), MaxRecord))
+	case tx.size > maxStep:
+		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", maxStep))
+	}
+	if tx.records == nil {
+		tx.records = records{}
+	}
+	tx.records[key] = value
+}
+
+func (tx *Tx) fail(err error) {
+	if tx.err == nil {
+		tx.err = err
+	}
+}

@@ -1,0 +1,106 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"maps"
+)
+
+// Try runs fn as one step, and does not wait for it to be saved. If fn returns [ErrWait], the
+// channel is closed when it is worth trying again.
+func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := s.unsavedSize
+	tx := &Tx{s: s}
+	work, err := tx.run(fn)
+	if tx.seen.Tight && !s.announced.Tight {
+		// The caller knows what no pass has seen, and may now wait for it to change.
+		s.announced.Tight, work = true, true
+	}
+	if s.unsavedSize != size {
+		s.handled = digest{} // the records are news too
+	}
+	if work {
+		s.Kick()
+	}
+	if err != ErrWait {
+		return nil, err
+	}
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed, err
+}
+
+// Await tries fn until it returns something other than [ErrWait].
+func (s *Session) Await(ctx context.Context, fn func(*Tx) error) error {
+	for {
+		changed, err := s.Try(fn)
+		if err != ErrWait {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Update runs fn once, and waits until its step is saved.
+func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
+	var step Step
+	err := s.Await(ctx, func(tx *Tx) error {
+		if err := cmp.Or(ctx.Err(), tx.Stopped(), tx.Crowded()); err != nil {
+			return err
+		}
+		step = tx.Step()
+		return fn(tx)
+	})
+	if err != nil {
+		return err
+	}
+	return s.Await(ctx, step.Saved)
+}
+
+// A Step numbers the passes.
+type Step uint64
+
+// Saved returns nil once the step is on disk, and until then [ErrWait].
+func (step Step) Saved(tx *Tx) error {
+	if tx.s.saved >= step {
+		return nil
+	}
+	return cmp.Or(tx.s.stopped, ErrWait)
+}
+
+// run calls fn, commits what it asked for, and reports whether that has left work for a pass.
+func (tx *Tx) run(fn func(*Tx) error) (work bool, err error) {
+	if err := fn(tx); err != nil || tx.err != nil {
+		return false, cmp.Or(tx.err, err)
+	}
+	if len(tx.ops) == 0 && len(tx.records) == 0 && len(tx.onSaved) == 0 && !tx.confirm {
+		return false, nil
+	}
+	if tx.s.stopped != nil {
+		return false, tx.s.stopped
+	}
+	tx.commit()
+	return true, nil
+}
+
+func (tx *Tx) commit() {
+	for _, op := range tx.ops {
+		op()
+	}
+	s := tx.s
+	if s.unsaved == nil {
+		s.unsaved = tx.records
+	} else {
+		maps.Copy(s.unsaved, tx.records)
+	}
+	s.unsavedSize += tx.size
+	s.confirm = s.confirm || tx.confirm
+	s.onSaved = append(s.onSaved, tx.onSaved...)
+}
