@@ -30,6 +30,13 @@ type addend struct{ yPlusX, yMinusX, xy2d field.Element }
 // A point is in extended coordinates.
 type point struct{ x, y, z, t field.Element }
 
+// montgomery returns X25519's coordinate, u. Only the identity has zero below.
+func (p *point) montgomery() (u fraction) {
+	u.above.Add(&p.z, &p.y)
+	u.below.Subtract(&p.z, &p.y)
+	return u
+}
+
 // twoD is twice the Edwards curve's d, which is -121665/121666.
 var twoD = func() *field.Element {
 	one := new(field.Element).One()
@@ -39,7 +46,7 @@ var twoD = func() *field.Element {
 
 func newTable(p *edwards25519.Point) *table {
 	t := new(table)
-	zs := make([]field.Element, 0, rows*entries)
+	var overZ [rows * entries]fraction
 	for i := range t {
 		// Start with every tooth but the last subtracted. To add one instead
 		// is to add it twice.
@@ -57,41 +64,26 @@ func newTable(p *edwards25519.Point) *table {
 				p.Double(p)
 			}
 		}
-		for j := range uint(entries) {
+		for j := range entries {
 			if j > 0 {
-				sums[j].Add(&sums[j&(j-1)], &twice[bits.TrailingZeros(j)])
+				sums[j].Add(&sums[j&(j-1)], &twice[bits.TrailingZeros(uint(j))])
 			}
 			x, y, z, xy := sums[j].ExtendedCoordinates()
 			t[i][j].yPlusX.Add(y, x)
 			t[i][j].yMinusX.Subtract(y, x)
 			t[i][j].xy2d.Multiply(xy, twoD)
-			zs = append(zs, *z)
+			overZ[i*entries+j].above.One()
+			overZ[i*entries+j].below = *z
 		}
 	}
-	invertAll(zs, make([]field.Element, len(zs)))
-	for k := range zs {
+	divideAll(overZ[:])
+	for k := range overZ {
 		a := &t[k/entries][k%entries]
-		a.yPlusX.Multiply(&a.yPlusX, &zs[k])
-		a.yMinusX.Multiply(&a.yMinusX, &zs[k])
-		a.xy2d.Multiply(&a.xy2d, &zs[k])
+		a.yPlusX.Multiply(&a.yPlusX, &overZ[k].above)
+		a.yMinusX.Multiply(&a.yMinusX, &overZ[k].above)
+		a.xy2d.Multiply(&a.xy2d, &overZ[k].above)
 	}
 	return t
-}
-
-// A laneTable is a table in which each elements is one coordinate of all the
-// entries of a row.
-type laneTable [rows][3]elements
-
-func (t *table) transpose() *laneTable {
-	l := new(laneTable)
-	for i := range t {
-		for j, a := range t[i] {
-			for k, v := range [3]field.Element{a.yPlusX, a.yMinusX, a.xy2d} {
-				setLane(&l[i][k], j, (*[32]byte)(v.Bytes()))
-			}
-		}
-	}
-	return l
 }
 
 // digits is a scalar as the comb reads it, highest pass first. A digit's low

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
 )
 
 // An Exchange is a sender's side of a chain of key exchanges. Where the hops
@@ -40,11 +39,10 @@ func inverse(n byte) *edwards25519.Scalar {
 	return s.Invert(s)
 }
 
-// A multiple is one multiplication of a known point, and its result.
+// A multiple is one multiplication of a known point.
 type multiple struct {
 	base   *Base
 	digits digits
-	y, z   field.Element
 }
 
 // maxShared is how many exchanges share an inversion. By then it is a small
@@ -53,8 +51,8 @@ const maxShared = 16
 
 // A workspace is pooled, being too large for the stack of a passing goroutine.
 type workspace struct {
-	multiples      [2 * maxShared]multiple
-	below, scratch [2 * maxShared]field.Element
+	multiples [2 * maxShared]multiple
+	results   [2 * maxShared]fraction
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -63,58 +61,36 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func ExchangeAll(exchanges []Exchange) {
 	w := workspaces.Get().(*workspace)
 	for batch := range slices.Chunk(exchanges, maxShared) {
-		ms, below := w.multiples[:2*len(batch)], w.below[:2*len(batch)]
+		ms, us := w.multiples[:2*len(batch)], w.results[:2*len(batch)]
 		for i := range batch {
 			public, shared := &ms[2*i], &ms[2*i+1]
 			public.digits.set(&batch[i].eighth)
 			public.base, shared.base, shared.digits = generator, batch[i].Peer, public.digits
 		}
-		combAll(ms)
+		combAll(us, ms)
 
-		// Montgomery's u is (Z+Y)/(Z-Y). No point here is the identity, so Z ≠ Y.
-		for i := range ms {
-			below[i].Subtract(&ms[i].z, &ms[i].y)
-		}
-		invertAll(below, w.scratch[:])
+		// No point has low order, and no X25519 key is a multiple of the group's
+		// order. So no result is the identity.
+		divideAll(us)
 		for i := range batch {
-			for j, out := range [2]*[32]byte{&batch[i].Public, &batch[i].Shared} {
-				var u field.Element
-				m := &ms[2*i+j]
-				copy(out[:], u.Multiply(u.Add(&m.z, &m.y), &below[2*i+j]).Bytes())
-			}
+			copy(batch[i].Public[:], us[2*i].above.Bytes())
+			copy(batch[i].Shared[:], us[2*i+1].above.Bytes())
 		}
 	}
 	*w = workspace{}
 	workspaces.Put(w)
 }
 
-func combAll(multiples []multiple) {
-	if hasLanes {
-		for batch := range slices.Chunk(multiples, lanes) {
-			combLanes(batch)
+func combAll(us []fraction, multiples []multiple) {
+	if fastest == nil {
+		for i := range multiples {
+			p := multiples[i].base.table().multiply(&multiples[i].digits)
+			us[i] = p.montgomery()
 		}
 		return
 	}
-	for i := range multiples {
-		m := &multiples[i]
-		p := m.base.table().multiply(&m.digits)
-		m.y, m.z = p.y, p.z
-	}
-}
-
-// invertAll inverts elements, none of them zero, for the price of one
-// inversion and three multiplications each (Montgomery's trick).
-func invertAll(elements, scratch []field.Element) {
-	var all, one field.Element
-	all.One()
-	for i := range elements {
-		scratch[i] = all
-		all.Multiply(&all, &elements[i])
-	}
-	all.Invert(&all)
-	for i := len(elements) - 1; i >= 0; i-- {
-		one.Multiply(&all, &scratch[i])
-		all.Multiply(&all, &elements[i])
-		elements[i] = one
+	for batch := range slices.Chunk(multiples, fastest.lanes) {
+		fastest.comb(us, batch)
+		us = us[len(batch):]
 	}
 }

@@ -1,36 +1,19 @@
-// Package x25519 does the curve arithmetic of Sphinx in batches: eight
-// multiplications at once where the processor has AVX-512 IFMA, and with tables
-// for points that are used often. Every result is that of RFC 7748's X25519,
-// and no branch or address depends on a secret.
+// Package x25519 does the curve arithmetic of Sphinx in batches. [MultiplyAll]
+// is for a hop, which gets any point, and runs the Montgomery ladder.
+// [ExchangeAll] is for a sender, which knows its points ahead, and runs a comb
+// over their tables. Every result is that of RFC 7748's X25519, and no branch or
+// address depends on a secret.
 //
-// The purego build tag leaves all assembly out.
+// Where the processor has AVX-512 IFMA, eight multiplications run at once, each
+// in a lane of the vectors. The purego build tag leaves all assembly out.
 package x25519
 
 import (
-	"encoding/binary"
 	"slices"
 
+	"filippo.io/edwards25519/field"
 	"github.com/cloudflare/circl/dh/x25519"
 )
-
-// lanes is how many multiplications AVX-512 does at once.
-const lanes = 8
-
-// An elements is eight field elements, limb by limb, in radix 2^51.
-type elements = [5][lanes]uint64
-
-const (
-	limbBits = 51
-	limbMask = 1<<limbBits - 1
-)
-
-// setLane ignores the top bit, as RFC 7748 asks.
-func setLane(e *elements, lane int, b *[32]byte) {
-	for i := range e {
-		at := min(i*limbBits/8, len(b)-8)
-		e[i][lane] = binary.LittleEndian.Uint64(b[at:]) >> (i*limbBits - 8*at) & limbMask
-	}
-}
 
 // A Product is one multiplication of any point by a scalar.
 type Product struct {
@@ -38,21 +21,46 @@ type Product struct {
 }
 
 // MultiplyAll replaces each Point with X25519(Scalar, Point), which is all
-// zeros if the point has low order. It clamps the scalars in place.
+// zeros if the point has low order.
 func MultiplyAll(products []Product) {
-	for batch := range slices.Chunk(products, lanes) {
-		for i := range batch {
-			s := &batch[i].Scalar
-			s[0], s[31] = s[0]&248, s[31]&127|64
-		}
-		if hasLanes {
-			multiplyLanes(batch)
-			continue
-		}
-		for i := range batch {
-			p := &batch[i]
+	if fastest == nil {
+		for i := range products {
+			p := &products[i]
 			point := x25519.Key(p.Point)
 			x25519.Shared((*x25519.Key)(&p.Point), (*x25519.Key)(&p.Scalar), &point)
 		}
+		return
+	}
+	var results [maxLanes]fraction
+	for batch := range slices.Chunk(products, fastest.lanes) {
+		us := results[:len(batch)]
+		fastest.ladder(us, batch)
+		divideAll(us)
+		for i := range batch {
+			copy(batch[i].Point[:], us[i].above.Bytes())
+		}
+	}
+	clear(results[:])
+}
+
+// A fraction is a result that still has to be divided out.
+type fraction struct{ above, below field.Element }
+
+// divideAll leaves each fraction's value in its above, for the price of one
+// inversion and four multiplications each (Montgomery's trick). One below that
+// is zero would make every value zero.
+func divideAll(fractions []fraction) {
+	var all field.Element
+	all.One()
+	for i := range fractions {
+		f := &fractions[i]
+		f.above.Multiply(&f.above, &all)
+		all.Multiply(&all, &f.below)
+	}
+	all.Invert(&all)
+	for i := len(fractions) - 1; i >= 0; i-- {
+		f := &fractions[i]
+		f.above.Multiply(&f.above, &all)
+		all.Multiply(&all, &f.below)
 	}
 }

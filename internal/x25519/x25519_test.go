@@ -10,14 +10,13 @@ import (
 	"testing"
 )
 
-// eachPath runs f on the portable path, and with lanes if there are any.
+// eachPath runs f with every engine that this processor has, and with none.
 func eachPath[T interface{ Run(string, func(T)) bool }](t T, f func(T)) {
-	had := hasLanes
-	defer func() { hasLanes = had }()
-	if had {
-		t.Run("lanes", f)
+	defer func(was *engine) { fastest = was }(fastest)
+	for _, fastest = range engines() {
+		t.Run(fastest.name, f)
 	}
-	hasLanes = false
+	fastest = nil
 	t.Run("portable", f)
 }
 
@@ -102,7 +101,7 @@ func TestEdges(t *testing.T) {
 // a batch of any size.
 func TestBatchSizes(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
-	for size := range 2*lanes + 2 {
+	for size := range 2*maxLanes + 2 {
 		for bad := range size + 1 {
 			products := make([]Product, size)
 			for i := range products {
@@ -133,11 +132,11 @@ func TestIterated(t *testing.T) {
 
 func FuzzMultiplyAll(f *testing.F) {
 	for _, e := range edges() {
-		f.Add(bytes.Repeat(e[:], 2*lanes+2))
+		f.Add(bytes.Repeat(e[:], 2*maxLanes+2))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var products []Product
-		for ; len(b) >= 64 && len(products) <= lanes; b = b[64:] {
+		for ; len(b) >= 64 && len(products) <= maxLanes; b = b[64:] {
 			products = append(products, Product{[32]byte(b), [32]byte(b[32:])})
 		}
 		checkProducts(t, products)
@@ -172,7 +171,7 @@ func TestExchange(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
 	// Half of all strings are on the curve, and most of those have a component
 	// of low order.
-	for n := 0; n < maxShared+lanes; {
+	for n := 0; n < maxShared+maxLanes; {
 		if peer, err := NewBase(random(r)); err == nil {
 			checkChain(t, n, peer, random(r), random(r))
 			n++
@@ -213,7 +212,7 @@ func FuzzExchange(f *testing.F) {
 			t.Fatalf("the public key of %x is not %x", first, got)
 		}
 		if peer, err := NewBase(u); err == nil {
-			checkChain(t, int(n%lanes), peer, first, second)
+			checkChain(t, int(n%maxLanes), peer, first, second)
 		}
 	})
 }
@@ -238,7 +237,7 @@ func BenchmarkYardstick(b *testing.B) {
 
 func BenchmarkMultiplyAll(b *testing.B) {
 	eachPath(b, func(b *testing.B) {
-		for _, n := range []int{1, lanes} {
+		for _, n := range []int{1, maxLanes} {
 			b.Run(fmt.Sprint(n), func(b *testing.B) {
 				products := make([]Product, n)
 				for i := range products {

@@ -1,4 +1,4 @@
-// This program writes lanes_amd64.s: a step of the Montgomery ladder, and the
+// This program writes ifma_amd64.s: a step of the Montgomery ladder, and the
 // addition and doubling of a comb, each for eight independent points in AVX-512
 // IFMA. It is a module of its own so that Wick does not depend on avo.
 //
@@ -24,7 +24,7 @@ func main() {
 }
 
 func step() {
-	// The elements of a ladder, as in ladder_amd64.go.
+	// The elements of a ladder, as in lanes.go.
 	const (
 		x1 = iota
 		x2
@@ -74,7 +74,7 @@ func step() {
 	end()
 }
 
-// The elements of a comb's sum, as in comb_amd64.go: a point, room for an
+// The elements of a comb's sum, as in lanes.go: a point, room for an
 // addend, and the values named by the formulas in comb.go.
 const (
 	pointX = iota
