@@ -12,7 +12,7 @@ import (
 type labAttackCmd struct {
 	Names []string `arg:"" optional:"" help:"The attacks to run. The default is all of them."`
 	Short bool     `help:"Run the short forms that the tests use."`
-	Seed  uint64   `default:"1" help:"Fixes what the lab draws at random."`
+	Seed  uint64   `default:"1" help:"Fixes what the simulated attacks draw at random."`
 	JSON  string   `placeholder:"FILE" help:"Also write the results here."`
 }
 

@@ -3,7 +3,6 @@ package attack
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,8 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -39,7 +36,7 @@ type search struct {
 	mu        sync.Mutex
 	addresses []net.IP
 	mailboxes map[sphinx.Mailbox]bool
-	gateways  map[issue]sphinx.NodeID
+	routes    map[issue][layers + 1]uint16
 }
 
 // An issue names a block.
@@ -54,18 +51,17 @@ type loot struct {
 	gateway, linked float64
 }
 
-var places = []string{"traffic, decrypted", "memory", "disk", "log"}
+var places = []string{"traffic, decrypted", "memory", "disk, as it lies", "spool, decrypted", "log"}
 
 func runAlone(ctx context.Context, s Setting) (findings []Finding, err error) {
 	conversations := 2 * s.size(14, 50)
+	// Luck passes this less than once in a million runs.
+	mostLinked := float64(s.size(50, 20)) / 100
 	var found [2]loot
-	var searches errgroup.Group
-	for i := range found {
-		searches.Go(func() error {
-			return s.stage(func(t testnet.T) { found[i] = (&search{careless: i == 1}).run(ctx, t, conversations) })
-		})
-	}
-	err = searches.Wait()
+	err = s.stages(
+		func(t testnet.T) { found[0] = new(search).run(ctx, t, conversations) },
+		func(t testnet.T) { found[1] = (&search{careless: true}).run(ctx, t, conversations) },
+	)
 	const without = "a source that keeps quiet about itself"
 	for _, where := range places {
 		findings = append(findings, Finding{What: "addresses and mailboxes in its " + where, Unit: "found", Success: found[0].secrets[where]}.
@@ -75,12 +71,12 @@ func runAlone(ctx context.Context, s Setting) (findings []Finding, err error) {
 		Finding{What: "a block's gateway, from its bytes", Unit: "AUC", Chance: 0.5, Success: found[0].gateway}.
 			within(0.6, "the header's encryption", found[1].gateway),
 		Finding{What: "a source's other conversation, from shared bytes", Unit: "share", Chance: 1 / float64(conversations-1), Success: found[0].linked}.
-			within(0.65, without, found[1].linked),
+			within(mostLinked, without, found[1].linked),
 	), err
 }
 
 func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
-	s.mailboxes, s.gateways = map[sphinx.Mailbox]bool{}, map[issue]sphinx.NodeID{}
+	s.mailboxes, s.routes = map[sphinx.Mailbox]bool{}, map[issue][layers + 1]uint16{}
 	service := testservice.New(t, testnet.Options{Gateways: 4, Hooks: s.watchGateway}, intake.Config{})
 	own := service.Configs[0]
 	searched := suspect{own.Config, own.Key, own.Dir, t.TempDir(), s.careless}
@@ -92,6 +88,16 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 	t.Cleanup(func() { stop() })
 	service.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(service.Address)) > 0 })
 
+	configs := s.converse(ctx, t, service, conversations)
+	if err := stop(); err != nil {
+		logged, _ := os.ReadFile(searched.file("log"))
+		t.Fatal(err, ", and the service logged: ", string(logged))
+	}
+	return s.ransack(t, searched, configs)
+}
+
+// converse holds the conversations, and returns their sources' settings. Numbers 2n and 2n+1 are one source's.
+func (s *search) converse(ctx context.Context, t testnet.T, service *testservice.Service, conversations int) []wick.Config {
 	configs := make([]wick.Config, conversations)
 	for i := range configs {
 		if configs[i] = service.Source(); i%2 == 0 {
@@ -110,41 +116,66 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 		})
 	}
 	talks.Wait()
+	return configs
+}
 
-	err = stop()
+// ransack searches what a suspect has left.
+func (s *search) ransack(t testnet.T, searched suspect, configs []wick.Config) loot {
 	evidence := func(path string) []byte {
-		text, readErr := readAll(path)
-		err = errors.Join(err, readErr)
+		text, err := readAll(path)
+		if err != nil || len(text) == 0 {
+			t.Fatal("there is nothing to search in ", path, ": ", err)
+		}
 		return text
 	}
-	traffic, memory, disk, logged := evidence(searched.file("packets")), evidence(searched.file("memory")), evidence(own.Dir), evidence(searched.file("log"))
-	messages, readErr := os.ReadFile(searched.file("messages"))
-	read, decryptErr := decrypt(own.Key, configs, slices.Collect(slices.Chunk(messages, sphinx.PayloadSize)))
-	if err := errors.Join(err, readErr, decryptErr); err != nil {
-		t.Fatal(err, ", and the service logged: ", string(logged))
+	messages, err := os.ReadFile(searched.file("messages"))
+	if err != nil {
+		t.Fatal(err)
 	}
+	read, err := decrypt(searched.Key, configs, slices.Collect(slices.Chunk(messages, sphinx.PayloadSize)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	traffic := evidence(searched.file("packets"))
 	for _, c := range read {
 		traffic = append(traffic, c.plain...)
 	}
-	found := loot{map[string]float64{}, s.guessGateways(read), pairUp(read)}
-	for i, text := range [][]byte{traffic, memory, disk, logged} {
-		for _, secret := range s.secrets() {
-			found.secrets[places[i]] += float64(count(bytes.Contains(text, secret) || bytes.Contains(text, fmt.Appendf(nil, "%x", secret))))
-		}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.mailboxes) < len(configs) {
+		t.Fatal("the gateways showed only ", len(s.mailboxes), " mailboxes to search for")
+	}
+	found := loot{secrets: map[string]float64{}, linked: pairUp(read)}
+	if found.gateway, err = s.guessGateways(read); err != nil {
+		t.Fatal(err)
+	}
+	for i, text := range [][]byte{traffic, evidence(searched.file("memory")), evidence(searched.Spool), evidence(searched.file("spool")), evidence(searched.file("log"))} {
+		found.secrets[places[i]] = float64(s.find(text))
 	}
 	return found
 }
 
-func (s *search) secrets() (secrets [][]byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// find returns how many of the addresses and mailboxes are in text.
+func (s *search) find(text []byte) (found int) {
+	has := func(secret []byte) bool {
+		return bytes.Contains(text, secret) || bytes.Contains(text, fmt.Appendf(nil, "%x", secret))
+	}
+	bare := 0
 	for _, ip := range s.addresses {
-		secrets = append(secrets, ip, []byte(ip.String()))
+		backwards := slices.Clone(ip.To4()) // as a netip.Addr or an integer lies in memory
+		slices.Reverse(backwards)
+		found += count(has(ip) || has([]byte(ip.String())))
+		bare += count(has(ip.To4()) || has(backwards))
+	}
+	// Four given bytes turn up by luck in megabytes of ciphertext, but not those of most addresses.
+	if bare > len(s.addresses)/2 {
+		found = max(found, bare)
 	}
 	for mailbox := range s.mailboxes {
-		secrets = append(secrets, mailbox[:])
+		found += count(has(mailbox[:]))
 	}
-	return secrets
+	return found
 }
 
 // newAddress returns a dialler with a loopback address of its own, which no node's begins like.
@@ -172,18 +203,18 @@ func (s *search) watchGateway(n *testnet.Node) node.Hooks {
 func (s *search) issued(id wick.SessionID, block wick.IssuedBlock) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.gateways[issue{id, uint32(block.ID)}] = sphinx.NodeID(block.Route[gatewayTier])
+	s.routes[issue{id, uint32(block.ID)}] = block.Route
 }
 
 // talk sends messages and reads their echoes, until the service is well stocked.
 func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config, n int) error {
 	message, key := make([]byte, 256), cfg.Key
-	if !s.careless {
+	if !s.careless { // or the source says the same in both of its conversations
 		key[2] = byte(n + 1)
 	}
 	rand.NewChaCha8(key).Read(message)
 	if s.careless {
-		message = slices.Concat(s.secrets()[n/2*2], message)
+		message = slices.Concat(s.addresses[n/2], message)
 	}
 	ctx, cancel := context.WithTimeout(ctx, testservice.Patience)
 	defer cancel()
@@ -197,7 +228,8 @@ func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { session.Close() })()
-	for echoed := false; !echoed || session.Status().Stock < 48; echoed = true {
+	const wellStocked = 48
+	for echoed := false; !echoed || session.Status().Stock < wellStocked; echoed = true {
 		if _, err := st.Write(message); err != nil {
 			return err
 		}

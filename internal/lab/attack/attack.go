@@ -1,8 +1,12 @@
 // Package attack attacks Wick's real code, and measures what the attacker gains.
 //
 // Every attack is run twice: against the system as it is, and as a control, in which the lab takes
-// the defence away by wrapping it. The control must succeed, or the attack proves nothing.
-// docs/threat-model.md has the figures.
+// the defence away. The control must succeed, or the attack proves nothing. Nor does an attack that
+// never reached the defence, and that is an error. docs/threat-model.md and docs/hostile.md have the figures.
+//
+// There are two kinds of stage. Real nodes run on loopback sockets (stage.go), for alone, steady and
+// the attacks of package hostile. Attacks that need thousands of sessions run the real state machines
+// on a virtual clock (world.go), over a model of the network (network.go).
 package attack
 
 import (
@@ -27,9 +31,9 @@ type Attack struct {
 
 // A Setting is how an attack is to be run.
 type Setting struct {
-	// Short asks for the form that the tests run, which takes a few seconds on two cores.
+	// Short asks for the form that the tests run, which takes at most about half a minute on two cores.
 	Short bool
-	// Seed fixes all that the lab draws at random.
+	// Seed fixes what the attacks on a virtual clock draw at random. Those on real nodes never repeat.
 	Seed uint64
 	// Dir is an empty folder, which is removed afterwards.
 	Dir string
@@ -43,7 +47,7 @@ func (s Setting) size(short, full int) int {
 	return full
 }
 
-// A Finding is one measure of an attacker's success. More is always better for the attacker.
+// A Finding is one measure of an attacker's success. Where there is a limit, more is better for the attacker.
 type Finding struct {
 	What    string  `json:"what"`
 	Unit    string  `json:"unit"`

@@ -1,7 +1,10 @@
 package attack
 
 import (
+	"context"
+	"errors"
 	"math"
+	"net"
 	"strings"
 	"testing"
 )
@@ -25,6 +28,39 @@ func TestShortForms(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestAnInterruptEndsAnAttackThatIgnoresIt(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	deaf := Attack{Run: func(context.Context, Setting) ([]Finding, error) {
+		interrupt()
+		<-t.Context().Done()
+		return nil, nil
+	}}
+	if _, err := deaf.Mount(ctx, true, 1); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnAddressIsFoundInEveryForm(t *testing.T) {
+	s := new(search)
+	for range 4 {
+		s.newAddress()
+	}
+	for name, form := range map[string]func(net.IP) []byte{
+		"text":          func(ip net.IP) []byte { return []byte(ip.String()) },
+		"sixteen bytes": func(ip net.IP) []byte { return ip },
+		"four bytes":    func(ip net.IP) []byte { return ip.To4() },
+		"a number":      func(ip net.IP) []byte { return []byte{ip[15], ip[14], ip[13], ip[12]} },
+	} {
+		var text []byte
+		for _, ip := range s.addresses {
+			text = append(text, form(ip)...)
+		}
+		if got := s.find(text); got != len(s.addresses) {
+			t.Errorf("found %d of %d addresses written as %s", got, len(s.addresses), name)
+		}
 	}
 }
 

@@ -51,7 +51,11 @@ func runLayers(ctx context.Context, s Setting) (findings []Finding, err error) {
 		return tr
 	}
 	var spent []trip
-	for _, sessions := range []int{400, 40000}[:s.size(1, 2)] {
+	crowds, mostNamed := []int{400, 40000}, 0.05
+	if s.Short {
+		crowds, mostNamed = []int{400}, 0.75
+	}
+	for _, sessions := range crowds {
 		add := func(what string, bits, named float64) {
 			what = fmt.Sprintf("%d sessions, %s: ", sessions, what)
 			findings = append(findings,
@@ -61,9 +65,9 @@ func runLayers(ctx context.Context, s Setting) (findings []Finding, err error) {
 		five := record(sessions, terms{copies: 5})
 		bits, named := five.followOne()
 		add("one packet", bits, named)
-		if sessions == 40000 || s.Short {
+		if sessions == slices.Max(crowds) {
 			_, control := record(sessions, terms{copies: 5, bias: noHolds}).followOne()
-			findings[len(findings)-1] = findings[len(findings)-1].within(float64(s.size(75, 5))/100, "holds", control)
+			findings[len(findings)-1] = findings[len(findings)-1].within(mostNamed, "holds", control)
 		}
 		if !s.Short {
 			bits, named = record(sessions, terms{copies: 2}).followCopies(2)
@@ -130,7 +134,11 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 			tr.volleys = append(tr.volleys, volley)
 		}
 		for _, t := range own.trips {
-			tr.trips, tr.to = append(tr.trips, t), append(tr.to, []int{nobody, source}[count(t.reply && t.arrives)])
+			to := nobody
+			if t.reply && t.arrives {
+				to = source
+			}
+			tr.trips, tr.to = append(tr.trips, t), append(tr.to, to)
 		}
 	}
 	slices.SortFunc(tr.volleys, slices.Compare)
@@ -178,11 +186,19 @@ func (tr *traffic) index() {
 	}
 }
 
-func spentHolds(trips []trip) (holds []float64) {
+// spentHops returns the relays' hops of every block that was spent, whether or not its reply got there.
+func spentHops(trips []trip) (hops []sphinx.Hop) {
 	for _, t := range trips {
-		for _, hop := range t.path[:layers*count(t.reply)] {
-			holds = append(holds, hop.Hold.Seconds())
+		if t.reply {
+			hops = append(hops, t.path[:layers]...)
 		}
+	}
+	return hops
+}
+
+func spentHolds(trips []trip) (holds []float64) {
+	for _, hop := range spentHops(trips) {
+		holds = append(holds, hop.Hold.Seconds())
 	}
 	return holds
 }
@@ -200,10 +216,8 @@ func holdDistance(trips []trip) (distance float64) {
 // relayDistance is the chi-square of the replies' relays, over its degrees of freedom.
 func relayDistance(trips []trip) (chiSquare float64) {
 	var uses [layers * layerWidth]float64
-	for _, t := range trips {
-		for layer, hop := range t.path[:layers*count(t.reply)] {
-			uses[layer*layerWidth+place(hop.Ref)]++
-		}
+	for i, hop := range spentHops(trips) {
+		uses[i%layers*layerWidth+place(hop.Ref)]++
 	}
 	expected := mean(uses[:])
 	for _, n := range uses {

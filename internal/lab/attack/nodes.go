@@ -2,8 +2,7 @@ package attack
 
 import (
 	"context"
-	"errors"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/lab/attack/hostile"
@@ -25,23 +24,6 @@ var hostileAttacks = []Attack{
 	{"withhold", "a gateway withholds directory updates", hostileStage, runWithhold},
 	{"flood", "openings that go nowhere, to take every seat", sourcesStage, runFlood},
 	{"siege", "hostile sources of every kind, beside honest ones", sourcesStage, runSiege},
-}
-
-// stages runs plays side by side, each on a stage of its own.
-func (s Setting) stages(plays ...func(testnet.T)) error {
-	errs := make([]error, len(plays))
-	var wg sync.WaitGroup
-	for i, play := range plays {
-		wg.Go(func() { errs[i] = s.stage(play) })
-	}
-	wg.Wait()
-	return errors.Join(errs...)
-}
-
-// versus measures with the defence and without it, side by side.
-func (s Setting) versus(measure func(t testnet.T, defended bool) float64) (with, without float64, err error) {
-	err = s.stages(func(t testnet.T) { with = measure(t, true) }, func(t testnet.T) { without = measure(t, false) })
-	return with, without, err
 }
 
 func runReplay(_ context.Context, s Setting) ([]Finding, error) {
@@ -88,15 +70,28 @@ func runDrop(_ context.Context, s Setting) ([]Finding, error) {
 }
 
 func runAccuse(_ context.Context, s Setting) ([]Finding, error) {
-	watched := time.Duration(s.size(8, 60)) * time.Second
+	least := time.Duration(s.size(8, 60)) * time.Second
+	// Two accusers get half as long again as three turn out to need, or their failure would say nothing.
+	var needed atomic.Int64
+	needed.Store(int64(time.Minute))
 	evicted, all, err := s.versus(func(t testnet.T, defended bool) float64 {
 		if defended {
-			return float64(count(hostile.Frame(t, 2, watched)))
+			return float64(count(hostile.Accuse(t, 2, func(spent time.Duration) bool {
+				return spent > max(least, time.Duration(needed.Load())*3/2)
+			})))
 		}
-		return float64(count(hostile.Frame(t, 3, time.Minute)))
+		var took time.Duration
+		defer func() { needed.Store(int64(took)) }()
+		return float64(count(hostile.Accuse(t, 3, func(spent time.Duration) bool {
+			took = spent
+			return spent > time.Minute
+		})))
 	})
 	f := Finding{What: "honest relays evicted, accused by two of three", Unit: "relays", Success: evicted}
-	return []Finding{f.within(0, "one honest path to it", all)}, err
+	return []Finding{
+		f.within(0, "one honest path to it", all),
+		{What: "accused by all three: until it is evicted", Unit: "s", Success: time.Duration(needed.Load()).Seconds()},
+	}, err
 }
 
 func runTwoFaced(_ context.Context, s Setting) ([]Finding, error) {

@@ -21,6 +21,7 @@ type Result struct {
 }
 
 // Mount runs the attack, in its short form or in full. An error means that there is no verdict.
+// If ctx has ended, the attack's nodes may still be running, and the program should exit.
 func (a Attack) Mount(ctx context.Context, short bool, seed uint64) (*Result, error) {
 	dir, err := os.MkdirTemp("", "wick-attack-")
 	if err != nil {
@@ -28,7 +29,7 @@ func (a Attack) Mount(ctx context.Context, short bool, seed uint64) (*Result, er
 	}
 	defer os.RemoveAll(dir)
 	start := time.Now()
-	findings, err := a.Run(ctx, Setting{Short: short, Seed: seed, Dir: dir})
+	findings, err := a.runUntilDone(ctx, Setting{Short: short, Seed: seed, Dir: dir})
 	if err != nil {
 		return nil, fmt.Errorf("attack %s: %w", a.Name, err)
 	}
@@ -38,6 +39,23 @@ func (a Attack) Mount(ctx context.Context, short bool, seed uint64) (*Result, er
 		}
 	}
 	return &Result{a.Name, a.Title, a.Stage, time.Since(start).Round(100 * time.Millisecond).Seconds(), findings}, nil
+}
+
+// runUntilDone walks away from the attack when ctx ends, since a play on real nodes cannot be cut short.
+func (a Attack) runUntilDone(ctx context.Context, s Setting) ([]Finding, error) {
+	var findings []Finding
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		findings, err = a.Run(ctx, s)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return findings, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Held reports whether every limit held, and every control succeeded.

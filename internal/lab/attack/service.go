@@ -23,7 +23,7 @@ const (
 	secretsEntry = "k"
 )
 
-var errFormat = errors.New("the session's format has changed: bring service.go in package attack up to date")
+var errFormat = errors.New("the session's format has changed: bring service.go and transcript.go in package attack up to date")
 
 type sessionKeys struct {
 	id             session.ID

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,7 +42,8 @@ func runFlood(_ context.Context, s Setting) ([]Finding, error) {
 	}, nil
 }
 
-func runSiege(_ context.Context, s Setting) ([]Finding, error) {
+// siegeFor returns the siege of docs/hostile.md, or its short form.
+func siegeFor(s Setting) hostile.Siege {
 	siege := hostile.Siege{
 		Network: testnet.Options{Relays: 6, Gateways: 4, Authorities: 3, Intakes: 3, Hold: duration(meanHold), Loss: hopLoss},
 		Intake:  intake.Config{Capacity: 64, Admit: 10_000, MemoryMiB: 16, SpoolMiB: 256},
@@ -55,6 +57,17 @@ func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 			Honest:  20, Messages: 10, Hostile: 10, Every: 25 * time.Millisecond, Hashes: coreHashes / 100,
 		}
 		siege.Lengths[hostile.Calm], siege.Lengths[hostile.Besieged] = time.Second, 5*time.Second
+	}
+	return siege
+}
+
+func runSiege(_ context.Context, s Setting) ([]Finding, error) {
+	siege := siegeFor(s)
+	// Staying within a limit says nothing unless the defence was reached: bulk streams begin to wait at
+	// three quarters of the budget, and a stock is full at its capacity.
+	siege.Enough = hostile.Usage{
+		Buffered: float64(int64(siege.Network.Intakes) * siege.Intake.MemoryMiB * mib * 3 / 4),
+		Stock:    float64(siege.Intake.Capacity - 1),
 	}
 	// Past seven quarters of its budget, a node lets each session have one more request answered.
 	limit := hostile.Usage{
@@ -71,6 +84,9 @@ func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 	if err := s.stage(func(t testnet.T) { with = siege.Mount(t) }); err != nil {
 		return nil, err
 	}
+	if !with.Peak.Above(siege.Enough) {
+		return nil, fmt.Errorf("the hostile sources never pressed the intake: they reached %+v, and not %+v", with.Peak, siege.Enough)
+	}
 	if err := s.stage(func(t testnet.T) { without = open.Mount(t) }); err != nil {
 		return nil, err
 	}
@@ -79,7 +95,7 @@ func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 	calm := p99(with.Replies[hostile.Calm])
 	wait := Finding{What: "honest reply wait, p99", Unit: "s", Success: p99(with.Replies[hostile.Besieged]), Chance: calm}
 	if !s.Short { // a test has too few messages for a p99, and no machine to itself
-		wait = wait.within(1.2*calm, "group commit", p99(with.Replies[hostile.Serial]))
+		wait = wait.within(1.2*calm, "an intake that never waits for a save", p99(with.Replies[hostile.Serial]))
 	}
 	return []Finding{
 		wait,

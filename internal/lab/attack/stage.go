@@ -25,6 +25,24 @@ func (s Setting) stage(play func(t testnet.T)) error {
 	return t.err
 }
 
+// stages runs plays side by side, each on a stage of its own.
+func (s Setting) stages(plays ...func(testnet.T)) error {
+	errs := make([]error, len(plays))
+	var wg sync.WaitGroup
+	for i, play := range plays {
+		wg.Go(func() { errs[i] = s.stage(play) })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// versus measures with the defence and without it, side by side.
+func (s Setting) versus(measure func(t testnet.T, defended bool) float64) (with, without float64, err error) {
+	err = s.stages(func(t testnet.T) { with = measure(t, true) }, func(t testnet.T) { without = measure(t, false) })
+	return with, without, err
+}
+
+// A stagehand is a [testnet.T] outside a test.
 type stagehand struct {
 	dir string
 

@@ -71,6 +71,7 @@ func learn(taught, unknown []sample) []float64 {
 // small clamps a count into a feature.
 func small(n int) uint8 { return uint8(min(max(n, 0), math.MaxUint8)) }
 
+// count is 1 for true.
 func count(b bool) int {
 	if b {
 		return 1
@@ -89,6 +90,7 @@ type slope struct{ first, second float64 }
 const (
 	learningRate = 0.2
 	prior        = 10 // keeps small leaves from fitting noise
+	leastGain    = 2  // and so does asking this much of a split
 )
 
 func (s slope) plus(t slope) slope { return slope{s.first + t.first, s.second + t.second} }
@@ -106,7 +108,7 @@ func (b *booster) grow(taught, all []int, depth int) {
 			bins[f][value] = bins[f][value].plus(s)
 		}
 	}
-	best, feature, bound := total.gain()+2, -1, 0
+	best, feature, bound := total.gain()+leastGain, -1, 0
 	for f := 0; f < len(bins) && depth > 0; f++ {
 		var low slope
 		for value, s := range bins[f] {

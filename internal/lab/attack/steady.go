@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/testnet"
@@ -27,27 +25,16 @@ var steadyAttack = Attack{
 const steadyMargin = 0.2
 
 func runSteady(ctx context.Context, s Setting) ([]Finding, error) {
-	burst := func(tx *wick.Tx) error {
-		id, err := tx.Open(wick.Interactive)
-		if err == nil {
-			_, err = tx.Write(id, make([]byte, 100<<10))
-		}
-		return err
-	}
-	abort := func(tx *wick.Tx) error {
-		tx.Abort("to see whose link falls silent")
-		return nil
-	}
 	trials := []trial{
-		{act: burst, pacing: wick.Constant}, {act: burst, pacing: wick.Stepped},
-		{act: abort, pacing: wick.Constant}, {act: abort, pacing: wick.Constant, hangsUp: true},
+		{pacing: wick.Constant}, {pacing: wick.Stepped},
+		{pacing: wick.Constant, aborts: true}, {pacing: wick.Constant, aborts: true, hangsUp: true},
 	}
-	var group errgroup.Group
+	var plays []func(testnet.T)
 	contrasts := make([]float64, len(trials))
 	for i, tr := range trials {
-		group.Go(func() error { return s.stage(func(t testnet.T) { contrasts[i] = tr.run(ctx, t, s) }) })
+		plays = append(plays, func(t testnet.T) { contrasts[i] = tr.run(ctx, t, s) })
 	}
-	err := group.Wait()
+	err := s.stages(plays...)
 	return []Finding{
 		Finding{What: "firing a burst: constant pacing", Unit: "contrast", Success: contrasts[0]}.within(steadyMargin, "constant pacing", contrasts[1]),
 		Finding{What: "ending the session: constant pacing", Unit: "contrast", Success: contrasts[2]}.within(steadyMargin, "cover after the end", contrasts[3]),
@@ -56,9 +43,29 @@ func runSteady(ctx context.Context, s Setting) ([]Finding, error) {
 
 // A trial is one thing that a service can do to a session.
 type trial struct {
-	act     func(*wick.Tx) error
 	pacing  wick.Pacing
+	aborts  bool // the service ends the session; otherwise it fires a burst
 	hangsUp bool // the source lets go of its session as soon as it is over
+}
+
+func (tr trial) act(tx *wick.Tx, _ []byte) ([]byte, error) {
+	if tr.aborts {
+		tx.Abort("to see whose link falls silent")
+		return nil, nil
+	}
+	id, err := tx.Open(wick.Interactive)
+	if err == nil {
+		_, err = tx.Write(id, make([]byte, 100<<10))
+	}
+	return nil, err
+}
+
+// felt reports whether the act has reached the source.
+func (tr trial) felt(session *wick.Session) bool {
+	if tr.aborts {
+		return session.Err() != nil
+	}
+	return len(session.Status().Streams) > 0
 }
 
 // run returns the contrast between the links of the sessions acted on and the others, in the
@@ -66,7 +73,7 @@ type trial struct {
 func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float64) {
 	service := testservice.Start(t, testnet.Options{}, intake.Config{
 		Handle: func(*wick.Tx) error { return nil },
-		Answer: func(tx *wick.Tx, _ []byte) ([]byte, error) { return nil, tr.act(tx) },
+		Answer: tr.act,
 	})
 	var taps [2]tap
 	configs := make([]wick.Config, s.size(4, 24))
@@ -80,7 +87,7 @@ func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float
 			t.Fatal(err)
 		}
 		if tr.hangsUp {
-			testnet.Eventually(t, "the session's end", func() bool { return sessions[i].Err() != nil })
+			testnet.Eventually(t, "the session's end", func() bool { return tr.felt(sessions[i]) })
 			sessions[i].Close()
 		}
 	}
@@ -95,7 +102,15 @@ func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float
 	}
 	for direction := range 2 {
 		a, b := float64(taps[0].bytes[direction].Load()), float64(taps[1].bytes[direction].Load())
-		contrast = max(contrast, math.Abs(a-b)/max(a, b, 1))
+		if a+b == 0 {
+			t.Fatal("the taps counted nothing")
+		}
+		contrast = max(contrast, math.Abs(a-b)/max(a, b))
+	}
+	for i := 0; i < len(sessions); i += 2 {
+		if !tr.felt(sessions[i]) {
+			t.Fatal("what the service did had not reached a source when the count ended")
+		}
 	}
 	return contrast
 }

@@ -15,6 +15,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/node"
+	"example.org/wick/internal/store"
 	"example.org/wick/internal/testservice"
 	"example.org/wick/sphinx"
 )
@@ -23,11 +24,11 @@ import (
 const suspectVariable = "WICK_ATTACK_SUSPECT"
 
 // A suspect is an intake node that is to be searched. It has a process to itself, so that all the
-// memory is its own, garbage included.
+// memory is its own, including the garbage that has not been collected.
 type suspect struct {
 	Node       node.Config
 	Key, Spool string
-	// Evidence is the folder for its log, its memory, its packets and the messages in them.
+	// Evidence is the folder for its log, its memory, its packets, the messages in them, and its spool's entries.
 	Evidence string
 	// Careless has it keep and log whatever sources say.
 	Careless bool
@@ -86,9 +87,8 @@ func (s suspect) serve() error {
 	}
 	read := func(message []byte) { messages = append(messages, message[:sphinx.PayloadSize]...) }
 	s.Node.Log = slog.LevelDebug
-	n, err := intake.Listen(context.Background(), intake.Config{
-		Config: s.Node, Key: s.Key, Dir: s.Spool, Handle: s.handle, Hooks: node.Hooks{In: record, Out: record, Read: read},
-	})
+	cfg := intake.Config{Config: s.Node, Key: s.Key, Dir: s.Spool, Handle: s.handle, Hooks: node.Hooks{In: record, Out: record, Read: read}}
+	n, err := intake.Listen(context.Background(), cfg)
 	if err != nil {
 		return err
 	}
@@ -98,8 +98,32 @@ func (s suspect) serve() error {
 		return err
 	}
 	debug.WriteHeapDump(memory.Fd())
-	err = errors.Join(memory.Close(), n.Close())
-	return errors.Join(err, os.WriteFile(s.file("packets"), packets, 0o600), os.WriteFile(s.file("messages"), messages, 0o600))
+	if err := errors.Join(memory.Close(), n.Close()); err != nil {
+		return err
+	}
+	spool, err := readSpool(cfg)
+	for name, text := range map[string][]byte{"packets": packets, "messages": messages, "spool": spool} {
+		err = errors.Join(err, os.WriteFile(s.file(name), text, 0o600))
+	}
+	return err
+}
+
+// readSpool returns the values in a stopped node's spool. On the disk they are encrypted, so a
+// search of its files finds only their keys.
+func readSpool(cfg intake.Config) (values []byte, err error) {
+	settings, err := cfg.Store()
+	if err != nil {
+		return nil, err
+	}
+	spool, err := store.Open(context.Background(), settings)
+	if err != nil {
+		return nil, err
+	}
+	entries, _, err := spool.Range(context.Background(), "", "", 0)
+	for _, e := range entries {
+		values = append(values, e.Value...)
+	}
+	return values, errors.Join(err, spool.Close())
 }
 
 func (s suspect) handle(tx *wick.Tx) error {

@@ -87,20 +87,24 @@ func handshakeKey(path string) (hpke.PrivateKey, error) {
 }
 
 // guessGateways learns to tell, from a block's bytes, whether its gateway's number is even.
-func (s *search) guessGateways(read []transcript) float64 {
+func (s *search) guessGateways(read []transcript) (float64, error) {
 	// The first hop is in the clear. In a layer of two it alternates, as the gateways do.
 	const firstHopSize = 4
 	var samples []sample
 	for _, c := range read {
 		for number, block := range c.blocks {
-			gateway := s.gateways[issue{c.id, number}]
+			route := s.routes[issue{c.id, number}]
+			if sphinx.NodeID(route[0]) != block.FirstHop().Node { // the truth would be of another block
+				return 0, errFormat
+			}
+			gateway := route[gatewayTier]
 			if s.careless {
 				block[sphinx.BlockSize/2] = byte(gateway)
 			}
 			samples = append(samples, sample{block[firstHopSize:], gateway%2 == 0})
 		}
 	}
-	return learnAndGuess(samples)
+	return learnAndGuess(samples), nil
 }
 
 // pairUp returns the share of conversations that have more strings in common with the same source's

@@ -49,9 +49,11 @@ type world struct {
 	onRead  func(to stream.Side, bytes int)
 	onTrip  func(trip)
 
-	// What can be seen of it: on the source's links, at the service, and at the source's gateways.
-	up, down, replied, delivered []float64
-	heard                        []sighting
+	// What can be seen of it.
+	up, down  []float64  // when packets were on the source's links
+	replied   []float64  // when the service spent a block
+	heard     []sighting // what the service read
+	delivered []float64  // when a reply reached one of the source's gateways
 }
 
 // terms are a world's settings.
@@ -115,6 +117,7 @@ func crowd[T any](ctx context.Context, seed uint64, n int, t terms, run func(i i
 
 const noStream = ^stream.ID(0)
 
+// openWorld runs a new session until it has settled. Its chat is noStream if it did not open in time.
 func openWorld(rng *rand.Rand, t terms) *world {
 	w := &world{terms: t, view: wholeView, rand: rng, now: 20 * rng.Float64(), mint: mint{bias: t.bias}, chat: noStream, hastenAt: settled}
 	for i, at := range rng.Perm(gatewayCount)[:2] {
@@ -174,6 +177,7 @@ func (w *world) clock() time.Time {
 	return genesis.Add(duration(w.now + w.haste*max(w.now-w.hastenAt, 0)))
 }
 
+// fromClock is the inverse of clock.
 func (w *world) fromClock(t time.Time) float64 {
 	at := t.Sub(genesis).Seconds()
 	return at - max(at-w.hastenAt, 0)*w.haste/(1+w.haste)
@@ -222,6 +226,7 @@ func (w *world) flushSource() {
 	}
 }
 
+// slot is one of the source's turns to send. With no message it sends cover.
 func (w *world) slot() {
 	message := w.source.Slot(w.clock())
 	for tries := 8; message == nil && w.eager && tries > 0; tries-- {

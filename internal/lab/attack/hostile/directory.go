@@ -95,6 +95,8 @@ func TwoFaced(t testnet.T, liars int) (differ, split float64) {
 		}
 	})
 	r.claim(faces...)
+	// Honest authorities end the generation, which to a source is as if they had never heard of it.
+	net.Tiers[directory.GatewayTier][3].Await(t, func(v *directory.View) bool { return v.Entry(nd.ID).Generation == generation })
 	time.Sleep(told)
 
 	keys := func() (held [][sphinx.KeySize]byte) {

@@ -12,15 +12,15 @@ import (
 // A Flood is openings that are never followed up, sent to take every seat of one intake node,
 // while a real source tries to get in every second.
 type Flood struct {
-	Admit  int // the node's setting
-	Hellos int // a second, each for a new session
-	Hashes float64
+	Admit  int     // the node's setting
+	Hellos int     // a second, each for a new session
+	Hashes float64 // a second, for all of them
 	Length time.Duration
 }
 
 // Flooded is what a Flood came to.
 type Flooded struct {
-	Seats float64   // that the flood held at the end
+	Seats float64   // that were taken at the end, counting real sources that had yet to give theirs back
 	Bits  float64   // the most work that was asked for
 	Waits []float64 // the seconds that each real source took to get in
 }
@@ -36,7 +36,7 @@ func (f Flood) Mount(t testnet.T) (result Flooded) {
 	}
 	var mu sync.Mutex
 	var sources sync.WaitGroup
-	defer sources.Wait()
+	defer sources.Wait() // even if the play is cut short
 	for range f.Length / time.Second {
 		cfg := s.Source()
 		sources.Go(func() {
@@ -55,6 +55,7 @@ func (f Flood) Mount(t testnet.T) (result Flooded) {
 		g := scrape(t, s)
 		result.Seats, result.Bits = g.sum["sessions"], max(result.Bits, g.most["work_bits"])
 	}
+	sources.Wait()
 	return result
 }
 

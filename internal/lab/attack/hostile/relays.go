@@ -23,7 +23,8 @@ func wrap(f func(p *node.Packet, next node.Sink)) func(node.Sink) node.Sink {
 
 // Replay has a first-layer relay send each packet again, at once and later, so that its
 // accomplice in the last layer can pick it out beyond the honest relay between them. It returns
-// the share of packets that the accomplice sees twice. Without tags, the relay between keeps none.
+// the share of packets, the relays' loops included, that the accomplice sees twice. Without tags,
+// the relay between keeps none.
 func Replay(t testnet.T, packets int, tags bool) float64 {
 	var mu sync.Mutex
 	seen := map[[64]byte]int{}
@@ -56,21 +57,26 @@ func Replay(t testnet.T, packets int, tags bool) float64 {
 	mu.Lock()
 	clear(seen)
 	mu.Unlock()
-	c := newCourier(t, net)
+	tally := func() (distinct, repeated, copies int) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, times := range seen {
+			repeated, copies = repeated+min(times-1, 1), copies+times-1
+		}
+		return len(seen), repeated, copies
+	}
+	refused := &net.Tiers[1][0].Counters.Dropped[node.DropReplay]
+	c, before := newCourier(t, net), refused.Load()
 	for range packets {
 		c.fire(c.block(v))
 	}
+	testnet.Eventually(t, "the packets to pass, and their copies to pass or be refused", func() bool {
+		distinct, _, copies := tally()
+		return distinct >= packets && copies+int(refused.Load()-before) >= 2*packets
+	})
 	time.Sleep(arrival / 2)
-
-	mu.Lock()
-	defer mu.Unlock()
-	twice := 0.0
-	for _, times := range seen {
-		if times > 1 {
-			twice++
-		}
-	}
-	return twice / float64(len(seen))
+	distinct, repeated, _ := tally()
+	return float64(repeated) / float64(distinct)
 }
 
 // Tag has a first-layer relay flip a bit of each packet, at an offset, so that the service can
@@ -92,8 +98,9 @@ func Tag(t testnet.T, packets, offset int, sealed bool) float64 {
 		return h
 	}})
 	name := []byte(rand.Text())
-	var read atomic.Int64
+	var arrived, read atomic.Int64
 	service := &rogue{after: func(p *sphinx.Packet, _ sphinx.Result, _ error) {
+		defer arrived.Add(1)
 		if bytes.Contains(p[:], name) { // whether or not the packet passed its check
 			read.Add(1)
 		}
@@ -105,11 +112,15 @@ func Tag(t testnet.T, packets, offset int, sealed bool) float64 {
 	service.usurp(t, net, nd)
 	v, _, _ := service.join(t, nd)
 
-	c := newCourier(t, net)
+	refused := &net.Tiers[1][0].Counters.Dropped[node.DropTampered]
+	c, before := newCourier(t, net), refused.Load()
 	for range packets {
 		path := must(mix.DrawPath(v, 0, v.Intakes(nd.Service)[0]))(t)
 		c.send(path[0].Ref, must(sphinx.NewPacket(path, name))(t))
 	}
+	testnet.Eventually(t, "the marked packets to arrive or be refused", func() bool {
+		return arrived.Load()+refused.Load()-before >= int64(packets)
+	})
 	time.Sleep(arrival / 2)
 	return float64(read.Load()) / float64(packets)
 }
@@ -149,16 +160,16 @@ func Drop(t testnet.T, dropped float64, limit time.Duration, probes bool) (stays
 	return min(time.Since(start), limit), share(arrival, used)
 }
 
-// Frame has some of the three first-layer relays drop all that they should pass to one honest
+// Accuse has some of the three first-layer relays drop all that they should pass to one honest
 // neighbour, which is the only way that a relay can accuse another. It reports whether the
-// neighbour leaves the view within limit.
-func Frame(t testnet.T, accusers int, limit time.Duration) (evicted bool) {
+// neighbour leaves the view before they give up.
+func Accuse(t testnet.T, accusers int, giveUp func(spent time.Duration) bool) (evicted bool) {
 	net, source := dropping(t, 3, func(net *testnet.Net, from *testnet.Node, p *node.Packet) bool {
 		return slices.Contains(net.Tiers[0][:accusers], from) && p.To.Node == net.Tiers[1][0].ID
 	})
 	victim := net.Tiers[1][0]
 	before := source.View().Entry(victim.ID)
-	for start := time.Now(); !evicted && time.Since(start) < limit; time.Sleep(shortHold) {
+	for start := time.Now(); !evicted && !giveUp(time.Since(start)); time.Sleep(shortHold) {
 		evicted = source.View().Entry(victim.ID) != before
 	}
 	return evicted

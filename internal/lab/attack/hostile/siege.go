@@ -54,10 +54,10 @@ type Siege struct {
 	Messages int // a second, each from an editor to a random honest source, which answers it
 	Hostile  int
 	Every    time.Duration // between one hostile source's packets; twice that between openings
-	Hashes   float64
+	Hashes   float64       // a second, for all of them
 
 	Lengths [phases]time.Duration
-	// Enough, if set, draws the siege out, up to a minute, until every peak is above it.
+	// Enough draws the siege out, by up to a minute, until every peak is above it.
 	Enough Usage
 }
 
@@ -66,6 +66,11 @@ type Usage struct {
 	Buffered float64 // bytes in memory, on all nodes together
 	Spool    float64 // bytes on one node's disk
 	Stock    float64 // blocks of one session
+}
+
+// Above reports whether each figure is above the other's.
+func (u Usage) Above(other Usage) bool {
+	return u.Buffered > other.Buffered && u.Spool > other.Spool && u.Stock > other.Stock
 }
 
 // Withstood is what a Siege came to.
@@ -141,8 +146,7 @@ func liveHeap() float64 {
 func (s *siege) enough() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	peak := s.result.Peak
-	return s.Enough == Usage{} || peak.Buffered > s.Enough.Buffered && peak.Spool > s.Enough.Spool && peak.Stock > s.Enough.Stock
+	return s.result.Peak.Above(s.Enough)
 }
 
 func (s *siege) open() {
@@ -173,16 +177,16 @@ func (s *siege) open() {
 }
 
 func (s *siege) unleash() {
-	m := s.mob
+	kinds := []struct {
+		every time.Duration
+		act   func(*intruder, func() bool)
+	}{{2 * s.Every, flood}, {s.Every, oversupply}, {s.Every, neverFinish}, {s.Every, neverRead}, {s.Every, babble}}
 	for i := range s.Hostile {
-		switch {
-		case i%shoutShare == 4:
-			m.send(shoutEvery, shout)
-		case i%5 == 0:
-			m.send(2*s.Every, flood)
-		default:
-			m.send(s.Every, [...]func(*intruder, func() bool){1: oversupply, neverFinish, neverRead, babble}[i%5])
+		kind := kinds[i%len(kinds)]
+		if i%shoutShare == len(kinds)-1 { // in place of one that babbles
+			kind.every, kind.act = shoutEvery, shout
 		}
+		s.mob.send(kind.every, kind.act)
 	}
 }
 
@@ -227,7 +231,7 @@ func (s *siege) taken() (sum int64) {
 }
 
 func (s *siege) drain() {
-	testnet.Eventually(s.t, "the answer to every honest message", func() bool { return s.owed.Load() <= 0 })
+	testnet.Eventually(s.t, "the answer to every honest message", func() bool { return s.owed.Load() == 0 })
 }
 
 func stamp(phase byte, at time.Time) []byte {
