@@ -219,7 +219,7 @@ func (a *authority) listen(ctx context.Context, c *link.Conn) error {
 		case directory.KindDescriptor:
 			a.core.publish(now, d)
 		case directory.KindUpdate:
-			a.core.remind(now, body)
+			a.core.remind(now, c.Peer(), body)
 		}
 		a.mu.Unlock()
 	}

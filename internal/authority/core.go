@@ -44,8 +44,8 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 
 // remind takes the opinions that a gateway last published. They prove
 // themselves, and tell an authority that has restarted what it had said.
-func (c *core) remind(now time.Time, update []byte) {
-	if changed, _ := c.follower.NewStream().Apply(now, update); changed {
+func (c *core) remind(now time.Time, gateway link.Key, update []byte) {
+	if changed, _ := c.follower.NewStream(gateway).Apply(now, update); changed {
 		c.see(now, c.follower.View())
 	}
 }
@@ -70,9 +70,9 @@ func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 	}
 	c.said, c.descriptors, c.loss, c.signed = entries, descriptors, loss, now
 
-	// An opinion must be later than the last, even if the clock has gone back.
+	// An opinion must be later than the last, even if the clock has gone back a little.
 	at := now.Round(0)
-	if last := c.follower.Signed(c.network.Authority(c.identity.Key())); at.Sub(last) < time.Microsecond {
+	if last := c.follower.Signed(now, c.network.Authority(c.identity.Key())); at.Sub(last) < time.Microsecond {
 		at = last.Add(time.Microsecond)
 	}
 	book := directory.Sign(c.network, c.identity, at, loss, entries, descriptors)

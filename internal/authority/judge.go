@@ -125,7 +125,7 @@ func (j *judge) hangUp(now time.Time, node link.Key) {
 // publish takes a verified descriptor from the node itself.
 func (j *judge) publish(now time.Time, d *directory.Descriptor) {
 	s := j.byKey[d.Identity]
-	if old := s.descriptor; old != nil && !old.Agrees(d) {
+	if old := s.descriptor; old != nil && !d.Follows(old) {
 		j.end(now, s, old.Generation)
 		s.against = time.Time{}
 	}

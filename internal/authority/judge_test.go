@@ -435,3 +435,47 @@ func TestChargeThatNobodyUpholds(t *testing.T) {
 		w.onlyDeparted(w.nodes[0])
 	})
 }
+
+// A relay takes its present key out of its list and puts it back, which changes the view each time.
+func TestWithdrawingKeysCannotKeepSourcesAwake(t *testing.T) {
+	for name, withdraw := range map[string]func(*directory.Descriptor){
+		"starts late": func(d *directory.Descriptor) { d.First++ },
+		"ends early":  func(d *directory.Descriptor) { d.Keys = nil },
+		"has a hole":  func(d *directory.Descriptor) { clear(d.Keys[0][:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, 2, func(t *testing.T, w *world) {
+				n, before := w.tiers[1][0], w.changes
+				for i := range 40 {
+					d := w.describe(n, n.descriptor.Generation, simKey)
+					if i%2 == 0 {
+						withdraw(d)
+						d.Sign(w.network, n.identity)
+					}
+					w.each(func(a *simAuthority) { a.publish(w.now, d) })
+					w.run(time.Second)
+				}
+				// It goes out and in for each generation that it is allowed, and each probation that it serves.
+				if got := w.changes - before; got > 2*(maxChurn+int(w.view.Entry(n.ID).Strikes)) {
+					t.Errorf("40 lists changed the view %d times", got)
+				}
+				w.onlyDeparted(n)
+			})
+		})
+	}
+}
+
+func TestAuthorityVotesAgainOnceItsClockIsPutRight(t *testing.T) {
+	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
+		a := w.authorities[0]
+		ahead := w.now.Add(72 * time.Hour)
+		a.hear(ahead, directory.Sign(w.network, a.identity, ahead, a.loss, a.said, a.descriptors))
+		w.authorities[1].away = true
+		dead := w.tiers[1][0]
+		w.kill(dead)
+		w.untilOut(crashLimit, dead)
+		w.start(dead)
+		w.untilIn(crashLimit, dead)
+		w.onlyDeparted(dead)
+	})
+}

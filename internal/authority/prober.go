@@ -143,7 +143,7 @@ func (p *prober) forget(due time.Time) {
 func (p *prober) keepLine(ctx context.Context, gateway directory.Node) {
 	for {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		line, err := port.Dial(dialing, p.node.Hooks.Dial, directory.Peer{Address: gateway.Address, Identity: gateway.Identity})
+		line, err := port.Dial(dialing, p.node.Hooks.Dial, gateway.Peer())
 		cancel()
 		if err == nil {
 			err = p.receive(ctx, gateway.ID, line)

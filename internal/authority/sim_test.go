@@ -107,7 +107,7 @@ func (w *world) rejoin(a *simAuthority) {
 			}
 			for _, b := range w.books {
 				if b != nil && n.Tier == directory.GatewayTier {
-					a.remind(w.now, (*directory.Edition)(nil).Next(w.network, b).Since(nil))
+					a.remind(w.now, n.Identity, (*directory.Edition)(nil).Next(w.network, b).Since(nil))
 				}
 			}
 			a.publish(w.now, n.descriptor)

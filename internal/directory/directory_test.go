@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,7 +110,7 @@ type benchLink struct {
 
 func (b *bench) source() (*Follower, *benchLink, *benchLink) {
 	f := NewFollower(b.network)
-	return f, &benchLink{Stream: f.NewStream()}, &benchLink{Stream: f.NewStream()}
+	return f, &benchLink{Stream: f.NewStream(link.Key{1})}, &benchLink{Stream: f.NewStream(link.Key{2})}
 }
 
 // send brings l up to date, and returns how many bytes that took.
@@ -226,7 +227,7 @@ func TestKeySchedule(t *testing.T) {
 		b.now = b.now.Add(time.Hour)
 		for _, n := range b.nodes {
 			old := n.descriptor
-			if n.turn(b.now); !old.Agrees(n.descriptor) || !n.descriptor.Verify(b.network) {
+			if n.turn(b.now); !n.descriptor.Follows(old) || !n.descriptor.Verify(b.network) {
 				t.Fatalf("hour %d: the new descriptor does not follow the last", hour)
 			}
 		}
@@ -366,7 +367,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 	}
 	other := *b.network
 	other.Hold /= 2
-	if _, err := NewFollower(&other).NewStream().Apply(b.now, update); !errors.Is(err, errForged) {
+	if _, err := NewFollower(&other).NewStream(link.Key{1}).Apply(b.now, update); !errors.Is(err, errForged) {
 		t.Errorf("an update for another network: %v", err)
 	}
 }
@@ -399,6 +400,44 @@ func TestLeavingTheViewEndsTheGeneration(t *testing.T) {
 	}
 }
 
+// An authority whose clock was ahead has signed at a time that is yet to come. Its later word
+// must not have to wait for that time.
+func TestOpinionsFromTheFutureGiveWay(t *testing.T) {
+	for _, gatewayToo := range []bool{false, true} {
+		b := newBench(t, 2, time.Hour)
+		right := b.now
+		b.now = right.Add(5 * time.Hour)
+		for i := range b.authorities {
+			b.gateway.hear(b.book(i))
+		}
+		if gatewayToo {
+			b.gateway.turn(b.now)
+		}
+		b.now = right.Add(time.Second)
+		b.nodes[0].Status = Absent
+		if b.say(0, 1, 2); b.gateway.view.Listed(0) || b.gateway.view.epoch != b.network.Epoch(b.now) {
+			t.Errorf("the view stayed as it was; the gateway's clock had been ahead too: %v", gatewayToo)
+		}
+	}
+}
+
+// A gateway passes each opinion on to thousands of sources.
+func TestALiarCannotBloatUpdates(t *testing.T) {
+	b := newBench(t, 10, time.Hour)
+	honest, roster := len(b.gateway.edition.whole), b.nodes
+	for id := len(roster); id < maxNodes; id++ {
+		b.nodes = append(b.nodes, &benchNode{Entry: Entry{Node: Node{ID: sphinx.NodeID(id), Address: strings.Repeat("x", maxAddress)}}})
+	}
+	b.say(2)
+	b.nodes = roster
+	b.nodes[0].Status = Absent
+	b.say(0, 1)
+	b.wait(time.Second)
+	if got := len(b.gateway.edition.whole); got > 2*honest || b.gateway.published.Listed(0) {
+		t.Errorf("joining takes %d bytes, and took %d", got, honest)
+	}
+}
+
 func TestFiles(t *testing.T) {
 	key := func(i byte) link.Key { return link.Key{i} }
 	network := &Network{time.Second, time.Hour, []Peer{{"a:1", key(1)}}, []Peer{{"g:1", key(2)}}}
@@ -412,6 +451,10 @@ func TestFiles(t *testing.T) {
 		t.Errorf("%s came back as %v, %v", text, got, err)
 	}
 	if _, err := ParseRoster(slices.Concat(text, text)); fmt.Sprint(err) != "two nodes have the id 7; give each its own" {
+		t.Error(err)
+	}
+	// No hold means no mixing, and must not come of a forgotten line.
+	if _, err := ParseNetwork(nil); !strings.HasPrefix(fmt.Sprint(err), "set hold") {
 		t.Error(err)
 	}
 	if _, err := ParseNetwork([]byte("hold = '1s'\nheld = 2")); fmt.Sprint(err) != `line 2: unknown key "held"; remove it, or check its spelling` {

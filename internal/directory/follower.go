@@ -3,8 +3,11 @@ package directory
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"example.org/wick/internal/link"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	// staleAfter is the age at which a view is no longer taken for current: two
 	// beacons, and some slack for clocks.
 	staleAfter = 12 * time.Minute
+	// witnesses is how many gateways must have spoken before a source starts from such a view.
+	witnesses = 2
 )
 
 // ErrClock means that an update has the keys of another epoch than the present.
@@ -27,8 +32,8 @@ type Follower struct {
 
 	mu       sync.Mutex
 	opinions []*opinion
-	tally    *tally // the last that had a majority
-	streams  int    // how many have delivered
+	tally    *tally     // the last that had a majority
+	spoken   []link.Key // the first gateways whose Streams have delivered
 	released bool
 }
 
@@ -63,14 +68,24 @@ func (f *Follower) current(now time.Time) bool {
 	return f.tally != nil && now.Sub(f.tally.signed) < staleAfter
 }
 
-// Signed returns the time of an authority's newest opinion.
-func (f *Follower) Signed(authority int) time.Time {
+// Signed returns the time that an authority's next opinion must be later than.
+func (f *Follower) Signed(now time.Time, authority int) time.Time {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if o := f.opinions[authority]; o != nil {
+	if o := f.standing(now, authority); o != nil {
 		return time.UnixMicro(o.signed)
 	}
 	return time.Time{}
+}
+
+// standing returns the authority's newest opinion, unless that has keys of the future. It was then
+// taken while a clock was ahead, and must not keep out all that is signed until its time has come.
+func (f *Follower) standing(now time.Time, authority int) *opinion {
+	o := f.opinions[authority]
+	if _, last := f.network.timely(now); o == nil || o.epoch > last {
+		return nil
+	}
+	return o
 }
 
 // Add takes the opinion in b, and reports whether the View changed.
@@ -84,17 +99,14 @@ func (f *Follower) Add(now time.Time, b *Book) (changed bool) {
 // merge takes those of opinions that are timely and newer than the ones held.
 // A first View that is not current is released only if it is confirmed.
 func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (changed bool, err error) {
-	// The tolerance is for clocks that are wrong. More would let a gateway mark
-	// a source by the epoch of the keys that it uses.
-	tolerance := f.network.KeyLifetime / 2
-	first, last := f.network.Epoch(now.Add(-tolerance)), f.network.Epoch(now.Add(tolerance))
+	first, last := f.network.timely(now)
 	err = ErrClock
 	for _, o := range opinions {
 		if o == nil || o.epoch < first || o.epoch > last {
 			continue
 		}
 		err = nil
-		if held := f.opinions[o.authority]; held == nil || o.signed > held.signed || o.signed == held.signed && o.epoch > held.epoch {
+		if held := f.standing(now, o.authority); held == nil || o.signed > held.signed || o.signed == held.signed && o.epoch > held.epoch {
 			f.opinions[o.authority] = o
 		}
 	}
@@ -109,13 +121,14 @@ func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (ch
 // A Stream is the updates that arrive on one link, each building on the last.
 type Stream struct {
 	follower *Follower
+	gateway  link.Key
 	opinions []*opinion
 	update   *[]*opinion // held so that the process's other Streams find it
 }
 
-// NewStream returns the Stream for a new link.
-func (f *Follower) NewStream() *Stream {
-	return &Stream{follower: f, opinions: make([]*opinion, len(f.opinions))}
+// NewStream returns the Stream for a new link to a gateway.
+func (f *Follower) NewStream(gateway link.Key) *Stream {
+	return &Stream{follower: f, gateway: gateway, opinions: make([]*opinion, len(f.opinions))}
 }
 
 var updates interner[[]*opinion]
@@ -123,8 +136,8 @@ var updates interner[[]*opinion]
 // Apply takes the link's next update, which it does not keep, and reports
 // whether the Follower's View changed. After an error, close the link.
 //
-// A first View that is not current is held back until a second Stream has had
-// its say, so that one gateway cannot pass an old View off as the last there is.
+// A first View that is not current is held back until a second gateway has had
+// its say, so that one cannot pass an old View off as the last there is.
 func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
 	f := s.follower
 	if len(update) == 0 || len(update) > MaxUpdate {
@@ -142,14 +155,14 @@ func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if s.update == nil {
-		f.streams++
+	if len(f.spoken) < witnesses && !slices.Contains(f.spoken, s.gateway) {
+		f.spoken = append(f.spoken, s.gateway)
 	}
 	s.update = opinions
 	for _, o := range *opinions {
 		s.opinions[o.authority] = o
 	}
-	return f.merge(now, s.opinions, f.streams >= min(2, len(f.network.Gateways)))
+	return f.merge(now, s.opinions, len(f.spoken) >= min(witnesses, len(f.network.Gateways)))
 }
 
 // Behind reports whether the link's gateway is withholding updates: it has sent

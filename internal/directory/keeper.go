@@ -22,6 +22,9 @@ const (
 	// patience is how long an unlisted node waits before one authority's refusal
 	// makes it start again. A liar must not keep it from ever being listed.
 	patience = 3 * time.Second
+
+	// bulkSlack lets the roster of a small network grow by dozens of nodes at once.
+	bulkSlack = 4096
 )
 
 // A keeper is the state of an Agent. It has no clock and does no I/O.
@@ -57,23 +60,13 @@ func newKeeper(n *Network, identity *link.Identity) *keeper {
 	return &keeper{network: n, identity: identity, follower: NewFollower(n), books: make([]*Book, len(n.Authorities))}
 }
 
-func (k *keeper) hear(b *Book) {
-	if held := k.books[b.opinion.authority]; held == nil || b.opinion.signed >= held.opinion.signed {
-		k.books[b.opinion.authority] = b
-	}
-}
+// hear takes a Book from the authority's own link, and so its latest word, whatever its clock says.
+func (k *keeper) hear(b *Book) { k.books[b.opinion.authority] = b }
 
 func (k *keeper) step(now time.Time) turn {
 	epoch := k.network.Epoch(now)
 	t := turn{next: k.network.start(epoch + 1)}
-	var opinions []*opinion
-	for i, b := range k.books {
-		if b != nil {
-			k.books[i] = b.at(k.network, epoch)
-			opinions = append(opinions, k.books[i].opinion)
-		}
-	}
-	if changed, _ := k.follower.merge(now, opinions, true); changed {
+	if changed, _ := k.follower.merge(now, k.opinions(epoch), true); changed {
 		k.view = k.follower.view()
 		t.view = k.view
 	}
@@ -84,6 +77,19 @@ func (k *keeper) step(now time.Time) turn {
 		}
 	}
 	return t
+}
+
+// opinions returns the authorities' opinions with an epoch's keys. One that is twice the bulk of the
+// majority's is left out: a gateway sends each to all its sources, so a liar could swamp it.
+func (k *keeper) opinions(epoch Epoch) (opinions []*opinion) {
+	for i, b := range k.books {
+		if b != nil {
+			k.books[i] = b.at(k.network, epoch)
+			opinions = append(opinions, k.books[i].opinion)
+		}
+	}
+	limit := 2*granted(k.network, opinions, (*opinion).bulk) + bulkSlack
+	return slices.DeleteFunc(opinions, func(o *opinion) bool { return o.bulk() > limit })
 }
 
 func (t *turn) wakeBy(at time.Time) {

@@ -34,6 +34,12 @@ func (n *Network) Epoch(t time.Time) Epoch { return Epoch(t.UnixNano() / int64(n
 
 func (n *Network) start(e Epoch) time.Time { return time.Unix(0, int64(e)*int64(n.KeyLifetime)) }
 
+// timely returns the epochs whose keys may be in use now. The half a lifetime either way is for
+// clocks that are wrong. More would let a gateway mark a source by the epoch of the keys that it uses.
+func (n *Network) timely(now time.Time) (first, last Epoch) {
+	return n.Epoch(now.Add(-n.KeyLifetime / 2)), n.Epoch(now.Add(n.KeyLifetime / 2))
+}
+
 // span is the number of epochs, the present one included, that an opinion covers.
 func (n *Network) span() int {
 	return int(min((keysAhead+n.KeyLifetime-1)/n.KeyLifetime+1, maxEpochsAhead))
@@ -126,6 +132,12 @@ func (d *Descriptor) Agrees(other *Descriptor) bool {
 		}
 	}
 	return d.Generation == other.Generation
+}
+
+// Follows reports whether d could be the next list of a node that last published old. A list only
+// moves on in time, or a node could wake every source by withdrawing its key and offering it again.
+func (d *Descriptor) Follows(old *Descriptor) bool {
+	return old.Agrees(d) && d.First >= old.First && d.First-old.First >= Epoch(len(old.Keys)-len(d.Keys))
 }
 
 // A MixKey is a private mixing key that its node is to accept packets for.

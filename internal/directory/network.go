@@ -70,14 +70,15 @@ func LoadNetwork(path string) (*Network, error) { return load(path, ParseNetwork
 
 // ParseNetwork parses the text of a network file.
 func ParseNetwork(text []byte) (*Network, error) {
-	file := networkFile{KeyLifetime: duration{defaultKeyLifetime}}
+	// The hold has no default: a forgotten line must not make a network that does not mix.
+	file := networkFile{Hold: duration{-1}, KeyLifetime: duration{defaultKeyLifetime}}
 	if err := settings.Decode(text, &file); err != nil {
 		return nil, err
 	}
 	n := &Network{file.Hold.Duration, file.KeyLifetime.Duration, file.Authorities, file.Gateways}
 	switch {
 	case n.Hold < 0 || n.Hold > sphinx.MaxHold:
-		return nil, fmt.Errorf("set hold to the mean hold at a relay, at most %v", sphinx.MaxHold)
+		return nil, fmt.Errorf("set hold to the mean hold at a relay, such as \"450ms\", and at most %v", sphinx.MaxHold)
 	case n.KeyLifetime < time.Second || n.KeyLifetime > keysAhead:
 		return nil, fmt.Errorf("set key_lifetime to between 1s and %v, or leave it out", keysAhead)
 	case len(n.Authorities) == 0 || len(n.Authorities) > maxAuthorities:
@@ -128,6 +129,9 @@ type Node struct {
 	Identity link.Key
 	Service  [32]byte // of an intake node: its service's public key
 }
+
+// Peer returns what it takes to dial the node.
+func (n Node) Peer() Peer { return Peer{n.Address, n.Identity} }
 
 // A Roster is the authorities' file of the nodes that may join. Everyone else
 // learns it from the View.
@@ -187,7 +191,7 @@ func ParseRoster(text []byte) (*Roster, error) {
 func (r *Roster) Marshal() ([]byte, error) {
 	var file rosterFile
 	for _, n := range r.Nodes {
-		line := rosterLine{ID: n.ID, Role: roles[n.Tier], Peer: Peer{n.Address, n.Identity}}
+		line := rosterLine{ID: n.ID, Role: roles[n.Tier], Peer: n.Peer()}
 		if n.Tier == IntakeTier {
 			line.Service = hex.EncodeToString(n.Service[:])
 		}

@@ -132,6 +132,14 @@ func (o *opinion) encode(from byte, base []Entry) []byte {
 	return append(binary.BigEndian.AppendUint16(b, count), changes...)
 }
 
+// bulk is about what o's entries take in an update, if they have nothing in common with a base.
+func (o *opinion) bulk() (size int64) {
+	for i := range o.entries {
+		size += int64(len(link.Key{}) + len(keyBytes{}) + len(o.entries[i].Address))
+	}
+	return size
+}
+
 func byID(entries []Entry) map[sphinx.NodeID]Entry {
 	m := make(map[sphinx.NodeID]Entry, len(entries))
 	for _, e := range entries {

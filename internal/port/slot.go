@@ -82,7 +82,7 @@ func (c *Client) spares(v *directory.View) (peers []directory.Peer, working bool
 	if v != nil {
 		for _, ref := range v.Nodes(directory.GatewayTier) {
 			n, _ := v.Node(ref.Node)
-			peers = append(peers, directory.Peer{Address: n.Address, Identity: n.Identity})
+			peers = append(peers, n.Peer())
 		}
 	}
 	if peers = slices.DeleteFunc(peers, c.uses); len(peers) > 0 {
@@ -127,7 +127,7 @@ func (s *slot) connect(ctx context.Context) *attachment {
 	evicted := s.evicted(c.View(), time.Now())
 	c.mu.Unlock()
 	if !evicted {
-		if line := c.attach(ctx, s.gateway); line != nil {
+		if line := s.reattach(ctx); line != nil {
 			return line
 		}
 	}
@@ -145,11 +145,30 @@ func (s *slot) connect(ctx context.Context) *attachment {
 	// It may be the source that has just come back from being offline.
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
-	if line := c.attach(ctx, s.gateway); line != nil {
+	if line := s.reattach(ctx); line != nil {
 		spare.Close()
 		return line
 	}
 	return spare
+}
+
+// reattach dials the slot's own gateway: where it last was, and then wherever the view or the
+// network file puts it, since it may have moved while the source was away.
+func (s *slot) reattach(ctx context.Context) *attachment {
+	peers := []directory.Peer{s.gateway}
+	if v := s.c.View(); v != nil {
+		n, _ := v.Lookup(s.gateway.Identity)
+		peers = append(peers, n.Peer())
+	}
+	peers = append(peers, s.c.cfg.Network.Gateways...)
+	for i, peer := range peers {
+		if peer.Identity == s.gateway.Identity && !slices.Contains(peers[:i], peer) {
+			if line := s.c.attach(ctx, peer); line != nil {
+				return line
+			}
+		}
+	}
+	return nil
 }
 
 // attach returns nil unless gateway answers with a directory that is not far behind.
@@ -161,7 +180,7 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 	line, err := dialLine(ctx, c.cfg.Dial, gateway, hello)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { line.Close() })()
-		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream()}
+		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}
 		var kind link.Kind
 		if kind, err = c.receive(a); err == nil && a.stream.Behind() {
 			err = errWithholds
@@ -180,7 +199,7 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 func (s *slot) adopt(line *attachment) bool {
 	c := s.c
 	c.mu.Lock()
-	if line.gateway != s.gateway && c.uses(line.gateway) {
+	if line.gateway.Identity != s.gateway.Identity && c.uses(line.gateway) {
 		c.mu.Unlock()
 		line.Close()
 		return false

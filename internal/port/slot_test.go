@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,7 +49,14 @@ func (g *fakeGateway) Accept() (net.Conn, error) {
 	}
 }
 
+// newTown starts a source that has saved the first two gateways.
 func newTown(t *testing.T) *town {
+	w := emptyTown(t)
+	w.arrive(t, w.network.Gateways[:guards])
+	return w
+}
+
+func emptyTown(t *testing.T) *town {
 	authority := link.NewIdentity()
 	w := &town{
 		network:  &directory.Network{KeyLifetime: time.Hour, Authorities: []directory.Peer{{Identity: authority.Key()}}},
@@ -93,15 +101,17 @@ func newTown(t *testing.T) *town {
 	for _, g := range w.gateways {
 		g.update.Store(&update)
 	}
+	return w
+}
 
+func (w *town) arrive(t *testing.T, saved []directory.Peer) {
 	w.client = NewClient(ClientConfig{
 		Network:    w.network,
-		Gateways:   w.network.Gateways[:guards],
+		Gateways:   saved,
 		Dial:       w.dial,
 		OnGateways: func([]directory.Peer) { w.choices.Add(1) },
 	})
 	t.Cleanup(w.client.Close)
-	return w
 }
 
 func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
@@ -110,8 +120,12 @@ func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 			return nil, ctx.Err()
 		}
 	}
+	g := w.gateways[address]
+	if g == nil {
+		return nil, syscall.ECONNREFUSED
+	}
 	near, far := net.Pipe()
-	w.gateways[address].pipes <- far
+	g.pipes <- far
 	return near, nil
 }
 
@@ -199,6 +213,40 @@ func TestWithholdingGatewayIsReplaced(t *testing.T) {
 			t.Errorf("the source has %v", got)
 		}
 	})
+}
+
+func TestOneGatewayCannotConfirmItsOwnOldView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := emptyTown(t)
+		time.Sleep(20 * time.Minute)
+		for _, address := range []string{"b:1", "c:1", "d:1"} {
+			w.gateways[address].frozen.Store(true)
+		}
+		w.arrive(t, w.network.Gateways[:guards])
+		w.after(time.Second)
+		hostile := w.gateways["a:1"]
+		hostile.latest.Load().Close()
+		if w.after(2 * time.Second); hostile.links.Load() != 2 || w.client.View() != nil {
+			t.Errorf("after %d links to one gateway, the source has a view: %v", hostile.links.Load(), w.client.View() != nil)
+		}
+	})
+}
+
+func TestSourceFollowsAGatewayThatHasMoved(t *testing.T) {
+	for name, move := range map[string]func(w *town, saved []directory.Peer){
+		"the network file knows where": func(_ *town, saved []directory.Peer) { saved[0].Address, saved[1].Address = "x:1", "y:1" },
+		"only the view does":           func(w *town, saved []directory.Peer) { saved[0].Address, w.network.Gateways[0].Address = "x:1", "x:1" },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := emptyTown(t)
+			saved := slices.Clone(w.network.Gateways[:guards])
+			move(w, saved)
+			w.arrive(t, saved)
+			if got := w.after(2 * time.Second); !slices.Equal(got, []sphinx.NodeID{0, 1}) || w.choices.Load() == 0 {
+				t.Errorf("%s: the source has %v, and has saved its choice %d times", name, got, w.choices.Load())
+			}
+		})
+	}
 }
 
 func FuzzParseReply(f *testing.F) {
