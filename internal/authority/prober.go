@@ -15,8 +15,6 @@ import (
 const (
 	// redialAfter is well within the time that a new gateway is given.
 	redialAfter = 250 * time.Millisecond
-	// dialTimeout keeps an attempt made during an outage from outlasting it by much.
-	dialTimeout = 3 * time.Second
 	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows verdicts
 	// but makes none: it befalls all nodes alike.
 	maxRounds = 64
@@ -29,9 +27,18 @@ type prober struct {
 	back   func(*probe)
 	rounds chan round
 
+	dialled  map[stay]context.CancelFunc // only run's goroutine has it
+	diallers sync.WaitGroup
+
 	mu      sync.Mutex
 	lines   map[sphinx.NodeID]*port.Line
 	pending map[sphinx.Label]pending
+}
+
+// A stay is one generation of one gateway.
+type stay struct {
+	directory.Node
+	directory.Generation
 }
 
 // A round is one step's probes.
@@ -47,7 +54,7 @@ type pending struct {
 
 func newProber(n *node.Node, back func(*probe)) *prober {
 	return &prober{
-		node: n, back: back, rounds: make(chan round, maxRounds),
+		node: n, back: back, rounds: make(chan round, maxRounds), dialled: make(map[stay]context.CancelFunc),
 		lines: make(map[sphinx.NodeID]*port.Line), pending: make(map[sphinx.Label]pending),
 	}
 }
@@ -61,13 +68,7 @@ func (p *prober) submit(v *directory.View, probes []*probe) {
 }
 
 func (p *prober) run(ctx context.Context) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	type stay struct {
-		directory.Node
-		directory.Generation
-	}
-	dialled := make(map[stay]context.CancelFunc)
+	defer p.diallers.Wait()
 	var view *directory.View
 	sweep := time.NewTicker(lateness)
 	defer sweep.Stop()
@@ -76,25 +77,30 @@ func (p *prober) run(ctx context.Context) {
 		case r := <-p.rounds:
 			if r.view != view {
 				view = r.view
-				for s, cancel := range dialled {
-					if e := view.Entry(s.ID); !e.Status.Listed() || s != (stay{e.Node, e.Generation}) {
-						cancel()
-						delete(dialled, s)
-					}
-				}
-				for _, n := range view.Roster() {
-					if s := (stay{n, view.Entry(n.ID).Generation}); n.Tier == directory.GatewayTier && view.Listed(n.ID) && dialled[s] == nil {
-						ctx, cancel := context.WithCancel(ctx)
-						dialled[s] = cancel
-						wg.Go(func() { p.keepLine(ctx, n) })
-					}
-				}
+				p.connect(ctx, view)
 			}
 			p.send(r.probes)
 		case now := <-sweep.C:
 			p.forget(now.Add(-lateness))
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// connect keeps a line to every gateway that v lists.
+func (p *prober) connect(ctx context.Context, v *directory.View) {
+	for s, cancel := range p.dialled {
+		if e := v.Entry(s.ID); !e.Status.Listed() || s != (stay{e.Node, e.Generation}) {
+			cancel()
+			delete(p.dialled, s)
+		}
+	}
+	for _, n := range v.Roster() {
+		if s := (stay{n, v.Entry(n.ID).Generation}); n.Tier == directory.GatewayTier && v.Listed(n.ID) && p.dialled[s] == nil {
+			ctx, cancel := context.WithCancel(ctx)
+			p.dialled[s] = cancel
+			p.diallers.Go(func() { p.keepLine(ctx, n) })
 		}
 	}
 }
@@ -142,9 +148,7 @@ func (p *prober) forget(due time.Time) {
 
 func (p *prober) keepLine(ctx context.Context, gateway directory.Node) {
 	for {
-		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		line, err := port.Dial(dialing, p.node.Hooks.Dial, gateway.Peer())
-		cancel()
+		line, err := port.Dial(ctx, p.node.Endpoint.Dialer, gateway.Peer())
 		if err == nil {
 			err = p.receive(ctx, gateway.ID, line)
 		}

@@ -30,8 +30,6 @@ const (
 
 	// redialAfter is short because a restarted authority waits for its nodes.
 	redialAfter = 400 * time.Millisecond
-	// dialTimeout keeps an attempt made during an outage from outlasting it by much.
-	dialTimeout = 2 * time.Second
 	// maxUpdateRate is twice what an authority needs, and bounds the work that
 	// a lying one can cause.
 	maxUpdateRate = 20
@@ -52,9 +50,7 @@ type Subscription struct {
 func (s Subscription) Run(ctx context.Context) {
 	peer := s.Network.Authorities[s.Authority]
 	for warned := false; ctx.Err() == nil; {
-		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := s.Endpoint.Dial(dialing, peer.Address, peer.Identity)
-		cancel()
+		conn, err := s.Endpoint.Dial(ctx, peer.Address, peer.Identity)
 		if err == nil {
 			stop := context.AfterFunc(ctx, func() { conn.Close() })
 			s.Opened(conn)

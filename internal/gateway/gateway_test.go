@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"os"
@@ -162,6 +163,30 @@ func TestMisbehavingSources(t *testing.T) {
 	if malformed, route := r.dropped(node.DropMalformed), r.dropped(node.DropRoute); malformed != 3 || route < 3 {
 		t.Errorf("counted %d malformed and %d misrouted, want 3 of each", malformed, route)
 	}
+}
+
+// A gateway with no view reads no link. If it took them, each source that tried again would cost
+// it another open file, until it had none left with which to reach an authority.
+func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
+	t.Parallel()
+	net, err := testnet.New(t.TempDir(), testnet.Options{Relays: 1, Gateways: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer net.Close()
+	r := rig{T: t, gateway: net.Tiers[directory.GatewayTier][0]}
+	r.gateway.Start()
+	testnet.Eventually(t, "the gateway to leave a source waiting", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := link.Endpoint{}.Dial(ctx, r.gateway.Address, r.gateway.Identity)
+		if err == nil {
+			t.Fatal("the gateway took a link")
+		}
+		return ctx.Err() != nil
+	})
+	net.Authorities[0].Start()
+	r.greet(mix.Hello{})
 }
 
 func TestPaddedWayDown(t *testing.T) {

@@ -93,6 +93,8 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 		return ErrOversized
 	}
 	frame[1], frame[2], frame[3] = byte(n>>16), byte(n>>8), byte(n)
+	c.socket.queuing.Add(1)
+	defer c.socket.queuing.Add(-1)
 	_, err := c.tls.Write(frame)
 	return err
 }

@@ -3,9 +3,16 @@ package link
 import (
 	"bytes"
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
 	"errors"
 	"net"
 	"os"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -115,6 +122,36 @@ func TestFrames(t *testing.T) {
 	near.Send(0, make([]byte, 11))
 	if _, _, err := far.Receive(); !errors.Is(err, ErrOversized) {
 		t.Errorf("got %v, want ErrOversized", err)
+	}
+}
+
+// Each request for a key update has TLS queue an answer, which the peer need never read.
+func TestAskingForAKeyUpdateEndsTheLink(t *testing.T) {
+	address, _, conns := serve(t, anyone)
+	var secrets bytes.Buffer
+	near, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &secrets})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	far := <-conns
+	defer far.Close()
+	if near.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
+		t.Skip("the test speaks only AES")
+	}
+
+	// crypto/tls never asks, so the record is made by hand: RFC 8446, sections 4.6.3, 5.2 and 7.3.
+	secret, _ := hex.DecodeString(regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(secrets.String())[1])
+	key, _ := hkdf.Expand(sha256.New, secret, "\x00\x10\x09tls13 key\x00", 16)
+	nonce, _ := hkdf.Expand(sha256.New, secret, "\x00\x0c\x08tls13 iv\x00", 12)
+	block, _ := aes.NewCipher(key)
+	aead, _ := cipher.NewGCM(block)
+	header, request := []byte{23, 3, 3, 0, 22}, []byte{24, 0, 0, 1, 1, 22}
+	near.NetConn().Write(aead.Seal(bytes.Clone(header), nonce, request, header))
+
+	far.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, _, err := far.Receive(); !errors.Is(err, net.ErrClosed) || far.socket.backlog() > 0 {
+		t.Errorf("got %v, with a backlog of %d bytes", err, far.socket.backlog())
 	}
 }
 

@@ -1,9 +1,11 @@
 package link
 
 import (
+	"errors"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 )
 
 // A socket lies under TLS and makes its writes non-blocking. A write goes
@@ -11,7 +13,8 @@ import (
 // not take it is a goroutine started to wait.
 type socket struct {
 	net.Conn
-	buffered bool // set after the handshake
+	buffered bool         // set after the handshake
+	queuing  atomic.Int32 // the calls of Queue that are under way
 
 	mu       sync.Mutex
 	pending  *[]byte // from buffers; nil when empty
@@ -25,6 +28,8 @@ type socket struct {
 
 // errDry is temporary, so TLS keeps the part of a record that it has read.
 var errDry error = os.ErrDeadlineExceeded
+
+var errUnasked = errors.New("link: TLS has something of its own to say")
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.polled == nil {
@@ -41,6 +46,12 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (int, error) {
 	if !s.buffered {
 		return s.Conn.Write(p)
+	}
+	// TLS writes by itself only an alert, or its answer to a key update. A peer that asked
+	// for those without end, and read none, would get round the limit on the backlog.
+	if s.queuing.Load() == 0 {
+		s.Close()
+		return 0, errUnasked
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

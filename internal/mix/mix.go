@@ -48,7 +48,7 @@ type Role struct {
 
 	// The rest are optional.
 	Deliver   node.Sink                // a final packet that is due
-	Tick      func(now time.Time)      // once a tick, while there is a view
+	Tick      func(now time.Time)      // once a tick
 	Source    func() link.Receiver     // a source has connected; any goroutine
 	OnView    func(*directory.View)    // any goroutine
 	OnEdition func(*directory.Edition) // any goroutine
@@ -101,9 +101,15 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		OnKeys:    func(keys []directory.MixKey) { keys = slices.Clone(keys); m.newKeys.Store(&keys) },
 		OnView:    role.OnView,
 		OnEdition: role.OnEdition,
-		Unfit:     role.Unfit,
+		Unfit:     m.unfit,
 	})
 	return m, nil
+}
+
+// unfit takes a node with no room for replay tags out of the view. That ends its generation, and
+// it comes back with new keys. No probe would do this for an intake node.
+func (m *Mixer) unfit() bool {
+	return m.unwrapper.full.Load() || m.role.Unfit != nil && m.role.Unfit()
 }
 
 // View returns the newest view, or nil before the first.
@@ -127,13 +133,21 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	defer ln.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.workers.Wait()
 	defer cancel()
-	m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admit, m.accept) })
 	m.workers.Go(func() { m.agent.Run(ctx) })
 	m.node.Log.Info("started", "role", m.role.Name, "listen", ln.Addr().String(), "identity", m.node.Endpoint.Identity.Key())
 	defer m.node.Log.Info("stopped", "role", m.role.Name)
+
+	// Until there is a view nothing reads the links, so those who dial wait in the kernel's queue.
+	for ; m.view == nil && ctx.Err() == nil; ticker.Wait() {
+		if err := m.follow(ctx); err != nil {
+			return err
+		}
+	}
+	m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admit, m.accept) })
 
 	m.now = time.Now()
 	for ctx.Err() == nil {
@@ -158,7 +172,7 @@ func (m *Mixer) follow(ctx context.Context) error {
 	}
 	self, ok := v.Lookup(m.node.Endpoint.Identity.Key())
 	if !ok {
-		return nil // the agent reports that the roster lacks this node
+		return nil // the authorities refuse its links, and the agent warns of that
 	}
 	if !slices.Contains(m.role.Tiers, self.Tier) {
 		return fmt.Errorf("the roster does not list this identity as a %s; check which key the file names", m.role.Name)
@@ -176,9 +190,6 @@ func (m *Mixer) follow(ctx context.Context) error {
 func (m *Mixer) step(now time.Time) (more bool) {
 	elapsed := now.Sub(m.now)
 	m.now, m.arrived = now, now.Add(-elapsed/2)
-	if m.view == nil {
-		return false
-	}
 	more = m.poller.Poll()
 	by := now.Add(min(elapsed, m.tick) / 2)
 	m.turn(by)

@@ -42,7 +42,8 @@ func packetFor(t testing.TB, key directory.MixKey, hold time.Duration) *node.Pac
 
 func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 	passed := false
-	u := unwrapper{counters: new(node.Counters), next: func(*node.Packet, *sphinx.Result) { passed = true }}
+	m := Mixer{unwrapper: unwrapper{counters: new(node.Counters), next: func(*node.Packet, *sphinx.Result) { passed = true }}}
+	u := &m.unwrapper
 	const pass node.Drop = -1
 	expect := func(what string, p *node.Packet, want node.Drop) {
 		t.Helper()
@@ -51,6 +52,9 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 		u.flush()
 		if passed != (want == pass) || !passed && u.counters.Dropped[want].Load() != 1 {
 			t.Errorf("%s: passed %v, or was dropped for the wrong reason", what, passed)
+		}
+		if m.unfit() != (want == node.DropOverload) {
+			t.Errorf("%s: the node should leave the view only for want of room", what)
 		}
 	}
 	key := func(id sphinx.KeyID) directory.MixKey { return directory.MixKey{ID: id, Private: sphinx.GenerateKey()} }
@@ -101,7 +105,7 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 	}
 	defer poller.Close()
 	random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(0, 0)
-	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}, tick: tick, poller: poller, view: new(directory.View), now: start}
+	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}, tick: tick, poller: poller, now: start}
 
 	var sent, left int
 	var total, worst time.Duration

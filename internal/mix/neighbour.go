@@ -19,9 +19,6 @@ const (
 	// redialPause is short, because the view soon drops a node that is really down.
 	redialPause = 200 * time.Millisecond
 
-	// dialPatience gives up on a lost SYN sooner than TCP's backing off would.
-	dialPatience = 3 * time.Second
-
 	// maxLag is how long a link may bring packets faster than this node unwraps
 	// them before it sheds that link's backlog. Old packets are worth less than new.
 	maxLag = time.Second
@@ -51,16 +48,23 @@ type outlink struct {
 	queued  bool // conn needs a Flush
 }
 
-// connect keeps a link to every node of the next tier that the view lists.
+// connect keeps a link to every node of the next tier that the view lists, and
+// hangs up on those that the roster no longer puts in the tier before.
 func (m *Mixer) connect(ctx context.Context) {
+	for key, c := range m.inlinks {
+		if !m.admit(key) {
+			c.Close()
+		}
+	}
+	next := func(peer directory.Node) bool { return precedes(m.self.Tier, peer.Tier) && m.view.Listed(peer.ID) }
 	for id, o := range m.outlinks {
-		if peer, ok := m.view.Node(id); !ok || peer != o.peer || !m.view.Listed(id) {
+		if peer, _ := m.view.Node(id); peer != o.peer || !next(peer) {
 			o.close()
 			delete(m.outlinks, id)
 		}
 	}
 	for _, peer := range m.view.Roster() {
-		if m.outlinks[peer.ID] == nil && precedes(m.self.Tier, peer.Tier) && m.view.Listed(peer.ID) {
+		if m.outlinks[peer.ID] == nil && next(peer) {
 			ctx, cancel := context.WithCancel(ctx)
 			o := &outlink{m: m, peer: peer, cancel: cancel, closed: make(chan struct{}, 1)}
 			m.outlinks[peer.ID] = o
@@ -69,12 +73,13 @@ func (m *Mixer) connect(ctx context.Context) {
 	}
 }
 
+// IsNext reports whether id is a listed node of the next tier.
+func (m *Mixer) IsNext(id sphinx.NodeID) bool { return m.outlinks[id] != nil }
+
 // dial runs on its own goroutine, so that a dead neighbour delays no other.
 func (o *outlink) dial(ctx context.Context) {
 	for {
-		attempt, cancel := context.WithTimeout(ctx, dialPatience)
-		c, err := o.m.node.Endpoint.Dial(attempt, o.peer.Address, o.peer.Identity)
-		cancel()
+		c, err := o.m.node.Endpoint.Dial(ctx, o.peer.Address, o.peer.Identity)
 		if err == nil {
 			c.SetLimits(neighbourLimits)
 			err = o.m.poller.Add(c, o)
@@ -154,15 +159,12 @@ type inlink struct {
 	conn *link.Conn
 }
 
-// admit runs during handshakes, off the mixer's goroutine.
+// admit may be called from any goroutine, once there is a view.
 func (m *Mixer) admit(key link.Key) bool {
 	if key == (link.Key{}) {
 		return m.role.Source != nil
 	}
 	v := m.agent.View()
-	if v == nil {
-		return false
-	}
 	self, listed := v.Lookup(m.node.Endpoint.Identity.Key())
 	peer, ok := v.Lookup(key)
 	return listed && ok && precedes(peer.Tier, self.Tier)
@@ -210,6 +212,3 @@ func (in *inlink) Closed(why error) {
 		delete(in.m.inlinks, in.conn.Peer())
 	}
 }
-
-// IsNext reports whether id is a listed node of the next tier.
-func (m *Mixer) IsNext(id sphinx.NodeID) bool { return m.outlinks[id] != nil }

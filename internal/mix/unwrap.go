@@ -2,6 +2,7 @@ package mix
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/node"
@@ -13,8 +14,7 @@ const (
 	batchSize = 32
 
 	// maxTags bounds the replay tags of all live keys to about 512 MiB: two hours
-	// of 9,000 packets a second. A node that has no room left refuses packets, so
-	// probes evict it, and it starts again with new keys.
+	// of 9,000 packets a second. A node that has no room left refuses packets.
 	maxTags = 1 << 26
 )
 
@@ -33,6 +33,7 @@ type unwrapper struct {
 
 	keys    map[sphinx.KeyID]*mixKey
 	tagRoom int
+	full    atomic.Bool // a packet has found no room since the keys last changed
 
 	batch   []*node.Packet
 	jobs    []sphinx.Job
@@ -42,6 +43,7 @@ type unwrapper struct {
 // setKeys replaces the keys. Those that stay keep their tags.
 func (u *unwrapper) setKeys(keys []directory.MixKey) {
 	u.flush()
+	u.full.Store(false)
 	old := u.keys
 	u.keys, u.tagRoom = make(map[sphinx.KeyID]*mixKey, len(keys)), maxTags
 	for _, k := range keys {
@@ -98,6 +100,7 @@ func (u *unwrapper) admit(key *mixKey, job *sphinx.Job) (why node.Drop, ok bool)
 	case job.Err != nil:
 		return node.DropTampered, false
 	case u.tagRoom == 0:
+		u.full.Store(true)
 		return node.DropOverload, false
 	}
 	if key.tags == nil {

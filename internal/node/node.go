@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,8 +16,14 @@ import (
 	"example.org/wick/internal/link"
 )
 
-// scrapeTimeout keeps a silent client of the metrics port from holding a socket.
-const scrapeTimeout = 10 * time.Second
+const (
+	// connectTimeout keeps an attempt made during an outage from outlasting it by much, as TCP's
+	// backing off would. It leaves out the handshake: to hang up on a busy peer only makes it busier.
+	connectTimeout = 2 * time.Second
+
+	// scrapeTimeout keeps a silent client of the metrics port from holding a socket.
+	scrapeTimeout = 10 * time.Second
+)
 
 // A Node is what a running node has, whatever its role.
 type Node struct {
@@ -39,7 +46,7 @@ func Open(cfg Config, hooks Hooks) (*Node, error) {
 	n := &Node{
 		Config:   cfg,
 		Hooks:    hooks,
-		Endpoint: link.Endpoint{Identity: id, Dialer: hooks.Dial, Listener: hooks.Listen},
+		Endpoint: link.Endpoint{Identity: id, Dialer: impatient(hooks.Dial), Listener: hooks.Listen},
 		Log:      slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: cfg.Log})),
 		Counters: hooks.Counters,
 		Registry: prometheus.NewRegistry(),
@@ -61,6 +68,18 @@ func Open(cfg Config, hooks Hooks) (*Node, error) {
 	n.metrics.Handler, n.metrics.ReadTimeout = mux, scrapeTimeout
 	go n.metrics.Serve(ln)
 	return n, nil
+}
+
+// impatient returns dial, or the system's if that is nil, with connectTimeout.
+func impatient(dial link.DialFunc) link.DialFunc {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		return dial(ctx, network, address)
+	}
 }
 
 func loopbackByDefault(address string) string {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/settings"
@@ -84,6 +87,30 @@ func TestMetricsStayOnLoopback(t *testing.T) {
 	if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), `wick_packets_dropped_total{reason="replay"} 1`) {
 		t.Errorf("the drop is not in:\n%s", text)
 	}
+}
+
+func TestNodeIsQuickToGiveUpOnSilenceAndPatientWithABusyPeer(t *testing.T) {
+	cfg := Config{Identity: filepath.Join(t.TempDir(), "identity.key")}
+	SaveIdentity(cfg.Identity, link.NewIdentity())
+	synctest.Test(t, func(t *testing.T) {
+		n, err := Open(cfg, Hooks{Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+			if address == "cut off" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			near, _ := net.Pipe()
+			return near, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for address, want := range map[string]time.Duration{"cut off": connectTimeout, "busy": 10 * time.Second} {
+			began := time.Now()
+			if _, err := n.Endpoint.Dial(t.Context(), address, link.Key{}); err == nil || time.Since(began) != want {
+				t.Errorf("gave up on a peer that is %s after %v: %v", address, time.Since(began), err)
+			}
+		}
+	})
 }
 
 func FuzzConfig(f *testing.F) {

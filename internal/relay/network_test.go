@@ -159,6 +159,21 @@ func TestOnlyTheTierBeforeIsAdmitted(t *testing.T) {
 	}
 }
 
+func TestLinksFollowTheRoster(t *testing.T) {
+	var struck atomic.Pointer[testnet.Node]
+	r := newRig(t, testnet.Options{Authorities: 1, Liars: 1, Lie: func(_ link.Key, entries []directory.Entry, _ map[link.Key]*directory.Descriptor) {
+		if nd := struck.Load(); nd != nil {
+			entries[nd.ID-1].Identity = link.Key{1}
+		}
+	}})
+	r.passes(r.reply(r.path(r.net.First)))
+	struck.Store(r.net.Tiers[directory.IntakeTier][0])
+	r.feed.SetReadDeadline(time.Now().Add(time.Minute))
+	if _, _, err := r.feed.Receive(); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the relay kept a link from a node that the roster no longer has")
+	}
+}
+
 func TestReplayAcrossRestart(t *testing.T) {
 	r := newRig(t, testnet.Options{})
 	p := r.reply(r.path(r.net.First))
