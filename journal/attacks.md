@@ -58,3 +58,20 @@ runs until the program closes it (bc68367). The contrast is 0.
   alternate just as gateways do, so eight sessions were eight coin tosses. Without the first hop it is 0.50.
 - Multiplying the chances of a message's copies made five look *safer* than one, because it favoured
   whoever was sent most. The watcher now learns how to weigh them, and finds five and two alike.
+
+## Attacks that could have passed for nothing
+
+A control shows that an attack can succeed. It does not show that the run *with* the defence got as far as the defence,
+and most of the limits are zero, which is also what a run scores in which nothing happens. Reading them for that found:
+
+- The spool's values are encrypted, so the search of the disk could find an address only in a key, which is where the
+  control put it. The values are now decrypted and searched as well.
+- An address was sought as text and as sixteen bytes, but not as four, nor as Go keeps one in memory.
+- Nothing showed that there were mailboxes to search for, or that a block was compared with its own route.
+- `replay`, `tag`, `two-faced` and `steady` slept and then counted. They now also need to see the copies or the marked
+  packets refused, the authorities' verdict, and the burst or the end at the source.
+- The short `accuse` gave two relays 8 s, and its control three relays a minute. The two now get half as long again
+  as the three need.
+- `siege` would have passed if no hostile source had got in. It must now fill a stock, and three quarters of the budget.
+
+None of these had hidden a leak: every figure stayed where it was.

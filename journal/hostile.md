@@ -64,3 +64,20 @@ In both those runs the p99 was *lower* under siege than before it: 2.01 s agains
 We suspect that the calm was measured with the first guess at the loss, and so with less redundancy. It now waits
 for the probes' figure. The next run had 2.10 s against 1.94, but with ten relays in a layer, so that the figure
 would come sooner. That eased each relay's load, so the layers are back to six: 1.95 s against 1.90.
+
+## The flood on a starved machine
+
+The flood's short form sometimes ended with "a real source did not get in". Is that the door? We gave it less and
+less of a processor, under the race detector. The control has no limit on seats and asks for no work, so its wait
+is the machine's alone:
+
+| cores | a real source's wait, median and longest | in the control | outcome |
+| --- | --- | --- | --- |
+| 3, of which it used 2 | 3.0 s, 19 s | 1.4 s, 4.9 s | held |
+| 1 | 11 s, 22 s | 6.1 s, 9.2 s | held |
+| a half (two runs) | 28 and 30 s, 66 and 45 s | 21 and 20 s, 26 and 27 s | held |
+| a quarter (four runs) | 63 s, 113 s | 57 s, 95 s | one held, one source gave up at 120 s in another, two were stopped at 200 s |
+
+The control slows as much as the door does, so the door is not the cause: the attacker's hellos, both networks and the
+race detector need two cores, and the queue is for the processor. We changed neither the test nor the system.
+`make test` runs it with nothing else of its own priority beside it.
