@@ -17,8 +17,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/driver"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/testservice"
 	"example.org/wick/internal/wire"
 )
 
@@ -71,7 +73,7 @@ func (b *bare) Begin(time.Time)      { b.mark.Saved() }
 
 func (b *bare) Condition(time.Time) driver.Condition { return driver.Condition{Tight: b.tight.Load()} }
 
-func (*bare) Packets(_ stream.Stake, need int) (must, want float64) {
+func (*bare) Packets(_ stream.Stake, need int) (float64, float64) {
 	return float64(need), float64(need)
 }
 
@@ -149,14 +151,14 @@ func TestUpdateIsAllOrNothing(t *testing.T) {
 		source, service := pair(t, nil)
 		step := func(outcome error, value []byte) error {
 			return source.session().Update(t.Context(), func(tx *wick.Tx) error {
-				first, second := must(tx.Open(wick.Interactive))(t), must(tx.Open(wick.Interactive))(t)
-				must(tx.Write(second, []byte("ab")))(t)
-				if end := must(tx.Write(second, []byte("c")))(t); end != 3 || first == second {
+				first, second := must.Get(tx.Open(wick.Interactive))(t), must.Get(tx.Open(wick.Interactive))(t)
+				must.Get(tx.Write(second, []byte("ab")))(t)
+				if end := must.Get(tx.Write(second, []byte("c")))(t); end != 3 || first == second {
 					t.Errorf("streams %d and %d, end %d", first, second, end)
 				}
 				_, err := tx.Write(second, make([]byte, stream.InteractiveWindow))
 				wantErr(t, "beyond the window", err, wick.ErrNoRoom)
-				check(t, tx.CloseWrite(second))
+				must.Succeed(t, tx.CloseWrite(second))
 				tx.Put("t/a", value)
 				tx.Put("t/b", nil)
 				tx.Put("t/c", nil)
@@ -176,10 +178,10 @@ func TestUpdateIsAllOrNothing(t *testing.T) {
 			t.Fatal("a step that failed has left something behind")
 		}
 
-		check(t, step(nil, []byte("x")))
-		must(service.session().AcceptStream(t.Context()))(t)
-		second := must(service.session().AcceptStream(t.Context()))(t)
-		if got := must(io.ReadAll(second))(t); string(got) != "abc" || len(source.records) != 2 {
+		must.Succeed(t, step(nil, []byte("x")))
+		must.Get(service.session().AcceptStream(t.Context()))(t)
+		second := must.Get(service.session().AcceptStream(t.Context()))(t)
+		if got := must.Get(io.ReadAll(second))(t); string(got) != "abc" || len(source.records) != 2 {
 			t.Errorf("read %q, with records %q", got, source.records)
 		}
 		synctest.Wait()
@@ -194,7 +196,7 @@ func TestLookingIsNotAChange(t *testing.T) {
 		source, _ := pair(t, nil)
 		changes := func(fn func(*wick.Tx)) bool {
 			changed := source.session().Changed()
-			check(t, source.session().Update(t.Context(), func(tx *wick.Tx) error { fn(tx); return nil }))
+			must.Succeed(t, source.session().Update(t.Context(), func(tx *wick.Tx) error { fn(tx); return nil }))
 			synctest.Wait()
 			select {
 			case <-changed:
@@ -219,9 +221,9 @@ func TestFailedSaveAcknowledgesNothing(t *testing.T) {
 			return nil
 		})
 		service.broken.Store(true)
-		st := must(source.session().OpenStream(t.Context(), wick.Interactive))(t)
-		must(st.Write([]byte("a")))(t)
-		if err := st.WaitSaved(patient(t)); err == nil {
+		st := must.Get(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		must.Get(st.Write([]byte("a")))(t)
+		if err := st.WaitSaved(testservice.Context(t)); err == nil {
 			t.Error("acknowledged")
 		}
 		if d := source.session().Status().Delivery(st.ID(), 1); d != wick.DeliverySent {
@@ -236,7 +238,7 @@ func TestEndFailsIfItIsNotSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, service := pair(t, nil)
 		service.broken.Store(true)
-		wantErr(t, "End", service.session().End(patient(t)), wick.ErrNotSaved)
+		wantErr(t, "End", service.session().End(testservice.Context(t)), wick.ErrNotSaved)
 	})
 }
 
@@ -245,16 +247,16 @@ func TestAQuietSessionNoticesThatRoomIsBack(t *testing.T) {
 	for _, shortage := range []time.Duration{0, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			_, service := pair(t, nil)
-			st := must(service.session().OpenStream(t.Context(), wick.Bulk))(t)
+			st := must.Get(service.session().OpenStream(t.Context(), wick.Bulk))(t)
 			time.Sleep(time.Minute)
-			check(t, st.SetWriteDeadline(time.Now().Add(time.Hour)))
+			must.Succeed(t, st.SetWriteDeadline(time.Now().Add(time.Hour)))
 			service.tight.Store(true)
 			go func() {
 				synctest.Wait()
 				time.Sleep(shortage)
 				service.tight.Store(false)
 			}()
-			must(st.Write([]byte("a")))(t)
+			must.Get(st.Write([]byte("a")))(t)
 		})
 	}
 }
@@ -267,7 +269,7 @@ func TestHandlerIsRetriedAndThenLeftAlone(t *testing.T) {
 			for _, st := range tx.Status().Streams {
 				if got := tx.Peek(st.ID); len(got) > 0 {
 					tx.Put("got", append(slices.Clone(tx.Get("got")), got...))
-					check(t, tx.Release(st.ID, len(got)))
+					must.Succeed(t, tx.Release(st.ID, len(got)))
 					if failures < 2 {
 						failures++
 						return errors.New("not now")
@@ -276,7 +278,7 @@ func TestHandlerIsRetriedAndThenLeftAlone(t *testing.T) {
 			}
 			return nil
 		})
-		must(must(source.session().OpenStream(t.Context(), wick.Bulk))(t).Write([]byte("once")))(t)
+		must.Get(must.Get(source.session().OpenStream(t.Context(), wick.Bulk))(t).Write([]byte("once")))(t)
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		var settled int
@@ -292,13 +294,13 @@ func TestHandlerIsRetriedAndThenLeftAlone(t *testing.T) {
 func TestResetAndAbort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, service := pair(t, nil)
-		opened := must(source.session().OpenStream(t.Context(), wick.Interactive))(t)
-		accepted := must(service.session().AcceptStream(t.Context()))(t)
-		check(t, opened.Reset())
+		opened := must.Get(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		accepted := must.Get(service.session().AcceptStream(t.Context()))(t)
+		must.Succeed(t, opened.Reset())
 		_, err := accepted.Read(make([]byte, 1))
 		wantErr(t, "reading", err, wick.ErrReset)
 
-		opened = must(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		opened = must.Get(source.session().OpenStream(t.Context(), wick.Interactive))(t)
 		go source.session().Update(t.Context(), func(tx *wick.Tx) error {
 			tx.Abort("enough")
 			return nil

@@ -8,42 +8,24 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 )
-
-func must[T any](v T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		check(t, err)
-		return v
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func wantErr(t *testing.T, what string, got, want error) {
 	t.Helper()
 	if !errors.Is(got, want) {
 		t.Errorf("%s: got %v, want %v", what, got, want)
 	}
-}
-
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), testservice.Patience)
-	t.Cleanup(cancel)
-	return ctx
 }
 
 func random(n int) []byte {
@@ -67,21 +49,21 @@ func echo(ln net.Listener) {
 
 func TestEchoThroughLoss(t *testing.T) {
 	t.Parallel()
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Loss: 0.1}, intake.Config{})
 	go echo(s.Nodes[0])
-	session := must(s.Dial(s.Source()))(t)
+	session := must.Get(s.Dial(s.Source()))(t)
 
 	for _, class := range []wick.Class{wick.Interactive, wick.Bulk} {
-		stream, want := must(session.OpenStream(ctx, class))(t), random(20_000)
-		must(stream.Write(want))(t)
-		check(t, stream.CloseWrite())
-		check(t, stream.WaitSaved(ctx))
-		if got := must(io.ReadAll(stream))(t); !bytes.Equal(got, want) {
+		stream, want := must.Get(session.OpenStream(ctx, class))(t), random(20_000)
+		must.Get(stream.Write(want))(t)
+		must.Succeed(t, stream.CloseWrite())
+		must.Succeed(t, stream.WaitSaved(ctx))
+		if got := must.Get(io.ReadAll(stream))(t); !bytes.Equal(got, want) {
 			t.Fatalf("got %d other bytes back", len(got))
 		}
 	}
-	check(t, session.End(ctx))
+	must.Succeed(t, session.End(ctx))
 	wantErr(t, "after End", session.Err(), wick.ErrEnded)
 	_, err := session.OpenStream(ctx, wick.Interactive)
 	wantErr(t, "opening after End", err, wick.ErrEnded)
@@ -97,9 +79,9 @@ func TestKilledEndsKeepTheirPlace(t *testing.T) {
 
 	for life := 0; echoed.Load() < total; life++ {
 		before := echoed.Load()
-		session := must(s.Dial(cfg))(t)
+		session := must.Get(s.Dial(cfg))(t)
 		testnet.Eventually(t, "more of the echo", func() bool { return echoed.Load() > before || session.Err() != nil })
-		check(t, session.Err())
+		must.Succeed(t, session.Err())
 		if life%2 == 1 {
 			s.Stop(0)
 			s.Start()
@@ -107,18 +89,18 @@ func TestKilledEndsKeepTheirPlace(t *testing.T) {
 		session.Close()
 		wantErr(t, "after Close", session.Err(), wick.ErrClosed)
 	}
-	check(t, testservice.CheckExchange(must(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
+	must.Succeed(t, testservice.CheckExchange(must.Get(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
 }
 
 func TestFolder(t *testing.T) {
 	t.Parallel()
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()
-	first := must(s.Dial(cfg))(t)
-	stream := must(first.OpenStream(ctx, wick.Interactive))(t)
-	must(stream.Write([]byte("?")))(t)
-	served := must(s.Nodes[0].Accept())(t).(*wick.Stream)
+	first := must.Get(s.Dial(cfg))(t)
+	stream := must.Get(first.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(stream.Write([]byte("?")))(t)
+	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
 	if served.Session().ID() != first.ID() {
 		t.Error("the two ends have different names for the session")
 	}
@@ -132,7 +114,7 @@ func TestFolder(t *testing.T) {
 	}
 
 	// That opened the folder, so the first opener can save nothing, and must acknowledge nothing.
-	must(served.Write([]byte("!")))(t)
+	must.Get(served.Write([]byte("!")))(t)
 	_, err = stream.Read(make([]byte, 1))
 	wantErr(t, "reading with no disk", err, wick.ErrNotSaved)
 	if status := served.Session().Status(); status.Delivery(served.ID(), 1) == wick.DeliverySaved {
@@ -141,17 +123,21 @@ func TestFolder(t *testing.T) {
 
 	offline := cfg
 	offline.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
-	must(s.Dial(offline))(t).Close()
+	must.Get(s.Dial(offline))(t).Close()
 
-	stream = must(must(s.Dial(cfg))(t).Stream(stream.ID()))(t)
+	stream = must.Get(must.Get(s.Dial(cfg))(t).Stream(stream.ID()))(t)
 	got := make([]byte, 2)
-	if n := must(stream.Read(got))(t); string(got[:n]) != "!" {
+	if n := must.Get(stream.Read(got))(t); string(got[:n]) != "!" {
 		t.Errorf("read %q", got[:n])
 	}
-	check(t, served.WaitSaved(ctx))
+	must.Succeed(t, served.WaitSaved(ctx))
 	stream.Session().Close()
 
-	check(t, wick.Erase(cfg.Dir))
+	must.Succeed(t, os.WriteFile(filepath.Join(cfg.Dir, "session"), []byte("rubbish"), 0o600))
+	_, err = s.Dial(cfg)
+	wantErr(t, "a damaged folder", err, wick.ErrDamaged)
+
+	must.Succeed(t, wick.Erase(cfg.Dir))
 	_, err = wick.ReadRecords(cfg.Dir, cfg.Key)
 	wantErr(t, "after Erase", err, fs.ErrNotExist)
 }
@@ -159,27 +145,27 @@ func TestFolder(t *testing.T) {
 // A source that erased its folder on seeing Ended would leave the service waiting for ever.
 func TestASourceIsEndingUntilTheServiceKnows(t *testing.T) {
 	t.Parallel()
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	cfg := s.Source()
-	must(s.Dial(cfg))(t).Close()
+	must.Get(s.Dial(cfg))(t).Close()
 
 	offline := cfg
 	offline.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
-	session := must(s.Dial(offline))(t)
+	session := must.Get(s.Dial(offline))(t)
 	ended := make(chan error)
 	go func() { ended <- session.End(ctx) }()
 	testnet.Eventually(t, "the source's own end", func() bool { return session.Err() != nil })
-	check(t, session.Update(ctx, func(tx *wick.Tx) error { tx.Put("saved", []byte{1}); return nil }))
+	must.Succeed(t, session.Update(ctx, func(tx *wick.Tx) error { tx.Put("saved", []byte{1}); return nil }))
 	session.Close()
 	wantErr(t, "End, with no word from the service", <-ended, wick.ErrClosed)
 
-	session = must(s.Dial(offline))(t)
+	session = must.Get(s.Dial(offline))(t)
 	if state := session.Status().State; state != wick.Ending {
 		t.Errorf("it is %v, and the service has not been told", state)
 	}
 	session.Close()
-	session = must(s.Dial(cfg))(t)
+	session = must.Get(s.Dial(cfg))(t)
 	testnet.Eventually(t, "the service's agreement", func() bool { return session.Status().State == wick.Ended })
 }
 
@@ -194,14 +180,14 @@ func TestConstantPacing(t *testing.T) {
 			cover.Add(1)
 		}
 	}}
-	must(s.Dial(cfg))(t)
+	must.Get(s.Dial(cfg))(t)
 	testnet.Eventually(t, "the echo, and cover", func() bool { return echoed.Load() == 10 && cover.Load() > 0 })
 }
 
 func TestAddress(t *testing.T) {
 	want := wick.Address(random(32))
 	text := want.String()
-	if got := must(wick.ParseAddress(" " + strings.ToUpper(text) + "\n"))(t); got != want {
+	if got := must.Get(wick.ParseAddress(" " + strings.ToUpper(text) + "\n"))(t); got != want {
 		t.Errorf("read %v as %v", want, got)
 	}
 	fixed := wick.Address{1}.String()
@@ -216,7 +202,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(wick.Address{1}.String())
 	f.Add(wick.SessionID{1}.String())
 	f.Fuzz(func(t *testing.T, s string) {
-		if a, err := wick.ParseAddress(s); err == nil && must(wick.ParseAddress(a.String()))(t) != a {
+		if a, err := wick.ParseAddress(s); err == nil && must.Get(wick.ParseAddress(a.String()))(t) != a {
 			t.Error("the address changed")
 		}
 		if id, err := wick.ParseSessionID(s); err == nil && !strings.EqualFold(id.String(), s) {

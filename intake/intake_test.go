@@ -19,6 +19,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
@@ -26,27 +27,6 @@ import (
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 )
-
-func must[T any](v T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		check(t, err)
-		return v
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), testservice.Patience)
-	t.Cleanup(cancel)
-	return ctx
-}
 
 // dialAll opens sessions side by side, and returns those that were admitted.
 func dialAll(t *testing.T, s *testservice.Service, configs ...wick.Config) []*wick.Session {
@@ -87,7 +67,7 @@ func TestTheLimitIsExactAcrossTheCluster(t *testing.T) {
 	if more := dialAll(t, s, sources(s, 6)...); len(more) != 0 {
 		t.Fatalf("admitted %d more after a takeover", len(more))
 	}
-	check(t, inside[0].End(patient(t)))
+	must.Succeed(t, inside[0].End(testservice.Context(t)))
 	testnet.Eventually(t, "the freed seat", func() bool {
 		more := dialAll(t, s, sources(s, 3)...)
 		if len(more) > 1 {
@@ -135,7 +115,7 @@ func TestTheTraceHearsOfVerdicts(t *testing.T) {
 			verdicts.Store(block{session, id}, purpose == wick.ForVerdict)
 		},
 	}})
-	must(s.Dial(s.Source()))(t)
+	must.Get(s.Dial(s.Source()))(t)
 	cfg, opened := s.Source(), make(chan block, 1000)
 	cfg.Trace = &wick.Trace{Arrived: func(session wick.SessionID, a wick.Arrival) { opened <- block{session, a.ID} }}
 	if _, err := s.Dial(cfg); !errors.Is(err, wick.ErrRefused) {
@@ -149,7 +129,7 @@ func TestTheTraceHearsOfVerdicts(t *testing.T) {
 func TestFailoverUnderLoad(t *testing.T) {
 	t.Parallel()
 	const talkers, total = 8, 24_000
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	var mu sync.Mutex
 	spent := map[string]bool{}
 	trace := &wick.Trace{Spent: func(id wick.SessionID, block wick.BlockID, _ wick.Purpose) {
@@ -197,7 +177,7 @@ func TestFailoverUnderLoad(t *testing.T) {
 	reach(1)
 	s.Stop(0)
 	reach(total / 4)
-	check(t, os.RemoveAll(s.Configs[0].Dir))
+	must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
 	s.Start()
 	s.Stop(1)
 	reach(total / 2)
@@ -205,7 +185,7 @@ func TestFailoverUnderLoad(t *testing.T) {
 	reach(total)
 	editors.Wait()
 	for _, cfg := range configs {
-		check(t, testservice.CheckExchange(must(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
+		must.Succeed(t, testservice.CheckExchange(must.Get(wick.ReadRecords(cfg.Dir, cfg.Key))(t), total))
 	}
 }
 
@@ -232,33 +212,33 @@ func TestANodeWithoutItsClusterLeavesTheView(t *testing.T) {
 
 	s.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == 0 })
 	s.Start() // which waits until all three are back in it
-	must(s.Dial(s.Source()))(t)
+	must.Get(s.Dial(s.Source()))(t)
 }
 
 func TestAfterARestore(t *testing.T) {
 	t.Parallel()
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	roundTrip := func(stream *wick.Stream, text string) {
-		must(stream.Write([]byte(text)))(t)
+		must.Get(stream.Write([]byte(text)))(t)
 		expect(t, stream, text)
 	}
 	var streams []*wick.Stream
 	for _, session := range dialAll(t, s, sources(s, 2)...) {
-		stream := must(session.OpenStream(ctx, wick.Interactive))(t)
+		stream := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
 		roundTrip(stream, "before")
 		streams = append(streams, stream)
 	}
-	spool := must(s.Configs[0].Store())(t)
+	spool := must.Get(s.Configs[0].Store())(t)
 	var backup bytes.Buffer
-	check(t, must(store.NewAdmin(spool))(t).Backup(ctx, &backup))
+	must.Succeed(t, must.Get(store.NewAdmin(spool))(t).Backup(ctx, &backup))
 	quiet, talker := streams[0], streams[1]
 	roundTrip(talker, "lost")
-	late := must(must(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
+	late := must.Get(must.Get(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
 
 	s.Stop(0)
-	check(t, os.RemoveAll(spool.Dir))
-	check(t, store.Restore(ctx, spool, &backup))
+	must.Succeed(t, os.RemoveAll(spool.Dir))
+	must.Succeed(t, store.Restore(ctx, spool, &backup))
 	s.Start()
 
 	for _, stream := range []*wick.Stream{talker, late} {
@@ -277,7 +257,7 @@ func TestASourceGetsInUnderAFlood(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 100})
 	s.Nodes[0].Abandon(64)
-	must(s.Dial(s.Source()))(t)
+	must.Get(s.Dial(s.Source()))(t)
 	if s.Nodes[0].Demands() == 0 {
 		t.Error("no work was asked for")
 	}
@@ -286,7 +266,7 @@ func TestASourceGetsInUnderAFlood(t *testing.T) {
 func TestTheOperatorCanSetAPrice(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{WorkBits: 12})
-	must(s.Dial(s.Source()))(t)
+	must.Get(s.Dial(s.Source()))(t)
 	if s.Nodes[0].Demands() == 0 {
 		t.Error("no work was asked for")
 	}
@@ -299,7 +279,7 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	client := port.NewClient(port.ClientConfig{Network: s.Net.Network, Service: s.Address})
 	defer client.Close()
 	testnet.Eventually(t, "a mailbox", func() bool { return len(client.Mailboxes()) > 0 })
-	machine := must(session.NewSource(time.Now(), session.SourceConfig{Service: must(ecdh.X25519().NewPublicKey(s.Address[:]))(t)}))(t)
+	machine := must.Get(session.NewSource(time.Now(), session.SourceConfig{Service: must.Get(ecdh.X25519().NewPublicKey(s.Address[:]))(t)}))(t)
 	machine.SetNetwork(time.Now(), client.View(), []supply.Mailbox{{Gateway: client.Mailboxes()[0].Gateway}})
 	testnet.Eventually(t, "an opening", func() bool {
 		if hello := machine.Slot(time.Now()); hello != nil {
@@ -308,7 +288,7 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 		return node.Residents() > 0
 	})
 	node.Abandon(64)
-	must(s.Dial(s.Source()))(t)
+	must.Get(s.Dial(s.Source()))(t)
 	// Had it only expired, it would be forgotten.
 	if node.Abandoned() != 65 {
 		t.Error("the opening was not put out, or no longer counts towards the price")
@@ -318,47 +298,47 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 func TestAtTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	t.Parallel()
 	const budget, size = 1 << 20, 100_000
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 2)...)
 
 	// What is written to an absent source uses the budget up.
-	must(sessions[0].OpenStream(ctx, wick.Bulk))(t)
-	hoard := must(node.Accept())(t).(*wick.Stream)
+	must.Get(sessions[0].OpenStream(ctx, wick.Bulk))(t)
+	hoard := must.Get(node.Accept())(t).(*wick.Stream)
 	sessions[0].Close()
-	must(hoard.Write(make([]byte, budget)))(t)
+	must.Get(hoard.Write(make([]byte, budget)))(t)
 
-	upload, chat := must(sessions[1].OpenStream(ctx, wick.Bulk))(t), must(sessions[1].OpenStream(ctx, wick.Interactive))(t)
-	must(upload.Write(make([]byte, size)))(t)
+	upload, chat := must.Get(sessions[1].OpenStream(ctx, wick.Bulk))(t), must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t)
+	must.Get(upload.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the upload's start", func() bool {
 		return sessions[1].Status().Delivery(upload.ID(), size) == wick.DeliverySent
 	})
-	must(chat.Write([]byte("hello")))(t)
-	check(t, chat.WaitSaved(ctx))
+	must.Get(chat.Write([]byte("hello")))(t)
+	must.Succeed(t, chat.WaitSaved(ctx))
 	if used := node.Buffered(); used > budget+1000 || sessions[1].Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
 		t.Errorf("the upload did not wait: %d bytes are buffered", used)
 	}
-	check(t, hoard.Reset())
-	check(t, upload.WaitSaved(ctx))
+	must.Succeed(t, hoard.Reset())
+	must.Succeed(t, upload.WaitSaved(ctx))
 }
 
 func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 	t.Parallel()
 	const size = 100_000
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
-	node, session := s.Nodes[0], must(s.Dial(s.Source()))(t)
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
 	for i := 0; !node.Full(); i++ {
-		check(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
+		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
 		time.Sleep(20 * time.Millisecond) // the spool is measured only now and then
 	}
-	upload, chat := must(session.OpenStream(ctx, wick.Bulk))(t), must(session.OpenStream(ctx, wick.Interactive))(t)
-	must(upload.Write(make([]byte, size)))(t)
+	upload, chat := must.Get(session.OpenStream(ctx, wick.Bulk))(t), must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(upload.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the upload's start", func() bool {
 		return session.Status().Delivery(upload.ID(), size) == wick.DeliverySent
 	})
-	must(chat.Write([]byte("hello")))(t)
-	check(t, chat.WaitSaved(ctx))
+	must.Get(chat.Write([]byte("hello")))(t)
+	must.Succeed(t, chat.WaitSaved(ctx))
 	if used := node.Buffered(); used > 1000 || session.Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
 		t.Errorf("the upload did not wait: %d bytes are buffered", used)
 	}
@@ -366,32 +346,32 @@ func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 	s.Stop(0)
 	s.Configs[0].SpoolMiB = 64
 	s.Start()
-	check(t, upload.WaitSaved(ctx))
+	must.Succeed(t, upload.WaitSaved(ctx))
 }
 
 func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 	t.Parallel()
 	const budget, size = 1 << 20, 30_000
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 3)...)
-	must(sessions[0].OpenStream(ctx, wick.Bulk))(t)
-	hoard := must(node.Accept())(t).(*wick.Stream)
+	must.Get(sessions[0].OpenStream(ctx, wick.Bulk))(t)
+	hoard := must.Get(node.Accept())(t).(*wick.Stream)
 	sessions[0].Close()
-	must(hoard.Write(make([]byte, 2*budget)))(t)
+	must.Get(hoard.Write(make([]byte, 2*budget)))(t)
 
-	long, short := must(sessions[1].OpenStream(ctx, wick.Interactive))(t), must(sessions[2].OpenStream(ctx, wick.Interactive))(t)
-	must(long.Write(make([]byte, size)))(t)
+	long, short := must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t), must.Get(sessions[2].OpenStream(ctx, wick.Interactive))(t)
+	must.Get(long.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the long message's start", func() bool {
 		return sessions[1].Status().Delivery(long.ID(), size) >= wick.DeliverySent
 	})
-	must(short.Write([]byte("hello")))(t)
-	check(t, short.WaitSaved(ctx))
+	must.Get(short.Write([]byte("hello")))(t)
+	must.Succeed(t, short.WaitSaved(ctx))
 	if used := node.Buffered(); used > 2*budget+size/2 {
 		t.Errorf("the long message did not wait: %d bytes are buffered", used)
 	}
-	check(t, hoard.Reset())
-	check(t, long.WaitSaved(ctx))
+	must.Succeed(t, hoard.Reset())
+	must.Succeed(t, long.WaitSaved(ctx))
 }
 
 // edit serves "key=value" by putting that record, and "key" by deleting it. It answers with all keys.
@@ -408,13 +388,13 @@ func edit(tx *wick.Tx, request []byte) ([]byte, error) {
 
 func TestRecordsOutliveTheirSession(t *testing.T) {
 	t.Parallel()
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
-	node, session := s.Nodes[0], must(s.Dial(s.Source()))(t)
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
 	id := session.ID()
 	call := func(request, want string) {
 		t.Helper()
-		if got := must(node.Call(ctx, id, []byte(request)))(t); string(got) != want {
+		if got := must.Get(node.Call(ctx, id, []byte(request)))(t); string(got) != want {
 			t.Errorf("%s: got %q, want %q", request, got, want)
 		}
 	}
@@ -432,16 +412,16 @@ func TestRecordsOutliveTheirSession(t *testing.T) {
 		t.Errorf("an unknown session: %v", err)
 	}
 
-	check(t, session.End(ctx))
+	must.Succeed(t, session.End(ctx))
 	testnet.Eventually(t, "the session's retirement", func() bool { return node.Residents() == 0 })
-	if status := must(node.Status(ctx, id))(t); status.State != wick.Ended || status.Reason != "" {
+	if status := must.Get(node.Status(ctx, id))(t); status.State != wick.Ended || status.Reason != "" {
 		t.Errorf("status %+v", status)
 	}
 	var keys []string
 	for r, err := range node.Records(ctx, id, "") {
-		keys = append(keys, must(r, err)(t).Key)
+		keys = append(keys, must.Get(r, err)(t).Key)
 	}
-	if head := must(node.Record(ctx, id, "head"))(t); string(head) != "1" || len(keys) != 2 {
+	if head := must.Get(node.Record(ctx, id, "head"))(t); string(head) != "1" || len(keys) != 2 {
 		t.Errorf("head %q, keys %q", head, keys)
 	}
 	call("log/a", "head")
@@ -458,18 +438,18 @@ func TestRecordsOutliveTheirSession(t *testing.T) {
 func TestSharedEntries(t *testing.T) {
 	t.Parallel()
 	const count = 30 // more than a page
-	ctx := patient(t)
+	ctx := testservice.Context(t)
 	node := testservice.Start(t, testnet.Options{}, intake.Config{}).Nodes[0]
 	for i := range count {
-		check(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprintf("a/%02d", i), Value: []byte{byte(i)}}))
+		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprintf("a/%02d", i), Value: []byte{byte(i)}}))
 	}
 	if err := node.Swap(ctx, intake.Entry{Key: "a/00", Value: []byte{1}}); !errors.Is(err, intake.ErrConflict) {
 		t.Errorf("a stale swap: %v", err)
 	}
-	e := must(node.Get(ctx, "a/07"))(t)
+	e := must.Get(node.Get(ctx, "a/07"))(t)
 	e.Value = nil
-	check(t, node.Swap(ctx, e))
-	if e := must(node.Get(ctx, "a/07"))(t); e.Value != nil || e.Version != 0 {
+	must.Succeed(t, node.Swap(ctx, e))
+	if e := must.Get(node.Get(ctx, "a/07"))(t); e.Value != nil || e.Version != 0 {
 		t.Errorf("deleted, and then read %+v", e)
 	}
 	next := byte(8)

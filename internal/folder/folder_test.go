@@ -10,33 +10,25 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+
+	"example.org/wick/internal/must"
 )
 
 var testKey = [32]byte{1}
 
 func open(t testing.TB, dir string) *Folder {
 	t.Helper()
-	f, err := Open(dir, testKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return f
+	return must.Get(Open(dir, testKey))(t)
 }
 
 func commit(t testing.TB, f *Folder, changes ...Change) {
 	t.Helper()
-	if err := f.Commit(changes); err != nil {
-		t.Fatal(err)
-	}
+	must.Succeed(t, f.Commit(changes))
 }
 
 func contents(t testing.TB, dir string) []byte {
 	t.Helper()
-	file, err := os.ReadFile(filepath.Join(dir, logName))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return file
+	return must.Get(os.ReadFile(filepath.Join(dir, logName)))(t)
 }
 
 func TestCommitsSurviveAndTheLogStaysSmall(t *testing.T) {
@@ -130,9 +122,7 @@ func TestFullDiskFailsThisCommitAndAllLater(t *testing.T) {
 	f := open(t, dir)
 	commit(t, f, Change{"a", []byte("kept")})
 	commit(t, f, Change{"big", make([]byte, 2*slack)}, Change{"big", nil}) // so the next one rewrites
-	if err := os.Symlink("/dev/full", filepath.Join(dir, tempName)); err != nil {
-		t.Fatal(err)
-	}
+	must.Succeed(t, os.Symlink("/dev/full", filepath.Join(dir, tempName)))
 	for range 2 {
 		if err := f.Commit([]Change{{"a", []byte("lost")}}); err == nil || string(f.Get("a")) != "kept" {
 			t.Fatalf("committed to a full disk: %v, a = %q", err, f.Get("a"))
@@ -148,9 +138,7 @@ func TestErase(t *testing.T) {
 	f := open(t, dir)
 	commit(t, f, Change{"a", []byte("1")})
 	for range 2 {
-		if err := Erase(dir); err != nil {
-			t.Fatal(err)
-		}
+		must.Succeed(t, Erase(dir))
 	}
 	if err := f.Commit([]Change{{"a", []byte("2")}}); err == nil {
 		t.Error("committed to an erased folder")

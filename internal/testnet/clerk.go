@@ -23,7 +23,7 @@ type clerk struct {
 
 	mu          sync.Mutex
 	descriptors map[link.Key]*directory.Descriptor
-	sent        map[*link.Conn]*directory.Edition
+	sent        map[*link.Conn]*directory.Edition // the last to each listener; nil has it sent a whole one
 	changed     bool
 }
 
@@ -58,7 +58,7 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 	defer conn.Close()
 	var mine *directory.Descriptor
 	c.mu.Lock()
-	c.sent[conn] = nil // another authority listens, and says nothing
+	c.sent[conn] = nil // before any descriptor, because another authority sends none
 	c.mu.Unlock()
 	for {
 		kind, body, err := conn.Receive()

@@ -20,6 +20,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/gateway"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/relay"
@@ -79,21 +80,17 @@ type Node struct {
 
 // T is the part of testing.TB that a Net needs.
 type T interface {
-	TempDir() string
-	Cleanup(func())
-	Fatal(...any)
+	must.T
 	Error(...any)
-	Helper()
+	Cleanup(func())
+	TempDir() string
 }
 
 // Start runs a network until the test ends, and returns once all its relays and
 // gateways are in a source's view, and in one another's.
 func Start(t T, options Options) *Net {
 	t.Helper()
-	n, err := New(t.TempDir(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	n := must.Get(New(t.TempDir(), options))(t)
 	t.Cleanup(func() {
 		if err := n.Close(); err != nil {
 			t.Error(err)
@@ -172,6 +169,7 @@ func write(path string, marshal func() ([]byte, error)) error {
 	return os.WriteFile(path, text, 0o600)
 }
 
+// enrol puts a node on the roster, and says how to run it.
 func (n *Net) enrol(nd *Node, tier int) {
 	nd.ID, nd.Tier = sphinx.NodeID(len(n.roster.Nodes)+1), tier
 	switch tier {
@@ -186,6 +184,7 @@ func (n *Net) enrol(nd *Node, tier int) {
 	n.Tiers[tier], n.roster.Nodes = append(n.Tiers[tier], nd), append(n.roster.Nodes, nd.Node)
 }
 
+// hooks adds the Net's own loss and counters to the test's hooks.
 func (n *Net) hooks(nd *Node) node.Hooks {
 	var theirs node.Hooks
 	if n.options.Hooks != nil {

@@ -4,6 +4,7 @@ package testservice
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -13,11 +14,19 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 )
 
 // Patience is long, so that only a hang fails a test on a busy machine.
 const Patience = 2 * time.Minute
+
+// Context returns a context that lasts for [Patience], or until the test ends.
+func Context(t testnet.T) context.Context {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
 
 // A Service is a network, and the intake nodes of one service on it.
 type Service struct {
@@ -35,10 +44,7 @@ func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 	t.Helper()
 	dir := t.TempDir()
 	common.Key = filepath.Join(dir, "service.key")
-	address, err := intake.NewKey(common.Key)
-	if err != nil {
-		t.Fatal(err)
-	}
+	address := must.Get(intake.NewKey(common.Key))(t)
 	options.Service, options.Intakes = address, max(options.Intakes, 1)
 	s := &Service{Net: testnet.Start(t, options), Address: address, Nodes: make([]*intake.Node, options.Intakes), t: t}
 
@@ -53,9 +59,7 @@ func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 				cfg.Peers = append(cfg.Peers, cluster(j))
 			}
 		}
-		if err := intake.Create(cfg); err != nil {
-			t.Fatal(err)
-		}
+		must.Succeed(t, intake.Create(cfg))
 		s.Configs = append(s.Configs, cfg)
 	}
 	t.Cleanup(func() {
@@ -85,11 +89,7 @@ func (s *Service) Start() {
 		}
 	}
 	wg.Wait()
-	for _, err := range errs {
-		if err != nil {
-			s.t.Fatal(err)
-		}
-	}
+	must.Succeed(s.t, errors.Join(errs...))
 	s.Net.Await(s.t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == len(s.Nodes) })
 }
 
