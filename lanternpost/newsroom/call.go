@@ -2,7 +2,6 @@ package newsroom
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,26 +37,27 @@ var (
 	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, lanternpost.ErrFull}
 )
 
-func newID() string { return rand.Text() }
-
 type op string
 
-// Editors' requests are served only by a live session; settle's by any.
+// What editors ask, which only a live session serves.
 const (
 	opLook   op = "look"
 	opSend   op = "send"
 	opChange op = "change"
 	opDelete op = "delete"
+)
 
-	opStage  op = "stage"
-	opSeal   op = "seal"
-	opAdopt  op = "adopt"
-	opJoin   op = "join"
-	opRefuse op = "refuse"
-	opTidied op = "tidied"
-	opPurge  op = "purge"
-	opEvict  op = "evict"
-	opDrop   op = "drop"
+// What the slow jobs ask.
+const (
+	opStage  op = "stage"  // give the head, at any stage
+	opSeal   op = "seal"   // freeze, for a successor
+	opAdopt  op = "adopt"  // take some of the predecessor's records
+	opJoin   op = "join"   // go live
+	opRefuse op = "refuse" // do not go live
+	opTidied op = "tidied" // the predecessor's records are gone
+	opPurge  op = "purge"  // remove some of the history, or at last the head
+	opEvict  op = "evict"  // fail, if there is no conversation
+	opDrop   op = "drop"   // remove some of a document's parts
 )
 
 // A request is served by a session's owner, perhaps more than once.
@@ -101,7 +101,7 @@ func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (res
 		switch {
 		case cached && (err == errAbsent || err == errMoved || err == ErrNotFound):
 			cached, err = false, nil
-		case err == errAbsent:
+		case err == errAbsent: // the line ends in a session that is gone
 			err = n.leave(ctx, id, session)
 		case err == errMoved:
 			err = sleep(ctx, askAgain)
@@ -163,34 +163,35 @@ func (n *Newsroom) answer(tx *wick.Tx, b []byte) ([]byte, error) {
 }
 
 func (s *step) serve(req request, r *response) (err error) {
-	if req.Op == opDrop {
-		r.More = s.remove(req.Prefix)
-		return nil
-	}
-	if s.Stage == absent {
+	if s.Stage == absent && req.Op != opDrop { // a document's parts outlive their session's head
 		return errAbsent
 	}
 	switch req.Op {
+	case opLook, opSend, opChange, opDelete:
+		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
-		return nil
 	case opSeal:
-		r.Head = &s.head
-		return s.seal()
+		r.Head, err = &s.head, s.seal()
 	case opAdopt, opJoin, opRefuse:
-		return s.join(req)
+		err = s.join(req)
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
-		return nil
+	case opPurge:
+		r.More = s.purge()
 	case opEvict:
 		if s.loitering() {
 			s.abort(reasonLoitered)
 		}
-		return nil
-	case opPurge:
-		r.More = s.purge()
-		return nil
+	case opDrop:
+		r.More = s.remove(req.Prefix)
+	default:
+		err = fmt.Errorf("this node does not know the request %q: run one version on all nodes", req.Op)
 	}
+	return err
+}
+
+func (s *step) serveEditor(req request, r *response) (err error) {
 	switch {
 	case s.Stage == deleting && req.Op == opDelete:
 		return nil
@@ -207,13 +208,10 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opChange:
 		err = s.change(*req.Change)
 	case opDelete:
-		if !req.Before.IsZero() && !s.Active.Before(req.Before) {
-			return nil
+		if req.Before.IsZero() || s.Active.Before(req.Before) {
+			s.Stage, s.dirty = deleting, true
+			s.abort(reasonDeleted)
 		}
-		s.Stage, s.dirty = deleting, true
-		s.abort(reasonDeleted)
-	default:
-		err = fmt.Errorf("this node does not know the request %q: run one version on all nodes", req.Op)
 	}
 	return err
 }

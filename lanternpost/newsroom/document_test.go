@@ -172,6 +172,32 @@ func TestNoReceiptUntilTheArchiveHasIt(t *testing.T) {
 	}
 }
 
+// A slowArchive's Put announces itself, and waits to be let go on.
+type slowArchive struct {
+	newsroom.Folder
+	put chan struct{}
+}
+
+func (a slowArchive) Put(ctx context.Context, document string, n int, part []byte) error {
+	a.put <- struct{}{}
+	<-a.put
+	defer close(a.put)
+	return a.Folder.Put(ctx, document, n, part)
+}
+
+func TestAPartThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
+	t.Parallel()
+	archive := slowArchive{newsroom.Folder(t.TempDir()), make(chan struct{})}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
+	s := r.Begin()
+	upload(t, s, 1000)
+	<-archive.put
+	check(t, r.Rooms[0].Delete(t.Context(), s.ID))
+	archive.put <- struct{}{}
+	<-archive.put
+	testnet.Eventually(t, "the archive is empty", func() bool { return len(files(string(archive.Folder))) == 0 })
+}
+
 func TestBadDocuments(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})

@@ -11,14 +11,16 @@
 //
 //	step.go      the handler: files what arrives, writes what waits
 //	call.go      what other nodes ask of the session's owner
-//	document.go  moving documents to the archive, and reading them back
-//	settle.go    the slow jobs: joining, taking over from an old session, deleting
+//	upload.go    taking a document off its stream, and moving it to the archive
+//	document.go  reading it back, and deleting it
+//	settle.go    joining, taking over from an old session, deleting
 //
-// Only the last two ever have a goroutine (job.go), and only while there is work.
+// Only moving and settling ever have a goroutine (job.go), and only while there is work.
 package newsroom
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"iter"
@@ -176,7 +178,7 @@ func (n *Newsroom) Send(ctx context.Context, id lanternpost.ID, m Message) (lant
 		return lanternpost.Entry{}, ErrLongName
 	}
 	if m.ID == "" {
-		m.ID = newID()
+		m.ID = rand.Text()
 	}
 	r, _, err := n.ask(ctx, id, request{Op: opSend, Message: &m})
 	if err != nil {
@@ -228,14 +230,9 @@ func (v *View) Delivery(seq int) wick.Delivery { return v.out.Delivery(v.Status,
 // Entries yields the view's entries from a position on, a few at a time.
 func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lanternpost.Entry, error] {
 	return func(yield func(lanternpost.Entry, error) bool) {
-		// Positions are hexadecimal in keys, so each prefix reads sixteen of them or more.
 		for next := max(from, 0); next < v.Entries; {
-			start, digits := next, 1
-			for digits < 8 && next%(1<<(4*digits+4)) == 0 {
-				digits++
-			}
-			key := ledger.Key(next)
-			for r, err := range n.node.Records(ctx, v.Session, key[:len(key)-digits]) {
+			start := next
+			for r, err := range n.node.Records(ctx, v.Session, ledger.Stretch(next)) {
 				var e lanternpost.Entry
 				if err == nil {
 					err = json.Unmarshal(r.Value, &e)
@@ -254,7 +251,7 @@ func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lan
 					return
 				}
 			}
-			if next == start {
+			if next == start { // a return has taken the records to another session
 				yield(lanternpost.Entry{}, errMoved)
 				return
 			}
