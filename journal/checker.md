@@ -4,8 +4,8 @@
 its own load. But a scenario also speaks of things that only a run can know: traffic goes to open
 sessions, and a busy session does not close. A coordinator that chose at run time would follow those
 rules to the letter, and would put a network hop, and its own stalls, before every message. So each
-process draws the whole plan from the seed, with one input from the run: who was not open when the
-warm-up ended. For the rest the plan leaves room (seven round trips for a new session, ten quiet ones
+process draws the whole plan from the seed, with one input from the run: when the first sessions
+opened ([lab.md](lab.md)). For the rest the plan leaves room (seven round trips for a new session, ten quiet ones
 before a close). The cost is a bias: the busiest sessions never close. The gain is that the checker
 knows what should have been sent, and counts a message that the lab forgot as undelivered.
 
@@ -13,10 +13,30 @@ knows what should have been sent, and counts a message that the lab forgot as un
 ones that a fault test is about. Lines go straight to the kernel, and each life of a process has its own
 file, so only a file's last line can be torn.
 
-**Where the checker is lenient, and why.** No program can save a message and write a line about it in one
-step. It can risk a missing line or a repeated one. A repeat after a crash is the very bug that promise 3
-is about, so repeats are never excused, and a missing `recv` is, if the receiver was killed and the
-message is on its disk. Likewise nobody writes a line when a stock dies with its process. The count
+**No excuse for a missing line.** No program can save a message and write a line about it in one step. An
+intake node that is killed or cut off in mid-commit never hears that the others saved the message, and so
+nobody wrote its `recv`. At first the checker excused that near a kill, and then near a pause or an
+isolation too. That was the wrong end to mend: a real partition is not in the record, so a sound run on real
+machines failed ([many-machines.md](many-machines.md)), and anybody else's checker would have failed it too.
+
+| option | why not |
+| --- | --- |
+| save how much has been announced | a second commit for each message, or a mark that lags and needs the owner's memory to keep it |
+| have the lab watch the store, as the desk does | every node would decrypt and decode every change, and it would count in `cores` |
+| write the missing lines when the disks are read back | their times would be after the run, and out of order |
+| **the next owner tells the whole history again** | chosen; the others were not built |
+
+It costs nothing until a session moves, and then only if the application asks (`Events.Resumed`, on
+`Tx.First`). A source that comes back does the same from its folder. The desk never had the gap, since it
+watches the store.
+
+Such lines are marked. The merge lets them stand in for *one* line written at the time, and keeps the earliest.
+The first idea was to keep one line for each place in the history. That would have hidden a real bug: a
+message that is announced, lost with its node, and then delivered again to the same place. Now that is two
+unmarked lines, and both stay. And since every owner tells a stream from its start, the earliest times are in
+order whatever the clocks say, so the excuse for a paused node's late line could go as well.
+
+**Where the checker is still lenient.** Nobody writes a line when a stock dies with its process. The count
 starts afresh on the signs of that, which can undercount for a moment, and cannot raise a false alarm.
 
 **Holds are measured from outside.** A relay cannot tell replies from other packets, and the source's

@@ -15,11 +15,29 @@ on one machine is a run on one host. A restarted process needs only the clock an
 the record. Two facts cannot be planned, and go on a board: which sessions opened, and whether
 anything is still under way. The price:
 
-- Traffic is drawn over the sessions that are open a second before the warm-up ends. One that opens
-  later gets none, and is counted in `sessions.late`. That was 0 of 4,000 on `newsday` at a tenth,
-  but about 40 of 100 on `smoke`, whose warm-up leaves 4 s for a handshake that takes 3 or more.
+- Traffic for a session that is still opening when the warm-up ends cannot be planned: see below.
 - A session that churn brings gets traffic after seven round trips, open or not, and the wait
   counts. If it is refused, its traffic is dropped rather than drawn again.
+
+## Sessions that open late
+
+At first the plan was drawn once, over the sessions that were open a second before the warm-up ended, and
+the others got nothing. That left out 42 and 56 of 100 in two runs of `smoke`, and 7,107 of 8,000 in one
+of `sixteen`: the slowest sessions, so it flattered. With nobody open there was no traffic at all, and
+the run exited 0.
+
+| option | why not |
+| --- | --- |
+| draw over everyone, and count the wait for the opening | the format says that traffic goes to open sessions only |
+| draw over everyone, and hold a message until its session opens | the schedule would wait for the system |
+| **call the roll each second, and draw again** | chosen (9c63a61); the others were not built |
+
+The draw goes in order of time, so a session that opens later changes nothing before then, and a process can
+follow one plan and switch to the next. A draw of `newsday` takes about 0.2 s, and is repeated only in a
+second in which a late session has opened. A session that never opens now makes the exit code 3.
+
+`smoke` will always have late sessions. Its warm-up leaves the last one 4 s, and `Dial` returns when both
+ends know that the session is open, which is two round trips: 6.2 s at the median, from 3.4 to 14.2.
 
 ## Keeping out of the figures
 

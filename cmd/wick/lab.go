@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	command("lab", "Developers", "Run and measure whole networks.", &labCmd{})
+	command("lab", "Testing", "Run and measure whole networks.", &labCmd{})
 }
 
 type labCmd struct {
@@ -143,7 +143,7 @@ func (c *labPlanCmd) Run() error {
 	if err != nil {
 		return exitError{fmt.Errorf("%s: %w", c.Hosts, err), exitBadFile}
 	}
-	l, err := lab.Plan(c.Out, sc, hosts)
+	l, err := lab.NewLayout(c.Out, sc, hosts)
 	if err != nil {
 		return labFailed(err)
 	}

@@ -121,12 +121,30 @@ func (e *editors) recordStrike(s *scenario.Strike, on bool) {
 // awaitDrain returns when the duration is over and nothing is under way, or the drain has run out.
 func (e *editors) awaitDrain(ctx context.Context) {
 	sleepUntil(ctx, e.at(e.scenario.Duration+lastSample))
+	ctx, cancel := context.WithDeadline(ctx, e.layout.drained(e.Start))
+	defer cancel()
 	sources := len(e.layout.withRole(scenario.Source))
-	for time.Now().Before(e.layout.drained(e.Start)) {
-		if c := e.board.notice().Counts; c.Drawn == sources && c.Owed+c.Opening == 0 || !sleep(ctx, boardPoll) {
+	for c := e.board.notice().Counts; c.Drawn < sources || c.Owed+c.Opening > 0; c = e.board.notice().Counts {
+		if !sleep(ctx, boardPoll) {
 			return
 		}
 	}
+	// The sources have everything. Their last acknowledgements may still be on the way.
+	last := map[int]int{}
+	for _, m := range e.timetable.latest.Load().plan.Messages {
+		if m.From == scenario.Editor {
+			last[m.Session] = m.Number
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(readers)
+	for session, number := range last {
+		group.Go(func() error {
+			_, err := askIntake[struct{}](ctx, e, "/landed", letter{Session: session, Number: number})
+			return err
+		})
+	}
+	group.Wait() // it fails only when the drain runs out
 }
 
 // schedule starts each message at its time, behind the session's one before.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -15,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"example.org/wick/intake"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 )
@@ -167,84 +165,6 @@ func partsOf(records string, start time.Time) string {
 	return filepath.Join(records, partsDir, strconv.FormatInt(start.UnixMilli(), 10))
 }
 
-// zero is the end of the warm-up, from which a scenario's times count.
-func (l *Layout) zero(start time.Time) time.Time { return start.Add(l.Scenario.Warmup) }
-
-// drained is the latest end of the drain.
-func (l *Layout) drained(start time.Time) time.Time {
-	return l.zero(start).Add(l.Scenario.Duration + l.Scenario.Drain)
-}
-
-func (h *host) disk(p Process) string { return filepath.Join(h.Data, p.Name) }
-
-// format creates the intake's spools, unless an earlier life of this host has.
-func (h *host) format() error {
-	mark := filepath.Join(h.Data, "formatted")
-	if _, err := os.Stat(mark); !errors.Is(err, fs.ErrNotExist) {
-		fmt.Fprintln(h.Console, "rejoining the run")
-		h.recordOutage()
-		return err
-	}
-	if err := errors.Join(os.RemoveAll(h.Data), os.MkdirAll(h.Data, 0o700)); err != nil {
-		return err
-	}
-	for p := range h.children {
-		if p.Role() == scenario.Intake {
-			if err := intake.Create(h.layout.intakeConfig(p, h.disk(p))); err != nil {
-				return err
-			}
-		}
-	}
-	for _, path := range []string{mark, filepath.Dir(h.Data)} {
-		if err := errors.Join(os.MkdirAll(path, 0o700), syncPath(path)); err != nil {
-			return err
-		}
-	}
-	return syncPath(h.Data)
-}
-
-// recordOutage writes the time for which this host was down into the record, as
-// a kill of all that it runs. Every process writes at least once a second.
-func (h *host) recordOutage() {
-	var cut time.Time
-	var names []string
-	sources := h.layout.withRole(scenario.Source)
-	for _, p := range h.layout.Processes {
-		if h.children[p] == nil {
-			continue
-		}
-		if last := record.LastWritten(partsOf(h.Records, h.Start), p.Name); last.After(cut) {
-			cut = last
-		}
-		first := slices.Index(sources, p)
-		if first < 0 {
-			names = append(names, p.Name)
-			continue
-		}
-		for number, count := first, len(h.layout.Scenario.Draw(nil).Sessions); number < count; number += len(sources) {
-			names = append(names, scenario.SessionName(number))
-		}
-	}
-	if !cut.IsZero() {
-		// A file's time is that of the kernel's last tick, and so can be earlier than its last line,
-		// which would then pass for a line of the next life.
-		const twoTicks = 20 * time.Millisecond
-		cut = cut.Add(min(twoTicks, time.Since(cut)/2)) // and before the undoing
-		h.writer.Write(
-			record.Event{Ev: record.Fault, T: cut.UnixMicro(), Do: scenario.Kill, Nodes: names},
-			record.Event{Ev: record.Undo, Do: scenario.Kill, Nodes: names},
-		)
-	}
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
 // supervise runs one process through its faults, until ctx ends.
 func (h *host) supervise(ctx context.Context, p Process) {
 	c, zero := h.children[p], h.layout.zero(h.Start)
@@ -267,7 +187,7 @@ func (h *host) supervise(ctx context.Context, p Process) {
 			c.signal(syscall.SIGSTOP)
 		case s.Do == scenario.Pause:
 			c.signal(syscall.SIGCONT)
-		case !kills(s):
+		case !scenario.Kills(s.Do):
 			// The process does the other faults to itself.
 		case on:
 			c.end(syscall.SIGKILL)
@@ -279,31 +199,6 @@ func (h *host) supervise(ctx context.Context, p Process) {
 		default:
 			h.check(c.start())
 		}
-	})
-}
-
-func kills(s *scenario.Strike) bool {
-	return s.Do == scenario.Kill || s.Do == scenario.Wipe || s.Do == scenario.Rollback
-}
-
-// copyDisk replaces one folder with a copy of another, which need not exist.
-func copyDisk(to, from string) error {
-	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700), os.MkdirAll(to, 0o700)); err != nil {
-		return err
-	}
-	if err := os.CopyFS(to, os.DirFS(from)); err != nil {
-		return err
-	}
-	// Or a real power cut would turn an old disk into one of empty files.
-	return filepath.WalkDir(to, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(f.Sync(), f.Close())
 	})
 }
 
@@ -327,7 +222,7 @@ func (h *host) revive(ctx context.Context, p Process, strikes []scenario.Strike)
 			return
 		}
 		at := time.Since(h.layout.zero(h.Start))
-		if !slices.ContainsFunc(strikes, func(s scenario.Strike) bool { return kills(&s) && inForce(&s, at) }) {
+		if !slices.ContainsFunc(strikes, func(s scenario.Strike) bool { return scenario.Kills(s.Do) && inForce(&s, at) }) {
 			h.check(c.start())
 		}
 	}

@@ -1,14 +1,25 @@
 // Package lab runs scenarios against real processes, sockets and disks.
 //
-//	scenario ──Plan──▶ Layout and keys ──RunHost, on each host──▶ records ──Merge──▶ report
-//	                                         │ starts, kills and pauses
-//	                                         ▼
+//	scenario ──NewLayout──▶ Layout and keys ──RunHost, on each host──▶ records ──Merge──▶ report
+//	                                              │ starts, kills and pauses
+//	                                              ▼
 //	          RunProcess: a node, a share of the sources, or the editors
 //
 // A run is a layout and a start time. Every process works out its own traffic
 // and faults from those two, and takes no commands; [Run] is the case of one
 // host. The few facts that cannot be planned are on a board that the editors'
 // process keeps.
+//
+//	layout.go, hosts.go              who runs where, with which keys
+//	host.go, disks.go, child.go      a host, and the faults that come from outside a process
+//	process.go                       the inside of a process, which is one of these:
+//	  editors.go, board.go             the editors, and the board
+//	  crowd.go, source.go              a share of the sources
+//	  newsroom.go                      an intake node
+//	timetable.go                     the traffic, as far as it is settled
+//	inject.go, partition.go          the faults that a process does to itself
+//	witness.go                       the lab's own account of the blocks
+//	up.go                            a network with no scenario
 //
 // The lab promises that the code under test is the code that ships, reached
 // only through its hooks and its public API; that the schedule never waits for
@@ -48,7 +59,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []strin
 		return nil, err
 	}
 	defer os.RemoveAll(work)
-	l, err := Plan(work, sc, thisMachine())
+	l, err := NewLayout(work, sc, thisMachine())
 	if err != nil {
 		return nil, err
 	}

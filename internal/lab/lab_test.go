@@ -80,10 +80,11 @@ func checkRecord(t *testing.T, out string, faults int) {
 	if err := record.Read(out, func(e *record.Event) { lines[e.Ev]++ }); err != nil {
 		t.Fatal(err)
 	}
-	if lines[record.Send] == 0 || lines[record.Kept] != lines[record.Send] || lines[record.Fault] != faults || lines[record.Crashed] > 0 {
+	sent := lines[record.Send]
+	if sent == 0 || lines[record.Recv] != sent || lines[record.Acked] != sent || lines[record.Kept] != sent || lines[record.Fault] != faults || lines[record.Crashed] > 0 {
 		t.Errorf("the record has %v", lines)
 	}
-	for _, ev := range []string{record.Recv, record.Acked, record.Open, record.Spent, record.Opened, record.Sampled, record.Clock} {
+	for _, ev := range []string{record.Open, record.Spent, record.Opened, record.Sampled, record.Clock} {
 		if lines[ev] == 0 {
 			t.Errorf("the record has no %q", ev)
 		}

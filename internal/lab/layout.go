@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -83,8 +84,8 @@ func (p Process) ports() int {
 	return 1
 }
 
-// Plan lays a scenario out over hosts, and writes the layout and new keys to dir.
-func Plan(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
+// NewLayout lays a scenario out over hosts, and writes the layout and new keys to dir.
+func NewLayout(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
 	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir, client: newClient()}
 	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
 	if err := l.place(); err != nil {
@@ -102,7 +103,7 @@ func Plan(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
 	return l, writeJSON(l.path(layoutFile), l)
 }
 
-// LoadLayout reads what Plan wrote to dir.
+// LoadLayout reads what NewLayout wrote to dir.
 func LoadLayout(dir string) (*Layout, error) {
 	l := &Layout{dir: dir, client: newClient()}
 	if err := readJSON(l.path(layoutFile), l); err != nil {
@@ -191,6 +192,14 @@ func (l *Layout) Print(w io.Writer) {
 	for i, h := range l.Hosts {
 		fmt.Fprintln(w, i, h.Name, strings.Join(names[i], " "))
 	}
+}
+
+// zero is the end of the warm-up, from which a scenario's times count.
+func (l *Layout) zero(start time.Time) time.Time { return start.Add(l.Scenario.Warmup) }
+
+// drained is the latest end of the drain.
+func (l *Layout) drained(start time.Time) time.Time {
+	return l.zero(start).Add(l.Scenario.Duration + l.Scenario.Drain)
 }
 
 func (l *Layout) path(name ...string) string {

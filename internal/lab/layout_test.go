@@ -11,7 +11,7 @@ import (
 	"example.org/wick/internal/lab/scenario"
 )
 
-func TestPlanGivesEachRoleToItsHosts(t *testing.T) {
+func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
 	sc, err := scenario.Load("../../scenarios/newsday.toml", 1, []string{`duration="60s"`})
 	if err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func TestPlanGivesEachRoleToItsHosts(t *testing.T) {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	l, err := Plan(dir, sc, hosts)
+	l, err := NewLayout(dir, sc, hosts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,10 +47,10 @@ func TestPlanGivesEachRoleToItsHosts(t *testing.T) {
 	if roster, err := directory.LoadRoster(l.path(rosterFile)); err != nil || len(roster.Nodes) != 165 {
 		t.Errorf("the roster: %v", err)
 	}
-	if _, err := Plan(dir, sc, hosts); err == nil {
+	if _, err := NewLayout(dir, sc, hosts); err == nil {
 		t.Error("a plan was written over another")
 	}
-	if _, err := Plan(t.TempDir(), sc, hosts[:5]); err == nil || !strings.Contains(err.Error(), "no host takes") {
+	if _, err := NewLayout(t.TempDir(), sc, hosts[:5]); err == nil || !strings.Contains(err.Error(), "no host takes") {
 		t.Errorf("with no host for the nodes: %v", err)
 	}
 }

@@ -41,11 +41,24 @@ func (p *process) runIntake(ctx context.Context) error {
 			_, err := room.Send(ctx, p.layout.secret(l.Session).ID(), newsroom.Message{ID: strconv.Itoa(l.Number), Text: l.Content})
 			return struct{}{}, err
 		})
+		route(mux, "/landed", func(ctx context.Context, l letter) (struct{}, error) { return struct{}{}, p.landed(ctx, room, l) })
 	}
 	if err := p.layout.serve(ctx, p.self, editorPort, mux); err != nil {
 		return err
 	}
 	return room.Node().Wait()
+}
+
+// landed fails while the newsroom still waits to hear that the source has saved a letter.
+func (p *process) landed(ctx context.Context, room *newsroom.Newsroom, l letter) error {
+	v, err := room.Look(ctx, p.layout.secret(l.Session).ID())
+	if errors.Is(err, newsroom.ErrNotFound) {
+		return nil
+	}
+	if err == nil && !v.Over && v.Delivery(l.Number) != wick.DeliverySaved {
+		err = errors.New("the letter is not acknowledged yet")
+	}
+	return err
 }
 
 // rebind makes a node listen where its host does. A cluster's port would

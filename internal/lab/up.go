@@ -76,7 +76,7 @@ func Up(ctx context.Context, network scenario.Network, dir string, console io.Wr
 }
 
 func planUp(dir string, network scenario.Network) (*Layout, error) {
-	l, err := Plan(dir, &scenario.Scenario{Network: network}, thisMachine())
+	l, err := NewLayout(dir, &scenario.Scenario{Network: network}, thisMachine())
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,8 @@ import (
 
 // The files that Merge makes.
 const (
-	HistoryFile = "history.jsonl.gz"
-	SamplesFile = "samples.jsonl.gz"
+	historyFile = "history.jsonl.gz"
+	samplesFile = "samples.jsonl.gz"
 )
 
 // The events of the history, each with the fields that it needs beside T.

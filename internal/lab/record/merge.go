@@ -32,7 +32,7 @@ const (
 // samples in dir. It leaves out a last line that was cut short.
 func Merge(parts, dir string) (err error) {
 	var files [2]*gzip.Writer
-	for i, name := range []string{HistoryFile, SamplesFile} {
+	for i, name := range []string{historyFile, samplesFile} {
 		f, createErr := os.Create(filepath.Join(dir, name))
 		if createErr != nil {
 			return createErr
@@ -194,7 +194,7 @@ func wholeLines(r io.Reader) *bufio.Scanner {
 // Read calls each for every event of the history and the samples in dir: one
 // at a time, in no particular order.
 func Read(dir string, each func(*Event)) error {
-	for _, name := range []string{HistoryFile, SamplesFile} {
+	for _, name := range []string{historyFile, samplesFile} {
 		path := filepath.Join(dir, name)
 		if err := readFile(path, each); err != nil {
 			return fmt.Errorf("reading %s: %w", path, err)

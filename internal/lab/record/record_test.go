@@ -34,7 +34,7 @@ func TestMergeKeepsEveryWholeLine(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	zipped, _ := os.ReadFile(filepath.Join(dir, HistoryFile))
+	zipped, _ := os.ReadFile(filepath.Join(dir, historyFile))
 	z, err := gzip.NewReader(bytes.NewReader(zipped))
 	if err != nil {
 		t.Fatal(err)

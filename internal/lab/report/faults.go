@@ -27,11 +27,6 @@ func (s *strike) stops() bool {
 	return s.do != scenario.Replay && (s.do != scenario.Degrade || s.loss >= 1)
 }
 
-// kills says whether a node under s loses its memory.
-func (s *strike) kills() bool {
-	return s.do == scenario.Kill || s.do == scenario.Wipe || s.do == scenario.Rollback
-}
-
 type faults struct {
 	all    []strike            // in order of time; each ends when its last node is back
 	byNode map[string][]strike // each ends when that node is back
@@ -79,7 +74,7 @@ func (f *faults) downUntil(node string, t moment) moment {
 }
 
 func (f *faults) killedDuring(node string, during span) bool {
-	return slices.ContainsFunc(f.byNode[node], func(s strike) bool { return s.kills() && during.holds(s.start) })
+	return slices.ContainsFunc(f.byNode[node], func(s strike) bool { return scenario.Kills(s.do) && during.holds(s.start) })
 }
 
 // outages lists the times when fewer than need of the nodes worked.

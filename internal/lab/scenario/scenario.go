@@ -117,6 +117,9 @@ const (
 	Replay    = "replay"
 )
 
+// Kills reports whether a fault that does this costs its target its memory.
+func Kills(do string) bool { return do == Kill || do == Wipe || do == Rollback }
+
 // The roles of processes, and the two sides of a conversation.
 const (
 	Relay     = "relay"

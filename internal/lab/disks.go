@@ -1,0 +1,104 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/scenario"
+)
+
+func (h *host) disk(p Process) string { return filepath.Join(h.Data, p.Name) }
+
+// format creates the intake's spools, unless an earlier life of this host has.
+func (h *host) format() error {
+	mark := filepath.Join(h.Data, "formatted")
+	if _, err := os.Stat(mark); err == nil {
+		fmt.Fprintln(h.Console, "rejoining the run")
+		h.recordOutage()
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(h.Data), os.MkdirAll(h.Data, 0o700)); err != nil {
+		return err
+	}
+	for p := range h.children {
+		if p.Role() == scenario.Intake {
+			if err := intake.Create(h.layout.intakeConfig(p, h.disk(p))); err != nil {
+				return err
+			}
+		}
+	}
+	for _, path := range []string{mark, filepath.Dir(h.Data)} {
+		if err := errors.Join(os.MkdirAll(path, 0o700), syncPath(path)); err != nil {
+			return err
+		}
+	}
+	return syncPath(h.Data)
+}
+
+// recordOutage writes the time for which this host was down into the record, as
+// a kill of all that it runs. Every process writes at least once a second.
+func (h *host) recordOutage() {
+	var cut time.Time
+	var names []string
+	sources := h.layout.withRole(scenario.Source)
+	for _, p := range h.layout.Processes {
+		if h.children[p] == nil {
+			continue
+		}
+		if last := record.LastWritten(partsOf(h.Records, h.Start), p.Name); last.After(cut) {
+			cut = last
+		}
+		first := slices.Index(sources, p)
+		if first < 0 {
+			names = append(names, p.Name)
+			continue
+		}
+		for number, count := first, len(h.layout.Scenario.Draw(nil).Sessions); number < count; number += len(sources) {
+			names = append(names, scenario.SessionName(number))
+		}
+	}
+	if !cut.IsZero() {
+		// A file's time is that of the kernel's last tick, and so can be earlier than its last line,
+		// which would then pass for a line of the next life.
+		const twoTicks = 20 * time.Millisecond
+		cut = cut.Add(min(twoTicks, time.Since(cut)/2)) // and before the undoing
+		h.writer.Write(
+			record.Event{Ev: record.Fault, T: cut.UnixMicro(), Do: scenario.Kill, Nodes: names},
+			record.Event{Ev: record.Undo, Do: scenario.Kill, Nodes: names},
+		)
+	}
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// copyDisk replaces one folder with a copy of another, which need not exist.
+func copyDisk(to, from string) error {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700), os.MkdirAll(to, 0o700)); err != nil {
+		return err
+	}
+	if err := os.CopyFS(to, os.DirFS(from)); err != nil {
+		return err
+	}
+	// Or a real power cut would turn an old disk into one of empty files.
+	return filepath.WalkDir(to, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return syncPath(path)
+	})
+}
