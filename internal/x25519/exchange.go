@@ -45,14 +45,10 @@ type multiple struct {
 	digits digits
 }
 
-// maxShared is how many exchanges share an inversion. By then it is a small
-// part of their cost.
-const maxShared = 16
-
 // A workspace is pooled, being too large for the stack of a passing goroutine.
 type workspace struct {
-	multiples [2 * maxShared]multiple
-	results   [2 * maxShared]fraction
+	multiples [maxShared]multiple
+	results   [maxShared]fraction
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -60,7 +56,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 // ExchangeAll multiplies the generator and each Peer by the secret.
 func ExchangeAll(exchanges []Exchange) {
 	w := workspaces.Get().(*workspace)
-	for batch := range slices.Chunk(exchanges, maxShared) {
+	for batch := range slices.Chunk(exchanges, maxShared/2) {
 		ms, us := w.multiples[:2*len(batch)], w.results[:2*len(batch)]
 		for i := range batch {
 			public, shared := &ms[2*i], &ms[2*i+1]
@@ -89,8 +85,8 @@ func combAll(us []fraction, multiples []multiple) {
 		}
 		return
 	}
-	for batch := range slices.Chunk(multiples, fastest.lanes) {
-		fastest.comb(us, batch)
-		us = us[len(batch):]
+	// Multiples come in pairs, and a pair is already quicker in lanes.
+	for i := 0; i < len(multiples); i += fastest.lanes {
+		fastest.comb(us[i:], multiples[i:min(i+fastest.lanes, len(multiples))])
 	}
 }

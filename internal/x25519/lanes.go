@@ -11,8 +11,9 @@ import (
 // An engine is the assembly for one kind of vector, written by the program in
 // _gen. It has only the inner steps: the loops around them are in this file.
 type engine struct {
-	name  string
-	lanes int // how many multiplications it does at once
+	name   string
+	lanes  int // how many multiplications it does at once
+	fewest int // with fewer busy lanes than this, its ladder is slower than circl's
 
 	step   func(l *ladder, swaps *[maxLanes]uint64, bit uint64)
 	add    func(s *sum, rows *[maxLanes]*laneRow, digits *[maxLanes]uint8)
@@ -22,6 +23,17 @@ type engine struct {
 // fastest is the engine in use, or nil if the processor can run none.
 var fastest = cmp.Or(engines()...)
 
+// worthLanes returns how many of n products to give to the engine's ladder.
+func (e *engine) worthLanes(n int) int {
+	if e == nil {
+		return 0
+	}
+	if rest := n % e.lanes; rest < e.fewest {
+		return n - rest
+	}
+	return n
+}
+
 const (
 	maxLanes = 8
 	limbBits = 51
@@ -29,6 +41,7 @@ const (
 )
 
 // An elements is a field element for each lane, limb by limb, in radix 2^51.
+// An engine with fewer than maxLanes uses the first.
 type elements = [5][maxLanes]uint64
 
 // setLane ignores the top bit, as RFC 7748 asks.

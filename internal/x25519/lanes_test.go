@@ -3,6 +3,8 @@ package x25519
 import (
 	"math/big"
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -136,4 +138,16 @@ func TestCombAtExtremes(t *testing.T) {
 			check("the double", &doubled, (*point).double)
 		}
 	})
+}
+
+// When avo runs out of AVX2's sixteen registers it takes AVX-512's, without a
+// word. Every other test would still pass on a processor that has those.
+func TestAVX2NeedsNoMore(t *testing.T) {
+	code, err := os.ReadFile("avx2_amd64.s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found := regexp.MustCompile(`AVX512\w*|\b([XY](1[6-9]|[23]\d)|[KZ]\d+)\b`).Find(code); found != nil {
+		t.Fatalf("avx2_amd64.s uses %s: keep fewer values in registers at once", found)
+	}
 }

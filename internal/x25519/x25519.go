@@ -4,8 +4,9 @@
 // over their tables. Every result is that of RFC 7748's X25519, and no branch or
 // address depends on a secret.
 //
-// Where the processor has AVX-512 IFMA, eight multiplications run at once, each
-// in a lane of the vectors. The purego build tag leaves all assembly out.
+// Several multiplications run at once, each in a lane of the processor's
+// vectors: eight with AVX-512 IFMA, four with AVX2. Other processors do one at a
+// time, and so does a build with the purego tag, which leaves all assembly out.
 package x25519
 
 import (
@@ -23,25 +24,30 @@ type Product struct {
 // MultiplyAll replaces each Point with X25519(Scalar, Point), which is all
 // zeros if the point has low order.
 func MultiplyAll(products []Product) {
-	if fastest == nil {
-		for i := range products {
-			p := &products[i]
-			point := x25519.Key(p.Point)
-			x25519.Shared((*x25519.Key)(&p.Point), (*x25519.Key)(&p.Scalar), &point)
-		}
-		return
-	}
-	var results [maxLanes]fraction
-	for batch := range slices.Chunk(products, fastest.lanes) {
+	n := fastest.worthLanes(len(products))
+	var results [maxShared]fraction
+	for batch := range slices.Chunk(products[:n], maxShared) {
 		us := results[:len(batch)]
-		fastest.ladder(us, batch)
+		for i := 0; i < len(batch); i += fastest.lanes {
+			fastest.ladder(us[i:], batch[i:min(i+fastest.lanes, len(batch))])
+		}
 		divideAll(us)
 		for i := range batch {
 			copy(batch[i].Point[:], us[i].above.Bytes())
 		}
 	}
 	clear(results[:])
+
+	for i := n; i < len(products); i++ {
+		p := &products[i]
+		point := x25519.Key(p.Point)
+		x25519.Shared((*x25519.Key)(&p.Point), (*x25519.Key)(&p.Scalar), &point)
+	}
 }
+
+// maxShared is how many multiplications share an inversion. By then it is a
+// small part of their cost.
+const maxShared = 32
 
 // A fraction is a result that still has to be divided out.
 type fraction struct{ above, below field.Element }

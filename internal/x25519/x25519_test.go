@@ -101,7 +101,10 @@ func TestEdges(t *testing.T) {
 // a batch of any size.
 func TestBatchSizes(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
-	for size := range 2*maxLanes + 2 {
+	for size := range maxShared + 3 {
+		if size > 2*maxLanes+1 && size < maxShared+2 {
+			continue // these have no boundary that the others lack
+		}
 		for bad := range size + 1 {
 			products := make([]Product, size)
 			for i := range products {
@@ -115,12 +118,12 @@ func TestBatchSizes(t *testing.T) {
 	}
 }
 
-// RFC 7748, section 5.2.
+// RFC 7748, section 5.2. It is done twice over, since a lone product may bypass the lanes.
 func TestIterated(t *testing.T) {
 	eachPath(t, func(t *testing.T) {
 		k, u := [32]byte{9}, [32]byte{9}
 		for range 1000 {
-			p := []Product{{k, u}}
+			p := []Product{{k, u}, {k, u}}
 			MultiplyAll(p)
 			k, u = p[0].Point, k
 		}
@@ -171,7 +174,7 @@ func TestExchange(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
 	// Half of all strings are on the curve, and most of those have a component
 	// of low order.
-	for n := 0; n < maxShared+maxLanes; {
+	for n := 0; n < maxShared/2+maxLanes; {
 		if peer, err := NewBase(random(r)); err == nil {
 			checkChain(t, n, peer, random(r), random(r))
 			n++
@@ -183,7 +186,7 @@ func TestExchange(t *testing.T) {
 func TestExchangeWithManyPeers(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
 	eachPath(t, func(t *testing.T) {
-		exchanges, secrets := make([]Exchange, 2*maxShared+3), make([][32]byte, 2*maxShared+3)
+		exchanges, secrets := make([]Exchange, maxShared+3), make([][32]byte, maxShared+3)
 		for i := range exchanges {
 			peer := random(r)
 			exchanges[i].Peer, secrets[i] = PublicBase(&peer), random(r)
@@ -237,7 +240,7 @@ func BenchmarkYardstick(b *testing.B) {
 
 func BenchmarkMultiplyAll(b *testing.B) {
 	eachPath(b, func(b *testing.B) {
-		for _, n := range []int{1, maxLanes} {
+		for _, n := range []int{1, 2, 4, 8, 32} {
 			b.Run(fmt.Sprint(n), func(b *testing.B) {
 				products := make([]Product, n)
 				for i := range products {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
@@ -10,173 +12,133 @@ const (
 	limbs    = 5
 	limbBits = 51
 	limbMask = 1<<limbBits - 1
-	lanes    = 8
 )
 
 type (
-	vector = reg.VecVirtual
-	tight  [limbs]vector
-	loose  [limbs]vector
+	// A value is a vector in a register or in memory. One in memory is read when
+	// it is used, so it must be used before its place is written again.
+	value = operand.Op
+
+	tight [limbs]value // limbs below 2^51 + 2^17: can be multiplied
+	loose [limbs]value // limbs below 2^63: must be carried first
 )
+
+// An instructionSet is what differs between one kind of vector and another.
+type instructionSet interface {
+	register() reg.VecVirtual
+	move(from, to value)
+	and(a, b, to value)
+
+	// addTimes19 adds 19 times small, which is below 2^32, to a register.
+	addTimes19(small, to value)
+
+	// product and square return limbs below 2^61 - 2^15. Only a may be in registers.
+	product(a tight, b []value) loose
+	square(a tight) loose
+
+	// where tests a bit in each lane's word.
+	where(words, bit value) chooser
+
+	// lookup stores, from the element at onwards, the entry of each lane's row
+	// that the low three bits of its digit name. It reads every row whole.
+	lookup(at int, rows reg.Register, digits value)
+}
+
+// A chooser returns one of two elements in each lane, having read both.
+type chooser func(ifSet, ifClear int) tight
 
 var (
-	state          reg.Register
-	mask, nineteen vector
-	bias           [limbs]vector // 1024p, limb by limb: more than any product's limbs
+	isa   instructionSet
+	state reg.Register // points to the current function's elements
 )
 
-// begin starts a function whose first argument, called s, is its elements.
-func begin(name, signature, doc string) {
-	build.TEXT(name, build.NOSPLIT, signature)
-	build.Pragma("noescape")
-	build.Doc(doc)
-	state = build.Load(build.Param("s"), build.GP64())
-	mask, nineteen = constant(limbMask), constant(19)
-	high := constant(limbMask << 10)
-	bias = [limbs]vector{constant((limbMask - 18) << 10), high, high, high, high}
+var constants = make(map[uint64]operand.Mem)
+
+// constant returns memory that has c in every lane.
+func constant(c uint64) value {
+	if _, ok := constants[c]; !ok {
+		constants[c] = build.GLOBL(fmt.Sprintf("x%x", c), build.RODATA|build.NOPTR)
+		for at := 0; at < int(isa.register().Size()); at += 8 {
+			build.DATA(at, operand.U64(c))
+		}
+	}
+	return constants[c]
 }
 
-func end() {
-	build.VZEROUPPER()
-	build.RET()
+// address is the same for every set: one with fewer than eight lanes uses the first.
+func address(base reg.Register, element, limb int) operand.Mem {
+	return operand.Mem{Base: base, Disp: 64 * (limbs*element + limb)}
 }
 
-func constant(c uint64) vector {
-	r, v := build.GP64(), build.ZMM()
-	build.MOVQ(operand.U64(c), r)
-	build.VPBROADCASTQ(r, v)
-	return v
-}
-
-func address(field, limb int) operand.Mem {
-	return operand.Mem{Base: state, Disp: 64 * (limbs*field + limb)}
-}
-
-func load[E tight | loose](field int) (e E) {
+func stored[E tight | loose](element int) (e E) {
 	for i := range limbs {
-		e[i] = build.ZMM()
-		build.VMOVDQU64(address(field, i), e[i])
+		e[i] = address(state, element, i)
 	}
 	return e
 }
 
-func store[E tight | loose](field int, e E) {
+func store[E tight | loose](element int, e E) {
 	for i := range limbs {
-		build.VMOVDQU64(e[i], address(field, i))
+		isa.move(e[i], address(state, element, i))
 	}
 }
 
-// choose loads both fields whole: a masked load might skip the memory.
-func choose(k reg.OpmaskVirtual, ifSet, ifClear int) tight {
-	a, b := load[tight](ifSet), load[tight](ifClear)
-	for i := range limbs {
-		build.VPBLENDMQ(a[i], b[i], k, b[i])
+func inRegister(v value) value {
+	if !operand.IsMem(v) {
+		return v
 	}
-	return b
+	r := isa.register()
+	isa.move(v, r)
+	return r
+}
+
+func plus(a, b value) value {
+	c := isa.register()
+	build.VPADDQ(b, inRegister(a), c)
+	return c
 }
 
 // add and sub take products, whose limbs are below 2^61 - 2^15. All but what is
 // subtracted may also be a sum or difference of two: the result is below 2^63.
 func add(a, b loose) (c loose) {
 	for i := range limbs {
-		c[i] = build.ZMM()
-		build.VPADDQ(a[i], b[i], c[i])
+		c[i] = plus(a[i], b[i])
 	}
 	return c
 }
 
-func sub(a, b loose) loose {
-	c := add(a, bias)
+func sub(a, b loose) (c loose) {
 	for i := range limbs {
+		c[i] = plus(a[i], constant(limbOfP(i)<<10)) // more than b[i]
 		build.VPSUBQ(b[i], c[i], c[i])
 	}
 	return c
 }
 
-// carry moves each limb's excess, at most 13 bits, one limb up; 2^255 is 19.
+// limbOfP returns a limb of the prime, 2^255 - 19.
+func limbOfP(i int) uint64 {
+	if i == 0 {
+		return limbMask - 18
+	}
+	return limbMask
+}
+
+// carry moves each limb's excess, at most 12 bits, one limb up; 2^255 is 19.
 func (a loose) carry() (c tight) {
-	var excess [limbs]vector
+	var below value
 	for i := range limbs {
-		excess[i], c[i] = build.ZMM(), build.ZMM()
-		build.VPSRLQ(operand.U8(limbBits), a[i], excess[i])
-		build.VPANDQ(mask, a[i], c[i])
+		limb, excess := inRegister(a[i]), isa.register()
+		c[i] = isa.register()
+		build.VPSRLQ(operand.U8(limbBits), limb, excess)
+		isa.and(constant(limbMask), limb, c[i])
+		if i > 0 {
+			build.VPADDQ(below, c[i], c[i])
+		}
+		below = excess
 	}
-	build.VPMADD52LUQ(nineteen, excess[limbs-1], c[0])
-	for i := 1; i < limbs; i++ {
-		build.VPADDQ(excess[i-1], c[i], c[i])
-	}
+	isa.addTimes19(below, c[0])
 	return c
 }
 
-// columns is a product before reduction. IFMA splits a partial product at bit
-// 52 and the radix is 2^51, so high halves count twice: they are summed first,
-// and doubled. A column is nil while it is zero.
-type columns [2 * limbs]vector
-
-func (c *columns) at(k int) vector {
-	if c[k] == nil {
-		c[k] = build.ZMM()
-		build.VPXORQ(mask, mask, c[k])
-	}
-	return c[k]
-}
-
-func (c *columns) double() {
-	for _, v := range c {
-		if v != nil {
-			build.VPADDQ(v, v, v)
-		}
-	}
-}
-
-// reduce folds the top five columns down. A column is at most 14 times 2^52,
-// and a limb of the result at most 1 + 19×14 times 2^52, which is below 2^61.
-func (c *columns) reduce() loose {
-	for i, v := range c[limbs:] {
-		if v != nil {
-			build.VPMULLQ(nineteen, v, v)
-			build.VPADDQ(v, c[i], c[i])
-		}
-	}
-	return loose(c[:limbs])
-}
-
-func mul(a, b tight) loose { return product(a[:], b[:]) }
-
-func product(a, b []vector) loose {
-	var c columns
-	for i := range a {
-		for j := range b {
-			build.VPMADD52HUQ(a[i], b[j], c.at(i+j+1))
-		}
-	}
-	c.double()
-	for i := range a {
-		for j := range b {
-			build.VPMADD52LUQ(a[i], b[j], c.at(i+j))
-		}
-	}
-	return c.reduce()
-}
-
-// square computes each cross product once, and so doubles once more.
-func square(a tight) loose {
-	var c columns
-	for i := range limbs {
-		for j := range i {
-			build.VPMADD52HUQ(a[i], a[j], c.at(i+j+1))
-		}
-	}
-	c.double()
-	for i := range limbs {
-		build.VPMADD52HUQ(a[i], a[i], c.at(2*i+1))
-		for j := range i {
-			build.VPMADD52LUQ(a[i], a[j], c.at(i+j))
-		}
-	}
-	c.double()
-	for i := range limbs {
-		build.VPMADD52LUQ(a[i], a[i], c.at(2*i))
-	}
-	return c.reduce()
-}
+func mul(a, b tight) loose { return isa.product(a, b[:]) }
+func square(a tight) loose { return isa.square(a) }
