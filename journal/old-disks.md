@@ -27,16 +27,36 @@ a node is, and such a disk is treated as empty.
 **A disk can be from before the cluster grew**, when its node was a majority by itself. A node that
 finds itself alone therefore waits for the peers in its file as well.
 
-**An old disk may vote while it is still behind.** It is let in only after the others have committed
-without it, so any majority includes a node that has everything, and that node's vote decides. Making it
-a learner at every restart would add no safety, and would leave three nodes with two votes meanwhile.
+**An old disk has no vote until it has caught up.** At first it had one, on the argument that it is let
+in only after the others have committed without it, so that any majority includes a node that has
+everything. The argument assumes that the node counts majorities as the others do. A disk from when its
+node was alone does not: let in to the cluster that had since grown, it elected itself, in 4 runs of 4
+(`TestADiskFromBeforeTheClusterGrew`). Now the leader names a *floor*, a write that it committed after the
+node came back. Until the node has that, its raft gets no ticks and no requests for votes
+(`internal/store/abstain.go`). The other ways that we weighed, on paper only:
+
+- *Make it a learner at every restart.* etcd cannot demote a voter, so each restart would copy the whole spool.
+- *Let it vote, but only for a log that has reached the floor.* That is safe, and rides out the loss of the
+  leader in mid catch-up. But it is again a vote from a node that is behind, and again rests on an argument.
+
+If the leader is lost first, and the rest cannot elect another, the node stops etcd after two seconds and
+goes back to the guard. It must stop, because only then is the log that it shows the others the log that it has.
+
+**A forgotten vote cannot be counted twice.** Say the node voted for C and its disk forgot. The floor is
+committed in a new term, by a majority without the node. Any majority for C includes one of those. If it is
+asked after it has the floor, it refuses, because C's log lacks that. If it voted before, then C's term is
+no later than the floor's, which already has its leader, and the node will hear of no earlier term.
+
+**One vote must come before catching up.** When no majority runs, there is no leader to catch up from. The
+nodes that start then have compared all the logs, and can elect only one that is as advanced as the best.
+None answers before it has caught up.
 
 **Overruling the wait is a restore.** A flag that starts a minority would keep the cluster's identity,
 and with it saved blocks that may since have been spent. `salvage` makes a backup from one disk, and a
 restore always begins a new era, in which those blocks are not used.
 
-The cost is availability. If a second of three nodes restarts while one is down, the cluster waits for
-the third, although both disks are probably fine. A counter kept off the disk could tell; we have
+The cost is availability. If a second of three nodes stops while one is down, or has not yet caught up, the
+cluster waits for all three, although two disks are probably fine. A counter kept off the disk could tell; we have
 nowhere to keep one. Each return of a node also moves the leader, which delays commits briefly.
 
 `TestRandomFaults` pauses, kills, wipes and rolls back any nodes at overlapping times, with at most a

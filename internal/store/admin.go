@@ -46,7 +46,7 @@ type NodeStatus struct {
 func (a *Admin) Status(ctx context.Context) []NodeStatus {
 	reports := a.peers.survey(ctx, a.addresses, map[string]report{})
 	addresses := slices.Collect(maps.Keys(reports))
-	members := latestMembers(0, reports)
+	members := latestOf(0, reports).Members
 	for _, m := range members {
 		addresses = append(addresses, m.Address)
 	}

@@ -265,4 +265,3 @@ func (r *report) changeMembers(entry []byte) error {
 	}
 	return nil
 }
-

@@ -24,7 +24,7 @@ import (
 
 const (
 	// A dead leader is replaced in half a second to a second.
-	tickMillis    = 50
+	tickEvery     = 50 * time.Millisecond
 	electionTicks = 10
 	// logEntries are kept in memory for a follower that lags: a dozen seconds'
 	// worth. One that lags more is sent the whole spool.
@@ -36,6 +36,8 @@ const (
 	maxTryFor  = 8 * time.Second
 	retryEvery = 20 * time.Millisecond
 )
+
+var errOtherEtcd = errors.New("this version of etcd cannot be embedded: build with the one in go.mod")
 
 // startEtcd runs etcd on the disk as it is. With alone, it drops the other members.
 func (s *Store) startEtcd(alone bool) error {
@@ -49,7 +51,7 @@ func (s *Store) startEtcd(alone bool) error {
 		PeerURLs:                    types.URLs{*peerURL(s.cfg.Address)},
 		DataDir:                     s.cfg.Dir,
 		ForceNewCluster:             alone,
-		TickMs:                      tickMillis,
+		TickMs:                      uint(tickEvery.Milliseconds()),
 		ElectionTicks:               electionTicks,
 		InitialElectionTickAdvance:  true,
 		PreVote:                     true,
@@ -73,7 +75,8 @@ func (s *Store) startEtcd(alone bool) error {
 	if err != nil {
 		return fmt.Errorf("starting etcd in %s: %w", s.cfg.Dir, err)
 	}
-	if err := s.peers.carry(etcd); err != nil {
+	// In this order, because messages come in as soon as etcd has a network.
+	if err := errors.Join(abstain(etcd, s.floor), s.peers.carry(etcd)); err != nil {
 		etcd.Cleanup()
 		return err
 	}
@@ -113,21 +116,27 @@ func (p *peers) carry(etcd *etcdserver.EtcdServer) error {
 		{p.messages, []string{"r", "transport", "pipelineRt"}},
 		{p.streams, []string{"r", "transport", "streamRt"}},
 	} {
-		v := reflect.ValueOf(etcd)
-		for _, name := range client.path {
-			for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
-				v = v.Elem()
-			}
-			if v.Kind() == reflect.Struct {
-				v = v.FieldByName(name)
-			}
-		}
+		v := field(etcd, client.path...)
 		if v.Kind() != reflect.Interface || v.IsNil() || v.Elem().Type() != reflect.TypeFor[*http.Transport]() {
-			return errors.New("this version of etcd cannot be embedded: build with the one in go.mod")
+			return errOtherEtcd
 		}
 		(*http.Transport)(v.Elem().UnsafePointer()).RegisterProtocol("http", redirect{client.via})
 	}
 	return nil
+}
+
+// field follows a path of names into etcd's unexported fields, as far as they exist.
+func field(etcd *etcdserver.EtcdServer, path ...string) reflect.Value {
+	v := reflect.ValueOf(etcd)
+	for _, name := range path {
+		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
+			v = v.Elem()
+		}
+		if v.Kind() == reflect.Struct {
+			v = v.FieldByName(name)
+		}
+	}
+	return v
 }
 
 // redirect sends a request for a peerURL to the address in it.

@@ -217,7 +217,7 @@ func TestTheOnlyCopyIsWaitedFor(t *testing.T) {
 				back()
 				forgetful.start()
 				r.waits(forgetful, keeper.Address+" to answer")
-				ctx, cancel := context.WithTimeout(t.Context(), 2*tickMillis*electionTicks*time.Millisecond+tryFor)
+				ctx, cancel := context.WithTimeout(t.Context(), 2*electionTicks*tickEvery+tryFor)
 				defer cancel()
 				for shard := 0; ctx.Err() == nil; shard++ {
 					if r.ask(ctx, forgetful, shard%Shards) || r.report(forgetful).Running {

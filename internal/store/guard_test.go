@@ -14,6 +14,7 @@ func TestDecide(t *testing.T) {
 	}
 	running := func(r report) report { r.Running = true; return r }
 	leading := func(r report) report { r.Running, r.Leader = true, true; return r }
+	behind := func(r report) report { r.Running, r.Behind = true, true; return r }
 	foreign := func(r report) report { r.Cluster = 8; return r }
 	alone := func(r report) report { r.Members = members[:1]; return r }
 	empty := func(address string) report { return report{Address: address} }
@@ -22,20 +23,22 @@ func TestDecide(t *testing.T) {
 		reports []report // the first decides
 		want    string
 	}{
-		"a leader is asked":          {[]report{disk(1, 2, 9), leading(disk(2, 2, 9))}, "ask b"},
-		"not a stale one":            {[]report{empty("a"), leading(disk(2, 2, 9)), leading(disk(3, 3, 12))}, "ask c"},
-		"nor another cluster's":      {[]report{disk(1, 2, 9), foreign(leading(disk(2, 2, 9)))}, "another cluster"},
-		"a silent disk may be ahead": {[]report{disk(1, 2, 9), running(disk(2, 2, 5))}, "c to answer"},
-		"the longest log starts":     {[]report{disk(1, 2, 9), disk(2, 2, 8), disk(3, 2, 7)}, "start"},
-		"a later term beats length":  {[]report{disk(1, 2, 9), disk(2, 3, 8), disk(3, 2, 7)}, "b to start first"},
-		"the second follows":         {[]report{disk(2, 2, 8), running(disk(1, 2, 9)), disk(3, 2, 7)}, "start"},
-		"the third does not":         {[]report{disk(3, 2, 7), running(disk(1, 2, 9)), running(disk(2, 2, 8))}, "elect"},
-		"an empty disk never does":   {[]report{empty("a"), disk(2, 2, 8), running(disk(3, 2, 7))}, "b to start first"},
-		"a disk from before it grew": {[]report{alone(disk(1, 2, 9)), empty("b")}, "c to answer"},
-		"learns of the others":       {[]report{alone(disk(1, 2, 9)), disk(2, 2, 20), disk(3, 2, 19)}, "b to start first"},
-		"a restored node starts":     {[]report{alone(disk(1, 2, 9)), empty("b"), empty("c")}, "start"},
-		"two empty disks":            {[]report{disk(1, 2, 9), empty("b"), empty("c")}, "salvage"},
-		"three":                      {[]report{empty("a"), empty("b"), empty("c")}, "cluster create"},
+		"a leader is asked":             {[]report{disk(1, 2, 9), leading(disk(2, 2, 9))}, "ask b"},
+		"not a stale one":               {[]report{empty("a"), leading(disk(2, 2, 9)), leading(disk(3, 3, 12))}, "ask c"},
+		"nor another cluster's":         {[]report{disk(1, 2, 9), foreign(leading(disk(2, 2, 9)))}, "another cluster"},
+		"a silent disk may be ahead":    {[]report{disk(1, 2, 9), running(disk(2, 2, 5))}, "c to answer"},
+		"the longest log starts":        {[]report{disk(1, 2, 9), disk(2, 2, 8), disk(3, 2, 7)}, "start"},
+		"a later term beats length":     {[]report{disk(1, 2, 9), disk(2, 3, 8), disk(3, 2, 7)}, "b to start first"},
+		"the second follows":            {[]report{disk(2, 2, 8), running(disk(1, 2, 9)), disk(3, 2, 7)}, "start"},
+		"the third does not":            {[]report{disk(3, 2, 7), running(disk(1, 2, 9)), running(disk(2, 2, 8))}, "elect"},
+		"an empty disk never does":      {[]report{empty("a"), disk(2, 2, 8), running(disk(3, 2, 7))}, "b to start first"},
+		"one that is behind is no help": {[]report{disk(1, 2, 9), running(disk(2, 2, 9)), behind(disk(3, 2, 7))}, "c to catch up"},
+		"a disk from before it grew":    {[]report{alone(disk(1, 2, 9)), empty("b")}, "c to answer"},
+		"learns of the others":          {[]report{alone(disk(1, 2, 9)), disk(2, 2, 20), disk(3, 2, 19)}, "b to start first"},
+		"and never elects itself":       {[]report{alone(disk(1, 2, 9)), running(disk(2, 2, 20)), empty("c")}, "salvage"},
+		"a restored node starts":        {[]report{alone(disk(1, 2, 9)), empty("b"), empty("c")}, "start"},
+		"two empty disks":               {[]report{disk(1, 2, 9), empty("b"), empty("c")}, "salvage"},
+		"three":                         {[]report{empty("a"), empty("b"), empty("c")}, "cluster create"},
 	} {
 		reports := map[string]report{}
 		for _, r := range c.reports {

@@ -150,31 +150,43 @@ type testNode struct {
 	halt   func()
 }
 
-// start opens the nodes side by side, since each may wait for the others.
-func start(t testing.TB, configs ...Config) []*testNode {
-	nodes := make([]*testNode, len(configs))
-	errs := make([]error, len(configs))
-	var wg sync.WaitGroup
-	for i, cfg := range configs {
-		wg.Go(func() {
-			n := &testNode{served: make(chan error, 1)}
-			if n.Store, errs[i] = Open(patient(t), cfg); errs[i] != nil {
-				return
-			}
-			ctx, cancel := context.WithCancel(context.Background())
-			var serving sync.WaitGroup
-			serving.Go(func() { n.served <- n.Serve(ctx, n.handler()) })
-			n.halt = sync.OnceFunc(func() {
-				cancel()
-				serving.Wait()
-				n.Close()
-			})
-			t.Cleanup(n.halt)
-			nodes[i] = n
-		})
+// launch opens a node in the background, and returns a function that waits for it.
+func launch(t testing.TB, cfg Config) (wait func() *testNode) {
+	n := &testNode{served: make(chan error, 1)}
+	opening := patient(t)
+	ctx, cancel := context.WithCancel(context.Background())
+	opened := make(chan error, 1)
+	var running sync.WaitGroup
+	running.Go(func() {
+		s, err := Open(opening, cfg)
+		n.Store = s
+		if opened <- err; err == nil {
+			n.served <- n.Serve(ctx, n.handler())
+			n.Close()
+		}
+	})
+	n.halt = func() {
+		cancel()
+		running.Wait()
 	}
-	wg.Wait()
-	must(t, errors.Join(errs...))
+	t.Cleanup(n.halt)
+	return func() *testNode {
+		t.Helper()
+		must(t, <-opened)
+		return n
+	}
+}
+
+// start opens the nodes side by side, since each may wait for the others.
+func start(t testing.TB, configs ...Config) (nodes []*testNode) {
+	t.Helper()
+	var waits []func() *testNode
+	for _, cfg := range configs {
+		waits = append(waits, launch(t, cfg))
+	}
+	for _, wait := range waits {
+		nodes = append(nodes, wait())
+	}
 	return nodes
 }
 

@@ -13,47 +13,68 @@ import (
 // maxMembers is five, and one on its way in before another leaves.
 const maxMembers = 6
 
-// An applicant is a node that asks to start, and the answer is who it may start as.
+// An applicant is a node that asks to start.
 type applicant struct {
 	Address     string
 	Cluster, ID uint64 // zero if its disk is empty
 }
 
+// An admission says who an applicant may start as. Under another ID than its
+// own, it starts with an empty disk.
+type admission struct {
+	Cluster, ID uint64
+	Floor       floor
+}
+
 // admit is the leader's side of the guard. The applicant's etcd is not running,
 // so whatever commits here does so without it.
-func (s *Store) admit(ctx context.Context, a applicant) (applicant, error) {
+func (s *Store) admit(ctx context.Context, a applicant) (admission, error) {
 	s.admitMu.Lock()
 	defer s.admitMu.Unlock()
 	if a.ID != 0 && a.Cluster != s.Era() {
-		return a, errors.New("its data is from another cluster")
+		return admission{}, errors.New("its data is from another cluster")
 	}
 	if err := s.probe(ctx); err != nil {
-		return a, err
+		return admission{}, err
 	}
-	old, isMember := s.memberAt(a.Address)
-	if isMember && old.ID == a.ID && !old.Learner {
-		// A leader remembers how far each follower got, and will not believe that
-		// one has gone back. A new term forgets that, and any vote that was lost.
-		if err := s.resign(ctx, a.ID); err != nil {
-			return a, err
-		}
-		return a, s.probe(ctx)
+	if m, ok := s.memberAt(a.Address); ok && m.ID == a.ID && !m.Learner {
+		return s.admitVoter(ctx, a.ID)
 	}
+	return s.admitLearner(ctx, a.Address)
+}
 
-	if isMember {
+// admitVoter begins a new term. A leader remembers how far each follower got, and
+// will not believe that one has gone back. Nor can a vote that the disk forgot
+// elect anybody, once a majority has a write that its candidate lacks.
+func (s *Store) admitVoter(ctx context.Context, id uint64) (admission, error) {
+	if err := s.resign(ctx, id); err != nil {
+		return admission{}, err
+	}
+	err := s.probe(ctx)
+	return admission{s.Era(), id, floor{s.etcd.Term(), s.etcd.CommittedIndex()}}, err
+}
+
+// admitLearner makes a new member, with no vote, in place of any at that address.
+func (s *Store) admitLearner(ctx context.Context, address string) (admission, error) {
+	if old, ok := s.memberAt(address); ok {
 		// The invitation keeps its place, should we fail half way.
-		if err := s.write(ctx, putOp(inviteKey(a.Address), nil)); err != nil {
-			return a, err
+		if err := s.write(ctx, putOp(inviteKey(address), nil)); err != nil {
+			return admission{}, err
 		}
 		if _, err := s.etcd.RemoveMember(ctx, old.ID); err != nil {
-			return a, err
+			return admission{}, err
 		}
-	} else if invited, _, err := s.local(&pb.RangeRequest{Key: inviteKey(a.Address)}); len(invited) == 0 {
-		return a, errors.Join(err, fmt.Errorf("it is not a member: run `wick cluster add %s`", a.Address))
+	} else if !s.invited(address) {
+		return admission{}, fmt.Errorf("it is not a member: run `wick cluster add` for %s", address)
 	}
-	a.Cluster, a.ID = s.Era(), idFor(nil, rand.Text())
-	_, err := s.etcd.AddMember(ctx, etcdMember(a.ID, a.Address, true))
-	return a, err
+	id := idFor(nil, rand.Text())
+	_, err := s.etcd.AddMember(ctx, etcdMember(id, address, true))
+	return admission{Cluster: s.Era(), ID: id}, err
+}
+
+func (s *Store) invited(address string) bool {
+	kvs, _, _ := s.local(&pb.RangeRequest{Key: inviteKey(address)}) // fails only once the store has stopped
+	return len(kvs) > 0
 }
 
 func inviteKey(address string) []byte { return []byte(inviteSpace + address) }
@@ -87,7 +108,7 @@ func (s *Store) resign(ctx context.Context, except uint64) error {
 		ctx, cancel := context.WithTimeout(ctx, tryFor)
 		// Raft takes no writes during a transfer, so do not try one that must fail.
 		r, err := askJSON[report](ctx, s.peers, m.Address, "report", none{})
-		moved := err == nil && r.Running && s.etcd.MoveLeader(ctx, self, m.ID) == nil
+		moved := err == nil && r.voting() && s.etcd.MoveLeader(ctx, self, m.ID) == nil
 		cancel()
 		if moved {
 			return nil
@@ -121,8 +142,8 @@ func (s *Store) remove(ctx context.Context, address string) (none, error) {
 		if err := s.checkMajorityWithout(ctx, m); err != nil {
 			return none{}, err
 		}
-	} else if invited, _, err := s.local(&pb.RangeRequest{Key: inviteKey(address)}); len(invited) == 0 {
-		return none{}, errors.Join(err, fmt.Errorf("%s is not in the cluster: see `wick cluster status`", address))
+	} else if !s.invited(address) {
+		return none{}, fmt.Errorf("%s is not in the cluster: see `wick cluster status`", address)
 	}
 	err := s.write(ctx, deleteOp(inviteKey(address), nil))
 	if err == nil && isMember {
@@ -136,7 +157,7 @@ func (s *Store) checkMajorityWithout(ctx context.Context, gone member) error {
 	reports := s.peers.survey(ctx, []string{s.cfg.Address}, map[string]report{})
 	running := 0
 	for _, m := range voters {
-		if r := reports[m.Address]; r.Running && r.ID == m.ID {
+		if r := reports[m.Address]; r.voting() && r.ID == m.ID {
 			running++
 		}
 	}

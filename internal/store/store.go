@@ -7,18 +7,21 @@
 //     node still owned the shard at that point in the log;
 //   - a node with an empty or an old disk cannot make the cluster forget a
 //     commit, so long as one copy survives: the cluster waits instead;
+//   - such a node catches up before it answers, and before it votes, unless
+//     there is no leader and the vote is for the most advanced log of all;
 //   - values are encrypted on disk (keys are not), and only holders of the
 //     cluster's key can speak to a node.
 //
 // A node's life runs through the files in this order:
 //
-//	disk.go    lay out a new disk, or read how far an old one got, with log.go
-//	guard.go   wait until it is safe to start; members.go is the other side
-//	etcd.go    start etcd, with peers.go as its only network
-//	shards.go  take, keep and hand over shards
-//	commit.go  save their changes in groups, behind the fence
-//	route.go   carry packets and calls to a shard's owner
-//	upkeep.go  compact, and measure the spool
+//	disk.go     lay out a new disk, or read how far an old one got, with log.go
+//	guard.go    wait until it is safe to start; members.go is the other side
+//	etcd.go     start etcd, with peers.go as its only network
+//	abstain.go  stay out of elections until caught up
+//	shards.go   take, keep and hand over shards
+//	commit.go   save their changes in groups, behind the fence
+//	route.go    carry packets and calls to a shard's owner
+//	upkeep.go   compact, and measure the spool
 package store
 
 import (
@@ -114,6 +117,7 @@ type Store struct {
 	stop context.CancelFunc
 	wg   sync.WaitGroup
 
+	floor    floor                        // set before etcd is
 	etcd     *etcdserver.EtcdServer       // set before raft is
 	raft     atomic.Pointer[http.Handler] // nil until etcd runs
 	standing atomic.Pointer[report]       // what the guard tells the others
@@ -146,15 +150,20 @@ func newStore(cfg Config) (*Store, error) {
 // Open starts a node, and returns once it has caught up with its cluster. That
 // may mean waiting for other nodes, which it logs. ctx bounds only the wait.
 func Open(ctx context.Context, cfg Config) (*Store, error) {
-	s, err := newStore(cfg)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.open(ctx); err != nil {
+	for {
+		s, err := newStore(cfg)
+		if err != nil {
+			return nil, err
+		}
+		if err = s.open(ctx); err == nil {
+			return s, nil
+		}
 		s.Close()
-		return nil, err
+		if !errors.Is(err, errLeaderless) {
+			return nil, err
+		}
+		s.cfg.Log.Warn("starting again", "why", err)
 	}
-	return s, nil
 }
 
 func (s *Store) open(ctx context.Context) error {
@@ -170,6 +179,9 @@ func (s *Store) open(ctx context.Context) error {
 		return err
 	}
 	if err := s.startEtcd(false); err != nil {
+		return err
+	}
+	if err := s.reachFloor(ctx); err != nil {
 		return err
 	}
 	if err := s.catchUp(ctx); err != nil {

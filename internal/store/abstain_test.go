@@ -1,0 +1,170 @@
+package store
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func copyOf(t *testing.T, dir string) string {
+	kept := t.TempDir()
+	must(t, os.CopyFS(kept, os.DirFS(dir)))
+	return kept
+}
+
+// A faultyNode can be cut off, or made to keep its log from one other node.
+type faultyNode struct {
+	*testNode
+	cutter
+	starved atomic.Pointer[testNode]
+}
+
+func startFaulty(t *testing.T, configs []Config) []*faultyNode {
+	configs = slices.Clone(configs)
+	nodes := make([]*faultyNode, len(configs))
+	for i := range configs {
+		n := new(faultyNode)
+		nodes[i] = n
+		n.hook(&configs[i])
+		dial := configs[i].Dial
+		configs[i].Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if victim := n.starved.Load(); victim != nil && victim.cfg.Address == address {
+				return nil, net.ErrClosed
+			}
+			return dial(ctx, network, address)
+		}
+	}
+	for i, opened := range start(t, configs...) {
+		n, etcd := nodes[i], *opened.raft.Load()
+		n.testNode = opened
+		n.raft.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if victim := n.starved.Load(); victim != nil && victim.etcd.MemberID().String() == r.Header.Get("X-Server-From") {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			etcd.ServeHTTP(w, r)
+		}))))
+	}
+	return nodes
+}
+
+func reportOf(t *testing.T, via *testNode, address string) report {
+	r, _ := askJSON[report](patient(t), via.peers, address, "report", none{})
+	return r
+}
+
+// A node is admitted with an old disk, and one of the others is lost before it
+// has been sent anything. Its vote would elect the third.
+func TestAnOldDiskHasNoVoteUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	old := configs[2]
+	old.Dir = copyOf(t, old.Dir)
+	nodes := startFaulty(t, configs)
+	lost, third, victim := nodes[0], nodes[1], nodes[2].testNode
+	l := &ledger{t: t}
+	countAll(t, l, victim)
+	victim.halt()
+
+	lost.starved.Store(victim)
+	third.starved.Store(victim)
+	returned := launch(t, old)
+	eventually(t, "the old disk to be admitted", func() bool { return reportOf(t, victim, old.Address).Running })
+	lost.cut.Store(true)
+	eventually(t, "no leader", func() bool { return third.etcd.Lead() == 0 })
+	third.starved.Store(nil)
+	eventually(t, "the old disk to wait for the lost node", func() bool {
+		if third.etcd.Lead() != 0 {
+			t.Fatal("a leader was elected with the vote of a node that was behind")
+		}
+		return strings.Contains(reportOf(t, victim, old.Address).Waiting, lost.cfg.Address+" to answer")
+	})
+
+	lost.starved.Store(nil)
+	lost.cut.Store(false)
+	back := returned()
+	lost.cut.Store(true) // now that it has caught up, its vote counts
+	countAll(t, l, back)
+	lost.cut.Store(false)
+}
+
+// By its own log, such a node is the only member, and could elect itself.
+func TestADiskFromBeforeTheClusterGrew(t *testing.T) {
+	t.Parallel()
+	first := create(t, 1)[0]
+	start(t, first)[0].halt()
+	old := first
+	old.Dir = copyOf(t, first.Dir)
+
+	founder := start(t, first)[0]
+	var joiners []Config
+	for range 2 {
+		cfg := first
+		cfg.Dir, cfg.Address = t.TempDir(), freeAddress()
+		_, err := founder.add(patient(t), cfg.Address)
+		must(t, err)
+		joiners, old.Peers = append(joiners, cfg), append(old.Peers, cfg.Address)
+	}
+	others := startFaulty(t, joiners)
+	must(t, founder.Swap(patient(t), Change{Key: "k", Value: []byte("saved")}, 0))
+	founder.halt()
+
+	for _, n := range others {
+		n.starved.Store(founder)
+	}
+	returned := launch(t, old)
+	eventually(t, "the old disk to be admitted", func() bool { return reportOf(t, founder, old.Address).Running })
+	for range 3 * electionTicks { // longer than any election is put off
+		if reportOf(t, founder, old.Address).Leader {
+			t.Fatal("it elected itself")
+		}
+		others[0].sleep(t.Context(), tickEvery)
+	}
+	for _, n := range others {
+		n.starved.Store(nil)
+	}
+	if e, err := returned().Get(patient(t), "k"); err != nil || string(e.Value) != "saved" {
+		t.Errorf("it read %q, %v", e.Value, err)
+	}
+}
+
+type stepCounter struct {
+	raft.Node
+	steps int
+}
+
+func (c *stepCounter) Step(context.Context, *raftpb.Message) error {
+	c.steps++
+	return nil
+}
+
+func TestANodeThatIsBehindHearsOnlyALaterLeader(t *testing.T) {
+	for _, c := range []struct {
+		kind  raftpb.MessageType
+		term  uint64
+		steps int
+	}{
+		{raftpb.MsgApp, 5, 1},
+		{raftpb.MsgSnap, 6, 1},
+		{raftpb.MsgHeartbeat, 4, 0}, // raft would panic at a commit beyond its log
+		{raftpb.MsgPreVote, 6, 0},
+		{raftpb.MsgVote, 6, 0},
+		{raftpb.MsgTimeoutNow, 5, 0},
+	} {
+		var node stepCounter
+		a := abstainer{&node, new(etcdserver.EtcdServer), floor{Term: 5, Index: 1}}
+		must(t, a.Step(t.Context(), &raftpb.Message{Type: &c.kind, Term: &c.term}))
+		if node.steps != c.steps {
+			t.Errorf("%v of term %d reached raft %d times", c.kind, c.term, node.steps)
+		}
+	}
+}
