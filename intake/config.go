@@ -49,7 +49,8 @@ type Config struct {
 	MemoryMiB int64 `toml:"memory_mib,omitempty"`
 
 	// Handle, if set, is given each session's news on the node that owns it, and Accept is not used.
-	// Once it has seen that a session is over, the bytes that it has left unreleased are dropped.
+	// When it sees that a session is over, releases nothing and returns nil, the bytes that are left
+	// may be dropped.
 	Handle wick.Handler `toml:"-"`
 	// Answer serves [Node.Call] on the node that owns the session, as one Update.
 	Answer func(tx *wick.Tx, request []byte) ([]byte, error) `toml:"-"`

@@ -435,6 +435,35 @@ func TestRecordsOutliveTheirSession(t *testing.T) {
 	}
 }
 
+// The bytes were acknowledged, so the session must stay for as long as its handler is at work on them.
+func TestAnEndedSessionWaitsForItsHandler(t *testing.T) {
+	t.Parallel()
+	const text, outage = "all of it", 17 * time.Second // longer than the protocol keeps an ended session
+	ctx := testservice.Context(t)
+	var endedAt time.Time
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
+		status := tx.Status()
+		if status.State != wick.Ended || len(tx.Peek(status.Streams[0].ID)) == 0 {
+			return nil
+		}
+		if endedAt.IsZero() {
+			endedAt = time.Now()
+		} else if time.Since(endedAt) < outage {
+			return errors.New("not now")
+		}
+		id := status.Streams[0].ID
+		tx.Put("got", slices.Concat(tx.Get("got"), tx.Peek(id)[:1]))
+		return tx.Release(id, 1)
+	}})
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	must.Get(must.Get(session.OpenStream(ctx, wick.Interactive))(t).Write([]byte(text)))(t)
+	must.Succeed(t, session.End(ctx))
+	testnet.Eventually(t, "the session's retirement", func() bool { return node.Residents() == 0 })
+	if got := must.Get(node.Record(ctx, session.ID(), "got"))(t); string(got) != text {
+		t.Errorf("the handler was given only %q", got)
+	}
+}
+
 func TestSharedEntries(t *testing.T) {
 	t.Parallel()
 	const count = 30 // more than a page

@@ -46,7 +46,7 @@ type resident struct {
 	abandoned   bool           // its part of door.abandoned
 	seated      bool           // it counts against the cluster's limit
 	ended       bool           // as of the last flush
-	told        bool           // the handler has seen that the session is over
+	handled     bool           // the handler has seen that the session is over, and takes no more of it
 	retiring    bool           // this pass is to be its last
 	traced      []wick.BlockID // the stock, as the trace knows it
 }
@@ -165,15 +165,14 @@ func (r *resident) handle(tx *driver.Tx) error {
 		}
 		return nil
 	}
-	over := tx.Status().Cause != session.Running
-	if err := cmp.Or(n.cfg.Handle((*wick.Tx)(tx)), tx.Fault()); err != nil {
-		if !r.shard.lost() {
-			n.log.Warn("the handler failed, and will be called again", "session", r.id, "why", err)
-		}
-		return err
+	over, before := tx.Status().Cause != session.Running, tx.Unreleased()
+	err := cmp.Or(n.cfg.Handle((*wick.Tx)(tx)), tx.Fault())
+	if err != nil && !r.shard.lost() {
+		n.log.Warn("the handler failed, and will be called again", "session", r.id, "why", err)
 	}
-	r.told = over
-	return nil
+	// A handler that fails, or releases some bytes, is called again, and may want the rest.
+	r.handled = over && err == nil && tx.Unreleased() == before
+	return err
 }
 
 func (*resident) Begin(time.Time) {}
@@ -222,7 +221,7 @@ func (r *resident) considerRetiring(now time.Time) {
 	if putOut && !r.retiring {
 		n.door.remember(r.work)
 	}
-	r.retiring = putOut || m.Finished(now) && (r.unconfirmed || r.told || n.cfg.Handle == nil && !r.hasUnread())
+	r.retiring = putOut || m.Finished(now) && (r.unconfirmed || r.handled || n.cfg.Handle == nil && !r.hasUnread())
 	if r.retiring {
 		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams)}
 	}

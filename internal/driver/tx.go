@@ -189,8 +189,19 @@ func (tx *Tx) Peek(id stream.ID) []byte {
 	if st == nil {
 		return nil
 	}
-	status, _ := tx.Stream(id)
-	return slices.Clip(st.Peek()[status.Released-st.Status().Released:])
+	held := st.Peek()
+	if changed := tx.streams[id]; changed != nil {
+		held = held[changed.Released-st.Status().Released:]
+	}
+	return slices.Clip(held)
+}
+
+// Unreleased returns how many bytes Peek would return for all streams together.
+func (tx *Tx) Unreleased() (n int) {
+	for _, st := range tx.s.streams.Streams() {
+		n += len(tx.Peek(st.ID()))
+	}
+	return n
 }
 
 // Release gives up the first n bytes that Peek returns.
