@@ -77,7 +77,7 @@ func apply(patches ...string) (map[string]string, error) {
 	return texts, nil
 }
 
-// build makes wick and check in the folder bin, with patches.
+// build makes wick, the desk and check in the folder bin, with patches.
 func build(bin string, patches ...string) error {
 	texts, err := apply(patches...)
 	if err != nil {
@@ -97,7 +97,8 @@ func build(bin string, patches ...string) error {
 	if err := errors.Join(err, os.WriteFile(overlay, b, 0o644)); err != nil {
 		return err
 	}
-	cmd := exec.Command("go", "build", "-overlay", overlay, "-o", bin+"/", "example.org/wick/cmd/wick", "example.org/wick/check")
+	cmd := exec.Command("go", "build", "-overlay", overlay, "-o", bin+"/",
+		"example.org/wick/cmd/wick", "example.org/wick/cmd/lanternpost-desk", "example.org/wick/check")
 	cmd.Stderr = os.Stderr
 	return cmd.Run()
 }
@@ -118,7 +119,7 @@ func plants() (names []string, err error) {
 type plantsCmd struct {
 	Names []string `arg:"" optional:"" help:"Files of check/plants, without .toml. The default is all."`
 	Out   string   `default:"out/plants"`
-	Side  int      `default:"5" help:"How many to run side by side."`
+	Side  int      `default:"${side}" help:"How many to run side by side."`
 	Load  load     `embed:""`
 }
 

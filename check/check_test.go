@@ -14,7 +14,7 @@ import (
 	"example.org/wick"
 )
 
-// TestOneSeed leaves out the knobs, which would rebuild all of Go, and so has no slow disk or clock jump.
+// TestOneSeed leaves out the knobs, which would rebuild all of Go, and so has no slow disk, clock jump or loss.
 func TestOneSeed(t *testing.T) {
 	if err := command("unshare", "--net", "--mount", "--pid", "--fork", "losetup", "--find"); err != nil {
 		t.Skip("the check needs root, namespaces and loop devices: ", err)
@@ -81,7 +81,6 @@ func TestAnEmptyRecordDoesNotPass(t *testing.T) {
 	}
 }
 
-// FuzzJudge feeds the judge whatever a damaged record might hold.
 // An old copy of a folder ends in good order with one message written, and the service has two.
 func TestOnlyASessionThatWasOverExcusesAnOldCopy(t *testing.T) {
 	first, second := &process{End: sourceEnd, Life: 1, Era: "first"}, &process{End: sourceEnd, Life: 2, Era: "second"}
@@ -97,6 +96,7 @@ func TestOnlyASessionThatWasOverExcusesAnOldCopy(t *testing.T) {
 		{wick.Ending, putBackAt + 1, false},
 		{wick.Failed, putBackAt + 1, false},
 		{wick.Open, putBackAt + 1, false},
+		{wick.Open, putBackAt - 1, false}, // no other copy had ended it
 	} {
 		v := &verdict{broken: map[string][]string{}, count: map[string]int{}}
 		newHistory(v, "session", []line{
@@ -110,6 +110,7 @@ func TestOnlyASessionThatWasOverExcusesAnOldCopy(t *testing.T) {
 	}
 }
 
+// FuzzJudge feeds the judge whatever a damaged record might hold.
 func FuzzJudge(f *testing.F) {
 	f.Add(`{"Kind":"born","Who":{"Name":"a","End":"source"}}
 {"Kind":"saved","Session":"s","Ledger":{"Step":1,"Flows":{"0":{"In":{"N":1}}}}}

@@ -204,34 +204,47 @@ func forget(rollBack bool) func(*world, blow, *machine, func()) {
 	}
 }
 
-// loseAWrite is the case in which etcd alone loses what it has acknowledged: one node is behind, the
-// other two are killed, and one of those returns with an old disk while the other stays down.
+// loseAWrite is the case in which etcd alone loses what it has acknowledged: a minority is behind, the
+// rest are killed, and one of those returns with an old disk while the others stay down.
 func (w *world) loseAWrite(b blow, wait func()) {
-	behind, forgets, keeps := b.targets[0], b.targets[1], b.targets[2]
+	minority := len(b.targets) / 2
+	behind, forgets, keep := b.targets[:minority], b.targets[minority], b.targets[minority+1:]
 	may := w.mayForget()
 	if may {
 		w.copyDisk(forgets)
 	}
-	behind.stop(syscall.SIGKILL)
-	time.Sleep(5 * time.Second) // its shards move in four
+	killAll(behind)
+	time.Sleep(5 * time.Second) // their shards move in four
 	wait()
-	forgets.stop(syscall.SIGKILL)
-	keeps.stop(syscall.SIGKILL)
+	killAll(b.targets[minority:])
 	if may {
 		w.replaceDisk(forgets)
 	}
-	behind.start()
+	startAll(behind)
 	forgets.start()
 	time.Sleep(5 * time.Second)
-	keeps.start()
+	startAll(keep)
+}
+
+func killAll(machines []*machine) {
+	for _, m := range machines {
+		m.stop(syscall.SIGKILL)
+	}
+}
+
+func startAll(machines []*machine) {
+	for _, m := range machines {
+		m.start()
+	}
 }
 
 // mayForget reports whether an intake node may lose its data now. A write is promised to survive
-// only while one disk that acknowledged it does, so the last such node must have caught up first.
+// only while one disk that acknowledged it does, so the last such node must have caught up first,
+// and a lone node never may.
 func (w *world) mayForget() bool {
-	may := w.whole.CompareAndSwap(true, false)
+	may := w.nodes > 1 && w.whole.CompareAndSwap(true, false)
 	if !may {
-		w.write(line{Kind: note, Text: "no disk is lost this time: the last to be lost has not caught up"})
+		w.write(line{Kind: note, Text: "no disk is lost this time: it might have the only copy of a write"})
 	}
 	return may
 }

@@ -17,8 +17,10 @@ import (
 
 // The places of the knobs in a machine's file of them: see knobs.toml.
 const (
-	clockKnob = 0 // seconds added to the time of day
-	syncKnob  = 8 // nanoseconds added to each fsync
+	clockKnob = 0  // seconds added to the time of day
+	syncKnob  = 8  // nanoseconds added to each fsync
+	lossKnob  = 16 // the percentage of its packets that it loses
+	knobsSize = 24
 )
 
 // diskSize is enough for an intake node not to push back.
@@ -71,7 +73,7 @@ func (m *machine) connect(n int) (err error) {
 	if m.knobs, err = os.Create(filepath.Join(m.w.scratch, m.name+".knobs")); err != nil {
 		return err
 	}
-	return errors.Join(m.knobs.Truncate(16), shell(`ip address add $2/24 dev $1; ip link set $1 up`, m.name, router))
+	return errors.Join(m.knobs.Truncate(knobsSize), shell(`ip address add $2/24 dev $1; ip link set $1 up`, m.name, router))
 }
 
 func (m *machine) do(fn func()) {
@@ -151,7 +153,7 @@ func (m *machine) launch() {
 		defer m.mu.Unlock()
 		m.process = nil
 		close(m.exited)
-		if !m.wanted || err == nil && m.kind == "source" {
+		if !m.wanted || err == nil && m.kind == "source" { // which exits when it has finished
 			return
 		}
 		if !m.ailing {

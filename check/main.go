@@ -2,19 +2,26 @@
 // public API; its own record of what they sent and got back; and its own judge of that record.
 // It imports nothing under internal/, and shares nothing with the lab. README.md says how to run it.
 //
-//	ledger.go    what both ends do with a session, and what they note of it
 //	source.go    the sources' program          service.go  the intake nodes' program
 //	record.go    the lines that they write     judge.go    the promises, held against those lines
 //	search.go    looks for a source's traces in the service's memory and on its disk
 //	plan.go      keys and files for a network, on one machine or on many
 //	run.go       one seed from start to verdict, on machines (machine.go) that fail (faults.go)
 //	build.go     builds the programs, with a planted bug if asked
+//
+// A run has one of three workloads, each with a part of the judge to itself:
+//
+//	ledger.go    both ends in handlers and Update      judge_ledger.go
+//	plain.go     both ends in Read, Write and Accept   judge_plain.go
+//	tips.go      the tip line's sources, and editor.go at the real desk   judge_tips.go
 package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -27,6 +34,7 @@ type commands struct {
 	Plan    planCmd    `cmd:"" help:"Make the keys and files for a network on separate machines."`
 	Source  sourceCmd  `cmd:"" help:"Run sources until they are drained."`
 	Service serviceCmd `cmd:"" help:"Run one intake node."`
+	Editor  editorCmd  `cmd:"" help:"Run the tip line's editors, and its bucket."`
 	Mark    markCmd    `cmd:"" help:"Wait until the network and the cluster work, and record that instant."`
 	Search  searchCmd  `cmd:"" help:"Search a service's memory and disk for traces of the sources."`
 	Judge   judgeCmd   `cmd:"" help:"Hold the records under a folder against the promises."`
@@ -36,7 +44,9 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	k := kong.Parse(&commands{}, kong.BindTo(ctx, (*context.Context)(nil)))
+	// A seed wants two cores at its busiest, and a starved node counts as dead.
+	side := kong.Vars{"side": fmt.Sprint(max(1, runtime.NumCPU()/3))}
+	k := kong.Parse(&commands{}, side, kong.BindTo(ctx, (*context.Context)(nil)))
 	k.FatalIfErrorf(k.Run())
 }
 
@@ -59,6 +69,15 @@ func await(ctx context.Context, limit time.Duration, done func() bool) bool {
 	}
 	return true
 }
+
+// A workload is what the two ends do with the network.
+type workload string
+
+const (
+	ledgerWork workload = "ledger"
+	plainWork  workload = "plain"
+	tipsWork   workload = "tips"
+)
 
 func exists(path string) bool {
 	_, err := os.Stat(path)

@@ -19,8 +19,18 @@ import (
 	"example.org/wick/intake"
 )
 
-// clusterPort is how far above an intake node's port the other nodes reach it.
-const clusterPort = 100
+// How far above an intake node's port the other nodes reach it, and editors its desk.
+const (
+	clusterPort = 100
+	deskPort    = 200
+)
+
+// above returns the address of a higher port on the same host.
+func above(address string, by int) string {
+	host, port, _ := net.SplitHostPort(address)
+	n, _ := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(n+by))
+}
 
 type planCmd struct {
 	Dir         string        `arg:"" help:"The folder to make. Copy it to every machine."`
@@ -30,17 +40,22 @@ type planCmd struct {
 	Layer2      []string      `required:"" name:"layer2"`
 	Layer3      []string      `required:"" name:"layer3"`
 	Gateway     []string      `required:""`
-	Intake      []string      `required:"" help:"Each also uses the port 100 above its own."`
+	Intake      []string      `required:"" help:"Each also uses the port 100 above its own, and a desk the one 200 above."`
 	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
+	Work        workload      `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
+	Bucket      string        `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
 	Capacity    int           `default:"64"`
 	Hold        time.Duration `default:"100ms"`
 	KeyLifetime time.Duration `default:"1m"`
 }
 
-// A plan is what the check's sources need to know beyond the network file.
+// A plan is what the check's programs need to know beyond the nodes' files.
 type plan struct {
+	Work     workload
 	Address  wick.Address
 	Gateways []string
+	Desks    []string
+	Bucket   string
 }
 
 func loadPlan(dir string) (p plan, err error) {
@@ -98,21 +113,45 @@ func (c *planCmd) Run() error {
 			files[name+".toml"] = file
 		}
 	}
-	b, err := json.Marshal(plan{service, c.Gateway})
+	p := plan{Work: c.Work, Address: service, Gateways: c.Gateway, Bucket: c.Bucket}
+	if c.Work == tipsWork {
+		files["bucket.key"] = "access\nsecret\n"
+		for i, address := range c.Intake {
+			p.Desks = append(p.Desks, above(address, deskPort))
+			files[fmt.Sprint("desk-", i, ".toml")] = c.deskFile(i)
+		}
+	}
+	b, err := json.Marshal(p)
 	files["plan.json"] = string(b)
 	for name, text := range files {
 		err = errors.Join(err, os.WriteFile(filepath.Join(c.Dir, name), []byte(text), 0o600))
 	}
+	for i := range p.Desks {
+		err = errors.Join(err, command(deskBeside(c.Wick), "certificate", filepath.Join(c.Dir, fmt.Sprint("desk-", i, ".toml"))))
+	}
 	return err
+}
+
+// deskBeside returns the desk's program, which is wherever wick is.
+func deskBeside(wick string) string { return strings.TrimSuffix(wick, "wick") + "lanternpost-desk" }
+
+func (c *planCmd) deskFile(i int) string {
+	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\n",
+		i, above(c.Intake[i], deskPort))
+	switch {
+	case c.Bucket != "":
+		file += fmt.Sprintf("[bucket]\nurl = \"http://%s/%s\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n", c.Bucket, bucketName)
+	case len(c.Intake) == 1:
+		file += fmt.Sprintf("documents = %q\n", filepath.Join(c.Spool, "intake-0", "documents"))
+	}
+	return file
 }
 
 func (c *planCmd) intakeKeys(name string, self int) string {
 	var own string
 	var peers []string
 	for i, address := range c.Intake {
-		host, port, _ := net.SplitHostPort(address)
-		n, _ := strconv.Atoi(port)
-		if address = strconv.Quote(net.JoinHostPort(host, strconv.Itoa(n+clusterPort))); i == self {
+		if address = strconv.Quote(above(address, clusterPort)); i == self {
 			own = address
 		} else {
 			peers = append(peers, address)

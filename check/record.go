@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io/fs"
 	"log"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +23,7 @@ const (
 	tried     = "tried"     // a step is writing a message, and may or may not be saved
 	saved     = "saved"     // a step is on disk; the ledger has only the flows that it changed
 	final     = "final"     // a whole ledger, read back from the disk at the end
-	torn      = "torn"      // a stream disagrees with the ledger that was saved with it
+	torn      = "torn"      // what an end was given disagrees with what it knows; Text says how
 	stocked   = "stocked"   // blocks have joined the stock
 	discarded = "discarded" // blocks have left it unspent
 	spent     = "spent"     // a reply is leaving on a block
@@ -34,32 +36,46 @@ const (
 	searched  = "searched"  // a service's memory and disk have been searched
 	found     = "found"     // and Text was found there
 	drained   = "drained"   // a process has finished all its sessions
-	audited   = "audited"   // a service has read back every ledger
+	audited   = "audited"   // a process has read back all that its end has
 	fault     = "fault"     // something was broken on purpose
 	note      = "note"      // for whoever reads the record
 	calm      = "calm"      // the network and the cluster work again, and no more faults will come
 	stuck     = "stuck"     // Text did not happen, though every fault had been undone
 	crashed   = "crashed"   // a program has stopped by itself, on a sound disk
+
+	wrote = "wrote" // Write has returned for a span of a stream
+	acked = "acked" // WaitSaved has returned for it
+	read  = "read"  // Read has returned it, and its bytes are the right ones
+
+	offered  = "offered"  // an entry is being sent, and may or may not be taken
+	accepted = "accepted" // its sender's own end has taken it
+	shown    = "shown"    // a source was shown it as something that the newsroom has
+	listed   = "listed"   // a whole conversation, read back at the end
+	failed   = "failed"   // a conversation's session has failed, and Text says why
 )
 
 // The files by which a run is steered, in the folder of records.
 const (
 	drainFile = "drain" // write no more, deliver what was written, and end every session
-	auditFile = "audit" // read back every ledger
+	auditFile = "audit" // read back every ledger, or every conversation
 )
 
 // A line is one event. Only promise 5 compares the times of different processes.
 type line struct {
-	At      int64 // Unix microseconds
-	Kind    string
-	Session string         `json:",omitempty"`
-	Stream  wick.StreamID  `json:",omitempty"`
-	Tally   *tally         `json:",omitempty"`
-	Ledger  *ledger        `json:",omitempty"`
-	Blocks  []wick.BlockID `json:",omitempty"`
-	N       int            `json:",omitempty"`
-	Text    string         `json:",omitempty"`
-	Who     *process       `json:",omitempty"` // written on the first line only
+	At           int64 // Unix microseconds
+	Kind         string
+	Session      string         `json:",omitempty"`
+	Stream       wick.StreamID  `json:",omitempty"`
+	Tally        *tally         `json:",omitempty"`
+	Ledger       *ledger        `json:",omitempty"`
+	Blocks       []wick.BlockID `json:",omitempty"`
+	Span         span           `json:",omitzero"`
+	Conversation string         `json:",omitempty"`
+	Entry        entry          `json:",omitzero"`
+	Entries      []entry        `json:",omitempty"`
+	N            int            `json:",omitempty"`
+	Text         string         `json:",omitempty"`
+	Who          *process       `json:",omitempty"` // written on the first line only
 }
 
 // whole reports whether the line has the fields that go with its kind.
@@ -72,6 +88,7 @@ func (l line) whole() bool {
 type process struct {
 	Name string
 	End  end
+	Work workload `json:",omitempty"`
 	// Life counts its starts, so that their order does not rest on a clock.
 	Life int
 	// Era names a source's disk. It changes when the disk is wiped or put back.
@@ -95,8 +112,8 @@ func (e end) other() end {
 // A recorder writes one process's lines, each in one system call so that a kill loses none.
 // Its folder must not be on a disk that is made to fail.
 type recorder struct {
-	dir  string
-	file *os.File
+	dir, name string
+	file      *os.File
 }
 
 func newRecorder(dir string, who process, n int) (*recorder, error) {
@@ -111,7 +128,7 @@ func newRecorder(dir string, who process, n int) (*recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recorder{dir, file}
+	r := &recorder{dir, who.Name, file}
 	r.write(line{Kind: born, Who: &who, N: n})
 	return r, nil
 }
@@ -128,6 +145,17 @@ func (r *recorder) write(l line) {
 }
 
 func (r *recorder) told(file string) bool { return exists(filepath.Join(r.dir, file)) }
+
+// await waits to be told, and reports whether it was before ctx ended.
+func (r *recorder) await(ctx context.Context, file string) bool {
+	return await(ctx, math.MaxInt64, func() bool { return r.told(file) })
+}
+
+// answer records that the process is drained or audited, and says so in a file of that name.
+func (r *recorder) answer(kind string) error {
+	r.write(line{Kind: kind})
+	return os.WriteFile(filepath.Join(r.dir, r.name+"."+kind), nil, 0o644)
+}
 
 // now asks the kernel, because time.Now is one of the things that a run tampers with.
 func now() int64 {

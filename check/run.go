@@ -31,16 +31,42 @@ type load struct {
 	Sources int           `default:"15" help:"How many sources each of three machines has."`
 }
 
+// A shape is what a seed runs, and on what.
+type shape struct {
+	work   workload
+	nodes  int
+	loss   int64 // the percentage of packets that each relay and gateway loses
+	bucket bool
+}
+
+// shapes has the shape of each seed from 1, and then comes round again.
+var shapes = append(slices.Repeat([]shape{{work: ledgerWork, nodes: 3}}, 20),
+	shape{work: ledgerWork, nodes: 1},
+	shape{work: ledgerWork, nodes: 5},
+	shape{work: ledgerWork, nodes: 3, loss: 10},
+	shape{work: plainWork, nodes: 3},
+	shape{work: plainWork, nodes: 5, loss: 10},
+	shape{work: tipsWork, nodes: 3, bucket: true},
+	shape{work: tipsWork, nodes: 3, bucket: true, loss: 10},
+	shape{work: tipsWork, nodes: 3},
+	shape{work: tipsWork, nodes: 5, bucket: true},
+	shape{work: tipsWork, nodes: 1},
+)
+
+func shapeOf(seed uint64) shape { return shapes[(seed-1)%uint64(len(shapes))] }
+
+func (s shape) String() string { return fmt.Sprintf("%s on %d, %d%% loss", s.work, s.nodes, s.loss) }
+
 type runCmd struct {
-	Seeds []uint64 `arg:"" optional:"" help:"The default is 1 to 20."`
+	Seeds []uint64 `arg:"" optional:"" help:"The default is 1 to 30."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
-	Side  int      `default:"5" help:"How many seeds to run side by side. Each wants two cores."`
+	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
 	Load  load     `embed:""`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
 	if len(c.Seeds) == 0 {
-		for seed := range uint64(20) {
+		for seed := range uint64(len(shapes)) {
 			c.Seeds = append(c.Seeds, seed+1)
 		}
 	}
@@ -49,26 +75,26 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return err
 	}
 	var group errgroup.Group
-	var failed atomic.Int32
+	var failures atomic.Int32
 	group.SetLimit(c.Side)
 	for _, seed := range c.Seeds {
 		group.Go(func() error {
 			v, err := runSeed(ctx, seedCmd{seed, bin, filepath.Join(c.Out, fmt.Sprint("seed-", seed)), c.Load})
-			report := bytes.NewBufferString(fmt.Sprintf("seed %d: ", seed))
+			report := bytes.NewBufferString(fmt.Sprintf("seed %d (%v): ", seed, shapeOf(seed)))
 			if err != nil {
 				fmt.Fprintln(report, err)
 			} else {
 				v.print(report)
 			}
 			if fmt.Print(report); err != nil || len(v.broken) > 0 {
-				failed.Add(1)
+				failures.Add(1)
 			}
 			return nil
 		})
 	}
 	group.Wait()
-	fmt.Printf("%d passed, %d failed\n", len(c.Seeds)-int(failed.Load()), failed.Load())
-	if failed.Load() > 0 {
+	fmt.Printf("%d passed, %d failed\n", len(c.Seeds)-int(failures.Load()), failures.Load())
+	if failures.Load() > 0 {
 		return fmt.Errorf("the records and logs are in %s", c.Out)
 	}
 	return nil
@@ -104,6 +130,7 @@ type seedCmd struct {
 // A world is the machines of one seed. This process is their router and their operator.
 type world struct {
 	seedCmd
+	shape
 	*recorder
 	scratch  string // in memory
 	mark     markCmd
@@ -131,14 +158,12 @@ func (c *seedCmd) Run(ctx context.Context) error {
 		os.Stdin.Read(make([]byte, 1))
 		os.Exit(1)
 	}()
-	w := &world{seedCmd: *c, scratch: filepath.Join(c.Out, "scratch")}
+	w := &world{seedCmd: *c, shape: shapeOf(c.Seed), scratch: filepath.Join(c.Out, "scratch")}
 	dice := rand.New(rand.NewPCG(c.Seed, 0))
 	if err := w.create(draw(dice, []int{16, 64, 64, 128})); err != nil {
 		return err
 	}
-	for _, m := range w.machines {
-		m.start()
-	}
+	startAll(w.machines)
 	if err := w.mark.await(ctx); err != nil {
 		return err
 	}
@@ -152,11 +177,9 @@ func (c *seedCmd) Run(ctx context.Context) error {
 
 // create lays out the machines and their files.
 func (w *world) create(capacity int) (err error) {
-	records, planDir := filepath.Join(w.Out, "records"), filepath.Join(w.Out, "plan")
-	wick, check := filepath.Join(w.Bin, "wick"), filepath.Join(w.Bin, "check")
-	w.mark = markCmd{Plan: planDir, Records: records, Wick: wick}
+	w.mark = markCmd{Plan: filepath.Join(w.Out, "plan"), Records: filepath.Join(w.Out, "records"), Wick: filepath.Join(w.Bin, "wick")}
 	w.whole.Store(true)
-	if w.recorder, err = newRecorder(records, process{Name: "world"}, 0); err != nil {
+	if w.recorder, err = newRecorder(w.mark.Records, process{Name: "world"}, 0); err != nil {
 		return err
 	}
 	err = shell(`mount -t proc proc /proc; mkdir $1; mount -t tmpfs scratch $1
@@ -164,40 +187,54 @@ func (w *world) create(capacity int) (err error) {
 	if err != nil {
 		return err
 	}
-	at := map[string][]string{}
-	for _, tier := range []struct {
-		kind  string
-		count int
-	}{{"authority", 3}, {"relay1", 2}, {"relay2", 2}, {"relay3", 2}, {"gateway", 3}, {"intake", 3}, {"source", 3}} {
-		for i := range tier.count {
-			m := &machine{w: w, name: fmt.Sprint(tier.kind, "-", i), kind: strings.TrimRight(tier.kind, "123")}
+	add := func(tier string, count int) (addresses []string) {
+		for i := range count {
+			m := &machine{w: w, name: fmt.Sprint(tier, "-", i), kind: strings.TrimRight(tier, "123")}
 			w.machines = append(w.machines, m)
-			if err := m.connect(100 + len(w.machines)); err != nil {
-				return err
-			}
-			at[tier.kind] = append(at[tier.kind], m.ip+":4700")
-			file := filepath.Join(planDir, m.name+".toml")
-			switch m.kind {
-			case "intake":
-				err = m.format()
-				m.program = []string{check, "service", file, "--records", records}
-			case "source":
-				err = m.format()
-				m.program = []string{check, "source", m.name, "--plan", planDir, "--dir", m.data(), "--records", records, "--count", fmt.Sprint(w.Load.Sources)}
-			default:
-				m.program = []string{wick, m.kind, file}
-			}
-			if err != nil {
-				return err
-			}
+			w.must(m.connect(100 + len(w.machines)))
+			w.must(w.equip(m))
+			addresses = append(addresses, m.ip+":4700")
+		}
+		return addresses
+	}
+	p := planCmd{
+		Dir: w.mark.Plan, Wick: w.mark.Wick, Spool: w.scratch, Work: w.work, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: time.Minute,
+		Authority: add("authority", 3), Layer1: add("relay1", 2), Layer2: add("relay2", 2), Layer3: add("relay3", 2),
+		Gateway: add("gateway", 3), Intake: add("intake", w.nodes),
+	}
+	add("source", 3)
+	if w.work == tipsWork {
+		if editor := add("editor", 1); w.bucket {
+			p.Bucket = editor[0]
 		}
 	}
-	err = (&planCmd{
-		Dir: planDir, Wick: wick, Spool: w.scratch, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: time.Minute,
-		Authority: at["authority"], Layer1: at["relay1"], Layer2: at["relay2"], Layer3: at["relay3"], Gateway: at["gateway"], Intake: at["intake"],
-	}).Run()
+	err = p.Run()
 	for _, m := range w.find("intake") {
-		err = errors.Join(err, command(wick, "cluster", "create", filepath.Join(planDir, m.name+".toml")))
+		err = errors.Join(err, command(p.Wick, "cluster", "create", filepath.Join(p.Dir, m.name+".toml")))
+	}
+	return err
+}
+
+// equip gives a machine its program, and a disk if that needs one.
+func (w *world) equip(m *machine) (err error) {
+	check, file := filepath.Join(w.Bin, "check"), filepath.Join(w.mark.Plan, m.name+".toml")
+	switch m.kind {
+	case "intake":
+		err = m.format()
+		m.program = []string{check, "service", file, "--records", w.dir}
+		if w.work == tipsWork {
+			m.program = []string{deskBeside(w.mark.Wick), "run", filepath.Join(w.mark.Plan, strings.Replace(m.name, "intake", "desk", 1)+".toml")}
+		}
+	case "source":
+		err = m.format()
+		m.program = []string{check, "source", m.name, "--plan", w.mark.Plan, "--dir", m.data(), "--records", w.dir, "--count", fmt.Sprint(w.Load.Sources)}
+	case "editor":
+		m.program = []string{check, "editor", m.name, "--plan", w.mark.Plan, "--records", w.dir, "--wick", w.mark.Wick}
+	default:
+		m.program = []string{w.mark.Wick, m.kind, file}
+		if m.kind != "authority" {
+			m.turn(lossKnob, w.loss)
+		}
 	}
 	return err
 }
@@ -210,9 +247,7 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 	}
 	layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
 	w.write(line{Kind: fault, Text: "the last outage, which ends with " + layer[0].name})
-	for _, m := range layer {
-		m.stop(syscall.SIGKILL)
-	}
+	killAll(layer)
 	sleep(ctx, 6*time.Second)
 	layer[0].start()
 	if w.mark.Run(ctx) != nil {
@@ -223,29 +258,33 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 		lines, err := readRecords(w.dir)
 		return err == nil && judge(lines).broken[resumes] == nil || !sleep(ctx, 2*time.Second)
 	})
-	if !w.tell(ctx, drainFile, "source", ".drained", draining) {
+	if !w.tell(ctx, drainFile, slices.Concat(w.find("source"), w.find("editor")), drained, draining) {
 		return fmt.Errorf("the sources had not ended their sessions after %v", draining)
 	}
 	return nil
 }
 
-// tell makes a file, and waits for the machines of a kind to answer with theirs.
-func (w *world) tell(ctx context.Context, file, kind, answer string, limit time.Duration) bool {
+// tell makes a file, and waits for the machines to answer with theirs.
+func (w *world) tell(ctx context.Context, file string, whom []*machine, answer string, limit time.Duration) bool {
 	w.must(os.WriteFile(filepath.Join(w.dir, file), nil, 0o644))
 	return await(ctx, limit, func() bool {
-		return !slices.ContainsFunc(w.find(kind), func(m *machine) bool { return !w.told(m.name + answer) })
+		return !slices.ContainsFunc(whom, func(m *machine) bool { return !w.told(m.name + "." + answer) })
 	})
 }
 
 func (w *world) audit(ctx context.Context) (err error) {
 	sleep(ctx, 2*time.Second)
-	w.tell(ctx, auditFile, "intake", ".audited", recovery)
+	auditors := w.find("intake")
+	if w.work == tipsWork {
+		auditors = slices.Concat(w.find("source"), w.find("editor"))
+	}
+	w.tell(ctx, auditFile, auditors, audited, recovery)
 	search := searchCmd{Records: w.dir}
 	for _, m := range w.find("source") {
 		search.Source = append(search.Source, m.ip)
 	}
 	for _, m := range w.find("intake") {
-		if search.Pid, search.Dir = m.signal(syscall.SIGSTOP), m.data(); search.Pid != 0 {
+		if search.Pid, search.Dir = m.signal(syscall.SIGSTOP), m.disk; search.Pid != 0 {
 			err = errors.Join(err, search.Run())
 		}
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 type searchCmd struct {
-	Pid     int      `required:"" help:"A running 'check service'."`
-	Dir     string   `required:"" help:"Its spool."`
+	Pid     int      `required:"" help:"A running 'check service', or desk."`
+	Dir     string   `required:"" help:"The folder that has its spool, and its documents."`
 	Source  []string `required:"" help:"The sources' hosts. None may run any other node."`
 	Records string   `required:""`
 }

@@ -38,8 +38,12 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p, err := loadPlan(filepath.Dir(c.Config))
+	if err != nil {
+		return err
+	}
 	name := strings.TrimSuffix(filepath.Base(c.Config), ".toml")
-	r, err := newRecorder(c.Records, process{Name: name, End: serviceEnd}, cfg.Capacity)
+	r, err := newRecorder(c.Records, process{Name: name, End: serviceEnd, Work: p.Work}, cfg.Capacity)
 	if err != nil {
 		return err
 	}
@@ -49,7 +53,9 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 			r.write(line{Kind: kind, Session: s.String(), Blocks: ids})
 		}
 	}
-	cfg.Handle, cfg.Answer = c.clerk.handle, c.answer
+	if p.Work == ledgerWork {
+		cfg.Handle, cfg.Answer = c.clerk.handle, c.answer
+	}
 	cfg.Trace = &wick.Trace{
 		Stocked:   blocks(stocked),
 		Discarded: blocks(discarded),
@@ -59,11 +65,15 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 	if c.node, err = intake.Listen(ctx, cfg); err != nil {
 		return err
 	}
-	go c.watchSessions(ctx)
-	for range editors {
-		go c.edit(ctx)
+	if p.Work == ledgerWork {
+		go c.watchSessions(ctx)
+		for range editors {
+			go c.edit(ctx)
+		}
+	} else {
+		go c.acceptStreams(ctx)
 	}
-	go c.audit(ctx, name)
+	go c.audit(ctx)
 	return c.node.Wait()
 }
 
@@ -122,11 +132,9 @@ func (c *serviceCmd) answer(tx *wick.Tx, request []byte) ([]byte, error) {
 }
 
 // audit waits to be told, and then reads every ledger back from the cluster.
-func (c *serviceCmd) audit(ctx context.Context, name string) {
-	for !c.clerk.told(auditFile) {
-		if !sleep(ctx, 200*time.Millisecond) {
-			return
-		}
+func (c *serviceCmd) audit(ctx context.Context) {
+	if !c.clerk.await(ctx, auditFile) {
+		return
 	}
 	for left := c.sessions(true); len(left) > 0 && ctx.Err() == nil; {
 		b, err := c.node.Record(ctx, left[0], ledgerKey)
@@ -140,8 +148,7 @@ func (c *serviceCmd) audit(ctx context.Context, name string) {
 		}
 		left = left[1:]
 	}
-	c.clerk.write(line{Kind: audited})
-	if err := os.WriteFile(filepath.Join(c.Records, name+".audited"), nil, 0o644); err != nil {
+	if err := c.clerk.answer(audited); err != nil {
 		log.Print(err)
 	}
 }

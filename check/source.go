@@ -52,11 +52,14 @@ func (c *sourceCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r, err := newRecorder(c.Records, process{Name: c.Name, End: sourceEnd, Era: era}, 0)
+	r, err := newRecorder(c.Records, process{Name: c.Name, End: sourceEnd, Work: c.plan.Work, Era: era}, 0)
 	if err != nil {
 		return err
 	}
 	c.clerk = clerk{r, sourceEnd}
+	if c.plan.Work == tipsWork {
+		return c.sendTips(ctx)
+	}
 	var wg sync.WaitGroup
 	for i := range c.Count {
 		wg.Go(func() { c.live(ctx, i) })
@@ -65,8 +68,7 @@ func (c *sourceCmd) Run(ctx context.Context) (err error) {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	r.write(line{Kind: drained})
-	return os.WriteFile(filepath.Join(c.Records, c.Name+".drained"), nil, 0o644)
+	return r.answer(drained)
 }
 
 func loadEra(dir string) (string, error) {
@@ -81,27 +83,49 @@ func loadEra(dir string) (string, error) {
 	return era, command("sync", "--file-system", path)
 }
 
-// live has one session after another in one folder, until the run is drained.
-func (c *sourceCmd) live(ctx context.Context, i int) {
+// steady reports whether a source has constant pacing, at which an upload would outlast the run.
+func steady(i int) bool { return i%7 == 6 }
+
+// config returns a source's settings, for one Dial.
+func (c *sourceCmd) config(i int) wick.Config {
 	dir := filepath.Join(c.Dir, fmt.Sprint(whereabouts, "-", i))
-	cfg := wick.Config{Network: c.network, Dir: dir, Key: sha256.Sum256([]byte(dir)), Handle: c.clerk.handle, DialContext: c.dial}
-	if i%7 == 6 {
+	cfg := wick.Config{Network: c.network, Dir: dir, Key: sha256.Sum256([]byte(dir)), DialContext: c.dial, Trace: c.trace()}
+	if steady(i) {
 		cfg.Pacing = wick.Constant
 	}
+	return cfg
+}
+
+// live has one session after another in one folder, until the run is drained.
+func (c *sourceCmd) live(ctx context.Context, i int) {
+	session := c.ledgerSession
+	if c.plan.Work == plainWork {
+		session = c.plainSession
+	}
 	for sleep(ctx, rand.N(time.Second)) {
-		if c.clerk.told(drainFile) && !exists(dir) {
+		cfg := c.config(i)
+		if c.clerk.told(drainFile) && !exists(cfg.Dir) {
 			return
 		}
-		if err := c.session(ctx, cfg, i); err != nil {
+		if err := session(ctx, cfg, i); err != nil {
 			log.Printf("source %d: %v", i, err)
 		}
 	}
 }
 
-// session opens or resumes a session and sees it to its end. Then it reads the ledger back from the
-// folder, and erases that.
-func (c *sourceCmd) session(ctx context.Context, cfg wick.Config, i int) error {
-	cfg.Trace = c.trace()
+// erase moves a folder aside first, because one that was half erased when the power went cannot be opened.
+func erase(dir string, with func(dir string) error) error {
+	over := dir + ".over"
+	if err := errors.Join(os.RemoveAll(over), os.Rename(dir, over)); err != nil {
+		return err
+	}
+	return with(over)
+}
+
+// ledgerSession opens or resumes a session and sees it to its end. Then it reads the ledger back from
+// the folder, and erases that.
+func (c *sourceCmd) ledgerSession(ctx context.Context, cfg wick.Config, i int) error {
+	cfg.Handle = c.clerk.handle
 	s, err := wick.Dial(ctx, c.plan.Address, cfg)
 	if err != nil {
 		return err
@@ -125,12 +149,7 @@ func (c *sourceCmd) session(ctx context.Context, cfg wick.Config, i int) error {
 		return err
 	}
 	c.clerk.write(line{Kind: final, Session: s.ID().String(), Ledger: &l})
-	// A folder that was half erased when the power went cannot be opened, so it is moved aside first.
-	over := cfg.Dir + ".over"
-	if err := errors.Join(os.RemoveAll(over), os.Rename(cfg.Dir, over)); err != nil {
-		return err
-	}
-	return wick.Erase(over)
+	return erase(cfg.Dir, wick.Erase)
 }
 
 // act waits a while, and does one thing. A third of the sources only listen, a third talk for the
@@ -163,7 +182,7 @@ func (c *sourceCmd) act(ctx context.Context, s *wick.Session, i int) error {
 			case brief && dice < 16:
 				leave = true
 			case quiet:
-			case dice >= 96 && i%7 != 6: // at constant pacing an upload outlasts the run
+			case dice >= 96 && !steady(i):
 				l.send(tx, 40)
 			default:
 				l.say(1 + rand.IntN(2))

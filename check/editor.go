@@ -1,0 +1,310 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	mrand "math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/pquerna/otp/totp"
+
+	"example.org/wick/lanternpost"
+)
+
+const (
+	bucketName = "tips"
+	// patience is less than a takeover lasts, so that a request is often repeated while the first is still alive.
+	patience = 3 * time.Second
+	// anyDesk sends each attempt to a node drawn afresh.
+	anyDesk = ""
+)
+
+// editorCmd uses the real desks over HTTP, as docs/desk.md describes them. It must not be killed.
+type editorCmd struct {
+	Name    string        `arg:""`
+	Plan    string        `required:"" help:"The folder that 'check plan' made."`
+	Records string        `required:""`
+	Wick    string        `default:"wick" help:"The wick program, with lanternpost-desk beside it."`
+	Pace    time.Duration `default:"400ms" help:"The mean time between one editor's messages."`
+
+	record   *recorder
+	plan     plan
+	client   *http.Client
+	token    atomic.Value
+	refusals atomic.Int32 // in a row
+}
+
+func (c *editorCmd) Run(ctx context.Context) (err error) {
+	if c.plan, err = loadPlan(c.Plan); err != nil {
+		return err
+	}
+	if c.record, err = newRecorder(c.Records, process{Name: c.Name, End: serviceEnd, Work: tipsWork}, 0); err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	for i := range c.plan.Desks {
+		certificate, err := os.ReadFile(filepath.Join(c.Plan, fmt.Sprint("desk-", i, ".crt")))
+		if err != nil {
+			return err
+		}
+		roots.AppendCertsFromPEM(certificate)
+	}
+	c.client = &http.Client{
+		Timeout:       patience,
+		Transport:     &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: editors},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	if c.plan.Bucket != "" {
+		go func() { log.Fatal(c.serveBucket()) }()
+	}
+	c.signIn(ctx)
+	var wg sync.WaitGroup
+	for range editors {
+		wg.Go(func() { c.edit(ctx) })
+	}
+	wg.Wait()
+	for !c.allSaved(ctx) && sleep(ctx, time.Second) {
+	}
+	if err := errors.Join(ctx.Err(), c.record.answer(drained)); err != nil || !c.record.await(ctx, auditFile) {
+		return err
+	}
+	for _, desk := range c.plan.Desks {
+		c.audit(ctx, desk)
+	}
+	err = c.record.answer(audited)
+	<-ctx.Done() // the desks still want their bucket
+	return err
+}
+
+// serveBucket keeps the newsroom's documents, and looks at what it is given.
+func (c *editorCmd) serveBucket() error {
+	store := s3mem.New()
+	if err := store.CreateBucket(bucketName); err != nil {
+		return err
+	}
+	s3 := gofakes3.New(store, gofakes3.WithTimeSkewLimit(0)).Server()
+	return http.ListenAndServe(c.plan.Bucket, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		if bytes.Contains(body, []byte(canary)) {
+			c.record.write(line{Kind: found, Text: "a document, not encrypted, is in the bucket"})
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		s3.ServeHTTP(w, r)
+	}))
+}
+
+// try makes one request. It gives up with a status of zero.
+func (c *editorCmd) try(ctx context.Context, desk, path, token string, body any) (status int, answer []byte) {
+	if desk == anyDesk {
+		desk = c.plan.Desks[mrand.IntN(len(c.plan.Desks))]
+	}
+	method, kind, b := http.MethodPost, "application/json", []byte(nil)
+	switch body := body.(type) {
+	case nil:
+		method = http.MethodGet
+	case url.Values:
+		kind, b = "application/x-www-form-urlencoded", []byte(body.Encode())
+	default:
+		b, _ = json.Marshal(body)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+desk+path, bytes.NewReader(b))
+	if err != nil {
+		log.Fatal(err)
+	}
+	request.Header.Set("Content-Type", kind)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		return 0, []byte(err.Error())
+	}
+	defer response.Body.Close()
+	if answer, err = io.ReadAll(response.Body); err != nil {
+		return 0, []byte(err.Error())
+	}
+	return response.StatusCode, answer
+}
+
+// signIn sets up a new account. An old one's codes may be used up, or its name locked by a desk's wrong clock.
+func (c *editorCmd) signIn(ctx context.Context) {
+	const passphrase, codeLasts = "a passphrase for the check", 30 * time.Second
+	for sleep(ctx, 500*time.Millisecond) {
+		name := "editor-" + strings.ToLower(rand.Text()[:8])
+		link, err := exec.Command(deskBeside(c.Wick), "invite", filepath.Join(c.Plan, "desk-0.toml"), name).Output()
+		if err != nil {
+			log.Fatal("invite: ", err)
+		}
+		_, path, _ := strings.Cut(strings.TrimSpace(string(link)), c.plan.Desks[0])
+		status, page := c.try(ctx, anyDesk, path, "", nil)
+		if field := regexp.MustCompile(`name="secret" value="(\w+)"`).FindSubmatch(page); field != nil {
+			secret := string(field[1])
+			first, _ := totp.GenerateCode(secret, time.Now())
+			next, _ := totp.GenerateCode(secret, time.Now().Add(codeLasts)) // a code works once
+			c.try(ctx, anyDesk, path, "", url.Values{"secret": {secret}, "passphrase": {passphrase}, "code": {first}})
+			status, page = c.try(ctx, anyDesk, "/api/login", "", map[string]string{"name": name, "passphrase": passphrase, "code": next})
+		}
+		var login struct{ Token string }
+		if json.Unmarshal(page, &login) == nil && login.Token != "" {
+			c.token.Store(login.Token)
+			return
+		}
+		log.Printf("signing in: %d %.200s", status, page)
+	}
+}
+
+// ask repeats a request until it is served, and reports whether it was.
+func (c *editorCmd) ask(ctx context.Context, desk, path string, body, answer any) bool {
+	const signedOut = 40 // refusals in a row; a few are only a desk whose clock is days ahead
+	for ctx.Err() == nil {
+		status, b := c.try(ctx, desk, path, c.token.Load().(string), body)
+		switch raw, isRaw := answer.(*[]byte); {
+		case status == http.StatusOK && isRaw:
+			*raw = b
+			return true
+		case status == http.StatusOK && json.Unmarshal(b, answer) == nil:
+			c.refusals.Store(0)
+			return true
+		case status == http.StatusUnauthorized:
+			if c.refusals.Add(1) == signedOut {
+				c.signIn(ctx)
+				c.refusals.Store(0)
+			}
+		case status != 0 && status != http.StatusServiceUnavailable:
+			c.record.write(line{Kind: stuck, Text: fmt.Sprintf("the desk answered %s with %d %.200s", path, status, b)})
+			return false
+		}
+		log.Printf("%s: %d %.200s", path, status, b)
+		sleep(ctx, 100*time.Millisecond)
+	}
+	return false
+}
+
+func (c *editorCmd) conversations(ctx context.Context, desk string) (ids []string) {
+	for after := ""; ; {
+		var page struct {
+			Conversations []struct{ ID string }
+			Next          string
+		}
+		c.ask(ctx, desk, "/api/conversations?after="+url.QueryEscape(after), nil, &page)
+		for _, conversation := range page.Conversations {
+			ids = append(ids, conversation.ID)
+		}
+		if after = page.Next; after == "" {
+			return ids
+		}
+	}
+}
+
+// A deskEntry is an entry as the desk's API has it.
+type deskEntry struct {
+	Position             int
+	Kind, Text, Delivery string
+	Document             struct{ SHA256, Verdict string }
+}
+
+func (c *editorCmd) entries(ctx context.Context, desk, id string, from int) (all []deskEntry) {
+	for {
+		var page struct {
+			Length  int
+			Entries []deskEntry
+		}
+		c.ask(ctx, desk, fmt.Sprintf("/api/conversations/%s?from=%d", id, from+len(all)), nil, &page)
+		if all = append(all, page.Entries...); len(page.Entries) == 0 || from+len(all) >= page.Length {
+			return all
+		}
+	}
+}
+
+// edit writes to random conversations until the run is drained.
+func (c *editorCmd) edit(ctx context.Context) {
+	for sleep(ctx, mrand.N(2*c.Pace)) && !c.record.told(drainFile) {
+		if ids := c.conversations(ctx, anyDesk); len(ids) > 0 {
+			c.reply(ctx, ids[mrand.IntN(len(ids))])
+		}
+	}
+}
+
+// reply sends a message or a note: one time in five twice at once, and so mostly through two nodes.
+func (c *editorCmd) reply(ctx context.Context, id string) {
+	text := newText()
+	e := entry{Kind: lanternpost.FromEditor, Sum: sum([]byte(text))}
+	if mrand.IntN(10) == 0 {
+		e.Kind = lanternpost.Note
+	}
+	c.record.write(line{Kind: offered, Conversation: id, Entry: e})
+	post := func() {
+		var answer struct{ Position int }
+		message := map[string]any{"id": e.Sum[:32], "text": text, "note": e.Kind == lanternpost.Note}
+		if !c.ask(ctx, anyDesk, "/api/conversations/"+id+"/messages", message, &answer) {
+			return
+		}
+		c.record.write(line{Kind: accepted, Conversation: id, Entry: entry{Kind: e.Kind, Sum: e.Sum, Place: answer.Position}})
+		// A conversation is always read as it is now, on any node.
+		if got := c.entries(ctx, anyDesk, id, answer.Position); ctx.Err() == nil && (len(got) == 0 || got[0].Text != text) {
+			c.record.write(line{Kind: torn, Conversation: id, Text: fmt.Sprintf("%v was given position %d, and is not there", e, answer.Position)})
+		}
+	}
+	var wg sync.WaitGroup
+	if mrand.IntN(5) == 0 {
+		wg.Go(post)
+	}
+	post()
+	wg.Wait()
+}
+
+// allSaved reports whether the desk says that every editor's message is on its source's disk.
+func (c *editorCmd) allSaved(ctx context.Context) bool {
+	return !slices.ContainsFunc(c.conversations(ctx, anyDesk), func(id string) bool {
+		return slices.ContainsFunc(c.entries(ctx, anyDesk, id, 0), func(e deskEntry) bool {
+			if e.Kind == "editor" && e.Delivery != "saved" {
+				log.Printf("%s: position %d is %s", id, e.Position, e.Delivery)
+				return true
+			}
+			return false
+		})
+	})
+}
+
+// audit reads every conversation from one node. A verified document is known by the bytes that it downloads as.
+func (c *editorCmd) audit(ctx context.Context, desk string) {
+	kinds := map[string]lanternpost.Kind{"source": lanternpost.FromSource, "editor": lanternpost.FromEditor, "note": lanternpost.Note, "document": lanternpost.Upload}
+	for _, id := range c.conversations(ctx, desk) {
+		l := line{Kind: listed, Conversation: id, Text: desk}
+		for _, d := range c.entries(ctx, desk, id, 0) {
+			e := entry{Kind: kinds[d.Kind], Sum: sum([]byte(d.Text)), Place: d.Position}
+			if d.Document.Verdict == "verified" {
+				var document []byte
+				c.ask(ctx, desk, fmt.Sprintf("/api/conversations/%s/documents/%d", id, d.Position), nil, &document)
+				e.Sum = sum(document)
+			} else if e.Kind == lanternpost.Upload {
+				e.Sum, e.Unverified = d.Document.SHA256, true
+			}
+			l.Entries = append(l.Entries, e)
+		}
+		c.record.write(l)
+	}
+}

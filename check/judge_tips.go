@@ -1,0 +1,175 @@
+package main
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.org/wick/lanternpost"
+)
+
+// A conversation is all that was recorded under one codename.
+type conversation struct {
+	*verdict
+	id    string
+	lines []line
+	desk  []entry        // as the newsroom has it at the end
+	place map[string]int // each entry's position there
+	// firstEra and lastEra are of its source's disks.
+	firstEra, lastEra string
+}
+
+// judgeTips holds the tip line to what docs/lanternpost.md and docs/desk.md promise.
+func (v *verdict) judgeTips(lines []line, newest map[string]line) {
+	all, firstEra := map[string]*conversation{}, map[string]string{}
+	lines = slices.Clone(lines)
+	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.Who.Life, b.Who.Life) })
+	for _, l := range lines {
+		firstEra[l.Who.Name] = cmp.Or(firstEra[l.Who.Name], l.Who.Era)
+		if l.Conversation == "" {
+			continue
+		}
+		c := all[l.Conversation]
+		if c == nil {
+			c = &conversation{verdict: v, id: l.Conversation, place: map[string]int{}}
+			all[c.id] = c
+		}
+		c.lines = append(c.lines, l)
+		if l.Who.End == sourceEnd {
+			c.firstEra, c.lastEra = firstEra[l.Who.Name], newest[l.Who.Name].Who.Era
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		v.count["conversations"]++
+		if c := all[id]; c.judgeLists() {
+			c.judgeDesk()
+			c.judgeArrival()
+			c.judgeOrder()
+		}
+	}
+}
+
+func (c *conversation) breaks(promise, format string, args ...any) {
+	c.verdict.breaks(promise, c.id+": "+format, args...)
+}
+
+func promiseFor(e entry) string {
+	if e.Kind == lanternpost.Upload {
+		return tipsWhole
+	}
+	return tipsOnce
+}
+
+// sums returns the entries of one kind, in order.
+func sums(entries []entry, kind lanternpost.Kind) (sums []string) {
+	for _, e := range entries {
+		if e.Kind == kind {
+			sums = append(sums, e.Sum)
+		}
+	}
+	return sums
+}
+
+// judgeLists checks that at the end every node has the same conversation, and the source the same
+// messages and no notes. It reports whether the desk was read at all.
+func (c *conversation) judgeLists() bool {
+	lists := map[end][]line{}
+	for _, l := range c.lines {
+		if l.Kind == listed {
+			lists[l.Who.End] = append(lists[l.Who.End], l)
+		}
+	}
+	if len(lists[sourceEnd]) == 0 || len(lists[serviceEnd]) == 0 {
+		c.breaks(incomplete, "it was read back %d times at the source, and %d at the desk", len(lists[sourceEnd]), len(lists[serviceEnd]))
+	}
+	if len(lists[serviceEnd]) == 0 {
+		return false
+	}
+	c.desk = lists[serviceEnd][0].Entries
+	for _, l := range lists[serviceEnd] {
+		if !slices.Equal(l.Entries, c.desk) {
+			c.breaks(tipsKept, "the desks at %s and %s differ", lists[serviceEnd][0].Text, l.Text)
+		}
+	}
+	for _, l := range lists[sourceEnd] {
+		for _, kind := range []lanternpost.Kind{lanternpost.FromSource, lanternpost.FromEditor} {
+			if own, theirs := sums(l.Entries, kind), sums(c.desk, kind); !slices.Equal(own, theirs) {
+				c.breaks(tipsOnce, "the source's %d entries of kind %q are not the desk's %d", len(own), kind, len(theirs))
+			}
+		}
+	}
+	return true
+}
+
+// judgeDesk checks that all that the newsroom has was sent, and is there once.
+func (c *conversation) judgeDesk() {
+	sent := map[string]lanternpost.Kind{}
+	for _, l := range c.lines {
+		if l.Kind == offered {
+			sent[l.Entry.Sum] = l.Entry.Kind
+		}
+	}
+	for i, e := range c.desk {
+		if kind, ok := sent[e.Sum]; !ok || kind != e.Kind {
+			c.breaks(promiseFor(e), "nobody sent %v, at position %d", e, i)
+		}
+		if first, again := c.place[e.Sum]; again {
+			c.breaks(promiseFor(e), "%v is at positions %d and %d", e, first, i)
+		}
+		if c.place[e.Sum] = i; e.Kind != lanternpost.Upload {
+			c.count["messages"]++
+		} else if !e.Unverified {
+			c.count["documents"]++
+		}
+	}
+}
+
+// judgeArrival checks that the newsroom has what either side was told that it has, and all that a
+// source's program took, unless the folder was lost or the source was told of a failure.
+func (c *conversation) judgeArrival() {
+	doomed := map[string]bool{}
+	for _, l := range c.lines {
+		if l.Kind == failed {
+			if doomed[l.Session] = true; l.Who.Era == c.firstEra {
+				c.breaks(onlyTime, "session %s failed, and no folder had been put back: %s", l.Session, l.Text)
+			}
+		}
+	}
+	taken := map[string]bool{}
+	for _, l := range c.lines {
+		e := l.Entry
+		at, has := c.place[e.Sum]
+		has = has && !c.desk[at].Unverified
+		switch {
+		case l.Kind == accepted && l.Who.End == serviceEnd && (!has || at != e.Place):
+			c.breaks(tipsKept, "an editor was told that %v is at position %d, and it is not", e, e.Place)
+		case l.Kind == accepted && l.Who.End == sourceEnd && !has && l.Who.Era == c.lastEra && !doomed[l.Session]:
+			c.breaks(promiseFor(e), "%s took %v, and it never arrived", l.Who.Name, e)
+		case l.Kind == shown && !has:
+			c.breaks(tipsKept, "%s was shown %v as saved, and the desk does not have it", l.Who.Name, e)
+		case l.Kind == shown && e.Kind != lanternpost.Upload && slices.Index(sums(c.desk, e.Kind), e.Sum) != e.Place:
+			c.breaks(tipsOnce, "%s was shown %v as number %d, and at the desk it is not", l.Who.Name, e, e.Place)
+		}
+		if l.Kind == accepted {
+			if taken[e.Sum] {
+				c.count["repeats"]++
+			}
+			taken[e.Sum] = true
+		}
+	}
+}
+
+// judgeOrder checks that a message follows all those that its side had had accepted before it was sent.
+func (c *conversation) judgeOrder() {
+	next := map[end]int{}
+	for _, l := range c.lines {
+		at, has := c.place[l.Entry.Sum]
+		switch side := l.Who.End; {
+		case !has || l.Entry.Kind == lanternpost.Upload:
+		case l.Kind == offered && at < next[side]:
+			c.breaks(tipsOnce, "%v is at position %d, and was sent after the one at %d", l.Entry, at, next[side]-1)
+		case l.Kind == accepted:
+			next[side] = max(next[side], at+1)
+		}
+	}
+}

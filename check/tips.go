@@ -1,0 +1,196 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+)
+
+// documentSize is the largest document, which the newsroom keeps in three parts.
+const documentSize = 600 << 10
+
+// An entry is a message, a note or a document. No two have the same bytes, so Sum names it.
+type entry struct {
+	Kind lanternpost.Kind
+	Sum  string
+	// Place is, at a source, its number within its kind, and at the desk its position.
+	Place int `json:",omitzero"`
+	// Unverified is a document with no receipt, or a bad one.
+	Unverified bool `json:",omitzero"`
+}
+
+func (e entry) String() string { return fmt.Sprintf("%v entry %.12s", e.Kind, e.Sum) }
+
+func sum(b []byte) string { return fmt.Sprintf("%x", sha256.Sum256(b)) }
+
+// newText returns one that mostly fits a packet, and otherwise takes several.
+func newText() string {
+	words := rand.IntN(20)
+	if rand.IntN(10) == 0 {
+		words = rand.IntN(lanternpost.MaxText / 30)
+	}
+	var text strings.Builder
+	text.WriteString(canary)
+	for range 1 + words {
+		text.WriteString(" " + crand.Text())
+	}
+	return text.String()
+}
+
+func fromHistory(e lanternpost.Entry) entry {
+	if d := e.Document; d != nil {
+		return entry{Kind: e.Kind, Sum: fmt.Sprintf("%x", d.Hash[:]), Unverified: d.Verdict != lanternpost.Verified}
+	}
+	return entry{Kind: e.Kind, Sum: sum(e.Text), Place: e.Seq}
+}
+
+// A tipster is one source of the tip line. It has one codename, in however many sessions.
+type tipster struct {
+	*sourceCmd
+	i       int
+	secret  lanternpost.Secret
+	seen    map[entry]bool
+	drained func()
+}
+
+// sendTips runs the sources until the audit. They stay connected once drained, for the editors' last words.
+func (c *sourceCmd) sendTips(ctx context.Context) error {
+	var sending, living sync.WaitGroup
+	for i := range c.Count {
+		sending.Add(1)
+		t := &tipster{c, i, sha256.Sum256(fmt.Append(nil, c.Name, i)), map[entry]bool{}, sync.OnceFunc(sending.Done)}
+		living.Go(func() { t.live(ctx) })
+	}
+	if sending.Wait(); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	err := c.clerk.answer(drained)
+	living.Wait()
+	return errors.Join(err, ctx.Err(), c.clerk.answer(audited))
+}
+
+// live returns by the codename whenever it has no folder, and begins only if the newsroom knows of none.
+func (t *tipster) live(ctx context.Context) {
+	defer t.drained()
+	for unknown := false; sleep(ctx, rand.N(time.Second)); {
+		cfg := lanternpost.Config{Wick: t.config(t.i), Secret: t.secret, Return: !unknown}
+		err := t.converse(ctx, cfg)
+		if err == nil {
+			return
+		}
+		unknown = errors.Is(err, lanternpost.ErrUnknown)
+		if unknown || errors.Is(err, wick.ErrFailed) || errors.Is(err, wick.ErrEnded) {
+			err = erase(cfg.Wick.Dir, lanternpost.Erase)
+		}
+		if err != nil {
+			log.Printf("source %d: %v", t.i, err)
+		}
+	}
+}
+
+func (t *tipster) note(c *lanternpost.Conversation, l line) {
+	l.Conversation, l.Session = t.secret.ID().String(), c.Session().ID().String()
+	t.clerk.write(l)
+}
+
+// converse uses one session until it is over, or until the audit, when it reads the folder back.
+func (t *tipster) converse(ctx context.Context, cfg lanternpost.Config) error {
+	c, err := lanternpost.Open(ctx, t.plan.Address, cfg)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	err = c.WaitReady(ctx)
+	for err == nil && !t.clerk.told(auditFile) {
+		if err = t.act(ctx, c); err == nil {
+			err = t.look(ctx, c)
+		}
+	}
+	if errors.Is(err, wick.ErrFailed) && !errors.Is(err, lanternpost.ErrUnknown) {
+		t.note(c, line{Kind: failed, Text: err.Error()})
+	}
+	if err != nil {
+		return err
+	}
+	c.Close()
+	history, err := lanternpost.Read(cfg.Wick.Dir, t.secret)
+	if err != nil {
+		return err
+	}
+	l := line{Kind: listed}
+	for _, e := range history {
+		l.Entries = append(l.Entries, fromHistory(e))
+	}
+	t.note(c, l)
+	return nil
+}
+
+// act waits a while, and does one thing. A third of the sources say little, a third talk for the whole
+// run, and a third keep ending their sessions and returning.
+func (t *tipster) act(ctx context.Context, c *lanternpost.Conversation) error {
+	if !sleep(ctx, rand.N(2*t.Pace)) {
+		return ctx.Err()
+	}
+	quiet, brief := t.i%3 == 0, t.i%3 == 2
+	switch dice, draining := rand.IntN(100), t.clerk.told(drainFile); {
+	case c.Session().Err() != nil:
+		return c.Session().Err()
+	case c.Session().Status().State == wick.Ending, !draining && brief && dice < 12:
+		return cmp.Or(c.End(ctx), wick.ErrEnded)
+	case draining:
+		err := c.WaitSent(ctx)
+		if err == nil {
+			t.drained()
+		}
+		return err
+	case quiet && dice < 90:
+		return nil
+	case dice >= 96 && !steady(t.i):
+		document := make([]byte, len(canary)+16+rand.IntN(documentSize))
+		crand.Read(document[copy(document, canary):])
+		return t.send(c, entry{Kind: lanternpost.Upload, Sum: sum(document)}, func(id string) (lanternpost.Entry, error) {
+			return c.Upload(ctx, id, "papers", bytes.NewReader(document))
+		})
+	}
+	text := []byte(newText())
+	return t.send(c, entry{Kind: lanternpost.FromSource, Sum: sum(text)}, func(id string) (lanternpost.Entry, error) {
+		return c.Send(ctx, id, text)
+	})
+}
+
+// send hands an entry over, and now and then again under the same id, as a page that is reloaded would.
+func (t *tipster) send(c *lanternpost.Conversation, e entry, handOver func(id string) (lanternpost.Entry, error)) error {
+	t.note(c, line{Kind: offered, Entry: e})
+	for again := true; again; again = rand.IntN(5) == 0 {
+		if _, err := handOver(e.Sum[:32]); err != nil {
+			return err
+		}
+		t.note(c, line{Kind: accepted, Entry: e})
+	}
+	return nil
+}
+
+// look records what the source is newly shown as being at the newsroom.
+func (t *tipster) look(ctx context.Context, c *lanternpost.Conversation) error {
+	history, err := c.History(ctx)
+	for _, h := range history {
+		e := fromHistory(h)
+		if !t.seen[e] && !e.Unverified && (h.Kind != lanternpost.FromSource || h.Delivery == wick.DeliverySaved) {
+			t.seen[e] = true
+			t.note(c, line{Kind: shown, Entry: e})
+		}
+	}
+	return err
+}
