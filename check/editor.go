@@ -203,13 +203,18 @@ func (c *editorCmd) ask(ctx context.Context, desk, path string, body, answer any
 	return false
 }
 
-func (c *editorCmd) conversations(ctx context.Context, desk string) (ids []string) {
+// conversations returns those with nothing in them, and then the inbox, which is where they move to.
+func (c *editorCmd) conversations(ctx context.Context, desk string) []string {
+	return append(c.view(ctx, desk, "silent"), c.view(ctx, desk, "")...)
+}
+
+func (c *editorCmd) view(ctx context.Context, desk, view string) (ids []string) {
 	for after := ""; ; {
 		var page struct {
 			Conversations []struct{ ID string }
 			Next          string
 		}
-		c.ask(ctx, desk, "/api/conversations?after="+url.QueryEscape(after), nil, &page)
+		c.ask(ctx, desk, "/api/conversations?"+url.Values{"view": {view}, "after": {after}}.Encode(), nil, &page)
 		for _, conversation := range page.Conversations {
 			ids = append(ids, conversation.ID)
 		}
