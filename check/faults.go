@@ -181,7 +181,8 @@ func fillDisk(w *world, _ blow, m *machine, wait func()) {
 	// What the program frees meanwhile it may use again, as on any full disk.
 	w.must(shell(`fallocate -l $2 $1/filler || cat /dev/zero >$1/rest || true`, m.disk, fmt.Sprint(diskSize)))
 	wait()
-	w.must(shell(`rm -f $1/filler $1/rest`, m.disk))
+	// The folder is synced, or the next power cut would bring the filler back for good.
+	w.must(shell(`rm -f $1/filler $1/rest; sync $1`, m.disk))
 }
 
 // forget wipes a disk, or puts back a copy that was made when the blow began.
