@@ -62,6 +62,8 @@ type verdict struct {
 	slowest time.Duration // to resume
 }
 
+func newVerdict() *verdict { return &verdict{broken: map[string][]string{}, count: map[string]int{}} }
+
 func (v *verdict) breaks(promise, format string, args ...any) {
 	v.broken[promise] = append(v.broken[promise], fmt.Sprintf(format, args...))
 }
@@ -88,7 +90,7 @@ func (v *verdict) print(w io.Writer) {
 
 // judge holds a whole record against the promises. Each process's lines must be in order.
 func judge(lines []line) *verdict {
-	v := &verdict{broken: map[string][]string{}, count: map[string]int{}}
+	v := newVerdict()
 	sessions := map[string][]line{}
 	newest := map[string]line{} // each program's latest start
 	texts := map[string]map[string]bool{address: {}, peer: {}}

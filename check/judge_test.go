@@ -1,0 +1,108 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+)
+
+func TestAnEmptyRecordDoesNotPass(t *testing.T) {
+	if judge(nil).broken[incomplete] == nil {
+		t.Error("it passed")
+	}
+}
+
+// An old copy of a folder ends in good order with one message written, and the service has two.
+func TestOnlyASessionThatWasOverExcusesAnOldCopy(t *testing.T) {
+	first, second := &process{End: sourceEnd, Life: 1, Era: "first"}, &process{End: sourceEnd, Life: 2, Era: "second"}
+	service := &process{End: serviceEnd}
+	const putBackAt = 10
+	for _, c := range []struct {
+		firstCopy    wick.State
+		serviceEnded int64
+		excused      bool
+	}{
+		{wick.Ended, putBackAt + 1, true}, // whatever the clocks say
+		{wick.Ending, putBackAt - 1, true},
+		{wick.Ending, putBackAt + 1, false},
+		{wick.Failed, putBackAt + 1, false},
+		{wick.Open, putBackAt + 1, false},
+		{wick.Open, putBackAt - 1, false}, // no other copy had ended it
+	} {
+		v := newVerdict()
+		newHistory(v, "session", []line{
+			{Who: first, Kind: saved, Ledger: &ledger{State: c.firstCopy}},
+			{Who: second, Kind: final, At: putBackAt, Ledger: &ledger{State: wick.Ended, Flows: map[wick.StreamID]flow{0: {Out: tally{N: 1}}}}},
+			{Who: service, Kind: final, At: c.serviceEnded, Ledger: &ledger{State: wick.Ended, Flows: map[wick.StreamID]flow{0: {In: tally{N: 2}}}}},
+		}, nil).judgeEnding()
+		if excused := len(v.broken) == 0; excused != c.excused {
+			t.Errorf("%+v: %v", c, v.broken)
+		}
+	}
+}
+
+// The plants show most verdicts at work. These are the tip line's, each on a record that breaks it alone.
+func TestTheTipLinesVerdicts(t *testing.T) {
+	source, editor := &process{Name: "source", End: sourceEnd, Era: "first"}, &process{Name: "editor", End: serviceEnd}
+	one, two := entry{Kind: lanternpost.FromSource, Sum: "one"}, entry{Kind: lanternpost.FromSource, Sum: "two"}
+	paper, reply := entry{Kind: lanternpost.Upload, Sum: "paper"}, entry{Kind: lanternpost.FromEditor, Sum: "reply", Place: 3}
+	aside, unfinished := entry{Kind: lanternpost.Note, Sum: "note"}, paper
+	unfinished.Unverified = true
+	for name, c := range map[string]struct {
+		has    []entry
+		also   line
+		breaks string
+	}{
+		"all is well":           {has: []entry{one, two, paper, reply}},
+		"out of order":          {has: []entry{two, one, paper, reply}, breaks: tipsOnce},
+		"twice":                 {has: []entry{one, two, paper, reply, two}, breaks: tipsOnce},
+		"never arrived":         {has: []entry{one, paper, aside, reply}, breaks: tipsOnce},
+		"no receipt":            {has: []entry{one, two, unfinished, reply}, breaks: tipsWhole},
+		"a reply is lost":       {has: []entry{one, two, paper}, breaks: tipsKept},
+		"shown, and then lost":  {[]entry{one, two, paper, reply}, line{Who: source, Kind: shown, Entry: entry{Sum: "three"}}, tipsKept},
+		"failed for no reason":  {[]entry{one, two, paper, reply}, line{Who: source, Kind: failed}, onlyTime},
+		"another node has less": {[]entry{one, two, paper, reply}, line{Who: editor, Kind: listed}, tipsKept},
+	} {
+		lines := []line{{Who: editor, Kind: offered, Entry: aside}}
+		for who, entries := range map[*process][]entry{source: {one, two, paper}, editor: {reply}} {
+			for _, e := range entries {
+				lines = append(lines, line{Who: who, Kind: offered, Entry: e}, line{Who: who, Kind: accepted, Entry: e})
+			}
+			lines = append(lines, line{Who: who, Kind: listed, Entries: c.has})
+		}
+		if c.also.Who != nil {
+			lines = append(lines, c.also)
+		}
+		for i := range lines {
+			lines[i].Conversation = "conversation"
+		}
+		v := newVerdict()
+		v.judgeTips(lines, map[string]line{source.Name: {Who: source}})
+		if got := strings.Join(slices.Collect(maps.Keys(v.broken)), ", "); got != c.breaks {
+			t.Errorf("%s: %v", name, v.broken)
+		}
+	}
+}
+
+// FuzzJudge feeds the judge whatever a damaged record might hold.
+func FuzzJudge(f *testing.F) {
+	f.Add(`{"Kind":"born","Who":{"Name":"a","End":"source"}}
+{"Kind":"saved","Session":"s","Ledger":{"Step":1,"Flows":{"0":{"In":{"N":1}}}}}
+{"Kind":"spent","Session":"s"}
+`)
+	f.Fuzz(func(t *testing.T, record string) {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "a.jsonl"), []byte(record), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if lines, err := readRecords(dir); err == nil {
+			judge(lines)
+		}
+	})
+}
