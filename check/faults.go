@@ -15,8 +15,8 @@ import (
 
 // A blow is one fault: the seed settles all of it before the run starts.
 type blow struct {
+	faultKind
 	at, lasts time.Duration
-	name      string
 	targets   []*machine
 	others    []*machine // for a cut, the far side
 	size      int64      // of a jump or a delay
@@ -61,14 +61,21 @@ var faultKinds = []faultKind{
 
 // storm deals blows for a time, and returns when all are mended.
 func (w *world) storm(ctx context.Context, dice *rand.Rand) {
+	var wg sync.WaitGroup
+	for _, b := range w.deal(dice) {
+		wg.Go(func() { w.strike(ctx, b) })
+	}
+	wg.Wait()
+}
+
+func (w *world) deal(dice *rand.Rand) (blows []blow) {
 	var deck []faultKind
 	for _, k := range faultKinds {
 		deck = append(deck, slices.Repeat([]faultKind{k}, k.weight)...)
 	}
-	var wg sync.WaitGroup
 	for at := time.Duration(0); at < w.Load.Storm; at += time.Duration(dice.ExpFloat64() * float64(w.Load.Gap)) {
 		k := draw(dice, deck)
-		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(w.Load.Longest))), name: k.name}
+		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(w.Load.Longest))), faultKind: k}
 		b.targets = w.find(draw(dice, strings.Fields(k.whom)))
 		if dice.Shuffle(len(b.targets), func(i, j int) { b.targets[i], b.targets[j] = b.targets[j], b.targets[i] }); !k.all {
 			b.targets = b.targets[:1]
@@ -82,20 +89,20 @@ func (w *world) storm(ctx context.Context, dice *rand.Rand) {
 		case "clock jump":
 			b.size = draw(dice, []int64{3, 25, 200, 2 * 3600, 3 * 86400}) * draw(dice, []int64{-1, 1})
 		}
-		wg.Go(func() { w.strike(ctx, k, b) })
+		blows = append(blows, b)
 	}
-	wg.Wait()
+	return blows
 }
 
 func draw[T any](dice *rand.Rand, from []T) T { return from[dice.IntN(len(from))] }
 
-func (w *world) strike(ctx context.Context, k faultKind, b blow) {
+func (w *world) strike(ctx context.Context, b blow) {
 	sleep(ctx, b.at)
 	var names []string
 	for _, m := range w.machines { // in one order, so that two blows cannot wait for each other
 		if slices.Contains(b.targets, m) {
 			names = append(names, m.name)
-			if !k.shared {
+			if !b.shared {
 				m.busy.Lock()
 				defer m.busy.Unlock()
 			}
@@ -103,13 +110,13 @@ func (w *world) strike(ctx context.Context, k faultKind, b blow) {
 	}
 	w.write(line{Kind: fault, Text: fmt.Sprintf("%s %v for %v, size %d, from %d", b.name, names, b.lasts.Round(time.Millisecond), b.size, len(b.others))})
 	wait := func() { sleep(ctx, b.lasts) }
-	if k.do == nil {
+	if b.do == nil {
 		w.loseAWrite(b, wait)
 		return
 	}
 	var wg sync.WaitGroup
 	for _, m := range b.targets {
-		wg.Go(func() { k.do(w, b, m, wait) })
+		wg.Go(func() { b.do(w, b, m, wait) })
 	}
 	wg.Wait()
 }

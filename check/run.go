@@ -47,9 +47,9 @@ var shapes = append(slices.Repeat([]shape{{work: ledgerWork, nodes: 3}}, 20),
 	shape{work: plainWork, nodes: 3},
 	shape{work: plainWork, nodes: 5, loss: 10},
 	shape{work: tipsWork, nodes: 3, bucket: true},
-	shape{work: tipsWork, nodes: 3, bucket: true, loss: 10},
+	shape{work: tipsWork, nodes: 5, bucket: true}, // this seed begins by trying to lose a write
 	shape{work: tipsWork, nodes: 3},
-	shape{work: tipsWork, nodes: 5, bucket: true},
+	shape{work: tipsWork, nodes: 3, bucket: true, loss: 10},
 	shape{work: tipsWork, nodes: 1},
 )
 
