@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -25,13 +26,21 @@ type patch struct {
 	Edit   []struct{ Package, File, Old, New string }
 }
 
+// folders remembers what go list has said, because it takes a moment.
+var folders sync.Map
+
 // folder returns where a package's source is.
 func folder(pkg string) (string, error) {
+	if dir, ok := folders.Load(pkg); ok {
+		return dir.(string), nil
+	}
 	out, err := exec.Command("go", "list", "-f", "{{.Dir}}", pkg).Output()
 	if err != nil {
 		return "", fmt.Errorf("go list %s: %w; run the check inside the repository", pkg, err)
 	}
-	return string(bytes.TrimSpace(out)), nil
+	dir := string(bytes.TrimSpace(out))
+	folders.Store(pkg, dir)
+	return dir, nil
 }
 
 // loadPatch reads a file of this package's folder.
