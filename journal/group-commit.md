@@ -19,6 +19,15 @@ shard. The price is one group in flight for each node, and that a node loses all
 With the comparison taken out, the three tests of it fail: the paused owner, the isolated one, and the
 group sent twice.
 
+## One revision for many commits
+
+A group is one transaction, so it may delete a key and then set it again. etcd's own API refuses that, in a
+layer that an embedder does not pass through. We found out why by reading its index: a compaction *at* such
+a revision keeps the deletion and discards the new value, on every node, and the next read of the key ends
+the process. No run had shown it; `TestCompactionKeepsAKeyThatWasDeletedAndSetTogether` did at once.
+Compacting at any later revision is sound, so the compactor now writes a revision of its own to compact at.
+Merging each group's changes by key would also do, but costs a map for every group, and prefixes complicate it.
+
 ## How often
 
 `BenchmarkCommits`: three nodes in one process with `GOMAXPROCS=8`, 40,000 sessions, 4,000 commits a

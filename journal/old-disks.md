@@ -63,7 +63,7 @@ nowhere to keep one. Each return of a node also moves the leader, which delays c
 minority of disks spoiled at once, under a load that checks every answer. Seeds 1 to 3, on three nodes
 and on five, 150 s each, at 08642c9 but with groups every 10 ms: 91 rounds, 126,335 answers, none
 repeated or lost, and no node stuck. Run again after 8a6f1e6, they gave 88 rounds and 114,885 answers,
-with the same result. These are SIGKILLs, which keep unsynced writes; they say nothing
+with the same result, and again with the floor (7044ba5): 88 rounds and 98,803 answers. These are SIGKILLs, which keep unsynced writes; they say nothing
 about a real loss of power.
 
 ## etcd's network

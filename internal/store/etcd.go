@@ -90,6 +90,8 @@ func (s *Store) startEtcd(alone bool) error {
 	return nil
 }
 
+func (s *Store) leading() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
 // peerURL is a member's URL as etcd knows it. Nothing can listen on port zero,
 // so the only way to that member is through carry, which reads the user part.
 func peerURL(address string) *url.URL {

@@ -82,7 +82,7 @@ func (s *Store) report(context.Context, none) (report, error) {
 	}
 	r.Cluster, r.ID = s.Era(), uint64(s.etcd.MemberID())
 	r.Behind = s.floor.above(s.etcd)
-	r.Leader = s.etcd.Leader() == s.etcd.MemberID()
+	r.Leader = s.leading()
 	r.Commit, r.Members = s.etcd.AppliedIndex(), s.members()
 	if disk := s.standing.Load(); disk.ID == r.ID && disk.Commit > r.Commit {
 		r.Commit, r.Members = disk.Commit, disk.Members // it is still replaying its log

@@ -207,7 +207,7 @@ func unchanged(key []byte, revision int64) []*pb.Compare {
 	return []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
 }
 
-// found returns what a failed transaction's one getOp read, if anything.
+// found returns what a transaction's first operation, a getOp, read, if anything.
 func found(resp *pb.TxnResponse) *mvccpb.KeyValue {
 	if kvs := resp.Responses[0].GetResponseRange().Kvs; len(kvs) > 0 {
 		return kvs[0]

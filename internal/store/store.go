@@ -188,7 +188,8 @@ func (s *Store) open(ctx context.Context) error {
 		return err
 	}
 	s.measure()
-	s.wg.Go(s.upkeep)
+	s.wg.Go(s.keepMeasuring)
+	s.wg.Go(s.keepCompacting)
 	s.wg.Go(s.groupSwaps)
 	return nil
 }

@@ -17,6 +17,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 func lone(t testing.TB) Config {
@@ -130,10 +133,10 @@ func TestTheCap(t *testing.T) {
 	must(t, save(sh))
 	must(t, save(sh, Change{Key: "upload/", Delete: true, Prefix: true}))
 
+	var c compactor
 	eventually(t, "room", func() bool {
-		_, revision, err := n.Range(patient(t), "chat", "", 0)
-		must(t, err)
-		(&compactor{revision: revision}).step(n.Store)
+		c.last = time.Time{}
+		c.step(n.Store)
 		return !n.Full()
 	})
 	for _, err := range n.Watch(patient(t), "", 1) {
@@ -474,5 +477,31 @@ func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
 	must(t, err)
 	if string(e.Value) != "mine" || len(all) != 1 || string(all[0].Value) != "mine" {
 		t.Errorf("it read %q and %v", e.Value, all)
+	}
+}
+
+// A group is one revision, and may delete a key and then set it again.
+func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s, err := Open(ctx, lone(t))
+	must(t, err)
+	defer s.Close()
+	must(t, s.write(ctx, s.encode(Change{Key: "k", Value: []byte("old")})))
+	must(t, s.write(ctx, s.encode(Change{Key: "k", Delete: true}), s.encode(Change{Key: "k", Value: []byte("new")})))
+
+	var c compactor
+	for range 2 {
+		c.last = time.Time{}
+		c.step(s)
+	}
+	if c.done.IsZero() {
+		t.Fatal("nothing was compacted")
+	}
+	must(t, s.probe(ctx))
+	_, err = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev(), Physical: true}) // waits for the first too
+	must(t, err)
+	if e, err := s.Get(ctx, "k"); err != nil || string(e.Value) != "new" {
+		t.Errorf("k = %q, %v", e.Value, err)
 	}
 }

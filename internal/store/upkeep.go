@@ -61,8 +61,7 @@ func (s *Store) measure() {
 	s.diskFree.Store(diskFree(s.cfg.Dir))
 }
 
-func (s *Store) upkeep() {
-	var c compactor
+func (s *Store) keepMeasuring() {
 	for full := false; s.sleep(s.ctx, measureEvery) == nil; {
 		s.measure()
 		if s.Full() != full {
@@ -70,14 +69,24 @@ func (s *Store) upkeep() {
 			s.cfg.Log.Warn("the spool's state has changed", "full", full, "used", s.used.Load(), "cap", s.cfg.Cap, "disk_free", s.diskFree.Load())
 		}
 		s.trimMapping(maxMapped)
+	}
+}
+
+func (s *Store) keepCompacting() {
+	var c compactor
+	for s.sleep(s.ctx, measureEvery) == nil {
 		c.step(s)
 	}
 }
 
 // A compactor drops the history from before its previous turn.
+//
+// Each turn makes a revision of its own, to compact at. A group's will not do:
+// it may delete a key and set it again, which etcd's API forbids in one
+// revision, and compacting at such a revision destroys the new value.
 type compactor struct {
-	last     time.Time
-	revision int64
+	last     time.Time // the previous turn
+	revision int64     // which that made
 	done     time.Time // the last compaction
 	least    int64     // usage since then
 }
@@ -91,19 +100,20 @@ func (c *compactor) step(s *Store) {
 	if c.least = min(c.least, s.used.Load()); time.Since(c.last) < compactEvery {
 		return
 	}
-	hold, revision, err := s.local(&pb.RangeRequest{Key: []byte(holdKey)})
+	c.last = time.Now()
+	ctx, cancel := context.WithTimeout(s.ctx, maxTryFor)
+	defer cancel()
+	turn, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp([]byte(holdKey)), putOp([]byte(probeKey), nil)}})
 	if err != nil {
 		return
 	}
 	before := c.revision
-	c.last, c.revision = time.Now(), revision
-	held := len(hold) > 0 && hold[0].ModRevision > before
-	if before == 0 || held || s.etcd.Leader() != s.etcd.MemberID() || !c.worthwhile(s) {
+	c.revision = turn.Header.Revision
+	held := found(turn).GetModRevision() > before
+	if before == 0 || held || !s.leading() || !c.worthwhile(s) {
 		return
 	}
 	c.done, c.least = time.Now(), s.used.Load()
-	ctx, cancel := context.WithTimeout(s.ctx, tryFor)
-	defer cancel()
 	s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: before}) // if this fails, the next covers it
 }
 
