@@ -115,7 +115,8 @@ func (d *Desk) conversationPage(v *visit) error {
 	if d.cfg.Keep > 0 {
 		p.Expires = p.Active.Add(d.cfg.Keep)
 	}
-	if p.Unread > 0 && p.Later() > 0 {
+	// A live page reads only what is new to it, or it would undo its own "Mark unread".
+	if last := p.Later() - 1; p.Unread > 0 && last >= 0 && v.r.Form.Get("shown") != strconv.Itoa(last) {
 		if err := d.room.Change(v.ctx, id, newsroom.Change{Read: new(p.Later())}); err != nil {
 			return err
 		}

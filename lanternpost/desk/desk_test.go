@@ -212,6 +212,11 @@ func TestAConversation(t *testing.T) {
 	c.await("/?view=unread", nickname(s.ID), true)
 	c.want(200, "GET", page, nil, "&lt;b&gt;harbour&lt;/b&gt; contract��[2J�", "Verified")
 	c.await("/?view=unread", nickname(s.ID), false)
+	c.want(200, "POST", page+"/file", url.Values{"do": {"unread"}})
+	c.want(200, "GET", page+"?shown=1", nil) // as the page that is being left does
+	if v, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil || v.Unread == 0 {
+		t.Errorf("it did not stay unread: %v", err)
+	}
 	if c.want(200, "GET", page+"/documents/1", nil) != content || c.header.Get("Content-Type") != "application/octet-stream" ||
 		c.header.Get("Content-Disposition") != "attachment; filename=__evil___.html" {
 		t.Errorf("the download's headers: %v", c.header)

@@ -48,7 +48,9 @@ function tidy(root) {
 }
 
 async function refresh() {
-  const fresh = new DOMParser().parseFromString(await ask(location.href), "text/html");
+  const address = new URL(location), last = [...document.querySelectorAll(".message")].at(-1);
+  if (last) address.searchParams.set("shown", last.dataset.position);
+  const fresh = new DOMParser().parseFromString(await ask(address), "text/html");
   tidy(fresh);
   // Rows must not move while the editor is choosing among them.
   const choosing = $(".list :checked, .list:focus-within") || (matchMedia("(hover)").matches && $("#rows a:hover, #rows input:hover"));
