@@ -35,7 +35,8 @@ type upload struct {
 }
 
 // Upload copies a document into the folder, encrypted, and puts it on its way.
-// From then on it needs neither r nor the original, and resumes after any crash.
+// From then on it does not need r, and resumes after any crash. The copy is for
+// this session alone, and goes with the receipt, whatever that says.
 // An id works as for [Conversation.Send].
 func (c *Conversation) Upload(ctx context.Context, id, name string, r io.Reader) (Entry, error) {
 	if name == "" || len(name) > MaxName {

@@ -128,7 +128,7 @@ func (d *Desk) apiConversation(v *visit) error {
 	changed := d.index.changed(id)
 	t, err := d.thread(v, id, from)
 	if err == nil && len(t.Items) == 0 && form.Has("wait") {
-		d.await(v, changed, apiWait)
+		v.await(changed, apiWait)
 		t, err = d.thread(v, id, from)
 	}
 	if err != nil {

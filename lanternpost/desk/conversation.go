@@ -74,7 +74,8 @@ func (t thread) Source() string {
 func (t thread) Earlier() int { return max(t.From-threadSize, 0) }
 func (t thread) Later() int   { return t.From + len(t.Items) }
 
-func (d *Desk) await(v *visit, changed <-chan struct{}, limit time.Duration) {
+// await waits for a change, but no longer than limit.
+func (v *visit) await(changed <-chan struct{}, limit time.Duration) {
 	select {
 	case <-changed:
 	case <-time.After(limit):
@@ -99,7 +100,7 @@ func (d *Desk) conversationPage(v *visit) error {
 		return err
 	}
 	if v.live() {
-		d.await(v, d.index.changed(id), liveWait)
+		v.await(d.index.changed(id), liveWait)
 	}
 	from, err := strconv.Atoi(v.r.Form.Get("from"))
 	if err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -91,12 +92,12 @@ func (c *client) do(method, path string, body any) (int, string) {
 	}
 	c.turn++
 	req, err := http.NewRequest(method, c.urls[c.turn%2]+path, bytes.NewReader(b))
-	rig.Check(c.t, err)
+	must.Succeed(c.t, err)
 	if req.Header.Set("Authorization", "Bearer "+c.token); isForm {
 		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}
 	resp, err := c.http.Do(req)
-	rig.Check(c.t, err)
+	must.Succeed(c.t, err)
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(resp.Body)
 	c.header = resp.Header
@@ -204,10 +205,10 @@ func TestAConversation(t *testing.T) {
 	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
 	const content = "<script>alert(1)</script>"
 	s.Say("The <b>harbour</b> contract\u202e\x1b[2J\xff")
-	rig.Check(t, s.WaitSent(t.Context()))
+	must.Succeed(t, s.WaitSent(t.Context()))
 	_, err := s.Upload(t.Context(), "", "../\"evil\u202e\r\n.html", strings.NewReader(content))
-	rig.Check(t, err)
-	rig.Check(t, s.WaitSent(t.Context()))
+	must.Succeed(t, err)
+	must.Succeed(t, s.WaitSent(t.Context()))
 
 	c.await("/?view=unread", nickname(s.ID), true)
 	c.want(200, "GET", page, nil, "&lt;b&gt;harbour&lt;/b&gt; contract��[2J�", "Verified")
@@ -272,11 +273,11 @@ func TestSpamInBulkAndExpiry(t *testing.T) {
 	c.await("/", "a real tip", true)
 
 	o.pass(29 * 24 * time.Hour)
-	rig.Check(t, o.desks[0].sweep(t.Context()))
+	must.Succeed(t, o.desks[0].sweep(t.Context()))
 	_, err := o.Rooms[0].Look(t.Context(), sources[2].ID)
-	rig.Check(t, err)
+	must.Succeed(t, err)
 	o.pass(24 * time.Hour)
-	rig.Check(t, o.desks[0].sweep(t.Context()))
+	must.Succeed(t, o.desks[0].sweep(t.Context()))
 	for _, s := range sources {
 		if _, err := o.Rooms[0].Look(t.Context(), s.ID); err != newsroom.ErrNotFound {
 			t.Errorf("after its time: %v", err)
@@ -294,14 +295,14 @@ func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
 	const total = auditPageSize + 20
 	for i := range total {
 		o.pass(time.Hour)
-		rig.Check(t, d.audit(t.Context(), event{Detail: fmt.Sprint(i)}))
+		must.Succeed(t, d.audit(t.Context(), event{Detail: fmt.Sprint(i)}))
 	}
 	want := func(count int) {
 		t.Helper()
 		first, next, err := d.events(t.Context(), "")
-		rig.Check(t, err)
+		must.Succeed(t, err)
 		second, last, err := d.events(t.Context(), next)
-		rig.Check(t, err)
+		must.Succeed(t, err)
 		if len(first) != auditPageSize || len(first)+len(second) != count || last != "" {
 			t.Fatalf("pages of %d and %d, and then %q", len(first), len(second), last)
 		}
@@ -313,6 +314,6 @@ func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
 	}
 	want(total)
 	o.pass(auditLifetime - 110*time.Hour + time.Minute)
-	rig.Check(t, d.sweep(t.Context()))
+	must.Succeed(t, d.sweep(t.Context()))
 	want(110)
 }

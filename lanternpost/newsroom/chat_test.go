@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
@@ -18,12 +19,10 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-var check = rig.Check
-
 // texts returns the entries of one kind, and checks that they are numbered in order.
 func texts(t *testing.T, kind lanternpost.Kind, entries []lanternpost.Entry, err error) (out []string) {
 	t.Helper()
-	check(t, err)
+	must.Succeed(t, err)
 	for _, e := range entries {
 		if e.Kind == kind {
 			if e.Seq != len(out) {
@@ -38,10 +37,10 @@ func texts(t *testing.T, kind lanternpost.Kind, entries []lanternpost.Entry, err
 // agree waits until both ends have exactly these messages, and know that the other has.
 func agree(t *testing.T, room *newsroom.Newsroom, s *rig.Source, source, editor []string) {
 	t.Helper()
-	check(t, s.WaitSent(t.Context()))
+	must.Succeed(t, s.WaitSent(t.Context()))
 	testnet.Eventually(t, "the editors' messages are saved", func() bool {
 		v, err := room.Look(t.Context(), s.ID)
-		check(t, err)
+		must.Succeed(t, err)
 		return v.Delivery(len(editor)-1) == wick.DeliverySaved
 	})
 	for kind, want := range [][]string{lanternpost.FromSource: source, lanternpost.FromEditor: editor} {
@@ -59,7 +58,7 @@ func agree(t *testing.T, room *newsroom.Newsroom, s *rig.Source, source, editor 
 func reply(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, text string) {
 	t.Helper()
 	_, err := room.Send(t.Context(), id, newsroom.Message{ID: fmt.Sprintf("%.40s", text), Text: []byte(text)})
-	check(t, err)
+	must.Succeed(t, err)
 }
 
 func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
@@ -71,7 +70,7 @@ func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
 		source, editor = append(source, fmt.Sprint("tip ", i)), append(editor, fmt.Sprint("reply ", i, strings.Repeat(".", 200*i)))
 		for range 2 { // each is retried, once across a crash
 			_, err := s.Send(t.Context(), source[i], []byte(source[i]))
-			check(t, err)
+			must.Succeed(t, err)
 			reply(t, r.Rooms[0], s.ID, editor[i])
 			if i%10 == 4 {
 				s.Resume()
@@ -82,7 +81,7 @@ func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
 	}
 	agree(t, r.Rooms[0], s, source, editor)
 
-	check(t, s.End(t.Context()))
+	must.Succeed(t, s.End(t.Context()))
 	s.Close()
 	entries, err := lanternpost.Read(s.Config.Wick.Dir, s.Config.Secret)
 	if got := texts(t, lanternpost.FromEditor, entries, err); !slices.Equal(got, editor) {
@@ -91,7 +90,7 @@ func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
 	if _, err := lanternpost.Read(s.Config.Wick.Dir, lanternpost.Secret{}); !errors.Is(err, wick.ErrWrongKey) {
 		t.Errorf("another secret: %v", err)
 	}
-	check(t, lanternpost.Erase(s.Config.Wick.Dir))
+	must.Succeed(t, lanternpost.Erase(s.Config.Wick.Dir))
 	if left, _ := os.ReadDir(s.Config.Wick.Dir); len(left) > 0 {
 		t.Errorf("the folder still has %v", left)
 	}
@@ -161,7 +160,7 @@ func TestTheNextOwnerTellsWhatTheLastDidNot(t *testing.T) {
 	}})
 	s := r.Begin()
 	s.Say("tip")
-	check(t, s.WaitSent(t.Context()))
+	must.Succeed(t, s.WaitSent(t.Context()))
 	reply(t, r.Rooms[0], s.ID, "seen")
 	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"seen"})
 	s.Close()
@@ -195,12 +194,12 @@ func TestReturnByCodename(t *testing.T) {
 	old.Close()
 	reply(t, room, old.ID, "unseen")
 	_, err := room.Send(t.Context(), old.ID, newsroom.Message{Text: []byte("between us"), Note: true})
-	check(t, errors.Join(err, room.Change(t.Context(), old.ID, newsroom.Change{Label: "city"})))
+	must.Succeed(t, errors.Join(err, room.Change(t.Context(), old.ID, newsroom.Change{Label: "city"})))
 
 	s := r.Open(lanternpost.Config{Secret: old.Config.Secret, Return: true})
 	r.Restart(0) // somewhere in the takeover
 	room = r.Rooms[0]
-	check(t, s.WaitReady(t.Context()))
+	must.Succeed(t, s.WaitReady(t.Context()))
 	reply(t, room, s.ID, "unseen") // a late retry
 	reply(t, room, s.ID, "welcome back")
 	s.Say("second")
@@ -218,7 +217,7 @@ func TestReturnByCodename(t *testing.T) {
 	old.Resume()
 	failsOpenly(t, old.Session())
 
-	check(t, room.Delete(t.Context(), s.ID))
+	must.Succeed(t, room.Delete(t.Context(), s.ID))
 	failsOpenly(t, s.Session())
 	nothingLeft(t, room, old.Session().ID(), s.Session().ID())
 	if err := r.Open(lanternpost.Config{Secret: old.Config.Secret, Return: true}).WaitReady(t.Context()); !errors.Is(err, lanternpost.ErrUnknown) {
@@ -310,7 +309,7 @@ func TestASessionWithNoConversationIsEvicted(t *testing.T) {
 	room, loiterer, s := r.Rooms[0], raw(t, r, nil, nil), r.Begin()
 	go room.Watch(t.Context(), func(wick.SessionID, *newsroom.Summary) {})
 	testnet.Eventually(t, "it is evicted, and forgotten", func() bool {
-		check(t, room.Evict(t.Context(), time.Now()))
+		must.Succeed(t, room.Evict(t.Context(), time.Now()))
 		head, err := room.Node().Record(t.Context(), loiterer.ID(), "head/")
 		return errors.Is(loiterer.Err(), wick.ErrFailed) && head == nil && err == nil
 	})
@@ -321,9 +320,9 @@ func TestASessionWithNoConversationIsEvicted(t *testing.T) {
 // raw opens a session that writes whatever it is told to.
 func raw(t *testing.T, r *rig.Rig, chats, bulks [][]byte) *wick.Session {
 	session, err := wick.Dial(t.Context(), r.Address, wick.Config{Network: r.Network, Dir: t.TempDir(), Key: [32]byte{1}})
-	check(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { session.Close() })
-	check(t, session.Update(t.Context(), func(tx *wick.Tx) (err error) {
+	must.Succeed(t, session.Update(t.Context(), func(tx *wick.Tx) (err error) {
 		for class, streams := range [][][]byte{wick.Interactive: chats, wick.Bulk: bulks} {
 			for _, b := range streams {
 				id, openErr := tx.Open(wick.Class(class))
@@ -362,9 +361,9 @@ func TestReturnsDuringFailoversUnderLoad(t *testing.T) {
 		returning := each(func(i int) {
 			sources[i] = r.Open(lanternpost.Config{Secret: sources[i].Config.Secret, Return: true})
 			returned <- struct{}{}
-			check(t, sources[i].WaitReady(t.Context()))
+			must.Succeed(t, sources[i].WaitReady(t.Context()))
 			sources[i].Say(tip)
-			check(t, sources[i].WaitSent(t.Context()))
+			must.Succeed(t, sources[i].WaitSent(t.Context()))
 		})
 		writing := each(func(i int) {
 			for n := range 25 {

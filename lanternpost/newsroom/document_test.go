@@ -19,6 +19,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
@@ -31,7 +32,7 @@ func upload(t *testing.T, s *rig.Source, size int) []byte {
 	content := make([]byte, size)
 	rand.Read(content)
 	_, err := s.Upload(t.Context(), "", "minutes.pdf", bytes.NewReader(content))
-	check(t, err)
+	must.Succeed(t, err)
 	return content
 }
 
@@ -47,7 +48,7 @@ func document(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, seq int)
 func download(t *testing.T, room *newsroom.Newsroom, id lanternpost.ID, seq int, want []byte) {
 	t.Helper()
 	_, r, err := room.Document(t.Context(), id, document(t, room, id, seq).Position)
-	check(t, err)
+	must.Succeed(t, err)
 	if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("document %d: got %d bytes of %d, %v", seq, len(got), len(want), err)
 	}
@@ -66,11 +67,11 @@ func files(dir string) (paths []string) {
 func TestDocumentsResumeAfterCrashes(t *testing.T) {
 	t.Parallel()
 	store := s3mem.New()
-	check(t, store.CreateBucket("tips"))
+	must.Succeed(t, store.CreateBucket("tips"))
 	server := httptest.NewServer(gofakes3.New(store).Server())
 	t.Cleanup(server.Close)
 	bucket, err := newsroom.NewBucket(newsroom.BucketConfig{URL: server.URL + "/tips", Region: "here", AccessKey: "a", SecretKey: "b"})
-	check(t, err)
+	must.Succeed(t, err)
 	folder := t.TempDir()
 
 	for name, c := range map[string]struct {
@@ -98,9 +99,9 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 			})
 			s.Resume()
 			r.Restart(0)
-			check(t, s.WaitSent(t.Context()))
+			must.Succeed(t, s.WaitSent(t.Context()))
 			entries, err := s.History(t.Context())
-			check(t, err)
+			must.Succeed(t, err)
 			for seq, want := range contents {
 				if entries[seq].Document.Verdict != lanternpost.Verified {
 					t.Errorf("document %d is %v", seq, entries[seq].Document.Verdict)
@@ -109,7 +110,7 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 			}
 			testnet.Eventually(t, "the outbox is empty", func() bool { return len(files(filepath.Join(s.Config.Wick.Dir, "outbox"))) == 0 })
 
-			check(t, r.Rooms[0].Delete(t.Context(), s.ID))
+			must.Succeed(t, r.Rooms[0].Delete(t.Context(), s.ID))
 			if nothingLeft(t, r.Rooms[0], s.Session().ID()); c.parts() > 0 {
 				t.Errorf("%d parts are left", c.parts())
 			}
@@ -155,7 +156,7 @@ func TestNoReceiptUntilTheArchiveHasIt(t *testing.T) {
 	r.Stop(0)
 	archive.down.Store(false)
 	r.Restart(0)
-	check(t, s.WaitSent(t.Context()))
+	must.Succeed(t, s.WaitSent(t.Context()))
 	download(t, r.Rooms[0], s.ID, 0, content)
 
 	path := files(string(archive.Folder))[0]
@@ -164,9 +165,9 @@ func TestNoReceiptUntilTheArchiveHasIt(t *testing.T) {
 		t.Error("the archive is not encrypted")
 	}
 	part[100]++
-	check(t, os.WriteFile(path, part, 0o600))
+	must.Succeed(t, os.WriteFile(path, part, 0o600))
 	_, reader, err := r.Rooms[0].Document(t.Context(), s.ID, document(t, r.Rooms[0], s.ID, 0).Position)
-	check(t, err)
+	must.Succeed(t, err)
 	if got, err := io.ReadAll(reader); len(got) > 0 || !errors.Is(err, newsroom.ErrDamaged) {
 		t.Errorf("an altered part gave %d bytes, %v", len(got), err)
 	}
@@ -192,7 +193,7 @@ func TestAPartThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
 	s := r.Begin()
 	upload(t, s, 1000)
 	<-archive.put
-	check(t, r.Rooms[0].Delete(t.Context(), s.ID))
+	must.Succeed(t, r.Rooms[0].Delete(t.Context(), s.ID))
 	archive.put <- struct{}{}
 	<-archive.put
 	testnet.Eventually(t, "the archive is empty", func() bool { return len(files(string(archive.Folder))) == 0 })
@@ -214,7 +215,7 @@ func TestBadDocuments(t *testing.T) {
 	proof = format.Proof{2}
 	quitter := raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{format.Encode(format.Offer{Size: 3, Name: "quitter"})})
 	testnet.Eventually(t, "the offer arrives", func() bool { return document(t, room, proof.ID(), 0).Document != nil })
-	check(t, quitter.Update(t.Context(), func(tx *wick.Tx) error {
+	must.Succeed(t, quitter.Update(t.Context(), func(tx *wick.Tx) error {
 		streams := tx.Status().Streams
 		return tx.Reset(streams[slices.IndexFunc(streams, func(st wick.StreamStatus) bool { return st.Class == wick.Bulk })].ID)
 	}))
@@ -226,9 +227,9 @@ func TestBadDocuments(t *testing.T) {
 	if _, err := s.Upload(t.Context(), "", "cut", iotest.ErrReader(io.ErrUnexpectedEOF)); err == nil {
 		t.Error("a reader that was cut off was taken for a whole document")
 	}
-	check(t, room.Change(t.Context(), s.ID, newsroom.Change{Spam: new(true)}))
+	must.Succeed(t, room.Change(t.Context(), s.ID, newsroom.Change{Spam: new(true)}))
 	upload(t, s, 50_000)
-	check(t, s.WaitSent(t.Context()))
+	must.Succeed(t, s.WaitSent(t.Context()))
 	if entries, _ := s.History(t.Context()); len(entries) != 1 || entries[0].Document.Verdict != lanternpost.Declined {
 		t.Errorf("spam's document: %+v", entries)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
@@ -18,40 +19,40 @@ func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 	t.Cleanup(c.Lock)
 
 	// The first try begins the conversation, and leaves no folder, as if it were given up at the last moment.
-	rig.Check(t, c.Enter(ctx, e))
+	must.Succeed(t, c.Enter(ctx, e))
 	secret := c.current().secret
 	testnet.Eventually(t, "the newsroom has it", func() bool {
 		_, err := r.Rooms[0].Look(ctx, secret.ID())
 		return err == nil
 	})
-	rig.Check(t, c.Erase())
-	rig.Check(t, c.Enter(ctx, e))
+	must.Succeed(t, c.Erase())
+	must.Succeed(t, c.Enter(ctx, e))
 	session := c.current().conversation.Session()
 	if v, err := r.Rooms[0].Look(ctx, secret.ID()); err != nil || v.Session != session.ID() {
 		t.Fatalf("the second try did not take the conversation up: %v", err)
 	}
-	if rig.Check(t, c.Reconnect(ctx)); c.current().conversation.Session() != session {
+	if must.Succeed(t, c.Reconnect(ctx)); c.current().conversation.Session() != session {
 		t.Fatal("a sound session was replaced")
 	}
 
 	// Two messages are written while the newsroom is down, and then the session fails.
 	r.Stop(0)
-	rig.Check(t, c.Send(ctx, "", "one"))
-	rig.Check(t, c.Send(ctx, "", "two"))
-	rig.Check(t, session.Update(ctx, func(tx *wick.Tx) error {
+	must.Succeed(t, c.Send(ctx, "", "one"))
+	must.Succeed(t, c.Send(ctx, "", "two"))
+	must.Succeed(t, session.Update(ctx, func(tx *wick.Tx) error {
 		tx.Abort("the test")
 		return nil
 	}))
 	r.Restart(0)
-	rig.Check(t, c.Reconnect(ctx))
+	must.Succeed(t, c.Reconnect(ctx))
 	view, err := c.View(ctx)
-	rig.Check(t, err)
+	must.Succeed(t, err)
 	for _, item := range slices.Backward(view.Items) {
 		for range 2 {
-			rig.Check(t, c.Resend(ctx, item.Key))
+			must.Succeed(t, c.Resend(ctx, item.Key))
 		}
 	}
-	rig.Check(t, c.current().conversation.WaitSent(ctx))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
 	if view, err = c.View(ctx); err != nil || len(view.Items) != 2 || view.Items[0].Text == view.Items[1].Text ||
 		slices.ContainsFunc(view.Items, func(item Item) bool { return item.Tone != Good }) {
 		t.Errorf("want each saved, once: %+v, %v", view, err)

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// Version is the first thing a source says.
-const Version = 1
+// version is the first thing a source says.
+const version = 1
 
 const (
 	// MaxText is the longest message, some twenty pages. More is a document. A
@@ -109,7 +109,7 @@ func (Past) kind() byte    { return kindPast }
 func (Welcome) kind() byte { return kindWelcome }
 
 func (h Hello) appendBody(b []byte) []byte {
-	return append(append(b, Version, bit(h.Return)), h.Proof[:]...)
+	return append(append(b, version, bit(h.Return)), h.Proof[:]...)
 }
 
 func (t Text) appendBody(b []byte) []byte    { return append(b, t...) }
@@ -173,7 +173,7 @@ func Decode(b []byte) (Frame, int, error) {
 
 func decodeBody(kind byte, b []byte) Frame {
 	switch {
-	case kind == kindHello && len(b) == 2+len(Proof{}) && b[0] == Version && b[1] <= 1:
+	case kind == kindHello && len(b) == 2+len(Proof{}) && b[0] == version && b[1] <= 1:
 		return Hello{b[1] == 1, Proof(b[2:])}
 	case kind == kindText && len(b) > 0 && len(b) <= MaxText:
 		return Text(b)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 	"example.org/wick/lanternpost"
@@ -84,7 +85,7 @@ func (r *Rig) Begin() *Source {
 	var cfg lanternpost.Config
 	rand.Read(cfg.Secret[:])
 	s := r.Open(cfg)
-	Check(r.t, s.WaitReady(r.t.Context()))
+	must.Succeed(r.t, s.WaitReady(r.t.Context()))
 	testnet.Eventually(r.t, "the newsroom lists the conversation", func() bool {
 		room := r.Rooms[slices.IndexFunc(r.Rooms, func(n *newsroom.Newsroom) bool { return n != nil })]
 		_, err := room.Look(r.t.Context(), s.ID)
@@ -111,20 +112,12 @@ func (s *Source) Resume() {
 	}
 	var err error
 	s.Conversation, err = lanternpost.Open(s.rig.t.Context(), s.rig.Address, s.Config)
-	Check(s.rig.t, err)
+	must.Succeed(s.rig.t, err)
 }
 
 // Say sends a message.
 func (s *Source) Say(text string) {
 	s.rig.t.Helper()
 	_, err := s.Send(s.rig.t.Context(), "", []byte(text))
-	Check(s.rig.t, err)
-}
-
-// Check fails the test on an error.
-func Check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.Succeed(s.rig.t, err)
 }

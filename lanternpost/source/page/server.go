@@ -37,6 +37,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"size":          look.Size,
 	"words":         func(s any) []string { return strings.Fields(fmt.Sprint(s)) },
 	"caution":       func() string { return source.Caution },
+	"keepOriginal":  func() string { return source.KeepOriginal },
 	"constantGives": func() string { return source.ConstantGives },
 	"constantCosts": func() string { return source.ConstantCosts },
 }).ParseFS(files, "*.html"))

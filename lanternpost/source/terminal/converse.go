@@ -54,16 +54,10 @@ func (t *terminal) converse(ctx context.Context) error {
 		case <-time.After(time.Second):
 		case l := <-next:
 			t.taken()
-			if ended = l.err == io.EOF && t.editor == nil; ended {
-				continue
-			}
-			if err = l.err; err == nil {
-				err = t.obey(ctx, s, view, l.text)
-			}
-			if l.err != nil || errors.Is(err, errQuit) || errors.Is(err, io.EOF) || err != nil && t.editor == nil {
+			if l.err == io.EOF && t.console == nil {
+				ended = true // a pipe has run dry, and what it said may still be under way
+			} else if err := t.hear(ctx, s, view, l); err != nil {
 				return err
-			} else if err != nil {
-				t.complain(err)
 			}
 		}
 	}
@@ -114,6 +108,19 @@ func excerpt(text string) string {
 	return "“" + string(runes) + "”"
 }
 
+// hear acts on a line. A person is told of a mistake and goes on; a pipe cannot, so there it is the end.
+func (t *terminal) hear(ctx context.Context, s *shown, view *source.View, l line) error {
+	if l.err != nil {
+		return l.err
+	}
+	err := t.obey(ctx, s, view, l.text)
+	if err == nil || errors.Is(err, errQuit) || errors.Is(err, io.EOF) || t.console == nil {
+		return err
+	}
+	t.complain(err)
+	return nil
+}
+
 func (t *terminal) obey(ctx context.Context, s *shown, view *source.View, typed string) error {
 	switch command, rest, _ := strings.Cut(typed, " "); command {
 	case "":
@@ -151,7 +158,7 @@ func (t *terminal) obey(ctx context.Context, s *shown, view *source.View, typed 
 	if strings.HasPrefix(typed, "/") {
 		return errors.New("that is not a command, and was not sent: type /help to see them")
 	}
-	s.typed[typed] = t.editor != nil
+	s.typed[typed] = t.console != nil
 	return t.client.Send(ctx, "", typed)
 }
 
@@ -171,7 +178,7 @@ func (t *terminal) sendDocument(ctx context.Context, path string) error {
 		}
 		t.write(t.wrap("  ", f.What+": "+f.Value))
 	}
-	t.say("%s\n", source.Caution)
+	t.say("%s %s\n", source.Caution, source.KeepOriginal)
 	if yes, err := t.confirm(ctx, "Send it as it is, under that name?"); !yes {
 		t.say("The document was not sent.")
 		return err

@@ -15,11 +15,11 @@ import (
 // A screen is a terminal, where news appears above the line being typed, or
 // else plain lines in and out.
 type screen struct {
-	editor *term.Terminal // nil if there is no terminal
-	lines  *bufio.Reader
-	width  int
-	prompt string
-	typing chan line // the line that is being read, if one is
+	console *term.Terminal // nil if there is no terminal
+	lines   *bufio.Reader
+	width   int
+	prompt  string
+	typing  chan line // the line that is being read, if one is
 
 	out io.Writer
 }
@@ -38,13 +38,13 @@ func newScreen(in io.Reader, out io.Writer) (s *screen, restore func()) {
 	if err != nil {
 		return plain, func() {}
 	}
-	editor := term.NewTerminal(struct {
+	console := term.NewTerminal(struct {
 		io.Reader
 		io.Writer
 	}{in, out}, "")
-	s = &screen{editor: editor, out: editor, width: maxWidth}
+	s = &screen{console: console, out: console, width: maxWidth}
 	if width, height, err := term.GetSize(int(display.Fd())); err == nil && width > 0 {
-		editor.SetSize(width, height)
+		console.SetSize(width, height)
 		s.width = min(width-1, maxWidth)
 	}
 	return s, func() {
@@ -97,18 +97,19 @@ func (s *screen) wrap(margin, text string) string {
 
 // clear wipes the terminal and what has scrolled off it, and forgets what was typed.
 func (s *screen) clear() {
-	if s.editor != nil {
-		s.write("\x1b[H\x1b[2J\x1b[3J")
+	if s.console == nil {
+		return
 	}
-	if s.editor != nil && s.typing == nil {
-		s.editor.History = term.NewTerminal(nil, "").History
+	s.write("\x1b[H\x1b[2J\x1b[3J")
+	if s.typing == nil { // or the history is in use
+		s.console.History = term.NewTerminal(nil, "").History
 	}
 }
 
 func (s *screen) setPrompt(prompt string) {
-	if s.editor != nil && prompt != s.prompt {
+	if s.console != nil && prompt != s.prompt {
 		s.prompt = prompt
-		s.editor.SetPrompt(prompt)
+		s.console.SetPrompt(prompt)
 		s.write("") // redraws it
 	}
 }
@@ -139,8 +140,8 @@ func (s *screen) next() <-chan line {
 	s.typing = read
 	go func() {
 		var l line
-		if s.editor != nil {
-			l.text, l.err = s.editor.ReadLine()
+		if s.console != nil {
+			l.text, l.err = s.console.ReadLine()
 		} else if l.text, l.err = s.lines.ReadString('\n'); l.text != "" {
 			l.err = nil
 		}

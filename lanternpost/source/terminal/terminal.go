@@ -44,7 +44,7 @@ func Run(ctx context.Context, client *source.Client, in io.Reader, out io.Writer
 	if err == nil {
 		err = t.converse(ctx)
 	}
-	if ctx.Err() != nil || errors.Is(err, errQuit) || errors.Is(err, io.EOF) && s.editor != nil {
+	if ctx.Err() != nil || errors.Is(err, errQuit) || errors.Is(err, io.EOF) && s.console != nil {
 		return nil
 	} else if errors.Is(err, io.EOF) {
 		return errors.New("the input ended before a question was answered: give one answer on each line")
@@ -70,7 +70,7 @@ func (t *terminal) insist(ctx context.Context, prompt string, accept func(string
 
 func (t *terminal) complain(err error) {
 	t.say("%s", source.Explain(err))
-	if t.editor != nil {
+	if t.console != nil {
 		t.say("(The up arrow brings back what you typed.)")
 	}
 }
@@ -152,7 +152,7 @@ func (t *terminal) chooseCodename(ctx context.Context, e *source.Entrance) error
 func (t *terminal) connect(ctx context.Context, e source.Entrance) error {
 	for {
 		err := t.patiently(ctx, func(ctx context.Context) error { return t.client.Enter(ctx, e) })
-		if !errors.Is(err, wick.ErrRefused) || t.editor == nil {
+		if !errors.Is(err, wick.ErrRefused) || t.console == nil {
 			return err
 		}
 		t.say("%s Press Enter to try again, or Ctrl-C to leave.", source.Explain(err))
@@ -166,7 +166,7 @@ func (t *terminal) connect(ctx context.Context, e source.Entrance) error {
 // it has to keep reading.
 func (t *terminal) patiently(ctx context.Context, connect func(context.Context) error) error {
 	t.say("Reaching the newsroom. This usually takes less than half a minute; if it takes much longer, check that this computer is online. Ctrl-C stops.")
-	if t.editor == nil {
+	if t.console == nil {
 		return connect(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)

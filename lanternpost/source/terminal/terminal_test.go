@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
@@ -28,9 +29,9 @@ type visit struct {
 
 func begin(t *testing.T, r *rig.Rig, dir string) *visit {
 	keyboard, in, err := os.Pipe()
-	rig.Check(t, err)
+	must.Succeed(t, err)
 	out, display, err := os.Pipe()
-	rig.Check(t, err)
+	must.Succeed(t, err)
 	v := &visit{t, in, bufio.NewScanner(out), make(chan error, 1)}
 	go func() {
 		defer close(v.done)
@@ -73,14 +74,14 @@ func TestConversation(t *testing.T) {
 	t.Parallel()
 	r, dir := rig.Start(t, 1, 0, newsroom.Config{}), filepath.Join(t.TempDir(), "folder")
 	document := filepath.Join(t.TempDir(), "a report.pdf")
-	rig.Check(t, os.WriteFile(document, []byte("%PDF-1.4 /Author(Ada)"), 0o600))
+	must.Succeed(t, os.WriteFile(document, []byte("%PDF-1.4 /Author(Ada)"), 0o600))
 
 	first := begin(t, r, dir)
 	codename := first.noteCodename()
 	first.say("a tip", "/send "+document, "no", "/send "+document, "yes")
 	first.expect("Author: Ada")
 	first.expect("The document was not sent")
-	rig.Check(t, first.end()) // which waits for the newsroom
+	must.Succeed(t, first.end()) // which waits for the newsroom
 	first.expect("Receipt, SHA-256")
 
 	id := codename.Secret(r.Address.String()).ID()
@@ -101,7 +102,7 @@ func TestConversation(t *testing.T) {
 	second.say("/reconnect", "back again")
 	second.expect("Saved by the newsroom: “back again”")
 	second.say("/erase")
-	rig.Check(t, second.end())
+	must.Succeed(t, second.end())
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("the folder is still there")
 	}
