@@ -35,3 +35,15 @@ it errs towards repeating, and says so.
 
 **`nettest.TestConn`** needs a thousand round trips, which at a source's pace would take minutes. It runs
 on the real driver and streams, joined directly. Blocks, pacing and disks are tested on real sockets.
+
+**What a reading found.** Three faults had passed every test, and the check from outside. Each now has a
+test that fails on the code before.
+
+- `End` at the intake took any stop for the session's retirement. If the shard moved before the end was
+  saved, it returned nil, and the next owner went on with the session.
+- Whether room is short depends on other sessions, and a step read it afresh. A quiet session whose own
+  passes had not seen the shortage set no timer, so a bulk `Write` waited for ever. The step now tells the
+  driver what it saw, and the driver keeps the timer.
+- An ended session was deleted once the handler had seen the end, even if the handler was still taking its
+  bytes in parts, or had failed since. Those bytes had been acknowledged. It now stays until a call of the
+  handler succeeds and releases nothing.
