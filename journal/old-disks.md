@@ -33,7 +33,7 @@ everything. The argument assumes that the node counts majorities as the others d
 node was alone does not: let in to the cluster that had since grown, it elected itself, in 4 runs of 4
 (`TestADiskFromBeforeTheClusterGrew`). Now the leader names a *floor*, a write that it committed after the
 node came back. Until the node has that, its raft gets no ticks and no requests for votes
-(`internal/store/abstain.go`). The other ways that we weighed, on paper only:
+(`internal/store/catchup.go`). The other ways that we weighed, on paper only:
 
 - *Make it a learner at every restart.* etcd cannot demote a voter, so each restart would copy the whole spool.
 - *Let it vote, but only for a log that has reached the floor.* That is safe, and rides out the loss of the

@@ -25,7 +25,10 @@ func NewAdmin(cfg Config) (*Admin, error) {
 		return nil, errors.New("this node has no cluster address: set one in its file, such as \"127.0.0.1:4800\", and restart it")
 	}
 	peers, err := newPeers(cfg.withDefaults())
-	return &Admin{peers: peers, backups: newAEAD(cfg, "backups"), addresses: append([]string{cfg.Address}, cfg.Peers...)}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{peers: peers, backups: newAEAD(cfg, "backups"), addresses: append([]string{cfg.Address}, cfg.Peers...)}, nil
 }
 
 // Close releases the connections.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -166,8 +167,8 @@ func Salvage(ctx context.Context, cfg Config, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if len(disk.Members) == 0 {
-		return fmt.Errorf("%s holds no data: try another node", cfg.Dir)
+	if !slices.ContainsFunc(votersOf(disk.Members), func(m member) bool { return m.ID == disk.ID }) {
+		return fmt.Errorf("%s holds no whole copy of the spool: try another node", cfg.Dir)
 	}
 	scratch, err := scratchDir(cfg.Dir)
 	if err != nil {

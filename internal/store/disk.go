@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -32,6 +33,8 @@ const (
 	// lockPatience is how long a locked file is waited for, before the disk is called in use.
 	lockPatience = time.Second
 )
+
+var errOtherKey = errors.New("saved under another key")
 
 // Create lays out the disk of one of a new cluster's nodes. Run it once on each,
 // with the same key and the same addresses in all. Nothing else makes a cluster,
@@ -159,31 +162,51 @@ func syncPath(path string) error {
 
 // readDisk reports how far this node had got, without starting etcd.
 func readDisk(cfg Config) (report, error) {
-	dir := cfg.Dir
 	r := report{Address: cfg.Address}
-	if !wal.Exist(datadir.ToWALDir(dir)) {
+	if !wal.Exist(datadir.ToWALDir(cfg.Dir)) {
 		return r, nil
 	}
-	check, err := os.ReadFile(filepath.Join(datadir.ToMemberDir(dir), keyCheckFile))
-	if err == nil && len(check) == 0 {
-		err = errors.New("its files are empty")
-	}
-	if err == nil && !bytes.Equal(check, cfg.derive(keyCheckFile)) {
-		return r, fmt.Errorf("the data in %s was saved under another key: give this node its cluster's key", dir)
-	}
+	err := checkKey(cfg)
 	if err == nil {
-		err = r.readFrom(dir)
-	}
-	if errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fileutil.ErrLocked) {
-		return r, fmt.Errorf("%s is in use: stop the node that is running on it", dir)
+		err = r.readFrom(cfg.Dir)
 	}
 	if err != nil {
-		return r, fmt.Errorf("the data in %s is damaged (%w): move it away, and start this node to have it copied from the others", dir, err)
+		return r, advise(cfg, err)
 	}
 	if len(r.Members) == 1 && r.Members[0].ID == r.ID {
 		r.Members[0].Address = r.Address // a lone node is free to move
 	}
 	return r, nil
+}
+
+func checkKey(cfg Config) error {
+	check, err := os.ReadFile(filepath.Join(datadir.ToMemberDir(cfg.Dir), keyCheckFile))
+	switch {
+	case err != nil:
+		return err
+	case len(check) == 0:
+		return errors.New("its files are empty")
+	case !bytes.Equal(check, cfg.derive(keyCheckFile)):
+		return errOtherKey
+	}
+	return nil
+}
+
+// advise says what to do about data that could not be read. It may be the only
+// copy, so it is called damaged only when nothing else explains the error.
+func advise(cfg Config, err error) error {
+	_, fromSystem := errors.AsType[syscall.Errno](err)
+	switch {
+	case err == errOtherKey:
+		return fmt.Errorf("the data in %s was %w: give this node its cluster's key", cfg.Dir, err)
+	case errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fileutil.ErrLocked):
+		return fmt.Errorf("%s is in use: stop the node that is running on it", cfg.Dir)
+	case fromSystem && !errors.Is(err, os.ErrNotExist):
+		return fmt.Errorf("the data in %s cannot be opened (%w): it may be sound, so keep it, and free some room or mend the disk or its permissions", cfg.Dir, err)
+	case len(cfg.Peers) == 0:
+		return fmt.Errorf("the data in %s is damaged (%w): move it away, and run `wick cluster restore`", cfg.Dir, err)
+	}
+	return fmt.Errorf("the data in %s is damaged (%w): move it away, and start this node to have it copied from the others", cfg.Dir, err)
 }
 
 func (r *report) readFrom(dir string) error {
@@ -194,6 +217,15 @@ func (r *report) readFrom(dir string) error {
 	log, err := readLog(datadir.ToWALDir(dir))
 	if err != nil {
 		return err
+	}
+	if from := log.snapshot.GetIndex(); applied < from {
+		// The node may have stopped between receiving a database and putting it in place.
+		if applied, err = r.readMembers(filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", from))); err != nil {
+			return err
+		}
+		if applied < from {
+			return errors.New("its database is missing, or older than its log")
+		}
 	}
 	r.Cluster, r.ID = log.metadata.GetClusterID(), log.metadata.GetNodeID()
 	r.LastTerm, r.LastIndex = log.snapshot.GetTerm(), log.snapshot.GetIndex()
@@ -212,10 +244,11 @@ func (r *report) readFrom(dir string) error {
 // readMembers reads the members from etcd's database, and returns how much of
 // the log that has absorbed.
 func (r *report) readMembers(path string) (applied uint64, err error) {
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience})
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil // etcd has yet to run here
+	r.Members = nil
+	if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
+		return 0, nil // etcd has yet to run here, or lost power as it began
 	}
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience})
 	if err != nil {
 		return 0, err
 	}

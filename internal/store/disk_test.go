@@ -3,6 +3,8 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,15 +15,17 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"example.org/wick/internal/must"
 )
 
 // lockLog takes the lock that etcd takes as it starts, and without which it ends the process.
 func lockLog(t *testing.T, cfg Config) *fileutil.LockedFile {
 	t.Helper()
 	logs, err := filepath.Glob(filepath.Join(datadir.ToWALDir(cfg.Dir), "*.wal"))
-	must(t, err)
+	must.Succeed(t, err)
 	f, err := fileutil.TryLockFile(logs[0], os.O_RDWR, 0)
-	must(t, err)
+	must.Succeed(t, err)
 	return f
 }
 
@@ -39,7 +43,7 @@ func TestNoChildKeepsTheLogLocked(t *testing.T) {
 		cfg := lone(t)
 		lockLog(t, cfg).Close()
 		_, err := readDisk(cfg)
-		must(t, err)
+		must.Succeed(t, err)
 		lockLog(t, cfg).Close()
 	}
 }
@@ -56,14 +60,55 @@ func TestALockedLogIsWaitedFor(t *testing.T) {
 	start(t, cfg)
 }
 
+// Sound data on a full disk must not be thrown away. Here too, the system refuses a call.
+func TestADiskThatFailsIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	check := filepath.Join(datadir.ToMemberDir(cfg.Dir), keyCheckFile)
+	must.Succeed(t, errors.Join(os.Remove(check), os.Mkdir(check, 0o700)))
+	if _, err := readDisk(cfg); err == nil || !strings.Contains(err.Error(), "keep it") {
+		t.Error(err)
+	}
+}
+
+func TestADatabaseThatIsNotInPlace(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	db := datadir.ToBackendFileName(cfg.Dir)
+	must.Succeed(t, errors.Join(os.Mkdir(filepath.Dir(db), 0o700), os.WriteFile(db, nil, 0o600)))
+	if _, err := readDisk(cfg); err != nil {
+		t.Errorf("after a power cut in the first start: %v", err)
+	}
+
+	must.Succeed(t, runAlone(patient(t), cfg, func(s *Store) error {
+		for range logEntries / 10 { // enough for a snapshot
+			must.Succeed(t, s.probe(patient(t)))
+		}
+		return nil
+	}))
+	aside := filepath.Join(cfg.Dir, "aside")
+	must.Succeed(t, errors.Join(os.Rename(db, aside), os.WriteFile(db, nil, 0o600)))
+	if _, err := readDisk(cfg); err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("with no database: %v", err)
+	}
+
+	log, err := readLog(datadir.ToWALDir(cfg.Dir))
+	must.Succeed(t, err)
+	must.Succeed(t, os.Rename(aside, filepath.Join(filepath.Dir(db), fmt.Sprintf("%016x.snap.db", log.snapshot.GetIndex()))))
+	if disk, err := readDisk(cfg); err != nil || len(disk.Members) != 1 {
+		t.Errorf("with one just received: %+v, %v", disk, err)
+	}
+	start(t, cfg)
+}
+
 // A power cut does this to a copy that was never synced.
 func TestEmptyFilesAreCalledDamaged(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{keyCheckFile, "wal/*.wal"} {
 		cfg := lone(t)
 		files, err := filepath.Glob(filepath.Join(datadir.ToMemberDir(cfg.Dir), pattern))
-		must(t, err)
-		must(t, os.Truncate(files[0], 0))
+		must.Succeed(t, err)
+		must.Succeed(t, os.Truncate(files[0], 0))
 		if _, err := Open(patient(t), cfg); err == nil || !strings.Contains(err.Error(), "is damaged") {
 			t.Errorf("with %s empty: %v", pattern, err)
 		}

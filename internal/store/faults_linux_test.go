@@ -5,13 +5,15 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/wick/internal/must"
 )
 
 // A limit on the size of files makes every write fail, as a broken disk does.
 func TestAFailedDiskAcknowledgesNothing(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.nodes[0]
-	must(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	must.Succeed(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	if r.ask(patient(t), p, 0) {
 		t.Error("a write that failed was acknowledged")
 	}
@@ -27,11 +29,11 @@ func TestTheSpoolDoesNotStayMapped(t *testing.T) {
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
 	for i := range mebibytes {
-		must(t, save(sh, Change{Key: fmt.Sprint(i), Value: make([]byte, 1<<20)}))
+		must.Succeed(t, save(sh, Change{Key: fmt.Sprint(i), Value: make([]byte, 1<<20)}))
 	}
 	n.etcd.Backend().ForceCommit()
 	_, err := sh.Range("", "", 0)
-	must(t, err)
+	must.Succeed(t, err)
 	before := mappedBytes()
 	n.trimMapping(0)
 	if freed := (before - mappedBytes()) >> 20; freed < mebibytes/2 {

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/must"
 )
 
 // The tests in this file run each node as a process of its own: the test binary
@@ -61,13 +63,13 @@ type process struct {
 
 func (p *process) start() {
 	text, err := json.Marshal(p.settings)
-	must(p.t, err)
+	must.Succeed(p.t, err)
 	p.cmd = exec.Command(os.Args[0])
 	p.cmd.Env = append(os.Environ(), nodeVariable+"="+string(text))
 	p.cmd.Stderr = p.t.Output()
 	_, err = p.cmd.StdinPipe()
-	must(p.t, err)
-	must(p.t, p.cmd.Start())
+	must.Succeed(p.t, err)
+	must.Succeed(p.t, p.cmd.Start())
 }
 
 func (p *process) kill() {
@@ -83,27 +85,27 @@ func (p *process) kill() {
 }
 
 func (p *process) pause() {
-	must(p.t, p.cmd.Process.Signal(syscall.SIGSTOP))
+	must.Succeed(p.t, p.cmd.Process.Signal(syscall.SIGSTOP))
 	_, err := syscall.Wait4(p.cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
-	must(p.t, err)
+	must.Succeed(p.t, err)
 }
 
-func (p *process) resume() { must(p.t, p.cmd.Process.Signal(syscall.SIGCONT)) }
+func (p *process) resume() { must.Succeed(p.t, p.cmd.Process.Signal(syscall.SIGCONT)) }
 
-func (p *process) wipe() { must(p.t, os.RemoveAll(p.Dir)) }
+func (p *process) wipe() { must.Succeed(p.t, os.RemoveAll(p.Dir)) }
 
 // remember copies the disk, for rollBack.
 func (p *process) remember() {
-	must(p.t, os.RemoveAll(p.copy))
+	must.Succeed(p.t, os.RemoveAll(p.copy))
 	p.copy = p.t.TempDir()
 	p.pause()
 	defer p.resume()
-	must(p.t, os.CopyFS(p.copy, os.DirFS(p.Dir)))
+	must.Succeed(p.t, os.CopyFS(p.copy, os.DirFS(p.Dir)))
 }
 
 func (p *process) rollBack() {
 	p.wipe()
-	must(p.t, os.CopyFS(p.Dir, os.DirFS(p.copy)))
+	must.Succeed(p.t, os.CopyFS(p.Dir, os.DirFS(p.copy)))
 }
 
 // A rig is a cluster of processes under load, with every answer checked.
@@ -129,7 +131,7 @@ func startRig(t testing.TB, n int) *rig {
 	}
 	var err error
 	r.admin, err = NewAdmin(configs[0])
-	must(t, err)
+	must.Succeed(t, err)
 
 	var load sync.WaitGroup
 	t.Cleanup(load.Wait)
@@ -172,7 +174,7 @@ func (r *rig) served(by ...*process) {
 		})
 	}
 	wg.Wait()
-	must(r.t, ctx.Err())
+	must.Succeed(r.t, ctx.Err())
 }
 
 func (r *rig) report(p *process) report {

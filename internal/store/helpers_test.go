@@ -13,19 +13,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/must"
 )
 
 // patience bounds every wait, only so that a hang is reported as one.
 const patience = 60 * time.Second
 
 var testKey = [32]byte{1, 2, 3}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func eventually(t testing.TB, what string, ok func() bool) {
 	t.Helper()
@@ -71,7 +66,7 @@ func create(t testing.TB, n int) []Config {
 		// etcd exits after its gravest errors, and what the test had logged is then never printed.
 		grave := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})
 		cfg.Log = slog.New(slog.NewMultiHandler(slog.NewTextHandler(t.Output(), nil), grave)).With("test", t.Name(), "at", address)
-		must(t, Create(cfg))
+		must.Succeed(t, Create(cfg))
 		configs = append(configs, cfg)
 	}
 	return configs
@@ -172,7 +167,7 @@ func launch(t testing.TB, cfg Config) (wait func() *testNode) {
 	t.Cleanup(n.halt)
 	return func() *testNode {
 		t.Helper()
-		must(t, <-opened)
+		must.Succeed(t, <-opened)
 		return n
 	}
 }

@@ -153,8 +153,8 @@ func (s *Store) remove(ctx context.Context, address string) (none, error) {
 }
 
 func (s *Store) checkMajorityWithout(ctx context.Context, gone member) error {
-	voters := slices.DeleteFunc(s.members(), func(m member) bool { return m.Learner || m == gone })
-	reports := s.peers.survey(ctx, []string{s.cfg.Address}, map[string]report{})
+	voters := slices.DeleteFunc(votersOf(s.members()), func(m member) bool { return m == gone })
+	reports := s.peers.survey(ctx, []string{s.cfg.Address}, map[string]report{}) // and so every member
 	running := 0
 	for _, m := range voters {
 		if r := reports[m.Address]; r.voting() && r.ID == m.ID {

@@ -23,7 +23,7 @@ const (
 	deadAfter  = 2 * time.Second
 	deadRounds = 4
 	roundEvery = beatEvery
-	// handOverEvery spreads out the refills that follow each move of a shard.
+	// handOverEvery spreads out the supply of new blocks that follows each move of a shard.
 	handOverEvery = 500 * time.Millisecond
 	// gatherFor is how long the first node of a cluster to start waits for the
 	// rest, sooner than take every shard only to hand most of them over.

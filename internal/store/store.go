@@ -15,11 +15,13 @@
 // A node's life runs through the files in this order:
 //
 //	disk.go     lay out a new disk, or read how far an old one got, with log.go
-//	guard.go    wait until it is safe to start; members.go is the other side
+//	guard.go    wait until it is safe to start, by the others' reports (report.go)
+//	members.go  the leader lets it in
 //	etcd.go     start etcd, with peers.go as its only network
-//	abstain.go  stay out of elections until caught up
+//	catchup.go  copy what it lacks, with no vote meanwhile
 //	shards.go   take, keep and hand over shards
 //	commit.go   save their changes in groups, behind the fence
+//	swap.go     save the keys that belong to no shard
 //	route.go    carry packets and calls to a shard's owner
 //	upkeep.go   compact, and measure the spool
 package store
@@ -179,9 +181,6 @@ func (s *Store) open(ctx context.Context) error {
 		return err
 	}
 	if err := s.startEtcd(false); err != nil {
-		return err
-	}
-	if err := s.reachFloor(ctx); err != nil {
 		return err
 	}
 	if err := s.catchUp(ctx); err != nil {

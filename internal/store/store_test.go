@@ -20,11 +20,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"example.org/wick/internal/must"
 )
 
 func lone(t testing.TB) Config {
 	cfg := Config{Dir: t.TempDir(), Key: testKey}
-	must(t, Create(cfg))
+	must.Succeed(t, Create(cfg))
 	return cfg
 }
 
@@ -42,9 +44,9 @@ func TestCommitsSurviveARestart(t *testing.T) {
 	secret := []byte("the minister took the money")
 	n := start(t, cfg)[0]
 	sh := n.anyShard(t)
-	must(t, save(sh, Change{Key: "a/1", Value: secret}, Change{Key: "a/2"}, Change{Key: "a/3"}, Change{Key: "b/1"}, Change{Key: "b/2"}, Change{Key: "c"}))
-	must(t, save(sh, Change{Key: "b/", Delete: true, Prefix: true}, Change{Key: "b/3"}, Change{Key: "c", Delete: true}))
-	must(t, save(sh))
+	must.Succeed(t, save(sh, Change{Key: "a/1", Value: secret}, Change{Key: "a/2"}, Change{Key: "a/3"}, Change{Key: "b/1"}, Change{Key: "b/2"}, Change{Key: "c"}))
+	must.Succeed(t, save(sh, Change{Key: "b/", Delete: true, Prefix: true}, Change{Key: "b/3"}, Change{Key: "c", Delete: true}))
+	must.Succeed(t, save(sh))
 	if _, err := Open(patient(t), cfg); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("opening it twice: %v", err)
 	}
@@ -53,7 +55,7 @@ func TestCommitsSurviveARestart(t *testing.T) {
 		t.Errorf("a commit after the end: %v", err)
 	}
 
-	must(t, filepath.WalkDir(cfg.Dir, func(path string, d fs.DirEntry, err error) error {
+	must.Succeed(t, filepath.WalkDir(cfg.Dir, func(path string, d fs.DirEntry, err error) error {
 		if text, _ := os.ReadFile(path); bytes.Contains(text, secret) {
 			t.Errorf("%s holds a value in the clear", path)
 		}
@@ -109,12 +111,12 @@ func TestTheCap(t *testing.T) {
 		return save(sh, Change{Key: fmt.Sprint("upload/", uploaded), Value: make([]byte, 128<<10)})
 	}
 	for !n.Full() && uploaded <= cfg.Cap {
-		must(t, upload())
+		must.Succeed(t, upload())
 	}
 	if !n.Full() || uploaded < cfg.Cap/2 {
 		t.Fatalf("after %d bytes, Full is %v", uploaded, n.Full())
 	}
-	must(t, save(sh, Change{Key: "chat", Value: []byte("hello")}))
+	must.Succeed(t, save(sh, Change{Key: "chat", Value: []byte("hello")}))
 	for err := upload(); err != ErrFull; err = upload() {
 		if err != nil || uploaded > 2*cfg.Cap {
 			t.Fatalf("after %d bytes: %v", uploaded, err)
@@ -130,8 +132,8 @@ func TestTheCap(t *testing.T) {
 	if err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)}); err != ErrTooLarge {
 		t.Errorf("an oversized commit: %v", err)
 	}
-	must(t, save(sh))
-	must(t, save(sh, Change{Key: "upload/", Delete: true, Prefix: true}))
+	must.Succeed(t, save(sh))
+	must.Succeed(t, save(sh, Change{Key: "upload/", Delete: true, Prefix: true}))
 
 	var c compactor
 	eventually(t, "room", func() bool {
@@ -170,7 +172,7 @@ func TestAnyNodeReachesAnyShard(t *testing.T) {
 	// Every node adds to one shared entry, and a watch sees each step once.
 	const each = 5
 	_, from, err := nodes[0].Range(ctx, "shared", "", 0)
-	must(t, err)
+	must.Succeed(t, err)
 	var wg sync.WaitGroup
 	for _, n := range nodes {
 		wg.Go(func() {
@@ -187,10 +189,10 @@ func TestAnyNodeReachesAnyShard(t *testing.T) {
 	if err := nodes[1].Swap(ctx, Change{Key: "shared"}, 0); err != ErrConflict {
 		t.Errorf("a stale swap: %v", err)
 	}
-	must(t, save(nodes[1].anyShard(t), Change{Key: "shared", Delete: true}))
+	must.Succeed(t, save(nodes[1].anyShard(t), Change{Key: "shared", Delete: true}))
 	steps := 0
 	for e, err := range nodes[2].Watch(ctx, "shared", from) {
-		if must(t, err); e.Value == nil {
+		if must.Succeed(t, err); e.Value == nil {
 			break
 		}
 		if steps++; string(e.Value) != strconv.Itoa(steps) {
@@ -276,14 +278,41 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 	}
 }
 
+func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
+	tab := &table{fences: map[string]int64{"a": 1, "b": 1, "back": 1}}
+	keepers := map[string]*keeper{}
+	for name := range tab.fences {
+		keepers[name] = &keeper{tenure: &tenure{name: name}}
+		keepers[name].observe(tab, false)
+	}
+	for i := range Shards {
+		tab.owners[i] = []string{"a", "b"}[i%2]
+		keepers[tab.owners[i]].owned[i] = &Shard{lose: func() {}}
+	}
+	moves := 0
+	for range Shards {
+		for _, k := range keepers {
+			k.nextHandOver = time.Time{}
+			for _, op := range k.handOver(tab) {
+				put := op.GetRequestPut()
+				tab.owners[put.Key[len(ownerSpace)]] = string(put.Value)
+				moves++
+			}
+		}
+	}
+	if load := tab.load(); load["a"] != Shards/3 || load["b"] != Shards/3 || moves != Shards/3 {
+		t.Errorf("after %d moves: %v", moves, load)
+	}
+}
+
 func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
 	t.Parallel()
 	ctx := patient(t)
 	s, err := Open(ctx, lone(t))
-	must(t, err)
+	must.Succeed(t, err)
 	defer s.Close()
 	first, err := s.beginTenure(ctx)
-	must(t, err)
+	must.Succeed(t, err)
 	again := &tenure{store: s, name: first.name, version: first.version}
 	late := &tenure{store: s, name: first.name, version: first.version}
 	put := func(value string) []commit {
@@ -291,11 +320,11 @@ func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
 		c.ops = append(c.ops, s.encode(Change{Key: "k", Value: []byte(value)}))
 		return []commit{c}
 	}
-	must(t, first.save(ctx, put("one")))
-	must(t, again.save(ctx, put("one")))
-	must(t, first.save(ctx, put("two")))
+	must.Succeed(t, first.save(ctx, put("one")))
+	must.Succeed(t, again.save(ctx, put("one")))
+	must.Succeed(t, first.save(ctx, put("two")))
 	late.save(ctx, put("one"))
-	must(t, s.write(ctx, deleteOp(first.fence(), nil)))
+	must.Succeed(t, s.write(ctx, deleteOp(first.fence(), nil)))
 	if err := first.save(ctx, put("three")); err != errFenced {
 		t.Errorf("a group behind a fallen fence: %v", err)
 	}
@@ -311,7 +340,7 @@ func TestStrangersAreShutOut(t *testing.T) {
 	other := cfg.withDefaults()
 	other.Key[0]++
 	stranger, err := newPeers(other)
-	must(t, err)
+	must.Succeed(t, err)
 	if _, err := askJSON[report](patient(t), stranger, cfg.Address, "report", none{}); !errors.Is(err, errStranger) {
 		t.Errorf("we trusted a node with another key: %v", err)
 	}
@@ -331,10 +360,10 @@ func TestReplacingANode(t *testing.T) {
 	countAll(t, l, nodes[0])
 	ctx := patient(t)
 	admin, err := NewAdmin(configs[0])
-	must(t, err)
+	must.Succeed(t, err)
 	defer admin.Close()
 
-	must(t, admin.Remove(ctx, configs[2].Address))
+	must.Succeed(t, admin.Remove(ctx, configs[2].Address))
 	if err := <-nodes[2].served; err != errStopped {
 		t.Errorf("the removed node: %v", err)
 	}
@@ -352,7 +381,7 @@ func TestReplacingANode(t *testing.T) {
 		invited <- admin.Add(ctx, fresh.Address)
 	}()
 	joined := start(t, fresh)[0]
-	must(t, <-invited)
+	must.Succeed(t, <-invited)
 	joined.anyShard(t)
 
 	nodes[0].halt()
@@ -369,19 +398,19 @@ func TestBackupAndRestore(t *testing.T) {
 	l := &ledger{t: t}
 	countAll(t, l, nodes[0])
 	for i := range 3 { // several frames
-		must(t, nodes[0].Swap(patient(t), Change{Key: fmt.Sprint("big/", i), Value: make([]byte, maxGroup)}, 0))
+		must.Succeed(t, nodes[0].Swap(patient(t), Change{Key: fmt.Sprint("big/", i), Value: make([]byte, maxGroup)}, 0))
 	}
 	ctx := patient(t)
 	admin, err := NewAdmin(configs[0])
-	must(t, err)
+	must.Succeed(t, err)
 	defer admin.Close()
 	var backup, salvaged bytes.Buffer
-	must(t, admin.Backup(ctx, &backup))
+	must.Succeed(t, admin.Backup(ctx, &backup))
 	era := nodes[0].Era()
 	for _, n := range nodes {
 		n.halt()
 	}
-	must(t, Salvage(ctx, configs[0], &salvaged))
+	must.Succeed(t, Salvage(ctx, configs[0], &salvaged))
 	if salvaged.Len() != backup.Len() {
 		t.Errorf("salvaged %d bytes of %d", salvaged.Len(), backup.Len())
 	}
@@ -395,7 +424,7 @@ func TestBackupAndRestore(t *testing.T) {
 	if err := Restore(ctx, configs[0], bytes.NewReader(backup.Bytes()[:backup.Len()-44])); !errors.Is(err, errBadBackup) {
 		t.Errorf("restoring all but the last frame: %v", err)
 	}
-	must(t, Restore(ctx, configs[0], &backup))
+	must.Succeed(t, Restore(ctx, configs[0], &backup))
 	nodes = start(t, configs...)
 	if nodes[1].Era() == era {
 		t.Error("the era did not change")
@@ -439,7 +468,7 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	p, err := newPeers(cfg)
-	must(t, err)
+	must.Succeed(t, err)
 	defer p.close()
 	ctx := patient(t)
 	var wg sync.WaitGroup
@@ -467,14 +496,14 @@ func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
 	t.Parallel()
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
-	must(t, save(sh, Change{Key: "k", Value: []byte("mine")}))
-	must(t, n.write(patient(t), deleteOp(sh.tenure.fence(), nil)))
-	must(t, n.write(patient(t), n.encode(Change{Key: "k", Value: []byte("theirs")})))
+	must.Succeed(t, save(sh, Change{Key: "k", Value: []byte("mine")}))
+	must.Succeed(t, n.write(patient(t), deleteOp(sh.tenure.fence(), nil)))
+	must.Succeed(t, n.write(patient(t), n.encode(Change{Key: "k", Value: []byte("theirs")})))
 
 	e, err := sh.Get("k")
-	must(t, err)
+	must.Succeed(t, err)
 	all, err := sh.Range("k", "", 0)
-	must(t, err)
+	must.Succeed(t, err)
 	if string(e.Value) != "mine" || len(all) != 1 || string(all[0].Value) != "mine" {
 		t.Errorf("it read %q and %v", e.Value, all)
 	}
@@ -485,10 +514,10 @@ func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
 	t.Parallel()
 	ctx := patient(t)
 	s, err := Open(ctx, lone(t))
-	must(t, err)
+	must.Succeed(t, err)
 	defer s.Close()
-	must(t, s.write(ctx, s.encode(Change{Key: "k", Value: []byte("old")})))
-	must(t, s.write(ctx, s.encode(Change{Key: "k", Delete: true}), s.encode(Change{Key: "k", Value: []byte("new")})))
+	must.Succeed(t, s.write(ctx, s.encode(Change{Key: "k", Value: []byte("old")})))
+	must.Succeed(t, s.write(ctx, s.encode(Change{Key: "k", Delete: true}), s.encode(Change{Key: "k", Value: []byte("new")})))
 
 	var c compactor
 	for range 2 {
@@ -498,9 +527,9 @@ func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
 	if c.done.IsZero() {
 		t.Fatal("nothing was compacted")
 	}
-	must(t, s.probe(ctx))
+	must.Succeed(t, s.probe(ctx))
 	_, err = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev(), Physical: true}) // waits for the first too
-	must(t, err)
+	must.Succeed(t, err)
 	if e, err := s.Get(ctx, "k"); err != nil || string(e.Value) != "new" {
 		t.Errorf("k = %q, %v", e.Value, err)
 	}

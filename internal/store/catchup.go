@@ -77,3 +77,50 @@ func (s *Store) reachFloor(ctx context.Context) error {
 	}
 	return nil
 }
+
+// awaitReady returns once a write of etcd's own has come back through the log.
+func (s *Store) awaitReady(ctx context.Context) error {
+	for {
+		select {
+		case <-s.etcd.ReadyNotify():
+			return nil
+		case <-time.After(complainEvery):
+			s.cfg.Log.Warn("not serving yet", "waiting_for", s.standing.Load().Waiting)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.ctx.Done():
+			return errStopped
+		}
+	}
+}
+
+// catchUp returns once this node has applied all that was committed before it
+// started, and has a vote.
+func (s *Store) catchUp(ctx context.Context) error {
+	if err := s.reachFloor(ctx); err != nil {
+		return err
+	}
+	if err := s.awaitReady(ctx); err != nil {
+		return err
+	}
+	id := s.etcd.MemberID()
+	err := s.persist(ctx, func(ctx context.Context) error {
+		if err := s.etcd.LinearizableReadNotify(ctx); err != nil {
+			return err
+		}
+		var err error
+		switch m := s.etcd.Cluster().Member(id); {
+		case m == nil:
+			err = errStopped
+		case m.IsLearner:
+			_, err = s.etcd.PromoteMember(ctx, uint64(id))
+		case peerAddress(m.PeerURLs) != s.cfg.Address:
+			_, err = s.etcd.UpdateMember(ctx, etcdMember(uint64(id), s.cfg.Address, false))
+		}
+		return err
+	})
+	if err == nil {
+		s.stand(true, "")
+	}
+	return err
+}

@@ -13,11 +13,13 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.org/wick/internal/must"
 )
 
 func copyOf(t *testing.T, dir string) string {
 	kept := t.TempDir()
-	must(t, os.CopyFS(kept, os.DirFS(dir)))
+	must.Succeed(t, os.CopyFS(kept, os.DirFS(dir)))
 	return kept
 }
 
@@ -111,11 +113,11 @@ func TestADiskFromBeforeTheClusterGrew(t *testing.T) {
 		cfg := first
 		cfg.Dir, cfg.Address = t.TempDir(), freeAddress()
 		_, err := founder.add(patient(t), cfg.Address)
-		must(t, err)
+		must.Succeed(t, err)
 		joiners, old.Peers = append(joiners, cfg), append(old.Peers, cfg.Address)
 	}
 	others := startFaulty(t, joiners)
-	must(t, founder.Swap(patient(t), Change{Key: "k", Value: []byte("saved")}, 0))
+	must.Succeed(t, founder.Swap(patient(t), Change{Key: "k", Value: []byte("saved")}, 0))
 	founder.halt()
 
 	for _, n := range others {
@@ -162,7 +164,7 @@ func TestANodeThatIsBehindHearsOnlyALaterLeader(t *testing.T) {
 	} {
 		var node stepCounter
 		a := abstainer{&node, new(etcdserver.EtcdServer), floor{Term: 5, Index: 1}}
-		must(t, a.Step(t.Context(), &raftpb.Message{Type: &c.kind, Term: &c.term}))
+		must.Succeed(t, a.Step(t.Context(), &raftpb.Message{Type: &c.kind, Term: &c.term}))
 		if node.steps != c.steps {
 			t.Errorf("%v of term %d reached raft %d times", c.kind, c.term, node.steps)
 		}
