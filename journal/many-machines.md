@@ -25,8 +25,8 @@ start on them, and after the next cut of all three the other two waited for it a
 showed 52: the lab had dated a power cut from a file's time, a few milliseconds before the dying node's last line, and so
 counted that line's 16 blocks into its next life (7e521bc). The third run called two messages skipped. They were on
 the disks: their owner had been partitioned before it heard that its commit had succeeded, so it never announced them. The
-checker allowed for that only after a kill, and now does after a listed pause or isolation too. A real partition is still
-not in the record, so that run stands as a failure, and we did not run a fourth.
+checker allowed for that only after a kill, so that run stands as a failure. Now the next owner announces them
+([checker.md](checker.md)).
 
 **Several small machines are a poor stand-in for one large one.** With all 150 relays on one machine of 8 cores,
 each warm-up outran it ([surge.md](surge.md)), and sessions that open late get no traffic. That is what exposed
