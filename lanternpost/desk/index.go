@@ -34,8 +34,9 @@ type row struct {
 
 // A holder is a session that holds a conversation, or is about to.
 type holder struct {
-	id    lanternpost.ID
-	words sketch // under the index's lock
+	session wick.SessionID
+	id      lanternpost.ID
+	words   sketch // under the index's lock
 }
 
 // A list is the conversations of one view, of one editor's "mine", or of one label in the inbox.
@@ -96,7 +97,7 @@ func newIndex() *index {
 func (x *index) holder(session wick.SessionID) *holder {
 	h := x.sessions[session]
 	if h == nil {
-		h = new(holder)
+		h = &holder{session: session}
 		x.sessions[session] = h
 	}
 	return h

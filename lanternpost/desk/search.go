@@ -2,7 +2,6 @@ package desk
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"iter"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/newsroom"
 )
 
 // searchTime is how long one page of a search reads conversations. The next page goes on from there.
@@ -41,7 +39,7 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 		last = r
 		match := len(terms) == 0 || named(r.ID)
 		if !match {
-			if match, err = d.mentions(ctx, r.ID, terms); err != nil && !errors.Is(err, newsroom.ErrNotFound) {
+			if match, err = d.mentions(ctx, r, terms); err != nil {
 				return nil, "", err
 			}
 		}
@@ -67,13 +65,9 @@ func namedBy(terms []string) func(lanternpost.ID) bool {
 }
 
 // mentions reports whether each term is somewhere in the conversation.
-func (d *Desk) mentions(ctx context.Context, id lanternpost.ID, terms []string) (bool, error) {
-	v, err := d.room.Look(ctx, id)
-	if err != nil {
-		return false, err
-	}
+func (d *Desk) mentions(ctx context.Context, r *row, terms []string) (bool, error) {
 	missing := slices.Clone(terms)
-	for e, err := range d.room.Entries(ctx, v, 0) {
+	for e, err := range d.room.Log(ctx, r.holder.session) {
 		if err != nil {
 			return false, err
 		}

@@ -232,11 +232,7 @@ func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lan
 	return func(yield func(lanternpost.Entry, error) bool) {
 		for next := max(from, 0); next < v.Entries; {
 			start := next
-			for r, err := range n.node.Records(ctx, v.Session, ledger.Stretch(next)) {
-				var e lanternpost.Entry
-				if err == nil {
-					err = json.Unmarshal(r.Value, &e)
-				}
+			for e, err := range n.read(ctx, v.Session, ledger.Stretch(next)) {
 				if err != nil {
 					yield(e, err)
 					return
@@ -253,6 +249,26 @@ func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lan
 			}
 			if next == start { // a return has taken the records to another session
 				yield(lanternpost.Entry{}, errMoved)
+				return
+			}
+		}
+	}
+}
+
+// Log yields the entries that a session from [Newsroom.Watch] has saved, without their
+// Delivery. It is quicker than Look and Entries, since it does not ask the session's owner.
+func (n *Newsroom) Log(ctx context.Context, session wick.SessionID) iter.Seq2[lanternpost.Entry, error] {
+	return n.read(ctx, session, ledger.Log)
+}
+
+func (n *Newsroom) read(ctx context.Context, session wick.SessionID, prefix string) iter.Seq2[lanternpost.Entry, error] {
+	return func(yield func(lanternpost.Entry, error) bool) {
+		for r, err := range n.node.Records(ctx, session, prefix) {
+			var e lanternpost.Entry
+			if err == nil {
+				err = json.Unmarshal(r.Value, &e)
+			}
+			if !yield(e, err) || err != nil {
 				return
 			}
 		}
