@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"os"
@@ -29,7 +30,9 @@ type rig struct {
 
 func newRig(t *testing.T, options testnet.Options) *rig {
 	t.Parallel()
-	options.Intakes, options.Gateways = 1, 1
+	// The rig's own packets ask for no hold. A short mean would only have every relay make loops and
+	// tick as fast as it may, which overloads a busy machine, and an overloaded relay drops packets.
+	options.Intakes, options.Gateways, options.Hold = 1, 1, cmp.Or(options.Hold, 450*time.Millisecond)
 	r := &rig{T: t, net: testnet.Start(t, options)}
 	r.relay = r.net.Tiers[0][0]
 	var err error
@@ -307,7 +310,7 @@ func TestALaggingRelayShedsAndRecovers(t *testing.T) {
 func TestLoopsComeHome(t *testing.T) {
 	// With one relay in a layer and no other traffic, a relay that has received
 	// more than the others have started has had loops of its own back.
-	r := newRig(t, testnet.Options{Relays: 1})
+	r := newRig(t, testnet.Options{Relays: 1, Hold: 5 * time.Millisecond})
 	testnet.Eventually(t, "a loop to come home", func() bool {
 		return r.relay.Counters.Received.Load() > r.net.Tiers[1][0].Counters.Loops.Load()+r.net.Tiers[2][0].Counters.Loops.Load()
 	})
