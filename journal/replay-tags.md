@@ -17,8 +17,9 @@ one slot. Ten of its bits choose the table and 32 are stored, so a fresh packet 
 one less than once in 2 million at the ordinary rate, and once in 65,000 at the limit. The opposite mistake
 cannot happen. A table doubles alone, so no growth stalls the loop.
 
-The limit is shared by all live keys. A full relay drops everything, the probes evict it, eviction ends
-its generation, and it comes back with new keys and no tags. So being full needs no code of its own.
+The limit is shared by all live keys. A full node drops everything and stops its heartbeat. Leaving the view
+ends its generation, and it comes back with new keys and no tags. At first we left this to the probes, so that being
+full needed no code of its own. But nothing probes an intake node, which would have stayed deaf until its next key expired.
 
 Nothing is saved. Tags on disk would have to be synced before each packet left, and a restored disk
 would still bring back a key with too few of them. Keeping the keys only in memory too makes that state

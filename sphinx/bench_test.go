@@ -52,12 +52,22 @@ func BenchmarkNewBlocks(b *testing.B) {
 	}
 }
 
-func BenchmarkNewPacket(b *testing.B) {
+func BenchmarkEnvelopes(b *testing.B) {
 	path := randomPaths()
-	for b.Loop() {
-		must(NewPacket(path(), nil))
+	for _, n := range []int{1, 4} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			paths := make([]Path, n)
+			for b.Loop() {
+				for i := range paths {
+					paths[i] = path()
+				}
+				for _, e := range must(NewEnvelopes(paths)) {
+					must(e.Seal(nil))
+				}
+			}
+			reportEach(b, n)
+		})
 	}
-	reportEach(b, 1)
 }
 
 // BenchmarkUnwrapAll is a relay at which n packets arrive, and n leave, each time.

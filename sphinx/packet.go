@@ -1,8 +1,6 @@
 package sphinx
 
-import (
-	"crypto/rand"
-)
+import "crypto/rand"
 
 // An Envelope is a path whose key exchanges are done, ready to become one
 // packet. They are most of a packet's cost, and cheaper several at a time.

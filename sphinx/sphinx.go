@@ -25,7 +25,7 @@ const (
 	// SealedSize is the size of a payload while it is encrypted, as in a reply
 	// on its way from the gateway to [Open].
 	SealedSize = PacketSize - headerSize
-	// BlockSize is the size of a reply block: first hop, header and reply key.
+	// BlockSize is the size of a reply block: first hop, header and inner key.
 	BlockSize = refSize + headerSize + layerKeySize
 	// MaxHold bounds how long a sender can make one relay store a packet.
 	// Holds travel rounded to the millisecond.

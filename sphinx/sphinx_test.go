@@ -159,7 +159,7 @@ func TestNothingLinksTwoHops(t *testing.T) {
 				seen[string(b[:8])] = where
 			}
 		}
-		see("the reply key", block.inner()[:])
+		see("the inner key", block.inner()[:])
 		see("the mailbox", mailbox[:])
 		see("the label", label[:])
 		for i, key := range keys {
@@ -245,4 +245,17 @@ func randomSeed() *Seed {
 	seed := new(Seed)
 	cryptorand.Read(seed[:])
 	return seed
+}
+
+func envelope(path Path, seed *Seed) *Envelope {
+	return &must(newEnvelopes([]Path{path}, []Seed{*seed}))[0]
+}
+
+func TestEnvelopeMakesOnePacket(t *testing.T) {
+	path, _ := testPath()
+	e := envelope(path, namedSeed("once"))
+	must(e.Cover())
+	if _, err := e.Seal(nil); err != ErrUsed {
+		t.Errorf("a second use gave %v", err)
+	}
 }

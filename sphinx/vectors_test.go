@@ -7,9 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
-	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 )
@@ -245,31 +243,4 @@ func badPublicKeys(t *testing.T) []badPublicKey {
 		}
 	}
 	return all
-}
-
-func envelope(path Path, seed *Seed) *Envelope {
-	return &must(newEnvelopes([]Path{path}, []Seed{*seed}))[0]
-}
-
-func TestEnvelopeMakesOnePacket(t *testing.T) {
-	path, _ := testPath()
-	e := envelope(path, namedSeed("once"))
-	must(e.Cover())
-	if _, err := e.Seal(nil); err != ErrUsed {
-		t.Errorf("a second use gave %v", err)
-	}
-}
-
-func BenchmarkEnvelopes(b *testing.B) {
-	path, _ := testPath()
-	for _, count := range []int{1, 4} {
-		b.Run(fmt.Sprint(count), func(b *testing.B) {
-			for b.Loop() {
-				for _, e := range must(NewEnvelopes(slices.Repeat([]Path{path}, count))) {
-					must(e.Seal(nil))
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "us/packet")
-		})
-	}
 }

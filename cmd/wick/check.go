@@ -31,8 +31,11 @@ func (c *checkCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if listed := network.Authority(id.Key()) >= 0; listed != (c.Role == "authority") {
-		return fmt.Errorf("only an authority's identity belongs under [[authority]] in %s, and every one does; this %s is %v", cfg.Network, c.Role, id.Key())
+	switch listed := network.Authority(id.Key()) >= 0; {
+	case c.Role == "authority" && !listed:
+		return fmt.Errorf("%s has no authority with the identity %v; add it there", cfg.Network, id.Key())
+	case c.Role != "authority" && listed:
+		return fmt.Errorf("%s has this identity as an authority's; make the %s its own with `wick keygen`", cfg.Network, c.Role)
 	}
 	fmt.Printf("%s is fine: %s %v, listening on %s\n", c.Config, c.Role, id.Key(), cfg.Listen)
 	return nil

@@ -28,7 +28,7 @@ func init() {
 
 type pingCmd struct {
 	Network  string        `arg:"" help:"The network file."`
-	Count    int           `short:"c" help:"Stop after this many pings. Without it, go on until interrupted."`
+	Count    uint          `short:"c" help:"Stop after this many pings. Without it, go on until interrupted."`
 	Interval time.Duration `short:"i" default:"1s" help:"The time between pings."`
 	Quiet    bool          `short:"q" help:"Print only the summary."`
 }
@@ -62,9 +62,7 @@ func (c *pingCmd) Run(ctx context.Context) error {
 	p.client = port.NewClient(port.ClientConfig{Network: network, OnReply: p.receive})
 	defer p.client.Close()
 
-	ticker := time.NewTicker(c.Interval)
-	defer ticker.Stop()
-	for began := time.Now(); len(p.client.Mailboxes()) == 0; <-ticker.C {
+	for began := time.Now(); len(p.client.Mailboxes()) == 0; time.Sleep(minPingInterval) {
 		if ctx.Err() != nil || time.Since(began) > connectPatience {
 			return errors.Join(fmt.Errorf("no working gateway answered; check that the network in %s is up", c.Network), p.client.Trouble())
 		}
@@ -75,15 +73,19 @@ func (c *pingCmd) Run(ctx context.Context) error {
 
 	// Six holds add up to more than twenty means once in 14,000 round trips.
 	timeout := 20*v.Hold() + 2*time.Second
-	sent := 0
+	ticker := time.NewTicker(c.Interval)
+	defer ticker.Stop()
+	sent, count := 0, int(c.Count)
 	for ctx.Err() == nil {
-		if c.Count == 0 || sent < c.Count {
+		if count == 0 || sent < count {
 			if err := p.send(sent); err != nil && !c.Quiet {
 				fmt.Printf("seq=%d not sent: %v\n", sent, err)
 			}
-			sent++
+			if sent++; sent == count {
+				ticker.Reset(minPingInterval) // to end as soon as the last is back
+			}
 		}
-		if p.expire(timeout) == 0 && sent == c.Count {
+		if p.expire(timeout) == 0 && sent == count {
 			break
 		}
 		select {

@@ -278,12 +278,12 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 	return s.conn.Send(directory.KindUpdate, update)
 }
 
-// report logs and counts the verdicts that have just been signed.
+// report counts the verdicts that have just been signed, and logs those that are new.
 func (a *authority) report(before []directory.Entry) {
 	var counts [directory.Working + 1]float64
 	for i, e := range a.core.said {
 		counts[e.Status]++
-		if before != nil && (e.Status != before[i].Status || e.Strikes != before[i].Strikes) {
+		if before == nil || e.Status != before[i].Status || e.Strikes != before[i].Strikes {
 			a.Log.Info("verdict", "node", e.ID, "status", e.Status.String(), "generation", e.Generation, "strikes", e.Strikes)
 		}
 	}

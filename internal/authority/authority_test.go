@@ -56,7 +56,7 @@ func TestGatewaysTurnEpochsWithNoAuthority(t *testing.T) {
 		a.Stop()
 	}
 	stopped := time.Now()
-	v := net.Await(t, func(v *directory.View) bool { return v.Expiry().After(stopped.Add(3 * v.KeyLifetime())) })
+	v := net.Await(t, func(v *directory.View) bool { return v.Expiry().After(stopped.Add(3 * net.Network.KeyLifetime)) })
 	for _, n := range slices.Concat(net.Tiers[:]...) {
 		if !has(v, n) {
 			t.Errorf("node %d is gone", n.ID)

@@ -2,11 +2,16 @@ package authority
 
 import (
 	"flag"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
 
@@ -478,4 +483,22 @@ func TestAuthorityVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 		w.untilIn(crashLimit, dead)
 		w.onlyDeparted(dead)
 	})
+}
+
+// An operator looks in the log for the node that never came up.
+func TestFirstVerdictsAreLogged(t *testing.T) {
+	var log strings.Builder
+	w := newWorld(t, 0, 1, 1)
+	w.run(time.Second) // until all three have signed
+	a := &authority{
+		Node:   &node.Node{Log: slog.New(slog.NewTextHandler(&log, nil))},
+		core:   w.authorities[0].core,
+		states: prometheus.NewGaugeVec(prometheus.GaugeOpts{}, []string{"status"}),
+		loss:   prometheus.NewGauge(prometheus.GaugeOpts{}),
+	}
+	a.report(nil)
+	a.report(a.core.said)
+	if got := strings.Count(log.String(), "verdict"); got != len(w.nodes) {
+		t.Errorf("%d verdicts on %d nodes", got, len(w.nodes))
+	}
 }

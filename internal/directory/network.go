@@ -49,7 +49,7 @@ type Network struct {
 	Hold        time.Duration // the mean hold at each relay
 	KeyLifetime time.Duration // the length of an epoch
 	Authorities []Peer
-	Gateways    []Peer // where a source asks first; the View has the rest
+	Gateways    []Peer // among which a new source chooses; spares come from the View
 }
 
 // A Peer is what it takes to open a link.

@@ -42,16 +42,6 @@ var (
 	nobody = &member{Entry: Entry{Status: Absent}}
 )
 
-// NewView returns the View of nodes, which are sorted by ID and all have the same
-// key. It is for tests that run no authorities.
-func NewView(n *Network, now time.Time, loss float64, nodes []Entry, key *sphinx.PublicKey) *View {
-	nodes = slices.Clone(nodes)
-	for i := range nodes {
-		nodes[i].key = key.Bytes()
-	}
-	return internView(n, n.Epoch(now), uint8(loss*100+0.5), nodes)
-}
-
 // internView takes entries sorted by ID.
 func internView(n *Network, epoch Epoch, loss uint8, entries []Entry) *View {
 	network := n.id()
@@ -180,9 +170,6 @@ func (v *View) Loss() float64 { return float64(v.loss) / 100 }
 
 // Hold returns the mean hold at a relay.
 func (v *View) Hold() time.Duration { return v.network.Hold }
-
-// KeyLifetime returns the length of an epoch.
-func (v *View) KeyLifetime() time.Duration { return v.network.KeyLifetime }
 
 // Digest sums up the working relays and their generations, and nothing else.
 func (v *View) Digest() uint32 { return v.digest }

@@ -130,14 +130,25 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 	}
 }
 
-func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
-	const mean, width, draws = 450 * time.Millisecond, 5, 40_000
+// viewOf returns a view with width working nodes in each layer, and as many gateways.
+func viewOf(width int, hold time.Duration) *directory.View {
+	now, authority := time.Now(), link.NewIdentity()
+	network := &directory.Network{Hold: hold, KeyLifetime: time.Hour, Authorities: []directory.Peer{{Identity: authority.Key()}}}
+	keys := &directory.Descriptor{First: network.Epoch(now), Keys: [][sphinx.KeySize]byte{sphinx.GenerateKey().Public().Bytes()}}
 	var entries []directory.Entry
+	descriptors := make(map[link.Key]*directory.Descriptor)
 	for i := range 4 * width {
 		n := directory.Node{ID: sphinx.NodeID(i), Tier: i / width, Identity: link.Key{byte(i)}}
-		entries = append(entries, directory.Entry{Node: n, Status: directory.Working})
+		entries, descriptors[n.Identity] = append(entries, directory.Entry{Node: n, Status: directory.Working}), keys
 	}
-	v := directory.NewView(&directory.Network{Hold: mean, KeyLifetime: time.Hour}, time.Now(), 0, entries, sphinx.GenerateKey().Public())
+	follower := directory.NewFollower(network)
+	follower.Add(now, directory.Sign(network, authority, now, 0, entries, descriptors))
+	return follower.View()
+}
+
+func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
+	const mean, width, draws = 450 * time.Millisecond, 5, 40_000
+	v := viewOf(width, mean)
 	var picked [4 * width]float64
 	var sum, long float64
 	for range draws {

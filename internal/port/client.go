@@ -17,10 +17,8 @@ import (
 var (
 	// ErrOffline means that no gateway is connected, or none has sent a view yet.
 	ErrOffline = errors.New("not connected to a gateway")
-	// ErrNoService means that no intake node of the service is working.
-	ErrNoService = errors.New("the service has no working intake node")
-	// ErrNoPath means that some layer has no working relay.
-	ErrNoPath = mix.ErrNoPath
+
+	errNoLastHop = errors.New("no path: no node is working at the far end")
 )
 
 // ClientConfig is what a source brings to the network. The callbacks are
@@ -70,7 +68,7 @@ type Client struct {
 	turn    int // the slot to try first
 	trouble error
 
-	ready struct {
+	ready struct { // for toService
 		sync.Mutex
 		view      *directory.View
 		envelopes []sphinx.Envelope
@@ -157,14 +155,15 @@ func (c *Client) SendCover() error {
 
 // Ping asks a random gateway, reached like a service, to send message back on block.
 func (c *Client) Ping(block *sphinx.Block, message []byte) error {
-	toGateway := func(v *directory.View) (*sphinx.Envelope, error) {
-		envelopes, err := address(v, v.Nodes(directory.GatewayTier), 1)
-		if err != nil {
-			return nil, err
-		}
-		return &envelopes[0], nil
-	}
 	return c.send(toGateway, carrying(slices.Concat(block[:], message)))
+}
+
+func toGateway(v *directory.View) (*sphinx.Envelope, error) {
+	envelopes, err := address(v, v.Nodes(directory.GatewayTier), 1)
+	if err != nil {
+		return nil, err
+	}
+	return &envelopes[0], nil
 }
 
 // envelopeBatch fills the eight lanes of the curve arithmetic, which makes a
@@ -190,7 +189,7 @@ func (c *Client) toService(v *directory.View) (_ *sphinx.Envelope, err error) {
 // address returns count envelopes, each on a fresh path to one of lastHops.
 func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []sphinx.Envelope, err error) {
 	if len(lastHops) == 0 {
-		return nil, ErrNoService
+		return nil, errNoLastHop
 	}
 	paths := make([]sphinx.Path, count)
 	for i := range paths {
@@ -205,6 +204,7 @@ func carrying(message []byte) func(*sphinx.Envelope) (*sphinx.Packet, error) {
 	return func(e *sphinx.Envelope) (*sphinx.Packet, error) { return e.Seal(message) }
 }
 
+// send sends the packet that fill makes of the envelope that next returns.
 func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill func(*sphinx.Envelope) (*sphinx.Packet, error)) error {
 	v := c.View()
 	line := c.pickLine(v, time.Now())
@@ -226,7 +226,7 @@ func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill
 	return line.Send(envelope.FirstHop(), p)
 }
 
-// pickLine returns a link at random, to a gateway in the view if there is one.
+// pickLine returns one of the links, to a gateway in the view if there is one.
 // A source sends every few seconds, so this is also when links are looked after.
 func (c *Client) pickLine(v *directory.View, now time.Time) *Line {
 	c.mu.Lock()
@@ -234,7 +234,9 @@ func (c *Client) pickLine(v *directory.View, now time.Time) *Line {
 	var best *slot
 	// A padded Client takes turns. A random order would be a signature on its links, which the
 	// service could find again in its packets' fates if one gateway were slower or lost more.
-	if c.turn = (c.turn + 1) % guards; !c.cfg.Padded {
+	if c.cfg.Padded {
+		c.turn = (c.turn + 1) % guards
+	} else {
 		c.turn = mix.Rand.IntN(guards)
 	}
 	for i := range c.slots {

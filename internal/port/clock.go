@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/wick/internal/directory"
 	"example.org/wick/sphinx"
 )
 
@@ -54,8 +55,16 @@ func (c *Client) sendAt(at time.Time) {
 		fill = carrying(message)
 	default:
 	}
+	next := func(v *directory.View) (*sphinx.Envelope, error) {
+		// A service that leaves the view must not thereby show a watcher which links are its sources'.
+		if len(v.Intakes(c.cfg.Service)) == 0 {
+			fill = (*sphinx.Envelope).Cover
+			return toGateway(v)
+		}
+		return c.toService(v)
+	}
 	// A packet that cannot be sent is lost like any other.
-	_ = c.send(c.toService, func(e *sphinx.Envelope) (*sphinx.Packet, error) {
+	_ = c.send(next, func(e *sphinx.Envelope) (*sphinx.Packet, error) {
 		defer func() { time.Sleep(time.Until(at)) }()
 		return fill(e)
 	})

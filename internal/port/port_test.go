@@ -129,6 +129,23 @@ func TestPaddedClientKeepsTimeByItself(t *testing.T) {
 	testnet.Eventually(t, "a refusal to hurry", func() bool { return s.Send(nil) == port.ErrTooFast })
 }
 
+func TestPaddedClientKeepsTimeWhileItsServiceIsAway(t *testing.T) {
+	t.Parallel()
+	var sent [2]atomic.Int64 // by sources, to each gateway
+	net := testnet.Start(t, testnet.Options{Relays: 1, Hooks: func(nd *testnet.Node) node.Hooks {
+		return node.Hooks{In: func(next node.Sink) node.Sink {
+			return func(p *node.Packet) {
+				if p.To.Node != nd.ID {
+					sent[nd.ID%2].Add(1)
+				}
+				next(p)
+			}
+		}}
+	}})
+	newSource(t, port.ClientConfig{Network: net.Network, Padded: true})
+	testnet.Eventually(t, "cover on both links", func() bool { return sent[0].Load() >= 2 && sent[1].Load() >= 2 })
+}
+
 func TestWholeLayerComesBack(t *testing.T) {
 	t.Parallel()
 	net := testnet.Start(t, testnet.Options{})
@@ -136,7 +153,7 @@ func TestWholeLayerComesBack(t *testing.T) {
 	for _, relay := range net.Tiers[1] {
 		relay.Stop()
 	}
-	testnet.Eventually(t, "an empty layer", func() bool { return s.ping(new(sphinx.Block)) == port.ErrNoPath })
+	testnet.Eventually(t, "an empty layer", func() bool { return s.ping(new(sphinx.Block)) == mix.ErrNoPath })
 	net.Tiers[1][0].Start()
 	s.converse(t, s.ping)
 }

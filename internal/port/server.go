@@ -21,8 +21,7 @@ const (
 	maxOutbox = 8192
 )
 
-// ErrOverload means that replies are being made faster than they can be sent.
-var ErrOverload = errors.New("too many replies are waiting to be sent")
+var errOverload = errors.New("too many replies are waiting to be sent")
 
 // ServerConfig is what an intake node brings to the network. No callback
 // may block.
@@ -93,7 +92,7 @@ func (s *Server) Reply(block *sphinx.Block, message []byte) error {
 	defer s.mu.Unlock()
 	if len(s.outbox) == maxOutbox {
 		s.counters.Drop(node.DropOverload)
-		return ErrOverload
+		return errOverload
 	}
 	s.outbox = append(s.outbox, outgoing{block.FirstHop(), data})
 	return nil

@@ -78,7 +78,7 @@ func (c *Client) chooseGateways() {
 
 // spares returns the gateways that no slot has: the view's working ones, or the
 // network file's if there is no view or it has none.
-func (c *Client) spares(v *directory.View) (peers []directory.Peer, working bool) {
+func (c *Client) spares(v *directory.View) (peers []directory.Peer, fromView bool) {
 	if v != nil {
 		for _, ref := range v.Nodes(directory.GatewayTier) {
 			n, _ := v.Node(ref.Node)
@@ -264,12 +264,12 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 	if changed && c.cfg.OnView != nil {
 		c.cfg.OnView(c.View())
 	}
-	if kind == mix.FrameReply {
-		label, payload, err := parseReply(body)
-		if err == nil && c.cfg.OnReply != nil {
-			c.cfg.OnReply(label, payload)
-		}
+	if kind != mix.FrameReply {
 		return kind, err
+	}
+	label, payload, err := parseReply(body)
+	if err == nil && c.cfg.OnReply != nil {
+		c.cfg.OnReply(label, payload)
 	}
 	return kind, err
 }
@@ -308,8 +308,8 @@ func (s *slot) evicted(v *directory.View, now time.Time) bool {
 	if _, listed := working(v, s.gateway.Identity); listed || !s.overdue(now) {
 		return false
 	}
-	_, working := s.c.spares(v)
-	return working
+	_, fromView := s.c.spares(v)
+	return fromView
 }
 
 // probe queues a ping, if one is due, to go in the same write as a packet.

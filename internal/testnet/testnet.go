@@ -265,11 +265,6 @@ func (n *Net) Close() error {
 	return errors.Join(errs...)
 }
 
-// Peer returns what it takes to dial the node.
-func (nd *Node) Peer() directory.Peer {
-	return directory.Peer{Address: nd.Address, Identity: nd.Identity}
-}
-
 // Start starts a node that is not running. It is not for intake nodes.
 func (nd *Node) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
