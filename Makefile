@@ -19,8 +19,15 @@ export GOFLAGS     := $(sort $(shell $(GO) env GOFLAGS) -trimpath)
 
 # Many tests run a whole network, where a node that is starved counts as dead. So few run at once.
 JOBS   := $(shell [ "$$(nproc 2>/dev/null)" -ge 16 ] 2>/dev/null && echo 4 || echo 2)
-GOTEST := $(GO) test -count 1 -p $(JOBS)
-RACE   := CGO_ENABLED=1 $(GOTEST) -race -exec 'env CGO_ENABLED=0'
+
+# These packages only do arithmetic on memory of their own. Watching them for races would add a
+# quarter to the work of the heaviest tests.
+ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/... crypto/internal/fips140/mlkem
+RACEFLAGS  := -race $(foreach p,$(ARITHMETIC),-gcflags='$(p)=-dwarf=false -race=false')
+
+# lint runs all of vet, once.
+GOTEST := $(GO) test -count 1 -p $(JOBS) -vet=off
+RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
 
 # The attacks that run apart from the other tests: simulations, and those that load a machine.
 VIRTUAL := outage|hoard|watcher|layers
@@ -41,13 +48,15 @@ demo: build
 	@bin/demo
 
 # Tests that run a network in real time mostly wait, and must have the processor when they
-# want it. What only computes runs beside them, in the gaps.
+# want it. What only computes runs beside them, in the gaps. No test needs a debugger's
+# tables, which take an eighth of the compiler's time.
+test: GOFLAGS += -gcflags=all=-dwarf=false
 test: tools
 	$(MAKE) build $(BROWSERTEST)/node_modules
 	$(MAKE) -j$(JOBS) in-the-gaps test-heavy test-browser test-race
 
 in-the-gaps:
-	CGO_ENABLED=1 nice -n 19 $(GO) build -race ./...
+	CGO_ENABLED=1 nice -n 19 $(GO) build $(RACEFLAGS) ./...
 	nice -n 19 $(MAKE) lint
 	nice -n 19 $(MAKE) test-pure
 
@@ -59,6 +68,7 @@ lint:
 # Simulations share nothing between goroutines, and are many times slower under the race
 # detector. So they run in full without it, and the sessions' briefly with.
 test-pure:
+	$(GO) vet -tags purego ./sphinx ./internal/x25519
 	$(GOTEST) -tags purego ./sphinx ./internal/x25519
 	$(GOTEST) ./internal/session ./model
 	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(VIRTUAL))'
