@@ -80,4 +80,4 @@ is the machine's alone:
 
 The control slows as much as the door does, so the door is not the cause: the attacker's hellos, both networks and the
 race detector need two cores, and the queue is for the processor. We changed neither the test nor the system.
-`make test` runs it with nothing else of its own priority beside it.
+On a small machine, `make test` runs nothing beside it but at the lowest priority.

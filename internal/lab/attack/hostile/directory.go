@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/testnet"
@@ -61,7 +62,7 @@ func Lie(t testnet.T, liars int) (steered, forged float64) {
 	const paths = 3000
 	v := source.View()
 	for range paths {
-		path := must(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
+		path := must.Get(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
 		if path[0].Ref.Node == net.Tiers[0][0].ID {
 			steered++
 		}
@@ -142,14 +143,14 @@ func Withhold(t testnet.T, withholders int) float64 {
 // directory as it is now: authentic, and soon out of date.
 func startFront(t testnet.T, gateway *testnet.Node) string {
 	g := newTroupe(t)
-	real := must(link.Endpoint{}.Dial(g.ctx, gateway.Address, gateway.Identity))(t)
+	real := must.Get(link.Endpoint{}.Dial(g.ctx, gateway.Address, gateway.Identity))(t)
 	defer real.Close()
 	real.Send(mix.FrameHello, mix.Hello{}.Bytes())
 	_, update, err := real.Receive()
-	update = must(bytes.Clone(update), err)(t)
+	update = must.Get(bytes.Clone(update), err)(t)
 
-	endpoint := link.Endpoint{Identity: must(node.LoadIdentity(gateway.Config.Identity))(t)}
-	ln := must(endpoint.Listen("127.0.0.1:0"))(t)
+	endpoint := link.Endpoint{Identity: must.Get(node.LoadIdentity(gateway.Config.Identity))(t)}
+	ln := must.Get(endpoint.Listen("127.0.0.1:0"))(t)
 	g.Go(func() {
 		endpoint.Serve(g.ctx, ln, func(link.Key) bool { return true }, func(c *link.Conn) {
 			context.AfterFunc(g.ctx, func() { c.Close() })

@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
@@ -41,15 +42,6 @@ func newTroupe(t testnet.T) *troupe {
 	return g
 }
 
-func must[V any](v V, err error) func(testnet.T) V {
-	return func(t testnet.T) V {
-		if err != nil {
-			t.Fatal(err)
-		}
-		return v
-	}
-}
-
 // follow returns a source's attachment, once it has a view. It keeps the gateways given, if any.
 func follow(t testnet.T, cfg port.ClientConfig) *port.Client {
 	c := port.NewClient(cfg)
@@ -71,7 +63,7 @@ type courier struct {
 }
 
 func newCourier(t testnet.T, net *testnet.Net) courier {
-	line := must(port.Dial(context.Background(), nil, net.Network.Gateways[0]))(t)
+	line := must.Get(port.Dial(context.Background(), nil, net.Network.Gateways[0]))(t)
 	g := newTroupe(t)
 	context.AfterFunc(g.ctx, func() { line.Close() })
 	g.Go(func() { // a gateway hangs up on a link that is not read
@@ -92,12 +84,12 @@ func (c courier) send(to sphinx.Ref, p *sphinx.Packet) {
 func (c courier) block(v *directory.View) sphinx.Block {
 	var seed sphinx.Seed
 	rand.Read(seed[:])
-	path := must(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(c.t)
-	return must(sphinx.NewBlock(path, &seed, c.line.Mailbox(), sphinx.Label(seed[:])))(c.t)
+	path := must.Get(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(c.t)
+	return must.Get(sphinx.NewBlock(path, &seed, c.line.Mailbox(), sphinx.Label(seed[:])))(c.t)
 }
 
 func (c courier) fire(block sphinx.Block) {
-	c.send(block.FirstHop(), must(block.Reply(nil))(c.t))
+	c.send(block.FirstHop(), must.Get(block.Reply(nil))(c.t))
 }
 
 // share returns the share of a stretch of time for which ok is true.

@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
@@ -39,7 +40,7 @@ type mob struct {
 
 func newMob(t testnet.T, s *testservice.Service, hashesPerSecond float64) *mob {
 	m := &mob{
-		service: s, key: must(ecdh.X25519().NewPublicKey(s.Address[:]))(t),
+		service: s, key: must.Get(ecdh.X25519().NewPublicKey(s.Address[:]))(t),
 		follower: follow(t, port.ClientConfig{Network: s.Net.Network}),
 		troupe:   newTroupe(t), puzzles: make(chan *opening, solvers),
 	}

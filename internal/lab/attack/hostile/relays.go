@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/testnet"
@@ -115,8 +116,8 @@ func Tag(t testnet.T, packets, offset int, sealed bool) float64 {
 	refused := &net.Tiers[1][0].Counters.Dropped[node.DropTampered]
 	c, before := newCourier(t, net), refused.Load()
 	for range packets {
-		path := must(mix.DrawPath(v, 0, v.Intakes(nd.Service)[0]))(t)
-		c.send(path[0].Ref, must(sphinx.NewPacket(path, name))(t))
+		path := must.Get(mix.DrawPath(v, 0, v.Intakes(nd.Service)[0]))(t)
+		c.send(path[0].Ref, must.Get(sphinx.NewPacket(path, name))(t))
 	}
 	testnet.Eventually(t, "the marked packets to arrive or be refused", func() bool {
 		return arrived.Load()+refused.Load()-before >= int64(packets)
@@ -201,11 +202,11 @@ func Evict(t testnet.T, blocks int, lasting bool) float64 {
 	fire := func() float64 {
 		read.Store(0)
 		for range blocks {
-			path := must(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
+			path := must.Get(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
 			path[2] = sphinx.Hop{Ref: ref, Key: v.PublicKey(ref), Hold: mark}
 			var seed sphinx.Seed
 			rand.Read(seed[:])
-			c.fire(must(sphinx.NewBlock(path, &seed, c.line.Mailbox(), sphinx.Label{}))(t))
+			c.fire(must.Get(sphinx.NewBlock(path, &seed, c.line.Mailbox(), sphinx.Label{}))(t))
 		}
 		time.Sleep(arrival / 4)
 		return float64(read.Load()) / float64(blocks)

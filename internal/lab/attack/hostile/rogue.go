@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
@@ -36,8 +37,8 @@ func (r *rogue) usurp(t testnet.T, net *testnet.Net, nd *testnet.Node) {
 		t.Fatal(err)
 	}
 	r.troupe, r.net, r.next = newTroupe(t), net, map[sphinx.NodeID]*link.Conn{}
-	r.endpoint.Identity = must(node.LoadIdentity(nd.Config.Identity))(t)
-	ln := must(r.endpoint.Listen(nd.Address))(t)
+	r.endpoint.Identity = must.Get(node.LoadIdentity(nd.Config.Identity))(t)
+	ln := must.Get(r.endpoint.Listen(nd.Address))(t)
 	r.Go(func() {
 		r.endpoint.Serve(r.ctx, ln, func(link.Key) bool { return true }, func(c *link.Conn) {
 			context.AfterFunc(r.ctx, func() { c.Close() })

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 )
@@ -31,11 +32,11 @@ type gauges struct{ sum, most map[string]float64 }
 func scrape(t testnet.T, s *testservice.Service) gauges {
 	g := gauges{map[string]float64{}, map[string]float64{}}
 	for _, cfg := range s.Configs {
-		response := must(http.Get("http://" + cfg.Metrics + "/metrics"))(t)
+		response := must.Get(http.Get("http://" + cfg.Metrics + "/metrics"))(t)
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 			if line, ok := strings.CutPrefix(lines.Text(), "wick_intake_"); ok {
 				name, text, _ := strings.Cut(line, " ")
-				value := must(strconv.ParseFloat(text, 64))(t)
+				value := must.Get(strconv.ParseFloat(text, 64))(t)
 				g.sum[name], g.most[name] = g.sum[name]+value, max(g.most[name], value)
 			}
 		}
