@@ -51,3 +51,4 @@ We profiled a warm-up of 1,900 sessions in 18 s, kernel included, with AVX-512 I
 curve. There was none. A gateway spends 24% on handshakes, and 36% in system calls. At a relay the ladder is 21%, the payload
 cipher 15% (half of it the library setting up its key), and system calls 19%. A source's dialling is 7.5%, and
 no function of `sphinx` or `port` costs it 3%.
+Without AVX-512, on the AVX2 path, the curve is 46% of a relay, 21% of a source and 5% of a gateway. One run each, on a busy machine.
