@@ -21,10 +21,38 @@ stops after three seconds and offers to go on.
 | --- | --- | --- |
 | sort every row (5868227) | 71 and 83 ms | 36 and 37 ms |
 | a heap, and no allocation for nicknames (463282f) | 20 and 23 ms | 28 and 31 ms |
+| a B-tree for each view, editor and label (dbeb89f) | 2.0 and 1.7 ms | 9 and 8 ms |
 
-What remains is two walks over the table, one for the page and one for the counts. Keeping the order
-and the counts up to date on each change would remove them, but it moves work to every message on every
-node, to save 20 ms in each open inbox every two seconds. I did not build it.
+At first I stopped at the heap, since keeping the order on each change moves work to every message on
+every node. But every open inbox asks again every two seconds, and walked all the conversations twice,
+under the lock that the watch needs. A message now costs a removal and an insertion in three or four
+trees, and a count is a tree's length. Only a search still looks at every conversation, and is not repeated by itself.
+
+## With 40,000 conversations
+
+The benchmark has no store under it. So 40,000 real sessions each sent three messages of some 30 words to
+one real desk node, and went away; a quarter of them also said "cheap watches". Medians of 21 requests
+over HTTP, on the same spool, with a load of 60 to 80 on 32 cores:
+
+| | before (85cfd9d) | after (0159828) |
+| --- | --- | --- |
+| the inbox's first page | 22 ms | 3.9 ms |
+| a page further down | 27 ms | 3.8 ms |
+| an empty view | 19 ms | 1.5 ms |
+| one conversation | 23 ms | 21 ms |
+| a search that finds nothing | 31 ms | 25 ms |
+| a search that fills its page | 1,064 ms | 8.8 ms |
+| "all that match" on that search, once | 145 conversations in 3.1 s | 2,000 in 1.5 s |
+
+The surprise was the last two rows. To confirm a match, the search asked the conversation's owner, and any
+question to an owner waits for its next commit, up to 20 ms away. It now reads the records, as any node can.
+Labelling 2,000 took 1.3 s and deleting them 7.1 s. After a restart the node served in 4.7 s, and its inbox
+was complete about 4 s later. It then had 0.9 GB resident, the mapped spool included.
+Not tried: the same with all the sources connected and talking, or on three nodes.
+
+Reading that code again showed that "all that match" could take real tips with a flood. A search with no
+letters in it, such as `$$$`, matched everything, and "silver" matched one nickname in 32. The first now finds
+nothing, and a nickname needs both its words.
 
 ## Live pages
 
@@ -32,6 +60,10 @@ The script fetches the page again and patches what differs. There is one renderi
 works without the script, and a failover needs no reconnection. Events alone would not have done: "waiting for reply
 blocks" and "away" are in no record, so they must be asked for. A conversation's request is held until
 its head changes or a second passes.
+
+That request also marks the conversation as read, and so it undid "Mark unread": the change woke it before
+the browser had left the page, three times in four in Chromium. It now says which entry it shows last, and
+reads only what is new.
 
 ## The first account
 

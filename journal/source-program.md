@@ -24,6 +24,11 @@ codename. But if the newsroom has deleted the conversation, that destroys the on
 destroys what had not been sent. So the new session gets a folder of its own, and one rename switches to it
 once its history is back. Messages that the newsroom turns out not to have are offered again, not resent:
 days may have passed, and someone else may have been using the codename.
+A document's copy does go with the old folder, so the source is told to keep the original until the receipt.
+The first guide said the opposite.
+
+**A second try is a return first.** A source who gave up waiting may have begun the conversation without
+knowing. Beginning it again failed the new session, with the alarming news that the codename had been used elsewhere.
 
 **A document is inspected before it is sent, and never lies on disk in the clear.** `net/http` spills a large
 form to a temporary file. The form is streamed instead into a file under a key that is only in memory. A

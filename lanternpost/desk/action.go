@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// maxBulk is the most conversations in one action, and bulkWorkers how many are changed at once.
+	// maxBulk is the most conversations in one action: few enough to delete within patience,
+	// and for one record of the audit log. bulkWorkers of them share each of the store's commits.
 	maxBulk     = 2000
 	bulkWorkers = 32
 )

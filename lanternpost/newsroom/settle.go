@@ -53,7 +53,7 @@ func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
 	switch {
 	case err != nil:
 	case r.Head.Tidy != wick.SessionID{}:
-		if err = n.purge(ctx, r.Head.ID, r.Head.Tidy); err == nil {
+		if err = n.purge(ctx, r.Head.ID, r.Head.Tidy); err == nil { // its documents are now this session's
 			_, err = n.call(ctx, session, request{Op: opTidied})
 		}
 		if err == nil && r.Head.Stage == deleting {
@@ -61,7 +61,7 @@ func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
 		}
 	case r.Head.Stage == joining:
 		err = n.join(ctx, session, r.Head)
-	case r.Head.unsettled():
+	case r.Head.unsettled(): // deleting, or over without ever having had a conversation
 		if err = n.deleteDocuments(ctx, session); err == nil {
 			err = n.purge(ctx, r.Head.ID, session)
 		}
@@ -72,6 +72,7 @@ func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
 	return err
 }
 
+// join puts a session in its conversation's line, and has it go live or be refused.
 func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) error {
 	l, err := n.line(ctx, h.ID)
 	if err != nil {
@@ -159,11 +160,17 @@ func (n *Newsroom) repeat(ctx context.Context, session wick.SessionID, req reque
 
 // seal freezes a live session and fails it, so that its source knows.
 func (s *step) seal() error {
-	if s.Stage == stranger {
+	switch {
+	case s.Stage == sealed:
+		return nil
+	case s.Stage == stranger:
 		return errAbsent
-	}
-	if s.Stage != sealed && (s.Stage != live || s.unsettled()) {
+	case s.Stage != live || s.unsettled():
 		return errMoved
+	}
+	// The handler may have been put off, and what it has not filed may already be acknowledged.
+	if err := s.receive(); err != nil && !errors.Is(err, format.ErrMalformed) {
+		return err
 	}
 	s.Stage, s.dirty = sealed, true
 	s.abort(reasonReplaced)
@@ -254,6 +261,7 @@ func (n *Newsroom) setLine(ctx context.Context, l line) error {
 	return n.node.Swap(ctx, l.entry)
 }
 
+// leave takes a session out of a line.
 func (n *Newsroom) leave(ctx context.Context, id lanternpost.ID, session wick.SessionID) error {
 	for {
 		l, err := n.line(ctx, id)

@@ -66,6 +66,7 @@ func (h *head) loitering() bool { return h.Stage == mute || h.Stage == stranger 
 // to wait for, so its first words are filed at once.
 func (h *head) filing() bool { return h.Stage == live || h.Stage == joining && !h.Return }
 
+// unsettled reports that settle has work to do.
 func (h *head) unsettled() bool {
 	return h.Stage == joining || h.Stage == deleting || h.loitering() && h.Over || h.Tidy != wick.SessionID{}
 }
