@@ -283,22 +283,21 @@ func TestHostileSourceFailsOnlyItself(t *testing.T) {
 	bystander := r.Begin()
 	hello := func(n byte) []byte { return format.Encode(format.Hello{Proof: format.Proof{n}}) }
 	offer := format.Encode(format.Offer{Size: 10, Name: "x"})
-	t.Run("each", func(t *testing.T) {
-		for name, c := range map[string]struct{ chats, bulks [][]byte }{
-			"noise":             {chats: [][]byte{[]byte("\x01\x00\x01x")}},
-			"text before hello": {chats: [][]byte{format.Encode(format.Text("x"))}},
-			"two hellos":        {chats: [][]byte{append(hello(1), hello(2)...)}},
-			"endless text":      {chats: [][]byte{append(hello(3), 2, 0xff, 0xff)}},
-			"two chats":         {chats: [][]byte{hello(4), hello(5)}},
-			"too large":         {[][]byte{hello(6)}, [][]byte{format.Encode(format.Offer{Size: lanternpost.MaxDocument + 1})}},
-			"too many uploads":  {[][]byte{hello(7)}, slices.Repeat([][]byte{offer}, format.MaxUploads+1)},
-		} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				failsOpenly(t, raw(t, r, c.chats, c.bulks))
-			})
-		}
-	})
+	var wg sync.WaitGroup // parallel subtests would wait behind every other test, with the network running
+	for name, c := range map[string]struct{ chats, bulks [][]byte }{
+		"noise":             {chats: [][]byte{[]byte("\x01\x00\x01x")}},
+		"text before hello": {chats: [][]byte{format.Encode(format.Text("x"))}},
+		"two hellos":        {chats: [][]byte{append(hello(1), hello(2)...)}},
+		"endless text":      {chats: [][]byte{append(hello(3), 2, 0xff, 0xff)}},
+		"two chats":         {chats: [][]byte{hello(4), hello(5)}},
+		"too large":         {[][]byte{hello(6)}, [][]byte{format.Encode(format.Offer{Size: lanternpost.MaxDocument + 1})}},
+		"too many uploads":  {[][]byte{hello(7)}, slices.Repeat([][]byte{offer}, format.MaxUploads+1)},
+	} {
+		wg.Go(func() {
+			t.Run(name, func(t *testing.T) { failsOpenly(t, raw(t, r, c.chats, c.bulks)) })
+		})
+	}
+	wg.Wait()
 	bystander.Say("still here")
 	agree(t, r.Rooms[0], bystander, []string{"still here"}, nil)
 }
