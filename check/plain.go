@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -177,7 +178,8 @@ func (c *sourceCmd) finishStreams(ctx context.Context, s *wick.Session) error {
 	}
 	err := all.Wait()
 	sleep(ctx, rand.N(c.Pace)) // a stream is forgotten a moment after its last byte
-	return err
+	// A stream with nothing left to do gives no error, even if the disk has failed.
+	return cmp.Or(err, s.Err())
 }
 
 // lastWords says one more thing, and listens for no answer.
