@@ -28,6 +28,9 @@ const (
 	// The work is then set so that whoever abandons them could afford at most tolerated times that
 	// many. Holding them to fewer would cost honest sources more, and the seats are to spare.
 	tolerated = 4
+	// A flood that took every seat for nothing has shown none of its means. It is taken to have one
+	// core, or it would buy them all again before what it pays for them could show.
+	coreHashes = 10_000_000 // a second
 
 	// leastWork takes a few milliseconds. Less would not be worth the round trip that asks for it.
 	leastWork = 16
@@ -107,11 +110,14 @@ func (d *door) adjust(now time.Time) {
 	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
 	// the attacker's means, whatever the price was then.
 	if d.abandoned.Load() >= d.patience {
-		affordable := tolerated * d.patience
+		wasted, affordable := d.wasted.Load(), tolerated*d.patience
 		if d.overrun(now) {
-			affordable = d.patience // they ran out of seats to buy, so their means are greater
+			wasted *= tolerated // they ran out of seats to buy, so their means are greater
+			if d.abandoned.Load() >= affordable {
+				wasted = max(wasted, coreHashes*int64(abandonedFor/time.Second))
+			}
 		}
-		d.raise(now, max(leastWork, bits.Len64(uint64(d.wasted.Load()/affordable))))
+		d.raise(now, max(leastWork, bits.Len64(uint64(wasted/affordable))))
 	}
 }
 

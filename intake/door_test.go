@@ -86,6 +86,19 @@ func TestWorkGrowsWithAFloodAndEndsAfterIt(t *testing.T) {
 	}
 }
 
+func TestAFloodThatTookEverySeatForNothingCannotBuyThemAgain(t *testing.T) {
+	const seats = 1000
+	d := door{patience: minAbandoned}
+	d.shortAt.Store(epoch.UnixNano())
+	if d.abandon(minAbandoned, 0); d.price(epoch) != leastWork {
+		t.Errorf("a full house with a few slow sources costs %d bits", d.price(epoch))
+	}
+	d.abandon(seats-minAbandoned, 0)
+	if bought := coreHashes * int((abandonedAfter + abandonedFor).Seconds()) >> d.price(epoch); bought > seats/4 {
+		t.Errorf("one core buys %d seats before the first of them expires", bought)
+	}
+}
+
 func TestOneProofSentOverAndOverRaisesNoPrice(t *testing.T) {
 	d, hello := door{patience: minAbandoned}, new(session.Hello)
 	for range 3 * freeOpenings {
