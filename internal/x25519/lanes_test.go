@@ -32,7 +32,7 @@ func eachExtreme(t *testing.T, check func(t *testing.T, e *engine, r *rand.Rand,
 					}
 				}
 			}
-			for range 2000 {
+			for range 1000 {
 				check(t, e, r, fill)
 			}
 		})

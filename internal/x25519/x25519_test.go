@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -77,7 +78,7 @@ func checkProducts(t *testing.T, products []Product) {
 		want[i] = standard(p.Scalar, p.Point)
 	}
 	eachPath(t, func(t *testing.T) {
-		got := append([]Product(nil), products...)
+		got := slices.Clone(products)
 		MultiplyAll(got)
 		for i := range got {
 			if got[i].Point != want[i] {
@@ -149,22 +150,25 @@ func FuzzMultiplyAll(f *testing.F) {
 // checkChain compares n exchanges, blinded once, with what the hops compute.
 func checkChain(t *testing.T, n int, peer *Base, first, second [32]byte) {
 	t.Helper()
+	want := make([]Exchange, n)
+	for i := range want {
+		e, start := &want[i], first
+		start[1] += byte(i)
+		e.Peer = peer
+		e.Start(&start)
+		e.Blind(&second)
+		e.Public = standard(second, standard(start, [32]byte{9}))
+		e.Shared = standard(second, standard(start, peer.Bytes()))
+	}
 	eachPath(t, func(t *testing.T) {
-		exchanges := make([]Exchange, n)
-		for i := range exchanges {
-			e, start := &exchanges[i], first
-			start[1] += byte(i)
-			e.Peer = peer
-			e.Start(&start)
-			e.Blind(&second)
+		got := make([]Exchange, n)
+		for i, e := range want {
+			got[i] = Exchange{Peer: e.Peer, eighth: e.eighth}
 		}
-		ExchangeAll(exchanges)
-		for i, e := range exchanges {
-			start := first
-			start[1] += byte(i)
-			if e.Public != standard(second, standard(start, [32]byte{9})) ||
-				e.Shared != standard(second, standard(start, peer.Bytes())) {
-				t.Fatalf("%d of %d: %x, %x with %x is wrong", i, n, start, second, peer.Bytes())
+		ExchangeAll(got)
+		for i := range got {
+			if got[i] != want[i] {
+				t.Fatalf("%d of %d: %x, %x with %x is wrong", i, n, first, second, peer.Bytes())
 			}
 		}
 	})
