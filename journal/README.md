@@ -20,6 +20,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [sphinx-variant](sphinx-variant.md): classic Sphinx beats one key a hop on size, and draws on CPU.
 - [keys-derived](keys-derived.md): payload keys ride in the header, so a source keeps one bit for a block.
 - [x25519-batches](x25519-batches.md): eight multiplications at once cost 3.9 µs each, against 30.
+- [x25519-avx2](x25519-avx2.md): without IFMA, floating point beats 32-bit limbs, and a block costs a third of what it did.
 - [second-implementation](second-implementation.md): a second one, written from the document, passed every vector at once.
 
 ## The network

@@ -8,7 +8,8 @@ All figures are from a shared AMD EPYC (Zen 5), where a yardstick ran from 31 to
 came and went. Compare within a table only. `GODEBUG=cpu.avx512f=off` gives the portable path.
 
 Senders have since moved from the ladder to a comb, which makes a block less than half as dear: see
-[cpu.md](cpu.md). What follows is how it stood before.
+[cpu.md](cpu.md). And that setting now gives a path for AVX2: see [x25519-avx2.md](x25519-avx2.md).
+What follows is how it stood before.
 
 ## The arithmetic
 

@@ -63,7 +63,7 @@ type Leaving struct {
 // UnwrapAll is [Unwrap] for each of jobs, except that it leaves each Result's
 // Blinding to be done; and it does the blindings of leaving. A packet's two
 // multiplications cannot run together, but this way a relay's arrivals and
-// departures do, and eight cost as much as one where there is AVX-512 IFMA.
+// departures do, and so fill the lanes of the processor's vectors.
 func UnwrapAll(jobs []Job, leaving []Leaving) {
 	products := make([]x25519.Product, len(jobs), len(jobs)+len(leaving))
 	for i := range jobs {
