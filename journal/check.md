@@ -50,6 +50,20 @@ the judge as it now stands, whose one exception was narrowed afterwards.
 three at once, both sources' machines, and one of relays), and three partitions, two of them one-way. The judge found nothing
 in 797 sessions, 52,398 messages and 99,938 replies, and the last stalled stream resumed in 4.6 s.
 
+**A full disk was called damaged** (seed 30, once there was a seed with a lone node). A node that could not open
+its log for want of room told its operator to move the data away and have it copied from the others. On a lone node, or
+with every disk full, whoever obeyed would have thrown away the only copies. No verdict caught this; it was in the log of a
+run that failed for another reason. 43ac70a mends it.
+
+## Where the check was wrong
+
+Seeds 21 to 30 came later, and three of their first failures were the check's own.
+
+- The editors listed only the inbox, and a conversation with nothing in it is under `silent`.
+- The full disk's filler was removed without a sync, so a power cut brought it back, and the node's honest exits
+  were called crashes.
+- A plain source with nothing left to read or write never asked whether its disk had failed, and waited for ever.
+
 ## How it is made
 
 **Namespaces and real file systems, not proxies.** A TCP proxy acknowledges what it then holds back, and
@@ -65,9 +79,22 @@ wakes to send what it had already saved would look like a second stock.
 **Clocks and slow disks** are two knobs patched into Go's library for the check's builds. A time namespace
 cannot move the time of day, and Go does not ask libc for it.
 
+**Random loss** is a third knob, in `crypto/tls`. Links are TCP, so what a router drops is sent again and no packet of
+Wick's is lost. A proxy that held the nodes' keys could drop frames, but would spoil the cuts, as above. With the knob at
+10%, sources opened 58% of the replies sent in seed 23, against 78 to 83% in two seeds with faults alone.
+
+**Plain streams have no ledger,** because `Read` and `Write` cannot save one with their bytes. What each end says follows
+from the stream's name, so a reader can check any byte at any offset. A write that was forgotten shows as an offset that is
+written twice. `WaitSaved` is tested by taking it at its word: the source erases its folder, and the service must
+still read everything.
+
+**The tip line is judged against the desk's last word.** Every entry has bytes of its own, and all that an editor or a source
+was told along the way must hold of the conversation as each node reads it back at the end. Editors give up on a request
+after three seconds, which is less than a takeover, so that repeats overlap their originals.
+
 ## The planted bugs
 
-All eleven are caught. Under seed 1, five were not. Four needed a fault that seed 1 lacks or has only
+The first eleven are caught. Under seed 1, five were not. Four needed a fault that seed 1 lacks or has only
 briefly: a power cut of all three nodes, the old disk with one node behind, a takeover from an owner that
 then wakes, and a source put back after it had written. Each plant now names a seed that has its fault.
 `4-no-fence` and `3-splice` were each missed under one more seed, so no one seed is enough. The fifth,
@@ -78,4 +105,6 @@ failed, but not as promise 4.
 
 The faults are dense: in three seeds that were looked at, no reply moved for a quarter to a half of the
 storm, so some blows land on a system that is already still. The load is 45 sources, or 120 in the longer
-runs. Packets are lost only to faults. It uses handlers and `Update`, not `Read` and `Accept`, and not the tip line.
+runs. The real desk has no trace, so promises 1 and 2 are not judged
+under it, and only the ledger's seeds time promise 5. The tip line's sources use package `lanternpost`, not its page or terminal,
+and its editors never delete anything. No service opens a plain stream, so `AcceptStream` is not used.
