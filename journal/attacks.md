@@ -74,4 +74,4 @@ and most of the limits are zero, which is also what a run scores in which nothin
   as the three need.
 - `siege` would have passed if no hostile source had got in. It must now fill a stock, and three quarters of the budget.
 
-None of these had hidden a leak: every figure stayed where it was.
+None of these had hidden a leak. Running the attacks in full again did find the door at fault: see [hostile.md](hostile.md).

@@ -27,6 +27,22 @@ day, so that is left to the operator, with `work_bits`.
 Reading the door also showed that it counted hellos, not openings. One proof, sent 2,000 times, raised the
 price by a bit, so a single core could have taken it to the maximum. Copies now count once (16c0e9c).
 
+That 43% was luck. A later run held 52%, past the limit of a half, and a real source waited 41 s. The first seats are
+free, so they show nothing of the flood's means: the price began at 16 bits, at which one core buys the house again
+in 7 s, and it took 15 s to learn from each round. Now, once the seats have run out and 8% of them are abandoned,
+the door assumes one core (c50446f). Old and new ran side by side, on a machine so busy that the attacker did not
+always get its core:
+
+| seats held after 75 s | starting at 16 bits | assuming a core |
+| --- | --- | --- |
+| the first pairs | 30%, 29%, 27% | at 20 bits: 37%, 35%, 40% |
+| at the busiest | 23%, 22%, 18% | at 21 bits: 22%, 21%, 22% |
+| at the least busy | 35%, 31% | at 21 bits: 27%, 25% |
+
+We first assumed 15 s of a core, which is 20 bits. That was steadier but no better: it let the flood buy 430 seats in
+the 45 s that one lasts, and never provoked a rise. At 21 bits it is 215. So the old door was not worse every time, but
+nothing kept it from a second full house. The longest wait stayed at 21 to 28 s with both, most of it the first 15 s.
+
 ## Memory had no ceiling
 
 Past the budget each session could still hold 256 KiB of chat, which is 24 GiB for 100,000. That counted
