@@ -41,7 +41,7 @@ always get its core:
 
 We first assumed 15 s of a core, which is 20 bits. That was steadier but no better: it let the flood buy 430 seats in
 the 45 s that one lasts, and never provoked a rise. At 21 bits it is 215. So the old door was not worse every time, but
-nothing kept it from a second full house. The longest wait stayed at 21 to 28 s with both, most of it the first 15 s.
+nothing kept it from a second full house. The longest wait stayed at 21 to 28 s with both.
 
 ## Memory had no ceiling
 
