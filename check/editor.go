@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -83,9 +82,14 @@ func (c *editorCmd) Run(ctx context.Context) (err error) {
 		wg.Go(func() { c.edit(ctx) })
 	}
 	wg.Wait()
-	for !c.allSaved(ctx) && sleep(ctx, time.Second) {
+	// If something never arrives, the audit comes all the same, and shows what.
+	for !c.record.told(auditFile) && sleep(ctx, time.Second) {
+		if c.allSaved(ctx) {
+			err = c.record.answer(drained)
+			break
+		}
 	}
-	if err := errors.Join(ctx.Err(), c.record.answer(drained)); err != nil || !c.record.await(ctx, auditFile) {
+	if err != nil || !c.record.await(ctx, auditFile) {
 		return err
 	}
 	for _, desk := range c.plan.Desks {

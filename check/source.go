@@ -210,13 +210,14 @@ func (c *sourceCmd) dial(ctx context.Context, network, to string) (net.Conn, err
 func (c *sourceCmd) trace() *wick.Trace {
 	type block struct {
 		id           wick.BlockID
+		session      wick.SessionID
 		expiry, gone time.Time
 	}
 	byLabel, byID := map[[16]byte]*block{}, map[wick.BlockID]*block{}
 	return &wick.Trace{
-		Issued: func(_ wick.SessionID, b wick.IssuedBlock) {
+		Issued: func(s wick.SessionID, b wick.IssuedBlock) {
 			// The expiry is turned into a span, which a clock that jumps later does not change.
-			byID[b.ID] = &block{id: b.ID, expiry: time.Now().Add(time.Until(b.Expiry))}
+			byID[b.ID] = &block{id: b.ID, session: s, expiry: time.Now().Add(time.Until(b.Expiry))}
 			byLabel[b.Label] = byID[b.ID]
 		},
 		Gone: func(_ wick.SessionID, ids []wick.BlockID) {
@@ -230,6 +231,10 @@ func (c *sourceCmd) trace() *wick.Trace {
 			b := byLabel[a.Label]
 			delete(byLabel, a.Label)
 			if a.Opened {
+				// An opening that starts over takes a new ID, and the service knew its earlier blocks by the old one.
+				if issued := byID[a.ID]; issued != nil {
+					s = issued.session
+				}
 				c.clerk.write(line{Kind: opened, Session: s.String(), Blocks: []wick.BlockID{a.ID}})
 			} else if b != nil && time.Now().Before(b.expiry) && (b.gone.IsZero() || time.Since(b.gone) < keyGrace) {
 				c.clerk.write(line{Kind: keyless, Session: s.String(), Blocks: []wick.BlockID{b.id}})

@@ -57,12 +57,15 @@ run that failed for another reason. 43ac70a mends it.
 
 ## Where the check was wrong
 
-Seeds 21 to 30 came later, and three of their first failures were the check's own.
+Seeds 21 to 30 came later, and four of their first failures were the check's own.
 
 - The editors listed only the inbox, and a conversation with nothing in it is under `silent`.
 - The full disk's filler was removed without a sync, so a power cut brought it back, and the node's honest exits
   were called crashes.
 - A plain source with nothing left to read or write never asked whether its disk had failed, and waited for ever.
+- In seed 21 a lone node was away for so long that it forgot three openings. Each started over, under a new ID, and the
+  replies that told it so were recorded under that ID at the source and under the old one at the service: "opened, and never
+  spent". A reply is now recorded under the ID that its block was issued under.
 
 ## How it is made
 
