@@ -52,6 +52,10 @@ CPU. etcd applies nothing while it flushes.
 About a third of the CPU is etcd applying writes, at a cost for each key, so callers should write few.
 Values of 3.5 to 4 KB took up about twice their size: 530 MiB for some 280 of data and history.
 
+At higher rates, on a machine loaded four times over, the same benchmark kept up with 12,000 commits a second
+(2.6 cores, p99 208 ms) and only just with 24,000 (3.8 cores, p99 3.3 s). A profile of the intake on a quarter of
+`newsday` showed nothing to cut in the store: system calls 22%, the scheduler 15%, etcd's apply 11%, sessions 9%.
+
 ## Taking over
 
 A node is taken for dead when its fence has stood still for 2 s, during at least four rounds in which
