@@ -36,6 +36,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms commits in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
+- [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
 - [baseline](baseline.md): two plain copies give a p99 of 17 s on `newsday` at 16 blocks.
 - [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity.
