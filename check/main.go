@@ -44,8 +44,8 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// A seed wants two cores at its busiest, and a starved node counts as dead.
-	side := kong.Vars{"side": fmt.Sprint(max(1, runtime.NumCPU()/3))}
+	// A seed uses about a core. It is given two, because a starved node counts as dead.
+	side := kong.Vars{"side": fmt.Sprint(max(1, runtime.NumCPU()/2))}
 	k := kong.Parse(&commands{}, side, kong.BindTo(ctx, (*context.Context)(nil)))
 	k.FatalIfErrorf(k.Run())
 }
