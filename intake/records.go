@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sort"
 
 	"example.org/wick"
 	"example.org/wick/internal/store"
@@ -32,7 +33,7 @@ func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) it
 // ctx ends. A record's table is the part of its key before the first slash. A value may be
 // skipped, but none follows a later one, and the latest always comes.
 func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {
-	return n.follow(ctx, recordSpace+table+"/", func(e store.Entry) {
+	return follow(ctx, n.store, recordSpace+table+"/", func(e store.Entry) {
 		if r, err := parseRecord(e); err == nil {
 			fn(r)
 		}
@@ -47,16 +48,24 @@ func (n *Node) pager(ctx context.Context) pager {
 	}
 }
 
+// A history is what follow needs of the store.
+type history interface {
+	Range(ctx context.Context, prefix, after string, limit int) ([]store.Entry, int64, error)
+	Watch(ctx context.Context, prefix string, after int64) iter.Seq2[store.Entry, error]
+}
+
 // follow reads a range and then watches it, and starts again if it falls behind the store's history.
-func (n *Node) follow(ctx context.Context, prefix string, fn func(store.Entry)) error {
+func follow(ctx context.Context, h history, prefix string, fn func(store.Entry)) error {
 	told := map[string]int64{} // the revision of each key that fn believes to exist
 	for {
-		_, start, err := n.store.Range(ctx, prefix, "", 1)
-		if err != nil {
-			return err
+		var pages []pageRead
+		read := func(prefix, after string, limit int) ([]store.Entry, error) {
+			entries, revision, err := h.Range(ctx, prefix, after, limit)
+			pages = append(pages, pageRead{after, revision})
+			return entries, err
 		}
 		present := make(map[string]int64, len(told))
-		for e, err := range n.pager(ctx).scan(prefix, "") {
+		for e, err := range pager(read).scan(prefix, "") {
 			if err != nil {
 				return err
 			}
@@ -70,15 +79,15 @@ func (n *Node) follow(ctx context.Context, prefix string, fn func(store.Entry)) 
 		}
 		told = present
 
-		for e, err := range n.store.Watch(ctx, prefix, start) {
+		for e, err := range h.Watch(ctx, prefix, pages[0].revision) {
 			if errors.Is(err, store.ErrCompacted) {
 				break
 			}
 			if err != nil {
 				return err
 			}
-			if e.Revision < told[e.Key] {
-				continue // the scan has already seen past this
+			if e.Revision <= scannedAt(pages, e.Key) {
+				continue // the scan has seen this, or what came after it
 			}
 			if told[e.Key] = e.Revision; e.Value == nil {
 				delete(told, e.Key)
@@ -86,4 +95,16 @@ func (n *Node) follow(ctx context.Context, prefix string, fn func(store.Entry)) 
 			fn(e)
 		}
 	}
+}
+
+// A pageRead says at which revision a scan read the keys that sort later than after, as far as its next page.
+type pageRead struct {
+	after    string
+	revision int64
+}
+
+// scannedAt returns the revision at which a scan found the key, or found it absent.
+func scannedAt(pages []pageRead, key string) int64 {
+	next := sort.Search(len(pages), func(i int) bool { return pages[i].after >= key })
+	return pages[next-1].revision // the first page is after ""
 }

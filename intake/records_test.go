@@ -1,0 +1,89 @@
+package intake
+
+import (
+	"context"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/store"
+)
+
+// A script is a store that makes the next of its writes before each read. A write is "key=value",
+// or "key" to delete it. Its first watch is compacted away, and its second ends with the script.
+type script struct {
+	writes  [][]string
+	log     []store.Entry
+	watches int
+}
+
+func (s *script) advance() {
+	if len(s.writes) == 0 {
+		return
+	}
+	for _, write := range s.writes[0] {
+		key, value, put := strings.Cut(write, "=")
+		e := store.Entry{Key: key, Revision: int64(len(s.log) + 1)}
+		if put {
+			e.Value = []byte(value)
+		}
+		s.log = append(s.log, e)
+	}
+	s.writes = s.writes[1:]
+}
+
+func (s *script) Range(_ context.Context, _, after string, limit int) (entries []store.Entry, _ int64, _ error) {
+	s.advance()
+	latest := map[string]store.Entry{}
+	for _, e := range s.log {
+		latest[e.Key] = e
+	}
+	for _, key := range slices.Sorted(maps.Keys(latest)) {
+		if e := latest[key]; key > after && e.Value != nil && len(entries) < limit {
+			entries = append(entries, e)
+		}
+	}
+	return entries, int64(len(s.log)), nil
+}
+
+func (s *script) Watch(_ context.Context, _ string, after int64) iter.Seq2[store.Entry, error] {
+	return func(yield func(store.Entry, error) bool) {
+		if s.watches++; s.watches == 1 {
+			yield(store.Entry{}, store.ErrCompacted)
+			return
+		}
+		for _, e := range s.log[after:] {
+			if !yield(e, nil) {
+				return
+			}
+		}
+		yield(store.Entry{}, io.EOF)
+	}
+}
+
+func TestAWatchThatStartsAgainNeverGoesBack(t *testing.T) {
+	page := strings.Fields("b=1 c=1 d=1 e=1 f=1 g=1 h=1 i=1") // so that each scan reads two: a, and then z
+	for name, c := range map[string]struct {
+		first, second []string // the writes before each page of the second scan
+		key, want     string
+	}{
+		"changed and deleted ahead of the scan": {nil, []string{"z=2", "z"}, "z", "1,"},
+		"deleted and put ahead of the scan":     {nil, []string{"z=2", "z", "z=3"}, "z", "1,3"},
+		"deleted, and put behind the scan":      {[]string{"a=2", "a"}, []string{"a=3"}, "a", "1,,3"},
+		"changed at the edge of a page":         {nil, []string{"h=2"}, "h", "1,2"},
+	} {
+		var told []string
+		h := &script{writes: [][]string{append(page, "a=1", "z=1"), nil, c.first, c.second}}
+		err := follow(t.Context(), h, "", func(e store.Entry) {
+			if e.Key == c.key {
+				told = append(told, string(e.Value))
+			}
+		})
+		if got := strings.Join(told, ","); err != io.EOF || got != c.want {
+			t.Errorf("%s: told %q, want %q: %v", name, got, c.want, err)
+		}
+	}
+}
