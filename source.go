@@ -158,6 +158,8 @@ func (s *source) Keys(prefix string) ([]string, error) {
 }
 
 // Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
+func (*source) Tight() bool { return false }
+
 func (s *source) Begin(now time.Time) {
 	if s.port == nil {
 		s.mailboxes, s.stale = 0, false

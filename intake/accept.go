@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"net"
@@ -14,14 +15,14 @@ type backlog struct {
 	wake chan struct{}
 
 	mu       sync.Mutex
-	sessions []*resident
+	sessions list.List // of *resident
 }
 
 func (b *backlog) push(r *resident) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !r.waiting {
-		r.waiting, b.sessions = true, append(b.sessions, r)
+	if r.waiting == nil {
+		r.waiting = b.sessions.PushBack(r)
 	}
 	signal(b.wake)
 }
@@ -29,12 +30,22 @@ func (b *backlog) push(r *resident) {
 func (b *backlog) pop() *resident {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.sessions) == 0 {
+	if b.sessions.Len() == 0 {
 		return nil
 	}
-	r := b.sessions[0]
-	r.waiting, b.sessions[0], b.sessions = false, nil, b.sessions[1:]
+	r := b.sessions.Remove(b.sessions.Front()).(*resident)
+	r.waiting = nil
 	return r
+}
+
+// remove lets go of a session that has stopped, which would otherwise stay in memory until Accept is called.
+func (b *backlog) remove(r *resident) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r.waiting != nil {
+		b.sessions.Remove(r.waiting)
+		r.waiting = nil
+	}
 }
 
 // Accept returns the next stream that a source has opened, as a [*wick.Stream]. When this node

@@ -34,6 +34,13 @@ func (n *Node) Residents() (count int) {
 	return count
 }
 
+// Backlog returns how many sessions wait for Accept.
+func (n *Node) Backlog() int {
+	n.backlog.mu.Lock()
+	defer n.backlog.mu.Unlock()
+	return n.backlog.sessions.Len()
+}
+
 // Forget drops every session from memory, and LoadAll reads them back as a new owner would.
 func (n *Node) Forget() {
 	for sh := range n.owned() {

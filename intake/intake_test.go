@@ -322,16 +322,21 @@ func TestAtTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	must.Succeed(t, upload.WaitSaved(ctx))
 }
 
+func fillSpool(t *testing.T, node *intake.Node) {
+	ctx := testservice.Context(t)
+	for i := 0; !node.Full(); i++ {
+		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
+		time.Sleep(20 * time.Millisecond) // the spool is measured only now and then
+	}
+}
+
 func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 	t.Parallel()
 	const size = 100_000
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
 	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
-	for i := 0; !node.Full(); i++ {
-		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
-		time.Sleep(20 * time.Millisecond) // the spool is measured only now and then
-	}
+	fillSpool(t, node)
 	upload, chat := must.Get(session.OpenStream(ctx, wick.Bulk))(t), must.Get(session.OpenStream(ctx, wick.Interactive))(t)
 	must.Get(upload.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the upload's start", func() bool {
@@ -347,6 +352,40 @@ func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 	s.Configs[0].SpoolMiB = 64
 	s.Start()
 	must.Succeed(t, upload.WaitSaved(ctx))
+}
+
+func TestABulkStreamWaitsInTheStepThatOpensIt(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4, Answer: func(tx *wick.Tx, request []byte) ([]byte, error) {
+		id, err := tx.Open(wick.Class(request[0]))
+		if err == nil {
+			_, err = tx.Write(id, []byte("at once"))
+		}
+		return nil, err
+	}})
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	fillSpool(t, node)
+	if _, err := node.Call(ctx, session.ID(), []byte{byte(wick.Bulk)}); err == nil || err.Error() != wick.ErrNoRoom.Error() {
+		t.Errorf("a bulk write at the cap: %v", err)
+	}
+	must.Get(node.Call(ctx, session.ID(), []byte{byte(wick.Interactive)}))(t)
+}
+
+func TestTheBacklogLetsGoOfSessionsThatHaveStopped(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	stream := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(stream.Write([]byte("hello")))(t)
+	testnet.Eventually(t, "a stream to accept", func() bool { return node.Backlog() == 1 })
+	node.Forget()
+	if held := node.Backlog(); held != 0 {
+		t.Errorf("the backlog holds %d stopped sessions", held)
+	}
+	must.Succeed(t, node.LoadAll())
+	expect(t, must.Get(node.Accept())(t), "hello")
 }
 
 func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"slices"
 	"strconv"
@@ -35,7 +36,7 @@ type resident struct {
 	machine *session.Intake // nil if only records are left
 	tomb    tomb            // how it ended, once it is retiring
 	starved atomic.Bool
-	waiting bool // in the backlog, whose lock guards this
+	waiting *list.Element // its place in the backlog, whose lock guards this
 
 	// The rest belongs to the pass.
 	since       time.Time      // when it was loaded, or for a tomb when it was last used
@@ -100,7 +101,7 @@ func (r *resident) receive(message []byte) {
 	n := r.shard.node
 	r.post(len(message), func(now time.Time) {
 		r.machine.Streams.Ration(n.ration())
-		if r.machine.Receive(now, n.port.View(), message, r.tight()) != nil {
+		if r.machine.Receive(now, n.port.View(), message, r.Tight()) != nil {
 			n.counters.Drop(node.DropTampered)
 		}
 	})
@@ -122,17 +123,12 @@ func (r *resident) Condition(now time.Time) driver.Condition {
 		Opening: !r.machine.Confirmed(),
 		Away:    r.machine.Cause() == session.Running && r.away(now),
 		Starved: r.machine.Starved(),
-		Tight:   r.tight() && r.hasBulk(),
 	}
 }
 
 func (r *resident) away(now time.Time) bool {
 	silence := min(now.Sub(r.machine.Heard()), now.Sub(r.since))
 	return silence >= quietAwayAfter || !r.owedSince.IsZero() && min(silence, now.Sub(r.owedSince)) >= awayAfter
-}
-
-func (r *resident) hasBulk() bool {
-	return slices.ContainsFunc(r.machine.Streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() })
 }
 
 // hasUnread reports whether Accept's caller has yet to read bytes that have been acknowledged.
@@ -292,5 +288,6 @@ func (r *resident) Stopped(why error) {
 	r.setBuffered(0)
 	r.setOpening(false, false)
 	r.reportStopped()
+	r.shard.node.backlog.remove(r)
 	r.shard.evict(r, why)
 }

@@ -33,8 +33,8 @@ func (r *resident) setBuffered(size int64) {
 	r.buffered = size
 }
 
-// tight reports whether the session's bulk streams must wait.
-func (r *resident) tight() bool {
+// Tight reports whether the session's bulk streams must wait.
+func (r *resident) Tight() bool {
 	n := r.shard.node
 	used := n.buffered.Load()
 	return used >= n.budget || used >= n.budget/4*3 && r.buffered > heavy || n.store.Full()

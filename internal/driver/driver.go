@@ -57,7 +57,7 @@ type Condition struct {
 	Parting  bool // the source has closed the session, and must stay until the service knows
 	Away     bool // the other end has been silent for longer than loss explains
 	Starved  bool // the intake has too few blocks for what it has to send
-	Tight    bool // bulk streams must wait
+	Tight    bool // it has bulk streams, and they must wait; the driver sets this
 	Unsaid   bool // the streams are forgotten, and not all that was written had been delivered
 	Gateways int  // that a source is connected to
 	Stale    bool // the source's view of the network is old
@@ -67,6 +67,8 @@ type Condition struct {
 // with the session locked.
 type End interface {
 	Condition(now time.Time) Condition
+	// Tight reports whether room is so short that bulk streams must wait.
+	Tight() bool
 	// Record and Keys read the application's saved records.
 	Record(key string) ([]byte, error)
 	Keys(prefix string) ([]string, error)

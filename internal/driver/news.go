@@ -1,9 +1,11 @@
 package driver
 
 import (
+	"slices"
 	"time"
 
 	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
 )
 
 // A digest changes whenever there is news for the application.
@@ -30,7 +32,14 @@ func (s *Session) digest(now time.Time) digest {
 			hash ^= hash >> 32
 		}
 	}
-	return digest{s.end.Condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
+	return digest{s.condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
+}
+
+// condition leaves Tight unset if there is no bulk stream, or every quiet session would keep looking for room.
+func (s *Session) condition(now time.Time) Condition {
+	c := s.end.Condition(now)
+	c.Tight = s.end.Tight() && slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() })
+	return c
 }
 
 // Wake has every waiter look again.

@@ -52,7 +52,7 @@ func (tx *Tx) Fault() error { return tx.err }
 // condition asks the End once, so that all of a step rests on one answer.
 func (tx *Tx) condition() Condition {
 	if !tx.looked {
-		tx.seen, tx.looked = tx.s.end.Condition(time.Now()), true
+		tx.seen, tx.looked = tx.s.condition(time.Now()), true
 	}
 	return tx.seen
 }
@@ -111,6 +111,9 @@ func (tx *Tx) Open(bulk bool) (stream.ID, error) {
 	}
 	id += stream.ID(4 * *opened)
 	*opened++
+	if bulk && !tx.condition().Tight {
+		tx.seen.Tight = tx.s.end.Tight() // the session may have had no bulk stream until now
+	}
 	tx.ops = append(tx.ops, func() { tx.s.streams.Open(bulk) })
 	tx.change(id, stream.Status{Room: window}, func(*stream.Stream) {})
 	return id, nil
