@@ -40,6 +40,11 @@ as previous and crashes, C replaces B, and B wakes to find C current and waits f
 The entry became a queue, and only a live session can be sealed. `TestReturnsAtOnceTakeTurns` and
 `TestReturnsDuringFailoversUnderLoad` hold it to that.
 
+A source that begins may write at once, so its first words can be acknowledged before the newsroom finds
+that the codename is taken. They used to be deleted with the session. Making every source wait for a welcome
+would cost each a round trip, and joining the two histories would renumber one of them. They are now kept as a
+conversation of their own (`TestWhatASecondBeginningWroteIsKept`). The other two were not built.
+
 ## A document of 500 MB
 
 One was sent through a lossless network with 50 ms holds to a lone node with a folder, and each end was

@@ -53,7 +53,7 @@ const (
 	opSeal   op = "seal"   // freeze, for a successor
 	opAdopt  op = "adopt"  // take some of the predecessor's records
 	opJoin   op = "join"   // go live
-	opRefuse op = "refuse" // do not go live
+	opRefuse op = "refuse" // do not take up the conversation
 	opTidied op = "tidied" // the predecessor's records are gone
 	opPurge  op = "purge"  // remove some of the history, or at last the head
 	opEvict  op = "evict"  // fail, if there is no conversation

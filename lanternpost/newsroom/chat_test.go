@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -275,6 +276,74 @@ func TestBeginningUnderATakenSecretChangesNothing(t *testing.T) {
 	s.Say("mine")
 	failsOpenly(t, r.Open(lanternpost.Config{Secret: s.Config.Secret}).Session())
 	agree(t, r.Rooms[0], s, []string{"mine"}, nil)
+}
+
+func TestWhatASecondBeginningWroteIsKept(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, proof := r.Rooms[0], format.Proof{1}
+	begin := func(text string) *wick.Session { // in one packet, so that the text is saved before any refusal
+		return raw(t, r, [][]byte{append(format.Encode(format.Hello{Proof: proof}), format.Encode(format.Text(text))...)}, nil)
+	}
+	first := begin("first")
+	testnet.Eventually(t, "the first is filed", func() bool {
+		_, err := room.Look(t.Context(), proof.ID())
+		return err == nil
+	})
+	second := begin("second")
+	failsOpenly(t, second)
+
+	var kept atomic.Pointer[newsroom.Summary]
+	go room.Watch(t.Context(), func(session wick.SessionID, s *newsroom.Summary) {
+		if session == second.ID() {
+			kept.Store(s)
+		}
+	})
+	testnet.Eventually(t, "the second is listed", func() bool { return kept.Load() != nil })
+	apart := kept.Load().ID
+	for id, want := range map[lanternpost.ID]string{proof.ID(): "first", apart: "second"} {
+		entries, err := room.History(t.Context(), id)
+		if got := texts(t, lanternpost.FromSource, entries, err); !slices.Equal(got, []string{want}) {
+			t.Errorf("the newsroom has %q, want %q", got, want)
+		}
+	}
+	entries, err := room.History(t.Context(), apart)
+	if notes := texts(t, lanternpost.Note, entries, err); len(notes) != 1 || !strings.Contains(notes[0], proof.ID().String()) {
+		t.Errorf("editors are not told where to answer: %q", notes)
+	}
+	must.Succeed(t, errors.Join(first.Err(), room.Delete(t.Context(), apart), room.Delete(t.Context(), proof.ID())))
+	nothingLeft(t, room, first.ID(), second.ID())
+}
+
+// Each return copies the history, but not until the copy before the last has gone.
+func TestReturnsKeepAtMostTwoCopies(t *testing.T) {
+	t.Parallel()
+	const returns = 6
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, proof := r.Rooms[0], format.Proof{1}
+	var copies, most, made atomic.Int64
+	go room.WatchEntries(t.Context(), func(_ wick.SessionID, e *lanternpost.Entry) { // the history is one entry
+		if e == nil {
+			copies.Add(-1)
+			return
+		}
+		most.Store(max(most.Load(), copies.Add(1)))
+		made.Add(1)
+	})
+	raw(t, r, [][]byte{append(format.Encode(format.Hello{Proof: proof}), format.Encode(format.Text("tip"))...)}, nil)
+	testnet.Eventually(t, "the tip is filed", func() bool {
+		_, err := room.Look(t.Context(), proof.ID())
+		return err == nil && made.Load() == 1
+	})
+	var wg sync.WaitGroup
+	for range returns {
+		wg.Go(func() { raw(t, r, [][]byte{format.Encode(format.Hello{Return: true, Proof: proof})}, nil) })
+	}
+	wg.Wait()
+	testnet.Eventually(t, "all have returned, and one copy is left", func() bool { return made.Load() > returns && copies.Load() == 1 })
+	if most.Load() > 2 {
+		t.Errorf("the spool held %d copies at once", most.Load())
+	}
 }
 
 func TestHostileSourceFailsOnlyItself(t *testing.T) {

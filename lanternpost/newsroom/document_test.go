@@ -118,6 +118,21 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 	}
 }
 
+func TestAClusterWithNoBucketKeepsDocumentsInTheSpool(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 3, 0, newsroom.Config{})
+	s := r.Begin()
+	content := upload(t, s, format.PartSize+1)
+	must.Succeed(t, s.WaitSent(t.Context()))
+	for _, room := range r.Rooms {
+		download(t, room, s.ID, 0, content)
+	}
+	r.Stop(0)
+	download(t, r.Rooms[1], s.ID, 0, content)
+	must.Succeed(t, r.Rooms[2].Delete(t.Context(), s.ID))
+	nothingLeft(t, r.Rooms[1], s.Session().ID())
+}
+
 type flakyArchive struct {
 	newsroom.Folder
 	down    atomic.Bool

@@ -11,7 +11,9 @@ package newsroom
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	// batchBytes and batchRecords keep one step of copying or removing well within one write to the store.
 	batchBytes   = 128 << 10
 	batchRecords = 256
+
+	noteApart = "This source's codename already has the conversation %s. They began again without returning to it, so nothing written here can reach them: answer there."
 )
 
 // startSettling has a session settled. Each stage is a job of its own, which
@@ -83,8 +87,7 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 		place = len(l.sessions)
 	}
 	if h.Return != (place > 0) { // nothing to return to, or a beginning under a secret that is taken
-		_, err := n.call(ctx, session, request{Op: opRefuse})
-		return err
+		return n.refuse(ctx, session, h)
 	}
 	if place == len(l.sessions) {
 		if place == maxLine {
@@ -105,6 +108,24 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	n.remember(h.ID, session)
 	_, err = n.call(ctx, session, req)
 	return err
+}
+
+// refuse keeps a session out of its conversation's line. One that begins is first given a line of its own.
+func (n *Newsroom) refuse(ctx context.Context, session wick.SessionID, h *head) error {
+	if !h.Return {
+		own := line{intake.Entry{Key: lineKey(apartID(session))}, []wick.SessionID{session}}
+		if err := n.setLine(ctx, own); err != nil && !errors.Is(err, intake.ErrConflict) { // a conflict is an earlier try
+			return err
+		}
+	}
+	_, err := n.call(ctx, session, request{Op: opRefuse})
+	return err
+}
+
+// apartID names the conversation of a session that is set apart. No codename leads to it.
+func apartID(session wick.SessionID) lanternpost.ID {
+	sum := sha256.Sum256(append([]byte("lanternpost 1 apart "), session[:]...))
+	return lanternpost.ID(sum[:])
 }
 
 // copyFrom seals a session, copies its history to another, and returns its head.
@@ -168,12 +189,33 @@ func (s *step) seal() error {
 	case s.Stage != live || s.unsettled():
 		return errMoved
 	}
-	// The handler may have been put off, and what it has not filed may already be acknowledged.
+	s.Stage = sealed
+	return s.cutOff(reasonReplaced)
+}
+
+// cutOff fails the session, but first files what has arrived: the handler may
+// have been put off, and what it has not filed may already be acknowledged.
+func (s *step) cutOff(reason string) error {
 	if err := s.receive(); err != nil && !errors.Is(err, format.ErrMalformed) {
 		return err
 	}
-	s.Stage, s.dirty = sealed, true
-	s.abort(reasonReplaced)
+	s.abort(reason)
+	s.dirty = true
+	return nil
+}
+
+// setApart fails a session that began under a secret that is taken. Its source may have been
+// told that what it wrote is saved, so that stays, as a conversation of its own.
+func (s *step) setApart() error {
+	if err := s.cutOff(reasonTaken); err != nil {
+		return err
+	}
+	note := fmt.Appendf(nil, noteApart, s.ID)
+	s.ID, s.Stage = apartID(s.tx.Session().ID()), deleting
+	if s.Entries > 0 {
+		s.Stage = live
+		s.append(&record{Entry: lanternpost.Entry{Kind: lanternpost.Note, Author: "Lanternpost", Text: note}})
+	}
 	return nil
 }
 
@@ -194,8 +236,7 @@ func (s *step) join(req request) error {
 			s.abort(reasonUnknown)
 		}
 	case req.Op == opRefuse:
-		s.Stage = deleting
-		s.abort(reasonTaken)
+		return s.setApart()
 	default:
 		if old := req.Head; old != nil {
 			s.head = head{Summary: old.Summary, Return: true, Tidy: req.From, Chat: s.Chat, Weight: old.Weight, Stored: old.Stored,

@@ -29,6 +29,8 @@ const (
 //	absent → mute → joining → live → sealed → absent    a later session took over
 //	                   ↓        ↓
 //	               stranger  deleting → absent
+//
+// One that began under a secret that is taken goes live under another ID, or if it is empty, to deleting.
 type stage uint8
 
 const (
