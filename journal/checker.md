@@ -36,6 +36,9 @@ message that is announced, lost with its node, and then delivered again to the s
 unmarked lines, and both stay. And since every owner tells a stream from its start, the earliest times are in
 order whatever the clocks say, so the excuse for a paused node's late line could go as well.
 
+The merge at first still hid one double delivery: a node, or a source, finds a message on its disk and is then
+given it as new. So a marked line never stands in for a later `recv` by the same writer.
+
 The gap is narrow. Twelve kills and isolations of intake nodes, at 700 messages a second, left one `recv` and two
 `acked` lines that only a next owner wrote, among 216,075 marked lines. Each of the 69,924 messages then had
 exactly one of each. So it was too after seven pauses and kills that the scenario did not list.

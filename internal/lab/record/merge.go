@@ -41,7 +41,10 @@ func Merge(parts, dir string) (err error) {
 		files[i], _ = gzip.NewWriterLevel(buffered, gzip.BestSpeed)
 		defer func() { err = errors.Join(err, files[i].Close(), buffered.Flush(), f.Close()) }()
 	}
-	m := &merger{history: files[0], samples: files[1], named: map[string]Event{}, names: map[string]string{}, found: map[fact]Event{}}
+	m := &merger{
+		history: files[0], samples: files[1],
+		named: map[string]Event{}, names: map[string]string{}, found: map[fact]Event{}, knew: map[finding]int64{},
+	}
 	if err := eachLine(parts, "", m.survey); err != nil {
 		return err
 	}
@@ -68,12 +71,19 @@ type merger struct {
 	named map[string]Event  // each session's latest Named line
 	names map[string]string // by ID
 	found map[fact]Event    // the earliest line marked Again, until it is written
+	knew  map[finding]int64 // when it was first made
 }
 
 // A fact is what a line says, whoever wrote it and whenever.
 type fact struct {
 	ev, session, stream, from, sha string
 	seq, bytes                     int
+}
+
+// A finding is a fact that one node found on its disk. A source's has no node.
+type finding struct {
+	fact
+	node string
 }
 
 func (e *Event) fact() fact { return fact{e.Ev, e.Session, e.Stream, e.From, e.SHA, e.Seq, e.Bytes} }
@@ -88,10 +98,17 @@ func (m *merger) survey(line []byte) error {
 	if err := json.Unmarshal(line, &e); err != nil {
 		return err
 	}
-	if e.Ev == Named && e.T >= m.named[e.Session].T {
-		m.named[e.Session] = e
-	} else if first, ok := m.found[e.fact()]; e.Again && (!ok || e.T < first.T) {
+	if e.Ev == Named {
+		if e.T >= m.named[e.Session].T {
+			m.named[e.Session] = e
+		}
+		return nil
+	}
+	if first, ok := m.found[e.fact()]; !ok || e.T < first.T {
 		m.found[e.fact()] = e
+	}
+	if since, ok := m.knew[finding{e.fact(), e.Node}]; !ok || e.T < since {
+		m.knew[finding{e.fact(), e.Node}] = e.T
 	}
 	return nil
 }
@@ -109,6 +126,9 @@ func (m *merger) copy(line []byte) error {
 		var e Event
 		if err := json.Unmarshal(line, &e); err != nil {
 			return err
+		}
+		if since, ok := m.knew[finding{e.fact(), e.Node}]; ok && since < e.T && e.Ev == Recv {
+			break // its writer was given what it already had, which is a second delivery
 		}
 		found, ok := m.found[e.fact()]
 		if delete(m.found, e.fact()); ok && found.T < e.T {

@@ -107,17 +107,20 @@ func TestMergeWritesWhatWasSaidAgainOnce(t *testing.T) {
 		return Event{Ev: Recv, T: t, Session: "aa", Stream: "chat", From: "source", SHA: "x"}
 	}
 	again := func(t int64) Event { e := first(t); e.Again = true; return e }
+	successor := func(t int64) Event { e := again(t); e.Node = "next"; return e }
 	other := again(7)
 	other.SHA = "y"
 	for name, c := range map[string]struct {
 		lines []Event
 		want  []int64
 	}{
-		"its writer died first":      {[]Event{again(9), again(7)}, []int64{7}},
-		"its writer lived":           {[]Event{again(7), first(5), again(9)}, []int64{5}},
-		"its writer was paused":      {[]Event{first(8), again(7)}, []int64{7}},
-		"it was delivered twice":     {[]Event{first(5), again(7), first(8)}, []int64{5, 8}},
-		"the disk has other content": {[]Event{first(5), other}, []int64{5, 7}},
+		"its writer died first":          {[]Event{again(9), again(7)}, []int64{7}},
+		"its writer lived":               {[]Event{again(7), first(5), again(9)}, []int64{5}},
+		"its writer was paused":          {[]Event{first(8), successor(7)}, []int64{7}},
+		"it was found, then delivered":   {[]Event{again(7), first(8)}, []int64{8, 7}},
+		"and another had found it first": {[]Event{successor(6), again(7), first(8)}, []int64{8, 6}},
+		"it was delivered twice":         {[]Event{first(5), again(7), first(8)}, []int64{5, 8}},
+		"the disk has other content":     {[]Event{first(5), other}, []int64{5, 7}},
 	} {
 		dir := t.TempDir()
 		create(t, dir, "p").Write(append(c.lines, Event{Ev: Named, Session: "s1", ID: "aa"})...)
