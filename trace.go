@@ -13,6 +13,10 @@ type BlockID = session.BlockID
 // are called in order for one session and concurrently for different ones. They must be quick,
 // must not use the session, and must not keep the slices that they are given.
 //
+// A session's ID can change while it is still opening: a source that has to start its handshake over
+// takes a new one. A block issued before that has the old ID at the intake, and the new one in any
+// later hook at the source.
+//
 // What a source's hooks are told would undo its anonymity: never record it outside a laboratory.
 type Trace struct {
 	// At the source.
