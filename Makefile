@@ -20,9 +20,9 @@ export GOFLAGS     := $(sort $(shell $(GO) env GOFLAGS) -trimpath)
 # Many tests run a whole network, where a node that is starved counts as dead. So few run at once.
 JOBS   := $(shell [ "$$(nproc 2>/dev/null)" -ge 16 ] 2>/dev/null && echo 4 || echo 2)
 
-# These packages only do arithmetic on memory of their own. Watching them for races would add a
-# quarter to the work of the heaviest tests.
-ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/... crypto/internal/fips140/mlkem
+# Watching these packages for races is dear, and shows nothing more: whatever they read of their
+# caller's, watched code reads too. That is not so of ML-KEM, which alone reads a hello's ciphertext.
+ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/field
 RACEFLAGS  := -race $(foreach p,$(ARITHMETIC),-gcflags='$(p)=-dwarf=false -race=false')
 
 # lint runs all of vet, once.
