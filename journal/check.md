@@ -104,6 +104,13 @@ then wakes, and a source put back after it had written. Each plant now names a s
 `4-source-sync`, at first synced nothing at all, which left folders that could not be opened: the run
 failed, but not as promise 4.
 
+`5-dead-blocks` was later missed once: streams resumed in 43 s, inside the judge's minute. The check's keys last a minute, and
+a source replaces its blocks when they change, so catching it had depended on the time of day. The plant now stops that too.
+A real bug that only the next key change cured could still pass, and would show only in the figure: honest runs have resumed within 9 s.
+
+Of the ten plants for the later seeds, nine were caught at once. `tips-note` first stalled the run, and then sent a note so
+rarely that none was seen. It now leaks the notes in a returning source's history.
+
 ## What it does not show
 
 The faults are dense: in three seeds that were looked at, no reply moved for a quarter to a half of the
