@@ -22,6 +22,8 @@ busy machine of 32 cores, and all exited 0.
 Every session was served in time, and quiet sources fared no worse than the rest. But 7 replies of 2,412 took
 over 10 s. In the four that we traced, the network had lost every copy of the first flight, and the repair came
 7 s later, as it does with no takeover. The slowest lost 13 copies in a row, while its repairs grew smaller and
-further apart. That is far too unlikely for a loss of 34% to explain with comfort, and we did not find another cause.
+further apart. That made us suspect that neighbouring blocks die together. They do not seem to: over that run's 192,196
+replies, runs of 1 to 10 losses were as frequent as independent losses of 34% predict (27,403, 9,042, 2,990, … 12, 4 and 1),
+and the chance of some run of 13 or more was 8%. That it fell on this message is still poor luck, and we found no other cause.
 
 **Not measured:** a paused or isolated node, a full 40,000 sessions, and separate machines.
