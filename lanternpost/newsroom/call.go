@@ -178,7 +178,7 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
 	case opPurge:
-		r.More = s.purge()
+		r.More, err = s.purge()
 	case opEvict:
 		if s.loitering() {
 			s.abort(reasonLoitered)

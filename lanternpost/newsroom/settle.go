@@ -255,16 +255,19 @@ func (s *step) join(req request) error {
 }
 
 // purge removes a batch of the session's history, or at last its head, and reports whether there is more.
-func (s *step) purge() bool {
+func (s *step) purge() (more bool, err error) {
 	if s.Stage == live || s.Stage == joining {
-		return false
+		return false, nil
 	}
 	if s.remove(ledger.Log) || s.remove(ledger.IDs) {
-		return true
+		return true, nil
+	}
+	for _, st := range s.status.Streams { // or what is unread could be taken for a new hello
+		err = errors.Join(err, s.tx.Release(st.ID, len(s.tx.Peek(st.ID))))
 	}
 	s.tx.Delete(ledger.Head)
 	s.head = head{}
-	return false
+	return false, err
 }
 
 // remove deletes a batch of the records under a prefix, and reports whether there were any.

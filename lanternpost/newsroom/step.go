@@ -147,7 +147,8 @@ func (s *step) advance() error {
 	if s.Stage == absent && !ledger.Over(s.status) {
 		s.Stage, s.Opened, s.dirty = mute, time.Now(), true
 	}
-	if s.Stage == mute && !ledger.Over(s.status) {
+	// Even if the session is over: Wick may have put off every step until then.
+	if s.Stage == absent || s.Stage == mute {
 		if err := s.greet(); err != nil {
 			return err
 		}
