@@ -57,7 +57,7 @@ run that failed for another reason. 43ac70a mends it.
 
 ## Where the check was wrong
 
-Seeds 21 to 30 came later, and four of their first failures were the check's own.
+Seeds 21 to 30 came later, and five of their first failures were the check's own.
 
 - The editors listed only the inbox, and a conversation with nothing in it is under `silent`.
 - The full disk's filler was removed without a sync, so a power cut brought it back, and the node's honest exits
@@ -66,6 +66,9 @@ Seeds 21 to 30 came later, and four of their first failures were the check's own
 - In seed 21 a lone node was away for so long that it forgot three openings. Each started over, under a new ID, and the
   replies that told it so were recorded under that ID at the source and under the old one at the service: "opened, and never
   spent". A reply is now recorded under the ID that its block was issued under.
+- In seed 21 again, two streams took 60 and 65 s to resume. The lone node had crashed on a full disk until the authorities
+  kept it out of the view for a minute, as they should, and the check had called the network recovered meanwhile. With a lone
+  node it now opens a session before the last outage. The minute is real, though: a lone service is deaf for all of it.
 
 ## How it is made
 
