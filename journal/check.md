@@ -70,6 +70,9 @@ Seeds 21 to 30 came later, and five of their first failures were the check's own
   kept it out of the view for a minute, as they should, and the check had called the network recovered meanwhile. With a lone
   node it now opens a session before the last outage. The minute is real, though: a lone service is deaf for all of it.
 
+That last came from the first run of all 30 seeds together (a785c38), which took five minutes on 32 cores. The other 29 passed.
+With the wait, seeds 21 and 30 passed, and the last of 19 stalled streams resumed in 2.6 s.
+
 ## How it is made
 
 **Namespaces and real file systems, not proxies.** A TCP proxy acknowledges what it then holds back, and
