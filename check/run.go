@@ -18,8 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"example.org/wick"
 )
 
 // draining is how long the sources may take to deliver everything and end their sessions.
@@ -247,11 +245,6 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 	if err := w.mark.await(ctx); err != nil {
 		return err
 	}
-	// An intake node that has restarted six times is kept out of the view for a minute, and a lone one
-	// has no other to take its packets. Promise 5 starts from a view that lists it.
-	if w.nodes == 1 && !await(ctx, recovery, func() bool { return w.reachService(ctx) == nil }) {
-		return fmt.Errorf("no source could reach the service within %v", recovery)
-	}
 	layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
 	w.write(line{Kind: fault, Text: "the last outage, which ends with " + layer[0].name})
 	killAll(layer)
@@ -269,24 +262,6 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 		return fmt.Errorf("the sources had not ended their sessions after %v", draining)
 	}
 	return nil
-}
-
-// reachService opens a session, and ends it.
-func (w *world) reachService(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	p, err := loadPlan(w.mark.Plan)
-	w.must(err)
-	network, err := wick.LoadNetwork(filepath.Join(w.mark.Plan, "network.toml"))
-	w.must(err)
-	dir, err := os.MkdirTemp(w.scratch, "caller")
-	w.must(err)
-	s, err := wick.Dial(ctx, p.Address, wick.Config{Network: network, Dir: dir, Key: [32]byte{1}})
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	return s.End(ctx)
 }
 
 // tell makes a file, and waits for the machines to answer with theirs.

@@ -55,9 +55,14 @@ its log for want of room told its operator to move the data away and have it cop
 with every disk full, whoever obeyed would have thrown away the only copies. No verdict caught this; it was in the log of a
 run that failed for another reason. 43ac70a mends it.
 
+**A lone service was deaf for a minute after a crash loop.** In seed 21 two streams took 60 and 65 s to resume: the node had
+crashed on a full disk until the authorities kept it out of the view for 68 s. Our first answer was to have the check wait
+for it (2bdc593), which was the wrong way round, and is undone. A node that must run for 10 s before it is listed can change
+the view no more often than one that stays under six restarts a minute, so the other 50 s bought nothing.
+
 ## Where the check was wrong
 
-Seeds 21 to 30 came later, and five of their first failures were the check's own.
+Seeds 21 to 30 came later, and four of their first failures were the check's own.
 
 - The editors listed only the inbox, and a conversation with nothing in it is under `silent`.
 - The full disk's filler was removed without a sync, so a power cut brought it back, and the node's honest exits
@@ -66,9 +71,6 @@ Seeds 21 to 30 came later, and five of their first failures were the check's own
 - In seed 21 a lone node was away for so long that it forgot three openings. Each started over, under a new ID, and the
   replies that told it so were recorded under that ID at the source and under the old one at the service: "opened, and never
   spent". A reply is now recorded under the ID that its block was issued under.
-- In seed 21 again, two streams took 60 and 65 s to resume. The lone node had crashed on a full disk until the authorities
-  kept it out of the view for a minute, as they should, and the check had called the network recovered meanwhile. With a lone
-  node it now opens a session before the last outage. The minute is real, though: a lone service is deaf for all of it.
 
 That last came from the first run of all 30 seeds together (a785c38), which took five minutes on 32 cores. The other 29 passed.
 With the wait, seeds 21 and 30 passed, and the last of 19 stalled streams resumed in 2.6 s.

@@ -44,9 +44,11 @@ const (
 
 	// A node that ends maxChurn generations within churnWindow gets a strike: it
 	// wakes every source each time, and may be restarting to dodge the probes. An
-	// intake node can serve no probation, and is kept out for churnWindow instead.
+	// intake node can serve no probation, and is kept out for churnPause instead. That
+	// holds it to the same rate, and no longer: its service may have no other node.
 	maxChurn    = 6
 	churnWindow = time.Minute
+	churnPause  = churnWindow / maxChurn
 )
 
 // A judge decides what one authority says of each node. It has no clock and
@@ -193,7 +195,7 @@ func (j *judge) end(now time.Time, s *subject, g directory.Generation) {
 	if recent+1 >= maxChurn && !s.serving {
 		s.strike(now, s.strikes+1)
 		if s.Tier == directory.IntakeTier {
-			s.barred = now.Add(churnWindow)
+			s.barred = now.Add(churnPause)
 		}
 	}
 	s.strike(now, s.charge)

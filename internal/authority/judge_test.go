@@ -369,7 +369,7 @@ func TestRestartingIntakeCannotKeepSourcesAwake(t *testing.T) {
 		if w.departures[n] > maxChurn {
 			t.Errorf("90 restarts changed the view %d times", w.departures[n])
 		}
-		w.untilIn(churnWindow+time.Second, n)
+		w.untilIn(churnPause+time.Second, n)
 		w.onlyDeparted(n)
 	})
 }
