@@ -51,6 +51,9 @@ type editors struct {
 	intakes   []intakeNode
 	turn      atomic.Uint64
 	usual     atomic.Int64 // microseconds that the latest answer took
+
+	mu       sync.Mutex
+	outboxes map[int][]letter // of the sessions that have a request under way
 }
 
 type intakeNode struct {
@@ -62,7 +65,7 @@ type intakeNode struct {
 
 func (p *process) runEditors(ctx context.Context) error {
 	nodes := p.layout.withRole(scenario.Intake)
-	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), intakes: make([]intakeNode, len(nodes))}
+	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), intakes: make([]intakeNode, len(nodes)), outboxes: map[int][]letter{}}
 	for i, n := range nodes {
 		e.intakes[i].address = p.layout.address(n, editorPort)
 	}
@@ -147,9 +150,8 @@ func (e *editors) awaitDrain(ctx context.Context) {
 	group.Wait() // it fails only when the drain runs out
 }
 
-// schedule starts each message at its time, behind the session's one before.
+// schedule starts each message at its time.
 func (e *editors) schedule(ctx context.Context) {
-	previous := map[int]chan struct{}{}
 	for m := range firm(ctx, e.timetable, func(p *scenario.Plan) []scenario.Message { return p.Messages }, messageTime) {
 		if m.From != scenario.Editor {
 			continue
@@ -162,16 +164,35 @@ func (e *editors) schedule(ctx context.Context) {
 		}
 		content, _ := io.ReadAll(e.scenario.Content(m)) // a generator cannot fail
 		e.writer.Write(e.sendEvent(m, record.SHA(content)))
-		before, done := previous[m.Session], make(chan struct{})
-		previous[m.Session] = done
+		e.post(ctx, letter{m.Session, m.Number, content})
+	}
+}
+
+// post sends a letter behind its session's earlier ones. To keep their order a session has one
+// request under way at a time, and the letters that fall due meanwhile share the next.
+func (e *editors) post(ctx context.Context, l letter) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	waiting, busy := e.outboxes[l.Session]
+	e.outboxes[l.Session] = append(waiting, l)
+	if !busy {
 		go func() {
-			defer close(done)
-			if before != nil {
-				<-before
+			for letters := e.collect(l.Session); letters != nil; letters = e.collect(l.Session) {
+				askIntake[struct{}](ctx, e, "/write", letters)
 			}
-			askIntake[struct{}](ctx, e, "/write", letter{m.Session, m.Number, content})
 		}()
 	}
+}
+
+// collect empties a session's outbox. If it was empty already, the session is no longer busy.
+func (e *editors) collect(session int) []letter {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	letters := e.outboxes[session]
+	if e.outboxes[session] = nil; letters == nil {
+		delete(e.outboxes, session)
+	}
+	return letters
 }
 
 func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {

@@ -37,9 +37,8 @@ func (p *process) runIntake(ctx context.Context) error {
 	if p.ReadBack {
 		route(mux, "/kept", func(ctx context.Context, session int) ([]record.Event, error) { return p.kept(ctx, room, session) })
 	} else {
-		route(mux, "/write", func(ctx context.Context, l letter) (struct{}, error) {
-			_, err := room.Send(ctx, p.layout.secret(l.Session).ID(), newsroom.Message{ID: strconv.Itoa(l.Number), Text: l.Content})
-			return struct{}{}, err
+		route(mux, "/write", func(ctx context.Context, letters []letter) (struct{}, error) {
+			return struct{}{}, p.write(ctx, room, letters)
 		})
 		route(mux, "/landed", func(ctx context.Context, l letter) (struct{}, error) { return struct{}{}, p.landed(ctx, room, l) })
 	}
@@ -47,6 +46,18 @@ func (p *process) runIntake(ctx context.Context) error {
 		return err
 	}
 	return room.Node().Wait()
+}
+
+// write sends letters, which are all to one session.
+func (p *process) write(ctx context.Context, room *newsroom.Newsroom, letters []letter) error {
+	var id lanternpost.ID
+	var messages []newsroom.Message
+	for _, l := range letters {
+		id = p.layout.secret(l.Session).ID()
+		messages = append(messages, newsroom.Message{ID: strconv.Itoa(l.Number), Text: l.Content})
+	}
+	_, err := room.SendAll(ctx, id, messages)
+	return err
 }
 
 // landed fails while the newsroom still waits to hear that the source has saved a letter.

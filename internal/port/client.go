@@ -176,8 +176,11 @@ func (c *Client) toService(v *directory.View) (_ *sphinx.Envelope, err error) {
 	c.ready.Lock()
 	defer c.ready.Unlock()
 	if c.ready.view != v || len(c.ready.envelopes) == 0 {
-		c.ready.view = v
-		if c.ready.envelopes, err = address(v, v.Intakes(c.cfg.Service), envelopeBatch); err != nil {
+		count := envelopeBatch
+		if c.ready.view != v { // views change in flurries, and a quiet source would waste the rest
+			c.ready.view, count = v, 1
+		}
+		if c.ready.envelopes, err = address(v, v.Intakes(c.cfg.Service), count); err != nil {
 			return nil, err
 		}
 	}

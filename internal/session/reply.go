@@ -53,10 +53,10 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 
 // spend drafts replies for as long as there is a reason and a block, and returns what is still owed.
 func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, receipts int) stream.Backlog {
-	floor, fresh := s.stock.Full()/floorShare, false
+	floor, trickled, fresh := s.stock.Full()/floorShare, s.trickled(now, net), false
 	for s.stock.Len() >= max(minCopies-len(s.drafts), 1) {
 		sent, spare := len(s.drafts), s.stock.Len() > floor
-		trickle := owed.Want > 0 && sent < minCopies && !now.Before(s.trickleAt)
+		trickle := owed.Want > 0 && sent < trickled
 		lone := 0 < sent && sent < minCopies
 		if reason := owed.Must > 0 || spare && (trickle || owed.Bulk > 0) || sent < receipts || lone; !reason {
 			break
@@ -72,6 +72,18 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 		s.volleys++
 	}
 	return owed
+}
+
+// trickled returns how many of the packets that messages could wait for are due. A flush that is
+// late, because commits are slow, makes up for the turns that it has missed.
+func (s *Intake) trickled(now time.Time, net supply.Network) int {
+	switch {
+	case s.trickleAt.IsZero():
+		return minCopies
+	case now.Before(s.trickleAt):
+		return 0
+	}
+	return minCopies * (1 + int(now.Sub(s.trickleAt)*trickleShare/max(net.Hold(), time.Millisecond)))
 }
 
 func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {

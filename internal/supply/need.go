@@ -47,7 +47,7 @@ func (s *Supplier) Stock() int { return s.stockFrom(0) }
 
 func (s *Supplier) stockFrom(first Number) (n int) {
 	for _, r := range s.routes {
-		if r.number >= first && s.counts(r) && s.snapshot != nil && s.snapshot.Held.Has(r.number) {
+		if r.held && r.number >= first && s.counts(r) {
 			n++
 		}
 	}

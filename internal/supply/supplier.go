@@ -62,6 +62,7 @@ type route struct {
 	number Number
 	relays [layers]sphinx.Ref
 	dead   bool
+	held   bool // by the newest snapshot
 }
 
 // A shipment is a supply that no snapshot has yet confirmed.
@@ -151,6 +152,9 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 		}
 		return snapshot.gone(r.number)
 	})
+	for i := range s.routes {
+		s.routes[i].held = snapshot.Held.Has(s.routes[i].number)
+	}
 	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool {
 		if sent.IsZero() && snapshot.Held.Has(p.to-1) {
 			sent = p.sent
@@ -290,7 +294,7 @@ func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
 func (s *Supplier) roomForRoutes(count int) {
 	excess := len(s.routes) + count - maxRoutes
 	s.routes = slices.DeleteFunc(s.routes, func(r route) bool {
-		if excess <= 0 || s.snapshot != nil && s.snapshot.Held.Has(r.number) {
+		if excess <= 0 || r.held {
 			return false
 		}
 		excess--

@@ -18,6 +18,8 @@ import (
 const (
 	// MaxName is the most bytes in an id, a label or an editor's name.
 	MaxName = 64
+	// maxSend of the longest messages are well within one write to the store.
+	maxSend = 16
 	// maxLabels keeps the head small.
 	maxLabels = 12
 	// maxRemembered bounds the table of conversations' sessions. It is only a cache, so when full it is emptied.
@@ -62,22 +64,22 @@ const (
 
 // A request is served by a session's owner, perhaps more than once.
 type request struct {
-	Op      op
-	Message *Message          `json:",omitempty"`
-	Change  *Change           `json:",omitempty"`
-	Records map[string][]byte `json:",omitempty"`
-	Head    *head             `json:",omitempty"` // the predecessor's
-	From    wick.SessionID    `json:",omitzero"`
-	Before  time.Time         `json:",omitzero"`
-	Prefix  string            `json:",omitempty"`
+	Op       op
+	Messages []Message         `json:",omitempty"`
+	Change   *Change           `json:",omitempty"`
+	Records  map[string][]byte `json:",omitempty"`
+	Head     *head             `json:",omitempty"` // the predecessor's
+	From     wick.SessionID    `json:",omitzero"`
+	Before   time.Time         `json:",omitzero"`
+	Prefix   string            `json:",omitempty"`
 }
 
 type response struct {
-	Refusal string             `json:",omitempty"`
-	Entry   *lanternpost.Entry `json:",omitempty"`
-	Head    *head              `json:",omitempty"`
-	Status  wick.Status        `json:",omitzero"`
-	More    bool               `json:",omitempty"`
+	Refusal string              `json:",omitempty"`
+	Entries []lanternpost.Entry `json:",omitempty"`
+	Head    *head               `json:",omitempty"`
+	Status  wick.Status         `json:",omitzero"`
+	More    bool                `json:",omitempty"`
 }
 
 // ask has the conversation's live session serve a request.
@@ -204,7 +206,10 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	case opLook:
 		r.Head, r.Status = &s.head, s.status
 	case opSend:
-		r.Entry, err = s.accept(*req.Message)
+		r.Entries = make([]lanternpost.Entry, len(req.Messages))
+		for i := 0; i < len(req.Messages) && err == nil; i++ {
+			r.Entries[i], err = s.accept(req.Messages[i])
+		}
 	case opChange:
 		err = s.change(*req.Change)
 	case opDelete:
@@ -216,21 +221,21 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	return err
 }
 
-func (s *step) accept(m Message) (*lanternpost.Entry, error) {
+func (s *step) accept(m Message) (e lanternpost.Entry, err error) {
 	r := record{Entry: lanternpost.Entry{Kind: lanternpost.FromEditor, ID: m.ID, Author: m.Author, Text: m.Text}}
 	if m.Note {
 		r.Kind = lanternpost.Note
 	}
 	if position, ok := ledger.Find(s.tx, m.ID); ok {
-		e := new(lanternpost.Entry)
-		return e, ledger.Entry(s.tx, position, e)
+		err = ledger.Entry(s.tx, position, &e)
+		return e, err
 	}
 	if !m.Note && s.Weight[lanternpost.FromEditor]+format.Weight(m.Text) > format.MaxChat {
-		return nil, lanternpost.ErrFull
+		return e, lanternpost.ErrFull
 	}
 	s.append(&r)
 	ledger.Tie(s.tx, m.ID, r.Position)
-	return &r.Entry, nil
+	return r.Entry, nil
 }
 
 func (s *step) change(c Change) error {

@@ -451,3 +451,21 @@ func TestReturnsDuringFailoversUnderLoad(t *testing.T) {
 		agree(t, r.Rooms[i%3], s, source, editor[i])
 	}
 }
+
+func TestSendAllKeepsOrderAndTakesEachOnce(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	s := r.Begin()
+	var messages []newsroom.Message
+	var want []string
+	for i := range 40 {
+		want = append(want, fmt.Sprint("message ", i))
+		messages = append(messages, newsroom.Message{ID: want[i], Text: []byte(want[i])})
+	}
+	must.Get(r.Rooms[0].SendAll(t.Context(), s.ID, messages[:20]))(t)
+	entries, err := r.Rooms[0].SendAll(t.Context(), s.ID, messages) // as a retry would
+	if got := texts(t, lanternpost.FromEditor, entries, err); !slices.Equal(got, want) {
+		t.Errorf("SendAll returned %q", got)
+	}
+	agree(t, r.Rooms[0], s, nil, want)
+}

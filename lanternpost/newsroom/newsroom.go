@@ -26,6 +26,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -171,20 +172,37 @@ type Message struct {
 // a majority has saved it. That takes one commit, which also puts it on its way;
 // it never waits for the source. It tries across failovers until ctx ends.
 func (n *Newsroom) Send(ctx context.Context, id lanternpost.ID, m Message) (lanternpost.Entry, error) {
-	if err := lanternpost.CheckText(m.Text); err != nil {
-		return lanternpost.Entry{}, err
-	}
-	if len(m.ID) > MaxName || len(m.Author) > MaxName {
-		return lanternpost.Entry{}, ErrLongName
-	}
-	if m.ID == "" {
-		m.ID = rand.Text()
-	}
-	r, _, err := n.ask(ctx, id, request{Op: opSend, Message: &m})
+	entries, err := n.SendAll(ctx, id, []Message{m})
 	if err != nil {
 		return lanternpost.Entry{}, err
 	}
-	return *r.Entry, nil
+	return entries[0], nil
+}
+
+// SendAll is Send for several messages, in order. They share commits, so a sender that has fallen
+// behind catches up with less work, not more. After an error the first few may have been taken.
+func (n *Newsroom) SendAll(ctx context.Context, id lanternpost.ID, messages []Message) (entries []lanternpost.Entry, err error) {
+	messages = slices.Clone(messages)
+	for i := range messages {
+		m := &messages[i]
+		if err := lanternpost.CheckText(m.Text); err != nil {
+			return nil, err
+		}
+		if len(m.ID) > MaxName || len(m.Author) > MaxName {
+			return nil, ErrLongName
+		}
+		if m.ID == "" {
+			m.ID = rand.Text()
+		}
+	}
+	for batch := range slices.Chunk(messages, maxSend) {
+		r, _, err := n.ask(ctx, id, request{Op: opSend, Messages: batch})
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, r.Entries...)
+	}
+	return entries, nil
 }
 
 // A Change is an edit to how a conversation is filed. Making one twice is harmless.
