@@ -43,7 +43,7 @@ the scheduling, so a clean run is evidence, and a repeat is worth as much as a n
 After the fourth fix all 20 seeds passed (150e659): 649 faults, and about 59,000 messages. After the fifth,
 seeds 5, 9 and 14 were run again, and seed 9 resumed in 1.2 s.
 
-**On the final code** (c565827) all 20 seeds passed again: 649 faults and 57,313 messages. Their records also pass
+**Later** (c565827) all 20 seeds passed again: 649 faults and 57,313 messages. Their records also pass
 the judge as it now stands, whose one exception was narrowed afterwards.
 
 **On eight real machines** (8d884f1), once: 200 sources, nine power cuts that lost unsynced writes (single intake nodes, all
@@ -74,6 +74,44 @@ Seeds 21 to 30 came later, and four of their first failures were the check's own
 
 That last came from the first run of all 30 seeds together (a785c38), which took five minutes on 32 cores. The other 29 passed.
 With the wait, seeds 21 and 30 passed, and the last of 19 stalled streams resumed in 2.6 s.
+
+## The last run
+
+After the last fix, somebody who had written none of it repeated the whole check on c670d56. Each part ran once.
+No promise was broken.
+
+**On one machine** all 30 seeds passed, in under five minutes on 32 cores: 968 faults, 1,976 sessions, 225 conversations and
+79,450 messages. The 78 sessions that failed had all had their folders put back. The last of 365 stalled streams resumed in 6.6 s,
+and seed 21, with no wait, took 2.7 s. Then all 21 plants were caught, each as the promise that it names.
+
+**On eight real machines** of four cores there were two storms. Three machines had the network, three the intake nodes, and two the
+sources. The workloads ran side by side, each with a network of its own on other ports, so they met the same faults. The faults'
+times were chosen by hand, so that they overlapped, and many of their targets were drawn at random.
+
+- The first lasted 227 s. It had eleven power cuts that lose unsynced writes: of one intake node, of all three (twice), of one or both
+  sources' machines, and of one or two of the network's. It had five partitions, three of them one-way; three pauses; two slow
+  disks; an intake node's clock two hours ahead, and a sources' machine's a day behind.
+- The second lasted 136 s. It had five power cuts: one of all eight machines, one of the whole network, and one after which an intake node came
+  back empty. It had two partitions among the intake nodes alone, one while all their disks were slow; a pause; and clocks
+  three days ahead on a network machine and three hours behind on an intake node.
+
+| storm | workload | sources | sessions | messages | replies opened | stalled streams, and the last to resume |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `ledger` | 200 | 1,113 | 78,014 | 128,587 | 90, in 3.6 s |
+| 1 | `plain` | 80 | 931 | 52,295 | 121,135 | |
+| 1 | `tips` | 80 | 80 conversations | 11,087, and 401 documents | 52,590 | |
+| 2 | `ledger` | 200 | 869 | 56,512 | 146,193 | 100, in 4.1 s |
+| 2 | `plain` | 80 | 708 | 41,460 | 140,294 | |
+
+No session failed, and no program stopped by itself. This was the first run of `plain` and `tips` on separate machines. Their
+steps worked as written. The editors' machine never lost power under `tips`, since it has the bucket.
+
+**What the logs showed, and no verdict did.** Two blemishes remain, both etcd's and both on a full disk. In six seeds an intake
+node that had no room for a snapshot logged that and then stopped with a panic, 13 times in all, where the runbook would lead one to expect a
+plain exit. In seed 9 one said "failed to read WAL, cannot be repaired", with "no space left on device" as the cause, and
+served again seven seconds later. Nothing was lost, but an operator might believe it.
+
+Seed 30 is thin: its lone desk is down for much of the storm, and only one document arrived.
 
 ## How it is made
 
