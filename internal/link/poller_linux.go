@@ -19,6 +19,10 @@ const (
 	// After a read of busyRead, TCP's window may have been holding more back.
 	busyRead = 32 << 10
 
+	// nodeWindow is what another node can send between two polls. A new link's own window holds
+	// twenty packets, and the kernel may take seconds to widen one that is read so seldom.
+	nodeWindow = 1 << 20
+
 	// maxEvents is the most links served in one Poll. The kernel rotates the rest.
 	maxEvents = 256
 )
@@ -70,6 +74,9 @@ func (p *Poller) Add(c *Conn, r Receiver) error {
 	if err != nil {
 		return err
 	}
+	if c.Peer() != (Key{}) {
+		widen(fd)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -79,6 +86,13 @@ func (p *Poller) Add(c *Conn, r Receiver) error {
 	c.socket.polled = &polled{conn: c, receiver: r, fd: int32(fd), epoll: p.epoll}
 	p.added = append(p.added, c.socket.polled)
 	return nil
+}
+
+// widen gives a link a window of nodeWindow at once. SO_RCVBUF would be capped far lower, and would
+// stop the kernel from widening it further. Asking to wait for that much, for an instant, does neither.
+func widen(fd int) {
+	unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, nodeWindow)
+	unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 }
 
 // Poll hands every frame that has arrived to its link's Receiver, and sends
