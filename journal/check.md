@@ -113,6 +113,15 @@ served again seven seconds later. Nothing was lost, but an operator might believ
 
 Seed 30 is thin: its lone desk is down for much of the storm, and only one document arrived.
 
+**Once more, on 6a6b412.** One fix came later, the wide window for links between nodes, so all but the plants was repeated, once.
+No promise was broken. All 30 seeds passed: 968 faults, 1,940 sessions, 225 conversations and 75,857 messages, and the last
+of 343 stalled streams resumed in 3.7 s. The panic on a full disk came 19 times, in seven seeds. On eight real machines the three workloads,
+with as many sources as before, met one storm of 159 s: eleven power cuts (two of all three intake nodes), five partitions (three one-way) and three
+pauses. `ledger` had 1,010 sessions and 67,073 messages, and the last of its 106 stalled streams resumed in 3.7 s; `plain` had 785 and 46,464; `tips` had
+9,148 messages and 352 documents. There no session failed, and no program stopped by itself. The check sets no limit on a link's rate, so it shows
+that the fix broke nothing, and not that it works. A separate trial on loopback showed that: a new link that is not read
+took in about 100 KiB without the fix's two calls, and just over 1 MiB with them.
+
 ## How it is made
 
 **Namespaces and real file systems, not proxies.** A TCP proxy acknowledges what it then holds back, and
