@@ -38,8 +38,9 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
+- [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; a burst had been queueing behind its own commits.
 - [baseline](baseline.md): two plain copies give a p99 of 17 s on `newsday` at 16 blocks.
-- [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity.
+- [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity; a new link must start wide.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
 - [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
 - [keeping-your-place](keeping-your-place.md): the application's records are saved in the session's own write.
@@ -47,7 +48,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## The tip line
 
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
-- [desk](desk.md): the desk has no database, and a page of 40,000 conversations takes about 20 ms.
+- [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
 
@@ -55,7 +56,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
-- [check](check.md): a check from the outside found five faults that every other test had passed; none lost an acknowledged byte.
+- [check](check.md): a check from the outside found seven faults that every other test had passed; none lost an acknowledged byte.
 
 ## Measuring
 

@@ -28,6 +28,16 @@ the disks: their owner had been partitioned before it heard that its commit had 
 checker allowed for that only after a kill, so that run stands as a failure. Now the next owner announces them
 ([checker.md](checker.md)).
 
+With that, and the checker's excuses gone, `bad-disks` ran four times on eight machines with three real partitions and three
+real power cuts on top of its own faults. No promise was broken and nothing was undelivered.
+
+**A new link was too narrow for a relay that reads once a tick.** `last-relay` on five machines resumed in 20.5 s at p99,
+against a limit of 12. We had blamed its earlier near misses on the sources' CPU. But the samples showed the first layer
+handling 8,000 packets a second, and the relay that had just come back only 550, on 3% of a core, for five seconds. That is
+twenty packets a tick: one TCP window, which the kernel was slow to widen for a socket read so seldom. Loopback had hidden it. A
+small test between two machines carried 3,500 to 4,300 packets a second of 7,290 offered, and all of them once the window began at
+1 MiB (6a6b412). The same scenario and seed then gave 12.5 s, which is still a miss; one run each.
+
 **Several small machines are a poor stand-in for one large one.** With all 150 relays on one machine of 8 cores,
-each warm-up outran it ([surge.md](surge.md)), and sessions that open late get no traffic. That is what exposed
+each warm-up outran it ([surge.md](surge.md)), and sessions that opened late then got no traffic. That is what exposed
 the stampede at each key change ([supply.md](supply.md)), which a larger machine would have hidden.

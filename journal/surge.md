@@ -45,7 +45,7 @@ An opening now times its supplies whether or not they have lapsed. When they are
 linger between its steps, and makes do with a quarter of a stock (c565827). In the same queue it sends 25 packets and
 makes 85 blocks, so a jam now lessens the load. The full `newsday` with IFMA switched off then opened all but 175
 sessions in time, with a p99 of 1.93 s. On the slower machine, old and new alternately, three times each, the warm-up
-ended with 10,500 to 14,900 sessions open before, and 39,200 to 39,500 after. We have not run the rest of the scenario there.
+ended with 10,500 to 14,900 sessions open before, and 39,200 to 39,500 after. That did not mend the rest of the scenario there: see [slow-machines.md](slow-machines.md).
 
 **What it costs.** Less cover while an opening is jammed, which a watcher of the link can see anyway; and a few healthy
 openings take a slow answer for a jam, which in the simulation lowers their packets by 6% in all.
