@@ -38,7 +38,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
-- [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; a burst had been queueing behind its own commits.
+- [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; under overload a burst queued behind its own commits.
 - [baseline](baseline.md): two plain copies give a p99 of 17 s on `newsday` at 16 blocks.
 - [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity; a new link must start wide.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.

@@ -28,7 +28,7 @@ the disks: their owner had been partitioned before it heard that its commit had 
 checker allowed for that only after a kill, so that run stands as a failure. Now the next owner announces them
 ([checker.md](checker.md)).
 
-With that, and the checker's excuses gone, `bad-disks` ran four times on eight machines with three real partitions and three
+With that, and the checker's excuses gone, `bad-disks` ran five times on eight machines with three real partitions and three
 real power cuts on top of its own faults. No promise was broken and nothing was undelivered.
 
 **A new link was too narrow for a relay that reads once a tick.** `last-relay` on five machines resumed in 20.5 s at p99,

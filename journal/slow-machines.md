@@ -25,7 +25,7 @@ the result.
 ## A burst queued behind itself
 
 What was left was mostly the surge, so we split each wait in three: until the intake spends a block, on the way, and the rest.
-On 18 of A's threads with AVX2, which behave much like B, a message in the surge waited 4.9 s at the median, though its
+On 18 of A's threads with AVX2, which behave much like a busy B, a message in the surge waited 4.9 s at the median, though its
 copies were 2.0 s on the way and its session was spending every 0.3 s.
 
 An editor's messages to one source must keep their order, so each waited for the commit of the one before. That is harmless
@@ -39,7 +39,14 @@ envelope, not four, when the view has just changed.
 | before (6fec620) | 1.5, 4.9, 5.5 s | 7.8, 11.8, 9.5 s | 5.7 |
 | after (c7dd21a) | 1.8, 2.5, 2.2 s | 5.4, 5.3, 4.2 s | 4.4 |
 
-RESULTS
+On B, alternately, in the shortened scenario with seeds 81 to 83, p99 was 2.06, 1.93 and 1.87 s before, and 1.94, 1.84 and 1.87 s
+after, which is within the noise. B's host was quiet by then, and the commits were not slow. So the change helps only when the
+machine is overloaded, and the evidence for that is the one pair above. (Each of the six left 21 to 53 items under way when its drain, cut to 15 s, ended.)
+
+## Together
+
+The whole of `newsday` on B, alternately, with seeds 51 to 53: p99 was 6.54, 7.24 and 5.64 s before (85cfd9d), and 1.79, 1.83
+and 1.83 s after (c670d56). The network fell from 11.6 cores to 8.5, which still misses 8. Nearly all of that is the curve.
 
 ## What we did not find
 
@@ -51,6 +58,7 @@ Putting off more of that filling would spare the first seconds of traffic, and l
 
 **Wrong guesses.**
 
+- That the 17 to 24 s of the first table was the system's figure on B. With the host quiet, much the same code gave 2 s.
 - That mending the warm-up had mended the scenario. The measurement that would have told us was the one that we skipped.
 - That the intake "gives way" between 40,000 and 60,000 sessions because of etcd alone. Those runs had this queue in them too,
   and have not been repeated.
