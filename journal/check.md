@@ -5,7 +5,7 @@ from the promises, the documents and `go doc`, and its first run came before any
 
 ## What it found
 
-Five faults, all of which the simulation, the lab and the tests had passed. None lost an acknowledged byte.
+Seven faults, all of which the simulation, the lab and the tests had passed. None lost an acknowledged byte.
 
 **A source was `Ended` before the service knew** (the first run; 431fb52). A source called `End`, its disk
 failed, it came back, saw `Ended`, and erased its folder. The service had not been told, and would have

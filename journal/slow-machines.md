@@ -46,7 +46,7 @@ machine is overloaded, and the evidence for that is the one pair above. (Each of
 ## Together
 
 The whole of `newsday` on B, alternately, with seeds 51 to 53: p99 was 6.54, 7.24 and 5.64 s before (85cfd9d), and 1.79, 1.83
-and 1.83 s after (c670d56). The network fell from 11.6 cores to 8.5, which still misses 8. Nearly all of that is the curve.
+and 1.83 s after (c670d56). The network fell from 11.6 cores to 8.5, which still misses 8. We put most of that down to the curve.
 
 ## What we did not find
 
