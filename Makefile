@@ -112,7 +112,7 @@ cross = for p in $(1); do \
 
 dist:
 	rm -rf dist
-	$(call cross,$(SERVERS),./cmd/...)
+	$(call cross,$(SERVERS),./cmd/wick ./cmd/wick-node ./cmd/lanternpost ./cmd/lanternpost-desk)
 	$(call cross,$(SOURCES),./cmd/lanternpost)
 	cd dist && sha256sum */* >SHA256SUMS
 

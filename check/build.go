@@ -86,7 +86,7 @@ func apply(patches ...string) (map[string]string, error) {
 	return texts, nil
 }
 
-// build makes wick, the desk and check in the folder bin, with patches.
+// build makes wick, wick-node, the desk and check in the folder bin, with patches.
 func build(bin string, patches ...string) error {
 	texts, err := apply(patches...)
 	if err != nil {
@@ -107,7 +107,7 @@ func build(bin string, patches ...string) error {
 		return err
 	}
 	cmd := exec.Command("go", "build", "-overlay", overlay, "-o", bin+"/",
-		"example.org/wick/cmd/wick", "example.org/wick/cmd/lanternpost-desk", "example.org/wick/check")
+		"example.org/wick/cmd/wick", "example.org/wick/cmd/wick-node", "example.org/wick/cmd/lanternpost-desk", "example.org/wick/check")
 	cmd.Stderr = os.Stderr
 	return cmd.Run()
 }

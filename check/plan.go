@@ -132,6 +132,9 @@ func (c *planCmd) Run() error {
 	return err
 }
 
+// nodeBeside returns the program of the network's nodes, which is wherever wick is.
+func nodeBeside(wick string) string { return wick + "-node" }
+
 // deskBeside returns the desk's program, which is wherever wick is.
 func deskBeside(wick string) string { return strings.TrimSuffix(wick, "wick") + "lanternpost-desk" }
 

@@ -231,7 +231,7 @@ func (w *world) equip(m *machine) (err error) {
 	case "editor":
 		m.program = []string{check, "editor", m.name, "--plan", w.mark.Plan, "--records", w.dir, "--wick", w.mark.Wick}
 	default:
-		m.program = []string{w.mark.Wick, m.kind, file}
+		m.program = []string{nodeBeside(w.mark.Wick), m.kind, file}
 		if m.kind != "authority" {
 			m.turn(lossKnob, w.loss)
 		}

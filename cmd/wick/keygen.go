@@ -5,8 +5,7 @@ import (
 	"os"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/node"
+	"example.org/wick/internal/cli"
 )
 
 func init() {
@@ -27,10 +26,5 @@ func (c *keygenCmd) Run() error {
 		}
 		return err
 	}
-	id := link.NewIdentity()
-	if err := node.SaveIdentity(c.File, id); err != nil {
-		return err
-	}
-	fmt.Println(id.Key())
-	return nil
+	return cli.MakeIdentity(c.File)
 }

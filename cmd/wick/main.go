@@ -1,16 +1,11 @@
-// Wick runs the nodes of a mix network, the tools that look after them, and
-// the lab that measures them.
+// Wick carries any TCP program over the network, and looks after a service's intake nodes.
+// The network's own nodes are wick-node, and the lab is wick-lab.
 package main
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/alecthomas/kong"
+
+	"example.org/wick/internal/cli"
 )
 
 // commands is filled by each command's own file.
@@ -22,20 +17,5 @@ func command(name, group, help string, cmd any, tags ...string) {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal kills
-
-	cli := kong.Parse(&struct{}{}, append(commands,
-		kong.Name("wick"),
-		kong.Description("Anonymous two-way sessions over a mix network."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)...)
-	if err := cli.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "wick:", err)
-		if coder := kong.ExitCoder(nil); errors.As(err, &coder) {
-			os.Exit(coder.ExitCode())
-		}
-		os.Exit(1)
-	}
+	cli.Main("wick", "Anonymous two-way sessions over a mix network.", &struct{}{}, commands...)
 }

@@ -61,7 +61,7 @@ func run(ctx context.Context) (err error) {
 	defer d.fail(nil)
 
 	fmt.Println("Starting 12 relays, 2 gateways and 3 authorities. Each relay and gateway drops one packet in ten.")
-	address, err := d.start(`wick1[a-z2-7]+`, "wick", "lab", "up", "--dir", d.dir, "--relays", "4", "--loss", "0.1")
+	address, err := d.start(`wick1[a-z2-7]+`, "wick-lab", "up", "--dir", d.dir, "--relays", "4", "--loss", "0.1")
 	if err != nil {
 		return err
 	}

@@ -207,7 +207,7 @@ func checkPeers(peers []Peer) error {
 			return fmt.Errorf("%q is not an address; write a host and a port, such as \"192.0.2.1:4700\"", p.Address)
 		}
 		if p.Identity == (link.Key{}) || taken[p.Identity] {
-			return fmt.Errorf("%s needs an identity of its own; `wick keygen` prints one", p.Address)
+			return fmt.Errorf("%s needs an identity of its own; `wick-node keygen` prints one", p.Address)
 		}
 		taken[p.Identity] = true
 	}

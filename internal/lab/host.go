@@ -116,7 +116,7 @@ func newHost(l *Layout, cfg HostConfig, abort context.CancelCauseFunc, only []st
 			continue
 		}
 		c := &child{
-			args:    []string{"lab", "process", l.dir, p.Name, "--start", cfg.Start.Format(time.RFC3339Nano), "--disk", h.disk(p), "--out", cfg.Records},
+			args:    []string{"process", l.dir, p.Name, "--start", cfg.Start.Format(time.RFC3339Nano), "--disk", h.disk(p), "--out", cfg.Records},
 			logPath: filepath.Join(cfg.Records, logsDir, p.Name+".log"),
 			crashes: make(chan error, 1),
 		}

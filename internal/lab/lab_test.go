@@ -21,7 +21,7 @@ import (
 	"example.org/wick/internal/lab/record"
 )
 
-// program is the real wick, which these tests run as an operator would.
+// program is the real wick-lab, which these tests run as an operator would.
 var program string
 
 func TestMain(m *testing.M) {
@@ -30,8 +30,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	program = filepath.Join(dir, "wick")
-	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/wick").CombinedOutput(); err != nil {
+	program = filepath.Join(dir, "wick-lab")
+	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/wick-lab").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
 	m.Run()
@@ -41,13 +41,13 @@ func wick(t *testing.T, args ...string) *exec.Cmd {
 	return exec.CommandContext(t.Context(), program, args...)
 }
 
-// expect runs wick, checks its exit code, and returns what it printed.
+// expect runs wick-lab, checks its exit code, and returns what it printed.
 func expect(t *testing.T, code int, args ...string) string {
 	t.Helper()
 	cmd := wick(t, args...)
 	output, _ := cmd.CombinedOutput()
 	if got := cmd.ProcessState.ExitCode(); got != code {
-		t.Fatalf("wick %s: exit code %d, want %d\n%s", strings.Join(args, " "), got, code, output)
+		t.Fatalf("wick-lab %s: exit code %d, want %d\n%s", strings.Join(args, " "), got, code, output)
 	}
 	return string(output)
 }
@@ -108,7 +108,7 @@ func TestRuns(t *testing.T) {
 
 func testOneHost(t *testing.T, file string, faults int) {
 	out := t.TempDir()
-	t.Log(expect(t, 0, "lab", "run", file, "--out", out))
+	t.Log(expect(t, 0, "run", file, "--out", out))
 	checkRecord(t, out, faults)
 	awaitNoProcess(t, out)
 }
@@ -126,13 +126,13 @@ func testManyHosts(t *testing.T) {
 	if err := os.WriteFile(path("hosts"), list, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expect(t, 0, "lab", "plan", "../../scenarios/smoke.toml", "--hosts", path("hosts"), "--out", path("plan"), "--scale", "0.5",
+	expect(t, 0, "plan", "../../scenarios/smoke.toml", "--hosts", path("hosts"), "--out", path("plan"), "--scale", "0.5",
 		"--set", "warmup=6s", "--set", "duration=9s", "--set", "network.mix_delay=20ms", "--set", "network.loss=0.02")
 
 	start := time.Now().Add(3 * time.Second)
 	running := make([]*exec.Cmd, len(hosts))
 	boot := func(i int) {
-		running[i] = wick(t, "lab", "host", path("plan"), "--index", strconv.Itoa(i), "--start", start.Format(time.RFC3339Nano),
+		running[i] = wick(t, "host", path("plan"), "--index", strconv.Itoa(i), "--start", start.Format(time.RFC3339Nano),
 			"--data", path("data"), "--out", path("records/"+strconv.Itoa(i)))
 		running[i].Stderr = t.Output()
 		if err := running[i].Start(); err != nil {
@@ -154,7 +154,7 @@ func testManyHosts(t *testing.T) {
 			t.Fatalf("host %d: %v", i, err)
 		}
 	}
-	t.Log(expect(t, 0, "lab", "merge", path("plan"), path("records"), "--out", path("out")))
+	t.Log(expect(t, 0, "merge", path("plan"), path("records"), "--out", path("out")))
 	checkRecord(t, path("out"), 3) // smoke's own, and the two outages
 }
 
@@ -162,7 +162,7 @@ func testManyHosts(t *testing.T) {
 // for the race detector can be so slow that it sheds the benchmark's load.
 func TestBench(t *testing.T) {
 	figures := regexp.MustCompile(`(?m)^\{"x25519_us":[0-9.]+,"block_us":[0-9.]+,"relay_us":[0-9.]+,"block_bytes":\d+,"blocks_per_packet":\d+\}$`)
-	if output := expect(t, 0, "lab", "bench"); !figures.MatchString(output) {
+	if output := expect(t, 0, "bench"); !figures.MatchString(output) {
 		t.Errorf("it said: %s", output)
 	}
 }
@@ -172,7 +172,7 @@ func TestWrongFileNamesItsLine(t *testing.T) {
 	if err := os.WriteFile(file, []byte("name = \"wrong\"\ncolour = 1\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if output := expect(t, 2, "lab", "run", file, "--out", t.TempDir()); !strings.Contains(output, "wrong.toml:2") {
+	if output := expect(t, 2, "run", file, "--out", t.TempDir()); !strings.Contains(output, "wrong.toml:2") {
 		t.Errorf("it said: %s", output)
 	}
 }
@@ -180,7 +180,7 @@ func TestWrongFileNamesItsLine(t *testing.T) {
 func TestUpLeavesNoProcessHoweverItEnds(t *testing.T) {
 	dir := t.TempDir()
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
-		up := wick(t, "lab", "up", "--dir", dir, "--mix-delay", "5ms")
+		up := wick(t, "up", "--dir", dir, "--mix-delay", "5ms")
 		stdout, _ := up.StdoutPipe()
 		if err := up.Start(); err != nil {
 			t.Fatal(err)

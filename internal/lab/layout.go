@@ -107,7 +107,7 @@ func NewLayout(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error)
 func LoadLayout(dir string) (*Layout, error) {
 	l := &Layout{dir: dir, client: newClient()}
 	if err := readJSON(l.path(layoutFile), l); err != nil {
-		return nil, fmt.Errorf("%w; is this the folder that `wick lab plan` wrote?", err)
+		return nil, fmt.Errorf("%w; is this the folder that `wick-lab plan` wrote?", err)
 	}
 	return l, nil
 }

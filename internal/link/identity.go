@@ -21,7 +21,7 @@ func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 func (k *Key) UnmarshalText(text []byte) error {
 	b, err := hex.DecodeString(string(text))
 	if err != nil || len(b) != len(k) {
-		return fmt.Errorf("an identity is %d hex digits, as `wick keygen` prints it", 2*len(k))
+		return fmt.Errorf("an identity is %d hex digits, as `wick-node keygen` prints it", 2*len(k))
 	}
 	*k = Key(b)
 	return nil

@@ -22,7 +22,7 @@ import (
 
 // Config is a relay's or a gateway's whole file. Other nodes embed it in theirs.
 type Config struct {
-	Identity string     `toml:"identity"`          // the file that `wick keygen` wrote
+	Identity string     `toml:"identity"`          // the file that `wick-node keygen` wrote
 	Network  string     `toml:"network"`           // the public network file
 	Listen   string     `toml:"listen"`            // host:port for links
 	Metrics  string     `toml:"metrics,omitempty"` // host:port for Prometheus; ":port" is loopback; none if empty
@@ -38,7 +38,7 @@ func Load(path string, cfg interface{ common() *Config }) error {
 	c := cfg.common()
 	switch {
 	case c.Identity == "":
-		return fmt.Errorf("%s: set identity to the file that `wick keygen` wrote", path)
+		return fmt.Errorf("%s: set identity to the file that `wick-node keygen` wrote", path)
 	case c.Network == "":
 		return fmt.Errorf("%s: set network to the path of the network file", path)
 	}
@@ -94,14 +94,14 @@ func SaveIdentity(path string, id *link.Identity) error {
 func LoadIdentity(path string) (*link.Identity, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no identity at %s; make one with `wick keygen %[1]s`", path)
+		return nil, fmt.Errorf("no identity at %s; make one with `wick-node keygen %[1]s`", path)
 	}
 	if err != nil {
 		return nil, err
 	}
 	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
 	if err != nil || len(seed) != 32 {
-		return nil, fmt.Errorf("%s is not an identity that `wick keygen` wrote", path)
+		return nil, fmt.Errorf("%s is not an identity that `wick-node keygen` wrote", path)
 	}
 	return link.IdentityFromSeed([32]byte(seed)), nil
 }

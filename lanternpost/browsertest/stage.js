@@ -41,7 +41,7 @@ export class Stage {
 
   async open() {
     const network = ["--dir=net", "--relays=3", "--loss=0.10", "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"];
-    this.lab = await this.start("wick", ["lab", "up", ...network], /address +(wick1\w+)\n/);
+    this.lab = await this.start("wick-lab", ["up", ...network], /address +(wick1\w+)\n/);
     this.address = this.lab.match[1];
 
     const probe = createServer().listen(0, "127.0.0.1");

@@ -7,6 +7,8 @@ import (
 	"runtime"
 
 	"example.org/wick/internal/lab/bench"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/relay"
 )
 
 type labBenchCmd struct{}
@@ -22,4 +24,17 @@ func (labBenchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return json.NewEncoder(os.Stdout).Encode(result)
+}
+
+// labRelayCmd is the relay that the benchmark starts. It runs what `wick-node relay` does.
+type labRelayCmd struct {
+	Config string `arg:""`
+}
+
+func (c *labRelayCmd) Run(ctx context.Context) error {
+	var cfg node.Config
+	if err := node.Load(c.Config, &cfg); err != nil {
+		return err
+	}
+	return relay.Run(ctx, cfg, node.Hooks{})
 }

@@ -7,8 +7,6 @@ import (
 	"example.org/wick/internal/node"
 )
 
-func init() { command("authority", "Nodes", "Run a directory authority.", &authorityCmd{}) }
-
 type authorityCmd struct {
 	Config string `arg:"" help:"The authority's TOML file."`
 }

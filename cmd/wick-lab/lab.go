@@ -13,10 +13,6 @@ import (
 	"example.org/wick/internal/lab/scenario"
 )
 
-func init() {
-	command("lab", "Testing", "Run and measure whole networks.", &labCmd{})
-}
-
 type labCmd struct {
 	Up      labUpCmd      `cmd:"" help:"Run a mix network on this machine until interrupted."`
 	Run     labRunCmd     `cmd:"" help:"Run a scenario on this machine, and judge it."`
@@ -26,6 +22,7 @@ type labCmd struct {
 	Bench   labBenchCmd   `cmd:"" help:"Measure what a reply block and a relayed packet cost on one core."`
 	Attack  labAttackCmd  `cmd:"" help:"Attack the real code, and report what each attacker gains."`
 	Process labProcessCmd `cmd:"" hidden:""`
+	Relay   labRelayCmd   `cmd:"" hidden:""`
 }
 
 // The lab's exit codes, beside the report's own 1 and 3.
@@ -164,7 +161,7 @@ func (t *instant) UnmarshalText(text []byte) error {
 }
 
 type labHostCmd struct {
-	Plan  string  `arg:"" help:"The folder that wick lab plan wrote."`
+	Plan  string  `arg:"" help:"The folder that wick-lab plan wrote."`
 	Index int     `required:"" help:"This host's place in the list, from 0."`
 	Start instant `required:"" placeholder:"TIME" help:"When the warm-up begins, as Unix seconds or in RFC 3339. Give every host the same."`
 	Data  string  `required:"" placeholder:"DIR" help:"Where the nodes and sources keep their data."`
@@ -183,7 +180,7 @@ func (c *labHostCmd) Run(ctx context.Context) error {
 }
 
 type labMergeCmd struct {
-	Plan    string `arg:"" help:"The folder that wick lab plan wrote."`
+	Plan    string `arg:"" help:"The folder that wick-lab plan wrote."`
 	Records string `arg:"" help:"A folder that has every host's records somewhere below it."`
 	Out     string `required:"" placeholder:"DIR" help:"Where to write the record and the report."`
 }

@@ -1,0 +1,82 @@
+// Package cmd holds the programs. Its test keeps each of them to what its user has to trust.
+package cmd
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "example.org/wick"
+
+// shipped lists the programs that people install. The modules that each may link are in
+// testdata/NAME.modules, so that a new dependency is a line that a reviewer sees.
+var shipped = []struct {
+	name    string
+	systems []string
+	without []string // packages of our own, with all below them
+}{
+	{"wick-node", []string{"linux"}, []string{"internal/lab", "internal/store", "intake", "lanternpost"}},
+	{"lanternpost", []string{"linux", "darwin", "windows"}, []string{"internal/lab", "internal/store", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
+	{"wick", []string{"linux"}, []string{"internal/lab", "lanternpost"}},
+	{"lanternpost-desk", []string{"linux"}, []string{"internal/lab"}},
+}
+
+// linked prints format for each package of a program, and returns the distinct results.
+func linked(t *testing.T, program, system, format string) []string {
+	t.Helper()
+	list := exec.Command("go", "list", "-deps", "-f", format, "./"+program)
+	list.Env = append(os.Environ(), "GOOS="+system, "CGO_ENABLED=0")
+	list.Stderr = t.Output()
+	output, err := list.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	found := strings.Fields(string(output))
+	slices.Sort(found)
+	return slices.Compact(found)
+}
+
+func allowedModules(t *testing.T, program string) []string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join("testdata", program+".modules"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Fields(string(text))
+}
+
+func TestProgramsLinkOnlyListedModules(t *testing.T) {
+	for _, program := range shipped {
+		allowed := allowedModules(t, program.name)
+		for _, system := range program.systems {
+			for _, m := range linked(t, program.name, system, "{{with .Module}}{{.Path}}{{end}}") {
+				if m != module && !slices.Contains(allowed, m) {
+					t.Errorf("on %s, %s links %s: do without it, or add it to cmd/testdata/%[2]s.modules", system, program.name, m)
+				}
+			}
+		}
+	}
+}
+
+func TestProgramsLinkNoOtherRole(t *testing.T) {
+	for _, program := range shipped {
+		for _, pkg := range linked(t, program.name, "linux", "{{.ImportPath}}") {
+			for _, banned := range program.without {
+				if strings.HasPrefix(pkg+"/", module+"/"+banned+"/") {
+					t.Errorf("%s links %s, which its user should not have to trust", program.name, pkg)
+				}
+			}
+		}
+	}
+}
+
+func TestRelayHasFewModules(t *testing.T) {
+	const most = 16
+	if n := len(allowedModules(t, "wick-node")); n > most {
+		t.Errorf("wick-node may link %d modules; a volunteer should have to trust at most %d", n, most)
+	}
+}

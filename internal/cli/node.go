@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"fmt"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+)
+
+// MakeIdentity saves a new identity in file, and prints its public key.
+func MakeIdentity(file string) error {
+	id := link.NewIdentity()
+	if err := node.SaveIdentity(file, id); err != nil {
+		return err
+	}
+	fmt.Println(id.Key())
+	return nil
+}
+
+// CheckNode checks the files that every kind of node names, and says so if they are fine.
+func CheckNode(role, file string, cfg node.Config) error {
+	id, err := node.LoadIdentity(cfg.Identity)
+	if err != nil {
+		return err
+	}
+	network, err := directory.LoadNetwork(cfg.Network)
+	if err != nil {
+		return err
+	}
+	listed := network.Authority(id.Key()) >= 0
+	switch {
+	case role == "authority" && !listed:
+		return fmt.Errorf("%s has no authority with the identity %v; add it there", cfg.Network, id.Key())
+	case role != "authority" && listed:
+		return fmt.Errorf("%s has this identity as an authority's; make the %s its own with `keygen`", cfg.Network, role)
+	}
+	fmt.Printf("%s is fine: %s %v, listening on %s\n", file, role, id.Key(), cfg.Listen)
+	return nil
+}
