@@ -52,6 +52,7 @@ const (
 // What the slow jobs ask.
 const (
 	opStage  op = "stage"  // give the head, at any stage
+	opQueue  op = "queue"  // confirm that the session is still to join its line
 	opSeal   op = "seal"   // freeze, for a successor
 	opAdopt  op = "adopt"  // take some of the predecessor's records
 	opJoin   op = "join"   // go live
@@ -70,6 +71,8 @@ type request struct {
 	Records  map[string][]byte `json:",omitempty"`
 	Head     *head             `json:",omitempty"` // the predecessor's
 	From     wick.SessionID    `json:",omitzero"`
+	ID       lanternpost.ID    `json:",omitzero"`  // the conversation to seal
+	Queued   int               `json:",omitempty"` // as the job that refuses saw it
 	Before   time.Time         `json:",omitzero"`
 	Prefix   string            `json:",omitempty"`
 }
@@ -173,8 +176,11 @@ func (s *step) serve(req request, r *response) (err error) {
 		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
+	case opQueue:
+		err = s.queue()
 	case opSeal:
-		r.Head, err = &s.head, s.seal()
+		r.Head = &s.head
+		err = s.seal(req.ID)
 	case opAdopt, opJoin, opRefuse:
 		err = s.join(req)
 	case opTidied:

@@ -8,6 +8,10 @@ package newsroom
 // proved its secret, oldest first. A returning session joins the end, seals the
 // one before it, copies that one's records, goes live, and removes the old copy.
 // Only a live session can be sealed, so two that return at once take turns.
+//
+// A node can be paused between any two steps, and wake when its job has long been
+// done by another. So no step may rest on what the job read earlier: each is
+// either harmless when late, or carries a condition that fails when it is.
 
 import (
 	"context"
@@ -90,11 +94,7 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 		return n.refuse(ctx, session, h)
 	}
 	if place == len(l.sessions) {
-		if place == maxLine {
-			return errMoved
-		}
-		l.sessions = append(l.sessions, session)
-		if err := n.setLine(ctx, l); err != nil {
+		if err := n.enqueue(ctx, session, l); err != nil {
 			return err
 		}
 	}
@@ -110,6 +110,22 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	return err
 }
 
+// enqueue adds a session to the end of a line that was read without it.
+//
+// The session may be missing because it has come and gone. Added again, it would seal its own
+// successor. So it is asked, after the line was read, whether it is still joining; and the line is
+// written only if it has not changed since that reading.
+func (n *Newsroom) enqueue(ctx context.Context, session wick.SessionID, l line) error {
+	if len(l.sessions) == maxLine {
+		return errMoved
+	}
+	if _, err := n.call(ctx, session, request{Op: opQueue}); err != nil {
+		return err
+	}
+	l.sessions = append(l.sessions, session)
+	return n.setLine(ctx, l)
+}
+
 // refuse keeps a session out of its conversation's line. One that begins is first given a line of its own.
 func (n *Newsroom) refuse(ctx context.Context, session wick.SessionID, h *head) error {
 	if !h.Return {
@@ -118,7 +134,7 @@ func (n *Newsroom) refuse(ctx context.Context, session wick.SessionID, h *head) 
 			return err
 		}
 	}
-	_, err := n.call(ctx, session, request{Op: opRefuse})
+	_, err := n.call(ctx, session, request{Op: opRefuse, Queued: h.Queued})
 	return err
 }
 
@@ -130,7 +146,7 @@ func apartID(session wick.SessionID) lanternpost.ID {
 
 // copyFrom seals a session, copies its history to another, and returns its head.
 func (n *Newsroom) copyFrom(ctx context.Context, id lanternpost.ID, from, to wick.SessionID) (*head, error) {
-	old, err := n.call(ctx, from, request{Op: opSeal})
+	old, err := n.call(ctx, from, request{Op: opSeal, ID: id})
 	if err == errAbsent {
 		return nil, errors.Join(errMoved, n.leave(ctx, id, from))
 	} else if err != nil {
@@ -180,8 +196,10 @@ func (n *Newsroom) repeat(ctx context.Context, session wick.SessionID, req reque
 }
 
 // seal freezes a live session and fails it, so that its source knows.
-func (s *step) seal() error {
+func (s *step) seal(id lanternpost.ID) error {
 	switch {
+	case s.ID != id: // it was set apart, and a late job put it in this line
+		return errAbsent
 	case s.Stage == sealed:
 		return nil
 	case s.Stage == stranger:
@@ -219,6 +237,16 @@ func (s *step) setApart() error {
 	return nil
 }
 
+// queue notes that a job is about to put the session in its line.
+func (s *step) queue() error {
+	if s.Stage != joining {
+		return errMoved
+	}
+	s.Queued++
+	s.dirty = true
+	return nil
+}
+
 // join serves the steps of joining. Those of a job that another has overtaken change nothing.
 func (s *step) join(req request) error {
 	if s.Stage != joining {
@@ -230,6 +258,8 @@ func (s *step) join(req request) error {
 			s.tx.Put(key, value)
 		}
 		return nil
+	case req.Op == opRefuse && req.Queued != s.Queued:
+		return errMoved // another job has read the line since, and may have sealed a session for this one
 	case req.Op == opRefuse && s.Return:
 		s.Stage = stranger
 		if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: false})); err != nil {

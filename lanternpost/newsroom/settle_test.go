@@ -37,7 +37,7 @@ func TestSealingFilesWhatWasAcknowledged(t *testing.T) {
 
 	must.Get(c.Send(ctx, "", []byte("last words")))(t)
 	must.Succeed(t, c.WaitSent(ctx))
-	if r := must.Get(n.call(ctx, session, request{Op: opSeal}))(t); r.Head.Entries != 1 {
+	if r := must.Get(n.call(ctx, session, request{Op: opSeal, ID: lanternpost.Secret{}.ID()}))(t); r.Head.Entries != 1 {
 		t.Errorf("the successor would copy %d entries", r.Head.Entries)
 	}
 }
@@ -72,9 +72,56 @@ func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 
 	n.call(ctx, session.ID(), request{Op: opStage})
 	for _, op := range []op{opJoin, opSeal, opPurge} {
-		must.Get(n.call(ctx, session.ID(), request{Op: op}))(t)
+		must.Get(n.call(ctx, session.ID(), request{Op: op, ID: format.Hello{}.Proof.ID()}))(t)
 	}
 	if r, err := n.call(ctx, session.ID(), request{Op: opStage}); err != errAbsent {
 		t.Errorf("got %+v, %v", r.Head, err)
+	}
+}
+
+// A node reads a returning session's head, and is paused. By the time that it wakes, that session
+// has taken the conversation up, handed it on, and been removed.
+func TestALateJobDoesNotSealItsSuccessor(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	service := testservice.New(t, testnet.Options{}, intake.Config{})
+	n := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)
+	defer n.Close()
+	id := lanternpost.Secret{}.ID()
+	var sessions []wick.SessionID
+	for _, returning := range []bool{false, true, true} {
+		c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source(), Return: returning}))(t)
+		defer c.Close()
+		must.Succeed(t, c.WaitReady(ctx))
+		sessions = append(sessions, c.Session().ID())
+		testnet.Eventually(t, "a line of the newest session alone", func() bool {
+			r, _ := n.call(ctx, c.Session().ID(), request{Op: opStage})
+			return r.Head != nil && !r.Head.unsettled()
+		})
+	}
+
+	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id}, Stage: joining, Return: true})
+
+	if r := must.Get(n.call(ctx, sessions[2], request{Op: opStage}))(t); r.Head.Stage != live || r.Head.Over {
+		t.Errorf("the newest session's head is %+v", r.Head)
+	}
+}
+
+// One job finds nothing to return to. Before it says so, another finds that the conversation has begun.
+func TestALateRefusalLosesToAJobThatReadTheLineAfterIt(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	n, service := startWithHandlerPutOff(t)
+	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
+	defer session.Close()
+	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(chat.Write(format.Encode(format.Hello{Return: true})))(t)
+	must.Succeed(t, chat.WaitSaved(ctx))
+	n.call(ctx, session.ID(), request{Op: opStage}) // its step reads the hello
+
+	seen := must.Get(n.call(ctx, session.ID(), request{Op: opStage}))(t).Head
+	must.Get(n.call(ctx, session.ID(), request{Op: opQueue}))(t)
+	if err := n.refuse(ctx, session.ID(), seen); err != errMoved {
+		t.Errorf("the refusal gave %v", err)
 	}
 }

@@ -48,6 +48,8 @@ type head struct {
 	Summary
 	Stage  stage
 	Return bool `json:",omitempty"`
+	// Queued counts the jobs that have set out to put a joining session in its line.
+	Queued int `json:",omitempty"`
 	// Tidy is the predecessor whose records have been copied, and are still to be removed.
 	Tidy wick.SessionID `json:",omitzero"`
 	Chat wick.StreamID
