@@ -6,7 +6,7 @@
 // nothing in the folder can be read without the codename, not even which
 // newsroom it is for, and that no message is given up because a session failed:
 // the old conversation is kept until a new session has brought it back, and what
-// never arrived is offered again.
+// never arrived, or was lost by the newsroom, stays and is offered again.
 package source
 
 import (
@@ -107,34 +107,30 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 		secret:   stretch(e.Codename, e.Address.String()),
 	}
 	if e.Return {
-		return c.connect(ctx, o, true)
+		return c.connect(ctx, o, true, nil)
 	}
 	// A try that was given up may have reached the newsroom, which would fail a second beginning.
 	if c.begun == o.secret.ID() {
-		if err := c.connect(ctx, o, true); !errors.Is(err, lanternpost.ErrUnknown) {
+		if err := c.connect(ctx, o, true, nil); !errors.Is(err, lanternpost.ErrUnknown) {
 			return err
 		}
 	}
 	c.begun = o.secret.ID()
-	return c.connect(ctx, o, false)
+	return c.connect(ctx, o, false, nil)
 }
 
 // connect opens a new session in a new subfolder. Saving the settings, which
-// name that subfolder, is the one step that makes it the conversation.
-func (c *Client) connect(ctx context.Context, o opened, returning bool) (err error) {
+// name that subfolder, is the one step that makes it the conversation. Before
+// that, inherit, unless it is nil, takes from the old one what must not go with it.
+func (c *Client) connect(ctx context.Context, o opened, returning bool, inherit func(*opened) error) (err error) {
 	o.settings.Folder = folderPrefix + rand.Text()
 	dir := filepath.Join(c.dir, o.settings.Folder)
 	if err := os.MkdirAll(c.dir, 0o700); err != nil {
 		return err
 	}
-	if o.conversation, err = c.dial(ctx, o, returning); err == nil {
-		// Until the newsroom has it, the codename would bring nothing back.
-		if err = o.conversation.WaitReady(ctx); err == nil {
-			err = o.settings.save(c.dir, o.key)
-		}
-		if err != nil {
-			o.conversation.Close()
-		}
+	o.conversation, err = c.dial(ctx, o, returning)
+	if err == nil {
+		err = c.adopt(ctx, &o, inherit)
 	}
 	if err != nil {
 		lanternpost.Erase(dir)
@@ -143,6 +139,21 @@ func (c *Client) connect(ctx context.Context, o opened, returning bool) (err err
 	}
 	c.replace(&o)
 	return sweep(c.dir, o.settings.Folder)
+}
+
+// adopt makes o's conversation the folder's own, or closes it.
+func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) error) error {
+	err := o.conversation.WaitReady(ctx) // until the newsroom has it, the codename would bring nothing back
+	if err == nil && inherit != nil {
+		err = inherit(o)
+	}
+	if err == nil {
+		err = o.settings.save(c.dir, o.key)
+	}
+	if err != nil {
+		o.conversation.Close()
+	}
+	return err
 }
 
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/wick"
@@ -56,5 +57,46 @@ func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 	if view, err = c.View(ctx); err != nil || len(view.Items) != 2 || view.Items[0].Text == view.Items[1].Text ||
 		slices.ContainsFunc(view.Items, func(item Item) bool { return item.Tone != Good }) {
 		t.Errorf("want each saved, once: %+v, %v", view, err)
+	}
+}
+
+// The newsroom loses a conversation, as it would if it were restored from an older backup.
+func TestReconnectKeepsWhatTheNewsroomHasLost(t *testing.T) {
+	t.Parallel()
+	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
+	c := New(t.TempDir(), r.Network)
+	t.Cleanup(c.Lock)
+	must.Succeed(t, c.Enter(ctx, Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+	old, id := c.current().conversation, c.current().secret.ID()
+	must.Succeed(t, c.Send(ctx, "", "the tip"))
+	must.Succeed(t, old.WaitSent(ctx))
+	testnet.Eventually(t, "an editor can answer", func() bool {
+		_, err := r.Rooms[0].Send(ctx, id, newsroom.Message{Text: []byte("the answer")})
+		return err == nil
+	})
+	testnet.Eventually(t, "the answer", func() bool { return len(must.Get(old.History(ctx))(t)) == 2 })
+
+	// A document is on its way when the session ends.
+	must.Succeed(t, r.Rooms[0].Delete(ctx, id))
+	_, err := old.Upload(ctx, "", "proof.txt", strings.NewReader("the only copy"))
+	hasDocument := err == nil // unless the source had heard already
+	testnet.Eventually(t, "the session's end", func() bool { return old.Session().Err() != nil })
+	must.Succeed(t, c.Reconnect(ctx))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+
+	items := must.Get(c.View(ctx))(t).Items
+	if hasDocument {
+		if items[0].Receipt == "" {
+			t.Errorf("the document was not sent again: %+v", items[0])
+		}
+		items = items[1:]
+	}
+	if len(items) != 2 || items[0].Text != "the tip" || items[1].Text != "the answer" || items[0].Tone != Bad || !items[0].Unsent {
+		t.Fatalf("want both messages, marked as lost: %+v", items)
+	}
+	must.Succeed(t, c.Resend(ctx, items[0].Key))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	if history := must.Get(r.Rooms[0].History(ctx, id))(t); string(history[len(history)-1].Text) != "the tip" {
+		t.Errorf("the newsroom has %+v", history)
 	}
 }

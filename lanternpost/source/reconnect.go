@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -12,8 +13,10 @@ import (
 )
 
 // Reconnect replaces a session that is over with a new one, and leaves alone
-// one that is not. What had not been saved is remembered, and [Client.View]
-// shows what of it never arrived.
+// one that is not. Nothing that only this computer has is given up: [Client.View]
+// shows what never arrived and what the newsroom has lost, and documents that had
+// no receipt go on their way again. If the newsroom no longer knows the codename,
+// the conversation begins again under it.
 func (c *Client) Reconnect(ctx context.Context) error {
 	c.turn.Lock()
 	defer c.turn.Unlock()
@@ -33,7 +36,58 @@ func (c *Client) Reconnect(ctx context.Context) error {
 	}
 	next := *o
 	next.settings.Unsent = leftBehind(o.settings.Unsent, history)
-	return c.connect(ctx, next, true)
+	inherit := func(successor *opened) error {
+		returned, err := successor.conversation.History(ctx)
+		if err != nil {
+			return err
+		}
+		successor.settings.Lost = forgotten(o.settings.Lost, history, returned)
+		return o.conversation.HandOver(ctx, successor.conversation)
+	}
+	err = c.connect(ctx, next, true, inherit)
+	if errors.Is(err, lanternpost.ErrUnknown) {
+		return c.connect(ctx, next, false, inherit)
+	}
+	return err
+}
+
+// forgotten returns what the newsroom once had, and has not brought back: it was restored from a
+// backup, or deleted the conversation. lost is the same from earlier sessions, and history is the
+// last session's. Each entry gets a fresh ID, under which it can be sent again.
+func forgotten(lost, history, returned []lanternpost.Entry) []lanternpost.Entry {
+	back := map[fingerprint]bool{}
+	for _, e := range returned {
+		back[fingerprintOf(e)] = e.Delivery == wick.DeliverySaved
+	}
+	lost = notResent(lost, history)
+	for _, e := range history {
+		if e.Delivery == wick.DeliverySaved && !back[fingerprintOf(e)] {
+			e.ID = rand.Text()
+			lost = append(lost, e)
+		}
+	}
+	return lost
+}
+
+// A fingerprint is the same for an entry at both ends.
+type fingerprint struct {
+	kind    lanternpost.Kind
+	seq     int
+	content lanternpost.Hash
+}
+
+func fingerprintOf(e lanternpost.Entry) fingerprint {
+	if e.Kind == lanternpost.Upload {
+		return fingerprint{e.Kind, e.Seq, e.Document.Hash}
+	}
+	return fingerprint{e.Kind, e.Seq, sha256.Sum256(e.Text)}
+}
+
+// notResent leaves out the lost entries that the source has since sent again.
+func notResent(lost, history []lanternpost.Entry) []lanternpost.Entry {
+	return slices.DeleteFunc(slices.Clone(lost), func(old lanternpost.Entry) bool {
+		return slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return e.ID == old.ID })
+	})
 }
 
 // leftBehind returns what a session that is over, and those before it, may have
@@ -88,7 +142,7 @@ func (c *Client) Resend(ctx context.Context, key string) error {
 	if o == nil {
 		return ErrLocked
 	}
-	for _, e := range o.settings.Unsent {
+	for _, e := range slices.Concat(o.settings.Lost, o.settings.Unsent) {
 		if e.Kind == lanternpost.FromSource && unsentKey(e) == key {
 			_, err := o.conversation.Send(ctx, e.ID, e.Text)
 			return err

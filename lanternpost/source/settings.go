@@ -30,6 +30,7 @@ type settings struct {
 	Constant bool
 	Folder   string              // the subfolder that holds the conversation
 	Unsent   []lanternpost.Entry // what earlier sessions may have failed to deliver
+	Lost     []lanternpost.Entry // what the newsroom had once, and did not bring back
 }
 
 // A settingsKey cannot come from the conversation's secret, which is salted

@@ -95,6 +95,9 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 	for _, e := range history {
 		v.Items = append(v.Items, c.item(e, time.Now()))
 	}
+	for _, e := range notResent(o.settings.Lost, history) {
+		v.Items = append(v.Items, c.lostItem(e))
+	}
 	for _, e := range missing(o.settings.Unsent, history) {
 		e.Delivery = wick.DeliveryFailed
 		item := c.item(e, time.Now())
@@ -103,6 +106,17 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 		v.Items = append(v.Items, item)
 	}
 	return v, nil
+}
+
+// lostItem describes what the newsroom had once, and has no longer.
+func (c *Client) lostItem(e lanternpost.Entry) Item {
+	item := c.item(e, time.Now())
+	item.Key = unsentKey(e)
+	item.Unsent = item.Mine
+	item.Receipt = ""
+	item.Tone = Bad
+	item.State = "The newsroom no longer has this"
+	return item
 }
 
 func connection(status wick.Status, err error) Connection {
