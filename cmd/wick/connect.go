@@ -20,10 +20,11 @@ func init() {
 const goodbye = 10 * time.Second
 
 type connectCmd struct {
-	Address  wick.Address `arg:"" help:"The service's address."`
-	Network  string       `required:"" placeholder:"FILE" help:"The network file."`
-	Listen   string       `default:"127.0.0.1:4780" placeholder:"HOST:PORT" help:"Where to take connections (${default})."`
-	Constant bool         `help:"Send at one slow rate all the time, which hides even when you are active."`
+	Address     wick.Address `arg:"" help:"The service's address."`
+	Network     string       `required:"" placeholder:"FILE" help:"The network file."`
+	Listen      string       `default:"127.0.0.1:4780" placeholder:"HOST:PORT" help:"Where to take connections (${default})."`
+	Interactive bool         `help:"Spend more packets on each byte, for quick answers: for a shell or a chat, not for files."`
+	Constant    bool         `help:"Send at one slow rate all the time, which hides even when you are active."`
 }
 
 func (c *connectCmd) Run(ctx context.Context) error {
@@ -55,7 +56,11 @@ func (c *connectCmd) Run(ctx context.Context) error {
 	}
 	defer session.Close()
 	fmt.Printf("Connections to %s go to the service\n", ln.Addr())
-	go forward(ctx, ln, session)
+	class := wick.Bulk
+	if c.Interactive {
+		class = wick.Interactive
+	}
+	go forward(ctx, ln, session, class)
 
 	for changed := session.Changed(); session.Err() == nil; changed = session.Changed() {
 		select {
@@ -75,17 +80,18 @@ func (c *connectCmd) Run(ctx context.Context) error {
 	return session.Err()
 }
 
-func forward(ctx context.Context, ln net.Listener, session *wick.Session) {
+func forward(ctx context.Context, ln net.Listener, session *wick.Session, class wick.Class) {
 	for {
 		conn, err := ln.Accept()
 		if err != nil {
 			return
 		}
-		stream, err := session.OpenStream(ctx, wick.Bulk)
+		tcp := resetUnlessFinished(conn)
+		stream, err := session.OpenStream(ctx, class)
 		if err != nil {
-			conn.Close()
+			tcp.Close()
 			return
 		}
-		go splice(stream, conn.(*net.TCPConn))
+		go splice(stream, tcp)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -42,7 +43,7 @@ func TestCurlFetchesAFileThroughLoss(t *testing.T) {
 		}
 	}
 	host, _, _ := net.SplitHostPort(s.Configs[0].Listen)
-	serve := serveCmd{Config: filepath.Join(dir, "intake.toml"), To: web.Listener.Addr().String()}
+	serve := serveCmd{Config: filepath.Join(dir, "intake.toml"), To: web.Listener.Addr().String(), Patience: time.Minute}
 	connect := connectCmd{Address: s.Address, Network: s.Net.NetworkFile, Listen: host + ":16000"}
 
 	ctx, cancel := context.WithTimeout(t.Context(), testservice.Patience)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -19,11 +19,16 @@ func init() {
 type serveCmd struct {
 	Config string `arg:"" help:"The intake node's TOML file."`
 	To     string `required:"" placeholder:"HOST:PORT" help:"The server to pass streams on to."`
+
+	Patience time.Duration `default:"1m" help:"How long a client may be away before its connections are reset (${default})."`
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
 	if _, _, err := net.SplitHostPort(c.To); err != nil {
 		return errors.New("give --to a host and a port, such as 127.0.0.1:8080")
+	}
+	if c.Patience < time.Second {
+		return errors.New("give --patience a second at least")
 	}
 	cfg, err := intake.LoadConfig(c.Config)
 	if err != nil {
@@ -43,56 +48,38 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	}
 }
 
-// servedKey notes that a stream has been given to the server. A TCP connection does not survive a
-// crash or a takeover, and the rest of its bytes must not start a new one.
-func servedKey(s *wick.Stream) string { return fmt.Sprint("served/", s.ID()) }
-
 func (c *serveCmd) serve(ctx context.Context, stream *wick.Stream) {
-	defer stream.Session().Update(ctx, func(tx *wick.Tx) error {
-		tx.Delete(servedKey(stream))
-		return nil
-	})
-	err := stream.Session().Update(ctx, func(tx *wick.Tx) error {
-		if tx.Get(servedKey(stream)) != nil {
-			return errors.New("a connection was cut by a restart")
-		}
-		tx.Put(servedKey(stream), []byte{})
-		return nil
-	})
-	var server net.Conn
-	if err == nil {
-		server, err = new(net.Dialer).DialContext(ctx, "tcp", c.To)
-	}
+	server, err := new(net.Dialer).DialContext(ctx, "tcp", c.To)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "wick:", err)
 		stream.Reset()
 		return
 	}
-	splice(stream, server.(*net.TCPConn))
+	tcp := resetUnlessFinished(server)
+
+	ctx, finished := context.WithCancel(ctx)
+	defer finished()
+	go resetWhenAbandoned(ctx, stream, c.Patience)
+	splice(stream, tcp)
+	stream.WaitSaved(ctx) // the server may have finished long before the client has its answer
 }
 
-// splice copies both ways until both are done. A fault on one side resets the other, so that a
-// cut is never taken for a clean end.
-func splice(stream *wick.Stream, tcp *net.TCPConn) {
-	type halfCloser interface {
-		io.Writer
-		CloseWrite() error
-	}
-	done := make(chan error, 2)
-	pass := func(to halfCloser, from io.Reader) {
-		_, err := io.Copy(to, from)
-		if err == nil {
-			err = to.CloseWrite()
+// resetWhenAbandoned resets a stream whose source has been away for so long. Wick would keep its
+// bytes for days, but a client that was killed never comes back for them.
+func resetWhenAbandoned(ctx context.Context, stream *wick.Stream, patience time.Duration) {
+	ticker := time.NewTicker(patience / 8)
+	defer ticker.Stop()
+	present := time.Now() // when the source was last seen not to be away
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
 		}
-		done <- err
-	}
-	go pass(stream, tcp)
-	go pass(tcp, stream)
-	defer tcp.Close()
-	defer stream.Close()
-	for range cap(done) {
-		if <-done != nil {
-			tcp.SetLinger(0)
+		if !stream.Session().Status().Away {
+			present = time.Now()
+		}
+		if time.Since(present) >= patience {
 			stream.Reset()
 			return
 		}

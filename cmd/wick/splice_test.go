@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// The kernel closes a killed process's sockets just as Close does.
+func TestASocketThatIsClosedUnderUsIsReset(t *testing.T) {
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer ln.Close()
+	client := must.Get(net.Dial("tcp", ln.Addr().String()))(t)
+	defer client.Close()
+
+	resetUnlessFinished(must.Get(ln.Accept())(t)).Close()
+
+	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the client's read ended with %v", err)
+	}
+}
+
+func TestADeadClientsConnectionIsReset(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	session := must.Get(s.Dial(s.Source()))(t)
+	must.Get(must.Get(session.OpenStream(ctx, wick.Bulk))(t).Write([]byte("a request")))(t)
+	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+	session.Close()
+	must.Get(served.Write([]byte("an answer that nobody comes for")))(t)
+
+	go resetWhenAbandoned(ctx, served, time.Second)
+
+	if err := served.WaitSaved(ctx); !errors.Is(err, wick.ErrReset) {
+		t.Errorf("the answer's wait ended with %v", err)
+	}
+}
