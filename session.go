@@ -41,15 +41,18 @@ func (s *Session) OpenStream(ctx context.Context, class Class) (*Stream, error) 
 	return s.Stream(StreamID(id))
 }
 
-// AcceptStream waits for the next stream that the other end opens. After a resumption it starts
-// again with those that are not finished.
+// AcceptStream waits for the next stream that the other end opens. It never returns one that was
+// accepted before a restart, unless the service has set ResumeStreams: [Session.Status] lists
+// those, and [Session.Stream] gets them back.
 func (s *Session) AcceptStream(ctx context.Context) (*Stream, error) {
 	accepted := &Stream{session: s.driver()}
 	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
-		if accepted.state = tx.Unaccepted(); accepted.state == nil || tx.Stopped() != nil {
+		accepted.state = tx.Unaccepted()
+		if accepted.state == nil || tx.Stopped() != nil {
 			return cmp.Or(tx.Err(), driver.ErrWait)
 		}
-		tx.Accept(accepted.state.ID())
+		accepted.resumed = accepted.state.Accepted()
+		accepted.handedOut = tx.Accept(accepted.state)
 		return nil
 	})
 	if err != nil {

@@ -21,6 +21,9 @@ type Stream struct {
 	session *driver.Session
 	state   *stream.Stream // guarded by the session's lock; it outlasts the stream
 
+	resumed   bool
+	handedOut driver.Step // saves the fact that the stream was accepted; nothing is read before it
+
 	writing                     sync.Mutex // keeps one Write's bytes together
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
 }
@@ -29,6 +32,10 @@ var _ net.Conn = (*Stream)(nil)
 
 // ID returns the stream's name within its session.
 func (s *Stream) ID() StreamID { return StreamID(s.state.ID()) }
+
+// Resumed reports that this stream was accepted before, by a process or a node that has since
+// stopped. It goes on from its first unreleased byte. Only a service that sets ResumeStreams is given one.
+func (s *Stream) Resumed() bool { return s.resumed }
 
 // Session returns the session that carries the stream.
 func (s *Stream) Session() *Session { return (*Session)(s.session) }
@@ -45,6 +52,8 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 			return ErrClosed
 		case status.Received > status.Released && tx.Stopped() != nil:
 			return tx.Stopped()
+		case s.handedOut.Saved(tx) != nil:
+			return s.handedOut.Saved(tx)
 		case status.Readable > status.Released:
 			n = copy(p, s.state.Peek()[:status.Readable-status.Released])
 			return tx.Release(s.state.ID(), n)

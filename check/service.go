@@ -56,6 +56,7 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 	if p.Work == ledgerWork {
 		cfg.Handle, cfg.Answer = c.clerk.handle, c.answer
 	}
+	cfg.ResumeStreams = true // the plain service keeps its place
 	cfg.Trace = &wick.Trace{
 		Stocked:   blocks(stocked),
 		Discarded: blocks(discarded),

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"example.org/wick"
+	"example.org/wick/internal/driver"
 )
 
 // A backlog is the sessions that may have a stream to accept, each at most once.
@@ -48,8 +49,9 @@ func (b *backlog) remove(r *resident) {
 	}
 }
 
-// Accept returns the next stream that a source has opened, as a [*wick.Stream]. When this node
-// takes over a session, its unfinished streams are accepted again, from the first unreleased byte.
+// Accept returns the next stream that a source has opened, as a [*wick.Stream]. It is always
+// a new one, read from its first byte. A stream that was in use when its node stopped is reset, as
+// a TCP connection would be, unless [Config.ResumeStreams] is set.
 func (n *Node) Accept() (net.Conn, error) {
 	if n.cfg.Handle != nil {
 		return nil, errors.New("this node's streams go to Config.Handle: leave that unset to use Accept")
@@ -69,6 +71,19 @@ func (n *Node) Accept() (net.Conn, error) {
 		}
 	}
 	return nil, net.ErrClosed
+}
+
+// offerStreams is the handler of a service that uses Accept.
+func (r *resident) offerStreams(tx *driver.Tx) {
+	n := r.shard.node
+	if !n.cfg.ResumeStreams {
+		if cut := tx.ResetOrphans(); cut > 0 {
+			n.log.Debug("streams that were in use before a restart or a takeover are reset", "session", r.id, "count", cut)
+		}
+	}
+	if tx.Unaccepted() != nil {
+		tx.OnSaved(func() { n.backlog.push(r) })
+	}
 }
 
 type serviceAddr struct{ wick.Address }

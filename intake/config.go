@@ -48,6 +48,10 @@ type Config struct {
 	// MemoryMiB is the most that this node's streams may buffer before bulk streams wait. Zero means 512.
 	MemoryMiB int64 `toml:"memory_mib,omitempty"`
 
+	// ResumeStreams is for a service that keeps its place in a stream across crashes. After a restart
+	// or a takeover, Accept then returns the unfinished streams again, marked as [wick.Stream.Resumed].
+	// Without it they are reset, which is what net/http and its like need.
+	ResumeStreams bool `toml:"-"`
 	// Handle, if set, is given each session's news on the node that owns it, and Accept is not used.
 	// When it sees that a session is over, releases nothing and returns nil, the bytes that are left
 	// may be dropped.

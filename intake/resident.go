@@ -55,6 +55,9 @@ type resident struct {
 func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *resident {
 	r := &resident{shard: sh, id: id, machine: machine, since: time.Now(), seated: machine.Cause() == session.Running}
 	r.driver = driver.New(machine, machine.Streams, r, r.handle)
+	if sh.node.cfg.ResumeStreams {
+		r.driver.ResumeStreams()
+	}
 	return r
 }
 
@@ -156,9 +159,7 @@ func (r *resident) Keys(prefix string) (keys []string, err error) {
 func (r *resident) handle(tx *driver.Tx) error {
 	n := r.shard.node
 	if n.cfg.Handle == nil {
-		if tx.Unaccepted() != nil {
-			tx.OnSaved(func() { n.backlog.push(r) })
-		}
+		r.offerStreams(tx)
 		return nil
 	}
 	over, before := tx.Status().Cause != session.Running, tx.Unreleased()

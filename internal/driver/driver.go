@@ -15,7 +15,7 @@
 //	inbox.go   packets wait for a pass
 //	driver.go  the pass
 //	step.go    the application takes a step, and waits for its pass
-//	tx.go      what a step can do; status.go and records.go have the rest
+//	tx.go      what a step can do; status.go, records.go and accept.go have the rest
 //	news.go    who is woken, and when
 package driver
 
@@ -116,6 +116,7 @@ type Session struct {
 	greeted   bool          // the handler has run
 
 	accepted [2]stream.ID // beyond the last that Accept returned, of each class
+	resume   bool         // see ResumeStreams
 	reason   string       // what Abort was given
 }
 

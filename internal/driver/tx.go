@@ -222,20 +222,6 @@ func (tx *Tx) Release(id stream.ID, n int) error {
 	return nil
 }
 
-// Unaccepted returns the first stream of the other end's that has not been accepted, or nil.
-func (tx *Tx) Unaccepted() *stream.Stream {
-	for _, st := range tx.s.streams.Streams() {
-		if !tx.Local(st.ID()) && st.ID() >= tx.s.accepted[class(st.ID().Bulk())] && !st.Status().Stopped {
-			return st
-		}
-	}
-	return nil
-}
-
-// Accept notes that a stream has been given to the application. Unlike the rest of a step, it
-// takes effect at once and is not saved.
-func (tx *Tx) Accept(id stream.ID) { tx.s.accepted[class(id.Bulk())] = id + 1 }
-
 // Local reports whether this end opened the stream.
 func (tx *Tx) Local(id stream.ID) bool {
 	next, _ := tx.s.streams.Next(false)

@@ -57,7 +57,7 @@ func (m *Mux) Flush(changes []Change) ([]Change, Mark) {
 
 func (s *Stream) flags() []*bool {
 	return []*bool{&s.known, &s.reset, &s.peerReset, &s.peerSettled,
-		&s.out.closed, &s.out.closeSeen, &s.out.refused, &s.in.closed, &s.in.stopped}
+		&s.out.closed, &s.out.closeSeen, &s.out.refused, &s.in.closed, &s.in.stopped, &s.accepted}
 }
 
 // AppendState appends all that must survive a crash, but for the streams' bytes.

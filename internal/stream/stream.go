@@ -79,6 +79,7 @@ type Stream struct {
 	reset       bool // abandoned, by either end
 	peerReset   bool // and the other end knows
 	peerSettled bool // the other end needs nothing more from us
+	accepted    bool // it has been handed to the application, in this run or an earlier one
 	note        note
 }
 
@@ -111,6 +112,15 @@ type Status struct {
 
 // ID returns the stream's name.
 func (s *Stream) ID() ID { return s.id }
+
+// Accept notes, for good, that the stream has been handed to the application.
+func (s *Stream) Accept() {
+	s.accepted = true
+	s.mux.dirty = true
+}
+
+// Accepted reports whether Accept has ever been called.
+func (s *Stream) Accepted() bool { return s.accepted }
 
 // Status returns the stream's progress.
 func (s *Stream) Status() Status {
