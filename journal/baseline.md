@@ -1,6 +1,6 @@
 # The baseline
 
-Commit **6a6df65**, tagged `baseline`. Every reply is two plain copies on two blocks, with numbered
+Commit **6a6df65**. Every reply is two plain copies on two blocks, with numbered
 supplies, a snapshot on every reply, refills that start early, and probes that carry their own blocks.
 It has no tail code, no erasure code, no redundancy that follows the loss, and no anticipation of demand.
 

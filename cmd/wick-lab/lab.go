@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.org/wick/internal/lab"
@@ -66,16 +67,26 @@ func (c *labUpCmd) Validate() error {
 		return errors.New("give --loss and --duplicate from 0 to 1")
 	case min(c.MixDelay, c.LinkDelay, c.LinkJitter) < 0:
 		return errors.New("a delay cannot be negative")
+	case max(c.Relays, c.Gateways, c.Intake) > scenario.MaxNodes:
+		return fmt.Errorf("give --relays, --gateways and --intake at most %d", scenario.MaxNodes)
+	}
+	network := c.network()
+	if key, err := network.Check(); err != nil {
+		return fmt.Errorf("--%s: %w", strings.ReplaceAll(key, "_", "-"), err)
 	}
 	return nil
 }
 
 func (c *labUpCmd) Run(ctx context.Context) error {
-	return lab.Up(ctx, scenario.Network{
+	return lab.Up(ctx, c.network(), c.Dir, os.Stdout)
+}
+
+func (c *labUpCmd) network() scenario.Network {
+	return scenario.Network{
 		Relays: [3]int{c.Relays, c.Relays, c.Relays}, Gateways: c.Gateways, Authorities: 3, Intake: c.Intake,
 		MixDelay: c.MixDelay, LinkDelay: c.LinkDelay, LinkJitter: c.LinkJitter,
 		Loss: c.Loss, Duplicate: c.Duplicate, KeyLifetime: c.KeyLifetime,
-	}, c.Dir, os.Stdout)
+	}
 }
 
 type scenarioFlags struct {

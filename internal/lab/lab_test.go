@@ -84,7 +84,7 @@ func checkRecord(t *testing.T, out string, faults int) {
 	if sent == 0 || lines[record.Recv] != sent || lines[record.Acked] != sent || lines[record.Kept] != sent || lines[record.Fault] != faults || lines[record.Crashed] > 0 {
 		t.Errorf("the record has %v", lines)
 	}
-	for _, ev := range []string{record.Open, record.Spent, record.Opened, record.Sampled, record.Clock} {
+	for _, ev := range []string{record.Dial, record.Open, record.Spent, record.Opened, record.Sampled, record.Clock} {
 		if lines[ev] == 0 {
 			t.Errorf("the record has no %q", ev)
 		}
@@ -177,6 +177,18 @@ func TestWrongFileNamesItsLine(t *testing.T) {
 	}
 }
 
+func TestWrongOptionIsNamed(t *testing.T) {
+	for option, args := range map[string][]string{
+		"--mix-delay":       {"up", "--dir", t.TempDir(), "--mix-delay", "45m"},
+		"--scale":           {"run", "../../scenarios/smoke.toml", "--out", t.TempDir(), "--scale", "half"},
+		"sessions.capacity": {"run", "../../scenarios/smoke.toml", "--out", t.TempDir(), "--set", "sessions.capacity=1"},
+	} {
+		if output := expect(t, 2, args...); !strings.Contains(output, option) {
+			t.Errorf("of %s it said: %s", option, output)
+		}
+	}
+}
+
 func TestUpLeavesNoProcessHoweverItEnds(t *testing.T) {
 	dir := t.TempDir()
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
@@ -185,8 +197,13 @@ func TestUpLeavesNoProcessHoweverItEnds(t *testing.T) {
 		if err := up.Start(); err != nil {
 			t.Fatal(err)
 		}
-		if line, err := bufio.NewReader(stdout).ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		said := bufio.NewReader(stdout)
+		if line, err := said.ReadString('\n'); !strings.HasPrefix(line, "ready") {
 			t.Fatalf("it said %q, %v", line, err)
+		}
+		// The last line, about `wick ping`, has the first backquote.
+		if text, err := said.ReadString('`'); !strings.Contains(text, "plan for a loss of") {
+			t.Errorf("it did not say what loss it plans for: %q, %v", text, err)
 		}
 		pids := processes(dir)
 		if len(pids) != 15 {

@@ -86,6 +86,10 @@ func (p Process) ports() int {
 
 // NewLayout lays a scenario out over hosts, and writes the layout and new keys to dir.
 func NewLayout(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
+	// A network that is only up has no cluster of its own: its user makes one from the intake's files.
+	if cells := sc.Network.Cells(); cells > 1 && sc.Duration > 0 {
+		return nil, fmt.Errorf("%d intake nodes make %d cells, and a service can have only one so far; try --set network.intake=3 with a smaller --scale", sc.Network.Intake, cells)
+	}
 	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir, client: newClient()}
 	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
 	if err := l.place(); err != nil {

@@ -55,6 +55,16 @@ func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
 	}
 }
 
+func TestSeveralCellsAreRefused(t *testing.T) {
+	sc, err := scenario.Load("../../scenarios/nation.toml", 0.001, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := NewLayout(t.TempDir(), sc, thisMachine()); err == nil || !strings.Contains(err.Error(), "8 cells") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestParseHostsNamesTheLine(t *testing.T) {
 	if _, err := ParseHosts("a relay\nb relays\n"); err == nil || !strings.HasPrefix(err.Error(), "line 2:") {
 		t.Errorf("got %v", err)

@@ -28,7 +28,7 @@ type source struct {
 	posted    bool // the board knows whether it opened; for the crowd's goroutine
 
 	mu              sync.Mutex
-	opened          bool
+	dialled, opened bool
 	ending          string          // record.Close, Refused or Failed, once there is one
 	sent            [2]int          // chat messages and documents
 	received, acked int             // chat messages
@@ -47,6 +47,8 @@ func (s *source) record(e record.Event) {
 func (s *source) note(e *record.Event) {
 	upload := e.Stream != "chat"
 	switch {
+	case e.Ev == record.Dial:
+		s.dialled = true
 	case e.Ev == record.Open:
 		s.opened = true
 	case e.Ev == record.Close || e.Ev == record.Refused || e.Ev == record.Failed:
@@ -113,6 +115,9 @@ func locked[T any](s *source, read func() T) T {
 func (s *source) run(ctx context.Context, open time.Duration) {
 	if !sleepUntil(ctx, s.at(open)) {
 		return
+	}
+	if !locked(s, func() bool { return s.dialled }) {
+		s.record(record.Event{Ev: record.Dial, T: s.at(open).UnixMicro()})
 	}
 	var kill func()
 	revive := func() {

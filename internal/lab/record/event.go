@@ -28,6 +28,7 @@ const (
 	Acked = "acked" // Session, Stream, From, Seq
 	Kept  = "kept"  // Session, Stream, From, Seq, SHA; read back from disk after the run
 
+	Dial    = "dial"    // Session; T is the scheduled time
 	Open    = "open"    // Session
 	Close   = "close"   // Session
 	Refused = "refused" // Session

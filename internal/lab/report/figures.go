@@ -51,6 +51,7 @@ func (l *ledger) measure(r *Report) {
 
 	l.measureUploads(r)
 	l.measureSessions(r)
+	l.measureOpenings(r)
 	l.measureAttendance(r)
 	l.measureReplies(r)
 	l.measureResumption(r, replies)
@@ -109,6 +110,30 @@ func (l *ledger) measureSessions(r *Report) {
 		ended, _ := slices.BinarySearch(ends, t+1)
 		r.Sessions.Peak = max(r.Sessions.Peak, i+1-ended)
 	}
+}
+
+// measureOpenings times the sessions that churn brings, which are those that dial after the warm-up.
+// One that never opened waited for ever, unless it was refused.
+func (l *ledger) measureOpenings(r *Report) {
+	var waits []float64
+	for name, s := range l.sessions {
+		if s.dial == never || s.dial <= 0 || s.turnedAway() {
+			continue
+		}
+		opening := message{since: s.dial, until: never}
+		if back := l.faults.downUntil(name, s.dial); back != never {
+			opening.since = back
+		}
+		if s.open <= l.end {
+			opening.until = s.open
+		}
+		waits = append(waits, opening.wait())
+	}
+	r.Open = spreadOf(waits)
+}
+
+func spreadOf(waits []float64) Spread {
+	return Spread{P50: quantile(waits, 0.5), P99: quantile(waits, 0.99), Max: quantile(waits, 1), Count: len(waits)}
 }
 
 // measureAttendance sees that a run cannot pass by having had no sessions, or no traffic.

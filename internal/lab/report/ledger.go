@@ -92,7 +92,7 @@ type sighting struct {
 type block struct{ spent, opened, arrived moment }
 
 type session struct {
-	open, close, refused, failed moment
+	dial, open, close, refused, failed moment
 }
 
 type stockChange struct {
@@ -127,7 +127,7 @@ func (l *ledger) add(e *record.Event) {
 	switch e.Ev {
 	case record.Send, record.Recv, record.Acked, record.Kept, record.Starved:
 		l.addToMessage(e, t)
-	case record.Open, record.Close, record.Refused, record.Failed:
+	case record.Dial, record.Open, record.Close, record.Refused, record.Failed:
 		l.addToSession(e, t)
 	case record.Spent, record.Opened, record.Unopened:
 		l.addToBlock(e, t)
@@ -180,7 +180,7 @@ func (l *ledger) addToMessage(e *record.Event, t moment) {
 func (l *ledger) session(name string) *session {
 	s := l.sessions[name]
 	if s == nil {
-		s = &session{open: never, close: never, refused: never, failed: never}
+		s = &session{dial: never, open: never, close: never, refused: never, failed: never}
 		l.sessions[name] = s
 	}
 	return s
@@ -189,6 +189,8 @@ func (l *ledger) session(name string) *session {
 // addToSession keeps the first of each kind, since both ends may write one.
 func (l *ledger) addToSession(e *record.Event, t moment) {
 	switch s := l.session(e.Session); e.Ev {
+	case record.Dial:
+		s.dial = min(s.dial, t)
 	case record.Open:
 		s.open = min(s.open, t)
 	case record.Close:
@@ -253,10 +255,14 @@ func (l *ledger) settle() {
 	}
 }
 
-// addPlanned makes sure that a lab which forgets to send cannot flatter a run.
+// addPlanned makes sure that a lab which forgets to dial or to send cannot flatter a run.
 func (l *ledger) addPlanned() {
 	if l.Plan == nil {
 		return
+	}
+	for number, p := range l.Plan.Sessions {
+		s := l.session(scenario.SessionName(number))
+		s.dial = min(s.dial, after(p.Open))
 	}
 	for _, p := range l.Plan.Messages {
 		m := l.message(messageID{streamID{scenario.SessionName(p.Session), p.Stream(), p.From}, p.Seq()})

@@ -46,9 +46,10 @@ type Report struct {
 	Set   []string  `json:"set"`
 	Start time.Time `json:"start"`
 
-	ReplyWait   Waits `json:"reply_wait_s"`
-	SourceWait  Waits `json:"source_wait_s"`
-	Undelivered int   `json:"undelivered"`
+	ReplyWait   Waits  `json:"reply_wait_s"`
+	SourceWait  Waits  `json:"source_wait_s"`
+	Open        Spread `json:"open_s"`
+	Undelivered int    `json:"undelivered"`
 	Upload      struct {
 		P50   Figure `json:"p50"`
 		P10   Figure `json:"p10"`
@@ -109,6 +110,14 @@ type Waits struct {
 	Count       int    `json:"count"`
 	Worst10sP99 Figure `json:"worst_10s_p99"`
 	BusiestP99  Figure `json:"busiest_p99"`
+}
+
+// A Spread describes how long something else took.
+type Spread struct {
+	P50   Figure `json:"p50"`
+	P99   Figure `json:"p99"`
+	Max   Figure `json:"max"`
+	Count int    `json:"count"`
 }
 
 // A Figure is a number that may be infinite, which JSON spells null.
@@ -279,6 +288,9 @@ func (r *Report) Summary() []Row {
 		return Row{name, strings.Join(parts, ", ")}
 	}
 	rows := []Row{waits("reply wait, s", r.ReplyWait), waits("source wait, s", r.SourceWait)}
+	if r.Open.Count > 0 {
+		rows = append(rows, row("open, s", "p50 %v, p99 %v, max %v, over %d sessions", r.Open.P50, r.Open.P99, r.Open.Max, r.Open.Count))
+	}
 	if r.Resume.Count > 0 {
 		rows = append(rows, row("resume, s", "p99 %v, max %v, over %d messages", r.Resume.P99, r.Resume.Max, r.Resume.Count))
 	}

@@ -385,3 +385,19 @@ func BenchmarkNewsday(b *testing.B) {
 		}
 	}
 }
+
+func TestOpeningsAreTimedFromTheDial(t *testing.T) {
+	s := soundStory()
+	s.add(record.Dial, -9, record.Event{}) // in the warm-up, so not one that churn brings
+	s.add(record.Dial, 1, record.Event{Session: "s1"})
+	s.add(record.Open, 4, record.Event{Session: "s1"})
+	s.add(record.Dial, 2, record.Event{Session: "s2"})
+	s.add(record.Refused, 9, record.Event{Session: "s2"})
+	if got, want := s.judge(t).Open, (Spread{P50: 3, P99: 3, Max: 3, Count: 1}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	s.add(record.Dial, 3, record.Event{Session: "s3"})
+	if got := s.judge(t).Open; got.Count != 2 || !got.Max.infinite() {
+		t.Errorf("with a session that never opened, got %+v", got)
+	}
+}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,16 +9,20 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.org/wick/internal/supply"
+	"example.org/wick/lanternpost"
 )
 
 // Caps on a file's numbers. They are far above anything that could be run, and
 // are there so that a slip of the finger is an error and not an endless draw.
 const (
-	maxNodes    = 10_000 // in one layer or role; node numbers are 16 bits
+	MaxNodes    = 10_000 // in one layer or role; node numbers are 16 bits
 	maxSessions = 10_000_000
 	maxMessages = 1_000_000 // in one burst
-	maxBytes    = 1 << 40
-	maxRate     = 1e6 // a second
+	maxDrawn    = 1e8       // messages of one table, over the whole run
+	maxFigure   = 1 << 40   // any other number
+	maxRate     = 1e6       // a second
 	maxScale    = 1000
 	maxDuration = 30 * 24 * time.Hour
 )
@@ -57,23 +62,18 @@ func Parse(file string, text []byte, scale float64, sets []string) (*Scenario, e
 		Duration: t.positiveDuration("duration"),
 		Drain:    t.duration("drain"),
 		Network:  readNetwork(t.table("network")),
-		Sessions: readSessions(t.table("sessions")),
+		Scale:    scale,
 		Sets:     sets,
 	}
+	s.Sessions = s.readSessions(t.table("sessions"))
 	for _, t := range t.tables("chat") {
-		s.Chats = append(s.Chats, Chat{
-			Arrivals: s.readArrivals(t),
-			From:     t.oneOf("from", Editor, Source),
-			Burst:    readLogNormal(t.table("burst"), maxMessages),
-			Gap:      t.duration("gap"),
-			Bytes:    readLogNormal(t.table("bytes"), maxBytes),
-		})
+		s.Chats = append(s.Chats, s.readChat(t))
 	}
 	for _, t := range t.tables("upload") {
-		s.Uploads = append(s.Uploads, Upload{s.readArrivals(t), readLogNormal(t.table("bytes"), maxBytes)})
+		s.Uploads = append(s.Uploads, s.readUpload(t))
 	}
 	for _, t := range t.tables("surge") {
-		s.Surges = append(s.Surges, readSurge(t))
+		s.Surges = append(s.Surges, s.readSurge(t))
 	}
 	for _, t := range t.tables("fault") {
 		s.Faults = append(s.Faults, readFault(t))
@@ -90,9 +90,9 @@ func Parse(file string, text []byte, scale float64, sets []string) (*Scenario, e
 
 func readNetwork(t *table) Network {
 	n := Network{
-		Gateways:    t.integer("gateways", 1, maxNodes),
-		Authorities: t.integer("authorities", 1, maxNodes),
-		Intake:      t.integer("intake", 1, maxNodes),
+		Gateways:    t.integer("gateways", 1, MaxNodes),
+		Authorities: t.integer("authorities", 1, MaxNodes),
+		Intake:      t.integer("intake", 1, MaxNodes),
 		MixDelay:    t.duration("mix_delay"),
 		LinkDelay:   t.duration("link_delay"),
 		LinkJitter:  t.duration("link_jitter"),
@@ -105,32 +105,74 @@ func readNetwork(t *table) Network {
 	}
 	layers, _ := t.value("relays").([]any)
 	for i := range min(len(layers), len(n.Relays)) {
-		if count, _ := layers[i].(int64); count > 0 && count <= maxNodes {
+		if count, _ := layers[i].(int64); count > 0 && count <= MaxNodes {
 			n.Relays[i] = int(count)
 		}
 	}
 	if len(layers) != len(n.Relays) || slices.Contains(n.Relays[:], 0) {
 		t.fail("relays", "must give the size of each of the three layers, such as [5, 5, 5]")
 	}
+	if n.Intake > 0 && n.Cells() == 0 {
+		t.fail("intake", "must be 1, 3 or 5 for one cell, or a greater multiple of 3 for cells of three")
+	}
+	// A value that could not be read is zero by now, and would be blamed a second time.
+	if len(t.doc.problems) == 0 {
+		if key, err := n.Check(); err != nil {
+			t.fail(key, "cannot be run: %v", err)
+		}
+	}
 	return n
 }
 
-func readSessions(t *table) Sessions {
-	s := Sessions{
+func (s *Scenario) readSessions(t *table) Sessions {
+	sessions := Sessions{
 		Count:     t.integer("count", 0, maxSessions),
-		Capacity:  t.integer("capacity", 1, 1<<16),
+		Capacity:  t.integer("capacity", supply.MinCapacity, supply.MaxCapacity),
 		ChurnPerS: t.number("churn_per_s", 0, maxRate),
 	}
 	if t.has("blocks_per_reply") {
-		s.BlocksPerReply = t.integer("blocks_per_reply", 1, s.Capacity)
+		sessions.BlocksPerReply = t.integer("blocks_per_reply", 1, cmp.Or(sessions.Capacity, supply.MaxCapacity))
 	}
 	if t.has("admit") {
-		s.Admit = t.integer("admit", 1, maxSessions)
+		sessions.Admit = t.integer("admit", 1, maxSessions)
 	}
 	if t.has("pacing") {
-		s.ConstantPacing = t.oneOf("pacing", "constant", "default") == "constant"
+		sessions.ConstantPacing = t.oneOf("pacing", "constant", "default") == "constant"
 	}
-	return s
+	s.limitDraw(t, "count", float64(sessions.Count), maxSessions, "sessions")
+	s.limitDraw(t, "churn_per_s", sessions.ChurnPerS*s.Duration.Seconds(), maxSessions, "sessions")
+	return sessions
+}
+
+// limitDraw refuses numbers that are sensible one by one, and multiply to more than a plan can hold.
+func (s *Scenario) limitDraw(t *table, key string, count, most float64, what string) {
+	count *= s.Scale
+	if count > most {
+		t.fail(key, "makes about %.0f %s at scale %v; the lab can draw %.0f", count, what, s.Scale, most)
+	}
+}
+
+func (s *Scenario) readChat(t *table) Chat {
+	c := Chat{
+		Arrivals: s.readArrivals(t),
+		From:     t.oneOf("from", Editor, Source),
+		Burst:    readLogNormal(t.table("burst"), maxMessages),
+		Gap:      t.duration("gap"),
+		Bytes:    readLogNormal(t.table("bytes"), lanternpost.MaxText),
+	}
+	s.limitDraw(t, "per_s", s.arrivals(c.Arrivals)*min(c.Burst.Median, c.Burst.Max), maxDrawn, "messages")
+	return c
+}
+
+func (s *Scenario) readUpload(t *table) Upload {
+	u := Upload{s.readArrivals(t), readLogNormal(t.table("bytes"), lanternpost.MaxDocument)}
+	s.limitDraw(t, "per_s", s.arrivals(u.Arrivals), maxDrawn, "documents")
+	return u
+}
+
+// arrivals is how many a stream is expected to have, before the scale.
+func (s *Scenario) arrivals(a Arrivals) float64 {
+	return a.PerS * min(a.For, s.Duration-a.At).Seconds()
 }
 
 func (s *Scenario) readArrivals(t *table) Arrivals {
@@ -145,23 +187,26 @@ func (s *Scenario) readArrivals(t *table) Arrivals {
 }
 
 func readLogNormal(t *table, limit float64) LogNormal {
-	d := LogNormal{Median: t.number("median", 1, limit), Max: t.number("max", 1, limit)}
-	d.P99 = t.number("p99", d.Median, limit)
+	// Only max is held to the limit, since it clamps whatever the other two draw.
+	d := LogNormal{Median: t.number("median", 1, maxFigure), Max: t.number("max", 1, limit)}
+	d.P99 = t.number("p99", d.Median, maxFigure)
 	return d
 }
 
-func readSurge(t *table) Surge {
-	s := Surge{
+func (s *Scenario) readSurge(t *table) Surge {
+	surge := Surge{
 		At:       t.duration("at"),
 		Sessions: t.integer("sessions", 0, maxSessions),
 		Messages: t.integer("messages", 0, maxMessages),
 		Gap:      t.duration("gap"),
-		Bytes:    readLogNormal(t.table("bytes"), maxBytes),
+		Bytes:    readLogNormal(t.table("bytes"), lanternpost.MaxText),
 	}
 	if t.has("over") {
-		s.Over = t.duration("over")
+		surge.Over = t.duration("over")
 	}
-	return s
+	written := min(surge.Sessions, s.Sessions.Count) * surge.Messages
+	s.limitDraw(t, "messages", float64(written), maxDrawn, "messages")
+	return surge
 }
 
 func readFault(t *table) Fault {
@@ -228,13 +273,16 @@ func readLimits(t *table, prefix string) []Limit {
 func readLimit(parent *table, key, name string) Limit {
 	t, limit := parent.table(key), Limit{Key: name}
 	if t.has("min") {
-		limit.Min = new(t.number("min", -maxBytes, maxBytes))
+		limit.Min = new(t.number("min", -maxFigure, maxFigure))
 	}
 	if t.has("max") {
-		limit.Max = new(t.number("max", -maxBytes, maxBytes))
+		limit.Max = new(t.number("max", -maxFigure, maxFigure))
 	}
 	if limit.Min == nil && limit.Max == nil {
 		parent.fail(key, "limits nothing; write { min = 1 }, { max = 2 } or both")
+	}
+	if limit.Min != nil && limit.Max != nil && *limit.Min > *limit.Max {
+		parent.fail(key, "can never be met: its min is above its max")
 	}
 	return limit
 }

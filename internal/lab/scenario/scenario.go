@@ -162,6 +162,11 @@ func (n *Network) LinkTime() time.Duration {
 	return replyLinks * (n.LinkDelay + n.LinkJitter/2)
 }
 
+// OneWayLoss is the share of packets that a gateway and three relays lose between them.
+func (n *Network) OneWayLoss() float64 {
+	return 1 - math.Pow(1-n.Loss, float64(len(n.Relays)+1))
+}
+
 // RoundTrip is the mean time of one packet there and one back.
 func (n *Network) RoundTrip() time.Duration {
 	return 2 * (n.LinkTime() + time.Duration(len(n.Relays))*n.MixDelay)
@@ -198,6 +203,8 @@ var Figures = map[string]bool{
 	"source_wait_s.p50": false, "source_wait_s.p99": false, "source_wait_s.p999": false, "source_wait_s.max": false,
 	"source_wait_s.worst_10s_p99": false, "source_wait_s.busiest_p99": false, "source_wait_s.count": true,
 
+	"open_s.p50": false, "open_s.p99": false, "open_s.max": false, "open_s.count": true,
+
 	"undelivered": true, "starved_share": false, "credential_bytes_max": false, "live_keys_dropped": true,
 
 	"clock_error_s": false,
@@ -225,7 +232,6 @@ var Figures = map[string]bool{
 
 // scale multiplies the load by f and leaves the network alone.
 func (s *Scenario) scale(f float64) {
-	s.Scale = f
 	// Something never becomes nothing: a small run keeps every part of a large one.
 	count := func(n *int) {
 		if *n > 0 {

@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/sphinx"
+)
+
+// cellSize is the number of intake nodes in each cell, where there are several.
+const cellSize = 3
+
+// Cells is the number of clusters that the intake nodes form, or zero if they can form none.
+func (n *Network) Cells() int {
+	switch {
+	case n.Intake == 1 || n.Intake == 5:
+		return 1
+	case n.Intake%cellSize == 0:
+		return n.Intake / cellSize
+	}
+	return 0
+}
+
+// Check reports whether real nodes would start on this network, and if not, which key of [network]
+// is to blame. It shows the nodes' own parsers a file with one more of the settings at each step,
+// so the lab keeps no copy of their limits.
+func (n *Network) Check() (key string, err error) {
+	file := directory.Network{Hold: n.MixDelay, KeyLifetime: time.Hour, Authorities: standIns(0, 1), Gateways: standIns(1, 1)}
+	if err := checkNetworkFile(file); err != nil {
+		return "mix_delay", err
+	}
+	file.KeyLifetime = n.KeyLifetime
+	if err := checkNetworkFile(file); err != nil {
+		return "key_lifetime", err
+	}
+	file.Authorities = standIns(2, n.Authorities)
+	if err := checkNetworkFile(file); err != nil {
+		return "authorities", err
+	}
+
+	// The roster lists every node but the authorities.
+	nodes := n.Relays[0] + n.Relays[1] + n.Relays[2]
+	if err := checkRoster(nodes); err != nil {
+		return "relays", err
+	}
+	nodes += n.Gateways
+	if err := checkRoster(nodes); err != nil {
+		return "gateways", err
+	}
+	if err := checkRoster(nodes + n.Intake); err != nil {
+		return "intake", err
+	}
+	return "", nil
+}
+
+// standIns makes count peers, numbered from first, that differ in their identities.
+func standIns(first, count int) []directory.Peer {
+	peers := make([]directory.Peer, count)
+	for i := range peers {
+		identity := link.Key{1}
+		binary.BigEndian.PutUint32(identity[1:], uint32(first+i))
+		peers[i] = directory.Peer{Address: "192.0.2.1:4700", Identity: identity}
+	}
+	return peers
+}
+
+func checkNetworkFile(file directory.Network) error {
+	text, err := file.Marshal()
+	if err != nil {
+		return err
+	}
+	if _, err := directory.ParseNetwork(text); err != nil {
+		return fmt.Errorf("the nodes would refuse their network file: %w", err)
+	}
+	return nil
+}
+
+func checkRoster(nodes int) error {
+	var roster directory.Roster
+	for i, peer := range standIns(0, nodes) {
+		roster.Nodes = append(roster.Nodes, directory.Node{ID: sphinx.NodeID(i + 1), Address: peer.Address, Identity: peer.Identity})
+	}
+	text, err := roster.Marshal()
+	if err != nil {
+		return err
+	}
+	if _, err := directory.ParseRoster(text); err != nil {
+		return fmt.Errorf("the authorities would refuse a roster of %d nodes: %w", nodes, err)
+	}
+	return nil
+}
