@@ -24,7 +24,8 @@ func (tx *Tx) step() *driver.Tx { return (*driver.Tx)(tx) }
 // arrived, bytes were sent or saved, an Update has run, or its status has changed. It is not told
 // which; it looks. What it does is saved in the very write that saves the news, and it costs no
 // goroutine in between. The rules of [Session.Update] apply. If it returns an error, nothing that
-// it asked for happens, and it is called again in a second.
+// it asked for happens, and it is called again in a second, then in two, and so on
+// up to five minutes.
 //
 // The bytes that it sees may not be saved yet. Whatever must not happen twice, and cannot be done
 // through the Tx, belongs in [Tx.OnSaved].

@@ -117,12 +117,16 @@ func (s *step) append(e *Entry, at time.Time) {
 	ledger.Tie(s.tx, e.ID, e.Position)
 }
 
+// maxFiled is the most frames that one step files. A window of tiny ones would not fit one step,
+// which would then fail for ever. Releasing bytes is news, so another step follows for the rest.
+const maxFiled = 1024
+
 // receive files the whole frames that have arrived on the chat stream.
 func (s *step) receive() error {
 	arrived, used := s.tx.Peek(s.Chat), 0
-	for {
+	for filed := 0; ; filed++ {
 		frame, n, err := format.Decode(arrived[used:])
-		if frame != nil {
+		if frame != nil && filed < maxFiled {
 			if err = s.file(frame); err == nil {
 				used += n
 				continue

@@ -32,8 +32,10 @@ import (
 const (
 	// maxUnsaved is how many of the application's bytes may wait for a pass before it must wait too.
 	maxUnsaved = 1 << 20
-	// handleAgain is the pause after a handler's error.
-	handleAgain = time.Second
+	// The pause after a handler's error doubles between these, so that a step which can never
+	// succeed soon costs next to nothing, and one that can is late by no more than it has failed for.
+	firstPause   = time.Second
+	longestPause = 5 * time.Minute
 	// tightEvery is how often a session whose bulk streams wait for room looks again. Room comes
 	// back through other sessions, so nothing else would tell it.
 	tightEvery = time.Second
@@ -113,6 +115,7 @@ type Session struct {
 	announced digest        // as the waiters last saw it
 	handled   digest        // as the handler last saw it; zero to have it called
 	handleAt  time.Time     // not before this, after an error
+	pause     time.Duration // that the last error cost; zero after a success
 	greeted   bool          // the handler has run
 
 	accepted [2]stream.ID // beyond the last that Accept returned, of each class
@@ -243,11 +246,15 @@ func (s *Session) callHandler(now time.Time) {
 		return
 	}
 	tx := &Tx{s: s, seen: present.Condition, looked: true}
-	if _, err := tx.run(s.handle); err != nil {
-		s.handleAt = now.Add(handleAgain)
-	} else {
-		s.handled, s.greeted = present, true
+	_, err := tx.run(s.handle)
+	if err != nil {
+		s.pause = min(max(2*s.pause, firstPause), longestPause)
+		s.handleAt = now.Add(s.pause)
+		return
 	}
+	s.pause = 0
+	s.handled = present
+	s.greeted = true
 }
 
 func (s *Session) schedule(next time.Time) {

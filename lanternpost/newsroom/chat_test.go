@@ -469,3 +469,21 @@ func TestSendAllKeepsOrderAndTakesEachOnce(t *testing.T) {
 	}
 	agree(t, r.Rooms[0], s, nil, want)
 }
+
+// The history is sent in runs, and is more than the source can file in one step.
+func TestAReturnBringsBackMessagesThatWereFiledTogether(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	old := r.Begin()
+	var source []string
+	for i := range 1200 {
+		source = append(source, fmt.Sprint(i))
+		old.Say(source[i])
+	}
+	reply(t, r.Rooms[0], old.ID, "after them all")
+	agree(t, r.Rooms[0], old, source, []string{"after them all"})
+
+	s := r.Open(lanternpost.Config{Secret: old.Config.Secret, Return: true})
+	must.Succeed(t, s.WaitReady(t.Context()))
+	agree(t, r.Rooms[0], s, source, []string{"after them all"})
+}

@@ -10,6 +10,7 @@
 // A conversation lives in the records of its latest session:
 //
 //	step.go      the handler: files what arrives, writes what waits
+//	run.go       how a source's messages share records
 //	call.go      what other nodes ask of the session's owner
 //	upload.go    taking a document off its stream, and moving it to the archive
 //	document.go  reading it back, and deleting it
@@ -88,6 +89,8 @@ type Summary struct {
 	// Entries is the length of its history, and Count the number of each kind.
 	Entries int
 	Count   [lanternpost.Note + 1]int
+	// Filed is about how many bytes of the spool the source's messages take.
+	Filed int64 `json:",omitempty"`
 	// Unread counts what the source has sent since an editor last looked.
 	Unread int `json:",omitempty"`
 	// Preview is the start of the last message, or the last document's name, and Last is its kind.
@@ -250,7 +253,7 @@ func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lan
 	return func(yield func(lanternpost.Entry, error) bool) {
 		for next := max(from, 0); next < v.Entries; {
 			start := next
-			for e, err := range n.read(ctx, v.Session, ledger.Stretch(next)) {
+			for e, err := range n.readAround(ctx, v.Session, next) {
 				if err != nil {
 					yield(e, err)
 					return
@@ -279,15 +282,41 @@ func (n *Newsroom) Log(ctx context.Context, session wick.SessionID) iter.Seq2[la
 	return n.read(ctx, session, ledger.Log)
 }
 
+// readAround yields entries that include the one at a position, if the session has it.
+func (n *Newsroom) readAround(ctx context.Context, session wick.SessionID, position int) iter.Seq2[lanternpost.Entry, error] {
+	return func(yield func(lanternpost.Entry, error) bool) {
+		// The nearest records nearly always have it. If not, it is in a run that began before them.
+		for _, prefix := range []string{ledger.Stretch(position), ledger.Around(position)} {
+			found := false
+			for e, err := range n.read(ctx, session, prefix) {
+				found = found || e.Position == position
+				if !yield(e, err) || err != nil {
+					return
+				}
+			}
+			if found {
+				return
+			}
+		}
+	}
+}
+
+// read yields the entries in the log's records that start with prefix.
 func (n *Newsroom) read(ctx context.Context, session wick.SessionID, prefix string) iter.Seq2[lanternpost.Entry, error] {
 	return func(yield func(lanternpost.Entry, error) bool) {
 		for r, err := range n.node.Records(ctx, session, prefix) {
-			var e lanternpost.Entry
+			var entries []lanternpost.Entry
 			if err == nil {
-				err = json.Unmarshal(r.Value, &e)
+				entries, err = decodeEntries(r.Value)
 			}
-			if !yield(e, err) || err != nil {
+			if err != nil {
+				yield(lanternpost.Entry{}, err)
 				return
+			}
+			for _, e := range entries {
+				if !yield(e, nil) {
+					return
+				}
 			}
 		}
 	}
@@ -371,9 +400,13 @@ func (n *Newsroom) Evict(ctx context.Context, openedBefore time.Time) error {
 // which happens only to a session's whole history.
 func (n *Newsroom) WatchEntries(ctx context.Context, fn func(wick.SessionID, *lanternpost.Entry)) error {
 	return n.node.Watch(ctx, "log", func(r intake.Record) {
-		var e *lanternpost.Entry
-		if r.Value == nil || json.Unmarshal(r.Value, &e) == nil {
-			fn(r.Session, e)
+		if r.Value == nil {
+			fn(r.Session, nil)
+			return
+		}
+		entries, _ := decodeEntries(r.Value) // a damaged record has none
+		for i := range entries {
+			fn(r.Session, &entries[i])
 		}
 	})
 }

@@ -130,12 +130,16 @@ func (s *step) reportResumed() error {
 	if resumed == nil || !s.tx.First() || !s.filing() {
 		return nil
 	}
-	history := make([]lanternpost.Entry, s.Entries)
-	for i := range history {
-		e := &history[i]
-		if err := ledger.Entry(s.tx, i, e); err != nil {
+	history := make([]lanternpost.Entry, 0, s.Entries)
+	for len(history) < s.Entries {
+		entries, err := s.entriesAt(len(history))
+		if err != nil {
 			return err
 		}
+		history = append(history, entries...)
+	}
+	for i := range history {
+		e := &history[i]
 		if e.Delivery = wick.DeliverySaved; e.Kind == lanternpost.FromEditor {
 			e.Delivery = s.Out.Delivery(s.status, s.Chat, e.Seq)
 		}
@@ -203,25 +207,36 @@ func (s *step) greet() error {
 	return nil
 }
 
-// receive files the whole messages that have arrived.
+// receive files the whole messages that have arrived, up to the first frame that is not one.
 func (s *step) receive() error {
-	arrived, used := s.tx.Peek(s.Chat), 0
-	for {
-		frame, n, err := format.Decode(arrived[used:])
-		if text, ok := frame.(format.Text); ok && s.Weight[lanternpost.FromSource]+format.Weight(text) <= format.MaxChat {
-			r := record{Entry: lanternpost.Entry{Kind: lanternpost.FromSource, Text: bytes.Clone(text)}}
-			s.append(&r)
-			s.report(r.Entry)
-			used += n
-			continue
-		}
-		if frame != nil {
-			err = format.ErrMalformed
-		}
-		if used > 0 {
-			err = errors.Join(err, s.tx.Release(s.Chat, used))
-		}
+	arrived := s.tx.Peek(s.Chat)
+	texts, used, err := decodeMessages(arrived, format.MaxChat-s.Weight[lanternpost.FromSource])
+	if used == 0 {
 		return err
+	}
+	// The entries outlive the step, and so must not point into the stream.
+	for i := range texts {
+		texts[i] = bytes.Clone(texts[i])
+	}
+	s.fileMessages(texts)
+	return errors.Join(err, s.tx.Release(s.Chat, used))
+}
+
+// decodeMessages returns the whole messages at the start of a chat, and the bytes that they take.
+// It returns them even if what follows is malformed, or weighs more than there is room for.
+func decodeMessages(chat []byte, room int64) (texts []format.Text, used int, err error) {
+	for {
+		frame, size, err := format.Decode(chat[used:])
+		if frame == nil {
+			return texts, used, err
+		}
+		text, ok := frame.(format.Text)
+		if !ok || format.Weight(text) > room {
+			return texts, used, format.ErrMalformed
+		}
+		texts = append(texts, text)
+		used += size
+		room -= format.Weight(text)
 	}
 }
 
@@ -232,8 +247,14 @@ func (s *step) report(e lanternpost.Entry) {
 	}
 }
 
-// append adds r to the log. A document keeps the number that its source gave it.
+// append adds r to the log.
 func (s *step) append(r *record) {
+	s.count(&r.Entry)
+	ledger.Put(s.tx, ledger.Key(r.Position), r)
+}
+
+// count gives an entry its place in the history. A document keeps the number that its source gave it.
+func (s *step) count(r *lanternpost.Entry) {
 	r.Position, r.Time = s.Entries, time.Now()
 	preview := r.Text
 	if r.Kind == lanternpost.Upload {
@@ -253,7 +274,6 @@ func (s *step) append(r *record) {
 		s.Active, s.Last, s.Preview = r.Time, r.Kind, preview[:min(len(preview), previewSize)]
 	}
 	s.dirty = true
-	ledger.Put(s.tx, ledger.Key(r.Position), r)
 }
 
 // send notes which of the editors' messages the source has saved, and writes
@@ -282,37 +302,48 @@ func (s *step) send() error {
 			s.Out.Next = s.Entries // nothing waits, so nothing need be read
 			return nil
 		}
-		var e lanternpost.Entry
-		if err := ledger.Entry(s.tx, s.Out.Next, &e); err != nil {
+		entries, err := s.entriesAt(s.Out.Next)
+		if err != nil {
 			return err
 		}
-		if !s.write(e) {
+		if !s.write(entries) {
 			return nil
 		}
-		s.Out.Next++
+		s.Out.Next += len(entries)
 		s.dirty = true
 	}
 	return nil
 }
 
-// write puts e on the chat stream if the source should have it, and returns false if there is no room.
-func (s *step) write(e lanternpost.Entry) bool {
-	var frame format.Frame
+// encode returns the frame that tells the source of an entry, or nil if it is not to be told.
+func (s *step) encode(e lanternpost.Entry) []byte {
 	switch editor := e.Kind == lanternpost.FromEditor; {
 	case s.Owed && e.Kind == lanternpost.Upload:
 		offer := format.Offer{Seq: uint32(e.Seq), Size: e.Document.Size, Hash: e.Document.Hash, Name: e.Document.Name}
-		frame = format.Past{Time: e.Time, Document: &offer, Verdict: e.Document.Verdict}
+		return format.Encode(format.Past{Time: e.Time, Document: &offer, Verdict: e.Document.Verdict})
 	case s.Owed && e.Kind != lanternpost.Note:
-		frame = format.Past{Time: e.Time, Editor: editor, Text: e.Text}
+		return format.Encode(format.Past{Time: e.Time, Editor: editor, Text: e.Text})
 	case editor:
-		frame = format.Text(e.Text)
-	default:
+		return format.Encode(format.Text(e.Text))
+	}
+	return nil
+}
+
+// write puts on the chat stream what the source should have of one record's entries: all of it,
+// or if there is no room, nothing. It then returns false.
+func (s *step) write(entries []lanternpost.Entry) bool {
+	var frames []byte
+	for _, e := range entries {
+		frames = append(frames, s.encode(e)...)
+	}
+	if len(frames) == 0 {
 		return true
 	}
-	end, err := s.tx.Write(s.Chat, format.Encode(frame))
+	end, err := s.tx.Write(s.Chat, frames)
 	if err != nil {
 		return false
 	}
+	e := entries[0] // an editor's message has a record to itself
 	if e.Kind == lanternpost.FromEditor && e.Seq >= s.Out.Saved {
 		s.Out.Flight = append(s.Out.Flight, end)
 		if written := s.n.cfg.Events.Written; written != nil {

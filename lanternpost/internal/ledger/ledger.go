@@ -31,6 +31,15 @@ func Stretch(position int) string {
 	return Log + strings.TrimRight(key[len(Log):len(key)-1], "0")
 }
 
+// Span is how many positions share the prefix that [Around] returns.
+const Span = 0x100
+
+// Around returns the prefix of the keys of all the positions from the last multiple of [Span] to the next.
+func Around(position int) string {
+	key := Key(position)
+	return key[:len(key)-2] // two hexadecimal digits
+}
+
 // Get decodes a record into v, and reports whether there was one.
 func Get(tx *wick.Tx, key string, v any) (bool, error) {
 	b := tx.Get(key)
