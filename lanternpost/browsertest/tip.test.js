@@ -13,7 +13,7 @@ const see = (page, text) => page.getByText(text).first().waitFor();
 const message = (page, text) => page.locator(".message", { hasText: text });
 
 async function write(page, text) {
-  await page.getByLabel("Your message").fill(text);
+  await page.getByLabel(/Your message|Reply to the source/).fill(text);
   await press(page, "Send");
 }
 
@@ -100,6 +100,33 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await message(source, reply).waitFor();
     await message(editor, reply).getByText(/saved by the source/i).waitFor();
     assert.equal(await source.getByLabel("Your message").inputValue(), "half a thought");
+  });
+
+  await scene("a note cannot become a reply, with or without JavaScript", async () => {
+    const note = editor.getByLabel("Note for editors");
+    await note.fill("Private: is this Dana?");
+    await editor.getByLabel("Labels").fill("water");
+    await press(editor, "Add"); // which loads the page afresh
+    await editor.getByRole("button", { name: "Remove the label water" }).waitFor();
+    await editor.waitForLoadState();
+    assert.equal(await note.inputValue(), "Private: is this Dana?");
+    assert.equal(await editor.getByLabel("Reply to the source").inputValue(), "");
+    await note.press("Control+Enter");
+    await message(editor, "is this Dana?").getByText("Note by robin, not sent").waitFor();
+
+    const plain = await stage.page({ javaScriptEnabled: false, storageState: await editor.context().storageState() });
+    await plain.goto(editor.url());
+    await plain.getByLabel("Note for editors").fill("Private: " + "long ".repeat(9000));
+    await press(plain, "Add note");
+    await plain.getByLabel("Your note for editors").fill("Private: ask legal first.");
+    await press(plain, "Try again");
+    await message(plain, "ask legal first").getByText("Note by robin, not sent").waitFor();
+    await plain.close();
+
+    // Replies arrive in order, so a note that had gone out would be there before this.
+    await write(editor, "Take all the time you need.");
+    await message(source, "Take all the time you need.").waitFor();
+    assert.equal(await message(source, "Private:").count(), 0);
   });
 
   await scene("a relay crashes in mid-conversation", async () => {

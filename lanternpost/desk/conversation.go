@@ -140,13 +140,29 @@ func (d *Desk) send(v *visit, id lanternpost.ID, m newsroom.Message) (lanternpos
 	return d.room.Send(v.ctx, id, m)
 }
 
-func (d *Desk) sendForm(v *visit) error {
+// replyForm and noteForm share neither an address nor the name of their text's
+// field, so no state of a page can turn what was typed as a note into a reply.
+func (d *Desk) replyForm(v *visit) error {
+	return d.sendForm(v, newsroom.Message{Text: v.typed("text")}, "#compose")
+}
+
+func (d *Desk) noteForm(v *visit) error {
+	return d.sendForm(v, newsroom.Message{Text: v.typed("note"), Note: true}, "#noting")
+}
+
+// typed returns the text in one of the form's boxes.
+func (v *visit) typed(field string) []byte {
+	text := strings.ReplaceAll(v.r.PostForm.Get(field), "\r\n", "\n")
+	return []byte(strings.TrimSpace(text))
+}
+
+// sendForm saves a form's message, and then returns the editor to the box it came from.
+func (d *Desk) sendForm(v *visit, m newsroom.Message, box string) error {
 	id, err := v.conversation()
 	if err != nil {
 		return err
 	}
 	form := v.r.PostForm
-	m := newsroom.Message{Text: []byte(strings.TrimSpace(strings.ReplaceAll(form.Get("text"), "\r\n", "\n"))), Note: form.Get("as") == "note"}
 	// A retry repeats the form's id. One that was edited first is another message, and must not be dropped.
 	m.ID = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %t %s", form.Get("id"), m.Note, m.Text)))
 	if _, err := d.send(v, id, m); err != nil {
@@ -155,7 +171,7 @@ func (d *Desk) sendForm(v *visit) error {
 	if v.live() {
 		return v.done()
 	}
-	return v.redirect("/c/" + id.String() + "#compose")
+	return v.redirect("/c/" + id.String() + box)
 }
 
 func (d *Desk) fileForm(v *visit) error {

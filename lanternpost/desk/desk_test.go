@@ -227,7 +227,9 @@ func TestAConversation(t *testing.T) {
 	for range 2 {
 		c.want(200, "POST", page+"/send", url.Values{"id": {"form"}, "text": {"Which one?"}})
 	}
-	c.want(200, "POST", page+"/send", url.Values{"id": {"form"}, "text": {"Check with legal"}, "as": {"note"}}, "Note by ada")
+	c.want(200, "POST", page+"/note", url.Values{"id": {"form"}, "note": {"Check with legal"}}, "Note by ada")
+	c.want(400, "POST", page+"/send", url.Values{"id": {"astray"}, "note": {"A note at the reply's address"}})
+	c.want(400, "POST", page+"/note", url.Values{"note": {strings.Repeat("long ", 9000)}}, `name="note"`, "long long long")
 	c.want(400, "POST", page+"/send", url.Values{"text": {strings.Repeat("long ", 9000)}}, "in parts", "long long long")
 	o.pass(time.Minute)
 	c.login(200, "ada", passphrase, o.code())

@@ -74,11 +74,19 @@ async function stayLive(every) {
   }
 }
 
+// compose looks after one box: the reply's or the note's. A draft is kept under
+// its form's action, so it can only come back in the box that it was typed in.
 function compose(form) {
-  const { text, as, id } = form.elements, key = "draft " + form.action;
-  const keep = () => sessionStorage.setItem(key, JSON.stringify([text.value, as.value, id.value]));
+  const text = form.querySelector("textarea");
+  const unsent = form.querySelector("[role=alert]");
+  const id = form.elements.id;
+  const key = "draft " + form.action;
+  const keep = () => sessionStorage.setItem(key, JSON.stringify({ text: text.value, id: id.value }));
   const draft = JSON.parse(sessionStorage.getItem(key));
-  if (draft?.[0]) [text.value, as.value, id.value] = draft;
+  if (draft?.text) {
+    text.value = draft.text;
+    id.value = draft.id;
+  }
   form.addEventListener("input", keep);
   text.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
@@ -89,13 +97,14 @@ function compose(form) {
     text.readOnly = true;
     try {
       await ask(form.action, { method: "POST", body: new URLSearchParams(new FormData(form)) });
-      [text.value, id.value] = ["", crypto.randomUUID()];
+      text.value = "";
+      id.value = crypto.randomUUID();
       keep();
-      tell($("#unsent"), "");
+      tell(unsent, "");
       $(".scroll").scrollTop = 0;
       refresh().catch(() => {}); // stayLive reports it
     } catch (error) {
-      tell($("#unsent"), error.message);
+      tell(unsent, error.message);
     }
     text.readOnly = false;
     text.focus();
@@ -104,7 +113,7 @@ function compose(form) {
 
 tidy(document);
 if ($("[data-every]")) stayLive(Number($("[data-every]").dataset.every));
-if ($("#compose")) compose($("#compose"));
+for (const form of document.querySelectorAll("[data-draft]")) compose(form);
 if ($("#page")) {
   $("#page").hidden = false;
   $("#page").addEventListener("change", ({ target }) => {
