@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/folder"
+	"example.org/wick/internal/proxy"
 )
 
 // A Network is a mix network's public description: its authorities, and gateways to start from.
@@ -32,6 +33,9 @@ const (
 	Constant
 )
 
+// NoProxy, as [Config.Proxy], connects straight to the gateways whatever the environment says.
+const NoProxy = proxy.None
+
 // Config is what a source needs to open or resume a session.
 type Config struct {
 	// Network is what [LoadNetwork] returns.
@@ -47,7 +51,15 @@ type Config struct {
 	// Handle, if set, is given the session's news: see [Handler].
 	Handle Handler
 
-	// DialContext, if set, makes the connections to gateways, for instance through a proxy.
+	// OnTrouble, if set, is told whenever [Status.Trouble] changes, even before Dial has returned.
+	// It must be quick, and must not wait for the session.
+	OnTrouble func(trouble error)
+
+	// Proxy is a SOCKS5 proxy, such as Tor's "socks5://127.0.0.1:9050". Every connection goes
+	// through it, and it resolves the gateways' names. If it fails, nothing is sent another way.
+	// If Proxy is empty, ALL_PROXY in the environment is used; [NoProxy] ignores that.
+	Proxy string
+	// DialContext, if set, makes the connections: to the proxy if there is one, or else to gateways.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Trace, if set, is told what happens to blocks and packets.
 	Trace *Trace
@@ -67,6 +79,11 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 	case cfg.Key == [32]byte{}:
 		return nil, errors.New("set Config.Key to 32 secret bytes, which encrypt the folder")
 	}
+	route, err := proxy.Choose(cfg.Proxy)
+	if err != nil {
+		return nil, err
+	}
+	cfg.DialContext = route.Dialer(cfg.DialContext)
 	s, err := startSource(address, cfg)
 	if err != nil {
 		return nil, err
@@ -83,13 +100,24 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 		err = s.driver().Await(ctx, step.Saved)
 	}
 	if err != nil {
-		if ctx.Err() != nil && s.Status().Gateways == 0 {
-			err = fmt.Errorf("no gateway could be reached; check the connection and the network file: %w", err)
+		if ctx.Err() != nil {
+			err = explainWait(s.Status(), err)
 		}
 		s.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+// explainWait adds what is known of the cause to the error of an opening that ran out of time.
+func explainWait(status Status, err error) error {
+	switch {
+	case status.Trouble != nil:
+		return fmt.Errorf("%w (%w)", status.Trouble, err)
+	case status.Gateways == 0:
+		return fmt.Errorf("no gateway could be reached; check the connection and the network file: %w", err)
+	}
+	return err
 }
 
 // ReadRecords returns the application's records in a folder. It changes nothing and sends nothing.

@@ -49,6 +49,7 @@ type source struct {
 	// Guarded by the session's lock.
 	mailboxes int
 	stale     bool
+	trouble   troubleWatch
 
 	// The rest belongs to the pass.
 	port        *port.Client // nil once it has hung up
@@ -67,6 +68,7 @@ func startSource(address Address, cfg Config) (*Session, error) {
 		return nil, fmt.Errorf("%s holds a session with another service: check the address, or use another folder", cfg.Dir)
 	}
 	s := &source{folder: f, address: address, pacing: cfg.Pacing, trace: cfg.Trace}
+	s.trouble.tell = cfg.OnTrouble
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
@@ -144,6 +146,7 @@ func (s *source) Condition(now time.Time) driver.Condition {
 		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > awayAfter,
 		Gateways: s.mailboxes,
 		Stale:    s.stale,
+		Trouble:  s.trouble.lasting,
 	}
 }
 
@@ -163,12 +166,14 @@ func (*source) Tight() bool { return false }
 func (s *source) Begin(now time.Time) {
 	if s.port == nil {
 		s.mailboxes, s.stale = 0, false
+		s.trouble.note(now, nil)
 		return
 	}
 	if s.moved.Swap(false) {
 		s.follow(now)
 	}
 	s.stale = s.mailboxes > 0 && !s.port.Current(now)
+	s.trouble.note(now, s.diagnose())
 	for !s.finished && !s.machine.NextSlot().After(now) {
 		s.slots = append(s.slots, s.machine.Slot(now))
 	}
@@ -203,7 +208,7 @@ func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 	if s.finished {
 		return batch, time.Time{}
 	}
-	return batch, when.Earliest(s.machine.Deadline(), s.machine.NextSlot())
+	return batch, when.Earliest(s.machine.Deadline(), when.Earliest(s.machine.NextSlot(), s.nextDiagnosis(now)))
 }
 
 // solve works until it has the answer, or the puzzle is no longer wanted.

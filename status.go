@@ -81,6 +81,9 @@ type Status struct {
 	// Stale reports that a source has no recent word from the authorities: they are down, or both
 	// its gateways withhold it. The session goes on, but cannot route around relays that fail.
 	Stale bool
+	// Trouble says why a source has been unable to reach the service for some seconds, and what to
+	// do about it: [ErrProxy] or one of the errors beside it. It is nil if no cause is known.
+	Trouble error
 	// Stock is the number of reply blocks that the intake holds, as far as this end knows.
 	Stock int
 	// Starved reports that the intake has bytes to send and too few blocks to send them on.

@@ -47,7 +47,7 @@ func (tx *Tx) Status() Status {
 	p := tx.step().Status()
 	status := Status{
 		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
-		Gateways: p.Gateways, Stale: p.Stale, Stock: p.Stock, Starved: p.Starved,
+		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved,
 	}
 	for _, id := range tx.step().Streams() {
 		st, _ := tx.Stream(StreamID(id))

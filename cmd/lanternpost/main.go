@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.org/wick"
+	"example.org/wick/internal/proxy"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/page"
 	"example.org/wick/lanternpost/source/terminal"
@@ -31,6 +32,7 @@ type cli struct {
 type newsroom struct {
 	Address string `arg:"" optional:"" help:"The newsroom's address. Leave it out to be asked, which keeps it out of your shell's history."`
 	Network string `type:"path" default:"${network}" help:"The network file that the newsroom publishes."`
+	Proxy   string `placeholder:"URL" help:"A SOCKS5 proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
 }
 
 func (n newsroom) client(dir string) (*source.Client, error) {
@@ -43,7 +45,15 @@ func (n newsroom) client(dir string) (*source.Client, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return source.New(dir, network), nil
+	// A proxy that cannot be used is refused now, and not after the source has learnt a codename.
+	route, err := proxy.Choose(n.Proxy)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Printf("Lanternpost connects %v.\n", route)
+	client := source.New(dir, network)
+	client.Proxy = n.Proxy
+	return client, nil
 }
 
 type pageCmd struct {

@@ -25,6 +25,7 @@ type connectCmd struct {
 	Listen      string       `default:"127.0.0.1:4780" placeholder:"HOST:PORT" help:"Where to take connections (${default})."`
 	Interactive bool         `help:"Spend more packets on each byte, for quick answers: for a shell or a chat, not for files."`
 	Constant    bool         `help:"Send at one slow rate all the time, which hides even when you are active."`
+	Proxy       string       `placeholder:"URL" help:"A SOCKS5 proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
 }
 
 func (c *connectCmd) Run(ctx context.Context) error {
@@ -40,7 +41,8 @@ func (c *connectCmd) Run(ctx context.Context) error {
 
 	// TCP connections die with this process, so the session need not outlive it either. Its key
 	// is never written down.
-	cfg := wick.Config{Network: network}
+	cfg := wick.Config{Network: network, Proxy: c.Proxy}
+	cfg.OnTrouble = printTrouble
 	rand.Read(cfg.Key[:])
 	if cfg.Dir, err = os.MkdirTemp("", "wick-"); err != nil {
 		return err
@@ -78,6 +80,12 @@ func (c *connectCmd) Run(ctx context.Context) error {
 		<-ctx.Done()
 	}
 	return session.Err()
+}
+
+func printTrouble(trouble error) {
+	if trouble != nil {
+		fmt.Fprintln(os.Stderr, "Still trying, but", trouble)
+	}
 }
 
 func forward(ctx context.Context, ln net.Listener, session *wick.Session, class wick.Class) {

@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
 	"example.org/wick/internal/port"
+	"example.org/wick/internal/proxy"
 	"example.org/wick/sphinx"
 )
 
@@ -31,6 +32,7 @@ type pingCmd struct {
 	Count    uint          `short:"c" help:"Stop after this many pings. Without it, go on until interrupted."`
 	Interval time.Duration `short:"i" default:"1s" help:"The time between pings."`
 	Quiet    bool          `short:"q" help:"Print only the summary."`
+	Proxy    string        `placeholder:"URL" help:"A SOCKS5 proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
 }
 
 // A pinger's round trip is three relays to a random gateway, which answers, and
@@ -58,13 +60,17 @@ func (c *pingCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	route, err := proxy.Choose(c.Proxy)
+	if err != nil {
+		return err
+	}
 	p := &pinger{quiet: c.Quiet, pending: make(map[sphinx.Label]*ping)}
-	p.client = port.NewClient(port.ClientConfig{Network: network, OnReply: p.receive})
+	p.client = port.NewClient(port.ClientConfig{Network: network, Dial: route.Dialer(nil), OnReply: p.receive})
 	defer p.client.Close()
 
 	for began := time.Now(); len(p.client.Mailboxes()) == 0; time.Sleep(minPingInterval) {
 		if ctx.Err() != nil || time.Since(began) > connectPatience {
-			return errors.Join(fmt.Errorf("no working gateway answered; check that the network in %s is up", c.Network), p.client.Trouble())
+			return errors.Join(fmt.Errorf("no working gateway of %s answered", c.Network), p.client.Diagnose(), p.client.Trouble())
 		}
 	}
 	v := p.client.View()

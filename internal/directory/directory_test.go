@@ -367,7 +367,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 	}
 	other := *b.network
 	other.Hold /= 2
-	if _, err := NewFollower(&other).NewStream(link.Key{1}).Apply(b.now, update); !errors.Is(err, errForged) {
+	if _, err := NewFollower(&other).NewStream(link.Key{1}).Apply(b.now, update); !errors.Is(err, ErrForged) {
 		t.Errorf("an update for another network: %v", err)
 	}
 }

@@ -20,7 +20,8 @@ const signatureSize = ed25519.SignatureSize
 
 var (
 	errMalformed = errors.New("directory: malformed update")
-	errForged    = errors.New("directory: an update is not signed by this network's authorities; check the network file")
+	// ErrForged means that the update is false, or that the network file names other authorities.
+	ErrForged = errors.New("directory: an update is not signed by this network's authorities; check the network file")
 )
 
 // An Edition is the opinions that one sender has published at one time.
@@ -192,7 +193,7 @@ func decodeUpdate(n *Network, update []byte, last []*opinion) ([]*opinion, error
 			return nil, errMalformed
 		}
 		if !o.verify(n) {
-			return nil, errForged
+			return nil, ErrForged
 		}
 		opinions, previous = append(opinions, o), o
 	}

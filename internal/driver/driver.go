@@ -55,14 +55,15 @@ type Machine interface {
 
 // A Condition is what only one end can tell of a session.
 type Condition struct {
-	Opening  bool // the application is not to see the session yet
-	Parting  bool // the source has closed the session, and must stay until the service knows
-	Away     bool // the other end has been silent for longer than loss explains
-	Starved  bool // the intake has too few blocks for what it has to send
-	Tight    bool // it has bulk streams, and they must wait; the driver sets this
-	Unsaid   bool // the streams are forgotten, and not all that was written had been delivered
-	Gateways int  // that a source is connected to
-	Stale    bool // the source's view of the network is old
+	Opening  bool  // the application is not to see the session yet
+	Parting  bool  // the source has closed the session, and must stay until the service knows
+	Away     bool  // the other end has been silent for longer than loss explains
+	Starved  bool  // the intake has too few blocks for what it has to send
+	Tight    bool  // it has bulk streams, and they must wait; the driver sets this
+	Unsaid   bool  // the streams are forgotten, and not all that was written had been delivered
+	Gateways int   // that a source is connected to
+	Stale    bool  // the source's view of the network is old
+	Trouble  error // why the source cannot reach the service, if it knows
 }
 
 // An End is what differs between a source and the intake. All but Save and Stopped are called

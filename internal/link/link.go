@@ -33,8 +33,19 @@ const (
 	acceptPause = 50 * time.Millisecond
 )
 
+// ErrWrongPeer means that the other end has another identity than the one asked for.
+var ErrWrongPeer = errors.New("not the node expected")
+
 // A DialFunc opens a socket, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// A DialFunc that goes through a proxy fails with one of these.
+var (
+	// ErrProxyUnusable means that the proxy is not there, does not speak SOCKS5, or refuses the password.
+	ErrProxyUnusable = errors.New("the proxy cannot be used")
+	// ErrProxyNoPassage means that the proxy answers, but did not connect to the address.
+	ErrProxyNoPassage = errors.New("the proxy did not get through")
+)
 
 // A ListenFunc opens a listening socket, like net.Listen.
 type ListenFunc func(network, address string) (net.Listener, error)
@@ -130,7 +141,7 @@ func (e Endpoint) handshake(ctx context.Context, raw net.Conn, side func(net.Con
 				c.peer = Key(key)
 			}
 			if !admit(c.peer) {
-				return fmt.Errorf("the peer is %v, which is not the node expected; check the network file", c.peer)
+				return fmt.Errorf("the peer is %v, which is %w; check the network file", c.peer, ErrWrongPeer)
 			}
 			return nil
 		},

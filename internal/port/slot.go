@@ -186,6 +186,8 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 			err = errWithholds
 		} else if err == nil && kind == mix.FrameDirectory {
 			return a
+		} else if ctx.Err() != nil {
+			err = errNoDirectory
 		}
 		line.Close()
 	}

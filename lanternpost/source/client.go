@@ -34,6 +34,9 @@ var (
 // A Client is safe for concurrent use. Its methods that take a context may
 // wait for the network for as long as that allows.
 type Client struct {
+	// Proxy is as in [wick.Config]. Set it before the first call.
+	Proxy string
+
 	dir     string
 	network *wick.Network
 
@@ -157,7 +160,7 @@ func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) err
 }
 
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
-	cfg := wick.Config{Network: c.network, Dir: filepath.Join(c.dir, o.settings.Folder)}
+	cfg := wick.Config{Network: c.network, Proxy: c.Proxy, Dir: filepath.Join(c.dir, o.settings.Folder)}
 	if o.settings.Constant {
 		cfg.Pacing = wick.Constant
 	}

@@ -1,0 +1,115 @@
+package wick_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/proxy/proxytest"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func closedPort(t *testing.T) string {
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	ln.Close()
+	return ln.Addr().String()
+}
+
+// editNetwork gives cfg a copy of its network, to be changed.
+func editNetwork(cfg *wick.Config) *wick.Network {
+	network := *cfg.Network
+	network.Gateways = slices.Clone(network.Gateways)
+	network.Authorities = slices.Clone(network.Authorities)
+	cfg.Network = &network
+	return &network
+}
+
+func TestEachKindOfTroubleIsNamed(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{Relays: 1}, intake.Config{}) // its intake node never starts
+	refuse := func(cfg *wick.Config) {
+		for i := range editNetwork(cfg).Gateways {
+			cfg.Network.Gateways[i].Address = closedPort(t)
+		}
+	}
+	cases := []struct {
+		name    string
+		address wick.Address
+		spoil   func(*wick.Config)
+		want    error
+	}{
+		{"no intake node", s.Address, func(*wick.Config) {}, wick.ErrServiceDown},
+		{"unknown address", wick.Address{9}, func(*wick.Config) {}, wick.ErrUnknownService},
+		{"refused port", s.Address, refuse, wick.ErrPortRefused},
+		{"no proxy there", s.Address, func(cfg *wick.Config) { cfg.Proxy = closedPort(t) }, wick.ErrProxy},
+		{"proxy with no way out", s.Address, func(cfg *wick.Config) {
+			refuse(cfg)
+			cfg.Proxy = proxytest.Start(t).URL
+		}, wick.ErrProxyBlocked},
+		{"offline", s.Address, func(cfg *wick.Config) {
+			cfg.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no route") }
+		}, wick.ErrUnreachable},
+		{"old keys of gateways", s.Address, func(cfg *wick.Config) {
+			for i := range editNetwork(cfg).Gateways {
+				cfg.Network.Gateways[i].Identity[0]++
+			}
+		}, wick.ErrNetworkFile},
+		{"old keys of authorities", s.Address, func(cfg *wick.Config) {
+			for i := range editNetwork(cfg).Authorities {
+				cfg.Network.Authorities[i].Identity[0]++
+			}
+		}, wick.ErrNetworkFile},
+	}
+
+	// Trouble is held back for some seconds, so all of them wait at once.
+	results := make([]chan error, len(cases))
+	for i, c := range cases {
+		ctx, giveUp := context.WithCancel(testservice.Context(t))
+		cfg := s.Source()
+		c.spoil(&cfg)
+		cfg.OnTrouble = func(error) { giveUp() }
+		results[i] = make(chan error, 1)
+		go func() {
+			_, err := wick.Dial(ctx, c.address, cfg)
+			results[i] <- err
+		}()
+	}
+	for i, c := range cases {
+		wantErr(t, c.name, <-results[i], c.want)
+	}
+}
+
+func TestAllProxyCarriesEveryConnectionAndName(t *testing.T) {
+	s := testservice.Start(t, testnet.Options{Relays: 1}, intake.Config{})
+	proxy := proxytest.Start(t)
+	t.Setenv("ALL_PROXY", proxy.URL)
+	t.Setenv("NO_PROXY", "*")
+
+	cfg := s.Source()
+	for i, gateway := range editNetwork(&cfg).Gateways {
+		cfg.Network.Gateways[i].Address = strings.Replace(gateway.Address, ":", proxytest.Suffix+":", 1)
+	}
+	cfg.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !strings.HasSuffix(proxy.URL, "/"+address) {
+			t.Errorf("%s was dialled directly", address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	session := must.Get(s.Dial(cfg))(t)
+	must.Succeed(t, session.End(testservice.Context(t)))
+	if asked := proxy.Asked(); len(asked) == 0 || !strings.Contains(asked[0], proxytest.Suffix) {
+		t.Errorf("the proxy was asked for %q, and not for a gateway by name", asked)
+	}
+
+	t.Setenv("ALL_PROXY", "http://127.0.0.1:8080")
+	if _, err := s.Dial(s.Source()); err == nil {
+		t.Error("a proxy that is not SOCKS5 was ignored")
+	}
+}
