@@ -22,13 +22,14 @@ const maxKeepDays = 36500
 
 // config is the desk's file. docs/desk.md explains each key.
 type config struct {
-	Intake         string `toml:"intake"`
-	Listen         string `toml:"listen"`
-	Host           string `toml:"host"`
-	Certificate    string `toml:"certificate"`
-	CertificateKey string `toml:"certificate_key"`
-	KeepDays       int    `toml:"keep_days"`
-	Documents      string `toml:"documents"`
+	Intake         string   `toml:"intake"`
+	Listen         string   `toml:"listen"`
+	Host           string   `toml:"host"`
+	OtherHosts     []string `toml:"other_hosts"`
+	Certificate    string   `toml:"certificate"`
+	CertificateKey string   `toml:"certificate_key"`
+	KeepDays       int      `toml:"keep_days"`
+	Documents      string   `toml:"documents"`
 	Bucket         *struct {
 		URL         string `toml:"url"`
 		Region      string `toml:"region"`
@@ -101,6 +102,9 @@ func (c config) host() string {
 	}
 	return cmp.Or(c.Host, host)
 }
+
+// hosts are all the names that the desk answers to.
+func (c config) hosts() []string { return append([]string{c.host()}, c.OtherHosts...) }
 
 func (c config) url() string {
 	_, port, _ := net.SplitHostPort(c.Listen)

@@ -70,7 +70,7 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := desk.New(room, desk.Config{Key: cfg.key, Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Log: log})
+	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Log: log})
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 
 	g, running := errgroup.WithContext(ctx)

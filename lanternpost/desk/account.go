@@ -25,9 +25,8 @@ import (
 
 const (
 	minPassphrase = 15 // characters, as NIST SP 800-63B asks of a passphrase alone
-	// Argon2id's costs are RFC 9106's second recommendation. maxHashing bounds the memory that guessers can take.
+	// Argon2id's costs are RFC 9106's second recommendation.
 	hashPasses, hashKiB, hashLanes = 3, 64 << 10, 4
-	maxHashing                     = 2
 	codePeriod                     = 30 // seconds
 	inviteLifetime                 = 24 * time.Hour
 )
@@ -86,6 +85,7 @@ type account struct {
 	Secret     string // the authenticator's
 	Step       int64  // of the last code taken, so that none is taken twice
 	LastLogin  time.Time
+	Origins    []string // the latest addresses that it signed in from
 }
 
 // Keys are not encrypted, so an account's does not hold its name.
@@ -138,8 +138,9 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if len(secret) != secretLength || !a.takeCode(code, now) {
 		return nil, badInput("That code does not match. Scan the picture, check that your phone's clock is right, and type the six digits that it shows now.")
 	}
+	a.noteOrigin(v.origin())
 	var err error
-	if a.Hash, err = d.stretch(v.ctx, passphrase, a.Salt); err != nil {
+	if a.Hash, err = d.stretch(v.ctx, passphrase, a.Salt, true); err != nil {
 		return nil, err
 	}
 	v.editor = a
@@ -166,10 +167,26 @@ func (d *Desk) remove(v *visit, name string) error {
 	return d.store(v.ctx, e, account{Name: name, Removed: true, Changed: d.now()})
 }
 
-func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte) ([]byte, error) {
+// errBusy means that guessers have taken all the time that strangers' passphrases may have.
+var errBusy = errors.New("too many passphrases are waiting")
+
+// strangersWait is how long a passphrase from an unfamiliar address waits for its slot: some twenty turns.
+const strangersWait = 2 * time.Second
+
+// stretch hashes a passphrase. There is one slot for trusted visitors and one for all others, which
+// bounds the memory and the time that guessers can take, and keeps them out of editors' way.
+func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trusted bool) ([]byte, error) {
+	slot := d.trustedSlot
+	var impatient <-chan time.Time
+	if !trusted {
+		slot = d.strangersSlot
+		impatient = time.After(strangersWait)
+	}
 	select {
-	case d.hashing <- struct{}{}:
-		defer func() { <-d.hashing }()
+	case slot <- struct{}{}:
+		defer func() { <-slot }()
+	case <-impatient:
+		return nil, errBusy
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

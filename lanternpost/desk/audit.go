@@ -60,12 +60,8 @@ func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
 }
 
 // recordFailure notes a failed sign-in. The name is empty if it has no account,
-// since it may be a passphrase in the wrong box. No lock-out limits guesses at
-// such names, so only one a minute is noted, or they could fill the spool.
+// since it may be a passphrase in the wrong box.
 func (d *Desk) recordFailure(v *visit, name string) error {
-	if name == "" && !d.strangers.Allow() {
-		return nil
-	}
 	return d.audit(v.ctx, event{Editor: name, Action: "failed to sign in", From: v.from()})
 }
 

@@ -10,6 +10,7 @@
 //
 //	desk.go, visit.go, render.go     the routes, and what every request goes through
 //	account.go, people.go, login.go  who may come in
+//	guesses.go, host.go              what keeps strangers from getting in their way
 //	index.go, inbox.go, search.go    finding conversations
 //	conversation.go, action.go       reading, answering and filing them
 //	api.go                           the same, as JSON
@@ -52,6 +53,8 @@ type Config struct {
 	Key Key
 	// Keep is how long a conversation is kept after either side last added to it. Zero is for ever.
 	Keep time.Duration
+	// Hosts are the names that editors reach the desk by. It also answers to localhost and to bare addresses.
+	Hosts []string
 	// Log is told of requests that fail. If it is nil, slog's default is used.
 	Log *slog.Logger
 }
@@ -65,10 +68,11 @@ type Desk struct {
 	handler http.Handler
 	now     func() time.Time
 
-	logins    *rate.Limiter // attempts to sign in
-	strangers *rate.Limiter // audited attempts at names with no account
-	hashing   chan struct{} // slots for stretching passphrases
-	readings  sync.Map      // when each reading was last audited
+	guessers      guessers
+	strangers     *rate.Limiter // audited guesses that no lock-out counts
+	trustedSlot   chan struct{} // for stretching a passphrase
+	strangersSlot chan struct{} // likewise
+	readings      sync.Map      // when each reading was last audited
 }
 
 // New returns the desk of a newsroom node.
@@ -76,8 +80,8 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	d := &Desk{
 		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: time.Now,
-		logins: rate.NewLimiter(loginsPerSecond, loginBurst), strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
-		hashing: make(chan struct{}, maxHashing),
+		guessers: guessers{limits: map[guesser]*rate.Limiter{}}, strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
+		trustedSlot: make(chan struct{}, 1), strangersSlot: make(chan struct{}, 1),
 	}
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()
@@ -129,6 +133,10 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.Set("Cache-Control", "no-store")
 	if r.TLS != nil {
 		h.Set("Strict-Transport-Security", "max-age=31536000")
+	}
+	if !d.goesBy(r.Host) {
+		http.Error(w, wrongHost, http.StatusMisdirectedRequest)
+		return
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, maxBody)
 	d.handler.ServeHTTP(w, r)

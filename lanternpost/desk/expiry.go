@@ -34,6 +34,7 @@ func (d *Desk) keepSweeping(ctx context.Context) error {
 // sweep removes all that has had its time. Every node does so, and none minds the others.
 func (d *Desk) sweep(ctx context.Context) error {
 	d.readings.Clear()
+	d.guessers.prune(d.now())
 	return errors.Join(d.room.Evict(ctx, d.now().Add(-loiterLimit)), d.expireConversations(ctx), d.expireLogins(ctx), d.expireAudit(ctx))
 }
 

@@ -2,13 +2,13 @@ package desk
 
 import (
 	"cmp"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,79 +16,75 @@ import (
 )
 
 const (
-	// One node takes this many attempts to sign in, from everyone together.
-	loginsPerSecond, loginBurst = 5, 30
-	// A name has freeAttempts on the whole cluster. Then it waits, twice as long each time.
-	freeAttempts           = 5
-	firstWait, longestWait = 30 * time.Second, 15 * time.Minute
-
 	loginLifetime = 12 * time.Hour
 	cookieName    = "lanternpost-desk"
 )
 
-type attempts struct {
-	Count int
-	Next  time.Time
-}
+var errLogin = problem{http.StatusUnauthorized, "The name, passphrase or code is wrong. Check all three; a code works only once, so wait for the next if you have just used it. After many tries, wait a minute."}
 
-// attempt counts a try at a name before it is judged, so that guesses made in
-// parallel, or on several nodes, all count. Names with no account are counted
-// too, or the limit would give the others away; they share 65,536 entries.
-func (d *Desk) attempt(ctx context.Context, name string) (key string, err error) {
-	if !d.logins.Allow() {
-		return "", problem{http.StatusTooManyRequests, "Too many people are signing in at once. Wait a few seconds, then try again."}
-	}
-	key = fmt.Sprintf("attempts/%x", d.cfg.Key.sign("attempts", []byte(name))[:2])
-	for {
-		var a attempts
-		e, err := d.load(ctx, key, &a)
-		if err != nil {
-			return "", err
-		}
-		now := d.now()
-		if now.Before(a.Next) {
-			return "", problem{http.StatusTooManyRequests, "There have been too many attempts for this name. Try again in " + span(a.Next.Sub(now)) + "."}
-		}
-		if a.Count++; a.Count >= freeAttempts {
-			a.Next = now.Add(min(firstWait<<min(a.Count-freeAttempts, 10), longestWait))
-		}
-		if err := d.store(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
-			return key, err
-		}
-	}
-}
-
-var errLogin = problem{http.StatusUnauthorized, "The name, passphrase or code is wrong. Check all three; a code works only once, so wait for the next if you have just used it."}
-
-// authenticate checks both factors, and never says which was wrong.
+// authenticate checks both factors, and never says which was wrong. guesses.go has its limits.
 func (d *Desk) authenticate(v *visit, name, passphrase, code string) (*account, error) {
-	name = strings.ToLower(strings.TrimSpace(name))
-	counter, err := d.attempt(v.ctx, name)
-	if err != nil {
-		return nil, err
+	failAt := time.Now().Add(failureTakes)
+	a, err := d.judge(v, strings.ToLower(strings.TrimSpace(name)), passphrase, code)
+	if err == errLogin {
+		v.await(nil, time.Until(failAt))
 	}
+	return a, err
+}
+
+func (d *Desk) judge(v *visit, name, passphrase, code string) (*account, error) {
 	a := new(account)
 	e, err := d.load(v.ctx, d.accountKey(name), a)
 	if err != nil {
 		return nil, err
 	}
-	hash, err := d.stretch(v.ctx, passphrase, a.Salt)
+	who := guesser{v.origin(), name}
+	familiar := slices.Contains(a.Origins, who.origin)
+	if a.Hash == nil || !d.guessers.allow(d.now(), who, familiar) {
+		return nil, d.rejectGuess(v, a.Name)
+	}
+	hash, err := d.stretch(v.ctx, passphrase, a.Salt, familiar)
+	if err == errBusy {
+		return nil, d.rejectGuess(v, a.Name)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if subtle.ConstantTimeCompare(hash, a.Hash) != 1 || !a.takeCode(code, d.now()) {
+	passphraseRight := subtle.ConstantTimeCompare(hash, a.Hash) == 1
+	codeRight := a.takeCode(code, d.now())
+	if !passphraseRight && !codeRight {
+		return nil, d.rejectGuess(v, a.Name)
+	}
+
+	locked, err := d.attempt(v.ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case locked > 0 && passphraseRight && codeRight:
+		return nil, errLocked(locked)
+	case locked > 0:
+		return nil, d.rejectGuess(v, a.Name)
+	case !passphraseRight || !codeRight:
 		return nil, cmp.Or[error](d.recordFailure(v, a.Name), errLogin)
 	}
+
 	a.LastLogin = d.now()
+	a.noteOrigin(who.origin)
 	if err := d.store(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
 		return nil, errLogin // the same code, at the same instant
 	} else if err != nil {
 		return nil, err
 	}
-	if e, err = d.load(v.ctx, counter, new(attempts)); err != nil {
-		return nil, err
+	d.guessers.forgive(who)
+	return a, d.forgetAttempts(v.ctx, name)
+}
+
+// rejectGuess fails a try that no lock-out counts. Only one a minute is audited, or they could fill the spool.
+func (d *Desk) rejectGuess(v *visit, name string) error {
+	if !d.strangers.Allow() {
+		return errLogin
 	}
-	return a, d.forget(v.ctx, e)
+	return cmp.Or[error](d.recordFailure(v, name), errLogin)
 }
 
 // A login is a signed-in browser or program. Only its token's hash is kept.
