@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"os/signal"
 	"syscall"
@@ -74,15 +73,9 @@ func (c runCmd) Run(ctx context.Context) error {
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 
 	g, running := errgroup.WithContext(ctx)
-	server := &http.Server{
-		Handler: d, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
-		MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
-	g.Go(func() error { return server.Serve(listener) })
-	g.Go(func() error { return d.Run(running) })
+	g.Go(func() error { return d.Serve(running, listener) })
 	g.Go(room.Node().Wait)
 	<-running.Done()
-	server.Close()
 	closeErr := room.Close()
 	if err := g.Wait(); ctx.Err() == nil {
 		return err

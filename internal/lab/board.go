@@ -22,7 +22,7 @@ const (
 	boardPoll = 250 * time.Millisecond
 	// boardTimeout gives up one look, so that a lost connection is replaced.
 	boardTimeout = 5 * time.Second
-	// maxRequest holds the largest chat message, or all of one process's sessions.
+	// maxRequest holds all of one process's sessions.
 	maxRequest = 64 << 20
 )
 
@@ -202,9 +202,9 @@ func (l *Layout) serve(ctx context.Context, p Process, port int, mux *http.Serve
 	return nil
 }
 
-// newClient keeps enough connections for a surge of editors' messages, and uses no proxy.
+// newClient keeps a connection for each of the readers, and uses no proxy.
 func newClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readers}}
 }
 
 // ask is the other end of route.

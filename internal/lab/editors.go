@@ -5,9 +5,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,18 +24,14 @@ const (
 	// lastSample lets every process write the sample that covers the end of the duration.
 	lastSample = 1500 * time.Millisecond
 
-	// editorPatience is how long an intake node may answer nobody before editors also try the next.
-	editorPatience = 500 * time.Millisecond
-	// retryPause keeps an editor from spinning when every node refuses at once.
-	retryPause = 50 * time.Millisecond
-	// shunTime is how long editors go first to other nodes after one has let them down.
-	shunTime = 2 * time.Second
+	// notYetPause is the wait before an editor writes again, when the desk does not have the conversation yet or is busy.
+	notYetPause = 200 * time.Millisecond
 	// readers is how many sessions or folders are read back at once. Each read
 	// of a session waits for one of the intake's group commits, so it takes many.
 	readers = 256
 )
 
-// A letter is an editor's message on its way to an intake node.
+// A letter is an editor's message on its way to the desk.
 type letter struct {
 	Session int
 	Number  int
@@ -48,27 +44,20 @@ type editors struct {
 	*process
 	board     *board
 	timetable *timetable
-	intakes   []intakeNode
-	turn      atomic.Uint64
-	usual     atomic.Int64 // microseconds that the latest answer took
+	intakes   *pool
+	desk      *deskClient
 
 	mu       sync.Mutex
-	outboxes map[int][]letter // of the sessions that have a request under way
-}
-
-type intakeNode struct {
-	address string
-	// Times, as the record writes them.
-	answered atomic.Int64 // when it last did, to anyone
-	shunned  atomic.Int64 // until when
+	outboxes map[int][]letter // what waits behind the letter that is under way, for sessions that have one
 }
 
 func (p *process) runEditors(ctx context.Context) error {
-	nodes := p.layout.withRole(scenario.Intake)
-	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), intakes: make([]intakeNode, len(nodes)), outboxes: map[int][]letter{}}
-	for i, n := range nodes {
-		e.intakes[i].address = p.layout.address(n, editorPort)
+	intakes := newPool(p.layout.withRole(scenario.Intake))
+	desk, err := newDeskClient(p.layout, intakes)
+	if err != nil {
+		return err
 	}
+	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), intakes: intakes, desk: desk, outboxes: map[int][]letter{}}
 	if time.Now().After(p.zero) {
 		return errors.New("the editors' host cannot join a run after its warm-up; start a new run")
 	}
@@ -85,6 +74,10 @@ func (p *process) runEditors(ctx context.Context) error {
 			until = r.Until
 		}
 	})
+	traffic.Go(func() { intakes.watch(live, desk.health) })
+	for i := range desk.accounts {
+		traffic.Go(func() { desk.token(live, &desk.accounts[i], "") })
+	}
 	traffic.Go(func() { e.schedule(live) })
 	traffic.Go(func() {
 		for s := range firm(live, e.timetable, func(p *scenario.Plan) []scenario.Strike { return p.Strikes }, strikeTime) {
@@ -142,12 +135,30 @@ func (e *editors) awaitDrain(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(readers)
 	for session, number := range last {
-		group.Go(func() error {
-			_, err := askIntake[struct{}](ctx, e, "/landed", letter{Session: session, Number: number})
-			return err
-		})
+		group.Go(func() error { return e.awaitLanding(ctx, letter{Session: session, Number: number}) })
 	}
 	group.Wait() // it fails only when the drain runs out
+}
+
+// awaitLanding returns once the intake has heard that a letter is saved.
+func (e *editors) awaitLanding(ctx context.Context, l letter) error {
+	for {
+		landed, err := askWitness[bool](ctx, e, "/landed", l)
+		if landed || err != nil {
+			return err
+		}
+		sleep(ctx, retryPause)
+	}
+}
+
+// askWitness puts one of the lab's own questions, which no editor could ask, to any intake node.
+func askWitness[T any](ctx context.Context, e *editors, path string, question any) (T, error) {
+	a, err := askIntake(ctx, e.intakes, func(ctx context.Context, node Process) (T, error) {
+		var value T
+		err := e.layout.ask(ctx, e.layout.address(node, witnessPort), path, question, &value)
+		return value, err
+	})
+	return a.value, err
 }
 
 // schedule starts each message at its time.
@@ -168,19 +179,32 @@ func (e *editors) schedule(ctx context.Context) {
 	}
 }
 
-// post sends a letter behind its session's earlier ones. To keep their order a session has one
-// request under way at a time, and the letters that fall due meanwhile share the next.
+// post sends a letter behind its session's earlier ones, and does not wait. The desk takes one
+// message a request, so to keep their order a session has one request under way at a time.
 func (e *editors) post(ctx context.Context, l letter) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	waiting, busy := e.outboxes[l.Session]
 	e.outboxes[l.Session] = append(waiting, l)
 	if !busy {
-		go func() {
-			for letters := e.collect(l.Session); letters != nil; letters = e.collect(l.Session) {
-				askIntake[struct{}](ctx, e, "/write", letters)
+		go e.emptyOutbox(ctx, l.Session)
+	}
+}
+
+func (e *editors) emptyOutbox(ctx context.Context, session int) {
+	for {
+		letters := e.collect(session)
+		if len(letters) == 0 {
+			return
+		}
+		for _, l := range letters {
+			if err := e.deliver(ctx, l); err != nil {
+				// Whatever followed would take this letter's place in the stream. The session
+				// stays busy, so all of it counts as undelivered.
+				slog.Error("an editor gave up", "session", scenario.SessionName(session), "message", l.Number, "error", err)
+				return
 			}
-		}()
+		}
 	}
 }
 
@@ -189,10 +213,37 @@ func (e *editors) collect(session int) []letter {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	letters := e.outboxes[session]
-	if e.outboxes[session] = nil; letters == nil {
+	e.outboxes[session] = nil
+	if letters == nil {
 		delete(e.outboxes, session)
 	}
 	return letters
+}
+
+// deliver returns once the desk has taken a letter, or never will.
+func (e *editors) deliver(ctx context.Context, l letter) error {
+	for tries := 0; ; {
+		a, err := e.desk.write(ctx, l)
+		if err != nil {
+			return err
+		}
+		tries += a.tries
+		_, turnedAway := e.board.session(l.Session)
+		switch status := a.value.status; {
+		case status == http.StatusOK:
+			e.writer.Write(record.Event{
+				Ev: record.Taken, Session: scenario.SessionName(l.Session), Stream: "chat", From: scenario.Editor, Seq: l.Number,
+				Node: a.node.Name, Tries: tries,
+			})
+			return nil
+		case status == http.StatusNotFound && !turnedAway: // the session is still opening
+			sleep(ctx, notYetPause)
+		case status == http.StatusTooManyRequests:
+			sleep(ctx, notYetPause)
+		default:
+			return a.value
+		}
+	}
 }
 
 func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
@@ -200,60 +251,6 @@ func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
 		Ev: record.Send, T: p.at(m.At).UnixMicro(), Session: scenario.SessionName(m.Session),
 		Stream: m.Stream(), From: m.From, Seq: m.Seq(), Kind: m.Kind(), Bytes: m.Bytes, SHA: sha,
 	}
-}
-
-// askIntake puts a request to one intake node after another until one answers.
-// A silent node is not given up on, so a request may take effect more than once.
-func askIntake[Answer any](ctx context.Context, e *editors, path string, request any) (Answer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		node   int
-		answer Answer
-		err    error
-	}
-	results, asking := make(chan result, len(e.intakes)), make([]bool, len(e.intakes))
-	for node, asked := e.choose(), record.Now(); ; {
-		if !asking[node] {
-			asking[node] = true
-			go func(r result) {
-				n, began := &e.intakes[r.node], record.Now()
-				if r.err = e.layout.ask(ctx, n.address, path, request, &r.answer); r.err == nil {
-					n.answered.Store(record.Now())
-					e.usual.Store(record.Now() - began)
-				}
-				results <- r
-			}(result{node: node})
-		}
-		select {
-		case r := <-results:
-			if r.err == nil {
-				return r.answer, nil
-			}
-			asking[r.node] = false
-			sleep(ctx, retryPause)
-		case <-time.After(editorPatience):
-			now := record.Now()
-			if now-e.intakes[node].answered.Load() < editorPatience.Microseconds() || now-asked < 2*e.usual.Load() {
-				continue // it is only busy, and asking twice would make the cluster busier
-			}
-		case <-ctx.Done():
-			return *new(Answer), ctx.Err()
-		}
-		e.intakes[node].shunned.Store(record.Now() + shunTime.Microseconds())
-		node, asked = (node+1)%len(e.intakes), record.Now()
-	}
-}
-
-// choose takes the intake nodes in turn, and passes over those that are shunned.
-func (e *editors) choose() (node int) {
-	for range e.intakes {
-		node = int(e.turn.Add(1) % uint64(len(e.intakes)))
-		if e.intakes[node].shunned.Load() < record.Now() {
-			break
-		}
-	}
-	return node
 }
 
 // readBack records what the intake has of the sources' messages, once it has
@@ -266,7 +263,7 @@ func (e *editors) readBack(ctx context.Context, plan *scenario.Plan) {
 			continue
 		}
 		group.Go(func() error {
-			kept, err := askIntake[[]record.Event](ctx, e, "/kept", number)
+			kept, err := askWitness[[]record.Event](ctx, e, "/kept", number)
 			if len(kept) > 0 {
 				e.writer.Write(kept...)
 			}

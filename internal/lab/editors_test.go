@@ -1,69 +1,130 @@
 package lab
 
 import (
+	"context"
 	"errors"
-	"io"
-	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
+const (
+	down   = -1
+	frozen = time.Hour
+	quick  = 10 * time.Millisecond
+)
+
 // A cluster stands in for intake nodes, each of which takes its own time to answer.
 type cluster struct {
-	delays map[string]time.Duration // negative for a node that is down
+	pool *pool
 
-	mu    sync.Mutex
-	asked []string
+	mu     sync.Mutex
+	delays map[string]time.Duration
+	asked  []string
 }
 
-func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
+func newCluster(a, b, c time.Duration) *cluster {
+	// Turns begin with the second node.
+	return &cluster{
+		pool:   newPool([]Process{{Name: "c"}, {Name: "a"}, {Name: "b"}}),
+		delays: map[string]time.Duration{"a": a, "b": b, "c": c},
+	}
+}
+
+func (c *cluster) set(node string, delay time.Duration) {
 	c.mu.Lock()
-	c.asked = append(c.asked, r.URL.Host)
-	c.mu.Unlock()
-	if delay := c.delays[r.URL.Host]; delay < 0 || !sleep(r.Context(), delay) {
-		return nil, errors.New("no answer")
-	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	defer c.mu.Unlock()
+	c.delays[node] = delay
 }
 
-// write has editors start a request every 100 ms, and returns the nodes that were asked.
-func (c *cluster) write(t *testing.T, requests int) []string {
-	e := &editors{process: &process{layout: &Layout{client: &http.Client{Transport: c}}}, intakes: make([]intakeNode, 3)}
-	for i, name := range []string{"c", "a", "b"} { // turns begin with the second
-		e.intakes[i].address = name
+func (c *cluster) respond(ctx context.Context, node Process) error {
+	c.mu.Lock()
+	delay := c.delays[node.Name]
+	c.mu.Unlock()
+	if delay == down || !sleep(ctx, delay) {
+		return errors.New("no answer")
 	}
+	return nil
+}
+
+func (c *cluster) take(ctx context.Context, node Process) (struct{}, error) {
+	c.mu.Lock()
+	c.asked = append(c.asked, node.Name)
+	c.mu.Unlock()
+	return struct{}{}, c.respond(ctx, node)
+}
+
+// write has editors start a request every 100 ms. It returns the nodes that were asked, and the longest wait.
+func (c *cluster) write(t *testing.T, requests int) (asked []string, longest time.Duration) {
+	c.asked = nil
+	waits := make([]time.Duration, requests)
 	var all sync.WaitGroup
-	for range requests {
+	for i := range requests {
 		all.Go(func() {
-			if _, err := askIntake[struct{}](t.Context(), e, "/write", nil); err != nil {
+			began := time.Now()
+			if _, err := askIntake(t.Context(), c.pool, c.take); err != nil {
 				t.Error(err)
 			}
+			waits[i] = time.Since(began)
 		})
 		time.Sleep(100 * time.Millisecond)
 	}
 	all.Wait()
-	return c.asked
+	return c.asked, slices.Max(waits)
 }
 
 func TestEditorsPassOverDeadAndSilentNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{delays: map[string]time.Duration{"a": -1, "b": time.Hour}}
-		if asked := c.write(t, 1); !slices.Equal(asked, []string{"a", "b", "c"}) {
+		asked, _ := newCluster(down, frozen, quick).write(t, 1)
+		if len(asked) > 3 || asked[0] != "a" || asked[len(asked)-1] != "c" {
 			t.Errorf("asked %v", asked)
 		}
 	})
 }
 
-func TestEditorsDoNotMultiplyTheLoadOnABusyCluster(t *testing.T) {
+func TestEditorsLeaveAFailedNodePromptlyAndComeBack(t *testing.T) {
+	for fault, allowed := range map[time.Duration]time.Duration{down: quick, frozen: editorPatience + retryPause + quick} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(quick, quick, quick)
+			go c.pool.watch(t.Context(), c.respond)
+			c.write(t, 10)
+
+			c.set("a", fault)
+			if _, longest := c.write(t, 10); longest > allowed {
+				t.Errorf("fault %v: as it began, a request took %v", fault, longest)
+			}
+			if asked, _ := c.write(t, 100); slices.Contains(asked, "a") {
+				t.Errorf("fault %v: messages were spent on a node that was known to be out", fault)
+			}
+			c.set("a", quick)
+			if asked, _ := c.write(t, 50); !slices.Contains(asked, "a") {
+				t.Errorf("fault %v: the node was never used again", fault)
+			}
+		})
+	}
+}
+
+func TestEditorsLeaveANodeThatAnswersOnlyForItsHealth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const requests, slow = 1000, 4 * editorPatience
-		c := &cluster{delays: map[string]time.Duration{"a": slow, "b": slow, "c": slow}}
-		if asked := len(c.write(t, requests)); asked > requests*11/10 {
-			t.Errorf("%d requests were put %d times", requests, asked)
+		c := newCluster(frozen, quick, quick)
+		go c.pool.watch(t.Context(), func(context.Context, Process) error { return nil })
+		if _, longest := c.write(t, 100); longest > overdue+retryPause+quick {
+			t.Errorf("a request took %v", longest)
 		}
 	})
+}
+
+func TestEditorsDoNotMultiplyTheLoadOnABusyCluster(t *testing.T) {
+	for _, slow := range []time.Duration{4 * editorPatience, 2 * overdue} {
+		synctest.Test(t, func(t *testing.T) {
+			const requests = 1000
+			c := newCluster(slow, slow, slow)
+			go c.pool.watch(t.Context(), c.respond)
+			if asked, _ := c.write(t, requests); len(asked) > requests*11/10 {
+				t.Errorf("with answers after %v, %d requests were put %d times", slow, requests, len(asked))
+			}
+		})
+	}
 }

@@ -14,8 +14,9 @@
 //	host.go, disks.go, child.go      a host, and the faults that come from outside a process
 //	process.go                       the inside of a process, which is one of these:
 //	  editors.go, board.go             the editors, and the board
+//	  deskclient.go, failover.go       how they reach the desk, whichever node is up
 //	  crowd.go, source.go              a share of the sources
-//	  newsroom.go                      an intake node
+//	  newsroom.go, desk.go             an intake node, with its desk
 //	timetable.go                     the traffic, as far as it is settled
 //	inject.go, partition.go          the faults that a process does to itself
 //	witness.go                       the lab's own account of the blocks

@@ -84,7 +84,7 @@ func checkRecord(t *testing.T, out string, faults int) {
 	if sent == 0 || lines[record.Recv] != sent || lines[record.Acked] != sent || lines[record.Kept] != sent || lines[record.Fault] != faults || lines[record.Crashed] > 0 {
 		t.Errorf("the record has %v", lines)
 	}
-	for _, ev := range []string{record.Dial, record.Open, record.Spent, record.Opened, record.Sampled, record.Clock} {
+	for _, ev := range []string{record.Dial, record.Open, record.Taken, record.Spent, record.Opened, record.Sampled, record.Clock} {
 		if lines[ev] == 0 {
 			t.Errorf("the record has no %q", ev)
 		}

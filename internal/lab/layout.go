@@ -54,7 +54,7 @@ type Layout struct {
 	// scenario to find them: its memory is being measured.
 	Strikes []scenario.Strike
 	Service wick.Address
-	Token   string // keeps strangers from the board and the editors' ports
+	Token   string // keeps strangers from the board and the intake nodes' witness ports
 
 	dir    string
 	client *http.Client
@@ -71,7 +71,8 @@ type Process struct {
 const (
 	linkPort    = iota // a node's links, or the editors' board
 	clusterPort        // the other intake nodes
-	editorPort         // editors' requests
+	deskPort           // the desk
+	witnessPort        // the lab's own questions about what has been saved
 )
 
 // Role is one of roles.
@@ -79,7 +80,7 @@ func (p Process) Role() string { return scenario.RoleOf(p.Name) }
 
 func (p Process) ports() int {
 	if p.Role() == scenario.Intake {
-		return editorPort + 1
+		return witnessPort + 1
 	}
 	return 1
 }
@@ -102,6 +103,9 @@ func NewLayout(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error)
 		return nil, err
 	}
 	if err := l.writeKeys(); err != nil {
+		return nil, err
+	}
+	if err := l.writeDeskCertificate(); err != nil {
 		return nil, err
 	}
 	return l, writeJSON(l.path(layoutFile), l)

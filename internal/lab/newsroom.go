@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
 
 	"example.org/wick"
 	"example.org/wick/internal/lab/record"
@@ -16,9 +15,8 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// runIntake runs the tip line's newsroom on an intake node, and takes editors'
-// messages in place of the desk. Documents stay in the spool, so that all that
-// is acknowledged is on the disks that the faults attack.
+// runIntake runs what lanternpost-desk does: an intake node, the newsroom and the desk. Documents
+// stay in the spool, so that all that is acknowledged is on the disks that the faults attack.
 func (p *process) runIntake(ctx context.Context) error {
 	cfg := newsroom.Config{Intake: p.layout.intakeConfig(p.self, p.Disk)}
 	if !p.ReadBack {
@@ -27,6 +25,12 @@ func (p *process) runIntake(ctx context.Context) error {
 		cfg.Intake.Hooks.Dial = w.dial(cfg.Intake.Hooks.Dial)
 	}
 	cfg.Intake.Hooks.Listen = p.rebind(cfg.Intake.Hooks.Listen)
+	// As in production, the port is open while the node is still joining its cluster.
+	listener, err := p.listenForEditors()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	room, err := newsroom.Open(ctx, cfg)
 	if err != nil {
 		return err
@@ -37,39 +41,27 @@ func (p *process) runIntake(ctx context.Context) error {
 	if p.ReadBack {
 		route(mux, "/kept", func(ctx context.Context, session int) ([]record.Event, error) { return p.kept(ctx, room, session) })
 	} else {
-		route(mux, "/write", func(ctx context.Context, letters []letter) (struct{}, error) {
-			return struct{}{}, p.write(ctx, room, letters)
-		})
-		route(mux, "/landed", func(ctx context.Context, l letter) (struct{}, error) { return struct{}{}, p.landed(ctx, room, l) })
+		route(mux, "/landed", func(ctx context.Context, l letter) (bool, error) { return p.landed(ctx, room, l) })
 	}
-	if err := p.layout.serve(ctx, p.self, editorPort, mux); err != nil {
+	if err := p.layout.serve(ctx, p.self, witnessPort, mux); err != nil {
 		return err
 	}
-	return room.Node().Wait()
-}
-
-// write sends letters, which are all to one session.
-func (p *process) write(ctx context.Context, room *newsroom.Newsroom, letters []letter) error {
-	var id lanternpost.ID
-	var messages []newsroom.Message
-	for _, l := range letters {
-		id = p.layout.secret(l.Session).ID()
-		messages = append(messages, newsroom.Message{ID: strconv.Itoa(l.Number), Text: l.Content})
+	if p.ReadBack {
+		return room.Node().Wait()
 	}
-	_, err := room.SendAll(ctx, id, messages)
-	return err
+	return p.runDesk(ctx, room, listener)
 }
 
-// landed fails while the newsroom still waits to hear that the source has saved a letter.
-func (p *process) landed(ctx context.Context, room *newsroom.Newsroom, l letter) error {
+// landed is false while the newsroom still waits to hear that the source has saved a letter.
+func (p *process) landed(ctx context.Context, room *newsroom.Newsroom, l letter) (bool, error) {
 	v, err := room.Look(ctx, p.layout.secret(l.Session).ID())
 	if errors.Is(err, newsroom.ErrNotFound) {
-		return nil
+		return true, nil
 	}
-	if err == nil && !v.Over && v.Delivery(l.Number) != wick.DeliverySaved {
-		err = errors.New("the letter is not acknowledged yet")
+	if err != nil {
+		return false, err
 	}
-	return err
+	return v.Over || v.Delivery(l.Number) == wick.DeliverySaved, nil
 }
 
 // rebind makes a node listen where its host does. A cluster's port would

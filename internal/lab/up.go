@@ -119,7 +119,7 @@ func printUp(console io.Writer, l *Layout) {
 	}
 	fmt.Fprintf(console, "  address   %s\n", l.Service)
 	fmt.Fprintf(console, "  logs      %s\n\n", l.path(logsDir))
-	fmt.Fprintf(console, "Sessions plan for a loss of %.0f%% each way until the authorities have measured it, which takes some minutes\n", 100*directory.UnknownLoss)
-	fmt.Fprintf(console, "on a small network. This one loses %.0f%%, so early figures for copies and speed may differ from later ones.\n\n", 100*n.OneWayLoss())
+	fmt.Fprintf(console, "Sessions plan for a loss of %.0f%% each way until the authorities have measured it, which takes up to two minutes.\n", 100*directory.UnknownLoss)
+	fmt.Fprintf(console, "This network loses %.0f%%, so early figures for copies and speed may differ from later ones.\n\n", 100*n.OneWayLoss())
 	fmt.Fprintf(console, "Try `wick ping %s`. Ctrl-C stops the network.\n", l.path(networkFile))
 }

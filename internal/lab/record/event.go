@@ -45,6 +45,7 @@ const (
 
 // The events of the samples.
 const (
+	Taken    = "taken"    // Session, Stream, From, Seq, Node, Tries: the desk on that node said that it has saved an editor's message
 	Starved  = "starved"  // Session, Stream, From, Seq: an editor's message waited for a block; may repeat
 	Unopened = "unopened" // Session, Block, Live: a reply reached its source, which could not open it
 	Link     = "link"     // Node, Nodes: an intake node had a connection with these
@@ -88,6 +89,7 @@ type Event struct {
 	Blocks  []string `json:"blocks,omitempty"`
 	Purpose string   `json:"purpose,omitempty"`
 	Live    bool     `json:"live,omitempty"`
+	Tries   int      `json:"tries,omitempty"`
 	Why     string   `json:"why,omitempty"`
 
 	ID     string `json:"id,omitempty"`

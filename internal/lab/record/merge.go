@@ -117,7 +117,7 @@ func (m *merger) survey(line []byte) error {
 // was written at the time, and never for two: two deliveries stay two lines.
 func (m *merger) copy(line []byte) error {
 	switch eventOf(line) {
-	case Starved, Unopened, Link, Sampled, Named, Crashed, Clock:
+	case Taken, Starved, Unopened, Link, Sampled, Named, Crashed, Clock:
 		return m.write(m.samples, line)
 	case Recv, Acked, Failed:
 		if saidAgain(line) {

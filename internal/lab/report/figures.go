@@ -49,6 +49,7 @@ func (l *ledger) measure(r *Report) {
 	r.Blocks.Spent, r.Blocks.HeldMax, r.Blocks.Reopened = l.spent, l.heldMax, l.reopened
 	r.LiveKeysDropped, r.ClockError = l.liveKeysDropped, Figure(l.clockError.seconds())
 
+	l.measureDesk(r, replies)
 	l.measureUploads(r)
 	l.measureSessions(r)
 	l.measureOpenings(r)
@@ -81,6 +82,16 @@ func (l *ledger) waits(messages []*message) Waits {
 	}
 	w.BusiestP99 = quantile(top, 0.99)
 	return w
+}
+
+// measureDesk times what an editor sees: how long until the desk says that a message is saved.
+func (l *ledger) measureDesk(r *Report, replies []*message) {
+	var waits []float64
+	for _, m := range replies {
+		handing := message{since: m.send.t, until: m.taken}
+		waits = append(waits, handing.wait())
+	}
+	r.DeskWait = spreadOf(waits)
 }
 
 func (l *ledger) measureUploads(r *Report) {

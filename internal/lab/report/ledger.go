@@ -73,6 +73,7 @@ type message struct {
 	send       *sighting
 	recv, kept []sighting
 	acked      moment
+	taken      moment // by the desk
 	upload     bool
 	starved    bool
 
@@ -125,7 +126,7 @@ func newLedger(run Run) *ledger {
 func (l *ledger) add(e *record.Event) {
 	t := moment(e.T - l.Start.UnixMicro())
 	switch e.Ev {
-	case record.Send, record.Recv, record.Acked, record.Kept, record.Starved:
+	case record.Send, record.Recv, record.Acked, record.Kept, record.Starved, record.Taken:
 		l.addToMessage(e, t)
 	case record.Dial, record.Open, record.Close, record.Refused, record.Failed:
 		l.addToSession(e, t)
@@ -151,7 +152,7 @@ func (l *ledger) add(e *record.Event) {
 func (l *ledger) message(id messageID) *message {
 	m := l.messages[id]
 	if m == nil {
-		m = &message{messageID: id, acked: never}
+		m = &message{messageID: id, acked: never, taken: never}
 		l.messages[id] = m
 	}
 	return m
@@ -172,6 +173,8 @@ func (l *ledger) addToMessage(e *record.Event, t moment) {
 		m.kept = append(m.kept, s)
 	case record.Acked:
 		m.acked = min(m.acked, t)
+	case record.Taken:
+		m.taken = min(m.taken, t)
 	case record.Starved:
 		m.starved = true
 	}

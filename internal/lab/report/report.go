@@ -48,6 +48,7 @@ type Report struct {
 
 	ReplyWait   Waits  `json:"reply_wait_s"`
 	SourceWait  Waits  `json:"source_wait_s"`
+	DeskWait    Spread `json:"desk_wait_s"`
 	Open        Spread `json:"open_s"`
 	Undelivered int    `json:"undelivered"`
 	Upload      struct {
@@ -288,6 +289,9 @@ func (r *Report) Summary() []Row {
 		return Row{name, strings.Join(parts, ", ")}
 	}
 	rows := []Row{waits("reply wait, s", r.ReplyWait), waits("source wait, s", r.SourceWait)}
+	if r.DeskWait.Count > 0 {
+		rows = append(rows, row("desk wait, s", "p50 %v, p99 %v, max %v", r.DeskWait.P50, r.DeskWait.P99, r.DeskWait.Max))
+	}
 	if r.Open.Count > 0 {
 		rows = append(rows, row("open, s", "p50 %v, p99 %v, max %v, over %d sessions", r.Open.P50, r.Open.P99, r.Open.Max, r.Open.Count))
 	}

@@ -71,7 +71,23 @@ func (m *Message) Seq() int {
 // the same each time, so that a restarted source can go on with a document.
 func (s *Scenario) Content(m *Message) io.Reader {
 	name := fmt.Sprint("content ", m.Session, m.From, m.Stream(), m.Seq())
-	return io.LimitReader(s.generator(name), int64(m.Bytes))
+	var content io.Reader = s.generator(name)
+	if m.From == Editor {
+		content = textReader{content}
+	}
+	return io.LimitReader(content, int64(m.Bytes))
+}
+
+// A textReader turns random bytes into random printable ASCII, since the desk's API takes only text.
+type textReader struct{ random io.Reader }
+
+func (r textReader) Read(b []byte) (int, error) {
+	const first, last = '!', '~'
+	n, err := r.random.Read(b)
+	for i := range b[:n] {
+		b[i] = first + b[i]%(last-first+1)
+	}
+	return n, err
 }
 
 // A Strike is a fault with its targets drawn.

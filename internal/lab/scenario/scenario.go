@@ -203,6 +203,8 @@ var Figures = map[string]bool{
 	"source_wait_s.p50": false, "source_wait_s.p99": false, "source_wait_s.p999": false, "source_wait_s.max": false,
 	"source_wait_s.worst_10s_p99": false, "source_wait_s.busiest_p99": false, "source_wait_s.count": true,
 
+	"desk_wait_s.p50": false, "desk_wait_s.p99": false, "desk_wait_s.max": false, "desk_wait_s.count": true,
+
 	"open_s.p50": false, "open_s.p99": false, "open_s.max": false, "open_s.count": true,
 
 	"undelivered": true, "starved_share": false, "credential_bytes_max": false, "live_keys_dropped": true,

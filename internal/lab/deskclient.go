@@ -1,0 +1,192 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pquerna/otp/totp"
+)
+
+const (
+	// staff is the number of editors' accounts. Each answers every so-many'th session.
+	staff = 4
+	// codePeriod is how long an authenticator shows one code.
+	codePeriod = 30 * time.Second
+	// secretLength is that of an authenticator's secret, in base32.
+	secretLength = 32
+	// signInTimeout gives up one attempt to sign in, and signInPause comes before the next.
+	signInTimeout = 20 * time.Second
+	signInPause   = 250 * time.Millisecond
+	// connectTimeout ends a dial, a handshake or a ping that a lost host will never answer.
+	connectTimeout = 2 * time.Second
+)
+
+// A deskClient speaks the desk's HTTP API, as docs/desk.md describes it.
+type deskClient struct {
+	layout   *Layout
+	pool     *pool
+	http     *http.Client
+	accounts [staff]account
+}
+
+// An account is one editor's place at the desk.
+type account struct {
+	mu    sync.Mutex // held while signing in
+	token string
+}
+
+// A reply is the desk's answer to one request.
+type reply struct {
+	status int
+	body   []byte
+}
+
+func (r reply) Error() string {
+	return fmt.Sprintf("the desk answered %d: %.200s", r.status, bytes.TrimSpace(r.body))
+}
+
+func newDeskClient(l *Layout, nodes *pool) (*deskClient, error) {
+	certificate, err := l.deskCertificate()
+	if err != nil {
+		return nil, err
+	}
+	trusted := x509.NewCertPool()
+	trusted.AddCert(certificate.Leaf)
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: trusted, ServerName: deskName},
+		TLSHandshakeTimeout: connectTimeout,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
+	}
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &deskClient{layout: l, pool: nodes, http: &http.Client{Transport: transport, CheckRedirect: stay}}, nil
+}
+
+// call makes one request of one node: a GET if there is no body, and otherwise a POST of a form or
+// of JSON. It fails only where another node might do better.
+func (c *deskClient) call(ctx context.Context, node Process, path, token string, body any) (reply, error) {
+	method, kind := http.MethodPost, "application/json"
+	var content []byte
+	switch body := body.(type) {
+	case nil:
+		method = http.MethodGet
+	case url.Values:
+		kind = "application/x-www-form-urlencoded"
+		content = []byte(body.Encode())
+	default:
+		content, _ = json.Marshal(body) // maps of strings always encode
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.layout.address(node, deskPort)+path, bytes.NewReader(content))
+	if err != nil {
+		return reply{}, err
+	}
+	request.Header.Set("Content-Type", kind)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return reply{}, err
+	}
+	defer response.Body.Close()
+	r := reply{status: response.StatusCode}
+	r.body, err = io.ReadAll(response.Body)
+	if err == nil && r.status >= http.StatusInternalServerError {
+		err = r
+	}
+	return r, err
+}
+
+func (c *deskClient) health(ctx context.Context, node Process) error {
+	_, err := c.call(ctx, node, "/healthz", "", nil)
+	return err
+}
+
+// token returns an account's token. It signs in first if there is none, or if it is the one that
+// has just been refused. It is empty only if ctx has ended.
+func (c *deskClient) token(ctx context.Context, a *account, refused string) string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for (a.token == "" || a.token == refused) && ctx.Err() == nil {
+		node := c.pool.next((*intakeNode).well)
+		if node == nil {
+			sleep(ctx, healthEvery)
+			continue
+		}
+		token, err := c.signIn(ctx, node.Process)
+		if err != nil {
+			slog.Warn("an editor could not sign in", "node", node.Name, "error", err)
+			sleep(ctx, signInPause)
+		}
+		a.token = token
+	}
+	return a.token
+}
+
+// signIn takes up an invitation, and signs in with both factors. Each attempt has a new name, since
+// an invitation and a code work only once.
+func (c *deskClient) signIn(ctx context.Context, node Process) (token string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, signInTimeout)
+	defer cancel()
+	name := "editor-" + strings.ToLower(rand.Text()[:8])
+	passphrase := rand.Text()
+	secret := (rand.Text() + rand.Text())[:secretLength]
+	now := time.Now()
+	invitation, inviteErr := c.layout.deskKey().Invite(name, false, now)
+	firstCode, firstErr := totp.GenerateCode(secret, now)
+	nextCode, nextErr := totp.GenerateCode(secret, now.Add(codePeriod))
+	if err := errors.Join(inviteErr, firstErr, nextErr); err != nil {
+		return "", err
+	}
+
+	r, err := c.call(ctx, node, invitation, "", url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {firstCode}})
+	if err != nil {
+		return "", err
+	}
+	if r.status >= http.StatusBadRequest {
+		return "", r
+	}
+	r, err = c.call(ctx, node, "/api/login", "", map[string]string{"name": name, "passphrase": passphrase, "code": nextCode})
+	if err != nil {
+		return "", err
+	}
+	if r.status != http.StatusOK {
+		return "", r
+	}
+	var login struct{ Token string }
+	err = json.Unmarshal(r.body, &login)
+	return login.Token, err
+}
+
+// write hands a letter to the desk, under one id however often it has to ask. It returns the desk's
+// last word, which may be a refusal, and fails only if ctx ends.
+func (c *deskClient) write(ctx context.Context, l letter) (answer[reply], error) {
+	path := "/api/conversations/" + c.layout.secret(l.Session).ID().String() + "/messages"
+	message := map[string]string{"id": strconv.Itoa(l.Number), "text": string(l.Content)}
+	for refused := ""; ; {
+		token := c.token(ctx, &c.accounts[l.Session%staff], refused)
+		a, err := askIntake(ctx, c.pool, func(ctx context.Context, node Process) (reply, error) {
+			return c.call(ctx, node, path, token, message)
+		})
+		if err != nil || a.value.status != http.StatusUnauthorized {
+			return a, err
+		}
+		refused = token
+	}
+}
