@@ -79,7 +79,8 @@ func TestNeighboursShareNoNode(t *testing.T) {
 		for j := i + 1; j < i+8; j++ {
 			for tier := range tiers {
 				shared := specs[i].Path[tier].Ref.Node == specs[j].Path[tier].Ref.Node
-				w.require(!shared || tier == gatewayTier && j > i+1, "blocks %d and %d share a node of tier %d", i, j, tier)
+				paired := i/2 == j/2
+				w.require(!shared || tier == gatewayTier && !paired, "blocks %d and %d share a node of tier %d", i, j, tier)
 			}
 		}
 	}

@@ -241,7 +241,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	specs, issued := make([]sphinx.BlockSpec, count), make([]Issued, count)
 	for i := range specs {
 		n := supply.First + Number(i)
-		to := mailboxes[int(n)%len(mailboxes)] // in turn, so that any two neighbours use both gateways
+		to := s.mailboxFor(n, mailboxes)
 		specs[i] = sphinx.BlockSpec{Path: s.path(n, to.Gateway), Seed: s.credentials.seed(n), To: to.Mailbox, Label: s.credentials.label(n)}
 		issued[i] = Issued{n, &specs[i], supply.Expiry}
 	}
@@ -258,6 +258,14 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 		s.sent = append(s.sent[max(0, len(s.sent)-maxTimed+1):], s.shipments[len(s.shipments)-1])
 	}
 	return supply, issued
+}
+
+// mailboxFor sends each pair of blocks to both gateways, so that a reply's copies do not die with
+// one. The order within a pair is secret, or the intake could measure each gateway by itself.
+func (s *Supplier) mailboxFor(n Number, mailboxes []Mailbox) Mailbox {
+	secret := s.credentials.secretAt(n)
+	order := derive(&secret, 'g', n/2)
+	return mailboxes[(int(n%2)+int(order[0]))%len(mailboxes)]
 }
 
 // dead returns the blocks that pass through a relay that has left the view.
