@@ -47,6 +47,10 @@ type Config struct {
 	Key [32]byte
 	// Pacing is [Stepped] unless set.
 	Pacing Pacing
+	// GatewayDraw is the person's consent to new gateways. A source keeps to three, even while all
+	// are down, since an attacker may have taken them down to move it to one of its own. A number
+	// that is neither zero nor the one last given has it draw three afresh.
+	GatewayDraw uint64
 
 	// Handle, if set, is given the session's news: see [Handler].
 	Handle Handler

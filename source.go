@@ -3,7 +3,6 @@ package wick
 import (
 	"bytes"
 	"crypto/ecdh"
-	"encoding/json"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -23,7 +22,6 @@ const (
 	stateSpace  = "s/"
 	recordSpace = "r/"
 	addressKey  = "address"
-	gatewaysKey = "gateways"
 )
 
 // awayAfter is some ten round trips: far more silence than loss explains.
@@ -39,10 +37,10 @@ type source struct {
 	trace   *Trace
 
 	// Set by the port's goroutines.
-	moved    atomic.Bool // the view or the mailboxes may have changed
-	links    atomic.Int32
-	cutOff   atomic.Bool                      // every link has been down since the state machine was last told
-	gateways atomic.Pointer[[]directory.Peer] // a choice that is not saved yet
+	moved  atomic.Bool // the view or the mailboxes may have changed
+	links  atomic.Int32
+	cutOff atomic.Bool // every link has been down since the state machine was last told
+	sample savedSample
 
 	puzzle atomic.Pointer[session.Puzzle] // the one being solved
 
@@ -109,14 +107,12 @@ func (s *source) load() (err error) {
 }
 
 func (s *source) connect(cfg Config) {
-	var gateways []directory.Peer
-	json.Unmarshal(s.folder.Get(gatewaysKey), &gateways) // if there are none, the port chooses
 	moved := func() {
 		s.moved.Store(true)
 		s.driver.Kick()
 	}
-	s.port = port.NewClient(port.ClientConfig{
-		Network: cfg.Network, Service: s.address, Gateways: gateways,
+	config := port.ClientConfig{
+		Network: cfg.Network, Service: s.address,
 		Padded: cfg.Pacing == Constant, Dial: cfg.DialContext,
 		OnReply: func(label sphinx.Label, payload []byte) {
 			payload = bytes.Clone(payload)
@@ -132,11 +128,9 @@ func (s *source) connect(cfg Config) {
 			}
 			moved()
 		},
-		OnGateways: func(chosen []directory.Peer) {
-			s.gateways.Store(&chosen)
-			s.driver.Kick()
-		},
-	})
+	}
+	s.keepSample(cfg, &config)
+	s.port = port.NewClient(config)
 }
 
 func (s *source) Condition(now time.Time) driver.Condition {
@@ -252,11 +246,7 @@ func (s *source) changes(batch *session.Batch, records []session.Change) (change
 		}
 		changes = append(changes, folder.Change{Key: addressKey, Value: s.address[:]})
 	}
-	if gateways := s.gateways.Swap(nil); gateways != nil {
-		chosen, _ := json.Marshal(gateways) // addresses and keys always marshal
-		changes = append(changes, folder.Change{Key: gatewaysKey, Value: chosen})
-	}
-	return changes
+	return append(changes, s.sample.take()...)
 }
 
 func (s *source) send() {

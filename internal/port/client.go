@@ -22,14 +22,18 @@ var (
 )
 
 // ClientConfig is what a source brings to the network. The callbacks are
-// optional. They run on the Client's two goroutines, perhaps both at once, may
+// optional. They run on each link's goroutine, perhaps several at once, may
 // call any method but Close, and hold up one gateway's replies while they run.
 type ClientConfig struct {
 	Network *directory.Network
 	Service [32]byte // whose intake nodes Send reaches
 
-	// Gateways is the choice that OnGateways last reported, if any.
+	// Gateways and Absences are what OnGateways and OnAbsences last reported, if anything.
 	Gateways []directory.Peer
+	Absences map[link.Key]Absence
+	// Seed is a secret that decides the sample of gateways if none was saved, so that starting
+	// again does not draw again. If it is zero, the draw is random.
+	Seed [32]byte
 
 	// Padded puts both ways on fixed clocks. The Client sends four packets a second,
 	// messages or cover, and each gateway four frames, replies or padding.
@@ -43,8 +47,9 @@ type ClientConfig struct {
 	OnView func(*directory.View)
 	// OnLink is told when a link to a gateway comes up or goes down.
 	OnLink func(up bool)
-	// OnGateways is told of a new choice of gateways, which is to be saved.
+	// OnGateways and OnAbsences are told of the sample when it has changed. Both are to be saved.
 	OnGateways func([]directory.Peer)
+	OnAbsences func(map[link.Key]Absence)
 }
 
 // A Mailbox is a place where a source can be sent replies.
@@ -53,20 +58,24 @@ type Mailbox struct {
 	Name    sphinx.Mailbox
 }
 
-// A Client is a source's attachment. It keeps two gateways, follows the
+// A Client is a source's attachment. It uses two gateways of its sample, follows the
 // directory through both, and unless padded runs no timer while its links are up.
 type Client struct {
 	cfg      ClientConfig
 	secret   [32]byte // from which each gateway's mailbox is derived
 	follower *directory.Follower
+	ctx      context.Context // of every link
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
 	waiting  chan []byte // messages, for a padded Client's clock
 
 	mu      sync.Mutex
-	slots   []*slot
-	turn    int // the slot to try first
+	sample  []*guard // in order of preference
+	unsaved bool     // the sample has changed since it was reported
+	turn    int      // which link a padded Client used last
 	trouble error
+
+	reporting sync.Mutex // keeps reports of the sample in order
 
 	ready struct { // for toService
 		sync.Mutex
@@ -78,12 +87,12 @@ type Client struct {
 // NewClient starts to connect, and returns at once.
 func NewClient(cfg ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), cancel: cancel}
+	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), ctx: ctx, cancel: cancel}
 	rand.Read(c.secret[:])
-	c.chooseGateways()
-	for _, s := range c.slots {
-		c.done.Go(func() { s.run(ctx) })
-	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.drawSample(time.Now())
+	c.review(time.Now())
 	if cfg.Padded {
 		c.waiting = make(chan []byte, maxWaiting)
 		c.done.Go(func() { c.keepTime(ctx) })
@@ -93,7 +102,9 @@ func NewClient(cfg ClientConfig) *Client {
 
 // Close hangs up, and returns when no callback is running.
 func (c *Client) Close() {
+	c.mu.Lock() // so that no link is being started
 	c.cancel()
+	c.mu.Unlock()
 	c.done.Wait()
 }
 
@@ -111,17 +122,15 @@ func (c *Client) Trouble() error {
 // Current reports whether a majority of the authorities has stood by the view of late.
 func (c *Client) Current(now time.Time) bool { return c.follower.Current(now) }
 
-// Mailboxes returns ours at each gateway that is connected and in the view. A
+// Mailboxes returns ours at up to two gateways that are connected and in the view. A
 // mailbox keeps its name across reconnections, for as long as the Client lives.
 func (c *Client) Mailboxes() []Mailbox {
-	v := c.View()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var boxes []Mailbox
-	for _, s := range c.slots {
-		if ref, ok := working(v, s.gateway.Identity); ok && s.line != nil {
-			boxes = append(boxes, Mailbox{ref, s.line.mailbox})
-		}
+	for _, g := range c.inUse() {
+		ref, _ := working(c.View(), g.gateway.Identity)
+		boxes = append(boxes, Mailbox{ref, g.line.mailbox})
 	}
 	return boxes
 }
@@ -210,7 +219,7 @@ func carrying(message []byte) func(*sphinx.Envelope) (*sphinx.Packet, error) {
 // send sends the packet that fill makes of the envelope that next returns.
 func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill func(*sphinx.Envelope) (*sphinx.Packet, error)) error {
 	v := c.View()
-	line := c.pickLine(v, time.Now())
+	line := c.pickLine(time.Now())
 	if line == nil {
 		return ErrOffline
 	}
@@ -231,26 +240,25 @@ func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill
 
 // pickLine returns one of the links, to a gateway in the view if there is one.
 // A source sends every few seconds, so this is also when links are looked after.
-func (c *Client) pickLine(v *directory.View, now time.Time) *Line {
+func (c *Client) pickLine(now time.Time) *Line {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var best *slot
+	c.review(now)
+	guards := c.inUse()
+	if len(guards) == 0 {
+		guards = slices.DeleteFunc(slices.Clone(c.sample), func(g *guard) bool { return g.line == nil })
+	}
+	if len(guards) == 0 {
+		return nil
+	}
 	// A padded Client takes turns. A random order would be a signature on its links, which the
 	// service could find again in its packets' fates if one gateway were slower or lost more.
 	if c.cfg.Padded {
-		c.turn = (c.turn + 1) % guards
+		c.turn = (c.turn + 1) % len(guards)
 	} else {
-		c.turn = mix.Rand.IntN(guards)
+		c.turn = mix.Rand.IntN(len(guards))
 	}
-	for i := range c.slots {
-		s := c.slots[(c.turn+i)%len(c.slots)]
-		if s.review(v, now) && (best == nil || !best.downSince.IsZero() && s.downSince.IsZero()) {
-			best = s
-		}
-	}
-	if best == nil {
-		return nil
-	}
-	best.line.probe(now)
-	return best.line.Line
+	line := guards[c.turn].line
+	line.probe(now)
+	return line.Line
 }

@@ -15,18 +15,13 @@ import (
 )
 
 const (
-	// guards is how many gateways a source keeps.
-	guards = 2
-
-	// Every new gateway is one more that learns the source's address. So one is
-	// given up only after outage, or after loneOutage if the other is down too.
-	outage     = 2 * time.Minute
-	loneOutage = 5 * time.Second
-
-	// The pause before dialling again doubles between these, and is jittered, so
-	// that a gateway's thousands of sources do not come back at one instant.
-	minRedial = 250 * time.Millisecond
-	maxRedial = 4 * time.Second
+	// The pause before dialling again doubles from minRedial to promptRedial, which is about what a
+	// restarted gateway needs for its thousands of handshakes. The jitter spreads them over that time.
+	minRedial    = 250 * time.Millisecond
+	promptRedial = 2 * time.Second
+	// Once a gateway has been away for promptFor it is not just restarting, and the pause is slowRedial.
+	promptFor  = time.Minute
+	slowRedial = 4 * time.Second
 
 	// A gateway that has been quiet for quietLimit is pinged along with the next
 	// packet, and has pingPatience to answer. TCP would not notice a frozen one.
@@ -40,15 +35,19 @@ const (
 
 var errWithholds = errors.New("its directory is far behind that of the other gateway")
 
-// A slot is the place of one of a source's gateways. Its fields are guarded by
-// the Client's lock, and only its own goroutine changes gateway and line.
-type slot struct {
+// A guard is one gateway of a source's sample, and keeps the link to it. The Client's lock covers its fields.
+type guard struct {
 	c       *Client
 	gateway directory.Peer
-	proven  bool // it was saved, or has answered; until then any other is as good
+	absence Absence
 
-	line      *attachment // nil while down
-	downSince time.Time   // zero while it is connected and in the view
+	cancel context.CancelFunc // ends the goroutine that keeps the link; nil while the link is not wanted
+	line   *attachment        // nil while there is no link
+
+	serving     bool      // it is connected, and in the view
+	hasServed   bool      // since the Client started
+	downSince   time.Time // zero unless it is known to be down
+	blocksUntil time.Time // by when all the blocks made for it will have expired
 }
 
 // An attachment is a Line that has brought the directory.
@@ -60,112 +59,104 @@ type attachment struct {
 	pinged  bool
 }
 
-// chooseGateways fills the slots, with the saved choice first.
-func (c *Client) chooseGateways() {
-	for _, peer := range c.cfg.Gateways {
-		if !c.uses(peer) && len(c.slots) < guards {
-			c.slots = append(c.slots, &slot{c: c, gateway: peer, proven: true, downSince: time.Now()})
-		}
+// review notes whether the gateway is serving, and hangs up on one that withholds the directory.
+func (g *guard) review(v *directory.View, now time.Time) {
+	if g.line != nil && g.line.stream.Behind() {
+		g.line.Close()
+		g.line = nil
 	}
-	for len(c.slots) < guards {
-		peer, ok := c.spare()
-		if !ok {
-			return
-		}
-		c.slots = append(c.slots, &slot{c: c, gateway: peer, downSince: time.Now()})
+	_, listed := working(v, g.gateway.Identity)
+	g.serving = listed && g.line != nil
+	g.hasServed = g.hasServed || g.serving
+
+	// A standby that is not being dialled is judged by the view alone.
+	up := g.serving || listed && g.cancel == nil
+	if !up {
+		g.downSince = cmp.Or(g.downSince, now)
+		return
+	}
+	g.downSince = time.Time{}
+	if g.absence.Days > 0 {
+		g.absence = Absence{}
+		g.c.unsaved = true
 	}
 }
 
-// spares returns the gateways that no slot has: the view's working ones, or the
-// network file's if there is no view or it has none.
-func (c *Client) spares(v *directory.View) (peers []directory.Peer, fromView bool) {
-	if v != nil {
-		for _, ref := range v.Nodes(directory.GatewayTier) {
-			n, _ := v.Node(ref.Node)
-			peers = append(peers, n.Peer())
+func (g *guard) downFor(now time.Time) time.Duration {
+	if g.downSince.IsZero() {
+		return 0
+	}
+	return now.Sub(g.downSince)
+}
+
+// start has the link kept up, if it is not already.
+func (g *guard) start() {
+	if g.cancel != nil || g.c.ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(g.c.ctx)
+	g.cancel = cancel
+	g.c.done.Go(func() { g.run(ctx) })
+}
+
+// stop hangs up.
+func (g *guard) stop() {
+	if g.cancel != nil {
+		g.cancel()
+	}
+	g.cancel = nil
+	g.line = nil
+	g.serving = false
+}
+
+func (g *guard) run(ctx context.Context) {
+	pause := minRedial
+	lost := time.Now()
+	for {
+		g.c.report()
+		line := g.connect(ctx)
+		began := time.Now()
+		if line != nil {
+			g.serve(ctx, line)
 		}
-	}
-	if peers = slices.DeleteFunc(peers, c.uses); len(peers) > 0 {
-		return peers, true
-	}
-	return slices.DeleteFunc(slices.Clone(c.cfg.Network.Gateways), c.uses), false
-}
-
-func (c *Client) spare() (directory.Peer, bool) {
-	peers, _ := c.spares(c.View())
-	if len(peers) == 0 {
-		return directory.Peer{}, false
-	}
-	return peers[mix.Rand.IntN(len(peers))], true
-}
-
-func (c *Client) uses(peer directory.Peer) bool {
-	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.gateway.Identity == peer.Identity })
-}
-
-func (s *slot) run(ctx context.Context) {
-	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
-		if line := s.connect(ctx); line != nil && s.adopt(line) {
-			began := time.Now()
-			s.serve(ctx, line)
-			if time.Since(began) > maxRedial {
-				pause = minRedial
-			}
+		if time.Since(began) > slowRedial { // a link that breaks at once counts as a failure
+			pause = minRedial
+			lost = time.Now()
 		}
+		g.c.mu.Lock()
+		g.c.review(time.Now())
+		g.c.mu.Unlock()
 		select {
 		case <-time.After(pause/2 + time.Duration(mix.Rand.Int64N(int64(pause)))):
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// connect dials the slot's gateway, or a spare if its time is up.
-func (s *slot) connect(ctx context.Context) *attachment {
-	c := s.c
-	c.mu.Lock()
-	evicted := s.evicted(c.View(), time.Now())
-	c.mu.Unlock()
-	if !evicted {
-		if line := s.reattach(ctx); line != nil {
-			return line
+		pause = min(2*pause, promptRedial)
+		if time.Since(lost) > promptFor {
+			pause = slowRedial
 		}
 	}
-	c.mu.Lock()
-	peer, ok := c.spare()
-	ok = ok && (!s.proven || s.overdue(time.Now()))
-	c.mu.Unlock()
-	if !ok {
-		return nil
-	}
-	spare := c.attach(ctx, peer)
-	if spare == nil || evicted || !s.proven {
-		return spare
-	}
-	// It may be the source that has just come back from being offline.
-	ctx, cancel := context.WithTimeout(ctx, pingPatience)
-	defer cancel()
-	if line := s.reattach(ctx); line != nil {
-		spare.Close()
-		return line
-	}
-	return spare
 }
 
-// reattach dials the slot's own gateway: where it last was, and then wherever the view or the
-// network file puts it, since it may have moved while the source was away.
-func (s *slot) reattach(ctx context.Context) *attachment {
-	peers := []directory.Peer{s.gateway}
-	if v := s.c.View(); v != nil {
-		n, _ := v.Lookup(s.gateway.Identity)
+// connect dials the gateway: where it last was, and then wherever the view or the network file puts
+// it, since it may have moved while the source was away.
+func (g *guard) connect(ctx context.Context) *attachment {
+	g.c.mu.Lock()
+	known := g.gateway
+	g.c.mu.Unlock()
+	peers := []directory.Peer{known}
+	if v := g.c.View(); v != nil {
+		n, _ := v.Lookup(known.Identity)
 		peers = append(peers, n.Peer())
 	}
-	peers = append(peers, s.c.cfg.Network.Gateways...)
+	peers = append(peers, g.c.cfg.Network.Gateways...)
 	for i, peer := range peers {
-		if peer.Identity == s.gateway.Identity && !slices.Contains(peers[:i], peer) {
-			if line := s.c.attach(ctx, peer); line != nil {
-				return line
-			}
+		if peer.Identity != known.Identity || slices.Contains(peers[:i], peer) {
+			continue
+		}
+		line := g.c.attach(ctx, peer)
+		if line != nil {
+			return line
 		}
 	}
 	return nil
@@ -197,35 +188,15 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 	return nil
 }
 
-// adopt gives the slot its link, unless the other slot has drawn the same spare.
-func (s *slot) adopt(line *attachment) bool {
-	c := s.c
-	c.mu.Lock()
-	if line.gateway.Identity != s.gateway.Identity && c.uses(line.gateway) {
-		c.mu.Unlock()
-		line.Close()
-		return false
-	}
-	var choice []directory.Peer
-	if line.gateway != s.gateway || !s.proven {
-		s.gateway, s.proven, s.downSince = line.gateway, true, time.Now()
-		for _, s := range c.slots {
-			choice = append(choice, s.gateway)
-		}
-	}
-	s.line = line
-	s.review(c.View(), time.Now())
-	c.mu.Unlock()
-	if choice != nil && c.cfg.OnGateways != nil {
-		c.cfg.OnGateways(choice)
-	}
-	return true
-}
-
-// serve reads the slot's link until it fails.
-func (s *slot) serve(ctx context.Context, line *attachment) {
-	c := s.c
+// serve reads the link until it fails.
+func (g *guard) serve(ctx context.Context, line *attachment) {
+	c := g.c
+	defer line.Close()
 	defer context.AfterFunc(ctx, func() { line.Close() })()
+	if !g.adopt(ctx, line) {
+		return
+	}
+	c.report()
 	if c.cfg.OnLink != nil {
 		c.cfg.OnLink(true)
 	}
@@ -233,14 +204,32 @@ func (s *slot) serve(ctx context.Context, line *attachment) {
 	for err == nil {
 		_, err = c.receive(line)
 	}
-	line.Close()
 	c.mu.Lock()
-	s.line, c.trouble = nil, fmt.Errorf("gateway %s: %w", s.gateway.Address, err)
-	s.review(c.View(), time.Now())
+	if g.line == line {
+		g.line = nil
+	}
+	c.trouble = fmt.Errorf("gateway %s: %w", line.gateway.Address, err)
+	c.review(time.Now())
 	c.mu.Unlock()
-	if c.cfg.OnLink != nil && ctx.Err() == nil {
+	if c.cfg.OnLink != nil && c.ctx.Err() == nil {
 		c.cfg.OnLink(false)
 	}
+}
+
+// adopt gives the guard its link, unless that is no longer wanted.
+func (g *guard) adopt(ctx context.Context, line *attachment) bool {
+	g.c.mu.Lock()
+	defer g.c.mu.Unlock()
+	if ctx.Err() != nil {
+		return false
+	}
+	if line.gateway != g.gateway { // it has moved
+		g.gateway = line.gateway
+		g.c.unsaved = true
+	}
+	g.line = line
+	g.c.review(time.Now())
+	return true
 }
 
 // receive waits for one frame, and acts on it.
@@ -251,17 +240,17 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 	}
 	now, changed := time.Now(), false
 	c.mu.Lock()
-	if line.heard = now; line.pinged {
+	line.heard = now
+	if line.pinged {
 		line.pinged = false
 		line.conn.SetReadDeadline(time.Time{})
 	}
 	if kind == mix.FrameDirectory {
 		changed, err = line.stream.Apply(now, body)
-		for _, s := range c.slots {
-			s.review(c.View(), now)
-		}
+		c.review(now)
 	}
 	c.mu.Unlock()
+	c.report()
 
 	if changed && c.cfg.OnView != nil {
 		c.cfg.OnView(c.View())
@@ -274,44 +263,6 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 		c.cfg.OnReply(label, payload)
 	}
 	return kind, err
-}
-
-// review brings downSince up to date, hangs up on a gateway that is no use, and
-// reports whether the link is still up.
-func (s *slot) review(v *directory.View, now time.Time) bool {
-	_, listed := working(v, s.gateway.Identity)
-	withholds := s.line != nil && s.line.stream.Behind()
-	if listed && s.line != nil && !withholds {
-		s.downSince = time.Time{}
-	} else if s.downSince.IsZero() {
-		s.downSince = now
-	}
-	if s.line != nil && (withholds || s.evicted(v, now)) {
-		s.line.Close()
-		return false
-	}
-	return s.line != nil
-}
-
-// overdue reports whether the gateway has been down long enough to be replaced.
-func (s *slot) overdue(now time.Time) bool {
-	if s.downSince.IsZero() {
-		return false
-	}
-	if slices.ContainsFunc(s.c.slots, func(s *slot) bool { return s.downSince.IsZero() }) {
-		return now.Sub(s.downSince) > outage
-	}
-	return now.Sub(s.downSince) > loneOutage
-}
-
-// evicted reports whether the gateway is to be replaced even if it answers: it
-// is overdue, the view lacks it, and the view has a spare.
-func (s *slot) evicted(v *directory.View, now time.Time) bool {
-	if _, listed := working(v, s.gateway.Identity); listed || !s.overdue(now) {
-		return false
-	}
-	_, fromView := s.c.spares(v)
-	return fromView
 }
 
 // probe queues a ping, if one is due, to go in the same write as a packet.

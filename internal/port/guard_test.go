@@ -17,24 +17,26 @@ import (
 	"example.org/wick/sphinx"
 )
 
-// A town is four make-believe gateways on pipes, for testing a source's long
+// A town is five make-believe gateways on pipes, for testing a source's long
 // timers. Its view has no relays, so a source there can never send a packet.
 type town struct {
 	network  *directory.Network
 	gateways map[string]*fakeGateway
 	offline  atomic.Bool // the source's dials hang
 	client   *Client
-	choices  atomic.Int64
+	choices  atomic.Int64  // changes to the sample's gateways
+	saved    ClientConfig  // what the source has been told to save
 	sign     func() []byte // the directory as of now
 }
 
 type fakeGateway struct {
-	pipes  chan net.Conn
-	frozen atomic.Bool
-	links  atomic.Int64
-	update atomic.Pointer[[]byte] // for a new link
-	latest atomic.Pointer[link.Conn]
-	done   <-chan struct{}
+	pipes   chan net.Conn
+	frozen  atomic.Bool
+	stopped atomic.Bool // it refuses connections
+	links   atomic.Int64
+	update  atomic.Pointer[[]byte] // for a new link
+	latest  atomic.Pointer[link.Conn]
+	done    <-chan struct{}
 }
 
 func (g *fakeGateway) Close() error   { return nil }
@@ -49,10 +51,10 @@ func (g *fakeGateway) Accept() (net.Conn, error) {
 	}
 }
 
-// newTown starts a source that has saved the first two gateways.
+// newTown starts a source that has saved the first three gateways.
 func newTown(t *testing.T) *town {
 	w := emptyTown(t)
-	w.arrive(t, w.network.Gateways[:guards])
+	w.arrive(t, w.network.Gateways[:sampleSize])
 	return w
 }
 
@@ -66,7 +68,7 @@ func emptyTown(t *testing.T) *town {
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
 	descriptors := make(map[link.Key]*directory.Descriptor)
-	for i, address := range []string{"a:1", "b:1", "c:1", "d:1"} {
+	for i, address := range []string{"a:1", "b:1", "c:1", "d:1", "e:1"} {
 		id, g := link.NewIdentity(), &fakeGateway{pipes: make(chan net.Conn), done: t.Context().Done()}
 		w.gateways[address] = g
 		w.network.Gateways = append(w.network.Gateways, directory.Peer{Address: address, Identity: id.Key()})
@@ -94,6 +96,9 @@ func emptyTown(t *testing.T) *town {
 		})
 	}
 	w.sign = func() []byte {
+		for key, d := range descriptors {
+			descriptors[key] = &directory.Descriptor{First: w.network.Epoch(time.Now()), Keys: d.Keys}
+		}
 		book := directory.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
 		return (*directory.Edition)(nil).Next(w.network, book).Since(nil)
 	}
@@ -105,11 +110,20 @@ func emptyTown(t *testing.T) *town {
 }
 
 func (w *town) arrive(t *testing.T, saved []directory.Peer) {
+	w.saved.Gateways = saved
 	w.client = NewClient(ClientConfig{
 		Network:    w.network,
 		Gateways:   saved,
+		Absences:   w.saved.Absences,
+		Seed:       w.saved.Seed,
 		Dial:       w.dial,
-		OnGateways: func([]directory.Peer) { w.choices.Add(1) },
+		OnAbsences: func(absences map[link.Key]Absence) { w.saved.Absences = absences },
+		OnGateways: func(gateways []directory.Peer) {
+			if !slices.Equal(gateways, w.saved.Gateways) {
+				w.choices.Add(1)
+			}
+			w.saved.Gateways = gateways
+		},
 	})
 	t.Cleanup(w.client.Close)
 }
@@ -121,7 +135,7 @@ func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 		}
 	}
 	g := w.gateways[address]
-	if g == nil {
+	if g == nil || g.stopped.Load() {
 		return nil, syscall.ECONNREFUSED
 	}
 	near, far := net.Pipe()
@@ -158,7 +172,7 @@ func TestFrozenGatewayIsReplacedOnlyAfterAnOutage(t *testing.T) {
 		if got := w.after(outage); !slices.Equal(got, []sphinx.NodeID{1}) || w.gateways["c:1"].links.Load()+w.gateways["d:1"].links.Load() > 0 {
 			t.Errorf("during the outage the source has %v, or has tried a spare", got)
 		}
-		if got := w.after(time.Minute); len(got) != 2 || got[0] < 2 || got[1] != 1 || w.choices.Load() != 1 {
+		if got := w.after(time.Minute); !slices.Equal(got, []sphinx.NodeID{1, 2}) || w.choices.Load() != 0 {
 			t.Errorf("after the outage the source has %v, and has chosen %d times", got, w.choices.Load())
 		}
 	})
@@ -205,11 +219,11 @@ func TestWithholdingGatewayIsReplaced(t *testing.T) {
 		w := newTown(t)
 		w.after(13 * time.Minute)
 		update := w.sign()
-		for _, address := range []string{"b:1", "c:1", "d:1"} {
+		for _, address := range []string{"b:1", "c:1", "d:1", "e:1"} {
 			w.gateways[address].update.Store(&update)
 		}
 		w.gateways["b:1"].latest.Load().Send(mix.FrameDirectory, update)
-		if got := w.after(outage + time.Minute); len(got) != 2 || got[0] < 2 || got[1] != 1 {
+		if got := w.after(outage + time.Minute); !slices.Equal(got, []sphinx.NodeID{1, 2}) {
 			t.Errorf("the source has %v", got)
 		}
 	})
@@ -219,10 +233,10 @@ func TestOneGatewayCannotConfirmItsOwnOldView(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := emptyTown(t)
 		time.Sleep(20 * time.Minute)
-		for _, address := range []string{"b:1", "c:1", "d:1"} {
+		for _, address := range []string{"b:1", "c:1", "d:1", "e:1"} {
 			w.gateways[address].frozen.Store(true)
 		}
-		w.arrive(t, w.network.Gateways[:guards])
+		w.arrive(t, w.network.Gateways[:sampleSize])
 		w.after(time.Second)
 		hostile := w.gateways["a:1"]
 		hostile.latest.Load().Close()
@@ -239,7 +253,7 @@ func TestSourceFollowsAGatewayThatHasMoved(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := emptyTown(t)
-			saved := slices.Clone(w.network.Gateways[:guards])
+			saved := slices.Clone(w.network.Gateways[:sampleSize])
 			move(w, saved)
 			w.arrive(t, saved)
 			if got := w.after(2 * time.Second); !slices.Equal(got, []sphinx.NodeID{0, 1}) || w.choices.Load() == 0 {

@@ -162,7 +162,7 @@ func TestSourceKeepsItsGateways(t *testing.T) {
 	t.Parallel()
 	net := testnet.Start(t, testnet.Options{Gateways: 4, Relays: 1})
 	gateways := net.Tiers[directory.GatewayTier]
-	saved := []directory.Peer{gateways[1].Peer(), gateways[3].Peer()}
+	saved := []directory.Peer{gateways[1].Peer(), gateways[3].Peer(), gateways[0].Peer()}
 	s := newSource(t, port.ClientConfig{Network: net.Network, Gateways: saved})
 	before := s.Mailboxes()
 
@@ -177,6 +177,9 @@ func TestSourceKeepsItsGateways(t *testing.T) {
 
 	gateways[1].Stop()
 	gateways[3].Stop()
-	testnet.Eventually(t, "a new choice", func() bool { return s.gateways.Load() != nil })
+	testnet.Eventually(t, "the standby", func() bool {
+		boxes := s.Mailboxes()
+		return len(boxes) == 1 && boxes[0].Gateway.Node == gateways[0].ID
+	})
 	s.converse(t, s.ping)
 }

@@ -63,7 +63,7 @@ func (c *Client) Diagnose() error {
 func (c *Client) linked() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.slots, func(s *slot) bool { return s.line != nil })
+	return slices.ContainsFunc(c.sample, func(g *guard) bool { return g.line != nil })
 }
 
 // diagnoseLink names the trouble behind the failure of a link to a gateway.

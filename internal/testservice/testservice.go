@@ -4,6 +4,7 @@ package testservice
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -105,7 +106,8 @@ func (s *Service) Stop(i int) {
 
 // Source returns the settings for a new source.
 func (s *Service) Source() wick.Config {
-	return wick.Config{Network: s.Net.Network, Dir: filepath.Join(s.t.TempDir(), "source"), Key: [32]byte{1}}
+	dir := filepath.Join(s.t.TempDir(), "source")
+	return wick.Config{Network: s.Net.Network, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
 }
 
 // Dial opens or resumes a session, which is closed when the test ends.

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -39,6 +40,7 @@ type Client struct {
 
 	dir     string
 	network *wick.Network
+	draw    uint64 // see [wick.Config.GatewayDraw]
 
 	turn  sync.Mutex     // held while the conversation is being opened, replaced or erased
 	begun lanternpost.ID // of the last conversation that Enter may have begun; under turn
@@ -60,6 +62,9 @@ type opened struct {
 func New(dir string, network *wick.Network) *Client {
 	return &Client{dir: dir, network: network}
 }
+
+// DrawNewGateways records the person's consent to new gateways. Call it before anything else.
+func (c *Client) DrawNewGateways() { c.draw = uint64(time.Now().UnixNano()) }
 
 // Stored reports whether the folder holds a conversation.
 func (c *Client) Stored() bool {
@@ -161,6 +166,7 @@ func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) err
 
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
 	cfg := wick.Config{Network: c.network, Proxy: c.Proxy, Dir: filepath.Join(c.dir, o.settings.Folder)}
+	cfg.GatewayDraw = c.draw
 	if o.settings.Constant {
 		cfg.Pacing = wick.Constant
 	}

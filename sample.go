@@ -1,0 +1,73 @@
+package wick
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/folder"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/port"
+)
+
+// The folder's keys for the sample of gateways. The values are JSON.
+const (
+	gatewaysKey = "gateways"
+	absencesKey = "absences"
+	drawKey     = "draw"
+)
+
+// A savedSample carries news of the sample of gateways from the port's goroutines to the next save.
+type savedSample struct {
+	mu      sync.Mutex
+	unsaved map[string]any
+}
+
+func (s *savedSample) set(key string, value any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsaved == nil {
+		s.unsaved = make(map[string]any)
+	}
+	s.unsaved[key] = value
+}
+
+func (s *savedSample) take() (changes []folder.Change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, value := range s.unsaved {
+		text, _ := json.Marshal(value) // addresses, keys and counts always marshal
+		changes = append(changes, folder.Change{Key: key, Value: text})
+	}
+	s.unsaved = nil
+	return changes
+}
+
+// keepSample has the port start from the folder's sample of gateways, and save any change to it.
+func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
+	// A value that is missing stays zero, and the port then draws the sample.
+	var draw uint64
+	json.Unmarshal(s.folder.Get(drawKey), &draw)
+	if cfg.GatewayDraw == 0 || cfg.GatewayDraw == draw {
+		json.Unmarshal(s.folder.Get(gatewaysKey), &config.Gateways)
+		json.Unmarshal(s.folder.Get(absencesKey), &config.Absences)
+	} else {
+		draw = cfg.GatewayDraw
+	}
+
+	// Nothing is saved until the service has answered, and a service can end a session at will. So
+	// the draw rests on the key: to try again, or to start again in a new folder, is not to draw again.
+	purpose := fmt.Sprintf("wick gateways %x %d", s.address[:], draw)
+	seed, _ := hkdf.Key(sha256.New, cfg.Key[:], nil, purpose, len(config.Seed)) // fails only on a length over 8 KB
+	config.Seed = [32]byte(seed)
+
+	config.OnAbsences = func(absences map[link.Key]port.Absence) { s.sample.set(absencesKey, absences) }
+	config.OnGateways = func(gateways []directory.Peer) {
+		s.sample.set(gatewaysKey, gateways)
+		s.sample.set(drawKey, draw) // after them, so that a crash cannot use up the consent
+		s.driver.Kick()
+	}
+}

@@ -1,0 +1,43 @@
+package wick_test
+
+import (
+	"bytes"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/folder"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func TestOnlyConsentDrawsNewGateways(t *testing.T) {
+	t.Parallel()
+	service := testservice.Start(t, testnet.Options{Relays: 1, Gateways: 6}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
+	cfg := service.Source()
+	saved := func(key string) []byte {
+		values, _ := folder.Read(cfg.Dir, cfg.Key) // fails while a save is under way
+		return values[key]
+	}
+	sample := func(draw uint64, name string) []byte {
+		cfg.GatewayDraw = draw
+		session := must.Get(service.Dial(cfg))(t)
+		testnet.Eventually(t, "the sample to be saved", func() bool { return string(saved("draw")) == name })
+		session.Close()
+		return saved("gateways")
+	}
+	first := sample(0, "0")
+	cfg.Dir = t.TempDir()
+	if again := sample(0, "0"); !bytes.Equal(again, first) {
+		t.Errorf("a new folder with the same key drew %s, and the old one %s", again, first)
+	}
+	// One draw in 120 is the same by chance.
+	drawn := [][]byte{sample(1, "1"), sample(2, "2"), sample(3, "3"), sample(4, "4")}
+	if bytes.Equal(bytes.Join(drawn, nil), bytes.Repeat(first, len(drawn))) {
+		t.Error("consent changed nothing")
+	}
+	if kept := sample(0, "4"); !bytes.Equal(kept, drawn[3]) {
+		t.Error("the new sample was not kept")
+	}
+}
