@@ -69,8 +69,9 @@ func (p *process) listenForEditors() (net.Listener, error) {
 
 // runDesk runs the real desk, on its default settings, until ctx ends or the node stops.
 func (p *process) runDesk(ctx context.Context, room *newsroom.Newsroom, listener net.Listener) error {
+	d := desk.New(room, desk.Config{Key: p.layout.deskKey(), Hosts: []string{p.layout.Hosts[p.self.Host].Name}})
 	g, running := errgroup.WithContext(ctx)
-	g.Go(func() error { return desk.New(room, desk.Config{Key: p.layout.deskKey()}).Serve(running, listener) })
+	g.Go(func() error { return d.Serve(running, listener) })
 	g.Go(room.Node().Wait)
 	<-running.Done()
 	err := errors.Join(room.Close(), g.Wait())
