@@ -51,6 +51,9 @@ type Config struct {
 	// are down, since an attacker may have taken them down to move it to one of its own. A number
 	// that is neither zero nor the one last given has it draw three afresh.
 	GatewayDraw uint64
+	// Returning says that this session takes up an earlier one. A service that is full may then
+	// make room for it, for a second or so of work.
+	Returning bool
 
 	// Handle, if set, is given the session's news: see [Handler].
 	Handle Handler

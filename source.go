@@ -67,7 +67,7 @@ func startSource(address Address, cfg Config) (*Session, error) {
 	}
 	s := &source{folder: f, address: address, pacing: cfg.Pacing, trace: cfg.Trace}
 	s.trouble.tell = cfg.OnTrouble
-	if err := s.load(); err != nil {
+	if err := s.load(cfg.Returning); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
 	var handle func(*driver.Tx) error
@@ -87,8 +87,8 @@ func startSource(address Address, cfg Config) (*Session, error) {
 }
 
 // load restores the state machine from the folder, or makes a new one.
-func (s *source) load() (err error) {
-	config := session.SourceConfig{Constant: s.pacing == Constant, Trace: s.trace != nil}
+func (s *source) load(returning bool) (err error) {
+	config := session.SourceConfig{Constant: s.pacing == Constant, Returning: returning, Trace: s.trace != nil}
 	if config.Service, err = ecdh.X25519().NewPublicKey(s.address[:]); err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ const (
 	abandonedAfter = 15 * time.Second
 	abandonedShare = 50
 	minAbandoned   = 64
+	// In a small house, one Idle session in idleShare seats is many.
+	idleShare = 10
 	// If a source then finds no seat, they lose theirs, but still count for as long as they would have.
 	abandonedFor = 30 * time.Second
 	// The work is then set so that whoever abandons them could afford at most tolerated times that
@@ -43,7 +45,8 @@ const (
 )
 
 // A door decides how much work a new session costs. It is none until the node is under pressure,
-// of either kind: more openings than it can afford, or seats held by openings that go nowhere.
+// of any kind: more openings a second than it can afford, seats held by openings that go nowhere,
+// or more sessions than any honest crowd (crowd.go).
 // Every node issues the same challenges, and nothing is kept about a source that is sent one.
 type door struct {
 	key      [32]byte
@@ -57,7 +60,10 @@ type door struct {
 	abandoned   atomic.Int64
 	wasted      atomic.Int64 // the hashes that the abandoned ones had to pay
 
+	standings [Known + 1]atomic.Int64 // how many sessions have each, but for Firm
+
 	mu       sync.Mutex
+	crowd    crowd
 	work     int // in bits
 	workAt   time.Time
 	passed   int // since passedAt
@@ -67,10 +73,7 @@ type door struct {
 
 // check returns the bits of work that an opening costs now, and whether the hello has paid.
 func (d *door) check(now time.Time, hello *session.Hello) (work int, paid bool) {
-	proved := 0
-	if hello.Challenge != 0 && d.issued(now, hello.Challenge) {
-		proved = hello.Work()
-	}
+	proved := d.proved(now, hello)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// Copies count once, or a single proof sent over and over would raise the price.
@@ -81,6 +84,14 @@ func (d *door) check(now time.Time, hello *session.Hello) (work int, paid bool) 
 		d.spent[hello.ID] = true
 	}
 	return work, paid
+}
+
+// proved returns the bits of work that a hello has done on a challenge that still stands.
+func (d *door) proved(now time.Time, hello *session.Hello) int {
+	if hello.Challenge == 0 || !d.issued(now, hello.Challenge) {
+		return 0
+	}
+	return hello.Work()
 }
 
 // admit is check, with the door locked, for a new opening that proves so many bits.
@@ -106,7 +117,7 @@ func (d *door) adjust(now time.Time) {
 			d.work = 0
 		}
 	}
-	d.work = max(d.work, d.least)
+	d.work = max(d.work, d.least, d.crowd.work(now))
 	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
 	// the attacker's means, whatever the price was then.
 	if d.abandoned.Load() >= d.patience {
@@ -138,7 +149,10 @@ func (d *door) raise(now time.Time, work int) {
 }
 
 // crowded reports whether many seats are held by openings that may yet come to nothing.
-func (d *door) crowded() bool { return max(d.unconfirmed.Load(), d.abandoned.Load()) >= d.patience }
+func (d *door) crowded(seats int) bool {
+	idle := d.standings[Idle].Load()
+	return max(d.unconfirmed.Load(), d.abandoned.Load(), idle) >= d.patience || idle*idleShare > int64(seats)
+}
 
 // overrun reports whether abandoned openings are keeping sources out, and so are to be put out.
 func (d *door) overrun(now time.Time) bool {

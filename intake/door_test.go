@@ -137,3 +137,46 @@ func FuzzRecordKey(f *testing.F) {
 		}
 	})
 }
+
+// buySeats plays an attacker who completes every handshake, as fast as 100 Mbit/s and its cores allow.
+// It returns how many sessions it opened, and the last price.
+func buySeats(hashRate float64, length time.Duration, keep bool) (opened, work int) {
+	const tick, hellosPerTick = 100 * time.Millisecond, 150
+	d := door{patience: defaultAdmit / abandonedShare, crowd: crowd{free: freeCrowd}}
+	hashes := 0.0
+	for now := epoch; now.Before(epoch.Add(length)); now = now.Add(tick) {
+		hashes += hashRate * tick.Seconds()
+		for range hellosPerTick {
+			work = d.price(now)
+			if hashes < math.Exp2(float64(work)) {
+				break
+			}
+			hashes -= math.Exp2(float64(work))
+			opened++
+			d.admit(now, work)
+			d.opened(now, 1)
+			if keep {
+				d.setSeated(opened)
+			}
+		}
+		hashes = min(hashes, math.Exp2(session.MaxWork))
+	}
+	return opened, work
+}
+
+func TestACrowdIsFreeAndAFloodCannotFillTheHouse(t *testing.T) {
+	const core = 10e6
+	if opened, work := buySeats(core, 30*time.Second, true); opened < 40_000 || work > 0 {
+		t.Errorf("a crowd of %d is asked for %d bits", opened, work)
+	}
+	for _, keep := range []bool{true, false} { // its sessions, or close each at once
+		opened, work := buySeats(4*core, 10*time.Minute, keep)
+		t.Logf("four cores open %d sessions in ten minutes, the last for %d bits", opened, work)
+		if opened > defaultAdmit*4/5 {
+			t.Error("that is too many")
+		}
+	}
+	if opened, work := buySeats(4*core, 3*time.Hour, true); opened >= defaultAdmit || work > mostCrowdWork {
+		t.Errorf("in three hours they open %d, the last for %d bits", opened, work)
+	}
+}

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"time"
+
 	"example.org/wick"
 	"example.org/wick/internal/store"
 )
@@ -57,4 +59,16 @@ func (n *Node) LoadAll() error {
 		}
 	}
 	return nil
+}
+
+// Age makes a session's claim older: it has had its standing, and been silent, for so much longer.
+func (n *Node) Age(id wick.SessionID, standing, silent time.Duration) (aged bool) {
+	for sh := range n.owned() {
+		if r, _ := sh.find(id); r != nil && r.claim.Load() != nil {
+			c := *r.claim.Load()
+			r.claim.Store(&claim{standing: c.standing, since: c.since.Add(-standing), heard: c.heard.Add(-silent)})
+			return true
+		}
+	}
+	return false
 }

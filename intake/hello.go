@@ -19,7 +19,9 @@ const (
 // An opening is a hello that has got past the door.
 type opening struct {
 	*session.Hello
-	work int // the bits that it had to pay
+	work        int       // the bits that it had to pay
+	mayDisplace bool      // it is returning, and has paid returnWork
+	until       time.Time // how long it waits for a seat
 }
 
 // hello takes a request for a new session, a copy of one, or a knock.
@@ -72,23 +74,33 @@ func (sh *shard) queue(hello *session.Hello) {
 	defer sh.mu.Unlock()
 	if sh.counted && !sh.opening[id] && !sh.seated[id] && len(sh.opening) < maxOpening {
 		sh.opening[id] = true
-		n.seats.ask(sh, opening{hello, work})
+		mayDisplace := hello.Returning && n.door.proved(now, hello) >= returnWork
+		n.seats.ask(sh, opening{Hello: hello, work: work, mayDisplace: mayDisplace, until: now.Add(seatWait)})
 	}
 }
 
 // decide takes the ledger's answer to a hello. A seat is counted before decide returns.
 func (sh *shard) decide(hello opening, admit bool) {
 	n, id := sh.node, wick.SessionID(hello.ID)
+	now := time.Now()
 	if admit {
 		sh.setSeat(id, true)
 	} else {
-		n.door.shortAt.Store(time.Now().UnixNano())
+		n.door.shortAt.Store(now.UnixNano())
+	}
+	if !admit && now.Before(hello.until) {
+		n.seats.ask(sh, hello) // another session may yet make way
+		return
 	}
 	go func() {
 		switch {
 		case admit:
 			sh.open(hello)
-		case !n.door.crowded(): // a refusal is final, so in doubt leave it to the next hello
+		case hello.Returning && !hello.mayDisplace:
+			n.metrics.demands.Add(1)
+			n.send(hello.Demand(n.door.challenge(now), returnWork))
+		case hello.Returning && n.hasStrangers(): // one will make way, once it has had its own half minute
+		case !n.door.crowded(n.seats.limit): // a refusal is final, so in doubt leave it to the next hello
 			n.metrics.refusals.Add(1)
 			n.send(hello.Refuse())
 		}
@@ -109,6 +121,7 @@ func (sh *shard) open(hello opening) {
 	defer sh.loading.Unlock()
 	if r, _ := sh.find(id); r == nil && !sh.lost() {
 		n.metrics.openings.Add(1)
+		n.door.opened(time.Now(), n.share())
 		r = newResident(sh, id, machine)
 		r.work = hello.work
 		sh.house(r)

@@ -25,6 +25,7 @@ package intake
 //	packets.go   from the relays, to the node that owns its shard
 //	shard.go     to its session, which is loaded if need be
 //	hello.go     or, for a new one, past the proof of work (door.go) and the limit (seats.go)
+//	makeway.go   for which a session with a weak claim (standing.go) may have to make way
 //	resident.go  through the state machine, the handler and the store, as far as there is room (room.go)
 //	packets.go   and then its replies go out
 //	tomb.go      when the session is over, all but its records is deleted
@@ -146,6 +147,8 @@ func newNode(cfg Config) (*Node, error) {
 		budget: cmp.Or(cfg.MemoryMiB, defaultMemory) << 20,
 		done:   make(chan struct{}),
 	}
+	n.door.crowd.free = max(freeCrowd, limit/2)
+	n.seats.door = &n.door
 	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())
 	return n, err
 }
@@ -181,6 +184,7 @@ func (n *Node) start(host *node.Node) error {
 	}
 	n.wg.Go(func() { n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer})) })
 	n.wg.Go(func() { n.seats.run(n.ctx) })
+	n.wg.Go(func() { n.makeWay(n.ctx) })
 	n.wg.Go(func() { boundGarbage(n.ctx) })
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })

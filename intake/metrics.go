@@ -9,7 +9,7 @@ import (
 
 // metrics are the node's totals. They say nothing of any one session.
 type metrics struct {
-	openings, refusals, demands, replies atomic.Int64
+	openings, refusals, demands, displaced, replies atomic.Int64
 }
 
 func (n *Node) register(r prometheus.Registerer) {
@@ -33,6 +33,7 @@ func (n *Node) register(r prometheus.Registerer) {
 	m := &n.metrics
 	counter("openings_total", "Sessions opened.", &m.openings)
 	counter("refusals_total", "Hellos refused because the cluster is at its limit.", &m.refusals)
+	counter("displaced_total", "Sessions that were aborted to make way for others.", &m.displaced)
 	counter("demands_total", "Hellos sent back for a proof of work.", &m.demands)
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
 
@@ -40,6 +41,7 @@ func (n *Node) register(r prometheus.Registerer) {
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
 	gauge("sessions_starved", "Sessions that wait for reply blocks.", overShards(func(sh *shard) int { return len(sh.starved()) }))
+	gauge("sessions_idle", "Sessions that have begun nothing, as the application tells it.", n.door.standings[Idle].Load)
 	gauge("openings_abandoned", "Openings that their sources have not followed up.", n.door.abandoned.Load)
 	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.door.price(time.Now())) })
 	gauge("buffered_bytes", "Bytes of streams in memory.", n.buffered.Load)

@@ -36,7 +36,8 @@ type resident struct {
 	machine *session.Intake // nil if only records are left
 	tomb    tomb            // how it ended, once it is retiring
 	starved atomic.Bool
-	waiting *list.Element // its place in the backlog, whose lock guards this
+	claim   atomic.Pointer[claim] // nil until it is given a standing
+	waiting *list.Element         // its place in the backlog, whose lock guards this
 
 	// The rest belongs to the pass.
 	since       time.Time      // when it was loaded, or for a tomb when it was last used
@@ -106,7 +107,9 @@ func (r *resident) receive(message []byte) {
 		r.machine.Streams.Ration(n.ration())
 		if r.machine.Receive(now, n.port.View(), message, r.Tight()) != nil {
 			n.counters.Drop(node.DropTampered)
+			return
 		}
+		r.noteHeard(now)
 	})
 }
 
@@ -193,6 +196,9 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 		r.owedSince = now
 	}
 	r.ended = m.Cause() != session.Running
+	if r.ended {
+		r.setStanding(now, Firm) // it has no seat to give up
+	}
 	r.considerRetiring(now)
 	return batch, when.Earliest(m.Deadline(now, view), r.deadline(now))
 }
@@ -288,6 +294,7 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 func (r *resident) Stopped(why error) {
 	r.setBuffered(0)
 	r.setOpening(false, false)
+	r.setStanding(time.Now(), Firm)
 	r.reportStopped()
 	r.shard.node.backlog.remove(r)
 	r.shard.evict(r, why)

@@ -24,10 +24,12 @@ const seatsEvery = 40 * time.Millisecond
 // too low. A crash in between leaves it too high, until the next owner counts the shard's sessions.
 type seats struct {
 	store *store.Store
+	door  *door // is told how many seats are taken
 	limit int
 	wake  chan struct{}
 
 	mu      sync.Mutex
+	short   shortage             // as the last turn left it
 	waiting map[*shard][]opening // an entry with no requests asks for a recount
 }
 
@@ -102,9 +104,15 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 	}
 	free := max(0, s.limit-after.total())
 	offered := free
+	// Those who have paid to displace a session come first, or a newcomer would take its seat.
 	for sh, requests := range turn {
-		granted[sh] = min(len(requests), free)
+		granted[sh] = min(sortDisplacersFirst(requests), free)
 		free -= granted[sh]
+	}
+	for sh, requests := range turn {
+		more := min(len(requests)-granted[sh], free)
+		granted[sh] += more
+		free -= more
 		after.set(sh.Index, seated[sh]+granted[sh])
 	}
 	// A grant is written even if it changes no count, to stop a former owner's swap.
@@ -113,12 +121,44 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 			return err
 		}
 	}
+	s.door.setSeated(after.total())
+	s.announce(turn, granted)
+	return nil
+}
+
+// sortDisplacersFirst keeps the order otherwise, and returns how many there are.
+func sortDisplacersFirst(requests []opening) (displacers int) {
+	for i, o := range requests {
+		if o.mayDisplace {
+			copy(requests[displacers+1:i+1], requests[displacers:i])
+			requests[displacers] = o
+			displacers++
+		}
+	}
+	return displacers
+}
+
+// announce tells each request whether it has a seat, and notes how many are still waiting.
+func (s *seats) announce(turn map[*shard][]opening, granted map[*shard]int) {
+	var short shortage
+	now := time.Now()
 	for sh, requests := range turn {
 		for i, o := range requests {
+			if i >= granted[sh] && now.Before(o.until) {
+				short.count(o)
+			}
 			sh.decide(o, i < granted[sh])
 		}
 	}
-	return nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.short = short
+}
+
+func (s *seats) shortage() shortage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.short
 }
 
 // signal wakes whoever waits on c, which has room for one.

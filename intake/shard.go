@@ -241,3 +241,12 @@ func (n *Node) owned() iter.Seq[*shard] {
 		}
 	}
 }
+
+// share returns the part of the cluster's sessions that falls to this node. It is never zero.
+func (n *Node) share() float64 {
+	owned := 0
+	for range n.owned() {
+		owned++
+	}
+	return float64(max(owned, 1)) / store.Shards
+}

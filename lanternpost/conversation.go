@@ -17,7 +17,7 @@ import (
 // Config is what a source needs to open a conversation.
 type Config struct {
 	// Wick is the session's configuration. Its Dir holds the whole conversation.
-	// Open sets Key and Handle.
+	// Open sets Key, Returning and Handle.
 	Wick   wick.Config
 	Secret Secret
 	// Return asks for the conversation that the newsroom already has under the
@@ -61,6 +61,7 @@ func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation,
 	c := &Conversation{cfg: cfg}
 	wc := cfg.Wick
 	wc.Dir, wc.Key = sessionDir(cfg.Wick.Dir), cfg.Secret.folderKey()
+	wc.Returning = cfg.Return
 	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }
 	var err error
 	if c.session, err = wick.Dial(ctx, address, wc); err != nil {

@@ -86,6 +86,8 @@ type Hello struct {
 	ID ID
 	// Knock says that the source already has the session's keys.
 	Knock bool
+	// Returning says that the source has had a session with this service before. Nothing proves it.
+	Returning bool
 	// Challenge and Nonce answer a [Puzzle], if the source has been given one.
 	Challenge, Nonce uint64
 
@@ -96,7 +98,7 @@ type Hello struct {
 }
 
 func (h *Hello) plaintext() []byte {
-	plain := append(wire.AppendFlags(nil, h.Knock), h.secret[:]...)
+	plain := append(wire.AppendFlags(nil, h.Knock, h.Returning), h.secret[:]...)
 	plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(plain, h.Challenge), h.Nonce)
 	return h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
 }
@@ -128,7 +130,7 @@ func ParseHello(service hpke.PrivateKey, message []byte) (*Hello, error) {
 func parseHello(id ID, plain []byte) (*Hello, error) {
 	var work [16]byte
 	h, r := &Hello{ID: id}, wire.NewReader(plain)
-	r.Flags(&h.Knock)
+	r.Flags(&h.Knock, &h.Returning)
 	r.Fill(h.secret[:])
 	r.Fill(work[:])
 	h.Challenge, h.Nonce = binary.BigEndian.Uint64(work[:]), binary.BigEndian.Uint64(work[8:])

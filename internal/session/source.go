@@ -32,6 +32,8 @@ type SourceConfig struct {
 	Service *ecdh.PublicKey
 	// Constant asks for slots on a fixed clock, whatever there is to send.
 	Constant bool
+	// Returning is passed on in the [Hello].
+	Returning bool
 	// Trace asks for Events.
 	Trace bool
 	// Mint and Rand are for simulations. Left nil, they are the real thing.
@@ -50,6 +52,7 @@ type Source struct {
 	net       supply.Network // nil until the first SetNetwork
 	mailboxes []supply.Mailbox
 
+	returning bool
 	secret    key
 	offer     hpke.PrivateKey // until the welcome
 	confirmed bool            // the intake has said that it has heard us use the keys
@@ -85,6 +88,7 @@ func newSource(now time.Time, config SourceConfig) *Source {
 	s := &Source{
 		end:        end{Streams: stream.New(stream.Source, pieceRoom), trace: config.Trace},
 		service:    config.Service,
+		returning:  config.Returning,
 		supplier:   supply.NewSupplier(config.Mint, config.Rand),
 		pacer:      pacer{rand: rand.New(config.Rand), constant: config.Constant},
 		congestion: congestion{ceiling: uploading},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
@@ -114,6 +115,7 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 			return err
 		}
 	}
+	intake.SetStanding(tx, s.standing())
 	if s.unsettled() {
 		n.startSettling(tx.Session().ID(), &s.head)
 	}

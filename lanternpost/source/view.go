@@ -125,7 +125,7 @@ func connection(status wick.Status, err error) Connection {
 	case errors.Is(err, wick.ErrNotSaved):
 		return Connection{Bad, "Cannot save to this computer", "Its disk may be full, or another copy of Lanternpost may be running. Put that right, then reconnect.", true}
 	case err != nil || status.State == wick.Ending:
-		return Connection{Bad, "This session has ended", "Your codename may have been used on another computer, or the newsroom may have closed the conversation. Reconnect to carry on here. If you did not use your codename elsewhere, someone else may have it.", true}
+		return Connection{Bad, "This session has ended", "Your codename may have been used on another computer, or the newsroom may have closed the conversation, or needed its place while it was full. Reconnect to carry on here. If you did not use your codename elsewhere, someone else may have it.", true}
 	case status.Gateways == 0:
 		return Connection{Waiting, "Looking for the network", "If this lasts, check your internet connection. " + kept, false}
 	case status.Away:

@@ -1,0 +1,154 @@
+package intake
+
+// When every seat is taken, a hello waits a few seconds for one. Its node says so in an entry that
+// all nodes read, and each of them aborts the sessions that have the weakest claim (standing.go).
+// The hello is refused only if that has freed nothing.
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+)
+
+const (
+	// makeWayEvery is how often a node says that seats are wanted, and looks whether they are.
+	makeWayEvery = 500 * time.Millisecond
+	// seatWait gives every node a few such turns.
+	seatWait = 5 * makeWayEvery
+	// An Idle session has the longer of these to begin: some ten round trips.
+	idleGrace      = 30 * time.Second
+	idleGraceHolds = 60
+	// maxIdleOut bounds the writes of one turn.
+	maxIdleOut = 500
+	// returnWork is the price of a seat that a Stranger is still using. It takes about a second.
+	// Anyone can claim to be returning, so the claim must not be free.
+	returnWork = 23
+
+	reasonMadeWay = "the service was full, and the seat was needed"
+)
+
+// A shortage is how many hellos wait for a seat.
+type shortage struct {
+	all       int
+	returning int // those among them that are returning, and have paid returnWork
+}
+
+func (s *shortage) count(o opening) {
+	s.all++
+	if o.mayDisplace {
+		s.returning++
+	}
+}
+
+func (s shortage) marshal() []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(s.all)), uint32(s.returning))
+}
+
+func parseShortage(b []byte) shortage {
+	if len(b) != 8 {
+		return shortage{}
+	}
+	return shortage{all: int(binary.BigEndian.Uint32(b)), returning: int(binary.BigEndian.Uint32(b[4:]))}
+}
+
+// makeWay runs until ctx ends. Whatever fails in one turn is tried again in the next.
+func (n *Node) makeWay(ctx context.Context) {
+	const unread = -1
+	seen := int64(unread)
+	for tick := time.Tick(makeWayEvery); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		entry, err := n.store.Get(ctx, shortageKey)
+		if err != nil {
+			continue
+		}
+		if seen != unread && entry.Revision != seen {
+			n.vacate(time.Now(), parseShortage(entry.Value))
+		}
+		seen = entry.Revision
+		if short := n.seats.shortage(); short.all > 0 {
+			n.store.Swap(ctx, store.Change{Key: shortageKey, Value: short.marshal()}, entry.Revision)
+		}
+	}
+}
+
+// A candidate is a session that could make way, with the claim that it was judged by.
+type candidate struct {
+	*resident
+	claim *claim
+}
+
+// vacate aborts the sessions of this node that are to make way.
+func (n *Node) vacate(now time.Time, short shortage) {
+	var all []candidate
+	for sh := range n.owned() {
+		for _, r := range sh.all() {
+			if c := r.claim.Load(); c != nil && c.standing != Firm {
+				all = append(all, candidate{r, c})
+			}
+		}
+	}
+	grace := max(idleGrace, idleGraceHolds*n.port.View().Hold())
+	for _, c := range chooseLeavers(all, now, grace, short) {
+		c.leave()
+	}
+}
+
+// chooseLeavers returns the sessions that are to make way.
+func chooseLeavers(all []candidate, now time.Time, grace time.Duration, short shortage) []candidate {
+	var idle, silent, strangers []candidate
+	for _, c := range all {
+		switch {
+		case now.Sub(c.claim.since) < grace:
+		case c.claim.standing == Idle:
+			idle = append(idle, c)
+		case now.Sub(c.claim.heard) >= quietAwayAfter:
+			silent = append(silent, c)
+		case c.claim.standing == Stranger:
+			strangers = append(strangers, c)
+		}
+	}
+	// Idle sessions have nothing to lose, so they all go, and leave room for a crowd.
+	leavers := idle[:min(len(idle), maxIdleOut)]
+	if len(idle) >= short.all {
+		return leavers
+	}
+
+	slices.SortFunc(silent, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.claim.standing, b.claim.standing), a.claim.heard.Compare(b.claim.heard))
+	})
+	leavers = append(leavers, silent[:min(len(silent), short.all-len(idle))]...)
+
+	// The newest go first, so that whoever takes seats this way soon takes only its own.
+	slices.SortFunc(strangers, func(a, b candidate) int { return b.claim.since.Compare(a.claim.since) })
+	stillReturning := max(short.returning-len(leavers), 0)
+	return append(leavers, strangers[:min(len(strangers), stillReturning)]...)
+}
+
+// leave aborts the session, unless its standing has changed since it was chosen.
+func (c candidate) leave() {
+	n := c.shard.node
+	c.driver.Try(func(tx *driver.Tx) error {
+		if c.resident.claim.Load().standing != c.claim.standing || c.machine.Cause() != session.Running {
+			return nil
+		}
+		tx.Abort(reasonMadeWay)
+		n.metrics.displaced.Add(1)
+		if c.claim.standing == Idle {
+			n.door.remember(c.work) // it was an opening that went nowhere
+		}
+		return nil
+	})
+}
+
+// hasStrangers reports whether some session of this node's could make way for a returning source.
+func (n *Node) hasStrangers() bool { return n.door.standings[Stranger].Load() > 0 }

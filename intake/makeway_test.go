@@ -1,0 +1,90 @@
+package intake_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// A house is a service whose sessions have the standings that the test gives them.
+type house struct {
+	*testservice.Service
+	t         *testing.T
+	standings sync.Map
+}
+
+func newHouse(t *testing.T, nodes, seats int) *house {
+	h := &house{t: t}
+	stand := func(tx *wick.Tx) error {
+		if standing, ok := h.standings.Load(tx.Session().ID()); ok {
+			intake.SetStanding(tx, standing.(intake.Standing))
+		}
+		return nil
+	}
+	answer := func(tx *wick.Tx, _ []byte) ([]byte, error) { return nil, stand(tx) }
+	h.Service = testservice.Start(t, testnet.Options{Intakes: nodes}, intake.Config{Admit: seats, Handle: stand, Answer: answer})
+	return h
+}
+
+// seat opens a session an hour ago, as it were, whose source has since been silent for so long.
+func (h *house) seat(standing intake.Standing, silent time.Duration) wick.SessionID {
+	session := must.Get(h.Dial(h.Source()))(h.t)
+	session.Close()
+	id := session.ID()
+	h.standings.Store(id, standing)
+	testnet.Eventually(h.t, "its last packets have arrived", func() bool {
+		status, err := h.Nodes[0].Status(h.t.Context(), id)
+		return err == nil && time.Since(status.Heard) > time.Second
+	})
+	must.Get(h.Nodes[0].Call(h.t.Context(), id, nil))(h.t)
+	if !slices.ContainsFunc(h.Nodes, func(n *intake.Node) bool { return n.Age(id, time.Hour, silent) }) {
+		h.t.Fatal("no node has the session")
+	}
+	return id
+}
+
+func (h *house) isOpen(id wick.SessionID) bool {
+	status, err := h.Nodes[0].Status(h.t.Context(), id)
+	return err == nil && status.State == wick.Open
+}
+
+func TestTheWeakestClaimMakesWay(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 1, 4)
+	inOrder := []wick.SessionID{h.seat(intake.Idle, 0), h.seat(intake.Stranger, 10*time.Minute), h.seat(intake.Known, time.Hour)}
+	talking := h.seat(intake.Stranger, 0)
+	for i := range inOrder {
+		must.Get(h.Dial(h.Source()))(t)
+		for j, id := range inOrder {
+			if h.isOpen(id) != (j > i) {
+				t.Fatalf("after %d newcomers, session %d is open: %v", i+1, j, h.isOpen(id))
+			}
+		}
+	}
+	if _, err := h.Dial(h.Source()); !errors.Is(err, wick.ErrRefused) || !h.isOpen(talking) {
+		t.Errorf("a newcomer to a house of live sessions gets %v", err)
+	}
+}
+
+func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 3, 2)
+	known, stranger := h.seat(intake.Known, 0), h.seat(intake.Stranger, 0)
+	cfg := h.Source()
+	cfg.Returning = true
+	must.Get(h.Dial(cfg))(t)
+	if !h.isOpen(known) || h.isOpen(stranger) {
+		t.Errorf("the known session is open: %v; the stranger's: %v", h.isOpen(known), h.isOpen(stranger))
+	}
+	if !slices.ContainsFunc(h.Nodes, func(n *intake.Node) bool { return n.Demands() > 0 }) {
+		t.Error("it was asked for no work")
+	}
+}
