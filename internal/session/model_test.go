@@ -15,82 +15,161 @@ import (
 	"example.org/wick/internal/stream"
 )
 
-// BenchmarkReplyWait runs the real state machines over the simulated network, with traffic of the
-// scenarios' shape, and reports waits in simulated seconds. It has no CPU, disks or sockets, and
-// takes seconds, so it is where a policy is tried first.
-func BenchmarkReplyWait(b *testing.B) {
-	tight := lossy()
-	tight.config = IntakeConfig{Capacity: 16, BlocksPerReply: 2}
-	models := map[string]model{
-		"newsday": {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, failing: 5},
-		"sixteen": {conditions: tight, sessions: 8000, bursts: 30, surged: 0.05},
-		"crowded": {conditions: lossy(), sessions: 2000, bursts: 30},
-	}
-	for _, percent := range []int{0, 2, 5, 15, 20, 30} {
-		models[fmt.Sprint("loss-", percent)] = model{conditions: lossy().losing(float64(percent) / 100), sessions: 8000, bursts: 20, surged: 0.05}
-	}
-	for name, m := range models {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				m.run(b, rand.Uint64())
-			}
-		})
-	}
-}
-
+// A model is a scenario in simulated time: the real state machines, with traffic and faults of the
+// scenario's shape. It has no CPU, disks or sockets, and takes seconds, so it is where a policy is
+// tried first.
 type model struct {
 	conditions
 	sessions int
 	bursts   float64 // a second, over all sessions, each way
 	surged   float64 // the share of sessions that are sent twelve quick messages
-	failing  int     // relays of the middle layer that crash, and as many again that go silent
+	faults   []fault
+}
+
+// A fault is something that goes wrong, so long after the traffic begins.
+type fault struct {
+	at time.Duration
+	do func(*world)
 }
 
 const modelDuration = 3 * time.Minute
 
-func (m model) run(b *testing.B, seed uint64) {
-	var (
-		mu           sync.Mutex
-		waits        [2][]float64 // by sender
-		total        tally
-		weights, all = make([]float64, m.sessions), 0.0
-		group        errgroup.Group
-	)
+var (
+	// A fifth of the middle layer fails, half of it silently.
+	relaysFail = fault{50 * time.Second, func(w *world) {
+		failing := w.rand.Perm(w.relays)
+		w.crash(1, failing[:5], 2*time.Second, 40*time.Second)
+		w.crash(1, failing[5:10], 10*time.Second, 40*time.Second)
+	}}
+	// One intake node of three and one gateway die in the surge.
+	machinesDie = fault{133 * time.Second, func(w *world) {
+		if w.rand.IntN(3) == 0 {
+			w.crashIntake(700 * time.Millisecond)
+		}
+		w.crash(gatewayTier, []int{w.rand.IntN(w.gateways)}, time.Second, 26*time.Second)
+	}}
+	gatewaysRestart = fault{30 * time.Second, func(w *world) {
+		w.crash(gatewayTier, w.rand.Perm(w.gateways), time.Second, 6*time.Second)
+		w.isolate(w.uniform(6*time.Second, 9*time.Second))
+	}}
+	intakesRestart = fault{110 * time.Second, func(w *world) { w.crashIntake(8 * time.Second) }}
+)
+
+func newsday() model {
+	return model{conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail}}
+}
+
+func models() map[string]model {
+	tight := lossy()
+	tight.config = IntakeConfig{Capacity: 16, BlocksPerReply: 2}
+	all := map[string]model{
+		"newsday":      newsday(),
+		"worst-minute": {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
+		"blackout":     {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
+		"sixteen":      {conditions: tight, sessions: 8000, bursts: 30, surged: 0.05},
+		"crowded":      {conditions: lossy(), sessions: 2000, bursts: 30},
+	}
+	for _, percent := range []int{0, 2, 5, 15, 20, 30} {
+		all[fmt.Sprint("loss-", percent)] = model{conditions: lossy().losing(float64(percent) / 100), sessions: 8000, bursts: 20, surged: 0.05}
+	}
+	return all
+}
+
+// BenchmarkReplyWait runs each model on a fresh seed. Its waits are in simulated seconds.
+func BenchmarkReplyWait(b *testing.B) {
+	for name, m := range models() {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				for unit, value := range m.run(b, rand.Uint64()) {
+					b.ReportMetric(value, unit)
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+// An outcome is what one session or many came to.
+type outcome struct {
+	waits           [2][]float64 // by sender
+	opens           []float64
+	opening, steady tally
+}
+
+func (o *outcome) add(other outcome) {
+	for side := range o.waits {
+		o.waits[side] = append(o.waits[side], other.waits[side]...)
+	}
+	o.opens = append(o.opens, other.opens...)
+	o.opening.add(other.opening)
+	o.steady.add(other.steady)
+}
+
+func (t *tally) add(other tally) {
+	t.slots += other.slots
+	t.forward += other.forward
+	t.issued += other.issued
+	t.starved += other.starved
+	t.commits += other.commits
+	for purpose, n := range other.spent {
+		t.spent[purpose] += n
+	}
+	t.credentialBytes = max(t.credentialBytes, other.credentialBytes)
+}
+
+// run returns the model's figures, by their units.
+func (m model) run(tb testing.TB, seed uint64) map[string]float64 {
+	weights := make([]float64, m.sessions)
+	allWeights := 0.0
 	for rank := range weights {
 		weights[rank] = math.Pow(float64(rank+1), -0.6)
-		all += weights[rank]
+		allWeights += weights[rank]
 	}
+	var mu sync.Mutex
+	var total outcome
+	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for rank, weight := range weights {
 		group.Go(func() error {
-			got, t := m.session(b, seed+uint64(rank), m.bursts*weight/all)
+			got := m.session(tb, seed+uint64(rank), m.bursts*weight/allWeights)
 			mu.Lock()
 			defer mu.Unlock()
-			waits[0], waits[1] = append(waits[0], got[0]...), append(waits[1], got[1]...)
-			total.slots, total.issued, total.starved = total.slots+t.slots, total.issued+t.issued, total.starved+t.starved
-			total.forward, total.credentialBytes = total.forward+t.forward, max(total.credentialBytes, t.credentialBytes)
-			for purpose, n := range t.spent {
-				total.spent[purpose] += n
-			}
+			total.add(got)
 			return nil
 		})
 	}
 	_ = group.Wait()
+	return total.figures()
+}
 
-	slices.Sort(waits[0])
-	slices.Sort(waits[1])
-	replies, seconds := waits[stream.Intake], modelDuration.Seconds()
-	quantile := func(sorted []float64, q float64) float64 { return sorted[int(q*float64(len(sorted)-1))] }
-	for unit, value := range map[string]float64{
-		"ns/op": 0, "p50": quantile(replies, 0.5), "p99": quantile(replies, 0.99), "p999": quantile(replies, 0.999), "max": quantile(replies, 1),
-		"source-p99":     quantile(waits[stream.Source], 0.99),
-		"blocks/message": float64(total.spent[ForData]+total.spent[ForRepair]) / float64(len(replies)),
-		"starved":        float64(total.starved),
-		"receipts/s":     float64(total.spent[ForControl]) / seconds, "issued/s": float64(total.issued) / seconds,
-		"slots/s": float64(total.slots) / seconds, "forward/s": float64(total.forward) / seconds,
-		"credential-B": float64(total.credentialBytes),
-	} {
-		b.ReportMetric(value, unit)
+func quantile(values []float64, q float64) float64 {
+	slices.Sort(values)
+	return values[int(q*float64(len(values)-1))]
+}
+
+func (o *outcome) figures() map[string]float64 {
+	replies := o.waits[stream.Intake]
+	perMessage := func(n int) float64 { return float64(n) / float64(len(replies)) }
+	perSecond := func(n int) float64 { return float64(n) / modelDuration.Seconds() }
+	perOpening := func(n int) float64 { return float64(n) / float64(len(o.opens)) }
+	return map[string]float64{
+		"p50":            quantile(replies, 0.5),
+		"p99":            quantile(replies, 0.99),
+		"p999":           quantile(replies, 0.999),
+		"max":            quantile(replies, 1),
+		"source-p99":     quantile(o.waits[stream.Source], 0.99),
+		"blocks/message": perMessage(o.steady.spent[ForData] + o.steady.spent[ForRepair]),
+		"starved":        perMessage(o.steady.starved),
+		"receipts/s":     perSecond(o.steady.spent[ForControl]),
+		"issued/s":       perSecond(o.steady.issued),
+		"slots/s":        perSecond(o.steady.slots),
+		"forward/s":      perSecond(o.steady.forward),
+		"commits/s":      perSecond(o.steady.commits),
+		"credential-B":   float64(o.steady.credentialBytes),
+		"open-p99":       quantile(o.opens, 0.99),
+		"open-blocks":    perOpening(o.opening.issued),
+		"open-slots":     perOpening(o.opening.slots),
+		"open-commits":   perOpening(o.opening.commits),
 	}
 }
 
@@ -98,53 +177,96 @@ func (w *world) logNormal(median, p99, most float64) int {
 	return int(min(max(math.Round(median*math.Exp(w.rand.NormFloat64()*math.Log(p99/median)/2.326)), 1), most))
 }
 
-// session returns the waits of one session's messages, by sender.
-func (m model) session(b *testing.B, seed uint64, bursts float64) (waits [2][]float64, _ tally) {
-	w := newWorld(b, seed, m.conditions).open()
-	id := w.chat(false)
-	w.run(20 * time.Second)
+// greet opens the chat as the tip line does, and returns once the source knows that its first words are saved.
+func (w *world) greet() stream.ID {
+	w.require(w.until(5*time.Minute, func() bool { return w.mux(stream.Source) != nil }), "the session never opened")
+	chat, err := w.source.Streams.Open(false)
+	w.require(err == nil, "opening a stream: %v", err)
+	w.write(stream.Source, chat, 37)
+	w.require(w.until(5*time.Minute, func() bool { return chat.Status().Acked > 0 }), "the first words were never saved")
+	return chat.ID()
+}
+
+func (m model) session(tb testing.TB, seed uint64, bursts float64) (o outcome) {
+	w := newWorld(tb, seed, m.conditions)
+	talk := newTalk(w, w.greet())
+	o.opens = []float64{w.now.Sub(genesis).Seconds()}
+	w.run(genesis.Add(45 * time.Second).Sub(w.now))
+	o.opening = w.tally
 	w.tally = tally{}
 
-	type message struct {
-		end uint64
-		at  time.Time
-	}
-	var waiting [2][]message
-	w.onDelivered = func(to stream.Side, _ stream.ID, upTo uint64) {
-		for queue := &waiting[1-to]; len(*queue) > 0 && (*queue)[0].end <= upTo; *queue = (*queue)[1:] {
-			waits[1-to] = append(waits[1-to], w.now.Sub((*queue)[0].at).Seconds())
-		}
-	}
-	burst := func(side stream.Side, at time.Duration, count int, gap time.Duration, median, p99, most float64) {
-		for range count {
-			w.after(at, func() {
-				const framing = 20
-				end := w.write(side, w.mux(side).Stream(id), framing+w.logNormal(median, p99, most))
-				waiting[side] = append(waiting[side], message{end, w.now})
-			})
-			at += w.exponential(gap)
-		}
-	}
 	between := time.Duration(float64(time.Second) / bursts)
 	for at := w.exponential(between); at < modelDuration; at += w.exponential(between) {
-		burst(stream.Intake, at, w.logNormal(2, 12, 30), 700*time.Millisecond, 120, 1500, 8000)
+		talk.burst(stream.Intake, at, w.logNormal(2, 12, 30), 700*time.Millisecond, 120, 1500, 8000)
 	}
 	for at := w.exponential(between); at < modelDuration; at += w.exponential(between) {
-		burst(stream.Source, at, w.logNormal(1, 6, 12), 3*time.Second, 150, 2500, 20000)
+		talk.burst(stream.Source, at, w.logNormal(1, 6, 12), 3*time.Second, 150, 2500, 20000)
 	}
 	if w.rand.Float64() < m.surged {
-		burst(stream.Intake, w.uniform(130*time.Second, 140*time.Second), 12, 200*time.Millisecond, 300, 1000, 2000)
+		talk.burst(stream.Intake, w.uniform(130*time.Second, 140*time.Second), 12, 200*time.Millisecond, 300, 1000, 2000)
 	}
-	if failing := w.rand.Perm(m.relays)[:2*m.failing]; m.failing > 0 {
-		w.after(50*time.Second, func() {
-			w.crash(1, failing[:m.failing], 2*time.Second, 40*time.Second)
-			w.crash(1, failing[m.failing:], 10*time.Second, 40*time.Second)
-		})
+	for _, f := range m.faults {
+		w.after(f.at, func() { f.do(w) })
 	}
 	w.run(modelDuration)
-	counted := w.tally
+	o.steady = w.tally
 	w.run(time.Minute)
 	w.require(w.until(10*time.Minute, w.idle), "messages were never delivered")
-	counted.spent[ForData], counted.spent[ForRepair] = w.tally.spent[ForData], w.tally.spent[ForRepair]
-	return waits, counted
+	o.steady.spent[ForData] = w.tally.spent[ForData]
+	o.steady.spent[ForRepair] = w.tally.spent[ForRepair]
+	o.waits = talk.waits
+	return o
+}
+
+// A talk is two people writing on one stream. They write again what a crash has lost.
+type talk struct {
+	w       *world
+	id      stream.ID
+	written [2]uint64    // by sender: where the stream ends once all its messages are on it
+	waiting [2][]message // by sender: those that have not arrived
+	waits   [2][]float64
+}
+
+type message struct {
+	end uint64
+	at  time.Time
+}
+
+func newTalk(w *world, id stream.ID) *talk {
+	t := &talk{w: w, id: id}
+	t.written[stream.Source] = uint64(len(w.ends[stream.Source].ledger(id).written))
+	w.onRestored = func() { t.catchUp(stream.Intake) }
+	w.onDelivered = func(to stream.Side, _ stream.ID, upTo uint64) {
+		from := 1 - to
+		for len(t.waiting[from]) > 0 && t.waiting[from][0].end <= upTo {
+			t.waits[from] = append(t.waits[from], w.now.Sub(t.waiting[from][0].at).Seconds())
+			t.waiting[from] = t.waiting[from][1:]
+		}
+	}
+	return t
+}
+
+// burst schedules count messages, whose sizes are log-normal.
+func (t *talk) burst(side stream.Side, at time.Duration, count int, gap time.Duration, median, p99, most float64) {
+	const framing = 20
+	for range count {
+		t.w.after(at, func() {
+			t.written[side] += uint64(framing + t.w.logNormal(median, p99, most))
+			t.waiting[side] = append(t.waiting[side], message{t.written[side], t.w.now})
+			t.catchUp(side)
+		})
+		at += t.w.exponential(gap)
+	}
+}
+
+// catchUp writes the messages that are not on the stream, if their end is up.
+func (t *talk) catchUp(side stream.Side) {
+	streams := t.w.mux(side)
+	if streams == nil {
+		return
+	}
+	chat := streams.Stream(t.id)
+	if missing := t.written[side] - chat.Status().Written; missing > 0 {
+		t.w.write(side, chat, int(missing))
+	}
 }

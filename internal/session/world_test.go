@@ -57,6 +57,7 @@ type world struct {
 	carrying    map[BlockID]bool // blocks spent on data, if the map has been made
 	tally       tally
 	onDelivered func(to stream.Side, id stream.ID, upTo uint64)
+	onRestored  func() // the intake is back after a crash
 }
 
 // conditions are the settings of a world.
@@ -85,6 +86,7 @@ func (c conditions) losing(loss float64) conditions {
 
 type tally struct {
 	slots, forward, issued, starved int
+	commits                         int // at the intake
 	spent                           [ForControl + 1]int
 	credentialBytes                 int
 }
@@ -433,6 +435,9 @@ func (w *world) crashIntake(outage time.Duration) {
 			var err error
 			w.intake, err = RestoreIntake(w.now, &w.config, id, w.ends[stream.Intake].entries())
 			w.require(err == nil, "restoring the intake: %v", err)
+			if w.onRestored != nil {
+				w.onRestored()
+			}
 			w.flushIntake()
 		}
 	})
@@ -451,6 +456,9 @@ func (w *world) flushIntake() {
 	w.timer(&w.intakeAt, s.Deadline(w.now, w.view), w.flushIntake)
 	if len(b.Changes)+len(b.Events) == 0 {
 		return
+	}
+	if len(b.Changes) > 0 {
+		w.tally.commits++
 	}
 	save := w.saver(stream.Intake, streams, b)
 	w.commitAt = latest(w.commitAt, w.now.Add(w.uniform(2*time.Millisecond, 20*time.Millisecond)))
