@@ -78,24 +78,40 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NODE\tSHARDS\tLOG\tSPOOL\tSTATE")
 		var unwell error
-		for _, n := range admin.Status(ctx) {
-			switch {
-			case !n.Up:
-				fmt.Fprintf(table, "%s\t-\t-\t-\tno answer\n", n.Address)
-			case n.Waiting != "":
-				fmt.Fprintf(table, "%s\t-\t%d\t-\twaiting for %s\n", n.Address, n.Commit, n.Waiting)
-			default:
-				state := "serving"
-				if n.Leader {
-					state += ", leader"
-				}
-				fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, state)
-				continue
+		nodes := admin.Status(ctx)
+		for _, n := range nodes {
+			if !printNode(table, n) {
+				unwell = errors.New("not every node is serving: see docs/runbook.md")
 			}
-			unwell = errors.New("not every node is serving: see docs/runbook.md")
 		}
-		return errors.Join(table.Flush(), unwell)
+		err := table.Flush()
+		for _, n := range nodes {
+			if n.SetAside > 0 {
+				fmt.Printf("%s keeps earlier data in %d set-aside folders. Erase them once you know that nothing is missing.\n", n.Address, n.SetAside)
+			}
+		}
+		return errors.Join(err, unwell)
 	})
+}
+
+func printNode(table io.Writer, n store.NodeStatus) (well bool) {
+	switch {
+	case !n.Up && n.Invited:
+		fmt.Fprintf(table, "%s\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
+		return true
+	case !n.Up:
+		fmt.Fprintf(table, "%s\t-\t-\t-\tno answer\n", n.Address)
+		return false
+	case n.Waiting != "":
+		fmt.Fprintf(table, "%s\t-\t%d\t-\twaiting for %s\n", n.Address, n.Commit, n.Waiting)
+		return false
+	}
+	state := "serving"
+	if n.Leader {
+		state += ", leader"
+	}
+	fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, state)
+	return true
 }
 
 type clusterAdd struct {
@@ -111,7 +127,7 @@ func addNode(ctx context.Context, admin *store.Admin, address string) error {
 	if err := admin.Add(ctx, address); err != nil {
 		return err
 	}
-	fmt.Println(address, "may join. Start it with an empty folder, and without `wick cluster create`.")
+	fmt.Println(address, "may join. Start it, without `wick cluster create`, and add it to the others' peers.")
 	return nil
 }
 
@@ -128,7 +144,7 @@ func removeNode(ctx context.Context, admin *store.Admin, address string) error {
 	if err := admin.Remove(ctx, address); err != nil {
 		return err
 	}
-	fmt.Println(address, "is out. Erase its spool and its copy of the service's key.")
+	fmt.Println(address, "is out. Once `wick cluster status` succeeds, erase its spool and its copy of the service's key.")
 	return nil
 }
 
@@ -140,7 +156,7 @@ type clusterReplace struct {
 
 func (c *clusterReplace) Run(ctx context.Context) error {
 	if c.Old == c.New {
-		return errors.New("a node that keeps its address needs no command: start it with an empty folder")
+		return errors.New("a node that keeps its address needs no command: start it, with whatever its folder holds")
 	}
 	return c.withAdmin(func(admin *store.Admin) error {
 		// The invitation goes first: it has no vote, and a mistake in it costs nothing.
@@ -204,7 +220,8 @@ func (c *clusterRestore) Run(ctx context.Context) error {
 	if err := store.Restore(ctx, cfg, f); err != nil {
 		return err
 	}
-	fmt.Println("Restored. Start this node, and any peers with empty folders.")
+	fmt.Println("Restored. Start this node, and any peers with their folders moved away. Keep those folders.")
+	fmt.Println("No node serves until every peer has a copy.")
 	fmt.Println("Sessions that have moved on since the backup will fail, and say so.")
 	return nil
 }
@@ -212,7 +229,7 @@ func (c *clusterRestore) Run(ctx context.Context) error {
 type clusterSalvage struct {
 	intakeFile
 	File       string `arg:"" help:"Where to write the backup."`
-	AcceptLoss bool   `help:"Go ahead, although this disk may lack writes that were acknowledged."`
+	AcceptLoss bool   `help:"Go ahead, although this disk may lack writes that were acknowledged, or has damaged records."`
 }
 
 func (c *clusterSalvage) Run(ctx context.Context) error {
@@ -223,5 +240,12 @@ func (c *clusterSalvage) Run(ctx context.Context) error {
 	if len(cfg.Peers) > 0 && !c.AcceptLoss {
 		return errors.New("this disk may lack tips that sources were told are saved: bring the other nodes back if you can, and if you cannot, add --accept-loss")
 	}
-	return writeBackup(c.File, func(w io.Writer) error { return store.Salvage(ctx, cfg, w) })
+	damaged := func(key string) error {
+		if !c.AcceptLoss {
+			return fmt.Errorf("the record %q is damaged: add --accept-loss to salvage all the rest", key)
+		}
+		fmt.Printf("Left out the damaged record %q.\n", key)
+		return nil
+	}
+	return writeBackup(c.File, func(w io.Writer) error { return store.Salvage(ctx, cfg, w, damaged) })
 }

@@ -50,10 +50,13 @@ func TestClusterCommands(t *testing.T) {
 	expect((&clusterSalvage{file, backup, true}).Run(ctx), "")
 	expect((&clusterRestore{file, backup}).Run(ctx), "move it away")
 	expect(os.RemoveAll(s.Configs[0].Dir), "")
+	s.Configs[0].Peers = nil // or it would wait for them
+	text, err = toml.Marshal(s.Configs[0])
+	expect(err, "")
+	expect(os.WriteFile(file.Config, text, 0o600), "")
 	expect((&clusterRestore{file, backup}).Run(ctx), "")
 	cfg, err := file.load()
 	expect(err, "")
-	cfg.Peers = nil
 	restored, err := store.Open(ctx, cfg)
 	expect(err, "")
 	defer restored.Close()

@@ -6,17 +6,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+var errNobodyServes = errors.New("no node that could do this is serving: see `wick cluster status`")
+
 // An Admin is an operator's hold on a running cluster, from any machine that has its key.
 type Admin struct {
 	peers     *peers
 	addresses []string
 	backups   cipher.AEAD
+	log       *slog.Logger
 }
 
 // NewAdmin finds the cluster through a node's settings.
@@ -24,11 +28,12 @@ func NewAdmin(cfg Config) (*Admin, error) {
 	if cfg.Address == "" {
 		return nil, errors.New("this node has no cluster address: set one in its file, such as \"127.0.0.1:4800\", and restart it")
 	}
-	peers, err := newPeers(cfg.withDefaults())
+	cfg = cfg.withDefaults()
+	peers, err := newPeers(cfg)
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{peers: peers, backups: newAEAD(cfg, "backups"), addresses: append([]string{cfg.Address}, cfg.Peers...)}, nil
+	return &Admin{peers: peers, log: cfg.Log, backups: newAEAD(cfg, "backups"), addresses: append([]string{cfg.Address}, cfg.Peers...)}, nil
 }
 
 // Close releases the connections.
@@ -38,31 +43,38 @@ func (a *Admin) Close() { a.peers.close() }
 type NodeStatus struct {
 	Address   string
 	Up        bool   // it answers, with the right key
+	Invited   bool   // it may join, and has not yet
 	Leader    bool   // of etcd
 	Waiting   string // what for; empty once it serves
 	Shards    int
 	Commit    uint64 // how far it has got in the log
 	Used, Cap int64  // of the spool, in bytes
+	SetAside  int    // earlier copies of the spool in its folder
 }
 
-// Status returns the state of every member, and of any other peer that answers.
+// Status returns the state of every member and invited node, and of any other peer that answers.
 func (a *Admin) Status(ctx context.Context) []NodeStatus {
-	reports := a.peers.survey(ctx, a.addresses, map[string]report{})
-	addresses := slices.Collect(maps.Keys(reports))
-	members := latestOf(0, reports).Members
-	for _, m := range members {
-		addresses = append(addresses, m.Address)
-	}
-	if members == nil {
+	reports := a.survey(ctx)
+	latest := latestOf(copiesOf(leaderOf(0, reports).Cluster, reports))
+	addresses := slices.AppendSeq(latest.named(), maps.Keys(reports))
+	if latest.Members == nil {
 		addresses = append(addresses, a.addresses...)
 	}
 	slices.Sort(addresses)
 	var nodes []NodeStatus
 	for _, address := range slices.Compact(addresses) {
 		r, up := reports[address]
-		nodes = append(nodes, NodeStatus{address, up, r.Leader, r.Waiting, r.Shards, r.Commit, r.Used, r.Cap})
+		isMember := slices.ContainsFunc(latest.Members, func(m member) bool { return m.Address == address })
+		nodes = append(nodes, NodeStatus{
+			Address: address, Up: up, Invited: !isMember && latest.Roll[address] == invited, Leader: r.Leader, Waiting: r.Waiting,
+			Shards: r.Shards, Commit: r.Commit, Used: r.Used, Cap: r.Cap, SetAside: r.SetAside,
+		})
 	}
 	return nodes
+}
+
+func (a *Admin) survey(ctx context.Context) map[string]report {
+	return a.peers.survey(ctx, caller{}, a.addresses, map[string]report{})
 }
 
 // Add lets the node at address join. It does so when started, with no data.
@@ -76,39 +88,49 @@ func (a *Admin) Remove(ctx context.Context, address string) error {
 }
 
 func (a *Admin) change(ctx context.Context, verb, address string) error {
-	via, err := a.serving(ctx, address)
-	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, admitTimeout)
-		defer cancel()
-		_, err = askJSON[none](ctx, a.peers, via, verb, address)
+	nodes := slices.DeleteFunc(a.working(ctx), func(via string) bool { return via == address })
+	if len(nodes) == 0 {
+		return errNobodyServes
 	}
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
+	_, err := askJSON[none](ctx, a.peers, nodes[0], verb, address)
 	return err
 }
 
-// serving returns a node that serves, other than the one given.
-func (a *Admin) serving(ctx context.Context, except string) (string, error) {
-	for _, n := range a.Status(ctx) {
-		if n.Up && n.Waiting == "" && n.Address != except {
-			return n.Address, nil
+// working returns the nodes that serve, or would but for an unfinished restore.
+func (a *Admin) working(ctx context.Context) (addresses []string) {
+	for _, r := range inOrder(a.survey(ctx)) {
+		serving := r.Running && r.Waiting == ""
+		restoring := r.Leader && len(r.stillAwaited()) > 0
+		if serving || restoring {
+			addresses = append(addresses, r.Address)
 		}
 	}
-	return "", errors.New("no node that could do this is serving: see `wick cluster status`")
+	return addresses
 }
 
-// Backup writes the spool as it is at one instant, encrypted under the
-// cluster's key. It succeeds only if what it wrote reads back whole.
+// Backup writes the spool as it is at one instant, encrypted under the cluster's
+// key. It succeeds only if every value opens, and what it wrote reads back whole.
+// If one node's copy is damaged, it takes another's.
 func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
-	via, err := a.serving(ctx, "")
-	if err != nil {
-		return err
+	nodes := a.working(ctx)
+	if len(nodes) == 0 {
+		return errNobodyServes
 	}
-	body, err := post(ctx, a.peers.requests, via, "backup", nil)
-	if err != nil {
-		return err
+	var refusals error
+	for _, via := range nodes {
+		body, err := post(ctx, a.peers.requests, via, "backup", nil)
+		if err != nil {
+			a.log.Warn("a node could not make the backup", "node", via, "why", err)
+			refusals = errors.Join(refusals, fmt.Errorf("backing up from %s: %w", via, err))
+			continue
+		}
+		defer body.Close()
+		if err := readBackup(a.backups, io.TeeReader(body, w), func([]*pb.RequestOp) error { return nil }); err != nil {
+			return fmt.Errorf("backing up from %s: %w", via, err)
+		}
+		return nil
 	}
-	defer body.Close()
-	if err := readBackup(a.backups, io.TeeReader(body, w), func([]*pb.RequestOp) error { return nil }); err != nil {
-		return fmt.Errorf("backing up from %s: %w", via, err)
-	}
-	return nil
+	return refusals
 }

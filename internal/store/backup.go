@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
@@ -11,9 +12,9 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/protobuf/proto"
 )
@@ -23,8 +24,8 @@ import (
 // empty, so none can be dropped, moved or brought in from another backup.
 const (
 	backupMagic = "wick spool backup 1\n"
-	// maxFrame holds a full group and then one more value of the largest size.
-	maxFrame = maxGroup + MaxCommit + 1<<12
+	// maxFrame holds the lineage, a full group, and then one more value of the largest size.
+	maxFrame = maxGroup + MaxCommit + 1<<16
 	// backupPage is how many values are in memory at a time.
 	backupPage = 32
 )
@@ -32,12 +33,21 @@ const (
 var errBadBackup = errors.New("the backup is cut short, damaged, or under another key")
 
 func (s *Store) serveBackup(w http.ResponseWriter, req *http.Request) {
-	if err := s.writeBackup(req.Context(), w); err != nil {
+	stop := func(string) error { return errCorrupt }
+	// A rehearsal, so that a damaged node refuses while another can still be asked.
+	if err := s.writeBackup(req.Context(), io.Discard, stop); err != nil {
+		s.cfg.Log.Error("a backup failed", "why", err)
+		refuse(w, err)
+		return
+	}
+	if err := s.writeBackup(req.Context(), w, stop); err != nil {
 		s.cfg.Log.Warn("a backup failed", "why", err) // the reader will miss the last frame
 	}
 }
 
-func (s *Store) writeBackup(ctx context.Context, w io.Writer) error {
+// writeBackup opens every value that it copies. It leaves out one that does not
+// open, unless damaged, which is given the key, returns an error.
+func (s *Store) writeBackup(ctx context.Context, w io.Writer, damaged func(key string) error) error {
 	release, err := s.holdHistory(ctx)
 	if err != nil {
 		return err
@@ -47,29 +57,28 @@ func (s *Store) writeBackup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	frames := frameChain{aead: newAEAD(s.cfg, "backups")}
-	req := rangeRequest("", "", backupPage)
-	var ops []*pb.RequestOp
-	for size := 0; ; {
-		kvs, revision, err := s.local(req)
-		if err != nil {
-			return err
+	ops, err := s.lineage()
+	if err != nil {
+		return err
+	}
+	size := 0
+	err = s.eachValue(func(kv *mvccpb.KeyValue) error {
+		if !intact(s.aead, kv) {
+			return damaged(string(kv.Key[len(dataSpace):]))
 		}
-		if len(kvs) == 0 {
-			break
+		op := putOp(kv.Key, kv.Value)
+		ops = append(ops, op)
+		size += proto.Size(op) + binary.MaxVarintLen32
+		if size < maxGroup {
+			return nil
 		}
-		if req.Revision == 0 {
-			req.Revision = revision
-		}
-		for _, kv := range kvs {
-			req.Key = []byte(string(kv.Key) + "\x00")
-			ops = append(ops, putOp(kv.Key, kv.Value))
-			if size += proto.Size(ops[len(ops)-1]) + binary.MaxVarintLen32; size >= maxGroup {
-				if err := frames.write(w, ops); err != nil {
-					return err
-				}
-				ops, size = nil, 0
-			}
-		}
+		full := ops
+		ops = nil
+		size = 0
+		return frames.write(w, full)
+	})
+	if err != nil {
+		return err
 	}
 	if len(ops) > 0 {
 		if err := frames.write(w, ops); err != nil {
@@ -77,6 +86,37 @@ func (s *Store) writeBackup(ctx context.Context, w io.Writer) error {
 		}
 	}
 	return frames.write(w, nil)
+}
+
+// lineage returns the writes that tell a restored cluster which ones it comes from.
+func (s *Store) lineage() ([]*pb.RequestOp, error) {
+	h, err := s.history()
+	h.Ancestors[clusterName(s.Era())] = true
+	var ops []*pb.RequestOp
+	for cluster := range h.Ancestors {
+		ops = append(ops, s.historyOp(ancestorSpace+cluster, ""))
+	}
+	return ops, err
+}
+
+// eachValue visits the callers' keys as they are at one revision.
+func (s *Store) eachValue(visit func(*mvccpb.KeyValue) error) error {
+	req := rangeRequest("", "", backupPage)
+	for {
+		kvs, revision, err := s.local(req)
+		if err != nil || len(kvs) == 0 {
+			return err
+		}
+		if req.Revision == 0 {
+			req.Revision = revision
+		}
+		for _, kv := range kvs {
+			if err := visit(kv); err != nil {
+				return err
+			}
+			req.Key = []byte(string(kv.Key) + "\x00")
+		}
+	}
 }
 
 type frameChain struct {
@@ -131,7 +171,8 @@ func readBackup(aead cipher.AEAD, r io.Reader, apply func([]*pb.RequestOp) error
 }
 
 // Restore makes this node, whose disk must be empty, the only member of a new
-// cluster that holds the backup. Its peers join when started with empty disks.
+// cluster that holds the backup. Its peers join when started with empty disks,
+// and no node serves until they all have.
 func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 	if err := checkEmpty(cfg.Dir); err != nil {
 		return err
@@ -141,14 +182,17 @@ func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	dir := cfg.Dir
+	node := cfg
 	cfg.Dir = scratch
 	if err := layFounder(cfg, idFor(nil, rand.Text()), []string{cfg.Address}); err != nil {
 		return err
 	}
 	err = runAlone(ctx, cfg, func(s *Store) error {
 		for _, address := range cfg.Peers {
-			if err := s.write(ctx, putOp(inviteKey(address), nil)); err != nil {
+			if address == cfg.Address {
+				continue
+			}
+			if err := s.write(ctx, s.rollOp(address, awaited)); err != nil {
 				return err
 			}
 		}
@@ -157,18 +201,19 @@ func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return install(scratch, dir)
+	return install(scratch, node)
 }
 
 // Salvage writes a backup from the disk of a node that is stopped, and leaves
-// that disk as it was. The backup lacks whatever only the other nodes had.
-func Salvage(ctx context.Context, cfg Config, w io.Writer) error {
+// that disk as it was. The backup lacks whatever only the other nodes had. It lacks
+// a damaged value too, unless damaged, which is given the key, returns an error.
+func Salvage(ctx context.Context, cfg Config, w io.Writer, damaged func(key string) error) error {
 	disk, err := readDisk(cfg)
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(votersOf(disk.Members), func(m member) bool { return m.ID == disk.ID }) {
-		return fmt.Errorf("%s holds no whole copy of the spool: try another node", cfg.Dir)
+	if len(disk.Members) == 0 {
+		return fmt.Errorf("%s holds no copy of the spool that can be read (%s): keep it, and try another node", cfg.Dir, cmp.Or(disk.Damage, "it is empty"))
 	}
 	scratch, err := scratchDir(cfg.Dir)
 	if err != nil {
@@ -180,11 +225,10 @@ func Salvage(ctx context.Context, cfg Config, w io.Writer) error {
 	}
 	cfg.Dir = scratch
 
-	// The end of the log may have been acknowledged without this node hearing so.
-	if err := commitLog(datadir.ToWALDir(scratch), disk.LastIndex); err != nil {
+	if err := commitAlone(datadir.ToWALDir(scratch), disk); err != nil {
 		return err
 	}
-	return runAlone(ctx, cfg, func(s *Store) error { return s.writeBackup(ctx, w) })
+	return runAlone(ctx, cfg, func(s *Store) error { return s.writeBackup(ctx, w, damaged) })
 }
 
 // runAlone calls use with a node that is its cluster's only member, and has no network.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -28,55 +30,89 @@ func (f floor) above(etcd *etcdserver.EtcdServer) bool { return etcd.CommittedIn
 type abstainer struct {
 	raft.Node
 	etcd  *etcdserver.EtcdServer
-	floor floor
+	log   *raft.MemoryStorage
+	floor floor    // of an admission
+	bar   position // of a cold start: no log that ends before it gets this node's vote
 }
 
 // abstain puts an abstainer in front of the raft node of an etcd that has not started.
-func abstain(etcd *etcdserver.EtcdServer, f floor) error {
+func abstain(etcd *etcdserver.EtcdServer, f floor, bar position) (abstainer, error) {
 	v := field(etcd, "r", "Node")
-	if !v.CanAddr() || v.Type() != reflect.TypeFor[raft.Node]() {
-		return errOtherEtcd
+	log := field(etcd, "r", "raftStorage")
+	if !v.CanAddr() || v.Type() != reflect.TypeFor[raft.Node]() || !log.IsValid() || log.Type() != reflect.TypeFor[*raft.MemoryStorage]() {
+		return abstainer{}, errOtherEtcd
 	}
 	node := (*raft.Node)(v.Addr().UnsafePointer())
-	*node = abstainer{*node, etcd, f}
-	return nil
+	a := abstainer{Node: *node, etcd: etcd, log: (*raft.MemoryStorage)(log.UnsafePointer()), floor: f, bar: bar}
+	*node = a
+	return a, nil
 }
+
+// last returns where this node's log ends.
+func (a abstainer) last() position {
+	for {
+		index, _ := a.log.LastIndex()  // never fails
+		term, err := a.log.Term(index) // fails if the log was cut in between
+		if err == nil {
+			return position{term, index}
+		}
+	}
+}
+
+func (a abstainer) behind() bool { return a.floor.above(a.etcd) || a.last().before(a.bar) }
 
 // Tick stops raft's clock, so that the node does not stand for election.
 func (a abstainer) Tick() {
-	if !a.floor.above(a.etcd) {
+	if !a.behind() {
 		a.Node.Tick()
 	}
 }
 
-// Step drops requests to vote or to stand. It also drops whatever comes from
-// before the floor's term: a leader of that time counts on what the disk forgot.
+// Step drops the requests to vote or to stand that this node must not grant.
 func (a abstainer) Step(ctx context.Context, m *raftpb.Message) error {
-	kind := m.GetType()
-	election := kind == raftpb.MsgPreVote || kind == raftpb.MsgVote || kind == raftpb.MsgTimeoutNow
-	if a.floor.above(a.etcd) && (election || m.GetTerm() < a.floor.Term) {
+	belowFloor := a.floor.above(a.etcd)
+	// A leader from before the floor's term counts on what the disk forgot.
+	if belowFloor && m.GetTerm() < a.floor.Term {
 		return nil
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		candidate := position{m.GetLogTerm(), m.GetIndex()}
+		if belowFloor || candidate.before(a.bar) {
+			return nil
+		}
+	case raftpb.MsgTimeoutNow:
+		if a.behind() {
+			return nil
+		}
 	}
 	return a.Node.Step(ctx, m)
 }
 
-// reachFloor returns once this node is no longer behind, or with errLeaderless
+// awaitLog returns once this node is no longer behind, or with errLeaderless
 // if there is nobody left to catch up from.
-func (s *Store) reachFloor(ctx context.Context) error {
-	for led := time.Now(); s.floor.above(s.etcd); {
-		if time.Since(led) > leaderlessFor {
+func (s *Store) awaitLog(ctx context.Context) error {
+	for hoped := time.Now(); s.voter.behind(); {
+		if time.Since(hoped) > leaderlessFor {
 			return errLeaderless
 		}
 		if err := s.sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 		// With its clock stopped, raft would not notice that the leader is gone.
-		if s.floor.above(s.etcd) && leaderOf(s.survey(ctx)) != "" {
-			led = time.Now()
+		if s.voter.behind() && slices.ContainsFunc(copiesOf(s.Era(), s.survey(ctx)), s.mayCatchUpFrom) {
+			hoped = time.Now()
 		}
 	}
 	return nil
 }
+
+// mayCatchUpFrom reports whether a node leads, or could with this node's vote.
+func (s *Store) mayCatchUpFrom(r report) bool {
+	return r.Leader || s.coldStart() && r.Damage == "" && !r.Last.before(s.bar)
+}
+
+func (s *Store) coldStart() bool { return s.bar != position{} }
 
 // awaitReady returns once a write of etcd's own has come back through the log.
 func (s *Store) awaitReady(ctx context.Context) error {
@@ -97,30 +133,68 @@ func (s *Store) awaitReady(ctx context.Context) error {
 // catchUp returns once this node has applied all that was committed before it
 // started, and has a vote.
 func (s *Store) catchUp(ctx context.Context) error {
-	if err := s.reachFloor(ctx); err != nil {
+	if err := s.awaitLog(ctx); err != nil {
 		return err
 	}
 	if err := s.awaitReady(ctx); err != nil {
 		return err
 	}
-	id := s.etcd.MemberID()
-	err := s.persist(ctx, func(ctx context.Context) error {
-		if err := s.etcd.LinearizableReadNotify(ctx); err != nil {
+	if s.coldStart() {
+		if err := s.persist(ctx, s.mark); err != nil {
 			return err
 		}
-		var err error
-		switch m := s.etcd.Cluster().Member(id); {
-		case m == nil:
-			err = errStopped
-		case m.IsLearner:
-			_, err = s.etcd.PromoteMember(ctx, uint64(id))
-		case peerAddress(m.PeerURLs) != s.cfg.Address:
-			_, err = s.etcd.UpdateMember(ctx, etcdMember(uint64(id), s.cfg.Address, false))
-		}
-		return err
-	})
-	if err == nil {
-		s.stand(true, "")
 	}
-	return err
+	return s.persist(ctx, s.takeSeat)
+}
+
+// takeSeat makes this node a voter at its own address, if it is not one already.
+func (s *Store) takeSeat(ctx context.Context) error {
+	if err := s.etcd.LinearizableReadNotify(ctx); err != nil {
+		return err
+	}
+	id := s.etcd.MemberID()
+	m := s.etcd.Cluster().Member(id)
+	if m == nil {
+		return errStopped
+	}
+	if m.IsLearner {
+		if _, err := s.etcd.PromoteMember(ctx, uint64(id)); err != nil {
+			return err
+		}
+	}
+	if former := peerAddress(m.PeerURLs); former != s.cfg.Address {
+		if err := s.write(ctx, s.rollOp(former, removed)); err != nil {
+			return err
+		}
+		if _, err := s.etcd.UpdateMember(ctx, etcdMember(uint64(id), s.cfg.Address, false)); err != nil {
+			return err
+		}
+	}
+	if s.statusOf(s.cfg.Address) == awaited {
+		return s.write(ctx, s.rollOp(s.cfg.Address, invited))
+	}
+	return nil
+}
+
+// awaitRestore returns once all the nodes of a restored cluster have a vote.
+// Until then, a majority is fewer disks than its operator counts on.
+func (s *Store) awaitRestore(ctx context.Context) error {
+	for {
+		self, err := s.ownReport()
+		if err != nil {
+			return err
+		}
+		missing := self.stillAwaited()
+		if len(missing) == 0 {
+			return nil
+		}
+		waiting := strings.Join(missing, " and ") + " to copy the restored spool"
+		if waiting != self.Waiting {
+			s.cfg.Log.Warn("not serving yet", "waiting_for", waiting)
+			s.stand(true, waiting)
+		}
+		if err := s.sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
 }

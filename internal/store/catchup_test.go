@@ -163,7 +163,7 @@ func TestANodeThatIsBehindHearsOnlyALaterLeader(t *testing.T) {
 		{raftpb.MsgTimeoutNow, 5, 0},
 	} {
 		var node stepCounter
-		a := abstainer{&node, new(etcdserver.EtcdServer), floor{Term: 5, Index: 1}}
+		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), floor: floor{Term: 5, Index: 1}}
 		must.Succeed(t, a.Step(t.Context(), &raftpb.Message{Type: &c.kind, Term: &c.term}))
 		if node.steps != c.steps {
 			t.Errorf("%v of term %d reached raft %d times", c.kind, c.term, node.steps)

@@ -76,8 +76,8 @@ func TestADatabaseThatIsNotInPlace(t *testing.T) {
 	cfg := lone(t)
 	db := datadir.ToBackendFileName(cfg.Dir)
 	must.Succeed(t, errors.Join(os.Mkdir(filepath.Dir(db), 0o700), os.WriteFile(db, nil, 0o600)))
-	if _, err := readDisk(cfg); err != nil {
-		t.Errorf("after a power cut in the first start: %v", err)
+	if disk, err := readDisk(cfg); err != nil || disk.Damage != "" {
+		t.Errorf("after a power cut in the first start: %q, %v", disk.Damage, err)
 	}
 
 	must.Succeed(t, runAlone(patient(t), cfg, func(s *Store) error {
@@ -88,14 +88,14 @@ func TestADatabaseThatIsNotInPlace(t *testing.T) {
 	}))
 	aside := filepath.Join(cfg.Dir, "aside")
 	must.Succeed(t, errors.Join(os.Rename(db, aside), os.WriteFile(db, nil, 0o600)))
-	if _, err := readDisk(cfg); err == nil || !strings.Contains(err.Error(), "is damaged") {
+	if _, err := Open(patient(t), cfg); err == nil || !strings.Contains(err.Error(), "is damaged") {
 		t.Errorf("with no database: %v", err)
 	}
 
 	log, err := readLog(datadir.ToWALDir(cfg.Dir))
 	must.Succeed(t, err)
 	must.Succeed(t, os.Rename(aside, filepath.Join(filepath.Dir(db), fmt.Sprintf("%016x.snap.db", log.snapshot.GetIndex()))))
-	if disk, err := readDisk(cfg); err != nil || len(disk.Members) != 1 {
+	if disk, err := readDisk(cfg); err != nil || disk.Damage != "" || len(disk.Members) != 1 {
 		t.Errorf("with one just received: %+v, %v", disk, err)
 	}
 	start(t, cfg)

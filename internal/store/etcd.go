@@ -76,7 +76,11 @@ func (s *Store) startEtcd(alone bool) error {
 		return fmt.Errorf("starting etcd in %s: %w", s.cfg.Dir, err)
 	}
 	// In this order, because messages come in as soon as etcd has a network.
-	if err := errors.Join(abstain(etcd, s.floor), s.peers.carry(etcd)); err != nil {
+	s.voter, err = abstain(etcd, s.floor, s.bar)
+	if err == nil {
+		err = s.peers.carry(etcd)
+	}
+	if err != nil {
 		etcd.Cleanup()
 		return err
 	}

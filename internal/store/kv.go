@@ -16,18 +16,17 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
-// The parts of etcd's key space.
+// The parts of etcd's key space, beside historySpace.
 const (
-	dataSpace   = "d"  // the callers' keys
-	tableSpace  = "c/" // who is alive, and who owns what
-	fenceSpace  = tableSpace + "f/"
-	ownerSpace  = tableSpace + "o/"
-	inviteSpace = "i/" // addresses that may join
-	holdKey     = "h"  // a backup is reading old revisions
-	probeKey    = "p"  // written to show that a majority works
+	dataSpace  = "d"  // the callers' keys
+	tableSpace = "c/" // who is alive, and who owns what
+	fenceSpace = tableSpace + "f/"
+	ownerSpace = tableSpace + "o/"
+	holdKey    = "h" // a backup is reading old revisions
+	probeKey   = "p" // written to show that a majority works
 )
 
-var errCorrupt = errors.New("a saved value does not decrypt: check the cluster's key, or restore a backup")
+var errCorrupt = errors.New("a saved value does not decrypt, so this node's copy is damaged: restart the node, which then copies the spool from the others, if there are any")
 
 // A Change sets or deletes a key. All shards, and Swap, share one key space.
 type Change struct {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"syscall"
@@ -8,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,6 +46,14 @@ type raftLog struct {
 	entries  []*raftpb.Entry
 }
 
+func (l *raftLog) last() position {
+	if len(l.entries) == 0 {
+		return position{l.snapshot.GetTerm(), l.snapshot.GetIndex()}
+	}
+	e := l.entries[len(l.entries)-1]
+	return position{e.GetTerm(), e.GetIndex()}
+}
+
 // readLog returns the log, and leaves it ready for etcd: unlocked, and with no torn end.
 func readLog(dir string) (log *raftLog, err error) {
 	keep := func(_ *wal.WAL, l *raftLog) error { log = l; return nil }
@@ -65,10 +76,44 @@ func repairLog(dir string) bool {
 	return wal.Repair(zap.NewNop(), dir)
 }
 
-// commitLog marks the log as committed up to index.
-func commitLog(dir string, index uint64) error {
+// commitAlone marks all of the log as committed, since its end may have been
+// acknowledged without this node hearing so. A learner is given a vote as well.
+func commitAlone(dir string, disk report) error {
 	return withLog(dir, func(w *wal.WAL, log *raftLog) error {
-		log.state.Commit = &index
+		end := disk.Last.Index
+		var promotion []*raftpb.Entry
+		if !isVoter(disk.ID, disk.Members) {
+			end++
+			change := membership.ConfigChangeContext{Member: etcdMember(disk.ID, disk.Address, false), IsPromote: true}
+			entry, err := addVoterEntry(position{disk.Term, end}, change)
+			if err != nil {
+				return err
+			}
+			promotion = append(promotion, entry)
+		}
+		log.state.Commit = &end
+		return w.Save(log.state, promotion)
+	})
+}
+
+func addVoterEntry(at position, change membership.ConfigChangeContext) (*raftpb.Entry, error) {
+	context, err := json.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(change.ID)), Context: context})
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &at.Term, Index: &at.Index, Data: data}, err
+}
+
+// forgoVote gives up this node's vote in every term up to the given one, since
+// it may have cast one that its disk has forgotten.
+func forgoVote(dir string, disk report, term uint64) error {
+	if disk.Term == term && disk.Voted {
+		return nil
+	}
+	return withLog(datadir.ToWALDir(dir), func(w *wal.WAL, log *raftLog) error {
+		log.state.Term = &term
+		log.state.Vote = &disk.ID
 		return w.Save(log.state, nil)
 	})
 }

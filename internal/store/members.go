@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // maxMembers is five, and one on its way in before another leaves.
@@ -15,12 +13,13 @@ const maxMembers = 6
 
 // An applicant is a node that asks to start.
 type applicant struct {
-	Address     string
-	Cluster, ID uint64 // zero if its disk is empty
+	Address string
+	Cluster uint64 // which it means to join, having compared its disk with the leader's
+	ID      uint64 // zero if its disk is empty or damaged
 }
 
 // An admission says who an applicant may start as. Under another ID than its
-// own, it starts with an empty disk.
+// own, it sets its data aside and starts with none.
 type admission struct {
 	Cluster, ID uint64
 	Floor       floor
@@ -31,8 +30,8 @@ type admission struct {
 func (s *Store) admit(ctx context.Context, a applicant) (admission, error) {
 	s.admitMu.Lock()
 	defer s.admitMu.Unlock()
-	if a.ID != 0 && a.Cluster != s.Era() {
-		return admission{}, errors.New("its data is from another cluster")
+	if a.Cluster != s.Era() {
+		return admission{}, errors.New("it asked for another cluster")
 	}
 	if err := s.probe(ctx); err != nil {
 		return admission{}, err
@@ -58,7 +57,7 @@ func (s *Store) admitVoter(ctx context.Context, id uint64) (admission, error) {
 func (s *Store) admitLearner(ctx context.Context, address string) (admission, error) {
 	if old, ok := s.memberAt(address); ok {
 		// The invitation keeps its place, should we fail half way.
-		if err := s.write(ctx, putOp(inviteKey(address), nil)); err != nil {
+		if err := s.invite(ctx, address); err != nil {
 			return admission{}, err
 		}
 		if _, err := s.etcd.RemoveMember(ctx, old.ID); err != nil {
@@ -72,12 +71,17 @@ func (s *Store) admitLearner(ctx context.Context, address string) (admission, er
 	return admission{Cluster: s.Era(), ID: id}, err
 }
 
-func (s *Store) invited(address string) bool {
-	kvs, _, _ := s.local(&pb.RangeRequest{Key: inviteKey(address)}) // fails only once the store has stopped
-	return len(kvs) > 0
+func (s *Store) invite(ctx context.Context, address string) error {
+	if s.invited(address) {
+		return nil
+	}
+	return s.write(ctx, s.rollOp(address, invited))
 }
 
-func inviteKey(address string) []byte { return []byte(inviteSpace + address) }
+func (s *Store) invited(address string) bool {
+	is := s.statusOf(address)
+	return is == invited || is == awaited
+}
 
 // probe commits a write. Once it returns, this node's copy is up to date.
 func (s *Store) probe(ctx context.Context) error {
@@ -107,7 +111,7 @@ func (s *Store) resign(ctx context.Context, except uint64) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, tryFor)
 		// Raft takes no writes during a transfer, so do not try one that must fail.
-		r, err := askJSON[report](ctx, s.peers, m.Address, "report", none{})
+		r, err := askJSON[report](ctx, s.peers, m.Address, "report", caller{})
 		moved := err == nil && r.voting() && s.etcd.MoveLeader(ctx, self, m.ID) == nil
 		cancel()
 		if moved {
@@ -127,7 +131,7 @@ func (s *Store) add(ctx context.Context, address string) (none, error) {
 	if _, ok := s.memberAt(address); !ok && len(s.members()) >= maxMembers {
 		return none{}, fmt.Errorf("the cluster already has %d nodes: remove one first", maxMembers)
 	}
-	return none{}, s.write(ctx, putOp(inviteKey(address), nil))
+	return none{}, s.invite(ctx, address)
 }
 
 // remove drops a member, or withdraws an invitation.
@@ -145,16 +149,21 @@ func (s *Store) remove(ctx context.Context, address string) (none, error) {
 	} else if !s.invited(address) {
 		return none{}, fmt.Errorf("%s is not in the cluster: see `wick cluster status`", address)
 	}
-	err := s.write(ctx, deleteOp(inviteKey(address), nil))
-	if err == nil && isMember {
-		_, err = s.etcd.RemoveMember(ctx, m.ID)
+	if err := s.write(ctx, s.rollOp(address, removed)); err != nil {
+		return none{}, err
 	}
-	return none{}, err
+	if isMember {
+		if _, err := s.etcd.RemoveMember(ctx, m.ID); err != nil {
+			return none{}, err
+		}
+	}
+	// After this, a majority of those who remain holds all that it acknowledged.
+	return none{}, s.probe(ctx)
 }
 
 func (s *Store) checkMajorityWithout(ctx context.Context, gone member) error {
 	voters := slices.DeleteFunc(votersOf(s.members()), func(m member) bool { return m == gone })
-	reports := s.peers.survey(ctx, []string{s.cfg.Address}, map[string]report{}) // and so every member
+	reports := s.peers.survey(ctx, caller{}, []string{s.cfg.Address}, map[string]report{}) // and so every member
 	running := 0
 	for _, m := range voters {
 		if r := reports[m.Address]; r.voting() && r.ID == m.ID {

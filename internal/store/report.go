@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
@@ -11,21 +13,75 @@ import (
 // A report is what a node says of itself.
 type report struct {
 	Address     string
-	Cluster, ID uint64 // zero if its disk is empty
-	Running     bool   // the guard has let it start
-	Behind      bool   // it runs, but has no vote until it has caught up
+	Peers       []string // from its settings, and those that have called it
+	Cluster, ID uint64   // zero if its disk is empty, or its log cannot be read
+	Damage      string   // what is wrong with its data, if anything
+	Running     bool     // the guard has let it start
+	Behind      bool     // it runs, but cannot be elected until it has caught up
 	Leader      bool
 	Waiting     string // what for, if it is not serving yet
 
-	LastTerm, LastIndex uint64 // of its log, while it is not running
-	Commit              uint64
-	Members             []member // as of Commit
+	Term    uint64   // the latest that it has heard of
+	Voted   bool     // in that term, by its disk
+	Last    position // of its log
+	Commit  uint64
+	Members []member // as of Commit
+	history
+
+	Idle   time.Duration // see readStamp
+	Copied bool
 
 	Shards    int
 	Used, Cap int64
+	SetAside  int // earlier copies of the spool that lie beside this one
+}
+
+// A position is that of an entry in the log.
+type position struct{ Term, Index uint64 }
+
+// before is raft's order of logs, by their last entries.
+func (p position) before(q position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
 func (r report) voting() bool { return r.Running && !r.Behind }
+
+// named returns the addresses that have, or may by now have, a member.
+func (r report) named() (addresses []string) {
+	for _, m := range r.Members {
+		addresses = append(addresses, m.Address)
+	}
+	for address, is := range r.Roll {
+		if is != removed {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+func (r report) notRemoved(addresses []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return r.Roll[address] == removed })
+}
+
+// stillAwaited returns the nodes that a restore waits for.
+func (r report) stillAwaited() (addresses []string) {
+	voters := votersOf(r.Members)
+	for address, is := range r.Roll {
+		if is == awaited && !slices.ContainsFunc(voters, func(m member) bool { return m.Address == address }) {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// supersedes reports whether r's cluster was restored from old's, and has taken
+// over: every one of its nodes has joined it, which each did with an empty folder.
+func (r report) supersedes(old report) bool {
+	return r.Ancestors[clusterName(old.Cluster)] && len(r.stillAwaited()) == 0
+}
+
+func clusterName(cluster uint64) string { return strconv.FormatUint(cluster, 16) }
 
 type member struct {
 	ID      uint64
@@ -37,6 +93,14 @@ func memberFrom(m *membership.Member) member {
 	return member{ID: uint64(m.ID), Address: peerAddress(m.PeerURLs), Learner: m.IsLearner}
 }
 
+func votersOf(members []member) []member {
+	return slices.DeleteFunc(slices.Clone(members), func(m member) bool { return m.Learner })
+}
+
+func isVoter(id uint64, members []member) bool {
+	return slices.ContainsFunc(members, func(m member) bool { return m.ID == id && !m.Learner })
+}
+
 func (s *Store) members() (members []member) {
 	for _, m := range s.etcd.Cluster().Members() {
 		members = append(members, memberFrom(m))
@@ -44,45 +108,65 @@ func (s *Store) members() (members []member) {
 	return members
 }
 
-func (s *Store) report(context.Context, none) (report, error) {
-	r := *s.standing.Load()
+// A caller asks for a report. It gives its address if it waits to start, and has data.
+type caller struct{ Address string }
+
+func (s *Store) report(_ context.Context, from caller) (report, error) {
+	s.callers.add(from.Address)
+	return s.ownReport()
+}
+
+func (s *Store) ownReport() (report, error) {
+	disk := s.standing.Load()
+	r := *disk
+	r.Peers = s.cfg.Peers
+	r.SetAside = len(asideIn(s.cfg.Dir))
 	if s.raft.Load() == nil {
+		r.Peers = slices.Concat(r.Peers, s.callers.list())
 		return r, nil
 	}
-	r.Cluster, r.ID = s.Era(), uint64(s.etcd.MemberID())
-	r.Behind = s.floor.above(s.etcd)
+	r.Term = s.voter.Status().GetTerm()
+	r.Last = s.voter.last()
+	r.Behind = s.voter.behind()
 	r.Leader = s.leading()
-	r.Commit, r.Members = s.etcd.AppliedIndex(), s.members()
-	if disk := s.standing.Load(); disk.ID == r.ID && disk.Commit > r.Commit {
-		r.Commit, r.Members = disk.Commit, disk.Members // it is still replaying its log
-	}
+	r.Idle, r.Copied = readStamp(s.cfg.Dir)
 	r.Used, r.Cap = s.Usage()
 	r.Shards = s.routes.Load().count()
 	if r.Waiting == "" && s.etcd.Lead() == 0 {
 		r.Waiting = "a majority of the nodes to run and reach each other"
 	}
-	return r, nil
+	applied := s.etcd.AppliedIndex()
+	if applied < disk.Commit {
+		return r, nil // it is still replaying its log
+	}
+	var err error
+	r.Commit = applied
+	r.Members = s.members()
+	r.history, err = s.history()
+	return r, err
 }
 
 // stand changes what this node reports. Only Open's goroutine calls it.
 func (s *Store) stand(running bool, waiting string) {
 	r := *s.standing.Load()
-	r.Running, r.Behind, r.Waiting = running, s.floor != floor{}, waiting
+	r.Running = running
+	r.Behind = s.floor != floor{} || r.Last.before(s.bar)
+	r.Waiting = waiting
 	s.standing.Store(&r)
 }
 
 // survey returns, by address, the report of this node and of every other that answers.
 func (s *Store) survey(ctx context.Context) map[string]report {
-	self := *s.standing.Load()
-	addresses := slices.Clone(s.cfg.Peers)
-	for _, m := range self.Members {
-		addresses = append(addresses, m.Address)
+	self, _ := s.ownReport() // fails only once the store has stopped
+	var from caller
+	if self.ID != 0 && !self.Running {
+		from.Address = self.Address
 	}
-	return s.peers.survey(ctx, addresses, map[string]report{self.Address: self})
+	return s.peers.survey(ctx, from, slices.Concat(self.Peers, self.named()), map[string]report{self.Address: self})
 }
 
 // survey adds to reports those of the given nodes, and of any that they name.
-func (p *peers) survey(ctx context.Context, addresses []string, reports map[string]report) map[string]report {
+func (p *peers) survey(ctx context.Context, from caller, addresses []string, reports map[string]report) map[string]report {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -98,15 +182,15 @@ func (p *peers) survey(ctx context.Context, addresses []string, reports map[stri
 		}
 		asked[address] = true
 		wg.Go(func() {
-			r, err := askJSON[report](ctx, p, address, "report", none{})
+			r, err := askJSON[report](ctx, p, address, "report", from)
 			if err != nil || r.Address != address {
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			reports[address] = r
-			for _, m := range r.Members {
-				ask(m.Address)
+			for _, other := range slices.Concat(r.Peers, r.named()) {
+				ask(other)
 			}
 		})
 	}
@@ -117,29 +201,4 @@ func (p *peers) survey(ctx context.Context, addresses []string, reports map[stri
 	mu.Unlock()
 	wg.Wait()
 	return reports
-}
-
-func leaderOf(reports map[string]report) (leader string) {
-	for _, r := range reports {
-		// An old leader that is cut off may linger, but not with the latest commit.
-		if r.Leader && (leader == "" || r.Commit > reports[leader].Commit) {
-			leader = r.Address
-		}
-	}
-	return leader
-}
-
-func votersOf(members []member) []member {
-	return slices.DeleteFunc(slices.Clone(members), func(m member) bool { return m.Learner })
-}
-
-// latestOf returns the report with the newest list of the cluster's members.
-// A cluster of zero stands for any.
-func latestOf(cluster uint64, reports map[string]report) (latest report) {
-	for _, r := range reports {
-		if (cluster == 0 || r.Cluster == cluster) && len(r.Members) > 0 && r.Commit >= latest.Commit {
-			latest = r
-		}
-	}
-	return latest
 }

@@ -7,6 +7,8 @@
 //     node still owned the shard at that point in the log;
 //   - a node with an empty or an old disk cannot make the cluster forget a
 //     commit, so long as one copy survives: the cluster waits instead;
+//   - should a copy turn up that no node knew of, the cluster stops, and no
+//     node ever erases a copy;
 //   - such a node catches up before it answers, and before it votes, unless
 //     there is no leader and the vote is for the most advanced log of all;
 //   - values are encrypted on disk (keys are not), and only holders of the
@@ -14,8 +16,10 @@
 //
 // A node's life runs through the files in this order:
 //
-//	disk.go     lay out a new disk, or read how far an old one got, with log.go
-//	guard.go    wait until it is safe to start, by the others' reports (report.go)
+//	disk.go     lay out a new disk
+//	inspect.go  read how far an old one got, and whether it is sound, with log.go
+//	guard.go    wait until it is safe to start, by rules.go and the others' reports
+//	            (report.go, history.go, callers.go)
 //	members.go  the leader lets it in
 //	etcd.go     start etcd, with peers.go as its only network
 //	catchup.go  copy what it lacks, with no vote meanwhile
@@ -50,7 +54,8 @@ const defaultCap = 2 << 30
 
 var (
 	// ErrNoCluster means that the disk is empty and there is nobody to join.
-	ErrNoCluster = errors.New("this node has no data and no peers: run `wick cluster create`, or `wick cluster restore`")
+	ErrNoCluster = errors.New("this node has no data and no peers. If it had data, check that its disk is mounted and its dir is right; " +
+		"if that is lost, list the other nodes in peers, or see `wick cluster restore`. For a new service, run `wick cluster create`")
 	// ErrLost means that this node no longer owns the shard. The commit may or
 	// may not have been saved: the next owner reads which.
 	ErrLost = errors.New("the shard has moved to another node")
@@ -78,8 +83,8 @@ type Config struct {
 	// Address is the host:port at which the other nodes and the operator's
 	// commands reach this node, and so its name. A lone node may have none.
 	Address string
-	// Peers are the other nodes' addresses. They matter only to Create, to
-	// Restore, and to a node that has to find its cluster.
+	// Peers are the other nodes' addresses. They matter to Create, to Restore,
+	// and to a node that starts: with no leader, it waits for them.
 	Peers []string
 	// Cap is the size in bytes at which the spool is Full. Zero means 2 GiB.
 	Cap int64
@@ -120,11 +125,15 @@ type Store struct {
 	wg   sync.WaitGroup
 
 	floor    floor                        // set before etcd is
+	bar      position                     // likewise
+	voter    abstainer                    // set with etcd
 	etcd     *etcdserver.EtcdServer       // set before raft is
 	raft     atomic.Pointer[http.Handler] // nil until etcd runs
 	standing atomic.Pointer[report]       // what the guard tells the others
 	admitMu  sync.Mutex                   // one change of members at a time
 	readMu   sync.RWMutex                 // held by readers, because etcd panics if one outlives it
+
+	callers callers
 
 	routes   atomic.Pointer[routes]
 	outboxMu sync.Mutex
@@ -174,6 +183,9 @@ func (s *Store) open(ctx context.Context) error {
 		return err
 	}
 	s.standing.Store(&disk)
+	if disk.Damage != "" {
+		s.cfg.Log.Error("this node's data is damaged: it will be set aside once the others can replace it", "why", disk.Damage)
+	}
 	if err := s.listen(); err != nil {
 		return err
 	}
@@ -183,9 +195,15 @@ func (s *Store) open(ctx context.Context) error {
 	if err := s.startEtcd(false); err != nil {
 		return err
 	}
+	s.wg.Go(s.keepCheckingCallers)
 	if err := s.catchUp(ctx); err != nil {
 		return err
 	}
+	s.wg.Go(s.keepStamping)
+	if err := s.awaitRestore(ctx); err != nil {
+		return err
+	}
+	s.stand(true, "")
 	s.measure()
 	s.wg.Go(s.keepMeasuring)
 	s.wg.Go(s.keepCompacting)
@@ -209,7 +227,7 @@ func (s *Store) listen() error {
 	mux.HandleFunc("POST /wick/backup", s.running(s.serveBackup))
 	mux.HandleFunc("POST /wick/packets", s.servePackets)
 	mux.HandleFunc("POST /wick/call/{shard}", s.serveCall)
-	mux.HandleFunc("/", s.running(func(w http.ResponseWriter, r *http.Request) { (*s.raft.Load()).ServeHTTP(w, r) }))
+	mux.HandleFunc("/", s.serveRaft)
 	s.server = &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: stallTimeout, // covers a stranger's handshake too
@@ -220,11 +238,13 @@ func (s *Store) listen() error {
 	return nil
 }
 
+const notStarted = "this node has not started yet: see `wick cluster status`"
+
 // running refuses requests until the guard has let etcd start.
 func (s *Store) running(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if s.raft.Load() == nil {
-			http.Error(w, "this node has not started yet: see `wick cluster status`", http.StatusServiceUnavailable)
+			http.Error(w, notStarted, http.StatusServiceUnavailable)
 			return
 		}
 		next(w, r)

@@ -410,7 +410,7 @@ func TestBackupAndRestore(t *testing.T) {
 	for _, n := range nodes {
 		n.halt()
 	}
-	must.Succeed(t, Salvage(ctx, configs[0], &salvaged))
+	must.Succeed(t, Salvage(ctx, configs[0], &salvaged, nil))
 	if salvaged.Len() != backup.Len() {
 		t.Errorf("salvaged %d bytes of %d", salvaged.Len(), backup.Len())
 	}

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// This file is the guard's reasoning, with no clock, disk or network. The reports,
+// by address, are those of one survey, and include the deciding node's own.
+
+// decide returns the leader to ask for admission, or else what to wait for.
+// If it returns neither, this node may take part in a cold start.
+func decide(self report, reports map[string]report) (leader, waiting string) {
+	if waiting := forkIn(copiesOf(self.Cluster, reports)); waiting != "" {
+		return "", waiting
+	}
+	chief := leaderOf(self.Cluster, reports)
+	switch {
+	case chief.Address == "":
+		return "", awaitColdStart(self, reports)
+	case self.ID == 0 || chief.supersedes(self):
+		return chief.Address, ""
+	case chief.Cluster != self.Cluster:
+		return "", twoClusters(self, chief)
+	case chief.Revision < self.Revision && self.Damage == "":
+		return "", chief.Address + " to get as far as this node's disk"
+	}
+	return chief.Address, ""
+}
+
+// forkIn says what to wait for if two copies have each saved what the other lacks.
+// That happens if a cold start left out a node, because no disk or file named it.
+func forkIn(copies []report) (waiting string) {
+	for _, without := range copies {
+		for _, with := range copies {
+			if without.Damage == "" && with.Damage == "" && without.lacksMarkOf(with.history) {
+				return fmt.Sprintf("an operator: %s started without the writes that %s holds, so each has some that the other lacks. "+
+					"Erase neither; see \"Two histories\" in docs/runbook.md", with.Address, without.Address)
+			}
+		}
+	}
+	return ""
+}
+
+func twoClusters(self, other report) (waiting string) {
+	if self.Ancestors[clusterName(other.Cluster)] {
+		return twoClusters(other, self)
+	}
+	if other.Ancestors[clusterName(self.Cluster)] {
+		return fmt.Sprintf("an operator: %s was restored from a backup, but %s has the cluster's earlier disk, which may hold later writes. "+
+			"Erase neither; see \"Two clusters\" in docs/runbook.md", other.Address, self.Address)
+	}
+	return fmt.Sprintf("an operator: %s has the data of another cluster than %s. Erase neither; see \"Two clusters\" in docs/runbook.md", other.Address, self.Address)
+}
+
+// awaitColdStart says what a node waits for when there is no leader, if anything.
+func awaitColdStart(self report, reports map[string]report) (waiting string) {
+	cluster := cmp.Or(self.Cluster, latestOf(copiesOf(0, reports)).Cluster)
+	copies := copiesOf(cluster, reports)
+	latest := latestOf(copies)
+	if waiting := awaitOneCluster(copies, reports); waiting != "" {
+		return waiting
+	}
+	voters := votersOf(latest.Members)
+	var sound, voting int
+	for _, m := range voters {
+		r := reports[m.Address]
+		if r.ID == m.ID && r.Damage == "" {
+			sound++
+		}
+		if r.ID == m.ID && r.voting() {
+			voting++
+		}
+	}
+	majority := len(voters)/2 + 1
+	if voting >= majority {
+		return "the running nodes to elect a leader"
+	}
+	if waiting := awaitEveryone(copies, reports); waiting != "" {
+		return waiting
+	}
+	best := bestOf(copies)
+	switch {
+	case len(voters) == 0:
+		return "a node that has the cluster's data. If there was a cluster, check that each node's disk is mounted and its dir is right; " +
+			"only if there never was one, run `wick cluster create` on each node"
+	case best.Last.Index < latest.Commit:
+		return salvageFrom(latest)
+	case best.Damage != "":
+		return damagedAndMaybeAhead(best)
+	case sound < majority || !isVoter(best.ID, best.Members):
+		return salvageFrom(best)
+	case self.Damage != "" || !isVoter(self.ID, latest.Members):
+		return "the others to elect a leader, and admit this node"
+	}
+	return ""
+}
+
+func salvageFrom(r report) (waiting string) {
+	return fmt.Sprintf("an operator: too many disks are empty, old or damaged to elect the latest copy, which is on %s. "+
+		"Put back any disk that you still have; failing that, run `wick cluster salvage` there", r.Address)
+}
+
+func damagedAndMaybeAhead(r report) (waiting string) {
+	return fmt.Sprintf("an operator: the data on %s is damaged (%s), and may hold writes that no other disk has. "+
+		"Keep it; see \"A damaged disk\" in docs/runbook.md", r.Address, r.Damage)
+}
+
+// awaitOneCluster waits while another cluster's disk may hold later writes than ours.
+func awaitOneCluster(copies []report, reports map[string]report) (waiting string) {
+	for _, other := range copiesOf(0, reports) {
+		ours := copies[0]
+		superseded := slices.ContainsFunc(copies, func(r report) bool { return r.supersedes(other) })
+		switch {
+		case other.Cluster == ours.Cluster || superseded:
+		case other.supersedes(ours):
+			return "the cluster on " + other.Address + " to elect a leader: this node's disk is from before that was restored"
+		default:
+			return twoClusters(ours, other)
+		}
+	}
+	return ""
+}
+
+// awaitEveryone waits until every node that might hold a write has shown its log.
+// An old disk does not know who has joined since, so a mere mention is enough: by any
+// disk, in any node's peers, or by calling. Only a recorded removal excuses a node.
+func awaitEveryone(copies []report, reports map[string]report) (waiting string) {
+	latest := latestOf(copies)
+	onDisks := slices.Concat(latest.named(), bestOf(copies).named())
+	for _, r := range copies {
+		onDisks = append(onDisks, latest.notRemoved(r.named())...)
+	}
+	mentioned := slices.Clone(onDisks)
+	for _, r := range reports {
+		mentioned = append(mentioned, latest.notRemoved(r.Peers)...)
+	}
+	silent := slices.DeleteFunc(mentioned, func(address string) bool { return reports[address].Address == address })
+	slices.Sort(silent)
+	silent = slices.Compact(silent)
+	if len(silent) > 0 {
+		waiting = strings.Join(silent, " and ") + " to answer: no majority is running, and only that disk may hold the latest writes"
+		if !slices.Contains(onDisks, silent[0]) {
+			waiting += ". If " + silent[0] + " never joined, take it out of every node's peers, and restart them"
+		}
+		return waiting
+	}
+	for _, r := range inOrder(reports) {
+		if r.Damage != "" && r.ID == 0 && latest.Roll[r.Address] != removed {
+			return damagedAndMaybeAhead(r)
+		}
+	}
+	return ""
+}
+
+func inOrder(reports map[string]report) []report {
+	return slices.SortedFunc(maps.Values(reports), func(a, b report) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+// copiesOf returns the reports of the nodes that have a log of the cluster. Zero stands for any.
+func copiesOf(cluster uint64, reports map[string]report) []report {
+	return slices.DeleteFunc(inOrder(reports), func(r report) bool {
+		return r.ID == 0 || cluster != 0 && r.Cluster != cluster
+	})
+}
+
+// leaderOf returns the leader's report, or else a blank one. The given cluster's is preferred.
+func leaderOf(cluster uint64, reports map[string]report) (leader report) {
+	for _, r := range slices.Concat(copiesOf(cluster, reports), copiesOf(0, reports)) {
+		// An old leader that is cut off may linger, but not with the latest commit.
+		later := r.Cluster == leader.Cluster && r.Commit > leader.Commit
+		if r.Leader && (leader.Address == "" || later) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+// latestOf returns the copy with the newest list of members.
+func latestOf(copies []report) (latest report) {
+	for _, r := range copies {
+		if len(r.Members) > 0 && r.Commit >= latest.Commit {
+			latest = r
+		}
+	}
+	return latest
+}
+
+// bestOf returns the member with the most advanced log: of equals, one that can be elected.
+func bestOf(copies []report) (best report) {
+	members := latestOf(copies).Members
+	for _, r := range copies {
+		// Whatever a removed member acknowledged is older than its removal, which the latest copy has.
+		if !slices.ContainsFunc(members, func(m member) bool { return m.ID == r.ID }) {
+			continue
+		}
+		electable := r.Damage == "" && isVoter(r.ID, r.Members)
+		if best.Last.before(r.Last) || best.Last == r.Last && electable {
+			best = r
+		}
+	}
+	return best
+}
+
+func latestTerm(copies []report) (term uint64) {
+	for _, r := range copies {
+		term = max(term, r.Term)
+	}
+	return term
+}
