@@ -112,6 +112,12 @@ func build(bin string, patches ...string) error {
 	return cmd.Run()
 }
 
+type buildCmd struct {
+	Bin string `arg:"" help:"The folder to put them in."`
+}
+
+func (c *buildCmd) Run() error { return build(c.Bin, "knobs.toml") }
+
 // plants returns the names of the planted bugs.
 func plants() (names []string, err error) {
 	dir, err := folder("example.org/wick/check")

@@ -23,15 +23,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick/lanternpost"
 )
 
 const (
-	bucketName = "tips"
+	passphrase = "a passphrase for the check"
 	// patience is less than a takeover lasts, so that a request is often repeated while the first is still alive.
 	patience = 3 * time.Second
 	// anyDesk sends each attempt to a node drawn afresh.
@@ -50,14 +48,51 @@ type editorCmd struct {
 	plan     plan
 	client   *http.Client
 	token    atomic.Value
+	account  atomic.Pointer[account]
 	refusals atomic.Int32 // in a row
 }
 
 func (c *editorCmd) Run(ctx context.Context) (err error) {
-	if c.plan, err = loadPlan(c.Plan); err != nil {
+	if err := c.connect(); err != nil {
 		return err
 	}
 	if c.record, err = newRecorder(c.Records, process{Name: c.Name, End: serviceEnd, Work: tipsWork}, 0); err != nil {
+		return err
+	}
+	if c.plan.Bucket != "" {
+		go func() { log.Fatal(c.serveBucket()) }()
+	}
+	c.signIn(ctx)
+	go c.clearFlood(ctx)
+	var wg sync.WaitGroup
+	for range editors {
+		wg.Go(func() { c.edit(ctx) })
+	}
+	wg.Wait()
+	// If something never arrives, the audit comes all the same, and shows what.
+	for !c.record.told(auditFile) && sleep(ctx, time.Second) {
+		if c.allSaved(ctx) && c.archiveAtRest(ctx) {
+			err = c.record.answer(drained)
+			break
+		}
+	}
+	if err != nil || !c.record.await(ctx, auditFile) {
+		return err
+	}
+	for _, desk := range c.plan.Desks {
+		if !c.record.told(desk + "." + retired) {
+			c.audit(ctx, desk)
+		}
+	}
+	err = c.record.answer(audited)
+	<-ctx.Done() // the desks still want their bucket
+	return err
+}
+
+// connect reads the plan, and makes a client that trusts the desks.
+func (c *editorCmd) connect() (err error) {
+	c.plan, err = loadPlan(c.Plan)
+	if err != nil {
 		return err
 	}
 	roots := x509.NewCertPool()
@@ -73,51 +108,7 @@ func (c *editorCmd) Run(ctx context.Context) (err error) {
 		Transport:     &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: editors},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	if c.plan.Bucket != "" {
-		go func() { log.Fatal(c.serveBucket()) }()
-	}
-	c.signIn(ctx)
-	var wg sync.WaitGroup
-	for range editors {
-		wg.Go(func() { c.edit(ctx) })
-	}
-	wg.Wait()
-	// If something never arrives, the audit comes all the same, and shows what.
-	for !c.record.told(auditFile) && sleep(ctx, time.Second) {
-		if c.allSaved(ctx) {
-			err = c.record.answer(drained)
-			break
-		}
-	}
-	if err != nil || !c.record.await(ctx, auditFile) {
-		return err
-	}
-	for _, desk := range c.plan.Desks {
-		c.audit(ctx, desk)
-	}
-	err = c.record.answer(audited)
-	<-ctx.Done() // the desks still want their bucket
-	return err
-}
-
-// serveBucket keeps the newsroom's documents, and looks at what it is given.
-func (c *editorCmd) serveBucket() error {
-	store := s3mem.New()
-	if err := store.CreateBucket(bucketName); err != nil {
-		return err
-	}
-	s3 := gofakes3.New(store, gofakes3.WithTimeSkewLimit(0)).Server()
-	return http.ListenAndServe(c.plan.Bucket, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(r.Body)
-		if err != nil {
-			panic(http.ErrAbortHandler)
-		}
-		if bytes.Contains(body, []byte(canary)) {
-			c.record.write(line{Kind: found, Text: "a document, not encrypted, is in the bucket"})
-		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		s3.ServeHTTP(w, r)
-	}))
+	return nil
 }
 
 // try makes one request. It gives up with a status of zero.
@@ -129,6 +120,8 @@ func (c *editorCmd) try(ctx context.Context, desk, path, token string, body any)
 	switch body := body.(type) {
 	case nil:
 		method = http.MethodGet
+	case deletion:
+		method = http.MethodDelete
 	case url.Values:
 		kind, b = "application/x-www-form-urlencoded", []byte(body.Encode())
 	default:
@@ -155,7 +148,7 @@ func (c *editorCmd) try(ctx context.Context, desk, path, token string, body any)
 
 // signIn sets up a new account. An old one's codes may be used up, or its name locked by a desk's wrong clock.
 func (c *editorCmd) signIn(ctx context.Context) {
-	const passphrase, codeLasts = "a passphrase for the check", 30 * time.Second
+	const codeLasts = 30 * time.Second
 	for sleep(ctx, 500*time.Millisecond) {
 		name := "editor-" + strings.ToLower(rand.Text()[:8])
 		link, err := exec.Command(deskBeside(c.Wick), "invite", filepath.Join(c.Plan, "desk-0.toml"), name).Output()
@@ -168,8 +161,9 @@ func (c *editorCmd) signIn(ctx context.Context) {
 			secret := string(field[1])
 			first, _ := totp.GenerateCode(secret, time.Now())
 			next, _ := totp.GenerateCode(secret, time.Now().Add(codeLasts)) // a code works once
+			c.account.Store(&account{name, secret})
 			c.try(ctx, anyDesk, path, "", url.Values{"secret": {secret}, "passphrase": {passphrase}, "code": {first}})
-			status, page = c.try(ctx, anyDesk, "/api/login", "", map[string]string{"name": name, "passphrase": passphrase, "code": next})
+			status, page = c.try(ctx, anyDesk, "/api/login", "", loginRequest{name, passphrase, next})
 		}
 		var login struct{ Token string }
 		if json.Unmarshal(page, &login) == nil && login.Token != "" {
@@ -232,7 +226,10 @@ func (c *editorCmd) view(ctx context.Context, desk, view string) (ids []string) 
 type deskEntry struct {
 	Position             int
 	Kind, Text, Delivery string
-	Document             struct{ SHA256, Verdict string }
+	Document             struct {
+		SHA256, Verdict string
+		Saved           int64
+	}
 }
 
 func (c *editorCmd) entries(ctx context.Context, desk, id string, from int) (all []deskEntry) {
@@ -251,7 +248,8 @@ func (c *editorCmd) entries(ctx context.Context, desk, id string, from int) (all
 // edit writes to random conversations until the run is drained.
 func (c *editorCmd) edit(ctx context.Context) {
 	for sleep(ctx, mrand.N(2*c.Pace)) && !c.record.told(drainFile) {
-		if ids := c.conversations(ctx, anyDesk); len(ids) > 0 {
+		ids := slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return roleOf(id) != regular })
+		if len(ids) > 0 {
 			c.reply(ctx, ids[mrand.IntN(len(ids))])
 		}
 	}
@@ -259,7 +257,7 @@ func (c *editorCmd) edit(ctx context.Context) {
 
 // reply sends a message or a note: one time in five twice at once, and so mostly through two nodes.
 func (c *editorCmd) reply(ctx context.Context, id string) {
-	text := newText()
+	text := newText(c.plan.Terse)
 	e := entry{Kind: lanternpost.FromEditor, Sum: sum([]byte(text))}
 	if mrand.IntN(10) == 0 {
 		e.Kind = lanternpost.Note
@@ -298,10 +296,30 @@ func (c *editorCmd) allSaved(ctx context.Context) bool {
 	})
 }
 
+// archiveAtRest reports whether the desk has stopped archiving the documents of sources that have left.
+func (c *editorCmd) archiveAtRest(ctx context.Context) bool {
+	unfinished := func() (bytes int64) {
+		for _, id := range c.conversations(ctx, anyDesk) {
+			for _, e := range c.entries(ctx, anyDesk, id, 0) {
+				if e.Document.Verdict == "unfinished" {
+					bytes += 1 + e.Document.Saved
+				}
+			}
+		}
+		return bytes
+	}
+	before := unfinished()
+	return before == 0 || sleep(ctx, 10*time.Second) && unfinished() == before
+}
+
 // audit reads every conversation from one node. A verified document is known by the bytes that it downloads as.
 func (c *editorCmd) audit(ctx context.Context, desk string) {
 	kinds := map[string]lanternpost.Kind{"source": lanternpost.FromSource, "editor": lanternpost.FromEditor, "note": lanternpost.Note, "document": lanternpost.Upload}
 	for _, id := range c.conversations(ctx, desk) {
+		if roleOf(id) == flooder {
+			c.record.write(line{Kind: stuck, Text: fmt.Sprintf("%s is of the flood, and the desk at %s still lists it", id, desk)})
+			continue
+		}
 		l := line{Kind: listed, Conversation: id, Text: desk}
 		for _, d := range c.entries(ctx, desk, id, 0) {
 			e := entry{Kind: kinds[d.Kind], Sum: sum([]byte(d.Text)), Place: d.Position}

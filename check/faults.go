@@ -200,7 +200,7 @@ func forget(rollBack bool) func(*world, blow, *machine, func()) {
 			return
 		}
 		if rollBack {
-			w.copyDisk(m)
+			w.copyDisk(m, m.disk+".old")
 			wait()
 		}
 		m.stop(syscall.SIGKILL)
@@ -219,7 +219,7 @@ func (w *world) loseAWrite(b blow, wait func()) {
 	behind, forgets, keep := b.targets[:minority], b.targets[minority], b.targets[minority+1:]
 	may := w.mayForget()
 	if may {
-		w.copyDisk(forgets)
+		w.copyDisk(forgets, forgets.disk+".old")
 	}
 	killAll(behind)
 	time.Sleep(5 * time.Second) // their shards move in four
@@ -257,9 +257,9 @@ func (w *world) mayForget() bool {
 	return may
 }
 
-func (w *world) copyDisk(m *machine) {
+func (w *world) copyDisk(m *machine, to string) {
 	m.signal(syscall.SIGSTOP)
-	w.must(shell(`sleep 0.2; [ ! -e $1 ] || cp -a --sparse=always $1 $2.old`, m.data(), m.disk))
+	w.must(shell(`sleep 0.2; [ ! -e $1 ] || cp -a --sparse=always $1 $2`, m.data(), to))
 	m.signal(syscall.SIGCONT)
 }
 

@@ -16,8 +16,8 @@ import (
 const (
 	// maxCredentials is the memory that a source may hold for opening replies.
 	maxCredentials = 16 << 10
-	// resumeLimit is promise 5's bound: a hundred round trips at the check's holds. It is the only
-	// limit on time that the judge has, and is wide so that a busy machine does not reach it.
+	// resumeLimit is promise 5's bound: a hundred round trips at the check's holds. Like the limits
+	// of judge_progress.go, it is wide so that a busy machine does not reach it.
 	resumeLimit = time.Minute
 	// shownPerPromise keeps one cause from burying the others.
 	shownPerPromise = 6
@@ -36,6 +36,9 @@ const (
 	tipsKept   = "what the newsroom has saved, it keeps"
 	tipsWhole  = "a document arrives whole"
 	onlyTime   = "faults cost only time"
+	moves      = "a session moves or fails"
+	bounded    = "memory stays bounded"
+	truthful   = "nobody is told what is not so"
 	incomplete = "the record is incomplete"
 )
 
@@ -60,6 +63,10 @@ type verdict struct {
 	broken  map[string][]string
 	count   map[string]int
 	slowest time.Duration // to resume
+	// stillest is the longest that anything stood still while progress was owed. standing is the
+	// same for what still waits at the record's end, and is not yet a finding.
+	stillest, standing time.Duration
+	memory             int // the most that an intake node had, in KiB
 }
 
 func newVerdict() *verdict { return &verdict{broken: map[string][]string{}, count: map[string]int{}} }
@@ -78,7 +85,7 @@ func (v *verdict) print(w io.Writer) {
 	if v.slowest > 0 {
 		fmt.Fprintf(w, "; the last resumed in %.1f s", v.slowest.Seconds())
 	}
-	fmt.Fprintln(w)
+	fmt.Fprintf(w, "; stillest %.0f s, %d MiB\n", v.stillest.Seconds(), v.memory>>10)
 	for _, promise := range slices.Sorted(maps.Keys(v.broken)) {
 		evidence := v.broken[promise]
 		fmt.Fprintf(w, "BROKEN: %s (%d)\n", promise, len(evidence))
@@ -95,6 +102,8 @@ func judge(lines []line) *verdict {
 	newest := map[string]line{} // each program's latest start
 	texts := map[string]map[string]bool{address: {}, peer: {}}
 	finished := map[*process]bool{}
+	gone := map[string]bool{}     // the intake nodes that were removed
+	excluded := map[string]bool{} // the sessions whose folders were lost, and which may never move again
 	var calmAt int64
 	var work workload
 	limit := 0
@@ -125,6 +134,15 @@ func judge(lines []line) *verdict {
 			v.breaks(keys, "%s: %s could not open the reply on live block %d", l.Session, l.Who.Name, l.Blocks)
 		case memory:
 			v.breaks(keys, "%s: %s held %d bytes of credentials", l.Session, l.Who.Name, l.N)
+		case resident:
+			v.memory = max(v.memory, l.N)
+			if l.N > maxMemory {
+				v.breaks(bounded, "%s had %d MiB", l.Text, l.N>>10)
+			}
+		case untrue:
+			v.breaks(truthful, "%s", l.Text)
+		case retired:
+			gone[l.Text] = true
 		case stuck, crashed:
 			v.breaks(onlyTime, "%s: %s", l.Kind, l.Text)
 		}
@@ -135,7 +153,7 @@ func judge(lines []line) *verdict {
 		}
 	}
 	for name, l := range newest {
-		if !finished[l.Who] {
+		if !finished[l.Who] && !gone[name] {
 			v.breaks(incomplete, "%s was neither drained nor audited", name)
 		}
 	}
@@ -147,6 +165,7 @@ func judge(lines []line) *verdict {
 		needed = append(needed, stocked, spent, final, peer)
 		for _, id := range slices.Sorted(maps.Keys(sessions)) {
 			h := newHistory(v, id, sessions[id], newest)
+			excluded[id] = h.putBack || h.abandoned
 			h.judgeStock(limit)
 			h.judgeBlocks()
 			if work == plainWork {
@@ -156,6 +175,9 @@ func judge(lines []line) *verdict {
 			}
 		}
 	}
+	inOrder := slices.Clone(lines)
+	slices.SortStableFunc(inOrder, func(a, b line) int { return cmp.Compare(a.At, b.At) })
+	v.judgeProgress(inOrder, work, excluded)
 	for _, kind := range needed {
 		if v.count[kind] == 0 {
 			v.breaks(incomplete, "it has no %q", kind)

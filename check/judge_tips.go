@@ -125,17 +125,20 @@ func (c *conversation) judgeDesk() {
 }
 
 // judgeArrival checks that the newsroom has what either side was told that it has, and all that a
-// source's program took, unless the folder was lost or the source was told of a failure.
+// source's program took, unless the folder was lost or given up, or the source was told of a failure.
 func (c *conversation) judgeArrival() {
 	doomed := map[string]bool{}
 	for _, l := range c.lines {
+		if l.Kind == left {
+			doomed[l.Session] = true
+		}
 		if l.Kind == failed {
 			if doomed[l.Session] = true; l.Who.Era == c.firstEra {
 				c.breaks(onlyTime, "session %s failed, and no folder had been put back: %s", l.Session, l.Text)
 			}
 		}
 	}
-	taken := map[string]bool{}
+	handed := map[string]bool{}
 	for _, l := range c.lines {
 		e := l.Entry
 		at, has := c.place[e.Sum]
@@ -145,16 +148,18 @@ func (c *conversation) judgeArrival() {
 			c.breaks(tipsKept, "an editor was told that %v is at position %d, and it is not", e, e.Place)
 		case l.Kind == accepted && l.Who.End == sourceEnd && !has && l.Who.Era == c.lastEra && !doomed[l.Session]:
 			c.breaks(promiseFor(e), "%s took %v, and it never arrived", l.Who.Name, e)
+		case l.Kind == taken && !has:
+			c.breaks(tipsKept, "every byte of %v was acknowledged, and the desk does not have it", e)
 		case l.Kind == shown && !has:
 			c.breaks(tipsKept, "%s was shown %v as saved, and the desk does not have it", l.Who.Name, e)
 		case l.Kind == shown && e.Kind != lanternpost.Upload && slices.Index(sums(c.desk, e.Kind), e.Sum) != e.Place:
 			c.breaks(tipsOnce, "%s was shown %v as number %d, and at the desk it is not", l.Who.Name, e, e.Place)
 		}
 		if l.Kind == accepted {
-			if taken[e.Sum] {
+			if handed[e.Sum] {
 				c.count["repeats"]++
 			}
-			taken[e.Sum] = true
+			handed[e.Sum] = true
 		}
 	}
 }

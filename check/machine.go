@@ -20,7 +20,8 @@ const (
 	clockKnob = 0  // seconds added to the time of day
 	syncKnob  = 8  // nanoseconds added to each fsync
 	lossKnob  = 16 // the percentage of its packets that it loses
-	knobsSize = 24
+	hurryKnob = 24 // if not zero, chores that come round every five minutes or more come thirty times as often
+	knobsSize = 32
 )
 
 // diskSize is enough for an intake node not to push back.
@@ -38,6 +39,7 @@ type machine struct {
 	ip      string
 	program []string
 	disk    string // where it is mounted, or empty
+	spare   bool   // an intake machine that is not a member at present
 	knobs   *os.File
 	inside  chan func() // run on a thread in the namespace
 
@@ -48,7 +50,7 @@ type machine struct {
 	process *os.Process
 	exited  chan struct{}
 	wanted  bool // to be running
-	ailing  bool // its disk has been full or failing since the program started
+	ailing  bool // it has cause to stop: since the program started, its disk has been full or failing, or it was removed
 }
 
 // connect gives the machine its namespace, and a link to the router, which is process 1's.
@@ -75,6 +77,13 @@ func (m *machine) connect(n int) (err error) {
 	}
 	return errors.Join(m.knobs.Truncate(knobsSize), shell(`ip address add $2/24 dev $1; ip link set $1 up`, m.name, router))
 }
+
+func (m *machine) address() string { return m.ip + ":4700" }
+
+func (m *machine) clusterAddress() string { return above(m.address(), clusterPort) }
+
+// file is the node's TOML file.
+func (m *machine) file() string { return filepath.Join(m.w.mark.Plan, m.name+".toml") }
 
 func (m *machine) do(fn func()) {
 	done := make(chan struct{})
@@ -173,6 +182,9 @@ func (m *machine) stop(sig syscall.Signal) {
 	m.wanted = false
 	exited := m.exited
 	m.mu.Unlock()
+	if exited == nil { // it has never run
+		return
+	}
 	m.signal(sig)
 	select {
 	case <-exited:

@@ -7,6 +7,7 @@
 //	search.go    looks for a source's traces in the service's memory and on its disk
 //	plan.go      keys and files for a network, on one machine or on many
 //	run.go       one seed from start to verdict, on machines (machine.go) that fail (faults.go)
+//	shapes.go    what each seed does: a storm of short faults, or a trial of long ones (trial*.go)
 //	build.go     builds the programs, with a planted bug if asked
 //
 // A run has one of three workloads, each with a part of the judge to itself:
@@ -30,6 +31,7 @@ import (
 
 type commands struct {
 	Run     runCmd     `cmd:"" help:"Run seeds on this machine, and judge them. Needs root."`
+	Build   buildCmd   `cmd:"" help:"Build the programs for 'run --bin', on a machine that has Go."`
 	Plants  plantsCmd  `cmd:"" help:"Plant each bug in turn, and fail unless it is caught. Needs root."`
 	Plan    planCmd    `cmd:"" help:"Make the keys and files for a network on separate machines."`
 	Source  sourceCmd  `cmd:"" help:"Run sources until they are drained."`

@@ -44,6 +44,9 @@ type planCmd struct {
 	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
 	Work        workload      `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
 	Bucket      string        `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
+	Founders    int           `help:"How many of the intake nodes found the cluster. The default is all."`
+	Settings    string        `help:"More lines for each intake node's file."`
+	Terse       bool          `help:"For tips, keep the regular sources' and the editors' messages short."`
 	Capacity    int           `default:"64"`
 	Hold        time.Duration `default:"100ms"`
 	KeyLifetime time.Duration `default:"1m"`
@@ -56,6 +59,7 @@ type plan struct {
 	Gateways []string
 	Desks    []string
 	Bucket   string
+	Terse    bool
 }
 
 func loadPlan(dir string) (p plan, err error) {
@@ -113,7 +117,7 @@ func (c *planCmd) Run() error {
 			files[name+".toml"] = file
 		}
 	}
-	p := plan{Work: c.Work, Address: service, Gateways: c.Gateway, Bucket: c.Bucket}
+	p := plan{Work: c.Work, Address: service, Gateways: c.Gateway, Bucket: c.Bucket, Terse: c.Terse}
 	if c.Work == tipsWork {
 		files["bucket.key"] = "access\nsecret\n"
 		for i, address := range c.Intake {
@@ -139,7 +143,7 @@ func nodeBeside(wick string) string { return wick + "-node" }
 func deskBeside(wick string) string { return strings.TrimSuffix(wick, "wick") + "lanternpost-desk" }
 
 func (c *planCmd) deskFile(i int) string {
-	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\n",
+	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\nkeep_days = 90\n",
 		i, above(c.Intake[i], deskPort))
 	switch {
 	case c.Bucket != "":
@@ -156,12 +160,12 @@ func (c *planCmd) intakeKeys(name string, self int) string {
 	for i, address := range c.Intake {
 		if address = strconv.Quote(above(address, clusterPort)); i == self {
 			own = address
-		} else {
+		} else if c.Founders == 0 || i < c.Founders {
 			peers = append(peers, address)
 		}
 	}
 	return fmt.Sprintf("key = \"service.key\"\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\n",
-		filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity)
+		filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity) + c.Settings
 }
 
 // recovery is how long the network and the cluster may take to work again once every fault is undone.
@@ -172,6 +176,7 @@ type markCmd struct {
 	Plan    string `required:"" help:"The folder that 'check plan' made."`
 	Records string `required:""`
 	Wick    string `default:"wick" help:"The wick program."`
+	Node    string `default:"intake-0.toml" help:"The file in the plan with which to ask for the cluster's status."`
 }
 
 func (c *markCmd) Run(ctx context.Context) error {
@@ -199,7 +204,13 @@ func (c *markCmd) await(ctx context.Context) (err error) {
 }
 
 func (c *markCmd) serving() error {
-	return command(c.Wick, "cluster", "status", filepath.Join(c.Plan, "intake-0.toml"))
+	return command(c.Wick, "cluster", "status", filepath.Join(c.Plan, c.Node))
+}
+
+// status returns what `wick cluster status` prints, whether or not all is well.
+func (c *markCmd) status() string {
+	out, _ := exec.Command(c.Wick, "cluster", "status", filepath.Join(c.Plan, c.Node)).CombinedOutput()
+	return string(out)
 }
 
 // command runs a short-lived program, and puts what it printed in the error.

@@ -42,6 +42,11 @@ const (
 	calm      = "calm"      // the network and the cluster work again, and no more faults will come
 	stuck     = "stuck"     // Text did not happen, though every fault had been undone
 	crashed   = "crashed"   // a program has stopped by itself, on a sound disk
+	due       = "due"       // from now on what Debt names must keep moving
+	excused   = "excused"   // and no longer
+	retired   = "retired"   // the intake node Text is no member at the end
+	resident  = "resident"  // the intake node Text has N KiB of memory
+	untrue    = "untrue"    // somebody was told what is not so, and Text says what
 
 	wrote = "wrote" // Write has returned for a span of a stream
 	acked = "acked" // WaitSaved has returned for it
@@ -52,15 +57,31 @@ const (
 	shown    = "shown"    // a source was shown it as something that the newsroom has
 	listed   = "listed"   // a whole conversation, read back at the end
 	failed   = "failed"   // a conversation's session has failed, and Text says why
+	opening  = "opening"  // a source is opening a session, or taking up the one in its folder
+	ready    = "ready"    // and the newsroom has its conversation
+	ending   = "ending"   // it has asked for the session to end in good order
+	left     = "left"     // it has given up the session, and what that had not delivered
+	moved    = "moved"    // more of its documents' bytes are acknowledged
+	taken    = "taken"    // every byte of a document is acknowledged
+	served   = "served"   // a machine's visitors have their receipts, or have left
+	cleared  = "cleared"  // the editors have deleted the flood
 )
 
 // The files by which a run is steered, in the folder of records.
 const (
 	drainFile = "drain" // write no more, deliver what was written, and end every session
 	auditFile = "audit" // read back every ledger, or every conversation
+
+	bucketFile    = "bucket"     // while it is there, the bucket fails in the way that it names
+	returnFile    = "return"     // while it is there, sources keep dropping their folders and returning
+	lastVisitFile = "last-visit" // no more visitors will be ordered
+	clearFile     = "clear"      // sign in, and delete the flood
 )
 
-// A line is one event. Only promise 5 compares the times of different processes.
+// withDocuments, in returnFile, has each source upload something first.
+const withDocuments = "with documents"
+
+// A line is one event. Only the verdicts on progress compare the times of different processes.
 type line struct {
 	At           int64 // Unix microseconds
 	Kind         string
@@ -73,6 +94,7 @@ type line struct {
 	Conversation string         `json:",omitempty"`
 	Entry        entry          `json:",omitzero"`
 	Entries      []entry        `json:",omitempty"`
+	Debt         debt           `json:",omitzero"`
 	N            int            `json:",omitempty"`
 	Text         string         `json:",omitempty"`
 	Who          *process       `json:",omitempty"` // written on the first line only

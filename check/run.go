@@ -31,56 +31,34 @@ type load struct {
 	Sources int           `default:"15" help:"How many sources each of three machines has."`
 }
 
-// A shape is what a seed runs, and on what.
-type shape struct {
-	work   workload
-	nodes  int
-	loss   int64 // the percentage of packets that each relay and gateway loses
-	bucket bool
-}
-
-// shapes has the shape of each seed from 1, and then comes round again.
-var shapes = append(slices.Repeat([]shape{{work: ledgerWork, nodes: 3}}, 20),
-	shape{work: ledgerWork, nodes: 1},
-	shape{work: ledgerWork, nodes: 5},
-	shape{work: ledgerWork, nodes: 3, loss: 10},
-	shape{work: plainWork, nodes: 3},
-	shape{work: plainWork, nodes: 5, loss: 10},
-	shape{work: tipsWork, nodes: 3, bucket: true},
-	shape{work: tipsWork, nodes: 5, bucket: true}, // this seed begins by trying to lose a write
-	shape{work: tipsWork, nodes: 3},
-	shape{work: tipsWork, nodes: 3, bucket: true, loss: 10},
-	shape{work: tipsWork, nodes: 1},
-)
-
-func shapeOf(seed uint64) shape { return shapes[(seed-1)%uint64(len(shapes))] }
-
-func (s shape) String() string { return fmt.Sprintf("%s on %d, %d%% loss", s.work, s.nodes, s.loss) }
-
 type runCmd struct {
-	Seeds []uint64 `arg:"" optional:"" help:"The default is 1 to 30."`
+	Seeds []string `arg:"" default:"31-60,1-30" help:"Numbers, or ranges such as 31-60."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
+	Bin   string   `help:"A folder that 'check build' made. With it, neither Go nor the repository is needed."`
 	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
 	Load  load     `embed:""`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	if len(c.Seeds) == 0 {
-		for seed := range uint64(len(shapes)) {
-			c.Seeds = append(c.Seeds, seed+1)
-		}
-	}
-	bin := filepath.Join(c.Out, "bin")
-	if err := build(bin, "knobs.toml"); err != nil {
+	seeds, err := parseSeeds(c.Seeds)
+	if err != nil {
 		return err
+	}
+	bin := c.Bin
+	if bin == "" {
+		bin = filepath.Join(c.Out, "bin")
+		if err := build(bin, "knobs.toml"); err != nil {
+			return err
+		}
 	}
 	var group errgroup.Group
 	var failures atomic.Int32
 	group.SetLimit(c.Side)
-	for _, seed := range c.Seeds {
+	for _, seed := range seeds {
 		group.Go(func() error {
+			began := time.Now()
 			v, err := runSeed(ctx, seedCmd{seed, bin, filepath.Join(c.Out, fmt.Sprint("seed-", seed)), c.Load})
-			report := bytes.NewBufferString(fmt.Sprintf("seed %d (%v): ", seed, shapeOf(seed)))
+			report := bytes.NewBufferString(fmt.Sprintf("seed %d (%v; %.0f s): ", seed, shapeOf(seed), time.Since(began).Seconds()))
 			if err != nil {
 				fmt.Fprintln(report, err)
 			} else {
@@ -93,7 +71,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 		})
 	}
 	group.Wait()
-	fmt.Printf("%d passed, %d failed\n", len(c.Seeds)-int(failures.Load()), failures.Load())
+	fmt.Printf("%d passed, %d failed\n", len(seeds)-int(failures.Load()), failures.Load())
 	if failures.Load() > 0 {
 		return fmt.Errorf("the records and logs are in %s", c.Out)
 	}
@@ -135,6 +113,7 @@ type world struct {
 	scratch  string // in memory
 	mark     markCmd
 	machines []*machine
+	visits   int // how many have been ordered
 	cuts     atomic.Int32
 	whole    atomic.Bool // every intake node has caught up since a disk was last lost
 }
@@ -145,9 +124,9 @@ func (w *world) must(err error) {
 	}
 }
 
-// find returns the machines whose names start with prefix.
+// find returns the machines whose names start with prefix, but for the spare ones.
 func (w *world) find(prefix string) []*machine {
-	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !strings.HasPrefix(m.name, prefix) })
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.spare || !strings.HasPrefix(m.name, prefix) })
 }
 
 func (c *seedCmd) Run(ctx context.Context) error {
@@ -163,13 +142,26 @@ func (c *seedCmd) Run(ctx context.Context) error {
 	if err := w.create(draw(dice, []int{16, 64, 64, 128})); err != nil {
 		return err
 	}
-	startAll(w.machines)
+	startAll(w.find(""))
+	for _, m := range w.machines {
+		if m.kind == "intake" {
+			go w.watchMemory(ctx, m)
+		}
+	}
 	if err := w.mark.await(ctx); err != nil {
 		return err
 	}
 	sleep(ctx, 3*time.Second)
-	w.storm(ctx, dice)
-	if err := w.finish(ctx, dice); err != nil {
+	var err error
+	if w.trial.run == nil {
+		w.storm(ctx, dice)
+	} else {
+		err = w.trial.run(w, ctx, dice)
+	}
+	if err == nil {
+		err = w.finish(ctx, dice)
+	}
+	if err != nil {
 		w.write(line{Kind: stuck, Text: err.Error()})
 	}
 	return w.audit(ctx)
@@ -177,7 +169,7 @@ func (c *seedCmd) Run(ctx context.Context) error {
 
 // create lays out the machines and their files.
 func (w *world) create(capacity int) (err error) {
-	w.mark = markCmd{Plan: filepath.Join(w.Out, "plan"), Records: filepath.Join(w.Out, "records"), Wick: filepath.Join(w.Bin, "wick")}
+	w.mark = markCmd{Plan: filepath.Join(w.Out, "plan"), Records: filepath.Join(w.Out, "records"), Wick: filepath.Join(w.Bin, "wick"), Node: "intake-0.toml"}
 	w.whole.Store(true)
 	if w.recorder, err = newRecorder(w.mark.Records, process{Name: "world"}, 0); err != nil {
 		return err
@@ -193,14 +185,18 @@ func (w *world) create(capacity int) (err error) {
 			w.machines = append(w.machines, m)
 			w.must(m.connect(100 + len(w.machines)))
 			w.must(w.equip(m))
-			addresses = append(addresses, m.ip+":4700")
+			addresses = append(addresses, m.address())
 		}
 		return addresses
 	}
 	p := planCmd{
 		Dir: w.mark.Plan, Wick: w.mark.Wick, Spool: w.scratch, Work: w.work, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: time.Minute,
 		Authority: add("authority", 3), Layer1: add("relay1", 2), Layer2: add("relay2", 2), Layer3: add("relay3", 2),
-		Gateway: add("gateway", 3), Intake: add("intake", w.nodes),
+		Gateway: add("gateway", 3), Intake: add("intake", max(w.nodes, w.trial.machines)),
+		Founders: w.nodes, Settings: w.trial.settings, Terse: w.trial.light,
+	}
+	for _, m := range w.find("intake")[w.nodes:] {
+		m.spare = true
 	}
 	add("source", 3)
 	if w.work == tipsWork {
@@ -210,17 +206,18 @@ func (w *world) create(capacity int) (err error) {
 	}
 	err = p.Run()
 	for _, m := range w.find("intake") {
-		err = errors.Join(err, command(p.Wick, "cluster", "create", filepath.Join(p.Dir, m.name+".toml")))
+		err = errors.Join(err, command(p.Wick, "cluster", "create", m.file()))
 	}
 	return err
 }
 
 // equip gives a machine its program, and a disk if that needs one.
 func (w *world) equip(m *machine) (err error) {
-	check, file := filepath.Join(w.Bin, "check"), filepath.Join(w.mark.Plan, m.name+".toml")
+	check, file := filepath.Join(w.Bin, "check"), m.file()
 	switch m.kind {
 	case "intake":
 		err = m.format()
+		m.turn(hurryKnob, 1)
 		m.program = []string{check, "service", file, "--records", w.dir}
 		if w.work == tipsWork {
 			m.program = []string{deskBeside(w.mark.Wick), "run", filepath.Join(w.mark.Plan, strings.Replace(m.name, "intake", "desk", 1)+".toml")}
@@ -230,6 +227,9 @@ func (w *world) equip(m *machine) (err error) {
 		m.program = []string{check, "source", m.name, "--plan", w.mark.Plan, "--dir", m.data(), "--records", w.dir, "--count", fmt.Sprint(w.Load.Sources)}
 	case "editor":
 		m.program = []string{check, "editor", m.name, "--plan", w.mark.Plan, "--records", w.dir, "--wick", w.mark.Wick}
+		if w.trial.light {
+			m.program = append(m.program, "--pace=2s")
+		}
 	default:
 		m.program = []string{nodeBeside(w.mark.Wick), m.kind, file}
 		if m.kind != "authority" {
@@ -261,6 +261,21 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 	if !w.tell(ctx, drainFile, slices.Concat(w.find("source"), w.find("editor")), drained, draining) {
 		return fmt.Errorf("the sources had not ended their sessions after %v", draining)
 	}
+	return w.awaitHealth(ctx)
+}
+
+// awaitHealth waits until no desk reports trouble, since none is left.
+func (w *world) awaitHealth(ctx context.Context) error {
+	var unwell []string
+	if w.work == tipsWork {
+		await(ctx, recovery, func() bool {
+			unwell = w.unwellDesks(ctx)
+			return len(unwell) == 0
+		})
+	}
+	if len(unwell) > 0 {
+		return fmt.Errorf("all is mended and delivered, and /healthz says %q", unwell)
+	}
 	return nil
 }
 
@@ -277,6 +292,12 @@ func (w *world) audit(ctx context.Context) (err error) {
 	auditors := w.find("intake")
 	if w.work == tipsWork {
 		auditors = slices.Concat(w.find("source"), w.find("editor"))
+	}
+	for _, m := range w.machines {
+		if m.spare {
+			w.write(line{Kind: retired, Text: m.name})
+			w.order(above(m.address(), deskPort)+"."+retired, "")
+		}
 	}
 	w.tell(ctx, auditFile, auditors, audited, recovery)
 	search := searchCmd{Records: w.dir}

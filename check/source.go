@@ -90,7 +90,7 @@ func steady(i int) bool { return i%7 == 6 }
 func (c *sourceCmd) config(i int) wick.Config {
 	dir := filepath.Join(c.Dir, fmt.Sprint(whereabouts, "-", i))
 	cfg := wick.Config{Network: c.network, Dir: dir, Key: sha256.Sum256([]byte(dir)), DialContext: c.dial, Trace: c.trace()}
-	if steady(i) {
+	if steady(i) && i < c.Count { // the others are visitors, who come to upload
 		cfg.Pacing = wick.Constant
 	}
 	return cfg

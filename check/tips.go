@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -35,10 +37,10 @@ func (e entry) String() string { return fmt.Sprintf("%v entry %.12s", e.Kind, e.
 
 func sum(b []byte) string { return fmt.Sprintf("%x", sha256.Sum256(b)) }
 
-// newText returns one that mostly fits a packet, and otherwise takes several.
-func newText() string {
+// newText returns one that mostly fits a packet, and otherwise takes several. A terse one always fits.
+func newText(terse bool) string {
 	words := rand.IntN(20)
-	if rand.IntN(10) == 0 {
+	if !terse && rand.IntN(10) == 0 {
 		words = rand.IntN(lanternpost.MaxText / 30)
 	}
 	var text strings.Builder
@@ -61,8 +63,19 @@ type tipster struct {
 	*sourceCmd
 	i       int
 	secret  lanternpost.Secret
-	seen    map[entry]bool
+	act     func(context.Context, *lanternpost.Conversation) error // waits a while, and does one thing
 	drained func()
+
+	mu       sync.Mutex
+	seen     map[entry]bool
+	uploaded map[entry]bool // every byte is acknowledged
+	bytes    int64          // of its documents, that are acknowledged
+}
+
+func (c *sourceCmd) newTipster(i int, r role, drained func()) *tipster {
+	t := &tipster{sourceCmd: c, i: i, secret: secretFor(c.Name, i, r), drained: sync.OnceFunc(drained), seen: map[entry]bool{}, uploaded: map[entry]bool{}}
+	t.act = t.chat
+	return t
 }
 
 // sendTips runs the sources until the audit. They stay connected once drained, for the editors' last words.
@@ -70,9 +83,10 @@ func (c *sourceCmd) sendTips(ctx context.Context) error {
 	var sending, living sync.WaitGroup
 	for i := range c.Count {
 		sending.Add(1)
-		t := &tipster{c, i, sha256.Sum256(fmt.Append(nil, c.Name, i)), map[entry]bool{}, sync.OnceFunc(sending.Done)}
+		t := c.newTipster(i, regular, sending.Done)
 		living.Go(func() { t.live(ctx) })
 	}
+	c.receiveVisitors(ctx, &living)
 	if sending.Wait(); ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -91,7 +105,7 @@ func (t *tipster) live(ctx context.Context) {
 			return
 		}
 		unknown = errors.Is(err, lanternpost.ErrUnknown)
-		if unknown || errors.Is(err, wick.ErrFailed) || errors.Is(err, wick.ErrEnded) {
+		if unknown || err == errDropped || errors.Is(err, wick.ErrFailed) || errors.Is(err, wick.ErrEnded) {
 			err = erase(cfg.Wick.Dir, lanternpost.Erase)
 		}
 		if err != nil {
@@ -107,21 +121,31 @@ func (t *tipster) note(c *lanternpost.Conversation, l line) {
 
 // converse uses one session until it is over, or until the audit, when it reads the folder back.
 func (t *tipster) converse(ctx context.Context, cfg lanternpost.Config) error {
+	t.clerk.write(line{Kind: opening, Conversation: t.secret.ID().String()})
 	c, err := lanternpost.Open(ctx, t.plan.Address, cfg)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	stopLooking := t.keepLooking(ctx, c)
 	err = c.WaitReady(ctx)
+	if err == nil {
+		t.note(c, line{Kind: ready})
+	}
 	for err == nil && !t.clerk.told(auditFile) {
 		if err = t.act(ctx, c); err == nil {
 			err = t.look(ctx, c)
 		}
 	}
+	stopLooking()
+	if err == errGone || err == errDropped {
+		t.look(ctx, c)
+		t.note(c, line{Kind: left})
+	}
 	if errors.Is(err, wick.ErrFailed) && !errors.Is(err, lanternpost.ErrUnknown) {
 		t.note(c, line{Kind: failed, Text: err.Error()})
 	}
-	if err != nil {
+	if err != nil && err != errGone {
 		return err
 	}
 	c.Close()
@@ -137,9 +161,12 @@ func (t *tipster) converse(ctx context.Context, cfg lanternpost.Config) error {
 	return nil
 }
 
-// act waits a while, and does one thing. A third of the sources say little, a third talk for the whole
+// chat is what a regular source does. A third of the sources say little, a third talk for the whole
 // run, and a third keep ending their sessions and returning.
-func (t *tipster) act(ctx context.Context, c *lanternpost.Conversation) error {
+func (t *tipster) chat(ctx context.Context, c *lanternpost.Conversation) error {
+	if order, err := os.ReadFile(filepath.Join(t.Records, returnFile)); err == nil && c.Session().Err() == nil {
+		return t.drop(ctx, c, string(order) == withDocuments)
+	}
 	if !sleep(ctx, rand.N(2*t.Pace)) {
 		return ctx.Err()
 	}
@@ -148,6 +175,7 @@ func (t *tipster) act(ctx context.Context, c *lanternpost.Conversation) error {
 	case c.Session().Err() != nil:
 		return c.Session().Err()
 	case c.Session().Status().State == wick.Ending, !draining && brief && dice < 12:
+		t.note(c, line{Kind: ending})
 		return cmp.Or(c.End(ctx), wick.ErrEnded)
 	case draining:
 		err := c.WaitSent(ctx)
@@ -158,15 +186,42 @@ func (t *tipster) act(ctx context.Context, c *lanternpost.Conversation) error {
 	case quiet && dice < 90:
 		return nil
 	case dice >= 96 && !steady(t.i):
-		document := make([]byte, len(canary)+16+rand.IntN(documentSize))
-		crand.Read(document[copy(document, canary):])
-		return t.send(c, entry{Kind: lanternpost.Upload, Sum: sum(document)}, func(id string) (lanternpost.Entry, error) {
-			return c.Upload(ctx, id, "papers", bytes.NewReader(document))
-		})
+		return t.upload(ctx, c, len(canary)+16+rand.IntN(documentSize))
 	}
-	text := []byte(newText())
+	return t.say(ctx, c)
+}
+
+// errDropped ends a source's session without a word to the newsroom. The source returns with an empty folder.
+var errDropped = errors.New("the source has moved to another computer")
+
+// drop gives up the folder, perhaps with a message under way, or just after a document was acknowledged.
+func (t *tipster) drop(ctx context.Context, c *lanternpost.Conversation, withDocument bool) (err error) {
+	const size = 300_000
+	switch {
+	case withDocument && !steady(t.i) && rand.IntN(3) == 0:
+		t.look(ctx, c)
+		goal := t.acknowledged() + size
+		err = t.upload(ctx, c, size)
+		await(ctx, 15*time.Second, func() bool { return t.acknowledged() >= goal })
+	case rand.IntN(3) == 0:
+		err = t.say(ctx, c)
+		sleep(ctx, rand.N(time.Second))
+	}
+	return cmp.Or(err, errDropped)
+}
+
+func (t *tipster) say(ctx context.Context, c *lanternpost.Conversation) error {
+	text := []byte(newText(t.plan.Terse))
 	return t.send(c, entry{Kind: lanternpost.FromSource, Sum: sum(text)}, func(id string) (lanternpost.Entry, error) {
 		return c.Send(ctx, id, text)
+	})
+}
+
+func (t *tipster) upload(ctx context.Context, c *lanternpost.Conversation, size int) error {
+	document := make([]byte, size)
+	crand.Read(document[copy(document, canary):])
+	return t.send(c, entry{Kind: lanternpost.Upload, Sum: sum(document)}, func(id string) (lanternpost.Entry, error) {
+		return c.Upload(ctx, id, "papers", bytes.NewReader(document))
 	})
 }
 
@@ -182,15 +237,50 @@ func (t *tipster) send(c *lanternpost.Conversation, e entry, handOver func(id st
 	return nil
 }
 
+// keepLooking looks every second, since a source may spend minutes in one call.
+func (t *tipster) keepLooking(ctx context.Context, c *lanternpost.Conversation) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		for sleep(ctx, time.Second) {
+			t.look(ctx, c) // the source's next call meets the same error
+		}
+	})
+	return func() {
+		cancel()
+		looking.Wait()
+	}
+}
+
 // look records what the source is newly shown as being at the newsroom.
 func (t *tipster) look(ctx context.Context, c *lanternpost.Conversation) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	history, err := c.History(ctx)
+	var bytes int64
 	for _, h := range history {
 		e := fromHistory(h)
 		if !t.seen[e] && !e.Unverified && (h.Kind != lanternpost.FromSource || h.Delivery == wick.DeliverySaved) {
 			t.seen[e] = true
 			t.note(c, line{Kind: shown, Entry: e})
 		}
+		if d := h.Document; d != nil {
+			bytes += d.Saved
+			if !t.uploaded[e] && d.Saved == d.Size && d.Verdict == lanternpost.Unfinished {
+				t.uploaded[e] = true
+				t.note(c, line{Kind: taken, Entry: e})
+			}
+		}
 	}
+	if bytes > t.bytes && c.Session().Err() == nil {
+		t.note(c, line{Kind: moved})
+	}
+	t.bytes = max(t.bytes, bytes)
 	return err
+}
+
+func (t *tipster) acknowledged() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.bytes
 }

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A shape is what a seed runs, and on what.
+type shape struct {
+	work   workload
+	nodes  int   // the intake nodes that found the cluster
+	loss   int64 // the percentage of packets that each relay and gateway loses
+	bucket bool
+	trial  trial // without one, the seed has a storm of short faults
+}
+
+// A trial is a story of long faults, told one after another so that the judge knows what must work meanwhile.
+type trial struct {
+	name     string
+	machines int    // for intake nodes, if more are to join than the founders
+	settings string // lines for each intake node's file
+	light    bool   // the sources and editors say little, so that the trial decides how full the spool is
+	run      func(w *world, ctx context.Context, dice *rand.Rand) error
+}
+
+// shapes has the shape of each seed from 1, and then comes round again.
+var shapes = slices.Concat(storms, trials)
+
+// storms are seeds 1 to 30.
+var storms = append(slices.Repeat([]shape{{work: ledgerWork, nodes: 3}}, 20),
+	shape{work: ledgerWork, nodes: 1},
+	shape{work: ledgerWork, nodes: 5},
+	shape{work: ledgerWork, nodes: 3, loss: 10},
+	shape{work: plainWork, nodes: 3},
+	shape{work: plainWork, nodes: 5, loss: 10},
+	shape{work: tipsWork, nodes: 3, bucket: true},
+	shape{work: tipsWork, nodes: 5, bucket: true}, // this seed begins by trying to lose a write
+	shape{work: tipsWork, nodes: 3},
+	shape{work: tipsWork, nodes: 3, bucket: true, loss: 10},
+	shape{work: tipsWork, nodes: 1},
+)
+
+// trials are seeds 31 to 60.
+var trials = []shape{
+	{work: ledgerWork, nodes: 3, trial: members(replacing)}, // 31
+	{work: ledgerWork, nodes: 3, trial: members(growing)},
+	{work: ledgerWork, nodes: 3, trial: members(restoring)},
+	{work: ledgerWork, nodes: 5, trial: members(shrinking)},
+	{work: ledgerWork, nodes: 1, trial: members(growing)},
+	{work: ledgerWork, nodes: 5, loss: 10, trial: members(replacing)},
+	{work: tipsWork, nodes: 3, bucket: true, trial: members(replacing)},
+	{work: tipsWork, nodes: 3, trial: members(growing)},
+	{work: tipsWork, nodes: 3, bucket: true, trial: members(restoring)},
+
+	{work: tipsWork, nodes: 3, bucket: true, trial: long(wrongClock("intake", year))}, // 40
+	{work: tipsWork, nodes: 3, trial: long(wrongClock("intake", -year))},
+	{work: tipsWork, nodes: 1, trial: long(wrongClock("intake", year))},
+	{work: ledgerWork, nodes: 3, trial: long(wrongClock("intake", 3*hour))},
+	{work: ledgerWork, nodes: 3, trial: long(wrongClock("source", 3*hour))},
+	{work: ledgerWork, nodes: 3, trial: long(cutFrom("authority"))},
+	{work: tipsWork, nodes: 3, bucket: true, trial: long(cutFrom("relay1"))},
+	{work: ledgerWork, nodes: 3, loss: 10, trial: long(wrongClock("authority", 3*hour))},
+
+	{work: tipsWork, nodes: 1, bucket: true, trial: crowd}, // 48
+	{work: tipsWork, nodes: 3, bucket: true, loss: 10, trial: crowd},
+	{work: tipsWork, nodes: 1, trial: abandoned},
+	{work: tipsWork, nodes: 1, bucket: true, trial: bucketFillsMemory},
+	{work: tipsWork, nodes: 3, bucket: true, trial: bucketFillsMemory},
+	{work: tipsWork, nodes: 3, bucket: true, trial: bucketFillsSpool},
+	{work: tipsWork, nodes: 1, bucket: true, trial: chatFillsSpool},
+	{work: tipsWork, nodes: 3, bucket: true, trial: chatFillsSpool},
+
+	{work: tipsWork, nodes: 3, bucket: true, trial: returnsAroundPauses}, // 56
+	{work: tipsWork, nodes: 3, bucket: true, trial: returnsAroundOutages},
+	{work: tipsWork, nodes: 5, bucket: true, loss: 10, trial: returnsAroundOutages},
+	{work: tipsWork, nodes: 3, trial: returnsAroundPauses},
+	{work: tipsWork, nodes: 1, bucket: true, trial: returnsAroundOutages},
+}
+
+func shapeOf(seed uint64) shape { return shapes[(seed-1)%uint64(len(shapes))] }
+
+func (s shape) String() string {
+	text := fmt.Sprintf("%s on %d, %d%% loss", s.work, s.nodes, s.loss)
+	if s.trial.name != "" {
+		text += ", " + s.trial.name
+	}
+	return text
+}
+
+// parseSeeds reads numbers, and ranges such as 31-60.
+func parseSeeds(words []string) (seeds []uint64, err error) {
+	for _, word := range words {
+		from, to, isRange := strings.Cut(word, "-")
+		if !isRange {
+			to = from
+		}
+		first, firstErr := strconv.ParseUint(from, 10, 32)
+		last, lastErr := strconv.ParseUint(to, 10, 32)
+		if firstErr != nil || lastErr != nil || first == 0 || last < first {
+			return nil, fmt.Errorf("%q is neither a seed, such as 7, nor a range, such as 31-60", word)
+		}
+		for seed := first; seed <= last; seed++ {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds, nil
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/wick/lanternpost"
+)
+
+// A visit is an order for more sources on each machine. They all come at once.
+type visit struct {
+	Count     int
+	Documents int  `json:",omitzero"` // that each uploads
+	Size      int  `json:",omitzero"` // of each document
+	Leaving   int  `json:",omitzero"` // so many of them close their laptops part of the way, and never return
+	Flood     bool `json:",omitzero"` // they only chat, as fast as they can, until they are deleted
+}
+
+func visitFile(n int) string { return fmt.Sprint("visit-", n) }
+
+// A role is what a source is for. Editors tell it from the conversation's ID, and write only to regulars.
+type role int
+
+const (
+	visitor role = iota
+	flooder
+	regular
+)
+
+func roleOf(id string) role {
+	switch {
+	case strings.HasPrefix(id, "00"):
+		return visitor
+	case strings.HasPrefix(id, "01"):
+		return flooder
+	}
+	return regular
+}
+
+// secretFor returns the same secret whenever it is asked, and one whose ID shows the role.
+func secretFor(machine string, i int, r role) lanternpost.Secret {
+	secret := lanternpost.Secret(sha256.Sum256(fmt.Append(nil, machine, i)))
+	for roleOf(secret.ID().String()) != r {
+		secret = sha256.Sum256(secret[:])
+	}
+	return secret
+}
+
+// receiveVisitors obeys each order in turn, and returns when all who stay have their receipts.
+// Those stay connected, as members of living.
+func (c *sourceCmd) receiveVisitors(ctx context.Context, living *sync.WaitGroup) {
+	var waiting sync.WaitGroup
+	next := c.Count
+	for n := 0; sleep(ctx, 200*time.Millisecond); {
+		last := c.clerk.told(lastVisitFile) || c.clerk.told(drainFile)
+		var v visit
+		text, _ := os.ReadFile(filepath.Join(c.Records, visitFile(n)))
+		if json.Unmarshal(text, &v) != nil {
+			if last {
+				break
+			}
+			continue
+		}
+		n++
+		for k := range v.Count {
+			i := next
+			next++
+			if v.Flood {
+				go c.flood(ctx, i)
+				continue
+			}
+			waiting.Add(1)
+			t := c.newTipster(i, visitor, waiting.Done)
+			t.act = t.visit(v, k < v.Leaving)
+			living.Go(func() { t.live(ctx) })
+		}
+	}
+	waiting.Wait()
+	if err := c.clerk.answer(served); err != nil {
+		log.Print(err)
+	}
+}
+
+// errGone ends a source that will never be back.
+var errGone = errors.New("the source has left for good")
+
+// visit returns what a visitor does: it uploads, and then waits for its receipts or leaves.
+func (t *tipster) visit(v visit, leaves bool) func(context.Context, *lanternpost.Conversation) error {
+	const patience = 40 * time.Second // of one that leaves
+	uploaded := 0
+	return func(ctx context.Context, c *lanternpost.Conversation) error {
+		for ; uploaded < v.Documents; uploaded++ {
+			if err := t.upload(ctx, c, v.Size); err != nil {
+				return err
+			}
+		}
+		if leaves {
+			part := int64(rand.IntN(v.Documents * v.Size * 3 / 4))
+			await(ctx, patience, func() bool { return t.acknowledged() > part })
+			return errGone
+		}
+		if err := c.WaitSent(ctx); err != nil {
+			return err
+		}
+		t.drained()
+		sleep(ctx, time.Second)
+		return ctx.Err()
+	}
+}
+
+// flood is a stranger that chats as fast as it can. Nothing is owed to it, so it records nothing.
+func (c *sourceCmd) flood(ctx context.Context, i int) {
+	conversation, err := lanternpost.Open(ctx, c.plan.Address, lanternpost.Config{Wick: c.config(i), Secret: secretFor(c.Name, i, flooder)})
+	if err != nil {
+		log.Printf("flooder %d: %v", i, err)
+		return
+	}
+	defer conversation.Close()
+	text := []byte(strings.Repeat("x", 30_000))
+	for n := 1; err == nil; n++ {
+		_, err = conversation.Send(ctx, "", text)
+		if err == nil && n%32 == 0 {
+			err = conversation.WaitSent(ctx)
+		}
+	}
+	log.Printf("flooder %d: %v", i, err)
+}
