@@ -56,7 +56,7 @@ func (c *editorCmd) Run(ctx context.Context) (err error) {
 	if err := c.connect(); err != nil {
 		return err
 	}
-	if c.record, err = newRecorder(c.Records, process{Name: c.Name, End: serviceEnd, Work: tipsWork}, 0); err != nil {
+	if c.record, err = newRecorder(c.Records, process{Name: c.Name, End: serviceEnd, Work: c.plan.Work}, 0); err != nil {
 		return err
 	}
 	if c.plan.Bucket != "" {
@@ -249,7 +249,7 @@ func (c *editorCmd) entries(ctx context.Context, desk, id string, from int) (all
 func (c *editorCmd) edit(ctx context.Context) {
 	for sleep(ctx, mrand.N(2*c.Pace)) && !c.record.told(drainFile) {
 		ids := slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return roleOf(id) != regular })
-		if len(ids) > 0 {
+		if len(ids) > 0 && c.plan.Work == tipsWork {
 			c.reply(ctx, ids[mrand.IntN(len(ids))])
 		}
 	}
@@ -316,7 +316,7 @@ func (c *editorCmd) archiveAtRest(ctx context.Context) bool {
 func (c *editorCmd) audit(ctx context.Context, desk string) {
 	kinds := map[string]lanternpost.Kind{"source": lanternpost.FromSource, "editor": lanternpost.FromEditor, "note": lanternpost.Note, "document": lanternpost.Upload}
 	for _, id := range c.conversations(ctx, desk) {
-		if roleOf(id) == flooder {
+		if roleOf(id) == flooder && c.plan.Work == tipsWork {
 			c.record.write(line{Kind: stuck, Text: fmt.Sprintf("%s is of the flood, and the desk at %s still lists it", id, desk)})
 			continue
 		}

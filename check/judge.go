@@ -36,6 +36,7 @@ const (
 	tipsKept   = "what the newsroom has saved, it keeps"
 	tipsWhole  = "a document arrives whole"
 	onlyTime   = "faults cost only time"
+	lastCopy   = "a source keeps what the newsroom has lost"
 	moves      = "a session moves or fails"
 	bounded    = "memory stays bounded"
 	truthful   = "nobody is told what is not so"
@@ -158,10 +159,14 @@ func judge(lines []line) *verdict {
 		}
 	}
 	needed := []string{opened, address, searched, calm, "messages"}
-	if work == tipsWork { // the real desk has no trace, so its blocks are not seen
+	switch work {
+	case clientWork: // package source has no trace either
+		needed = []string{searched, calm, "messages", listed, shown, failed}
+		v.judgeClients(lines)
+	case tipsWork: // the real desk has no trace, so its blocks are not seen
 		needed = append(needed, listed, shown, "documents")
 		v.judgeTips(lines, newest)
-	} else {
+	default:
 		needed = append(needed, stocked, spent, final, peer)
 		for _, id := range slices.Sorted(maps.Keys(sessions)) {
 			h := newHistory(v, id, sessions[id], newest)

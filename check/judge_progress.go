@@ -53,7 +53,7 @@ func (v *verdict) judgeProgress(lines []line, work workload, excluded map[string
 		}
 	}
 	switch work {
-	case tipsWork:
+	case tipsWork, clientWork:
 		p.judgeConversations(lines)
 	case ledgerWork:
 		p.judgeSessions(lines, excluded)

@@ -10,11 +10,14 @@
 //	shapes.go    what each seed does: a storm of short faults, or a trial of long ones (trial*.go)
 //	build.go     builds the programs, with a planted bug if asked
 //
-// A run has one of three workloads, each with a part of the judge to itself:
+// A run has one of four workloads, each with a part of the judge to itself:
 //
 //	ledger.go    both ends in handlers and Update      judge_ledger.go
 //	plain.go     both ends in Read, Write and Accept   judge_plain.go
 //	tips.go      the tip line's sources, and editor.go at the real desk   judge_tips.go
+//	client.go    the sources' program as a person sees it   judge_client.go
+//
+// judge_progress.go finds whatever neither moves nor fails.
 package main
 
 import (
@@ -79,7 +82,11 @@ const (
 	ledgerWork workload = "ledger"
 	plainWork  workload = "plain"
 	tipsWork   workload = "tips"
+	clientWork workload = "client"
 )
+
+// atDesk reports whether the service is the real desk.
+func (w workload) atDesk() bool { return w == tipsWork || w == clientWork }
 
 func exists(path string) bool {
 	_, err := os.Stat(path)

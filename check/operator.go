@@ -102,16 +102,24 @@ func (o *operator) ownFile() string {
 func (o *operator) command(ctx context.Context, verb string, addresses ...string) (err error) {
 	o.announce("wick cluster %s %v", verb, addresses)
 	began := time.Now()
+	tried := false
 	await(ctx, recovery, func() bool {
 		err = command(o.mark.Wick, slices.Concat([]string{"cluster", verb, o.ownFile()}, addresses)...)
+		if err != nil && strings.Contains(err.Error(), "is not in the cluster") {
+			if tried {
+				err = nil // an earlier try worked, though its answer was lost
+			}
+			return true
+		}
 		if err == nil {
 			return true
 		}
 		o.remark("%v", err)
+		tried = true
 		if verb == "add" && time.Since(began) > 15*time.Second {
 			startAll(o.members())
 		}
-		return !sleep(ctx, time.Second)
+		return !sleep(ctx, 3*time.Second)
 	})
 	return err
 }

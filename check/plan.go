@@ -118,7 +118,7 @@ func (c *planCmd) Run() error {
 		}
 	}
 	p := plan{Work: c.Work, Address: service, Gateways: c.Gateway, Bucket: c.Bucket, Terse: c.Terse}
-	if c.Work == tipsWork {
+	if c.Work.atDesk() {
 		files["bucket.key"] = "access\nsecret\n"
 		for i, address := range c.Intake {
 			p.Desks = append(p.Desks, above(address, deskPort))

@@ -63,6 +63,7 @@ const (
 	left     = "left"     // it has given up the session, and what that had not delivered
 	moved    = "moved"    // more of its documents' bytes are acknowledged
 	taken    = "taken"    // every byte of a document is acknowledged
+	vanished = "vanished" // a message that a source had written is no longer on its screen
 	served   = "served"   // a machine's visitors have their receipts, or have left
 	cleared  = "cleared"  // the editors have deleted the flood
 )
@@ -75,6 +76,8 @@ const (
 	bucketFile    = "bucket"     // while it is there, the bucket fails in the way that it names
 	returnFile    = "return"     // while it is there, sources keep dropping their folders and returning
 	lastVisitFile = "last-visit" // no more visitors will be ordered
+	lateFile      = "late"       // the sources that begin late may do so
+	clockFile     = "clock"      // while it is there, the machine that it names has a wrong clock
 	clearFile     = "clear"      // sign in, and delete the flood
 )
 

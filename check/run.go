@@ -199,7 +199,7 @@ func (w *world) create(capacity int) (err error) {
 		m.spare = true
 	}
 	add("source", 3)
-	if w.work == tipsWork {
+	if w.work.atDesk() {
 		if editor := add("editor", 1); w.bucket {
 			p.Bucket = editor[0]
 		}
@@ -219,7 +219,7 @@ func (w *world) equip(m *machine) (err error) {
 		err = m.format()
 		m.turn(hurryKnob, 1)
 		m.program = []string{check, "service", file, "--records", w.dir}
-		if w.work == tipsWork {
+		if w.work.atDesk() {
 			m.program = []string{deskBeside(w.mark.Wick), "run", filepath.Join(w.mark.Plan, strings.Replace(m.name, "intake", "desk", 1)+".toml")}
 		}
 	case "source":
@@ -267,7 +267,7 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 // awaitHealth waits until no desk reports trouble, since none is left.
 func (w *world) awaitHealth(ctx context.Context) error {
 	var unwell []string
-	if w.work == tipsWork {
+	if w.work.atDesk() {
 		await(ctx, recovery, func() bool {
 			unwell = w.unwellDesks(ctx)
 			return len(unwell) == 0
@@ -290,7 +290,7 @@ func (w *world) tell(ctx context.Context, file string, whom []*machine, answer s
 func (w *world) audit(ctx context.Context) (err error) {
 	sleep(ctx, 2*time.Second)
 	auditors := w.find("intake")
-	if w.work == tipsWork {
+	if w.work.atDesk() {
 		auditors = slices.Concat(w.find("source"), w.find("editor"))
 	}
 	for _, m := range w.machines {

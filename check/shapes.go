@@ -77,8 +77,9 @@ var trials = []shape{
 	{work: tipsWork, nodes: 3, bucket: true, trial: returnsAroundPauses}, // 56
 	{work: tipsWork, nodes: 3, bucket: true, trial: returnsAroundOutages},
 	{work: tipsWork, nodes: 5, bucket: true, loss: 10, trial: returnsAroundOutages},
-	{work: tipsWork, nodes: 3, trial: returnsAroundPauses},
 	{work: tipsWork, nodes: 1, bucket: true, trial: returnsAroundOutages},
+
+	{work: clientWork, nodes: 3, trial: goingBack}, // 60
 }
 
 func shapeOf(seed uint64) shape { return shapes[(seed-1)%uint64(len(shapes))] }

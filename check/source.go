@@ -60,6 +60,9 @@ func (c *sourceCmd) Run(ctx context.Context) (err error) {
 	if c.plan.Work == tipsWork {
 		return c.sendTips(ctx)
 	}
+	if c.plan.Work == clientWork {
+		return c.useClients(ctx)
+	}
 	var wg sync.WaitGroup
 	for i := range c.Count {
 		wg.Go(func() { c.live(ctx, i) })

@@ -38,6 +38,7 @@ type moment struct {
 type diskCopy struct {
 	path  string
 	knows []*machine // the nodes that it has surely heard of
+	alone bool       // its node was the only one with a vote
 	life  int        // see operator.lives
 }
 
@@ -205,7 +206,8 @@ func (o *operator) spoil(m *machine, when moment, keepers []*machine) (sameLife 
 		disk = diskCopy{}
 		what = "an empty disk"
 	}
-	sameLife = disk.path != "" && disk.life == o.lives[m]
+	// A disk from when its node was alone would elect itself, so the cluster may treat it as a stranger's.
+	sameLife = disk.life == o.lives[m] && !disk.alone
 	o.putBack(m, disk)
 	known := slices.Concat(disk.knows, o.peers[m])
 	if len(without(keepers, known...)) == len(keepers) {
@@ -224,6 +226,7 @@ func (o *operator) copyDisks(name string) {
 		if states[m].serving { // otherwise it may still be filling
 			disk.knows = o.members()
 			disk.life = o.lives[m]
+			disk.alone = len(without(o.members(), o.newcomers...)) == 1 && len(o.members()) < 3
 		}
 		o.copyDisk(m, disk.path)
 		at.disks[m] = disk

@@ -16,6 +16,7 @@ import (
 const (
 	littleMemory = "memory_mib = 8\n"
 	littleSpool  = "spool_mib = 32\n"
+	leastSpool   = "spool_mib = 16\n"
 	// filling is long enough to fill either, and for every retry to have backed off as far as it will.
 	filling = 100 * time.Second
 )
@@ -59,8 +60,8 @@ var bucketFillsSpool = trial{name: "the bucket fails, and the spool fills", sett
 }}
 
 // chatFillsSpool offers more than twice the cap. The editors must get in and delete that while it still comes.
-var chatFillsSpool = trial{name: "chat fills the spool", settings: littleSpool, light: true, run: func(w *world, ctx context.Context, _ *rand.Rand) error {
-	w.invite(visit{Count: 16, Flood: true})
+var chatFillsSpool = trial{name: "chat fills the spool", settings: leastSpool, light: true, run: func(w *world, ctx context.Context, _ *rand.Rand) error {
+	w.invite(visit{Count: 24, Flood: true})
 	sleep(ctx, filling)
 	w.remark("when full: %s", w.mark.status())
 	if !w.tell(ctx, clearFile, w.find("editor"), cleared, draining) {

@@ -126,7 +126,7 @@ func (c *sourceCmd) flood(ctx context.Context, i int) {
 		return
 	}
 	defer conversation.Close()
-	text := []byte(strings.Repeat("x", 30_000))
+	text := []byte(strings.Repeat("x", 3000)) // short enough for a full spool to take
 	for n := 1; err == nil; n++ {
 		_, err = conversation.Send(ctx, "", text)
 		if err == nil && n%32 == 0 {

@@ -1,0 +1,182 @@
+package main
+
+// The sources of this workload use package source, as the page and the terminal do, and know only what a
+// person would be shown. They keep their codenames in memory, so their machines must not be killed.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source"
+)
+
+// people is how many sources a machine has. They are few, because each codename costs a second and 256 MiB.
+const people = 4
+
+// A person writes every few seconds, reconnects when told to, and sends again what is offered.
+type person struct {
+	*sourceCmd
+	client   *source.Client
+	codename lanternpost.Codename
+	id       string
+	written  map[string]time.Time // by each message's sum, while it is on this computer
+	saved    map[string]bool      // has been shown as saved
+	wrongAt  time.Time            // when this machine's clock was found to be wrong
+}
+
+func (c *sourceCmd) useClients(ctx context.Context) error {
+	var sending, living sync.WaitGroup
+	for i := range people {
+		sending.Add(1)
+		living.Go(func() {
+			drained := sync.OnceFunc(sending.Done)
+			defer drained()
+			if err := c.bePerson(ctx, i, drained); err != nil {
+				c.clerk.write(line{Kind: stuck, Text: fmt.Sprintf("source %d of %s had to give up: %v", i, c.Name, err)})
+			}
+		})
+	}
+	sending.Wait()
+	err := c.clerk.answer(drained)
+	living.Wait()
+	return errors.Join(err, ctx.Err(), c.clerk.answer(audited))
+}
+
+func (c *sourceCmd) bePerson(ctx context.Context, i int, drained func()) error {
+	if i == 0 && !c.clerk.await(ctx, lateFile) {
+		return ctx.Err()
+	}
+	p := &person{sourceCmd: c, codename: lanternpost.NewCodename(), written: map[string]time.Time{}, saved: map[string]bool{}}
+	p.client = source.New(c.config(i).Dir, c.network)
+	defer p.client.Lock()
+	p.id = p.codename.Secret(c.plan.Address.String()).ID().String()
+	err := p.connect(func() error {
+		return p.client.Enter(ctx, source.Entrance{Address: c.plan.Address, Codename: p.codename})
+	})
+	for err == nil && sleep(ctx, rand.N(2*c.Pace)) {
+		var view *source.View
+		view, err = p.look(ctx)
+		switch {
+		case err != nil:
+		case c.clerk.told(auditFile):
+			p.list(view)
+			return nil
+		case view.Connection.Over:
+			p.note(line{Kind: failed, Text: view.Connection.Title})
+			err = p.connect(func() error { return p.client.Reconnect(ctx) })
+		case p.resend(ctx, view):
+		case !c.clerk.told(drainFile):
+			p.say(ctx)
+			err = p.mindTheClock(ctx, view)
+		case view.UnderWay() == 0:
+			drained()
+		}
+	}
+	return err
+}
+
+func (p *person) note(l line) {
+	l.Conversation = p.id
+	p.clerk.write(l)
+}
+
+func (p *person) connect(open func() error) error {
+	p.note(line{Kind: opening})
+	err := open()
+	if err == nil {
+		p.note(line{Kind: ready})
+	}
+	return err
+}
+
+func (p *person) say(ctx context.Context) {
+	text := newText(true)
+	e := entry{Kind: lanternpost.FromSource, Sum: sum([]byte(text))}
+	p.note(line{Kind: offered, Entry: e})
+	if err := p.client.Send(ctx, e.Sum[:32], text); err != nil {
+		log.Print("send: ", err) // the session has just failed, which the next look shows
+		return
+	}
+	p.written[e.Sum] = time.Now()
+	p.note(line{Kind: accepted, Entry: e})
+}
+
+// resend reports whether anything was on offer.
+func (p *person) resend(ctx context.Context, view *source.View) (any bool) {
+	for _, item := range view.Items {
+		if item.Unsent {
+			any = true
+			if err := p.client.Resend(ctx, item.Key); err != nil {
+				log.Print("resend: ", err)
+			}
+		}
+	}
+	return any
+}
+
+// look records what is newly shown as saved, and what has vanished.
+func (p *person) look(ctx context.Context) (*source.View, error) {
+	view, err := p.client.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	onScreen := map[string]bool{}
+	for _, item := range view.Items {
+		e := entry{Kind: lanternpost.FromSource, Sum: sum([]byte(item.Text))}
+		onScreen[e.Sum] = true
+		if item.Tone == source.Good && !p.saved[e.Sum] {
+			p.saved[e.Sum] = true
+			p.note(line{Kind: shown, Entry: e})
+		}
+	}
+	for sum := range p.written {
+		if !onScreen[sum] {
+			delete(p.written, sum)
+			p.note(line{Kind: vanished, Entry: entry{Kind: lanternpost.FromSource, Sum: sum}})
+		}
+	}
+	return view, nil
+}
+
+// list records the messages that are shown as saved at the end.
+func (p *person) list(view *source.View) {
+	l := line{Kind: listed}
+	for _, item := range view.Items {
+		if item.Tone == source.Good {
+			l.Entries = append(l.Entries, entry{Kind: lanternpost.FromSource, Sum: sum([]byte(item.Text))})
+		}
+	}
+	p.note(l)
+}
+
+// mindTheClock opens the conversation afresh once this machine's clock is wrong. From then on messages must
+// get through, or the person must be told of the clock.
+func (p *person) mindTheClock(ctx context.Context, view *source.View) error {
+	whose, _ := os.ReadFile(filepath.Join(p.Records, clockFile))
+	if string(whose) != p.Name {
+		p.wrongAt = time.Time{}
+		return nil
+	}
+	if p.wrongAt.IsZero() {
+		p.wrongAt = time.Now()
+		p.client.Lock()
+		return p.client.Unlock(ctx, p.codename)
+	}
+	said := view.Connection.Title + ". " + view.Connection.Advice
+	for sum, at := range p.written {
+		if !p.saved[sum] && min(time.Since(at), time.Since(p.wrongAt)) > stallLimit && !strings.Contains(said, "clock") {
+			p.note(line{Kind: untrue, Text: fmt.Sprintf("%s has a wrong clock, cannot send, and is told %q", p.Name, said)})
+			p.wrongAt = time.Now()
+		}
+	}
+	return nil
+}
