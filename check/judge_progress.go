@@ -244,6 +244,8 @@ func (c *lanes) followSource(l line, documents *lane) {
 	case l.Kind == opening || l.Kind == left:
 		if l.Kind == opening {
 			c.opening.add("session", l.At)
+		} else {
+			c.opening.drop(l.At)
 		}
 		c.messages.drop(l.At)
 		c.replies.setClosed(true, l.At)

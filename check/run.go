@@ -163,6 +163,7 @@ func (c *seedCmd) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		w.write(line{Kind: stuck, Text: err.Error()})
+		w.order(drainFile, "") // or the editors would never turn to the audit, which shows what is lost
 	}
 	return w.audit(ctx)
 }

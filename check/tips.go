@@ -98,7 +98,7 @@ func (c *sourceCmd) sendTips(ctx context.Context) error {
 // live returns by the codename whenever it has no folder, and begins only if the newsroom knows of none.
 func (t *tipster) live(ctx context.Context) {
 	defer t.drained()
-	for unknown := false; sleep(ctx, rand.N(time.Second)); {
+	for unknown := roleOf(t.secret.ID().String()) == visitor; sleep(ctx, rand.N(time.Second)); {
 		cfg := lanternpost.Config{Wick: t.config(t.i), Secret: t.secret, Return: !unknown}
 		err := t.converse(ctx, cfg)
 		if err == nil {
@@ -138,7 +138,7 @@ func (t *tipster) converse(ctx context.Context, cfg lanternpost.Config) error {
 		}
 	}
 	stopLooking()
-	if err == errGone || err == errDropped {
+	if err == errGone || err == errDropped || errors.Is(err, lanternpost.ErrUnknown) {
 		t.look(ctx, c)
 		t.note(c, line{Kind: left})
 	}
