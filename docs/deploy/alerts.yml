@@ -33,6 +33,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} drops packets for want of capacity. Give it more, or add a node beside it."
+      - alert: WickLoopsAreNotReturning
+        expr: rate(wick_loops_returned_total[10m]) < 0.3 * rate(wick_loops_total[10m]) and wick_packets_sent_total > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Few of {{ $labels.instance }}'s loops come back. If other relays' do, someone may be holding back its traffic to single out a packet."
       - alert: WickPacketsTamperedWith
         expr: rate(wick_packets_dropped_total{reason="tampered"}[5m]) > 1
         for: 15m

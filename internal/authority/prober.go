@@ -20,7 +20,7 @@ const (
 	maxRounds = 64
 )
 
-// A prober turns probes into packets. It is an anonymous source to each gateway,
+// A prober turns probes into packets. It acts as a source at each gateway,
 // and its packets are replies that it has made the blocks for.
 type prober struct {
 	node   *node.Node
@@ -148,7 +148,7 @@ func (p *prober) forget(due time.Time) {
 
 func (p *prober) keepLine(ctx context.Context, gateway directory.Node) {
 	for {
-		line, err := port.Dial(ctx, p.node.Endpoint.Dialer, gateway.Peer())
+		line, err := port.DialAs(ctx, p.node.Endpoint, gateway.Peer())
 		if err == nil {
 			err = p.receive(ctx, gateway.ID, line)
 		}

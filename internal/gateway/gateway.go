@@ -3,8 +3,8 @@
 //
 // It promises that only a mailbox's owner collects from it, that no source can
 // send faster than a fixed rate or cost more than a fixed amount of memory, that
-// no one address can keep the others out, and that nothing about a source is
-// logged or saved.
+// no one address can keep the others out or waiting, that no source's queue depends
+// on another's, and that nothing about a source is logged or saved.
 package gateway
 
 import (
@@ -40,14 +40,14 @@ type gateway struct {
 	counters *node.Counters
 	edition  atomic.Pointer[directory.Edition]
 
-	now       time.Time
-	scratch   node.Packet
-	places    places
-	queued    int // replies that wait for slots, over all sources
-	mailboxes map[sphinx.Mailbox]*source
-	parked    []*node.Packet // oldest first
-	silent    timetable      // sources that owe a hello, by deadline
-	padded    timetable      // sources on a fixed clock, by next slot
+	now         time.Time
+	scratch     node.Packet
+	places      places
+	authorities map[link.Key]*source // the links for probes, which need no place
+	mailboxes   map[sphinx.Mailbox]*source
+	parked      []*node.Packet // oldest first
+	silent      timetable      // sources that owe a hello, by deadline
+	expiring    timetable      // sources with a reply that waits for a pull, by its deadline
 
 	swept   *directory.Edition
 	unswept []*source
@@ -60,7 +60,13 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 		return err
 	}
 	defer n.Close()
-	g := &gateway{counters: n.Counters, now: time.Now(), places: newPlaces(maxSources()), mailboxes: make(map[sphinx.Mailbox]*source)}
+	g := &gateway{
+		counters:    n.Counters,
+		now:         time.Now(),
+		places:      newPlaces(maxSources()),
+		authorities: make(map[link.Key]*source),
+		mailboxes:   make(map[sphinx.Mailbox]*source),
+	}
 	g.mixer, err = mix.New(n, mix.Role{
 		Name:      "gateway",
 		Tiers:     []int{directory.GatewayTier},
@@ -119,6 +125,17 @@ func (g *gateway) dropParked() {
 	g.counters.Drop(node.DropMailbox)
 }
 
+// seat makes room for a new link, and returns who is to be hung up on for that, if anyone.
+func (g *gateway) seat(s *source) (loser *source) {
+	authority := s.conn.Peer()
+	if authority == (link.Key{}) {
+		return g.places.take(s, s.conn.Remote())
+	}
+	loser = g.authorities[authority]
+	g.authorities[authority] = s
+	return loser
+}
+
 // open gives s its mailbox, and what has been waiting in it.
 func (g *gateway) open(s *source) {
 	if old := g.mailboxes[s.mailbox]; old != nil {
@@ -133,9 +150,6 @@ func (g *gateway) open(s *source) {
 		s.deliver(p)
 		return true
 	})
-	if s.hello.Padded {
-		g.padded.add(g.now.Add(padInterval), s)
-	}
 }
 
 func (g *gateway) tick(now time.Time) {
@@ -143,16 +157,13 @@ func (g *gateway) tick(now time.Time) {
 	for len(g.parked) > 0 && now.Sub(g.parked[0].Due) > parkFor {
 		g.dropParked()
 	}
-	for _, s := range g.silent.due(now) {
+	for s := range g.silent.due(now) {
 		if !s.greeted {
 			s.conn.Close()
 		}
 	}
-	for at, s := range g.padded.due(now) {
-		s.sendSlot()
-		// Slots missed in a pause are not made up for.
-		missed := now.Sub(at) / padInterval
-		g.padded.add(at.Add((missed+1)*padInterval), s)
+	for s := range g.expiring.due(now) {
+		s.expire(now)
 	}
 	g.sweep()
 }

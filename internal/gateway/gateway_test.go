@@ -139,7 +139,7 @@ func TestRateLimit(t *testing.T) {
 	r.hungUp(flooder)
 	// Besides the flood, the gateway has seen loops and two packets for each post.
 	seconds := time.Since(began).Seconds()
-	if got, most := r.gateway.Counters.Received.Load(), 200+int64(100*seconds)+sent/50+int64(60*(seconds+2)); got > most {
+	if got, most := r.gateway.Counters.Received.Load(), int64(mix.MaxSourceRate*(2+seconds))+sent/50+int64(60*(seconds+2)); got > most {
 		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
 	}
 }
@@ -189,29 +189,80 @@ func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
 	r.greet(mix.Hello{})
 }
 
+// pull returns the kind of frame that answers a pull. It keeps to the source's clock.
+func (r rig) pull(c *link.Conn) link.Kind {
+	time.Sleep(mix.PadInterval)
+	c.Send(mix.FramePull)
+	for {
+		kind, body, err := c.Receive()
+		if err == nil && kind == mix.FrameDirectory {
+			continue
+		}
+		if err != nil || len(body) != mix.ReplyFrameSize {
+			r.Fatalf("a pull was answered with %d bytes, %v", len(body), err)
+		}
+		return kind
+	}
+}
+
 func TestPaddedWayDown(t *testing.T) {
 	r := newRig(t)
 	hello := mix.Hello{Padded: true}
-	began := time.Now()
 	c := r.greet(hello)
-	size := len(r.next(c, mix.FramePadding))
+	if kind := r.pull(c); kind != mix.FramePadding {
+		t.Fatalf("with nothing waiting, a pull brought a frame of kind %d", kind)
+	}
 	for range 4 {
 		r.post(c, hello.Mailbox())
 	}
-	// Replies take the padding's slots, and none of their own.
-	for frames, replies := 1, 0; replies < 4; {
-		kind, body, err := c.Receive()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if kind == mix.FrameDirectory {
-			continue
-		}
-		if kind == mix.FrameReply {
+	// Replies take the padding's place, and never come unasked: the ping's answer is the next frame.
+	for replies := 0; replies < 4; {
+		if r.pull(c) == mix.FrameReply {
 			replies++
 		}
-		if frames++; len(body) != size || float64(frames) > 4*time.Since(began).Seconds()+0.5 {
-			t.Fatalf("frame %d has %d bytes, and came after %v", frames, len(body), time.Since(began))
+		if replies == 1 {
+			c.Send(mix.FramePing)
+			r.next(c, mix.FramePing)
 		}
 	}
+}
+
+func TestAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {
+	r := newRig(t)
+	plain := mix.Hello{Secret: [32]byte{1}}
+	plains := r.greet(plain)
+	slowUp := mix.Hello{Secret: [32]byte{2}, Padded: true, Shift: mix.Shifts - 1}
+	slowUps := r.greet(slowUp)
+	began := time.Now()
+	r.collects(plains, r.post(slowUps, plain.Mailbox()))
+	if up, _ := slowUp.Delays(); time.Since(began) < up*9/10 {
+		t.Errorf("a packet went up in %v", time.Since(began))
+	}
+
+	slowDown := mix.Hello{Secret: [32]byte{3}, Padded: true}
+	slowDowns := r.greet(slowDown)
+	began = time.Now()
+	r.post(plains, slowDown.Mailbox())
+	time.Sleep(mix.PadInterval / 2)
+	slowDowns.Send(mix.FramePull)
+	if kind, _, _ := slowDowns.Receive(); kind == mix.FrameReply && time.Since(began) < mix.PadInterval*9/10 {
+		t.Errorf("a reply came down in %v", time.Since(began))
+	}
+}
+
+func TestRepliesThatAreNeverPulledExpire(t *testing.T) {
+	r := newRig(t)
+	hello := mix.Hello{Padded: true}
+	r.post(r.greet(hello), hello.Mailbox())
+	testnet.Eventually(t, "the reply to expire", func() bool { return r.dropped(node.DropMailbox) == 1 })
+}
+
+func TestPingsAreRationed(t *testing.T) {
+	r := newRig(t)
+	c := r.greet(mix.Hello{})
+	for range 100 {
+		c.Queue(mix.FramePing)
+	}
+	c.Flush()
+	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
 }

@@ -1,6 +1,10 @@
 package gateway
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"example.org/wick/internal/link"
+)
 
 // sampleSize links are looked at when the gateway is full. An address that has
 // a tenth of the places is among them 29 times in 30.
@@ -21,8 +25,7 @@ func newPlaces(limit int) places {
 // take gives s a place. If there is none, it returns who is to be hung up on: a
 // link of an address that has more than its share, or else s itself.
 func (p *places) take(s *source, from netip.Addr) (loser *source) {
-	// A household or a rented machine has a whole /64, and often a /56.
-	origin, _ := from.Prefix(min(from.BitLen(), 56))
+	origin := link.Origin(from)
 	p.links[s] = origin
 	p.held[origin]++
 	if len(p.links) <= p.limit {

@@ -16,10 +16,14 @@ import (
 )
 
 const (
-	// An honest source sends at most 80 packets a second, Poisson, and never
-	// meets this limit on frames.
-	maxRate  = 100
-	maxBurst = 200
+	// maxBurst frames may come at once, from a source that keeps to mix.MaxSourceRate.
+	maxBurst = 2 * mix.MaxSourceRate
+
+	// A ping or a pull is four bytes, and costs the gateway a write. A source pings once in 15 s at
+	// most, and pulls four times a second. These leave room for a few that were held up on the way.
+	maxPingRate = 1
+	maxPullRate = 1.25 * float64(time.Second/mix.PadInterval)
+	maxAskBurst = 8
 
 	// maxStrikes is how many of a link's frames are dropped before the link is.
 	// It is more than can queue up while the gateway is paused.
@@ -28,14 +32,12 @@ const (
 	// helloTimeout frees the place of a source that says nothing.
 	helloTimeout = 10 * time.Second
 
-	// padInterval is the clock of the way down, for sources that ask for one.
-	padInterval = 250 * time.Millisecond
-
-	// maxQueued replies of one source may wait for that clock: 16 s of them. Once
-	// all sources' together take 64 MiB, each may have only minQueued.
-	maxQueued     = 64
-	minQueued     = 2
-	crowdedQueued = 1 << 14
+	// maxQueued replies may wait on a padded link: 8 s of pulls. It must not depend on what other
+	// links have waiting, or a service could fill one gateway, and see whose replies were lost.
+	maxQueued = 32
+	// queueFor is the longest that they wait. So all the queues together hold no more than has come
+	// in that time, even for links that never pull.
+	queueFor = 10 * time.Second
 )
 
 // A source that stops reading costs 16 replies, beyond the kernel's buffer.
@@ -54,25 +56,33 @@ func maxSources() int {
 	return int(min(files.Cur/8*7, most))
 }
 
-// A source is the gateway's end of one source's link.
+// A source is the gateway's end of one source's link, or of an authority's for its probes.
 type source struct {
 	g       *gateway
 	conn    *link.Conn // nil once closed
-	limiter *rate.Limiter
+	frames  *rate.Limiter
+	asks    *rate.Limiter // of pings and pulls
 	strikes int
 
 	greeted bool
 	hello   mix.Hello
 	mailbox sphinx.Mailbox
 	edition *directory.Edition // the last one sent
-	queued  [][]byte           // replies waiting for their slots
+	queued  []queuedReply      // on a padded link; oldest first
+}
+
+type queuedReply struct {
+	ready time.Time // no pull takes it before this
+	frame []byte
 }
 
 func (s *source) Opened(c *link.Conn) {
-	s.conn, s.limiter = c, rate.NewLimiter(maxRate, maxBurst)
+	s.conn = c
+	s.frames = rate.NewLimiter(mix.MaxSourceRate, maxBurst)
 	c.SetLimits(sourceLimits)
 	s.g.counters.Sources.Add(1)
-	if loser := s.g.places.take(s, c.Remote()); loser != nil {
+	loser := s.g.seat(s)
+	if loser != nil {
 		loser.conn.Close()
 	}
 	s.g.silent.add(s.g.now.Add(helloTimeout), s)
@@ -85,11 +95,14 @@ func (s *source) Closed(why error) {
 	if s.g.mailboxes[s.mailbox] == s {
 		delete(s.g.mailboxes, s.mailbox)
 	}
+	if s.g.authorities[s.conn.Peer()] == s {
+		delete(s.g.authorities, s.conn.Peer())
+	}
 	s.g.counters.Dropped[node.DropMailbox].Add(int64(len(s.queued)))
 	s.g.counters.Sources.Add(-1)
 	s.g.places.free(s)
-	s.g.queued -= len(s.queued)
-	s.conn, s.queued = nil, nil
+	s.conn = nil
+	s.queued = nil
 }
 
 func (s *source) Receive(kind link.Kind, body []byte) error {
@@ -97,16 +110,32 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 	switch {
 	case !s.greeted:
 		return s.greet(kind, body)
-	case !s.limiter.AllowN(s.g.now, 1):
-		return s.strike(node.DropRate)
-	case kind == mix.FramePing && len(body) == 0:
-		s.conn.Send(mix.FramePing)
+	case len(body) == 0 && (kind == mix.FramePing || kind == mix.FramePull && s.hello.Padded):
+		return s.answer(kind)
 	case kind != mix.FramePacket || !mix.ParsePacket(p, body):
 		return s.strike(node.DropMalformed)
+	case !s.frames.AllowN(s.g.now, 1):
+		return s.strike(node.DropRate)
 	case !s.g.mixer.IsNext(p.To.Node):
 		s.g.counters.Drop(node.DropRoute)
 	default:
-		s.g.mixer.Receive(p)
+		up, _ := s.hello.Delays()
+		s.g.mixer.Receive(p, up)
+	}
+	return nil
+}
+
+// answer answers a ping or a pull.
+func (s *source) answer(kind link.Kind) error {
+	switch {
+	case !s.asks.AllowN(s.g.now, 1):
+		return s.strike(node.DropRate)
+	case kind == mix.FramePing:
+		s.conn.Send(mix.FramePing)
+	case len(s.queued) > 0 && !s.queued[0].ready.After(s.g.now):
+		s.send(s.dequeue())
+	default:
+		s.conn.Send(mix.FramePadding, padding[:])
 	}
 	return nil
 }
@@ -117,14 +146,21 @@ func (s *source) greet(kind link.Kind, body []byte) error {
 		s.g.counters.Drop(node.DropMalformed)
 		return errMisbehaved
 	}
-	s.greeted, s.hello, s.mailbox = true, hello, hello.Mailbox()
+	s.greeted = true
+	s.hello = hello
+	s.mailbox = hello.Mailbox()
+	s.asks = rate.NewLimiter(maxPingRate, maxAskBurst)
+	if hello.Padded {
+		s.asks.SetLimitAt(s.g.now, rate.Limit(maxPullRate))
+	}
 	s.g.open(s)
 	return nil
 }
 
 func (s *source) strike(why node.Drop) error {
 	s.g.counters.Drop(why)
-	if s.strikes++; s.strikes > maxStrikes {
+	s.strikes++
+	if s.strikes > maxStrikes {
 		return errMisbehaved
 	}
 	return nil
@@ -146,23 +182,27 @@ func (s *source) deliver(p *node.Packet) {
 	switch payload := p.Data[:sphinx.SealedSize]; {
 	case !s.hello.Padded:
 		s.send(p.Label[:], payload)
-	case len(s.queued) < minQueued || len(s.queued) < maxQueued && s.g.queued < crowdedQueued:
-		s.g.queued++
-		s.queued = append(s.queued, slices.Concat(p.Label[:], payload))
+	case len(s.queued) < maxQueued:
+		_, down := s.hello.Delays()
+		s.queued = append(s.queued, queuedReply{s.g.now.Add(down), slices.Concat(p.Label[:], payload)})
+		s.g.expiring.add(s.g.now.Add(mix.PadInterval+queueFor), s)
 	default:
 		s.g.counters.Drop(node.DropMailbox)
 	}
 }
 
-// sendSlot fills one slot of the fixed clock.
-func (s *source) sendSlot() {
-	if len(s.queued) == 0 {
-		s.conn.Send(mix.FramePadding, padding[:])
-		return
+func (s *source) dequeue() []byte {
+	frame := s.queued[0].frame
+	s.queued = slices.Delete(s.queued, 0, 1)
+	return frame
+}
+
+// expire drops the replies that have waited too long for a pull.
+func (s *source) expire(now time.Time) {
+	for len(s.queued) > 0 && now.Sub(s.queued[0].ready) >= queueFor {
+		s.dequeue()
+		s.g.counters.Drop(node.DropMailbox)
 	}
-	s.send(s.queued[0])
-	s.g.queued--
-	s.queued[0], s.queued = nil, s.queued[1:]
 }
 
 func (s *source) send(reply ...[]byte) {

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -54,10 +53,7 @@ func release(b *[]byte) {
 func (c *Conn) Peer() Key { return c.peer }
 
 // Remote returns the other end's IP address, or zero if the link is not over TCP.
-func (c *Conn) Remote() netip.Addr {
-	tcp, _ := c.socket.RemoteAddr().(*net.TCPAddr)
-	return tcp.AddrPort().Addr().Unmap()
-}
+func (c *Conn) Remote() netip.Addr { return remote(c.socket.Conn) }
 
 // SetLimits must be called before the link is used, if at all.
 func (c *Conn) SetLimits(l Limits) { c.reader.limit, c.backlog = l.Frame, l.Backlog }
@@ -142,7 +138,7 @@ func (r *reader) next(stream io.Reader) (Kind, []byte, error) {
 }
 
 // Behind returns the time since which every Poll has left bytes unread on this
-// link, or zero if the last one did not.
+// link to a node, or zero if the last one did not.
 func (c *Conn) Behind() time.Time { return c.behind }
 
 // SetReadDeadline makes Receive fail with os.ErrDeadlineExceeded after t.

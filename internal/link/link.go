@@ -2,7 +2,8 @@
 // gateways: TLS 1.3 with pinned identities, carrying frames.
 //
 // It promises that a peer is who its Key says, that sending never blocks, and
-// that a peer that stops reading costs a bounded amount of memory.
+// that a peer that stops reading costs a bounded amount of memory. When there is
+// not enough to go round, nodes are served first, and strangers by address.
 // docs/links.md gives the format.
 package link
 
@@ -24,10 +25,6 @@ const (
 	// handshakeTimeout leaves room for a gateway to which thousands of sources
 	// have turned at once.
 	handshakeTimeout = 10 * time.Second
-
-	// maxHandshakes bounds the memory that strangers can tie up. Beyond it the
-	// oldest is dropped, so that silent connections cannot keep others out.
-	maxHandshakes = 2048
 
 	// acceptPause keeps a listener that is out of file descriptors from spinning.
 	acceptPause = 50 * time.Millisecond
@@ -72,7 +69,7 @@ func (e Endpoint) Dial(ctx context.Context, address string, peer Key) (*Conn, er
 	if err != nil {
 		return nil, err
 	}
-	return e.handshake(ctx, raw, tls.Client, func(k Key) bool { return k == peer })
+	return e.handshake(ctx, raw, raw, tls.Client, func(k Key) bool { return k == peer })
 }
 
 // Listen opens a socket for Serve.
@@ -93,8 +90,8 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 	defer ln.Close()
 	defer context.AfterFunc(ctx, func() { ln.Close() })()
 
-	var recent [maxHandshakes]context.CancelFunc
-	for i := 0; ; i = (i + 1) % len(recent) {
+	lobby := newLobby()
+	for {
 		raw, err := ln.Accept()
 		if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
 			if err == nil {
@@ -106,14 +103,10 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 			time.Sleep(acceptPause)
 			continue
 		}
-		if recent[i] != nil {
-			recent[i]()
-		}
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		recent[i] = cancel
+		v := lobby.enter(ctx, Origin(remote(raw)))
 		wg.Go(func() {
-			c, err := e.handshake(ctx, raw, tls.Server, admit)
-			cancel()
+			c, err := e.handshake(v.ctx, raw, visitingConn{raw, v}, tls.Server, admit)
+			v.leave()
 			if err == nil {
 				handle(c)
 			}
@@ -121,9 +114,10 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 	}
 }
 
-func (e Endpoint) handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, admit func(Key) bool) (*Conn, error) {
+// handshake makes a link of raw. Until then it reads and writes through via.
+func (e Endpoint) handshake(ctx context.Context, raw, via net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, admit func(Key) bool) (*Conn, error) {
 	tune(raw)
-	c := &Conn{socket: socket{Conn: raw}}
+	c := &Conn{socket: socket{Conn: &meteredConn{Conn: via}}}
 	c.SetLimits(defaultLimits)
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -157,6 +151,7 @@ func (e Endpoint) handshake(ctx context.Context, raw net.Conn, side func(net.Con
 		raw.Close()
 		return nil, fmt.Errorf("link handshake: %w", err)
 	}
+	c.socket.Conn = raw
 	c.socket.buffered = true
 	return c, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 	"unsafe"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// readSize is the most taken from one link in one Poll, so that a flood on
+	// readSize is the most taken from one node's link in one Poll, so that a flood on
 	// one link delays no other.
 	readSize = 128 << 10
 
@@ -23,7 +24,7 @@ const (
 	// twenty packets, and the kernel may take seconds to widen one that is read so seldom.
 	nodeWindow = 1 << 20
 
-	// maxEvents is the most links served in one Poll. The kernel rotates the rest.
+	// maxEvents is the most nodes served in one Poll. The kernel rotates the rest.
 	maxEvents = 256
 )
 
@@ -34,11 +35,12 @@ const (
 // in the kernel for the next Poll. Its system calls never block, and are made
 // raw because an ordinary one wakes the runtime's monitor thread.
 type Poller struct {
-	epoll  int
-	polls  uint64
-	links  map[int32]*polled
-	events [maxEvents]unix.EpollEvent
-	buffer [readSize]byte
+	epoll     int // of the links to nodes
+	strangers strangers
+	polls     uint64
+	links     map[int32]*polled
+	events    [maxEvents]unix.EpollEvent
+	buffer    [readSize]byte
 
 	mu     sync.Mutex
 	added  []*polled
@@ -51,9 +53,16 @@ type polled struct {
 	receiver Receiver
 	fd       int32
 	epoll    int
+	events   uint32 // that are always watched for
+	removed  bool
 	lastRead uint64 // the poll in which it last had bytes
 	blocked  bool   // the kernel took less than was pending; guarded by the socket's lock
 	written  int    // the part of pending that it has taken
+
+	// These are for a stranger's link.
+	origin netip.Prefix
+	queued bool // it is waiting for its turn
+	ending bool // the peer has hung up
 }
 
 // NewPoller returns a Poller with no links.
@@ -62,7 +71,14 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	return &Poller{epoll: epoll, links: make(map[int32]*polled)}, nil
+	p := &Poller{epoll: epoll, links: make(map[int32]*polled)}
+	p.strangers.queues = make(map[netip.Prefix]*originQueue)
+	p.strangers.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		unix.Close(epoll)
+		return nil, fmt.Errorf("epoll: %w", err)
+	}
+	return p, nil
 }
 
 // Add hands c, on which nothing has been sent, over to the Poller, which closes
@@ -74,7 +90,11 @@ func (p *Poller) Add(c *Conn, r Receiver) error {
 	if err != nil {
 		return err
 	}
-	if c.Peer() != (Key{}) {
+	l := &polled{conn: c, receiver: r, fd: int32(fd), epoll: p.epoll, events: unix.EPOLLIN, origin: Origin(c.Remote())}
+	if l.isStranger() {
+		l.epoll = p.strangers.epoll
+		l.events = strangerEvents
+	} else {
 		widen(fd)
 	}
 	p.mu.Lock()
@@ -83,8 +103,8 @@ func (p *Poller) Add(c *Conn, r Receiver) error {
 		unix.Close(fd)
 		return net.ErrClosed
 	}
-	c.socket.polled = &polled{conn: c, receiver: r, fd: int32(fd), epoll: p.epoll}
-	p.added = append(p.added, c.socket.polled)
+	c.socket.polled = l
+	p.added = append(p.added, l)
 	return nil
 }
 
@@ -95,14 +115,20 @@ func widen(fd int) {
 	unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 }
 
-// Poll hands every frame that has arrived to its link's Receiver, and sends
+// Poll hands the frames that have arrived to their links' Receivers, and sends
 // what slow peers now have room for. It never blocks, and reports whether it
 // is worth calling again at once.
 func (p *Poller) Poll() (more bool) {
 	p.adopt()
+	moreNodes := p.pollNodes()
+	moreStrangers := p.pollStrangers()
+	return moreNodes || moreStrangers
+}
+
+func (p *Poller) pollNodes() (more bool) {
 	p.polls++
-	n := raw(unix.SYS_EPOLL_PWAIT, p.epoll, unsafe.Pointer(&p.events), len(p.events))
-	for _, event := range p.events[:max(n, 0)] {
+	events := p.wait(p.epoll)
+	for _, event := range events {
 		l := p.links[event.Fd]
 		if l == nil {
 			continue // a forked child still shares a descriptor that we closed
@@ -113,24 +139,41 @@ func (p *Poller) Poll() (more bool) {
 		if event.Events == unix.EPOLLOUT {
 			continue
 		}
-		switch n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(l.fd), uintptr(unsafe.Pointer(&p.buffer)), readSize); {
-		case errno == unix.EAGAIN || errno == unix.EINTR:
-		case errno != 0:
-			p.remove(l, errno)
-		case n == 0:
-			p.remove(l, net.ErrClosed)
-		default:
-			if n < readSize {
-				l.conn.behind = time.Time{}
-			} else if l.conn.behind.IsZero() || l.lastRead != p.polls-1 {
-				l.conn.behind = time.Now()
-			}
-			l.lastRead = p.polls
-			p.deliver(l, p.buffer[:n])
-			more = more || n >= busyRead
+		data := p.read(l, readSize)
+		if len(data) == 0 {
+			continue
 		}
+		if len(data) < readSize {
+			l.conn.behind = time.Time{}
+		} else if l.conn.behind.IsZero() || l.lastRead != p.polls-1 {
+			l.conn.behind = time.Now()
+		}
+		l.lastRead = p.polls
+		p.deliver(l, data)
+		more = more || len(data) >= busyRead
 	}
-	return more || n == maxEvents
+	return more || len(events) == maxEvents
+}
+
+// wait returns the events that are ready now. They are valid until the next call.
+func (p *Poller) wait(epoll int) []unix.EpollEvent {
+	n := raw(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&p.events), len(p.events))
+	return p.events[:max(n, 0)]
+}
+
+// read returns up to limit bytes, which are valid until the next call. It removes a link that has ended.
+func (p *Poller) read(l *polled, limit int) []byte {
+	n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(l.fd), uintptr(unsafe.Pointer(&p.buffer)), uintptr(limit))
+	switch {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+	case errno != 0:
+		p.remove(l, errno)
+	case n == 0:
+		p.remove(l, net.ErrClosed)
+	default:
+		return p.buffer[:n]
+	}
+	return nil
 }
 
 func (p *Poller) adopt() {
@@ -140,7 +183,10 @@ func (p *Poller) adopt() {
 	p.mu.Unlock()
 	for _, l := range added {
 		p.links[l.fd] = l
-		err := l.watch(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+		if l.isStranger() {
+			p.strangers.links++
+		}
+		err := l.watch(unix.EPOLL_CTL_ADD, l.events)
 		l.receiver.Opened(l.conn)
 		if err != nil {
 			p.remove(l, err)
@@ -172,6 +218,10 @@ func (p *Poller) remove(l *polled, why error) {
 	l.watch(unix.EPOLL_CTL_DEL, 0)
 	unix.Close(int(l.fd))
 	delete(p.links, l.fd)
+	l.removed = true
+	if l.isStranger() {
+		p.strangers.links--
+	}
 	l.receiver.Closed(why)
 }
 
@@ -185,7 +235,10 @@ func (p *Poller) Close() {
 		p.remove(l, net.ErrClosed)
 	}
 	unix.Close(p.epoll)
+	unix.Close(p.strangers.epoll)
 }
+
+func (l *polled) isStranger() bool { return l.conn.Peer() == Key{} }
 
 func (l *polled) watch(op int, events uint32) error {
 	return unix.EpollCtl(l.epoll, op, int(l.fd), &unix.EpollEvent{Events: events, Fd: l.fd})
@@ -208,9 +261,9 @@ func (l *polled) write() {
 	if blocked != l.blocked {
 		l.blocked = blocked
 		if blocked {
-			l.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN|unix.EPOLLOUT)
+			l.watch(unix.EPOLL_CTL_MOD, l.events|unix.EPOLLOUT)
 		} else {
-			l.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+			l.watch(unix.EPOLL_CTL_MOD, l.events)
 		}
 	}
 }

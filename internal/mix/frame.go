@@ -3,6 +3,7 @@ package mix
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/node"
@@ -17,6 +18,18 @@ const (
 	FrameReply                          // gateway to source: label, sealed payload
 	FramePadding                        // gateway to source: as long as a reply
 	FrameDirectory                      // gateway to source: an update
+	FramePull                           // source to gateway, on a padded link: asks for one reply or padding; empty
+)
+
+const (
+	// MaxSourceRate is the frames a second that a gateway takes from one link: a quarter more than
+	// the fastest source sends. What keeps a flood from harming others is package link's fair shares.
+	MaxSourceRate = 800
+
+	// PadInterval is the clock of a padded link. The source keeps it, for both ways.
+	PadInterval = 250 * time.Millisecond
+	// Shifts is the number of values of a Hello's Shift.
+	Shifts = 255
 )
 
 const (
@@ -53,8 +66,23 @@ type Hello struct {
 	// Secret proves ownership of a mailbox. The mailbox's name is its hash, so a
 	// gateway keeps no accounts, and knowing a name is not enough to collect.
 	Secret [32]byte
-	// Padded asks for replies and padding on a fixed clock.
+	// Padded asks for replies to wait for a FramePull, and for padding if there are none.
 	Padded bool
+	// Shift, on a padded link, says how to split one PadInterval of delay between the two ways.
+	Shift uint8
+}
+
+// Delays returns how long the gateway keeps the link's packets going up, and its replies going down.
+//
+// A service can work out when a padded source's clock ticks, and a watcher of the link sees that too.
+// With these delays the service sees just what it would of a clock that ticks at another time, which
+// only the source and its gateways know. Their sum is fixed, so that round trips do not give it away.
+func (h Hello) Delays() (up, down time.Duration) {
+	if !h.Padded {
+		return 0, 0
+	}
+	up = PadInterval * time.Duration(h.Shift) / Shifts
+	return up, PadInterval - up
 }
 
 // Mailbox returns the mailbox that h's sender owns.
@@ -66,7 +94,7 @@ func (h Hello) Mailbox() sphinx.Mailbox {
 // Bytes returns the body of a FrameHello.
 func (h Hello) Bytes() []byte {
 	if h.Padded {
-		return append(h.Secret[:], 1)
+		return append(h.Secret[:], 1+h.Shift)
 	}
 	return append(h.Secret[:], 0)
 }
@@ -77,6 +105,9 @@ func ParseHello(body []byte) (h Hello, ok bool) {
 		return h, false
 	}
 	flag := body[copy(h.Secret[:], body)]
-	h.Padded = flag == 1
-	return h, flag <= 1
+	if flag > 0 {
+		h.Padded = true
+		h.Shift = flag - 1
+	}
+	return h, true
 }

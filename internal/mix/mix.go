@@ -49,7 +49,7 @@ type Role struct {
 	// The rest are optional.
 	Deliver   node.Sink                // a final packet that is due
 	Tick      func(now time.Time)      // once a tick
-	Source    func() link.Receiver     // a source has connected; any goroutine
+	Source    func() link.Receiver     // a source, or an authority with probes, has connected; any goroutine
 	OnView    func(*directory.View)    // any goroutine
 	OnEdition func(*directory.Edition) // any goroutine
 	Unfit     func() bool              // to stay out of the view; any goroutine
@@ -58,6 +58,7 @@ type Role struct {
 // A Mixer is one hop. Only Run and View may be called from outside its Role.
 type Mixer struct {
 	node    *node.Node
+	network *directory.Network
 	role    Role
 	tick    time.Duration
 	agent   *directory.Agent
@@ -87,6 +88,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 	}
 	m := &Mixer{
 		node:      n,
+		network:   network,
 		role:      role,
 		tick:      min(max(network.Hold/ticksPerHold, minTick), role.MaxTick),
 		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped},
@@ -214,10 +216,11 @@ func (m *Mixer) turn(by time.Time) {
 	clear(m.due)
 }
 
-// Receive takes in a packet that has just been read from a link.
-func (m *Mixer) Receive(p *node.Packet) {
+// Receive takes in a packet that has just been read from a link, as if it had come after delay.
+func (m *Mixer) Receive(p *node.Packet, delay time.Duration) {
 	m.node.Counters.Received.Add(1)
-	p.Arrived, p.Due = m.arrived, time.Time{}
+	p.Arrived = m.arrived.Add(delay)
+	p.Due = time.Time{}
 	m.in(p)
 }
 

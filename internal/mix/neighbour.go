@@ -161,7 +161,7 @@ type inlink struct {
 
 // admit may be called from any goroutine, once there is a view.
 func (m *Mixer) admit(key link.Key) bool {
-	if key == (link.Key{}) {
+	if m.actsAsSource(key) {
 		return m.role.Source != nil
 	}
 	v := m.agent.View()
@@ -170,10 +170,16 @@ func (m *Mixer) admit(key link.Key) bool {
 	return listed && ok && precedes(peer.Tier, self.Tier)
 }
 
+// actsAsSource reports whether key is nobody's, or an authority's. An authority says who it is, so
+// that its probes are served with the nodes' links, and no flood of strangers can delay them.
+func (m *Mixer) actsAsSource(key link.Key) bool {
+	return key == link.Key{} || m.network.Authority(key) >= 0
+}
+
 func (m *Mixer) accept(c *link.Conn) {
 	var r link.Receiver = &inlink{m: m}
 	c.SetLimits(neighbourLimits)
-	if c.Peer() == (link.Key{}) {
+	if m.actsAsSource(c.Peer()) {
 		r = m.role.Source()
 	}
 	if err := m.poller.Add(c, r); err != nil {
@@ -199,7 +205,7 @@ func (in *inlink) Receive(kind link.Kind, body []byte) error {
 	case !behind.IsZero() && m.now.Sub(behind) > maxLag:
 		counters.Drop(node.DropOverload)
 	default:
-		m.Receive(&m.scratch)
+		m.Receive(&m.scratch, 0)
 	}
 	return nil
 }

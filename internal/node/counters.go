@@ -30,12 +30,13 @@ func (d Drop) String() string {
 
 // Counters are a node's totals. They say nothing of any one source.
 type Counters struct {
-	Received atomic.Int64 // packets from links
-	Sent     atomic.Int64 // packets to links
-	Loops    atomic.Int64 // a relay's cover loops, or an authority's probes
-	Held     atomic.Int64 // packets in the hold queue now
-	Sources  atomic.Int64 // sources connected now
-	Dropped  [drops]atomic.Int64
+	Received  atomic.Int64 // packets from links
+	Sent      atomic.Int64 // packets to links
+	Loops     atomic.Int64 // a relay's cover loops, or an authority's probes
+	LoopsBack atomic.Int64 // a relay's loops that have come back
+	Held      atomic.Int64 // packets in the hold queue now
+	Sources   atomic.Int64 // sources connected now
+	Dropped   [drops]atomic.Int64
 }
 
 // Drop counts one dropped packet.
@@ -52,6 +53,7 @@ func (c *Counters) register(r prometheus.Registerer) {
 	counter("wick_packets_received_total", "Packets taken from links.", nil, &c.Received)
 	counter("wick_packets_sent_total", "Packets given to links.", nil, &c.Sent)
 	counter("wick_loops_total", "Cover loops started by this relay, or probes by this authority.", nil, &c.Loops)
+	counter("wick_loops_returned_total", "Cover loops of this relay's that have come back.", nil, &c.LoopsBack)
 	gauge("wick_packets_held", "Packets in the hold queue.", &c.Held)
 	gauge("wick_sources_connected", "Sources connected to this gateway.", &c.Sources)
 	for why := range drops {

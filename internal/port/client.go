@@ -63,6 +63,7 @@ type Mailbox struct {
 type Client struct {
 	cfg      ClientConfig
 	secret   [32]byte // from which each gateway's mailbox is derived
+	shift    uint8    // see mix.Hello; the same at each gateway, or the service could compare them
 	follower *directory.Follower
 	ctx      context.Context // of every link
 	cancel   context.CancelFunc
@@ -89,6 +90,7 @@ func NewClient(cfg ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), ctx: ctx, cancel: cancel}
 	rand.Read(c.secret[:])
+	c.shift = uint8(mix.Rand.IntN(mix.Shifts))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drawSample(time.Now())
@@ -236,6 +238,18 @@ func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill
 		return err
 	}
 	return line.Send(envelope.FirstHop(), p)
+}
+
+// pull asks each gateway for one frame. So a padded Client's clock drives the way down too, and no
+// gateway has a clock of its own for the service and a watcher to compare notes on.
+func (c *Client) pull() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, g := range c.sample {
+		if g.line != nil {
+			g.line.conn.Send(mix.FramePull)
+		}
+	}
 }
 
 // pickLine returns one of the links, to a gateway in the view if there is one.

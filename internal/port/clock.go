@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/mix"
 	"example.org/wick/sphinx"
 )
 
 const (
 	// tickInterval is the clock of a padded Client's way up. A session's slots come as often.
-	tickInterval = 250 * time.Millisecond
+	tickInterval = mix.PadInterval
 	// tickLead is how long before it leaves a packet is begun: far more than making any takes, so
 	// that its timing does not show whether it is cover.
 	tickLead = 20 * time.Millisecond
@@ -42,6 +43,7 @@ func (c *Client) keepTime(ctx context.Context) {
 		select {
 		case tick := <-ticker.C:
 			c.sendAt(tick.Add(tickLead))
+			c.pull()
 		case <-ctx.Done():
 			return
 		}

@@ -167,8 +167,8 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
 	// Each gateway sees a mailbox of its own, so that two cannot match theirs up.
-	hello := mix.Hello{Secret: sha256.Sum256(append(c.secret[:], gateway.Identity[:]...)), Padded: c.cfg.Padded}
-	line, err := dialLine(ctx, c.cfg.Dial, gateway, hello)
+	hello := mix.Hello{Secret: sha256.Sum256(append(c.secret[:], gateway.Identity[:]...)), Padded: c.cfg.Padded, Shift: c.shift}
+	line, err := dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, hello)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { line.Close() })()
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}

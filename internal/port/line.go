@@ -22,22 +22,26 @@ var lineLimits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 * mix.Packe
 
 var errBadFrame = errors.New("the gateway sent a malformed frame")
 
-// A Line is an anonymous link to one gateway, with a mailbox there.
+// A Line is a link to one gateway, with a mailbox there.
 type Line struct {
 	conn    *link.Conn
 	mailbox sphinx.Mailbox
 }
 
-// Dial opens a Line with a fresh mailbox. The gateway cannot tell it from a
-// source's, so it is what the authorities probe through.
+// Dial opens a Line with a fresh mailbox, as a source would.
 func Dial(ctx context.Context, dial link.DialFunc, gateway directory.Peer) (*Line, error) {
-	var hello mix.Hello
-	rand.Read(hello.Secret[:])
-	return dialLine(ctx, dial, gateway, hello)
+	return DialAs(ctx, link.Endpoint{Dialer: dial}, gateway)
 }
 
-func dialLine(ctx context.Context, dial link.DialFunc, gateway directory.Peer, hello mix.Hello) (*Line, error) {
-	conn, err := link.Endpoint{Dialer: dial}.Dial(ctx, gateway.Address, gateway.Identity)
+// DialAs is Dial from an endpoint that may have an identity, as an authority's has.
+func DialAs(ctx context.Context, from link.Endpoint, gateway directory.Peer) (*Line, error) {
+	var hello mix.Hello
+	rand.Read(hello.Secret[:])
+	return dialLine(ctx, from, gateway, hello)
+}
+
+func dialLine(ctx context.Context, from link.Endpoint, gateway directory.Peer, hello mix.Hello) (*Line, error) {
+	conn, err := from.Dial(ctx, gateway.Address, gateway.Identity)
 	if err != nil {
 		return nil, err
 	}

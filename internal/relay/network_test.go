@@ -308,10 +308,10 @@ func TestALaggingRelayShedsAndRecovers(t *testing.T) {
 }
 
 func TestLoopsComeHome(t *testing.T) {
-	// With one relay in a layer and no other traffic, a relay that has received
-	// more than the others have started has had loops of its own back.
 	r := newRig(t, testnet.Options{Relays: 1, Hold: 5 * time.Millisecond})
-	testnet.Eventually(t, "a loop to come home", func() bool {
-		return r.relay.Counters.Received.Load() > r.net.Tiers[1][0].Counters.Loops.Load()+r.net.Tiers[2][0].Counters.Loops.Load()
-	})
+	counters := &r.relay.Counters
+	testnet.Eventually(t, "loops to come home", func() bool { return counters.LoopsBack.Load() >= 3 })
+	if back, sent := counters.LoopsBack.Load(), counters.Loops.Load(); back > sent {
+		t.Errorf("%d loops came back, of %d", back, sent)
+	}
 }

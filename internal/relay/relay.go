@@ -2,14 +2,17 @@
 //
 // Package mix does the work. This one adds the relay's own cover loops, and so
 // promises that the relay holds two packets or more on average, however quiet
-// the network is.
+// the network is, and that no amount of others' traffic stops its loops.
 package relay
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"math"
 	"time"
 
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
@@ -22,6 +25,10 @@ const (
 	// crowd is the mean number of packets to hold: Loopix's two, with slack.
 	crowd = 2.5
 
+	// ownCrowd of those are always its own loops, since others' packets may all be an attacker's. A
+	// loop is held once in each layer, so in layers of one size the loops alone make up the crowd.
+	ownCrowd = crowd / directory.Layers
+
 	// maxLoopRate, a second, keeps a network with holds too short to hide
 	// anything, as in tests, from doing little else.
 	maxLoopRate = 10
@@ -33,6 +40,7 @@ const (
 type relay struct {
 	mixer    *mix.Mixer
 	counters *node.Counters
+	token    [16]byte // what its loops say, and nobody else can
 
 	last   time.Time
 	rate   float64 // of others' packets, a second
@@ -47,6 +55,7 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 	}
 	defer n.Close()
 	r := &relay{counters: n.Counters, last: time.Now(), toLoop: mix.Rand.ExpFloat64()}
+	rand.Read(r.token[:])
 	r.mixer, err = mix.New(n, mix.Role{
 		Name:      "relay",
 		Tiers:     []int{0, 1, 2},
@@ -61,6 +70,10 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 }
 
 func (r *relay) unwrapped(p *node.Packet, result *sphinx.Result) {
+	if result.Kind == sphinx.KindMessage && subtle.ConstantTimeCompare(result.Payload[:len(r.token)], r.token[:]) == 1 {
+		r.counters.LoopsBack.Add(1)
+		return
+	}
 	r.rate += 1 / memory.Seconds()
 	r.mixer.Forward(p, result)
 }
@@ -71,12 +84,15 @@ func (r *relay) tick(now time.Time) {
 	}
 }
 
-// loopsDue returns how many loops make up for the packets that others have not sent.
+// loopsDue returns how many loops to send: the floor, or what makes up for the packets that others have not sent.
 func (r *relay) loopsDue(now time.Time, hold time.Duration) (n int) {
 	elapsed := min(now.Sub(r.last), time.Second).Seconds() // a pause is not made up for
 	r.last = now
 	r.rate *= math.Exp(-elapsed / memory.Seconds())
-	r.toLoop -= elapsed * min(max(crowd/hold.Seconds()-r.rate, 0), maxLoopRate)
+	floor := ownCrowd / hold.Seconds()
+	shortfall := crowd/hold.Seconds() - r.rate
+	wanted := max(floor, shortfall)
+	r.toLoop -= elapsed * min(wanted, maxLoopRate)
 	for ; r.toLoop <= 0; n++ {
 		r.toLoop += mix.Rand.ExpFloat64()
 	}
@@ -95,7 +111,7 @@ func (r *relay) loop(now time.Time) {
 	if err != nil {
 		return
 	}
-	data, err := sphinx.NewCover(path)
+	data, err := sphinx.NewPacket(path, r.token[:])
 	if err != nil {
 		return
 	}

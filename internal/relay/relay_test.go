@@ -17,7 +17,7 @@ func TestLoopsMakeUpTheCrowd(t *testing.T) {
 			loops += r.loopsDue(now, hold)
 		}
 		// Little's law gives the mean number held.
-		held, want := (others+float64(loops)/seconds)*hold.Seconds(), max(crowd, others*hold.Seconds())
+		held, want := (others+float64(loops)/seconds)*hold.Seconds(), max(crowd, others*hold.Seconds()+ownCrowd)
 		if math.Abs(held-want) > 0.1 {
 			t.Errorf("with %v packets a second from others, the relay holds %.2f, want %.2f", others, held, want)
 		}

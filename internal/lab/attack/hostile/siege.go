@@ -28,7 +28,7 @@ const (
 	// An honest crowd opens at this pace, and then has settleFor to fall quiet, in holds.
 	openEvery = 4 * time.Millisecond
 	settleFor = 40
-	// One hostile source in shoutShare sends every shoutEvery, ten times a gateway's limit.
+	// One hostile source in shoutShare sends every shoutEvery, which is beyond a gateway's limit.
 	shoutShare = 100
 	shoutEvery = time.Millisecond
 	// saveTakes is about the median of a cluster's commit.

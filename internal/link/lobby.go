@@ -1,0 +1,209 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+)
+
+const (
+	// maxHandshakes bounds the handshakes under way at one listener.
+	maxHandshakes = 2048
+
+	// maxHandshakeBytes is what a peer may send before it is known. An honest one sends under 2 KiB,
+	// and TLS alone would buffer a certificate of 256 KiB.
+	maxHandshakeBytes = 8 << 10
+)
+
+var errLongHandshake = errors.New("the peer's handshake is too long")
+
+// Origin returns what strangers are told apart by: an IPv4 address, or the /56 that a household
+// or a rented machine often has to itself.
+func Origin(ip netip.Addr) netip.Prefix {
+	origin, _ := ip.Prefix(min(ip.BitLen(), 56))
+	return origin
+}
+
+// remote returns the IP address of a socket's peer, or zero if it is not over TCP.
+func remote(c net.Conn) netip.Addr {
+	tcp, _ := c.RemoteAddr().(*net.TCPAddr)
+	return tcp.AddrPort().Addr().Unmap()
+}
+
+// A lobby holds a listener's handshakes, and shares its room and its processors among origins.
+//
+// Many honest sources may stand behind one proxy, so nothing is limited while there is enough. When
+// the lobby is full, the origin with the most handshakes loses its oldest. When the processors are
+// busy, origins take turns, and so the node's other work waits for one handshake and not for all.
+type lobby struct {
+	mu       sync.Mutex
+	visitors []*visitor // oldest first
+	parties  map[netip.Prefix]*party
+	idle     int    // processors that no handshake has
+	turns    uint64 // given so far
+}
+
+// A party is the visitors from one origin.
+type party struct {
+	origin   netip.Prefix
+	size     int
+	lastTurn uint64
+}
+
+// A visitor is one handshake. It has a processor from when it has read something
+// until it next reads or writes, and so never while it waits for its peer.
+type visitor struct {
+	lobby  *lobby
+	ctx    context.Context
+	cancel context.CancelFunc
+	turn   chan struct{} // tells a visitor that is waiting that it has a processor
+
+	// The lobby's lock covers these.
+	party   *party // nil once it has left
+	waiting bool
+	working bool
+}
+
+func newLobby() *lobby {
+	return &lobby{parties: make(map[netip.Prefix]*party), idle: runtime.GOMAXPROCS(0)}
+}
+
+// enter makes room for a new handshake, which is to end when the visitor's context does.
+func (l *lobby) enter(ctx context.Context, origin netip.Prefix) *visitor {
+	v := &visitor{lobby: l, turn: make(chan struct{}, 1)}
+	v.ctx, v.cancel = context.WithTimeout(ctx, handshakeTimeout)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.parties[origin] == nil {
+		l.parties[origin] = &party{origin: origin, lastTurn: l.turns}
+	}
+	v.party = l.parties[origin]
+	v.party.size++
+	l.visitors = append(l.visitors, v)
+	if len(l.visitors) > maxHandshakes {
+		// Of several that are equal, MaxFunc returns the first.
+		l.remove(slices.MaxFunc(l.visitors, func(a, b *visitor) int { return a.party.size - b.party.size }))
+	}
+	return v
+}
+
+func (l *lobby) remove(v *visitor) {
+	v.cancel()
+	if v.party == nil {
+		return
+	}
+	v.party.size--
+	if v.party.size == 0 {
+		delete(l.parties, v.party.origin)
+	}
+	v.party = nil
+	i := slices.Index(l.visitors, v)
+	l.visitors = slices.Delete(l.visitors, i, i+1)
+}
+
+// next returns the visitor to be given a processor, or nil: the newest of the party that has waited
+// longest. The oldest is the next to be put out, so work on it would likely be wasted.
+func (l *lobby) next() *visitor {
+	var next *visitor
+	for _, v := range l.visitors {
+		if v.waiting && (next == nil || v.party.lastTurn <= next.party.lastTurn) {
+			next = v
+		}
+	}
+	return next
+}
+
+// work waits for a processor.
+func (v *visitor) work() error {
+	l := v.lobby
+	l.mu.Lock()
+	if l.idle > 0 {
+		l.idle--
+		v.working = true
+		l.mu.Unlock()
+		// The handshakes that were woken along with this one must find the processor taken. Otherwise
+		// they would run in the scheduler's order, all of them before the node's own work.
+		runtime.Gosched()
+		return nil
+	}
+	v.waiting = true
+	l.mu.Unlock()
+	select {
+	case <-v.turn:
+		return nil
+	case <-v.ctx.Done():
+		return v.ctx.Err()
+	}
+}
+
+// rest passes on the visitor's processor, if it has one.
+func (v *visitor) rest() {
+	l := v.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	v.waiting = false
+	if !v.working {
+		return
+	}
+	v.working = false
+	next := l.next()
+	if next == nil {
+		l.idle++
+		return
+	}
+	l.turns++
+	next.party.lastTurn = l.turns
+	next.waiting = false
+	next.working = true
+	select {
+	case next.turn <- struct{}{}:
+	default: // it gave up its last wait, and is about to leave
+	}
+}
+
+// leave ends the visit.
+func (v *visitor) leave() {
+	v.rest()
+	v.lobby.mu.Lock()
+	defer v.lobby.mu.Unlock()
+	v.lobby.remove(v)
+}
+
+// A visitingConn does a visitor's reading and writing.
+type visitingConn struct {
+	net.Conn
+	visitor *visitor
+}
+
+func (c visitingConn) Read(p []byte) (int, error) {
+	c.visitor.rest()
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		return n, err
+	}
+	return n, c.visitor.work()
+}
+
+func (c visitingConn) Write(p []byte) (int, error) {
+	c.visitor.rest()
+	return c.Conn.Write(p)
+}
+
+// A meteredConn fails once the peer has sent more than a handshake needs.
+type meteredConn struct {
+	net.Conn
+	read int
+}
+
+func (c *meteredConn) Read(p []byte) (int, error) {
+	if c.read == maxHandshakeBytes {
+		return 0, errLongHandshake
+	}
+	n, err := c.Conn.Read(p[:min(len(p), maxHandshakeBytes-c.read)])
+	c.read += n
+	return n, err
+}

@@ -1,0 +1,82 @@
+package link
+
+import (
+	"crypto/tls"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+)
+
+var (
+	greedy = netip.MustParsePrefix("192.0.2.1/32")
+	modest = netip.MustParsePrefix("192.0.2.2/32")
+)
+
+func TestAFullLobbyPutsOutTheGreediest(t *testing.T) {
+	l := newLobby()
+	early := l.enter(t.Context(), modest)
+	var crowd []*visitor
+	for range 2 * maxHandshakes {
+		crowd = append(crowd, l.enter(t.Context(), greedy))
+	}
+	if early.ctx.Err() != nil {
+		t.Error("the modest address was put out")
+	}
+	// One address has all the room that nobody else wants.
+	if kept := slices.IndexFunc(crowd, func(v *visitor) bool { return v.ctx.Err() == nil }); len(crowd)-kept != maxHandshakes-1 {
+		t.Errorf("the greedy address kept %d places", len(crowd)-kept)
+	}
+	for _, v := range append(crowd, early) {
+		v.leave()
+	}
+	if len(l.visitors)+len(l.parties) > 0 {
+		t.Error("the lobby remembers those who have left")
+	}
+}
+
+func TestAddressesTakeTurnsAtAProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLobby()
+		l.idle = 1
+		first := l.enter(t.Context(), greedy)
+		first.work()
+		var served []netip.Prefix
+		for _, origin := range slices.Insert(slices.Repeat([]netip.Prefix{greedy}, 100), 50, modest) {
+			v := l.enter(t.Context(), origin)
+			go func() {
+				v.work()
+				served = append(served, origin)
+				v.leave()
+			}()
+		}
+		synctest.Wait()
+		first.leave()
+		synctest.Wait()
+		if place := slices.Index(served, modest); place > 1 || len(served) != 101 || l.idle != 1 {
+			t.Errorf("the modest address had turn %d of %d, and %d processors are idle", place, len(served), l.idle)
+		}
+	})
+}
+
+func TestALongHandshakeIsRefused(t *testing.T) {
+	address, key, conns := serve(t, anyone)
+	id := NewIdentity()
+	id.cert = tls.Certificate{Certificate: slices.Repeat(id.cert.Certificate, 100), PrivateKey: id.private}
+	c, err := Endpoint{Identity: id}.Dial(t.Context(), address, key)
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	refused := make(chan struct{})
+	go func() {
+		c.Receive()
+		close(refused)
+	}()
+	select {
+	case far := <-conns:
+		far.Close()
+		t.Error("a chain of a hundred certificates was read")
+	case <-refused:
+	}
+}
