@@ -26,6 +26,8 @@ var cli struct {
 	Run         runCmd         `cmd:"" help:"Run an intake node and its desk."`
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
+	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
+	Purge       purgeCmd       `cmd:"" help:"Delete those of one stretch of time, after an attack."`
 	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`
 }
 

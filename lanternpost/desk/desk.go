@@ -14,6 +14,7 @@
 //	index.go, inbox.go, search.go    finding conversations
 //	conversation.go, action.go       reading, answering and filing them
 //	api.go                           the same, as JSON
+//	purge.go, operator.go            clearing up after an attack
 //	audit.go, expiry.go              what was done, and what has had its time
 package desk
 
@@ -117,6 +118,8 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route(editors, "POST /api/conversations/{id}/messages", d.apiSend)
 	route(editors, "GET /api/conversations/{id}/documents/{position}", d.download)
 	route(admins, "GET /api/audit", d.apiAudit)
+	route(operators, "POST /api/survey", d.apiSurvey)
+	route(operators, "POST /api/purge", d.apiPurge)
 
 	route(anyone, "/", func(*visit) error { return errNoPage })
 	d.handler = http.NewCrossOriginProtection().Handler(mux)

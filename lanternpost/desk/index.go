@@ -3,6 +3,7 @@ package desk
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -196,6 +197,20 @@ func (x *index) next(l list, after place, keep func(*row) bool) (found *row) {
 		})
 	}
 	return found
+}
+
+// all returns every conversation's row, in no order.
+func (x *index) all() []*row {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return slices.Collect(maps.Values(x.rows))
+}
+
+// row returns a conversation's row, or nil.
+func (x *index) row(id lanternpost.ID) *row {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.rows[id]
 }
 
 func (x *index) count(l list) int {

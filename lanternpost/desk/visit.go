@@ -19,6 +19,7 @@ const (
 	anyone access = iota
 	editors
 	admins
+	operators // administrators, and whoever has the desk's key
 )
 
 // A visit is one request, and who made it.
@@ -61,10 +62,12 @@ func (d *Desk) serve(who access, fn func(*visit) error) http.Handler {
 		if !v.api() && r.ParseForm() != nil {
 			err = problem{http.StatusBadRequest, "That was too much, or not readable. Go back, and send less at once."}
 		}
-		if err == nil && who != anyone {
+		if err == nil && who == operators {
+			v.editor, err = d.identifyOperator(v)
+		} else if err == nil && who != anyone {
 			v.editor, err = d.identify(v)
 		}
-		if err == nil && who == admins && !v.editor.Admin {
+		if err == nil && who >= admins && !v.editor.Admin {
 			err = problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
 		}
 		if err == nil {

@@ -262,6 +262,7 @@ func (s *step) change(c Change) error {
 	if c.Read != nil && *c.Read == 0 {
 		s.Unread = max(s.Unread, 1)
 	} else if c.Read != nil {
+		s.Seen = true
 		s.Unread = min(s.Unread, max(s.Entries-*c.Read, 0)) // what came after the editor looked stays unread
 	}
 	s.dirty = true

@@ -31,6 +31,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"example.org/wick"
@@ -93,6 +94,8 @@ type Summary struct {
 	Filed int64 `json:",omitempty"`
 	// Unread counts what the source has sent since an editor last looked.
 	Unread int `json:",omitempty"`
+	// Seen says that an editor has looked at least once, even if it was then marked unread.
+	Seen bool `json:",omitempty"`
 	// Preview is the start of the last message, or the last document's name, and Last is its kind.
 	Preview  []byte           `json:",omitempty"`
 	Last     lanternpost.Kind `json:",omitempty"`
@@ -382,17 +385,28 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 // Evict fails the sessions that opened before a time and have no conversation,
 // so that they do not hold their seats for ever. It knows of them from Watch.
 func (n *Newsroom) Evict(ctx context.Context, openedBefore time.Time) error {
-	n.mu.Lock()
-	loiterers := maps.Clone(n.loiterers)
-	n.mu.Unlock()
-	for session, opened := range loiterers {
-		if opened.Before(openedBefore) {
-			if err := n.repeat(ctx, session, request{Op: opEvict}); err != nil {
-				return err
-			}
+	_, err := n.EvictOpened(ctx, func(opened time.Time) bool { return opened.Before(openedBefore) })
+	return err
+}
+
+// EvictOpened is Evict for the sessions whose time of opening is chosen. It returns how many those are.
+func (n *Newsroom) EvictOpened(ctx context.Context, chosen func(time.Time) bool) (count int, err error) {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(maxSettling)
+	for session, opened := range n.Loiterers() {
+		if chosen(opened) {
+			count++
+			g.Go(func() error { return n.repeat(ctx, session, request{Op: opEvict}) })
 		}
 	}
-	return nil
+	return count, g.Wait()
+}
+
+// Loiterers returns the sessions that have no conversation, and when each opened. It knows of them from Watch.
+func (n *Newsroom) Loiterers() map[wick.SessionID]time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return maps.Clone(n.loiterers)
 }
 
 // WatchEntries calls fn for every entry of every session, and then for each

@@ -1,0 +1,83 @@
+package desk
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// An operator has no account, and signs each request with the desk's key instead. The signature
+	// covers the time, and is good for operatorSkew either side of it.
+	operatorPrefix = "operator."
+	operatorSkew   = 5 * time.Minute
+	// operatorName is the operator's in the audit log. No account can have it.
+	operatorName = "(operator)"
+)
+
+func (k Key) operatorToken(unixTime int64) string {
+	stamp := strconv.FormatInt(unixTime, 10)
+	return fmt.Sprintf("%s%s.%x", operatorPrefix, stamp, k.sign("operator", []byte(stamp)))
+}
+
+// identifyOperator lets in whoever has the desk's key, or an editor's token.
+func (d *Desk) identifyOperator(v *visit) (*account, error) {
+	rest, signed := strings.CutPrefix(v.token(), operatorPrefix)
+	if !signed {
+		return d.identify(v)
+	}
+	stamp, _, _ := strings.Cut(rest, ".")
+	unixTime, _ := strconv.ParseInt(stamp, 10, 64) // if it is no number, the signature is wrong
+	authentic := hmac.Equal([]byte(v.token()), []byte(d.cfg.Key.operatorToken(unixTime)))
+	if !authentic || d.now().Sub(time.Unix(unixTime, 0)).Abs() > operatorSkew {
+		return nil, problem{http.StatusUnauthorized, "The signature is wrong. Use the same service key as the desk, and check this machine's clock."}
+	}
+	return &account{Name: operatorName, Admin: true}, nil
+}
+
+// An Operator calls a running desk with its key.
+type Operator struct {
+	URL    string
+	Key    Key
+	Client *http.Client
+}
+
+// Survey counts what opened in a window, slice by slice.
+func (o Operator) Survey(ctx context.Context, w Window) ([]Leavings, error) {
+	var answer struct{ Slices []Leavings }
+	err := o.call(ctx, "/api/survey", w, &answer)
+	return answer.Slices, err
+}
+
+// Purge returns once all is deleted.
+func (o Operator) Purge(ctx context.Context, p Purge) (purged Purged, err error) {
+	err = o.call(ctx, "/api/purge", p, &purged)
+	return purged, err
+}
+
+func (o Operator) call(ctx context.Context, path string, question, answer any) error {
+	body, _ := json.Marshal(question) // plain structs always encode
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, o.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+o.Key.operatorToken(time.Now().Unix()))
+	response, err := o.Client.Do(request)
+	if err != nil {
+		return fmt.Errorf("%w: the desk must be running", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return json.NewDecoder(response.Body).Decode(answer)
+	}
+	refusal := struct{ Error string }{response.Status}
+	json.NewDecoder(response.Body).Decode(&refusal) // if it is not the desk's JSON, the status must do
+	return errors.New(refusal.Error)
+}

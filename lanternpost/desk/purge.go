@@ -1,0 +1,214 @@
+package desk
+
+// What an attack leaves is sessions and conversations that no editor has had anything to do with.
+// An operator can count them by when they opened, and delete those of one stretch of time.
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+const (
+	// surveyRows is how many slices a survey cuts its time into.
+	surveyRows = 12
+	// purgeWorkers share each of the store's commits, and leave it room for everyone else.
+	purgeWorkers = 128
+)
+
+// A Window is a stretch of time in which sessions opened. It includes Since, and not Until.
+type Window struct {
+	Since time.Time `json:"since"`
+	Until time.Time `json:"until"`
+}
+
+func (w Window) has(t time.Time) bool { return !t.Before(w.Since) && t.Before(w.Until) }
+
+// Leavings counts what opened in a window. Each session is in one of the first five counts.
+type Leavings struct {
+	Window
+	Idle   int `json:"idle"`   // sessions with no conversation
+	Empty  int `json:"empty"`  // conversations in which nothing was sent
+	Spam   int `json:"spam"`   // those that an editor has marked so
+	Unread int `json:"unread"` // those that no editor has opened. A real tip could be among them.
+	Kept   int `json:"kept"`   // those that an editor has read, labelled, assigned or written in
+	// Bytes is about how much the sources of the spam and the unread have sent in messages.
+	Bytes     int64 `json:"bytes"`
+	Documents int   `json:"documents"` // likewise
+}
+
+// A Purge deletes what is idle, empty or spam in its window.
+type Purge struct {
+	Window
+	// Unread deletes the unread as well.
+	Unread bool `json:"unread"`
+}
+
+// Purged is what a Purge deleted.
+type Purged struct {
+	Sessions      int `json:"sessions"` // that had no conversation
+	Conversations int `json:"conversations"`
+}
+
+// An attention says how much editors have had to do with a conversation.
+type attention int
+
+const (
+	attentionKept attention = iota
+	attentionEmpty
+	attentionSpam
+	attentionUnread
+)
+
+func (r *row) attention() attention {
+	fromSource := r.Count[lanternpost.FromSource] + r.Count[lanternpost.Upload]
+	switch {
+	case r.Spam:
+		return attentionSpam
+	case r.Seen || r.Entries > fromSource || len(r.Labels) > 0 || r.Assignee != "":
+		return attentionKept
+	case r.Entries == 0:
+		return attentionEmpty
+	}
+	return attentionUnread
+}
+
+func (p Purge) takes(r *row) bool {
+	if r == nil || !p.has(r.Opened) {
+		return false
+	}
+	a := r.attention()
+	return a != attentionKept && (a != attentionUnread || p.Unread)
+}
+
+func (l *Leavings) add(r *row) {
+	switch r.attention() {
+	case attentionKept:
+		l.Kept++
+		return
+	case attentionEmpty:
+		l.Empty++
+	case attentionSpam:
+		l.Spam++
+	case attentionUnread:
+		l.Unread++
+	}
+	l.Bytes += r.Filed
+	l.Documents += r.Count[lanternpost.Upload]
+}
+
+func (w Window) check() error {
+	if w.Since.IsZero() || !w.Since.Before(w.Until) {
+		return badInput("Give since and until, in that order of time.")
+	}
+	return nil
+}
+
+func (d *Desk) apiSurvey(v *visit) error {
+	var w Window
+	if err := v.decode(&w); err != nil {
+		return err
+	}
+	if err := w.check(); err != nil {
+		return err
+	}
+	slice := w.Until.Sub(w.Since)/surveyRows + 1
+	rows := make([]Leavings, surveyRows)
+	for i := range rows {
+		rows[i].Since = w.Since.Add(time.Duration(i) * slice)
+		rows[i].Until = rows[i].Since.Add(slice)
+	}
+	rows[surveyRows-1].Until = w.Until
+	for _, opened := range d.room.Loiterers() {
+		if w.has(opened) {
+			rows[opened.Sub(w.Since)/slice].Idle++
+		}
+	}
+	for _, r := range d.index.all() {
+		if w.has(r.Opened) {
+			rows[r.Opened.Sub(w.Since)/slice].add(r)
+		}
+	}
+	return v.json(http.StatusOK, map[string]any{"slices": rows})
+}
+
+// apiPurge goes on for as long as its caller waits. One that is cut short can be asked for again.
+func (d *Desk) apiPurge(v *visit) error {
+	var p Purge
+	if err := v.decode(&p); err != nil {
+		return err
+	}
+	if err := p.check(); err != nil {
+		return err
+	}
+	v.ctx = v.r.Context()
+	window := p.Since.UTC().Format(time.RFC3339) + " to " + p.Until.UTC().Format(time.RFC3339)
+	if err := d.record(v, "began a purge", window); err != nil {
+		return err
+	}
+	var purged Purged
+	var err error
+	purged.Sessions, err = d.room.EvictOpened(v.ctx, p.has)
+	if err != nil {
+		return err
+	}
+	doomed := slices.DeleteFunc(d.index.all(), func(r *row) bool { return !p.takes(r) })
+	for batch := range slices.Chunk(doomed, maxBulk) {
+		deleted, err := d.purgeBatch(v, p, batch)
+		if err != nil {
+			return err
+		}
+		purged.Conversations += deleted
+	}
+	return v.json(http.StatusOK, purged)
+}
+
+func (d *Desk) purgeBatch(v *visit, p Purge, batch []*row) (int, error) {
+	ids := make([]lanternpost.ID, len(batch))
+	for i, r := range batch {
+		ids[i] = r.ID
+	}
+	if err := d.record(v, "purged", "", ids...); err != nil {
+		return 0, err
+	}
+	var deleted atomic.Int64
+	g, ctx := errgroup.WithContext(v.ctx)
+	g.SetLimit(purgeWorkers)
+	for _, id := range ids {
+		g.Go(func() error {
+			gone, err := d.purgeOne(ctx, p, id)
+			if gone {
+				deleted.Add(1)
+			}
+			return err
+		})
+	}
+	err := g.Wait()
+	return int(deleted.Load()), err
+}
+
+// purgeOne looks again first, since a purge takes minutes, in which an editor may have taken the
+// conversation up, or its source may have written for the first time.
+func (d *Desk) purgeOne(ctx context.Context, p Purge, id lanternpost.ID) (gone bool, err error) {
+	r := d.index.row(id)
+	if !p.takes(r) {
+		return false, nil
+	}
+	if r.attention() == attentionEmpty && !p.Unread {
+		err = d.room.Expire(ctx, id, r.Active.Add(time.Nanosecond))
+	} else {
+		err = d.room.Delete(ctx, id)
+	}
+	if errors.Is(err, newsroom.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}

@@ -1,0 +1,79 @@
+package desk
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
+	o := open(t)
+	ctx, room := t.Context(), o.Rooms[0]
+	o.clock.Store(time.Now().UnixNano())
+	tip := func(changes ...newsroom.Change) *rig.Source {
+		s := o.Begin()
+		s.Say("a tip")
+		must.Succeed(t, s.WaitSent(ctx))
+		for _, change := range changes {
+			must.Succeed(t, room.Change(ctx, s.ID, change))
+		}
+		return s
+	}
+	earlier := tip()
+	window := Window{Since: time.Now(), Until: time.Now().Add(time.Hour)}
+	idle := must.Get(wick.Dial(ctx, o.Address, wick.Config{Network: o.Network, Dir: t.TempDir(), Key: [32]byte{1}}))(t)
+	defer idle.Close()
+	empty, unread, spam := o.Begin(), tip(), tip(newsroom.Change{Spam: new(true)})
+	labelled := tip(newsroom.Change{Label: "city"})
+	putBack := tip(newsroom.Change{Read: new(1)}, newsroom.Change{Read: new(0)})
+
+	operator := Operator{URL: o.urls[0], Key: Key{1}, Client: http.DefaultClient}
+	testnet.Eventually(t, "the survey counts them all", func() bool {
+		got := must.Get(operator.Survey(ctx, window))(t)[0]
+		return got.Idle == 1 && got.Empty == 1 && got.Unread == 1 && got.Spam == 1 && got.Kept == 2
+	})
+	check := func(deleted bool, sources ...*rig.Source) {
+		t.Helper()
+		for i, s := range sources {
+			if _, err := room.Look(ctx, s.ID); errors.Is(err, newsroom.ErrNotFound) != deleted {
+				t.Errorf("conversation %d: %v", i, err)
+			}
+		}
+	}
+	if purged := must.Get(operator.Purge(ctx, Purge{Window: window}))(t); purged != (Purged{Sessions: 1, Conversations: 2}) {
+		t.Errorf("purged %+v", purged)
+	}
+	check(true, empty, spam)
+	check(false, unread)
+	must.Get(operator.Purge(ctx, Purge{Window: window, Unread: true}))(t)
+	check(true, unread)
+	check(false, earlier, labelled, putBack)
+	testnet.Eventually(t, "the idle session fails", func() bool { return idle.Err() != nil })
+}
+
+func TestOnlyOperatorsAndAdministratorsPurge(t *testing.T) {
+	o := open(t)
+	purge := Purge{Window: Window{Since: o.now(), Until: o.now().Add(time.Hour)}}
+	c := o.stranger()
+	for _, token := range []string{"", "operator.", Key{2}.operatorToken(o.now().Unix()), Key{1}.operatorToken(o.now().Add(-time.Hour).Unix())} {
+		c.token = token
+		c.want(401, "POST", "/api/purge", purge)
+	}
+	c.token = Key{1}.operatorToken(o.now().Unix())
+	c.want(200, "POST", "/api/purge", purge)
+	c.want(401, "GET", "/api/conversations", nil) // the key is no way to read
+
+	for name, status := range map[string]int{"ada": 200, "bo": 403} {
+		c = o.editor(name, status == 200)
+		o.pass(time.Minute)
+		c.login(200, name, passphrase, o.code())
+		c.want(status, "POST", "/api/purge", purge)
+	}
+}
