@@ -63,7 +63,7 @@ func (n newsroom) client(dir string) (*source.Client, error) {
 
 type pageCmd struct {
 	newsroom
-	Port uint16 `help:"The page's port on this computer. A free one is chosen if you leave this out."`
+	Port uint16 `help:"The page's port on this computer. Leave this out on a shared computer: a free one is chosen, which other users cannot prepare for."`
 }
 
 func (c *pageCmd) Run(ctx context.Context, cli *cli) error {
@@ -77,7 +77,7 @@ func (c *pageCmd) Run(ctx context.Context, cli *cli) error {
 	}
 	// No browser is started: its command line would show the address to every other user.
 	fmt.Printf("Open this in a private window of your browser:\n\n    %s\n\n", server.URL())
-	fmt.Println("It works only on this computer, and only until you stop Lanternpost with Ctrl-C.")
+	fmt.Println("It works only on this computer, and only until you stop Lanternpost with Ctrl-C. Close the tab then.")
 	return server.Serve(ctx)
 }
 

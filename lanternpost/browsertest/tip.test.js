@@ -146,7 +146,9 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await press(source, "Send it as it is");
     await see(source, /a second · about .* left/);
     await stop(program, "SIGKILL");
+    const impostor = await stage.impostor(source);
     await see(source, "Lanternpost has stopped");
+    assert.deepEqual(impostor.leave(), [], "whoever took the port read the tab");
     await stage.audit(source, "stopped");
     await see(editor, "Arriving:");
     await write(editor, "It has stopped part-way. Take your time.");
@@ -214,6 +216,28 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await message(editor, "Typed too late.").waitFor();
   });
 
+  await scene("whoever takes the port is sent nothing, and a tab with no script is told to close", async () => {
+    await source.getByLabel("Your message").fill("My name is Dana.");
+    await stop(program, "SIGKILL");
+    const impostor = await stage.impostor(source, { patient: true });
+    await Promise.race([impostor.asked, see(source, "Lanternpost has stopped")]);
+    await source.getByLabel("Your message").press("Control+Enter");
+    await see(source, "Lanternpost has stopped");
+    assert.equal(await source.getByLabel("Your message").inputValue(), "My name is Dana.");
+    assert.equal(await source.locator(".message").count(), 0);
+    assert.deepEqual(impostor.leave(), []);
+
+    const plain = await stage.page({ javaScriptEnabled: false });
+    program = await stage.source("laptop", plain);
+    await plain.getByLabel("Your codename").fill(codename);
+    await press(plain, "Open the conversation");
+    await message(plain.frameLocator("iframe"), tip).waitFor();
+    await stop(program, "SIGINT");
+    await see(plain.frameLocator("iframe"), "Lanternpost has stopped");
+    await stage.audit(plain, "stopped-no-script", { script: false });
+    program = await stage.source("laptop", source);
+  });
+
   await scene("the remaining pages", async () => {
     await press(source, "Erase from this computer");
     await follow(source, "I already have a codename");
@@ -237,8 +261,10 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await see(source, "The newsroom has no conversation under this codename");
     assert.equal(await source.getByLabel("Your codename").inputValue(), codename);
 
-    // Nobody answers at this address. The page's wait for news is cut off, so that it holds still.
-    await source.route("**/?wait", (route) => route.fulfill({ status: 204 }));
+    // Nobody answers at this address. The page's wait for news is held, so that it keeps still for its audit.
+    let audited;
+    const held = new Promise((resolve) => (audited = resolve));
+    await source.route("**/wait?*", (route) => held.then(() => route.continue()));
     await press(source, "Begin a new one instead");
     await source.getByLabel("The newsroom's address").fill(stage.run("wick", "keygen", "--service", "nobody.key").match(/wick1\w+/)[0]);
     await press(source, "Begin a conversation");
@@ -249,6 +275,10 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await press(source, "Continue");
     await see(source, "Reaching the newsroom");
     await stage.audit(source, "connecting");
+    audited();
+    await see(source, "This network has no newsroom at that address");
+    assert.equal(await source.getByRole("progressbar").count(), 0);
+    await stage.audit(source, "connecting-trouble");
     await press(source, "Stop trying");
     await see(source, "Not connected yet");
     await stage.audit(source, "retry");

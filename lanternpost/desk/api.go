@@ -141,8 +141,9 @@ func (d *Desk) apiConversation(v *visit) error {
 	return v.json(http.StatusOK, struct {
 		conversationJSON
 		Source  string      `json:"source"`
+		Heard   time.Time   `json:"heard,omitzero"`
 		Entries []entryJSON `json:"entries"`
-	}{conversationOf(t.Summary), t.Source(), entries})
+	}{conversationOf(t.Summary), t.Source(), t.Status.Heard, entries})
 }
 
 func (d *Desk) apiSend(v *visit) error {

@@ -22,6 +22,8 @@ const (
 	// liveWait is the longest that a live request waits for a change. A message's
 	// passing states, such as waiting for reply blocks, are in no record, so they are polled.
 	liveWait = time.Second
+	// justNow is how long something counts as having only just happened.
+	justNow = time.Minute
 )
 
 func (v *visit) conversation() (id lanternpost.ID, err error) {
@@ -57,7 +59,8 @@ func (d *Desk) thread(v *visit, id lanternpost.ID, from int) (t thread, err erro
 	return t, nil
 }
 
-// Source says where the source stands: "connected", "away", "ended" or "failed".
+// Source says where the source stands: "connected", "quiet", "away", "ended" or "failed".
+// Nothing tells the newsroom that a source has gone, so "connected" is only for one just heard from.
 func (t thread) Source() string {
 	switch {
 	case t.Status.State == wick.Failed:
@@ -66,6 +69,8 @@ func (t thread) Source() string {
 		return "ended"
 	case t.Status.Away:
 		return "away"
+	case time.Since(t.Status.Heard) >= justNow:
+		return "quiet"
 	}
 	return "connected"
 }

@@ -89,7 +89,7 @@ func fileName(name string) string {
 func span(d time.Duration) string { return look.Span(max(d, time.Second)) }
 
 func ago(t time.Time) string {
-	if time.Since(t) < time.Minute {
+	if time.Since(t) < justNow {
 		return "just now"
 	}
 	return span(time.Since(t)) + " ago"

@@ -45,9 +45,10 @@ type Client struct {
 	turn  sync.Mutex     // held while the conversation is being opened, replaced or erased
 	begun lanternpost.ID // of the last conversation that Enter may have begun; under turn
 
-	mu     sync.Mutex
-	open   *opened // nil when locked
-	speeds map[int]speedometer
+	mu      sync.Mutex
+	open    *opened // nil when locked
+	speeds  map[int]speedometer
+	trouble error // what is holding up the last session dialled
 }
 
 // opened is what the codename has unlocked. It is replaced, never changed.
@@ -141,6 +142,7 @@ func (c *Client) connect(ctx context.Context, o opened, returning bool, inherit 
 		err = c.adopt(ctx, &o, inherit)
 	}
 	if err != nil {
+		c.noteTrouble(nil)
 		lanternpost.Erase(dir)
 		os.Remove(c.dir) // if that leaves it empty
 		return err
@@ -167,6 +169,8 @@ func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) err
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
 	cfg := wick.Config{Network: c.network, Proxy: c.Proxy, Dir: filepath.Join(c.dir, o.settings.Folder)}
 	cfg.GatewayDraw = c.draw
+	cfg.OnTrouble = c.noteTrouble
+	c.noteTrouble(nil)
 	if o.settings.Constant {
 		cfg.Pacing = wick.Constant
 	}

@@ -18,12 +18,19 @@ import (
 // What constant pacing gives, and what it costs: four packets of 4 kB a second up,
 // and as many down from each gateway.
 const (
-	ConstantGives = "Someone who watches your internet connection can see that Lanternpost is running, and normally also when you write or send a document. Constant pacing hides when, by sending at one rate all the time."
+	ConstantGives = "Someone who watches your internet connection can see that Lanternpost is running, and normally also when you write or send a document. Constant pacing hides when you write or send, by keeping one rate all the time. They still see when you start and stop Lanternpost."
 	ConstantCosts = "It uses about 175 MB of data an hour, even when you do nothing. Documents are slow: about 35 minutes for every 10 MB."
 )
 
+// What the source is promised, and what not. Both follow docs/threat-model.md, and must claim no more.
+const (
+	Promise = "Your words and documents travel encrypted, mixed in with other people's. The editors can answer you, and Lanternpost does not tell them where you are."
+	Watched = "Whoever runs your network can see that you use Lanternpost, and when, though not what you say. Assume that they can tell which newsroom it is for."
+	Limits  = "Someone who has the newsroom's records, and also watches your connection or runs part of the mix network, may be able to find you. Lanternpost has had no outside audit."
+)
+
 // Erased is what to tell the source after [Client.Erase].
-const Erased = "The conversation is erased from this computer. Your codename can still bring it back."
+const Erased = "The conversation is erased from this computer. Your codename can still bring it back. The program, its network file, your browser's and shell's history, and any backups are still there."
 
 // A Tone says how a state should be shown. The words always say it too.
 type Tone string
@@ -126,6 +133,10 @@ func connection(status wick.Status, err error) Connection {
 		return Connection{Bad, "Cannot save to this computer", "Its disk may be full, or another copy of Lanternpost may be running. Put that right, then reconnect.", true}
 	case err != nil || status.State == wick.Ending:
 		return Connection{Bad, "This session has ended", "Your codename may have been used on another computer, or the newsroom may have closed the conversation, or needed its place while it was full. Reconnect to carry on here. If you did not use your codename elsewhere, someone else may have it.", true}
+	case status.Trouble != nil:
+		c := troubled(status.Trouble)
+		c.Advice += " " + kept
+		return c
 	case status.Gateways == 0:
 		return Connection{Waiting, "Looking for the network", "If this lasts, check your internet connection. " + kept, false}
 	case status.Away:

@@ -31,6 +31,10 @@ func digest(parts ...any) string {
 func (s *Server) thread(w http.ResponseWriter, r *http.Request) {
 	for began := time.Now(); r.Context().Err() == nil; time.Sleep(minWait) {
 		view, err := s.client.View(r.Context())
+		if s.stopping.Load() {
+			sayStopped(w)
+			return
+		}
 		if err != nil {
 			render(w, "gone", content{})
 			return
@@ -38,6 +42,9 @@ func (s *Server) thread(w http.ResponseWriter, r *http.Request) {
 		// The frame's Reconnect stays in the frame, so it is told here how that goes.
 		if st := s.now(); st.Attempt != nil {
 			view.Connection = source.Connection{Tone: source.Waiting, Title: "Reconnecting"}
+			if obstacle := s.obstacle(st.Attempt); obstacle.Title != "" {
+				view.Connection = obstacle
+			}
 		} else if view.Connection.Over && st.Problem != "" {
 			view.Connection.Advice = st.Problem
 		}
@@ -180,7 +187,7 @@ func (s *Server) erase(*http.Request) (string, error) {
 		return "", err
 	}
 	s.change(func(st *state) {
-		st.Notice = source.Erased + " Clear this browser's history too, and close it."
+		st.Notice = source.Erased
 	})
 	return "", nil
 }

@@ -11,9 +11,6 @@ import (
 	"example.org/wick/lanternpost/source"
 )
 
-// patience is how long connecting can take before the page suggests what may be wrong.
-const patience = 45 * time.Second
-
 // An attempt to connect runs by itself, since it can outlast any request.
 type attempt struct {
 	began  time.Time
@@ -21,15 +18,39 @@ type attempt struct {
 	done   chan struct{}
 }
 
-// Slow reports whether the attempt has taken longer than loss explains.
-func (a *attempt) Slow() bool { return time.Since(a.began) > patience }
+// obstacle says what is holding up an attempt, if there is one and anything is.
+func (s *Server) obstacle(a *attempt) source.Connection {
+	if a == nil {
+		return source.Connection{}
+	}
+	return s.client.Obstacle(time.Since(a.began))
+}
 
-// wait returns when the page that shows the attempt would change.
-func (a *attempt) wait(ctx context.Context) {
-	select {
-	case <-a.done:
-	case <-ctx.Done():
-	case <-time.After(patience):
+// wait answers when the page for connecting would change. A browser with no
+// script is sent back to that page, and guard.js goes back by itself.
+func (s *Server) wait(w http.ResponseWriter, r *http.Request) {
+	if a := s.now().Attempt; a != nil {
+		s.awaitNews(r.Context(), a, r.FormValue("shown"))
+	}
+	if s.stopping.Load() {
+		sayStopped(w)
+	} else if !r.URL.Query().Has("script") {
+		http.Redirect(w, r, s.root+"/", http.StatusSeeOther)
+	}
+}
+
+// awaitNews returns when the attempt is over, or its obstacle is no longer the one with the title shown.
+func (s *Server) awaitNews(ctx context.Context, a *attempt, shown string) {
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	for s.obstacle(a).Title == shown {
+		select {
+		case <-a.done:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
 	}
 }
 

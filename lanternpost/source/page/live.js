@@ -1,5 +1,6 @@
 // Keeps the thread up to date in place. Without this script a frame does the
 // same by reloading, and only loses the reader's place and the announcements.
+// It needs guard.js.
 "use strict";
 
 const live = document.getElementById("live");
@@ -25,31 +26,15 @@ function announce(text) {
   setTimeout(() => line.remove(), 5000);
 }
 
-function stopped() {
-  const notice = document.createElement("p");
-  notice.className = "connection bad";
-  notice.setAttribute("role", "alert");
-  notice.textContent = "Lanternpost has stopped. Start it again, and open the new address that it shows. " +
-    "What you sent will carry on from where it was. Copy anything that you have typed below.";
-  live.replaceChildren(notice);
-  for (const button of document.querySelectorAll("button")) button.disabled = true;
-}
-
 async function follow() {
-  for (let version = "", failures = 0; failures < 3; ) {
-    try {
-      const answer = await fetch("thread?after=" + version);
-      if (!answer.ok) break;
-      const { body } = new DOMParser().parseFromString(await answer.text(), "text/html");
-      patch(live, body);
-      [version, failures] = [body.dataset.version, 0];
-      if (!version) return;
-    } catch {
-      failures++; // a laptop that wakes up drops a request or two
-      await new Promise((resolve) => setTimeout(resolve, 1000));
-    }
-  }
-  stopped();
+  let version = "";
+  do {
+    const text = await fetchOurs("thread?after=" + version);
+    if (text === null || hasStopped) return;
+    const { body } = new DOMParser().parseFromString(text, "text/html");
+    patch(live, body);
+    version = body.dataset.version;
+  } while (version); // the page that says "not open here" has none
 }
 
 // The thread's own buttons take the draft along, as the page's others do.

@@ -6,6 +6,10 @@
 // shown only on the source's own terminal. It is not a cookie, because a
 // browser would hand that to any other user's server on the same computer.
 //
+// Another user may take the port once the program has stopped. So every answer carries
+// a second secret, the proof, without which guard.js neither believes nor sends
+// anything; and for tabs with no script, the last answers say that it has stopped.
+//
 //	server.go        the routes, and what guards them
 //	entrance.go      from the first page to an open conversation
 //	conversation.go  messages, documents and the live thread
@@ -24,18 +28,22 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/source"
 )
 
-//go:embed *.html page.css live.js
+//go:embed *.html page.css guard.js live.js
 var files embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"size":          look.Size,
 	"words":         func(s any) []string { return strings.Fields(fmt.Sprint(s)) },
+	"promise":       func() string { return source.Promise },
+	"watched":       func() string { return source.Watched },
+	"limits":        func() string { return source.Limits },
 	"caution":       func() string { return source.Caution },
 	"keepOriginal":  func() string { return source.KeepOriginal },
 	"constantGives": func() string { return source.ConstantGives },
@@ -46,12 +54,18 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 // message, so that one which is too long can be handed back to be shortened.
 const maxForm = 4 << 20
 
+// farewell is how long the port is kept after the end, to tell open tabs. A frame with no
+// script asks again after a second, and a request that is waiting looks up as often.
+const farewell = 2500 * time.Millisecond
+
 // A Server is the page. It serves one person, so what that person is in the
 // middle of is kept here, and a reload or a second tab finds it again.
 type Server struct {
 	client   *source.Client
 	listener net.Listener
-	root     string // the secret path, with no slash at its end
+	root     string      // the secret path, with no slash at its end
+	proof    string      // by which a tab knows this Server's answers from an impostor's
+	stopping atomic.Bool // every request is now told that the program has stopped
 
 	mu    sync.Mutex
 	state state
@@ -81,34 +95,53 @@ func Listen(client *source.Client, port uint16, address string) (*Server, error)
 	if err != nil {
 		return nil, fmt.Errorf("port %d is not free: choose another, or leave --port out", port)
 	}
-	return &Server{client: client, listener: listener, root: "/" + strings.ToLower(rand.Text()), state: state{Address: address}}, nil
+	root := "/" + strings.ToLower(rand.Text())
+	return &Server{client: client, listener: listener, root: root, proof: rand.Text(), state: state{Address: address}}, nil
 }
 
 // URL is the page's address. Whoever has it can use the page.
 func (s *Server) URL() string { return "http://" + s.listener.Addr().String() + s.root + "/" }
 
-// Serve runs until ctx ends, and then locks the client.
+// Serve runs until ctx ends. It then tells any open tab, and locks the client.
 func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{Handler: s.handler(), ReadHeaderTimeout: 10 * time.Second}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	err := server.Serve(s.listener)
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(s.listener) }()
+	var err error
+	select {
+	case err = <-failed:
+	case <-ctx.Done():
+	}
+
+	s.stopping.Store(true)
+	time.Sleep(farewell)
+	server.Close()
 	s.forget()
 	s.client.Lock()
-	if ctx.Err() != nil {
-		return nil
-	}
 	return err
 }
+
+// sayStopped answers with a page that asks for nothing more, not even a stylesheet.
+func sayStopped(w http.ResponseWriter) {
+	w.Header().Del(proofHeader)
+	http.Error(w, "Lanternpost has stopped. Close this tab.\n"+
+		"Do not reload it, or send anything from it: another program may answer.", http.StatusGone)
+}
+
+// proofHeader is also named in guard.js.
+const proofHeader = "Lanternpost-Proof"
 
 func (s *Server) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /look.css", look.Handler())
 	mux.Handle("GET /lantern.svg", look.Handler())
 	mux.Handle("GET /page.css", http.FileServerFS(files))
+	mux.Handle("GET /guard.js", http.FileServerFS(files))
 	mux.Handle("GET /live.js", http.FileServerFS(files))
 	mux.HandleFunc("GET /{$}", s.home)
 	mux.HandleFunc("GET /return", s.entrancePage("return"))
 	mux.HandleFunc("GET /check", s.entrancePage("check"))
+	mux.HandleFunc("GET /wait", s.wait)
 	mux.HandleFunc("GET /thread", s.thread)
 	mux.HandleFunc("POST /send", s.action(s.send))
 	for path, do := range map[string]func(*http.Request) (string, error){
@@ -142,6 +175,11 @@ func (s *Server) guard(next http.Handler) http.Handler {
 			http.Error(w, "This address is incomplete or out of date. Open the one that your terminal shows.", http.StatusNotFound)
 			return
 		}
+		if s.stopping.Load() {
+			sayStopped(w)
+			return
+		}
+		w.Header().Set(proofHeader, s.proof)
 		next.ServeHTTP(w, r)
 	})
 }
@@ -186,19 +224,22 @@ func (s *Server) forget() {
 // content is what a template is given.
 type content struct {
 	state
-	View    *source.View
-	Version string // of the View
-	Stored  bool   // the folder holds a conversation
-	Nonce   string // new for each form, so that pressing Send twice sends once
+	View     *source.View
+	Version  string            // of the View
+	Stored   bool              // the folder holds a conversation
+	Obstacle source.Connection // to the Attempt
+	Proof    string            // for guard.js
+	Nonce    string            // new for each form, so that pressing Send twice sends once
 }
 
 // show renders a whole page, which uses up any notice or problem.
 func (s *Server) show(w http.ResponseWriter, name string, view *source.View) {
-	c := content{View: view, Stored: s.client.Stored(), Nonce: rand.Text()}
+	c := content{View: view, Stored: s.client.Stored(), Proof: s.proof, Nonce: rand.Text()}
 	s.change(func(st *state) {
 		c.state = *st
 		st.Notice, st.Problem, st.Field, st.Typed = "", "", "", ""
 	})
+	c.Obstacle = s.obstacle(c.Attempt)
 	render(w, name, c)
 }
 
@@ -215,11 +256,6 @@ func render(w http.ResponseWriter, name string, c content) {
 // home shows whichever page the source has got to.
 func (s *Server) home(w http.ResponseWriter, r *http.Request) {
 	st := s.now()
-	if st.Attempt != nil && r.URL.Query().Has("wait") {
-		st.Attempt.wait(r.Context())
-		http.Redirect(w, r, s.root+"/", http.StatusSeeOther)
-		return
-	}
 	switch {
 	case st.Attempt != nil:
 		s.show(w, "connecting", nil)

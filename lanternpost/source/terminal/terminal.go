@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -97,6 +98,7 @@ func (t *terminal) unlock(ctx context.Context) error {
 func (t *terminal) enter(ctx context.Context, options Options) (err error) {
 	e := source.Entrance{Constant: options.Constant}
 	t.say("Write to a newsroom without saying who or where you are.\n")
+	t.say("%s %s\n", source.Watched, source.Limits)
 	if e.Address, err = wick.ParseAddress(options.Address); err != nil {
 		t.say("What is the newsroom's address? It starts with wick1.")
 		err = t.insist(ctx, "Address: ", func(typed string) (err error) {
@@ -162,24 +164,35 @@ func (t *terminal) connect(ctx context.Context, e source.Entrance) error {
 	}
 }
 
-// patiently waits for the network. A raw terminal turns Ctrl-C into input, so
-// it has to keep reading.
+// patiently waits for the network, and says what is holding it up. A raw
+// terminal turns Ctrl-C into input, so it has to keep reading.
 func (t *terminal) patiently(ctx context.Context, connect func(context.Context) error) error {
-	t.say("Reaching the newsroom. This usually takes less than half a minute; if it takes much longer, check that this computer is online. Ctrl-C stops.")
-	if t.console == nil {
-		return connect(ctx)
-	}
+	t.say("Reaching the newsroom. This usually takes less than half a minute. Ctrl-C stops.")
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
 	go func() { done <- connect(ctx) }()
 	t.setPrompt("… ") // an empty one would not be redrawn
+
+	began := time.Now()
+	told := map[string]bool{} // gateways can fail in different ways by turns, and once is enough for each
 	for {
+		var typed <-chan line
+		if t.console != nil { // a pipe's lines are for later
+			typed = t.next()
+		}
 		select {
 		case err := <-done:
 			return err
-		case l := <-t.next():
-			if t.taken(); l.err != nil {
+		case <-time.After(time.Second):
+			obstacle := t.client.Obstacle(time.Since(began))
+			if obstacle.Title != "" && !told[obstacle.Title] {
+				told[obstacle.Title] = true
+				t.say("%s. %s Lanternpost keeps trying.", obstacle.Title, obstacle.Advice)
+			}
+		case l := <-typed:
+			t.taken()
+			if l.err != nil {
 				cancel()
 				<-done
 				return errQuit

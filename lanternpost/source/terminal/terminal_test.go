@@ -121,3 +121,13 @@ func TestFullNewsroomLeavesNothingBehind(t *testing.T) {
 		t.Error("the folder was left behind")
 	}
 }
+
+func TestTroubleIsToldWhileConnecting(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	nobody := &rig.Rig{Network: r.Network, Address: wick.Address{9}}
+	v := begin(t, nobody, t.TempDir())
+	v.expect("Assume that they can tell which newsroom")
+	v.noteCodename()
+	v.expect("This network has no newsroom at that address")
+}
