@@ -5,7 +5,6 @@ go 1.26.8
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0
-	github.com/bep/imagemeta v1.1.0
 	github.com/cloudflare/circl v1.6.5
 	github.com/google/btree v1.1.3
 	github.com/johannesboyne/gofakes3 v1.2.0

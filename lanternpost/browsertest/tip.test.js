@@ -141,6 +141,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await source.getByLabel("Add a document").setInputFiles({ name: "readings-dana.pdf", mimeType: "application/pdf", buffer: pdf });
     await write(source, "Here is the original.");
     await see(source, "Dana Example");
+    await see(source, "text under black boxes");
     await stage.audit(source, "review");
     await source.getByLabel("The name that the newsroom will see").fill("readings.pdf");
     await press(source, "Send it as it is");

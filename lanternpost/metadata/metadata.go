@@ -1,10 +1,13 @@
-// Package metadata finds the names and places that a file carries unseen, so
-// that a source can be warned before sending it.
+// Package metadata looks for the names and places that a file carries unseen, so
+// that a source can be warned before sending it. It never changes a file.
 //
-// It only reads: nothing here changes a file. It knows photographs, PDFs, office
-// documents, ZIP archives, videos from phones, and XMP in anything. It cannot
-// know what a document says, nor find a watermark, so finding nothing is no
-// proof of safety. A file may be a trap, so all work on it is bounded.
+// It searches for the bytes that such details are known to follow, in a file of any
+// kind, and unpacks archives and the compressed parts of PDFs and PNGs to search those
+// too. A search proves nothing about what it does not find. So it promises to say
+// what it could not see, and to call nothing checked but plain text, read to its end.
+//
+// A file may be a trap. All work on it is paid for from one budget (budget.go), no
+// more than three unpacked parts are held at once, and a panic ends only the search.
 package metadata
 
 import (
@@ -13,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // A Finding is one thing that a file gives away.
@@ -22,90 +26,108 @@ type Finding struct {
 	In    string // the file within an archive, if it was in one
 }
 
-// A Result is what was found in a file.
+// A Result is what was found in a file, and what could not be seen.
 type Result struct {
 	Findings []Finding
-	// Checked is false if the file, or some part of it, is of a kind that this
-	// package cannot look into, or is damaged, locked or too large.
+	// Unseen says, in whole sentences, where else the file may hold details.
+	Unseen []string
+	// Checked is true only if Unseen is empty, which it is for plain text alone.
 	Checked bool
 }
 
-// What a finding can be.
+// What a search cannot see, for each kind of file.
 const (
-	author   = "Author"
-	editedBy = "Edited or commented on by"
-	company  = "Organisation"
-	contact  = "Contact"
-	place    = "Place"
-	device   = "Device"
-	serial   = "Serial number"
-	made     = "Made on"
-	title    = "Title"
-	comment  = "Comment"
-	folder   = "Saved in the folder"
-	linked   = "Linked to the file"
+	unseenInPDF = "A PDF can also hold text under black boxes, hidden layers, earlier versions, " +
+		"signatures and fields of its maker's own."
+	unseenInOffice = "An office document can also hold deleted text, comments, hidden sheets and slides, " +
+		"printer settings and marks of each editing session."
+	unseenInPicture = "A picture can also hold its camera maker's own notes, a preview from before it was edited, " +
+		"and a pattern in its pixels that is unique to the camera."
+	unseenInRecording = "A recording or a camera's file can also hold its maker's own notes, previews, " +
+		"and a track of the places where it was made."
+	unseenInArchive = "An archive also records when each file was last changed, and can record whose it was."
+	unseenInMarkup  = "This may be a web page, an e-mail or other text with markup, parts of which are not shown " +
+		"when it is opened. Read it in a plain text editor."
+	unseenInUnknown = "This kind of file is unknown here, so it was only searched for details in a few common forms."
 )
 
-// fields says what is told by each name that EXIF, IPTC, XMP, PDF and the office
-// formats give to a field. They rarely disagree, so one table serves them all.
-var fields = map[string]string{
-	"artist": author, "author": author, "creator": author, "initial-creator": author, "by-line": author, "xpauthor": author,
-	"ownername": author, "cameraownername": author, "copyright": author, "rights": author, "credit": author,
-	"lastmodifiedby": editedBy, "printed-by": editedBy, "writer-editor": editedBy, "captionwriter": editedBy,
-	"company": company, "manager": company,
-	"contact": contact, "ciemailwork": contact, "citelwork": contact,
-	"city": place, "sub-location": place, "location": place, "state": place, "province-state": place, "country": place,
-	"gpslatitude": place, "gpslongitude": place,
-	"model": device, "hostcomputer": device,
-	"serialnumber": serial, "bodyserialnumber": serial, "lensserialnumber": serial, "cameraserialnumber": serial,
-	"datetimeoriginal": made,
-	"title":            title, "subject": title, "xptitle": title,
-	"imagedescription": comment, "usercomment": comment, "xpcomment": comment, "caption-abstract": comment,
-}
+// What can stop a search.
+const (
+	unseenDamaged  = "Part of it is damaged, locked, or packed in an unknown way, and was not searched."
+	unseenTooLarge = "It is too large or too tangled to search to the end."
+	unseenTooMany  = "It has more details than are listed here."
+)
 
 const (
-	maxFindings = 40        // more would not be read
-	maxValue    = 120       // characters shown of one
-	maxPart     = 32 << 20  // bytes of one packed part, which is held in memory
-	maxUnpacked = 512 << 20 // bytes in all, against a compression bomb
-	maxDepth    = 3         // a photograph, in a document, in an archive
+	maxOfAKind = 12  // findings with the same What, so that one kind cannot crowd out the others
+	maxValue   = 120 // characters shown of one
+	maxDepth   = 3   // a photograph, in a document, in an archive
 )
 
 type inspector struct {
 	Result
-	in       string
-	depth    int
-	unpacked int
-	marks    map[string]int // how many of each have been read
+	budget int64
+	in     string   // the name of the packed file being searched
+	depth  int      // how many packed parts enclose it
+	pdf    *pdfFile // the PDF being searched, if any
 }
 
 // Inspect looks through a file.
-func Inspect(r io.ReaderAt, size int64) Result {
-	i := inspector{Result: Result{Checked: true}, marks: make(map[string]int)}
+func Inspect(r io.ReaderAt, size int64) (result Result) {
+	i := newInspector(size)
+	defer func() {
+		// The fuzz target calls file directly, so this hides no bug from it.
+		if recover() != nil {
+			i.unseen(unseenDamaged)
+		}
+		result = i.Result
+		result.Checked = len(result.Unseen) == 0
+	}()
 	i.file(io.NewSectionReader(r, 0, size))
-	return i.Result
+	return
 }
 
+func newInspector(size int64) *inspector {
+	return &inspector{budget: baseBudget + budgetPerByte*size}
+}
+
+// file searches one file, which may be a part of another.
 func (i *inspector) file(r *io.SectionReader) {
-	head := make([]byte, 1024)
-	n, _ := r.ReadAt(head, 0)
-	head = head[:n]
-	format, isImage := imageFormat(head)
+	head := i.read(r, 0, 1024)
 	switch {
-	case bytes.HasPrefix(head, []byte("PK\x03\x04")):
-		i.archive(r)
-	case isImage:
-		i.image(r, format)
-		i.scan(r, imageMarks)
+	case hasAnyPrefix(head, "PK\x03\x04", "PK\x05\x06"):
+		i.zipFile(r)
+	case hasAnyPrefix(head, "\x1f\x8b"):
+		i.gzipFile(r)
+	case hasAnyPrefix(head, "II*\x00", "MM\x00*", "IIRO", "IIU\x00"): // TIFF, and most cameras' raw files
+		i.unseen(unseenInPicture)
+		i.tiff(r, mainTags)
+		i.search(r, commonMarks)
+	case hasAnyPrefix(head, "\xff\xd8\xff", "\x89PNG", "GIF8"), hasAt(head, 8, "WEBP"):
+		i.unseen(unseenInPicture)
+		i.search(r, commonMarks)
+	case hasAt(head, 4, "ftyp"): // MP4, QuickTime, HEIF and CR3
+		i.unseen(unseenInRecording)
+		i.search(r, commonMarks)
 	case bytes.Contains(head, []byte("%PDF-")):
-		i.scan(r, pdfMarks)
-	case brand(head) != "":
-		i.scan(r, videoMarks)
+		i.pdfFile(r)
 	default:
-		// Plain text hides nothing, but markup and mail do, in more ways than can be listed.
-		plain := !bytes.ContainsAny(head, "\x00<{@")
-		i.Checked = i.Checked && plain
-		i.scan(r, xmpMarks)
+		i.otherFile(r)
+	}
+}
+
+func hasAt(b []byte, offset int, text string) bool {
+	return offset <= len(b) && bytes.HasPrefix(b[offset:], []byte(text))
+}
+
+func hasAnyPrefix(b []byte, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return hasAt(b, 0, prefix) })
+}
+
+// unseen notes, once, somewhere that the search did not reach.
+func (i *inspector) unseen(sentence string) {
+	if !slices.Contains(i.Unseen, sentence) {
+		i.Unseen = append(i.Unseen, sentence)
 	}
 }
 
@@ -116,37 +138,38 @@ func (i *inspector) field(name, value string) {
 	}
 }
 
+// found reports a value, unless it is empty or already reported.
 func (i *inspector) found(what, value string) {
-	f := Finding{what, printable(value), printable(i.in)}
-	same := func(o Finding) bool { return o.What == f.What && o.Value == f.Value }
-	switch {
-	case f.Value == "" || slices.ContainsFunc(i.Findings, same):
-	case len(i.Findings) == maxFindings:
-		i.Checked = false
-	default:
-		i.Findings = append(i.Findings, f)
+	value = value[:min(len(value), maxField)]
+	i.spend(costOfCall + costToParse*len(value))
+	value = printable(value)
+	if value == "" {
+		return
 	}
+	ofItsKind := 0
+	for _, f := range i.Findings {
+		if f.What == what && f.Value == value {
+			return
+		}
+		if f.What == what {
+			ofItsKind++
+		}
+	}
+	if ofItsKind == maxOfAKind {
+		i.unseen(unseenTooMany)
+		return
+	}
+	i.Findings = append(i.Findings, Finding{What: what, Value: value, In: printable(i.in)})
 }
 
 func printable(s string) string {
+	if !utf8.ValidString(s) {
+		s = latin1([]byte(s))
+	}
 	words := strings.FieldsFunc(s, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) })
 	runes := []rune(strings.Join(words, " "))
 	if len(runes) > maxValue {
 		return string(runes[:maxValue]) + "…"
 	}
 	return string(runes)
-}
-
-// unpack reads a compressed part, or as much of it as is allowed.
-func (i *inspector) unpack(r io.Reader) []byte {
-	limit := min(maxPart, maxUnpacked-i.unpacked)
-	part, err := io.ReadAll(io.LimitReader(r, int64(limit)))
-	if i.unpacked += len(part); err != nil || len(part) == limit {
-		i.Checked = false
-	}
-	return part
-}
-
-func section(b []byte) *io.SectionReader {
-	return io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b)))
 }

@@ -75,14 +75,12 @@ func (d *Document) Close() error { return d.content.Close() }
 // Warning says what the inspection means for the source.
 func (d *Document) Warning() string {
 	switch {
-	case len(d.Findings) > 0 && d.Checked:
-		return "This file carries hidden details that could point to you or to someone else."
 	case len(d.Findings) > 0:
-		return "This file carries hidden details that could point to you or to someone else. It could not be checked in full, so there may be more."
+		return "This file carries hidden details that could point to you or to someone else."
 	case d.Checked:
-		return "No names or places were found in this file's hidden details."
+		return "This is plain text, and no invisible characters were found in it. Read it through: every line of it goes."
 	}
-	return "This file could not be checked for hidden names and places. Assume that it has some."
+	return "A search found no names or places, but it cannot see everything in a file like this. Assume that it has some."
 }
 
 // Caution holds for every document.

@@ -112,3 +112,11 @@ func TestProgressLeavesOutTheFirstRoundTrip(t *testing.T) {
 		t.Errorf("got %q", item.Progress)
 	}
 }
+
+func TestASearchThatFindsNothingDoesNotReassure(t *testing.T) {
+	d, err := New(t.TempDir(), nil).Stage("a.pdf", strings.NewReader("%PDF-1.4 /MadeUpField(Ada)"))
+	if err != nil || d.Checked || !strings.Contains(d.Warning(), "Assume that it has some") {
+		t.Fatal(d, err)
+	}
+	d.Close()
+}

@@ -178,6 +178,10 @@ func (t *terminal) sendDocument(ctx context.Context, path string) error {
 		}
 		t.write(t.wrap("  ", f.What+": "+f.Value))
 	}
+	if len(d.Unseen) > 0 {
+		t.say("What the search could not see:")
+		t.write(t.wrap("  ", strings.Join(d.Unseen, "\n")))
+	}
 	t.say("%s %s\n", source.Caution, source.KeepOriginal)
 	if yes, err := t.confirm(ctx, "Send it as it is, under that name?"); !yes {
 		t.say("The document was not sent.")

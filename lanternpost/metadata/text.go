@@ -1,0 +1,91 @@
+package metadata
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// otherFile reads a file of no known kind to its end, to learn whether it is plain text.
+func (i *inspector) otherFile(r *io.SectionReader) {
+	text, err := i.readText(r)
+	switch {
+	case err != nil:
+		i.failed(err)
+	case text.binary:
+		i.unseen(unseenInUnknown)
+		i.search(r, commonMarks)
+	case text.markup:
+		i.unseen(unseenInMarkup)
+		i.search(r, commonMarks)
+	}
+	if text.invisible > 0 && !text.binary {
+		i.found(invisible, fmt.Sprintf("%d, which can mark whose copy this is", text.invisible))
+	}
+}
+
+// textTraits say how a file differs from text that shows all it holds.
+type textTraits struct {
+	binary    bool
+	markup    bool
+	invisible int
+}
+
+func (i *inspector) readText(r *io.SectionReader) (t textTraits, err error) {
+	const byteOrderMark = '\uFEFF'
+	t.markup = hasAnyPrefix(i.read(r, 0, 2), "%!") // PostScript
+	metered := io.NewSectionReader(&meter{i: i, r: r, perByte: costToSearch}, 0, r.Size())
+	runes := bufio.NewReader(metered)
+	for n := 0; !t.binary; n++ {
+		c, size, err := runes.ReadRune()
+		switch {
+		case err == io.EOF:
+			return t, nil
+		case err != nil:
+			return t, err
+		case c == utf8.RuneError && size == 1, isControl(c):
+			t.binary = true
+		case c == '<', c == '{', c == '@':
+			t.markup = true
+		case c < utf8.RuneSelf, c == byteOrderMark && n == 0:
+		case unicode.In(c, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+			t.invisible++
+		}
+	}
+	return t, nil
+}
+
+// isControl reports whether c is a control character that text has no use for.
+func isControl(c rune) bool {
+	return c < ' ' && !strings.ContainsRune("\t\n\r\f", c)
+}
+
+// foundIfText is for a mark so short that it also turns up by chance, followed by noise.
+func (i *inspector) foundIfText(what string, value []byte) {
+	value = bytes.TrimRight(value, "\x00")
+	if i.spend(costToSearch*len(value)) && !bytes.ContainsFunc(value, isControl) {
+		i.found(what, string(value))
+	}
+}
+
+func latin1(b []byte) string {
+	runes := make([]rune, len(b))
+	for k, c := range b {
+		runes[k] = rune(c)
+	}
+	return string(runes)
+}
+
+func fromUTF16(b []byte, order binary.ByteOrder) string {
+	units := make([]uint16, len(b)/2)
+	for k := range units {
+		units[k] = order.Uint16(b[2*k:])
+	}
+	return string(utf16.Decode(units))
+}
