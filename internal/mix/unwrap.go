@@ -19,7 +19,8 @@ const (
 )
 
 // A mixKey is a private key and the tags seen under it. Both exist only in
-// memory and are dropped together, so no crash or old disk can allow a replay.
+// memory and are dropped together, so no crash or old disk can allow a replay
+// at a relay or an intake node.
 type mixKey struct {
 	private *sphinx.PrivateKey
 	tags    *tagSet // nil until the key is first used
