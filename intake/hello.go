@@ -21,8 +21,11 @@ type opening struct {
 	*session.Hello
 	work        int       // the bits that it had to pay
 	mayDisplace bool      // it is returning, and has paid returnWork
-	until       time.Time // how long it waits for a seat
+	asked       time.Time // for a seat
 }
+
+// waits reports whether the hello, if it finds no seat, is to try again.
+func (o opening) waits(now time.Time) bool { return now.Sub(o.asked) < seatWait }
 
 // hello takes a request for a new session, a copy of one, or a knock.
 func (sh *shard) hello(id wick.SessionID, message []byte) {
@@ -75,7 +78,7 @@ func (sh *shard) queue(hello *session.Hello) {
 	if sh.counted && !sh.opening[id] && !sh.seated[id] && len(sh.opening) < maxOpening {
 		sh.opening[id] = true
 		mayDisplace := hello.Returning && n.door.proved(now, hello) >= returnWork
-		n.seats.ask(sh, opening{Hello: hello, work: work, mayDisplace: mayDisplace, until: now.Add(seatWait)})
+		n.seats.ask(sh, opening{Hello: hello, work: work, mayDisplace: mayDisplace, asked: now})
 	}
 }
 
@@ -88,7 +91,7 @@ func (sh *shard) decide(hello opening, admit bool) {
 	} else {
 		n.door.shortAt.Store(now.UnixNano())
 	}
-	if !admit && now.Before(hello.until) {
+	if !admit && hello.waits(now) {
 		n.seats.ask(sh, hello) // another session may yet make way
 		return
 	}

@@ -7,7 +7,7 @@ package intake
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -19,8 +19,10 @@ import (
 const (
 	// makeWayEvery is how often a node says that seats are wanted, and looks whether they are.
 	makeWayEvery = 500 * time.Millisecond
-	// seatWait gives every node a few such turns.
-	seatWait = 5 * makeWayEvery
+	// For idleFirst only Idle sessions make way for a hello, so that no node gives up a conversation
+	// while another has an Idle session to spare. It waits for seatWait in all.
+	idleFirst = 3 * makeWayEvery
+	seatWait  = 8 * makeWayEvery
 	// An Idle session has the longer of these to begin: some ten round trips.
 	idleGrace      = 30 * time.Second
 	idleGraceHolds = 60
@@ -35,26 +37,20 @@ const (
 
 // A shortage is how many hellos wait for a seat.
 type shortage struct {
-	all       int
-	returning int // those among them that are returning, and have paid returnWork
+	All       int
+	Pressing  int // those that have waited for idleFirst
+	Returning int // those among the pressing that are returning, and have paid returnWork
 }
 
-func (s *shortage) count(o opening) {
-	s.all++
+func (s *shortage) count(now time.Time, o opening) {
+	s.All++
+	if now.Sub(o.asked) < idleFirst {
+		return
+	}
+	s.Pressing++
 	if o.mayDisplace {
-		s.returning++
+		s.Returning++
 	}
-}
-
-func (s shortage) marshal() []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(s.all)), uint32(s.returning))
-}
-
-func parseShortage(b []byte) shortage {
-	if len(b) != 8 {
-		return shortage{}
-	}
-	return shortage{all: int(binary.BigEndian.Uint32(b)), returning: int(binary.BigEndian.Uint32(b[4:]))}
 }
 
 // makeWay runs until ctx ends. Whatever fails in one turn is tried again in the next.
@@ -71,12 +67,17 @@ func (n *Node) makeWay(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		if seen != unread && entry.Revision != seen {
-			n.vacate(time.Now(), parseShortage(entry.Value))
-		}
+		news := seen != unread && entry.Revision != seen
 		seen = entry.Revision
-		if short := n.seats.shortage(); short.all > 0 {
-			n.store.Swap(ctx, store.Change{Key: shortageKey, Value: short.marshal()}, entry.Revision)
+		var short shortage
+		if news && json.Unmarshal(entry.Value, &short) == nil {
+			n.vacate(time.Now(), short)
+			continue // the seats take a moment to come free, and must not be asked for twice
+		}
+		short = n.seats.shortage()
+		if short.All > 0 {
+			said, _ := json.Marshal(short) // numbers always encode
+			n.store.Swap(ctx, store.Change{Key: shortageKey, Value: said}, entry.Revision)
 		}
 	}
 }
@@ -119,18 +120,18 @@ func chooseLeavers(all []candidate, now time.Time, grace time.Duration, short sh
 	}
 	// Idle sessions have nothing to lose, so they all go, and leave room for a crowd.
 	leavers := idle[:min(len(idle), maxIdleOut)]
-	if len(idle) >= short.all {
+	if len(idle) >= short.Pressing {
 		return leavers
 	}
 
 	slices.SortFunc(silent, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.claim.standing, b.claim.standing), a.claim.heard.Compare(b.claim.heard))
 	})
-	leavers = append(leavers, silent[:min(len(silent), short.all-len(idle))]...)
+	leavers = append(leavers, silent[:min(len(silent), short.Pressing-len(idle))]...)
 
 	// The newest go first, so that whoever takes seats this way soon takes only its own.
 	slices.SortFunc(strangers, func(a, b candidate) int { return b.claim.since.Compare(a.claim.since) })
-	stillReturning := max(short.returning-len(leavers), 0)
+	stillReturning := max(short.Returning-len(leavers), 0)
 	return append(leavers, strangers[:min(len(strangers), stillReturning)]...)
 }
 

@@ -144,8 +144,8 @@ func (s *seats) announce(turn map[*shard][]opening, granted map[*shard]int) {
 	now := time.Now()
 	for sh, requests := range turn {
 		for i, o := range requests {
-			if i >= granted[sh] && now.Before(o.until) {
-				short.count(o)
+			if i >= granted[sh] && o.waits(now) {
+				short.count(now, o)
 			}
 			sh.decide(o, i < granted[sh])
 		}
