@@ -3,6 +3,7 @@ package wick_test
 import (
 	"errors"
 	"io"
+	"iter"
 	"maps"
 	"net"
 	"slices"
@@ -86,10 +87,17 @@ func (b *bare) Record(key string) ([]byte, error) {
 	return b.records[key], nil
 }
 
-func (b *bare) Keys(prefix string) ([]string, error) {
+func (b *bare) Keys(prefix, after string) iter.Seq2[string, error] {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.records)), func(k string) bool { return !strings.HasPrefix(k, prefix) }), nil
+	keys := slices.Sorted(maps.Keys(b.records))
+	return func(yield func(string, error) bool) {
+		for _, key := range keys {
+			if strings.HasPrefix(key, prefix) && key > after && !yield(key, nil) {
+				return
+			}
+		}
+	}
 }
 
 func (b *bare) Flush(now time.Time) (*session.Batch, time.Time) {
@@ -125,7 +133,7 @@ func (b *bare) Save(_ *session.Batch, records []session.Change, _ bool) error {
 		b.peer.driver.Post(func(time.Time) {
 			var frames stream.Frames
 			frames.Parse(wire.NewReader(packet[1:]))
-			news, _ := b.peer.streams.Receive(&frames, true, false)
+			news, _ := b.peer.streams.Receive(&frames, true)
 			b.peer.receipt = b.peer.receipt || packet[0] == 1 || news.Changed
 		}, nil)
 	}

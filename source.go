@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"fmt"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -146,17 +147,20 @@ func (s *source) Condition(now time.Time) driver.Condition {
 
 func (s *source) Record(key string) ([]byte, error) { return s.folder.Get(recordSpace + key), nil }
 
-func (s *source) Keys(prefix string) ([]string, error) {
-	keys := s.folder.Keys(recordSpace + prefix)
-	for i := range keys {
-		keys[i] = keys[i][len(recordSpace):]
+func (s *source) Keys(prefix, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, key := range s.folder.Keys(recordSpace + prefix) {
+			key = key[len(recordSpace):]
+			if key > after && !yield(key, nil) {
+				return
+			}
+		}
 	}
-	return keys, nil
 }
 
-// Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
 func (*source) Tight() bool { return false }
 
+// Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
 func (s *source) Begin(now time.Time) {
 	if s.port == nil {
 		s.mailboxes, s.stale = 0, false

@@ -88,6 +88,9 @@ type Status struct {
 	Stock int
 	// Starved reports that the intake has bytes to send and too few blocks to send them on.
 	Starved bool
+	// SpoolFull reports, at the intake and to a session with a bulk stream, that the spool is at its
+	// cap. Uploads wait for room, so release what can be released, however little.
+	SpoolFull bool
 	// Streams lists the streams that are not finished, in the order of their IDs.
 	Streams []StreamStatus
 }

@@ -55,7 +55,8 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 		case s.handedOut.Saved(tx) != nil:
 			return s.handedOut.Saved(tx)
 		case status.Readable > status.Released:
-			n = copy(p, s.state.Peek()[:status.Readable-status.Released])
+			readable := int(status.Readable - status.Released)
+			n = copy(p, tx.Peek(s.state.ID(), min(len(p), readable)))
 			return tx.Release(s.state.ID(), n)
 		case status.Received > status.Released:
 			return driver.ErrWait

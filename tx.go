@@ -1,6 +1,8 @@
 package wick
 
 import (
+	"math"
+
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/stream"
 )
@@ -47,7 +49,7 @@ func (tx *Tx) Status() Status {
 	p := tx.step().Status()
 	status := Status{
 		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
-		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved,
+		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.Tight,
 	}
 	for _, id := range tx.step().Streams() {
 		st, _ := tx.Stream(StreamID(id))
@@ -93,7 +95,11 @@ func (tx *Tx) CloseWrite(id StreamID) error { return tx.step().CloseWrite(stream
 
 // Peek returns the bytes of a stream that have been received and not released. They must not be
 // changed, or kept beyond the Tx. Flow control bounds them, so release a long message in parts.
-func (tx *Tx) Peek(id StreamID) []byte { return tx.step().Peek(stream.ID(id)) }
+func (tx *Tx) Peek(id StreamID) []byte { return tx.PeekFirst(id, math.MaxInt) }
+
+// PeekFirst returns at most the first n of those bytes. The intake may have to read them from its
+// spool, so prefer this to Peek on a stream whose bytes are left waiting.
+func (tx *Tx) PeekFirst(id StreamID, n int) []byte { return tx.step().Peek(stream.ID(id), n) }
 
 // Release gives up the first n bytes that Peek returns, which makes room for the other end to send more.
 func (tx *Tx) Release(id StreamID, n int) error { return tx.step().Release(stream.ID(id), n) }
@@ -110,7 +116,13 @@ func (tx *Tx) Get(key string) []byte { return tx.step().Get(key) }
 
 // Keys returns the keys of the records that start with prefix, in order. At the intake it costs as
 // much as reading their values.
-func (tx *Tx) Keys(prefix string) []string { return tx.step().Keys(prefix) }
+func (tx *Tx) Keys(prefix string) []string { return tx.KeysAfter(prefix, "", math.MaxInt) }
+
+// KeysAfter returns the first n of those keys that sort later than after, and costs no more than
+// they do. Unless after is empty, it and prefix must be of one table.
+func (tx *Tx) KeysAfter(prefix, after string, n int) []string {
+	return tx.step().Keys(prefix, after, n)
+}
 
 // Put sets a record to a copy of value. If it is longer than [MaxRecord], the Update fails.
 func (tx *Tx) Put(key string, value []byte) { tx.step().Set(key, append([]byte{}, value...)) }

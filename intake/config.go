@@ -43,9 +43,10 @@ type Config struct {
 	// WorkBits is the least proof of work that a new session costs. It is the only remedy for a
 	// flood that completes its handshakes, which looks like a busy day. 23 bits take about a second.
 	WorkBits int `toml:"work_bits,omitempty"`
-	// SpoolMiB is the size of the spool at which bulk streams wait. Zero means the store's default.
+	// SpoolMiB is the size of the spool at which new bulk streams wait. Zero means the store's default.
 	SpoolMiB int64 `toml:"spool_mib,omitempty"`
-	// MemoryMiB is the most that this node's streams may buffer before bulk streams wait. Zero means 512.
+	// MemoryMiB is this node's budget for all that sources can make grow: the streams' bytes, the
+	// spool's index, and what the service reports with [Node.SetMemory]. Zero means 512.
 	MemoryMiB int64 `toml:"memory_mib,omitempty"`
 
 	// ResumeStreams is for a service that keeps its place in a stream across crashes. After a restart

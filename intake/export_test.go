@@ -16,17 +16,16 @@ func (n *Node) Abandoned() int64 { return n.door.abandoned.Load() }
 // Demands returns how many hellos were sent back for work.
 func (n *Node) Demands() int64 { return n.metrics.demands.Load() }
 
-// Buffered returns the bytes that count against the memory budget.
-func (n *Node) Buffered() int64 { return n.buffered.Load() }
+// Buffered returns the bytes that streams hold, and Memory those of them that are in memory.
+func (n *Node) Buffered() int64 { return n.usage.buffered.Load() }
+func (n *Node) Memory() int64   { return n.usage.memory.Load() }
+
+// Granted returns how much of the pool is drawn, and HeldBack how many sessions wait for some.
+func (n *Node) Granted() int64  { return n.grants.granted() }
+func (n *Node) HeldBack() int64 { return n.health.heldBack.Load() }
 
 // Full reports whether the spool has reached its cap.
 func (n *Node) Full() bool { return n.store.Full() }
-
-// Owns reports whether the node believes that it owns the session's shard.
-func (n *Node) Owns(id wick.SessionID) bool {
-	sh := n.shards[store.ShardOf(id[:])].Load()
-	return sh != nil && !sh.lost()
-}
 
 // Residents returns how many sessions are in memory.
 func (n *Node) Residents() (count int) {

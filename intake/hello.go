@@ -45,6 +45,9 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 		sh.confirm(hello.Disown())
 	case err == nil:
 		// A late copy of the hello of a session that is over.
+	case n.brimming():
+		n.metrics.refusals.Add(1)
+		sh.confirm(hello.Refuse())
 	default:
 		sh.queue(hello)
 	}

@@ -26,7 +26,8 @@ package intake
 //	shard.go     to its session, which is loaded if need be
 //	hello.go     or, for a new one, past the proof of work (door.go) and the limit (seats.go)
 //	makeway.go   for which a session with a weak claim (standing.go) may have to make way
-//	resident.go  through the state machine, the handler and the store, as far as there is room (room.go)
+//	resident.go  through the state machine, the handler and the store, as far as there is room
+//	             (room.go for the node, grants.go between sessions, holding.go for each)
 //	packets.go   and then its replies go out
 //	tomb.go      when the session is over, all but its records is deleted
 
@@ -42,6 +43,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/wick"
 	"example.org/wick/internal/directory"
@@ -70,6 +73,7 @@ type Node struct {
 	log      *slog.Logger
 	counters *node.Counters
 	metrics  metrics
+	registry prometheus.Registerer
 
 	store   *store.Store
 	port    *port.Server
@@ -81,9 +85,10 @@ type Node struct {
 	// Hellos have a queue of their own, so that a flood of them cannot hold up a takeover.
 	hellos, strays chan visitor
 
-	buffered atomic.Int64 // bytes in sessions' streams
-	queued   atomic.Int64 // bytes in packets that wait for their session's next pass
-	budget   int64        // for buffered; queued may have a share of it besides
+	budget int64 // of memory; room.go says how it is spent
+	usage  usage
+	grants grants
+	health health
 
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -173,7 +178,9 @@ func (n *Node) start(host *node.Node) error {
 		return err
 	}
 	n.seats.store = n.store
+	n.registry = host.Registry
 	n.register(host.Registry)
+	n.grants.resize(n.streamsBudget() / grantsShare)
 
 	n.wg.Go(func() { n.stop(n.port.Run(n.ctx)) })
 	n.log.Info("waiting for the authorities' view")
@@ -185,6 +192,7 @@ func (n *Node) start(host *node.Node) error {
 	n.wg.Go(func() { n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer})) })
 	n.wg.Go(func() { n.seats.run(n.ctx) })
 	n.wg.Go(func() { n.makeWay(n.ctx) })
+	n.wg.Go(func() { n.survey(n.ctx) })
 	n.wg.Go(func() { boundGarbage(n.ctx) })
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })
@@ -214,6 +222,13 @@ func (n *Node) stranded() func() bool {
 
 // Address returns what sources dial.
 func (n *Node) Address() wick.Address { return n.address }
+
+// Owns reports whether this node believes that it owns the session. It may be wrong during a
+// takeover, so use it to spare work, and never to guard it.
+func (n *Node) Owns(id wick.SessionID) bool {
+	sh := n.shards[store.ShardOf(id[:])].Load()
+	return sh != nil && !sh.lost()
+}
 
 // Close stops the node. Its sessions pass to the other nodes, or wait for it to return.
 func (n *Node) Close() error {

@@ -99,6 +99,14 @@ func (page pager) ranges(id wick.SessionID, prefix string) (ranges []string, err
 
 // records yields a session's records that start with prefix.
 func (page pager) records(id wick.SessionID, prefix string) iter.Seq2[Record, error] {
+	return page.recordsAfter(id, prefix, "")
+}
+
+// recordsAfter is records, from the first that sorts later than after.
+func (page pager) recordsAfter(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+	if after != "" {
+		after = recordKey(id, after)
+	}
 	return func(yield func(Record, error) bool) {
 		ranges, err := page.ranges(id, prefix)
 		if err != nil {
@@ -106,7 +114,7 @@ func (page pager) records(id wick.SessionID, prefix string) iter.Seq2[Record, er
 			return
 		}
 		for _, prefix := range ranges {
-			for e, err := range page.scan(prefix, "") {
+			for e, err := range page.scan(prefix, after) {
 				var r Record
 				if err == nil {
 					r, err = parseRecord(e)

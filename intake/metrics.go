@@ -44,10 +44,21 @@ func (n *Node) register(r prometheus.Registerer) {
 	gauge("sessions_idle", "Sessions that have begun nothing, as the application tells it.", n.door.standings[Idle].Load)
 	gauge("openings_abandoned", "Openings that their sources have not followed up.", n.door.abandoned.Load)
 	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.door.price(time.Now())) })
-	gauge("buffered_bytes", "Bytes of streams in memory.", n.buffered.Load)
-	gauge("buffered_limit_bytes", "The buffered bytes at which bulk streams wait.", func() int64 { return n.budget })
+	gauge("buffered_bytes", "Bytes that streams hold, in memory or only in the spool.", n.usage.buffered.Load)
+	gauge("buffered_memory_bytes", "Those of them that are in memory.", n.usage.memory.Load)
+	gauge("buffered_limit_bytes", "The memory that streams may take.", n.streamsBudget)
+	gauge("kept_memory_bytes", "Memory that only deleting frees: the spool's index and the service's.", n.kept)
+	gauge("memory_limit_bytes", "The memory budget.", func() int64 { return n.budget })
+	gauge("granted_bytes", "Bulk bytes that sources have been given room for.", n.grants.granted)
+	counter("bulk_bytes_total", "Bulk bytes taken.", &n.health.taken)
+	gauge("uploads_waiting", "Sessions whose source has bulk bytes to send, and no room for them.", n.health.heldBack.Load)
+	seconds := func(spell *atomic.Int64) func() int64 {
+		return func() int64 { return spell.Load() / int64(time.Second) }
+	}
+	gauge("uploads_still_seconds", "For how long some have waited while none has moved.", seconds(&n.health.still))
+	gauge("unsaved_seconds", "For how long this node has been unable to write.", seconds(&n.health.unsaved))
 	gauge("spool_bytes", "The size of the spool.", func() int64 { used, _ := n.store.Usage(); return used })
-	gauge("spool_limit_bytes", "The size at which bulk streams wait.", func() int64 { _, limit := n.store.Usage(); return limit })
+	gauge("spool_limit_bytes", "The size at which new bulk streams wait.", func() int64 { _, limit := n.store.Usage(); return limit })
 
 	n.store.Register(r)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"iter"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -38,11 +39,11 @@ type resident struct {
 	starved atomic.Bool
 	claim   atomic.Pointer[claim] // nil until it is given a standing
 	waiting *list.Element         // its place in the backlog, whose lock guards this
+	holding holding
 
 	// The rest belongs to the pass.
 	since       time.Time      // when it was loaded, or for a tomb when it was last used
 	owedSince   time.Time      // when it began to wait for an acknowledgement; zero if it does not
-	buffered    int64          // its part of Node.buffered
 	work        int            // the bits that its opening cost
 	unconfirmed bool           // its part of door.unconfirmed
 	abandoned   bool           // its part of door.abandoned
@@ -56,6 +57,7 @@ type resident struct {
 func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *resident {
 	r := &resident{shard: sh, id: id, machine: machine, since: time.Now(), seated: machine.Cause() == session.Running}
 	r.driver = driver.New(machine, machine.Streams, r, r.handle)
+	r.holding.claim.wake = r.driver.Kick
 	if sh.node.cfg.ResumeStreams {
 		r.driver.ResumeStreams()
 	}
@@ -95,7 +97,9 @@ func (sh *shard) restore(id wick.SessionID) (*resident, error) {
 		sh.node.log.Error("a session has failed, and its state is left in the spool", "session", id, "why", err)
 		return newTomb(sh, id, []byte{byte(session.LostState)}), nil
 	}
-	return newResident(sh, id, machine), nil
+	r := newResident(sh, id, machine)
+	machine.Streams.Park(r.readState) // or a takeover would bring the whole spool into memory
+	return r, nil
 }
 
 func (r *resident) receive(message []byte) {
@@ -104,8 +108,7 @@ func (r *resident) receive(message []byte) {
 	}
 	n := r.shard.node
 	r.post(len(message), func(now time.Time) {
-		r.machine.Streams.Ration(n.ration())
-		if r.machine.Receive(now, n.port.View(), message, r.Tight()) != nil {
+		if r.machine.Receive(now, n.port.View(), message) != nil {
 			n.counters.Drop(node.DropTampered)
 			return
 		}
@@ -140,7 +143,7 @@ func (r *resident) away(now time.Time) bool {
 // hasUnread reports whether Accept's caller has yet to read bytes that have been acknowledged.
 func (r *resident) hasUnread() bool {
 	return slices.ContainsFunc(r.machine.Streams.Streams(), func(st *stream.Stream) bool {
-		return len(st.Peek()) > 0 && !st.Status().Reset
+		return st.Unreleased() > 0 && !st.Status().Reset
 	})
 }
 
@@ -149,14 +152,14 @@ func (r *resident) Record(key string) ([]byte, error) {
 	return e.Value, err
 }
 
-func (r *resident) Keys(prefix string) (keys []string, err error) {
-	for record, err := range pager(r.shard.Range).records(r.id, prefix) {
-		if err != nil {
-			return nil, err
+func (r *resident) Keys(prefix, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for record, err := range pager(r.shard.Range).recordsAfter(r.id, prefix, after) {
+			if !yield(record.Key, err) {
+				return
+			}
 		}
-		keys = append(keys, record.Key)
 	}
-	return keys, nil
 }
 
 func (r *resident) handle(tx *driver.Tx) error {
@@ -175,8 +178,6 @@ func (r *resident) handle(tx *driver.Tx) error {
 	return err
 }
 
-func (*resident) Begin(time.Time) {}
-
 func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	m := r.machine
 	if m == nil {
@@ -185,10 +186,11 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 		return new(session.Batch), leaveAt
 	}
 	view := r.shard.node.port.View()
+	grantsDue := r.drawGrants(now)
 	batch := m.Flush(now, view)
+	memoryDue := r.freeMemory(now)
 
 	r.starved.Store(m.Starved())
-	r.setBuffered(int64(m.Streams.Buffered()))
 	r.setOpening(!m.Confirmed(), !m.Confirmed() && now.Sub(r.since) >= abandonedAfter)
 	if m.Streams.Idle() {
 		r.owedSince = time.Time{}
@@ -200,7 +202,7 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 		r.setStanding(now, Firm) // it has no seat to give up
 	}
 	r.considerRetiring(now)
-	return batch, when.Earliest(m.Deadline(now, view), r.deadline(now))
+	return batch, when.Earliest(m.Deadline(now, view), r.deadline(now), grantsDue, memoryDue)
 }
 
 // deadline returns when the resident wants a pass for reasons of its own, or zero.
@@ -292,7 +294,8 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 }
 
 func (r *resident) Stopped(why error) {
-	r.setBuffered(0)
+	r.dropClaim()
+	r.setUsage(0, 0)
 	r.setOpening(false, false)
 	r.setStanding(time.Now(), Firm)
 	r.reportStopped()

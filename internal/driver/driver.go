@@ -21,6 +21,8 @@ package driver
 
 import (
 	"cmp"
+	"fmt"
+	"iter"
 	"sync"
 	"time"
 
@@ -70,11 +72,12 @@ type Condition struct {
 // with the session locked.
 type End interface {
 	Condition(now time.Time) Condition
-	// Tight reports whether room is so short that bulk streams must wait.
+	// Tight reports whether the disk is so full that bulk writes must wait.
 	Tight() bool
-	// Record and Keys read the application's saved records.
+	// Record and Keys read the application's saved records. Keys yields those that start with prefix,
+	// in order, from the first that sorts later than after.
 	Record(key string) ([]byte, error)
-	Keys(prefix string) ([]string, error)
+	Keys(prefix, after string) iter.Seq2[string, error]
 
 	// Begin starts a pass. All that the last one flushed has been saved.
 	Begin(now time.Time)
@@ -183,6 +186,10 @@ func (s *Session) pass(letters letters) error {
 	}
 	s.callHandler(now)
 	batch, next := s.end.Flush(now)
+	if err := s.streams.Err(); err != nil {
+		s.stop(fmt.Errorf("%w: %w", ErrNotSaved, err))
+		return s.stopped
+	}
 
 	changed, confirm := len(batch.Changes)+len(s.unsaved) > 0, s.confirm || len(s.onSaved) > 0
 	if err := s.save(batch, confirm); err != nil {

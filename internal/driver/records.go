@@ -41,21 +41,32 @@ func (tx *Tx) Get(key string) []byte {
 	return value
 }
 
-// Keys returns the keys of the records that start with prefix, in order.
-func (tx *Tx) Keys(prefix string) []string {
-	saved, err := tx.s.end.Keys(prefix)
-	tx.fail(err)
-	present := map[string]bool{}
-	for _, key := range saved {
-		present[key] = true
-	}
+// Keys returns the keys of the records that start with prefix and sort later than after, in order.
+// It returns at most limit of them, and reads no further.
+func (tx *Tx) Keys(prefix, after string, limit int) []string {
+	changed := map[string]bool{} // whether each is present
 	for _, newer := range []records{tx.s.saving, tx.s.unsaved, tx.records} {
 		for key, value := range newer {
-			present[key] = value != nil && strings.HasPrefix(key, prefix)
+			changed[key] = value != nil
 		}
 	}
-	maps.DeleteFunc(present, func(_ string, ok bool) bool { return !ok })
-	return slices.Sorted(maps.Keys(present))
+	var keys []string
+	for key, err := range tx.s.end.Keys(prefix, after) {
+		tx.fail(err)
+		if err != nil || len(keys) == limit {
+			break
+		}
+		if _, ok := changed[key]; !ok {
+			keys = append(keys, key)
+		}
+	}
+	for key, present := range changed {
+		if present && key > after && strings.HasPrefix(key, prefix) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys[:min(len(keys), limit)]
 }
 
 // Set keeps value as a record, or deletes the record if value is nil.

@@ -13,6 +13,9 @@ import (
 // store. It is enough to move a whole bulk window into records.
 const maxStep = stream.BulkWindow + 1<<20
 
+// shortAnswer is ample for a receipt, and small beside a session's own state.
+const shortAnswer = 1 << 10
+
 // A Tx collects one step, and shows the session as it would be after it. Nothing happens to the
 // session until commit, which cannot fail.
 type Tx struct {
@@ -79,9 +82,18 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	}
 	status.Room = min(status.Room, max(0, maxStep-tx.size))
 	if id.Bulk() && status.Room > 0 && tx.condition().Tight {
-		status.Room = 0
+		status.Room = min(status.Room, tx.answerRoom(id, status))
 	}
 	return status, true
+}
+
+// answerRoom returns what a bulk stream may be given while the disk is full. The other end's
+// stream always has room for a short answer, which may be just what lets its bytes go.
+func (tx *Tx) answerRoom(id stream.ID, status stream.Status) int {
+	if tx.Local(id) {
+		return 0
+	}
+	return max(shortAnswer-int(status.Written-status.Acked), 0)
 }
 
 // change notes a stream's new status, and the operation that will bring it about.
@@ -186,23 +198,33 @@ func (tx *Tx) close(id stream.ID, reset bool) error {
 	return nil
 }
 
-// Peek returns a stream's bytes that are received and not released.
-func (tx *Tx) Peek(id stream.ID) []byte {
+// Peek returns the first n of a stream's bytes that are received and not released, or all if there are fewer.
+func (tx *Tx) Peek(id stream.ID, n int) []byte {
 	st := tx.s.streams.Stream(id)
 	if st == nil {
 		return nil
 	}
-	held := st.Peek()
-	if changed := tx.streams[id]; changed != nil {
-		held = held[changed.Released-st.Status().Released:]
+	held := st.PeekAt(tx.released(st), max(n, 0))
+	if err := tx.s.streams.Err(); err != nil {
+		tx.fail(fmt.Errorf("%w: %w", ErrNotSaved, err))
+		tx.s.Kick() // for a pass to stop the session
+		return nil
 	}
 	return slices.Clip(held)
 }
 
-// Unreleased returns how many bytes Peek would return for all streams together.
+// released returns how far a stream is released, with this step's changes.
+func (tx *Tx) released(st *stream.Stream) uint64 {
+	if changed := tx.streams[st.ID()]; changed != nil {
+		return changed.Released
+	}
+	return st.Status().Released
+}
+
+// Unreleased returns how many bytes there are to Peek at in all streams together.
 func (tx *Tx) Unreleased() (n int) {
 	for _, st := range tx.s.streams.Streams() {
-		n += len(tx.Peek(st.ID()))
+		n += int(st.Status().Received - tx.released(st))
 	}
 	return n
 }
@@ -210,7 +232,7 @@ func (tx *Tx) Unreleased() (n int) {
 // Release gives up the first n bytes that Peek returns.
 func (tx *Tx) Release(id stream.ID, n int) error {
 	status, ok := tx.Stream(id)
-	switch held := len(tx.Peek(id)); {
+	switch held := int(status.Received - status.Released); {
 	case !ok:
 		return ErrNoStream
 	case n < 0 || n > held:

@@ -72,13 +72,13 @@ func (e *end) finish(cause Cause, agreed bool) {
 // receive takes the streams' part of a packet, and the other end's word on whether all is over.
 // It reports whether the packet brought data, and whether it is owed a receipt, given that the last
 // one was sent at answered.
-func (e *end) receive(now time.Time, net supply.Network, p *body, newest, tight bool, answered time.Time) (data, owed bool) {
+func (e *end) receive(now time.Time, net supply.Network, p *body, newest bool, answered time.Time) (data, owed bool) {
 	e.heard = now
 	var news stream.News
 	wasRunning := e.cause == Running
 	if wasRunning {
 		var err error
-		if news, err = e.Streams.Receive(&p.frames, newest, tight); err != nil {
+		if news, err = e.Streams.Receive(&p.frames, newest); err != nil {
 			e.finish(LostState, false)
 		}
 		e.measure(now, net, news.Sent)

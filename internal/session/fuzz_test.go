@@ -139,7 +139,7 @@ func honest(b *bench) (forward, replies [][]byte) {
 		b.now = b.now.Add(time.Second)
 		if message := b.slot(); message != nil {
 			said = step(said, &b.source.keys.forward, message)
-			_ = b.intake.Receive(b.now, b.view, message, false)
+			_ = b.intake.Receive(b.now, b.view, message)
 		}
 		if out := b.replies(); len(out) > 0 {
 			answered = step(answered, &b.source.keys.reply, out[0].Message)
@@ -162,7 +162,8 @@ func FuzzHostileSource(f *testing.F) {
 		b := fresh(t)
 		for r := wire.NewReader(script); r.More(); {
 			action, plain := r.Bytes(1)[0], r.Blob()
-			_ = b.intake.Receive(b.now, b.view, b.intake.keys.forward.seal(kindForward, b.id, nil, plain[:min(len(plain), bodyRoom)]), action&7 == 6)
+			b.intake.Streams.SetRoom(roomWhen(action&7 == 6))
+			_ = b.intake.Receive(b.now, b.view, b.intake.keys.forward.seal(kindForward, b.id, nil, plain[:min(len(plain), bodyRoom)]))
 			restart := b.act(&b.intake.end, action)
 			b.replies()
 			b.require(!restart || b.restartIntake() == nil, "the source has spoilt the saved state")

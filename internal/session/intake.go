@@ -147,9 +147,8 @@ func (s *Intake) Hello(now time.Time, net supply.Network, hello *Hello) {
 	}
 }
 
-// Receive takes a message from the source. tight says that memory or the spool is short: uploads
-// then wait, and chat goes on.
-func (s *Intake) Receive(now time.Time, net supply.Network, message []byte, tight bool) error {
+// Receive takes a message from the source.
+func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) error {
 	kind, _, sealed, ok := unwrap(message)
 	if !ok || kind != kindForward {
 		return ErrForged
@@ -174,7 +173,7 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte, tigh
 	s.count = count{max(s.count.highest, p.number), s.count.arrived + 1}
 
 	wasRunning := s.cause == Running
-	data, owed := s.receive(now, net, p, newest, tight, s.repliedAt)
+	data, owed := s.receive(now, net, p, newest, s.repliedAt)
 	if wasRunning && s.cause != Running {
 		s.since = now
 	}

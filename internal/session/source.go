@@ -278,7 +278,7 @@ func (s *Source) reply(now time.Time, p *body) {
 		s.congestion.observe(now, &s.pacer, p.count, s.net.Loss(), 6*s.net.Hold()+slack)
 	}
 	s.askedAt = time.Time{}
-	data, owed := s.receive(now, s.net, p, newest, false, s.ackedAt)
+	data, owed := s.receive(now, s.net, p, newest, s.ackedAt)
 	if data {
 		s.talkedAt = now
 	}

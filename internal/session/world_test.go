@@ -380,7 +380,8 @@ func (w *world) reachIntake(message []byte, duplicate bool) {
 	case isHello:
 		w.helloAtIntake(message, known, duplicate)
 	case known:
-		w.require(w.intake.Receive(w.now, w.view, message, w.tight) == nil || !w.intake.Confirmed(), "a packet was taken for a forgery")
+		w.intake.Streams.SetRoom(roomWhen(w.tight))
+		w.require(w.intake.Receive(w.now, w.view, message) == nil || !w.intake.Confirmed(), "a packet was taken for a forgery")
 		w.stateless(&w.intake.replies, duplicate)
 	}
 	w.flushIntake()
@@ -571,4 +572,12 @@ func (w *world) chat(bulk bool) stream.ID {
 func (w *world) say(side stream.Side, id stream.ID, size int) (arrived func() bool) {
 	end := w.write(side, w.mux(side).Stream(id), size)
 	return func() bool { return w.ends[1-side].ledger(id).saved.read >= end }
+}
+
+// roomWhen returns what an intake takes while its spool is full, or while it is not.
+func roomWhen(tight bool) stream.Room {
+	if tight {
+		return stream.Room{Bulk: stream.NoBulk, Chat: stream.InteractiveWindow}
+	}
+	return stream.Room{Bulk: stream.WholeWindow, Chat: stream.AnyChat}
 }

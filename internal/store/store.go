@@ -27,7 +27,7 @@
 //	commit.go   save their changes in groups, behind the fence
 //	swap.go     save the keys that belong to no shard
 //	route.go    carry packets and calls to a shard's owner
-//	upkeep.go   compact, and measure the spool
+//	upkeep.go   compact, and measure the spool, with keys.go
 package store
 
 import (
@@ -142,6 +142,7 @@ type Store struct {
 	swaps chan *swap
 
 	used, diskFree atomic.Int64
+	keys           atomic.Int64
 	atCap          atomic.Bool
 	commitWait     prometheus.Histogram
 }

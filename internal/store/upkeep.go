@@ -25,6 +25,8 @@ const (
 	// diskReserve is left free for etcd's log, which grows by 64 MB at a time.
 	// Should the disk fill even so, etcd ends the process.
 	diskReserve = 256 << 20
+	// smallCommit is more than a session's own state, or a line of an audit log, ever takes.
+	smallCommit = 128 << 10
 	// maxMapped is how much of its files the process may keep mapped in: the
 	// program itself, and the recent end of the database.
 	maxMapped = 96 << 20
@@ -34,18 +36,36 @@ const (
 func (s *Store) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap }
 
 // Full reports whether the spool has reached its cap, or the disk is nearly full.
-// Callers then hold back what can wait. What cannot may go on to twice the cap.
+// Callers then begin nothing that can wait.
 func (s *Store) Full() bool {
 	return s.atCap.Load() || s.diskFree.Load() < 2*diskReserve
 }
 
-// room refuses changes that do not fit. Any that delete something always do.
+// Overfull reports that the spool is a quarter past its cap, or the disk as near to
+// full. Callers then hold back all that can wait, even if it is begun.
+func (s *Store) Overfull() bool {
+	return s.used.Load() >= s.cfg.Cap+s.cfg.Cap/4 || s.diskFree.Load() < diskReserve*3/2
+}
+
+// Brimming reports that the spool is at twice its cap, or the disk as good as full.
+// Callers then take nothing more from strangers.
+func (s *Store) Brimming() bool {
+	return s.used.Load()/2 >= s.cfg.Cap || s.diskFree.Load() < diskReserve
+}
+
+// room refuses changes that do not fit. Any that delete something always do. So do small
+// ones, until the disk is truly at its end: it takes a few to sign in and begin deleting.
 func (s *Store) room(changes []Change) error {
-	if size(changes) > MaxCommit {
+	size := size(changes)
+	deletes := slices.ContainsFunc(changes, func(c Change) bool { return c.Delete })
+	switch {
+	case size > MaxCommit:
 		return ErrTooLarge
-	}
-	brimming := s.used.Load()/2 >= s.cfg.Cap || s.diskFree.Load() < diskReserve
-	if brimming && len(changes) > 0 && !slices.ContainsFunc(changes, func(c Change) bool { return c.Delete }) {
+	case size == 0 || deletes:
+		return nil
+	case s.diskFree.Load() < diskReserve/2:
+		return ErrFull
+	case size > smallCommit && s.Brimming():
 		return ErrFull
 	}
 	return nil
@@ -58,6 +78,7 @@ func (s *Store) measure() {
 	}
 	s.used.Store(used)
 	s.atCap.Store(used >= limit)
+	s.keys.Store(s.countKeys())
 	s.diskFree.Store(diskFree(s.cfg.Dir))
 }
 

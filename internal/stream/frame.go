@@ -62,7 +62,7 @@ type report struct {
 
 	acked  uint64 // of what this end wrote
 	closed bool
-	final  uint64 // what this end wrote in all, if closed
+	final  uint64 // what this end has written, if it is closed or the stream is bulk
 
 	received  uint64
 	sum       uint32 // of the bytes received

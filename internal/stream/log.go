@@ -15,37 +15,57 @@ type Change struct {
 	Value []byte
 }
 
-// A log is the part of a stream that one end still holds, in memory and as chunks on its disk.
-// Bytes are never overwritten, so slices of it can be handed out.
+// A log is the part of a stream that one end still holds, as chunks on its disk, and in memory
+// unless it is parked. Bytes are never overwritten, so slices of it can be handed out.
 type log struct {
+	mux       *Mux
+	direction byte
+	id        ID
+
 	start  uint64
-	bytes  []byte
+	parked uint64   // so many bytes from start are on the disk alone
+	bytes  []byte   // the rest
 	pinned int      // at most this many trimmed bytes share an array with the rest
 	saved  uint64   // the bytes before this are on disk
 	chunks []uint64 // where each chunk handed to the disk ends
 }
 
-func (l *log) end() uint64 { return l.start + uint64(len(l.bytes)) }
+// inMemory returns the offset of l.bytes.
+func (l *log) inMemory() uint64 { return l.start + l.parked }
 
-func (l *log) slice(from, to uint64) []byte { return l.bytes[from-l.start : to-l.start] }
+func (l *log) end() uint64 { return l.inMemory() + uint64(len(l.bytes)) }
+
+func (l *log) length() int { return int(l.end() - l.start) }
+
+func (l *log) slice(from, to uint64) []byte {
+	if from < l.inMemory() {
+		return l.fetch(from, to)
+	}
+	return l.bytes[from-l.inMemory() : to-l.inMemory()]
+}
 
 func (l *log) append(p []byte) { l.bytes = append(l.bytes, p...) }
 
 // trim drops the bytes before to. It moves the rest once they are the lesser part, or a peer that
 // leaves one byte could keep a whole window in memory, and be charged for the byte.
 func (l *log) trim(to uint64) {
-	l.pinned += int(to - l.start)
-	l.bytes, l.start = l.bytes[to-l.start:], to
+	fromDisk := min(to-l.start, l.parked)
+	fromMemory := to - l.start - fromDisk
+	l.start = to
+	l.parked -= fromDisk
+	l.bytes = l.bytes[fromMemory:]
+	l.pinned += int(fromMemory)
 	if l.pinned >= len(l.bytes) {
-		l.bytes, l.pinned = append([]byte(nil), l.bytes...), 0
+		l.bytes = append([]byte(nil), l.bytes...)
+		l.pinned = 0
 	}
 }
 
 // flush appends the changes that bring the disk up to date. Bytes that came and went between two
 // flushes are never written.
-func (l *log) flush(changes []Change, direction byte, id ID) []Change {
+func (l *log) flush(changes []Change) []Change {
 	for len(l.chunks) > 0 && l.chunks[0] <= l.start {
-		changes = append(changes, Change{Key: chunkKey(direction, id, l.chunks[0])})
+		changes = append(changes, Change{Key: chunkKey(l.direction, l.id, l.chunks[0])})
 		l.chunks = l.chunks[1:]
 	}
 	from := l.start
@@ -54,7 +74,7 @@ func (l *log) flush(changes []Change, direction byte, id ID) []Change {
 	}
 	for from < l.end() {
 		to := min(from+maxChunk, l.end())
-		changes = append(changes, Change{chunkKey(direction, id, to), l.slice(from, to)})
+		changes = append(changes, Change{chunkKey(l.direction, l.id, to), l.slice(from, to)})
 		l.chunks, from = append(l.chunks, to), to
 	}
 	return changes

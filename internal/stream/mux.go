@@ -18,7 +18,10 @@ type Mux struct {
 	streams []*Stream     // by ID
 	opened  [kinds]uint32 // how many there have been of each kind
 	turn    int           // which stream is served first
-	ration  int
+	room    Room
+	taken   int64 // see Demand.Taken
+	disk    Disk  // once anything is parked
+	err     error // of the disk
 
 	forgotten []ID      // finished streams that the other end has asked about
 	swept     []*Stream // finished streams that still have chunks on disk
@@ -28,12 +31,8 @@ type Mux struct {
 // New returns a Mux with no streams. Fill will be given at least room bytes for a packet that is
 // to carry a piece.
 func New(side Side, room int) *Mux {
-	return &Mux{side: side, symbol: room - maxDataHeader, ration: InteractiveWindow}
+	return &Mux{side: side, symbol: room - maxDataHeader, room: Room{WholeWindow, AnyChat}}
 }
-
-// Ration sets what the interactive streams may hold, both ways and all together, and still take
-// data when room is short. It starts as one [InteractiveWindow].
-func (m *Mux) Ration(size int) { m.ration = size }
 
 // Streams returns the unfinished streams in the order of their IDs. The slice is never changed.
 func (m *Mux) Streams() []*Stream { return m.streams }
@@ -82,7 +81,10 @@ func (m *Mux) Open(bulk bool) (*Stream, error) {
 
 func (m *Mux) add(id ID) *Stream {
 	s := &Stream{id: id, mux: m}
-	s.out.limit, s.in.told = id.window(), id.window()
+	s.in.log = log{mux: m, direction: inbound, id: id}
+	s.out.log = log{mux: m, direction: outbound, id: id}
+	s.out.limit = id.firstLimit(m.side)
+	s.in.told = id.firstLimit(m.side.other())
 	at, _ := m.find(id)
 	m.streams = slices.Concat(m.streams[:at], []*Stream{s}, m.streams[at:])
 	m.dirty = true
@@ -103,16 +105,8 @@ func (m *Mux) sweep() {
 func (m *Mux) Idle() bool {
 	return !slices.ContainsFunc(m.streams, func(s *Stream) bool {
 		t := s.topics()
-		return len(s.out.log.bytes) > 0 || t.open || t.close || t.reset
+		return s.out.log.length() > 0 || t.open || t.close || t.reset
 	})
-}
-
-// Buffered returns the bytes of all streams that are held in memory.
-func (m *Mux) Buffered() (n int) {
-	for _, s := range m.streams {
-		n += len(s.out.log.bytes) + len(s.in.log.bytes) + s.in.pending
-	}
-	return n
 }
 
 // Shed frees the memory of the pieces that are not yet in order. They will be sent again.
@@ -120,12 +114,4 @@ func (m *Mux) Shed() {
 	for _, s := range m.streams {
 		s.in.shed()
 	}
-}
-
-// Widened reports whether a window has opened so far that the other end should hear of it.
-func (m *Mux) Widened() bool {
-	return slices.ContainsFunc(m.streams, func(s *Stream) bool {
-		window := s.id.window()
-		return !s.in.closed && !s.in.stopped && s.in.log.start+window >= s.in.told+window/2
-	})
 }

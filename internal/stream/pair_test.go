@@ -97,7 +97,11 @@ func (p *peer) take(packet []byte, newest, tight bool) error {
 	if f.Parse(r); r.Err() != nil {
 		return r.Err()
 	}
-	_, err := p.Receive(&f, newest, tight)
+	if tight {
+		defer p.SetRoom(p.room)
+		p.SetRoom(Room{NoBulk, min(p.room.Chat, InteractiveWindow)})
+	}
+	_, err := p.Receive(&f, newest)
 	return err
 }
 

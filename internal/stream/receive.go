@@ -12,10 +12,9 @@ type News struct {
 	Sent    time.Time // when bytes that it acknowledged were first sent, or zero
 }
 
-// Receive takes one packet's frames. newest says that no later packet has been seen. tight says
-// that memory or disk is short, so that only a little interactive data is to be taken. After an
+// Receive takes one packet's frames. newest says that no later packet has been seen. After an
 // error the session must fail.
-func (m *Mux) Receive(f *Frames, newest, tight bool) (News, error) {
+func (m *Mux) Receive(f *Frames, newest bool) (News, error) {
 	var news News
 	for i := range f.reports {
 		s, err := m.mentioned(f.reports[i].id, &news)
@@ -28,7 +27,7 @@ func (m *Mux) Receive(f *Frames, newest, tight bool) (News, error) {
 	}
 	for i := range f.data {
 		s, err := m.mentioned(f.data[i].id, &news)
-		if s != nil && (!tight || m.admits(&f.data[i])) {
+		if s != nil && s.admits() {
 			err = s.take(&f.data[i], &news)
 		}
 		if err != nil {
@@ -60,23 +59,6 @@ func (m *Mux) Behind(f *Frames) bool {
 	})
 }
 
-// admits says whether there is room for d even when room is short.
-func (m *Mux) admits(d *data) bool {
-	held := 0
-	for _, s := range m.streams {
-		if s.id.Bulk() {
-			s.in.shed()
-		} else {
-			// Answers count too, or a peer that asks and never reads could fill every window.
-			held += len(s.in.log.bytes) + s.in.pending + len(s.out.log.bytes)
-		}
-	}
-	if held > m.ration {
-		m.Shed() // or they could keep out the very bytes that they wait for
-	}
-	return !d.id.Bulk() && held <= m.ration
-}
-
 // mentioned returns the stream that a frame names, opening it and those before it if they are
 // new. It returns nil for a finished stream, and for one that must wait for room.
 func (m *Mux) mentioned(id ID, news *News) (*Stream, error) {
@@ -104,7 +86,11 @@ func (m *Mux) mentioned(id ID, news *News) (*Stream, error) {
 
 func (s *Stream) take(d *data, news *News) error {
 	before := s.in.log.end()
-	fresh, err := s.in.take(d)
+	s.in.written = max(s.in.written, d.to)
+	fresh, err := s.in.take(d, s.limit())
+	if fresh && s.id.Bulk() {
+		s.mux.taken += int64(len(d.bytes))
+	}
 	news.Changed = news.Changed || s.in.log.end() > before
 	news.Data = news.Data || fresh
 	return err
@@ -113,11 +99,11 @@ func (s *Stream) take(d *data, news *News) error {
 func (s *Stream) report() report {
 	p := report{
 		id: s.id, acked: s.out.acked, closed: s.out.closed && !s.reset,
-		received: s.in.log.end(), sum: s.in.sum, window: s.id.window() - uint64(len(s.in.log.bytes)),
+		received: s.in.log.end(), sum: s.in.sum, window: s.limit() - s.in.log.end(),
 		closeSeen: s.in.closed, stopped: s.in.stopped, tallies: s.in.tallies(),
 		reset: s.reset, settled: s.settled(),
 	}
-	if p.closed {
+	if p.closed || s.id.Bulk() {
 		p.final = s.out.log.end()
 	}
 	return p
@@ -150,7 +136,8 @@ func (s *Stream) apply(p *report, newest bool, news *News) error {
 	if sent.After(news.Sent) {
 		news.Sent = sent
 	}
-	s.out.limit = max(s.out.limit, min(p.received, s.out.log.end())+p.window)
+	s.out.setLimit(min(p.received, s.out.log.end())+p.window, newest)
+	s.in.written = max(s.in.written, p.final)
 	s.out.closeSeen = s.out.closeSeen || p.closeSeen
 	s.peerSettled = s.peerSettled || p.settled
 	if newest {

@@ -23,6 +23,8 @@ type receiver struct {
 	partials []partial // by their start
 	pending  int       // the memory that partials take
 	told     uint64    // the last limit reported
+	written  uint64    // by the sender, as far as this end knows
+	granted  uint64    // room is set aside for the bytes before this
 
 	closed  bool // by the sender
 	final   uint64
@@ -39,17 +41,33 @@ func (r *receiver) stop() {
 
 func (r *receiver) shed() { r.partials, r.pending = nil, 0 }
 
-// take stores a symbol, and reports whether it was news.
-func (r *receiver) take(d *data) (bool, error) {
-	window := d.id.window()
-	if r.stopped || d.to <= r.log.end() || d.to > r.log.start+window {
+// shedBeyond drops the partials that end after limit.
+func (r *receiver) shedBeyond(limit uint64) {
+	r.drop(func(p partial) bool { return p.to > limit })
+}
+
+func (r *receiver) drop(unwanted func(partial) bool) {
+	for _, p := range r.partials {
+		if unwanted(p) {
+			r.pending -= len(p.have) * (symbolOverhead + len(p.have[0].bytes))
+		}
+	}
+	r.partials = slices.DeleteFunc(r.partials, unwanted)
+	if len(r.partials) == 0 {
+		r.shed()
+	}
+}
+
+// take stores a symbol, unless its piece ends after limit, and reports whether it was news.
+func (r *receiver) take(d *data, limit uint64) (bool, error) {
+	if r.stopped || d.to <= r.log.end() || d.to > limit {
 		return false, nil
 	}
 	if r.closed && d.to > r.final {
 		return false, ErrLostState
 	}
 	// Only a restarted or hostile sender overlaps its pieces. The next bytes in order always get in.
-	if r.pending > int(window+InteractiveWindow) || len(r.partials) > 2*maxPieces {
+	if r.pending > int(limit-r.log.end())+InteractiveWindow || len(r.partials) > 2*maxPieces {
 		if d.from > r.log.end() {
 			return false, nil
 		}
@@ -89,16 +107,7 @@ func (r *receiver) advance() error {
 		r.log.append(fresh)
 		r.sum = p.sum
 	}
-	r.partials = slices.DeleteFunc(r.partials, func(p partial) bool {
-		if p.to > r.log.end() {
-			return false
-		}
-		r.pending -= len(p.have) * (symbolOverhead + len(p.have[0].bytes))
-		return true
-	})
-	if len(r.partials) == 0 {
-		r.shed()
-	}
+	r.drop(func(p partial) bool { return p.to <= r.log.end() })
 	return nil
 }
 

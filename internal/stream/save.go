@@ -34,7 +34,7 @@ type Mark []struct {
 	end uint64
 }
 
-// Saved makes the bytes that the flush covered readable.
+// Saved makes the bytes that the flush covered readable, and lets them be parked.
 func (mark Mark) Saved() {
 	for _, m := range mark {
 		m.log.saved = max(m.log.saved, m.end)
@@ -46,9 +46,11 @@ func (mark Mark) Saved() {
 func (m *Mux) Flush(changes []Change) ([]Change, Mark) {
 	var mark Mark
 	for _, s := range slices.Concat(m.swept, m.streams) {
-		changes = s.out.log.flush(s.in.log.flush(changes, inbound, s.id), outbound, s.id)
-		if s.in.log.saved < s.in.log.end() {
-			mark = append(mark, Mark{{&s.in.log, s.in.log.end()}}...)
+		for _, l := range [...]*log{&s.in.log, &s.out.log} {
+			changes = l.flush(changes)
+			if l.saved < l.end() {
+				mark = append(mark, Mark{{l, l.end()}}...)
+			}
 		}
 	}
 	m.swept, m.dirty = nil, false
@@ -90,23 +92,23 @@ func (m *Mux) Restore(r *wire.Reader, entries []Change) {
 		s := m.add(id)
 		r.Flags(s.flags()...)
 		s.out.acked, s.out.sum, s.out.limit = r.Uint(), r.Uint32(), r.Uint()
-		s.out.log.restore(r, entries, outbound, s.id)
+		s.out.log.restore(r, entries)
 		s.in.sum, s.in.final = r.Uint32(), r.Uint()
-		s.in.log.restore(r, entries, inbound, s.id)
-		s.in.told = s.in.log.start + s.id.window()
+		s.in.log.restore(r, entries)
+		s.in.told = s.limit()
 		r.Require(s.out.acked <= s.out.log.start)
 	}
 	m.dirty = false
 }
 
-func (l *log) restore(r *wire.Reader, entries []Change, direction byte, id ID) {
+func (l *log) restore(r *wire.Reader, entries []Change) {
 	l.start, l.saved = r.Uint(), r.Uint()
 	for _, e := range entries {
-		if len(e.Key) == 0 || e.Key[0] != direction {
+		if len(e.Key) == 0 || e.Key[0] != l.direction {
 			continue
 		}
 		key, _ := keyEncoding.DecodeString(e.Key[1:])
-		if len(key) != 4+8 || ID(binary.BigEndian.Uint32(key)) != id {
+		if len(key) != 4+8 || ID(binary.BigEndian.Uint32(key)) != l.id {
 			continue
 		}
 		end := binary.BigEndian.Uint64(key[4:])
@@ -116,5 +118,5 @@ func (l *log) restore(r *wire.Reader, entries []Change, direction byte, id ID) {
 		l.append(e.Value[uint64(len(e.Value))-(end-l.end()):])
 		l.chunks = append(l.chunks, end)
 	}
-	r.Require(l.end() == l.saved && uint64(len(l.bytes)) <= id.window())
+	r.Require(l.end() == l.saved && uint64(len(l.bytes)) <= l.id.window())
 }

@@ -48,7 +48,7 @@ func (s *sender) cut() (uint64, uint32) {
 
 // blocked reports whether only a wider window can get things moving.
 func (s *sender) blocked() bool {
-	return len(s.pieces) == 0 && len(s.log.bytes) > 0 && s.log.start >= s.limit
+	return len(s.pieces) == 0 && s.log.length() > 0 && s.log.start >= s.limit
 }
 
 // plan cuts new pieces, and starts the rounds that are due.
@@ -121,6 +121,18 @@ func (s *sender) acknowledge(received uint64, sum uint32) (sent time.Time, err e
 		s.pieces = nil
 	}
 	return sent, nil
+}
+
+// setLimit takes the receiver's word on what it will take. Only its newest report can lower that.
+// Pieces beyond the limit are then given up, to be cut again when there is room.
+func (s *sender) setLimit(limit uint64, newest bool) {
+	if limit < s.limit && !newest {
+		return
+	}
+	s.limit = limit
+	for len(s.pieces) > 0 && s.pieces[len(s.pieces)-1].to > limit {
+		s.pieces = s.pieces[:len(s.pieces)-1]
+	}
 }
 
 // count takes the receiver's latest word on the pieces that it cannot yet acknowledge.

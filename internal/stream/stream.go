@@ -7,7 +7,8 @@
 //
 // A piece that fits a packet travels as it is, and rides again in the spare room of later packets
 // until it is acknowledged. A longer one is erasure coded. How many packets a piece deserves is
-// the caller's [Policy].
+// the caller's [Policy]. An end with many sessions bounds its memory by granting windows (room.go),
+// and by keeping saved bytes on its disk alone (park.go).
 //
 // It promises that bytes are delivered once and in order, or [ErrLostState] is returned: every
 // piece and every acknowledgement carries a checksum of the whole stream so far, so an end that
@@ -45,6 +46,8 @@ const (
 	Intake
 )
 
+func (s Side) other() Side { return s ^ 1 }
+
 // An ID names a stream. Its lowest bit is the Side that opened it, the next says bulk, and the
 // rest counts the streams of that kind.
 type ID uint32
@@ -65,6 +68,14 @@ func (id ID) window() uint64 {
 		return BulkWindow
 	}
 	return InteractiveWindow
+}
+
+// firstLimit returns how much an end may send on the stream before it has had a report.
+func (id ID) firstLimit(sender Side) uint64 {
+	if id.Bulk() && sender == Source {
+		return SpareWindow
+	}
+	return id.window()
 }
 
 // A Stream is one stream's state at one end. It can still be asked for its Status after its [Mux]
@@ -136,7 +147,7 @@ func (s *Stream) room() int {
 	if s.out.closed || s.out.refused {
 		return 0
 	}
-	return int(s.id.window()) - len(s.out.log.bytes)
+	return int(s.id.window()) - s.out.log.length()
 }
 
 // Write appends all of p, or none of it.
@@ -154,11 +165,20 @@ func (s *Stream) Write(p []byte) error {
 
 // Peek returns the bytes that are received and not released. They stay valid, and must not be
 // changed. Those beyond Status.Readable are not yet saved: act on them only in the same save.
-func (s *Stream) Peek() []byte { return s.in.log.bytes }
+func (s *Stream) Peek() []byte { return s.PeekAt(s.in.log.start, s.in.log.length()) }
+
+// PeekAt returns at most n of those bytes, from an offset in the stream. Unlike Peek, it reads no
+// more of the disk than that.
+func (s *Stream) PeekAt(offset uint64, n int) []byte {
+	return s.in.log.slice(offset, offset+min(uint64(n), s.in.log.end()-offset))
+}
+
+// Unreleased returns how many bytes Peek would return.
+func (s *Stream) Unreleased() int { return s.in.log.length() }
 
 // Release gives up the first n bytes that Peek returns.
 func (s *Stream) Release(n int) {
-	s.in.log.trim(s.in.log.start + uint64(min(n, len(s.in.log.bytes))))
+	s.in.log.trim(s.in.log.start + uint64(min(n, s.in.log.length())))
 	s.changed()
 }
 
@@ -195,7 +215,7 @@ func (s *Stream) settled() bool {
 // finished reports whether the stream can be forgotten. Waiting until both ends are settled is
 // what lets "I have forgotten it" be told from "you have lost something".
 func (s *Stream) finished() bool {
-	return s.out.closed && s.settled() && s.peerSettled && len(s.in.log.bytes) == 0
+	return s.out.closed && s.settled() && s.peerSettled && s.in.log.length() == 0
 }
 
 func (s *Stream) topics() topics {

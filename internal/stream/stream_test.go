@@ -234,7 +234,7 @@ func TestParityIsAsDocumented(t *testing.T) {
 
 func TestRationCountsAnswersThatAreNotRead(t *testing.T) {
 	a, b := newPair(t)
-	b.Ration(2 * room)
+	b.SetRoom(Room{Chat: 2 * room})
 	b.open(false, noise(3*room))
 	question := a.open(false, []byte("more"))
 	asked := a.owed()[0]

@@ -294,7 +294,7 @@ func (w *world) reachIntake(message []byte) {
 			w.onHeard(h)
 		}
 		if !w.takenOver {
-			err = w.intake.Receive(now, w.view, message, false)
+			err = w.intake.Receive(now, w.view, message)
 		}
 	}
 	w.err = errors.Join(w.err, err)

@@ -1,0 +1,79 @@
+package intake
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// stillAfter is how long uploads may stand still before that is trouble. It is longer than a
+// failover, and than the spool's history takes to clear.
+const stillAfter = time.Minute
+
+// health is what a node has seen of its own progress.
+type health struct {
+	heldBack atomic.Int64 // sessions whose source has bulk bytes to send, and no grant
+	taken    atomic.Int64 // bulk bytes, ever
+
+	// For how long the node has saved nothing, and for how long sessions have been held back while
+	// no bulk byte came. Both are counted in surveys, so that a wrong clock or a pause cannot add to them.
+	unsaved, still atomic.Int64
+
+	// As of the last survey, to which they belong.
+	lastPulse, lastTaken int64
+}
+
+func (n *Node) countTaken(bytes int64) {
+	if bytes > 0 {
+		n.health.taken.Add(bytes)
+	}
+}
+
+// observe is called at each survey.
+func (h *health) observe(n *Node) {
+	pulse := h.lastPulse
+	for sh := range n.owned() {
+		pulse = sh.Pulse()
+	}
+	lengthen(&h.unsaved, pulse == h.lastPulse)
+	h.lastPulse = pulse
+
+	taken := h.taken.Load()
+	lengthen(&h.still, taken == h.lastTaken && h.heldBack.Load() > 0)
+	h.lastTaken = taken
+}
+
+// lengthen adds one survey to a spell if it goes on, and otherwise ends it.
+func lengthen(spell *atomic.Int64, goesOn bool) {
+	if goesOn {
+		spell.Add(int64(surveyEvery))
+	} else {
+		spell.Store(0)
+	}
+}
+
+func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()) >= strandedAfter }
+
+// Troubles returns what keeps this node from serving its sources, in words for its operator, or nil.
+// It says nothing of any one session, and never waits.
+func (n *Node) Troubles() (troubles []string) {
+	if n.cannotWrite() {
+		troubles = append(troubles, "this node cannot write: see its log, and `wick cluster status`")
+	}
+	switch {
+	case n.store.Brimming():
+		troubles = append(troubles, "the spool or its disk is full, so sources can add nothing: delete something, or give it more room")
+	case n.brimming():
+		troubles = append(troubles, "the spool's index fills the memory budget, so sources can add nothing: delete something, or raise memory_mib")
+	case n.store.Full():
+		troubles = append(troubles, "the spool is at its cap or its disk is nearly full, so new uploads wait: delete something, or give it more room")
+	}
+	if time.Duration(n.health.still.Load()) >= stillAfter {
+		troubles = append(troubles, "uploads stand still: sources have waited for over a minute, and none has moved")
+	}
+	return troubles
+}
+
+// Register adds the service's own metrics to those that the node serves.
+func (n *Node) Register(metrics prometheus.Collector) error { return n.registry.Register(metrics) }

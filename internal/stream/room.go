@@ -1,0 +1,171 @@
+package stream
+
+// This file is how an end that serves many sessions shares its memory among them. It does not
+// offer each bulk stream a whole window. It learns from the reports how much the sender has, and
+// opens the window by grants, which its caller draws from a budget. So a sender is held back
+// before it sends, and what it was allowed to send is taken.
+
+import "math"
+
+// SpareWindow is what a source may send on a bulk stream with no grant, unless it is told that
+// room is short. It saves a round trip at the start of an upload, and before each short write.
+const SpareWindow = 256 << 10
+
+// An Admission says which bytes of bulk streams an end takes. Each is stricter than the last.
+type Admission uint8
+
+const (
+	WholeWindow Admission = iota // all that fit the window, with no grants
+	Spare                        // those that are granted, or fit SpareWindow
+	Granted                      // only those that are granted
+	Begun                        // the same, and a stream that has no bytes yet gets no grant
+	NoBulk                       // none, and grants are taken back
+)
+
+// The values of [Room.Chat] that are no number of bytes.
+const (
+	AnyChat = math.MaxInt
+	NoChat  = -1
+)
+
+// Room says what an end can take for the time being.
+type Room struct {
+	Bulk Admission
+	// Chat is what the interactive streams may hold, both ways and all together, and still take more.
+	Chat int
+}
+
+// SetRoom says what to take from now on. A new Mux takes all that fits its windows.
+func (m *Mux) SetRoom(room Room) {
+	if room == m.room {
+		return
+	}
+	m.room = room
+	if room.Bulk == NoBulk {
+		m.Revoke()
+	}
+	for _, s := range m.streams {
+		s.in.shedBeyond(s.limit())
+	}
+}
+
+// limit returns the offset from which this end takes no bytes of the stream.
+func (s *Stream) limit() uint64 {
+	admission := s.mux.room.Bulk
+	if !s.id.Bulk() || admission == WholeWindow {
+		return s.windowEnd()
+	}
+	free := s.in.log.end()
+	if admission == Spare {
+		free += SpareWindow
+	}
+	return min(max(free, s.in.granted), s.windowEnd())
+}
+
+// windowEnd bounds what is received and not released.
+func (s *Stream) windowEnd() uint64 { return s.in.log.start + s.id.window() }
+
+// admits reports whether there is room for a piece of the stream, its window apart.
+func (s *Stream) admits() bool {
+	m := s.mux
+	if s.id.Bulk() || m.room.Chat == AnyChat {
+		return true
+	}
+	held := 0
+	for _, other := range m.streams {
+		if !other.id.Bulk() {
+			// Answers count too, or a peer that asks and never reads could fill every window.
+			held += other.buffered()
+		}
+	}
+	if held <= m.room.Chat {
+		return true
+	}
+	for _, other := range m.streams {
+		if !other.id.Bulk() {
+			other.in.shed() // or they could keep out the very bytes that they wait for
+		}
+	}
+	return false
+}
+
+// Demand sums up the bulk bytes that the other end has yet to deliver.
+type Demand struct {
+	Backlog int // written there, and not received here
+	Granted int // of those, what it has been granted
+	Wanted  int // and what more could be granted now
+	// Taken counts the bytes of all the new bulk symbols so far, to show whether grants are used.
+	Taken int64
+}
+
+// Demand returns how the bulk streams stand.
+func (m *Mux) Demand() Demand {
+	d := Demand{Taken: m.taken}
+	for _, s := range m.streams {
+		received := s.in.log.end()
+		if s.receivesBulk() && s.in.written > received {
+			d.Backlog += int(min(s.in.written-received, BulkWindow))
+			d.Granted += int(max(s.in.granted, received) - received)
+			d.Wanted += s.wanted()
+		}
+	}
+	return d
+}
+
+func (s *Stream) receivesBulk() bool { return s.id.Bulk() && !s.in.stopped && !s.reset }
+
+// wanted returns how many more bytes could be granted to the stream.
+func (s *Stream) wanted() int {
+	admission, received := s.mux.room.Bulk, s.in.log.end()
+	if !s.receivesBulk() || admission == NoBulk || admission == Begun && received == 0 {
+		return 0
+	}
+	from := max(s.in.granted, received)
+	to := min(s.in.written, s.windowEnd())
+	return int(max(to, from) - from)
+}
+
+// Grant lets the other end send n more bulk bytes, of those that are Wanted. Grants are not saved.
+func (m *Mux) Grant(n int) {
+	for i := range m.streams {
+		s := m.streams[(m.turn+i)%len(m.streams)]
+		more := min(n, s.wanted())
+		if more > 0 {
+			s.in.granted = max(s.in.granted, s.in.log.end()) + uint64(more)
+			n -= more
+		}
+	}
+}
+
+// Revoke takes back every grant, and drops the bulk pieces that are not yet in order.
+func (m *Mux) Revoke() {
+	for _, s := range m.streams {
+		if s.id.Bulk() {
+			s.in.granted = 0
+			s.in.shed()
+		}
+	}
+}
+
+// Widened reports whether a window has opened so far that the other end should hear of it.
+func (m *Mux) Widened() bool {
+	for _, s := range m.streams {
+		if s.widened() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Stream) widened() bool {
+	limit, told := s.limit(), s.in.told
+	switch {
+	case s.in.stopped || limit <= told:
+		return false
+	case !s.id.Bulk() || s.mux.room.Bulk == WholeWindow:
+		return !s.in.closed && limit-told >= s.id.window()/2
+	}
+	// A grant is news if the sender has bytes for it, and knows of less than half of what is open.
+	open := limit - s.in.log.end()
+	return s.in.written > told && limit-told >= open/2
+}
