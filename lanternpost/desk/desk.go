@@ -16,6 +16,7 @@
 //	api.go                           the same, as JSON
 //	purge.go, operator.go            clearing up after an attack
 //	audit.go, expiry.go              what was done, and what has had its time
+//	health.go                        what the operator and a load balancer are told
 package desk
 
 import (
@@ -93,6 +94,7 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route := func(who access, pattern string, fn func(*visit) error) { mux.Handle(pattern, d.serve(who, fn)) }
 
 	route(anyone, "GET /healthz", d.health)
+	route(anyone, "GET /readyz", d.ready)
 	route(anyone, "GET /login", d.loginPage)
 	route(anyone, "POST /login", d.loginForm)
 	route(anyone, "GET /join/{token}", d.joinPage)
@@ -150,16 +152,13 @@ func (d *Desk) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return d.room.Watch(ctx, d.index.setSummary) })
 	g.Go(func() error { return d.room.WatchEntries(ctx, d.index.setEntry) })
+	g.Go(func() error { return d.keepReportingMemory(ctx) })
+	g.Go(func() error {
+		d.room.ProbeArchive(ctx)
+		return nil
+	})
 	g.Go(func() error { return d.keepSweeping(ctx) })
 	return g.Wait()
-}
-
-func (d *Desk) health(v *visit) error {
-	if _, err := d.node.Get(v.ctx, "health"); err != nil {
-		return err
-	}
-	_, err := v.w.Write([]byte("ok\n"))
-	return err
 }
 
 // load decodes a shared entry into v, if it exists.

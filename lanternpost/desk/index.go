@@ -95,6 +95,15 @@ func newIndex() *index {
 	}
 }
 
+// memory returns about how many bytes the index takes.
+func (x *index) memory() int64 {
+	// A holder and its sketch, a row, its places in the lists, and its keys in the tables that lead to it.
+	const perSession = 1500
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return int64(len(x.sessions)) * perSession
+}
+
 func (x *index) holder(session wick.SessionID) *holder {
 	h := x.sessions[session]
 	if h == nil {

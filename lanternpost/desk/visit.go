@@ -122,7 +122,7 @@ func (d *Desk) fail(v *visit, err error) {
 			p.text = "Get a token from POST /api/login, and send it as \"Authorization: Bearer TOKEN\"."
 		}
 		v.json(p.status, map[string]string{"error": p.text})
-	case v.live() || v.r.URL.Path == "/healthz":
+	case v.live() || v.r.URL.Path == "/healthz" || v.r.URL.Path == "/readyz":
 		http.Error(v.w, p.text, p.status)
 	case p == errSignedOut && v.r.Method == http.MethodGet && v.r.URL.Path == "/":
 		v.redirect("/login")

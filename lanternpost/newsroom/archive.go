@@ -21,7 +21,7 @@ import (
 // An Archive keeps the parts of documents outside the spool. It sees only
 // ciphertext and random names. Every node must be given the same one.
 type Archive interface {
-	// Put stores a part, replacing any earlier copy. It returns nil only once
+	// Put stores a part, replacing any earlier copy. Their numbers have gaps. It returns nil only once
 	// the part would survive a power cut.
 	Put(ctx context.Context, document string, n int, part []byte) error
 	Get(ctx context.Context, document string, n int) ([]byte, error)
@@ -50,10 +50,8 @@ func (f Folder) Put(_ context.Context, document string, n int, part []byte) erro
 		os.Remove(tmp.Name())
 		return err
 	}
-	if n == 0 { // the first part may have made the directories too
-		err = errors.Join(format.SyncDir(filepath.Dir(string(f))), format.SyncDir(string(f)))
-	}
-	return errors.Join(err, format.SyncDir(dir))
+	// This part, or an earlier try, may have made the directories too.
+	return errors.Join(format.SyncDir(dir), format.SyncDir(string(f)), format.SyncDir(filepath.Dir(string(f))))
 }
 
 // Get implements Archive.

@@ -61,6 +61,8 @@ const (
 	opPurge  op = "purge"  // remove some of the history, or at last the head
 	opEvict  op = "evict"  // fail, if there is no conversation
 	opDrop   op = "drop"   // remove some of a document's parts
+	opOwe    op = "owe"    // note a chore
+	opDone   op = "done"   // remove a chore
 )
 
 // A request is served by a session's owner, perhaps more than once.
@@ -75,6 +77,9 @@ type request struct {
 	Queued   int               `json:",omitempty"` // as the job that refuses saw it
 	Before   time.Time         `json:",omitzero"`
 	Prefix   string            `json:",omitempty"`
+	After    string            `json:",omitempty"` // the last key that was removed
+	Document string            `json:",omitempty"`
+	Chore    chore             `json:",omitempty"`
 }
 
 type response struct {
@@ -82,7 +87,8 @@ type response struct {
 	Entries []lanternpost.Entry `json:",omitempty"`
 	Head    *head               `json:",omitempty"`
 	Status  wick.Status         `json:",omitzero"`
-	More    bool                `json:",omitempty"`
+	// After is the last key that was removed, if there may be more.
+	After string `json:",omitempty"`
 }
 
 // ask has the conversation's live session serve a request.
@@ -168,7 +174,9 @@ func (n *Newsroom) answer(tx *wick.Tx, b []byte) ([]byte, error) {
 }
 
 func (s *step) serve(req request, r *response) (err error) {
-	if s.Stage == absent && req.Op != opDrop { // a document's parts outlive their session's head
+	// A document's parts and chores outlive their session's head.
+	ofDocument := req.Op == opDrop || req.Op == opOwe || req.Op == opDone
+	if s.Stage == absent && !ofDocument {
 		return errAbsent
 	}
 	switch req.Op {
@@ -186,13 +194,17 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
 	case opPurge:
-		r.More, err = s.purge()
+		r.After, err = s.purge(req.After)
 	case opEvict:
 		if s.loitering() {
 			s.abort(reasonLoitered)
 		}
 	case opDrop:
-		r.More = s.remove(req.Prefix)
+		r.After = s.remove(req.Prefix, req.After, partsPerRemoval)
+	case opOwe:
+		s.owe(req.Document, req.Chore)
+	case opDone:
+		s.discharge(req.Document, req.Chore)
 	default:
 		err = fmt.Errorf("this node does not know the request %q: run one version on all nodes", req.Op)
 	}

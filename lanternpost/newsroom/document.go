@@ -16,32 +16,15 @@ import (
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
-// archiveTimeout gives up on a part, to try again, when the archive hangs.
-const archiveTimeout = time.Minute
+const (
+	// archiveTimeout gives up on a part, to try again, when the archive hangs.
+	archiveTimeout = time.Minute
+	// deletePatience is how long the deletion of a conversation waits for the archive.
+	deletePatience = 5 * time.Second
+)
 
 // ErrDamaged means that a document was not received whole, or has been altered since.
 var ErrDamaged = errors.New("the document is incomplete or does not match its hash: ask the source to send it again")
-
-// A record is an entry as the log holds it.
-type record struct {
-	lanternpost.Entry
-	Parts *parts `json:",omitempty"`
-}
-
-// parts says where a document's bytes are.
-type parts struct {
-	Name string // random
-	Key  format.DocumentKey
-	// Spool is the session whose records hold them, or zero if the archive does.
-	// They stay with that session even when the conversation moves on.
-	Spool wick.SessionID `json:",omitzero"`
-	// Hashing is SHA-256's state after the parts so far.
-	Hashing []byte `json:",omitempty"`
-}
-
-func (p *parts) inSpool() bool    { return p.Spool != wick.SessionID{} }
-func (p *parts) prefix() string   { return "part/" + p.Name + "/" }
-func (p *parts) key(n int) string { return fmt.Sprintf("%s%04x", p.prefix(), n) }
 
 // archive runs fn on the archive, and gives up if that hangs.
 func (n *Newsroom) archive(ctx context.Context, fn func(context.Context, Archive) error) error {
@@ -51,20 +34,35 @@ func (n *Newsroom) archive(ctx context.Context, fn func(context.Context, Archive
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	if err := fn(ctx, n.cfg.Archive); err != nil {
+		n.health.errors.Add(1)
 		return fmt.Errorf("the archive: %w", err)
 	}
 	return nil
 }
 
-// deleteDocuments removes the parts of every document in a session's log.
+// put stores one part in the archive.
+func (n *Newsroom) put(ctx context.Context, document string, number int, sealed []byte) error {
+	err := n.archive(ctx, func(ctx context.Context, a Archive) error { return a.Put(ctx, document, number, sealed) })
+	n.health.putFailed.Store(err != nil)
+	return err
+}
+
+func (n *Newsroom) deleteArchived(ctx context.Context, document string) error {
+	return n.archive(ctx, func(ctx context.Context, a Archive) error { return a.Delete(ctx, document) })
+}
+
+// deleteDocuments removes the parts of every document in a session's log. What the archive does
+// not remove promptly is left as a chore. The keys go with the log, so nothing can be read meanwhile.
 func (n *Newsroom) deleteDocuments(ctx context.Context, session wick.SessionID) error {
+	promptly, cancel := context.WithTimeout(ctx, deletePatience)
+	defer cancel()
 	for stored, err := range n.node.Records(ctx, session, ledger.Log) {
 		var r record
 		if err == nil {
 			err = json.Unmarshal(stored.Value, &r)
 		}
 		if err == nil && r.Parts != nil {
-			err = n.deleteParts(ctx, r.Parts)
+			err = n.deleteParts(ctx, promptly, session, r.Parts)
 		}
 		if err != nil {
 			return err
@@ -73,11 +71,21 @@ func (n *Newsroom) deleteDocuments(ctx context.Context, session wick.SessionID) 
 	return nil
 }
 
-func (n *Newsroom) deleteParts(ctx context.Context, p *parts) error {
-	if p.inSpool() {
-		return n.repeat(ctx, p.Spool, request{Op: opDrop, Prefix: p.prefix()})
+// deleteParts removes one document's parts. It waits for the archive only until promptly ends.
+func (n *Newsroom) deleteParts(ctx, promptly context.Context, session wick.SessionID, p *parts) error {
+	if p.inSpool() && p.Archived {
+		// A chore may be moving parts even now. This one takes its place, and so comes after it.
+		if err := n.askChore(ctx, p.Spool, p.Name, choreDelete); err != nil {
+			return err
+		}
 	}
-	return n.archive(ctx, func(ctx context.Context, a Archive) error { return a.Delete(ctx, p.Name) })
+	if p.inSpool() {
+		return n.repeat(ctx, p.Spool, request{Op: opDrop, Prefix: partPrefix(p.Name)})
+	}
+	if !p.Archived || n.deleteArchived(promptly, p.Name) == nil {
+		return nil
+	}
+	return n.askChore(ctx, session, p.Name, choreDelete)
 }
 
 // Document returns the verified document at a position in a conversation's
@@ -109,10 +117,10 @@ type reader struct {
 	ctx context.Context
 	n   *Newsroom
 	record
-	hash   hash.Hash
-	number int
-	part   []byte
-	err    error
+	hash hash.Hash
+	from int64 // where the next part starts
+	part []byte
+	err  error
 }
 
 func (r *reader) Read(p []byte) (int, error) {
@@ -127,29 +135,38 @@ func (r *reader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (r *reader) load() (part []byte, err error) {
-	count := format.Parts(r.Document.Size)
-	if r.number == count {
+func (r *reader) load() ([]byte, error) {
+	if r.from == r.Document.Size {
 		return nil, io.EOF
 	}
-	var sealed []byte
-	if r.Parts.inSpool() {
-		sealed, err = r.n.node.Record(r.ctx, r.Parts.Spool, r.Parts.key(r.number))
-	} else {
-		err = r.n.archive(r.ctx, func(ctx context.Context, a Archive) (err error) {
-			sealed, err = a.Get(ctx, r.Parts.Name, r.number)
-			return err
-		})
-	}
+	sealed, err := r.fetch()
 	if err != nil {
 		return nil, err
 	}
-	if part, err = r.Parts.Key.Open(r.number, sealed); err != nil {
+	part, err := r.Parts.Key.Open(partNumber(r.from, len(sealed)-format.SealOverhead), sealed)
+	if err != nil {
 		return nil, errors.Join(ErrDamaged, err)
 	}
 	r.hash.Write(part)
-	if r.number++; r.number == count && lanternpost.Hash(r.hash.Sum(nil)) != r.Document.Hash {
+	r.from += int64(len(part))
+	if r.from == r.Document.Size && lanternpost.Hash(r.hash.Sum(nil)) != r.Document.Hash {
 		return nil, ErrDamaged
 	}
 	return part, nil
+}
+
+// fetch returns the next part, as it is stored. The spool comes first, since a part that is on its
+// way leaves the spool only after it has reached the archive.
+func (r *reader) fetch() (sealed []byte, err error) {
+	if r.Parts.inSpool() {
+		sealed, err = r.n.node.Record(r.ctx, r.Parts.Spool, partKey(r.Parts.Name, r.from))
+	}
+	if err != nil || sealed != nil || !r.Parts.Archived {
+		return sealed, err
+	}
+	err = r.n.archive(r.ctx, func(ctx context.Context, a Archive) (err error) {
+		sealed, err = a.Get(ctx, r.Parts.Name, partNumber(r.from, r.archivedSize(r.from)))
+		return err
+	})
+	return sealed, err
 }

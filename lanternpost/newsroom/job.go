@@ -12,27 +12,28 @@ const (
 	// maxSettling is the most sessions that one node settles at once. Without it,
 	// a rush of sources piles calls on a cluster just when it is slow.
 	maxSettling = 128
-	// maxMoving is the most whose documents it moves at once, each with a part of every upload in memory.
+	// maxMoving is the most whose documents it moves at once, each with a load or two in memory.
 	maxMoving = 32
 	// A failing job is tried again after a pause that doubles between these.
 	minRetry = 50 * time.Millisecond
 	maxRetry = 10 * time.Second
 )
 
-// A job is slow work for one session: settling a stage, or moving its documents.
+// A job is slow work for one session: settling a stage, moving its documents, or one document's chores.
 type job struct {
-	session wick.SessionID
-	stage   stage
-	mover   *wick.Session // each time a node takes a session over is another value
+	session  wick.SessionID
+	stage    stage
+	document string
+	mover    *wick.Session // each time a node takes a session over is another value
 }
 
 // start has fn run until it succeeds, holding one of the slots while it does. A
-// mover that is already running runs once more, since a new part may have come.
+// mover or a chore that is already running runs once more, since new work may have come.
 func (n *Newsroom) start(j job, slots chan struct{}, fn func(context.Context) error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if _, running := n.jobs[j]; running || n.ctx.Err() != nil {
-		n.jobs[j] = j.mover != nil
+		n.jobs[j] = j.mover != nil || j.document != ""
 		return
 	}
 	n.jobs[j] = false
@@ -60,7 +61,7 @@ func (n *Newsroom) persist(slots chan struct{}, fn func(context.Context) error) 
 		if err == nil || sleep(n.ctx, pause/2+rand.N(pause/2)) != nil {
 			return
 		}
-		if pause == maxRetry {
+		if pause == maxRetry && err != errNotOurs {
 			n.complaints.Do(func() { n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err) })
 		}
 	}

@@ -12,7 +12,10 @@
 //	step.go      the handler: files what arrives, writes what waits
 //	run.go       how a source's messages share records
 //	call.go      what other nodes ask of the session's owner
-//	upload.go    taking a document off its stream, and moving it to the archive
+//	upload.go    taking a document off its stream, in parts (part.go)
+//	move.go      moving those to the archive
+//	chore.go     what the archive still has to do when a session is gone
+//	health.go    whether the archive works
 //	document.go  reading it back, and deleting it
 //	settle.go    joining, taking over from an old session, deleting
 //
@@ -120,6 +123,7 @@ type Newsroom struct {
 	working          sync.WaitGroup
 	settling, moving chan struct{} // the jobs' slots
 	complaints       rate.Sometimes
+	health           archiveHealth
 
 	mu        sync.Mutex
 	jobs      map[job]bool // running; true if it must look again before it stops
@@ -147,6 +151,12 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 		return nil, err
 	}
 	close(n.started)
+	if err := n.registerMetrics(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	if cfg.Archive != nil {
+		n.working.Go(n.watchChores)
+	}
 	return n, nil
 }
 
@@ -410,10 +420,10 @@ func (n *Newsroom) Loiterers() map[wick.SessionID]time.Time {
 }
 
 // WatchEntries calls fn for every entry of every session, and then for each
-// that is added or changed, until ctx ends. The entry is nil when one is removed,
+// that is added or changed, until ctx ends. It may tell of one twice. The entry is nil when one is removed,
 // which happens only to a session's whole history.
 func (n *Newsroom) WatchEntries(ctx context.Context, fn func(wick.SessionID, *lanternpost.Entry)) error {
-	return n.node.Watch(ctx, "log", func(r intake.Record) {
+	return n.node.WatchLarge(ctx, "log", func(r intake.Record) {
 		if r.Value == nil {
 			fn(r.Session, nil)
 			return

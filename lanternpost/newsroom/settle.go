@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/wick"
@@ -31,9 +32,12 @@ import (
 const (
 	// maxLine bounds the sessions that wait for one conversation. Further ones wait outside.
 	maxLine = 8
-	// batchBytes and batchRecords keep one step of copying or removing well within one write to the store.
+	// batchBytes and batchRecords keep one step of copying well within one write to the store.
 	batchBytes   = 128 << 10
 	batchRecords = 256
+	// One step removes so many records, or so many parts. Listing them reads them too.
+	recordsPerRemoval = 1024
+	partsPerRemoval   = 64
 
 	noteApart = "This source's codename already has the conversation %s. They began again without returning to it, so nothing written here can reach them: answer there."
 )
@@ -189,9 +193,10 @@ func (n *Newsroom) repeat(ctx context.Context, session wick.SessionID, req reque
 		if err == errAbsent {
 			return nil
 		}
-		if err != nil || !r.More {
+		if err != nil || r.After == "" {
 			return err
 		}
+		req.After = r.After
 	}
 }
 
@@ -207,8 +212,17 @@ func (s *step) seal(id lanternpost.ID) error {
 	case s.Stage != live || s.unsettled():
 		return errMoved
 	}
+	if err := s.cutOff(reasonReplaced); err != nil {
+		return err
+	}
+	if err := s.closeUploads(); err != nil {
+		return err
+	}
+	if len(s.Uploads) > 0 {
+		return errMoved // their verdicts take a few more steps, and must be in the copy
+	}
 	s.Stage = sealed
-	return s.cutOff(reasonReplaced)
+	return nil
 }
 
 // cutOff fails the session, but first files what has arrived: the handler may
@@ -284,29 +298,39 @@ func (s *step) join(req request) error {
 	return nil
 }
 
-// purge removes a batch of the session's history, or at last its head, and reports whether there is more.
-func (s *step) purge() (more bool, err error) {
+// purge removes a batch of the session's history after a key, or at last its head. It returns the
+// batch's last key, or nothing when it is done.
+func (s *step) purge(after string) (last string, err error) {
 	if s.Stage == live || s.Stage == joining {
-		return false, nil
+		return "", nil
 	}
-	if s.remove(ledger.Log) || s.remove(ledger.IDs) {
-		return true, nil
+	for _, table := range []string{ledger.IDs, ledger.Log} { // in the order of their keys
+		if after < table || strings.HasPrefix(after, table) {
+			last = s.remove(table, after, recordsPerRemoval)
+		}
+		if last != "" {
+			return last, nil
+		}
 	}
 	for _, st := range s.status.Streams { // or what is unread could be taken for a new hello
-		err = errors.Join(err, s.tx.Release(st.ID, len(s.tx.Peek(st.ID))))
+		err = errors.Join(err, s.tx.Release(st.ID, int(s.held(st.ID))))
 	}
 	s.tx.Delete(ledger.Head)
 	s.head = head{}
-	return false, err
+	return "", err
 }
 
-// remove deletes a batch of the records under a prefix, and reports whether there were any.
-func (s *step) remove(prefix string) bool {
-	keys := s.tx.Keys(prefix)
-	for _, key := range keys[:min(len(keys), batchRecords)] {
-		s.tx.Delete(key)
+// remove deletes the next records under a prefix after a key, at most n, and returns the last of them.
+// Going on from there keeps the work in proportion: the store is slow to pass over deleted keys.
+func (s *step) remove(prefix, after string, n int) (last string) {
+	if !strings.HasPrefix(after, prefix) {
+		after = ""
 	}
-	return len(keys) > 0
+	for _, key := range s.tx.KeysAfter(prefix, after, n) {
+		s.tx.Delete(key)
+		last = key
+	}
+	return last
 }
 
 // A line is the sessions that have proved one conversation's secret, oldest

@@ -79,10 +79,11 @@ func (h *head) unsettled() bool {
 // A step is the head, open for change within one Tx.
 type step struct {
 	head
-	n      *Newsroom
-	tx     *wick.Tx
-	status wick.Status
-	dirty  bool
+	n       *Newsroom
+	tx      *wick.Tx
+	status  wick.Status
+	dirty   bool
+	spooled int64 // bytes of documents that it has turned into records
 }
 
 func (s *step) ref() Ref { return Ref{s.ID, s.tx.Session().ID()} }
@@ -110,8 +111,12 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 	if s.Stage == absent {
 		return nil
 	}
-	if ledger.Over(s.status) && !s.Over {
-		if err := s.end(); err != nil {
+	if s.status.SpoolFull && s.hoarding() {
+		s.abort(reasonLoitered) // no editor could see these bytes, to delete them
+	}
+	if ledger.Over(s.status) {
+		s.end()
+		if err := s.closeUploads(); err != nil {
 			return err
 		}
 	}
@@ -175,13 +180,15 @@ func (s *step) abort(reason string) {
 }
 
 // end notes, once, that the session will carry nothing more.
-func (s *step) end() error {
+func (s *step) end() {
+	if s.Over {
+		return
+	}
 	s.Over, s.dirty = true, true
 	if over := s.n.cfg.Events.Over; over != nil && s.Stage != mute {
 		ref, state := s.ref(), s.status.State
 		s.tx.OnSaved(func() { over(ref, state) })
 	}
-	return s.dropUploads(func(upload) bool { return true })
 }
 
 // greet reads the hello, on the first interactive stream.

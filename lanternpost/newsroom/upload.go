@@ -1,11 +1,11 @@
 package newsroom
 
+// A document's bytes go through the cluster's log once. With an archive they wait in their stream,
+// where Wick has saved them, until the mover (move.go) has put them in the archive. With none, the
+// step that receives them turns them into records, and so Wick never saves them as the stream's.
+
 import (
-	"bytes"
-	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding"
 	"errors"
 	"slices"
 
@@ -20,41 +20,68 @@ const (
 	// minStored, so that neither large nor empty ones are free to a flooder.
 	maxStored = 16 << 30
 	minStored = 1 << 20
+
+	// minSpooled is the least that is worth a record, unless it ends the document. Wick
+	// delivers a busy upload in larger pieces than this.
+	minSpooled = 64 << 10
+	// maxSpooled is what one step turns into records. The next step goes on from there.
+	maxSpooled = 2 << 20
 )
 
 // An upload is a document that is arriving.
 type upload struct {
 	Stream   wick.StreamID
 	Position int
-	Left     int64 // bytes not yet moved
+	Size     int64
+	Left     int64 // bytes not yet taken off the stream
+	Archived bool  `json:",omitempty"` // as in its parts
+	Cuts     int   `json:",omitempty"` // how many its parts have
 }
 
-// next returns the size of the upload's next part.
-func (u upload) next() int { return int(min(u.Left, format.PartSize)) }
+// held returns the bytes of a stream that have arrived and are not released.
+func (s *step) held(stream wick.StreamID) int64 {
+	st, _ := s.tx.Stream(stream)
+	return st.Received - st.Released
+}
 
-// takeUploads reads offers, and wakes the mover if a whole part has arrived.
+// takeUploads reads offers, and sends on their way the bytes that have arrived.
 func (s *step) takeUploads() error {
-	// A source may abandon an upload. Once that is noted, the stream needs nothing more.
-	err := s.dropUploads(func(u upload) bool {
-		st, ok := s.tx.Stream(u.Stream)
-		return !ok || st.Reset
-	})
+	if ledger.Over(s.status) {
+		return nil // closeUploads takes it from here
+	}
 	open := 0
 	for _, st := range s.status.Streams {
+		var err error
 		switch {
-		case err != nil || st.ID == s.Chat || st.Reset || ledger.Over(s.status):
+		case st.ID == s.Chat:
+		case st.Reset:
+			err = s.abandon(st)
 		case st.WriteClosed: // it has its receipt
-			if n := len(s.tx.Peek(st.ID)); n > 0 {
-				err = s.tx.Release(st.ID, n)
-			}
+			err = s.tx.Release(st.ID, int(s.held(st.ID)))
 		case st.Class != wick.Bulk || open == format.MaxUploads:
 			err = format.ErrMalformed
 		default:
 			open++
 			err = s.takeUpload(st)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// abandon gives up a stream that its source has reset, and frees its bytes.
+func (s *step) abandon(st wick.StreamStatus) error {
+	if i := s.findUpload(st.ID); i >= 0 {
+		if err := s.giveUp(i); err != nil {
+			return err
+		}
+	}
+	if st.WriteClosed && st.Received == st.Released {
+		return nil
+	}
+	return s.tx.Reset(st.ID)
 }
 
 func (s *step) findUpload(stream wick.StreamID) int {
@@ -71,22 +98,20 @@ func (s *step) takeUpload(st wick.StreamStatus) error {
 	if i < 0 {
 		return nil
 	}
-	u := s.Uploads[i]
-	if st, _ = s.tx.Stream(st.ID); st.Received-st.Released >= int64(u.next()) {
-		session := s.tx.Session()
-		s.n.start(job{mover: session}, s.n.moving, func(ctx context.Context) error { return s.n.move(ctx, session) })
-	} else if st.EOF {
-		var r record
-		if err := ledger.Entry(s.tx, u.Position, &r); err != nil {
-			return err
-		}
-		return s.finish(i, &r, lanternpost.Damaged)
+	u, held := s.Uploads[i], s.held(st.ID)
+	switch {
+	case st.EOF && held < u.Left:
+		return s.giveUp(i)
+	case u.Left == 0, !u.Archived && held >= min(u.Left, minSpooled):
+		return s.spool(i)
+	case u.Archived && u.movable(held, s.status.SpoolFull) > 0:
+		s.n.startMoving(s.tx.Session())
 	}
 	return nil
 }
 
 func (s *step) takeOffer(st wick.StreamStatus) error {
-	frame, n, err := format.Decode(s.tx.Peek(st.ID))
+	frame, n, err := format.Decode(s.tx.PeekFirst(st.ID, format.MaxFrame))
 	if frame == nil && err == nil && !st.EOF {
 		return nil
 	}
@@ -103,22 +128,68 @@ func (s *step) takeOffer(st wick.StreamStatus) error {
 	s.Stored += max(o.Size, minStored)
 	r := record{
 		lanternpost.Entry{Kind: lanternpost.Upload, Seq: int(o.Seq), Document: &lanternpost.Document{Name: o.Name, Size: o.Size, Hash: o.Hash}},
-		&parts{Name: rand.Text(), Key: format.NewDocumentKey()},
-	}
-	if s.n.cfg.Archive == nil {
-		r.Parts.Spool = s.tx.Session().ID()
+		&parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.n.cfg.Archive != nil},
 	}
 	s.append(&r)
-	s.Uploads = append(s.Uploads, upload{st.ID, r.Position, o.Size})
+	s.Uploads = append(s.Uploads, upload{Stream: st.ID, Position: r.Position, Size: o.Size, Left: o.Size, Archived: r.Parts.Archived})
+	return nil
+}
+
+// spool turns the bytes that the ith upload has on its stream into records, as far as one step may.
+func (s *step) spool(i int) error {
+	u := s.Uploads[i]
+	var r record
+	if err := ledger.Entry(s.tx, u.Position, &r); err != nil {
+		return err
+	}
+	arrived := s.tx.PeekFirst(u.Stream, int(min(u.Left, maxSpooled-s.spooled)))
+	used := 0
+	for used < len(arrived) {
+		size := min(len(arrived)-used, format.PartSize)
+		if u.Archived && size < r.archivedSize(r.Document.Saved) {
+			break // it has a whole part's room in the next step
+		} else if u.Archived {
+			size = r.archivedSize(r.Document.Saved)
+		}
+		part, err := r.seal(arrived[used : used+size])
+		if err != nil {
+			return err
+		}
+		s.tx.Put(partKey(r.Parts.Name, part.from), part.bytes)
+		r.Parts.Spool = s.tx.Session().ID()
+		used += size
+	}
+	s.spooled += int64(used)
+	if u.Archived && used > 0 {
+		s.owe(r.Parts.Name, choreMove)
+	}
+	return s.release(i, &r, used)
+}
+
+// release takes n bytes, which r now counts as saved, off the ith upload's stream. After the last
+// it gives the verdict.
+func (s *step) release(i int, r *record, n int) error {
+	u := &s.Uploads[i]
+	if err := s.tx.Release(u.Stream, n); err != nil {
+		return err
+	}
+	u.Left -= int64(n)
+	u.Cuts = len(r.Parts.Cuts)
+	s.dirty = true
+	if u.Left == 0 {
+		return s.finish(i, r, r.verdict())
+	}
+	ledger.Put(s.tx, ledger.Key(r.Position), r)
 	return nil
 }
 
 func (s *step) receipt(stream wick.StreamID, verdict lanternpost.Verdict) error {
-	if st, ok := s.tx.Stream(stream); !ok || st.Reset || s.status.State != wick.Open {
+	if st, ok := s.tx.Stream(stream); !ok || st.Reset || st.Refused || s.status.State != wick.Open {
 		return nil
 	}
+	// Wick has room for so short an answer even when the spool is full.
 	if _, err := s.tx.Write(stream, format.Encode(format.Receipt{Verdict: verdict})); err != nil {
-		return format.ErrMalformed // only a source that keeps its window shut has no room for four bytes
+		return err
 	}
 	return s.tx.CloseWrite(stream)
 }
@@ -126,8 +197,10 @@ func (s *step) receipt(stream wick.StreamID, verdict lanternpost.Verdict) error 
 // finish gives the ith upload, whose record is r, its verdict.
 func (s *step) finish(i int, r *record, verdict lanternpost.Verdict) error {
 	stream := s.Uploads[i].Stream
-	s.Uploads, s.dirty = slices.Delete(s.Uploads, i, i+1), true
-	r.Document.Verdict, r.Parts.Hashing = verdict, nil
+	s.Uploads = slices.Delete(s.Uploads, i, i+1)
+	s.dirty = true
+	r.Document.Verdict = verdict
+	r.Parts.Hashing = nil
 	ledger.Put(s.tx, ledger.Key(r.Position), r)
 	s.report(r.Entry)
 	err := s.receipt(stream, verdict)
@@ -135,118 +208,54 @@ func (s *step) finish(i int, r *record, verdict lanternpost.Verdict) error {
 	return err
 }
 
-// dropUploads gives up on the documents that are lost.
-func (s *step) dropUploads(lost func(upload) bool) error {
-	for i := slices.IndexFunc(s.Uploads, lost); i >= 0; i = slices.IndexFunc(s.Uploads, lost) {
-		var r record
-		if err := ledger.Entry(s.tx, s.Uploads[i].Position, &r); err != nil {
-			return err
+// giveUp finishes the ith upload, which can never be whole.
+func (s *step) giveUp(i int) error {
+	var r record
+	if err := ledger.Entry(s.tx, s.Uploads[i].Position, &r); err != nil {
+		return err
+	}
+	return s.finish(i, &r, lanternpost.Damaged)
+}
+
+// closeUploads gives every document of a session that is over its verdict, in as many steps as that
+// takes. The streams go with the session, and the archive may be down for days. So the rest of a
+// document that arrived whole becomes records, for the archive to take when it can (chore.go).
+func (s *step) closeUploads() error {
+	if err := s.takeLastOffers(); err != nil {
+		return err
+	}
+	for _, u := range slices.Clone(s.Uploads) {
+		var err error
+		i := s.findUpload(u.Stream)
+		if s.filing() && s.held(u.Stream) >= u.Left {
+			err = s.spool(i)
+		} else {
+			err = s.giveUp(i)
 		}
-		if err := s.finish(i, &r, lanternpost.Damaged); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// A load is an upload's next part, on its way out of the stream.
-type load struct {
-	upload
-	record
-	part   []byte
-	number int
-	sealed []byte
-	sum    lanternpost.Hash // of the document up to the part's end
-}
-
-// move takes one part of each of a session's uploads out of its stream.
-func (n *Newsroom) move(ctx context.Context, session *wick.Session) error {
-	var loads []*load
-	err := session.Update(ctx, func(tx *wick.Tx) error {
-		var h head
-		_, err := ledger.Get(tx, ledger.Head, &h)
-		for _, u := range h.Uploads {
-			if arrived := tx.Peek(u.Stream); len(arrived) >= u.next() {
-				l := &load{upload: u, part: bytes.Clone(arrived[:u.next()])}
-				err = errors.Join(err, ledger.Entry(tx, u.Position, &l.record))
-				loads = append(loads, l)
-			}
+// takeLastOffers reads the offers that came too late for takeUploads.
+func (s *step) takeLastOffers() error {
+	for _, st := range s.tx.Status().Streams {
+		unread := st.Class == wick.Bulk && st.Released == 0 && st.Received > 0 && !st.Reset
+		if !unread || !s.filing() || len(s.Uploads) == format.MaxUploads {
+			continue
 		}
-		return err
-	})
-	for _, l := range loads {
-		if err == nil {
-			err = n.movePart(ctx, session, l)
-		}
-	}
-	if errors.Is(err, wick.ErrClosed) {
-		return nil // the session's new owner carries on
-	}
-	return err
-}
-
-// movePart releases a part, which so leaves the spool, only after the archive has it.
-func (n *Newsroom) movePart(ctx context.Context, session *wick.Session, l *load) error {
-	if err := l.seal(); err != nil {
-		return err
-	}
-	if !l.Parts.inSpool() {
-		put := func(ctx context.Context, a Archive) error { return a.Put(ctx, l.Parts.Name, l.number, l.sealed) }
-		if err := n.archive(ctx, put); err != nil {
+		if err := s.takeOffer(st); err != nil && !errors.Is(err, format.ErrMalformed) {
 			return err
 		}
 	}
-	var gone bool
-	err := session.Update(ctx, func(tx *wick.Tx) error {
-		return n.step(tx, func(s *step) error {
-			gone = s.Stage == deleting || s.Stage == absent
-			return s.release(l)
-		})
+	return nil
+}
+
+// hoarding reports that a session has bulk bytes in the spool, and no conversation to file them in.
+func (s *step) hoarding() bool {
+	return s.loitering() && slices.ContainsFunc(s.status.Streams, func(st wick.StreamStatus) bool {
+		return st.Class == wick.Bulk && st.Received > st.Released
 	})
-	if err == nil && gone { // the part may have landed after the others were removed
-		return n.deleteParts(ctx, l.Parts)
-	}
-	return err
-}
-
-// seal hashes and encrypts the part.
-func (l *load) seal() (err error) {
-	hash := sha256.New()
-	if l.Parts.Hashing != nil {
-		if err := hash.(encoding.BinaryUnmarshaler).UnmarshalBinary(l.Parts.Hashing); err != nil {
-			return err
-		}
-	}
-	hash.Write(l.part)
-	l.number, l.sum = format.Parts(l.Document.Saved), lanternpost.Hash(hash.Sum(nil))
-	l.sealed = l.Parts.Key.Seal(l.number, l.part)
-	l.Parts.Hashing, err = hash.(encoding.BinaryMarshaler).MarshalBinary()
-	return err
-}
-
-// release takes a part off its stream, and after the last gives the verdict. It
-// does nothing if the upload has been given up since the part was read.
-func (s *step) release(l *load) error {
-	i := slices.Index(s.Uploads, l.upload)
-	if i < 0 || len(s.tx.Peek(l.Stream)) < len(l.part) || ledger.Over(s.status) {
-		return nil
-	}
-	if l.Parts.inSpool() {
-		s.tx.Put(l.Parts.key(l.number), l.sealed)
-	}
-	if err := s.tx.Release(l.Stream, len(l.part)); err != nil {
-		return err
-	}
-	l.Document.Saved += int64(len(l.part))
-	s.Uploads[i].Left -= int64(len(l.part))
-	s.dirty = true
-	switch {
-	case s.Uploads[i].Left > 0:
-		ledger.Put(s.tx, ledger.Key(l.upload.Position), l.record)
-		return nil
-	case l.sum == l.Document.Hash:
-		return s.finish(i, &l.record, lanternpost.Verified)
-	default:
-		return s.finish(i, &l.record, lanternpost.Damaged)
-	}
 }

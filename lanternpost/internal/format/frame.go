@@ -29,6 +29,9 @@ const (
 	// Weight. It bounds what a flood from one source takes of the spool.
 	MaxChat = 64 << 20
 
+	// MaxFrame is the most that Decode needs to see.
+	MaxFrame = headerSize + pastFixed + MaxText
+
 	headerSize = 3 // a kind, and a 16-bit length
 )
 

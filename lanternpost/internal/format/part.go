@@ -14,14 +14,13 @@ import (
 const (
 	// PartSize is how much of a document is encrypted, moved and held in memory
 	// at once: what is left of a sealed part after its nonce and tag.
-	PartSize = SealedPartSize - 12 - 16
+	PartSize = SealedPartSize - SealOverhead
+	// SealOverhead is the nonce and the tag.
+	SealOverhead = 12 + 16
 	// SealedPartSize fits one record, and is a sixteenth of a bulk stream's
 	// window, so that waiting for a whole part never stalls the stream.
 	SealedPartSize = 256 << 10
 )
-
-// Parts returns how many parts a document of that size has.
-func Parts(size int64) int { return int((size + PartSize - 1) / PartSize) }
 
 // A DocumentKey encrypts one document at rest. Forgetting the key erases the
 // document, wherever copies of its parts may linger.

@@ -1,0 +1,38 @@
+package desk
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// health is for the operator's monitor. It fails, and says why, if anything keeps sources waiting.
+func (d *Desk) health(v *visit) error {
+	if troubles := d.room.Troubles(); len(troubles) > 0 {
+		return problem{http.StatusServiceUnavailable, strings.Join(troubles, "\n")}
+	}
+	return d.ready(v)
+}
+
+// ready is for a load balancer. It asks only whether this node reaches a majority, since a full
+// spool or a failing archive is every node's trouble, and editors must get in to end it.
+func (d *Desk) ready(v *visit) error {
+	if _, err := d.node.Get(v.ctx, "health"); err != nil {
+		return err
+	}
+	_, err := v.w.Write([]byte("ok\n"))
+	return err
+}
+
+// keepReportingMemory has the index count against the node's memory budget, until ctx ends.
+func (d *Desk) keepReportingMemory(ctx context.Context) error {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-tick:
+			d.node.SetMemory(d.index.memory())
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package newsroom
+
+// Ending a session and deleting a conversation must not wait for the archive, since they free room
+// just when a failing archive has made it short. What they leave undone is noted as a chore: a
+// record named after the document, which every node watches for and the session's owner carries out.
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+const choreTable = "chore"
+
+// A chore is what a document still needs of the archive.
+type chore string
+
+const (
+	choreMove   chore = "move"   // take the parts that are in the session's records
+	choreDelete chore = "delete" // remove all its parts
+)
+
+var errNotOurs = errors.New("another node has the chore")
+
+func choreKey(document string) string { return choreTable + "/" + document }
+
+// owe notes a chore, in place of any other for that document.
+func (s *step) owe(document string, c chore) { s.tx.Put(choreKey(document), []byte(c)) }
+
+// discharge removes a chore that is done, unless more has been asked meanwhile.
+func (s *step) discharge(document string, done chore) {
+	moreParts := done == choreMove && len(s.tx.KeysAfter(partPrefix(document), "", 1)) > 0
+	if chore(s.tx.Get(choreKey(document))) == done && !moreParts {
+		s.tx.Delete(choreKey(document))
+	}
+}
+
+func (n *Newsroom) askChore(ctx context.Context, session wick.SessionID, document string, c chore) error {
+	return n.repeat(ctx, session, request{Op: opOwe, Document: document, Chore: c})
+}
+
+// watchChores starts a job for every chore, until the newsroom closes.
+func (n *Newsroom) watchChores() {
+	for {
+		err := n.node.Watch(n.ctx, choreTable, func(r intake.Record) {
+			if r.Value == nil {
+				return
+			}
+			session, document := r.Session, strings.TrimPrefix(r.Key, choreKey(""))
+			n.start(job{session: session, document: document}, n.moving, func(ctx context.Context) error {
+				return n.doChores(ctx, session, document)
+			})
+		})
+		if sleep(n.ctx, maxRetry) != nil {
+			return
+		}
+		n.cfg.Log.Warn("could not watch for the archive's chores, and will try again", "err", err)
+	}
+}
+
+// doChores returns nil once a document has no chore. A node that does not own the session keeps
+// looking, in case the owner dies.
+func (n *Newsroom) doChores(ctx context.Context, session wick.SessionID, document string) error {
+	for {
+		noted, err := n.node.Record(ctx, session, choreKey(document))
+		if err != nil || noted == nil {
+			return err
+		}
+		if !n.node.Owns(session) {
+			return errNotOurs
+		}
+		if chore(noted) == choreMove {
+			err = n.moveSpooled(ctx, session, document)
+		} else {
+			err = n.deleteArchived(ctx, document)
+		}
+		if err != nil {
+			return err
+		}
+		if _, err := n.call(ctx, session, request{Op: opDone, Document: document, Chore: chore(noted)}); err != nil {
+			return err
+		}
+	}
+}
+
+// moveSpooled moves a document's parts from a session's records to the archive.
+func (n *Newsroom) moveSpooled(ctx context.Context, session wick.SessionID, document string) error {
+	prefix := partPrefix(document)
+	for part, err := range n.node.Records(ctx, session, prefix) {
+		if err != nil {
+			return err
+		}
+		from, err := strconv.ParseInt(strings.TrimPrefix(part.Key, prefix), 16, 64)
+		if err != nil {
+			return err
+		}
+		if err := n.put(ctx, document, partNumber(from, len(part.Value)-format.SealOverhead), part.Value); err != nil {
+			return err
+		}
+		if err := n.repeat(ctx, session, request{Op: opDrop, Prefix: part.Key}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package newsroom
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A working archive is probed this often, and a failing one every maxRetry.
+const probeEvery = time.Minute
+
+var errForgetful = errors.New("it gave back other bytes than it was given")
+
+// archiveHealth is what a node has seen of the archive.
+type archiveHealth struct {
+	putFailed   atomic.Bool // the latest Put
+	probeFailed atomic.Bool // the latest probe
+	errors      atomic.Int64
+}
+
+func (h *archiveHealth) failing() bool { return h.putFailed.Load() || h.probeFailed.Load() }
+
+// Troubles is [intake.Node.Troubles], and the archive's.
+func (n *Newsroom) Troubles() []string {
+	troubles := n.node.Troubles()
+	if n.health.failing() {
+		troubles = append(troubles, "the archive fails, so documents wait in the spool: this node's log says why")
+	}
+	return troubles
+}
+
+// ProbeArchive keeps trying the archive until ctx ends. A wrong key or a forgetful bucket then
+// shows before any source has sent a document.
+func (n *Newsroom) ProbeArchive(ctx context.Context) {
+	for n.cfg.Archive != nil {
+		err := n.probe(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		n.health.probeFailed.Store(err != nil)
+		pause := probeEvery
+		if err != nil {
+			n.cfg.Log.Error("the archive fails: check that it is up, and its address and keys", "err", err)
+			pause = maxRetry
+		}
+		if sleep(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// probe writes a few bytes, reads them back, and deletes them.
+func (n *Newsroom) probe(ctx context.Context) error {
+	name := "probe-" + rand.Text()
+	if err := n.put(ctx, name, 0, []byte(name)); err != nil {
+		return err
+	}
+	err := n.archive(ctx, func(ctx context.Context, a Archive) error {
+		got, err := a.Get(ctx, name, 0)
+		if err == nil && !bytes.Equal(got, []byte(name)) {
+			return errForgetful
+		}
+		return err
+	})
+	return errors.Join(err, n.deleteArchived(ctx, name))
+}
+
+func (n *Newsroom) registerMetrics() error {
+	failing := prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "lanternpost_archive_failing", Help: "1 if the archive failed the latest write or probe."},
+		func() float64 {
+			if n.health.failing() {
+				return 1
+			}
+			return 0
+		})
+	failures := prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "lanternpost_archive_errors_total", Help: "Requests to the archive that failed."},
+		func() float64 { return float64(n.health.errors.Load()) })
+	return errors.Join(n.node.Register(failing), n.node.Register(failures))
+}

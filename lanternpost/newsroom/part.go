@@ -1,0 +1,97 @@
+package newsroom
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"fmt"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// A record is an entry as the log holds it.
+type record struct {
+	lanternpost.Entry
+	Parts *parts `json:",omitempty"`
+}
+
+// parts says where a document's bytes are. They are encrypted and stored in runs of at most
+// [format.PartSize], called parts.
+type parts struct {
+	Name string // random
+	Key  format.DocumentKey
+	// Archived says that they belong in the archive. Each part then ends at a multiple of
+	// PartSize, at one of the Cuts, or with the document.
+	Archived bool    `json:",omitempty"`
+	Cuts     []int64 `json:",omitempty"`
+	// Spool is the session whose records hold them: all of them if there is no archive, and
+	// otherwise those that it has yet to take. They stay there even when the conversation moves on.
+	Spool wick.SessionID `json:",omitzero"`
+	// Hashing is SHA-256's state after the parts so far.
+	Hashing []byte `json:",omitempty"`
+}
+
+func (p *parts) inSpool() bool { return p.Spool != wick.SessionID{} }
+
+func partPrefix(document string) string { return "part/" + document + "/" }
+
+// partKey names the record of the part that starts at an offset.
+func partKey(document string, from int64) string {
+	return fmt.Sprintf("%s%08x", partPrefix(document), from)
+}
+
+// partNumber names a part in the archive, and is bound to it by its encryption. It stands for
+// exactly one run of bytes. So a node that has lost the session without knowing it, and cuts the
+// document in another place, cannot overwrite a part with one of another length.
+func partNumber(from int64, size int) int { return int(from)*format.SealedPartSize + size }
+
+// archivedSize returns the size of the archive's part that starts at an offset.
+func (r *record) archivedSize(from int64) int {
+	end := min(from-from%format.PartSize+format.PartSize, r.Document.Size)
+	for _, cut := range r.Parts.Cuts {
+		if cut > from {
+			end = min(end, cut)
+		}
+	}
+	return int(end - from)
+}
+
+// A sealedPart is a part that is ready to be stored.
+type sealedPart struct {
+	from   int64
+	number int
+	bytes  []byte
+}
+
+// seal hashes and encrypts the document's next bytes as one part, and counts them as saved.
+func (r *record) seal(part []byte) (sealedPart, error) {
+	hash := sha256.New()
+	if r.Parts.Hashing != nil {
+		if err := hash.(encoding.BinaryUnmarshaler).UnmarshalBinary(r.Parts.Hashing); err != nil {
+			return sealedPart{}, err
+		}
+	}
+	hash.Write(part)
+	state, err := hash.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil {
+		return sealedPart{}, err
+	}
+	from := r.Document.Saved
+	number := partNumber(from, len(part))
+	r.Parts.Hashing = state
+	r.Document.Saved += int64(len(part))
+	return sealedPart{from, number, r.Parts.Key.Seal(number, part)}, nil
+}
+
+// verdict judges a document whose bytes have all been sealed.
+func (r *record) verdict() lanternpost.Verdict {
+	hash := sha256.New()
+	if r.Parts.Hashing != nil && hash.(encoding.BinaryUnmarshaler).UnmarshalBinary(r.Parts.Hashing) != nil {
+		return lanternpost.Damaged
+	}
+	if lanternpost.Hash(hash.Sum(nil)) != r.Document.Hash {
+		return lanternpost.Damaged
+	}
+	return lanternpost.Verified
+}
