@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/store"
 )
 
 // Abandon makes the node believe that so many more openings have gone nowhere.
@@ -20,9 +19,20 @@ func (n *Node) Demands() int64 { return n.metrics.demands.Load() }
 func (n *Node) Buffered() int64 { return n.usage.buffered.Load() }
 func (n *Node) Memory() int64   { return n.usage.memory.Load() }
 
-// Granted returns how much of the pool is drawn, and HeldBack how many sessions wait for some.
-func (n *Node) Granted() int64  { return n.grants.granted() }
-func (n *Node) HeldBack() int64 { return n.health.heldBack.Load() }
+// Granted returns how much of the pool is drawn.
+func (n *Node) Granted() int64 { return n.grants.granted() }
+
+// Crowd makes the node believe that streams take so many more bytes of its memory.
+func (n *Node) Crowd(bytes int64) { n.usage.memory.Add(bytes) }
+
+// StandStill adds to the time for which uploads have stood still, and reports whether they have at all.
+func (n *Node) StandStill(more time.Duration) bool {
+	if n.health.still.Load() == 0 {
+		return false
+	}
+	n.health.still.Add(int64(more))
+	return true
+}
 
 // Full reports whether the spool has reached its cap.
 func (n *Node) Full() bool { return n.store.Full() }

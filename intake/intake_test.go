@@ -295,18 +295,13 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	}
 }
 
-func TestAtTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
+func TestPastTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	t.Parallel()
 	const budget, size = 1 << 20, 100_000
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 2)...)
-
-	// What is written to an absent source uses the budget up.
-	must.Get(sessions[0].OpenStream(ctx, wick.Bulk))(t)
-	hoard := must.Get(node.Accept())(t).(*wick.Stream)
-	sessions[0].Close()
-	must.Get(hoard.Write(make([]byte, budget)))(t)
+	node.Crowd(budget * 3 / 2)
 
 	upload, chat := must.Get(sessions[1].OpenStream(ctx, wick.Bulk))(t), must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t)
 	must.Get(upload.Write(make([]byte, size)))(t)
@@ -315,10 +310,10 @@ func TestAtTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	})
 	must.Get(chat.Write([]byte("hello")))(t)
 	must.Succeed(t, chat.WaitSaved(ctx))
-	if used := node.Buffered(); used > budget+1000 || sessions[1].Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
+	if used := node.Buffered(); used > 1000 || sessions[1].Status().Delivery(upload.ID(), 1) == wick.DeliverySaved {
 		t.Errorf("the upload did not wait: %d bytes are buffered", used)
 	}
-	must.Succeed(t, hoard.Reset())
+	node.Crowd(-budget * 3 / 2)
 	must.Succeed(t, upload.WaitSaved(ctx))
 }
 
@@ -394,10 +389,7 @@ func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 3)...)
-	must.Get(sessions[0].OpenStream(ctx, wick.Bulk))(t)
-	hoard := must.Get(node.Accept())(t).(*wick.Stream)
-	sessions[0].Close()
-	must.Get(hoard.Write(make([]byte, 2*budget)))(t)
+	node.Crowd(2 * budget)
 
 	long, short := must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t), must.Get(sessions[2].OpenStream(ctx, wick.Interactive))(t)
 	must.Get(long.Write(make([]byte, size)))(t)
@@ -406,10 +398,10 @@ func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 	})
 	must.Get(short.Write([]byte("hello")))(t)
 	must.Succeed(t, short.WaitSaved(ctx))
-	if used := node.Buffered(); used > 2*budget+size/2 {
+	if used := node.Buffered(); used > size/2 {
 		t.Errorf("the long message did not wait: %d bytes are buffered", used)
 	}
-	must.Succeed(t, hoard.Reset())
+	node.Crowd(-2 * budget)
 	must.Succeed(t, long.WaitSaved(ctx))
 }
 

@@ -114,7 +114,7 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 }
 
 func (c *deskClient) health(ctx context.Context, node Process) error {
-	_, err := c.call(ctx, node, "/healthz", "", nil)
+	_, err := c.call(ctx, node, "/readyz", "", nil)
 	return err
 }
 

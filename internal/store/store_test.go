@@ -125,10 +125,14 @@ func TestTheCap(t *testing.T) {
 	if uploaded < cfg.Cap*5/4 {
 		t.Errorf("refused after only %d bytes", uploaded)
 	}
-	eventually(t, "chat to be refused too", func() bool {
+	eventually(t, "callers to be told to take nothing more", func() bool {
 		upload() // usage dips after a flush, and one more piece may fit
-		return save(sh, Change{Key: "chat"}) == ErrFull
+		return n.Brimming()
 	})
+	must.Succeed(t, save(sh, Change{Key: "deleting", Value: []byte("has begun")}))
+	if keys := n.Keys(); keys < uploaded/(128<<10)/2 {
+		t.Errorf("%d keys are counted", keys)
+	}
 	if err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)}); err != ErrTooLarge {
 		t.Errorf("an oversized commit: %v", err)
 	}

@@ -110,6 +110,9 @@ func (d *Desk) explain(err error) problem {
 	if !errors.Is(err, context.Canceled) {
 		d.cfg.Log.Warn("a request failed", "err", err)
 	}
+	if errors.Is(err, newsroom.ErrArchive) {
+		return problem{http.StatusServiceUnavailable, "The place where documents are kept is down, or has lost this one. Try again; if this goes on, tell your operator."}
+	}
 	return problem{http.StatusServiceUnavailable, "The newsroom's cluster did not answer. It is safe to try again; if this goes on, tell your operator."}
 }
 

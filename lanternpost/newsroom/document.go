@@ -23,6 +23,9 @@ const (
 	deletePatience = 5 * time.Second
 )
 
+// ErrArchive means that the archive did not do what it was asked.
+var ErrArchive = errors.New("the archive failed")
+
 // ErrDamaged means that a document was not received whole, or has been altered since.
 var ErrDamaged = errors.New("the document is incomplete or does not match its hash: ask the source to send it again")
 
@@ -35,7 +38,7 @@ func (n *Newsroom) archive(ctx context.Context, fn func(context.Context, Archive
 	defer cancel()
 	if err := fn(ctx, n.cfg.Archive); err != nil {
 		n.health.errors.Add(1)
-		return fmt.Errorf("the archive: %w", err)
+		return fmt.Errorf("%w: %w", ErrArchive, err)
 	}
 	return nil
 }

@@ -63,11 +63,11 @@ func siegeFor(s Setting) hostile.Siege {
 
 func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 	siege := siegeFor(s)
-	// Staying within a limit says nothing unless the defence was reached: bulk streams begin to wait at
-	// three quarters of the budget, and a stock is full at its capacity.
+	// Staying within a limit says nothing unless the defence was reached: the streams must hold more than
+	// fits the memory that they may keep copies in, and a stock is full at its capacity.
 	siege.Enough = hostile.Usage{
-		Buffered: float64(int64(siege.Network.Intakes) * siege.Intake.MemoryMiB * mib * 3 / 4),
-		Stock:    float64(siege.Intake.Capacity - 1),
+		Held:  float64(int64(siege.Network.Intakes) * siege.Intake.MemoryMiB * mib * 3 / 4),
+		Stock: float64(siege.Intake.Capacity - 1),
 	}
 	// Past seven quarters of its budget, a node lets each session have one more request answered.
 	limit := hostile.Usage{

@@ -63,14 +63,15 @@ type Siege struct {
 
 // Usage is what an intake holds.
 type Usage struct {
-	Buffered float64 // bytes in memory, on all nodes together
+	Held     float64 // bytes in streams, on all nodes together
+	Buffered float64 // those of them that are in memory
 	Spool    float64 // bytes on one node's disk
 	Stock    float64 // blocks of one session
 }
 
 // Above reports whether each figure is above the other's.
 func (u Usage) Above(other Usage) bool {
-	return u.Buffered > other.Buffered && u.Spool > other.Spool && u.Stock > other.Stock
+	return u.Held > other.Held && u.Buffered > other.Buffered && u.Spool > other.Spool && u.Stock > other.Stock
 }
 
 // Withstood is what a Siege came to.
@@ -216,7 +217,9 @@ func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
 		s.mu.Lock()
 		r := &s.result
 		r.Peak.Stock = max(r.Peak.Stock, float64(stock))
-		r.Peak.Buffered, r.Peak.Spool = max(r.Peak.Buffered, g.sum["buffered_bytes"]), max(r.Peak.Spool, g.most["spool_bytes"])
+		r.Peak.Held = max(r.Peak.Held, g.sum["buffered_bytes"])
+		r.Peak.Buffered = max(r.Peak.Buffered, g.sum["buffered_memory_bytes"])
+		r.Peak.Spool = max(r.Peak.Spool, g.most["spool_bytes"])
 		r.Bits, r.Packets[phase] = max(r.Bits, g.most["work_bits"]), float64(s.taken()-taken)/time.Since(start).Seconds()
 		s.mu.Unlock()
 	}

@@ -1,0 +1,167 @@
+package intake_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// startUpload writes random bytes to a new bulk stream.
+func startUpload(t *testing.T, session *wick.Session, size int) (*wick.Stream, []byte) {
+	content := make([]byte, size)
+	rand.Read(content)
+	stream := must.Get(session.OpenStream(testservice.Context(t), wick.Bulk))(t)
+	must.Get(stream.Write(content))(t)
+	must.Succeed(t, stream.CloseWrite())
+	return stream, content
+}
+
+// Nobody reads until all have arrived, so nothing is ever released to make room.
+func TestUploadsThatOutgrowTheBudgetAllFinish(t *testing.T) {
+	t.Parallel()
+	const budget, size = 1 << 20, 300_000
+	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
+	node := s.Nodes[0]
+	contents := map[wick.SessionID][]byte{}
+	var uploads []*wick.Stream
+	for _, session := range dialAll(t, s, sources(s, 5)...) {
+		stream, content := startUpload(t, session, size)
+		uploads = append(uploads, stream)
+		contents[session.ID()] = content
+	}
+	for _, stream := range uploads {
+		must.Succeed(t, stream.WaitSaved(testservice.Context(t)))
+		if used := node.Memory(); used > budget {
+			t.Errorf("%d bytes are in memory", used)
+		}
+	}
+	for range uploads {
+		stream := must.Get(node.Accept())(t).(*wick.Stream)
+		if got := must.Get(io.ReadAll(stream))(t); !bytes.Equal(got, contents[stream.Session().ID()]) {
+			t.Errorf("read %d bytes, which are not those that were sent", len(got))
+		}
+	}
+}
+
+func TestAnAbsentSessionHoldsNoMemoryAndNoGrant(t *testing.T) {
+	t.Parallel()
+	const size = 600_000
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	node, cfg := s.Nodes[0], s.Source()
+	session := must.Get(s.Dial(cfg))(t)
+	_, content := startUpload(t, session, size)
+	stream := must.Get(node.Accept())(t)
+	testnet.Eventually(t, "the upload's start", func() bool { return node.Buffered() > 150_000 })
+	session.Close()
+	must.Get(stream.Write([]byte("an answer")))(t)
+	if node.Memory() == 0 {
+		t.Fatal("the session holds nothing to give up")
+	}
+	time.Sleep(20 * time.Second) // of the thirty that make a source absent
+	testnet.Eventually(t, "the memory to be freed", func() bool { return node.Memory() == 0 && node.Granted() == 0 })
+
+	session = must.Get(s.Dial(cfg))(t)
+	if got := must.Get(io.ReadAll(stream))(t); !bytes.Equal(got, content) {
+		t.Errorf("read %d bytes, which are not those that were sent", len(got))
+	}
+	must.Succeed(t, stream.(*wick.Stream).WaitSaved(testservice.Context(t)))
+}
+
+func TestATakeoverLeavesSavedBytesInTheSpool(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true})
+	node := s.Nodes[0]
+	upload, content := startUpload(t, must.Get(s.Dial(s.Source()))(t), 50_000)
+	must.Succeed(t, upload.WaitSaved(testservice.Context(t)))
+	node.Forget()
+	must.Succeed(t, node.LoadAll())
+	testnet.Eventually(t, "the session's first pass", func() bool { return node.Buffered() > 0 })
+	if used := node.Memory(); used > 0 {
+		t.Errorf("%d bytes are in memory", used)
+	}
+	expect(t, must.Get(node.Accept())(t), string(content))
+}
+
+func troubled(node *intake.Node, words string) bool {
+	return slices.ContainsFunc(node.Troubles(), func(trouble string) bool { return strings.Contains(trouble, words) })
+}
+
+// wantChatToWait checks that nothing of a new message is acknowledged, and returns its stream.
+func wantChatToWait(t *testing.T, session *wick.Session) *wick.Stream {
+	t.Helper()
+	chat := must.Get(session.OpenStream(testservice.Context(t), wick.Interactive))(t)
+	must.Get(chat.Write([]byte("hello")))(t)
+	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if err := chat.WaitSaved(brief); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a message did not wait: %v", err)
+	}
+	return chat
+}
+
+func TestAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 1, Answer: edit})
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	for i := range 48 {
+		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
+	}
+	testnet.Eventually(t, "the trouble to show", func() bool { return troubled(node, "sources can add nothing") })
+
+	wantChatToWait(t, session)
+	if _, err := s.Dial(s.Source()); !errors.Is(err, wick.ErrRefused) {
+		t.Errorf("a new session: %v", err)
+	}
+	must.Succeed(t, node.Swap(ctx, intake.Entry{Key: "login", Value: []byte("an editor")}))
+	must.Get(node.Call(ctx, session.ID(), []byte("stage=deleting")))(t)
+}
+
+func TestTheServicesIndexCountsAgainstTheBudget(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 8})
+	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node.SetMemory(8 << 20)
+	chat := wantChatToWait(t, session)
+	if !troubled(node, "memory budget") {
+		t.Errorf("the node's troubles are %q", node.Troubles())
+	}
+	node.SetMemory(0)
+	must.Succeed(t, chat.WaitSaved(testservice.Context(t)))
+}
+
+func TestUploadsThatStandStillShow(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
+	node := s.Nodes[0]
+	node.Crowd(2 << 20)
+	upload, _ := startUpload(t, must.Get(s.Dial(s.Source()))(t), 1000)
+	testnet.Eventually(t, "the upload to stand still", func() bool { return node.StandStill(time.Minute) })
+	if !troubled(node, "uploads stand still") {
+		t.Errorf("the node's troubles are %q", node.Troubles())
+	}
+	node.Crowd(-2 << 20)
+	must.Succeed(t, upload.WaitSaved(testservice.Context(t)))
+	testnet.Eventually(t, "the trouble to end", func() bool { return len(node.Troubles()) == 0 })
+}
+
+func TestANodeThatCannotWriteSaysSo(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
+	s.Stop(0)
+	s.Stop(1)
+	testnet.Eventually(t, "the trouble to show", func() bool { return troubled(s.Nodes[2], "cannot write") })
+}

@@ -1,0 +1,107 @@
+package stream
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+)
+
+// exchange lets the sender send all that it may, and hear the answer.
+func exchange(a, b *peer) (packets int) {
+	for {
+		owed := a.owed()
+		received := b.Demand().Taken
+		b.hear(owed...)
+		a.hear(b.packet())
+		if b.Demand().Taken == received {
+			return len(owed)
+		}
+	}
+}
+
+func TestASenderWaitsForItsGrantAndLosesNothingOfIt(t *testing.T) {
+	const size, grant = 2 * SpareWindow, 100_000
+	a, b := newPair(t)
+	b.SetRoom(Room{Granted, AnyChat})
+	s := a.open(true, noise(size))
+	exchange(a, b) // it tries the spare window, and is told better
+	if packets := exchange(a, b); packets != 1 {
+		t.Errorf("a sender with no grant sent %d packets, and not just its question", packets)
+	}
+	if d := b.Demand(); d != (Demand{Backlog: size, Wanted: size}) || b.Memory() > 0 {
+		t.Fatalf("with no grant the demand is %+v, and %d bytes are held", d, b.Memory())
+	}
+
+	for s.Status().Acked < size {
+		before := s.Status().Acked
+		b.Grant(grant)
+		if !b.Widened() {
+			t.Fatal("the grant is not to be reported")
+		}
+		a.hear(b.packet())
+		exchange(a, b)
+		if got, want := s.Status().Acked, min(before+grant, size); got != want {
+			t.Fatalf("%d bytes are acknowledged, and not %d", got, want)
+		}
+	}
+	if taken := b.Demand().Taken; taken > size+size/100 || !bytes.Equal(b.Stream(s.ID()).Peek(), noise(size)) {
+		t.Errorf("the bytes are wrong, or it took %d to deliver them", taken)
+	}
+}
+
+func TestOnlyABegunStreamIsGrantedAtTheCap(t *testing.T) {
+	a, b := newPair(t)
+	b.SetRoom(Room{Spare, AnyChat})
+	begun := a.open(true, noise(100))
+	exchange(a, b)
+	b.SetRoom(Room{Begun, AnyChat})
+	a.must(begun.Write(noise(200)))
+	a.open(true, noise(400))
+	exchange(a, b)
+	if d := b.Demand(); d.Backlog != 600 || d.Wanted != 200 {
+		t.Errorf("the demand is %+v", d)
+	}
+}
+
+func (p *peer) park() {
+	p.save()
+	p.Park(func(key string) ([]byte, error) { return p.disk[key], nil })
+}
+
+func TestParkedBytesAreSentAndReadLikeOthers(t *testing.T) {
+	a, b := newPair(t)
+	content := noise(3*maxChunk + 5)
+	s := a.open(true, content[:2*maxChunk+1])
+	a.park()
+	a.must(s.Write(content[2*maxChunk+1:]))
+	var got []byte
+	for range 1000 {
+		b.hear(a.owed()...)
+		a.hear(b.packet())
+		in := b.Stream(s.ID())
+		if held := in.Peek(); !bytes.Equal(held, content[len(got):len(got)+len(held)]) {
+			t.Fatalf("the %d bytes from %d are wrong", len(held), len(got))
+		}
+		b.park()
+		if b.Cached() > 0 {
+			t.Fatalf("%d bytes stay in memory", b.Cached())
+		}
+		part := in.PeekAt(uint64(len(got)), 7001)
+		got = append(got, part...)
+		in.Release(len(part))
+	}
+	if !bytes.Equal(got, content) || errors.Join(a.Err(), b.Err()) != nil {
+		t.Errorf("read %d bytes: %v, %v", len(got), a.Err(), b.Err())
+	}
+}
+
+func TestAParkedChunkThatIsGoneIsAnError(t *testing.T) {
+	a := newPeer(t, Source)
+	s := a.open(false, noise(100))
+	a.park()
+	delete(a.disk, chunkKey(outbound, s.ID(), 100))
+	a.Plan(a.now, once{})
+	if a.Err() == nil {
+		t.Error("bytes were made up")
+	}
+}
