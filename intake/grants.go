@@ -22,13 +22,13 @@ type grants struct {
 
 	mu        sync.Mutex
 	pool      int64
-	drawn     int64     // held by claims, or offered to them
-	claimants int64     // the claims that hold or want something
-	waiting   list.List // of *claim, first come first served
+	drawn     int64     // held by borrowers, or offered to them
+	borrowers int64     // the borrowers that hold or want something
+	waiting   list.List // of *borrower, first come first served
 }
 
-// A claim is one session's account with the pool. The pool's lock guards it.
-type claim struct {
+// A borrower is one session's account with the pool. The pool's lock guards it.
+type borrower struct {
 	wake func() // has the session come and collect an offer; it must not wait
 
 	held    int64
@@ -37,60 +37,60 @@ type claim struct {
 	place   *list.Element // in the queue, or nil
 }
 
-func (c *claim) active() bool { return c.held > 0 || c.wanted > 0 }
+func (b *borrower) active() bool { return b.held > 0 || b.wanted > 0 }
 
 // settle notes what a session still holds, and how much more it could use. It returns how much more
 // the session holds from now on.
-func (g *grants) settle(c *claim, held, wanted int64) (more int64) {
+func (g *grants) settle(b *borrower, held, wanted int64) (more int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.record(c, held, wanted)
-	if c.place == nil && c.offered == 0 && g.need(c) > 0 {
-		c.place = g.waiting.PushBack(c)
+	g.record(b, held, wanted)
+	if b.place == nil && b.offered == 0 && g.need(b) > 0 {
+		b.place = g.waiting.PushBack(b)
 	}
-	g.serve(c)
+	g.serve(b)
 
-	more = min(c.offered, wanted)
-	g.drawn -= c.offered
-	c.offered = 0
-	g.record(c, held+more, wanted-more)
+	more = min(b.offered, wanted)
+	g.drawn -= b.offered
+	b.offered = 0
+	g.record(b, held+more, wanted-more)
 	return more
 }
 
-// record brings a claim, and the totals, up to date.
-func (g *grants) record(c *claim, held, wanted int64) {
-	if c.active() {
-		g.claimants--
+// record brings a borrower, and the totals, up to date.
+func (g *grants) record(b *borrower, held, wanted int64) {
+	if b.active() {
+		g.borrowers--
 	}
-	g.drawn += held - c.held
-	c.held = held
-	c.wanted = wanted
-	if c.active() {
-		g.claimants++
+	g.drawn += held - b.held
+	b.held = held
+	b.wanted = wanted
+	if b.active() {
+		g.borrowers++
 	}
 	if wanted == 0 {
-		g.dequeue(c)
+		g.dequeue(b)
 	}
 }
 
-func (g *grants) dequeue(c *claim) {
-	if c.place != nil {
-		g.waiting.Remove(c.place)
-		c.place = nil
+func (g *grants) dequeue(b *borrower) {
+	if b.place != nil {
+		g.waiting.Remove(b.place)
+		b.place = nil
 	}
 }
 
 // portion returns the most that one session may be given now.
 func (g *grants) portion() int64 {
-	equal := g.pool / max(g.claimants, mostPortionShare)
+	equal := g.pool / max(g.borrowers, mostPortionShare)
 	return min(max(equal, leastPortion), g.pool)
 }
 
-// need returns how much a claim should be given next.
-func (g *grants) need(c *claim) int64 {
-	lacking := g.portion() - c.held
-	if c.wanted <= lacking {
-		return c.wanted
+// need returns how much a borrower should be given next.
+func (g *grants) need(b *borrower) int64 {
+	lacking := g.portion() - b.held
+	if b.wanted <= lacking {
+		return b.wanted
 	}
 	if lacking < g.portion()/2 {
 		return 0 // it has enough to go on with, and a turn should not go on a crumb
@@ -100,18 +100,18 @@ func (g *grants) need(c *claim) int64 {
 
 // serve makes offers to those that wait, in order, for as long as the pool lasts. It wakes each of
 // them but present, which is about to look anyway.
-func (g *grants) serve(present *claim) {
+func (g *grants) serve(present *borrower) {
 	for g.waiting.Len() > 0 {
-		c := g.waiting.Front().Value.(*claim)
-		need, free := g.need(c), g.pool-g.drawn
+		b := g.waiting.Front().Value.(*borrower)
+		need, free := g.need(b), g.pool-g.drawn
 		if free < min(need, leastPortion) {
 			break
 		}
-		g.dequeue(c)
-		c.offered = min(need, free)
-		g.drawn += c.offered
-		if c != present {
-			c.wake()
+		g.dequeue(b)
+		b.offered = min(need, free)
+		g.drawn += b.offered
+		if b != present {
+			b.wake()
 		}
 	}
 	g.scarce.Store(g.waiting.Len() > 0 || g.drawn > g.pool*3/4)

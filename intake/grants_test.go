@@ -9,19 +9,19 @@ import (
 func TestGrantsStayWithinThePoolAndReachEveryone(t *testing.T) {
 	const pool, sessions, size = 4 << 20, 50, 3 << 20
 	type uploader struct {
-		claim      claim
+		borrower   borrower
 		held, left int64
 	}
 	g := grants{pool: pool}
 	uploaders := make([]*uploader, sessions)
 	for i := range uploaders {
-		uploaders[i] = &uploader{claim: claim{wake: func() {}}, left: size}
-		uploaders[i].held = g.settle(&uploaders[i].claim, 0, size)
+		uploaders[i] = &uploader{borrower: borrower{wake: func() {}}, left: size}
+		uploaders[i].held = g.settle(&uploaders[i].borrower, 0, size)
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	for step := 0; g.claimants > 0; step++ {
+	for step := 0; g.borrowers > 0; step++ {
 		if step > 1_000_000 {
-			t.Fatalf("%d sessions never finish", g.claimants)
+			t.Fatalf("%d sessions never finish", g.borrowers)
 		}
 		u := uploaders[random.IntN(sessions)]
 		used := min(u.held, random.Int64N(200_000))
@@ -31,7 +31,7 @@ func TestGrantsStayWithinThePoolAndReachEveryone(t *testing.T) {
 			u.held = 0
 			u.left = 0
 		}
-		u.held += g.settle(&u.claim, u.held, u.left-u.held)
+		u.held += g.settle(&u.borrower, u.held, u.left-u.held)
 		if g.drawn > pool || u.held > pool/mostPortionShare {
 			t.Fatalf("%d bytes are drawn, %d of them by one session", g.drawn, u.held)
 		}
@@ -44,8 +44,8 @@ func TestGrantsStayWithinThePoolAndReachEveryone(t *testing.T) {
 func TestALongUploadTakesTurnsWithANewcomer(t *testing.T) {
 	g := grants{pool: leastPortion}
 	woken := false
-	long := claim{wake: func() {}}
-	newcomer := claim{wake: func() { woken = true }}
+	long := borrower{wake: func() {}}
+	newcomer := borrower{wake: func() { woken = true }}
 	g.settle(&long, 0, 1<<30)
 	if more := g.settle(&newcomer, 0, 1000); more != 0 {
 		t.Fatalf("%d bytes came out of an empty pool", more)

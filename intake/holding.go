@@ -23,10 +23,10 @@ type holding struct {
 	heldBack bool         // its part of health.heldBack
 	taken    int64        // as of the last pass; see stream.Demand
 
-	claim    claim
-	claiming bool      // it holds or wants a grant, or may have been offered one
-	reviewAt time.Time // when its use of its grant is next judged; zero if it has none
-	reviewed int64     // taken, at the last review
+	borrower  borrower
+	borrowing bool      // it holds or wants a grant, or may have been offered one
+	reviewAt  time.Time // when its use of its grant is next judged; zero if it has none
+	reviewed  int64     // taken, at the last review
 }
 
 // patience returns how long a source may be silent, or slow, before the room that it has is given up.
@@ -52,35 +52,35 @@ func (r *resident) drawGrants(now time.Time) time.Time {
 	demand := streams.Demand()
 	n.countTaken(demand.Taken - h.taken)
 	h.taken = demand.Taken
-	if demand.Backlog == 0 && !h.claiming {
+	if demand.Backlog == 0 && !h.borrowing {
 		return time.Time{}
 	}
 
 	absentAt := r.machine.Heard().Add(r.patience())
 	if r.machine.Cause() != session.Running || !now.Before(absentAt) {
 		streams.Revoke()
-		r.dropClaim()
+		r.stopBorrowing()
 		return time.Time{}
 	}
 	if r.wastesGrant(now, int64(demand.Granted)) {
 		streams.Revoke()
-		n.grants.settle(&h.claim, 0, 0) // so that it goes to the back of the queue
+		n.grants.settle(&h.borrower, 0, 0) // so that it goes to the back of the queue
 		demand = streams.Demand()
 	}
-	more := n.grants.settle(&h.claim, int64(demand.Granted), int64(demand.Wanted))
+	more := n.grants.settle(&h.borrower, int64(demand.Granted), int64(demand.Wanted))
 	streams.Grant(int(more))
 	streams.SetRoom(n.room()) // the session may just have made grants scarce
 
 	granted := demand.Granted > 0 || more > 0
-	h.claiming = demand.Backlog > 0
-	r.setHeldBack(h.claiming && !granted)
+	h.borrowing = demand.Backlog > 0
+	r.setHeldBack(h.borrowing && !granted)
 	if !granted {
 		h.reviewAt = time.Time{}
 	} else if h.reviewAt.IsZero() {
 		h.reviewAt = now.Add(r.patience())
 		h.reviewed = h.taken
 	}
-	if !h.claiming {
+	if !h.borrowing {
 		return time.Time{}
 	}
 	return when.Earliest(absentAt, h.reviewAt)
@@ -98,12 +98,12 @@ func (r *resident) wastesGrant(now time.Time, granted int64) bool {
 	return contended && (h.taken-h.reviewed < leastUse || granted > 2*portion)
 }
 
-func (r *resident) dropClaim() {
+func (r *resident) stopBorrowing() {
 	h := &r.holding
-	if h.claiming {
-		r.shard.node.grants.settle(&h.claim, 0, 0)
+	if h.borrowing {
+		r.shard.node.grants.settle(&h.borrower, 0, 0)
 	}
-	h.claiming = false
+	h.borrowing = false
 	h.reviewAt = time.Time{}
 	r.setHeldBack(false)
 }

@@ -57,7 +57,7 @@ type resident struct {
 func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *resident {
 	r := &resident{shard: sh, id: id, machine: machine, since: time.Now(), seated: machine.Cause() == session.Running}
 	r.driver = driver.New(machine, machine.Streams, r, r.handle)
-	r.holding.claim.wake = r.driver.Kick
+	r.holding.borrower.wake = r.driver.Kick
 	if sh.node.cfg.ResumeStreams {
 		r.driver.ResumeStreams()
 	}
@@ -294,7 +294,7 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 }
 
 func (r *resident) Stopped(why error) {
-	r.dropClaim()
+	r.stopBorrowing()
 	r.setUsage(0, 0)
 	r.setOpening(false, false)
 	r.setStanding(time.Now(), Firm)
