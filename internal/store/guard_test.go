@@ -64,6 +64,7 @@ func TestDecide(t *testing.T) {
 		"so does an invitation":      {[]report{rolling(disk(1, 2, 9), "d", invited), disk(2, 2, 9), disk(3, 2, 9)}, "d to answer"},
 		"and a learner":              {[]report{learning(disk(1, 2, 9))}, "b to answer"},
 		"who may have the only copy": {[]report{learning(disk(1, 2, 9)), learning(disk(2, 2, 12))}, "which is on b"},
+		"even if nobody knows of it": {[]report{alone(disk(1, 2, 7)), alone(unsure(disk(2, 2, 12)))}, "which is on b"},
 		"a removed peer does not":    {[]report{rolling(disk(1, 2, 9), "d", removed), peering(disk(2, 2, 8), "d"), disk(3, 2, 8)}, "bar {2 9}"},
 
 		"a restored node starts":         {[]report{rolling(alone(restored(disk(1, 2, 9))), "b", awaited), empty("b")}, "bar {2 9}"},

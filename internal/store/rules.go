@@ -91,7 +91,7 @@ func awaitColdStart(self report, reports map[string]report) (waiting string) {
 		return salvageFrom(latest)
 	case best.Damage != "":
 		return damagedAndMaybeAhead(best)
-	case sound < majority || !isVoter(best.ID, best.Members):
+	case sound < majority || !electable(best, latest):
 		return salvageFrom(best)
 	case self.Damage != "" || !isVoter(self.ID, latest.Members):
 		return "the others to elect a leader, and admit this node"
@@ -189,20 +189,21 @@ func latestOf(copies []report) (latest report) {
 	return latest
 }
 
-// bestOf returns the member with the most advanced log: of equals, one that can be elected.
+// bestOf returns the copy with the most advanced log: of equals, one that can be elected.
+// Every log counts. One whose node is not a member may be from after it was added.
 func bestOf(copies []report) (best report) {
-	members := latestOf(copies).Members
+	latest := latestOf(copies)
 	for _, r := range copies {
-		// Whatever a removed member acknowledged is older than its removal, which the latest copy has.
-		if !slices.ContainsFunc(members, func(m member) bool { return m.ID == r.ID }) {
-			continue
-		}
-		electable := r.Damage == "" && isVoter(r.ID, r.Members)
-		if best.Last.before(r.Last) || best.Last == r.Last && electable {
+		if best.Last.before(r.Last) || best.Last == r.Last && electable(r, latest) {
 			best = r
 		}
 	}
 	return best
+}
+
+// electable reports whether a node would be let start, and would then stand for election.
+func electable(r, latest report) bool {
+	return r.Damage == "" && isVoter(r.ID, latest.Members) && isVoter(r.ID, r.Members)
 }
 
 func latestTerm(copies []report) (term uint64) {
