@@ -1,5 +1,5 @@
-// Package model holds a Promela model of the supply protocol. It has no Go code but the test that
-// checks it with spin, and shows that the check can fail.
+// Package model holds Promela models of the supply protocol and of the store's guard. It has no
+// Go code but the tests that check them with spin, and show that the checks can fail.
 package model
 
 import (
@@ -37,7 +37,7 @@ var bugs = map[string]string{
 func TestSupplyKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	// spin reports no errors, and exits with 0, when a search runs out of depth or memory.
-	out := check(t, "-O2")
+	out := check(t, "supply.pml", "-O2")
 	if !strings.Contains(out, "errors: 0") || regexp.MustCompile(`too small|not completed|MEMLIM`).MatchString(out) {
 		t.Fatal(out)
 	}
@@ -49,10 +49,10 @@ func TestSupplyKeepsItsPromises(t *testing.T) {
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
-	for _, bug := range regexp.MustCompile(`BUG_\w+`).FindAllString(string(source(t)), -1) {
+	for _, bug := range regexp.MustCompile(`BUG_\w+`).FindAllString(string(source(t, "supply.pml")), -1) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			out := check(t, "-O0", "-D"+bug, "-DFAULTS=1")
+			out := check(t, "supply.pml", "-O0", "-D"+bug, "-DFAULTS=1")
 			violated := regexp.MustCompile(`assertion violated .*`).FindString(out)
 			if bugs[bug] == "" || !strings.Contains(violated, bugs[bug]) {
 				t.Fatalf("want a violation with %q:\n%s", bugs[bug], out)
@@ -61,8 +61,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func source(t *testing.T) []byte {
-	model, err := os.ReadFile("supply.pml")
+func source(t *testing.T, file string) []byte {
+	model, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,9 +70,9 @@ func source(t *testing.T) []byte {
 }
 
 // check searches all of the model's states, and returns what the verifier printed.
-func check(t *testing.T, optimise string, defines ...string) (out string) {
+func check(t *testing.T, file, optimise string, defines ...string) (out string) {
 	dir := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dir, "supply.pml"), source(t), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, file), source(t, file), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	for _, tool := range []string{"spin", "gcc"} {
@@ -81,9 +81,9 @@ func check(t *testing.T, optimise string, defines ...string) (out string) {
 		}
 	}
 	for _, args := range [][]string{
-		append(append([]string{"spin"}, defines...), "-a", "supply.pml"),
+		append(append([]string{"spin"}, defines...), "-a", file),
 		{"gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=1024", "-o", "pan", "pan.c"},
-		{"./pan", "-w22", "-m1000"},
+		{"./pan", "-w22", "-m10000"},
 	} {
 		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
 		cmd.Dir = dir

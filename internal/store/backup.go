@@ -91,6 +91,9 @@ func (s *Store) writeBackup(ctx context.Context, w io.Writer, damaged func(key s
 // lineage returns the writes that tell a restored cluster which ones it comes from.
 func (s *Store) lineage() ([]*pb.RequestOp, error) {
 	h, err := s.history()
+	if errors.Is(err, errCorrupt) {
+		err = nil // without an ancestor, a disk of that cluster only needs an operator
+	}
 	h.Ancestors[clusterName(s.Era())] = true
 	var ops []*pb.RequestOp
 	for cluster := range h.Ancestors {

@@ -25,7 +25,7 @@ const (
 	// listenAtMost gives a node that is slower to boot the time to call.
 	listenAtMost = 30 * time.Second
 	// Disks that have been idle for longer than staleAfter may be snapshots that were put back.
-	staleAfter = time.Minute
+	staleAfter = 10 * time.Minute
 
 	// stampFile holds the time at which the node last followed a leader. It only
 	// ever decides how long to listen, so a wrong clock can do no other harm.
@@ -69,11 +69,19 @@ func (c *callers) take() []string {
 
 // serveRaft passes a request to etcd. One that comes before etcd runs counts as a call.
 func (s *Store) serveRaft(w http.ResponseWriter, r *http.Request) {
+	from := peerAddress(r.Header.Values("X-PeerURLs"))
 	raft := s.raft.Load()
 	if raft == nil {
-		s.callers.add(peerAddress(r.Header.Values("X-PeerURLs")))
+		s.callers.add(from)
 		http.Error(w, notStarted, http.StatusServiceUnavailable)
 		return
+	}
+	// The leader of another history would write over this one.
+	if _, known := s.memberAt(from); !known && from != "" {
+		if err := s.compareWith(from); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 	}
 	(*raft).ServeHTTP(w, r)
 }
@@ -132,35 +140,38 @@ func (s *Store) keepStamping() {
 	}
 }
 
-// keepCheckingCallers stops this node if a caller holds writes that it lacks. To
-// go on would be to deny them, and to pile more on the wrong history.
 func (s *Store) keepCheckingCallers() {
 	for s.sleep(s.ctx, pollEvery) == nil {
 		for _, address := range s.callers.take() {
-			if why := s.conflictWith(address); why != "" {
-				s.cfg.Log.Error("stopping", "waiting_for", why)
-				s.stop()
-				return
-			}
+			s.compareWith(address) // if it cannot be asked now, it will call again
 		}
 	}
 }
 
-func (s *Store) conflictWith(address string) (why string) {
+// compareWith stops this node if the one at address holds writes that this one's
+// history lacks. To go on would be to deny them, and to pile more on the wrong history.
+func (s *Store) compareWith(address string) error {
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
 	other, err := askJSON[report](ctx, s.peers, address, "report", caller{})
 	if err != nil {
-		return "" // it will call again
+		return err
 	}
 	self, err := s.ownReport()
-	switch {
-	case err != nil:
-		return ""
-	case other.Cluster == self.Cluster:
-		return forkIn([]report{self, other})
-	case other.supersedes(self):
-		return "the cluster on " + address + ": this node's disk is from before that was restored"
+	if err != nil {
+		return err
 	}
-	return ""
+	var waiting string
+	switch {
+	case other.Cluster == self.Cluster:
+		waiting = forkIn([]report{self, other})
+	case other.supersedes(self):
+		waiting = supersededBy(other)
+	}
+	if waiting == "" {
+		return nil
+	}
+	s.cfg.Log.Error("stopping", "waiting_for", waiting)
+	s.stop()
+	return errStopped
 }

@@ -25,25 +25,31 @@ type floor struct{ Term, Index uint64 }
 
 func (f floor) above(etcd *etcdserver.EtcdServer) bool { return etcd.CommittedIndex() < f.Index }
 
+// A bar is what a candidate must clear to get the vote of a node that made a cold start.
+type bar struct {
+	Log  position // its log must end no earlier: this was the most advanced of all
+	Term uint64   // its term must be later: up to this one, the disk may have forgotten a vote
+}
+
 // An abstainer is etcd's raft node, kept out of elections while it is behind.
 // It still takes the log from a leader.
 type abstainer struct {
 	raft.Node
 	etcd  *etcdserver.EtcdServer
 	log   *raft.MemoryStorage
-	floor floor    // of an admission
-	bar   position // of a cold start: no log that ends before it gets this node's vote
+	floor floor // of an admission
+	bar   bar   // of a cold start
 }
 
 // abstain puts an abstainer in front of the raft node of an etcd that has not started.
-func abstain(etcd *etcdserver.EtcdServer, f floor, bar position) (abstainer, error) {
+func abstain(etcd *etcdserver.EtcdServer, f floor, b bar) (abstainer, error) {
 	v := field(etcd, "r", "Node")
 	log := field(etcd, "r", "raftStorage")
 	if !v.CanAddr() || v.Type() != reflect.TypeFor[raft.Node]() || !log.IsValid() || log.Type() != reflect.TypeFor[*raft.MemoryStorage]() {
 		return abstainer{}, errOtherEtcd
 	}
 	node := (*raft.Node)(v.Addr().UnsafePointer())
-	a := abstainer{Node: *node, etcd: etcd, log: (*raft.MemoryStorage)(log.UnsafePointer()), floor: f, bar: bar}
+	a := abstainer{Node: *node, etcd: etcd, log: (*raft.MemoryStorage)(log.UnsafePointer()), floor: f, bar: b}
 	*node = a
 	return a, nil
 }
@@ -59,7 +65,7 @@ func (a abstainer) last() position {
 	}
 }
 
-func (a abstainer) behind() bool { return a.floor.above(a.etcd) || a.last().before(a.bar) }
+func (a abstainer) behind() bool { return a.floor.above(a.etcd) || a.last().before(a.bar.Log) }
 
 // Tick stops raft's clock, so that the node does not stand for election.
 func (a abstainer) Tick() {
@@ -78,7 +84,9 @@ func (a abstainer) Step(ctx context.Context, m *raftpb.Message) error {
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		candidate := position{m.GetLogTerm(), m.GetIndex()}
-		if belowFloor || candidate.before(a.bar) {
+		// A pre-vote binds nobody, and its refusal tells the candidate of the later term.
+		votedPerhaps := m.GetType() == raftpb.MsgVote && m.GetTerm() <= a.bar.Term
+		if belowFloor || candidate.before(a.bar.Log) || votedPerhaps {
 			return nil
 		}
 	case raftpb.MsgTimeoutNow:
@@ -109,10 +117,10 @@ func (s *Store) awaitLog(ctx context.Context) error {
 
 // mayCatchUpFrom reports whether a node leads, or could with this node's vote.
 func (s *Store) mayCatchUpFrom(r report) bool {
-	return r.Leader || s.coldStart() && r.Damage == "" && !r.Last.before(s.bar)
+	return r.Leader || s.coldStart() && r.Damage == "" && !r.Last.before(s.bar.Log)
 }
 
-func (s *Store) coldStart() bool { return s.bar != position{} }
+func (s *Store) coldStart() bool { return s.bar != bar{} }
 
 // awaitReady returns once a write of etcd's own has come back through the log.
 func (s *Store) awaitReady(ctx context.Context) error {

@@ -170,3 +170,23 @@ func TestANodeThatIsBehindHearsOnlyALaterLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAColdStartVotesOnlyAboveItsBar(t *testing.T) {
+	for name, c := range map[string]struct {
+		term  uint64
+		last  position
+		steps int
+	}{
+		"the best log":           {6, position{4, 9}, 1},
+		"a shorter one":          {6, position{4, 8}, 0},
+		"a longer, but older":    {6, position{3, 20}, 0},
+		"a term that has passed": {5, position{4, 9}, 0},
+	} {
+		var node stepCounter
+		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), bar: bar{Log: position{4, 9}, Term: 5}}
+		must.Succeed(t, a.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &c.term, LogTerm: &c.last.Term, Index: &c.last.Index}))
+		if node.steps != c.steps {
+			t.Errorf("%s reached raft %d times", name, node.steps)
+		}
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 // Raft trusts a member to remember what it acknowledged. A disk that was emptied
@@ -96,9 +98,12 @@ func (s *Store) tryToStart(ctx context.Context, listened time.Duration) (waiting
 	if self.Address != "" && listened < listenFor(self.Cluster, reports) {
 		return "any node that joined after these disks were written to call", nil
 	}
-	copies := copiesOf(self.Cluster, reports)
-	s.bar = bestOf(copies).Last
-	return "", forgoVote(s.cfg.Dir, self, latestTerm(copies))
+	s.bar = barOf(copiesOf(self.Cluster, reports))
+	if self.Term < s.bar.Term {
+		// Or it might stand in a term in which it has voted for another.
+		return "", raiseTerm(datadir.ToWALDir(s.cfg.Dir), s.bar.Term)
+	}
+	return "", nil
 }
 
 func (s *Store) askAdmission(ctx context.Context, leader, self report) (waiting string, err error) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"syscall"
 
 	"go.etcd.io/bbolt"
@@ -82,32 +83,32 @@ func checkKey(cfg Config) error {
 	return nil
 }
 
-// readFrom reads the log first: if only the database is damaged, the others can
-// still see whether this disk is ahead of theirs.
-func (r *report) readFrom(cfg Config) (err error) {
-	// bbolt trusts its file, so a damaged page makes it panic or read outside its mapping.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
-		}
-	}()
+// readFrom takes in the log even if the database is damaged, so that the others
+// can still see whether this disk is ahead of theirs.
+func (r *report) readFrom(cfg Config) error {
 	if err := checkKey(cfg); err != nil {
 		return err
 	}
+	// Each takes about a second on a large spool, and a restart waits for both.
+	var db database
+	var dbErr error
+	var reading sync.WaitGroup
+	reading.Go(func() { db, dbErr = readDatabase(cfg, datadir.ToBackendFileName(cfg.Dir)) })
 	log, err := readLog(datadir.ToWALDir(cfg.Dir))
+	reading.Wait()
 	if err != nil {
 		return err
 	}
 	r.Cluster = log.metadata.GetClusterID()
 	r.ID = log.metadata.GetNodeID()
 	r.Term = log.state.GetTerm()
-	r.Voted = log.state.GetVote() != 0
 	r.Last = log.last()
 
-	db, err := readDatabaseFor(cfg, log.snapshot.GetIndex())
-	if err != nil {
-		return err
+	if snapshot := log.snapshot.GetIndex(); dbErr == nil && db.applied < snapshot {
+		db, dbErr = readReceivedDatabase(cfg, snapshot)
+	}
+	if dbErr != nil {
+		return dbErr
 	}
 	r.Members = db.members
 	r.history = db.history
@@ -194,22 +195,24 @@ type database struct {
 	damage  error // of a single record; the rest can still be salvaged
 }
 
-// readDatabaseFor reads the database that goes with a log which begins after snapshot.
-func readDatabaseFor(cfg Config, snapshot uint64) (database, error) {
-	db, err := readDatabase(cfg, datadir.ToBackendFileName(cfg.Dir))
-	if err != nil || db.applied >= snapshot {
-		return db, err
-	}
-	// The node may have stopped between receiving a database and putting it in place.
-	db, err = readDatabase(cfg, filepath.Join(datadir.ToSnapDir(cfg.Dir), fmt.Sprintf("%016x.snap.db", snapshot)))
+// readReceivedDatabase is for a node that stopped between receiving a database and putting it in place.
+func readReceivedDatabase(cfg Config, snapshot uint64) (database, error) {
+	db, err := readDatabase(cfg, filepath.Join(datadir.ToSnapDir(cfg.Dir), fmt.Sprintf("%016x.snap.db", snapshot)))
 	if err == nil && db.applied < snapshot {
 		return db, errors.New("its database is missing, or older than its log")
 	}
 	return db, err
 }
 
-func readDatabase(cfg Config, path string) (database, error) {
-	db := database{history: newHistory()}
+func readDatabase(cfg Config, path string) (db database, err error) {
+	// bbolt trusts its file, so a damaged page makes it panic or read outside its mapping.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("its database is malformed: %v", cause)
+		}
+	}()
+	db.history = newHistory()
 	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
 		return db, nil // etcd has yet to run here, or lost power as it began

@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -105,15 +104,11 @@ func addVoterEntry(at position, change membership.ConfigChangeContext) (*raftpb.
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &at.Term, Index: &at.Index, Data: data}, err
 }
 
-// forgoVote gives up this node's vote in every term up to the given one, since
-// it may have cast one that its disk has forgotten.
-func forgoVote(dir string, disk report, term uint64) error {
-	if disk.Term == term && disk.Voted {
-		return nil
-	}
-	return withLog(datadir.ToWALDir(dir), func(w *wal.WAL, log *raftLog) error {
+// raiseTerm moves the log on to a later term, as if this node had stood in it and lost.
+func raiseTerm(dir string, term uint64) error {
+	return withLog(dir, func(w *wal.WAL, log *raftLog) error {
 		log.state.Term = &term
-		log.state.Vote = &disk.ID
+		log.state.Vote = log.metadata.NodeID
 		return w.Save(log.state, nil)
 	})
 }

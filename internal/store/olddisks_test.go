@@ -55,6 +55,18 @@ func expectWait(t *testing.T, cfg Config, forWhat string) {
 	})
 }
 
+// expectSalvage reads a key from a stopped node's disk, by way of a backup.
+func expectSalvage(t *testing.T, cfg Config, key string) {
+	t.Helper()
+	var backup bytes.Buffer
+	must.Succeed(t, Salvage(patient(t), cfg, &backup, nil))
+	apart := Config{Dir: t.TempDir(), Key: testKey}
+	must.Succeed(t, Restore(patient(t), apart, &backup))
+	if e, err := start(t, apart)[0].Get(patient(t), key); err != nil || e.Value == nil {
+		t.Errorf("the salvaged %s is %q, %v", key, e.Value, err)
+	}
+}
+
 // newcomer returns the settings of an empty node that knows one other.
 func newcomer(t *testing.T, other Config) Config {
 	cfg := other
@@ -149,16 +161,35 @@ func TestTwoHistoriesStopTheClusterAndEraseNothing(t *testing.T) {
 	<-reopened
 
 	// The operator keeps the longer history. The other is still there to be salvaged.
-	var salvaged bytes.Buffer
-	must.Succeed(t, Salvage(patient(t), old, &salvaged, nil))
-	apart := Config{Dir: t.TempDir(), Key: testKey}
-	must.Succeed(t, Restore(patient(t), apart, &salvaged))
-	if e, err := start(t, apart)[0].Get(patient(t), "later"); err != nil || e.Value == nil {
-		t.Errorf("the shorter history has %q, %v", e.Value, err)
-	}
+	expectSalvage(t, old, "later")
 	old.Dir = t.TempDir()
 	old.Peers = []string{others[0].Address}
 	expectTip(t, start(t, old)[0], second(), third())
+}
+
+// The others run on, and the old disk starts by itself while it is cut off from them.
+func TestALeaderDoesNotWriteOverAnotherHistory(t *testing.T) {
+	t.Parallel()
+	old, others := grow(t)
+	empty := old
+	empty.Dir = t.TempDir()
+	empty.Peers = []string{others[0].Address}
+	standIn := must.Get(newStore(empty))(t) // it answers, so that the others may start
+	standIn.standing.Store(&report{Address: empty.Address})
+	must.Succeed(t, standIn.listen())
+	start(t, others...)
+	standIn.Close()
+
+	var c cutter
+	c.hook(&old)
+	c.cut.Store(true)
+	must.Succeed(t, os.Remove(stampPath(old.Dir)))
+	forgetful := start(t, old)[0]
+	must.Succeed(t, forgetful.Swap(patient(t), Change{Key: "later", Value: []byte("saved too")}, 0))
+	c.cut.Store(false)
+	eventually(t, "the old disk to stop", func() bool { return forgetful.ctx.Err() != nil })
+	forgetful.halt()
+	expectSalvage(t, old, "later")
 }
 
 // restore backs up a cluster that has a tip, and restores it on its first node.
@@ -311,12 +342,7 @@ func TestALearnersDiskCanBeSalvaged(t *testing.T) {
 	must.Succeed(t, errors.Join(learner.listen(), learner.guard(patient(t)), learner.startEtcd(false), learner.awaitReady(patient(t))))
 	learner.Close()
 	n.halt()
-
-	var backup bytes.Buffer
-	must.Succeed(t, Salvage(patient(t), cfg, &backup, nil))
-	apart := Config{Dir: t.TempDir(), Key: testKey}
-	must.Succeed(t, Restore(patient(t), apart, &backup))
-	expectTip(t, start(t, apart)[0])
+	expectSalvage(t, cfg, "tip")
 }
 
 func TestADiskThatCannotBeReadIsNotEmpty(t *testing.T) {

@@ -22,7 +22,6 @@ type report struct {
 	Waiting     string // what for, if it is not serving yet
 
 	Term    uint64   // the latest that it has heard of
-	Voted   bool     // in that term, by its disk
 	Last    position // of its log
 	Commit  uint64
 	Members []member // as of Commit
@@ -150,7 +149,7 @@ func (s *Store) ownReport() (report, error) {
 func (s *Store) stand(running bool, waiting string) {
 	r := *s.standing.Load()
 	r.Running = running
-	r.Behind = s.floor != floor{} || r.Last.before(s.bar)
+	r.Behind = s.floor != floor{} || r.Last.before(s.bar.Log)
 	r.Waiting = waiting
 	s.standing.Store(&r)
 }

@@ -99,6 +99,10 @@ func awaitColdStart(self report, reports map[string]report) (waiting string) {
 	return ""
 }
 
+func supersededBy(r report) (waiting string) {
+	return "the cluster on " + r.Address + " to admit this node: its disk is from before that was restored"
+}
+
 func salvageFrom(r report) (waiting string) {
 	return fmt.Sprintf("an operator: too many disks are empty, old or damaged to elect the latest copy, which is on %s. "+
 		"Put back any disk that you still have; failing that, run `wick cluster salvage` there", r.Address)
@@ -117,7 +121,7 @@ func awaitOneCluster(copies []report, reports map[string]report) (waiting string
 		switch {
 		case other.Cluster == ours.Cluster || superseded:
 		case other.supersedes(ours):
-			return "the cluster on " + other.Address + " to elect a leader: this node's disk is from before that was restored"
+			return supersededBy(other)
 		default:
 			return twoClusters(ours, other)
 		}
@@ -206,9 +210,10 @@ func electable(r, latest report) bool {
 	return r.Damage == "" && isVoter(r.ID, latest.Members) && isVoter(r.ID, r.Members)
 }
 
-func latestTerm(copies []report) (term uint64) {
+func barOf(copies []report) bar {
+	b := bar{Log: bestOf(copies).Last}
 	for _, r := range copies {
-		term = max(term, r.Term)
+		b.Term = max(b.Term, r.Term)
 	}
-	return term
+	return b
 }

@@ -125,7 +125,7 @@ type Store struct {
 	wg   sync.WaitGroup
 
 	floor    floor                        // set before etcd is
-	bar      position                     // likewise
+	bar      bar                          // likewise
 	voter    abstainer                    // set with etcd
 	etcd     *etcdserver.EtcdServer       // set before raft is
 	raft     atomic.Pointer[http.Handler] // nil until etcd runs
