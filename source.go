@@ -138,7 +138,7 @@ func (s *source) Condition(now time.Time) driver.Condition {
 	return driver.Condition{
 		Opening:  !s.machine.Established(),
 		Parting:  s.machine.Cause() == session.Closed && !s.machine.Agreed(),
-		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > awayAfter,
+		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > s.machine.Stretch(awayAfter),
 		Gateways: s.mailboxes,
 		Stale:    s.stale,
 		Trouble:  s.trouble.lasting,

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/session"
+	"example.org/wick/internal/when"
 )
 
 const (
@@ -50,8 +51,9 @@ const (
 // Every node issues the same challenges, and nothing is kept about a source that is sent one.
 type door struct {
 	key      [32]byte
-	patience int64 // how many abandoned openings are not yet pressure
-	least    int   // the operator's price, in bits
+	patience int64         // how many abandoned openings are not yet pressure
+	least    int           // the operator's price, in bits
+	hold     time.Duration // the network's, by which the timeouts above are stretched
 
 	shortAt atomic.Int64 // when a hello last found no seat, in Unix nanoseconds
 
@@ -112,7 +114,7 @@ func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 
 // adjust lowers the work for the calm that has passed, and raises it for abandoned openings.
 func (d *door) adjust(now time.Time) {
-	if calm := int(now.Sub(d.workAt) / calmEvery); calm > 0 {
+	if calm := int(now.Sub(d.workAt) / when.Stretch(calmEvery, d.hold)); calm > 0 {
 		if d.work, d.workAt = d.work-calm, now; d.work < leastWork {
 			d.work = 0
 		}
@@ -156,13 +158,14 @@ func (d *door) crowded(seats int) bool {
 
 // overrun reports whether abandoned openings are keeping sources out, and so are to be put out.
 func (d *door) overrun(now time.Time) bool {
-	return d.abandoned.Load() >= d.patience && now.Sub(time.Unix(0, d.shortAt.Load())) < abandonedAfter
+	sinceShort := now.Sub(time.Unix(0, d.shortAt.Load())).Abs() // the time of day may have been set back
+	return d.abandoned.Load() >= d.patience && sinceShort < when.Stretch(abandonedAfter, d.hold)
 }
 
 // remember counts an abandoned opening that is put out.
 func (d *door) remember(work int) {
 	d.abandon(1, work)
-	time.AfterFunc(abandonedFor, func() { d.abandon(-1, work) })
+	time.AfterFunc(when.Stretch(abandonedFor, d.hold), func() { d.abandon(-1, work) })
 }
 
 // price returns the bits of work that an opening costs.
@@ -175,13 +178,13 @@ func (d *door) price(now time.Time) int {
 
 func (d *door) challenge(now time.Time) uint64 {
 	mac := hmac.New(sha256.New, d.key[:])
-	mac.Write(binary.BigEndian.AppendUint64(nil, uint64(now.Truncate(challengePeriod).Unix())))
+	mac.Write(binary.BigEndian.AppendUint64(nil, uint64(now.Truncate(when.Stretch(challengePeriod, d.hold)).Unix())))
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
 func (d *door) issued(now time.Time, challenge uint64) bool {
 	for age := range time.Duration(3) {
-		if challenge == d.challenge(now.Add(-age*challengePeriod)) {
+		if challenge == d.challenge(now.Add(-age*when.Stretch(challengePeriod, d.hold))) {
 			return true
 		}
 	}

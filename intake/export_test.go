@@ -81,3 +81,11 @@ func (n *Node) Age(id wick.SessionID, standing, silent time.Duration) (aged bool
 	}
 	return false
 }
+
+// Shards returns how many shards the node owns.
+func (n *Node) Shards() (count int) {
+	for range n.owned() {
+		count++
+	}
+	return count
+}

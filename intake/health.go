@@ -61,6 +61,11 @@ func (n *Node) Troubles() (troubles []string) {
 	if n.cannotWrite() {
 		troubles = append(troubles, "this node cannot write: see its log, and `wick cluster status`")
 	}
+	if why := n.store.Withdrawn(); why != "" {
+		troubles = append(troubles, "this node has given up its shards, since "+why)
+	} else if why := n.port.Trouble(); why != "" {
+		troubles = append(troubles, "this node's replies are at risk, since "+why)
+	}
 	switch {
 	case n.store.Brimming():
 		troubles = append(troubles, "the spool or its disk is full, so sources can add nothing: delete something, or give it more room")

@@ -52,6 +52,7 @@ import (
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/when"
 )
 
 var (
@@ -173,6 +174,8 @@ func (n *Node) start(host *node.Node) error {
 	if err != nil {
 		return err
 	}
+	n.protocol.NetworkTime = n.port.Clock().At
+	n.door.hold = n.port.Hold()
 	settings.Log = n.log
 	if n.store, err = store.Open(n.ctx, settings); err != nil {
 		return err
@@ -189,7 +192,9 @@ func (n *Node) start(host *node.Node) error {
 	case <-n.ctx.Done():
 		return fmt.Errorf("joining the mix network: %w", context.Cause(n.ctx))
 	}
-	n.wg.Go(func() { n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer})) })
+	n.wg.Go(func() {
+		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer, Trouble: n.port.Trouble}))
+	})
 	n.wg.Go(func() { n.seats.run(n.ctx) })
 	n.wg.Go(func() { n.makeWay(n.ctx) })
 	n.wg.Go(func() { n.survey(n.ctx) })
@@ -228,6 +233,21 @@ func (n *Node) Address() wick.Address { return n.address }
 func (n *Node) Owns(id wick.SessionID) bool {
 	sh := n.shards[store.ShardOf(id[:])].Load()
 	return sh != nil && !sh.lost()
+}
+
+// Now returns the time of day that a majority of the network's authorities bears out. Stamp
+// records with it, and they are right even on a machine whose clock is wrong.
+func (n *Node) Now() time.Time { return n.port.Clock().At(time.Now()) }
+
+// ClockError returns how far this machine's clock is ahead of [Node.Now]. It is not known if
+// the node has yet to hear a majority of the authorities, and Now is then this machine's time.
+func (n *Node) ClockError() (ahead time.Duration, known bool) {
+	return n.port.Clock().Error(time.Now())
+}
+
+// stretch fits a timeout that stands for some round trips to the network's hold.
+func (n *Node) stretch(timeout time.Duration) time.Duration {
+	return when.Stretch(timeout, n.port.Hold())
 }
 
 // Close stops the node. Its sessions pass to the other nodes, or wait for it to return.

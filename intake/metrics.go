@@ -38,6 +38,12 @@ func (n *Node) register(r prometheus.Registerer) {
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
 
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
+	gauge("replies_at_risk", "1 while this node cannot reach most first-layer relays, or most authorities.", func() int64 {
+		if n.port.Trouble() != "" {
+			return 1
+		}
+		return 0
+	})
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
 	gauge("sessions_starved", "Sessions that wait for reply blocks.", overShards(func(sh *shard) int { return len(sh.starved()) }))

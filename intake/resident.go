@@ -137,7 +137,11 @@ func (r *resident) Condition(now time.Time) driver.Condition {
 
 func (r *resident) away(now time.Time) bool {
 	silence := min(now.Sub(r.machine.Heard()), now.Sub(r.since))
-	return silence >= quietAwayAfter || !r.owedSince.IsZero() && min(silence, now.Sub(r.owedSince)) >= awayAfter
+	patience := r.shard.node.stretch(awayAfter)
+	if silence >= max(quietAwayAfter, patience) {
+		return true
+	}
+	return !r.owedSince.IsZero() && min(silence, now.Sub(r.owedSince)) >= patience
 }
 
 // hasUnread reports whether Accept's caller has yet to read bytes that have been acknowledged.
@@ -191,7 +195,7 @@ func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	memoryDue := r.freeMemory(now)
 
 	r.starved.Store(m.Starved())
-	r.setOpening(!m.Confirmed(), !m.Confirmed() && now.Sub(r.since) >= abandonedAfter)
+	r.setOpening(!m.Confirmed(), !m.Confirmed() && now.Sub(r.since) >= r.shard.node.stretch(abandonedAfter))
 	if m.Streams.Idle() {
 		r.owedSince = time.Time{}
 	} else if r.owedSince.IsZero() {
@@ -211,9 +215,9 @@ func (r *resident) deadline(now time.Time) time.Time {
 	case r.abandoned:
 		return now.Add(wantedEvery)
 	case r.unconfirmed:
-		return r.since.Add(abandonedAfter)
+		return r.since.Add(r.shard.node.stretch(abandonedAfter))
 	case !r.owedSince.IsZero() && !r.ended && !r.away(now):
-		return now.Add(awayAfter) // so that the handler hears of an absence
+		return now.Add(r.shard.node.stretch(awayAfter)) // so that the handler hears of an absence
 	}
 	return time.Time{}
 }

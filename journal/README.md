@@ -28,6 +28,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [relay-loop](relay-loop.md): waking costs more than unwrapping, so a relay runs on a tick, at a third of the CPU.
 - [replay-tags](replay-tags.md): 5 to 11 bytes a tag, never saved, and a full table refuses.
 - [directory](directory.md): one signature over a chain of hashes vouches for a day of keys, and a source joins on 15 KB.
+- [clocks](clocks.md): nodes take the time from a majority of the authorities, so one wrong clock neither deletes nor stalls anything.
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
 - [network-review](network-review.md): reading the network as an enemy found twelve faults, none in the packets and most in what a peer or a clock can do.
 - [ping](ping.md): measured loss and delay match the arithmetic.

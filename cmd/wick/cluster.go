@@ -105,6 +105,9 @@ func printNode(table io.Writer, n store.NodeStatus) (well bool) {
 	case n.Waiting != "":
 		fmt.Fprintf(table, "%s\t-\t%d\t-\twaiting for %s\n", n.Address, n.Commit, n.Waiting)
 		return false
+	case n.Withdrawn != "":
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, n.Withdrawn)
+		return false
 	}
 	state := "serving"
 	if n.Leader {

@@ -21,6 +21,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes of the roster carry no traffic. The authorities' logs name them, in lines that say verdict."
+      - alert: WickClockWrong
+        expr: abs(wick_clock_error_seconds) > 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}. It goes by the authorities' time meanwhile. Set it with NTP."
       - alert: WickLossHigh
         expr: quantile(0.5, wick_authority_loss) > 0.4
         for: 10m
@@ -54,6 +60,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some conversations have no node. Run wick cluster status, which says what the cluster waits for."
+      - alert: WickIntakeCannotReply
+        expr: wick_intake_replies_at_risk > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach most first-layer relays, or most authorities. Its sessions pass to any node that can. Check its links."
       - alert: WickNewsroomFull
         expr: sum(rate(wick_intake_refusals_total[5m])) > 0
         for: 5m

@@ -88,7 +88,7 @@ type authority struct {
 type subscriber struct {
 	conn    *link.Conn
 	edition *directory.Edition
-	sent    time.Time
+	beat    time.Time // when it was last sent a heartbeat
 	// descriptors are those that it has been sent. It is nil for a relay, which
 	// has no use for the keys of the day ahead.
 	descriptors map[link.Key]*directory.Descriptor
@@ -129,6 +129,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
 		subscribers: make(map[link.Key]*subscriber),
 	}
+	n.ShowClock(a.core.clock)
 	a.prober = newProber(n, a.back)
 	n.Log.Info("authority running", "listen", cfg.Listen, "roster", len(roster.Nodes))
 
@@ -136,9 +137,10 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	defer wg.Wait()
 	wg.Go(func() { n.Endpoint.Serve(ctx, ln, a.admit, func(c *link.Conn) { a.serve(ctx, c) }) })
 	wg.Go(func() { a.prober.run(ctx) })
+	wg.Go(func() { a.core.clock.Watch(ctx, n.Log) })
 	for i := range network.Authorities {
 		if i != self {
-			peer := directory.Subscription{Network: network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Opened: func(*link.Conn) {}, Heard: a.hear}
+			peer := directory.Subscription{Network: network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
 			wg.Go(func() { peer.Run(ctx) })
 		}
 	}
@@ -241,6 +243,7 @@ func (a *authority) step() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now, before := time.Now(), a.core.said
+	a.core.clock.Hear(now, a.network.Authority(a.core.identity.Key()), now)
 	book, probes := a.core.step(now)
 	if book != nil {
 		a.book, a.edition = book, a.edition.Next(a.network, book)
@@ -256,12 +259,16 @@ func (a *authority) step() {
 
 // update sends a subscriber what it lacks.
 func (a *authority) update(now time.Time, s *subscriber) error {
-	if s.edition == a.edition {
-		if now.Sub(s.sent) < directory.KeepaliveEvery {
-			return nil
+	// The time comes first on a link, since a node judges opinions by it. It is this
+	// machine's own, or the authorities would only repeat each other.
+	if now.Sub(s.beat) >= directory.KeepaliveEvery {
+		s.beat = now
+		if err := s.conn.Send(directory.KindHeartbeat, directory.Heartbeat(now)); err != nil {
+			return err
 		}
-		s.sent = now
-		return s.conn.Send(directory.KindHeartbeat)
+	}
+	if s.edition == a.edition {
+		return nil
 	}
 	if s.descriptors != nil {
 		for key, d := range a.book.Descriptors() {
@@ -274,7 +281,7 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 		s.descriptors = a.book.Descriptors()
 	}
 	update := a.edition.Since(s.edition)
-	s.edition, s.sent = a.edition, now
+	s.edition = a.edition
 	return s.conn.Send(directory.KindUpdate, update)
 }
 

@@ -13,12 +13,14 @@ import (
 type core struct {
 	*judge
 	identity *link.Identity
+	clock    *directory.Clock // so that an authority whose own is wrong can still vote
 	follower *directory.Follower
 
 	said        []directory.Entry
 	descriptors map[link.Key]*directory.Descriptor
 	loss        float64
 	signed      time.Time
+	epoch       directory.Epoch // of the last opinion
 }
 
 const (
@@ -29,7 +31,7 @@ const (
 )
 
 func newCore(n *directory.Network, roster *directory.Roster, identity *link.Identity, seed [32]byte) *core {
-	return &core{judge: newJudge(n, roster, newInquest(n.Hold, seed)), identity: identity, follower: directory.NewFollower(n)}
+	return &core{judge: newJudge(n, roster, newInquest(n.Hold, seed)), identity: identity, clock: directory.NewClock(n), follower: directory.NewFollower(n)}
 }
 
 // hear takes an authority's opinion.
@@ -37,7 +39,7 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 	for _, d := range b.Descriptors() {
 		c.compare(now, d)
 	}
-	if c.follower.Add(now, b) {
+	if c.follower.Add(c.clock.At(now), b) {
 		c.see(now, c.follower.View())
 	}
 }
@@ -45,7 +47,7 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 // remind takes the opinions that a gateway last published. They prove
 // themselves, and tell an authority that has restarted what it had said.
 func (c *core) remind(now time.Time, gateway link.Key, update []byte) {
-	if changed, _ := c.follower.NewStream(gateway).Apply(now, update); changed {
+	if changed, _ := c.follower.NewStream(gateway).Apply(c.clock.At(now), update); changed {
 		c.see(now, c.follower.View())
 	}
 }
@@ -64,15 +66,16 @@ func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 		}
 	}
 	loss := c.inquest.loss.published
+	at := c.clock.At(now)
 	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && loss == c.loss &&
-		now.Sub(c.signed) < signEvery && c.network.Epoch(now) == c.network.Epoch(c.signed) {
+		now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch {
 		return nil, probes
 	}
 	c.said, c.descriptors, c.loss, c.signed = entries, descriptors, loss, now
+	c.epoch = c.network.Epoch(at)
 
 	// An opinion must be later than the last, even if the clock has gone back a little.
-	at := now.Round(0)
-	if last := c.follower.Signed(now, c.network.Authority(c.identity.Key())); at.Sub(last) < time.Microsecond {
+	if last := c.follower.Signed(at, c.network.Authority(c.identity.Key())); at.Sub(last) < time.Microsecond {
 		at = last.Add(time.Microsecond)
 	}
 	book := directory.Sign(c.network, c.identity, at, loss, entries, descriptors)

@@ -36,8 +36,9 @@ type AgentConfig struct {
 // node is alive, and follows the View. When the node has left the View, it
 // starts a new generation.
 type Agent struct {
-	cfg  AgentConfig
-	view atomic.Pointer[View]
+	cfg    AgentConfig
+	keeper *keeper // only Run uses it, but for its clock
+	view   atomic.Pointer[View]
 
 	mu         sync.Mutex
 	conns      []*link.Conn // by authority; some may be nil or closed
@@ -51,26 +52,30 @@ func NewAgent(cfg AgentConfig) *Agent {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Agent{cfg: cfg, conns: make([]*link.Conn, len(cfg.Network.Authorities))}
+	return &Agent{cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), conns: make([]*link.Conn, len(cfg.Network.Authorities))}
 }
 
 // View returns the latest View, or nil if there is none yet.
 func (a *Agent) View() *View { return a.view.Load() }
 
+// Clock returns the network's clock.
+func (a *Agent) Clock() *Clock { return a.keeper.clock }
+
 // Run works until ctx ends, and then erases every key.
 func (a *Agent) Run(ctx context.Context) {
-	k := newKeeper(a.cfg.Network, a.cfg.Endpoint.Identity)
+	k := a.keeper
 	next := a.act(k.step(time.Now()))
 	defer func() { a.act(turn{erase: k.ring.keys}) }()
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { a.beat(ctx) })
+	wg.Go(func() { k.clock.Watch(ctx, a.cfg.Log) })
 	books := make(chan *Book)
 	for i := range a.conns {
 		wg.Go(func() {
 			Subscription{
-				Network: a.cfg.Network, Authority: i, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log,
+				Network: a.cfg.Network, Authority: i, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: k.clock,
 				Opened: func(c *link.Conn) { a.greet(i, c) },
 				Heard: func(b *Book) {
 					select {
@@ -85,7 +90,7 @@ func (a *Agent) Run(ctx context.Context) {
 		select {
 		case b := <-books:
 			k.hear(b)
-		// Epochs follow the wall clock, which can jump past a timer.
+		// Epochs follow the network's clock, which can step past a timer.
 		case <-time.After(min(time.Until(next), KeepaliveEvery)):
 		case <-ctx.Done():
 			return

@@ -27,10 +27,12 @@ const (
 	bulkSlack = 4096
 )
 
-// A keeper is the state of an Agent. It has no clock and does no I/O.
+// A keeper is the state of an Agent. It does no I/O, and is told this machine's
+// time. It times its waits by that, and takes epochs from the network's.
 type keeper struct {
 	network  *Network
 	identity *link.Identity
+	clock    *Clock
 	follower *Follower
 	books    []*Book
 
@@ -57,16 +59,20 @@ type turn struct {
 }
 
 func newKeeper(n *Network, identity *link.Identity) *keeper {
-	return &keeper{network: n, identity: identity, follower: NewFollower(n), books: make([]*Book, len(n.Authorities))}
+	return &keeper{
+		network: n, identity: identity, clock: NewClock(n),
+		follower: NewFollower(n), books: make([]*Book, len(n.Authorities)),
+	}
 }
 
 // hear takes a Book from the authority's own link, and so its latest word, whatever its clock says.
 func (k *keeper) hear(b *Book) { k.books[b.opinion.authority] = b }
 
 func (k *keeper) step(now time.Time) turn {
-	epoch := k.network.Epoch(now)
-	t := turn{next: k.network.start(epoch + 1)}
-	if changed, _ := k.follower.merge(now, k.opinions(epoch), true); changed {
+	networkTime := k.clock.At(now)
+	epoch := k.network.Epoch(networkTime)
+	t := turn{next: now.Add(k.network.start(epoch + 1).Sub(networkTime))}
+	if changed, _ := k.follower.merge(networkTime, k.opinions(epoch), true); changed {
 		k.view = k.follower.view()
 		t.view = k.view
 	}
@@ -112,7 +118,7 @@ func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
 	t.keys, t.erase = k.ring.live(epoch), append(t.erase, expired...)
 	if grown {
 		// Authorities tell the later of two descriptors by this, so it never goes back.
-		k.made = time.UnixMicro(max(now.UnixMicro(), k.made.UnixMicro()+1))
+		k.made = time.UnixMicro(max(k.clock.At(now).UnixMicro(), k.made.UnixMicro()+1))
 		t.descriptor = k.ring.descriptor(k.made)
 		t.descriptor.Sign(k.network, k.identity)
 	}

@@ -146,7 +146,9 @@ func (b *Book) turn(n *Network, to Epoch) *opinion {
 // there: its day is over, or its descriptors are missing or false.
 func (b *Book) at(n *Network, e Epoch) *Book {
 	o := b.opinion
-	if e <= o.epoch || e-o.epoch >= Epoch(n.span()-len(o.earlier)) || len(b.descriptors) == 0 {
+	first := o.epoch - Epoch(len(o.earlier))
+	e = max(e, first) // it turns back too, for a clock that has been put right
+	if e == o.epoch || e-first >= Epoch(n.span()) || len(b.descriptors) == 0 {
 		return b
 	}
 	if o = b.turn(n, e); !o.verify(n) {

@@ -15,7 +15,7 @@ import (
 
 // The frames on a link to an authority.
 const (
-	KindHeartbeat  link.Kind = 1 + iota // either way; empty
+	KindHeartbeat  link.Kind = 1 + iota // a node's is empty; an authority's has the time
 	KindDescriptor                      // a node's own; or from the authority, those that its next update rests on
 	KindUpdate                          // the authority's opinion; or from a gateway, the last that it published
 )
@@ -41,6 +41,7 @@ type Subscription struct {
 	Authority int
 	Endpoint  link.Endpoint
 	Log       *slog.Logger
+	Clock     *Clock // is told the authority's time
 
 	Opened func(*link.Conn) // is given each new link, to send on
 	Heard  func(*Book)      // is given each verified opinion
@@ -74,13 +75,19 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, warned *bool)
 	descriptors := make(map[link.Key]*Descriptor)
 	limit := rate.NewLimiter(maxUpdateRate, maxUpdateRate)
 	for {
-		conn.SetReadDeadline(time.Now().Add(3 * KeepaliveEvery))
+		conn.SetReadDeadline(time.Now().Add(readingLasts))
 		kind, body, err := conn.Receive()
 		if err != nil {
 			return err
 		}
 		*warned = false
 		switch kind {
+		case KindHeartbeat:
+			said, err := parseHeartbeat(body)
+			if err != nil {
+				return err
+			}
+			s.Clock.Hear(time.Now(), s.Authority, said)
 		case KindDescriptor:
 			d, err := ParseDescriptor(body)
 			if err != nil {

@@ -164,6 +164,10 @@ func (v *View) Entry(id sphinx.NodeID) Entry { return v.member(id).Entry }
 // key is chosen during its epoch, and accepted to the end of the next.
 func (v *View) Expiry() time.Time { return v.network.start(v.epoch + 2) }
 
+// Began returns the start of the View's epoch. A majority of the authorities
+// says that this time has passed, so whatever expired by then is dead.
+func (v *View) Began() time.Time { return v.network.start(v.epoch) }
+
 // Loss returns the share of packets lost one way on a working path, as the
 // authorities' probes measure it. It moves seldom, and in steps.
 func (v *View) Loss() float64 { return float64(v.loss) / 100 }

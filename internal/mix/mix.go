@@ -55,7 +55,7 @@ type Role struct {
 	Unfit     func() bool              // to stay out of the view; any goroutine
 }
 
-// A Mixer is one hop. Only Run and View may be called from outside its Role.
+// A Mixer is one hop. Only Run, View, Clock, Network and Linked may be called from outside its Role.
 type Mixer struct {
 	node    *node.Node
 	network *directory.Network
@@ -64,7 +64,8 @@ type Mixer struct {
 	agent   *directory.Agent
 	poller  *link.Poller
 	workers sync.WaitGroup
-	kept    *keptKeys // nil but at a gateway; only the agent's goroutine has it
+	kept    *keptKeys    // nil but at a gateway; only the agent's goroutine has it
+	linked  atomic.Int64 // outlinks that are up
 	newKeys atomic.Pointer[[]directory.MixKey]
 
 	view      *directory.View // nil until the roster is known
@@ -111,6 +112,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		OnEdition: role.OnEdition,
 		Unfit:     m.unfit,
 	})
+	n.ShowClock(m.Clock())
 	return m, nil
 }
 
@@ -131,6 +133,15 @@ func (m *Mixer) unfit() bool {
 
 // View returns the newest view, or nil before the first.
 func (m *Mixer) View() *directory.View { return m.agent.View() }
+
+// Clock returns the network's clock.
+func (m *Mixer) Clock() *directory.Clock { return m.agent.Clock() }
+
+// Network returns what the network file says.
+func (m *Mixer) Network() *directory.Network { return m.network }
+
+// Linked returns the number of nodes of the next tier to which a link is up.
+func (m *Mixer) Linked() int { return int(m.linked.Load()) }
 
 // Self returns this node's line of the roster.
 func (m *Mixer) Self() directory.Node { return m.self }

@@ -109,6 +109,7 @@ func (o *outlink) close() {
 
 func (o *outlink) Opened(c *link.Conn) {
 	o.conn = c
+	o.m.linked.Add(1)
 	for _, p := range o.waiting {
 		o.m.forward(p) // the view may have changed meanwhile
 		packets.Put(p)
@@ -121,6 +122,7 @@ func (o *outlink) Receive(link.Kind, []byte) error { return errUnexpected }
 func (o *outlink) Closed(why error) {
 	o.m.node.Log.Debug("lost a neighbour", "node", o.peer.ID, "error", why)
 	o.conn = nil
+	o.m.linked.Add(-1)
 	o.closed <- struct{}{}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 )
 
@@ -87,6 +88,15 @@ func loopbackByDefault(address string) string {
 		return net.JoinHostPort("127.0.0.1", port)
 	}
 	return address
+}
+
+// ShowClock adds this machine's clock's error to the metrics.
+func (n *Node) ShowClock(c *directory.Clock) {
+	opts := prometheus.GaugeOpts{Name: "wick_clock_error_seconds", Help: "How far this machine's clock is ahead of the authorities', beyond a second."}
+	n.Registry.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 {
+		ahead, _ := c.Error(time.Now())
+		return ahead.Seconds()
+	}))
 }
 
 // Close stops serving metrics.

@@ -81,6 +81,26 @@ func (s *Server) Run(ctx context.Context) error { return s.mixer.Run(ctx) }
 // View returns the newest view, or nil before the first.
 func (s *Server) View() *directory.View { return s.mixer.View() }
 
+// Clock returns the network's clock.
+func (s *Server) Clock() *directory.Clock { return s.mixer.Clock() }
+
+// Hold returns the mean hold at a relay.
+func (s *Server) Hold() time.Duration { return s.mixer.Network().Hold }
+
+// Trouble says why replies from this node are unlikely to arrive, or is empty.
+func (s *Server) Trouble() string {
+	v := s.View()
+	switch {
+	case v == nil:
+		return "it has no view of the mix network: check its links to the authorities"
+	case 2*s.mixer.Linked() < len(v.Nodes(0)):
+		return "it cannot reach most relays of the first layer: check its links to them"
+	case !s.Clock().HearsMajority(time.Now()):
+		return "it cannot reach most of the authorities, so its view is going stale: check its links to them"
+	}
+	return ""
+}
+
 // Reply spends block on message. It never blocks, and any goroutine may call it.
 // The block is gone whatever the outcome.
 func (s *Server) Reply(block *sphinx.Block, message []byte) error {

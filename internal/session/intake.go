@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/wire"
 )
 
+// Those of these that stand for some round trips are stretched where holds are long: see [when.Stretch].
 const (
 	// confirmWithin is how long the intake keeps a session whose source has not shown that it has
 	// the keys. A source that is later than that starts again.
@@ -36,6 +37,15 @@ type IntakeConfig struct {
 	BlocksPerReply int
 	// Trace asks for Events.
 	Trace bool
+	// NetworkTime returns the network's time of day, given this machine's. Nil takes them to be the same.
+	NetworkTime func(now time.Time) time.Time
+}
+
+func (c *IntakeConfig) networkTime(now time.Time) time.Time {
+	if c.NetworkTime == nil {
+		return now
+	}
+	return c.NetworkTime(now)
 }
 
 // An Intake is the service's end of one session. Every method that takes a Network needs one.
@@ -43,8 +53,9 @@ type Intake struct {
 	end
 	config  *IntakeConfig
 	stock   *supply.Stock
-	welcome []byte    // until the source has shown that it has the keys
-	since   time.Time // when it was accepted or taken over; once it is over, when it ended
+	welcome []byte        // until the source has shown that it has the keys
+	since   time.Time     // when it was accepted or taken over; once it is over, when it ended
+	hold    time.Duration // the network's, from the first Flush on
 
 	sent    uint64 // flights of replies, which numbers them
 	count   count
@@ -92,7 +103,7 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	r := s.restore(entries)
 	// The clock carries the numbers past those that a backup has forgotten, or the source would
 	// take every snapshot for an old one.
-	s.sent, s.count = max(r.Uint(), uint64(now.UnixMilli())%maxPacketNumber), count{r.Uint(), r.Uint()}
+	s.sent, s.count = max(r.Uint(), uint64(config.networkTime(now).UnixMilli())%maxPacketNumber), count{r.Uint(), r.Uint()}
 	s.emitBlocks(Stocked, s.stock.Restore(r, lookup(entries, KeyReserve)))
 	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
@@ -126,11 +137,11 @@ func (s *Intake) Finished(now time.Time) bool {
 func (s *Intake) finishAt() time.Time {
 	switch {
 	case !s.Confirmed():
-		return s.since.Add(confirmWithin)
+		return s.since.Add(when.Stretch(confirmWithin, s.hold))
 	case s.cause != Running && s.peerEnded:
-		return s.since.Add(agreedFor)
+		return s.since.Add(when.Stretch(agreedFor, s.hold))
 	case s.cause != Running:
-		return s.since.Add(farewellFor)
+		return s.since.Add(when.Stretch(farewellFor, s.hold))
 	}
 	return time.Time{}
 }
@@ -142,7 +153,7 @@ func (s *Intake) Hello(now time.Time, net supply.Network, hello *Hello) {
 		// The source has the keys of an earlier welcome, which was given up on.
 		s.replies, s.dirty = append(s.replies, hello.Disown()...), true
 	case !hello.Knock && !s.Confirmed():
-		s.emitBlocks(Discarded, s.stock.Review(now, net))
+		s.review(now, net)
 		s.take(now, net, &hello.supply)
 	}
 }
@@ -178,19 +189,24 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 		s.since = now
 	}
 	if data {
-		s.shedAt = now.Add(shedAfter)
+		s.shedAt = now.Add(when.Stretch(shedAfter, net.Hold()))
 	}
 	if owed {
 		s.owe(now.Add(receiptDelay))
 	}
 	if p.supply != nil {
-		s.emitBlocks(Discarded, s.stock.Review(now, net))
+		s.review(now, net)
 		s.emitBlocks(Discarded, s.stock.Revoke(p.supply, net))
 		if !p.supply.Probe || s.stock.Short() {
 			s.take(now, net, p.supply)
 		}
 	}
 	return nil
+}
+
+// review discards the blocks that are known to be dead.
+func (s *Intake) review(now time.Time, net supply.Network) {
+	s.emitBlocks(Discarded, s.stock.Review(s.config.networkTime(now), net))
 }
 
 // supersede tells a source that runs from an old copy of its folder that a newer one has been
@@ -232,6 +248,7 @@ func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 
 // Flush sends what is due, and returns what is to be saved first.
 func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
+	s.hold = net.Hold()
 	wasRunning := s.cause == Running
 	s.settle()
 	if s.cause != Running && (wasRunning || s.farewell.IsZero()) {

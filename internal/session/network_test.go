@@ -23,6 +23,7 @@ const (
 type view struct {
 	nodes  [tiers][]sphinx.Ref
 	epoch  int
+	began  time.Time
 	expiry time.Time
 	loss   float64
 	hold   time.Duration
@@ -31,6 +32,7 @@ type view struct {
 
 func (v *view) Nodes(tier int) []sphinx.Ref            { return v.nodes[tier] }
 func (v *view) PublicKey(sphinx.Ref) *sphinx.PublicKey { return nil }
+func (v *view) Began() time.Time                       { return v.began }
 func (v *view) Expiry() time.Time                      { return v.expiry }
 func (v *view) Loss() float64                          { return v.loss }
 func (v *view) Hold() time.Duration                    { return v.hold }
@@ -74,7 +76,7 @@ func (w *world) node(ref sphinx.Ref) *node { return &w.nodes[ref.Node>>8][ref.No
 // publish has the directory catch up with the nodes.
 func (w *world) publish() {
 	epoch := w.now.Sub(genesis) / w.keyLifetime
-	v := &view{epoch: int(epoch), expiry: genesis.Add((epoch + 2) * w.keyLifetime), loss: w.listedLoss, hold: w.hold}
+	v := &view{epoch: int(epoch), began: genesis.Add(epoch * w.keyLifetime), expiry: genesis.Add((epoch + 2) * w.keyLifetime), loss: w.listedLoss, hold: w.hold}
 	for tier, nodes := range w.nodes {
 		for i, n := range nodes {
 			if n.unlisted {

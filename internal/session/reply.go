@@ -30,7 +30,7 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 		return
 	}
 
-	s.emitBlocks(Discarded, s.stock.Review(now, net))
+	s.review(now, net)
 	if supply.Passable(net) {
 		owed = s.spend(now, net, owed, receipts)
 	}

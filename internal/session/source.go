@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/when"
 	"example.org/wick/internal/wire"
 	"example.org/wick/sphinx"
 )
@@ -186,7 +187,15 @@ func (s *Source) Reconnected(now time.Time) {
 	s.askedAt, s.talkedAt = time.Time{}, now
 }
 
-func (s *Source) talking(now time.Time) bool { return now.Sub(s.talkedAt) < talkingFor }
+func (s *Source) talking(now time.Time) bool { return now.Sub(s.talkedAt) < s.Stretch(talkingFor) }
+
+// Stretch fits a timeout to the network's hold, once that is known: see [when.Stretch].
+func (s *Source) Stretch(timeout time.Duration) time.Duration {
+	if s.net == nil {
+		return timeout
+	}
+	return when.Stretch(timeout, s.net.Hold())
+}
 
 // Receive takes a reply as the gateway delivered it.
 func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) error {

@@ -50,6 +50,7 @@ type NodeStatus struct {
 	Commit    uint64 // how far it has got in the log
 	Used, Cap int64  // of the spool, in bytes
 	SetAside  int    // earlier copies of the spool in its folder
+	Withdrawn string // why it has given up its shards, if it has
 }
 
 // Status returns the state of every member and invited node, and of any other peer that answers.
@@ -67,7 +68,7 @@ func (a *Admin) Status(ctx context.Context) []NodeStatus {
 		isMember := slices.ContainsFunc(latest.Members, func(m member) bool { return m.Address == address })
 		nodes = append(nodes, NodeStatus{
 			Address: address, Up: up, Invited: !isMember && latest.Roll[address] == invited, Leader: r.Leader, Waiting: r.Waiting,
-			Shards: r.Shards, Commit: r.Commit, Used: r.Used, Cap: r.Cap, SetAside: r.SetAside,
+			Shards: r.Shards, Commit: r.Commit, Used: r.Used, Cap: r.Cap, SetAside: r.SetAside, Withdrawn: r.Withdrawn,
 		})
 	}
 	return nodes

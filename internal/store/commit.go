@@ -40,11 +40,12 @@ var errFenced = errors.New("the others took this node for dead")
 // safe to send again when its outcome is unknown: a second copy finds the
 // fence's version already advanced, and does nothing.
 type tenure struct {
-	store   *Store
-	name    string       // the node's address, a slash, and a random word
-	version int64        // of the fence
-	saved   atomic.Int64 // counts groups
-	wake    chan struct{}
+	store     *Store
+	name      string        // the node's address, a slash, and a random word
+	version   int64         // of the fence
+	saved     atomic.Int64  // counts groups
+	condition atomic.Uint32 // what the fence is to say of this node
+	wake      chan struct{}
 
 	mu    sync.Mutex
 	queue []commit
@@ -185,7 +186,7 @@ func (t *tenure) save(ctx context.Context, group []commit) error {
 	fence := t.fence()
 	txn := &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: fence, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: t.version}}},
-		Success: []*pb.RequestOp{putOp(fence, nil)},
+		Success: []*pb.RequestOp{putOp(fence, []byte{byte(t.condition.Load())})},
 		Failure: []*pb.RequestOp{getOp(fence)},
 	}
 	for _, c := range group {

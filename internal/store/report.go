@@ -31,6 +31,7 @@ type report struct {
 	Copied bool
 
 	Shards    int
+	Withdrawn string // why it has withdrawn, if it has
 	Used, Cap int64
 	SetAside  int // earlier copies of the spool that lie beside this one
 }
@@ -131,6 +132,7 @@ func (s *Store) ownReport() (report, error) {
 	r.Idle, r.Copied = readStamp(s.cfg.Dir)
 	r.Used, r.Cap = s.Usage()
 	r.Shards = s.routes.Load().count()
+	r.Withdrawn = s.Withdrawn()
 	if r.Waiting == "" && s.etcd.Lead() == 0 {
 		r.Waiting = "a majority of the nodes to run and reach each other"
 	}

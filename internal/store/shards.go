@@ -42,6 +42,8 @@ type Handler struct {
 	Packet func(sh *Shard, packet []byte)
 	// Call answers Store.Call. If it fails with ErrLost, the next owner is asked.
 	Call func(ctx context.Context, sh *Shard, request []byte) ([]byte, error)
+	// Trouble, if set, says why this node would serve shards badly, or is empty: see withdraw.go.
+	Trouble func() string
 }
 
 // A Shard is this node's ownership of one shard, from when it was gained until
@@ -124,6 +126,7 @@ type keeper struct {
 	saved        int64 // the tenure's count at the last round
 	gatherUntil  time.Time
 	nextHandOver time.Time
+	worseSince   time.Time // since when this node has had trouble that another has not; or zero
 }
 
 type fence struct {
@@ -134,10 +137,11 @@ type fence struct {
 
 // A table is who is alive and who owns what, at one revision.
 type table struct {
-	revision  int64
-	fences    map[string]int64 // each live tenure's revision
-	owners    [Shards]string   // empty if the shard is free
-	revisions [Shards]int64
+	revision   int64
+	fences     map[string]int64     // each live tenure's revision
+	conditions map[string]condition // and its condition
+	owners     [Shards]string       // empty if the shard is free
+	revisions  [Shards]int64
 }
 
 func (k *keeper) serve(parent context.Context) error {
@@ -195,7 +199,11 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	}
 	k.observe(tab, tick)
 	k.follow(ctx, tab)
+	k.examine(tab)
 	ops := k.evictions()
+	if ops == nil {
+		ops = k.withdraw(tab)
+	}
 	if ops == nil {
 		ops = k.claims(tab)
 	}
@@ -210,10 +218,11 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 
 func (s *Store) readTable() (*table, error) {
 	kvs, revision, err := s.local(&pb.RangeRequest{Key: []byte(tableSpace), RangeEnd: prefixEnd(tableSpace)})
-	tab := &table{revision: revision, fences: map[string]int64{}}
+	tab := &table{revision: revision, fences: map[string]int64{}, conditions: map[string]condition{}}
 	for _, kv := range kvs { // the fences sort first
 		if name, ok := suffix(kv, fenceSpace); ok {
 			tab.fences[name] = kv.ModRevision
+			tab.conditions[name] = parseCondition(kv.Value)
 		} else if i, ok := suffix(kv, ownerSpace); ok && len(i) == 1 && i[0] < Shards {
 			tab.revisions[i[0]] = kv.ModRevision
 			if tab.fences[string(kv.Value)] != 0 {
@@ -297,7 +306,7 @@ func (k *keeper) evictions() (ops []*pb.RequestOp) {
 // claims takes our part of the free shards. Every node deals them out alike.
 func (k *keeper) claims(tab *table) (ops []*pb.RequestOp) {
 	load := tab.load()
-	if len(load) == 0 || len(load) < len(k.tenure.store.etcd.Cluster().Members()) && time.Now().Before(k.gatherUntil) {
+	if len(load) == 0 || len(tab.fences) < len(k.tenure.store.etcd.Cluster().Members()) && time.Now().Before(k.gatherUntil) {
 		return nil
 	}
 	for i, owner := range tab.owners {
@@ -331,14 +340,17 @@ func (k *keeper) handOver(tab *table) []*pb.RequestOp {
 	return []*pb.RequestOp{putOp(ownerKey(i), []byte(heir))}
 }
 
-// load counts each live tenure's shards.
+// load counts the shards of each tenure that may be given more: the live ones, but for any that has
+// withdrawn. If all have, they are all that there is.
 func (tab *table) load() map[string]int {
 	load := map[string]int{}
 	for name := range tab.fences {
-		load[name] = 0
+		if tab.conditions[name] != withdrawn || !tab.anyIs(well, troubled) {
+			load[name] = 0
+		}
 	}
 	for _, owner := range tab.owners {
-		if owner != "" {
+		if _, counted := load[owner]; counted {
 			load[owner]++
 		}
 	}

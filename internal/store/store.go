@@ -135,9 +135,10 @@ type Store struct {
 
 	callers callers
 
-	routes   atomic.Pointer[routes]
-	outboxMu sync.Mutex
-	outboxes map[string]*outbox
+	routes    atomic.Pointer[routes]
+	withdrawn atomic.Value // a string: see Withdrawn
+	outboxMu  sync.Mutex
+	outboxes  map[string]*outbox
 
 	swaps chan *swap
 

@@ -13,7 +13,7 @@ func Budget(d time.Duration) int {
 
 // allowance returns how many blocks may be issued now.
 func (s *Supplier) allowance(now time.Time) int {
-	s.credentials.retire(now, s.snapshot)
+	s.credentials.retire(now, s.snapshot, s.net.Began())
 	allowed := s.credentials.room()
 	for i := range s.budgets {
 		allowed = min(allowed, s.budgets[i].left(now))

@@ -33,6 +33,7 @@ type credentials struct {
 
 	expiries []expiry  // oldest first
 	retiring *Snapshot // what it says is gone loses its credential at retireAt
+	expiring Number    // and so do all the blocks below this
 	retireAt time.Time
 }
 
@@ -109,21 +110,24 @@ func (c *credentials) issue(count int, at time.Time) {
 	}
 }
 
-// retire drops the credentials that can open nothing any more. latest is the newest snapshot.
-func (c *credentials) retire(now time.Time, latest *Snapshot) {
+// retire drops the credentials that can open nothing any more. latest is the newest snapshot,
+// and past is a time that the authorities say has passed. The source's own time of day has no say
+// in it: were that ahead, live credentials would be erased.
+func (c *credentials) retire(now time.Time, latest *Snapshot, past time.Time) {
 	if now.Before(c.retireAt) {
 		return
 	}
-	var expired Number
-	for len(c.expiries) > 0 && now.After(c.expiries[0].at.Add(linger)) {
-		expired, c.expiries = c.expiries[0].below, c.expiries[1:]
-	}
 	for n := c.low; n < c.next; n++ {
-		if n < expired || c.retiring != nil && c.retiring.gone(n) {
+		if n < c.expiring || c.retiring != nil && c.retiring.gone(n) {
 			c.kill(n)
 		}
 	}
-	c.retiring, c.retireAt = latest, now.Add(linger)
+	c.retiring = latest
+	c.retireAt = now.Add(linger)
+	for len(c.expiries) > 0 && !c.expiries[0].at.After(past) {
+		c.expiring = c.expiries[0].below
+		c.expiries = c.expiries[1:]
+	}
 
 	dead := 0
 	for dead < int(c.next-c.low)/64 && c.live[dead] == 0 {

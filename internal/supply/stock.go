@@ -94,9 +94,9 @@ func (s *Stock) Clear() []Number {
 
 // Review discards the blocks that are known to be dead, and works out what the others are worth.
 // The intake sees only a block's first hop, but it sees the same view as the source, so it knows
-// what share of the rest has gone.
-func (s *Stock) Review(now time.Time, net Network) (discarded []Number) {
-	inTime := now.Add(crossing * net.Hold()).Unix()
+// what share of the rest has gone. Blocks expire by the network's time, never by one machine's.
+func (s *Stock) Review(networkTime time.Time, net Network) (discarded []Number) {
+	inTime := networkTime.Add(crossing * net.Hold()).Unix()
 	changed := net != s.reviewed
 	discarded = s.discard(func(b *held) bool { return b.expiry < inTime || changed && !net.Accepts(b.block.FirstHop()) })
 	if changed {

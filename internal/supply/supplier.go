@@ -176,8 +176,12 @@ func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
 		return
 	}
 	if net.Expiry().After(old.Expiry()) {
-		s.ageing.below, s.ageing.from = s.credentials.next, s.within(now, old.Expiry().Sub(now)/4)
-		s.ageing.until = old.Expiry().Add(-lastCall)
+		// The new epoch has just begun. Going by the source's time of day instead would
+		// renew too late if that is behind, and show the service by how much it is wrong.
+		left := old.Expiry().Sub(net.Began())
+		s.ageing.below = s.credentials.next
+		s.ageing.from = s.within(now, left/4)
+		s.ageing.until = now.Add(left - when.Stretch(lastCall, net.Hold()))
 	}
 	// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So
 	// every source renews its whole stock, whichever gateways it uses.

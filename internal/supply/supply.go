@@ -29,6 +29,8 @@ type Network interface {
 	Nodes(tier int) []sphinx.Ref
 	Accepts(sphinx.Ref) bool
 	PublicKey(sphinx.Ref) *sphinx.PublicKey
+	// Began and Expiry are when the view's keys came into use, and when blocks made with them stop working.
+	Began() time.Time
 	Expiry() time.Time
 	Loss() float64
 	Hold() time.Duration

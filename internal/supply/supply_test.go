@@ -28,6 +28,7 @@ func (n *network) Nodes(tier int) (refs []sphinx.Ref) {
 }
 func (n *network) Accepts(ref sphinx.Ref) bool            { return !slices.Contains(n.down, ref.Node) }
 func (n *network) PublicKey(sphinx.Ref) *sphinx.PublicKey { return nil }
+func (n *network) Began() time.Time                       { return start }
 func (n *network) Expiry() time.Time                      { return start.Add(24 * time.Hour) }
 func (n *network) Loss() float64                          { return 0 }
 func (n *network) Hold() time.Duration                    { return time.Second }

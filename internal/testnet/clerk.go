@@ -101,6 +101,7 @@ func (c *clerk) publish(now time.Time) {
 		if book == nil || c.lie != nil {
 			book = c.sign(now, conn.Peer())
 		}
+		conn.Queue(directory.KindHeartbeat, directory.Heartbeat(now))
 		for _, d := range book.Descriptors() {
 			conn.Queue(directory.KindDescriptor, d.Marshal())
 		}

@@ -1,4 +1,4 @@
-// Package when compares deadlines, of which the zero time means never.
+// Package when compares deadlines, of which the zero time means never, and fits timeouts to a network.
 package when
 
 import "time"
@@ -15,3 +15,12 @@ func Earliest(deadlines ...time.Time) (first time.Time) {
 
 // Due reports whether there is a deadline, and it has come.
 func Due(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
+
+// usualHold is the longest mean hold at a relay that the fixed timeouts were chosen for.
+const usualHold = 500 * time.Millisecond
+
+// Stretch adapts a timeout that stands for some number of round trips to a network's
+// mean hold. It never shortens one, since short holds leave the other delays as they are.
+func Stretch(timeout, hold time.Duration) time.Duration {
+	return max(timeout, time.Duration(float64(timeout)*float64(hold)/float64(usualHold)))
+}

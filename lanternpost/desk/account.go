@@ -29,6 +29,8 @@ const (
 	hashPasses, hashKiB, hashLanes = 3, 64 << 10, 4
 	codePeriod                     = 30 // seconds
 	inviteLifetime                 = 24 * time.Hour
+	// inviteEarly is how far ahead the clock of the machine that makes an invitation may be.
+	inviteEarly = time.Minute
 )
 
 var validName = regexp.MustCompile(`^[a-z][a-z0-9._-]{1,31}$`)
@@ -66,6 +68,8 @@ func (k Key) Invite(name string, admin bool, now time.Time) (string, error) {
 }
 
 var errInvitation = problem{http.StatusForbidden, "This invitation has been used, is over a day old, or was not copied whole. Ask an administrator for a new one."}
+
+var errEarlyInvitation = problem{http.StatusForbidden, "This invitation was made on a machine whose clock is ahead. Ask an administrator to set that clock, and for a new one."}
 
 func (k Key) parseInvitation(token string) (invitation, error) {
 	b, err := base64.RawURLEncoding.DecodeString(token)
@@ -117,6 +121,10 @@ func (d *Desk) invited(ctx context.Context, token string) (invitation, intake.En
 	if err != nil {
 		return inv, intake.Entry{}, err
 	}
+	// One from the future would outlive the account's removal, and void all later ones until its time came.
+	if inv.Issued.Sub(d.now()) > inviteEarly {
+		return inv, intake.Entry{}, errEarlyInvitation
+	}
 	var a account
 	e, err := d.load(ctx, d.accountKey(inv.Name), &a)
 	if err == nil && (!inv.Issued.After(a.Changed) || d.now().Sub(inv.Issued) > inviteLifetime) {
@@ -160,11 +168,16 @@ func (d *Desk) remove(v *visit, name string) error {
 	if err := d.record(v, "removed an account", name); err != nil {
 		return err
 	}
-	e, err := d.load(v.ctx, d.accountKey(name), new(account))
+	var old account
+	e, err := d.load(v.ctx, d.accountKey(name), &old)
 	if err != nil {
 		return err
 	}
-	return d.store(v.ctx, e, account{Name: name, Removed: true, Changed: d.now()})
+	removed := account{Name: name, Removed: true, Changed: d.now()}
+	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
+		removed.Changed = old.Changed
+	}
+	return d.store(v.ctx, e, removed)
 }
 
 // errBusy means that guessers have taken all the time that strangers' passphrases may have.

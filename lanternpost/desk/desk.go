@@ -68,7 +68,9 @@ type Desk struct {
 	node    *intake.Node
 	index   *index
 	handler http.Handler
-	now     func() time.Time
+
+	now        func() time.Time // the network's
+	clockError func() (ahead time.Duration, known bool)
 
 	guessers      guessers
 	strangers     *rate.Limiter // audited guesses that no lock-out counts
@@ -81,7 +83,7 @@ type Desk struct {
 func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	d := &Desk{
-		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: time.Now,
+		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: room.Node().Now, clockError: room.Node().ClockError,
 		guessers: guessers{limits: map[guesser]*rate.Limiter{}}, strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
 		trustedSlot: make(chan struct{}, 1), strangersSlot: make(chan struct{}, 1),
 	}

@@ -35,14 +35,30 @@ func (d *Desk) keepSweeping(ctx context.Context) error {
 func (d *Desk) sweep(ctx context.Context) error {
 	d.readings.Clear()
 	d.guessers.prune(d.now())
-	return errors.Join(d.room.Evict(ctx, d.now().Add(-loiterLimit)), d.expireConversations(ctx), d.expireLogins(ctx), d.expireAudit(ctx))
+	past, sure := d.surelyPast()
+	if !sure {
+		return nil
+	}
+	return errors.Join(
+		d.room.Evict(ctx, past.Add(-loiterLimit)),
+		d.expireConversations(ctx, past),
+		d.expireLogins(ctx, past),
+		d.expireAudit(ctx, past),
+	)
 }
 
-func (d *Desk) expireConversations(ctx context.Context) error {
+// surelyPast returns the earlier of the network's time and this machine's. A deletion cannot be
+// undone, so it needs both: a network may have only one authority, whose clock may be ahead.
+func (d *Desk) surelyPast() (past time.Time, sure bool) {
+	ahead, known := d.clockError()
+	return d.now().Add(min(ahead, 0)), known
+}
+
+func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 	if d.cfg.Keep == 0 {
 		return nil
 	}
-	idleSince := d.now().Add(-d.cfg.Keep)
+	idleSince := past.Add(-d.cfg.Keep)
 	for _, view := range []string{viewInbox, viewSpam, viewSilent} { // each conversation is in one of these
 		for r := range d.index.walk(list{view: view}, place{active: idleSince.UnixNano()}, func(*row) bool { return true }) {
 			if err := d.expire(ctx, r.ID, idleSince); err != nil {
@@ -66,10 +82,10 @@ func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Tim
 	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
 }
 
-func (d *Desk) expireLogins(ctx context.Context) error {
+func (d *Desk) expireLogins(ctx context.Context, past time.Time) error {
 	for e, err := range d.node.Entries(ctx, "login/", "") {
 		var l login
-		if err == nil && json.Unmarshal(e.Value, &l) == nil && d.now().After(l.Expires) {
+		if err == nil && json.Unmarshal(e.Value, &l) == nil && past.After(l.Expires) {
 			err = d.forget(ctx, e)
 		}
 		if err != nil {
@@ -79,8 +95,8 @@ func (d *Desk) expireLogins(ctx context.Context) error {
 	return nil
 }
 
-func (d *Desk) expireAudit(ctx context.Context) error {
-	for entry, err := range d.node.Entries(ctx, auditPrefix, auditKey(d.now().Add(-auditLifetime))) {
+func (d *Desk) expireAudit(ctx context.Context, past time.Time) error {
+	for entry, err := range d.node.Entries(ctx, auditPrefix, auditKey(past.Add(-auditLifetime))) {
 		if err == nil {
 			err = d.forget(ctx, entry)
 		}

@@ -163,6 +163,13 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 // Node returns the intake node underneath, for its Address, Wait and shared entries.
 func (n *Newsroom) Node() *intake.Node { return n.node }
 
+// now returns the network's time. All that expires is stamped with it, since
+// a stamp from a clock that is behind would have it deleted early.
+func (n *Newsroom) now() time.Time {
+	<-n.started
+	return n.node.Now()
+}
+
 // Close stops the node. What its jobs leave undone, the next owner does.
 func (n *Newsroom) Close() error {
 	n.mu.Lock()

@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -286,7 +285,8 @@ func (s *step) join(req request) error {
 			s.head = head{Summary: old.Summary, Return: true, Tidy: req.From, Chat: s.Chat, Weight: old.Weight, Stored: old.Stored,
 				Out: ledger.Outbox{Saved: old.Out.Saved}, Owed: true, Replay: old.Entries}
 			s.Returns++
-			s.Over, s.Active = false, time.Now()
+			s.Over = false
+			s.touch(s.n.now())
 		}
 		s.Stage = live
 		if opened := s.n.cfg.Events.Opened; opened != nil {

@@ -16,11 +16,12 @@ import (
 // Wick may put off a handler, after an error or behind a large write, and still acknowledge what has come.
 // This newsroom takes a step only when it is called.
 func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
-	n := &Newsroom{jobs: make(map[job]bool)}
+	n := &Newsroom{jobs: make(map[job]bool), started: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(t.Context())
 	n.stop() // so that no job runs
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }, Answer: n.answer})
 	n.node = service.Nodes[0]
+	close(n.started)
 	return n, service
 }
 

@@ -158,7 +158,7 @@ func (s *step) reportResumed() error {
 
 func (s *step) advance() error {
 	if s.Stage == absent && !ledger.Over(s.status) {
-		s.Stage, s.Opened, s.dirty = mute, time.Now(), true
+		s.Stage, s.Opened, s.dirty = mute, s.n.now(), true
 	}
 	// Even if the session is over: Wick may have put off every step until then.
 	if s.Stage == absent || s.Stage == mute {
@@ -208,7 +208,7 @@ func (s *step) greet() error {
 		if !ok {
 			return format.ErrMalformed
 		}
-		now := time.Now()
+		now := s.n.now()
 		s.head = head{Summary: Summary{ID: hello.Proof.ID(), Opened: now, Active: now}, Stage: joining, Return: hello.Return, Chat: st.ID}
 		s.dirty = true
 		return s.tx.Release(st.ID, n)
@@ -264,7 +264,7 @@ func (s *step) append(r *record) {
 
 // count gives an entry its place in the history. A document keeps the number that its source gave it.
 func (s *step) count(r *lanternpost.Entry) {
-	r.Position, r.Time = s.Entries, time.Now()
+	r.Position, r.Time = s.Entries, s.n.now()
 	preview := r.Text
 	if r.Kind == lanternpost.Upload {
 		preview = []byte(r.Document.Name)
@@ -280,9 +280,19 @@ func (s *step) count(r *lanternpost.Entry) {
 		s.Unread++
 	}
 	if r.Kind != lanternpost.Note {
-		s.Active, s.Last, s.Preview = r.Time, r.Kind, preview[:min(len(preview), previewSize)]
+		s.touch(r.Time)
+		s.Last = r.Kind
+		s.Preview = preview[:min(len(preview), previewSize)]
 	}
 	s.dirty = true
+}
+
+// touch notes that the conversation is in use. Expiry counts from Active, so that always moves on.
+func (h *head) touch(now time.Time) {
+	if !now.After(h.Active) {
+		now = h.Active.Add(time.Nanosecond)
+	}
+	h.Active = now
 }
 
 // send notes which of the editors' messages the source has saved, and writes

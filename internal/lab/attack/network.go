@@ -57,6 +57,7 @@ func (v view) without(gateway sphinx.Ref) *view {
 func (v *view) Nodes(tier int) []sphinx.Ref            { return v.nodes[tier] }
 func (v *view) Accepts(r sphinx.Ref) bool              { return r.Node != v.lost }
 func (v *view) PublicKey(sphinx.Ref) *sphinx.PublicKey { return nil }
+func (v *view) Began() time.Time                       { return genesis }
 func (v *view) Expiry() time.Time                      { return genesis.Add(2 * time.Hour) }
 func (v *view) Loss() float64                          { return 1 - math.Pow(1-hopLoss, layers+1) }
 func (v *view) Hold() time.Duration                    { return duration(meanHold) }

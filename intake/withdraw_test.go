@@ -1,0 +1,42 @@
+package intake_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/store"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{Intakes: 3}, intake.Config{})
+	var healed atomic.Bool
+	s.Configs[0].Hooks.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		for _, relay := range s.Net.Tiers[0] {
+			if address == relay.Address && !healed.Load() {
+				return nil, errors.New("a firewall is in the way")
+			}
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	s.Start()
+	troubles := func() string { return strings.Join(s.Nodes[0].Troubles(), "\n") }
+	testnet.Eventually(t, "the others to have every shard", func() bool {
+		return strings.Contains(troubles(), "given up its shards") && s.Nodes[1].Shards()+s.Nodes[2].Shards() == store.Shards
+	})
+	if why := troubles(); !strings.Contains(why, "relays") {
+		t.Errorf("the reason given is %q", why)
+	}
+	must.Get(s.Dial(s.Source()))(t)
+
+	healed.Store(true)
+	testnet.Eventually(t, "its return", func() bool { return troubles() == "" && s.Nodes[0].Shards() > 0 })
+}
