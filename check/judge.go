@@ -78,7 +78,7 @@ func (v *verdict) breaks(promise, format string, args ...any) {
 
 func (v *verdict) print(w io.Writer) {
 	fmt.Fprintf(w, "%d faults", v.count[fault])
-	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", "repeats", "documents", "bytes", spent, opened, "stalled"} {
+	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled"} {
 		if n := v.count[what]; n > 0 {
 			fmt.Fprintf(w, ", %d %s", n, what)
 		}
@@ -163,6 +163,8 @@ func judge(lines []line) *verdict {
 	case clientWork: // package source has no trace either
 		needed = []string{searched, calm, "messages", listed, shown, failed}
 		v.judgeClients(lines)
+	case forwardWork: // its one program judges as it goes
+		needed = []string{searched, calm, called}
 	case tipsWork: // the real desk has no trace, so its blocks are not seen
 		needed = append(needed, listed, shown, "documents")
 		v.judgeTips(lines, newest)

@@ -10,12 +10,13 @@
 //	shapes.go    what each seed does: a storm of short faults, or a trial of long ones (trial*.go)
 //	build.go     builds the programs, with a planted bug if asked
 //
-// A run has one of four workloads, each with a part of the judge to itself:
+// A run has one of five workloads, each with a part of the judge to itself:
 //
 //	ledger.go    both ends in handlers and Update      judge_ledger.go
 //	plain.go     both ends in Read, Write and Accept   judge_plain.go
 //	tips.go      the tip line's sources, and editor.go at the real desk   judge_tips.go
 //	client.go    the sources' program as a person sees it   judge_client.go
+//	forward.go   two TCP programs, through connect and serve
 //
 // judge_progress.go finds whatever neither moves nor fails.
 package main
@@ -40,6 +41,7 @@ type commands struct {
 	Source  sourceCmd  `cmd:"" help:"Run sources until they are drained."`
 	Service serviceCmd `cmd:"" help:"Run one intake node."`
 	Editor  editorCmd  `cmd:"" help:"Run the tip line's editors, and its bucket."`
+	Forward forwardCmd `cmd:"" hidden:""`
 	Mark    markCmd    `cmd:"" help:"Wait until the network and the cluster work, and record that instant."`
 	Search  searchCmd  `cmd:"" help:"Search a service's memory and disk for traces of the sources."`
 	Judge   judgeCmd   `cmd:"" help:"Hold the records under a folder against the promises."`
@@ -79,10 +81,11 @@ func await(ctx context.Context, limit time.Duration, done func() bool) bool {
 type workload string
 
 const (
-	ledgerWork workload = "ledger"
-	plainWork  workload = "plain"
-	tipsWork   workload = "tips"
-	clientWork workload = "client"
+	ledgerWork  workload = "ledger"
+	plainWork   workload = "plain"
+	tipsWork    workload = "tips"
+	clientWork  workload = "client"
+	forwardWork workload = "forward"
 )
 
 // atDesk reports whether the service is the real desk.

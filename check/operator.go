@@ -215,7 +215,7 @@ func (o *operator) restore(to *machine, backup string) error {
 
 // mend waits for every node to serve. It steps in only where the status asks for that: to put the peers
 // right, or, if most disks are strangers to the cluster, to salvage one.
-func (o *operator) mend(ctx context.Context, keeper *machine, maySalvage bool) error {
+func (o *operator) mend(ctx context.Context, maySalvage bool) error {
 	const patience = 25 * time.Second
 	if o.awaitState(ctx, patience, o.members(), serving) {
 		return nil
@@ -224,8 +224,9 @@ func (o *operator) mend(ctx context.Context, keeper *machine, maySalvage bool) e
 	o.remark("not all serve yet:\n%s", status)
 	switch {
 	case maySalvage && strings.Contains(status, "an operator"):
+		advised := o.advisedDisk(status)
 		killAll(o.members())
-		if err := o.salvage(keeper); err != nil {
+		if err := o.salvage(advised); err != nil {
 			return errors.Join(err, errors.New(status))
 		}
 	case strings.Contains(status, "peers"):
@@ -235,4 +236,16 @@ func (o *operator) mend(ctx context.Context, keeper *machine, maySalvage bool) e
 		startAll(o.members())
 	}
 	return o.awaitServing(ctx, o.members()...)
+}
+
+// advisedDisk returns the node that the status says to salvage, or else the one with the highest LOG.
+// If that advice is wrong, the judge finds what it lost.
+func (o *operator) advisedDisk(status string) *machine {
+	for _, m := range o.members() {
+		if strings.Contains(status, "which is on "+m.clusterAddress()) {
+			return m
+		}
+	}
+	states := o.states()
+	return slices.MaxFunc(o.members(), func(a, b *machine) int { return states[a].log - states[b].log })
 }

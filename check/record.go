@@ -52,6 +52,8 @@ const (
 	acked = "acked" // WaitSaved has returned for it
 	read  = "read"  // Read has returned it, and its bytes are the right ones
 
+	called = "called" // a forwarded connection has carried a whole request, and its whole answer
+
 	offered  = "offered"  // an entry is being sent, and may or may not be taken
 	accepted = "accepted" // its sender's own end has taken it
 	shown    = "shown"    // a source was shown it as something that the newsroom has

@@ -200,12 +200,15 @@ func (w *world) create(capacity int) (err error) {
 		m.spare = true
 	}
 	add("source", 3)
-	if w.work.atDesk() {
+	if w.work.atDesk() || w.work == forwardWork {
 		if editor := add("editor", 1); w.bucket {
 			p.Bucket = editor[0]
 		}
 	}
 	err = p.Run()
+	if err == nil && w.work == forwardWork {
+		err = w.equipForwarding()
+	}
 	for _, m := range w.find("intake") {
 		err = errors.Join(err, command(p.Wick, "cluster", "create", m.file()))
 	}
@@ -259,7 +262,11 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 		lines, err := readRecords(w.dir)
 		return err == nil && judge(lines).broken[resumes] == nil || !sleep(ctx, 2*time.Second)
 	})
-	if !w.tell(ctx, drainFile, slices.Concat(w.find("source"), w.find("editor")), drained, draining) {
+	clients := slices.Concat(w.find("source"), w.find("editor"))
+	if w.work == forwardWork {
+		clients = w.find("editor")
+	}
+	if !w.tell(ctx, drainFile, clients, drained, draining) {
 		return fmt.Errorf("the sources had not ended their sessions after %v", draining)
 	}
 	return w.awaitHealth(ctx)
@@ -293,6 +300,9 @@ func (w *world) audit(ctx context.Context) (err error) {
 	auditors := w.find("intake")
 	if w.work.atDesk() {
 		auditors = slices.Concat(w.find("source"), w.find("editor"))
+	}
+	if w.work == forwardWork { // nothing is left to read back
+		auditors = nil
 	}
 	for _, m := range w.machines {
 		if m.spare {

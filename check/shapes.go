@@ -68,7 +68,7 @@ var trials = []shape{
 	{work: tipsWork, nodes: 1, bucket: true, trial: crowd}, // 48
 	{work: tipsWork, nodes: 3, bucket: true, loss: 10, trial: crowd},
 	{work: tipsWork, nodes: 1, trial: abandoned},
-	{work: tipsWork, nodes: 1, bucket: true, trial: bucketFillsMemory},
+	{work: forwardWork, nodes: 3, trial: cutConnections},
 	{work: tipsWork, nodes: 3, bucket: true, trial: bucketFillsMemory},
 	{work: tipsWork, nodes: 3, bucket: true, trial: bucketFillsSpool},
 	{work: tipsWork, nodes: 1, bucket: true, trial: chatFillsSpool},

@@ -195,7 +195,7 @@ func (o *operator) loseDisks(ctx context.Context, worst bool) error {
 	sleep(ctx, 10*time.Second) // time enough to elect a leader, and to acknowledge something
 	o.announce("the disks that were kept return: %v", names(keepers))
 	startAll(keepers)
-	return o.mend(ctx, keepers[0], strangers > len(o.members())/2)
+	return o.mend(ctx, strangers > len(o.members())/2)
 }
 
 // spoil gives a stopped node a bad disk, and reports whether that is surely of the node's present life.
