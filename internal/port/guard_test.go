@@ -36,6 +36,7 @@ type fakeGateway struct {
 	links   atomic.Int64
 	update  atomic.Pointer[[]byte] // for a new link
 	latest  atomic.Pointer[link.Conn]
+	hello   atomic.Pointer[mix.Hello]
 	done    <-chan struct{}
 }
 
@@ -83,10 +84,12 @@ func emptyTown(t *testing.T) *town {
 				defer c.Close()
 				g.links.Add(1)
 				g.latest.Store(c)
-				for kind, _, err := c.Receive(); err == nil; kind, _, err = c.Receive() {
+				for kind, body, err := c.Receive(); err == nil; kind, body, err = c.Receive() {
 					switch {
 					case g.frozen.Load() || w.offline.Load():
 					case kind == mix.FrameHello:
+						hello, _ := mix.ParseHello(body)
+						g.hello.Store(&hello)
 						c.Send(mix.FrameDirectory, *g.update.Load())
 					case kind == mix.FramePing:
 						c.Send(mix.FramePing)
@@ -115,6 +118,7 @@ func (w *town) arrive(t *testing.T, saved []directory.Peer) {
 		Network:    w.network,
 		Gateways:   saved,
 		Absences:   w.saved.Absences,
+		Padded:     w.saved.Padded,
 		Seed:       w.saved.Seed,
 		Dial:       w.dial,
 		OnAbsences: func(absences map[link.Key]Absence) { w.saved.Absences = absences },
@@ -261,6 +265,27 @@ func TestSourceFollowsAGatewayThatHasMoved(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEachRunAsksBothGatewaysForOneNewShift(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := emptyTown(t)
+		w.saved.Padded = true
+		shifts := make(map[uint8]bool)
+		for range 8 {
+			w.arrive(t, w.network.Gateways[:sampleSize])
+			w.after(time.Second)
+			w.client.Close()
+			a, b := w.gateways["a:1"].hello.Load(), w.gateways["b:1"].hello.Load()
+			if a.Shift != b.Shift {
+				t.Errorf("the gateways were asked for %d and %d", a.Shift, b.Shift)
+			}
+			shifts[a.Shift] = true
+		}
+		if len(shifts) < 4 {
+			t.Errorf("eight runs asked for %v", shifts)
+		}
+	})
 }
 
 func FuzzParseReply(f *testing.F) {

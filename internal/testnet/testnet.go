@@ -53,6 +53,8 @@ type Options struct {
 
 	// Hooks, if set, gives each relay's and gateway's hooks, whenever it starts.
 	Hooks func(*Node) node.Hooks
+	// AuthorityDial, if set, opens the real authorities' sockets.
+	AuthorityDial link.DialFunc
 }
 
 // A Net is a network's files and nodes.
@@ -154,7 +156,7 @@ func New(dir string, o Options) (*Net, error) {
 			if i >= o.Authorities-o.Liars {
 				return (&clerk{network: n.Network, roster: &n.roster, identity: id, lie: o.Lie}).run(ctx, nd.Address)
 			}
-			return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: rosterFile}, node.Hooks{})
+			return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: rosterFile}, node.Hooks{Dial: o.AuthorityDial})
 		}
 		n.Authorities, n.Network.Authorities = append(n.Authorities, nd), append(n.Network.Authorities, nd.Peer())
 	}

@@ -18,7 +18,7 @@ import (
 
 // All returns the attacks, in the order of the threat model.
 func All() []Attack {
-	return append([]Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, layersAttack}, hostileAttacks...)
+	return append([]Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, phaseAttack, crowdingAttack, lossyAttack, layersAttack}, hostileAttacks...)
 }
 
 // An Attack is one attacker with one aim.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -17,6 +18,9 @@ func TestMain(m *testing.M) {
 func TestShortForms(t *testing.T) {
 	for _, a := range All() {
 		t.Run(a.Name, func(t *testing.T) {
+			if slices.Contains([]string{"crowding", "herd", "swamp"}, a.Name) {
+				t.Parallel() // these mostly wait
+			}
 			result, err := a.Mount(t.Context(), true, 1)
 			if err != nil {
 				t.Fatal(err)

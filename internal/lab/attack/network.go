@@ -21,7 +21,10 @@ const (
 
 	// These two are as in package gateway.
 	padInterval  = 0.25
-	longestQueue = 16
+	longestQueue = 8
+
+	// pullLag is from a constant source's slot to the answer to its pull: a link, there and back.
+	pullLag = 2 * 1.5 * linkDelay
 )
 
 var genesis = time.Unix(1_800_000_000, 0)
@@ -71,9 +74,10 @@ type mint struct {
 }
 
 type route struct {
-	path  sphinx.Path
-	label sphinx.Label
-	spent bool
+	path      sphinx.Path
+	label     sphinx.Label
+	spent     bool
+	delivered bool
 }
 
 func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {

@@ -22,6 +22,8 @@ var hostileAttacks = []Attack{
 	{"evicted", "a last-layer relay has itself evicted, and the service fires the revoked blocks", hostileStage, runEvicted},
 	{"lying", "an authority evicts honest relays and forges their keys", hostileStage, runLying},
 	{"withhold", "a gateway withholds directory updates", hostileStage, runWithhold},
+	herdAttack,
+	swampAttack,
 	{"flood", "openings that go nowhere, to take every seat", sourcesStage, runFlood},
 	{"siege", "hostile sources of every kind, beside honest ones", sourcesStage, runSiege},
 }

@@ -102,7 +102,7 @@ func (v *vigil) matchByTiming(ctx context.Context, name string, play script) []F
 }
 
 func (v *vigil) matchUploads(ctx context.Context) []Finding {
-	steady, eager := v.watch(ctx, terms{constant: true}, v.sessions, sending), v.watch(ctx, terms{constant: true, eager: true}, v.sessions/2, sending)
+	steady, eager := v.watch(ctx, terms{constant: true}, v.sessions, sending), v.watch(ctx, terms{constant: true, eager: true, unshifted: true}, v.sessions/2, sending)
 	hidden, _ := match(steady, byPhase(steady))
 	open, _ := match(eager, byPhase(eager))
 	var speeds []float64
@@ -111,7 +111,7 @@ func (v *vigil) matchUploads(ctx context.Context) []Finding {
 	}
 	return []Finding{
 		Finding{What: "during an upload, by the phase of its clock: constant pacing", Unit: "AUC", Chance: 0.5, Success: hidden}.
-			within(watchAUC, "slots left to cover at random", open),
+			within(watchAUC, "the gateways' secret delay, or slots left to cover at random", open),
 		{What: "cost of constant pacing: an upload's speed", Unit: "KiB/s", Success: mean(speeds)},
 	}
 }

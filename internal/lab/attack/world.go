@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/mix"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
@@ -37,6 +38,7 @@ type world struct {
 	view      *view
 	mint      mint
 	gateways  [2]gatewayModel
+	hello     mix.Hello // what the source has asked of them
 	source    *session.Source
 	intake    *session.Intake
 	keys      sessionKeys
@@ -45,9 +47,11 @@ type world struct {
 	hastenAt  float64 // from when the source's clock runs fast
 	takenOver bool    // a hostile service has stopped the real intake
 
-	onHeard func(*heard) // the service has read a packet
-	onRead  func(to stream.Side, bytes int)
-	onTrip  func(trip)
+	onHeard  func(*heard) // the service has read a packet
+	onRead   func(to stream.Side, bytes int)
+	onTrip   func(trip)
+	onSent   func(left, arrived float64) // a message is on its way to the service
+	onQueued func(fired, ready float64)  // a reply waits for a pull on a padded link
 
 	// What can be seen of it.
 	up, down  []float64  // when packets were on the source's links
@@ -62,9 +66,10 @@ type terms struct {
 	copies   int // blocks for each reply, or zero
 
 	// These take defences away.
-	bias  func(*sphinx.Path) // changes every path
-	eager bool               // a constant source that offers cover is asked again
-	haste float64            // how many seconds its clock gains in a second, after hastenAt
+	bias      func(*sphinx.Path) // changes every path
+	eager     bool               // a constant source that offers cover is asked again
+	unshifted bool               // a constant source's gateways delay nothing
+	haste     float64            // how many seconds its clock gains in a second, after hastenAt
 }
 
 type step struct {
@@ -76,7 +81,8 @@ type step struct {
 type gatewayModel struct {
 	ref            sphinx.Ref
 	dead, unlinked bool
-	tick           float64 // of its padding clock: the last that is taken
+	extraLoss      float64 // of the replies that an ordinary one would deliver
+	tick           float64 // the last of the source's pulls that a reply has taken
 }
 
 // A trip is one packet's way through the layers.
@@ -121,8 +127,10 @@ const noStream = ^stream.ID(0)
 func openWorld(rng *rand.Rand, t terms) *world {
 	w := &world{terms: t, view: wholeView, rand: rng, now: 20 * rng.Float64(), mint: mint{bias: t.bias}, chat: noStream, hastenAt: settled}
 	for i, at := range rng.Perm(gatewayCount)[:2] {
-		w.gateways[i] = gatewayModel{ref: ref(gatewayTier, at), tick: w.now + rng.Float64()}
+		w.gateways[i] = gatewayModel{ref: ref(gatewayTier, at), tick: w.now + pullLag}
+		w.hello.Shift = uint8(rng.Float64() * mix.Shifts)
 	}
+	w.hello.Padded = t.constant && !t.unshifted
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], rng.Uint64())
 	config := session.SourceConfig{Service: serviceKey.PublicKey(), Constant: t.constant, Mint: &w.mint, Rand: rand.NewChaCha8(seed)}
@@ -239,7 +247,12 @@ func (w *world) slot() {
 	}
 	if linked := w.linked(); !linked[w.rand.IntN(len(linked))].dead && w.rand.Float64() >= hopLoss {
 		if at, ok := w.carry(w.drawPath(), false); ok && message != nil {
+			up, _ := w.hello.Delays()
+			at += up.Seconds()
 			w.at(at, func() { w.reachIntake(message) })
+			if w.onSent != nil {
+				w.onSent(w.now, at)
+			}
 		}
 	}
 }
@@ -324,28 +337,38 @@ func (w *world) fire(block *sphinx.Block, message []byte) {
 	if r.spent {
 		return
 	}
-	r.spent, w.replied = true, append(w.replied, w.now)
-	g, label := &w.gateways[0], r.label
+	r.spent = true
+	w.replied = append(w.replied, w.now)
+	g := &w.gateways[0]
 	if g.ref != r.path[gatewayTier].Ref {
 		g = &w.gateways[1]
 	}
+	fired, spent := w.now, *block
 	if at, ok := w.carry(r.path, true); ok {
-		w.at(at, func() { w.deliver(g, label, message) })
+		w.at(at, func() { w.deliver(g, w.mint.route(&spent), fired, message) })
 	}
 }
 
 // deliver is a gateway's last step. Under constant pacing a reply takes the place of padding.
-func (w *world) deliver(g *gatewayModel, label sphinx.Label, message []byte) {
+func (w *world) deliver(g *gatewayModel, r *route, fired float64, message []byte) {
 	at := w.now
-	if g.dead || w.constant && g.tick > at+longestQueue {
+	if g.dead || w.constant && g.tick > at+longestQueue || g.extraLoss > 0 && w.rand.Float64() < g.extraLoss {
 		return
 	}
-	if w.delivered = append(w.delivered, at); w.constant {
-		g.tick += padInterval * max(1, math.Ceil((at-g.tick)/padInterval))
+	r.delivered = true
+	w.delivered = append(w.delivered, at)
+	if w.constant {
+		_, down := w.hello.Delays()
+		ready := at + down.Seconds()
+		if w.onQueued != nil {
+			w.onQueued(fired, ready)
+		}
+		g.tick += padInterval * max(1, math.Ceil((ready-g.tick)/padInterval))
 		at = g.tick
 	} else {
 		w.down = append(w.down, at)
 	}
+	label := r.label
 	w.at(at, func() {
 		_ = w.source.Receive(w.clock(), label, message) // a block may have outlived its credential
 		w.flushSource()

@@ -1,0 +1,190 @@
+package hostile
+
+import (
+	"crypto/rand"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/port"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// The service leaves crowdDepth replies waiting on each of crowdLinks padded links: 75 MiB.
+	crowdLinks = 600
+	crowdDepth = 32
+	// sharedRoom is the replies that may wait in all, in the control's gateways.
+	sharedRoom = 1 << 14
+	// volley replies go to each of a source's gateways at once, and so have to queue there.
+	volley = 12
+)
+
+// crowdLabel marks the crowd's replies.
+var crowdLabel = sphinx.Label{'c', 'r', 'o', 'w', 'd'}
+
+// Crowding is a service that fills one gateway's queues for padded links, and fires a volley at each
+// source with constant pacing. It is told how many arrive, as a source's acknowledgements tell it.
+type Crowding struct {
+	Network testnet.Options
+	Sources int
+	// Copies is how many of the crowd's replies the lab makes of each that reaches the gateway. More
+	// than one saves a small machine the work of sending them all.
+	Copies int
+	// Shared gives the gateways one room for all their queues, as a control.
+	Shared bool
+}
+
+// A victim is a source with constant pacing.
+type victim struct {
+	*port.Client
+	arrived atomic.Int64
+}
+
+// Mount returns how many of the volley were lost, for the sources that use the crowded gateway and
+// for the others.
+func (c Crowding) Mount(t testnet.T) (users, others []float64) {
+	var waiting atomic.Int64 // of the crowd's replies
+	c.Network.Hooks = func(*testnet.Node) node.Hooks { return node.Hooks{Out: c.gatewayHook(&waiting)} }
+	network := testnet.Start(t, c.Network)
+	target := network.Tiers[directory.GatewayTier][0]
+	victims := make([]victim, c.Sources)
+	for i := range victims {
+		v := &victims[i]
+		gateways := network.Network.Gateways
+		first := i % len(gateways)
+		v.Client = follow(t, port.ClientConfig{
+			Network: network.Network, Padded: true, Gateways: slices.Concat(gateways[first:], gateways[:first]),
+			OnReply: func(sphinx.Label, []byte) { v.arrived.Add(1) },
+		})
+		testnet.Eventually(t, "two gateways", func() bool { return len(v.Mailboxes()) == 2 })
+	}
+	crowd := crowdAt(t, target, network.First)
+	service := newSender(t, network)
+	// Everything is made first, since replies wait at a gateway for only 10 s.
+	filling := service.prepare(slices.Repeat(crowd, 2*crowdDepth/c.Copies), crowdLabel)
+	var mailboxes []port.Mailbox
+	for i := range victims {
+		mailboxes = append(mailboxes, victims[i].Mailboxes()...)
+	}
+	volleys := service.prepare(slices.Repeat(mailboxes, volley), sphinx.Label{})
+
+	const enough = crowdLinks * crowdDepth
+	for len(filling) > 0 && waiting.Load() < enough {
+		filling = service.sendSome(filling)
+	}
+	testnet.Eventually(t, "the crowd's queues to fill", func() bool { return waiting.Load() >= enough })
+	for len(volleys) > 0 {
+		volleys = service.sendSome(volleys)
+	}
+	awaitLull(victims, volley*mix.PadInterval+arrival+13*network.Network.Hold)
+
+	for i := range victims {
+		lost := float64(2*volley - victims[i].arrived.Load())
+		if slices.ContainsFunc(mailboxes[2*i:][:2], func(m port.Mailbox) bool { return m.Gateway.Node == target.ID }) {
+			users = append(users, lost)
+		} else {
+			others = append(others, lost)
+		}
+	}
+	return users, others
+}
+
+// gatewayHook counts and copies the crowd's replies. In the control, once they take all the room, it
+// passes only two of anybody else's at a time.
+func (c Crowding) gatewayHook(waiting *atomic.Int64) func(node.Sink) node.Sink {
+	return func(next node.Sink) node.Sink {
+		var crowd int
+		drained := make(map[sphinx.Mailbox]time.Time) // when each queue will be empty
+		return func(p *node.Packet) {
+			switch {
+			case p.Final && p.Label == crowdLabel:
+				for range c.Copies {
+					next(p)
+				}
+				crowd += c.Copies
+				waiting.Add(int64(c.Copies))
+			case !p.Final || !c.Shared || crowd < sharedRoom:
+				next(p)
+			case drained[p.Mailbox].Sub(p.Due) <= mix.PadInterval:
+				drained[p.Mailbox] = p.Due.Add(max(drained[p.Mailbox].Sub(p.Due), 0) + mix.PadInterval)
+				next(p)
+			}
+		}
+	}
+}
+
+// crowdAt opens the service's own padded links. They never pull, so their queues stay full.
+func crowdAt(t testnet.T, gateway *testnet.Node, v *directory.View) (crowd []port.Mailbox) {
+	g := newTroupe(t)
+	ref, _ := v.Ref(gateway.ID)
+	for range crowdLinks {
+		hello := mix.Hello{Padded: true}
+		rand.Read(hello.Secret[:])
+		greet(t, g, gateway, floodAddress, hello)
+		crowd = append(crowd, port.Mailbox{Gateway: ref, Name: hello.Mailbox()})
+	}
+	return crowd
+}
+
+// awaitLull waits for least, and then until nothing has reached any source for a while.
+func awaitLull(victims []victim, least time.Duration) {
+	time.Sleep(least)
+	for before := int64(-1); ; time.Sleep(arrival) {
+		var now int64
+		for i := range victims {
+			now += victims[i].arrived.Load()
+		}
+		if now == before {
+			return
+		}
+		before = now
+	}
+}
+
+// A sender sends many replies, by way of as many couriers as keep each within a gateway's limit.
+type sender struct {
+	t        testnet.T
+	view     *directory.View
+	couriers []courier
+}
+
+type addressed struct {
+	to     sphinx.Ref
+	packet *sphinx.Packet
+}
+
+func newSender(t testnet.T, network *testnet.Net) sender {
+	s := sender{t: t, view: network.First}
+	for range 75 { // 5,000 packets a second
+		s.couriers = append(s.couriers, newCourier(t, network))
+	}
+	return s
+}
+
+func (s sender) prepare(mailboxes []port.Mailbox, label sphinx.Label) (packets []addressed) {
+	specs := make([]sphinx.BlockSpec, len(mailboxes))
+	for i, m := range mailboxes {
+		specs[i] = sphinx.BlockSpec{Path: must.Get(mix.DrawPath(s.view, 0, m.Gateway))(s.t), To: m.Name, Label: label}
+		rand.Read(specs[i].Seed[:])
+	}
+	for _, block := range must.Get(sphinx.NewBlocks(specs))(s.t) {
+		packets = append(packets, addressed{block.FirstHop(), must.Get(block.Reply(nil))(s.t)})
+	}
+	return packets
+}
+
+// sendSome sends one packet by each courier, and returns the rest.
+func (s sender) sendSome(packets []addressed) []addressed {
+	n := min(len(packets), len(s.couriers))
+	for i, p := range packets[:n] {
+		must.Succeed(s.t, s.couriers[i].line.Send(p.to, p.packet))
+	}
+	time.Sleep(spacing)
+	return packets[n:]
+}
