@@ -107,8 +107,9 @@ func (w *world) fillBehindTheBucket(ctx context.Context, dice *rand.Rand, v visi
 	w.invite(v)
 	w.owe(debt{}, func() { sleep(ctx, filling) })
 	w.remark("when full: %s", w.mark.status())
-	if unwell := w.unwellDesks(ctx); len(unwell) == 0 {
-		w.write(line{Kind: untrue, Text: fmt.Sprintf("the bucket had failed for %v, and every desk's /healthz was content", filling)})
+	said := strings.Join(w.unwellDesks(ctx), "; ")
+	if !strings.Contains(said, "bucket") && !strings.Contains(said, "archive") {
+		w.write(line{Kind: untrue, Text: fmt.Sprintf("the bucket had failed for %v, and the desks' /healthz said only %q", filling, said)})
 	}
 }
 
@@ -118,7 +119,7 @@ func (w *world) unwellDesks(ctx context.Context) (reports []string) {
 	w.must(visitor.connect())
 	for _, m := range w.find("intake") {
 		status, text := visitor.try(ctx, above(m.address(), deskPort), "/healthz", "", nil)
-		if status != http.StatusOK || strings.Contains(string(text), "bucket") {
+		if status != http.StatusOK {
 			reports = append(reports, fmt.Sprintf("%s: %d %.200s", m.name, status, text))
 		}
 	}
