@@ -41,7 +41,7 @@ type planCmd struct {
 	Layer3      []string      `required:"" name:"layer3"`
 	Gateway     []string      `required:""`
 	Intake      []string      `required:"" help:"Each also uses the port 100 above its own, and a desk the one 200 above."`
-	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool, and gateway-N its live keys in SPOOL/gateway-N.keys."`
+	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
 	Work        workload      `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
 	Bucket      string        `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
 	Founders    int           `help:"How many of the intake nodes found the cluster. The default is all."`
@@ -109,9 +109,6 @@ func (c *planCmd) Run() error {
 			case "intake":
 				entry += fmt.Sprintf("service = %q\n", hex.EncodeToString(service[:]))
 				file += c.intakeKeys(name, i)
-			}
-			if tier.kind == "gateway" {
-				file += fmt.Sprintf("keep_keys = %q\n", filepath.Join(c.Spool, name+".keys"))
 			}
 			if tier.role != "" {
 				id++
