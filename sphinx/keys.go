@@ -34,7 +34,9 @@ func ParsePublicKey(b []byte) (*PublicKey, error) {
 // Bytes returns the key as ParsePublicKey takes it.
 func (k *PublicKey) Bytes() [KeySize]byte { return k.base.Bytes() }
 
-// A PrivateKey is the private half of a mixing key. It is safe for concurrent use.
+// A PrivateKey is the private half of a mixing key. It cannot be saved, because
+// a key that outlived its replay tags would allow replays. It is safe for
+// concurrent use.
 type PrivateKey struct {
 	public *PublicKey
 
@@ -54,13 +56,6 @@ func GenerateKey() *PrivateKey {
 func newPrivateKey(scalar *[KeySize]byte) *PrivateKey {
 	return &PrivateKey{public: &PublicKey{x25519.PublicBase(scalar)}, scalar: *scalar}
 }
-
-// Export copies the key's secret, or zeros if it has been erased. A key that outlives its replay
-// tags allows replays, so a hop that mixes must never save one.
-func (k *PrivateKey) Export(secret *[KeySize]byte) { k.copyTo(secret) }
-
-// ImportKey returns the key whose secret [PrivateKey.Export] gave.
-func ImportKey(secret *[KeySize]byte) *PrivateKey { return newPrivateKey(secret) }
 
 // Public returns the key's public half.
 func (k *PrivateKey) Public() *PublicKey { return k.public }

@@ -143,7 +143,6 @@ func (d *Descriptor) Follows(old *Descriptor) bool {
 // A MixKey is a private mixing key that its node is to accept packets for.
 type MixKey struct {
 	ID      sphinx.KeyID
-	Epoch   Epoch // in which senders choose it
 	Private *sphinx.PrivateKey
 }
 
@@ -187,7 +186,7 @@ func (k *keyring) live(e Epoch) []MixKey {
 	var live []MixKey
 	for i, key := range k.keys {
 		if at := k.first + Epoch(i); at <= max(e, k.first)+1 {
-			live = append(live, MixKey{keyID(k.generation, at), at, key})
+			live = append(live, MixKey{keyID(k.generation, at), key})
 		}
 	}
 	return live

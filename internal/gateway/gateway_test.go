@@ -266,20 +266,3 @@ func TestPingsAreRationed(t *testing.T) {
 	c.Flush()
 	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
 }
-
-func TestBlocksOutlastARestart(t *testing.T) {
-	t.Parallel()
-	net := testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1})
-	r := rig{t, net.Tiers[directory.GatewayTier][0], net.First}
-	old := r.view.Nodes(directory.GatewayTier)[0]
-	last := net.Tiers[directory.Layers-1][0]
-	r.gateway.Stop()
-	last.Await(t, func(v *directory.View) bool { return !v.Listed(old.Node) })
-	r.gateway.Start()
-	back := func(v *directory.View) bool { return len(v.Nodes(directory.GatewayTier)) == 1 }
-	last.Await(t, back)
-	r.gateway.Await(t, back)
-
-	c := r.greet(mix.Hello{})
-	r.collects(c, r.post(c, mix.Hello{}.Mailbox())) // on a path from the view before the restart
-}

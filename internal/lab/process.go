@@ -76,7 +76,7 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 	case scenario.Relay:
 		return relay.Run(ctx, l.nodeConfig(p.self), p.hooks(ctx))
 	case scenario.Gateway:
-		return p.runGateway(ctx)
+		return gateway.Run(ctx, l.nodeConfig(p.self), p.hooks(ctx))
 	case scenario.Authority:
 		return authority.Run(ctx, authority.Config{Config: l.nodeConfig(p.self), Roster: l.path(rosterFile)}, p.hooks(ctx))
 	case scenario.Intake:
@@ -86,16 +86,6 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 	default:
 		return p.runEditors(ctx)
 	}
-}
-
-// runGateway keeps the gateway's keys on its disk, so that a wipe or a rollback reaches them.
-func (p *process) runGateway(ctx context.Context) error {
-	if err := os.MkdirAll(p.Disk, 0o700); err != nil {
-		return err
-	}
-	cfg := p.layout.nodeConfig(p.self)
-	cfg.KeepKeys = filepath.Join(p.Disk, "keys")
-	return gateway.Run(ctx, cfg, p.hooks(ctx))
 }
 
 func (p *process) hooks(ctx context.Context) node.Hooks {

@@ -6,7 +6,7 @@
 //	poll the links → In hook → unwrap in batches → refuse replays → the Role
 //	→ Out hook → hold queue → blind → check the view → one write for each link
 //
-// It promises that no packet passes twice under one key (but see keptKeys), that holds keep the
+// It promises that no packet passes twice under one key, that holds keep the
 // distribution that senders chose, that every queue is bounded and every drop
 // counted, and that no neighbour can make the loop wait.
 package mix
@@ -64,7 +64,6 @@ type Mixer struct {
 	agent   *directory.Agent
 	poller  *link.Poller
 	workers sync.WaitGroup
-	kept    *keptKeys    // nil but at a gateway; only the agent's goroutine has it
 	linked  atomic.Int64 // outlinks that are up
 	newKeys atomic.Pointer[[]directory.MixKey]
 
@@ -97,32 +96,18 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		inlinks:   make(map[link.Key]*link.Conn),
 		outlinks:  make(map[sphinx.NodeID]*outlink),
 	}
-	if slices.Contains(role.Tiers, directory.GatewayTier) {
-		m.kept = loadKept(n.Config.KeepKeys, n.Log)
-	} else if n.Config.KeepKeys != "" {
-		return nil, fmt.Errorf("a %s must never keep its mixing keys; remove keep_keys", role.Name)
-	}
 	m.in, m.out = n.Hooks.Inbound(m.route), n.Hooks.Outbound(m.Hold)
 	m.agent = directory.NewAgent(directory.AgentConfig{
 		Network:   network,
 		Endpoint:  n.Endpoint,
 		Log:       n.Log,
-		OnKeys:    m.takeKeys,
+		OnKeys:    func(keys []directory.MixKey) { keys = slices.Clone(keys); m.newKeys.Store(&keys) },
 		OnView:    role.OnView,
 		OnEdition: role.OnEdition,
 		Unfit:     m.unfit,
 	})
 	n.ShowClock(m.Clock())
 	return m, nil
-}
-
-// takeKeys leaves the agent's keys for the next tick.
-func (m *Mixer) takeKeys(keys []directory.MixKey) {
-	keys = slices.Clone(keys)
-	if m.kept != nil {
-		keys = m.kept.update(keys, m.unwrapper.full.Load()) // old keys' tags take room too
-	}
-	m.newKeys.Store(&keys)
 }
 
 // unfit takes a node with no room for replay tags out of the view. That ends its generation, and
@@ -165,12 +150,7 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.workers.Wait()
 	defer cancel()
-	m.workers.Go(func() {
-		m.agent.Run(ctx)
-		if m.kept != nil {
-			m.kept.erase()
-		}
-	})
+	m.workers.Go(func() { m.agent.Run(ctx) })
 	m.node.Log.Info("started", "role", m.role.Name, "listen", ln.Addr().String(), "identity", m.node.Endpoint.Identity.Key())
 	defer m.node.Log.Info("stopped", "role", m.role.Name)
 

@@ -128,11 +128,10 @@ func (o *outlink) Closed(why error) {
 
 // forward sends a packet whose hold is over. The view is consulted now, and not
 // when the packet came, so that nothing reaches a generation that has ended.
-// A gateway is exempt: it keeps its old keys, and no block is revoked for its sake.
 func (m *Mixer) forward(p *node.Packet) {
 	o := m.outlinks[p.To.Node]
 	switch {
-	case o == nil || o.peer.Tier != directory.GatewayTier && !m.view.Forwards(p.To):
+	case o == nil || !m.view.Forwards(p.To):
 		m.node.Counters.Drop(node.DropRoute)
 	case o.conn == nil && len(o.waiting) < maxWaiting:
 		o.waiting = append(o.waiting, clone(p))

@@ -19,8 +19,7 @@ const (
 )
 
 // A mixKey is a private key and the tags seen under it. Both exist only in
-// memory and are dropped together, so no crash or old disk can allow a replay
-// at a relay or an intake node.
+// memory and are dropped together, so no crash or old disk can allow a replay.
 type mixKey struct {
 	private *sphinx.PrivateKey
 	tags    *tagSet // nil until the key is first used

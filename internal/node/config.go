@@ -27,9 +27,6 @@ type Config struct {
 	Listen   string     `toml:"listen"`            // host:port for links
 	Metrics  string     `toml:"metrics,omitempty"` // host:port for Prometheus; ":port" is loopback; none if empty
 	Log      slog.Level `toml:"log,omitempty"`     // debug, info, warn or error
-
-	// KeepKeys is a gateway's file for its live mixing keys, with which reply blocks outlast its restart.
-	KeepKeys string `toml:"keep_keys,omitempty"`
 }
 
 // Load reads the node's file at path into cfg, which is a *Config or embeds one.
@@ -52,9 +49,6 @@ func Load(path string, cfg interface{ common() *Config }) error {
 		return fmt.Errorf("%s: set metrics to a port, such as \":9470\", or leave it out", path)
 	}
 	c.Identity, c.Network = Beside(path, c.Identity), Beside(path, c.Network)
-	if c.KeepKeys != "" {
-		c.KeepKeys = Beside(path, c.KeepKeys)
-	}
 	return nil
 }
 

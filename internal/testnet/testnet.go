@@ -178,7 +178,6 @@ func (n *Net) enrol(nd *Node, tier int) {
 	case directory.IntakeTier:
 		nd.Service = n.options.Service
 	case directory.GatewayTier:
-		nd.Config.KeepKeys = nd.Config.Identity + ".kept"
 		nd.run = func(ctx context.Context) error { return gateway.Run(ctx, nd.Config, n.hooks(nd)) }
 		n.Network.Gateways = append(n.Network.Gateways, nd.Peer())
 	default:
@@ -277,7 +276,7 @@ func (nd *Node) Start() {
 	nd.stop = func() error { cancel(); return <-done }
 }
 
-// Stop ends the node, which loses all but its files, as in a crash.
+// Stop ends the node, which loses all but its identity, as in a crash.
 func (nd *Node) Stop() error {
 	stop := nd.stop
 	if nd.stop = nil; stop == nil {
