@@ -37,6 +37,9 @@ const (
 	// firstProbation doubles with each strike, up to maxProbation.
 	firstProbation = 5 * time.Second
 	maxProbation   = 24 * time.Hour
+	// maxGatewayProbation is short, because sources wait for their gateways and do not move. Whoever
+	// can cut a gateway off for a few seconds at a time could otherwise keep them waiting for a day.
+	maxGatewayProbation = 2 * time.Minute
 	// maxStrikes is enough to reach maxProbation.
 	maxStrikes = 16
 	// forgiveAfter a day's work, a strike is taken back.
@@ -218,6 +221,15 @@ func (s *subject) strike(now time.Time, strikes uint8) {
 	}
 }
 
+// term returns how long the node's probation lasts.
+func (s *subject) term() time.Duration {
+	doubled := firstProbation << (s.strikes - 1)
+	if s.Tier == directory.GatewayTier {
+		return min(doubled, maxGatewayProbation)
+	}
+	return min(doubled, maxProbation)
+}
+
 func (s *subject) over() bool {
 	_, over := s.ended[s.descriptor.Generation]
 	return over
@@ -297,8 +309,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	case s.serving:
 		// With nothing to lose, one probe is enough.
 		needed := len(j.inquest.working[s.Tier]) == 0
-		term := min(firstProbation<<(s.strikes-1), maxProbation)
-		if needed && s.record.passes > 0 || s.record.behaved(term) {
+		if needed && s.record.passes > 0 || s.record.behaved(s.term()) {
 			s.serving, s.standing = false, now
 		}
 	case s.charge > 0 && now.Sub(s.pressed) > standFor:

@@ -185,6 +185,18 @@ func TestProbationDoubles(t *testing.T) {
 	})
 }
 
+func TestAGatewaysProbationStaysShort(t *testing.T) {
+	eachSeed(t, 2, 2, func(t *testing.T, w *world) {
+		n := w.tiers[directory.GatewayTier][0]
+		for range 7 { // a relay would by then serve five minutes
+			n.silent = true
+			w.untilOut(silenceLimit, n)
+			n.silent = false
+			w.untilIn(maxGatewayProbation+10*time.Second, n)
+		}
+	})
+}
+
 func TestEmptyLayerWaivesProbation(t *testing.T) {
 	eachSeed(t, 2, 2, func(t *testing.T, w *world) {
 		n := w.tiers[1][0]
