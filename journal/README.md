@@ -62,6 +62,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## Measuring
 
-- [lab](lab.md): a run is a plan and a start time, with no conductor; and how the lab itself spoilt the first full runs.
+- [lab](lab.md): a run is a plan and a start time, with no conductor; how the lab itself spoilt the first full runs; and editors who use the real desk.
+- [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [checker](checker.md): every process draws the same plan; a session's next owner tells its history again, so no missing line needs an excuse.
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.

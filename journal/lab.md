@@ -92,3 +92,28 @@ twice and acknowledged messages missing.
   killed node's does. Only real power cuts test fsync.
 - An isolated node's kernel still acknowledges TCP, so peers find out by their own timeouts, not the kernel's.
 - With constant pacing, a reply's wait for the gateway's clock is counted in `measured.reply_hold_s`.
+
+## Editors at the real desk
+
+The lab's editors used to call the newsroom through a port of the lab's own. That left out what every real message pays
+for: two reads to check the sign-in, a commit for the audit log, and the index. It also let the messages that queued for
+one session share a request, which the desk's API does not. So the main figure flattered. Since d0d2ac6 each intake process
+runs the desk's own server, over TLS, and editors sign in as people do. `desk_wait_s` shows the desk's part of the wait.
+The figures are in [performance.md](../docs/performance.md).
+
+The API takes text, so an editor's content is now random printable ASCII. Nothing on the way compresses it.
+
+How an editor leaves a dead node is part of the measure, so it should be neither stupid nor told of the faults.
+
+| rule | what happens |
+| --- | --- |
+| shun a node for two seconds, then give it messages again (the old one) | by reading: while a node is frozen, messages find that out again every two seconds, at half a second each |
+| ask `/healthz` of a quiet node, and move on after a fixed half second of silence | in a test where every node answered after 6 s, 1,000 requests were put 1,817 to 1,946 times. Moving on leaves gaps in a node's answers, which look like more silence |
+| **the same, with a patience that grows with the latest request's time, and a slow health check not counted as a failure** | chosen: under 1,100 in that test, and a frozen node costs only the requests of its first half second |
+
+## Wrong files
+
+A capacity of 1 made the lab exit 4, and a chat message over 40,000 bytes was retried for ever. The class is any value
+that the lab reads and a program then refuses. Copying each limit into the lab would go stale. So sizes and the capacity
+use the programs' own constants, and the network's settings are shown to the nodes' own parsers, one more key at a time;
+the first refusal names its line (323d772).
