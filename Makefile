@@ -1,7 +1,7 @@
 # make build   every program, in bin/
 # make demo    a whole tip line on this machine, until Ctrl-C
 # make test    every check and test; on Debian it first installs what they need
-# make check   the promises, tested from the outside under 30 seeds of faults; needs root
+# make check   the promises, tested from the outside under 60 seeds of faults; needs root
 # make plants  shows that the check catches a bug planted for each promise
 # make dist    static builds, in dist/
 
