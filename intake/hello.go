@@ -19,10 +19,13 @@ const (
 // An opening is a hello that has got past the door.
 type opening struct {
 	*session.Hello
-	work        int       // the bits that it had to pay
-	mayDisplace bool      // it is returning, and has paid returnWork
-	asked       time.Time // for a seat
+	work   int       // the bits that it had to pay
+	proved int       // the bits that it has paid
+	asked  time.Time // for a seat
 }
+
+// mayDisplace reports whether the hello has paid for a seat that a Stranger is using.
+func (o opening) mayDisplace() bool { return o.Returning && o.proved >= returnWork }
 
 // waits reports whether the hello, if it finds no seat, is to try again.
 func (o opening) waits(now time.Time) bool { return now.Sub(o.asked) < seatWait }
@@ -80,8 +83,7 @@ func (sh *shard) queue(hello *session.Hello) {
 	defer sh.mu.Unlock()
 	if sh.counted && !sh.opening[id] && !sh.seated[id] && len(sh.opening) < maxOpening {
 		sh.opening[id] = true
-		mayDisplace := hello.Returning && n.door.proved(now, hello) >= returnWork
-		n.seats.ask(sh, opening{Hello: hello, work: work, mayDisplace: mayDisplace, asked: now})
+		n.seats.ask(sh, opening{Hello: hello, work: work, proved: n.door.proved(now, hello), asked: now})
 	}
 }
 
@@ -94,7 +96,9 @@ func (sh *shard) decide(hello opening, admit bool) {
 	} else {
 		n.door.shortAt.Store(now.UnixNano())
 	}
-	if !admit && hello.waits(now) {
+	// A flood's hellos, which came while seats were free of charge, must not outwait a rise in price.
+	price := n.door.price(now)
+	if !admit && hello.waits(now) && hello.proved >= price {
 		n.seats.ask(sh, hello) // another session may yet make way
 		return
 	}
@@ -102,9 +106,10 @@ func (sh *shard) decide(hello opening, admit bool) {
 		switch {
 		case admit:
 			sh.open(hello)
-		case hello.Returning && !hello.mayDisplace:
-			n.metrics.demands.Add(1)
-			n.send(hello.Demand(n.door.challenge(now), returnWork))
+		case hello.Returning && !hello.mayDisplace():
+			n.demand(hello, max(price, returnWork))
+		case hello.proved < price:
+			n.demand(hello, price)
 		case hello.Returning && n.hasStrangers(): // one will make way, once it has had its own half minute
 		case !n.door.crowded(n.seats.limit): // a refusal is final, so in doubt leave it to the next hello
 			n.metrics.refusals.Add(1)
@@ -114,6 +119,11 @@ func (sh *shard) decide(hello opening, admit bool) {
 		defer sh.mu.Unlock()
 		delete(sh.opening, id)
 	}()
+}
+
+func (n *Node) demand(hello opening, work int) {
+	n.metrics.demands.Add(1)
+	n.send(hello.Demand(n.door.challenge(time.Now()), work))
 }
 
 func (sh *shard) open(hello opening) {

@@ -48,7 +48,7 @@ func (s *shortage) count(now time.Time, o opening) {
 		return
 	}
 	s.Pressing++
-	if o.mayDisplace {
+	if o.mayDisplace() {
 		s.Returning++
 	}
 }

@@ -129,7 +129,7 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 // sortDisplacersFirst keeps the order otherwise, and returns how many there are.
 func sortDisplacersFirst(requests []opening) (displacers int) {
 	for i, o := range requests {
-		if o.mayDisplace {
+		if o.mayDisplace() {
 			copy(requests[displacers+1:i+1], requests[displacers:i])
 			requests[displacers] = o
 			displacers++
