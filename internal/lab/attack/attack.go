@@ -58,6 +58,9 @@ type Finding struct {
 	Limit *float64 `json:"limit,omitempty"`
 	// Control is required of a finding with a Limit, and must exceed it.
 	Control *Control `json:"control,omitempty"`
+	// AsShipped excuses a finding from that. It is of the programs on their default settings, which
+	// have no defence that could be taken away.
+	AsShipped bool `json:"as_shipped,omitempty"`
 }
 
 // A Control is the same measure with the defence taken away.
@@ -72,6 +75,13 @@ func (f Finding) within(limit float64, without string, control float64) Finding 
 	return f
 }
 
+// atMost returns the finding as a promise of the programs as they are shipped.
+func (f Finding) atMost(limit float64) Finding {
+	f.Limit = &limit
+	f.AsShipped = true
+	return f
+}
+
 // Verdict says how the finding stands to its limit, and whether that is as it should be.
 func (f Finding) Verdict() (verdict string, ok bool) {
 	switch {
@@ -79,6 +89,7 @@ func (f Finding) Verdict() (verdict string, ok bool) {
 		return "reported", true
 	case !(f.Success <= *f.Limit):
 		return "BROKEN", false
+	case f.AsShipped:
 	case f.Control == nil || !(f.Control.Success > *f.Limit):
 		return "CONTROL FAILED", false
 	}

@@ -25,7 +25,8 @@ var hostileAttacks = []Attack{
 	herdAttack,
 	swampAttack,
 	{"flood", "openings that go nowhere, to take every seat", sourcesStage, runFlood},
-	{"siege", "hostile sources of every kind, beside honest ones", sourcesStage, runSiege},
+	{"budgets", "hostile sources of every kind at a small service, to pass its budgets", sourcesStage, runSiege},
+	{"siege", "one stranger with every trick, at the real desk on its default settings", sourcesStage, runTrial},
 }
 
 func runReplay(_ context.Context, s Setting) ([]Finding, error) {

@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,12 +19,14 @@ const (
 	mib = 1 << 20
 	// coreHashes is about what one core does in a second.
 	coreHashes = 10e6
+	// defaultSeats is the intake's default for admit.
+	defaultSeats = 100_000
 	// boundless is a setting so high that it is never reached.
 	boundless = 1 << 24
 )
 
 func runFlood(_ context.Context, s Setting) ([]Finding, error) {
-	flood := hostile.Flood{Admit: 1000, Hellos: 400, Hashes: coreHashes, Length: 75 * time.Second}
+	flood := hostile.Flood{Hellos: 1800, Hashes: 4 * coreHashes, Length: 75 * time.Second}
 	if s.Short { // it cannot be shorter than the time that it takes to notice an abandoned opening
 		flood = hostile.Flood{Admit: 200, Hellos: 40, Hashes: coreHashes / 100, Length: 23 * time.Second}
 	}
@@ -33,7 +36,7 @@ func runFlood(_ context.Context, s Setting) ([]Finding, error) {
 	if err := s.stages(func(t testnet.T) { with = flood.Mount(t) }, func(t testnet.T) { without = free.Mount(t) }); err != nil {
 		return nil, err
 	}
-	seats := float64(flood.Admit)
+	seats := float64(cmp.Or(flood.Admit, defaultSeats))
 	return []Finding{
 		Finding{What: "seats held at the end", Unit: "share", Success: with.Seats / seats}.within(0.5, "a proof of work", without.Seats/seats),
 		{What: "the most work asked for", Unit: "bits", Success: with.Bits},

@@ -14,8 +14,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/lab/attack/hostile"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 	"example.org/wick/sphinx"
 )
@@ -37,6 +39,7 @@ type suspect struct {
 // ServeIfAsked does not return in a process that an attack has started, which is this same program
 // with the same arguments. Call it before any attack is mounted.
 func ServeIfAsked() {
+	hostile.PlayIfAsked(func(dir string, play func(testnet.T)) error { return Setting{Dir: dir}.stage(play) })
 	settings, asked := os.LookupEnv(suspectVariable)
 	if !asked {
 		return

@@ -1,18 +1,19 @@
 package hostile
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/intake"
 	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
 )
 
-// A Flood is openings that are never followed up, sent to take every seat of one intake node,
+// A Flood is openings that are never followed up, sent to take every seat of one real desk,
 // while a real source tries to get in every second.
 type Flood struct {
-	Admit  int     // the node's setting
+	Admit  int     // the node's setting, or zero for the default
 	Hellos int     // a second, each for a new session
 	Hashes float64 // a second, for all of them
 	Length time.Duration
@@ -29,8 +30,8 @@ type Flooded struct {
 // refused or gives up.
 func (f Flood) Mount(t testnet.T) (result Flooded) {
 	const hellosPerLink = 20
-	s := startService(t, testnet.Options{Hold: shortHold}, intake.Config{Admit: f.Admit})
-	m := newMob(t, s, f.Hashes)
+	s := startTipLine(t, testnet.Options{Hold: shortHold}, f.Admit)
+	m := newMob(t, s.Net.Network, s.Address, f.Hashes)
 	for range f.Hellos / hellosPerLink {
 		m.send(time.Second/hellosPerLink, flood)
 	}
@@ -38,21 +39,23 @@ func (f Flood) Mount(t testnet.T) (result Flooded) {
 	var sources sync.WaitGroup
 	defer sources.Wait() // even if the play is cut short
 	for range f.Length / time.Second {
-		cfg := s.Source()
 		sources.Go(func() {
 			start := time.Now()
-			session, err := s.Dial(cfg)
+			ctx, cancel := context.WithTimeout(m.ctx, givesUpAfter)
+			defer cancel()
+			c, err := s.open(ctx, lanternpost.Config{Secret: newSecret()})
 			if err != nil {
 				t.Error("a real source did not get in: ", err)
 				return
 			}
+			t.Cleanup(func() { c.Close() })
 			mu.Lock()
 			result.Waits = append(result.Waits, time.Since(start).Seconds())
 			mu.Unlock()
-			session.Update(m.ctx, abort) // to give its seat back
+			c.Session().Update(m.ctx, abort) // to give its seat back
 		})
 		time.Sleep(time.Second)
-		g := scrape(t, s)
+		g := scrape(t, s.Service)
 		result.Seats, result.Bits = g.sum["sessions"], max(result.Bits, g.most["work_bits"])
 	}
 	sources.Wait()

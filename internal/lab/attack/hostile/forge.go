@@ -36,6 +36,7 @@ type forger struct {
 	*intruder
 	id     session.ID
 	aead   cipher.AEAD
+	cause  session.Cause // that its packets give
 	sent   uint64
 	issued supply.Number
 }
@@ -59,7 +60,7 @@ func envelop(kind byte, id session.ID, content []byte) []byte {
 // write sends an authentic packet, which always asks for an answer. It may have no supply.
 func (f *forger) write(encodedSupply, frames []byte) {
 	f.sent++
-	body := wire.AppendUints(wire.AppendFlags(nil, true, encodedSupply != nil), uint64(session.Running), forgedLife, f.sent)
+	body := wire.AppendUints(wire.AppendFlags(nil, true, encodedSupply != nil), uint64(f.cause), forgedLife, f.sent)
 	nonce := noise(f.aead.NonceSize())
 	f.post(envelop(kindForward, f.id, f.aead.Seal(nonce, nonce, slices.Concat(body, encodedSupply, frames), []byte{kindForward})))
 }
@@ -72,7 +73,13 @@ func (f *forger) supply(blocks []sphinx.Block, expiry time.Time) []byte {
 
 // piece returns a frame with a stream's bytes from an offset. Its checksum is right if that is zero.
 func piece(id stream.ID, from int, content []byte) []byte {
-	sum := crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))
+	return pieceWithSum(id, from, content, crc32.Checksum(content, castagnoli))
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// pieceWithSum is piece, given the checksum of the stream as far as the content's end.
+func pieceWithSum(id stream.ID, from int, content []byte, sum uint32) []byte {
 	return append(wire.AppendUints(nil, frameData, uint64(id), uint64(from), uint64(len(content)), 1, uint64(sum), 0), content...)
 }
 
@@ -84,12 +91,7 @@ func nthStream(n int) stream.ID { return stream.ID(n % (2 * stream.MaxStreams) *
 func oversupply(in *intruder, tick func() bool) {
 	for f := in.enter(tick); tick(); {
 		f.supplier.CompareAndSwap(nil, &f.id)
-		blocks, relays := make([]sphinx.Block, session.BlocksPerPacket), f.follower.View().Nodes(0)
-		for i := 0; i < len(blocks) && len(relays) > 0; i++ {
-			first := relays[i%len(relays)]
-			rand.Read(blocks[i][:])
-			binary.BigEndian.PutUint32(blocks[i][:], uint32(first.Node)<<16|uint32(first.Key))
-		}
+		blocks := f.noiseBlocks()
 		if f.sent%64 == 63 {
 			f.issued += 1 << 20
 		}
@@ -99,6 +101,17 @@ func oversupply(in *intruder, tick func() bool) {
 		}
 		f.write(encoded, nil)
 	}
+}
+
+// noiseBlocks returns a packet's worth of blocks that are noise but for their first hop.
+func (f *forger) noiseBlocks() []sphinx.Block {
+	blocks, relays := make([]sphinx.Block, session.BlocksPerPacket), f.follower.View().Nodes(0)
+	for i := 0; i < len(blocks) && len(relays) > 0; i++ {
+		first := relays[i%len(relays)]
+		rand.Read(blocks[i][:])
+		binary.BigEndian.PutUint32(blocks[i][:], uint32(first.Node)<<16|uint32(first.Key))
+	}
+	return blocks
 }
 
 // neverFinish fills every stream's window but for its first byte.
@@ -129,18 +142,24 @@ func neverRead(in *intruder, tick func() bool) {
 // packet, and as the frames of an authentic one.
 func babble(in *intruder, tick func() bool) {
 	for f, n := in.enter(tick), 0; tick(); n++ {
-		switch content := noise(1 + mix.Rand.IntN(pieceSize)); n % 5 {
-		case 0:
-			in.emitNoise()
-		case 1:
-			f.post(content)
-		case 2:
-			f.post(envelop(kindHello, session.ID(noise(len(f.id))), content))
-		case 3:
-			f.post(envelop(kindForward, f.id, content))
-		case 4:
-			f.write(nil, content)
-		}
+		f.babble(n % babbleKinds)
+	}
+}
+
+const babbleKinds = 5
+
+func (f *forger) babble(kind int) {
+	switch content := noise(1 + mix.Rand.IntN(pieceSize)); kind {
+	case 0:
+		f.emitNoise()
+	case 1:
+		f.post(content)
+	case 2:
+		f.post(envelop(kindHello, session.ID(noise(len(f.id))), content))
+	case 3:
+		f.post(envelop(kindForward, f.id, content))
+	case 4:
+		f.write(nil, content)
 	}
 }
 

@@ -4,19 +4,21 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"maps"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"example.org/wick"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
 	"example.org/wick/sphinx"
 )
 
@@ -31,17 +33,19 @@ const (
 // A mob is hostile sources under one command. They share a view, and the means to solve puzzles.
 type mob struct {
 	*troupe
-	service  *testservice.Service
+	network  *directory.Network
+	address  wick.Address
+	dial     link.DialFunc // nil for the ordinary one
 	key      *ecdh.PublicKey
 	follower *port.Client
 	puzzles  chan *opening
 	supplier atomic.Pointer[session.ID] // one of the sessions that oversupply
 }
 
-func newMob(t testnet.T, s *testservice.Service, hashesPerSecond float64) *mob {
+func newMob(t testnet.T, network *directory.Network, address wick.Address, hashesPerSecond float64) *mob {
 	m := &mob{
-		service: s, key: must.Get(ecdh.X25519().NewPublicKey(s.Address[:]))(t),
-		follower: follow(t, port.ClientConfig{Network: s.Net.Network}),
+		network: network, address: address, key: must.Get(ecdh.X25519().NewPublicKey(address[:]))(t),
+		follower: follow(t, port.ClientConfig{Network: network}),
 		troupe:   newTroupe(t), puzzles: make(chan *opening, solvers),
 	}
 	hashes := rate.NewLimiter(rate.Limit(hashesPerSecond), 16*hashBatch)
@@ -60,9 +64,13 @@ func (m *mob) solve(hashes *rate.Limiter) {
 			return
 		}
 		for o.nonce = 0; o.puzzle.Work(o.nonce) < o.puzzle.Bits; o.nonce++ {
-			if o.nonce%hashBatch == 0 && hashes.WaitN(m.ctx, hashBatch) != nil {
+			if o.nonce%hashBatch != 0 {
+				continue
+			}
+			if hashes.WaitN(m.ctx, hashBatch) != nil {
 				return
 			}
+			runtime.Gosched() // packets come first, when the mob has few cores
 		}
 		select {
 		case o.solved <- o:
@@ -77,8 +85,10 @@ type intruder struct {
 	line     *port.Line
 	gateway  sphinx.Ref
 	replies  chan reply // a link whose replies are not taken from here is not read
+	pace     func()     // if it is set, waits until the next packet may go
 	solved   chan *opening
 	openings map[sphinx.Label]*opening
+	sweptAt  time.Time // when the old ones were last forgotten
 }
 
 type reply struct {
@@ -98,7 +108,7 @@ type opening struct {
 // send starts an intruder, which does act every so often.
 func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)) {
 	m.Go(func() {
-		in := &intruder{mob: m, replies: make(chan reply, 16), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
+		in := &intruder{mob: m, replies: make(chan reply, 256), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
 		next := time.Now()
 		act(in, func() bool {
 			if next = next.Add(mix.DrawHold(every)); time.Since(next) > time.Second {
@@ -106,7 +116,7 @@ func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)
 			}
 			time.Sleep(time.Until(next))
 			for in.line == nil && m.ctx.Err() == nil {
-				in.dial()
+				in.connect()
 			}
 			return m.ctx.Err() == nil
 		})
@@ -116,16 +126,16 @@ func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)
 	})
 }
 
-func (in *intruder) dial() {
-	gateways := in.service.Net.Tiers[directory.GatewayTier]
-	nd := gateways[mix.Rand.IntN(len(gateways))]
-	line, err := port.Dial(in.ctx, nil, nd.Peer())
+func (in *intruder) connect() {
+	gateway := in.network.Gateways[mix.Rand.IntN(len(in.network.Gateways))]
+	line, err := port.Dial(in.ctx, in.dial, gateway)
 	if err != nil {
 		time.Sleep(spacing)
 		return
 	}
 	in.line = line
-	in.gateway, _ = in.follower.View().Ref(nd.ID)
+	listed, _ := in.follower.View().Lookup(gateway.Identity)
+	in.gateway, _ = in.follower.View().Ref(listed.ID)
 	in.Go(func() {
 		for label, payload, err := line.Receive(); err == nil; label, payload, err = line.Receive() {
 			select {
@@ -137,6 +147,9 @@ func (in *intruder) dial() {
 }
 
 func (in *intruder) emit(to sphinx.Ref, p *sphinx.Packet) {
+	if in.pace != nil {
+		in.pace()
+	}
 	if in.line != nil && in.line.Send(to, p) != nil {
 		in.line.Close()
 		in.line = nil
@@ -146,7 +159,7 @@ func (in *intruder) emit(to sphinx.Ref, p *sphinx.Packet) {
 // post sends a message to the service. What cannot be sent is lost, like so much else.
 func (in *intruder) post(message []byte) {
 	v := in.follower.View()
-	intakes := v.Intakes(in.service.Address)
+	intakes := v.Intakes(in.address)
 	if len(intakes) == 0 {
 		return
 	}
@@ -161,7 +174,10 @@ func (in *intruder) post(message []byte) {
 
 // begin sends the hello of a new session.
 func (in *intruder) begin() {
-	maps.DeleteFunc(in.openings, func(_ sphinx.Label, o *opening) bool { return time.Since(o.sent) > answerWithin })
+	if time.Since(in.sweptAt) > time.Second {
+		in.sweptAt = time.Now()
+		maps.DeleteFunc(in.openings, func(_ sphinx.Label, o *opening) bool { return in.sweptAt.Sub(o.sent) > answerWithin })
+	}
 	if machine, err := session.NewSource(time.Now(), session.SourceConfig{Service: in.key, Trace: true}); err == nil {
 		in.hello(&opening{machine: machine, solved: in.solved})
 	}
@@ -185,8 +201,8 @@ func (in *intruder) hello(o *opening) (sent bool) {
 	return message != nil
 }
 
-// attend answers what has come, and returns the secrets of a session that was opened, if one was.
-func (in *intruder) attend() (secrets []byte) {
+// attend answers what has come, and returns the secrets of the sessions that were opened.
+func (in *intruder) attend() (secrets [][]byte) {
 	for {
 		select {
 		case o := <-in.solved:
@@ -200,7 +216,7 @@ func (in *intruder) attend() (secrets []byte) {
 			}
 			for _, c := range o.machine.Flush(time.Now()).Changes {
 				if c.Key == secretsEntry {
-					secrets = c.Value
+					secrets = append(secrets, c.Value)
 				}
 			}
 			if puzzle := o.machine.Puzzle(); puzzle != nil && o.puzzle == nil {
@@ -230,7 +246,7 @@ func (in *intruder) enter(tick func() bool) *forger {
 	for tick() {
 		if secrets := in.attend(); secrets != nil {
 			clear(in.openings)
-			return newForger(in, secrets)
+			return newForger(in, secrets[0])
 		}
 		if time.Since(begun) > 8*in.follower.View().Hold() {
 			begun = time.Now()

@@ -16,12 +16,18 @@ import (
 
 // startService is testservice.Start, with every node's metrics on.
 func startService(t testnet.T, options testnet.Options, common intake.Config) *testservice.Service {
+	s := newService(t, options, common)
+	s.Start()
+	return s
+}
+
+// newService is testservice.New, likewise.
+func newService(t testnet.T, options testnet.Options, common intake.Config) *testservice.Service {
 	s := testservice.New(t, options, common)
 	for i := range s.Configs {
 		host, _, _ := net.SplitHostPort(s.Configs[i].Listen)
 		s.Configs[i].Metrics = fmt.Sprintf("%s:%d", host, 16000+i)
 	}
-	s.Start()
 	return s
 }
 

@@ -112,7 +112,7 @@ func (cfg Siege) Mount(t testnet.T) Withstood {
 	})
 	cfg.Intake.Hooks.Out = cfg.Intake.Hooks.In
 	s.service = startService(t, cfg.Network, cfg.Intake)
-	s.mob = newMob(t, s.service, s.Hashes)
+	s.mob = newMob(t, s.service.Net.Network, s.service.Address, s.Hashes)
 	editors := newTroupe(t)
 	s.open()
 	s.converse(editors, Calm, cfg.Lengths[Calm])

@@ -1,0 +1,163 @@
+package hostile
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// wireSize is about what one packet takes of a link, with its frame, TLS and TCP.
+	wireSize = sphinx.PacketSize + 100
+	// linkRate is the packets a second on each link, which is well within a gateway's limit.
+	linkRate = 90
+	// leastLinks spreads even a small assault over several gateways.
+	leastLinks = 4
+	// sentLine begins the line of the attacker's log that says how many bytes it has sent.
+	sentLine = "bytes sent: "
+)
+
+// An Attacker is one stranger's means.
+type Attacker struct {
+	Cores    int
+	Bits     float64 // a second, on all its links together
+	Sessions int     // that it runs with the real client, beside those that it forges
+	Pingers  int     // links that only ping, and as many again that stall in their handshakes
+	Guesses  float64 // at a sign-in, each second
+}
+
+// An assault is an Attacker's orders. It runs in a process of its own.
+type assault struct {
+	Attacker
+	Network string // the file
+	Address wick.Address
+	Desks   []string // their URLs
+	Editor  string   // a name that has an account
+	Dir     string
+	Start   time.Time
+	Length  time.Duration
+}
+
+// A raid is an assault under way.
+type raid struct {
+	*assault
+	*mob
+	uplink *rate.Limiter // in bytes
+	sent   atomic.Int64
+}
+
+// mount attacks until the process is ended.
+func (a *assault) mount(t testnet.T) {
+	network := must.Get(directory.LoadNetwork(a.Network))(t)
+	r := &raid{assault: a, uplink: rate.NewLimiter(rate.Limit(a.Bits/8), 16*wireSize)}
+	r.mob = newMob(t, network, a.Address, float64(rate.Inf)) // its cores are the limit
+	r.dial = dialFromAnywhere
+	for range max(int(a.Bits/8/wireSize/linkRate)+1, leastLinks) {
+		r.send(time.Millisecond, r.forge)
+	}
+	for range a.Sessions {
+		r.Go(func() { r.impose(t) })
+	}
+	for range a.Pingers {
+		r.Go(r.ping)
+		r.Go(r.stall)
+	}
+	r.Go(r.guess)
+	for range time.Tick(time.Second / 4) {
+		fmt.Fprintln(os.Stderr, sentLine, r.sent.Load())
+	}
+}
+
+// spend waits until the attacker's link has room for so many bytes.
+func (r *raid) spend(bytes int) {
+	r.sent.Add(int64(bytes))
+	for ; bytes > 0; bytes -= wireSize {
+		r.uplink.WaitN(r.ctx, min(bytes, wireSize))
+	}
+}
+
+// dialFromAnywhere gives the attacker as many addresses as it likes, so that no limit by address binds it.
+func dialFromAnywhere(ctx context.Context, network, address string) (net.Conn, error) {
+	from := &net.TCPAddr{IP: net.IPv4(127, 255, byte(mix.Rand.IntN(256)), byte(1+mix.Rand.IntN(250)))}
+	return (&net.Dialer{LocalAddr: from}).DialContext(ctx, network, address)
+}
+
+// dialMetered is dialFromAnywhere, for connections whose writes are to count against the uplink.
+func (r *raid) dialMetered(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := dialFromAnywhere(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return metered{conn, r}, nil
+}
+
+type metered struct {
+	net.Conn
+	raid *raid
+}
+
+func (m metered) Write(p []byte) (int, error) {
+	m.raid.spend(len(p))
+	return m.Conn.Write(p)
+}
+
+// A trick is one way to spend the uplink. Each has it to itself for a while, since each is worst undiluted.
+type trick string
+
+const (
+	trickSeats      trick = "seats"      // open sessions, and leave them
+	trickStock      trick = "stock"      // fill each of those with reply blocks
+	trickAbandon    trick = "abandon"    // send hellos, and follow none up
+	trickPoison     trick = "poison"     // a window of one-byte messages, its first piece last
+	trickDrip       trick = "drip"       // a one-byte message in each packet
+	trickUnfinished trick = "unfinished" // fill every window but for its first byte
+	trickBabble     trick = "babble"     // noise at every depth
+	trickChat       trick = "chat"       // the longest messages, without end
+	trickDocuments  trick = "documents"  // the largest documents
+	trickReturns    trick = "returns"    // return to the heaviest conversations, over and over
+	trickAll        trick = "all"
+)
+
+// programme gives each trick its seconds of programmeLength. A shorter assault is the same, in proportion.
+var programme = []struct {
+	trick   trick
+	seconds float64
+}{
+	{trickSeats, 80}, {trickStock, 90}, {trickAbandon, 30}, {trickPoison, 40}, {trickDrip, 70}, {trickUnfinished, 40},
+	{trickBabble, 20}, {trickChat, 80}, {trickDocuments, 60}, {trickReturns, 30}, {trickAll, 60},
+}
+
+const programmeLength = 600
+
+// trickAt returns the trick that is due after a share of the assault.
+func trickAt(share float64) trick {
+	left := share * programmeLength
+	for _, act := range programme {
+		if left < act.seconds {
+			return act.trick
+		}
+		left -= act.seconds
+	}
+	return trickAll
+}
+
+// trick returns what to do next.
+func (r *raid) trick() trick {
+	due := trickAt(float64(time.Since(r.Start)) / float64(r.Length))
+	if due == trickAll {
+		return programme[mix.Rand.IntN(len(programme)-1)].trick
+	}
+	return due
+}

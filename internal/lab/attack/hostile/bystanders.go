@@ -1,0 +1,269 @@
+package hostile
+
+// This file is the honest side of a trial.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+const (
+	// staffSize is enough editors for one to have an unused code every few seconds.
+	staffSize = 4
+	// One newcomer in documentShare sends a document, of the scenarios' median size.
+	documentShare = 10
+	documentSize  = 200_000
+	// givesUpAfter is when an honest source that is kept waiting becomes an error.
+	givesUpAfter = 3 * time.Minute
+)
+
+// bystanders are the honest sources and editors of a trial.
+type bystanders struct {
+	*troupe
+	visitors  sync.WaitGroup // all that must be over before the purge
+	uploaders sync.WaitGroup // which may have to wait for it
+
+	writer  *editor   // writes every message
+	staff   []*editor // do the chores
+	sources []*lanternpost.Conversation
+	ids     []lanternpost.ID
+	honest  sync.Map // of the ID of every honest conversation
+	owed    atomic.Int64
+	arrived atomic.Int64            // newcomers
+	gone    chan lanternpost.Secret // of newcomers who have left, and may return
+
+	// The trial's lock guards these.
+	due      map[string]dueMessage // by its text
+	reported int                   // how many replies the progress has covered
+}
+
+// A dueMessage is an editor's message that its source has yet to save.
+type dueMessage struct {
+	at    time.Time
+	waits *[]float64
+}
+
+// gather signs the editors in, and has each honest source leave a tip.
+func (s *trial) gather() {
+	s.bystanders = &bystanders{
+		troupe: newTroupe(s.t), due: map[string]dueMessage{}, gone: make(chan lanternpost.Secret, 1<<16),
+		sources: make([]*lanternpost.Conversation, s.Honest), ids: make([]lanternpost.ID, s.Honest),
+	}
+	s.writer = s.enrol(s.ctx, "writer")
+	must.Succeed(s.t, s.writer.signIn(s.ctx))
+	for i := range staffSize {
+		s.staff = append(s.staff, s.enrol(s.ctx, fmt.Sprint("editor-", i)))
+	}
+	errs := make([]error, s.Honest)
+	var dials sync.WaitGroup
+	for i := range s.sources {
+		cfg := lanternpost.Config{Secret: newSecret()}
+		cfg.Events.Received = func(e lanternpost.Entry) { s.received(i, string(e.Text)) }
+		s.ids[i] = cfg.Secret.ID()
+		dials.Go(func() { s.sources[i], errs[i] = s.leaveTip(cfg) })
+		time.Sleep(openEvery)
+	}
+	dials.Wait()
+	s.t.Cleanup(func() {
+		for _, c := range slices.DeleteFunc(s.sources, func(c *lanternpost.Conversation) bool { return c == nil }) {
+			dials.Go(func() { c.Close() })
+		}
+		dials.Wait()
+	})
+	must.Succeed(s.t, errors.Join(errs...))
+	time.Sleep(settleFor * s.Trial.Network.Hold)
+}
+
+// leaveTip begins a conversation, and returns once the newsroom has saved its first message.
+func (s *trial) leaveTip(cfg lanternpost.Config) (*lanternpost.Conversation, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, givesUpAfter)
+	defer cancel()
+	s.honest.Store(cfg.Secret.ID(), true)
+	c, err := s.open(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	_, err = c.Send(ctx, "", bytes.Repeat([]byte("tip "), 500))
+	if err == nil {
+		err = c.WaitSent(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// converse has editors write for a while, on a clock that waits for nobody.
+func (s *trial) converse(length time.Duration, waits *[]float64) {
+	end := time.Now().Add(length)
+	for at := time.Now(); at.Before(end); at = at.Add(mix.DrawHold(time.Second / time.Duration(s.Messages))) {
+		time.Sleep(time.Until(at))
+		text := fmt.Sprintf("%x", noise(messageSize/2))
+		s.mu.Lock()
+		s.due[text] = dueMessage{at, waits}
+		s.mu.Unlock()
+		s.owed.Add(1)
+		s.Go(func() {
+			s.complain("an editor could not write", s.writer.write(s.ctx, s.ids[mix.Rand.IntN(s.Honest)], text))
+		})
+	}
+}
+
+func (s *trial) complain(what string, err error) {
+	if err != nil && s.ctx.Err() == nil {
+		s.t.Error(what, ": ", err)
+	}
+}
+
+// received notes the wait for an editor's message, and answers it.
+func (s *trial) received(source int, text string) {
+	s.mu.Lock()
+	due := s.due[text]
+	delete(s.due, text)
+	s.mu.Unlock()
+	s.note(due.waits, due.at)
+	s.Go(func() {
+		_, err := s.sources[source].Send(s.ctx, "", []byte(text))
+		s.complain("an honest source could not answer", err)
+		s.owed.Add(-1)
+	})
+}
+
+func (s *trial) awaitReplies() {
+	testnet.Eventually(s.t, "every editor's message", func() bool { return s.owed.Load() == 0 })
+}
+
+// everyUntil starts fn again and again, and waits for none before the next.
+func (s *trial) everyUntil(end time.Time, fn func()) {
+	for ; time.Now().Before(end); time.Sleep(s.Every) {
+		s.visitors.Go(fn)
+	}
+}
+
+// newcomer leaves a tip, which an editor labels. It then sends a document, or goes away.
+func (s *trial) newcomer() {
+	start, secret := time.Now(), newSecret()
+	c, err := s.leaveTip(lanternpost.Config{Secret: secret})
+	if err != nil {
+		s.complain("a new source did not get in", err)
+		return
+	}
+	s.note(&s.result.Newcomers, start)
+	for err = newsroom.ErrNotFound; err == newsroom.ErrNotFound && time.Since(start) < givesUpAfter; time.Sleep(time.Second / 4) {
+		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+secret.ID().String(), map[string]string{"label": "real"}, nil)
+	}
+	s.complain("an editor could not label a new tip", err)
+	if s.arrived.Add(1)%documentShare == 1 {
+		s.uploaders.Go(func() { s.sendDocument(c) })
+		return
+	}
+	c.Close()
+	s.gone <- secret
+}
+
+func (s *trial) sendDocument(c *lanternpost.Conversation) {
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(s.ctx, s.Length+s.Rest+givesUpAfter)
+	defer cancel()
+	start := time.Now()
+	_, err := c.Upload(ctx, "", "ledger.csv", bytes.NewReader(noise(documentSize)))
+	if err == nil {
+		err = c.WaitSent(ctx)
+	}
+	s.complain("a document did not arrive", err)
+	s.note(&s.result.Documents, start)
+}
+
+// comeBack has a source that has gone away return by its codename, if there is one.
+func (s *trial) comeBack() {
+	var secret lanternpost.Secret
+	select {
+	case secret = <-s.gone:
+	default:
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, givesUpAfter)
+	defer cancel()
+	start := time.Now()
+	c, err := s.open(ctx, lanternpost.Config{Secret: secret, Return: true})
+	if err == nil {
+		err = errors.Join(c.WaitReady(ctx), c.Close())
+	}
+	s.complain("a source could not return", err)
+	s.note(&s.result.Returns, start)
+}
+
+// doChores has the editors take turns to sign in, and to read and delete a conversation of the attacker's.
+func (s *trial) doChores(end time.Time) {
+	for turn := 0; time.Now().Before(end); turn++ {
+		time.Sleep(s.Every)
+		start, e := time.Now(), s.staff[turn%len(s.staff)]
+		err := e.signIn(s.ctx)
+		if err == nil || err == errNoCode {
+			err = s.deleteOne(e)
+		}
+		s.complain("an editor was refused", err)
+		s.note(&s.result.Chores, start)
+	}
+}
+
+func (s *trial) deleteOne(e *editor) error {
+	var inbox struct{ Conversations []struct{ ID lanternpost.ID } }
+	if err := s.call(s.ctx, e.token, http.MethodGet, "/api/conversations", nil, &inbox); err != nil {
+		return err
+	}
+	for _, c := range inbox.Conversations {
+		if _, honest := s.honest.Load(c.ID); honest {
+			continue
+		}
+		path := "/api/conversations/" + c.ID.String()
+		err := s.call(s.ctx, e.token, http.MethodGet, path, nil, nil)
+		if err == nil {
+			err = s.call(s.ctx, e.token, http.MethodDelete, path, nil, nil)
+		}
+		if err != newsroom.ErrNotFound { // the inbox may still list the last one
+			return err
+		}
+	}
+	return nil
+}
+
+// checkTips sees that every honest conversation has outlived the attack and the purge.
+func (s *trial) checkTips() {
+	ctx, cancel := context.WithTimeout(s.ctx, givesUpAfter)
+	defer cancel()
+	for _, c := range s.sources {
+		s.complain("an honest source's answers did not arrive", errors.Join(c.WaitSent(ctx), c.Session().Err()))
+	}
+	var checks errgroup.Group
+	checks.SetLimit(64)
+	for id := range s.honest.Range {
+		checks.Go(func() error {
+			return s.call(ctx, s.writer.token, http.MethodGet, "/api/conversations/"+id.(lanternpost.ID).String(), nil, nil)
+		})
+	}
+	s.complain("an honest tip has gone", checks.Wait())
+}
+
+// p99 returns zero for no waits.
+func p99(waits []float64) float64 {
+	if len(waits) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(waits))[len(waits)*99/100]
+}

@@ -1,0 +1,196 @@
+package hostile
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/desk"
+)
+
+// A Trial is one Attacker doing its worst to the real tip line, on its default settings, while
+// honest sources and editors go about their business.
+type Trial struct {
+	Network  testnet.Options
+	Attacker Attacker
+
+	Honest   int
+	Messages int           // a second, each from an editor to a random honest source, which answers it
+	Every    time.Duration // between newcomers, between returns, and between an editor's rounds of chores
+
+	Calm   time.Duration // of honest traffic before the attack
+	Length time.Duration // of the attack
+	Rest   time.Duration // from its end to the end of the second measure of idleness
+	Idle   time.Duration // how long each of those measures takes
+
+	// Progress, if it is not nil, is told how things stand as each trick ends.
+	Progress io.Writer
+}
+
+// Tried is what a Trial came to. Waits are in seconds, and sizes in bytes.
+type Tried struct {
+	CalmReplies, Replies []float64 // from when an editor's message was due until its source had saved it
+	Newcomers            []float64 // from dialling until the newsroom had saved a first message
+	Documents            []float64 // from then until a newcomer's document had its receipt
+	Returns              []float64 // from dialling until a source had its history back
+	Chores               []float64 // for an editor to sign in, list, read and delete
+
+	Sent     float64 // by the attacker
+	Sessions float64 // the most that were open
+	Bits     float64 // the most work that was asked for
+	Spool    float64 // the most on one node
+	Memory   float64 // the most that one desk had resident
+	Others   float64 // the most that this process had: every relay, gateway, authority and honest source
+
+	IdleBefore, IdleAfter float64 // the cores that all desks used with nothing to do
+	Left, Unpurged        int     // the attacker's sessions and conversations that the operator saw, before the purge and after
+	Purge                 float64 // the wait for that
+}
+
+// A trial is a Trial under way.
+type trial struct {
+	Trial
+	*tipLine
+	*bystanders
+
+	mu     sync.Mutex
+	result Tried
+}
+
+// Mount runs the trial. It is an error if an honest source is kept out, a message or a tip is lost,
+// an editor is refused, or a step of the desk's fails.
+func (cfg Trial) Mount(t testnet.T) Tried {
+	s := &trial{Trial: cfg, tipLine: startTipLine(t, cfg.Network, 0)}
+	s.gather()
+	s.result.IdleBefore = s.idleCores()
+	s.converse(cfg.Calm, &s.result.CalmReplies)
+
+	window := desk.Window{Since: time.Now()}
+	s.besiege()
+	ended := time.Now()
+	s.awaitReplies()
+	time.Sleep(time.Until(ended.Add(cfg.Rest - cfg.Idle)))
+	s.result.IdleAfter = s.idleCores()
+	s.report("rest", nil)
+
+	s.visitors.Wait()
+	window.Until = time.Now()
+	s.purge(window)
+	s.uploaders.Wait()
+	s.checkTips()
+	s.report("purge", nil)
+	for _, d := range s.desks {
+		if strings.Contains(d.said(), "the handler failed") {
+			t.Error("a step failed at a desk: ", d.said())
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.result
+}
+
+// besiege runs the attacker beside the honest traffic, and watches the desks.
+func (s *trial) besiege() {
+	start := time.Now()
+	orders := &assault{
+		Attacker: s.Attacker, Network: s.Net.NetworkFile, Address: s.Address, Desks: s.urls, Editor: s.staff[0].name,
+		Dir: s.t.TempDir(), Start: start, Length: s.Length,
+	}
+	attacker := startChild(s.t, part{Assault: orders}, fmt.Sprint("GOMAXPROCS=", s.Attacker.Cores))
+	end := start.Add(s.Length)
+	s.visitors.Go(func() { s.converse(s.Length, &s.result.Replies) })
+	s.visitors.Go(func() { s.everyUntil(end, s.newcomer) })
+	s.visitors.Go(func() { s.everyUntil(end, s.comeBack) })
+	s.visitors.Go(func() { s.doChores(end) })
+
+	for current := trickAt(0); time.Now().Before(end); time.Sleep(time.Second / 2) {
+		s.observe()
+		due := trickAt(float64(time.Since(start)) / float64(s.Length))
+		if due != current {
+			s.report(string(current), attacker)
+			current = due
+		}
+	}
+	s.report(string(trickAll), attacker)
+	must.Succeed(s.t, attacker.stop())
+}
+
+// observe notes the peaks so far, and returns the desks' metrics.
+func (s *trial) observe() gauges {
+	g := scrape(s.t, s.Service)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.result
+	r.Sessions = max(r.Sessions, g.sum["sessions"])
+	r.Bits = max(r.Bits, g.most["work_bits"])
+	r.Spool = max(r.Spool, g.most["spool_bytes"])
+	r.Others = peakMemory(os.Getpid())
+	for _, d := range s.desks {
+		r.Memory = max(r.Memory, peakMemory(d.pid))
+	}
+	return g
+}
+
+// report writes a line of progress. The attacker is nil once it has gone.
+func (s *trial) report(after string, attacker *child) {
+	const mib = 1 << 20
+	g := s.observe()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := &s.result
+	if attacker != nil {
+		said := attacker.said()
+		fmt.Sscanf(said[max(strings.LastIndex(said, sentLine), 0):], sentLine+"%g", &r.Sent)
+	}
+	if s.Progress == nil {
+		return
+	}
+	fmt.Fprintf(s.Progress, "after %-10s  sent %5.0f MiB  sessions %6.0f  work %2.0f bits  spool %4.0f MiB  peak memory %4.0f MiB  desks' CPU %4.0f s  reply p99 %5.2f s\n",
+		after, r.Sent/mib, g.sum["sessions"], g.most["work_bits"], g.most["spool_bytes"]/mib, r.Memory/mib, s.desksTime().Seconds(), p99(r.Replies[s.reported:]))
+	s.reported = len(r.Replies)
+}
+
+func (s *trial) desksTime() (sum time.Duration) {
+	for _, d := range s.desks {
+		sum += processorTime(d.pid)
+	}
+	return sum
+}
+
+func (s *trial) idleCores() float64 {
+	before := s.desksTime()
+	time.Sleep(s.Idle)
+	return float64(s.desksTime()-before) / float64(s.Idle)
+}
+
+// purge does what an operator would with lanternpost-desk survey and purge --unread.
+func (s *trial) purge(window desk.Window) {
+	operator := desk.Operator{URL: s.urls[0], Key: s.key, Client: s.http}
+	left := func() (count int) {
+		for _, slice := range must.Get(operator.Survey(s.ctx, window))(s.t) {
+			count += slice.Idle + slice.Empty + slice.Spam + slice.Unread
+		}
+		return count
+	}
+	s.result.Left = left()
+	start := time.Now()
+	must.Get(operator.Purge(s.ctx, desk.Purge{Window: window, Unread: true}))(s.t)
+	s.result.Purge = time.Since(start).Seconds()
+	// The survey follows the cluster a moment behind.
+	for patience := time.Now().Add(stepTimeout); left() > 0 && time.Now().Before(patience); {
+		time.Sleep(time.Second / 4)
+	}
+	s.result.Unpurged = left()
+}
+
+// note adds the time since start to a list of the result's.
+func (s *trial) note(waits *[]float64, start time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	*waits = append(*waits, time.Since(start).Seconds())
+}

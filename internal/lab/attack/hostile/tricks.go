@@ -1,0 +1,237 @@
+package hostile
+
+// This file is what the attacker does to the tip line. Its frames are those of docs/lanternpost.md.
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick"
+	"example.org/wick/internal/mix"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+)
+
+const (
+	chatStream = stream.ID(0)
+	// A forger hears no acknowledgements, so it sends what must arrive several times.
+	confirmCopies = 2
+	poisonCopies  = 5
+	// dripRepeats is how many of its last bytes each packet of a drip repeats, so that loss leaves no gap.
+	dripRepeats = 400
+	// helloEvery is how often each link tries for another seat whatever the trick, which keeps the solvers busy.
+	helloEvery = 400 * time.Millisecond
+	// stepTimeout gives up one write or dial of a real client's, so that it can go on to the next trick.
+	stepTimeout = 10 * time.Second
+)
+
+func tipFrame(kind byte, body ...[]byte) []byte {
+	joined := slices.Concat(body...)
+	return append(binary.BigEndian.AppendUint16([]byte{kind}, uint16(len(joined))), joined...)
+}
+
+func tipHello(returning byte, proof []byte) []byte { return tipFrame(1, []byte{1, returning}, proof) }
+func tipText(text []byte) []byte                   { return tipFrame(2, text) }
+
+func tipOffer(size uint32) []byte {
+	return tipFrame(3, make([]byte, 4), binary.BigEndian.AppendUint32(nil, size), noise(32), []byte("leak.pdf"))
+}
+
+var tinyMessage = tipText([]byte("x"))
+
+// A seat is a forged session with a conversation.
+type seat struct {
+	*forger
+	chat   []byte // all that it has said
+	pieces int    // that it has left unfinished
+}
+
+// sendChat sends part of the chat.
+func (s *seat) sendChat(from, to int) {
+	sum := crc32.Checksum(s.chat[:to], castagnoli)
+	s.write(nil, pieceWithSum(chatStream, from, s.chat[from:to], sum))
+}
+
+// A raider is one link of the raid's, and the sessions that it has opened.
+type raider struct {
+	*intruder
+	all    []*forger
+	seats  []*seat // those that are still talking
+	turn   int
+	opened int
+}
+
+// forge plays the tricks that need forged packets.
+func (r *raid) forge(in *intruder, tick func() bool) {
+	link := rate.NewLimiter(linkRate, 4)
+	in.pace = func() {
+		link.Wait(r.ctx)
+		r.spend(wireSize)
+	}
+	me := &raider{intruder: in}
+	for helloAt := time.Now(); tick(); {
+		trick := r.trick()
+		for _, secrets := range in.attend() {
+			if trick != trickAbandon {
+				me.sit(newForger(in, secrets))
+			}
+		}
+		if trick == trickSeats || trick == trickAbandon || time.Now().After(helloAt) {
+			helloAt = time.Now().Add(helloEvery)
+			in.begin()
+		}
+		if len(me.seats) > 0 {
+			me.play(trick)
+		}
+	}
+}
+
+// sit confirms a new session, in each of the ways that could keep a seat or leave a record.
+func (me *raider) sit(f *forger) {
+	s := &seat{forger: f, chat: append(tipHello(0, noise(32)), tinyMessage...)}
+	me.opened++
+	switch me.opened % 8 {
+	case 0:
+		s.chat = nil
+	case 2:
+		s.chat = tipHello(0, noise(32))
+	case 4:
+		s.chat = tipHello(1, noise(32)) // a return to nothing
+	case 6:
+		f.cause = session.Aborted // it leaves a tip, and gives its seat back
+	default:
+		me.seats = append(me.seats, s)
+	}
+	for range confirmCopies {
+		if s.chat == nil {
+			f.write(nil, nil)
+		} else {
+			s.sendChat(0, len(s.chat))
+		}
+	}
+	me.all = append(me.all, f)
+}
+
+// play sends the next packets of a trick. The sessions take turns, so that none meets its quota soon.
+func (me *raider) play(trick trick) {
+	me.turn++
+	at := me.turn % len(me.seats)
+	s := me.seats[at]
+	switch trick {
+	case trickStock:
+		f := me.all[me.turn%len(me.all)]
+		f.write(f.supply(f.noiseBlocks(), time.Now().AddDate(100, 0, 0)), nil)
+	case trickPoison:
+		s.poison()
+		me.seats = slices.Delete(me.seats, at, at+1) // its chat may have a gap now
+	case trickDrip:
+		s.chat = append(s.chat, tinyMessage...)
+		s.sendChat(max(len(s.chat)-dripRepeats, 0), len(s.chat))
+	case trickUnfinished:
+		s.leaveUnfinished()
+	case trickBabble:
+		s.babble(mix.Rand.IntN(babbleKinds))
+	}
+}
+
+// poison has one step meet a whole window of the shortest messages.
+func (s *seat) poison() {
+	start := len(s.chat)
+	s.chat = append(s.chat, bytes.Repeat(tinyMessage, (stream.InteractiveWindow-start)/len(tinyMessage))...)
+	for from := start + pieceSize; from < len(s.chat); from += pieceSize {
+		for range poisonCopies {
+			s.sendChat(from, min(from+pieceSize, len(s.chat)))
+		}
+	}
+	for range poisonCopies {
+		s.sendChat(0, pieceSize)
+		s.sendChat(pieceSize, start+pieceSize)
+	}
+}
+
+// leaveUnfinished sends pieces that can never be put in order, on the chat and on four uploads.
+func (s *seat) leaveUnfinished() {
+	const piecesInATurn = 10
+	content := noise(pieceSize)
+	for range piecesInATurn {
+		ids := []stream.ID{chatStream, 2, 6, 10, 14}
+		s.write(nil, piece(ids[s.pieces%len(ids)], 2*len(s.chat)+pieceSize+s.pieces/len(ids)*pieceSize, content))
+		s.pieces++
+	}
+}
+
+// impose plays the tricks that need a transport which repairs its losses, with the real client.
+func (r *raid) impose(t testnet.T) {
+	proof := noise(32)
+	var chat, upload *wick.Stream
+	var held *wick.Session
+	begin := func(returning byte) {
+		ctx, cancel := context.WithTimeout(r.ctx, 3*stepTimeout)
+		defer cancel()
+		cfg := wick.Config{Network: r.network, Dir: t.TempDir(), Key: [32]byte(noise(32)), DialContext: r.dialMetered, Returning: returning == 1}
+		next, err := wick.Dial(ctx, r.Address, cfg)
+		if err != nil {
+			return
+		}
+		if held != nil {
+			held.Close()
+		}
+		held, upload = next, nil
+		chat, err = held.OpenStream(ctx, wick.Interactive)
+		if err == nil {
+			chat.Write(tipHello(returning, proof))
+			chat.WaitSaved(ctx)
+		}
+	}
+	text, unsaid := tipText(noise(lanternpost.MaxText)), []byte(nil)
+	for r.ctx.Err() == nil {
+		switch trick := r.trick(); {
+		case chat == nil:
+			begin(0)
+		case trick == trickReturns:
+			begin(1)
+			unsaid = nil
+		case trick == trickChat:
+			if len(unsaid) == 0 {
+				unsaid = text
+			}
+			unsaid = unsaid[writeSome(chat, unsaid):]
+		case trick == trickDocuments && upload == nil:
+			upload = offer(r.ctx, held)
+		case trick == trickDocuments:
+			writeSome(upload, text)
+		default:
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+// writeSome writes what it can within a second, and after an error waits for the rest of that.
+func writeSome(st *wick.Stream, p []byte) int {
+	deadline := time.Now().Add(time.Second)
+	st.SetWriteDeadline(deadline)
+	n, err := st.Write(p)
+	if err != nil {
+		time.Sleep(time.Until(deadline))
+	}
+	return n
+}
+
+// offer begins the largest document, or returns nil.
+func offer(ctx context.Context, held *wick.Session) *wick.Stream {
+	upload, err := held.OpenStream(ctx, wick.Bulk)
+	if err != nil {
+		time.Sleep(time.Second)
+		return nil
+	}
+	upload.Write(tipOffer(lanternpost.MaxDocument))
+	return upload
+}

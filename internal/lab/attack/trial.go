@@ -1,0 +1,73 @@
+package attack
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"example.org/wick/internal/lab/attack/hostile"
+	"example.org/wick/internal/testnet"
+)
+
+// trialFor returns the siege of docs/hostile.md, or its short form.
+func trialFor(s Setting) hostile.Trial {
+	if s.Short {
+		return hostile.Trial{
+			Network:  testnet.Options{Intakes: 1, Hold: 10 * time.Millisecond},
+			Attacker: hostile.Attacker{Cores: 1, Bits: 20e6, Sessions: 2, Pingers: 2, Guesses: 20},
+			Honest:   20, Messages: 10, Every: time.Second,
+			Calm: time.Second, Length: 10 * time.Second, Rest: time.Second, Idle: time.Second / 2,
+		}
+	}
+	return hostile.Trial{
+		Network:  testnet.Options{Relays: 6, Gateways: 4, Authorities: 3, Intakes: 3, Hold: duration(meanHold), Loss: hopLoss},
+		Attacker: hostile.Attacker{Cores: 4, Bits: 100e6, Sessions: 120, Pingers: 300, Guesses: 200},
+		Honest:   4000, Messages: 100, Every: 2 * time.Second,
+		Calm: 20 * time.Second, Length: 10 * time.Minute, Rest: time.Minute, Idle: 10 * time.Second,
+		Progress: os.Stderr,
+	}
+}
+
+func runTrial(_ context.Context, s Setting) ([]Finding, error) {
+	const (
+		// freeCrowd is how many sessions the intake lets in before it asks a flood for work.
+		freeCrowd = 50_000
+		// idleCores is what three desks may use beyond what they did before, for the sessions that are left.
+		idleCores = 0.25
+	)
+	var r hostile.Tried
+	if err := s.stage(func(t testnet.T) { r = trialFor(s).Mount(t) }); err != nil {
+		return nil, err
+	}
+	if r.Left == 0 || !s.Short && r.Sessions < freeCrowd {
+		return nil, fmt.Errorf("the attacker never pressed the desk: %.0f sessions were open, and it left %d", r.Sessions, r.Left)
+	}
+	// A test has too few messages for a p99, and no machine to itself.
+	timed := func(f Finding, limit float64) Finding {
+		if s.Short {
+			return f
+		}
+		return f.atMost(limit)
+	}
+	longest := func(waits []float64) float64 { return quantile(append(waits, 0), 1) }
+	return []Finding{
+		timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(r.Replies, 0.99), Chance: quantile(r.CalmReplies, 0.99)}, 3),
+		{What: "honest reply wait, longest", Unit: "s", Success: longest(r.Replies), Chance: longest(r.CalmReplies)},
+		{What: "a new source's wait for its tip to be saved: median", Unit: "s", Success: quantile(r.Newcomers, 0.5)},
+		timed(Finding{What: "a new source's wait: longest", Unit: "s", Success: longest(r.Newcomers)}, 60),
+		{What: "a new source's document of 200 KB: longest", Unit: "s", Success: longest(r.Documents)},
+		{What: "a returning source's wait: longest", Unit: "s", Success: longest(r.Returns)},
+		{What: "an editor signs in, reads and deletes: longest", Unit: "s", Success: longest(r.Chores)},
+		Finding{What: "one desk's memory", Unit: "MiB", Success: r.Memory / mib}.atMost(2048),
+		{What: "all other nodes' memory, and the honest sources'", Unit: "MiB", Success: r.Others / mib},
+		timed(Finding{What: "the desks' CPU once the attack is over", Unit: "cores", Success: r.IdleAfter, Chance: r.IdleBefore}, r.IdleBefore+idleCores),
+		{What: "sent by the attacker", Unit: "MiB", Success: r.Sent / mib},
+		Finding{What: "one node's spool, for each byte of that", Unit: "bytes", Success: r.Spool / r.Sent}.atMost(2),
+		Finding{What: "sessions open at once", Unit: "sessions", Success: r.Sessions}.atMost(0.9 * defaultSeats),
+		{What: "the most work asked for", Unit: "bits", Success: r.Bits},
+		{What: "left by the attacker", Unit: "sessions", Success: float64(r.Left)},
+		Finding{What: "left after one purge", Unit: "sessions", Success: float64(r.Unpurged)}.atMost(0),
+		{What: "the purge", Unit: "s", Success: r.Purge},
+	}, nil
+}
