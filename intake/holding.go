@@ -41,7 +41,8 @@ func (r *resident) Tight() bool { return r.shard.node.store.Full() }
 // Begin tells the streams what they may take of this pass's packets.
 func (r *resident) Begin(time.Time) {
 	if r.machine != nil {
-		r.machine.Streams.SetRoom(r.shard.node.room())
+		room, _ := r.room()
+		r.machine.Streams.SetRoom(room)
 	}
 }
 
@@ -67,13 +68,18 @@ func (r *resident) drawGrants(now time.Time) time.Time {
 		n.grants.settle(&h.borrower, 0, 0) // so that it goes to the back of the queue
 		demand = streams.Demand()
 	}
+	_, withinQuota := r.room()
+	if !withinQuota {
+		demand.Wanted = 0
+	}
 	more := n.grants.settle(&h.borrower, int64(demand.Granted), int64(demand.Wanted))
 	streams.Grant(int(more))
-	streams.SetRoom(n.room()) // the session may just have made grants scarce
+	room, _ := r.room() // the session may just have made grants scarce
+	streams.SetRoom(room)
 
 	granted := demand.Granted > 0 || more > 0
 	h.borrowing = demand.Backlog > 0
-	r.setHeldBack(h.borrowing && !granted)
+	r.setHeldBack(h.borrowing && !granted && withinQuota)
 	if !granted {
 		h.reviewAt = time.Time{}
 	} else if h.reviewAt.IsZero() {

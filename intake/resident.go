@@ -42,6 +42,7 @@ type resident struct {
 	holding holding
 
 	// The rest belongs to the pass.
+	quota       Quota          // nil if it has none
 	since       time.Time      // when it was loaded, or for a tomb when it was last used
 	owedSince   time.Time      // when it began to wait for an acknowledgement; zero if it does not
 	work        int            // the bits that its opening cost

@@ -48,9 +48,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
-// defaultCap leaves room for twice as much, and is still well short of the
+// DefaultCap leaves room for twice as much, and is still well short of the
 // 8 GB that etcd is built for.
-const defaultCap = 2 << 30
+const DefaultCap = 2 << 30
 
 var (
 	// ErrNoCluster means that the disk is empty and there is nobody to join.
@@ -96,7 +96,7 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Cap = cmp.Or(c.Cap, defaultCap)
+	c.Cap = cmp.Or(c.Cap, DefaultCap)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext

@@ -121,6 +121,7 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 		}
 	}
 	intake.SetStanding(tx, s.standing())
+	intake.SetQuota(tx, s.quota(n.now))
 	if s.unsettled() {
 		n.startSettling(tx.Session().ID(), &s.head)
 	}

@@ -102,6 +102,9 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 	for _, e := range history {
 		v.Items = append(v.Items, c.item(e, time.Now()))
 	}
+	if v.Connection.Tone == Good {
+		explainQuotas(v.Items, history, time.Now())
+	}
 	for _, e := range notResent(o.settings.Lost, history) {
 		v.Items = append(v.Items, c.lostItem(e))
 	}

@@ -1,0 +1,34 @@
+package source
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
+	now := time.Now()
+	history := []lanternpost.Entry{
+		{Time: now.Add(-time.Hour)},
+		{Time: now},
+		{Kind: lanternpost.Upload, Document: &lanternpost.Document{Saved: format.StrangerDocuments + 1}},
+	}
+	told := func() (words [3]bool) {
+		items := []Item{{Tone: Waiting}, {Tone: Waiting}, {Tone: Waiting}, {}}
+		explainQuotas(items, history, now)
+		for i := range words {
+			words[i] = strings.Contains(items[i].State+items[i].Progress, "until an editor has answered")
+		}
+		return words
+	}
+	if got := told(); got != [3]bool{true, false, true} {
+		t.Errorf("a stranger is told: %v", got)
+	}
+	history = append(history, lanternpost.Entry{Kind: lanternpost.FromEditor})
+	if got := told(); got != [3]bool{} {
+		t.Errorf("one that has been answered is told: %v", got)
+	}
+}
