@@ -47,7 +47,7 @@ type NodeStatus struct {
 	Leader    bool   // of etcd
 	Waiting   string // what for; empty once it serves
 	Shards    int
-	Commit    uint64 // how far it has got in the log
+	Commit    uint64 // how far it has got in the log; zero if its disk is from before a restore
 	Used, Cap int64  // of the spool, in bytes
 	SetAside  int    // earlier copies of the spool in its folder
 	Withdrawn string // why it has given up its shards, if it has
@@ -56,7 +56,7 @@ type NodeStatus struct {
 // Status returns the state of every member and invited node, and of any other peer that answers.
 func (a *Admin) Status(ctx context.Context) []NodeStatus {
 	reports := a.survey(ctx)
-	latest := latestOf(copiesOf(leaderOf(0, reports).Cluster, reports))
+	latest := latestOf(copiesOf(newestCluster(reports), reports))
 	addresses := slices.AppendSeq(latest.named(), maps.Keys(reports))
 	if latest.Members == nil {
 		addresses = append(addresses, a.addresses...)
@@ -65,6 +65,9 @@ func (a *Admin) Status(ctx context.Context) []NodeStatus {
 	var nodes []NodeStatus
 	for _, address := range slices.Compact(addresses) {
 		r, up := reports[address]
+		if superseded(r, inOrder(reports)) {
+			r.Commit = 0 // or an operator might salvage it, as the longest log
+		}
 		isMember := slices.ContainsFunc(latest.Members, func(m member) bool { return m.Address == address })
 		nodes = append(nodes, NodeStatus{
 			Address: address, Up: up, Invited: !isMember && latest.Roll[address] == invited, Leader: r.Leader, Waiting: r.Waiting,

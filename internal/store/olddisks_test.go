@@ -258,6 +258,11 @@ func TestDisksFromBeforeARestore(t *testing.T) {
 	expectWait(t, before[1], "before that was restored")
 	expectWait(t, earlier, "before that was restored")
 	expectWait(t, after[0], "which is on "+after[0].Address)
+	for _, n := range adminOf(t, after[0]).Status(patient(t)) {
+		if (n.Commit > 0) != (n.Address == after[0].Address) {
+			t.Errorf("the status gives %s a log of %d", n.Address, n.Commit)
+		}
+	}
 }
 
 // flipBit damages every copy of a key's value in a stopped node's database.

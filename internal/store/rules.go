@@ -58,7 +58,7 @@ func twoClusters(self, other report) (waiting string) {
 
 // awaitColdStart says what a node waits for when there is no leader, if anything.
 func awaitColdStart(self report, reports map[string]report) (waiting string) {
-	cluster := cmp.Or(self.Cluster, latestOf(copiesOf(0, reports)).Cluster)
+	cluster := cmp.Or(self.Cluster, newestCluster(reports))
 	copies := copiesOf(cluster, reports)
 	latest := latestOf(copies)
 	if waiting := awaitOneCluster(copies, reports); waiting != "" {
@@ -117,9 +117,8 @@ func damagedAndMaybeAhead(r report) (waiting string) {
 func awaitOneCluster(copies []report, reports map[string]report) (waiting string) {
 	for _, other := range copiesOf(0, reports) {
 		ours := copies[0]
-		superseded := slices.ContainsFunc(copies, func(r report) bool { return r.supersedes(other) })
 		switch {
-		case other.Cluster == ours.Cluster || superseded:
+		case other.Cluster == ours.Cluster || superseded(other, copies):
 		case other.supersedes(ours):
 			return supersededBy(other)
 		default:
@@ -158,6 +157,17 @@ func awaitEveryone(copies []report, reports map[string]report) (waiting string) 
 		}
 	}
 	return ""
+}
+
+func superseded(old report, others []report) bool {
+	return slices.ContainsFunc(others, func(r report) bool { return r.supersedes(old) })
+}
+
+// newestCluster passes over disks from before a restore, whose logs may well be longer.
+func newestCluster(reports map[string]report) uint64 {
+	all := copiesOf(0, reports)
+	current := slices.DeleteFunc(slices.Clone(all), func(r report) bool { return superseded(r, all) })
+	return latestOf(current).Cluster
 }
 
 func inOrder(reports map[string]report) []report {
