@@ -9,7 +9,7 @@ GO          ?= go
 STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BROWSERTEST := lanternpost/browsertest
 
-# The race detector needs gcc, the model of the supply spin, and the pages a browser.
+# The race detector needs gcc, the models spin, and the pages a browser.
 TOOLS := gcc spin chromium node npm curl
 
 # Every step builds alike, and so do the tests that build programs. So etcd is compiled only

@@ -8,7 +8,8 @@ paused, not killed, and presumably caught up from its own socket buffers.)
 
 No node can tell that its disk is old, so every start is treated as if it were. The rule is at the top
 of `internal/store/guard.go`. The starting design had it as a central script. These are the changes
-that it needed in order to run on each node with no coordinator.
+that it needed in order to run on each node with no coordinator. Starting one at a time, and trusting the disks' list of voters,
+were later found unsafe when the members change: [changing-members](changing-members.md) has what replaced them.
 
 **"Start the most advanced majority" is not safe if a node is still running.** Say the laggard never
 stopped. Start the best two logs beside it, and the second best, which was rolled back, can be elected

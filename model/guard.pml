@@ -11,7 +11,7 @@
  * a cluster whose disks are all good never waits for an operator.
  *
  * Sets of nodes are bit masks. Each BUG_ name plants a fault that the check must find;
- * guard_test.go runs them all. journal/old-disks.md says what is left out.
+ * guard_test.go runs them all. journal/changing-members.md says what is left out.
  */
 
 #ifndef FAULTS

@@ -25,7 +25,7 @@ var guardBugs = map[string]string{
 	"BUG_A_LEARNER_WINS_A_TIE":    operatorNeeded,
 }
 
-// The scripts of four and five nodes take minutes with more faults: see journal/old-disks.md.
+// The scripts of four and five nodes take minutes with more faults: see journal/changing-members.md.
 func TestGuardLosesNoWrite(t *testing.T) {
 	t.Parallel()
 	for script, faults := range map[string]string{"GROW": "3", "SHRINK": "3", "REJOIN": "3", "REPLACE": "1"} {

@@ -66,12 +66,14 @@ func awaitColdStart(self report, reports map[string]report) (waiting string) {
 	}
 	voters := votersOf(latest.Members)
 	var sound, voting int
-	for _, m := range voters {
-		r := reports[m.Address]
-		if r.ID == m.ID && r.Damage == "" {
+	for _, r := range copies {
+		if !isVoter(r.ID, voters) {
+			continue
+		}
+		if r.Damage == "" {
 			sound++
 		}
-		if r.ID == m.ID && r.voting() {
+		if r.voting() {
 			voting++
 		}
 	}
