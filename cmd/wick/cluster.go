@@ -96,6 +96,9 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 
 func printNode(table io.Writer, n store.NodeStatus) (well bool) {
 	switch {
+	case n.Removed:
+		fmt.Fprintf(table, "%s\t-\t-\t-\tremoved: stop it, or add it again\n", n.Address)
+		return true
 	case !n.Up && n.Invited:
 		fmt.Fprintf(table, "%s\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
 		return true

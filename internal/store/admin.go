@@ -44,6 +44,7 @@ type NodeStatus struct {
 	Address   string
 	Up        bool   // it answers, with the right key
 	Invited   bool   // it may join, and has not yet
+	Removed   bool   // it answers, but is no longer part of the cluster
 	Leader    bool   // of etcd
 	Waiting   string // what for; empty once it serves
 	Shards    int
@@ -70,8 +71,10 @@ func (a *Admin) Status(ctx context.Context) []NodeStatus {
 		}
 		isMember := slices.ContainsFunc(latest.Members, func(m member) bool { return m.Address == address })
 		nodes = append(nodes, NodeStatus{
-			Address: address, Up: up, Invited: !isMember && latest.Roll[address] == invited, Leader: r.Leader, Waiting: r.Waiting,
-			Shards: r.Shards, Commit: r.Commit, Used: r.Used, Cap: r.Cap, SetAside: r.SetAside, Withdrawn: r.Withdrawn,
+			Address: address, Up: up, Leader: r.Leader, Waiting: r.Waiting,
+			Invited: !isMember && latest.Roll[address] == invited,
+			Removed: !isMember && latest.Roll[address] == removed,
+			Shards:  r.Shards, Commit: r.Commit, Used: r.Used, Cap: r.Cap, SetAside: r.SetAside, Withdrawn: r.Withdrawn,
 		})
 	}
 	return nodes

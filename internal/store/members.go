@@ -64,7 +64,7 @@ func (s *Store) admitLearner(ctx context.Context, address string) (admission, er
 			return admission{}, err
 		}
 	} else if !s.invited(address) {
-		return admission{}, fmt.Errorf("it is not a member: run `wick cluster add` for %s", address)
+		return admission{}, fmt.Errorf("it is not a member: if it should be, run `wick cluster add` for %s", address)
 	}
 	id := idFor(nil, rand.Text())
 	_, err := s.etcd.AddMember(ctx, etcdMember(id, address, true))

@@ -103,6 +103,14 @@ func TestDisksFromDuringAReplaceWaitForTheNewcomer(t *testing.T) {
 	second := launch(t, old[1])
 	expectWait(t, old[0], fourth.Address+" to answer")
 	expectTip(t, start(t, fourth)[0], first(), second())
+
+	launch(t, configs[2])
+	expectWait(t, configs[2], "not a member")
+	for _, n := range admin.Status(patient(t)) {
+		if n.Removed != (n.Address == configs[2].Address) {
+			t.Errorf("the status of a node, after one was removed: %+v", n)
+		}
+	}
 }
 
 // grow takes a lone node to three, saves a tip, and stops them all. The lone node's
