@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -42,13 +41,6 @@ type Conn struct {
 	behind  time.Time
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func release(b *[]byte) {
-	*b = (*b)[:0]
-	buffers.Put(b)
-}
-
 // Peer returns the other end's identity, which is zero for a source.
 func (c *Conn) Peer() Key { return c.peer }
 
@@ -78,7 +70,7 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 			return ErrFull
 		}
 	}
-	b := buffers.Get().(*[]byte)
+	b := borrowSmall()
 	defer release(b)
 	*b = append(*b, byte(kind), 0, 0, 0)
 	for _, p := range parts {
@@ -106,7 +98,7 @@ func (c *Conn) Receive() (Kind, []byte, error) { return c.reader.next(c.tls) }
 type reader struct {
 	limit  int
 	header [headerSize]byte
-	body   *[]byte // from buffers, so that an idle link holds none
+	body   *[]byte // borrowed
 	have   int     // the bytes of the current frame read so far, header included
 }
 
@@ -126,7 +118,7 @@ func (r *reader) next(stream io.Reader) (Kind, []byte, error) {
 		return 0, nil, ErrOversized
 	}
 	if r.body == nil {
-		r.body = buffers.Get().(*[]byte)
+		r.body = borrowSmall()
 		*r.body = slices.Grow(*r.body, size)[:size]
 	}
 	n, err := io.ReadFull(stream, (*r.body)[r.have-headerSize:])

@@ -152,6 +152,7 @@ func (e Endpoint) handshake(ctx context.Context, raw, via net.Conn, side func(ne
 		return nil, fmt.Errorf("link handshake: %w", err)
 	}
 	c.socket.Conn = raw
+	c.socket.peer = c.peer
 	c.socket.buffered = true
 	return c, nil
 }

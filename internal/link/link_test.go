@@ -248,6 +248,18 @@ func TestPoller(t *testing.T) {
 	}
 }
 
+func TestAStrangerCannotKeepALargeBuffer(t *testing.T) {
+	for range 100 {
+		backlog := make([]byte, 1<<20)
+		release(&backlog)
+		r := reader{limit: 100}
+		r.next(bytes.NewReader([]byte{1, 0, 0, 2, 'h'}))
+		if max(cap(*r.body), cap(*borrow(Key{}))) > smallBuffer {
+			t.Fatal("a stranger was lent a neighbour's buffer")
+		}
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 2, 'h', 'i', 2, 0, 0, 0})
 	f.Add([]byte{1, 255, 255, 255})

@@ -13,11 +13,12 @@ import (
 // not take it is a goroutine started to wait.
 type socket struct {
 	net.Conn
+	peer     Key          // set after the handshake
 	buffered bool         // set after the handshake
 	queuing  atomic.Int32 // the calls of Queue that are under way
 
 	mu       sync.Mutex
-	pending  *[]byte // from buffers; nil when empty
+	pending  *[]byte // borrowed; nil when empty
 	draining int     // the bytes that drain is writing; zero when it is not running
 	err      error
 
@@ -59,7 +60,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		return 0, s.err
 	}
 	if s.pending == nil {
-		s.pending = buffers.Get().(*[]byte)
+		s.pending = borrow(s.peer)
 	}
 	*s.pending = append(*s.pending, p...)
 	return len(p), nil
