@@ -3,6 +3,7 @@
 # make test    every check and test; on Debian it first installs what they need
 # make check   the promises, tested from the outside under 60 seeds of faults; needs root
 # make plants  shows that the check catches a bug planted for each promise
+# make rush    8,000 sources upload 1 MB each at once; needs 32 cores and 64 GB
 # make dist    static builds, in dist/
 
 GO          ?= go
@@ -38,7 +39,7 @@ MAKEFLAGS += --no-print-directory
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: check plants build demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist clean
+.PHONY: rush check plants build demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -46,6 +47,10 @@ build:
 demo: build
 	$(GO) build -o bin/ ./internal/demo
 	@bin/demo
+
+rush: build
+	$(GO) build -o bin/ ./internal/rush
+	bin/rush $(RUSH)
 
 # Tests that run a network in real time mostly wait, and must have the processor when they
 # want it. What only computes runs beside them, in the gaps. No test needs a debugger's
