@@ -29,7 +29,7 @@ const (
 	copiesShare       = 4
 	queuedShare       = 4
 
-	// keyCost is the memory that etcd's index takes for one key of the spool, as measured.
+	// keyCost is the memory that etcd's index takes for one key of the spool: 197 bytes, and some history.
 	keyCost = 256
 
 	// Past the streams' budget or the spool's cap, what a session may hold of chat is halved for each

@@ -84,6 +84,29 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Uploads will soon wait. Check the desk's log for errors from the bucket, then see the runbook."
+      - alert: WickNodeCannotWrite
+        expr: wick_intake_unsaved_seconds > 30
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has saved nothing for {{ $value }} s. See its log, and run wick cluster status."
+      - alert: LanternpostArchiveFailing
+        expr: lanternpost_archive_failing == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the bucket, so documents get no receipts. Its log says why."
+      - alert: WickUploadsStandStill
+        expr: wick_intake_uploads_still_seconds > 120
+        labels: {severity: page}
+        annotations:
+          summary: "Uploads wait at {{ $labels.instance }}, and none has moved for {{ $value }} s. The desk's /healthz says why."
+      - alert: WickIndexNearlyFull
+        expr: wick_intake_kept_memory_bytes > 0.7 * wick_intake_memory_limit_bytes
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The spool's index will fill memory_mib, and sources could then add nothing. Delete conversations, or raise it."
       - alert: WickDiskNearlyFull
         expr: wick_store_disk_free_bytes < 2e9
         for: 10m

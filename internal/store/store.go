@@ -27,7 +27,7 @@
 //	commit.go   save their changes in groups, behind the fence
 //	swap.go     save the keys that belong to no shard
 //	route.go    carry packets and calls to a shard's owner
-//	upkeep.go   compact, and measure the spool, with keys.go
+//	upkeep.go   compact, and measure the spool, and memory.go its memory
 package store
 
 import (

@@ -90,6 +90,7 @@ func (s *Store) keepMeasuring() {
 			s.cfg.Log.Warn("the spool's state has changed", "full", full, "used", s.used.Load(), "cap", s.cfg.Cap, "disk_free", s.diskFree.Load())
 		}
 		s.trimMapping(maxMapped)
+		s.trimLog(logBytes)
 	}
 }
 

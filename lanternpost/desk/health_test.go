@@ -1,0 +1,49 @@
+package desk
+
+import (
+	"net/http/httptest"
+	"runtime"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
+	t.Parallel()
+	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{}), t: t}
+	o.clock.Store(time.Now().UnixNano())
+	d := New(o.Rooms[0], Config{Key: Key{1}}) // it is not run, so it does not report its own memory
+	d.now = o.now
+	server := httptest.NewServer(d)
+	t.Cleanup(server.Close)
+	o.urls = [2]string{server.URL, server.URL}
+	c := o.stranger()
+
+	testnet.Eventually(t, "good health", func() bool {
+		status, _ := c.do("GET", "/healthz", nil)
+		return status == 200
+	})
+	d.node.SetMemory(1 << 40)
+	c.want(503, "GET", "/healthz", nil, "memory budget")
+	c.want(200, "GET", "/readyz", nil, "ok")
+	o.editor("ada", true) // who can still come in
+}
+
+func TestTheIndexKnowsItsSize(t *testing.T) {
+	liveHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	before, x := liveHeap(), newIndex()
+	for i := range 20_000 {
+		x.addSample(i)
+	}
+	if grown := liveHeap() - before; grown > x.memory() || grown < x.memory()/2 {
+		t.Errorf("the index takes %d bytes, and reports %d", grown, x.memory())
+	}
+}
