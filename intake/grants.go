@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// leastPortion is several whole pieces, so that a turn is worth its round trip.
-	leastPortion = 512 << 10
+	// leastPortion makes a turn worth its round trip, and bounds how many upload at once. With more,
+	// they only crowd each other out of the network. journal/room.md has the figures.
+	leastPortion = 1 << 20
 	// One session is given at most one part in so many of the pool, which leaves some for a newcomer.
 	mostPortionShare = 4
 )

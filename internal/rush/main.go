@@ -30,7 +30,7 @@ var (
 	size       = flag.Int("size", 1_000_000, "the bytes of each document")
 	leaveEvery = flag.Int("leave-every", 4, "one in so many leaves half way")
 	nodes      = flag.Int("nodes", 3, "intake nodes")
-	relays     = flag.Int("relays", 3, "relays in each layer")
+	relays     = flag.Int("relays", 5, "relays in each layer")
 	loss       = flag.Float64("loss", 0, "the share of packets that each hop drops")
 	nodesDir   = flag.String("dir", "", "where the nodes keep their files (default: the temporary folder)")
 	sourcesDir = flag.String("sources-dir", "", "where the sources keep theirs, three times their documents (default: the same)")

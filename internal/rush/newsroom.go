@@ -90,7 +90,7 @@ type desk struct {
 func startNewsroom(p *programs, dir string) (*newsroom, error) {
 	room := &newsroom{network: filepath.Join(dir, "network.toml")}
 	found := make(chan string, 1)
-	lab := p.command("wick-lab", "up", "--dir", dir, "--gateways", "4",
+	lab := p.command("wick-lab", "up", "--dir", dir, "--gateways", "6",
 		"--relays", fmt.Sprint(*relays), "--intake", fmt.Sprint(*nodes), "--loss", fmt.Sprint(*loss))
 	err := p.start(lab, func(line string) {
 		if words := strings.Fields(line); len(words) == 2 && words[0] == "address" {
@@ -134,7 +134,8 @@ func (room *newsroom) startDesk(p *programs, dir string, i int) error {
 	}
 	cmd := p.command("lanternpost-desk", "run", deskFile)
 	err := p.start(cmd, func(line string) {
-		if !strings.Contains(line, `"level":"INFO"`) && p.ctx.Err() == nil {
+		routine := strings.Contains(line, `"level":"INFO"`) || strings.Contains(line, "not serving yet")
+		if !routine && p.ctx.Err() == nil {
 			fmt.Printf("        node %d: %s\n", i, line)
 		}
 	})
