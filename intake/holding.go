@@ -31,8 +31,7 @@ type holding struct {
 
 // patience returns how long a source may be silent, or slow, before the room that it has is given up.
 func (r *resident) patience() time.Duration {
-	const holds = 60 // ten round trips
-	return max(awayAfter, holds*r.shard.node.port.View().Hold())
+	return when.Stretch(awayAfter, r.shard.node.port.View().Hold())
 }
 
 // Tight reports whether the service's writes to bulk streams must wait.

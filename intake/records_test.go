@@ -2,13 +2,16 @@ package intake
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 
+	"example.org/wick"
 	"example.org/wick/internal/store"
 )
 
@@ -61,6 +64,31 @@ func (s *script) Watch(_ context.Context, _ string, after int64) iter.Seq2[store
 			}
 		}
 		yield(store.Entry{}, io.EOF)
+	}
+}
+
+// Deleting lists one batch after another, so listing a batch must not cost as much as the whole table.
+func TestListingFromAKeyReadsNothingBeforeItAndLittleAfter(t *testing.T) {
+	var id wick.SessionID
+	var table []store.Entry
+	for i := range 10_000 {
+		table = append(table, store.Entry{Key: recordKey(id, fmt.Sprintf("log/%05d", i))})
+	}
+	read := 0
+	page := pager(func(_, after string, limit int) ([]store.Entry, error) {
+		first := sort.Search(len(table), func(i int) bool { return table[i].Key > after })
+		read += limit
+		return table[first:min(first+limit, len(table))], nil
+	})
+	var keys []string
+	for r := range page.recordsAfter(id, "log/", "log/04999") {
+		keys = append(keys, r.Key)
+		if len(keys) == 100 {
+			break
+		}
+	}
+	if keys[0] != "log/05000" || read > 200 {
+		t.Errorf("began at %s, and read %d records", keys[0], read)
 	}
 }
 

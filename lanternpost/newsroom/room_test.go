@@ -190,6 +190,16 @@ func TestDeletingDoesNotWaitForTheArchive(t *testing.T) {
 	})
 }
 
+func TestALongHistoryIsDeletedInBatches(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room, s := r.Rooms[0], r.Begin()
+	notes := slices.Repeat([]newsroom.Message{{Text: []byte("a note"), Note: true}}, 1100) // more than one batch of each table
+	must.Get(room.SendAll(t.Context(), s.ID, notes))(t)
+	must.Succeed(t, room.Delete(t.Context(), s.ID))
+	nothingLeft(t, room, s.Session().ID())
+}
+
 // forgetfulArchive says yes to everything, and keeps nothing.
 type forgetfulArchive struct{ newsroom.Folder }
 
