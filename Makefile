@@ -32,7 +32,7 @@ RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
 
 # The attacks that run apart from the other tests: simulations, and those that load a machine.
 VIRTUAL := outage|hoard|watcher|layers
-HEAVY   := alone|flood|siege
+HEAVY   := alone|flood|budgets|siege
 
 MAKEFLAGS += --no-print-directory
 
@@ -82,7 +82,7 @@ test-pure:
 # The lab's sources yield to every other process, so its tests have no other package beside them.
 test-heavy:
 	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/alone'
-	$(RACE) ./internal/lab/attack -run 'TestShortForms/(flood|siege)'
+	$(RACE) ./internal/lab/attack -run 'TestShortForms/(flood|budgets|siege)'
 	$(RACE) ./internal/lab
 
 test-race:

@@ -42,6 +42,7 @@ type resident struct {
 	holding holding
 
 	// The rest belongs to the pass.
+	reloadPause time.Duration  // that its last refused save cost, until one succeeds
 	quota       Quota          // nil if it has none
 	since       time.Time      // when it was loaded, or for a tomb when it was last used
 	owedSince   time.Time      // when it began to wait for an acknowledgement; zero if it does not
@@ -261,6 +262,9 @@ func (r *resident) Save(batch *session.Batch, records []session.Change, confirm 
 	if used := confirm || len(records) > 0; used || len(batch.Changes) > 0 {
 		if err := r.shard.commit(context.Background(), r.changes(batch, records)); err != nil {
 			return err
+		}
+		if len(batch.Changes)+len(records) > 0 {
+			r.reloadPause = 0
 		}
 		if used && r.machine == nil {
 			r.since, r.retiring = time.Now(), false

@@ -14,9 +14,14 @@ import (
 	"example.org/wick/internal/store"
 )
 
-// reloadAfter is the pause before reading the store again after an error, and before loading a
-// session again after the store has refused its changes.
-const reloadAfter = time.Second
+const (
+	// reloadAfter is the pause before reading the store again after an error, and before loading a
+	// session again after the store has refused its changes.
+	reloadAfter = time.Second
+	// The second kind doubles up to longestReload, since the session may well ask for the same again.
+	// It hears no packets meanwhile.
+	longestReload = 16 * time.Second
+)
 
 // errMoved is why a session stops on a node that has lost its shard.
 var errMoved = fmt.Errorf("%w: %w", wick.ErrClosed, store.ErrLost)
@@ -32,15 +37,16 @@ type shard struct {
 
 	mu        sync.Mutex
 	residents map[wick.SessionID]*resident
-	seated    map[wick.SessionID]bool // the sessions that count against the limit
-	opening   map[wick.SessionID]bool // those whose hello waits for a seat
-	counted   bool                    // every session has been loaded, so seated is complete
+	seated    map[wick.SessionID]bool          // the sessions that count against the limit
+	opening   map[wick.SessionID]bool          // those whose hello waits for a seat
+	pauses    map[wick.SessionID]time.Duration // of those that wait to be loaded again
+	counted   bool                             // every session has been loaded, so seated is complete
 }
 
 func (n *Node) own(owned *store.Shard) {
 	sh := &shard{
 		Shard: owned, node: n, residents: map[wick.SessionID]*resident{},
-		seated: map[wick.SessionID]bool{}, opening: map[wick.SessionID]bool{},
+		seated: map[wick.SessionID]bool{}, opening: map[wick.SessionID]bool{}, pauses: map[wick.SessionID]time.Duration{},
 	}
 	n.shards[sh.Index].Store(sh)
 	n.wg.Go(sh.run)
@@ -168,6 +174,8 @@ func (sh *shard) house(r *resident) {
 	sh.setSeat(r.id, r.seated)
 	sh.mu.Lock()
 	sh.residents[r.id] = r
+	r.reloadPause = sh.pauses[r.id]
+	delete(sh.pauses, r.id)
 	sh.mu.Unlock()
 	r.driver.Kick()
 }
@@ -175,14 +183,19 @@ func (sh *shard) house(r *resident) {
 // evict takes a session that has stopped out of the table. If its save was refused, it is loaded
 // again as the store has it.
 func (sh *shard) evict(r *resident, why error) {
+	refused := errors.Is(why, wick.ErrNotSaved)
+	pause := min(max(2*r.reloadPause, reloadAfter), longestReload)
 	sh.mu.Lock()
 	delete(sh.residents, r.id)
+	if refused {
+		sh.pauses[r.id] = pause
+	}
 	sh.mu.Unlock()
-	if !errors.Is(why, wick.ErrNotSaved) {
+	if !refused {
 		return
 	}
 	sh.node.log.Warn("a session's changes were not saved", "why", why)
-	time.AfterFunc(reloadAfter, func() {
+	time.AfterFunc(pause, func() {
 		if _, err := sh.load(r.id); errors.Is(err, ErrNoSession) {
 			sh.unseatAbsent(r.id)
 		}
@@ -195,6 +208,7 @@ func (sh *shard) unseatAbsent(id wick.SessionID) {
 	defer sh.mu.Unlock()
 	if sh.residents[id] == nil && !sh.opening[id] {
 		delete(sh.seated, id)
+		delete(sh.pauses, id)
 		sh.node.seats.ask(sh)
 	}
 }

@@ -183,23 +183,28 @@ func (d *Desk) remove(v *visit, name string) error {
 // errBusy means that guessers have taken all the time that strangers' passphrases may have.
 var errBusy = errors.New("too many passphrases are waiting")
 
-// strangersWait is how long a passphrase from an unfamiliar address waits for its slot: some twenty turns.
-const strangersWait = 2 * time.Second
+const (
+	// Passphrases from unfamiliar addresses are stretched at this rate at most, which takes about a third of a core.
+	strangersPerSecond, strangersBurst = 2, 10
+	// strangersWait is how long one of them waits for its turn.
+	strangersWait = 2 * time.Second
+)
 
 // stretch hashes a passphrase. There is one slot for trusted visitors and one for all others, which
 // bounds the memory and the time that guessers can take, and keeps them out of editors' way.
 func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trusted bool) ([]byte, error) {
 	slot := d.trustedSlot
-	var impatient <-chan time.Time
 	if !trusted {
 		slot = d.strangersSlot
-		impatient = time.After(strangersWait)
+		impatient, cancel := context.WithTimeout(ctx, strangersWait)
+		defer cancel()
+		if d.strangersPace.Wait(impatient) != nil {
+			return nil, errBusy
+		}
 	}
 	select {
 	case slot <- struct{}{}:
 		defer func() { <-slot }()
-	case <-impatient:
-		return nil, errBusy
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -76,7 +76,8 @@ type Desk struct {
 	strangers     *rate.Limiter // audited guesses that no lock-out counts
 	trustedSlot   chan struct{} // for stretching a passphrase
 	strangersSlot chan struct{} // likewise
-	readings      sync.Map      // when each reading was last audited
+	strangersPace *rate.Limiter
+	readings      sync.Map // when each reading was last audited
 }
 
 // New returns the desk of a newsroom node.
@@ -86,6 +87,7 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: room.Node().Now, clockError: room.Node().ClockError,
 		guessers: guessers{limits: map[guesser]*rate.Limiter{}}, strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
 		trustedSlot: make(chan struct{}, 1), strangersSlot: make(chan struct{}, 1),
+		strangersPace: rate.NewLimiter(strangersPerSecond, strangersBurst),
 	}
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()

@@ -76,6 +76,7 @@ type request struct {
 	ID       lanternpost.ID    `json:",omitzero"`  // the conversation to seal
 	Queued   int               `json:",omitempty"` // as the job that refuses saw it
 	Before   time.Time         `json:",omitzero"`
+	Busy     bool              `json:",omitempty"` // why a return is refused
 	Prefix   string            `json:",omitempty"`
 	After    string            `json:",omitempty"` // the last key that was removed
 	Document string            `json:",omitempty"`

@@ -97,6 +97,13 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 		return n.refuse(ctx, session, h)
 	}
 	if place == len(l.sessions) {
+		busy, err := n.lineIsBusy(ctx, l)
+		if err != nil {
+			return err
+		}
+		if busy {
+			return n.waitOutside(ctx, session, h)
+		}
 		if err := n.enqueue(ctx, session, l); err != nil {
 			return err
 		}
@@ -119,9 +126,6 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 // successor. So it is asked, after the line was read, whether it is still joining; and the line is
 // written only if it has not changed since that reading.
 func (n *Newsroom) enqueue(ctx context.Context, session wick.SessionID, l line) error {
-	if len(l.sessions) == maxLine {
-		return errMoved
-	}
 	if _, err := n.call(ctx, session, request{Op: opQueue}); err != nil {
 		return err
 	}
@@ -273,6 +277,9 @@ func (s *step) join(req request) error {
 		return nil
 	case req.Op == opRefuse && req.Queued != s.Queued:
 		return errMoved // another job has read the line since, and may have sealed a session for this one
+	case req.Op == opRefuse && req.Busy:
+		s.Stage = stranger
+		s.abort(reasonBusy)
 	case req.Op == opRefuse && s.Return:
 		s.Stage = stranger
 		if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: false})); err != nil {
@@ -285,6 +292,7 @@ func (s *step) join(req request) error {
 			s.head = head{Summary: old.Summary, Return: true, Tidy: req.From, Chat: s.Chat, Weight: old.Weight, Stored: old.Stored,
 				Out: ledger.Outbox{Saved: old.Out.Saved}, Owed: true, Replay: old.Entries}
 			s.Returns++
+			s.Returned = s.n.now()
 			s.Over = false
 			s.touch(s.n.now())
 		}

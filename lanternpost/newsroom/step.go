@@ -22,6 +22,7 @@ const (
 	reasonDeleted   = "the newsroom deleted the conversation"
 	reasonTaken     = "the codename already has a conversation"
 	reasonLoitered  = "the source never began a conversation"
+	reasonBusy      = "the codename has been used too often just now"
 	reasonUnknown   = "the newsroom does not know the codename"
 )
 
@@ -51,6 +52,8 @@ type head struct {
 	Return bool `json:",omitempty"`
 	// Queued counts the jobs that have set out to put a joining session in its line.
 	Queued int `json:",omitempty"`
+	// Returned is when this session took the conversation over, if it did.
+	Returned time.Time `json:",omitzero"`
 	// Tidy is the predecessor whose records have been copied, and are still to be removed.
 	Tidy wick.SessionID `json:",omitzero"`
 	Chat wick.StreamID

@@ -1,8 +1,10 @@
 package newsroom
 
 import (
+	"context"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
@@ -18,8 +20,6 @@ func (h *head) standing() intake.Standing {
 	switch {
 	case h.loitering():
 		return intake.Idle
-	case h.Stage == joining && h.Return:
-		return intake.Known // it is about to learn which it is
 	case h.Answered():
 		return intake.Known
 	}
@@ -68,4 +68,50 @@ func (h *head) quota(now func() time.Time) intake.Quota {
 		}
 		return allowed
 	}
+}
+
+// A return copies the whole history for the price of a few packets. So after each, a stranger's
+// conversation rests for as long as its history would take at copyRate. That is over before an
+// honest source could even open its next session, unless it has written hundreds of pages.
+const (
+	copyRate = 8 << 10 // bytes a second
+	// A history of up to lightHistory costs about what the opening does, and needs no rest.
+	lightHistory = 64 << 10
+	// longestOutside is how long a return waits for a place in the line. It is then failed, or a
+	// flood of them would keep the node asking for ever.
+	longestOutside = time.Minute
+)
+
+// rest returns how long the conversation rests after a return.
+func (h *head) rest() time.Duration {
+	history := h.Filed + int64(h.Count[lanternpost.Upload])*2*recordCost
+	if h.Answered() || history <= lightHistory {
+		return 0
+	}
+	return time.Duration(history/copyRate) * time.Second
+}
+
+// lineIsBusy reports whether a further session must wait outside a conversation's line.
+func (n *Newsroom) lineIsBusy(ctx context.Context, l line) (bool, error) {
+	if len(l.sessions) == 0 || len(l.sessions) == maxLine {
+		return len(l.sessions) == maxLine, nil
+	}
+	first, err := n.call(ctx, l.sessions[0], request{Op: opStage})
+	if err == errAbsent {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	rest := first.Head.rest()
+	return rest > 0 && (len(l.sessions) > 1 || n.now().Sub(first.Head.Returned) < rest), nil
+}
+
+// waitOutside has a returning session's job tried again, or gives up on the session.
+func (n *Newsroom) waitOutside(ctx context.Context, session wick.SessionID, h *head) error {
+	if n.now().Sub(h.Opened) < longestOutside {
+		return errMoved
+	}
+	_, err := n.call(ctx, session, request{Op: opRefuse, Queued: h.Queued, Busy: true})
+	return err
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -43,5 +46,45 @@ func TestStandingsAndQuotasFollowTheConversation(t *testing.T) {
 		if standing := c.head.standing(); standing != c.standing || allowed.Chat > 0 != c.chat || allowed.Bulk != c.bulk {
 			t.Errorf("%s: standing %d, and %+v", name, standing, allowed)
 		}
+	}
+}
+
+func TestAHeavyStrangersReturnsRestAndThenFail(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	service := testservice.New(t, testnet.Options{}, intake.Config{})
+	n := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)
+	defer n.Close()
+	open := func(returning bool) *lanternpost.Conversation {
+		c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source(), Return: returning}))(t)
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	first := open(false)
+	for range 16 { // over a minute's rest
+		must.Get(first.Send(ctx, "", make([]byte, lanternpost.MaxText)))(t)
+	}
+	must.Succeed(t, first.WaitSent(ctx))
+	second := open(true)
+	testnet.Eventually(t, "the first return is not made to wait", func() bool {
+		v, err := n.Look(ctx, lanternpost.Secret{}.ID())
+		return err == nil && v.Returns == 1
+	})
+
+	third := open(true).Session()
+	var waiting *head
+	testnet.Eventually(t, "the next has said hello", func() bool {
+		r, _ := n.call(ctx, third.ID(), request{Op: opStage})
+		waiting = r.Head
+		return waiting != nil && waiting.Stage != mute
+	})
+	if err := n.join(ctx, third.ID(), waiting); err != errMoved {
+		t.Fatalf("it is not made to wait: %v", err)
+	}
+	waiting.Opened = waiting.Opened.Add(-longestOutside)
+	must.Succeed(t, n.join(ctx, third.ID(), waiting))
+	testnet.Eventually(t, "it is failed", func() bool { return third.Err() != nil })
+	if v := must.Get(n.Look(ctx, lanternpost.Secret{}.ID()))(t); v.Session != second.Session().ID() || v.Over {
+		t.Errorf("the conversation has suffered: %+v", v.Summary)
 	}
 }
