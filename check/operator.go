@@ -130,6 +130,8 @@ type nodeState struct {
 	log     int
 }
 
+var servingRow = regexp.MustCompile(`MiB +serving`)
+
 func (o *operator) states() map[*machine]nodeState {
 	const logColumn = 2
 	o.ownFile()
@@ -137,9 +139,10 @@ func (o *operator) states() map[*machine]nodeState {
 	for row := range strings.Lines(o.mark.status()) {
 		fields := strings.Fields(row)
 		for _, m := range o.members() {
-			if len(fields) > logColumn && fields[0] == m.clusterAddress() {
+			_, seen := states[m] // remarks below the table begin with an address too
+			if !seen && len(fields) > logColumn && fields[0] == m.clusterAddress() {
 				log, _ := strconv.Atoi(fields[logColumn])
-				states[m] = nodeState{strings.Contains(row, "MiB  serving") || strings.Contains(row, "   serving"), log}
+				states[m] = nodeState{servingRow.MatchString(row), log}
 			}
 		}
 	}
