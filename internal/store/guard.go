@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -122,6 +123,12 @@ func (s *Store) askAdmission(ctx context.Context, leader, self report) (waiting 
 		return "", nil
 	}
 	s.cfg.Log.Warn("joining as a new member, to copy the spool from the others")
+	if self.ID != 0 && self.Damage == "" && self.Last == (position{}) {
+		// It was never sent anything. A node that keeps failing to join must not fill its disk with these.
+		if err := os.RemoveAll(datadir.ToMemberDir(s.cfg.Dir)); err != nil {
+			return "", err
+		}
+	}
 	if err := layDisk(s.cfg, as.Cluster, as.ID, nil); err != nil {
 		return "", fmt.Errorf("making room for a new copy of the spool in %s: %w", s.cfg.Dir, err)
 	}

@@ -374,3 +374,16 @@ func TestADiskThatCannotBeReadIsNotEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatWasSentNothingIsNotKept(t *testing.T) {
+	t.Parallel()
+	founder := create(t, 1)[0]
+	n := start(t, founder)[0]
+	cfg := newcomer(t, founder)
+	must.Get(n.add(patient(t), cfg.Address))(t)
+	must.Succeed(t, layDisk(cfg, n.Era(), 1, nil))
+	start(t, cfg)
+	if aside := asideIn(cfg.Dir); aside != nil {
+		t.Errorf("it set aside %q", aside)
+	}
+}
