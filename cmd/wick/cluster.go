@@ -38,7 +38,9 @@ func (f intakeFile) load() (store.Config, error) {
 	if err != nil {
 		return store.Config{}, err
 	}
-	return cfg.Store()
+	spool, err := cfg.Store()
+	spool.KeyFile = cfg.Key
+	return spool, err
 }
 
 func (f intakeFile) withAdmin(use func(*store.Admin) error) error {

@@ -180,7 +180,7 @@ func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 	if err := checkEmpty(cfg.Dir); err != nil {
 		return err
 	}
-	scratch, err := scratchDir(cfg.Dir)
+	scratch, err := scratchDir(cfg)
 	if err != nil {
 		return err
 	}
@@ -218,7 +218,7 @@ func Salvage(ctx context.Context, cfg Config, w io.Writer, damaged func(key stri
 	if len(disk.Members) == 0 {
 		return fmt.Errorf("%s holds no copy of the spool that can be read (%s): keep it, and try another node", cfg.Dir, cmp.Or(disk.Damage, "it is empty"))
 	}
-	scratch, err := scratchDir(cfg.Dir)
+	scratch, err := scratchDir(cfg)
 	if err != nil {
 		return err
 	}

@@ -126,7 +126,7 @@ func etcdMember(id uint64, address string, learner bool) membership.Member {
 // data goes, and the new comes, each in one step: half of either would be a disk
 // that claims more than it has.
 func layDisk(cfg Config, cluster, id uint64, entries []*raftpb.Entry) error {
-	scratch, err := scratchDir(cfg.Dir)
+	scratch, err := scratchDir(cfg)
 	if err != nil {
 		return err
 	}
@@ -148,36 +148,36 @@ func layDisk(cfg Config, cluster, id uint64, entries []*raftpb.Entry) error {
 	return install(scratch, cfg)
 }
 
-// scratchDir returns an empty folder on dir's disk.
-func scratchDir(dir string) (string, error) {
-	if dir == "" {
+// scratchDir returns an empty folder on the spool's disk.
+func scratchDir(cfg Config) (string, error) {
+	if cfg.Dir == "" {
 		return "", errors.New("the spool has no folder: set one in the node's file")
 	}
-	scratch := filepath.Join(dir, "scratch")
+	scratch := filepath.Join(cfg.Dir, "scratch")
 	if err := os.RemoveAll(scratch); err != nil {
 		return "", err
 	}
-	return scratch, makeDirs(scratch)
+	return scratch, makeDirs(cfg, scratch)
 }
 
-// makeDirs is like os.MkdirAll, but each new folder gets the owner of the one that it is in.
-func makeDirs(dir string) error {
+// makeDirs is like os.MkdirAll, but gives each new folder to the node's user.
+func makeDirs(cfg Config, dir string) error {
 	if nearestExisting(dir) == dir {
 		return nil
 	}
-	if err := makeDirs(filepath.Dir(dir)); err != nil {
+	if err := makeDirs(cfg, filepath.Dir(dir)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	return giveToOwnerOf(filepath.Dir(dir), dir)
+	return giveToNode(cfg, filepath.Dir(dir), dir)
 }
 
 // install moves the member's data in scratch into the node's folder.
 func install(scratch string, cfg Config) error {
 	fresh := datadir.ToMemberDir(scratch)
-	if err := giveToOwnerOf(cfg.Dir, fresh); err != nil {
+	if err := giveToNode(cfg, cfg.Dir, fresh); err != nil {
 		return err
 	}
 	if err := syncPath(fresh); err != nil {

@@ -19,15 +19,26 @@ func changedAt(path string) time.Time {
 	return time.Unix(file.Ctim.Unix())
 }
 
-// giveToOwnerOf gives a tree of files to the user who owns dir, if this process is
-// root. An operator may run a command as root, and the node then runs as that user.
-func giveToOwnerOf(dir, tree string) error {
+// giveToNode gives a new tree of files in dir to the user who runs the node, if this
+// process is root, as an operator's command may be. That user is whoever owns dir.
+// If root does, it is whoever owns the key's file, who then needs dir too.
+func giveToNode(cfg Config, dir, tree string) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
 	var owner unix.Stat_t
 	if err := unix.Stat(dir, &owner); err != nil {
 		return err
+	}
+	if owner.Uid == 0 && cfg.KeyFile != "" {
+		if err := unix.Stat(cfg.KeyFile, &owner); err != nil {
+			return err
+		}
+		if owner.Uid != 0 && dir == cfg.Dir {
+			if err := os.Chown(dir, int(owner.Uid), int(owner.Gid)); err != nil {
+				return err
+			}
+		}
 	}
 	return filepath.WalkDir(tree, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {

@@ -14,24 +14,31 @@ import (
 	"example.org/wick/internal/must"
 )
 
-func TestRootRestoresForTheFoldersOwner(t *testing.T) {
+func TestRootRestoresForTheNodesUser(t *testing.T) {
 	t.Parallel()
 	const service = 12345
 	home := t.TempDir()
-	if os.Chown(home, service, service) != nil {
+	key := filepath.Join(t.TempDir(), "key")
+	must.Succeed(t, os.WriteFile(key, nil, 0o600))
+	if os.Chown(home, service, service) != nil || os.Chown(key, service, service) != nil {
 		t.Skip("needs root")
 	}
-	cfg := lone(t)
 	var backup bytes.Buffer
-	must.Succeed(t, Salvage(patient(t), cfg, &backup, nil))
-	cfg.Dir = filepath.Join(home, "wick", "spool")
-	must.Succeed(t, Restore(patient(t), cfg, &backup))
-	must.Succeed(t, filepath.Walk(home, func(path string, info fs.FileInfo, err error) error {
-		if err == nil && info.Sys().(*syscall.Stat_t).Uid != service {
-			t.Errorf("%s is not the service's", path)
-		}
-		return err
-	}))
+	must.Succeed(t, Salvage(patient(t), lone(t), &backup, nil))
+	for name, cfg := range map[string]Config{
+		"in the user's folder": {Dir: filepath.Join(home, "wick", "spool")},
+		"in root's":            {Dir: filepath.Join(t.TempDir(), "spool"), KeyFile: key},
+		"into root's":          {Dir: t.TempDir(), KeyFile: key},
+	} {
+		cfg.Key = testKey
+		must.Succeed(t, Restore(patient(t), cfg, bytes.NewReader(backup.Bytes())))
+		must.Succeed(t, filepath.Walk(cfg.Dir, func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Sys().(*syscall.Stat_t).Uid != service {
+				t.Errorf("%s: %s is not the service's", name, path)
+			}
+			return err
+		}))
+	}
 }
 
 func TestACopiedDiskIsNoticed(t *testing.T) {

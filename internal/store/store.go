@@ -80,6 +80,9 @@ type Config struct {
 	// Key is the cluster's secret, the same on every node. It encrypts the
 	// spool and authenticates the nodes, so keep it off Dir's disk.
 	Key [32]byte
+	// KeyFile is where Key came from, if known. Its owner tells Create and Restore,
+	// when root runs them in a folder of root's, which user runs the node.
+	KeyFile string
 	// Address is the host:port at which the other nodes and the operator's
 	// commands reach this node, and so its name. A lone node may have none.
 	Address string
