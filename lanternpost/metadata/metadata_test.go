@@ -95,7 +95,7 @@ var files = []struct {
 	{"PNG's zTXt", png("zTXt", "Author\x00\x00"+deflated("Ada")), "Author: Ada", unseenInPicture},
 	{"PNG's iTXt", png("iTXt", "Author\x00\x00\x00en\x00\x00Zoë"), "Author: Zoë", unseenInPicture},
 	{"PNG's compressed iTXt", png("iTXt", "XML:com.adobe.xmp\x00\x01\x00\x00\x00"+deflated(xmpByAda)), "Author: Ada", unseenInPicture},
-	{"PNG's raw profile", png("tEXt", "Raw profile type iptc\x00\niptc\n8\n1c025000\n03416461\n"), "Author: Ada", unseenInPicture},
+	{"PNG's raw profile", png("tEXt", "Raw profile type iptc\x00\nIPTC profile\n  8\n1c025000\n03416461\n"), "Author: Ada", unseenInPicture},
 	{"CR3", cr3, "Author: Ada Lane; Place: latitude 51.50000, longitude 0.00000", unseenInRecording},
 	{"video", "\x00\x00\x00\x14ftypisom \xa9xyz\x00\x12\x15\xc7+48.8577+002.2950/", "Place: latitude 48.85770, longitude 2.29500", unseenInRecording},
 

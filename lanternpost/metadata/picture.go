@@ -106,13 +106,14 @@ func (i *inspector) pngField(keyword string, text []byte) {
 	}
 }
 
-// rawProfile reads EXIF, IPTC or XMP as ImageMagick keeps it: a name, a length, and hexadecimal digits.
+// rawProfile reads EXIF, IPTC or XMP as ImageMagick keeps it: a line
+// with a name, a line with a length, and lines of hexadecimal digits.
 func (i *inspector) rawProfile(text []byte) {
 	open := func() (io.ReadCloser, error) {
 		text = first(text, maxXMP)
 		i.spend(costToParse * len(text))
-		words := bytes.Fields(text)
-		digits := bytes.Join(words[min(len(words), 2):], nil)
+		lines := bytes.Split(bytes.TrimSpace(text), []byte("\n"))
+		digits := bytes.Join(lines[min(len(lines), 2):], nil)
 		return io.NopCloser(hex.NewDecoder(bytes.NewReader(digits))), nil
 	}
 	i.unpack(open, func(profile []byte) { i.search(section(profile), commonMarks) })
