@@ -53,6 +53,9 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
+- [metadata](metadata.md): a search was shown as an all-clear; now it says what it cannot see, and one budget pays for all its work.
+- [proxy](proxy.md): SOCKS5 that fails closed, why torsocks is refused, and a conversation through a real Tor client.
+- [true-pages](true-pages.md): a note has its own form, trouble has a name, and a tab checks who is answering it.
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
 
 ## Attacking and checking

@@ -34,7 +34,4 @@ knowing. Beginning it again failed the new session, with the alarming news that 
 form to a temporary file. The form is streamed instead into a file under a key that is only in memory. A
 document of 520 MB took 3.7 s to stage and inspect, and 1.9 s more to put on its way.
 
-**Metadata is searched for, not parsed.** Photographs go to a library. For PDFs, a parser follows the
-file's index, and so misses the earlier versions that an edited PDF still holds, with their authors. A
-search for the few fields that matter finds those too, and is far less code to trust with a hostile file. It
-misses a field that is stored as a reference to another object, so the page never calls a file safe.
+**Metadata is searched for, not parsed.** See [metadata](metadata.md).
