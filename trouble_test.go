@@ -93,6 +93,7 @@ func TestAllProxyCarriesEveryConnectionAndName(t *testing.T) {
 	t.Setenv("NO_PROXY", "*")
 
 	cfg := s.Source()
+	cfg.Proxy = "" // the default, which the tests' own sources do not use
 	for i, gateway := range editNetwork(&cfg).Gateways {
 		cfg.Network.Gateways[i].Address = strings.Replace(gateway.Address, ":", proxytest.Suffix+":", 1)
 	}
@@ -109,7 +110,7 @@ func TestAllProxyCarriesEveryConnectionAndName(t *testing.T) {
 	}
 
 	t.Setenv("ALL_PROXY", "http://127.0.0.1:8080")
-	if _, err := s.Dial(s.Source()); err == nil {
-		t.Error("a proxy that is not SOCKS5 was ignored")
+	if _, err := s.Dial(cfg); err == nil || !strings.Contains(err.Error(), "not a SOCKS5 proxy") {
+		t.Errorf("a proxy that is not SOCKS5 gave %v", err)
 	}
 }

@@ -92,7 +92,7 @@ func steady(i int) bool { return i%7 == 6 }
 // config returns a source's settings, for one Dial.
 func (c *sourceCmd) config(i int) wick.Config {
 	dir := filepath.Join(c.Dir, fmt.Sprint(whereabouts, "-", i))
-	cfg := wick.Config{Network: c.network, Dir: dir, Key: sha256.Sum256([]byte(dir)), DialContext: c.dial, Trace: c.trace()}
+	cfg := wick.Config{Network: c.network, Proxy: wick.NoProxy, Dir: dir, Key: sha256.Sum256([]byte(dir)), DialContext: c.dial, Trace: c.trace()}
 	if steady(i) && i < c.Count { // the others are visitors, who come to upload
 		cfg.Pacing = wick.Constant
 	}

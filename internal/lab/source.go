@@ -189,7 +189,7 @@ func (s *source) converse(ctx context.Context) error {
 
 func (s *source) config() lanternpost.Config {
 	cfg := lanternpost.Config{
-		Wick:   wick.Config{Network: s.network, Dir: s.dir, DialContext: s.dial, Trace: s.witnessSource(s.name)},
+		Wick:   wick.Config{Network: s.network, Proxy: wick.NoProxy, Dir: s.dir, DialContext: s.dial, Trace: s.witnessSource(s.name)},
 		Secret: s.layout.secret(s.number),
 		Events: lanternpost.Events{
 			Received: func(e lanternpost.Entry) { s.record(entryEvent(record.Recv, s.name, e)) },

@@ -107,7 +107,7 @@ func (s *Service) Stop(i int) {
 // Source returns the settings for a new source.
 func (s *Service) Source() wick.Config {
 	dir := filepath.Join(s.t.TempDir(), "source")
-	return wick.Config{Network: s.Net.Network, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
+	return wick.Config{Network: s.Net.Network, Proxy: wick.NoProxy, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
 }
 
 // Dial opens or resumes a session, which is closed when the test ends.

@@ -97,7 +97,7 @@ func (r *Rig) Begin() *Source {
 // Open opens a conversation in a fresh folder.
 func (r *Rig) Open(cfg lanternpost.Config) *Source {
 	r.t.Helper()
-	cfg.Wick = wick.Config{Network: r.Network, Dir: r.t.TempDir()}
+	cfg.Wick = wick.Config{Network: r.Network, Proxy: wick.NoProxy, Dir: r.t.TempDir()}
 	s := &Source{Config: cfg, ID: cfg.Secret.ID(), rig: r}
 	s.Resume()
 	r.t.Cleanup(func() { s.Close() })
