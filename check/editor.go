@@ -44,12 +44,13 @@ type editorCmd struct {
 	Wick    string        `default:"wick" help:"The wick program, with lanternpost-desk beside it."`
 	Pace    time.Duration `default:"400ms" help:"The mean time between one editor's messages."`
 
-	record   *recorder
-	plan     plan
-	client   *http.Client
-	token    atomic.Value
-	account  atomic.Pointer[account]
-	refusals atomic.Int32 // in a row
+	record     *recorder
+	plan       plan
+	client     *http.Client
+	token      atomic.Value
+	account    atomic.Pointer[account]
+	refusals   atomic.Int32    // in a row
+	unreadable map[string]bool // documents, at the audit
 }
 
 func (c *editorCmd) Run(ctx context.Context) (err error) {
@@ -79,6 +80,7 @@ func (c *editorCmd) Run(ctx context.Context) (err error) {
 	if err != nil || !c.record.await(ctx, auditFile) {
 		return err
 	}
+	c.unreadable = map[string]bool{}
 	for _, desk := range c.plan.Desks {
 		if !c.record.told(desk + "." + retired) {
 			c.audit(ctx, desk)
@@ -324,9 +326,7 @@ func (c *editorCmd) audit(ctx context.Context, desk string) {
 		for _, d := range c.entries(ctx, desk, id, 0) {
 			e := entry{Kind: kinds[d.Kind], Sum: sum([]byte(d.Text)), Place: d.Position}
 			if d.Document.Verdict == "verified" {
-				var document []byte
-				c.ask(ctx, desk, fmt.Sprintf("/api/conversations/%s/documents/%d", id, d.Position), nil, &document)
-				e.Sum = sum(document)
+				e.Sum = c.download(ctx, desk, id, d)
 			} else if e.Kind == lanternpost.Upload {
 				e.Sum, e.Unverified = d.Document.SHA256, true
 			}
@@ -334,4 +334,21 @@ func (c *editorCmd) audit(ctx context.Context, desk string) {
 		}
 		c.record.write(l)
 	}
+}
+
+// download returns the sum of a verified document's bytes. One that cannot be had is a finding, and is not asked for again.
+func (c *editorCmd) download(ctx context.Context, desk, id string, d deskEntry) string {
+	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
+	path := fmt.Sprintf("/api/conversations/%s/documents/%d", id, d.Position)
+	if c.unreadable[path] {
+		return d.Document.SHA256
+	}
+	var document []byte
+	if c.ask(ctx, desk, path, nil, &document) {
+		return sum(document)
+	}
+	c.unreadable[path] = true
+	c.record.write(line{Kind: lost, Text: fmt.Sprintf("%s is verified, and %s could not serve it within %v", path, desk, stallLimit)})
+	return d.Document.SHA256
 }

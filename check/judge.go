@@ -140,6 +140,8 @@ func judge(lines []line) *verdict {
 			if l.N > maxMemory {
 				v.breaks(bounded, "%s had %d MiB", l.Text, l.N>>10)
 			}
+		case lost:
+			v.breaks(tipsKept, "%s", l.Text)
 		case untrue:
 			v.breaks(truthful, "%s", l.Text)
 		case retired:
