@@ -57,6 +57,7 @@ type trial struct {
 	Trial
 	*tipLine
 	*bystanders
+	began time.Time // the attack
 
 	mu     sync.Mutex
 	result Tried
@@ -70,7 +71,7 @@ func (cfg Trial) Mount(t testnet.T) Tried {
 	s.result.IdleBefore = s.idleCores()
 	s.converse(cfg.Calm, &s.result.CalmReplies)
 
-	window := desk.Window{Since: time.Now()}
+	s.began = time.Now()
 	s.besiege()
 	ended := time.Now()
 	s.awaitReplies()
@@ -79,11 +80,10 @@ func (cfg Trial) Mount(t testnet.T) Tried {
 	s.report("rest", nil)
 
 	s.visitors.Wait()
-	window.Until = time.Now()
-	s.purge(window)
+	s.purge()
+	s.report("purge", nil)
 	s.uploaders.Wait()
 	s.checkTips()
-	s.report("purge", nil)
 	for _, d := range s.desks {
 		if strings.Contains(d.said(), "the handler failed") {
 			t.Error("a step failed at a desk: ", d.said())
@@ -139,7 +139,7 @@ func (s *trial) observe() gauges {
 // report writes a line of progress. The attacker is nil once it has gone.
 func (s *trial) report(after string, attacker *child) {
 	const mib = 1 << 20
-	g := s.observe()
+	g, left := s.observe(), s.survey()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &s.result
@@ -150,8 +150,8 @@ func (s *trial) report(after string, attacker *child) {
 	if s.Progress == nil {
 		return
 	}
-	fmt.Fprintf(s.Progress, "after %-10s  sent %5.0f MiB  sessions %6.0f  work %2.0f bits  spool %4.0f MiB  peak memory %4.0f MiB  desks' CPU %4.0f s  reply p99 %5.2f s\n",
-		after, r.Sent/mib, g.sum["sessions"], g.most["work_bits"], g.most["spool_bytes"]/mib, r.Memory/mib, s.desksTime().Seconds(), p99(r.Replies[s.reported:]))
+	fmt.Fprintf(s.Progress, "after %-10s  sent %5.0f MiB  sessions %6.0f  work %2.0f bits  filed %4d MiB  spool %4.0f MiB  peak memory %4.0f MiB  desks' CPU %4.0f s  reply p99 %5.2f s\n",
+		after, r.Sent/mib, g.sum["sessions"], g.most["work_bits"], left.Bytes/mib, g.most["spool_bytes"]/mib, r.Memory/mib, s.desksTime().Seconds(), p99(r.Replies[s.reported:]))
 	s.reported = len(r.Replies)
 }
 
@@ -168,24 +168,37 @@ func (s *trial) idleCores() float64 {
 	return float64(s.desksTime()-before) / float64(s.Idle)
 }
 
-// purge does what an operator would with lanternpost-desk survey and purge --unread.
-func (s *trial) purge(window desk.Window) {
-	operator := desk.Operator{URL: s.urls[0], Key: s.key, Client: s.http}
-	left := func() (count int) {
-		for _, slice := range must.Get(operator.Survey(s.ctx, window))(s.t) {
-			count += slice.Idle + slice.Empty + slice.Spam + slice.Unread
-		}
-		return count
+func (s *trial) operator() desk.Operator {
+	return desk.Operator{URL: s.urls[0], Key: s.key, Client: s.http}
+}
+
+// survey sums up what an operator would see of the time since the attack began.
+func (s *trial) survey() (sum desk.Leavings) {
+	for _, slice := range must.Get(s.operator().Survey(s.ctx, desk.Window{Since: s.began, Until: time.Now()}))(s.t) {
+		sum.Idle += slice.Idle
+		sum.Empty += slice.Empty
+		sum.Unread += slice.Unread
+		sum.Bytes += slice.Bytes
 	}
-	s.result.Left = left()
+	return sum
+}
+
+func (s *trial) left() int {
+	sum := s.survey()
+	return sum.Idle + sum.Empty + sum.Unread
+}
+
+// purge does what an operator would with lanternpost-desk purge --unread.
+func (s *trial) purge() {
+	s.result.Left = s.left()
 	start := time.Now()
-	must.Get(operator.Purge(s.ctx, desk.Purge{Window: window, Unread: true}))(s.t)
+	must.Get(s.operator().Purge(s.ctx, desk.Purge{Window: desk.Window{Since: s.began, Until: start}, Unread: true}))(s.t)
 	s.result.Purge = time.Since(start).Seconds()
 	// The survey follows the cluster a moment behind.
-	for patience := time.Now().Add(stepTimeout); left() > 0 && time.Now().Before(patience); {
+	for patience := time.Now().Add(stepTimeout); s.left() > 0 && time.Now().Before(patience); {
 		time.Sleep(time.Second / 4)
 	}
-	s.result.Unpurged = left()
+	s.result.Unpurged = s.left()
 }
 
 // note adds the time since start to a list of the result's.
