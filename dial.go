@@ -57,6 +57,11 @@ type Config struct {
 
 	// Handle, if set, is given the session's news: see [Handler].
 	Handle Handler
+	// HandleEarly has Handle first called as soon as the service has answered, a round trip before
+	// Dial returns. What it writes then has all the session's secrecy, and rides with the packets that
+	// complete the opening. If the service forgets the opening, those bytes go again in a session with
+	// another ID. So like early data in TLS, they must be safe for the service to see twice.
+	HandleEarly bool
 
 	// OnTrouble, if set, is told whenever [Status.Trouble] changes, even before Dial has returned.
 	// It must be quick, and must not wait for the session.

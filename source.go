@@ -35,6 +35,7 @@ type source struct {
 	folder  *folder.Folder
 	address Address
 	pacing  Pacing
+	early   bool
 	trace   *Trace
 
 	// Set by the port's goroutines.
@@ -66,7 +67,7 @@ func startSource(address Address, cfg Config) (*Session, error) {
 	if saved := f.Get(addressKey); saved != nil && !bytes.Equal(saved, address[:]) {
 		return nil, fmt.Errorf("%s holds a session with another service: check the address, or use another folder", cfg.Dir)
 	}
-	s := &source{folder: f, address: address, pacing: cfg.Pacing, trace: cfg.Trace}
+	s := &source{folder: f, address: address, pacing: cfg.Pacing, early: cfg.HandleEarly, trace: cfg.Trace}
 	s.trouble.tell = cfg.OnTrouble
 	if err := s.load(cfg.Returning); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
@@ -137,6 +138,7 @@ func (s *source) connect(cfg Config) {
 func (s *source) Condition(now time.Time) driver.Condition {
 	return driver.Condition{
 		Opening:  !s.machine.Established(),
+		Early:    s.early && s.machine.Welcomed(),
 		Parting:  s.machine.Cause() == session.Closed && !s.machine.Agreed(),
 		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > s.machine.Stretch(awayAfter),
 		Gateways: s.mailboxes,
@@ -189,6 +191,7 @@ func (s *source) follow(now time.Time) {
 	}
 	s.mailboxes = len(mailboxes)
 	s.machine.SetNetwork(now, view, mailboxes)
+	s.machine.SetService(now, view.Intakes(s.address))
 	if s.mailboxes > 0 && s.cutOff.Swap(false) {
 		s.machine.Reconnected(now)
 	}

@@ -111,8 +111,13 @@ func (tx *Tx) Reset(id StreamID) error { return tx.step().Reset(stream.ID(id)) }
 func (tx *Tx) Abort(reason string) { tx.step().Abort(reason) }
 
 // Get returns a record's value, or nil if there is none. The value must not be changed. If the
-// record cannot be read, the Update fails.
+// record cannot be read, Get returns nil and the step fails: see [Tx.Err].
 func (tx *Tx) Get(key string) []byte { return tx.step().Get(key) }
+
+// Err returns why this step will fail whatever its function returns, or nil. Nothing that such a step
+// asks of the Tx happens. But a record that it took for absent may only have been unreadable, so
+// check Err before acting on what a step saw in any other way.
+func (tx *Tx) Err() error { return tx.step().Fault() }
 
 // Keys returns the keys of the records that start with prefix, in order. At the intake it costs as
 // much as reading their values.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 	// A source is away after some ten round trips of owing an acknowledgement, or after so many of
 	// its probes have failed to come that loss would explain it once in a thousand times.
 	awayAfter      = 30 * time.Second
-	quietAwayAfter = 5 * session.ProbeEvery
+	quietAwayAfter = 6 * session.ProbeEvery
 
 	// wantedEvery is how often an abandoned opening looks whether its seat is wanted.
 	wantedEvery = time.Second
@@ -53,6 +52,7 @@ type resident struct {
 	ended       bool           // as of the last flush
 	handled     bool           // the handler has seen that the session is over, and takes no more of it
 	retiring    bool           // this pass is to be its last
+	outdated    []store.Change // deletions of pages from before a restore, for the next save
 	traced      []wick.BlockID // the stock, as the trace knows it
 }
 
@@ -66,15 +66,9 @@ func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *residen
 	return r
 }
 
-// reserveKey names the saved blocks after the store's era. A restore starts a new era, and so
-// leaves behind the blocks that may have been spent since the backup.
-func (n *Node) reserveKey() string {
-	return session.KeyReserve + strconv.FormatUint(n.store.Era(), 36)
-}
-
 // restore reads a session from the store.
 func (sh *shard) restore(id wick.SessionID) (*resident, error) {
-	prefix, reserve := statePrefix(id), sh.node.reserveKey()
+	prefix := statePrefix(id)
 	saved, err := sh.Range(prefix, "", 0)
 	if err != nil {
 		return nil, err
@@ -86,14 +80,7 @@ func (sh *shard) restore(id wick.SessionID) (*resident, error) {
 		}
 		return newTomb(sh, id, e.Value), nil
 	}
-	entries := make([]session.Change, len(saved))
-	for i, e := range saved {
-		key := e.Key[len(prefix):]
-		if key == reserve {
-			key = session.KeyReserve
-		}
-		entries[i] = session.Change{Key: key, Value: e.Value}
-	}
+	entries, outdated := sh.node.sortState(prefix, saved)
 	machine, err := session.RestoreIntake(time.Now(), &sh.node.protocol, session.ID(id), entries)
 	if err != nil {
 		sh.node.log.Error("a session has failed, and its state is left in the spool", "session", id, "why", err)
@@ -101,6 +88,7 @@ func (sh *shard) restore(id wick.SessionID) (*resident, error) {
 	}
 	r := newResident(sh, id, machine)
 	machine.Streams.Park(r.readState) // or a takeover would bring the whole spool into memory
+	r.outdated = outdated
 	return r, nil
 }
 
@@ -288,13 +276,11 @@ func (r *resident) Save(batch *session.Batch, records []session.Change, confirm 
 }
 
 func (r *resident) changes(batch *session.Batch, records []session.Change) []store.Change {
-	changes := make([]store.Change, 0, len(batch.Changes)+len(records))
+	changes := slices.Grow(r.outdated, len(batch.Changes)+len(records))
+	r.outdated = nil
 	prefix := statePrefix(r.id)
 	for _, c := range batch.Changes {
-		if c.Key == session.KeyReserve {
-			c.Key = r.shard.node.reserveKey()
-		}
-		changes = append(changes, store.Change{Key: prefix + c.Key, Value: c.Value, Delete: c.Value == nil})
+		changes = append(changes, store.Change{Key: prefix + r.shard.node.storedKey(c.Key), Value: c.Value, Delete: c.Value == nil})
 	}
 	for _, c := range records {
 		changes = append(changes, store.Change{Key: recordKey(r.id, c.Key), Value: c.Value, Delete: c.Value == nil})

@@ -63,6 +63,7 @@ func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation,
 	wc.Dir, wc.Key = sessionDir(cfg.Wick.Dir), cfg.Secret.folderKey()
 	wc.Returning = cfg.Return
 	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }
+	wc.HandleEarly = true // the first step writes only the hello
 	var err error
 	if c.session, err = wick.Dial(ctx, address, wc); err != nil {
 		c.stopFeeder()

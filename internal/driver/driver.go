@@ -58,6 +58,7 @@ type Machine interface {
 // A Condition is what only one end can tell of a session.
 type Condition struct {
 	Opening  bool  // the application is not to see the session yet
+	Early    bool  // but its handler may: see wick.Config.HandleEarly
 	Parting  bool  // the source has closed the session, and must stay until the service knows
 	Away     bool  // the other end has been silent for longer than loss explains
 	Starved  bool  // the intake has too few blocks for what it has to send
@@ -242,7 +243,7 @@ func (s *Session) save(batch *session.Batch, confirm bool) error {
 
 // unhandled reports whether there is a handler, and news that it has not seen.
 func (s *Session) unhandled(present digest) bool {
-	return s.handle != nil && present != s.handled && !present.Opening
+	return s.handle != nil && present != s.handled && (!present.Opening || present.Early)
 }
 
 func (s *Session) callHandler(now time.Time) {

@@ -54,12 +54,12 @@ func (c *congestion) observe(now time.Time, p *pacer, to count, loss float64, le
 		lost := 1 - float64(to.arrived-c.from.arrived)/float64(sent)
 		congested = congested || lost > c.usual+lossMargin
 		c.from = to
-		if p.level == busy {
+		if p.level == racing {
 			c.usual = max(c.usual, lost) // slowing down has not helped, so the loss is not ours
 		}
 	}
 	if congested {
-		c.ceiling, c.raiseAt, c.slow = max(p.level-1, busy), now.Add(calmFor), 0
+		c.ceiling, c.raiseAt, c.slow = max(p.level-1, racing), now.Add(calmFor), 0
 	}
 }
 

@@ -14,6 +14,9 @@ type life uint32
 
 const lifeSalt = 1 << 10
 
+// salt returns the life's random bits, as a fraction.
+func (l life) salt() float64 { return float64(l%lifeSalt) / lifeSalt }
+
 // end is what the two ends have in common.
 type end struct {
 	// Streams is for the application to use, while the session is [Running].
@@ -29,8 +32,9 @@ type end struct {
 	farewell  time.Time // when it was last told
 
 	heard     time.Time
-	roundTrip time.Duration // as measured; zero before the first sample
-	jam       jam           // a source's only
+	roundTrip time.Duration  // as measured; zero before the first sample
+	sentIn    supply.Network // the view in which the streams last sent something that is owed an answer
+	jam       jam            // a source's only
 	dirty     bool
 	changes   []Change // for the next batch, beside the state and the chunks
 
@@ -93,11 +97,31 @@ func (e *end) receive(now time.Time, net supply.Network, p *body, newest bool, a
 
 // fill returns the streams' frames for one packet. Those of a session that was closed in good
 // order hold its last acknowledgements; those of one that failed can no longer be trusted.
-func (e *end) fill(now time.Time, order stream.Order) ([]byte, stream.Load) {
+func (e *end) fill(now time.Time, net supply.Network, order stream.Order) ([]byte, stream.Load) {
 	if e.cause > Closed {
 		return nil, stream.Load{}
 	}
-	return e.Streams.Fill(now, order)
+	frames, load := e.Streams.Fill(now, order)
+	if load.Ask && e.sentIn == nil {
+		e.sentIn = net
+	}
+	return frames, load
+}
+
+// likelyLost is the share of surviving paths below which a round is not waited for.
+const likelyLost = 0.5
+
+// followView starts the streams' rounds again if most of the paths that they took have since died.
+func (e *end) followView(net supply.Network) {
+	if e.sentIn == nil || e.sentIn == net {
+		return
+	}
+	if supply.Survival(e.sentIn, net) < likelyLost {
+		e.Streams.Restart()
+		e.sentIn = nil
+	} else if e.Streams.Idle() {
+		e.sentIn = nil
+	}
 }
 
 // settle completes a Close that has nothing left to wait for.

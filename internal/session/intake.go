@@ -2,6 +2,8 @@ package session
 
 import (
 	"bytes"
+	"strconv"
+	"strings"
 	"time"
 
 	"example.org/wick/internal/stream"
@@ -19,8 +21,12 @@ const (
 	receiptEvery = time.Second
 	// receiptDelay lets the application's own answer, or a second packet, share a receipt.
 	receiptDelay = 100 * time.Millisecond
-	// intakePatience bounds the wait between tries at an absent source. Its return ends the wait.
-	intakePatience = 10 * time.Minute
+	// presentPatience bounds the wait between tries at a source that sends probes and acknowledges
+	// nothing. Its probes bring half as many blocks again as such tries cost.
+	presentPatience = 45 * time.Second
+	// absentPatience is the same for one that has not been heard for absentAfter. Its return ends the wait.
+	absentPatience = 10 * time.Minute
+	absentAfter    = 4 * ProbeEvery
 	// farewellFor is how long an ended session stays to tell its source. After that, a knock does.
 	farewellFor = 2 * time.Minute
 	// agreedFor is how long it stays once the source knows, to answer the packets still under way.
@@ -62,19 +68,22 @@ type Intake struct {
 	drafts  []draft // for the next batch
 	replies []Reply // for the next batch
 
-	receiptAt time.Time // when a reply is owed, with or without data
-	repliedAt time.Time
-	trickleAt time.Time // when the next of the packets that messages could wait for go out
-	cadence   cadence
-	volleys   int // of messages sent for the first time; see dither
-	starved   bool
-	shedAt    time.Time
+	restocked bool      // the stock has gained or lost blocks since the last save, other than by spending
+	spokeAt   time.Time // when the source last sent more than a probe
+
+	receiptAt   time.Time // when a reply is owed, with or without data
+	receiptMiss float64   // the chance that it may have of being lost
+	repliedAt   time.Time
+	trickleAt   time.Time // when the next of the packets that messages could wait for go out
+	cadence     cadence
+	starved     bool
+	shedAt      time.Time
 }
 
 func newIntake(now time.Time, config *IntakeConfig, id ID) *Intake {
 	return &Intake{
 		end:    end{Streams: stream.New(stream.Intake, pieceRoom-reportRoom), id: id, trace: config.Trace},
-		config: config, stock: supply.NewStock(config.Capacity), since: now,
+		config: config, stock: supply.NewStock(config.Capacity), since: now, receiptMiss: missReceipt,
 	}
 }
 
@@ -104,7 +113,7 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	// The clock carries the numbers past those that a backup has forgotten, or the source would
 	// take every snapshot for an old one.
 	s.sent, s.count = max(r.Uint(), uint64(config.networkTime(now).UnixMilli())%maxPacketNumber), count{r.Uint(), r.Uint()}
-	s.emitBlocks(Stocked, s.stock.Restore(r, lookup(entries, KeyReserve)))
+	s.emitBlocks(Stocked, s.stock.Restore(r, pagesAmong(entries)))
 	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
 	}
@@ -173,12 +182,13 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 		return nil
 	}
 	if p.life > s.life {
-		s.emitBlocks(Discarded, s.stock.Clear()) // the source has lost their credentials
-		s.life, s.count, s.dirty = p.life, count{}, true
+		s.beginLife(p.life)
 	}
 	if !s.Confirmed() {
-		s.welcome, s.repliedAt, s.receiptAt = nil, time.Time{}, now
-		s.saveSecrets()
+		s.confirm(now)
+	}
+	if p.supply == nil || p.supply.Kind != supply.Probe {
+		s.spokeAt = now
 	}
 	newest := p.number > s.count.highest
 	s.count = count{max(s.count.highest, p.number), s.count.arrived + 1}
@@ -196,8 +206,8 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	}
 	if p.supply != nil {
 		s.review(now, net)
-		s.emitBlocks(Discarded, s.stock.Revoke(p.supply, net))
-		if !p.supply.Probe || s.stock.Short() {
+		s.discarded(s.stock.Revoke(p.supply, net))
+		if p.supply.Kind != supply.Probe || s.stock.Short() {
 			s.take(now, net, p.supply)
 		}
 	}
@@ -206,7 +216,31 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 
 // review discards the blocks that are known to be dead.
 func (s *Intake) review(now time.Time, net supply.Network) {
-	s.emitBlocks(Discarded, s.stock.Review(s.config.networkTime(now), net))
+	s.discarded(s.stock.Review(s.config.networkTime(now), net))
+}
+
+// beginLife follows a source that has restarted, and so can open no reply on an earlier block.
+func (s *Intake) beginLife(l life) {
+	s.discarded(s.stock.Clear())
+	s.Streams.Restart()
+	s.life = l
+	s.count = count{}
+	s.dirty = true
+}
+
+// confirm notes that the source has the keys. It waits to hear so, and may have written already.
+func (s *Intake) confirm(now time.Time) {
+	s.welcome = nil
+	s.saveSecrets()
+	s.repliedAt = time.Time{}
+	s.receiptAt = now
+	s.receiptMiss = missUrgent
+}
+
+// discarded notes blocks that have left the stock unspent.
+func (s *Intake) discarded(numbers []supply.Number) {
+	s.restocked = s.restocked || len(numbers) > 0
+	s.emitBlocks(Discarded, numbers)
 }
 
 // supersede tells a source that runs from an old copy of its folder that a newer one has been
@@ -225,25 +259,38 @@ func (s *Intake) owe(at time.Time) {
 	s.receiptAt = when.Earliest(s.receiptAt, latest(at, s.repliedAt.Add(receiptEvery)))
 }
 
-// take stocks a supply, which is then owed a snapshot.
+// take stocks a supply, which is then owed a snapshot. It is saved along with that.
 func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 	switch {
 	case !s.Confirmed():
-		s.owe(now)
+		if now.Sub(s.repliedAt) > s.expected(net) { // one welcome answers all the copies of a hello
+			s.owe(now)
+			s.receiptMiss = missUrgent
+		}
+	case fresh.Kind == supply.Patient && s.Streams.Idle():
+		s.owe(now.Add(s.patientWait(net)))
+		s.receiptMiss = min(s.receiptMiss, missNote) // or the source would send a whole stock again
 	case s.stock.Overflows(fresh) && !s.stock.Doubted() && now.Sub(s.repliedAt) >= receiptEvery:
 		// Blocks that are about to be pushed out carry the snapshot, so the stock ends up full.
 		// Not after a gateway's loss, when their fate would show in what the source does next.
 		s.receiptAt = now
-		for len(s.drafts) < minCopies && s.stock.Len() > 0 {
-			s.draft(now, false)
+		for usable, _ := s.stock.Usable(); len(s.drafts) < minCopies && usable > 0; usable-- {
+			s.draft(now, net, false)
 		}
 	default:
 		s.owe(now.Add(receiptEvery))
 	}
 	discarded, stocked := s.stock.Take(fresh, net)
-	s.emitBlocks(Discarded, discarded)
+	s.discarded(discarded)
 	s.emitBlocks(Stocked, stocked)
-	s.dirty = true
+	s.restocked = true
+}
+
+// patientWait spreads the sessions' saves evenly over the time that a patient supply may wait.
+func (s *Intake) patientWait(net supply.Network) time.Duration {
+	const least = 2 // round trips, in which the rest of the supply arrives
+	roundTrips := least + (supply.Patience-least)*s.life.salt()
+	return time.Duration(roundTrips * float64(unloaded(net)))
 }
 
 // Flush sends what is due, and returns what is to be saved first.
@@ -265,16 +312,48 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 		s.farewell = now
 		s.owe(now)
 	}
-	s.reply(now, net)
-	s.seal()
-	if s.dirty {
-		if reserve := s.stock.RenewReserve(); reserve != nil {
-			s.changes = append(s.changes, Change{Key: KeyReserve, Value: reserve})
-		}
+	s.followView(net)
+	lease := s.reply(now, net)
+	saving := s.mustSave()
+	if saving {
+		s.saveStock(lease)
 	}
+	s.seal(saving)
 	b := s.batch(s.appendState)
 	b.Replies, s.replies = s.replies, nil
 	return b
+}
+
+// mustSave reports whether this flush has to be saved. A supply alone need not be, and nor need
+// replies that go on leased blocks and tell the source nothing that the saved state does not.
+func (s *Intake) mustSave() bool {
+	if s.dirty || s.Streams.Dirty() {
+		return true
+	}
+	return len(s.drafts) > 0 && s.restocked
+}
+
+// saveStock adds the stock's pages to the next batch, and leases so many blocks.
+func (s *Intake) saveStock(lease int) {
+	s.stock.Lease(lease)
+	for _, p := range s.stock.TurnPages() {
+		s.changes = append(s.changes, Change{Key: pageKey(p.Number), Value: p.Blocks})
+	}
+	s.restocked = false
+	s.dirty = true
+}
+
+func pageKey(number uint32) string { return PagePrefix + strconv.FormatUint(uint64(number), 36) }
+
+func pagesAmong(entries []Change) (pages []supply.Page) {
+	for _, e := range entries {
+		digits, isPage := strings.CutPrefix(e.Key, PagePrefix)
+		number, err := strconv.ParseUint(digits, 36, 32)
+		if isPage && err == nil {
+			pages = append(pages, supply.Page{Number: uint32(number), Blocks: e.Value})
+		}
+	}
+	return pages
 }
 
 // farewellAt returns when to tell the source, again, that the session is over, or zero.

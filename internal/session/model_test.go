@@ -52,7 +52,7 @@ var (
 		w.crash(gatewayTier, w.rand.Perm(w.gateways), time.Second, 6*time.Second)
 		w.isolate(w.uniform(6*time.Second, 9*time.Second))
 	}}
-	intakesRestart = fault{110 * time.Second, func(w *world) { w.crashIntake(8 * time.Second) }}
+	intakesRestart = fault{110 * time.Second, func(w *world) { w.restartIntake(8 * time.Second) }}
 )
 
 func newsday() model {
@@ -188,6 +188,7 @@ func (w *world) greet() stream.ID {
 }
 
 func (m model) session(tb testing.TB, seed uint64, bursts float64) (o outcome) {
+	m.early = true
 	w := newWorld(tb, seed, m.conditions)
 	talk := newTalk(w, w.greet())
 	o.opens = []float64{w.now.Sub(genesis).Seconds()}

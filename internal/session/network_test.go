@@ -21,13 +21,14 @@ const (
 
 // A view is a [supply.Network]. A key's ID is its node's generation, and then its epoch.
 type view struct {
-	nodes  [tiers][]sphinx.Ref
-	epoch  int
-	began  time.Time
-	expiry time.Time
-	loss   float64
-	hold   time.Duration
-	digest uint32
+	nodes   [tiers][]sphinx.Ref
+	service sphinx.Ref // stands for all its nodes
+	epoch   int
+	began   time.Time
+	expiry  time.Time
+	loss    float64
+	hold    time.Duration
+	digest  uint32
 }
 
 func (v *view) Nodes(tier int) []sphinx.Ref            { return v.nodes[tier] }
@@ -39,6 +40,9 @@ func (v *view) Hold() time.Duration                    { return v.hold }
 func (v *view) Digest() uint32                         { return v.digest }
 
 func (v *view) Accepts(ref sphinx.Ref) bool {
+	if ref.Node == v.service.Node {
+		return ref == v.service
+	}
 	nodes := v.nodes[ref.Node>>8%tiers] // a hostile block can name any node
 	at, ok := slices.BinarySearchFunc(nodes, ref.Node, func(r sphinx.Ref, n sphinx.NodeID) int { return int(r.Node) - int(n) })
 	return ok && nodes[at].Key>>8 == ref.Key>>8 && uint8(v.epoch)-uint8(ref.Key) <= 1
@@ -77,6 +81,7 @@ func (w *world) node(ref sphinx.Ref) *node { return &w.nodes[ref.Node>>8][ref.No
 func (w *world) publish() {
 	epoch := w.now.Sub(genesis) / w.keyLifetime
 	v := &view{epoch: int(epoch), began: genesis.Add(epoch * w.keyLifetime), expiry: genesis.Add((epoch + 2) * w.keyLifetime), loss: w.listedLoss, hold: w.hold}
+	v.service = sphinx.Ref{Node: tiers << 8, Key: sphinx.KeyID(w.serviceRuns)}
 	for tier, nodes := range w.nodes {
 		for i, n := range nodes {
 			if n.unlisted {
@@ -105,6 +110,7 @@ func (w *world) tellSource() {
 		}
 	}
 	w.source.SetNetwork(w.now, w.view, mailboxes)
+	w.source.SetService(w.now, []sphinx.Ref{w.view.service})
 	w.flushSource()
 }
 

@@ -9,12 +9,12 @@ import (
 const (
 	quiet = iota
 	talking
-	busy
+	racing // the copies of a message leave so close together that the fastest counts
 	throttled
 	uploading
 )
 
-var levels = [...]float64{quiet: 0.1, talking: 2, busy: 8, throttled: 24, uploading: 80}
+var levels = [...]float64{quiet: 0.1, talking: 2, racing: 12, throttled: 24, uploading: 80}
 
 const (
 	// ConstantInterval is the time between the slots of constant pacing. They are not Poisson: the
@@ -27,6 +27,7 @@ const (
 	drainWithin = 3.0 // seconds
 	// A level outlasts its need by an exponential time, so its end does not mark the last real packet.
 	lingerTalking = 5 * time.Second
+	lingerRacing  = 250 * time.Millisecond // and then it lingers at the talking rate too
 	lingerFaster  = 1500 * time.Millisecond
 	// maxCatchUp bounds how far a late driver is hurried, so that waking from sleep is no burst.
 	maxCatchUp = 100 * time.Millisecond
@@ -62,16 +63,17 @@ func (p *pacer) pass(now time.Time) { p.draw(latest(p.next, now.Add(-maxCatchUp)
 // rests reports whether a slot is to go unused.
 func (p *pacer) rests() bool { return p.constant && p.rand.Float64() < restShare }
 
-// pace follows a backlog of so many packets, at no level above ceiling.
-func (p *pacer) pace(now time.Time, backlog float64, ceiling int) {
+// pace takes the level least, or a higher one if that is too slow for a backlog of so many
+// packets, but none above ceiling.
+func (p *pacer) pace(now time.Time, least int, backlog float64, ceiling int) {
 	if p.constant {
 		return
 	}
-	needed := quiet
-	for backlog > 0 && needed < ceiling && (needed == quiet || backlog > levels[needed]*drainWithin) {
+	needed := min(least, ceiling)
+	for needed < ceiling && backlog > levels[needed]*drainWithin {
 		needed++
 	}
-	if needed > talking && p.level > needed && p.level <= ceiling {
+	if needed > racing && p.level > needed && p.level <= ceiling {
 		needed = p.level // a document's end goes as fast as its start
 	}
 	switch {
@@ -94,9 +96,12 @@ func (p *pacer) pace(now time.Time, backlog float64, ceiling int) {
 }
 
 func (p *pacer) linger(now time.Time) {
-	if p.level == talking {
+	switch p.level {
+	case talking:
 		p.stepDown = now.Add(p.exponential(lingerTalking))
-	} else {
+	case racing:
+		p.stepDown = now.Add(p.exponential(lingerRacing))
+	default:
 		p.stepDown = now.Add(p.exponential(lingerFaster))
 	}
 }

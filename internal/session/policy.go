@@ -12,10 +12,12 @@ const (
 	// missUrgent looks needlessly small, but copies also race: the reply waits only for the
 	// fastest that arrives.
 	missUrgent = 0.0014
-	// missSourceUrgent is larger because a source's copies leave one slot at a time, and do not race.
-	missSourceUrgent = 0.004
-	missLast         = 0.02
-	missNote         = 0.03
+	// missSourceUrgent is smaller because a source's copies leave one after another, and cost no blocks.
+	missSourceUrgent = 0.0005
+	// missAid is smallest: after a general outage, hundreds of messages wait on as many sources' first aid.
+	missAid  = 0.0002
+	missLast = 0.02
+	missNote = 0.03
 	// missReceipt is large because nobody is kept waiting by a lost receipt, only by a run of them.
 	missReceipt = 0.1
 	// missSteady is large because a repair costs nothing while there is more to send meanwhile.
@@ -47,8 +49,11 @@ func packets(need int, loss, miss float64) float64 {
 	return max(float64(n)-over, float64(need), minCopies)
 }
 
+// sure returns how many packets it takes for one to arrive, but for a chance of miss.
+func sure(loss, miss float64) int { return int(math.Ceil(packets(1, loss, miss))) }
+
 func missFor(stake stream.Stake, urgent float64) float64 {
-	return [...]float64{stream.Urgent: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[stake]
+	return [...]float64{stream.Urgent: urgent, stream.Again: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[stake]
 }
 
 // patience decides when to try again. It is the part of a [stream.Policy] that both ends share.
@@ -65,9 +70,10 @@ type patience struct {
 func (p patience) Retry(first, last time.Time, copies float64) time.Time {
 	wait := p.roundTrip*5/4 + slack
 	if math.Pow(p.loss, copies) < missLast {
-		wait = 2*p.roundTrip + slack
+		wait = p.roundTrip*3/2 + slack
 	}
-	return last.Add(max(wait, min(last.Sub(latest(first, p.heard)), p.longest)))
+	silence := last.Sub(latest(first, p.heard))
+	return last.Add(max(wait, min(silence, p.longest)))
 }
 
 // sourcePolicy spends slots, which are cheap: most would be cover otherwise.
@@ -79,9 +85,6 @@ func (p sourcePolicy) Packets(stake stream.Stake, need int) (must, want float64)
 }
 
 const (
-	// stockShare keeps a burst from emptying the stock before a supply can arrive: no message
-	// takes more than one part in this many at once. The rest follows if blocks do.
-	stockShare = 4
 	// floorShare is the part of the capacity that is kept for messages not yet sent at all.
 	floorShare = 8
 	// trickleShare sets the pace of the packets that a message can wait for: a pair for each such
@@ -94,22 +97,19 @@ const (
 // intakePolicy spends blocks, which are scarce.
 type intakePolicy struct {
 	patience
-	fixed  int     // blocks for each reply, or zero
-	stock  int     // blocks in hand
-	rapid  bool    // see cadence
-	dither float64 // see Intake.dither
+	fixed int  // blocks for each reply, or zero
+	rapid bool // see cadence
 }
 
 func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
 	if p.fixed > 0 {
 		return float64(p.fixed * need), float64(p.fixed * need)
 	}
-	want = max(packets(need, p.loss, missFor(stake, missUrgent))+p.dither, minCopies)
-	must = want
-	if p.rapid && need == 1 && want > minCopies {
-		must, want = minCopies, want*lateness
+	copies := packets(need, p.loss, missFor(stake, missUrgent))
+	if p.rapid && stake != stream.Again && need == 1 && copies > minCopies {
+		return minCopies, copies * lateness
 	}
-	return max(min(must, float64(p.stock)/stockShare), min(want, float64(minCopies*need))), want
+	return copies, copies
 }
 
 // A cadence follows the gaps between a session's messages. While they are shorter than a hold, one

@@ -12,11 +12,9 @@ import (
 
 // This file is how the intake spends its blocks. policy.go says how many a message deserves.
 
-// worthless is the least that a block counts for, so that one reply cannot burn a doubtful stock.
-const worthless = 0.4
-
-// reply spends blocks on all that is due, and sets the timers for what is not.
-func (s *Intake) reply(now time.Time, net supply.Network) {
+// reply spends blocks on all that is due, and sets the timers for what is not. It returns how many
+// more blocks the messages under way will want in the next moments.
+func (s *Intake) reply(now time.Time, net supply.Network) (lease int) {
 	var owed stream.Backlog
 	if s.cause == Running && s.Confirmed() {
 		owed = s.Streams.Plan(now, s.policy(now, net))
@@ -26,8 +24,9 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 		receipts = s.receiptCopies(net)
 	}
 	if owed == (stream.Backlog{}) && receipts == 0 {
-		s.starved, s.trickleAt = false, time.Time{}
-		return
+		s.starved = false
+		s.trickleAt = time.Time{}
+		return 0
 	}
 
 	s.review(now, net)
@@ -36,32 +35,42 @@ func (s *Intake) reply(now time.Time, net supply.Network) {
 	}
 	sent := len(s.drafts) > 0
 	if sent {
-		s.repliedAt, s.dirty = now, true
+		s.repliedAt = now
 	}
-	if sent || receipts > 0 {
-		s.receiptAt = time.Time{} // with no blocks to send it on, the next supply brings it back
+	if sent || receipts > 0 { // with no blocks to send it on, the next supply brings it back
+		s.receiptAt = time.Time{}
+		s.receiptMiss = missReceipt
 	}
 	if sent && owed.Want > 0 {
 		s.trickleAt = now.Add(net.Hold() / trickleShare)
 	} else if when.Due(s.trickleAt, now) {
 		s.trickleAt = time.Time{} // nothing is owed, or it waits for a supply
 	}
-	if s.starved = owed.Must > 0; s.starved {
+	s.starved = owed.Must > 0
+	if s.starved {
 		s.emitStarved()
 	}
+	if s.trickleAt.IsZero() {
+		return 0
+	}
+	return minCopies * int(math.Ceil(owed.Want/minCopies))
 }
 
 // spend drafts replies for as long as there is a reason and a block, and returns what is still owed.
 func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, receipts int) stream.Backlog {
-	floor, trickled, fresh := s.stock.Full()/floorShare, s.trickled(now, net), false
-	for s.stock.Len() >= max(minCopies-len(s.drafts), 1) {
-		sent, spare := len(s.drafts), s.stock.Len() > floor
+	floor := s.stock.Full() / floorShare
+	trickled := s.trickled(now, net)
+	fresh := false
+	for usable, _ := s.stock.Usable(); usable >= max(minCopies-len(s.drafts), 1); usable-- {
+		sent := len(s.drafts)
+		spare := usable > floor
 		trickle := owed.Want > 0 && sent < trickled
 		lone := 0 < sent && sent < minCopies
-		if reason := owed.Must > 0 || spare && (trickle || owed.Bulk > 0) || sent < receipts || lone; !reason {
+		reason := owed.Must > 0 || spare && (trickle || owed.Bulk > 0) || sent < receipts || lone
+		if !reason {
 			break
 		}
-		load := s.draft(now, spare)
+		load := s.draft(now, net, spare)
 		fresh = fresh || load.Data && !load.Repair && owed.Must > 0
 		if s.cause == Running {
 			owed = s.Streams.Backlog()
@@ -69,7 +78,6 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 	}
 	if fresh {
 		s.cadence.note(now, net.Hold())
-		s.volleys++
 	}
 	return owed
 }
@@ -87,31 +95,30 @@ func (s *Intake) trickled(now time.Time, net supply.Network) int {
 }
 
 func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
+	roundTrip := s.expected(net)
+	longest := absentPatience
+	if now.Sub(s.heard) < absentAfter {
+		longest = presentPatience
+	}
 	return intakePolicy{
-		patience: patience{net.Loss(), s.expected(net), s.heard, intakePatience},
-		fixed:    s.config.BlocksPerReply, stock: s.stock.Len(), dither: s.dither(),
-		rapid: s.cadence.rapid(now, net.Hold()),
+		patience: patience{net.Loss(), roundTrip, s.spokeAt, longest},
+		fixed:    s.config.BlocksPerReply,
+		rapid:    s.cadence.rapid(now, net.Hold()),
 	}
 }
 
-// dither is added to a number of copies before it is rounded, so that fractions come out right on
-// average. Steps of the golden ratio cover [-0.5, 0.5) evenly, from a start that is random for each life.
-func (s *Intake) dither() float64 {
-	start := float64(s.life%lifeSalt) / lifeSalt
-	return math.Mod(start+float64(s.volleys)*math.Phi, 1) - 0.5
-}
-
-// receiptCopies returns how many blocks a reply with no data gets. A lost welcome costs a source
-// two round trips, so it gets more. A receipt must cost less than the source will overlook, or
-// each would call for the supply that calls for the next.
+// receiptCopies returns how many blocks a reply with no data gets. A receipt must cost less than
+// the source will overlook, or each would call for the supply that calls for the next.
 func (s *Intake) receiptCopies(net supply.Network) int {
+	copies := int(packets(1, net.Loss(), s.receiptMiss))
 	switch {
+	case s.receiptMiss == missUrgent: // an opening waits for it
+		return copies
 	case s.config.BlocksPerReply > 0:
 		return minCopies
-	case !s.Confirmed():
-		return int(math.Round(packets(1, net.Loss(), missNote)))
 	}
-	return max(min(int(packets(1, net.Loss(), missReceipt)), s.stock.Full()/floorShare), minCopies)
+	overlooked := s.stock.Full() / floorShare
+	return max(min(copies, overlooked), minCopies)
 }
 
 // A draft is a reply that lacks only its snapshot.
@@ -122,13 +129,14 @@ type draft struct {
 }
 
 // draft spends one block on one reply.
-func (s *Intake) draft(now time.Time, bulk bool) stream.Load {
+func (s *Intake) draft(now time.Time, net supply.Network, bulk bool) stream.Load {
 	pick := s.stock.Pick()
-	order := stream.Order{Room: pieceRoom, Worth: max(pick.Worth, worthless), Bulk: bulk}
+	s.dirty = s.dirty || !pick.Leased
+	order := stream.Order{Room: pieceRoom, Worth: pick.Worth, Bulk: bulk}
 	if s.config.BlocksPerReply > 0 {
 		order.Worth = 1
 	}
-	frames, load := s.fill(now, order)
+	frames, load := s.fill(now, net, order)
 	s.drafts = append(s.drafts, draft{pick.Block, frames, load.Ask})
 	if s.trace {
 		spent := Event{Kind: Spent, Blocks: s.life.blocks(pick.Number), Purpose: ForControl}
@@ -144,11 +152,15 @@ func (s *Intake) draft(now time.Time, bulk bool) stream.Load {
 
 // seal turns the drafts into replies. They all carry the snapshot from after the last of them, so
 // whichever arrives first tells the source the whole shortfall.
-func (s *Intake) seal() {
+//
+// A flight that is not being saved takes no new number, so the next owner's are all greater.
+func (s *Intake) seal(saving bool) {
 	if len(s.drafts) == 0 {
 		return
 	}
-	s.sent++
+	if saving {
+		s.sent++
+	}
 	p := body{cause: s.cause, life: s.life, number: s.sent, count: s.count, snapshot: s.stock.Snapshot()}
 	kind := byte(kindWelcome)
 	if s.Confirmed() {

@@ -104,8 +104,8 @@ var stalls = map[string]stall{
 		w.filter = nil
 	}},
 	"the intake comes back with no blocks": {false, func(w *world, outage time.Duration, write func()) {
-		w.crashIntake(outage)
-		delete(w.ends[stream.Intake].disk, KeyReserve)
+		w.restartIntake(outage)
+		dropPages(w.ends[stream.Intake].disk)
 		w.run(outage)
 		write()
 	}},

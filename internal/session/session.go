@@ -15,7 +15,8 @@
 //
 // If a save fails or its outcome is unknown, the driver drops the state machine and restores a
 // new one from the disk. That order alone keeps promise 4, and keeps any block from being spent
-// twice. A [Batch] with no changes has no replies.
+// twice. A [Batch] with replies and no changes spends leased blocks: it needs no save of its own,
+// and its replies leave once the batches before it are saved.
 //
 // An Intake's packets are in its batches, and several batches may be on their way to the disk at
 // once. A Source's packets come from [Source.Slot], at the times of [Source.NextSlot]; it must not
@@ -39,9 +40,9 @@ type Change = stream.Change
 const (
 	keyState   = "s"
 	keySecrets = "k"
-	// KeyReserve holds the intake's saved blocks. It may be left out of a restore, and must be if
-	// the disk may be older than the last reply.
-	KeyReserve = "r"
+	// PagePrefix starts the keys of the intake's saved blocks. They may be left out of a restore,
+	// and must be if the disk may be older than the last reply.
+	PagePrefix = "r"
 )
 
 // ErrDamaged means that saved state is incomplete, or from another version.

@@ -161,20 +161,50 @@ func TestTakeoverRepliesAtOnce(t *testing.T) {
 	w.crashIntake(time.Second)
 	w.run(2 * time.Second)
 	w.filter = func(reply bool) bool { return reply } // the source is not heard from
-	w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "the reserve did not carry a reply")
+	w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "the inherited stock did not carry a reply")
 }
 
-// Every source must renew alike, or the intake could tell whose gateway it was.
-func TestLostGatewayRenewsEveryStock(t *testing.T) {
+// Every source must do alike, or the intake could tell whose gateway it was.
+func TestLostGatewaysRenewEveryStockAlike(t *testing.T) {
+	for _, gateway := range []int{0, 5} { // the source's, and another
+		for name, c := range map[string]struct {
+			alsoLost []int
+			talks    bool
+		}{"in conversation": {talks: true}, "a tenth of all": {alsoLost: []int{6}}} {
+			w := newWorld(t, 1, lossy().losing(0)).open()
+			id := w.chat(false)
+			w.run(time.Minute)
+			before := maps.Clone(w.stocked)
+			w.crash(gatewayTier, append(c.alsoLost, gateway), time.Second, time.Hour)
+			if c.talks {
+				w.after(time.Minute, func() { w.say(stream.Source, id, 100) })
+			}
+			w.run(3 * time.Minute)
+			maps.DeleteFunc(before, func(id BlockID, _ bool) bool { return !w.stocked[id] })
+			w.require(len(before) <= 8 && w.intake.Stock() >= 56, "%s, after gateway %d, %d of %d blocks are old", name, gateway, len(before), w.intake.Stock())
+		}
+	}
+}
+
+func TestOneLostGatewayCostsAQuietSourceNothing(t *testing.T) {
 	for _, gateway := range []int{0, 5} { // the source's, and another
 		w := newWorld(t, 1, lossy().losing(0)).open()
+		id := w.chat(false)
 		w.run(time.Minute)
-		before := maps.Clone(w.stocked)
+		w.tally = tally{}
 		w.crash(gatewayTier, []int{gateway}, time.Second, time.Hour)
-		w.run(3 * time.Minute)
-		maps.DeleteFunc(before, func(id BlockID, _ bool) bool { return !w.stocked[id] })
-		w.require(len(before) <= 8 && w.intake.Stock() >= 56, "after gateway %d, %d of %d blocks are old", gateway, len(before), w.intake.Stock())
+		hurried := w.until(10*time.Minute, func() bool { return w.source.pacer.level > quiet })
+		w.require(!hurried && w.tally.commits == 0, "gateway %d: the source left the quiet rate, or the intake saved %d times", gateway, w.tally.commits)
+		w.require(w.until(5*time.Second, w.say(stream.Intake, id, 100)), "gateway %d: a reply was held up", gateway)
 	}
+}
+
+func TestAQuietSourceLearnsThatItsSessionIsForgotten(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.run(time.Minute)
+	w.crashIntake(time.Second)
+	clear(w.ends[stream.Intake].disk)
+	w.require(w.until(10*time.Minute, w.source.Finished) && w.source.Cause() == Unknown, "it ended as %v", w.source.Cause())
 }
 
 func TestRenewalIsConfirmedOnFreshBlocks(t *testing.T) {
@@ -182,7 +212,7 @@ func TestRenewalIsConfirmedOnFreshBlocks(t *testing.T) {
 		w := newWorld(t, seed, lossy().losing(0)).open()
 		w.run(time.Minute)
 		before := len(w.mint.specs)
-		w.crash(gatewayTier, []int{0}, 0, time.Hour)
+		w.crash(gatewayTier, []int{0, 6}, 0, time.Hour)
 		clear(w.used)
 		w.run(3 * time.Minute)
 		for block := range w.used {
@@ -234,7 +264,7 @@ func TestProofOfWork(t *testing.T) {
 // backup returns a function that crashes one end, and puts its disk back as it is now.
 func (w *world) backup(side stream.Side) (restore func()) {
 	disk, ledgers := maps.Clone(w.ends[side].disk), map[stream.ID]ledger{}
-	delete(disk, KeyReserve)
+	dropPages(disk)
 	for id, l := range w.ends[side].streams {
 		ledgers[id] = *l
 	}
@@ -242,7 +272,7 @@ func (w *world) backup(side stream.Side) (restore func()) {
 		if side == stream.Source {
 			w.crashSource(time.Second)
 		} else {
-			w.crashIntake(time.Second)
+			w.restartIntake(time.Second)
 		}
 		w.ends[side] = party{disk, map[stream.ID]*ledger{}}
 		for id, l := range ledgers {

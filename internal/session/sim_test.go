@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func simulate(t *testing.T, seed uint64) *world {
 	w := newWorld(t, seed, conditions{
 		relays: oneOf(r, 1, 3, 10), gateways: oneOf(r, 2, 3),
 		hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), keyLifetime: oneOf(r, time.Minute, time.Hour),
-		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0,
+		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0, early: seed%2 == 0,
 		config: IntakeConfig{Capacity: oneOf(r, 4, 16, 64, 300), BlocksPerReply: oneOf(r, 0, 0, 2)},
 	}.losing(oneOf(r, 0, 0.1, 0.25)))
 
@@ -92,7 +93,7 @@ func simulate(t *testing.T, seed uint64) *world {
 	w.require(w.until(eventually, func() bool { return w.intake == nil || w.intake.Finished(w.now) }), "the intake never finished")
 	for side, p := range w.ends {
 		for key := range p.disk {
-			w.require(len(key) == 1, "end %d left the chunk %s on its disk", side, key)
+			w.require(len(key) == 1 || strings.HasPrefix(key, PagePrefix), "end %d left the chunk %s on its disk", side, key)
 		}
 	}
 	return w

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"math"
 	"time"
 
 	"example.org/wick/internal/stream"
@@ -21,7 +20,7 @@ type agenda struct {
 func (s *Source) plan(now time.Time) (a agenda) {
 	s.wakeAt = time.Time{}
 	if !s.connected() {
-		s.pacer.pace(now, 0, uploading)
+		s.pacer.pace(now, quiet, 0, uploading)
 		return a
 	}
 	if !s.confirmed {
@@ -30,35 +29,57 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	jammed := s.jam.holds(now)
 	roundTrip := s.expected(s.net)
 	policy := sourcePolicy{patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip}}
-	conditions := supply.Conditions{RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now), Jammed: jammed}
+	conditions := supply.Conditions{
+		RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now), Jammed: jammed,
+		Sure: sure(s.net.Loss(), missAid),
+	}
 
-	s.planErrand(now)
+	s.planErrand(now, jammed)
 	if s.cause == Running && s.offer == nil {
+		s.followView(s.net)
 		a.streams = s.Streams.Plan(now, policy)
 		a.need = s.supplier.Need(now, conditions)
 		s.wakeAt = when.Earliest(s.wakeAt, s.Streams.Retry(policy), s.supplier.Changes(conditions))
+		if s.vigil.lookInAt.After(now) {
+			s.wakeAt = when.Earliest(s.wakeAt, s.vigil.lookInAt)
+		}
 		if s.receipts == 0 && s.Streams.Widened() {
 			s.receipts = s.copies()
 		}
 	}
 
-	backlog := max(a.streams.Want+a.streams.Bulk, float64(s.errand), float64(s.receipts))
-	if a.need.Urgent {
-		backlog = max(backlog, math.Ceil(float64(a.need.Blocks)/float64(BlocksPerPacket)))
-	}
+	least := s.leastLevel(now, a, jammed)
 	ceiling := s.congestion.limit(now)
 	if conditions.Silence > 4*roundTrip+2*receiptEvery {
-		ceiling = talking // nobody is listening
+		ceiling = min(ceiling, racing) // it may only be that a receipt was lost, so a message still races
+		if a.streams.Want == 0 {
+			ceiling = talking // nobody is listening
+		}
 	}
-	if jammed && backlog == 0 {
+	if jammed && least == quiet {
 		ceiling = quiet
 	}
-	s.pacer.pace(now, backlog, ceiling)
+	s.pacer.pace(now, least, a.streams.Want+a.streams.Bulk, ceiling)
 	return a
 }
 
+// leastLevel returns the lowest level that will do for an agenda.
+func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) int {
+	opening := s.cause == Running && s.errand >= s.copies() // the first few race, and the rest are for safety
+	lookingIn := s.cause == Running && s.confirmed && s.vigil.lookingIn(now)
+	switch {
+	case a.streams.Bulk > 0:
+		return throttled
+	case a.streams.Want > 0, opening && !jammed, a.need.Urgency == supply.AtOnce:
+		return racing
+	case s.errand > 0, s.receipts > 0, a.need.Urgency == supply.Soon, lookingIn:
+		return talking
+	}
+	return quiet
+}
+
 // planErrand starts a round of hellos, confirmations or farewells, if one is due.
-func (s *Source) planErrand(now time.Time) {
+func (s *Source) planErrand(now time.Time, jammed bool) {
 	opening := s.cause == Running && !s.confirmed && s.puzzle == nil
 	ending := s.cause != Running && !s.peerEnded
 	switch {
@@ -67,6 +88,8 @@ func (s *Source) planErrand(now time.Time) {
 	case s.errand > 0:
 	case now.Before(s.errandAt):
 		s.wakeAt = s.errandAt
+	case opening && !jammed:
+		s.errand = sure(s.net.Loss(), missUrgent)
 	default:
 		s.errand = s.copies()
 	}
@@ -92,14 +115,31 @@ func (s *Source) Slot(now time.Time) []byte {
 		}
 		return s.forward(now, a, true)
 	}
-	probe := s.cause == Running && s.confirmed && !now.Before(s.probeAt)
-	if a == (agenda{}) && s.receipts == 0 && !probe {
+	if a != (agenda{}) || s.receipts > 0 {
+		if s.knockDue(now) {
+			return s.hello(now)
+		}
+		return s.forward(now, a, false)
+	}
+	if s.cause != Running || !s.confirmed {
 		return nil
 	}
-	if s.knockDue(now) {
+	return s.keepVigil(now)
+}
+
+// keepVigil uses a slot of a source that has nothing to say.
+func (s *Source) keepVigil(now time.Time) []byte {
+	switch {
+	case s.vigil.probeDue(now) && s.knockDue(now):
+		return s.hello(now)
+	case s.vigil.probeDue(now):
+		s.vigil.probed(now)
+		return s.forward(now, agenda{need: s.supplier.Probe()}, false)
+	case s.vigil.probes >= knockEvery:
+		s.vigil.probes = 0
 		return s.hello(now)
 	}
-	return s.forward(now, a, false)
+	return nil
 }
 
 // knockDue reports whether to ask if the service still has the session: without its keys, it
@@ -109,12 +149,13 @@ func (s *Source) knockDue(now time.Time) bool {
 	if s.Silence(now) < 3*s.expected(s.net) || now.Before(s.knockAt) || s.knocked {
 		return false
 	}
-	s.knocked, s.knockAt = true, now.Add(min(max(s.expected(s.net), s.Silence(now)/4), ProbeEvery))
+	s.knocked = true
+	s.knockAt = now.Add(min(max(s.expected(s.net), s.Silence(now)/4), 2*ProbeEvery))
 	return true
 }
 
-func (s *Source) issue(now time.Time, count, room int, probe bool) *supply.Supply {
-	fresh, issued := s.supplier.Issue(now, count, room, probe, s.mailboxes)
+func (s *Source) issue(now time.Time, count, room int, kind supply.Kind) *supply.Supply {
+	fresh, issued := s.supplier.Issue(now, count, room, kind, s.mailboxes)
 	if s.trace {
 		for _, block := range issued {
 			s.emit(Event{Kind: Issued, Blocks: s.life.blocks(block.Number), Issued: block})
@@ -132,18 +173,21 @@ func (s *Source) asked(now time.Time) {
 // hello returns a hello, or once there are keys a knock.
 func (s *Source) hello(now time.Time) []byte {
 	h := Hello{ID: s.id, Knock: s.offer == nil, Returning: s.returning, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
-	count := helloBlocks
+	var fresh *supply.Supply
 	if h.Knock {
-		h.offer, count = s.keys.check(), verdictCopies
+		h.offer = s.keys.check()
+		fresh = s.issue(now, verdictCopies, helloRoom, supply.Probe)
 	} else {
 		h.offer = s.offer.PublicKey().Bytes()
+		fresh = s.issue(now, helloBlocks, helloRoom, supply.Prompt)
 	}
-	fresh := s.issue(now, count, helloRoom, h.Knock)
 	if fresh == nil {
 		return nil
 	}
 	h.supply = *fresh
-	s.asked(now)
+	if !h.Knock { // a service that has the session does not answer a knock
+		s.asked(now)
+	}
 	message, err := h.seal(s.service)
 	if err != nil {
 		return nil // the service's key has low order, and no hello will ever be answered
@@ -158,9 +202,8 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 	if a.need.Most > 0 {
 		a.need.Blocks = min(a.need.Blocks, a.need.Most)
 	}
-	probe := a == (agenda{}) && s.receipts == 0 && !ask
-	if probe || ask && s.cause != Running {
-		a.need = supply.Probe()
+	if ask && s.cause != Running {
+		a.need = supply.Answer()
 	}
 
 	// A message gets the room that it needs, and the supply what is left, but for every third
@@ -170,14 +213,14 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 	room := bodyRoom - maxBodyHeader
 	messageFirst := a.streams.Want > 0 && s.sent%3 != 0
 	if messageFirst {
-		frames, load = s.fill(now, stream.Order{Room: room, Worth: 1})
+		frames, load = s.fill(now, s.net, stream.Order{Room: room, Worth: 1})
 	}
 	if a.need.Blocks > 0 {
 		const reports = 64 // room for a few streams' acknowledgements
-		p.supply = s.issue(now, a.need.Blocks, room-max(len(frames), reports), probe)
+		p.supply = s.issue(now, a.need.Blocks, room-max(len(frames), reports), a.need.Kind)
 	}
 	if !messageFirst {
-		frames, load = s.fill(now, stream.Order{Room: bodyRoom - len(p.appendHeader(nil, false)), Worth: 1, Bulk: true})
+		frames, load = s.fill(now, s.net, stream.Order{Room: bodyRoom - len(p.appendHeader(nil, false)), Worth: 1, Bulk: true})
 	}
 	p.ask = p.ask || load.Ask
 
@@ -185,10 +228,10 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 		s.talkedAt = now
 		s.congestion.sent(now, s.sent)
 	}
-	if p.ask || p.supply != nil && !probe {
+	if p.ask || p.supply != nil && p.supply.Kind == supply.Prompt {
 		s.asked(now)
 	}
 	s.receipts = max(s.receipts-1, 0)
-	s.probeAt = now.Add(ProbeEvery/3 + time.Duration(s.pacer.rand.Int64N(int64(ProbeEvery*2/3))))
+	s.vigil.sent(now, s.pacer.rand)
 	return s.keys.forward.seal(kindForward, s.id, nil, append(p.appendHeader(make([]byte, 0, bodyRoom), false), frames...))
 }

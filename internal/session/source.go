@@ -4,7 +4,6 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	cryptorand "crypto/rand"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 const (
 	// talkingFor is how long after its last bytes a session counts as in conversation.
 	talkingFor = 20 * time.Second
-	// ProbeEvery bounds the time between a quiet source's probes. Nothing else rescues an intake
-	// that ran dry with none of its replies arriving and no change in the view.
-	ProbeEvery = 90 * time.Second
 	// sourcePatience bounds the wait between tries at a silent intake, in round trips.
 	sourcePatience = 4
 	// helloBlocks is enough for one welcome, and for another if that is lost.
@@ -73,7 +69,7 @@ type Source struct {
 	askedAt  time.Time // of the first packet since the intake was heard that it must answer
 	knockAt  time.Time // no knock goes before this
 	knocked  bool      // the last packet was a knock
-	probeAt  time.Time // when a source with nothing else to send sends a probe
+	vigil    vigil
 	wakeAt   time.Time // see Deadline
 }
 
@@ -100,7 +96,7 @@ func newSource(now time.Time, config SourceConfig) *Source {
 }
 
 // NewSource starts a new session. Nothing of it is saved until the service has answered, so its
-// streams are not to be used until it is Established.
+// streams are not to be used until it is Welcomed.
 func NewSource(now time.Time, config SourceConfig) (*Source, error) {
 	s := newSource(now, config)
 	s.nextLife()
@@ -114,6 +110,7 @@ func (s *Source) startHandshake() (err error) {
 		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes())
 	}
 	s.newest, s.errand, s.errandAt, s.puzzle = 0, 0, time.Time{}, nil
+	s.Streams.Restart()
 	return err
 }
 
@@ -140,6 +137,11 @@ func (s *Source) nextLife() {
 
 // Established reports whether both ends have the session. Until then its ID may change.
 func (s *Source) Established() bool { return s.confirmed }
+
+// Welcomed reports whether the service has answered, and the session has its keys. Bytes written
+// from now on ride with the packets that confirm it. But until it is Established the service may
+// forget it, and they are then sent again in a session with another ID.
+func (s *Source) Welcomed() bool { return s.offer == nil }
 
 // Finished reports whether the session is over, and has nothing left to say.
 func (s *Source) Finished() bool { return s.cause != Running && s.peerEnded && s.receipts == 0 }
@@ -175,7 +177,7 @@ func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []suppl
 		if s.net != nil && net.Digest() != s.net.Digest() && !s.askedAt.IsZero() {
 			s.askedAt = now // the silence may have had a cause that has now gone
 		}
-		s.supplier.SetNetwork(now, net, s.talking(now))
+		s.supplier.SetNetwork(now, net)
 	}
 	s.net, s.mailboxes = net, mailboxes
 }
@@ -184,7 +186,9 @@ func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []suppl
 // It must not be called for the loss of one: the renewal would tell the intake whose it was.
 func (s *Source) Reconnected(now time.Time) {
 	s.supplier.Renew(now, 0)
-	s.askedAt, s.talkedAt = time.Time{}, now
+	s.Streams.Restart()
+	s.askedAt = time.Time{}
+	s.errandAt = time.Time{}
 }
 
 func (s *Source) talking(now time.Time) bool { return now.Sub(s.talkedAt) < s.Stretch(talkingFor) }
@@ -278,6 +282,7 @@ func (s *Source) reply(now time.Time, p *body) {
 	newest := p.number > s.newest
 	if newest {
 		s.newest = p.number
+		s.vigil.heard()
 		if sent := s.supplier.Confirms(&p.snapshot); !sent.IsZero() {
 			s.jam.observe(now, now.Sub(sent), unloaded(s.net))
 		}
@@ -306,7 +311,7 @@ func (s *Source) fail(cause Cause) {
 }
 
 // copies returns how many packets carry something that is small and not urgent.
-func (s *Source) copies() int { return int(math.Ceil(packets(1, s.net.Loss(), missNote))) }
+func (s *Source) copies() int { return sure(s.net.Loss(), missNote) }
 
 // Flush returns what is to be saved, and adjusts the pace to what there is to send.
 func (s *Source) Flush(now time.Time) *Batch {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,14 +36,15 @@ type world struct {
 	mint   mint
 	cutOff bool // the source has no gateway
 
-	source     *Source
-	intake     *Intake
-	intakeDown bool
-	tight      bool
-	oldDisk    bool      // an end has been restored from a backup, so acknowledged bytes may be gone
-	ends       [2]party  // by stream.Side
-	landing    time.Time // when all the packets that are in flight will have arrived
-	commitAt   time.Time
+	source      *Source
+	intake      *Intake
+	intakeDown  bool
+	serviceRuns uint8 // how often all of the service's nodes have restarted
+	tight       bool
+	oldDisk     bool      // an end has been restored from a backup, so acknowledged bytes may be gone
+	ends        [2]party  // by stream.Side
+	landing     time.Time // when all the packets that are in flight will have arrived
+	commitAt    time.Time
 
 	slotAt, sourceAt, intakeAt time.Time // the timers that are set
 
@@ -57,7 +59,9 @@ type world struct {
 	carrying    map[BlockID]bool // blocks spent on data, if the map has been made
 	tally       tally
 	onDelivered func(to stream.Side, id stream.ID, upTo uint64)
-	onRestored  func() // the intake is back after a crash
+	onFlight    func(*Batch)         // the intake has drafted replies
+	onPacket    func(message []byte) // the source has sent something other than cover
+	onRestored  func()               // the intake is back after a crash
 }
 
 // conditions are the settings of a world.
@@ -72,6 +76,7 @@ type conditions struct {
 	queue            time.Duration // added to every packet's way
 	config           IntakeConfig
 	constant         bool
+	early            bool // the source writes as soon as it is welcomed
 }
 
 // lossy is the network that the main scenarios use.
@@ -246,7 +251,7 @@ func (w *world) open() *world {
 // mux returns an end's streams, or nil while its application cannot use them.
 func (w *world) mux(side stream.Side) *stream.Mux {
 	switch {
-	case side == stream.Source && w.source != nil && w.source.Established():
+	case side == stream.Source && w.source != nil && (w.source.Established() || w.early && w.source.Welcomed()):
 		return w.source.Streams
 	case side == stream.Intake && w.intake != nil && w.intake.Confirmed():
 		return w.intake.Streams
@@ -294,7 +299,6 @@ func (w *world) read(side stream.Side, m *stream.Mux) {
 
 // saver returns the function that puts a batch, just flushed from streams, on an end's disk.
 func (w *world) saver(side stream.Side, streams []*stream.Stream, b *Batch) func() {
-	w.require(len(b.Changes) > 0 || len(b.Replies) == 0, "replies that wait for no save")
 	p := &w.ends[side]
 	saved := make([]ledger, len(streams))
 	for i, s := range streams {
@@ -358,7 +362,11 @@ func (w *world) slot() {
 	w.tally.slots++
 	if message := w.source.Slot(w.now); message != nil {
 		w.require(len(message) <= sphinx.PayloadSize, "a message of %d bytes", len(message))
-		if w.tally.forward++; w.filter == nil || w.filter(false) {
+		if w.onPacket != nil {
+			w.onPacket(message)
+		}
+		w.tally.forward++
+		if w.filter == nil || w.filter(false) {
 			w.carry(w.forwardPath(), func(duplicate bool) { w.reachIntake(message, duplicate) })
 		}
 	}
@@ -444,6 +452,20 @@ func (w *world) crashIntake(outage time.Duration) {
 	})
 }
 
+// restartIntake is crashIntake for all the service's nodes at once, which the view shows.
+func (w *world) restartIntake(outage time.Duration) {
+	w.crashIntake(outage)
+	w.after(outage, func() {
+		w.serviceRuns++
+		w.publish()
+	})
+}
+
+// dropPages takes the saved blocks out of an intake's disk, as a restore from a backup does.
+func dropPages(disk map[string][]byte) {
+	maps.DeleteFunc(disk, func(key string, _ []byte) bool { return strings.HasPrefix(key, PagePrefix) })
+}
+
 // flushIntake commits a little later, with other batches still on their way. A crash can come
 // before the save, or between the save and the replies.
 func (w *world) flushIntake() {
@@ -455,11 +477,14 @@ func (w *world) flushIntake() {
 	w.read(stream.Intake, s.Streams)
 	b := s.Flush(w.now, w.view)
 	w.timer(&w.intakeAt, s.Deadline(w.now, w.view), w.flushIntake)
-	if len(b.Changes)+len(b.Events) == 0 {
+	if len(b.Changes)+len(b.Events)+len(b.Replies) == 0 {
 		return
 	}
 	if len(b.Changes) > 0 {
 		w.tally.commits++
+	}
+	if w.onFlight != nil && len(b.Replies) > 0 {
+		w.onFlight(b)
 	}
 	save := w.saver(stream.Intake, streams, b)
 	w.commitAt = latest(w.commitAt, w.now.Add(w.uniform(2*time.Millisecond, 20*time.Millisecond)))

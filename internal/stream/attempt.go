@@ -21,6 +21,7 @@ type Stake uint8
 
 const (
 	Urgent Stake = iota // interactive bytes
+	Again               // interactive bytes whose last round seems to have been lost
 	Last                // bulk bytes with none behind them, so that a repair costs a whole round trip
 	Steady              // bulk bytes with more behind them
 	Note                // no bytes: an opening, a closing, or a question about the window
@@ -54,11 +55,17 @@ func (a *attempt) retry(p Policy) time.Time {
 // plan starts a round if one is due.
 func (a *attempt) plan(now time.Time, p Policy, stake Stake, need int) {
 	if a.need == 0 || when.Due(a.retry(p), now) {
-		a.repair = a.need > 0
+		a.repair = !a.first.IsZero()
+		if a.repair && stake == Urgent {
+			stake = Again
+		}
 		a.must, a.want = p.Packets(stake, need)
 		a.need, a.carried = need, 0
 	}
 }
+
+// giveUp has the next plan start another round.
+func (a *attempt) giveUp() { a.need = 0 }
 
 func (a *attempt) carry(now time.Time, worth float64) {
 	if a.first.IsZero() {

@@ -30,6 +30,16 @@ func (m *Mux) Plan(now time.Time, policy Policy) Backlog {
 	return m.Backlog()
 }
 
+// Restart gives up on every round, because its packets are known to be lost. The next Plan starts new ones.
+func (m *Mux) Restart() {
+	for _, p := range m.wanting {
+		p.attempt.giveUp()
+	}
+	for _, s := range m.streams {
+		s.note.giveUp()
+	}
+}
+
 // Backlog returns what is owed, as of the last Plan.
 func (m *Mux) Backlog() Backlog {
 	var alone, shared Backlog // a coded piece needs packets to itself; the others share theirs

@@ -17,27 +17,45 @@ type Conditions struct {
 	Silence time.Duration
 	// Jammed says that the network is congested, so that a quarter of a stock must do until it is used.
 	Jammed bool
+	// Sure is how many packets it takes to be all but sure that one arrives.
+	Sure int
 }
 
 // A Need is what the source should issue now.
 type Need struct {
 	Blocks int
+	Kind   Kind
 	// Most bounds the blocks in one packet, if it is not zero.
-	Most int
-	// Urgent says that the blocks should not wait for a quiet source's slots.
-	Urgent bool
+	Most    int
+	Urgency Urgency
 }
+
+// An Urgency says how soon blocks should leave.
+type Urgency uint8
+
+const (
+	Whenever Urgency = iota // in the slots that there are anyway
+	Soon                    // at the rate of a conversation
+	AtOnce                  // a conversation has run dry
+)
+
+const (
+	// aidSize is enough blocks for one message, at a tenth lost on each hop.
+	aidSize = 8
+	// probeSize is a full packet. An intake whose replies vanish can keep trying on such probes for ever.
+	probeSize = 16
+)
 
 // answerCost is what the intake spends on the snapshot that confirms a supply.
 const answerCost = 2
 
-// openingCost is more than the intake spends before a conversation has begun.
-const openingCost = 32
+// openingCost is about the most that the intake spends on the handshake and the first supplies.
+const openingCost = 24
 
 // target is the stock to keep up. Before the first snapshot it is what a handshake takes.
 func (s *Supplier) target() int {
 	if s.snapshot == nil {
-		return 4 * probeSize
+		return 4 * answerSize
 	}
 	return min(s.snapshot.Capacity, maxTarget)
 }
@@ -66,84 +84,156 @@ func (c Conditions) lapse() time.Duration {
 	return min(max(2*c.RoundTrip, c.Silence/4), 6*c.RoundTrip)
 }
 
-// Need works out what to issue: the target, less what the intake holds and what is likely on its
-// way there, plus what it will spend before more can arrive.
+// Need works out what to issue.
 func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	s.age(now, c)
 	if !Passable(s.net) {
 		return Need{}
 	}
-	target, stock := float64(s.target()), float64(s.Stock())
-	frugal := c.Jammed && (s.snapshot == nil || s.snapshot.Spent < openingCost)
-	if frugal {
-		target = min(target, max(target/4, 4*probeSize)+float64(2*answerCost))
-	}
-	underWay, largest := s.underWay()
-	arriving := 1 - s.net.Loss()
-	lasting := stock // but for the blocks whose keys are on their way out
-	if !now.Before(s.ageing.from) {
-		lasting = float64(s.stockFrom(s.ageing.below))
+	need := s.shortfall(now, c)
+	underWay := s.underWay()
+	dry := s.Stock() < s.frugalTarget(c)/4
+	switch {
+	case dry && c.Talking && !c.Jammed:
+		need.Urgency = AtOnce
+	case dry && !c.Talking && c.Silence == 0 && !s.impatient:
+		need = s.firstAid(now, c, need, underWay)
+	case dry, c.Talking && (s.begun() || s.Stock() < s.target()/2):
+		need.Urgency = Soon
 	}
 
-	want := target - lasting - arriving*underWay
-	urgent := c.Talking || stock < target/4
-	if urgent && !frugal {
-		// The supply has to arrive the first time, so allow for losing one more than is likely.
-		want += min(s.net.Loss()*2, 1) * arriving * largest
-		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
-	}
-	// A small shortfall is overlooked, or each supply's confirmation would call for the next.
-	need := Need{Blocks: int(want) + answerCost, Urgent: urgent}
-	if want <= max(target/8, answerCost) && stock+underWay >= answerCost {
-		need.Blocks = 0
-	}
 	// An empty intake cannot say so, so silence calls the last snapshot into doubt. After a long
 	// one, more blocks are no use until some packet gets through, and each costs a credential.
-	if probes := 3*probeSize - int(underWay); c.Silence > 4*c.RoundTrip {
-		need.Blocks, need.Most = probes, probeSize
-	} else if c.Silence > 2*c.RoundTrip {
-		need.Blocks = max(need.Blocks, probes)
+	inDoubt := 3*answerSize - underWay.blocks
+	switch {
+	case c.Silence > 4*c.RoundTrip:
+		need.Blocks = inDoubt
+		need.Most = answerSize
+	case c.Silence > 2*c.RoundTrip:
+		need.Blocks = max(need.Blocks, inDoubt)
 	}
-	if need.Blocks = min(need.Blocks, s.allowance(now)); need.Blocks < answerCost {
+	need.Blocks = min(need.Blocks, s.allowance(now))
+	if need.Blocks < answerCost {
 		return Need{}
 	}
 	return need
 }
 
+// begun reports that the intake has spent more than an opening takes.
+func (s *Supplier) begun() bool { return s.snapshot != nil && s.snapshot.Spent > openingCost }
+
+// frugalTarget is the target, or in a jam only enough for a conversation to begin.
+func (s *Supplier) frugalTarget(c Conditions) int {
+	target := s.target()
+	if !c.Jammed || s.begun() {
+		return target
+	}
+	enoughToBegin := max(target/4, 4*answerSize) + 2*answerCost
+	return min(target, enoughToBegin)
+}
+
+// shortfall is the target, less what the intake holds and what is likely on its way there, plus
+// what it will spend before more can arrive.
+func (s *Supplier) shortfall(now time.Time, c Conditions) Need {
+	target := float64(s.frugalTarget(c))
+	underWay := s.underWay()
+	arriving := 1 - s.net.Loss()
+	lasting := s.Stock()
+	if !now.Before(s.ageing.from) {
+		lasting = s.stockFrom(s.ageing.below) // the others' keys are on their way out
+	}
+	want := target - float64(lasting) - arriving*float64(underWay.blocks)
+	if c.Talking && s.begun() {
+		// The supply has to arrive the first time, so allow for losing one more than is likely.
+		want += min(s.net.Loss()*2, 1) * arriving * float64(underWay.largest)
+		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
+	}
+	// A small shortfall is overlooked, or each supply's confirmation would call for the next.
+	if want <= max(target/8, answerCost) && s.Stock()+underWay.blocks >= answerCost {
+		return Need{}
+	}
+	return Need{Blocks: int(want) + answerCost}
+}
+
+// firstAid is what a quiet source does when its stock has died. A message may be waiting for it, or
+// be written at any moment, but most likely not. What matters is that some packet arrives soon, so
+// it sends many small ones. The rest of the stock can follow whenever there is a slot.
+func (s *Supplier) firstAid(now time.Time, c Conditions, rest Need, underWay consignment) Need {
+	if underWay.packets >= c.Sure {
+		rest.Kind = Patient
+		return rest
+	}
+	if s.patientUntil.IsZero() {
+		const margin = 2 // round trips, for the supplies' and the snapshot's ways
+		s.patientUntil = s.within(now.Add((Patience+margin)*c.RoundTrip), Patience*c.RoundTrip/2)
+	}
+	size := min(aidSize, s.target())
+	return Need{Blocks: size * (c.Sure - underWay.packets), Kind: Patient, Most: size, Urgency: Soon}
+}
+
 // age stops counting the blocks that have turned stale, and the supplies that have lapsed.
 func (s *Supplier) age(now time.Time, c Conditions) {
 	if when.Due(s.renewal.at, now) {
-		s.stale, s.renewal.at = max(s.stale, s.renewal.below), time.Time{}
+		s.stale = max(s.stale, s.renewal.below)
+		s.renewal.at = time.Time{}
 	}
 	if when.Due(s.ageing.until, now) {
-		s.stale, s.ageing.until = max(s.stale, s.ageing.below), time.Time{}
+		s.stale = max(s.stale, s.ageing.below)
+		s.ageing.until = time.Time{}
 	}
-	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
+	if c.Talking {
+		s.stale = max(s.stale, s.doubted)
+	}
+	if s.stale >= s.doubted {
+		s.gatewaysLeft = 1
+	}
+	if when.Due(s.patientUntil, now) {
+		s.impatient = true
+	}
+	if s.impatient || c.Talking || c.Silence > 0 {
+		s.patientUntil = time.Time{}
+	}
+	if s.patientUntil.IsZero() {
+		s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
+	}
 }
 
-// underWay returns the working blocks in all unconfirmed supplies, and in the largest of them.
-func (s *Supplier) underWay() (all, largest float64) {
+// A consignment counts the working blocks in the supplies that no snapshot has confirmed.
+type consignment struct {
+	blocks  int
+	largest int // in one supply
+	packets int // supplies that have enough of them for an answer
+}
+
+func (s *Supplier) underWay() (all consignment) {
 	routes := s.routes
 	for _, p := range s.shipments {
-		n := 0.0
+		working := 0
 		for ; len(routes) > 0 && routes[0].number < p.to; routes = routes[1:] {
 			if routes[0].number >= p.from && s.counts(routes[0]) {
-				n++
+				working++
 			}
 		}
-		all, largest = all+n, max(largest, n)
+		all.blocks += working
+		all.largest = max(all.largest, working)
+		if working >= answerCost {
+			all.packets++
+		}
 	}
-	return all, largest
+	return all
 }
 
 // Changes returns when Need may next grow by itself, or zero.
 func (s *Supplier) Changes(c Conditions) time.Time {
-	var lapses time.Time
-	if len(s.shipments) > 0 {
+	lapses := s.patientUntil
+	if lapses.IsZero() && len(s.shipments) > 0 {
 		lapses = s.shipments[0].sent.Add(c.lapse())
 	}
 	return when.Earliest(s.renewal.at, s.ageing.until, lapses)
 }
 
 // Probe is the Need of a source that only wonders whether the intake has run short.
-func Probe() Need { return Need{Blocks: probeSize} }
+func (s *Supplier) Probe() Need { return Need{Blocks: min(probeSize, s.target()), Kind: Probe} }
+
+// Answer is the Need of a packet that is to be answered, even by an intake with no stock.
+func Answer() Need { return Need{Blocks: answerSize, Kind: Probe} }

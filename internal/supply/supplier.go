@@ -17,8 +17,10 @@ const (
 	maxRoutes = 384
 	// runLength is how many blocks in a row share no relay, in a layer that is wide enough.
 	runLength = 12
-	// probeSize is enough blocks for the intake to answer on, twice.
-	probeSize = 4
+	// answerSize is enough blocks for the intake to answer on, twice.
+	answerSize = 4
+	// gatewaysLost is the share of all gateways that must go before quiet sources renew their stocks.
+	gatewaysLost = 0.1
 	// mintBatch blocks cost as much to make as one, so large supplies come in multiples of it.
 	mintBatch = 4
 	// maxTimed is more supplies than it takes to fill a stock.
@@ -27,7 +29,7 @@ const (
 	demandMemory = 5 * time.Second
 	// lastCall is how long before they expire old blocks stop counting: time for a supply or two.
 	lastCall = 20 * time.Second
-	// gatewaySpread is the time over which quiet sources renew their stock when a gateway is lost.
+	// gatewaySpread is the time over which quiet sources renew their stock when gateways are lost.
 	gatewaySpread = time.Minute
 )
 
@@ -84,6 +86,12 @@ type Supplier struct {
 	shipments []shipment
 	sent      []shipment // the last few supplies, lapsed or not, for timing them
 
+	patientUntil time.Time // when Patient supplies lapse; zero if none awaits its snapshot
+	impatient    bool      // they have lapsed, and no snapshot has come since
+
+	doubted      Number  // a gateway has been lost since the blocks below this were made
+	gatewaysLeft float64 // the share that has outlived the oldest block that counts
+
 	stale   Number           // blocks below this no longer count, though they may still work
 	homes   []sphinx.Mailbox // those of the first supply since the last renewal
 	renewal struct {
@@ -104,7 +112,7 @@ type Supplier struct {
 func NewSupplier(mint Mint, rng *rand.ChaCha8) *Supplier {
 	var secret [32]byte
 	_, _ = rng.Read(secret[:]) // never fails
-	return &Supplier{mint: mint, rand: rand.New(rng), credentials: newCredentials(secret), budgets: budgets}
+	return &Supplier{mint: mint, rand: rand.New(rng), credentials: newCredentials(secret), budgets: budgets, gatewaysLeft: 1}
 }
 
 // CredentialBytes returns the memory held for opening replies and for replacing dead blocks.
@@ -146,6 +154,8 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 		s.demand, s.demandAt = s.recentDemand(now)+float64(spent), now
 	}
 	s.snapshot = snapshot
+	s.patientUntil = time.Time{}
+	s.impatient = false
 	s.routes = slices.DeleteFunc(s.routes, func(r route) bool {
 		if snapshot.gone(r.number) {
 			gone = append(gone, r.number)
@@ -164,8 +174,8 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 	return gone, sent
 }
 
-// SetNetwork takes a new view. talking says that the session is in conversation.
-func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
+// SetNetwork takes a new view.
+func (s *Supplier) SetNetwork(now time.Time, net Network) {
 	old := s.net
 	s.net = net
 	for i := range s.routes {
@@ -183,21 +193,36 @@ func (s *Supplier) SetNetwork(now time.Time, net Network, talking bool) {
 		s.ageing.from = s.within(now, left/4)
 		s.ageing.until = now.Add(left - when.Stretch(lastCall, net.Hold()))
 	}
-	// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So
-	// every source renews its whole stock, whichever gateways it uses.
-	if surviving(old, net, gateways) < 1 {
-		spread := gatewaySpread
-		if talking {
-			spread = 0
-		}
-		s.Renew(now, spread)
+	s.followGateways(now, surviving(old, net, gateways))
+}
+
+// followGateways takes the share of the gateways that a new view has kept.
+//
+// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So every
+// source does the same, whichever gateways it uses. It renews its whole stock when it is next in
+// conversation, or sooner if so many have gone that both of its own might be among them.
+func (s *Supplier) followGateways(now time.Time, kept float64) {
+	if kept == 1 {
+		return
+	}
+	s.doubted = s.credentials.next
+	s.gatewaysLeft *= kept
+	switch {
+	case s.gatewaysLeft < hopeless:
+		s.Renew(now, 0)
+	case s.gatewaysLeft <= 1-gatewaysLost:
+		s.Renew(now, gatewaySpread)
 	}
 }
+
+// Resend says that the supplies which await their snapshot may have gone with an intake node.
+func (s *Supplier) Resend() { s.patientUntil = time.Time{} }
 
 // Renew has all the blocks issued so far replaced, starting at a random time within spread.
 func (s *Supplier) Renew(now time.Time, spread time.Duration) {
 	s.renewal.at = when.Earliest(s.renewal.at, s.within(now, spread))
-	s.renewal.below, s.homes = s.credentials.next, nil
+	s.renewal.below = s.credentials.next
+	s.homes = nil
 }
 
 func (s *Supplier) within(now time.Time, spread time.Duration) time.Time {
@@ -227,12 +252,12 @@ type Issued struct {
 
 // Issue makes a supply of up to count blocks whose encoding fits in room. It returns nil if the
 // budget, the memory or the network allows none.
-func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes []Mailbox) (*Supply, []Issued) {
+func (s *Supplier) Issue(now time.Time, count, room int, kind Kind, mailboxes []Mailbox) (*Supply, []Issued) {
 	if !Passable(s.net) || len(mailboxes) == 0 {
 		return nil, nil
 	}
 	s.settleIn(now, mailboxes)
-	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Probe: probe, Dead: s.dead(), Digest: s.net.Digest()}
+	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Kind: kind, Stale: s.stale, Dead: s.dead(), Digest: s.net.Digest()}
 	room -= maxSupplyHeader + len(supply.Dead.append(nil))
 	if count = min(count, room/sphinx.BlockSize, s.allowance(now)); count <= 0 {
 		return nil, nil
@@ -257,7 +282,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, probe bool, mailboxes [
 	if supply.Blocks, err = s.mint.NewBlocks(specs); err != nil {
 		return nil, nil
 	}
-	if !probe {
+	if kind != Probe {
 		s.shipments = append(s.shipments, shipment{run{supply.First, s.credentials.next}, now})
 		s.sent = append(s.sent[max(0, len(s.sent)-maxTimed+1):], s.shipments[len(s.shipments)-1])
 	}

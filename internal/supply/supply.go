@@ -42,42 +42,44 @@ func Passable(net Network) bool {
 	return net != nil && len(net.Nodes(0)) > 0 && len(net.Nodes(1)) > 0 && len(net.Nodes(2)) > 0
 }
 
-// surviving returns the share of a tier's nodes in then that now still accepts.
-func surviving(then, now Network, tier int) float64 {
-	nodes, alive := then.Nodes(tier), 0
-	for _, ref := range nodes {
-		if now.Accepts(ref) {
-			alive++
-		}
-	}
-	if alive == len(nodes) {
-		return 1
-	}
-	return float64(alive) / float64(len(nodes))
-}
-
 // A Number names a block within one life of a source. Numbers only go up.
 type Number uint32
+
+// A Kind says what a supply expects of the intake.
+type Kind uint8
+
+const (
+	// Prompt supplies are confirmed by a snapshot within a second.
+	Prompt Kind = iota
+	// Patient ones come from a quiet source whose stock has died. That happens to all sources at
+	// once, so an intake with nothing to send takes up to [Patience] round trips to confirm them.
+	Patient
+	// Probe supplies are sent on the chance that the intake has run short. If not, it ignores them.
+	Probe
+)
+
+// Patience is how many round trips a [Patient] supply may wait for its snapshot.
+const Patience = 15
 
 // A Supply is a run of fresh blocks on its way to the intake.
 type Supply struct {
 	First  Number
 	Blocks []sphinx.Block
 	Expiry time.Time
-	// Probe marks a supply that is sent on the chance that the intake has run short. If it has
-	// not, it may ignore the supply.
-	Probe bool
+	Kind   Kind
+	// Stale says that the source no longer counts on the blocks below it. They may still work.
+	Stale Number
 	// Dead are the earlier blocks whose relays have left the view whose digest is Digest.
 	Dead   Set
 	Digest uint32
 }
 
 // maxSupplyHeader bounds an encoded Supply but for Dead and the blocks.
-const maxSupplyHeader = 1 + 5 + 6 + 5 + 1
+const maxSupplyHeader = 1 + 5 + 5 + 6 + 5 + 1
 
 // Append appends the supply's encoding.
 func (s *Supply) Append(b []byte) []byte {
-	b = wire.AppendUints(wire.AppendFlags(b, s.Probe), uint64(s.First), uint64(s.Expiry.Unix()), uint64(s.Digest))
+	b = wire.AppendUints(b, uint64(s.Kind), uint64(s.First), uint64(s.Stale), uint64(s.Expiry.Unix()), uint64(s.Digest))
 	b = wire.AppendUints(s.Dead.append(b), uint64(len(s.Blocks)))
 	for i := range s.Blocks {
 		b = append(b, s.Blocks[i][:]...)
@@ -87,8 +89,11 @@ func (s *Supply) Append(b []byte) []byte {
 
 // Parse reads what Append wrote.
 func (s *Supply) Parse(r *wire.Reader) {
-	r.Flags(&s.Probe)
-	s.First, s.Expiry, s.Digest = Number(r.Max(maxNumber)), parseTime(r), r.Uint32()
+	s.Kind = Kind(r.Int(int(Probe)))
+	s.First = Number(r.Max(maxNumber))
+	s.Stale = Number(r.Max(uint64(s.First)))
+	s.Expiry = parseTime(r)
+	s.Digest = r.Uint32()
 	s.Dead.parse(r, maxRoutes)
 	s.Blocks = make([]sphinx.Block, r.Int(sphinx.PayloadSize/sphinx.BlockSize))
 	for i := range s.Blocks {

@@ -58,16 +58,19 @@ type pair struct {
 	stock *Stock
 	now   time.Time
 	specs []*sphinx.BlockSpec // by number
+
+	state []byte // as last saved
+	pages map[uint32][]byte
 }
 
 func newPair(capacity int) *pair {
-	p := &pair{Supplier: NewSupplier(mint{}, rand.NewChaCha8([32]byte{})), stock: NewStock(capacity), now: start}
-	p.SetNetwork(start, new(network), false)
+	p := &pair{Supplier: NewSupplier(mint{}, rand.NewChaCha8([32]byte{})), stock: NewStock(capacity), now: start, pages: map[uint32][]byte{}}
+	p.SetNetwork(start, new(network))
 	return p
 }
 
 func (p *pair) issue(count int) *Supply {
-	supply, issued := p.Issue(p.now, count, sphinx.PayloadSize, false, []Mailbox{{}})
+	supply, issued := p.Issue(p.now, count, sphinx.PayloadSize, Prompt, []Mailbox{{}})
 	for _, block := range issued {
 		p.specs = append(p.specs, block.Spec)
 	}
@@ -85,6 +88,35 @@ func (p *pair) report() {
 	sent, got := p.stock.Snapshot(), new(Snapshot)
 	got.Parse(wire.NewReader(sent.Append(nil)))
 	p.Observe(p.now, got)
+}
+
+// save saves the stock, with a lease of so many blocks, and returns how many bytes of pages it wrote.
+func (p *pair) save(lease int) (written int) {
+	p.stock.Lease(lease)
+	for _, page := range p.stock.TurnPages() {
+		p.pages[page.Number] = page.Blocks
+		written += len(page.Blocks)
+		if page.Blocks == nil {
+			delete(p.pages, page.Number)
+		}
+	}
+	p.state = p.stock.AppendState(nil)
+	return written
+}
+
+// takeOver replaces the stock with what was last saved, and returns its blocks.
+func (p *pair) takeOver(t *testing.T) []Number {
+	var pages []Page
+	for number, blocks := range p.pages {
+		pages = append(pages, Page{number, blocks})
+	}
+	p.stock = NewStock(p.stock.capacity)
+	state := wire.NewReader(p.state)
+	stocked := p.stock.Restore(state, pages)
+	if state.Err() != nil {
+		t.Fatal(state.Err())
+	}
+	return stocked
 }
 
 func (p *pair) open(n Number) error {
@@ -127,9 +159,9 @@ func TestFirstHopIsIndependentOfTheGateway(t *testing.T) {
 	var seen [4][4]float64 // by gateway and first hop
 	for i := range sources {
 		s := NewSupplier(mint{}, rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}))
-		s.SetNetwork(start, new(network), false)
+		s.SetNetwork(start, new(network))
 		own := r.Perm(len(gateways))
-		_, issued := s.Issue(start, blocks, sphinx.PayloadSize, false, []Mailbox{{Gateway: gateways[own[0]]}, {Gateway: gateways[own[1]]}})
+		_, issued := s.Issue(start, blocks, sphinx.PayloadSize, Prompt, []Mailbox{{Gateway: gateways[own[0]]}, {Gateway: gateways[own[1]]}})
 		for _, block := range issued {
 			seen[block.Spec.Path[layers].Ref.Node%4][block.Spec.Path[0].Ref.Node]++
 		}
@@ -161,20 +193,44 @@ func TestLateSupplyIsTakenButOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestTakeoverKeepsOnlyTheUnspentReserve(t *testing.T) {
+func TestASuccessorInheritsAllButWhatWasSpentOrLeased(t *testing.T) {
 	p := newPair(64)
 	first, second := p.issue(10), p.issue(10)
 	p.take(first)
 	p.take(second)
-	reserve := p.stock.RenewReserve()
+	p.save(0)
 	for range 6 {
 		p.stock.Pick()
 	}
-	state := p.stock.AppendState(nil)
-	p.stock = NewStock(64)
-	stocked := p.stock.Restore(wire.NewReader(state), reserve)
-	if len(stocked) != 14 || stocked[0] != 6 || len(p.take(first))+len(p.take(second)) != 0 {
+	if written := p.save(2); written > 0 {
+		t.Errorf("%d bytes of blocks were saved again", written)
+	}
+	if a, b, c := p.stock.Pick(), p.stock.Pick(), p.stock.Pick(); !a.Leased || !b.Leased || c.Leased {
+		t.Error("the lease is not the next two blocks")
+	}
+	stocked := p.takeOver(t)
+	if len(stocked) != 12 || stocked[0] != 8 || len(p.take(first))+len(p.take(second)) != 0 {
 		t.Errorf("restored %v, and then held %v", stocked, p.stock.Snapshot().Held)
+	}
+}
+
+// A source revokes all but one block of each supply, so that every page stays in use.
+func TestPagesTakeBoundedSpace(t *testing.T) {
+	p := newPair(64)
+	var dead Set
+	for range 48 {
+		p.now = p.now.Add(time.Second)
+		supply := p.issue(pageSize)
+		supply.Dead = dead
+		p.take(supply)
+		p.save(0)
+		dead.add(supply.First+1, supply.First+pageSize)
+		if len(p.pages) > 2*64/pageSize+4 {
+			t.Fatalf("%d pages hold %d blocks", len(p.pages), p.stock.Len())
+		}
+	}
+	if held := p.stock.Len(); len(p.takeOver(t)) != held {
+		t.Errorf("%d of %d blocks were inherited", p.stock.Len(), held)
 	}
 }
 
@@ -192,7 +248,7 @@ func TestDeadBlocksAreRevoked(t *testing.T) {
 	p := newPair(64)
 	p.take(p.issue(16))
 	p.report()
-	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{5}}, false)
+	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{5}})
 	working := p.Stock()
 	if p.take(p.issue(1)); working == 16 || p.stock.Len() != working+1 {
 		t.Fatalf("%d blocks work, and %d are held", working+1, p.stock.Len())
@@ -213,7 +269,11 @@ func TestStockIsRenewedOnceAllItsGatewaysAreReplaced(t *testing.T) {
 		for _, g := range gateways {
 			mailboxes = append(mailboxes, Mailbox{Mailbox: sphinx.Mailbox{g}})
 		}
-		if supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, i > 0, mailboxes); i == 0 {
+		kind := Probe
+		if i == 0 {
+			kind = Prompt
+		}
+		if supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, kind, mailboxes); i == 0 {
 			p.take(supply)
 			p.report()
 		}
@@ -245,7 +305,7 @@ func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
 func TestOneOldBlockDoesNotStopTheSupply(t *testing.T) {
 	for name, prepare := range map[string]func(*pair){
 		"a lost supply":                func(p *pair) { p.issue(4) },
-		"a block that is never picked": func(p *pair) { p.take(p.issue(1)); p.stock.blocks[0].worth, p.stock.blocks[0].doubted = 0.5, true },
+		"a block that is never picked": func(p *pair) { p.take(p.issue(1)); p.stock.blocks[0].health.gateway = 0.5 },
 	} {
 		p := newPair(64)
 		for prepare(p); p.credentials.next < 2*maxSpan; p.now = p.now.Add(time.Second) {
@@ -284,7 +344,6 @@ func FuzzStock(f *testing.F) {
 	f.Add(slices.Concat(first, p.issue(1).Append(nil), []byte{2}, first))
 	f.Fuzz(func(t *testing.T, script []byte) {
 		p, spent := newPair(3), map[Number]bool{}
-		var reserve []byte
 		for r := wire.NewReader(script); ; {
 			var supply Supply
 			supply.Parse(r)
@@ -301,16 +360,12 @@ func FuzzStock(f *testing.F) {
 				}
 				spent[n] = true
 			}
-			if renewed := p.stock.RenewReserve(); renewed != nil {
-				reserve = renewed
-			}
-			state := wire.NewReader(p.stock.AppendState(nil))
+			p.save(picks % 2)
 			if picks == 1 {
-				p.stock = NewStock(3)
-				p.stock.Restore(state, reserve)
+				p.takeOver(t)
 			}
-			if p.stock.Len() > 3 || state.Err() != nil {
-				t.Fatalf("the stock holds %d blocks, with %v", p.stock.Len(), state.Err())
+			if p.stock.Len() > 3 {
+				t.Fatalf("the stock holds %d blocks", p.stock.Len())
 			}
 		}
 	})
@@ -341,12 +396,12 @@ func FuzzSupplier(f *testing.F) {
 func FuzzRestore(f *testing.F) {
 	p := newPair(4)
 	p.take(p.issue(2))
-	reserve := p.stock.RenewReserve()
-	f.Add(p.stock.AppendState(nil), reserve)
-	f.Add(p.stock.AppendState(nil), slices.Concat(reserve, reserve))
-	f.Fuzz(func(t *testing.T, state, reserve []byte) {
+	page := p.stock.TurnPages()[0].Blocks
+	f.Add(p.stock.AppendState(nil), page)
+	f.Add(p.stock.AppendState(nil), slices.Concat(page, page))
+	f.Fuzz(func(t *testing.T, state, page []byte) {
 		p := newPair(4)
-		stocked := p.stock.Restore(wire.NewReader(state), reserve)
+		stocked := p.stock.Restore(wire.NewReader(state), []Page{{1, page}})
 		if len(stocked) > 4 || !slices.IsSorted(stocked) || len(slices.Compact(stocked)) != p.stock.Len() {
 			t.Fatalf("restored %v", stocked)
 		}

@@ -21,7 +21,7 @@ type outage struct {
 	name     string
 	unlinks  bool    // its sources' links break at once
 	noticed  float64 // how long the view takes to lose it
-	ownAlone bool    // the control: only its own sources are shown the new view
+	ownAlone bool    // the control: its own sources renew their stocks, and no others do
 }
 
 const (
@@ -49,12 +49,13 @@ func runOutage(ctx context.Context, s Setting) (findings []Finding, err error) {
 		control.ownAlone = true
 		findings = append(findings,
 			finding("sessions sent no message", s.size(1600, 12000), idling).
-				within(outageAUC, "every source renewing alike", measure(control, s.size(100, 1000), idling)),
+				within(outageAUC, "every source doing alike", measure(control, s.size(100, 1000), idling)),
 			finding("sessions probed with 16 old blocks", s.size(100, 1000), probing))
 		if !s.Short {
 			findings = append(findings,
 				finding("sessions in which the source writes", 4000, talking(stream.Source)),
 				finding("sessions sent messages", 4000, talking(stream.Intake)),
+				finding("sessions first sent a message two minutes later", 4000, answeredLater),
 				finding("sessions that are uploading", 600, uploading))
 		}
 	}
@@ -73,8 +74,10 @@ func (o outage) strike(w *world, used bool, activity func(*world) func() []int) 
 		w.tellSource(w.view)
 	})
 	w.at(outageAt+o.noticed, func() {
-		if w.view = w.view.without(victim); used || !o.ownAlone {
-			w.tellSource(w.view)
+		w.view = w.view.without(victim)
+		w.tellSource(w.view)
+		if used && o.ownAlone {
+			w.source.Reconnected(w.clock()) // which renews its stock
 		}
 		w.flushIntake()
 	})
@@ -141,6 +144,18 @@ func talking(side stream.Side) func(*world) func() []int {
 			}
 			return spent
 		}
+	}
+}
+
+// answeredLater has the service write once, on a stock that a quiet source has not renewed.
+func answeredLater(w *world) func() []int {
+	const at = outageAt + 120
+	w.write(stream.Intake, at, messageSize)
+	return func() (seen []int) {
+		for _, seconds := range []float64{1.5, 2, 2.5, 3, 4, 6, 8} {
+			seen = append(seen, count(slices.ContainsFunc(w.heard, func(s sighting) bool { return s.at > at && s.at < at+seconds })))
+		}
+		return seen
 	}
 }
 

@@ -62,7 +62,7 @@ type sighting struct {
 
 func (h *heard) sighting(at float64) sighting {
 	s := &h.supply
-	return sighting{at, int(h.number), int(s.First), len(s.Blocks), h.ask, s.Probe, false, len(s.Dead) > 0}
+	return sighting{at, int(h.number), int(s.First), len(s.Blocks), h.ask, s.Kind == supply.Probe, false, len(s.Dead) > 0}
 }
 
 func (k *sessionKeys) read(message []byte) (*heard, error) {

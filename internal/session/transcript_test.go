@@ -1,0 +1,199 @@
+package session
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
+)
+
+// TestTranscripts plays the scripts in testdata/transcripts, each of which shows one part of the
+// policy at work. After a change that is meant, run it with -rewrite and read the difference.
+//
+// The network says that it loses a tenth at each hop, so both ends plan for that. It really loses
+// only what a script drops. The commands:
+//
+//	start [capacity=N] [queue=D]                       a source begins to open a session
+//	open [capacity=N]                                  the same, with a chat open, and all quiet again
+//	show [replies] [packets] [rates]                   what later commands print
+//	drop [replies] [packets]                           what the network loses from now on
+//	write by=editor|source bytes=N [count=N gap=D] [bulk]
+//	lose tier=1|2|3|gateways count=N [for=D]           nodes die, and leave the view at once
+//	restart [restored]                                 the service restarts, perhaps from a backup
+//	run for=D
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
+		var s script
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			s.printed.Reset()
+			s.play(t, d)
+			return s.printed.String()
+		})
+	})
+}
+
+type script struct {
+	w       *world
+	chat    stream.ID
+	began   time.Time // what times are counted from
+	shown   map[string]bool
+	level   int
+	printed strings.Builder
+}
+
+func (s *script) play(t *testing.T, d *datadriven.TestData) {
+	switch d.Cmd {
+	case "start", "open":
+		s.start(t, d)
+	case "show":
+		s.shown = map[string]bool{}
+		for _, arg := range d.CmdArgs {
+			s.shown[arg.Key] = true
+		}
+	case "drop":
+		replies, packets := d.HasArg("replies"), d.HasArg("packets")
+		s.w.filter = func(reply bool) bool { return reply && !replies || !reply && !packets }
+	case "write":
+		s.write(t, d)
+	case "lose":
+		s.lose(t, d)
+	case "restart":
+		s.w.restartIntake(time.Second)
+		if d.HasArg("restored") {
+			dropPages(s.w.ends[stream.Intake].disk)
+		}
+	case "run":
+		s.w.until(durationArg(t, d, "for", 0), s.noteRate)
+	default:
+		t.Fatalf("%s: there is no command %q", d.Pos, d.Cmd)
+	}
+}
+
+func intArg(t *testing.T, d *datadriven.TestData, key string, otherwise int) int {
+	if d.HasArg(key) {
+		d.ScanArgs(t, key, &otherwise)
+	}
+	return otherwise
+}
+
+func durationArg(t *testing.T, d *datadriven.TestData, key string, otherwise time.Duration) time.Duration {
+	if !d.HasArg(key) {
+		return otherwise
+	}
+	var text string
+	d.ScanArgs(t, key, &text)
+	value, err := time.ParseDuration(text)
+	if err != nil {
+		t.Fatalf("%s: %v", d.Pos, err)
+	}
+	return value
+}
+
+func (s *script) start(t *testing.T, d *datadriven.TestData) {
+	c := lossy()
+	c.loss = 0
+	c.config.Capacity = intArg(t, d, "capacity", 64)
+	c.queue = durationArg(t, d, "queue", 0)
+	s.w = newWorld(t, 1, c)
+	if d.Cmd == "open" {
+		s.chat = s.w.open().chat(false)
+		s.w.run(time.Minute)
+		fmt.Fprintf(&s.printed, "the intake holds %d blocks\n", s.w.intake.Stock())
+	}
+	s.began = s.w.now
+	s.level = s.w.source.pacer.level
+	s.w.onFlight = s.noteFlight
+	s.w.onPacket = s.notePacket
+	s.w.onDelivered = func(to stream.Side, id stream.ID, upTo uint64) {
+		if !id.Bulk() {
+			s.print("%s has %d bytes", [...]string{"the source", "the editor"}[to], upTo)
+		}
+	}
+}
+
+func (s *script) write(t *testing.T, d *datadriven.TestData) {
+	var by string
+	d.ScanArgs(t, "by", &by)
+	side := map[string]stream.Side{"source": stream.Source, "editor": stream.Intake}[by]
+	target := s.w.mux(side).Stream(s.chat)
+	if d.HasArg("bulk") {
+		target, _ = s.w.mux(side).Open(true)
+	}
+	for i := range intArg(t, d, "count", 1) {
+		if i > 0 {
+			s.w.until(durationArg(t, d, "gap", 0), s.noteRate)
+		}
+		s.w.write(side, target, intArg(t, d, "bytes", 0))
+	}
+	s.noteRate()
+}
+
+// lose takes a tier's last nodes, so that the source's own gateways go last.
+func (s *script) lose(t *testing.T, d *datadriven.TestData) {
+	var name string
+	d.ScanArgs(t, "tier", &name)
+	tier := map[string]int{"1": 0, "2": 1, "3": 2, "gateways": gatewayTier}[name]
+	var which []int
+	for i := range intArg(t, d, "count", 1) {
+		which = append(which, len(s.w.nodes[tier])-1-i)
+	}
+	s.w.crash(tier, which, 0, durationArg(t, d, "for", time.Hour))
+}
+
+func (s *script) print(format string, args ...any) {
+	fmt.Fprintf(&s.printed, "%6.2f  %s\n", s.w.now.Sub(s.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (s *script) noteRate() bool {
+	level := s.w.source.pacer.level
+	if level != s.level && s.shown["rates"] {
+		s.print("the source sends %v packets a second", levels[level])
+	}
+	s.level = level
+	return false
+}
+
+func (s *script) noteFlight(b *Batch) {
+	var spent [ForControl + 1]int
+	for _, e := range b.Events {
+		if e.Kind == Spent {
+			spent[e.Purpose]++
+		}
+	}
+	var parts []string
+	for purpose, name := range [...]string{ForData: "data", ForRepair: "repair", ForControl: "receipt"} {
+		if spent[purpose] > 0 {
+			parts = append(parts, fmt.Sprint(spent[purpose], " ", name))
+		}
+	}
+	if len(b.Changes) == 0 {
+		parts = append(parts, "with no save")
+	}
+	if s.shown["replies"] {
+		s.print("intake: %s; %d left", strings.Join(parts, ", "), s.w.intake.Stock())
+	}
+}
+
+func (s *script) notePacket(message []byte) {
+	if !s.shown["packets"] {
+		return
+	}
+	kind, _, sealed, _ := unwrap(message)
+	if kind == kindHello {
+		hello, _ := ParseHello(serviceKEM, message)
+		s.print("source: %s, %d blocks", map[bool]string{false: "hello", true: "knock"}[hello.Knock], len(hello.supply.Blocks))
+		return
+	}
+	p, _ := parseBody(s.w.source.keys.forward.open(kind, sealed), false)
+	what := map[bool]string{false: "report", true: "asks"}[p.ask]
+	if p.supply != nil {
+		kinds := [...]string{supply.Prompt: "blocks", supply.Patient: "patient blocks", supply.Probe: "blocks as a probe"}
+		what += fmt.Sprint(", ", len(p.supply.Blocks), " ", kinds[p.supply.Kind])
+	}
+	s.print("source: %s", what)
+}

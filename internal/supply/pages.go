@@ -1,0 +1,152 @@
+package supply
+
+// Every block is saved once, in a page that never changes. The session's state, which changes with
+// every save, lists the blocks that its next owner may use. A block is spent only after a save
+// that leaves it off that list, so no two owners ever spend the same one (promise 2).
+//
+// An owner that is about to spend some blocks can leave them off early. They are then its lease:
+// it can spend them without another save, and if it dies they are lost.
+
+import (
+	"slices"
+
+	"example.org/wick/internal/wire"
+	"example.org/wick/sphinx"
+)
+
+// pageSize is a supply's worth of blocks, which is a little under 4 KiB.
+const pageSize = 16
+
+// A Page is some blocks to save under a number. If Blocks is nil, that page is to be deleted.
+type Page struct {
+	Number uint32
+	Blocks []byte
+}
+
+// A page is what a Stock remembers of one that is saved.
+type page struct {
+	number uint32
+	blocks int // that it was written with
+}
+
+// Lease has the next save give up the count blocks that will be picked next.
+func (s *Stock) Lease(count int) {
+	for i := range s.blocks {
+		s.blocks[i].leased = false
+	}
+	for range min(count, len(s.blocks)) {
+		next := s.best(func(b *held) bool { return !b.leased })
+		s.blocks[next].leased = true
+	}
+}
+
+// TurnPages returns the pages to write and to delete. They must be saved together with what
+// AppendState then returns.
+func (s *Stock) TurnPages() (changes []Page) {
+	saved := 0
+	for _, p := range s.pages {
+		if s.uses(p) {
+			saved += p.blocks
+		}
+	}
+	if saved > 2*max(s.capacity, pageSize) { // or a source could keep a whole page for each block
+		for i := range s.blocks {
+			s.blocks[i].page = 0
+		}
+	}
+	s.pages = slices.DeleteFunc(s.pages, func(p page) bool {
+		unused := !s.uses(p)
+		if unused {
+			changes = append(changes, Page{Number: p.number})
+		}
+		return unused
+	})
+	return append(changes, s.newPages()...)
+}
+
+func (s *Stock) uses(p page) bool {
+	for i := range s.blocks {
+		if s.blocks[i].page == p.number {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Stock) newPages() (written []Page) {
+	var unsaved []*held
+	for i := range s.blocks {
+		if b := &s.blocks[i]; b.page == 0 && !b.leased {
+			unsaved = append(unsaved, b)
+		}
+	}
+	for blocks := range slices.Chunk(unsaved, pageSize) {
+		s.lastPage++
+		encoded := make([]byte, 0, len(blocks)*(sphinx.BlockSize+10))
+		for _, b := range blocks {
+			b.page = s.lastPage
+			encoded = wire.AppendUints(encoded, uint64(b.number), uint64(b.expiry))
+			encoded = append(encoded, b.block[:]...)
+		}
+		s.pages = append(s.pages, page{s.lastPage, len(blocks)})
+		written = append(written, Page{s.lastPage, encoded})
+	}
+	return written
+}
+
+// AppendState appends what must be saved before any picked block is used, unless that was leased.
+func (s *Stock) AppendState(b []byte) []byte {
+	var bequest Set
+	spent := s.spent
+	for i := range s.blocks {
+		if h := &s.blocks[i]; h.leased {
+			spent++
+		} else if s.usable(h) {
+			bequest.add(h.number, h.number+1)
+		}
+	}
+	b = wire.AppendUints(b, uint64(spent), uint64(s.stale), uint64(s.lastPage))
+	return bequest.append(s.closed.append(b))
+}
+
+// Restore fills a new stock from what AppendState and TurnPages returned, and returns the numbers
+// of its blocks. Pages that are missing or damaged leave it short, to be refilled.
+func (s *Stock) Restore(state *wire.Reader, pages []Page) (stocked []Number) {
+	var bequest Set
+	s.spent = state.Uint32()
+	s.stale = Number(state.Uint32())
+	s.lastPage = state.Uint32()
+	s.closed.parse(state, maxClosedRuns)
+	bequest.parse(state, MaxCapacity)
+
+	var found []held
+	var seen Set // in case damage has put one number in two pages
+	for _, p := range pages {
+		blocks := parsePage(p)
+		s.pages = append(s.pages, page{p.Number, len(blocks)})
+		for _, b := range blocks {
+			if bequest.Has(b.number) && !seen.Has(b.number) && len(found) < s.capacity {
+				seen.add(b.number, b.number+1)
+				found = append(found, b)
+			}
+		}
+	}
+	s.add(found)
+	for i := range s.blocks {
+		stocked = append(stocked, s.blocks[i].number)
+	}
+	return stocked
+}
+
+func parsePage(p Page) (blocks []held) {
+	for r := wire.NewReader(p.Blocks); r.More(); {
+		b := held{page: p.Number, health: intact}
+		b.number = Number(r.Max(maxNumber + pageSize))
+		b.expiry = parseTime(r).Unix()
+		r.Fill(b.block[:])
+		if r.Err() == nil {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks
+}
