@@ -60,6 +60,8 @@ var (
 	ErrNoSession = errors.New("no such session")
 	// ErrConflict means that a shared entry has changed since it was read.
 	ErrConflict = store.ErrConflict
+	// ErrUnknown means that a swap may or may not have been made. Read the entry to find out.
+	ErrUnknown = store.ErrUnknown
 )
 
 // strandedAfter is longer than an election, and than a new node waits for its first shard.

@@ -376,7 +376,9 @@ func (n *Newsroom) leave(ctx context.Context, id lanternpost.ID, session wick.Se
 			return err
 		}
 		l.sessions = slices.Delete(l.sessions, i, i+1)
-		if err := n.setLine(ctx, l); !errors.Is(err, intake.ErrConflict) {
+		err = n.setLine(ctx, l)
+		readAgain := errors.Is(err, intake.ErrConflict) || errors.Is(err, intake.ErrUnknown)
+		if !readAgain {
 			return err
 		}
 	}
