@@ -7,6 +7,7 @@ import (
 
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/wire"
 	"example.org/wick/sphinx"
 )
 
@@ -45,8 +46,16 @@ func (l *liar) lie() {
 	const firstNumber = 1 << 32 // beyond any that the real intake has used
 	l.lies++
 	snapshot := supply.Snapshot{Capacity: supply.MaxCapacity, Spent: uint32(l.lies) * supply.MaxCapacity, Closed: span(0, l.next)}
-	l.fire(2, l.w.keys.forge(firstNumber+l.lies, &snapshot))
+	l.fire(2, l.w.keys.forge(firstNumber+l.lies, &snapshot, chatter(uint64(l.w.now))...))
 	l.w.at(l.w.now+l.every, l.lie)
+}
+
+// chatter returns the nth of a run of data frames that are each news, and never add up to a piece.
+// They keep the source in conversation, in which it supplies fastest.
+func chatter(n uint64) []byte {
+	const dataFrame, streamID, need, checksum = 0, 1, 32, 0
+	piece, index := n/(need-1), n%(need-1)
+	return append(wire.AppendUints(nil, dataFrame, streamID, 1+piece*need, need, need, checksum, index), 0)
 }
 
 // fire spends the newest blocks, whose credentials are surely live.
