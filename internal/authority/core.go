@@ -40,7 +40,7 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 		c.compare(now, d)
 	}
 	if c.follower.Add(c.clock.At(now), b) {
-		c.see(now, c.follower.View())
+		c.see(now, c.follower.SignedView())
 	}
 }
 
@@ -48,7 +48,7 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 // themselves, and tell an authority that has restarted what it had said.
 func (c *core) remind(now time.Time, gateway link.Key, update []byte) {
 	if changed, _ := c.follower.NewStream(gateway).Apply(c.clock.At(now), update); changed {
-		c.see(now, c.follower.View())
+		c.see(now, c.follower.SignedView())
 	}
 }
 

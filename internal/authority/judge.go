@@ -301,6 +301,10 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	if s.descriptor == nil || s.over() || s.Tier == directory.IntakeTier {
 		return
 	}
+	if s.seen.Status.Listed() && s.seen.Generation != s.descriptor.Generation {
+		s.record.pardon(now) // it has restarted, and the probes are for keys that it no longer has
+		return
+	}
 	switch silent := j.inquest.silent(s.record); {
 	case silent && s.serving:
 		s.record.pardon(now) // the probation starts again

@@ -38,7 +38,11 @@ type AgentConfig struct {
 type Agent struct {
 	cfg    AgentConfig
 	keeper *keeper // only Run uses it, but for its clock
+	outage atomic.Bool
+	gossip *gossip
 	view   atomic.Pointer[View]
+
+	majorityAt time.Time // when most authorities were last heard; only Run uses it
 
 	mu         sync.Mutex
 	conns      []*link.Conn // by authority; some may be nil or closed
@@ -52,11 +56,17 @@ func NewAgent(cfg AgentConfig) *Agent {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Agent{cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), conns: make([]*link.Conn, len(cfg.Network.Authorities))}
+	return &Agent{
+		cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), gossip: newGossip(cfg),
+		conns: make([]*link.Conn, len(cfg.Network.Authorities)),
+	}
 }
 
 // View returns the latest View, or nil if there is none yet.
 func (a *Agent) View() *View { return a.view.Load() }
+
+// Outage reports whether the node has been hearing no majority of the authorities.
+func (a *Agent) Outage() bool { return a.outage.Load() }
 
 // Clock returns the network's clock.
 func (a *Agent) Clock() *Clock { return a.keeper.clock }
@@ -64,6 +74,7 @@ func (a *Agent) Clock() *Clock { return a.keeper.clock }
 // Run works until ctx ends, and then erases every key.
 func (a *Agent) Run(ctx context.Context) {
 	k := a.keeper
+	a.majorityAt = time.Now()
 	next := a.act(k.step(time.Now()))
 	defer func() { a.act(turn{erase: k.ring.keys}) }()
 
@@ -90,12 +101,64 @@ func (a *Agent) Run(ctx context.Context) {
 		select {
 		case b := <-books:
 			k.hear(b)
-		// Epochs follow the network's clock, which can step past a timer.
-		case <-time.After(min(time.Until(next), KeepaliveEvery)):
+		case b := <-a.gossip.heard:
+			k.overhear(time.Now(), b)
+		// Epochs follow the network's clock, which can step past a timer, and nothing announces an outage.
+		case <-time.After(min(time.Until(next), outageAfter/2)):
 		case <-ctx.Done():
 			return
 		}
-		next = a.act(k.step(time.Now()))
+		now := time.Now()
+		a.noteOutage(now)
+		next = a.act(k.step(now))
+		a.gossip.post(k.bulletin())
+		a.gossip.keepLinks(ctx, &wg, a.standIns())
+	}
+}
+
+// noteOutage tells the keeper whether it must do without the authorities.
+func (a *Agent) noteOutage(now time.Time) {
+	k := a.keeper
+	if k.clock.HearsMajority(now) {
+		a.majorityAt = now
+	}
+	outage := now.Sub(a.majorityAt) >= outageAfter
+	if outage && !k.outage {
+		a.cfg.Log.Warn("most authorities cannot be reached; following the directory through the gateways")
+	} else if k.outage && !outage {
+		a.cfg.Log.Info("most authorities can be reached")
+	}
+	k.outage = outage
+	a.outage.Store(outage)
+	a.mu.Lock()
+	k.unfit = a.silent
+	a.mu.Unlock()
+}
+
+// standIns returns the gateways to gossip with: in an outage the roster's, or failing that the network file's.
+func (a *Agent) standIns() (gateways []Peer) {
+	if !a.keeper.outage {
+		return nil
+	}
+	v := a.View()
+	if v == nil {
+		return a.cfg.Network.Gateways
+	}
+	for _, n := range v.Roster() {
+		if n.Tier == GatewayTier {
+			gateways = append(gateways, n.Peer())
+		}
+	}
+	return gateways
+}
+
+// Gossip serves, at a gateway, a link that another node has opened for the
+// directory. It returns once the link has failed or ctx has ended, and closes it.
+func (a *Agent) Gossip(ctx context.Context, conn *link.Conn) {
+	defer conn.Close()
+	if a.gossip.admit(conn, a.View()) {
+		defer a.gossip.leave(conn)
+		a.gossip.exchange(ctx, conn)
 	}
 }
 
@@ -115,6 +178,7 @@ func (a *Agent) act(t turn) (next time.Time) {
 	}
 	if t.view != nil {
 		a.view.Store(t.view)
+		a.gossip.expelStrangers(t.view)
 		if a.cfg.OnView != nil {
 			a.cfg.OnView(t.view)
 		}

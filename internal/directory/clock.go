@@ -73,6 +73,13 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 	c.agreed = reading{said: agreed, at: now}
 }
 
+// lose notes that the link to an authority has broken.
+func (c *Clock) lose(authority int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readings[authority] = reading{}
+}
+
 // fresh returns the present time by each authority that has been heard of late.
 func (c *Clock) fresh(now time.Time) (times []time.Time) {
 	for _, r := range c.readings {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -33,6 +34,8 @@ type Follower struct {
 	mu       sync.Mutex
 	opinions []*opinion
 	tally    *tally     // the last that had a majority
+	notices  []*notice  // certified, and later than the tally: one for a node, in the order of their identities
+	amended  *View      // the tally's, with those
 	spoken   []link.Key // the first gateways whose Streams have delivered
 	released bool
 }
@@ -50,6 +53,16 @@ func (f *Follower) View() *View {
 }
 
 func (f *Follower) view() *View {
+	if !f.released {
+		return nil
+	}
+	return f.amended
+}
+
+// SignedView is View as the authorities have signed it, with no gateways' amendments.
+func (f *Follower) SignedView() *View {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if !f.released {
 		return nil
 	}
@@ -112,10 +125,52 @@ func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (ch
 	}
 	before := f.view()
 	if t, err := count(f.network, f.opinions); err == nil {
-		f.tally = t
+		if t != f.tally {
+			f.tally = t
+			f.notices = slices.DeleteFunc(f.notices, func(n *notice) bool { return !n.stands(t) })
+			f.amended = t.view.amended(f.notices)
+		}
 		f.released = f.released || confirmed || f.current(now)
 	}
 	return f.view() != before, err
+}
+
+// amend takes those of notices that are certified, and newer than the ones held.
+func (f *Follower) amend(notices []*notice) {
+	t := f.tally
+	if t == nil {
+		return
+	}
+	taken := false
+	for _, n := range notices {
+		if !n.after(f.notice(n.Identity)) || !n.stands(t) || n.support(t.view) < t.view.gatewayMajority() {
+			continue
+		}
+		at, found := f.findNotice(n.Identity)
+		if found {
+			f.notices[at] = n.withoutStrangers(t.view)
+		} else {
+			f.notices = slices.Insert(f.notices, at, n.withoutStrangers(t.view))
+		}
+		taken = true
+	}
+	if taken {
+		f.amended = t.view.amended(f.notices)
+	}
+}
+
+// notice returns a node's certified notice, or nil.
+func (f *Follower) notice(node link.Key) *notice {
+	if at, found := f.findNotice(node); found {
+		return f.notices[at]
+	}
+	return nil
+}
+
+func (f *Follower) findNotice(node link.Key) (at int, found bool) {
+	return slices.BinarySearchFunc(f.notices, node, func(n *notice, node link.Key) int {
+		return bytes.Compare(n.Identity[:], node[:])
+	})
 }
 
 // A Stream is the updates that arrive on one link, each building on the last.
@@ -123,7 +178,7 @@ type Stream struct {
 	follower *Follower
 	gateway  link.Key
 	opinions []*opinion
-	update   *[]*opinion // held so that the process's other Streams find it
+	update   *contents // held so that the process's other Streams find it
 }
 
 // NewStream returns the Stream for a new link to a gateway.
@@ -131,7 +186,7 @@ func (f *Follower) NewStream(gateway link.Key) *Stream {
 	return &Stream{follower: f, gateway: gateway, opinions: make([]*opinion, len(f.opinions))}
 }
 
-var updates interner[[]*opinion]
+var updates interner[contents]
 
 // Apply takes the link's next update, which it does not keep, and reports
 // whether the Follower's View changed. After an error, close the link.
@@ -148,9 +203,8 @@ func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
 	network, sum := f.network.id(), sha256.Sum256(update)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	opinions, err := updates.get(chain(network, sum), func() (*[]*opinion, error) {
-		opinions, err := decodeUpdate(f.network, update, s.opinions)
-		return &opinions, err
+	news, err := updates.get(chain(network, sum), func() (*contents, error) {
+		return decodeUpdate(f.network, update, s.opinions)
 	})
 	if err != nil {
 		return false, err
@@ -158,11 +212,14 @@ func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
 	if len(f.spoken) < witnesses && !slices.Contains(f.spoken, s.gateway) {
 		f.spoken = append(f.spoken, s.gateway)
 	}
-	s.update = opinions
-	for _, o := range *opinions {
+	s.update = news
+	for _, o := range news.opinions {
 		s.opinions[o.authority] = o
 	}
-	return f.merge(now, s.opinions, len(f.spoken) >= min(witnesses, len(f.network.Gateways)))
+	before := f.view()
+	_, err = f.merge(now, s.opinions, len(f.spoken) >= min(witnesses, len(f.network.Gateways)))
+	f.amend(news.notices)
+	return f.view() != before, err
 }
 
 // Behind reports whether the link's gateway is withholding updates: it has sent

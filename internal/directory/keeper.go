@@ -35,6 +35,8 @@ type keeper struct {
 	clock    *Clock
 	follower *Follower
 	books    []*Book
+	now      time.Time // of the present step
+	standIn
 
 	ring  *keyring
 	epoch Epoch     // that ring was last brought to
@@ -62,6 +64,7 @@ func newKeeper(n *Network, identity *link.Identity) *keeper {
 	return &keeper{
 		network: n, identity: identity, clock: NewClock(n),
 		follower: NewFollower(n), books: make([]*Book, len(n.Authorities)),
+		standIn: standIn{files: make(map[link.Key]*file), departed: make(map[stay]time.Time)},
 	}
 }
 
@@ -69,24 +72,36 @@ func newKeeper(n *Network, identity *link.Identity) *keeper {
 func (k *keeper) hear(b *Book) { k.books[b.opinion.authority] = b }
 
 func (k *keeper) step(now time.Time) turn {
+	k.now = now
 	networkTime := k.clock.At(now)
 	epoch := k.network.Epoch(networkTime)
 	t := turn{next: now.Add(k.network.start(epoch + 1).Sub(networkTime))}
-	if changed, _ := k.follower.merge(networkTime, k.opinions(epoch), true); changed {
-		k.view = k.follower.view()
-		t.view = k.view
-	}
+	k.follower.merge(networkTime, k.opinions(epoch), true)
+	k.takeView(&t)
 	k.rotate(now, epoch, &t)
-	if k.view != nil {
-		if self, _ := k.view.Lookup(k.identity.Key()); self.Tier == GatewayTier {
-			k.publish(now, &t)
-		}
+	k.giveNotice(epoch)
+	if k.view != nil && k.view.isGateway(k.identity.Key()) {
+		k.review(&t)
+		k.takeView(&t)
+		k.publish(now, &t)
 	}
 	return t
 }
 
-// opinions returns the authorities' opinions with an epoch's keys. One that is twice the bulk of the
-// majority's is left out: a gateway sends each to all its sources, so a liar could swamp it.
+// takeView takes the follower's View, if that is new.
+func (k *keeper) takeView(t *turn) {
+	v := k.follower.view()
+	if v == k.view {
+		return
+	}
+	if k.view != nil && v.isGateway(k.identity.Key()) {
+		k.noteDepartures(k.view, v)
+	}
+	k.view = v
+	t.view = v
+}
+
+// opinions returns the authorities' opinions with an epoch's keys.
 func (k *keeper) opinions(epoch Epoch) (opinions []*opinion) {
 	for i, b := range k.books {
 		if b != nil {
@@ -94,7 +109,14 @@ func (k *keeper) opinions(epoch Epoch) (opinions []*opinion) {
 			opinions = append(opinions, k.books[i].opinion)
 		}
 	}
-	limit := 2*granted(k.network, opinions, (*opinion).bulk) + bulkSlack
+	return withoutBulky(k.network, opinions)
+}
+
+// withoutBulky leaves out an opinion that is twice the bulk of the majority's: a
+// gateway sends each to all its sources, so a liar could swamp it.
+func withoutBulky(n *Network, opinions []*opinion) []*opinion {
+	opinions = slices.DeleteFunc(slices.Clone(opinions), func(o *opinion) bool { return o == nil })
+	limit := 2*granted(n, opinions, (*opinion).bulk) + bulkSlack
 	return slices.DeleteFunc(opinions, func(o *opinion) bool { return o.bulk() > limit })
 }
 
@@ -105,8 +127,10 @@ func (t *turn) wakeBy(at time.Time) {
 }
 
 func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
-	if k.ring != nil && (k.ended(now, t) || k.overshot(epoch)) {
-		t.erase, k.ring = k.ring.keys, nil
+	if k.ring != nil && (k.ended(now, t) || k.overshot(epoch) || k.startsAfresh(epoch)) {
+		t.erase = k.ring.keys
+		k.ring = nil
+		k.own = nil
 	}
 	if k.ring == nil {
 		k.ring = newKeyring(now, epoch)
@@ -117,11 +141,15 @@ func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
 	expired, grown := k.ring.advance(epoch, k.network.span())
 	t.keys, t.erase = k.ring.live(epoch), append(t.erase, expired...)
 	if grown {
-		// Authorities tell the later of two descriptors by this, so it never goes back.
-		k.made = time.UnixMicro(max(k.clock.At(now).UnixMicro(), k.made.UnixMicro()+1))
-		t.descriptor = k.ring.descriptor(k.made)
+		t.descriptor = k.ring.descriptor(k.stamp())
 		t.descriptor.Sign(k.network, k.identity)
 	}
+}
+
+// stamp returns the time for a new descriptor. Others tell the later of two by it, so it never goes back.
+func (k *keeper) stamp() time.Time {
+	k.made = time.UnixMicro(max(k.clock.At(k.now).UnixMicro(), k.made.UnixMicro()+1))
+	return k.made
 }
 
 // overshot reports whether the clock has been ahead, so that the present key is erased or was never
@@ -180,17 +208,28 @@ func (k *keeper) publish(now time.Time, t *turn) {
 		if earliest := k.publishedAt.Add(editionGap); due.Before(earliest) {
 			due = earliest
 		}
+		// Sources can do nothing through a gateway that has restarted until they see it listed.
+		if !k.worksIn(k.published) && k.worksIn(k.view) {
+			due = now
+		}
 	}
 	if now.Before(due) {
 		t.wakeBy(due)
 		return
 	}
-	k.edition = k.edition.next(k.follower.opinions)
+	k.edition = k.edition.next(k.follower.opinions, k.follower.notices...)
 	k.published, k.publishedAt, k.differsFrom = k.view, now, time.Time{}
 	// The jitter keeps the gateways' beacons apart.
 	k.beaconAt = now.Add(beaconEvery - rand.N(beaconEvery/5))
 	t.edition = k.edition
 	t.wakeBy(k.beaconAt)
+}
+
+// worksIn reports whether v lists this node's present generation as working.
+func (k *keeper) worksIn(v *View) bool {
+	self, known := v.Lookup(k.identity.Key())
+	e := v.Entry(self.ID)
+	return known && e.Status == Working && e.Generation == k.ring.generation
 }
 
 // urgent reports whether sources lose packets until they go from v to next: a

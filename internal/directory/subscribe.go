@@ -56,6 +56,7 @@ func (s Subscription) Run(ctx context.Context) {
 			stop := context.AfterFunc(ctx, func() { conn.Close() })
 			s.Opened(conn)
 			err = s.follow(ctx, conn, &warned)
+			s.Clock.lose(s.Authority)
 			stop()
 			conn.Close()
 		}
@@ -100,14 +101,14 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, warned *bool)
 			if err := limit.Wait(ctx); err != nil {
 				return err
 			}
-			opinions, err := decodeUpdate(s.Network, body, last)
+			news, err := decodeUpdate(s.Network, body, last)
 			if err != nil {
 				return err
 			}
-			if len(opinions) != 1 || opinions[0].authority != s.Authority {
+			if len(news.opinions) != 1 || news.opinions[0].authority != s.Authority {
 				return errMalformed
 			}
-			book := &Book{opinions[0], make(map[link.Key]*Descriptor)}
+			book := &Book{news.opinions[0], make(map[link.Key]*Descriptor)}
 			for _, e := range book.opinion.entries {
 				if d := descriptors[e.Identity]; d != nil && e.Status.Listed() {
 					book.descriptors[e.Identity] = d

@@ -24,10 +24,11 @@ var (
 	ErrForged = errors.New("directory: an update is not signed by this network's authorities; check the network file")
 )
 
-// An Edition is the opinions that one sender has published at one time.
+// An Edition is the opinions, and any certified notices, that one sender has published at one time.
 type Edition struct {
 	serial   uint64
 	opinions []*opinion // by authority; nil where there is none
+	notices  []*notice
 	whole    []byte
 	delta    []byte // from the Edition before
 }
@@ -39,10 +40,12 @@ func (e *Edition) Next(n *Network, b *Book) *Edition {
 	return e.next(opinions)
 }
 
-func (e *Edition) next(opinions []*opinion) *Edition {
-	next := &Edition{opinions: slices.Clone(opinions), whole: encodeUpdate(opinions, make([]*opinion, len(opinions)))}
+func (e *Edition) next(opinions []*opinion, notices ...*notice) *Edition {
+	next := &Edition{opinions: slices.Clone(opinions), notices: slices.Clone(notices)}
+	next.whole = appendNotices(encodeUpdate(opinions, make([]*opinion, len(opinions))), notices, nil)
 	if e != nil {
-		next.serial, next.delta = e.serial+1, encodeUpdate(opinions, e.opinions)
+		next.serial = e.serial + 1
+		next.delta = appendNotices(encodeUpdate(opinions, e.opinions), notices, e.notices)
 	}
 	return next
 }
@@ -169,12 +172,35 @@ func appendEntry(b []byte, e *Entry, parts byte) []byte {
 	return b
 }
 
-// decodeUpdate returns the opinions in an update, verified. last holds those
+// The contents of an update are the opinions that have changed, and then any new notices.
+type contents struct {
+	opinions []*opinion
+	notices  []*notice
+}
+
+// decodeUpdate returns what is in an update, verified. last holds the opinions
 // that came before it on the same link.
-func decodeUpdate(n *Network, update []byte, last []*opinion) ([]*opinion, error) {
+func decodeUpdate(n *Network, update []byte, last []*opinion) (*contents, error) {
+	r := reader{rest: update}
+	opinions, err := r.opinions(n, last)
+	if err != nil {
+		return nil, err
+	}
+	c := &contents{opinions: opinions}
+	for len(r.rest) > 0 {
+		notice, err := r.notice(n)
+		if err != nil {
+			return nil, err
+		}
+		c.notices = append(c.notices, notice)
+	}
+	return c, nil
+}
+
+func (r *reader) opinions(n *Network, last []*opinion) ([]*opinion, error) {
 	var opinions []*opinion
 	var previous *opinion
-	for r := (reader{rest: update}); len(r.rest) > 0; {
+	for len(r.rest) > 0 && r.rest[0] != noticeMark {
 		o := &opinion{
 			authority: int(r.byte(len(n.Authorities) - 1)),
 			loss:      r.byte(100),

@@ -20,10 +20,12 @@ type View struct {
 	epoch   Epoch
 	loss    uint8
 	entries []Entry
+	id      hash // of the above
 
 	members    []*member // by ID
 	identities map[link.Key]*member
 	roster     []Node
+	gateways   int // on the roster
 	tiers      [GatewayTier + 1][]sphinx.Ref
 	intakes    map[[32]byte][]sphinx.Ref
 	digest     uint32
@@ -54,8 +56,9 @@ func internView(n *Network, epoch Epoch, loss uint8, entries []Entry) *View {
 			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasVerdict|hasKey)
 		}
 	}
-	v, _ := views.get(sha256.Sum256(all), func() (*View, error) {
-		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, public: sha256.Sum256(working)}
+	id := sha256.Sum256(all)
+	v, _ := views.get(id, func() (*View, error) {
+		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, id: id, public: sha256.Sum256(working)}
 		v.index()
 		return v, nil
 	})
@@ -76,6 +79,9 @@ func (v *View) index() {
 			v.members = append(v.members, nobody)
 		}
 		v.members[e.ID], v.identities[e.Identity], v.roster = m, m, append(v.roster, e.Node)
+		if e.Tier == GatewayTier {
+			v.gateways++
+		}
 		if m.Status != Working || m.public == nil {
 			continue
 		}

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"os"
@@ -176,16 +175,23 @@ func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
 	defer net.Close()
 	r := rig{T: t, gateway: net.Tiers[directory.GatewayTier][0]}
 	r.gateway.Start()
-	testnet.Eventually(t, "the gateway to leave a source waiting", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := link.Endpoint{}.Dial(ctx, r.gateway.Address, r.gateway.Identity)
-		if err == nil {
-			t.Fatal("the gateway took a link")
-		}
-		return ctx.Err() != nil
-	})
+	// It leaves them waiting at first. Once it listens for a view from other nodes, it hangs up on them.
+	for _, as := range []*link.Identity{nil, link.NewIdentity()} {
+		testnet.Eventually(t, "the gateway to answer", func() bool {
+			c, err := link.Endpoint{Identity: as}.Dial(t.Context(), r.gateway.Address, r.gateway.Identity)
+			if err != nil {
+				return false
+			}
+			defer c.Close()
+			c.SetReadDeadline(time.Now().Add(time.Minute))
+			if _, _, err := c.Receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatal("the gateway took a link")
+			}
+			return true
+		})
+	}
 	net.Authorities[0].Start()
+	r.gateway.Await(t, func(*directory.View) bool { return true })
 	r.greet(mix.Hello{})
 }
 

@@ -44,6 +44,9 @@ type Conn struct {
 // Peer returns the other end's identity, which is zero for a source.
 func (c *Conn) Peer() Key { return c.peer }
 
+// Gossip reports whether the link was dialled to carry only the directory.
+func (c *Conn) Gossip() bool { return c.tls.ConnectionState().NegotiatedProtocol == gossipProtocol }
+
 // Remote returns the other end's IP address, or zero if the link is not over TCP.
 func (c *Conn) Remote() netip.Addr { return remote(c.socket.Conn) }
 

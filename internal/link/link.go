@@ -21,6 +21,8 @@ import (
 const (
 	// protocol is the ALPN name, and changes with the frame format.
 	protocol = "wick/1"
+	// gossipProtocol marks a link to a gateway that carries only the directory.
+	gossipProtocol = "wick-gossip/1"
 
 	// handshakeTimeout leaves room for a gateway to which thousands of sources
 	// have turned at once.
@@ -55,6 +57,7 @@ type Endpoint struct {
 	Identity *Identity  // nil for a source, which has none
 	Dialer   DialFunc   // nil means the system's
 	Listener ListenFunc // nil means the system's
+	Gossip   bool       // the links that it dials carry only the directory
 }
 
 // Dial connects to the node at address, which must prove that it is peer.
@@ -69,7 +72,11 @@ func (e Endpoint) Dial(ctx context.Context, address string, peer Key) (*Conn, er
 	if err != nil {
 		return nil, err
 	}
-	return e.handshake(ctx, raw, raw, tls.Client, func(k Key) bool { return k == peer })
+	protocols := []string{protocol}
+	if e.Gossip {
+		protocols = []string{gossipProtocol}
+	}
+	return e.handshake(ctx, raw, raw, tls.Client, protocols, func(k Key) bool { return k == peer })
 }
 
 // Listen opens a socket for Serve.
@@ -105,7 +112,7 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 		}
 		v := lobby.enter(ctx, Origin(remote(raw)))
 		wg.Go(func() {
-			c, err := e.handshake(v.ctx, raw, visitingConn{raw, v}, tls.Server, admit)
+			c, err := e.handshake(v.ctx, raw, visitingConn{raw, v}, tls.Server, []string{protocol, gossipProtocol}, admit)
 			v.leave()
 			if err == nil {
 				handle(c)
@@ -115,13 +122,13 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 }
 
 // handshake makes a link of raw. Until then it reads and writes through via.
-func (e Endpoint) handshake(ctx context.Context, raw, via net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, admit func(Key) bool) (*Conn, error) {
+func (e Endpoint) handshake(ctx context.Context, raw, via net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, protocols []string, admit func(Key) bool) (*Conn, error) {
 	tune(raw)
 	c := &Conn{socket: socket{Conn: &meteredConn{Conn: via}}}
 	c.SetLimits(defaultLimits)
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		NextProtos: []string{protocol},
+		NextProtos: protocols,
 		// Identities are pinned, so there is no chain to verify. TLS still checks
 		// that the peer holds the key in its certificate.
 		InsecureSkipVerify: true,

@@ -116,6 +116,8 @@ func (m *Mixer) unfit() bool {
 	return m.unwrapper.full.Load() || m.role.Unfit != nil && m.role.Unfit()
 }
 
+func (m *Mixer) isGateway() bool { return m.role.Source != nil }
+
 // View returns the newest view, or nil before the first.
 func (m *Mixer) View() *directory.View { return m.agent.View() }
 
@@ -155,12 +157,19 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 	defer m.node.Log.Info("stopped", "role", m.role.Name)
 
 	// Until there is a view nothing reads the links, so those who dial wait in the kernel's queue.
+	// But if the authorities are away, other nodes may have to bring a gateway its first view.
+	serve := sync.OnceFunc(func() {
+		m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admitAny, func(c *link.Conn) { m.accept(ctx, c) }) })
+	})
 	for ; m.view == nil && ctx.Err() == nil; ticker.Wait() {
 		if err := m.follow(ctx); err != nil {
 			return err
 		}
+		if m.isGateway() && m.agent.Outage() {
+			serve()
+		}
 	}
-	m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admit, m.accept) })
+	serve()
 
 	m.now = time.Now()
 	for ctx.Err() == nil {

@@ -161,7 +161,18 @@ type inlink struct {
 	conn *link.Conn
 }
 
-// admit may be called from any goroutine, once there is a view.
+// admitAny reports whether key may open a link of any kind. A gateway with no view has no
+// roster, so it hears out anyone who gives a name. What they bring proves itself.
+func (m *Mixer) admitAny(key link.Key) bool {
+	v := m.agent.View()
+	if v == nil {
+		return m.isGateway() && !m.actsAsSource(key)
+	}
+	_, onRoster := v.Lookup(key)
+	return m.admit(key) || m.isGateway() && onRoster
+}
+
+// admit reports whether key may open a link for packets. It may be called from any goroutine, once there is a view.
 func (m *Mixer) admit(key link.Key) bool {
 	if m.actsAsSource(key) {
 		return m.role.Source != nil
@@ -178,7 +189,15 @@ func (m *Mixer) actsAsSource(key link.Key) bool {
 	return key == link.Key{} || m.network.Authority(key) >= 0
 }
 
-func (m *Mixer) accept(c *link.Conn) {
+func (m *Mixer) accept(ctx context.Context, c *link.Conn) {
+	if c.Gossip() && m.isGateway() {
+		m.agent.Gossip(ctx, c)
+		return
+	}
+	if c.Gossip() || m.agent.View() == nil || !m.admit(c.Peer()) {
+		c.Close()
+		return
+	}
 	var r link.Receiver = &inlink{m: m}
 	c.SetLimits(neighbourLimits)
 	if m.actsAsSource(c.Peer()) {

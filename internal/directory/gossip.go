@@ -1,0 +1,207 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/link"
+)
+
+const (
+	// outageAfter is how long a node hears no majority before it turns to the gateways.
+	// It is longer than a broken link to a running authority takes to mend.
+	outageAfter = time.Second
+	// gossipGap lets signatures that come together be passed on together.
+	gossipGap = 30 * time.Millisecond
+	// maxGossipRate, in bytes a second on one link, bounds the signatures that a peer can have verified.
+	maxGossipRate = 256 << 10
+	// maxStrangers bounds the links of a gateway that has no View, and so no roster to check them by.
+	maxStrangers = 128
+)
+
+var gossipLimits = link.Limits{Frame: MaxUpdate, Backlog: 4 * MaxUpdate}
+
+// A bulletin is what one node passes on to another. It never changes.
+type bulletin struct {
+	opinions []*opinion // by authority; nil where there is none
+	notices  []*notice
+}
+
+// A gossip is a node's links to the gateways during an outage of the authorities, and at a gateway
+// the other nodes' links to it. Each end sends the other whatever is new in its bulletin.
+type gossip struct {
+	network  *Network
+	endpoint link.Endpoint
+	log      *slog.Logger
+	heard    chan *bulletin
+
+	dialled map[Peer]context.CancelFunc // only the Agent's goroutine has it
+
+	mu       sync.Mutex
+	latest   *bulletin
+	replaced chan struct{} // closed when latest is
+	guests   map[link.Key]*link.Conn
+}
+
+func newGossip(cfg AgentConfig) *gossip {
+	g := &gossip{
+		network: cfg.Network, endpoint: cfg.Endpoint, log: cfg.Log, heard: make(chan *bulletin),
+		dialled: make(map[Peer]context.CancelFunc), guests: make(map[link.Key]*link.Conn),
+		latest: &bulletin{opinions: make([]*opinion, len(cfg.Network.Authorities))}, replaced: make(chan struct{}),
+	}
+	g.endpoint.Gossip = true
+	return g
+}
+
+// post replaces the bulletin, if b is any different.
+func (g *gossip) post(b *bulletin) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if slices.Equal(b.opinions, g.latest.opinions) && slices.Equal(b.notices, g.latest.notices) {
+		return
+	}
+	g.latest = b
+	close(g.replaced)
+	g.replaced = make(chan struct{})
+}
+
+// keepLinks keeps a link to each of gateways, and to no others.
+func (g *gossip) keepLinks(ctx context.Context, wg *sync.WaitGroup, gateways []Peer) {
+	for peer, hangUp := range g.dialled {
+		if !slices.Contains(gateways, peer) {
+			hangUp()
+			delete(g.dialled, peer)
+		}
+	}
+	for _, peer := range gateways {
+		if g.dialled[peer] == nil && peer.Identity != g.endpoint.Identity.Key() {
+			ctx, hangUp := context.WithCancel(ctx)
+			g.dialled[peer] = hangUp
+			wg.Go(func() { g.dial(ctx, peer) })
+		}
+	}
+}
+
+func (g *gossip) dial(ctx context.Context, peer Peer) {
+	for ctx.Err() == nil {
+		conn, err := g.endpoint.Dial(ctx, peer.Address, peer.Identity)
+		if err == nil {
+			err = g.exchange(ctx, conn)
+		}
+		g.log.Debug("no link to a gateway for the directory", "address", peer.Address, "error", err)
+		select {
+		case <-time.After(redialAfter/2 + rand.N(redialAfter/2)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// admit gives a node that has dialled a place, which replaces any that it had. v may be nil.
+func (g *gossip) admit(conn *link.Conn, v *View) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if v == nil && len(g.guests) >= maxStrangers || v != nil && !v.has(conn.Peer()) {
+		return false
+	}
+	if old := g.guests[conn.Peer()]; old != nil {
+		old.Close()
+	}
+	g.guests[conn.Peer()] = conn
+	return true
+}
+
+func (g *gossip) leave(conn *link.Conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.guests[conn.Peer()] == conn {
+		delete(g.guests, conn.Peer())
+	}
+}
+
+// expelStrangers hangs up on those who are not on v's roster.
+func (g *gossip) expelStrangers(v *View) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for identity, conn := range g.guests {
+		if !v.has(identity) {
+			conn.Close()
+		}
+	}
+}
+
+// exchange runs one link until it fails, and closes it.
+func (g *gossip) exchange(ctx context.Context, conn *link.Conn) error {
+	conn.SetLimits(gossipLimits)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() {
+		defer conn.Close()
+		g.send(ctx, conn)
+	})
+	return g.receive(ctx, conn)
+}
+
+func (g *gossip) send(ctx context.Context, conn *link.Conn) {
+	sent := &bulletin{opinions: make([]*opinion, len(g.network.Authorities))}
+	for {
+		g.mu.Lock()
+		b := g.latest
+		replaced := g.replaced
+		g.mu.Unlock()
+
+		// An empty update is a sign of life.
+		update := appendNotices(encodeUpdate(b.opinions, sent.opinions), b.notices, sent.notices)
+		if conn.Send(KindUpdate, update) != nil {
+			return
+		}
+		sent = b
+		time.Sleep(gossipGap)
+		select {
+		case <-replaced:
+		case <-time.After(KeepaliveEvery):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *gossip) receive(ctx context.Context, conn *link.Conn) error {
+	last := make([]*opinion, len(g.network.Authorities))
+	limit := rate.NewLimiter(maxGossipRate, MaxUpdate)
+	for {
+		conn.SetReadDeadline(time.Now().Add(readingLasts))
+		kind, body, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		if kind != KindUpdate {
+			return errMalformed
+		}
+		if len(body) == 0 {
+			continue
+		}
+		if err := limit.WaitN(ctx, len(body)); err != nil {
+			return err
+		}
+		news, err := decodeUpdate(g.network, body, last)
+		if err != nil {
+			return err
+		}
+		for _, o := range news.opinions {
+			last[o.authority] = o
+		}
+		select {
+		case g.heard <- &bulletin{slices.Clone(last), news.notices}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
