@@ -16,6 +16,7 @@ type AgentConfig struct {
 	Network  *Network
 	Endpoint link.Endpoint // with the node's identity
 	Log      *slog.Logger
+	Intake   bool // the node is an intake node
 
 	// OnKeys is given all the keys that the node is to accept, before anyone can
 	// know of them. A key that it was given before and is not given again is
@@ -36,11 +37,12 @@ type AgentConfig struct {
 // node is alive, and follows the View. When the node has left the View, it
 // starts a new generation.
 type Agent struct {
-	cfg    AgentConfig
-	keeper *keeper // only Run uses it, but for its clock
-	outage atomic.Bool
-	gossip *gossip
-	view   atomic.Pointer[View]
+	cfg         AgentConfig
+	keeper      *keeper       // only Run uses it, but for its clock
+	unreachable []atomic.Bool // by authority: the last attempt to dial it failed
+	outage      atomic.Bool
+	gossip      *gossip
+	view        atomic.Pointer[View]
 
 	majorityAt time.Time // when most authorities were last heard; only Run uses it
 
@@ -58,15 +60,12 @@ func NewAgent(cfg AgentConfig) *Agent {
 	}
 	return &Agent{
 		cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), gossip: newGossip(cfg),
-		conns: make([]*link.Conn, len(cfg.Network.Authorities)),
+		conns: make([]*link.Conn, len(cfg.Network.Authorities)), unreachable: make([]atomic.Bool, len(cfg.Network.Authorities)),
 	}
 }
 
 // View returns the latest View, or nil if there is none yet.
 func (a *Agent) View() *View { return a.view.Load() }
-
-// Outage reports whether the node has been hearing no majority of the authorities.
-func (a *Agent) Outage() bool { return a.outage.Load() }
 
 // Clock returns the network's clock.
 func (a *Agent) Clock() *Clock { return a.keeper.clock }
@@ -83,6 +82,7 @@ func (a *Agent) Run(ctx context.Context) {
 	wg.Go(func() { a.beat(ctx) })
 	wg.Go(func() { k.clock.Watch(ctx, a.cfg.Log) })
 	books := make(chan *Book)
+	failures := make(chan struct{}, 1)
 	for i := range a.conns {
 		wg.Go(func() {
 			Subscription{
@@ -94,6 +94,13 @@ func (a *Agent) Run(ctx context.Context) {
 					case <-ctx.Done():
 					}
 				},
+				Failed: func() {
+					a.unreachable[i].Store(true)
+					select {
+					case failures <- struct{}{}:
+					default:
+					}
+				},
 			}.Run(ctx)
 		})
 	}
@@ -101,9 +108,10 @@ func (a *Agent) Run(ctx context.Context) {
 		select {
 		case b := <-books:
 			k.hear(b)
+		case <-failures:
 		case b := <-a.gossip.heard:
 			k.overhear(time.Now(), b)
-		// Epochs follow the network's clock, which can step past a timer, and nothing announces an outage.
+		// Epochs follow the network's clock, which can step past a timer, and nothing announces that a link is silent.
 		case <-time.After(min(time.Until(next), outageAfter/2)):
 		case <-ctx.Done():
 			return
@@ -112,53 +120,7 @@ func (a *Agent) Run(ctx context.Context) {
 		a.noteOutage(now)
 		next = a.act(k.step(now))
 		a.gossip.post(k.bulletin())
-		a.gossip.keepLinks(ctx, &wg, a.standIns())
-	}
-}
-
-// noteOutage tells the keeper whether it must do without the authorities.
-func (a *Agent) noteOutage(now time.Time) {
-	k := a.keeper
-	if k.clock.HearsMajority(now) {
-		a.majorityAt = now
-	}
-	outage := now.Sub(a.majorityAt) >= outageAfter
-	if outage && !k.outage {
-		a.cfg.Log.Warn("most authorities cannot be reached; following the directory through the gateways")
-	} else if k.outage && !outage {
-		a.cfg.Log.Info("most authorities can be reached")
-	}
-	k.outage = outage
-	a.outage.Store(outage)
-	a.mu.Lock()
-	k.unfit = a.silent
-	a.mu.Unlock()
-}
-
-// standIns returns the gateways to gossip with: in an outage the roster's, or failing that the network file's.
-func (a *Agent) standIns() (gateways []Peer) {
-	if !a.keeper.outage {
-		return nil
-	}
-	v := a.View()
-	if v == nil {
-		return a.cfg.Network.Gateways
-	}
-	for _, n := range v.Roster() {
-		if n.Tier == GatewayTier {
-			gateways = append(gateways, n.Peer())
-		}
-	}
-	return gateways
-}
-
-// Gossip serves, at a gateway, a link that another node has opened for the
-// directory. It returns once the link has failed or ctx has ended, and closes it.
-func (a *Agent) Gossip(ctx context.Context, conn *link.Conn) {
-	defer conn.Close()
-	if a.gossip.admit(conn, a.View()) {
-		defer a.gossip.leave(conn)
-		a.gossip.exchange(ctx, conn)
+		a.gossip.keepLinks(ctx, &wg, a.gossipPeers())
 	}
 }
 
@@ -200,6 +162,7 @@ func (a *Agent) greet(authority int, c *link.Conn) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.conns[authority] = c
+	a.unreachable[authority].Store(false)
 	if a.edition != nil {
 		c.Queue(KindUpdate, a.edition.whole)
 	}

@@ -14,14 +14,11 @@ import (
 )
 
 const (
-	// outageAfter is how long a node hears no majority before it turns to the gateways.
-	// It is longer than a broken link to a running authority takes to mend.
-	outageAfter = time.Second
 	// gossipGap lets signatures that come together be passed on together.
 	gossipGap = 30 * time.Millisecond
 	// maxGossipRate, in bytes a second on one link, bounds the signatures that a peer can have verified.
 	maxGossipRate = 256 << 10
-	// maxStrangers bounds the links of a gateway that has no View, and so no roster to check them by.
+	// maxStrangers bounds the links of a node that has no View, and so no roster to check them by.
 	maxStrangers = 128
 )
 
@@ -33,8 +30,8 @@ type bulletin struct {
 	notices  []*notice
 }
 
-// A gossip is a node's links to the gateways during an outage of the authorities, and at a gateway
-// the other nodes' links to it. Each end sends the other whatever is new in its bulletin.
+// A gossip is a node's links for the directory during an outage of the authorities:
+// those that it has dialled, and those of its guests. Each end sends the other whatever is new in its bulletin.
 type gossip struct {
 	network  *Network
 	endpoint link.Endpoint
@@ -71,15 +68,15 @@ func (g *gossip) post(b *bulletin) {
 	g.replaced = make(chan struct{})
 }
 
-// keepLinks keeps a link to each of gateways, and to no others.
-func (g *gossip) keepLinks(ctx context.Context, wg *sync.WaitGroup, gateways []Peer) {
+// keepLinks keeps a link to each of peers, and to no others.
+func (g *gossip) keepLinks(ctx context.Context, wg *sync.WaitGroup, peers []Peer) {
 	for peer, hangUp := range g.dialled {
-		if !slices.Contains(gateways, peer) {
+		if !slices.Contains(peers, peer) {
 			hangUp()
 			delete(g.dialled, peer)
 		}
 	}
-	for _, peer := range gateways {
+	for _, peer := range peers {
 		if g.dialled[peer] == nil && peer.Identity != g.endpoint.Identity.Key() {
 			ctx, hangUp := context.WithCancel(ctx)
 			g.dialled[peer] = hangUp
@@ -94,7 +91,7 @@ func (g *gossip) dial(ctx context.Context, peer Peer) {
 		if err == nil {
 			err = g.exchange(ctx, conn)
 		}
-		g.log.Debug("no link to a gateway for the directory", "address", peer.Address, "error", err)
+		g.log.Debug("no link for the directory", "address", peer.Address, "error", err)
 		select {
 		case <-time.After(redialAfter/2 + rand.N(redialAfter/2)):
 		case <-ctx.Done():

@@ -15,6 +15,7 @@ import (
 //
 //	notice.go   what a node signs and gateways countersign, and how it amends a View
 //	standin.go  when a node gives notice, and when a gateway countersigns
+//	outage.go   when the authorities count as away, and who then dials whom
 //	gossip.go   the links that carry all this
 
 const (

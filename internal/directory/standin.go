@@ -23,14 +23,13 @@ type standIn struct {
 
 	own *notice // this node's last, for as long as it stands
 
-	// The rest is used only at a gateway.
-	files    map[link.Key]*file
-	departed map[stay]time.Time // when each left the View
+	files    map[link.Key]*file // at a gateway every node's, and elsewhere only intake nodes'
+	departed map[stay]time.Time // at a gateway: when each left the View
 }
 
-// A file is what a gateway knows of one node's notices that are not certified.
+// A file is what is known of one node's notices that are not certified.
 type file struct {
-	latest *notice   // if this gateway has yet to countersign it
+	latest *notice   // unless this node has countersigned it
 	open   []*notice // that it has countersigned, in that order
 	signed time.Time // when it last did
 }
@@ -108,10 +107,14 @@ func (k *keeper) giveNotice(epoch Epoch) {
 	k.file(k.own)
 }
 
-// file notes a notice at a gateway, or more signatures for it.
+// file notes a notice, or more signatures for it.
 func (k *keeper) file(n *notice) {
 	t := k.follower.tally
-	if t == nil || !t.view.isGateway(k.identity.Key()) || !k.undecided(n) {
+	if t == nil || !k.undecided(n) {
+		return
+	}
+	atGateway := t.view.isGateway(k.identity.Key())
+	if node, _ := t.view.Lookup(n.Identity); !atGateway && node.Tier != IntakeTier {
 		return
 	}
 	f := k.files[n.Identity]
@@ -133,7 +136,7 @@ func (k *keeper) file(n *notice) {
 	// A notice that is halfway there is countersigned at once, latest or not. Otherwise a node could
 	// stop one just short of a majority, and a dishonest gateway complete it for a chosen few sources.
 	// This is the second step of Bracha's reliable broadcast.
-	if 2*n.support(t.view) >= t.view.gatewayMajority() && k.mayCountersign(n) {
+	if atGateway && 2*n.support(t.view) >= t.view.gatewayMajority() && k.mayCountersign(n) {
 		k.countersign(f, n)
 	} else if f.latest == nil || !f.latest.after(n) {
 		f.latest = n
@@ -216,8 +219,13 @@ func (k *keeper) bulletin() *bulletin {
 		return b
 	}
 	for _, node := range k.view.Roster() {
-		if f := k.files[node.Identity]; f != nil {
+		f := k.files[node.Identity]
+		switch {
+		case f == nil:
+		case k.view.isGateway(k.identity.Key()):
 			b.notices = append(b.notices, f.open...)
+		case f.latest != nil && node.Identity != k.identity.Key() && k.undecided(f.latest):
+			b.notices = append(b.notices, f.latest) // an intake node's, which has no link to a gateway
 		}
 	}
 	return b

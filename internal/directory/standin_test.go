@@ -59,15 +59,17 @@ func (o *outage) tell(b *bulletin, listeners ...*benchNode) {
 	}
 }
 
-// gossip has every node and the gateways tell each other all that they know, for a second.
+// gossip has the nodes tell each other all that they know, for a second. The intake node has a link only to the relays.
 func (o *outage) gossip() {
 	for range 4 {
 		for _, n := range o.nodes {
-			if n.Tier == GatewayTier {
-				o.tell(n.bulletin(), o.nodes...)
-			} else {
-				o.tell(n.bulletin(), o.gateways...)
+			unlinked := func(other *benchNode) bool {
+				if n.Tier == IntakeTier || other.Tier == IntakeTier {
+					return min(n.Tier, other.Tier) >= Layers
+				}
+				return max(n.Tier, other.Tier) < Layers
 			}
+			o.tell(n.bulletin(), slices.DeleteFunc(slices.Clone(o.nodes), unlinked)...)
 		}
 		o.pass(time.Second / 4)
 	}
@@ -144,6 +146,12 @@ func TestARestartedNodeIsUsableWithNoAuthority(t *testing.T) {
 		o.gossip()
 		o.usable("in a later epoch", o.relay)
 	}
+
+	intake := o.nodes[len(o.nodes)-1]
+	o.restart(intake)
+	o.gossip()
+	o.gossip()
+	o.usable("an intake node", intake)
 
 	for _, g := range o.gateways {
 		o.restart(g)

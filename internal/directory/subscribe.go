@@ -45,6 +45,7 @@ type Subscription struct {
 
 	Opened func(*link.Conn) // is given each new link, to send on
 	Heard  func(*Book)      // is given each verified opinion
+	Failed func()           // if set, is told of each attempt that makes no link
 }
 
 // Run keeps the link up until ctx ends.
@@ -59,6 +60,8 @@ func (s Subscription) Run(ctx context.Context) {
 			s.Clock.lose(s.Authority)
 			stop()
 			conn.Close()
+		} else if s.Failed != nil {
+			s.Failed()
 		}
 		if !warned && ctx.Err() == nil {
 			s.Log.Warn("no link to an authority; will keep trying", "address", peer.Address, "error", err)

@@ -21,7 +21,7 @@ import (
 const (
 	// protocol is the ALPN name, and changes with the frame format.
 	protocol = "wick/1"
-	// gossipProtocol marks a link to a gateway that carries only the directory.
+	// gossipProtocol marks a link between nodes that carries only the directory.
 	gossipProtocol = "wick-gossip/1"
 
 	// handshakeTimeout leaves room for a gateway to which thousands of sources

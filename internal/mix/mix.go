@@ -101,6 +101,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		Network:   network,
 		Endpoint:  n.Endpoint,
 		Log:       n.Log,
+		Intake:    m.is(directory.IntakeTier),
 		OnKeys:    func(keys []directory.MixKey) { keys = slices.Clone(keys); m.newKeys.Store(&keys) },
 		OnView:    role.OnView,
 		OnEdition: role.OnEdition,
@@ -116,7 +117,10 @@ func (m *Mixer) unfit() bool {
 	return m.unwrapper.full.Load() || m.role.Unfit != nil && m.role.Unfit()
 }
 
-func (m *Mixer) isGateway() bool { return m.role.Source != nil }
+func (m *Mixer) is(tier int) bool { return slices.Contains(m.role.Tiers, tier) }
+
+// takesGossip reports whether other nodes dial this one for the directory, when the authorities are away.
+func (m *Mixer) takesGossip() bool { return m.is(directory.GatewayTier) || m.is(directory.IntakeTier) }
 
 // View returns the newest view, or nil before the first.
 func (m *Mixer) View() *directory.View { return m.agent.View() }
@@ -157,7 +161,7 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 	defer m.node.Log.Info("stopped", "role", m.role.Name)
 
 	// Until there is a view nothing reads the links, so those who dial wait in the kernel's queue.
-	// But if the authorities are away, other nodes may have to bring a gateway its first view.
+	// But if the authorities are away, other nodes may have to bring this one its first view.
 	serve := sync.OnceFunc(func() {
 		m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admitAny, func(c *link.Conn) { m.accept(ctx, c) }) })
 	})
@@ -165,7 +169,7 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 		if err := m.follow(ctx); err != nil {
 			return err
 		}
-		if m.isGateway() && m.agent.Outage() {
+		if m.takesGossip() && m.agent.Outage() {
 			serve()
 		}
 	}

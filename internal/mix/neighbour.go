@@ -161,15 +161,15 @@ type inlink struct {
 	conn *link.Conn
 }
 
-// admitAny reports whether key may open a link of any kind. A gateway with no view has no
+// admitAny reports whether key may open a link of any kind. A node with no view has no
 // roster, so it hears out anyone who gives a name. What they bring proves itself.
 func (m *Mixer) admitAny(key link.Key) bool {
 	v := m.agent.View()
 	if v == nil {
-		return m.isGateway() && !m.actsAsSource(key)
+		return m.takesGossip() && !m.actsAsSource(key)
 	}
 	_, onRoster := v.Lookup(key)
-	return m.admit(key) || m.isGateway() && onRoster
+	return m.admit(key) || m.is(directory.GatewayTier) && onRoster
 }
 
 // admit reports whether key may open a link for packets. It may be called from any goroutine, once there is a view.
@@ -190,7 +190,7 @@ func (m *Mixer) actsAsSource(key link.Key) bool {
 }
 
 func (m *Mixer) accept(ctx context.Context, c *link.Conn) {
-	if c.Gossip() && m.isGateway() {
+	if c.Gossip() && m.takesGossip() {
 		m.agent.Gossip(ctx, c)
 		return
 	}

@@ -1,0 +1,31 @@
+package intake_test
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func TestANodeRestartsWithNoAuthorityAndDialsNoGateway(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{}, intake.Config{})
+	s.Configs[0].Hooks.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		for _, gateway := range s.Net.Tiers[directory.GatewayTier] {
+			if address == gateway.Address {
+				t.Error("the node dialled a gateway")
+			}
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	s.Start()
+	must.Succeed(t, s.Net.Authorities[0].Stop())
+	s.Stop(0)
+	s.Start()
+	must.Get(s.Dial(s.Source()))(t)
+}
