@@ -514,3 +514,19 @@ func TestFirstVerdictsAreLogged(t *testing.T) {
 		t.Errorf("%d verdicts on %d nodes", got, len(w.nodes))
 	}
 }
+
+// With no majority the view keeps a restarted relay's old keys, so every probe through it is lost.
+// The authority that is left must not hold that against it when a second one returns.
+func TestARestartWithNoMajorityIsNotSilence(t *testing.T) {
+	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
+		relay := w.tiers[1][0]
+		w.authorities[1].away = true
+		w.authorities[2].away = true
+		w.start(relay)
+		relay.silent = true
+		w.run(30 * time.Second)
+		if w.accusations > 0 {
+			t.Errorf("the authority made %d charges", w.accusations)
+		}
+	})
+}
