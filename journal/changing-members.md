@@ -55,13 +55,17 @@ All start at once. A disk from when its node was alone can now help to elect a b
 | a node rejoins under a new ID | 3 | 157,124 | yes |
 | `replace` | 1 | 390,537 | yes |
 | `replace` | 3 | 6,556,015 | no: a minute |
+| three grow to five | 1 | 25,180,847 | no: 18 minutes on a busy machine |
 
-It was written after the first version of the rules (bacd3ae), and failed that on three of four scripts. We had left out the logs of nodes that were not members,
+It was written after the first version of the rules (bacd3ae), and failed that on three of its first four scripts. We had left out the logs of nodes that were not members,
 taking them for removed. But a log can be ahead of what any disk knows to be committed, its own node's addition included. Now every log counts, which is also simpler.
 Nine planted bugs are each caught.
 
 It trusts raft, and so has no terms, no entries that fail to commit, and no votes that a disk forgot. A survey is one step. It has no restores, marks or damage,
 which only Go tests cover, and it leaves out the case that cannot be prevented.
+
+The check then found two wrong messages that the model could not: an empty node took disks from either side of a restore for two histories, and a removed
+node that was started again made `status` fail. It also stopped catching its two planted guard bugs, because the listening outlasted its short faults, so they now switch that off too.
 
 ## Damage
 

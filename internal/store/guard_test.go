@@ -72,6 +72,7 @@ func TestDecide(t *testing.T) {
 		"earlier disks elect nobody":     {[]report{disk(1, 2, 9), disk(2, 2, 9), restored(disk(3, 2, 5))}, "before that was restored"},
 		"and one is as good as empty":    {[]report{restored(disk(1, 2, 5)), restored(disk(2, 2, 5)), disk(3, 2, 9)}, "bar {2 5}"},
 		"nor would it be salvaged":       {[]report{empty("a"), disk(2, 2, 9), restored(disk(3, 2, 5))}, "which is on c"},
+		"or be another history":          {[]report{empty("a"), disk(2, 2, 9), marked(restored(disk(3, 2, 5)), 4)}, "which is on c"},
 		"so it rejoins":                  {[]report{disk(1, 2, 9), leading(restored(disk(2, 2, 5)))}, "ask b"},
 
 		"a damaged disk rejoins":    {[]report{damaged(disk(1, 2, 9)), leading(disk(2, 2, 8))}, "ask b"},

@@ -14,13 +14,15 @@ import (
 // decide returns the leader to ask for admission, or else what to wait for.
 // If it returns neither, this node may take part in a cold start.
 func decide(self report, reports map[string]report) (leader, waiting string) {
-	if waiting := forkIn(copiesOf(self.Cluster, reports)); waiting != "" {
+	cluster := cmp.Or(self.Cluster, newestCluster(reports))
+	copies := copiesOf(cluster, reports)
+	if waiting := forkIn(copies); waiting != "" {
 		return "", waiting
 	}
-	chief := leaderOf(self.Cluster, reports)
+	chief := leaderOf(cluster, reports)
 	switch {
 	case chief.Address == "":
-		return "", awaitColdStart(self, reports)
+		return "", awaitColdStart(self, copies, reports)
 	case self.ID == 0 || chief.supersedes(self):
 		return chief.Address, ""
 	case chief.Cluster != self.Cluster:
@@ -57,9 +59,7 @@ func twoClusters(self, other report) (waiting string) {
 }
 
 // awaitColdStart says what a node waits for when there is no leader, if anything.
-func awaitColdStart(self report, reports map[string]report) (waiting string) {
-	cluster := cmp.Or(self.Cluster, newestCluster(reports))
-	copies := copiesOf(cluster, reports)
+func awaitColdStart(self report, copies []report, reports map[string]report) (waiting string) {
 	latest := latestOf(copies)
 	if waiting := awaitOneCluster(copies, reports); waiting != "" {
 		return waiting
@@ -118,7 +118,7 @@ func damagedAndMaybeAhead(r report) (waiting string) {
 // awaitOneCluster waits while another cluster's disk may hold later writes than ours.
 func awaitOneCluster(copies []report, reports map[string]report) (waiting string) {
 	for _, other := range copiesOf(0, reports) {
-		ours := copies[0]
+		ours := copies[0] // some node has a log, so there is a cluster
 		switch {
 		case other.Cluster == ours.Cluster || superseded(other, copies):
 		case other.supersedes(ours):
