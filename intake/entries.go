@@ -3,7 +3,10 @@ package intake
 import (
 	"context"
 	"iter"
+	"slices"
 
+	"example.org/wick"
+	"example.org/wick/internal/driver"
 	"example.org/wick/internal/store"
 )
 
@@ -33,6 +36,15 @@ func (n *Node) Get(ctx context.Context, key string) (Entry, error) {
 // learn what happened.
 func (n *Node) Swap(ctx context.Context, e Entry) error {
 	return n.store.Swap(ctx, store.Change{Key: sharedSpace + e.Key, Value: e.Value, Delete: e.Value == nil}, e.Version)
+}
+
+// PutEntry sets a shared entry in the same commit as a session's step, so that either both are saved
+// or neither. It compares no version, so it is for keys that nothing else changes, such as the lines
+// of a log. The entry does not belong to the session, and outlives it.
+func PutEntry(tx *wick.Tx, key string, value []byte) {
+	r := residentOf(tx)
+	change := store.Change{Key: sharedSpace + key, Value: slices.Clone(value)}
+	(*driver.Tx)(tx).Attach(len(key)+len(value), func() { r.entries = append(r.entries, change) })
 }
 
 // Entries yields the shared entries that start with prefix and sort later than after, in order.

@@ -40,7 +40,10 @@ type resident struct {
 	waiting *list.Element         // its place in the backlog, whose lock guards this
 	holding holding
 
+	entries []store.Change // shared ones that steps have put since the last flush; the driver's lock guards this
+
 	// The rest belongs to the pass.
+	flushed     []store.Change // the entries that it is to save
 	reloadPause time.Duration  // that its last refused save cost, until one succeeds
 	quota       Quota          // nil if it has none
 	since       time.Time      // when it was loaded, or for a tomb when it was last used
@@ -173,6 +176,8 @@ func (r *resident) handle(tx *driver.Tx) error {
 }
 
 func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
+	r.flushed = r.entries
+	r.entries = nil
 	m := r.machine
 	if m == nil {
 		leaveAt := r.since.Add(tombStays)
@@ -285,7 +290,7 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 	for _, c := range records {
 		changes = append(changes, store.Change{Key: recordKey(r.id, c.Key), Value: c.Value, Delete: c.Value == nil})
 	}
-	return changes
+	return append(changes, r.flushed...)
 }
 
 func (r *resident) Stopped(why error) {

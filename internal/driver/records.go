@@ -71,19 +71,25 @@ func (tx *Tx) Keys(prefix, after string, limit int) []string {
 
 // Set keeps value as a record, or deletes the record if value is nil.
 func (tx *Tx) Set(key string, value []byte) {
-	tx.size += len(key) + len(value)
 	switch {
 	case len(key) > maxKey:
 		tx.fail(fmt.Errorf("a record's key has %d bytes: keep it to %d", len(key), maxKey))
 	case len(value) > MaxRecord:
 		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), MaxRecord))
-	case tx.size > maxStep:
-		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", maxStep))
 	}
+	tx.grow(len(key) + len(value))
 	if tx.records == nil {
 		tx.records = records{}
 	}
 	tx.records[key] = value
+}
+
+// grow counts bytes that the step has to save.
+func (tx *Tx) grow(size int) {
+	tx.size += size
+	if tx.size > maxStep {
+		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", maxStep))
+	}
 }
 
 func (tx *Tx) fail(err error) {

@@ -40,6 +40,14 @@ func (tx *Tx) Session() *Session { return tx.s }
 // OnSaved has fn called once the step is on disk.
 func (tx *Tx) OnSaved(fn func()) { tx.onSaved = append(tx.onSaved, fn) }
 
+// Attach has fn called, with the session locked, if the step takes effect. It is for an End that
+// saves size more bytes of its own along with the step, so the step's pass is confirmed.
+func (tx *Tx) Attach(size int, fn func()) {
+	tx.grow(size)
+	tx.confirm = true
+	tx.ops = append(tx.ops, fn)
+}
+
 // First reports that the handler has yet to complete a step.
 func (tx *Tx) First() bool { return !tx.s.greeted }
 

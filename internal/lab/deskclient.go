@@ -174,15 +174,20 @@ func (c *deskClient) signIn(ctx context.Context, node Process) (token string, er
 	return login.Token, err
 }
 
-// write hands a letter to the desk, under one id however often it has to ask. It returns the desk's
-// last word, which may be a refusal, and fails only if ctx ends.
-func (c *deskClient) write(ctx context.Context, l letter) (answer[reply], error) {
-	path := "/api/conversations/" + c.layout.secret(l.Session).ID().String() + "/messages"
-	message := map[string]string{"id": strconv.Itoa(l.Number), "text": string(l.Content)}
+// write hands one session's letters to the desk, each under one id however often it has to ask. It
+// returns the desk's last word, which may be a refusal, and fails only if ctx ends.
+func (c *deskClient) write(ctx context.Context, letters []letter) (answer[reply], error) {
+	session := letters[0].Session
+	path := "/api/conversations/" + c.layout.secret(session).ID().String() + "/batch"
+	var messages []map[string]string
+	for _, l := range letters {
+		messages = append(messages, map[string]string{"id": strconv.Itoa(l.Number), "text": string(l.Content)})
+	}
+	body := map[string]any{"messages": messages}
 	for refused := ""; ; {
-		token := c.token(ctx, &c.accounts[l.Session%staff], refused)
+		token := c.token(ctx, &c.accounts[session%staff], refused)
 		a, err := askIntake(ctx, c.pool, func(ctx context.Context, node Process) (reply, error) {
-			return c.call(ctx, node, path, token, message)
+			return c.call(ctx, node, path, token, body)
 		})
 		if err != nil || a.value.status != http.StatusUnauthorized {
 			return a, err

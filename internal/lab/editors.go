@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 
 	// notYetPause is the wait before an editor writes again, when the desk does not have the conversation yet or is busy.
 	notYetPause = 200 * time.Millisecond
+	// maxBatchBytes of text fit one request to the desk, however they are escaped.
+	maxBatchBytes = 64 << 10
 	// readers is how many sessions or folders are read back at once. Each read
 	// of a session waits for one of the intake's group commits, so it takes many.
 	readers = 256
@@ -179,8 +182,8 @@ func (e *editors) schedule(ctx context.Context) {
 	}
 }
 
-// post sends a letter behind its session's earlier ones, and does not wait. The desk takes one
-// message a request, so to keep their order a session has one request under way at a time.
+// post sends a letter behind its session's earlier ones, and does not wait. To keep their order a
+// session has one request under way at a time. Whatever falls due meanwhile shares the next.
 func (e *editors) post(ctx context.Context, l letter) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -197,44 +200,50 @@ func (e *editors) emptyOutbox(ctx context.Context, session int) {
 		if len(letters) == 0 {
 			return
 		}
-		for _, l := range letters {
-			if err := e.deliver(ctx, l); err != nil {
-				// Whatever followed would take this letter's place in the stream. The session
-				// stays busy, so all of it counts as undelivered.
-				slog.Error("an editor gave up", "session", scenario.SessionName(session), "message", l.Number, "error", err)
-				return
-			}
+		if err := e.deliver(ctx, letters); err != nil {
+			// Whatever followed would take these letters' place in the stream. The session
+			// stays busy, so all of it counts as undelivered.
+			slog.Error("an editor gave up", "session", scenario.SessionName(session), "message", letters[0].Number, "error", err)
+			return
 		}
 	}
 }
 
-// collect empties a session's outbox. If it was empty already, the session is no longer busy.
+// collect takes one request's worth out of a session's outbox. If that was empty, the session is no longer busy.
 func (e *editors) collect(session int) []letter {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	letters := e.outboxes[session]
-	e.outboxes[session] = nil
-	if letters == nil {
+	waiting := e.outboxes[session]
+	if len(waiting) == 0 {
 		delete(e.outboxes, session)
+		return nil
 	}
-	return letters
+	count, size := 1, len(waiting[0].Content)
+	for count < min(len(waiting), newsroom.MaxBatch) && size+len(waiting[count].Content) <= maxBatchBytes {
+		size += len(waiting[count].Content)
+		count++
+	}
+	e.outboxes[session] = waiting[count:]
+	return waiting[:count]
 }
 
-// deliver returns once the desk has taken a letter, or never will.
-func (e *editors) deliver(ctx context.Context, l letter) error {
+// deliver returns once the desk has taken one session's letters, or never will.
+func (e *editors) deliver(ctx context.Context, letters []letter) error {
 	for tries := 0; ; {
-		a, err := e.desk.write(ctx, l)
+		a, err := e.desk.write(ctx, letters)
 		if err != nil {
 			return err
 		}
 		tries += a.tries
-		_, turnedAway := e.board.session(l.Session)
+		_, turnedAway := e.board.session(letters[0].Session)
 		switch status := a.value.status; {
 		case status == http.StatusOK:
-			e.writer.Write(record.Event{
-				Ev: record.Taken, Session: scenario.SessionName(l.Session), Stream: "chat", From: scenario.Editor, Seq: l.Number,
-				Node: a.node.Name, Tries: tries,
-			})
+			for _, l := range letters {
+				e.writer.Write(record.Event{
+					Ev: record.Taken, Session: scenario.SessionName(l.Session), Stream: "chat", From: scenario.Editor, Seq: l.Number,
+					Node: a.node.Name, Tries: tries,
+				})
+			}
 			return nil
 		case status == http.StatusNotFound && !turnedAway: // the session is still opening
 			sleep(ctx, notYetPause)

@@ -158,6 +158,9 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if err = d.store(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
 		err = errInvitation
 	}
+	if e.Value != nil { // it has replaced an account, whose logins are now void
+		outwaitChecks()
+	}
 	return a, err
 }
 
@@ -177,7 +180,9 @@ func (d *Desk) remove(v *visit, name string) error {
 	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
 		removed.Changed = old.Changed
 	}
-	return d.store(v.ctx, e, removed)
+	err = d.store(v.ctx, e, removed)
+	outwaitChecks()
+	return err
 }
 
 // errBusy means that guessers have taken all the time that strangers' passphrases may have.

@@ -13,6 +13,8 @@ import (
 // apiWait is the longest that a request with ?wait is held. It leaves time within patience to answer.
 const apiWait = 10 * time.Second
 
+var errNoMessageID = badInput("Give the message an id of your own, so that a retry is delivered once.")
+
 type conversationJSON struct {
 	ID        lanternpost.ID `json:"id"`
 	Nickname  string         `json:"nickname"`
@@ -159,16 +161,41 @@ func (d *Desk) apiSend(v *visit) error {
 		return err
 	}
 	if body.ID == "" {
-		return badInput("Give the message an id of your own, so that a retry is delivered once.")
+		return errNoMessageID
 	}
-	e, err := d.send(v, id, newsroom.Message{ID: body.ID, Text: []byte(body.Text), Note: body.Note})
+	positions, err := d.send(v, id, newsroom.Message{ID: body.ID, Text: []byte(body.Text), Note: body.Note})
 	if err != nil {
 		return err
 	}
-	if string(e.Text) != body.Text || (e.Kind == lanternpost.Note) != body.Note {
-		return problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
+	return v.json(http.StatusOK, map[string]int{"position": positions[0]})
+}
+
+func (d *Desk) apiSendBatch(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
 	}
-	return v.json(http.StatusOK, map[string]int{"position": e.Position})
+	var body struct {
+		Messages []struct{ ID, Text string }
+	}
+	if err := v.decode(&body); err != nil {
+		return err
+	}
+	var messages []newsroom.Message
+	for _, m := range body.Messages {
+		if m.ID == "" {
+			return errNoMessageID
+		}
+		messages = append(messages, newsroom.Message{ID: m.ID, Text: []byte(m.Text)})
+	}
+	if len(messages) == 0 {
+		return badInput("The batch is empty. List its messages.")
+	}
+	positions, err := d.send(v, id, messages...)
+	if err != nil {
+		return err
+	}
+	return v.json(http.StatusOK, map[string][]int{"positions": positions})
 }
 
 func (d *Desk) apiChange(v *visit) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -20,6 +21,8 @@ const (
 	auditPageSize = 100
 	// readingLasts is how long one line of the log covers an editor's reading of a conversation.
 	readingLasts = 10 * time.Minute
+	// attemptPatience is how long the line of a failed action waits for the cluster: an election's worth.
+	attemptPatience = 2 * time.Second
 )
 
 // An event is one line of the audit log. It never holds what anyone wrote.
@@ -37,9 +40,13 @@ func (v *visit) from() string {
 	return host
 }
 
+func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
+	return event{Editor: v.editor.Name, From: v.from(), Action: action, Detail: detail, Conversations: ids}
+}
+
 // record notes what the visit's editor is about to do.
 func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
-	return d.audit(v.ctx, event{Editor: v.editor.Name, From: v.from(), Action: action, Detail: detail, Conversations: ids})
+	return d.audit(v.ctx, v.event(action, detail, ids...))
 }
 
 // recordReading is record for reading a conversation. A live page reads every
@@ -77,9 +84,27 @@ func auditKey(t time.Time) string {
 	return fmt.Sprintf("%s%016x", auditPrefix, math.MaxInt64-t.UnixNano())
 }
 
-func (d *Desk) audit(ctx context.Context, e event) error {
+// auditLine stamps an event, and returns the entry that is to hold it.
+func (d *Desk) auditLine(e event) intake.Entry {
 	e.Time = d.now().UTC()
-	return d.store(ctx, intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8]}, e)
+	value, _ := json.Marshal(e) // plain structs always encode
+	return intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8], Value: value}
+}
+
+func (d *Desk) audit(ctx context.Context, e event) error {
+	return d.node.Swap(ctx, d.auditLine(e))
+}
+
+// auditAttempt saves the line of an action that has failed, and so may not have saved the line itself.
+// It does so even if the editor has hung up.
+func (d *Desk) auditAttempt(ctx context.Context, line intake.Entry) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptPatience)
+	defer cancel()
+	err := d.node.Swap(ctx, line)
+	if errors.Is(err, intake.ErrConflict) {
+		return nil // it is there already
+	}
+	return err
 }
 
 // events returns a page of the log, newest first, and the cursor of the next page if there is one.

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -130,19 +131,28 @@ func (d *Desk) conversationPage(v *visit) error {
 	return d.render(v, "conversation", page{Title: nickname(id), Data: p})
 }
 
-func (d *Desk) send(v *visit, id lanternpost.ID, m newsroom.Message) (lanternpost.Entry, error) {
-	if err := lanternpost.CheckText(m.Text); err != nil {
-		return lanternpost.Entry{}, err
+// send saves one note, or some replies, and returns their positions. Their line of the audit log
+// goes in the same commit, so they wait for one commit and not two.
+func (d *Desk) send(v *visit, id lanternpost.ID, messages ...newsroom.Message) ([]int, error) {
+	for i := range messages {
+		if err := lanternpost.CheckText(messages[i].Text); err != nil {
+			return nil, err
+		}
+		messages[i].Author = v.editor.Name
 	}
-	action := "wrote to the source"
-	if m.Note {
-		action = "added a note"
+	e := v.event("wrote to the source", "", id)
+	if messages[0].Note {
+		e.Action = "added a note"
 	}
-	if err := d.record(v, action, "", id); err != nil {
-		return lanternpost.Entry{}, err
+	if len(messages) > 1 {
+		e.Detail = fmt.Sprintf("%d messages", len(messages))
 	}
-	m.Author = v.editor.Name
-	return d.room.Send(v.ctx, id, m)
+	line := d.auditLine(e)
+	positions, err := d.room.Submit(v.ctx, id, messages, line)
+	if err != nil {
+		return nil, cmp.Or(d.auditAttempt(v.ctx, line), err)
+	}
+	return positions, nil
 }
 
 // replyForm and noteForm share neither an address nor the name of their text's

@@ -5,11 +5,12 @@
 // the cluster's shared entries, and the inbox is an index in memory that follows
 // the cluster, so an editor can move between nodes in mid-sentence. It promises
 // that nothing of a conversation is shown or changed without a login, that an
-// editor's action is in the audit log before it is taken, and that nothing from
+// editor's action is never taken before it is in the audit log, and that nothing from
 // a source reaches a browser except as escaped text or as a download.
 //
 //	desk.go, visit.go, render.go     the routes, and what every request goes through
 //	account.go, people.go, login.go  who may come in
+//	identify.go                      whose request this is
 //	guesses.go, host.go              what keeps strangers from getting in their way
 //	index.go, inbox.go, search.go    finding conversations
 //	conversation.go, action.go       reading, answering and filing them
@@ -72,6 +73,7 @@ type Desk struct {
 	now        func() time.Time // the network's
 	clockError func() (ahead time.Duration, known bool)
 
+	checks        sync.Map // the latest *check of each login in use, by its key
 	guessers      guessers
 	strangers     *rate.Limiter // audited guesses that no lock-out counts
 	trustedSlot   chan struct{} // for stretching a passphrase
@@ -122,6 +124,7 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route(editors, "PATCH /api/conversations/{id}", d.apiChange)
 	route(editors, "DELETE /api/conversations/{id}", d.apiDelete)
 	route(editors, "POST /api/conversations/{id}/messages", d.apiSend)
+	route(editors, "POST /api/conversations/{id}/batch", d.apiSendBatch)
 	route(editors, "GET /api/conversations/{id}/documents/{position}", d.download)
 	route(admins, "GET /api/audit", d.apiAudit)
 	route(operators, "POST /api/survey", d.apiSurvey)

@@ -34,6 +34,7 @@ func (d *Desk) keepSweeping(ctx context.Context) error {
 // sweep removes all that has had its time. Every node does so, and none minds the others.
 func (d *Desk) sweep(ctx context.Context) error {
 	d.readings.Clear()
+	d.checks.Clear()
 	d.guessers.prune(d.now())
 	past, sure := d.surelyPast()
 	if !sure {

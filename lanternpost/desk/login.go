@@ -110,7 +110,9 @@ func (d *Desk) signOut(v *visit) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.forget(v.ctx, e), d.record(v, "signed out", ""))
+	err = errors.Join(d.forget(v.ctx, e), d.record(v, "signed out", ""))
+	outwaitChecks()
+	return err
 }
 
 // token is the API's bearer token or the pages' cookie. Neither takes the other's.
@@ -127,28 +129,6 @@ func (v *visit) token() string {
 func (v *visit) setCookie(token string, maxAge int) {
 	http.SetCookie(v.w, &http.Cookie{Name: cookieName, Value: token, Path: "/", MaxAge: maxAge,
 		HttpOnly: true, Secure: v.r.TLS != nil, SameSite: http.SameSiteStrictMode})
-}
-
-// identify asks the cluster every time, so that signing out or being removed holds on all nodes at once.
-func (d *Desk) identify(v *visit) (*account, error) {
-	if v.token() == "" {
-		return nil, errSignedOut
-	}
-	var l login
-	if _, err := d.load(v.ctx, loginKey(v.token()), &l); err != nil {
-		return nil, err
-	}
-	if !d.now().Before(l.Expires) {
-		return nil, errSignedOut
-	}
-	a := new(account)
-	if _, err := d.load(v.ctx, d.accountKey(l.Name), a); err != nil {
-		return nil, err
-	}
-	if a.Removed || !a.Changed.Equal(l.Account) {
-		return nil, errSignedOut
-	}
-	return a, nil
 }
 
 type loginPage struct{ Name, Next string }

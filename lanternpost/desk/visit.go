@@ -102,7 +102,10 @@ func (d *Desk) explain(err error) problem {
 	if errors.Is(err, newsroom.ErrNotFound) {
 		return errNoPage
 	}
-	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrDamaged} {
+	if errors.Is(err, newsroom.ErrIDTaken) {
+		return problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
+	}
+	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrLargeBatch, newsroom.ErrDamaged} {
 		if text := known.Error(); errors.Is(err, known) {
 			return badInput(strings.ToUpper(text[:1]) + text[1:] + ".")
 		}

@@ -1,6 +1,7 @@
 package newsroom
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,8 +19,8 @@ import (
 const (
 	// MaxName is the most bytes in an id, a label or an editor's name.
 	MaxName = 64
-	// maxSend of the longest messages are well within one write to the store.
-	maxSend = 16
+	// MaxBatch of the longest messages are well within one write to the store.
+	MaxBatch = 16
 	// maxLabels keeps the head small.
 	maxLabels = 12
 	// maxRemembered bounds the table of conversations' sessions. It is only a cache, so when full it is emptied.
@@ -32,11 +33,14 @@ var (
 	// ErrLongName and ErrManyLabels refuse what would not fit a conversation's head.
 	ErrLongName   = fmt.Errorf("an id, a label or a name holds up to %d bytes: shorten it", MaxName)
 	ErrManyLabels = fmt.Errorf("a conversation takes up to %d labels: remove one first", maxLabels)
+	// ErrLargeBatch and ErrIDTaken are refusals of [Newsroom.Submit].
+	ErrLargeBatch = fmt.Errorf("a batch holds up to %d messages: send the rest once these are saved", MaxBatch)
+	ErrIDTaken    = errors.New("another message in this conversation has that id: send this one under a new id")
 
 	errMoved  = errors.New("the conversation is passing to a new session: try again")
 	errAbsent = errors.New("the session holds no conversation")
 	// refusals cross between nodes as their text.
-	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, lanternpost.ErrFull}
+	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, lanternpost.ErrFull}
 )
 
 type op string
@@ -45,6 +49,7 @@ type op string
 const (
 	opLook   op = "look"
 	opSend   op = "send"
+	opSubmit op = "submit"
 	opChange op = "change"
 	opDelete op = "delete"
 )
@@ -69,6 +74,7 @@ const (
 type request struct {
 	Op       op
 	Messages []Message         `json:",omitempty"`
+	Entry    *intake.Entry     `json:",omitempty"` // to be saved with the messages
 	Change   *Change           `json:",omitempty"`
 	Records  map[string][]byte `json:",omitempty"`
 	Head     *head             `json:",omitempty"` // the predecessor's
@@ -84,10 +90,11 @@ type request struct {
 }
 
 type response struct {
-	Refusal string              `json:",omitempty"`
-	Entries []lanternpost.Entry `json:",omitempty"`
-	Head    *head               `json:",omitempty"`
-	Status  wick.Status         `json:",omitzero"`
+	Refusal   string              `json:",omitempty"`
+	Entries   []lanternpost.Entry `json:",omitempty"`
+	Positions []int               `json:",omitempty"`
+	Head      *head               `json:",omitempty"`
+	Status    wick.Status         `json:",omitzero"`
 	// After is the last key that was removed, if there may be more.
 	After string `json:",omitempty"`
 }
@@ -181,7 +188,7 @@ func (s *step) serve(req request, r *response) (err error) {
 		return errAbsent
 	}
 	switch req.Op {
-	case opLook, opSend, opChange, opDelete:
+	case opLook, opSend, opSubmit, opChange, opDelete:
 		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
@@ -229,6 +236,9 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 		for i := 0; i < len(req.Messages) && err == nil; i++ {
 			r.Entries[i], err = s.accept(req.Messages[i])
 		}
+	case opSubmit:
+		intake.PutEntry(s.tx, req.Entry.Key, req.Entry.Value)
+		r.Positions, err = s.submit(req.Messages)
 	case opChange:
 		err = s.change(*req.Change)
 	case opDelete:
@@ -240,6 +250,21 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	return err
 }
 
+func (s *step) submit(messages []Message) (positions []int, err error) {
+	for _, m := range messages {
+		e, err := s.accept(m)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(e.Text, m.Text) || (e.Kind == lanternpost.Note) != m.Note {
+			return nil, ErrIDTaken
+		}
+		positions = append(positions, e.Position)
+	}
+	return positions, nil
+}
+
+// accept files a message, unless one with its ID is there already. It returns whichever is filed.
 func (s *step) accept(m Message) (e lanternpost.Entry, err error) {
 	r := record{Entry: lanternpost.Entry{Kind: lanternpost.FromEditor, ID: m.ID, Author: m.Author, Text: m.Text}}
 	if m.Note {

@@ -205,6 +205,39 @@ func (n *Newsroom) Send(ctx context.Context, id lanternpost.ID, m Message) (lant
 // SendAll is Send for several messages, in order. They share commits, so a sender that has fallen
 // behind catches up with less work, not more. After an error the first few may have been taken.
 func (n *Newsroom) SendAll(ctx context.Context, id lanternpost.ID, messages []Message) (entries []lanternpost.Entry, err error) {
+	messages, err = prepare(messages)
+	if err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(messages, MaxBatch) {
+		r, _, err := n.ask(ctx, id, request{Op: opSend, Messages: batch})
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, r.Entries...)
+	}
+	return entries, nil
+}
+
+// Submit adds up to [MaxBatch] messages in one commit, in order, and returns their positions. The
+// same commit sets a shared entry, such as a line of an audit log: no message is ever saved without it.
+//
+// It stops at a message that is refused, with those before it taken. One whose ID was taken by
+// another text is refused with [ErrIDTaken].
+func (n *Newsroom) Submit(ctx context.Context, id lanternpost.ID, messages []Message, with intake.Entry) (positions []int, err error) {
+	if len(messages) > MaxBatch {
+		return nil, ErrLargeBatch
+	}
+	messages, err = prepare(messages)
+	if err != nil {
+		return nil, err
+	}
+	r, _, err := n.ask(ctx, id, request{Op: opSubmit, Messages: messages, Entry: &with})
+	return r.Positions, err
+}
+
+// prepare checks messages, and returns a copy in which each has an ID.
+func prepare(messages []Message) ([]Message, error) {
 	messages = slices.Clone(messages)
 	for i := range messages {
 		m := &messages[i]
@@ -218,14 +251,7 @@ func (n *Newsroom) SendAll(ctx context.Context, id lanternpost.ID, messages []Me
 			m.ID = rand.Text()
 		}
 	}
-	for batch := range slices.Chunk(messages, maxSend) {
-		r, _, err := n.ask(ctx, id, request{Op: opSend, Messages: batch})
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, r.Entries...)
-	}
-	return entries, nil
+	return messages, nil
 }
 
 // A Change is an edit to how a conversation is filed. Making one twice is harmless.
@@ -389,6 +415,9 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 			n.loiterers[r.Session] = h.Opened
 		}
 		n.mu.Unlock()
+		if h.Stage == live {
+			n.remember(h.ID, r.Session) // so that an editor's first request need not read the line
+		}
 		switch h.Stage {
 		case mute, joining:
 		case live, sealed:

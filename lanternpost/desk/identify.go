@@ -1,0 +1,100 @@
+package desk
+
+// To ask the cluster about a login takes two reads by a majority, which cost more than the message
+// that they guard. So a node trusts the answer for a moment, as one does a lease. Whatever voids a
+// login waits out that moment before it reports success, and from then on no node accepts the login.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// trustFor is how long a check holds, from when it began.
+	trustFor = time.Second
+	// renewAfter is the age at which a check that is in use is made again, so that no request waits for the next.
+	renewAfter = trustFor / 2
+	// clockSlack allows for the nodes' clocks running at different speeds.
+	clockSlack = trustFor / 10
+)
+
+// A check is the cluster's word that a login was good.
+type check struct {
+	editor   account // only its name and rank
+	expires  time.Time
+	began    time.Time // before the cluster was asked
+	renewing atomic.Bool
+}
+
+// age goes by whichever clock makes the check older: the time of day may be set back, and the
+// monotonic clock stands still while the machine is suspended.
+func (c *check) age() time.Duration {
+	return max(time.Since(c.began), time.Since(c.began.Round(0)))
+}
+
+// outwaitChecks returns once no node trusts a check that began before it was called.
+func outwaitChecks() { time.Sleep(trustFor + clockSlack) }
+
+// identify returns the editor who made a request.
+func (d *Desk) identify(v *visit) (*account, error) {
+	if v.token() == "" {
+		return nil, errSignedOut
+	}
+	c, err := d.currentCheck(v.ctx, loginKey(v.token()))
+	if err != nil {
+		return nil, err
+	}
+	if !d.now().Before(c.expires) {
+		return nil, errSignedOut
+	}
+	return new(c.editor), nil
+}
+
+// currentCheck returns a check that still holds, and asks the cluster if there is none.
+func (d *Desk) currentCheck(ctx context.Context, key string) (*check, error) {
+	latest, _ := d.checks.Load(key)
+	c, known := latest.(*check)
+	if !known || c.age() >= trustFor {
+		return d.checkLogin(ctx, key)
+	}
+	if c.age() >= renewAfter {
+		d.renew(key, c)
+	}
+	return c, nil
+}
+
+// renew makes a check again in the background, once. If that fails, the old one just runs out.
+func (d *Desk) renew(key string, old *check) {
+	begun := old.renewing.Swap(true)
+	if begun {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), trustFor)
+		defer cancel()
+		d.checkLogin(ctx, key)
+	}()
+}
+
+// checkLogin asks the cluster about a login. It remembers only one that is good, so strangers take no memory.
+func (d *Desk) checkLogin(ctx context.Context, key string) (*check, error) {
+	began := time.Now()
+	var l login
+	if _, err := d.load(ctx, key, &l); err != nil {
+		return nil, err
+	}
+	if !d.now().Before(l.Expires) {
+		return nil, errSignedOut
+	}
+	var a account
+	if _, err := d.load(ctx, d.accountKey(l.Name), &a); err != nil {
+		return nil, err
+	}
+	if a.Removed || !a.Changed.Equal(l.Account) {
+		return nil, errSignedOut
+	}
+	c := &check{editor: account{Name: a.Name, Admin: a.Admin}, expires: l.Expires, began: began}
+	d.checks.Store(key, c)
+	return c, nil
+}

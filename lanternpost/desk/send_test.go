@@ -1,0 +1,105 @@
+package desk
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// program returns an editor who has a token for the API.
+func (o *office) program(name string, admin bool) *client {
+	c := o.editor(name, admin)
+	o.pass(time.Minute)
+	c.login(200, name, passphrase, o.code())
+	return c
+}
+
+// batch makes a request's body from messages written as "id:text".
+func batch(messages ...string) map[string]any {
+	var list []map[string]string
+	for _, m := range messages {
+		id, text, _ := strings.Cut(m, ":")
+		list = append(list, map[string]string{"id": id, "text": text})
+	}
+	return map[string]any{"messages": list}
+}
+
+func TestABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
+	o := open(t)
+	c, s := o.program("ada", false), o.Begin()
+	path := "/api/conversations/" + s.ID.String() + "/batch"
+	c.want(200, "POST", path, batch("a:one", "b:two"), "[0,1]")
+	c.want(200, "POST", path, batch("b:two", "c:three", "c:three"), "[1,2,2]")
+	c.want(409, "POST", path, batch("d:four", "a:not one", "e:overtakes"))
+	c.want(400, "POST", path, batch("f:five", ":no id"))
+	c.want(400, "POST", path, batch("f:five", "g:"))
+	c.want(400, "POST", path, batch())
+	c.want(400, "POST", path, batch(slices.Repeat([]string{"f:five"}, newsroom.MaxBatch+1)...))
+
+	var texts []string
+	for _, e := range must.Get(o.Rooms[0].History(t.Context(), s.ID))(t) {
+		texts = append(texts, string(e.Text))
+	}
+	if want := []string{"one", "two", "three", "four"}; !slices.Equal(texts, want) {
+		t.Errorf("the conversation has %q, want %q", texts, want)
+	}
+}
+
+func TestEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation(t *testing.T) {
+	o := open(t)
+	c, s := o.program("ada", false), o.Begin()
+	api := "/api/conversations/" + s.ID.String()
+	write := func(status int, path string, body any) {
+		t.Helper()
+		o.pass(time.Second)
+		c.want(status, "POST", path, body)
+	}
+	write(200, api+"/messages", map[string]any{"id": "a", "text": "one"})
+	write(200, api+"/messages", map[string]any{"id": "a", "text": "one"})
+	write(409, api+"/messages", map[string]any{"id": "a", "text": "a guess"})
+	write(200, api+"/messages", map[string]any{"id": "n", "text": "aside", "note": true})
+	write(200, api+"/batch", batch("b:two", "c:three"))
+	must.Succeed(t, o.Rooms[0].Delete(t.Context(), s.ID))
+	write(404, api+"/messages", map[string]any{"id": "d", "text": "too late"})
+
+	events, _, err := o.desks[0].events(t.Context(), "")
+	must.Succeed(t, err)
+	var got []string
+	for _, e := range slices.Backward(events) {
+		if slices.Equal(e.Conversations, []lanternpost.ID{s.ID}) {
+			got = append(got, fmt.Sprintf("%s %s (%s)", e.Editor, e.Action, e.Detail))
+		}
+	}
+	const wrote = "ada wrote to the source ()"
+	want := []string{wrote, wrote, wrote, "ada added a note ()", "ada wrote to the source (2 messages)", wrote}
+	if !slices.Equal(got, want) {
+		t.Errorf("the log has %q, want %q", got, want)
+	}
+}
+
+func TestAVoidedLoginIsRefusedEverywhereOnceThatIsConfirmed(t *testing.T) {
+	for name, void := range map[string]func(admin, bo *client){
+		"signed out": func(_, bo *client) { bo.want(204, "POST", "/api/logout", nil) },
+		"removed":    func(admin, _ *client) { admin.want(200, "POST", "/people", url.Values{"remove": {"bo"}}) },
+		"replaced":   func(admin, _ *client) { admin.editor("bo", false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := open(t)
+			admin, bo := o.editor("ada", true), o.program("bo", false)
+			for range o.desks {
+				bo.want(200, "GET", "/api/conversations", nil)
+			}
+			void(admin, bo)
+			for range o.desks {
+				bo.want(401, "GET", "/api/conversations", nil)
+			}
+		})
+	}
+}
