@@ -25,8 +25,22 @@ var returnsAroundOutages = trial{name: "returns around outages", light: true, ru
 	for range 5 {
 		w.returnDuring(ctx, w.drawOutage(dice))
 	}
+	w.flapBucket(ctx)
 	return w.heal(ctx)
 }}
+
+// flapBucket has the bucket come back again and again, while old sessions still have parts on their way to it.
+func (w *world) flapBucket(ctx context.Context) {
+	w.announce("the bucket comes and goes")
+	w.order(returnFile, withDocuments)
+	for range 4 {
+		w.order(bucketFile, bucketBusy)
+		sleep(ctx, 10*time.Second)
+		w.withdraw(bucketFile)
+		sleep(ctx, 2*time.Second)
+	}
+	w.withdraw(returnFile)
+}
 
 func (w *world) drawOutage(dice *rand.Rand) blow {
 	intakes := w.find("intake")
