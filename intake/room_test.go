@@ -73,7 +73,7 @@ func TestAnAbsentSessionHoldsNoMemoryAndNoGrant(t *testing.T) {
 	time.Sleep(20 * time.Second) // of the thirty that make a source absent
 	testnet.Eventually(t, "the memory to be freed", func() bool { return node.Memory() == 0 && node.Granted() == 0 })
 
-	session = must.Get(s.Dial(cfg))(t)
+	must.Get(s.Dial(cfg))(t)
 	if got := must.Get(io.ReadAll(stream))(t); !bytes.Equal(got, content) {
 		t.Errorf("read %d bytes, which are not those that were sent", len(got))
 	}
