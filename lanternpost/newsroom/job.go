@@ -72,6 +72,7 @@ func (n *Newsroom) again(j job) bool {
 	defer n.mu.Unlock()
 	if !n.jobs[j] || n.ctx.Err() != nil {
 		delete(n.jobs, j)
+		delete(n.deleted, j.mover)
 		return false
 	}
 	n.jobs[j] = false

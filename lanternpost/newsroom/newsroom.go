@@ -126,7 +126,8 @@ type Newsroom struct {
 	health           archiveHealth
 
 	mu        sync.Mutex
-	jobs      map[job]bool // running; true if it must look again before it stops
+	jobs      map[job]bool           // running; true if it must look again before it stops
+	deleted   map[*wick.Session]bool // for as long as its mover runs; see noteDeleted
 	sessions  map[lanternpost.ID]wick.SessionID
 	loiterers map[wick.SessionID]time.Time // when each opened, as Watch has seen
 }
@@ -138,7 +139,7 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 		cfg.Log = slog.Default()
 	}
 	n := &Newsroom{
-		cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool),
+		cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool), deleted: make(map[*wick.Session]bool),
 		settling: make(chan struct{}, maxSettling), moving: make(chan struct{}, maxMoving), complaints: rate.Sometimes{Interval: maxRetry},
 		sessions: make(map[lanternpost.ID]wick.SessionID), loiterers: make(map[wick.SessionID]time.Time),
 	}

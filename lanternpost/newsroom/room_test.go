@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -171,6 +172,41 @@ func TestAnAcknowledgedDocumentOutlivesItsSession(t *testing.T) {
 			testnet.Eventually(t, "the archive is empty", func() bool { return archive.parts() == 0 })
 		})
 	}
+}
+
+// A lateArchive holds up its first Put until late is closed.
+type lateArchive struct {
+	newsroom.Folder
+	late        chan struct{}
+	begun, done atomic.Bool
+}
+
+func (a *lateArchive) Put(ctx context.Context, document string, n int, part []byte) error {
+	if a.begun.CompareAndSwap(false, true) {
+		<-a.late
+		defer a.done.Store(true)
+	}
+	return a.Folder.Put(ctx, document, n, part)
+}
+
+// The old session has no head after a return, just as after a deletion. Its mover must not confuse the two.
+func TestAPartThatLandsAfterAReturnDeletesNothing(t *testing.T) {
+	t.Parallel()
+	archive := &lateArchive{Folder: newsroom.Folder(t.TempDir()), late: make(chan struct{})}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
+	room, s := r.Rooms[0], r.Begin()
+	old := s.Session().ID()
+	content := upload(t, s, 1000)
+	testnet.Eventually(t, "the mover's Put", archive.begun.Load)
+	s.Close()
+	r.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+	testnet.Eventually(t, "the old session is emptied", func() bool { return records(t, room, old, "") == 0 })
+
+	close(archive.late)
+	testnet.Eventually(t, "the late Put", archive.done.Load)
+	time.Sleep(time.Second) // for whatever the mover then does
+	testnet.Eventually(t, "any chore to be done", func() bool { return records(t, room, old, "") == 0 })
+	download(t, room, s.ID, 0, content)
 }
 
 func TestDeletingDoesNotWaitForTheArchive(t *testing.T) {

@@ -224,6 +224,10 @@ func (s *step) closeUploads() error {
 	if err := s.takeLastOffers(); err != nil {
 		return err
 	}
+	if s.Stage == deleting && len(s.Uploads) > 0 {
+		session := s.tx.Session()
+		s.tx.OnSaved(func() { s.n.noteDeleted(session) })
+	}
 	for _, u := range slices.Clone(s.Uploads) {
 		var err error
 		i := s.findUpload(u.Stream)
