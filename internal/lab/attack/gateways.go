@@ -55,10 +55,10 @@ func runSwamp(_ context.Context, s Setting) ([]Finding, error) {
 func runCrowding(_ context.Context, s Setting) ([]Finding, error) {
 	crowding := hostile.Crowding{
 		Network: testnet.Options{Relays: 3, Gateways: gatewayCount, Hold: duration(meanHold), Loss: hopLoss},
-		Sources: 600, Copies: 1,
+		Sources: 360, Volley: 40, Copies: 1,
 	}
 	if s.Short {
-		crowding = hostile.Crowding{Network: testnet.Options{Relays: 1, Gateways: 4}, Sources: 8, Copies: 32}
+		crowding = hostile.Crowding{Network: testnet.Options{Relays: 1, Gateways: 4}, Sources: 8, Volley: 12, Copies: 32}
 	}
 	var areas [2]float64
 	measure := func(shared bool) func(testnet.T) {

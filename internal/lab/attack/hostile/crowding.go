@@ -21,8 +21,6 @@ const (
 	crowdDepth = 32
 	// sharedRoom is the replies that may wait in all, in the control's gateways.
 	sharedRoom = 1 << 14
-	// volley replies go to each of a source's gateways at once, and so have to queue there.
-	volley = 12
 )
 
 // crowdLabel marks the crowd's replies.
@@ -33,6 +31,8 @@ var crowdLabel = sphinx.Label{'c', 'r', 'o', 'w', 'd'}
 type Crowding struct {
 	Network testnet.Options
 	Sources int
+	// Volley replies go to each of a source's gateways at once, and so have to queue there.
+	Volley int
 	// Copies is how many of the crowd's replies the lab makes of each that reaches the gateway. More
 	// than one saves a small machine the work of sending them all.
 	Copies int
@@ -72,7 +72,10 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 	for i := range victims {
 		mailboxes = append(mailboxes, victims[i].Mailboxes()...)
 	}
-	volleys := service.prepare(slices.Repeat(mailboxes, volley), sphinx.Label{})
+	var volleys []addressed
+	for pair := range slices.Chunk(mailboxes, 2) {
+		volleys = append(volleys, service.prepare(slices.Repeat(pair, c.Volley), sphinx.Label{})...)
+	}
 
 	const enough = crowdLinks * crowdDepth
 	for len(filling) > 0 && waiting.Load() < enough {
@@ -82,10 +85,10 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 	for len(volleys) > 0 {
 		volleys = service.sendSome(volleys)
 	}
-	awaitLull(victims, volley*mix.PadInterval+arrival+13*network.Network.Hold)
+	awaitLull(victims, time.Duration(c.Volley)*mix.PadInterval+arrival+13*network.Network.Hold)
 
 	for i := range victims {
-		lost := float64(2*volley - victims[i].arrived.Load())
+		lost := float64(2*int64(c.Volley) - victims[i].arrived.Load())
 		if slices.ContainsFunc(mailboxes[2*i:][:2], func(m port.Mailbox) bool { return m.Gateway.Node == target.ID }) {
 			users = append(users, lost)
 		} else {
