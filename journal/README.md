@@ -31,6 +31,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [clocks](clocks.md): nodes take the time from a majority of the authorities, so one wrong clock neither deletes nor stalls anything.
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
 - [network-review](network-review.md): reading the network as an enemy found twelve faults, none in the packets and most in what a peer or a clock can do.
+- [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
 - [ping](ping.md): measured loss and delay match the arithmetic.
 
 ## The intake
@@ -61,6 +62,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## Attacking and checking
 
 - [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
+- [gateway-leaks](gateway-leaks.md): a queue for each link and one shifted clock close two leaks; hiding the order of gateways barely helps with the third.
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
 - [check](check.md): a check from the outside found seven faults that every other test had passed; none lost an acknowledged byte.
 
