@@ -117,6 +117,7 @@ func (r *rogue) claim(descriptors ...*directory.Descriptor) (leave func()) {
 		r.Go(func() {
 			directory.Subscription{
 				Network: r.net.Network, Authority: i, Endpoint: r.endpoint, Log: slog.New(slog.DiscardHandler),
+				Clock: directory.NewClock(r.net.Network),
 				Heard: func(*directory.Book) {},
 				Opened: func(c *link.Conn) {
 					c.Send(directory.KindDescriptor, descriptors[i%len(descriptors)].Marshal())
