@@ -208,10 +208,6 @@ func (k *keeper) publish(now time.Time, t *turn) {
 		if earliest := k.publishedAt.Add(editionGap); due.Before(earliest) {
 			due = earliest
 		}
-		// Sources can do nothing through a gateway that has restarted until they see it listed.
-		if !k.worksIn(k.published) && k.worksIn(k.view) {
-			due = now
-		}
 	}
 	if now.Before(due) {
 		t.wakeBy(due)
@@ -223,13 +219,6 @@ func (k *keeper) publish(now time.Time, t *turn) {
 	k.beaconAt = now.Add(beaconEvery - rand.N(beaconEvery/5))
 	t.edition = k.edition
 	t.wakeBy(k.beaconAt)
-}
-
-// worksIn reports whether v lists this node's present generation as working.
-func (k *keeper) worksIn(v *View) bool {
-	self, known := v.Lookup(k.identity.Key())
-	e := v.Entry(self.ID)
-	return known && e.Status == Working && e.Generation == k.ring.generation
 }
 
 // urgent reports whether sources lose packets until they go from v to next: a

@@ -279,16 +279,6 @@ func TestARelayAndAGatewayCannotGiveSourcesDifferentKeys(t *testing.T) {
 	}
 }
 
-func TestARestartedGatewayListsItselfAtOnce(t *testing.T) {
-	b := newBench(t, 1, time.Hour)
-	b.gateway.keeper = newKeeper(b.network, b.gateway.identity)
-	b.say(0, 1, 2) // of the last generation
-	b.say(0, 1, 2)
-	if !delivers(b.gateway.published, b.gateway) {
-		t.Error("its sources were kept waiting")
-	}
-}
-
 func FuzzNotice(f *testing.F) {
 	o := newOutage(f)
 	f.Add(appendNotices(nil, []*notice{o.forge(o.unused(1), o.gateways[:3]...)}, nil))
