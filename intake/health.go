@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"example.org/wick/internal/store"
 )
 
 // stillAfter is how long uploads may stand still before that is trouble. It is longer than a
@@ -55,6 +57,18 @@ func lengthen(spell *atomic.Int64, goesOn bool) {
 
 func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()) >= strandedAfter }
 
+// networkTrouble grades the node's links to the mix network.
+func (n *Node) networkTrouble() store.Trouble {
+	why, grave := n.port.Trouble()
+	switch {
+	case grave:
+		return store.Trouble{Grade: store.Disabled, Why: why}
+	case why != "":
+		return store.Trouble{Grade: store.Impaired, Why: why}
+	}
+	return store.Trouble{}
+}
+
 // Troubles returns what keeps this node from serving its sources, in words for its operator, or nil.
 // It says nothing of any one session, and never waits.
 func (n *Node) Troubles() (troubles []string) {
@@ -63,8 +77,8 @@ func (n *Node) Troubles() (troubles []string) {
 	}
 	if why := n.store.Withdrawn(); why != "" {
 		troubles = append(troubles, "this node has given up its shards, since "+why)
-	} else if why := n.port.Trouble(); why != "" {
-		troubles = append(troubles, "this node's replies are at risk, since "+why)
+	} else if trouble := n.networkTrouble(); trouble.Grade != store.Well {
+		troubles = append(troubles, "this node's replies are at risk, since "+trouble.Why)
 	}
 	switch {
 	case n.store.Brimming():

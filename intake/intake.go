@@ -195,7 +195,7 @@ func (n *Node) start(host *node.Node) error {
 		return fmt.Errorf("joining the mix network: %w", context.Cause(n.ctx))
 	}
 	n.wg.Go(func() {
-		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer, Trouble: n.port.Trouble}))
+		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer, Trouble: n.networkTrouble}))
 	})
 	n.wg.Go(func() { n.seats.run(n.ctx) })
 	n.wg.Go(func() { n.makeWay(n.ctx) })

@@ -39,7 +39,7 @@ func (n *Node) register(r prometheus.Registerer) {
 
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
 	gauge("replies_at_risk", "1 while this node cannot reach most first-layer relays, or most authorities.", func() int64 {
-		if n.port.Trouble() != "" {
+		if why, _ := n.port.Trouble(); why != "" {
 			return 1
 		}
 		return 0

@@ -59,6 +59,9 @@ A node can still be unable to reply: it may reach no relay, or no authority. It 
 over in one commit. It does so only if another node has been well for 4 s of that. Otherwise an outage of the authorities, which the nodes
 notice up to 2 s apart, would move every session twice and gain nothing. If all are in trouble they keep their shards, so editors can still read.
 
+The check then found a node whose own disk was full: it kept its 20 shards and refused every save. That is trouble too. And a plain yes or no
+would have given such a node its shards back whenever the authorities were away, since all nodes then say yes. So trouble has two grades.
+
 ## Long holds
 
 `confirmWithin` was 45 s, and a round trip with holds of 30 s takes about two minutes. Eleven other timeouts stood for some round trips too.

@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Fewer than two authorities are up, so dead relays stay in use and restarted ones cannot rejoin. Start them."
+          summary: "Fewer than two authorities are up, so dead relays stay in use. Start them."
       - alert: WickNodesOutOfTheView
         expr: min(sum by (instance) (wick_authority_nodes{status!="working"})) > 0
         for: 15m

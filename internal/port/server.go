@@ -87,18 +87,18 @@ func (s *Server) Clock() *directory.Clock { return s.mixer.Clock() }
 // Hold returns the mean hold at a relay.
 func (s *Server) Hold() time.Duration { return s.mixer.Network().Hold }
 
-// Trouble says why replies from this node are unlikely to arrive, or is empty.
-func (s *Server) Trouble() string {
+// Trouble says why replies from this node are at risk, or is empty. It is grave if most are being lost now.
+func (s *Server) Trouble() (why string, grave bool) {
 	v := s.View()
 	switch {
 	case v == nil:
-		return "it has no view of the mix network: check its links to the authorities"
+		return "it has no view of the mix network: check its links to the authorities", true
 	case 2*s.mixer.Linked() < len(v.Nodes(0)):
-		return "it cannot reach most relays of the first layer: check its links to them"
+		return "it cannot reach most relays of the first layer: check its links to them", true
 	case !s.Clock().HearsMajority(time.Now()):
-		return "it cannot reach most of the authorities, so its view is going stale: check its links to them"
+		return "it cannot reach most of the authorities, so its view is going stale: check its links to them", false
 	}
-	return ""
+	return "", false
 }
 
 // Reply spends block on message. It never blocks, and any goroutine may call it.

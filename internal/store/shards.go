@@ -42,8 +42,8 @@ type Handler struct {
 	Packet func(sh *Shard, packet []byte)
 	// Call answers Store.Call. If it fails with ErrLost, the next owner is asked.
 	Call func(ctx context.Context, sh *Shard, request []byte) ([]byte, error)
-	// Trouble, if set, says why this node would serve shards badly, or is empty: see withdraw.go.
-	Trouble func() string
+	// Trouble, if set, says how badly this node would serve shards, and why: see withdraw.go.
+	Trouble func() Trouble
 }
 
 // A Shard is this node's ownership of one shard, from when it was gained until
@@ -127,6 +127,7 @@ type keeper struct {
 	gatherUntil  time.Time
 	nextHandOver time.Time
 	worseSince   time.Time // since when this node has had trouble that another has not; or zero
+	disk         Grade     // of the room on its disk
 }
 
 type fence struct {
@@ -341,11 +342,11 @@ func (k *keeper) handOver(tab *table) []*pb.RequestOp {
 }
 
 // load counts the shards of each tenure that may be given more: the live ones, but for any that has
-// withdrawn. If all have, they are all that there is.
+// withdrawn.
 func (tab *table) load() map[string]int {
 	load := map[string]int{}
 	for name := range tab.fences {
-		if tab.conditions[name] != withdrawn || !tab.anyIs(well, troubled) {
+		if tab.mayOwn(name) {
 			load[name] = 0
 		}
 	}

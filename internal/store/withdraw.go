@@ -1,14 +1,13 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // A node can be well in its cluster and still be of no use to its sessions, for instance if it
-// cannot reach the relays. It then withdraws: it hands all its shards over, and takes no more
+// cannot reach the relays, or its disk is full. It then withdraws: it hands all its shards over, and takes no more
 // until the trouble is gone. Its vote and its copy of the data stay.
 //
 // Trouble that every node has is no reason to move anything, so each says in its fence how it is.
@@ -17,30 +16,49 @@ import (
 // the end of trouble that they share at different moments, up to a heartbeat of the authorities apart.
 const withdrawAfter = 4 * time.Second
 
-// A condition is what a node says of itself, as the value of its fence.
-type condition byte
+// A Grade says how badly a node would serve its shards.
+type Grade byte
 
 const (
-	well      condition = iota
-	troubled            // it keeps its shards, since that is new, or no other node is better off
-	withdrawn           // it gives them up
+	Well     Grade = iota
+	Impaired       // some things would wait, or may soon
+	Disabled       // its sessions would stand still
 )
+
+// A Trouble is a grade, and its cause in words for an operator.
+type Trouble struct {
+	Grade Grade
+	Why   string
+}
+
+// A condition is what a node says of itself, as the value of its fence: its grade, and this flag.
+type condition byte
+
+const withdrawn condition = 0x80
+
+func (c condition) grade() Grade { return Grade(c &^ withdrawn) }
 
 func parseCondition(fence []byte) condition {
 	if len(fence) == 0 {
-		return well
+		return condition(Well)
 	}
 	return condition(fence[0])
 }
 
-// anyIs reports whether some live tenure is in one of the conditions.
-func (tab *table) anyIs(conditions ...condition) bool {
+// anyBetter reports whether some live tenure has a better grade than that.
+func (tab *table) anyBetter(grade Grade) bool {
 	for name := range tab.fences {
-		if slices.Contains(conditions, tab.conditions[name]) {
+		if tab.conditions[name].grade() < grade {
 			return true
 		}
 	}
 	return false
+}
+
+// mayOwn reports whether a live tenure is to have shards. One of the best grade always is.
+func (tab *table) mayOwn(name string) bool {
+	c := tab.conditions[name]
+	return c&withdrawn == 0 || !tab.anyBetter(c.grade())
 }
 
 // Withdrawn says why this node has given up its shards, or is empty if it has not.
@@ -49,43 +67,58 @@ func (s *Store) Withdrawn() string {
 	return why
 }
 
-// examine asks the handler how this node is, and has the next group tell the others.
+// examine finds out how this node is, and has the next group tell the others.
 func (k *keeper) examine(tab *table) {
-	var trouble string
+	s := k.tenure.store
+	trouble := k.diskTrouble(s.diskFree.Load())
 	if k.handler.Trouble != nil {
-		trouble = k.handler.Trouble()
+		if other := k.handler.Trouble(); other.Grade > trouble.Grade {
+			trouble = other
+		}
 	}
-	next := k.judge(time.Now(), tab, trouble != "")
+	next := k.judge(time.Now(), tab, trouble.Grade)
 	k.tenure.condition.Store(uint32(next))
 
-	s := k.tenure.store
-	if next != withdrawn {
-		trouble = ""
+	why := ""
+	if next&withdrawn != 0 {
+		why = trouble.Why
 	}
-	if trouble != "" && trouble != s.Withdrawn() {
-		s.cfg.Log.Warn("giving up this node's shards", "why", trouble)
-	} else if trouble == "" && s.Withdrawn() != "" {
+	if why != "" && why != s.Withdrawn() {
+		s.cfg.Log.Warn("giving up this node's shards", "why", why)
+	} else if why == "" && s.Withdrawn() != "" {
 		s.cfg.Log.Info("taking this node's share of the shards again")
 	}
-	s.withdrawn.Store(trouble)
+	s.withdrawn.Store(why)
+}
+
+// diskTrouble grades the room on this node's own disk, by the limits of [Store.Full] and [Store.Brimming].
+func (k *keeper) diskTrouble(free int64) Trouble {
+	// etcd's log comes and goes in large files, so trouble ends only once there is room to spare.
+	const spare = diskReserve / 2
+	switch {
+	case free < diskReserve, k.disk == Disabled && free < diskReserve+spare:
+		k.disk = Disabled
+	case free < 2*diskReserve, k.disk != Well && free < 2*diskReserve+spare:
+		k.disk = Impaired
+	default:
+		k.disk = Well
+	}
+	return Trouble{k.disk, "its disk is nearly full: make room on it"}
 }
 
 // judge returns this node's condition.
-func (k *keeper) judge(now time.Time, tab *table, hasTrouble bool) condition {
-	switch {
-	case !hasTrouble:
+func (k *keeper) judge(now time.Time, tab *table, grade Grade) condition {
+	if !tab.anyBetter(grade) {
 		k.worseSince = time.Time{}
-		return well
-	case !tab.anyIs(well):
-		k.worseSince = time.Time{}
-		return troubled
-	case k.worseSince.IsZero():
+		return condition(grade)
+	}
+	if k.worseSince.IsZero() {
 		k.worseSince = now
 	}
 	if now.Sub(k.worseSince) < withdrawAfter {
-		return troubled
+		return condition(grade)
 	}
-	return withdrawn
+	return condition(grade) | withdrawn
 }
 
 // withdraw deals all of this node's shards out to the others, if it is to have none.
