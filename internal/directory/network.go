@@ -7,8 +7,9 @@
 //	                                   Follower, in a source ──▶ View
 //
 // It promises that a View holds only what a majority of the authorities has
-// signed, or in their absence a node and most gateways (notice.go), that it never goes back in time, and that private mixing keys exist
-// only in an Agent's memory, until the end of the epoch after their own.
+// signed, or in their absence a node and most gateways (notice.go); that it never
+// goes back in time; and that private mixing keys exist only in an Agent's
+// memory, until the end of the epoch after their own.
 // docs/directory.md gives the formats and the reasons.
 package directory
 
