@@ -52,7 +52,11 @@ func members(first change) trial {
 			if err := o.change(ctx, next); err != nil {
 				return fmt.Errorf("%s: %w", next, err)
 			}
-			if err := o.loseDisks(ctx, round == 0 || dice.IntN(2) == 0); err != nil {
+			late := 10 * time.Second // time enough to elect a leader, and to acknowledge something
+			if round == 0 {
+				late = 40 * time.Second // and for nodes that doubt their disks to give up listening for others
+			}
+			if err := o.loseDisks(ctx, round == 0 || dice.IntN(2) == 0, late); err != nil {
 				return fmt.Errorf("with bad disks after %s: %w", next, err)
 			}
 			next = draw(dice, []change{replacing, replacing, restoring, growing})
@@ -162,8 +166,8 @@ func (o *operator) rebuild(ctx context.Context) error {
 }
 
 // loseDisks is the power cut. At its worst one disk is kept, a newcomer's if there is one, and nearly all the
-// others go back to one moment of the latest change.
-func (o *operator) loseDisks(ctx context.Context, worst bool) error {
+// others go back to one moment of the latest change. The disks that are kept return late.
+func (o *operator) loseDisks(ctx context.Context, worst bool, late time.Duration) error {
 	sleep(ctx, 5*time.Second) // for writes that no copy has
 	whole, err := o.stopAll(ctx)
 	if err != nil {
@@ -192,7 +196,7 @@ func (o *operator) loseDisks(ctx context.Context, worst bool) error {
 		o.removed.ail()
 		defer o.removed.stop(syscall.SIGKILL)
 	}
-	sleep(ctx, 10*time.Second) // time enough to elect a leader, and to acknowledge something
+	sleep(ctx, late)
 	o.announce("the disks that were kept return: %v", names(keepers))
 	startAll(keepers)
 	return o.mend(ctx, strangers > len(o.members())/2)
