@@ -37,6 +37,12 @@ func (n *Node) StandStill(more time.Duration) bool {
 // Full reports whether the spool has reached its cap.
 func (n *Node) Full() bool { return n.store.Full() }
 
+// Spool returns the spool's size.
+func (n *Node) Spool() int64 {
+	used, _ := n.store.Usage()
+	return used
+}
+
 // Residents returns how many sessions are in memory.
 func (n *Node) Residents() (count int) {
 	for sh := range n.owned() {

@@ -156,7 +156,7 @@ func newNode(cfg Config) (*Node, error) {
 		done:   make(chan struct{}),
 	}
 	n.door.crowd.free = max(freeCrowd, limit/2)
-	n.seats.door = &n.door
+	n.seats.taken = n.noteSeated
 	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())
 	return n, err
 }
@@ -183,6 +183,9 @@ func (n *Node) start(host *node.Node) error {
 		return err
 	}
 	n.seats.store = n.store
+	if err := n.seats.read(n.ctx); err != nil {
+		return err
+	}
 	n.registry = host.Registry
 	n.register(host.Registry)
 	n.grants.resize(n.streamsBudget() / grantsShare)

@@ -20,6 +20,7 @@ import (
 
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
 )
 
 const (
@@ -47,14 +48,28 @@ type usage struct {
 	memory   atomic.Int64 // in streams, in memory
 	queued   atomic.Int64 // in packets that wait for their session's next pass
 	service  atomic.Int64 // see SetMemory
+	pages    atomic.Int64 // not bytes: about how many of the spool's keys hold blocks
 }
 
 // SetMemory says how much memory the service itself keeps on this node for what sources have sent,
 // in an index for example. It counts against [Config.MemoryMiB].
 func (n *Node) SetMemory(bytes int64) { n.usage.service.Store(bytes) }
 
+// noteSeated takes the number of sessions in the whole cluster. Every node has all their blocks in its
+// spool, and admit already bounds those. Were they to count against the spool's cap and the memory
+// budget, a full house that had sent nothing would use both up.
+func (n *Node) noteSeated(sessions int) {
+	n.door.setSeated(sessions)
+	pages, bytes := supply.SavedSize(n.protocol.Capacity)
+	n.store.Exempt(int64(sessions) * int64(bytes))
+	n.usage.pages.Store(int64(sessions) * int64(pages))
+}
+
 // kept returns the memory that only deleting can free.
-func (n *Node) kept() int64 { return n.store.Keys()*keyCost + n.usage.service.Load() }
+func (n *Node) kept() int64 {
+	keys := max(n.store.Keys()-n.usage.pages.Load(), 0)
+	return keys*keyCost + n.usage.service.Load()
+}
 
 // streamsBudget returns the memory that all streams together may take.
 func (n *Node) streamsBudget() int64 { return max(n.budget-n.kept(), n.budget/leastStreamsShare) }
@@ -90,7 +105,7 @@ func (n *Node) roomForChat() int {
 	if memory < budget && !n.store.Full() {
 		return stream.AnyChat
 	}
-	spool, spoolCap := n.store.Usage()
+	spool, spoolCap := n.store.Counted()
 	eighthsOver := max(memory*rationSteps/budget, spool*rationSteps/spoolCap) - rationSteps
 	halvings := min(max(eighthsOver, 0), maxHalvings)
 	return stream.InteractiveWindow >> halvings

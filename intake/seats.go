@@ -24,7 +24,7 @@ const seatsEvery = 40 * time.Millisecond
 // too low. A crash in between leaves it too high, until the next owner counts the shard's sessions.
 type seats struct {
 	store *store.Store
-	door  *door // is told how many seats are taken
+	taken func(seats int) // is told the ledger's total
 	limit int
 	wake  chan struct{}
 
@@ -43,6 +43,18 @@ func (l *ledger) total() (sum int) {
 		sum += int(binary.BigEndian.Uint32(count))
 	}
 	return sum
+}
+
+// read tells of the seats that are taken, for a node that has just started and has had no turn yet.
+func (s *seats) read(ctx context.Context) error {
+	entry, err := s.store.Get(ctx, seatsKey)
+	if err != nil {
+		return err
+	}
+	var l ledger
+	copy(l[:], entry.Value)
+	s.taken(l.total())
+	return nil
 }
 
 // ask has the shard's count brought up to date, and each request admitted or refused. A refusal,
@@ -121,7 +133,7 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 			return err
 		}
 	}
-	s.door.setSeated(after.total())
+	s.taken(after.total())
 	s.announce(turn, granted)
 	return nil
 }

@@ -19,7 +19,7 @@ func (s *Store) Register(r prometheus.Registerer) {
 		s.commitWait,
 		gauge("wick_store_shards", "Shards that this node owns.", func() int64 { return int64(s.routes.Load().count()) }),
 		gauge("wick_store_spool_bytes", "Size of the spool, with its recent history.", s.used.Load),
-		gauge("wick_store_spool_cap_bytes", "Size at which uploads wait.", func() int64 { return s.cfg.Cap }),
+		gauge("wick_store_spool_cap_bytes", "Size at which uploads wait.", func() int64 { return s.cfg.Cap + s.exempt.Load() }),
 		gauge("wick_store_disk_free_bytes", "Room left on the spool's disk.", s.diskFree.Load),
 	)
 }

@@ -146,6 +146,7 @@ type Store struct {
 	swaps chan *swap
 
 	used, diskFree atomic.Int64
+	exempt         atomic.Int64
 	keys           atomic.Int64
 	atCap          atomic.Bool
 	commitWait     prometheus.Histogram

@@ -32,8 +32,16 @@ const (
 	maxMapped = 96 << 20
 )
 
-// Usage returns the bytes that the spool takes up, with its recent history, and its cap.
-func (s *Store) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap }
+// Usage returns the bytes that the spool takes up, with its recent history, and the size at which it is Full.
+func (s *Store) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap + s.exempt.Load() }
+
+// Exempt says how many of the spool's bytes do not count against its cap, since the caller bounds them in another way.
+func (s *Store) Exempt(bytes int64) { s.exempt.Store(bytes) }
+
+// Counted returns the bytes that do count, and the cap.
+func (s *Store) Counted() (counted, limit int64) {
+	return max(s.used.Load()-s.exempt.Load(), 0), s.cfg.Cap
+}
 
 // Full reports whether the spool has reached its cap, or the disk is nearly full.
 // Callers then begin nothing that can wait.
@@ -44,13 +52,15 @@ func (s *Store) Full() bool {
 // Overfull reports that the spool is a quarter past its cap, or the disk as near to
 // full. Callers then hold back all that can wait, even if it is begun.
 func (s *Store) Overfull() bool {
-	return s.used.Load() >= s.cfg.Cap+s.cfg.Cap/4 || s.diskFree.Load() < diskReserve*3/2
+	counted, limit := s.Counted()
+	return counted >= limit+limit/4 || s.diskFree.Load() < diskReserve*3/2
 }
 
 // Brimming reports that the spool is at twice its cap, or the disk as good as full.
 // Callers then take nothing more from strangers.
 func (s *Store) Brimming() bool {
-	return s.used.Load()/2 >= s.cfg.Cap || s.diskFree.Load() < diskReserve
+	counted, limit := s.Counted()
+	return counted/2 >= limit || s.diskFree.Load() < diskReserve
 }
 
 // room refuses changes that do not fit. Any that delete something always do. So do small
@@ -72,12 +82,12 @@ func (s *Store) room(changes []Change) error {
 }
 
 func (s *Store) measure() {
-	used, limit := s.etcd.Backend().SizeInUse(), s.cfg.Cap
+	s.used.Store(s.etcd.Backend().SizeInUse())
+	counted, limit := s.Counted()
 	if s.atCap.Load() {
 		limit -= min(wobble, limit/4)
 	}
-	s.used.Store(used)
-	s.atCap.Store(used >= limit)
+	s.atCap.Store(counted >= limit)
 	s.keys.Store(s.countKeys())
 	s.diskFree.Store(diskFree(s.cfg.Dir))
 }
@@ -114,8 +124,8 @@ type compactor struct {
 }
 
 func (c *compactor) worthwhile(s *Store) bool {
-	used, limit := s.Usage()
-	return used > c.least*3/2 || used > limit/2 || s.Full() || time.Since(c.done) > compactWithin
+	counted, limit := s.Counted()
+	return s.used.Load() > c.least*3/2 || counted > limit/2 || s.Full() || time.Since(c.done) > compactWithin
 }
 
 func (c *compactor) step(s *Store) {

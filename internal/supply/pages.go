@@ -17,6 +17,16 @@ import (
 // pageSize is a supply's worth of blocks, which is a little under 4 KiB.
 const pageSize = 16
 
+// savedBlockSize is a block's share of a page, with its number and its expiry.
+const savedBlockSize = sphinx.BlockSize + 10
+
+// SavedSize returns about how many pages and bytes a full stock is saved in. It allows half as much
+// again as the blocks take, since a page stays until its last block is spent.
+func SavedSize(capacity int) (pages, bytes int) {
+	blocks := min(capacity, maxTarget) * 3 / 2
+	return (blocks + pageSize - 1) / pageSize, blocks * savedBlockSize
+}
+
 // A Page is some blocks to save under a number. If Blocks is nil, that page is to be deleted.
 type Page struct {
 	Number uint32
@@ -82,7 +92,7 @@ func (s *Stock) newPages() (written []Page) {
 	}
 	for blocks := range slices.Chunk(unsaved, pageSize) {
 		s.lastPage++
-		encoded := make([]byte, 0, len(blocks)*(sphinx.BlockSize+10))
+		encoded := make([]byte, 0, len(blocks)*savedBlockSize)
 		for _, b := range blocks {
 			b.page = s.lastPage
 			encoded = wire.AppendUints(encoded, uint64(b.number), uint64(b.expiry))
