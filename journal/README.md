@@ -64,6 +64,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
 - [gateway-leaks](gateway-leaks.md): a queue for each link and one shifted clock close two leaks; hiding the order of gateways barely helps with the third.
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
+- [strangers](strangers.md): messages that arrive together share a record; a flood pays for its size; a quota for each conversation does little until it shrinks.
 - [check](check.md): a check from the outside found seven faults that every other test had passed; none lost an acknowledged byte.
 
 ## Measuring
