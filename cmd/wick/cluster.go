@@ -89,7 +89,7 @@ func (c *clusterStatus) Run(ctx context.Context) error {
 		err := table.Flush()
 		for _, n := range nodes {
 			if n.SetAside > 0 {
-				fmt.Printf("%s keeps earlier data in %d set-aside folders. Erase them once you know that nothing is missing.\n", n.Address, n.SetAside)
+				fmt.Printf("The node at %s keeps earlier data in %d set-aside folders. Erase them once you know that nothing is missing.\n", n.Address, n.SetAside)
 			}
 		}
 		return errors.Join(err, unwell)
