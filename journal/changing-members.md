@@ -44,6 +44,9 @@ Starting exactly a majority, best first, assumed that all count majorities alike
 that they remember. Now every node reports its log, running or not, and one that makes a cold start votes only for a log as advanced as the best.
 All start at once. A disk from when its node was alone can now help to elect a better one, where before the cluster needed `salvage`.
 
+In `blackout` at a quarter of its size, on a machine with ten times more work than cores, two nodes served 2.5 s after the first began to wait, and the third after 5.4 s.
+The scenario's own limits were missed in that run (p99 23.6 s), and there was no run of the old code beside it.
+
 ## The model
 
 `model/guard.pml` runs a fixed script of changes, while nodes stop, start, fall out of reach, and have disks emptied or put back to any moment.
