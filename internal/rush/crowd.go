@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -140,7 +141,7 @@ func serveCrowd(ctx context.Context) error {
 	var c crowd
 	for number := o.First; number <= o.Last; number++ {
 		s := source{crowd: &c, size: o.Size, leaves: o.LeaveEvery > 0 && number%o.LeaveEvery == 0}
-		cfg := lanternpost.Config{Wick: wick.Config{Network: network, Dir: filepath.Join(o.Dir, fmt.Sprint(number))}}
+		cfg := lanternpost.Config{Wick: wick.Config{Network: network, Proxy: wick.NoProxy, Dir: filepath.Join(o.Dir, fmt.Sprint(number))}}
 		rand.Read(cfg.Secret[:])
 		time.AfterFunc(time.Duration(number-o.First)*o.OpenEvery, func() {
 			if err := s.run(ctx, address, cfg, released); err != nil {
@@ -198,9 +199,15 @@ func (s source) watch(ctx context.Context, c *lanternpost.Conversation) error {
 		case document.Verdict == lanternpost.Verified:
 			s.crowd.change(func(t *tally) { t.Receipts++ })
 			return nil
-		case s.leaves && 2*document.Saved >= document.Size:
+		case s.leaves && s.halfWay(c):
 			s.crowd.change(func(t *tally) { t.Left++ })
 			return nil
 		}
 	}
+}
+
+// halfWay reports whether half of the document has been sent. Acknowledgements would not do, since
+// one repair can bring them from under half to all.
+func (s source) halfWay(c *lanternpost.Conversation) bool {
+	return slices.ContainsFunc(c.Session().Status().Streams, func(st wick.StreamStatus) bool { return 2*st.Sent >= int64(s.size) })
 }

@@ -121,6 +121,9 @@ func judge(room *newsroom, t tally) (err error) {
 	if t.Failed > 0 {
 		err = fmt.Errorf("%d sources stayed and got no receipt", t.Failed)
 	}
+	if *leaveEvery > 0 && t.Left < *sources / *leaveEvery {
+		err = errors.Join(err, fmt.Errorf("only %d sources left half way: the rest were too quick, so use a larger document", t.Left))
+	}
 	for i, d := range room.desks {
 		peak := d.peakMemory()
 		fmt.Printf("Node %d took at most %d MiB.\n", i, peak>>20)
