@@ -40,7 +40,7 @@ When the pool is short, sessions take turns. The least portion decides how many 
 | least portion | 96 uploads of 1 MB, with 8 MiB | the rush |
 | --- | --- | --- |
 | 512 KiB | 133 s | 1,500 at once saturated nine relays; 658 MB and 148 receipts after 128 s, when we stopped it |
-| 1 MiB (0c6c018) | 188 s | RUSHCELL |
+| 1 MiB (0c6c018) | 188 s | through fifteen relays, 749 MB and 311 receipts after 126 s |
 
 These are single runs on a machine that was heavily loaded by other work, and the two rushes differ in their relays and in other changes too.
 So they do not settle it. We kept 1 MiB because a document of that size then needs one turn, and its source stops waiting and asking. It
@@ -64,7 +64,15 @@ records, and a note is left to move them, or to delete what the archive would no
 
 `make rush`: 8,000 sources upload 1 MB each at once to three real desks with a bucket, and a quarter leave half way.
 
-RUSHTEXT
+All of it ran on one machine of 32 cores, beside other heavy work, with no loss added. The times say more about that machine than about Wick.
+
+| commit | left | receipts | failed | took | each node's peak, mapped files included |
+| --- | --- | --- | --- | --- | --- |
+| 0984c14 | 1,366 | 6,634 | 0 | 405 s | 1,352, 1,368 and 1,329 MiB |
+
+In that run a source left once half was *acknowledged*, and 634 of the 2,000 had their receipt before they noticed. Sources now leave once half
+is *sent*, and the run fails unless all 2,000 do. Streams took at most about 180 MiB of a node's memory. The spool reached about 1,700 MiB of
+its 2,048, nearly all of it history, so a much faster network would meet the cap and be paced by it.
 
 ## What we got wrong
 
