@@ -5,6 +5,9 @@
  * any number of times, or never; timers fire when they like; the source restarts, relays die, and
  * the intake is taken over while its old owner lives on. Promises 1 and 2 are asserted throughout.
  *
+ * The disk is the store, which never goes back: guard.pml shows that of wiped and old disks. With
+ * BACKUPS the storm can also restore the whole store from a backup, taken at any earlier time.
+ *
  * The calm can start in any state of the storm. From then on nothing fails, a message waits at
  * the intake, and the source's timers fire only when nothing else can happen. The message must
  * arrive before they fire a second time: that is promise 5.
@@ -29,7 +32,7 @@
 
 typedef Supply { bit life, probe; short blocks, dead }
 typedef Reply  { bit life; byte number; short block, held, closed }
-typedef Stock  { bit life; byte sent; short held, closed, reserve }
+typedef Stock  { bit life; byte sent; short held, closed, lease }
 
 /* The network. In the calm, the packets from these places on have yet to arrive. */
 Supply supplies[PACKETS];
@@ -44,8 +47,11 @@ short dead, underWay;
 byte  newest;                  /* the number of the snapshot that it believes */
 short heardHeld, heardClosed;
 
-/* The intake: its disk, and two nodes' memories. On disk, held is what is left of the reserve. */
-Stock disk, node[2];
+/* The intake: its disk, and two nodes' memories. On disk, held is what the next owner may use. */
+Stock disk, backup, node[2];
+bit   backedUp;
+byte  firstSupply;             /* those before it were for keys that a restore has replaced */
+bit   restocked[2];            /* the stock has changed since the last commit, other than by spending */
 short picked[2];               /* the block of a reply that waits for its commit */
 bit   pickedLife[2], dirty[2];
 bit   owner;
@@ -121,7 +127,8 @@ inline take(n, i) {
 #endif
 	node[n].held = node[n].held | fresh;
 	assert(count(node[n].held) <= CAPACITY); /* promise 1 */
-	dirty[n] = 1
+	node[n].lease = node[n].lease & node[n].held;
+	restocked[n] = 1
 }
 
 inline receive(n, i) {
@@ -133,7 +140,7 @@ inline receive(n, i) {
 #endif
 		node[n].life = supplies[i].life;
 		node[n].held = 0;
-		node[n].reserve = 0;
+		node[n].lease = 0;
 #ifndef BUG_CLOSED_OUTLIVES_SOURCE
 		node[n].closed = 0;
 #endif
@@ -142,7 +149,9 @@ inline receive(n, i) {
 	fi;
 	if
 	:: supplies[i].life == node[n].life ->
+		restocked[n] = restocked[n] || (node[n].held & supplies[i].dead) != 0;
 		node[n].held = node[n].held & ~supplies[i].dead;
+		node[n].lease = node[n].lease & node[n].held;
 		if
 		:: !supplies[i].probe || count(node[n].held) < CAPACITY -> take(n, i)
 		:: else
@@ -152,10 +161,11 @@ inline receive(n, i) {
 }
 
 inline send(n) {
-	assert(!(spent[pickedLife[n]] & picked[n]));          /* promise 2 */
-	assert(pickedLife[n] != life || !(gone & picked[n])); /* no live key is thrown away */
+	assert(!(spent[pickedLife[n]] & picked[n])); /* promise 2 */
+	/* No live key is thrown away. A former owner can spend only its lease, and that only for a moment
+	   after its last commit. So its reply counts as one that was under way at the takeover. */
+	assert(pickedLife[n] != life || !(gone & picked[n]) || n != owner);
 	spent[pickedLife[n]] = spent[pickedLife[n]] | picked[n];
-	node[n].sent++;
 	replies[nReplies].life = pickedLife[n];
 	replies[nReplies].block = picked[n];
 	replies[nReplies].number = node[n].sent;
@@ -167,19 +177,37 @@ inline send(n) {
 
 #define canPick(n) (node[n].held != 0 && picked[n] == 0)
 
-inline pick(n) {
-	picked[n] = lowest(node[n].held);
+inline takeOut(n, block) {
+	picked[n] = block;
 	pickedLife[n] = node[n].life;
-	node[n].held = rest(node[n].held);
+	node[n].held = node[n].held & ~picked[n];
+	node[n].lease = node[n].lease & node[n].held
+}
+
+inline pick(n) {
+	takeOut(n, lowest(node[n].held));
 #ifdef BUG_SEND_BEFORE_COMMIT
 	send(n);
 #endif
 	dirty[n] = 1
 }
 
+/* A leased block is spent with no commit, and so with no fence. Its reply takes no new number. */
+#ifdef BUG_LEASE_TELLS_THE_UNSAVED
+#define canUseLease(n) (node[n].lease != 0 && !dirty[n])
+#else
+#define canUseLease(n) (node[n].lease != 0 && !dirty[n] && !restocked[n])
+#endif
+
+inline useLease(n) {
+	takeOut(n, node[n].lease);
+	send(n);
+	pickedLife[n] = 0
+}
+
 inline forget(n) {
-	node[n].life = 0; node[n].sent = 0; node[n].held = 0; node[n].closed = 0; node[n].reserve = 0;
-	picked[n] = 0; pickedLife[n] = 0; dirty[n] = 0
+	node[n].life = 0; node[n].sent = 0; node[n].held = 0; node[n].closed = 0; node[n].lease = 0;
+	picked[n] = 0; pickedLife[n] = 0; dirty[n] = 0; restocked[n] = 0
 }
 
 #ifdef BUG_NO_FENCE
@@ -189,28 +217,25 @@ inline forget(n) {
 #endif
 
 /* A crash between the save and the send is no different from losing the reply. */
-inline commit(n) {
+inline commit(n, leasing) {
 	if
 	:: fence(n) ->
 		if
-		:: picked[n] != 0 -> send(n)
+		:: picked[n] != 0 -> node[n].sent++; send(n)
 		:: else
 		fi;
-		if /* the reserve is the newest block, and is renewed once that has gone */
-		:: !(node[n].reserve & node[n].held) && node[n].held != 0 ->
-			node[n].reserve = (rest(node[n].held) != 0 -> rest(node[n].held) : node[n].held)
-		:: else
-		fi;
+		node[n].lease = (leasing -> lowest(node[n].held) : 0);
 		disk.life = node[n].life;
 		disk.sent = node[n].sent;
 		disk.closed = node[n].closed;
-#ifdef BUG_WHOLE_RESERVE_RESTORED
-		disk.held = node[n].reserve;
+#ifdef BUG_LEASE_INHERITED
+		disk.held = node[n].held;
 #else
-		disk.held = node[n].reserve & node[n].held;
+		disk.held = node[n].held & ~node[n].lease;
 #endif
 		pickedLife[n] = 0;
-		dirty[n] = 0
+		dirty[n] = 0;
+		restocked[n] = 0
 	:: else -> forget(n)
 	fi
 }
@@ -222,8 +247,30 @@ inline takeOver() {
 	node[owner].life = disk.life;
 	node[owner].sent = disk.sent;
 	node[owner].closed = disk.closed;
-	node[owner].held = disk.held;
-	node[owner].reserve = disk.held
+	node[owner].held = disk.held
+}
+
+inline backUp() {
+	backedUp = 1;
+	backup.life = disk.life;
+	backup.closed = disk.closed;
+	backup.held = disk.held
+}
+
+/* Every node restarts, with new keys. The clock keeps the replies' numbers from going back. */
+inline restore() {
+	disk.life = backup.life;
+	disk.closed = backup.closed;
+#ifdef BUG_PAGES_OUTLIVE_RESTORE
+	disk.held = backup.held;
+#else
+	disk.held = 0;
+#endif
+#ifndef BUG_OLD_DISK_SERVES
+	firstSupply = nSupplies;
+#endif
+	forget(owner);
+	takeOver()
 }
 
 /* All that is still in flight is lost: what was to arrive could have done so just before. */
@@ -235,6 +282,7 @@ inline becalm() {
 	for (i : 0 .. BLOCKS - 1) {
 		replies[i].life = 0; replies[i].number = 0; replies[i].block = 0; replies[i].held = 0; replies[i].closed = 0
 	}
+	backedUp = 0; backup.life = 0; backup.closed = 0; backup.held = 0; firstSupply = 0;
 	i = 0; nSupplies = 0; nReplies = 0; faults = 0; calm = 1
 }
 
@@ -256,16 +304,23 @@ active proctype world() {
 	:: d_step { mayIssue -> issue(2, 0) }
 	:: d_step { mayIssue -> issue(1, 1) }
 	:: atomic { nReplies > 0 -> below(nReplies); d_step { if :: openable(i) -> open(i) :: else fi; i = 0 } }
-	:: atomic { nSupplies > 0 -> below(nSupplies); d_step { receive(owner, i); i = 0 } }
+	:: atomic { nSupplies > firstSupply -> i = firstSupply; below(nSupplies); d_step { receive(owner, i); i = 0 } }
 	:: d_step { canPick(owner) -> pick(owner) }
-	:: d_step { dirty[owner] -> commit(owner) }
-	:: d_step { dirty[owner] && gap < node[owner].closed -> node[owner].closed = node[owner].closed | gap }
-	:: d_step { canPick(1 - owner) -> pick(1 - owner); commit(1 - owner) } /* the old owner wakes */
-	:: d_step { dirty[1 - owner] -> commit(1 - owner) }
+	:: d_step { dirty[owner] || restocked[owner] -> commit(owner, 0) }
+	:: d_step { dirty[owner] -> commit(owner, 1) }
+	:: d_step { canUseLease(owner) -> useLease(owner) }
+	:: d_step { canUseLease(1 - owner) -> useLease(1 - owner) }
+	:: d_step { restocked[owner] && gap < node[owner].closed -> node[owner].closed = node[owner].closed | gap }
+	:: d_step { canPick(1 - owner) -> pick(1 - owner); commit(1 - owner, 0) } /* the old owner wakes */
+	:: d_step { dirty[1 - owner] -> commit(1 - owner, 0) }
 	:: d_step { mayFail && life == 0 -> faults++; restart() }
 	:: d_step { mayFail -> faults++; takeOver() }
 	:: d_step { mayFail && dead != next - 1 -> faults++; dead = next - 1 }            /* a whole layer */
 	:: d_step { mayFail && next > 1 && !(dead & next >> 1) -> faults++; dead = dead | next >> 1 } /* one relay */
+#ifdef BACKUPS
+	:: d_step { mayFail && !backedUp -> backUp() }
+	:: d_step { mayFail && backedUp -> faults++; restore() }
+#endif
 	:: d_step { becalm() }; break
 	od;
 
@@ -278,7 +333,7 @@ active proctype world() {
 		:: canPick(owner) -> pick(owner)
 		:: else
 		fi }
-	:: d_step { !resumed && dirty[owner] -> commit(owner) }
+	:: d_step { !resumed && dirty[owner] -> commit(owner, 0) }
 	:: d_step { !resumed && nextReply < nReplies ->
 		if
 		:: openable(nextReply) -> open(nextReply)

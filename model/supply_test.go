@@ -22,22 +22,34 @@ const (
 
 // bugs are the faults that the model can plant, and what each must break.
 var bugs = map[string]string{
-	"BUG_NO_EVICTION":            overCapacity,
-	"BUG_NO_CLOSED_SET":          spentTwice,
-	"BUG_SEND_BEFORE_COMMIT":     spentTwice,
-	"BUG_NO_FENCE":               spentTwice,
-	"BUG_WHOLE_RESERVE_RESTORED": spentTwice,
-	"BUG_ANY_LIFE":               spentTwice,
-	"BUG_CREDENTIAL_KEPT":        openedTwice,
-	"BUG_GONE_IF_NOT_HELD":       keyDropped,
-	"BUG_SNAPSHOT_TRUSTED":       stalled,
-	"BUG_CLOSED_OUTLIVES_SOURCE": stalled,
+	"BUG_NO_EVICTION":             overCapacity,
+	"BUG_NO_CLOSED_SET":           spentTwice,
+	"BUG_SEND_BEFORE_COMMIT":      spentTwice,
+	"BUG_NO_FENCE":                spentTwice,
+	"BUG_LEASE_INHERITED":         spentTwice,
+	"BUG_PAGES_OUTLIVE_RESTORE":   spentTwice,
+	"BUG_OLD_DISK_SERVES":         spentTwice,
+	"BUG_LEASE_TELLS_THE_UNSAVED": keyDropped,
+	"BUG_ANY_LIFE":                spentTwice,
+	"BUG_CREDENTIAL_KEPT":         openedTwice,
+	"BUG_GONE_IF_NOT_HELD":        keyDropped,
+	"BUG_SNAPSHOT_TRUSTED":        stalled,
+	"BUG_CLOSED_OUTLIVES_SOURCE":  stalled,
 }
 
 func TestSupplyKeepsItsPromises(t *testing.T) {
 	t.Parallel()
+	checkSupply(t)
+}
+
+func TestSupplyKeepsItsPromisesAcrossARestore(t *testing.T) {
+	t.Parallel()
+	checkSupply(t, "-DBACKUPS", "-DFAULTS=1")
+}
+
+func checkSupply(t *testing.T, defines ...string) {
 	// spin reports no errors, and exits with 0, when a search runs out of depth or memory.
-	out := check(t, "supply.pml", "-O2")
+	out := check(t, "supply.pml", "-O2", defines...)
 	if !strings.Contains(out, "errors: 0") || regexp.MustCompile(`too small|not completed|MEMLIM`).MatchString(out) {
 		t.Fatal(out)
 	}
@@ -52,7 +64,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range regexp.MustCompile(`BUG_\w+`).FindAllString(string(source(t, "supply.pml")), -1) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			out := check(t, "supply.pml", "-O0", "-D"+bug, "-DFAULTS=1")
+			out := check(t, "supply.pml", "-O0", "-D"+bug, "-DBACKUPS", "-DFAULTS=1")
 			violated := regexp.MustCompile(`assertion violated .*`).FindString(out)
 			if bugs[bug] == "" || !strings.Contains(violated, bugs[bug]) {
 				t.Fatalf("want a violation with %q:\n%s", bugs[bug], out)

@@ -31,6 +31,9 @@ const (
 	farewellFor = 2 * time.Minute
 	// agreedFor is how long it stays once the source knows, to answer the packets still under way.
 	agreedFor = 15 * time.Second
+	// leaseFor is how long after a save its lease may be used. An owner that was paused and replaced
+	// must not send on blocks that its successor has long since told the source are gone.
+	leaseFor = 2 * time.Second
 	// shedAfter is how long pieces that are out of order are kept for a source that has gone silent.
 	shedAfter = time.Minute
 )
@@ -68,6 +71,7 @@ type Intake struct {
 	drafts  []draft // for the next batch
 	replies []Reply // for the next batch
 
+	savedAt   time.Time // when the stock was last flushed
 	restocked bool      // the stock has gained or lost blocks since the last save, other than by spending
 	spokeAt   time.Time // when the source last sent more than a probe
 
@@ -316,7 +320,7 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 	lease := s.reply(now, net)
 	saving := s.mustSave()
 	if saving {
-		s.saveStock(lease)
+		s.saveStock(now, lease)
 	}
 	s.seal(saving)
 	b := s.batch(s.appendState)
@@ -334,11 +338,12 @@ func (s *Intake) mustSave() bool {
 }
 
 // saveStock adds the stock's pages to the next batch, and leases so many blocks.
-func (s *Intake) saveStock(lease int) {
+func (s *Intake) saveStock(now time.Time, lease int) {
 	s.stock.Lease(lease)
 	for _, p := range s.stock.TurnPages() {
 		s.changes = append(s.changes, Change{Key: pageKey(p.Number), Value: p.Blocks})
 	}
+	s.savedAt = now
 	s.restocked = false
 	s.dirty = true
 }

@@ -55,19 +55,17 @@ var (
 	intakesRestart = fault{110 * time.Second, func(w *world) { w.restartIntake(8 * time.Second) }}
 )
 
-func newsday() model {
-	return model{conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail}}
-}
-
 func models() map[string]model {
 	tight := lossy()
 	tight.config = IntakeConfig{Capacity: 16, BlocksPerReply: 2}
 	all := map[string]model{
-		"newsday":      newsday(),
-		"worst-minute": {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
-		"blackout":     {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
-		"sixteen":      {conditions: tight, sessions: 8000, bursts: 30, surged: 0.05},
-		"crowded":      {conditions: lossy(), sessions: 2000, bursts: 30},
+		"newsday": {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail}},
+		// A fifth of newsday's traffic, with fewer of the sessions that have none.
+		"newsday-dense": {conditions: lossy(), sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
+		"worst-minute":  {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
+		"blackout":      {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
+		"sixteen":       {conditions: tight, sessions: 8000, bursts: 30, surged: 0.05},
+		"crowded":       {conditions: lossy(), sessions: 2000, bursts: 30},
 	}
 	for _, percent := range []int{0, 2, 5, 15, 20, 30} {
 		all[fmt.Sprint("loss-", percent)] = model{conditions: lossy().losing(float64(percent) / 100), sessions: 8000, bursts: 20, surged: 0.05}
@@ -86,6 +84,32 @@ func BenchmarkReplyWait(b *testing.B) {
 			}
 			b.ReportMetric(0, "ns/op")
 		})
+	}
+}
+
+// A figure outside its band means that the policy has changed, for the worse or for the better.
+// The bands leave room for the luck of any seed.
+func TestNewsdayStaysInItsBands(t *testing.T) {
+	if *seeds < usualSeeds {
+		t.Skip("this is a short run")
+	}
+	t.Parallel()
+	bands := map[string][2]float64{
+		"p50":            {0.75, 0.9},
+		"p99":            {1.65, 1.95},
+		"blocks/message": {5.2, 5.8},
+		"starved":        {0, 0.002},
+		"source-p99":     {2, 2.7},
+		"open-p99":       {5.5, 7.5},
+		"open-commits":   {3, 5},
+	}
+	for _, seed := range []uint64{1 << 32, 2 << 32} {
+		figures := models()["newsday-dense"].run(t, seed)
+		for name, band := range bands {
+			if got := figures[name]; got < band[0] || got > band[1] {
+				t.Errorf("seed %d: %s is %.4g, outside %v", seed, name, got, band)
+			}
+		}
 	}
 }
 

@@ -131,7 +131,9 @@ type draft struct {
 // draft spends one block on one reply.
 func (s *Intake) draft(now time.Time, net supply.Network, bulk bool) stream.Load {
 	pick := s.stock.Pick()
-	s.dirty = s.dirty || !pick.Leased
+	if !pick.Leased || now.Sub(s.savedAt) > leaseFor {
+		s.dirty = true
+	}
 	order := stream.Order{Room: pieceRoom, Worth: pick.Worth, Bulk: bulk}
 	if s.config.BlocksPerReply > 0 {
 		order.Worth = 1

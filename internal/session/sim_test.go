@@ -12,8 +12,10 @@ import (
 	"example.org/wick/internal/stream"
 )
 
+const usualSeeds = 2000
+
 var (
-	seeds   = flag.Uint64("seeds", 2000, "how many seeds TestSimulation runs")
+	seeds   = flag.Uint64("seeds", usualSeeds, "how many seeds TestSimulation runs")
 	oneSeed = flag.Uint64("seed", 0, "replay this seed of TestSimulation alone")
 )
 
