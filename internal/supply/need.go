@@ -144,8 +144,6 @@ func (s *Supplier) shortfall(now time.Time, c Conditions) Need {
 	}
 	want := target - float64(lasting) - arriving*float64(underWay.blocks)
 	if c.Talking && s.begun() {
-		// The supply has to arrive the first time, so allow for losing one more than is likely.
-		want += min(s.net.Loss()*2, 1) * arriving * float64(underWay.largest)
 		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
 	}
 	// A small shortfall is overlooked, or each supply's confirmation would call for the next.
@@ -201,7 +199,6 @@ func (s *Supplier) age(now time.Time, c Conditions) {
 // A consignment counts the working blocks in the supplies that no snapshot has confirmed.
 type consignment struct {
 	blocks  int
-	largest int // in one supply
 	packets int // supplies that have enough of them for an answer
 }
 
@@ -215,7 +212,6 @@ func (s *Supplier) underWay() (all consignment) {
 			}
 		}
 		all.blocks += working
-		all.largest = max(all.largest, working)
 		if working >= answerCost {
 			all.packets++
 		}
