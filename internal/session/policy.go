@@ -85,6 +85,9 @@ func (p sourcePolicy) Packets(stake stream.Stake, need int) (must, want float64)
 }
 
 const (
+	// stockShare keeps a burst from emptying the stock before a supply can arrive: no message
+	// takes more than one part in this many at once. The rest follows if blocks do.
+	stockShare = 4
 	// floorShare is the part of the capacity that is kept for messages not yet sent at all.
 	floorShare = 8
 	// trickleShare sets the pace of the packets that a message can wait for: a pair for each such
@@ -97,8 +100,9 @@ const (
 // intakePolicy spends blocks, which are scarce.
 type intakePolicy struct {
 	patience
-	fixed int  // blocks for each reply, or zero
-	rapid bool // see cadence
+	fixed int     // blocks for each reply, or zero
+	stock float64 // the worth of the blocks in hand
+	rapid bool    // see cadence
 }
 
 func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
@@ -106,10 +110,17 @@ func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64)
 		return float64(p.fixed * need), float64(p.fixed * need)
 	}
 	copies := packets(need, p.loss, missFor(stake, missUrgent))
-	if p.rapid && stake != stream.Again && need == 1 && copies > minCopies {
+	switch {
+	case stake == stream.Again: // no repair is weaker than the round before it
+		return copies, copies
+	case p.stock == 0: // it has to wait for a supply, and is then late enough
+		return copies, copies
+	case p.rapid && need == 1 && copies > minCopies:
 		return minCopies, copies * lateness
 	}
-	return copies, copies
+	affordable := p.stock / stockShare            // a burst must not empty the stock
+	least := min(copies, float64(minCopies*need)) // but nothing travels alone
+	return max(min(copies, affordable), least), copies
 }
 
 // A cadence follows the gaps between a session's messages. While they are shorter than a hold, one

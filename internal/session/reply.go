@@ -17,6 +17,9 @@ import (
 func (s *Intake) reply(now time.Time, net supply.Network) (lease int) {
 	var owed stream.Backlog
 	if s.cause == Running && s.Confirmed() {
+		if !s.Streams.Idle() {
+			s.review(now, net) // the plan goes by what the stock is worth
+		}
 		owed = s.Streams.Plan(now, s.policy(now, net))
 	}
 	receipts := 0
@@ -100,9 +103,11 @@ func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
 	if now.Sub(s.heard) < absentAfter {
 		longest = presentPatience
 	}
+	_, worth := s.stock.Usable()
 	return intakePolicy{
 		patience: patience{net.Loss(), roundTrip, s.spokeAt, longest},
 		fixed:    s.config.BlocksPerReply,
+		stock:    worth,
 		rapid:    s.cadence.rapid(now, net.Hold()),
 	}
 }

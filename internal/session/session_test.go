@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
+	"example.org/wick/sphinx"
 )
 
 // upload has the source write size bytes as fast as there is room, and returns a function that
@@ -458,4 +459,20 @@ func TestOpeningInAJamIsFrugal(t *testing.T) {
 		t.Errorf("%d packets and %d blocks in a jam, and %d and %d without", jammed.slots, jammed.issued, calm.slots, calm.issued)
 	}
 	t.Log(jammed.slots, jammed.issued, calm.slots, calm.issued)
+}
+
+// First aid waits in the intake's memory for a while, and dies with the node that took it.
+func TestFirstAidIsRepeatedWhenAnIntakeNodeIsLost(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.run(time.Minute)
+	w.filter = func(reply bool) bool { return reply }
+	w.source.Reconnected(w.now)
+	w.flushSource()
+	w.run(20 * time.Second)
+	w.require(w.source.plan(w.now).need.Urgency == supply.Whenever, "the first aid is not over")
+
+	lost := sphinx.Ref{Node: w.view.service.Node, Key: 99} // no view accepts it
+	w.source.SetService(w.now, []sphinx.Ref{lost, w.view.service})
+	w.source.SetService(w.now, []sphinx.Ref{w.view.service})
+	w.require(w.source.plan(w.now).need.Urgency == supply.Soon, "the first aid is not sent again")
 }

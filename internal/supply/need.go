@@ -36,7 +36,7 @@ type Urgency uint8
 const (
 	Whenever Urgency = iota // in the slots that there are anyway
 	Soon                    // at the rate of a conversation
-	AtOnce                  // a conversation has run dry
+	AtOnce                  // a conversation has run dry, or soon will
 )
 
 const (
@@ -93,8 +93,9 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	need := s.shortfall(now, c)
 	underWay := s.underWay()
 	dry := s.Stock() < s.frugalTarget(c)/4
+	draining := s.begun() && need.Blocks > s.target()/2
 	switch {
-	case dry && c.Talking && !c.Jammed:
+	case c.Talking && !c.Jammed && (dry || draining):
 		need.Urgency = AtOnce
 	case dry && !c.Talking && c.Silence == 0 && !s.impatient:
 		need = s.firstAid(now, c, need, underWay)

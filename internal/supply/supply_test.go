@@ -410,3 +410,17 @@ func FuzzRestore(f *testing.F) {
 		p.report()
 	})
 }
+
+// The views alone do not show that a block is dead if it arrived late, or was inherited.
+func TestBlocksThatTheSourceHasWrittenOffGoLast(t *testing.T) {
+	p := newPair(64)
+	p.take(p.issue(8))
+	p.Renew(p.now, 0)
+	p.wait(time.Second)
+	p.take(p.issue(2))
+	p.save(0)
+	p.takeOver(t)
+	if first, second, third := p.stock.Pick(), p.stock.Pick(), p.stock.Pick(); first.Number != 8 || second.Number != 9 || third.Worth == 1 {
+		t.Errorf("picked %d and %d, and then a block worth %v", first.Number, second.Number, third.Worth)
+	}
+}
