@@ -113,6 +113,9 @@ func (c clerk) step(tx *wick.Tx, act func(*ledger)) error {
 	if err != nil {
 		return err
 	}
+	if tx.Err() != nil { // the ledger could not be read, which is not the same as its being empty
+		return tx.Err()
+	}
 	l, session := before, tx.Session().ID().String()
 	l.Flows = maps.Clone(before.Flows)
 	status := tx.Status()
