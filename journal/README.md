@@ -29,6 +29,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [replay-tags](replay-tags.md): 5 to 11 bytes a tag, never saved, and a full table refuses.
 - [directory](directory.md): one signature over a chain of hashes vouches for a day of keys, and a source joins on 15 KB.
 - [clocks](clocks.md): nodes take the time from a majority of the authorities, so one wrong clock neither deletes nor stalls anything.
+- [no-majority](no-majority.md): most gateways vouch for a restarted node's fresh keys, and `no-quorum` resumes in 7 to 10 s where it took 91.
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
 - [network-review](network-review.md): reading the network as an enemy found twelve faults, none in the packets and most in what a peer or a clock can do.
 - [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
