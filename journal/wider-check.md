@@ -1,0 +1,87 @@
+# The wider check
+
+[The check](check.md) passed 817f1e4 on 30 seeds, and testing from the outside then found seventeen faults in it, two of which lost
+acknowledged tips. So the check was what had to change.
+
+## What it did not judge
+
+Going through the six promises, the robustness rules and the documents, these were promised and not judged:
+
+| promised | why the check could not see it |
+| --- | --- |
+| An old or empty disk loses nothing. | Its cluster never changed, and only one disk was ever bad, from at most ten seconds before. |
+| A wrong clock costs only time. | A jump lasted ten seconds. A key lives for sixty, `keep_days` was not set, and the desk sweeps every 600. |
+| At the cap, uploads wait and then go on; a full spool can be emptied. | Nothing ever filled. |
+| While the bucket fails, chat goes on and nothing is lost. | The bucket never failed. |
+| A session is delivered or reported as failed. | Progress was asked only after the last fault. A node could ignore its sessions for as long as its fault lasted. |
+| What is acknowledged is saved. | For a document, only the receipt counted, and not the acknowledgement of its bytes. |
+| A codename brings the conversation back. | Sources returned only after ending in good order, or losing a disk. |
+| A source is offered again what is missing, and is told the truth. | No restore lost anything, and no source used package `source`. |
+| A cut connection never looks like a clean end. | It never ran `serve` or `connect`. |
+
+[promises.md](../docs/promises.md#what-the-check-does-not-judge) lists what is still left out.
+
+## Choices
+
+**Stories, and not a longer storm.** The storm can already be told to last for minutes. But with three random faults overlapping, the
+judge cannot say what ought to work meanwhile, and a rollback across a replace needs six steps in order. So seeds 31 to 60 are
+trials: one long fault at a time, with a line in the record that says what progress is owed. Dice still choose the machines, the
+moments of the copies, the stale `peers` and a second fault. Seeds 1 to 30 keep their faults. The longer storm was not built.
+
+**Progress is judged in lanes.** A lane is one kind of waiting: a session's chat in one direction, its opening, an editor's request.
+It stands still from when something waits until anything in it moves, and a minute is a finding. Timing each message would have blamed a long
+queue that was moving. Documents share one lane, since under short memory they may rightly take turns; each must still finish in the end.
+
+**What is fair to a cluster.** A write is promised to survive only while a disk that acknowledged it does. So the operator kills a minority, waits
+until the others have committed again, and keeps one of those. A whole set of old disks that never heard of the newer nodes is a sound cluster
+as far as anyone can tell, so each bad node can learn of a keeper, from its disk or its `peers`.
+
+**The operator does as it is told.** It salvages the disk that the status names, so that bad advice shows as lost data and needs no reading.
+
+**A fourth knob** has tickers of five minutes or more run thirty times as fast on intake nodes. One seed of eleven minutes would have
+needed no knob, and would have seen one sweep. A sweep that stopped using a ticker would escape it; the plant `trial-own-clock` would then show that.
+
+## The proof: 817f1e4
+
+The trials were built against 817f1e4's code and run once, all thirty side by side, on a machine that was also doing much else. Seeds 51 and 60 came
+later and ran alone. Seed 54 ran again after its flood was made of shorter messages, which a full spool still takes.
+
+| fault of 817f1e4 | seeds | what the judge said |
+| --- | --- | --- |
+| Disks from before a change of members elect themselves | 31 to 34, 36 to 38 | Saved steps forgotten (2,785 findings in seed 34), blocks spent twice, sessions failed; in 37 and 38 the cluster was left split. |
+| One node's clock deletes conversations | 40 to 42 | 68 to 551 entries that editors had been given positions for were gone. A year *behind* (41) does it too. |
+| An intake node 3 h ahead stalls its sessions | 43 | 17 lanes stood still, for up to 113 s. |
+| Unfinished uploads stop all uploads | 48, 50 | No receipts after four minutes. |
+| Uploads never resume after a bucket outage, which `/healthz` hides | 52, 53 | Every document stood still for 240 s. |
+| A spool that chat has filled stays stuck | 54 | After the flood was deleted, every document stood still for 186 s. |
+| A node that wakes ends a live session | 56 | One session failed, three seconds after the first of ten pauses ended. A second seed like it saw none. |
+| A return while the bucket is down drops an acknowledged document | 57 to 59 | 33 to 65 documents in each. |
+| Reconnect erases the last copy; a wrong clock is blamed on the connection | 60 | 367 messages vanished. |
+| Killing `serve` or `connect` looks like a clean end | 51 | 24 connections. |
+| *New:* a node cut off from the first layer keeps its shards | 44, 46 | Sessions stood still for the whole two minutes. |
+| *New:* the runbook's "highest `LOG`" picks a disk from before a restore | 39 | Seen in the record: 385 against 179. |
+| *New:* an opening can take over a minute at 10% loss | 49, 58 | Up to 89 s. |
+
+It did not bring out: editors locked out at twice the cap (they got in, in every run); a source that erases live keys when its clock is put
+right (seed 44 sets that clock, and the fault had shown in three tries of nine); or `Accept` handing out a half-read stream (seed 51 looks for it).
+It does not try damaged disks, the pages, the search for hidden details, the proxy, long holds or the lab.
+
+## What it found in the mended code
+
+- **A verified document was deleted from the bucket** (seed 58; mended in 0984c14). The bucket was down, the source returned, and the old session was
+  purged while its mover was still retrying a part. The part landed, the mover took "no such session" for "deleted", and removed the document,
+  which by then belonged to the new session. That needs the bucket to return within seconds of a return. Seeds 57 to 59 now
+  have it come and go four times, and both that were run before the mend then lost documents.
+- **One node with a nearly full disk kept its shards** and refused every save, though the other two had room (seed 227; mended in 65b254d).
+- **A handler could not tell an unreadable record from a missing one** (seed 36, as a node was removed). Nothing was saved, but it ran on with
+  real streams and no ledger. There is now `Tx.Err`, and the check's handler asks it.
+- **An empty node reported "two histories"** that were two clusters, before and after a restore (seed 39; mended in 5489818). No verdict caught this; it was in the record.
+- **An opening took 66 s** (seed 49, on a starved machine). After f356dc6 the seed's longest wait of any kind was 33 s.
+
+## Where the check was wrong
+
+- It would not salvage when one disk was empty and another from the time that its node was alone (seed 35). That disk cannot vote, so asking for an operator is right.
+- It read a remark under the status table as a row (seed 39), and waited for a node that was serving.
+- It timed "the codename is unknown" and the opening that follows as one wait.
+- Its audit retried the lost document for ever, so the worst finding of all was first reported as "the record is incomplete".
+- The good disk first returned ten seconds late. A cold start now listens for up to thirty, which would have hidden a guard that waits for the wrong nodes. It is now forty, once in each seed.
