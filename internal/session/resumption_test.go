@@ -103,6 +103,12 @@ var stalls = map[string]stall{
 		w.run(outage)
 		w.filter = nil
 	}},
+	"everything vanishes, both ways": {false, func(w *world, outage time.Duration, write func()) {
+		w.filter = func(bool) bool { return false }
+		write()
+		w.run(outage)
+		w.filter = nil
+	}},
 	"the intake comes back with no blocks": {false, func(w *world, outage time.Duration, write func()) {
 		w.restartIntake(outage)
 		dropPages(w.ends[stream.Intake].disk)
@@ -173,7 +179,7 @@ func TestResumesWithinTheQuantile(t *testing.T) {
 			}
 			slices.Sort(waits)
 			at := func(q float64) string { return fmt.Sprintf("%.1f s", waits[int(math.Ceil(q*float64(len(waits))))-1]) }
-			t.Logf("p50 %s, p99 %s, most %s; %d of %d late", at(0.5), at(0.99), at(1), late, len(waits))
+			t.Logf("%s: p50 %s, p99 %s, most %s; %d of %d late", name, at(0.5), at(0.99), at(1), late, len(waits))
 		})
 	}
 }

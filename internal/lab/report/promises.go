@@ -111,7 +111,7 @@ type level struct {
 // A stock lives in its owner's memory and dies with it, without a line in the
 // record. So the count starts afresh when the blocks are stocked by another
 // node, by one that was killed meanwhile, or for a second time, which is the
-// saved reserve being loaded again.
+// saved stock being loaded again.
 func (l *ledger) stockLevels(session string) []level {
 	changes := l.stocks[session]
 	var (
