@@ -43,7 +43,11 @@ func (r *resident) room() (room stream.Room, grants bool) {
 	}
 	allowed := r.quota(n.load())
 	if allowed.Chat < stream.InteractiveWindow {
-		room.Chat = min(room.Chat, int(max(allowed.Chat, stream.NoChat)))
+		quota := int(max(allowed.Chat, stream.NoChat))
+		if quota < room.Chat {
+			room.Chat = quota
+			room.SavedOnly = false // a quota counts all that arrives
+		}
 	}
 	if !allowed.Bulk {
 		room.Bulk = max(room.Bulk, stream.Granted)

@@ -82,7 +82,8 @@ func (n *Node) room() stream.Room {
 	if n.brimming() {
 		return stream.Room{Bulk: stream.NoBulk, Chat: stream.NoChat}
 	}
-	return stream.Room{Bulk: n.roomForBulk(), Chat: n.roomForChat()}
+	memoryToSpare := n.usage.memory.Load() < n.streamsBudget()
+	return stream.Room{Bulk: n.roomForBulk(), Chat: n.roomForChat(), SavedOnly: memoryToSpare}
 }
 
 func (n *Node) roomForBulk() stream.Admission {

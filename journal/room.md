@@ -81,6 +81,8 @@ its 2,048, nearly all of it history, so a much faster network would meet the cap
   harmless only because such a document used to be given up. The check found it within minutes (seed 58). The mover is now told of a deletion (0984c14).
 - **We thought that streams were most of the memory.** In the first rush a node had 163 MiB of streams and had reached 1,399 MiB, with a tenth of the
   bytes delivered. etcd keeps its last 2,000 entries in memory whatever their size, and under uploads each is a megabyte. We now trim them to 192 MiB.
+- **Chat stopped short of its limit.** Near twice the cap a session may hold 4 KiB of chat, and we counted pieces that were still arriving. Short messages that
+  have waited share one long piece, which could then never complete, though the newsroom would have filed it at once. Those pieces now count only when memory is short.
 - A key costs etcd 197 bytes of memory (measured over 300,000), so the spool's cap in bytes never bounded it.
 
 ## What is left

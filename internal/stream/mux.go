@@ -31,7 +31,7 @@ type Mux struct {
 // New returns a Mux with no streams. Fill will be given at least room bytes for a packet that is
 // to carry a piece.
 func New(side Side, room int) *Mux {
-	return &Mux{side: side, symbol: room - maxDataHeader, room: Room{WholeWindow, AnyChat}}
+	return &Mux{side: side, symbol: room - maxDataHeader, room: Room{Bulk: WholeWindow, Chat: AnyChat}}
 }
 
 // Streams returns the unfinished streams in the order of their IDs. The slice is never changed.

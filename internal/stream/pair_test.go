@@ -99,7 +99,7 @@ func (p *peer) take(packet []byte, newest, tight bool) error {
 	}
 	if tight {
 		defer p.SetRoom(p.room)
-		p.SetRoom(Room{NoBulk, min(p.room.Chat, InteractiveWindow)})
+		p.SetRoom(Room{Bulk: NoBulk, Chat: min(p.room.Chat, InteractiveWindow)})
 	}
 	_, err := p.Receive(&f, newest)
 	return err

@@ -33,6 +33,9 @@ type Room struct {
 	Bulk Admission
 	// Chat is what the interactive streams may hold, both ways and all together, and still take more.
 	Chat int
+	// SavedOnly says that it is the disk that is short. Pieces that are still arriving take none of it,
+	// and so do not count against Chat. If they did, one longer than Chat could never be finished.
+	SavedOnly bool
 }
 
 // SetRoom says what to take from now on. A new Mux takes all that fits its windows.
@@ -73,9 +76,13 @@ func (s *Stream) admits() bool {
 	}
 	held := 0
 	for _, other := range m.streams {
-		if !other.id.Bulk() {
-			// Answers count too, or a peer that asks and never reads could fill every window.
-			held += other.buffered()
+		if other.id.Bulk() {
+			continue
+		}
+		// Answers count too, or a peer that asks and never reads could fill every window.
+		held += other.in.log.length() + other.out.log.length()
+		if !m.room.SavedOnly {
+			held += other.in.pending
 		}
 	}
 	if held <= m.room.Chat {

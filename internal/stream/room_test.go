@@ -22,7 +22,7 @@ func exchange(a, b *peer) (packets int) {
 func TestASenderWaitsForItsGrantAndLosesNothingOfIt(t *testing.T) {
 	const size, grant = 2 * SpareWindow, 100_000
 	a, b := newPair(t)
-	b.SetRoom(Room{Granted, AnyChat})
+	b.SetRoom(Room{Bulk: Granted, Chat: AnyChat})
 	s := a.open(true, noise(size))
 	exchange(a, b) // it tries the spare window, and is told better
 	if packets := exchange(a, b); packets != 1 {
@@ -51,15 +51,29 @@ func TestASenderWaitsForItsGrantAndLosesNothingOfIt(t *testing.T) {
 
 func TestOnlyABegunStreamIsGrantedAtTheCap(t *testing.T) {
 	a, b := newPair(t)
-	b.SetRoom(Room{Spare, AnyChat})
+	b.SetRoom(Room{Bulk: Spare, Chat: AnyChat})
 	begun := a.open(true, noise(100))
 	exchange(a, b)
-	b.SetRoom(Room{Begun, AnyChat})
+	b.SetRoom(Room{Bulk: Begun, Chat: AnyChat})
 	a.must(begun.Write(noise(200)))
 	a.open(true, noise(400))
 	exchange(a, b)
 	if d := b.Demand(); d.Backlog != 600 || d.Wanted != 200 {
 		t.Errorf("the demand is %+v", d)
+	}
+}
+
+// Short messages that have waited share one long piece.
+func TestAFullDiskDoesNotKeepALongPieceFromArriving(t *testing.T) {
+	a, b := newPair(t)
+	b.SetRoom(Room{Bulk: NoBulk, Chat: 2 * room, SavedOnly: true})
+	s := a.open(false, noise(10*room))
+	b.hear(a.owed()...)
+	a.hear(b.packet())
+	a.must(s.Write([]byte("more")))
+	b.hear(a.owed()...)
+	if got := b.Stream(s.ID()).Unreleased(); got != 10*room {
+		t.Errorf("took %d bytes, and not the piece alone", got)
 	}
 }
 
