@@ -111,9 +111,10 @@ type Session struct {
 	onSaved     []func()
 	confirm     bool
 
-	saving  records // flushed, and not yet on disk
-	flushed Step    // the last pass to have flushed
-	saved   Step
+	saving   records // flushed, and not yet on disk
+	lastRead copyOfRecord
+	flushed  Step // the last pass to have flushed
+	saved    Step
 
 	changed   chan struct{} // nil while nobody waits
 	news      chan struct{} // likewise, but a pass that only confirms a step leaves it open
@@ -236,6 +237,7 @@ func (s *Session) save(batch *session.Batch, confirm bool) error {
 
 	if err == nil {
 		batch.Saved()
+		s.lastRead.follow(saving)
 		s.saving, s.saved = nil, s.flushed
 	}
 	return err

@@ -14,6 +14,8 @@ const (
 	MaxRecord = 256 << 10
 	// maxKey leaves room for a name and a hash.
 	maxKey = 256
+	// maxCopied keeps the copy of a record small beside the rest of a session's memory.
+	maxCopied = 1 << 10
 )
 
 // records are changes to the application's records. A nil value is a deletion.
@@ -36,9 +38,37 @@ func (tx *Tx) Get(key string) []byte {
 			return value
 		}
 	}
+	if last := tx.s.lastRead; last.value != nil && last.key == key {
+		return last.value
+	}
 	value, err := tx.s.end.Record(key)
 	tx.fail(err)
+	if err == nil && value != nil {
+		tx.s.lastRead.set(key, value)
+	}
 	return value
+}
+
+// A copyOfRecord is one small record as it is saved. An application reads one such in nearly every
+// step, to learn where it stands, and at the intake a read waits whenever the store is flushing.
+type copyOfRecord struct {
+	key   string
+	value []byte // nil if there is no copy
+}
+
+func (c *copyOfRecord) set(key string, value []byte) {
+	if len(value) <= maxCopied {
+		*c = copyOfRecord{key, value}
+	}
+}
+
+// follow keeps the copy true once some records have been saved.
+func (c *copyOfRecord) follow(saved records) {
+	value, changed := saved[c.key]
+	if changed {
+		c.value = nil
+		c.set(c.key, value)
+	}
 }
 
 // Keys returns the keys of the records that start with prefix and sort later than after, in order.
