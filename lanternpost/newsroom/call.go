@@ -13,7 +13,6 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
-	"example.org/wick/lanternpost/internal/ledger"
 )
 
 const (
@@ -270,16 +269,19 @@ func (s *step) accept(m Message) (e lanternpost.Entry, err error) {
 	if m.Note {
 		r.Kind = lanternpost.Note
 	}
-	if position, ok := ledger.Find(s.tx, m.ID); ok {
-		err = ledger.Entry(s.tx, position, &e)
+	earlier, err := s.findMessage(m.ID)
+	if err != nil {
 		return e, err
+	}
+	if earlier != nil {
+		return *earlier, nil
 	}
 	if !m.Note && s.Weight[lanternpost.FromEditor]+format.Weight(m.Text) > format.MaxChat {
 		return e, lanternpost.ErrFull
 	}
 	s.append(&r)
-	ledger.Tie(s.tx, m.ID, r.Position)
-	return r.Entry, nil
+	err = s.listMessage(m.ID, r.Position)
+	return r.Entry, err
 }
 
 func (s *step) change(c Change) error {

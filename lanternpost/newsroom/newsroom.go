@@ -12,6 +12,7 @@
 //	step.go      the handler: files what arrives, writes what waits
 //	run.go       how a source's messages share records
 //	call.go      what other nodes ask of the session's owner
+//	ids.go       how an editor's retry finds its message
 //	upload.go    taking a document off its stream, in parts (part.go)
 //	move.go      moving those to the archive
 //	chore.go     what the archive still has to do when a session is gone

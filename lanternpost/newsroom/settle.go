@@ -290,7 +290,7 @@ func (s *step) join(req request) error {
 	default:
 		if old := req.Head; old != nil {
 			s.head = head{Summary: old.Summary, Return: true, Tidy: req.From, Chat: s.Chat, Weight: old.Weight, Stored: old.Stored,
-				Out: ledger.Outbox{Saved: old.Out.Saved}, Owed: true, Replay: old.Entries}
+				Out: ledger.Outbox{Saved: old.Out.Saved}, Recent: old.Recent, Owed: true, Replay: old.Entries}
 			s.Returns++
 			s.Returned = s.n.now()
 			s.Over = false

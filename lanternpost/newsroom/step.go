@@ -61,6 +61,8 @@ type head struct {
 	Weight [lanternpost.Upload]int64
 	Stored int64 `json:",omitempty"`
 	Out    ledger.Outbox
+	// Recent lists the editors' latest messages: see ids.go.
+	Recent []byte `json:",omitempty"`
 	// Owed says that a returning source is still to be sent the history before position Replay.
 	Owed    bool     `json:",omitempty"`
 	Replay  int      `json:",omitempty"`

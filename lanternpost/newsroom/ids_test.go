@@ -1,0 +1,40 @@
+package newsroom_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestAnIDFindsItsMessageHoweverOldAndAfterAReturn(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	s := r.Begin()
+	ids := []string{"plumless", "buckeroo"} // which have the same CRC-32
+	for i := range 40 {
+		ids = append(ids, fmt.Sprint(i))
+	}
+	send := func(ids []string) {
+		t.Helper()
+		var messages []newsroom.Message
+		for _, id := range ids {
+			messages = append(messages, newsroom.Message{ID: id, Text: []byte(id)})
+		}
+		for i, e := range must.Get(r.Rooms[0].SendAll(t.Context(), s.ID, messages))(t) {
+			if e.Position != i || e.ID != ids[i] {
+				t.Fatalf("message %d has the position %d and the ID %q", i, e.Position, e.ID)
+			}
+		}
+	}
+	for _, count := range []int{2, 2, 16, 16, 17, 17, 40} {
+		send(ids[:count])
+	}
+	s.Close()
+	returned := r.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+	must.Succeed(t, returned.WaitReady(t.Context()))
+	send(ids)
+}
