@@ -513,6 +513,24 @@ func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
 	}
 }
 
+func TestACompactionIsSeenWhileItIsUnderWay(t *testing.T) {
+	t.Parallel()
+	ctx := patient(t)
+	s := must.Get(Open(ctx, lone(t)))(t)
+	defer s.Close()
+	var ops []*pb.RequestOp
+	for i := range 20_000 { // twenty of etcd's batches, with their pauses
+		ops = append(ops, s.encode(Change{Key: fmt.Sprint(i)}))
+	}
+	must.Succeed(t, s.write(ctx, ops...))
+	must.Get(s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev()}))(t)
+	for _, underWay := range []bool{true, false} {
+		for s.compacting() != underWay {
+			must.Succeed(t, s.sleep(ctx, time.Millisecond))
+		}
+	}
+}
+
 // A group is one revision, and may delete a key and then set it again.
 func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
 	t.Parallel()

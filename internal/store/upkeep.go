@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
 const (
@@ -17,8 +18,8 @@ const (
 	// until that has grown by half. compactWithin bounds how long deleted data stays.
 	compactWithin = 3 * time.Minute
 	// compactPause follows each thousand keys, during which nothing is applied.
-	// With etcd's 10 ms, commits in a surge took five times as long.
-	compactPause = 30 * time.Millisecond
+	// With 30 ms, a compaction that met a surge held commits up for seconds.
+	compactPause = 100 * time.Millisecond
 	// wobble is how far below its cap a full spool must fall to have room again.
 	// Usage counts the pages that a flush has just copied, so it dips by itself.
 	wobble = 8 << 20
@@ -142,11 +143,27 @@ func (c *compactor) step(s *Store) {
 	before := c.revision
 	c.revision = turn.Header.Revision
 	held := found(turn).GetModRevision() > before
-	if before == 0 || held || !s.leading() || !c.worthwhile(s) {
+	if before == 0 || held || !s.leading() || !c.worthwhile(s) || s.compacting() {
 		return
 	}
 	c.done, c.least = time.Now(), s.used.Load()
 	s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: before}) // if this fails, the next covers it
+}
+
+// compacting reports that the last compaction is still under way. etcd would queue another behind it,
+// and each would read the whole database, for ever older history.
+func (s *Store) compacting() bool {
+	s.readMu.RLock()
+	defer s.readMu.RUnlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	tx := s.etcd.Backend().ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	return finished < scheduled
 }
 
 // holdHistory brings this node up to date, and puts off compaction until release
