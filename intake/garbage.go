@@ -10,11 +10,17 @@ import (
 
 const (
 	// Go lets garbage pile up to the size of the live heap, and most of a node's is blocks that
-	// stay for hours. So garbage is held to maxGarbage, or on a very large heap to leastGCPercent.
-	// A limit on all memory would instead have the collector thrash after a takeover.
-	maxGarbage     uint64 = 384 << 20
-	leastGCPercent        = 33
+	// stay for hours. So the heap with its garbage is held to roomyHeap, which keeps a node under
+	// 1.5 GiB. A larger heap still gets leastGCPercent, or the collector would thrash after a takeover.
+	roomyHeap      int64 = 1152 << 20
+	leastGCPercent       = 33
 )
+
+// gcPercent returns how much garbage to allow, as a share of the live heap.
+func gcPercent(live int64) int {
+	fits := 100 * (roomyHeap - live) / max(live, 1)
+	return int(min(max(fits, leastGCPercent), 100))
+}
 
 // boundGarbage steers the process's collector until ctx ends, unless the operator does.
 func boundGarbage(ctx context.Context) {
@@ -29,7 +35,7 @@ func boundGarbage(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		runtimemetrics.Read(live)
-		want := int(min(max(100*maxGarbage/max(live[0].Value.Uint64(), 1), leastGCPercent), 100))
+		want := gcPercent(int64(live[0].Value.Uint64()))
 		if ctx.Err() != nil {
 			want = 100
 		}

@@ -104,7 +104,7 @@ var _ net.Listener = (*Node)(nil)
 // Listen starts a node, and returns once it has caught up with its cluster and has a view of the
 // mix network. Its log says what it waits for. The node runs until ctx ends or Close is called.
 //
-// Once the heap passes 384 MiB, the node has the process collect garbage sooner, unless GOGC or
+// Once the heap passes 576 MiB, the node has the process collect garbage sooner, unless GOGC or
 // GOMEMLIMIT is set.
 func Listen(ctx context.Context, cfg Config) (*Node, error) {
 	n, err := newNode(cfg)

@@ -53,13 +53,22 @@ func (b *Block) FirstHop() Ref { return parseRef(b[:]) }
 // Reply returns the packet that carries message back. Use a block once: the
 // first hop drops a second packet as a replay.
 func (b *Block) Reply(message []byte) (*Packet, error) {
-	if len(message) > PayloadSize {
-		return nil, ErrTooLong
-	}
 	p := new(Packet)
+	if err := b.ReplyInto(p, message); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// ReplyInto is Reply for a caller that reuses its packets. It overwrites all of p.
+func (b *Block) ReplyInto(p *Packet, message []byte) error {
+	if len(message) > PayloadSize {
+		return ErrTooLong
+	}
+	clear(p[:])
 	*p.header() = *b.header()
 	b.inner().seal(p.payload(), message)
-	return p, nil
+	return nil
 }
 
 // Open returns the message in a reply's payload, padded with zeros to

@@ -23,6 +23,9 @@ const (
 
 var errOverload = errors.New("too many replies are waiting to be sent")
 
+// sparePackets are reused, since replies would otherwise be the largest part of an intake's own garbage.
+var sparePackets = sync.Pool{New: func() any { return new(sphinx.Packet) }}
+
 // ServerConfig is what an intake node brings to the network. No callback
 // may block.
 type ServerConfig struct {
@@ -104,8 +107,8 @@ func (s *Server) Trouble() (why string, grave bool) {
 // Reply spends block on message. It never blocks, and any goroutine may call it.
 // The block is gone whatever the outcome.
 func (s *Server) Reply(block *sphinx.Block, message []byte) error {
-	data, err := block.Reply(message)
-	if err != nil {
+	data := sparePackets.Get().(*sphinx.Packet)
+	if err := block.ReplyInto(data, message); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -126,6 +129,7 @@ func (s *Server) tick(now time.Time) {
 	for _, o := range batch {
 		s.packet = node.Packet{To: o.to, Arrived: now, Due: now, Data: *o.data}
 		s.mixer.Send(&s.packet)
+		sparePackets.Put(o.data)
 	}
 	clear(batch)
 	s.spare = batch[:0]
