@@ -114,11 +114,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 2 GB left on the spool's disk. Make room."
       - alert: WickCommitsSlow
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(wick_store_commit_seconds_bucket[5m]))) > 0.05
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(wick_store_commit_seconds_bucket[5m]))) > 0.1
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Saving on {{ $labels.instance }} adds over 50 ms to replies. Look for a slow disk, or a slow link between the nodes."
+          summary: "Saving on {{ $labels.instance }} adds over 100 ms to replies. Look for a slow disk, or a slow link between the nodes."
       - alert: WickRepliesStarved
         expr: sum(wick_intake_sessions_starved) > 10 + 0.05 * sum(wick_intake_sessions)
         for: 10m

@@ -23,7 +23,7 @@ import (
 
 const (
 	// maxTick adds half of itself to a packet's way, on average.
-	maxTick = 5 * time.Millisecond
+	maxTick = 20 * time.Millisecond
 
 	// A reply for an absent owner waits only for a quick reconnection: a source
 	// that has restarted cannot open it, and the session has other copies.
@@ -31,7 +31,7 @@ const (
 	parkFor   = 5 * time.Second
 
 	// A new directory goes to sweepBatch sources a tick, so that packets keep moving.
-	sweepBatch = 128
+	sweepBatch = 512
 )
 
 // A gateway is used only on its mixer's goroutine, but for edition.

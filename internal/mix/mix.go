@@ -28,7 +28,7 @@ import (
 const (
 	// ticksPerHold makes a tick small beside a hold, yet long enough to share one
 	// wake-up among several packets. journal/relay-loop.md has the measurements.
-	ticksPerHold = 12
+	ticksPerHold = 6
 
 	// minTick is what timers can keep.
 	minTick = time.Millisecond

@@ -19,7 +19,7 @@ const (
 	// groupEvery is the least time between the starts of two groups. A group
 	// costs every node a sync and several wake-ups, whatever its size; see
 	// journal/group-commit.md.
-	groupEvery = 20 * time.Millisecond
+	groupEvery = 30 * time.Millisecond
 	// beatEvery is how often an idle node commits anyway, to show that it lives.
 	beatEvery = 200 * time.Millisecond
 	// giveUpAfter is how long a group is retried. Safety does not depend on it.

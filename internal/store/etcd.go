@@ -26,6 +26,9 @@ const (
 	// A dead leader is replaced in half a second to a second.
 	tickEvery     = 50 * time.Millisecond
 	electionTicks = 10
+	// flushEvery is how often etcd brings its database up to date with its log, which is what makes a
+	// commit durable. Nothing is applied meanwhile, so rarer flushes cost less and stall for longer.
+	flushEvery = 200 * time.Millisecond
 	// logEntries are kept in memory for a follower that lags: a dozen seconds'
 	// worth. One that lags more is sent the whole spool.
 	logEntries = 2000
@@ -62,7 +65,7 @@ func (s *Store) startEtcd(alone bool) error {
 		MaxLearners:                 maxMembers,
 		MaxRequestBytes:             MaxCommit + maxGroup + 1<<16,
 		BackendFreelistType:         bbolt.FreelistMapType,
-		BackendBatchInterval:        100 * time.Millisecond,
+		BackendBatchInterval:        flushEvery,
 		CompactionSleepInterval:     compactPause,
 		QuotaBackendBytes:           -1, // etcd's quota would stop the fences, and so all deleting; see room
 		WarningApplyDuration:        time.Second,
