@@ -119,10 +119,24 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 	case !s.g.mixer.IsNext(p.To.Node):
 		s.g.counters.Drop(node.DropRoute)
 	default:
-		up, _ := s.hello.Delays()
+		up, _ := delays(s.hello, s.g.mixer.Tick())
 		s.g.mixer.Receive(p, up)
 	}
 	return nil
+}
+
+// delays returns how long to keep one packet going up, and one reply going down.
+//
+// The loop rounds the first down to whole ticks, and the second up. That would leave a padded link
+// only a dozen shifts, and a patient service could then tell the phase of its clock, to within a
+// tick's remainder. With a random part of a tick mixed in, the rounded delays have the exact means.
+func delays(h mix.Hello, tick time.Duration) (up, down time.Duration) {
+	if !h.Padded {
+		return 0, 0
+	}
+	up, down = h.Delays()
+	dither := time.Duration(mix.Rand.Int64N(int64(tick)))
+	return up + dither, down - dither
 }
 
 // answer answers a ping or a pull.
@@ -183,7 +197,7 @@ func (s *source) deliver(p *node.Packet) {
 	case !s.hello.Padded:
 		s.send(p.Label[:], payload)
 	case len(s.queued) < maxQueued:
-		_, down := s.hello.Delays()
+		_, down := delays(s.hello, s.g.mixer.Tick())
 		s.queued = append(s.queued, queuedReply{s.g.now.Add(down), slices.Concat(p.Label[:], payload)})
 		s.g.expiring.add(s.g.now.Add(mix.PadInterval+queueFor), s)
 	default:

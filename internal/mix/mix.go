@@ -28,7 +28,7 @@ import (
 const (
 	// ticksPerHold makes a tick small beside a hold, yet long enough to share one
 	// wake-up among several packets. journal/relay-loop.md has the measurements.
-	ticksPerHold = 6
+	ticksPerHold = 8
 
 	// minTick is what timers can keep.
 	minTick = time.Millisecond
@@ -133,6 +133,9 @@ func (m *Mixer) Network() *directory.Network { return m.network }
 
 // Linked returns the number of nodes of the next tier to which a link is up.
 func (m *Mixer) Linked() int { return int(m.linked.Load()) }
+
+// Tick returns the time between two ticks.
+func (m *Mixer) Tick() time.Duration { return m.tick }
 
 // Self returns this node's line of the roster.
 func (m *Mixer) Self() directory.Node { return m.self }

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxTick is hidden in the holds, which count from a packet's arrival.
-	maxTick = 75 * time.Millisecond
+	maxTick = 60 * time.Millisecond
 
 	// crowd is the mean number of packets to hold: Loopix's two, with slack.
 	crowd = 2.5
