@@ -79,6 +79,8 @@ func (*bare) Packets(_ stream.Stake, need int) (float64, float64) {
 	return float64(need), float64(need)
 }
 
+func (*bare) RepairSpan() float64 { return stream.MaxNeed }
+
 func (*bare) Retry(_, last time.Time, _ float64) time.Time { return last.Add(time.Second) }
 
 func (b *bare) Record(key string) ([]byte, error) {

@@ -53,10 +53,17 @@ type source struct {
 
 	// The rest belongs to the pass.
 	port        *port.Client // nil once it has hung up
-	slots       [][]byte     // a message to send, or nil for cover
+	slots       []slot
+	departed    []session.Departure // since the last pass began
 	id          SessionID
 	finished    bool
 	credentials struct{ now, peak int } // their bytes, for the trace
+}
+
+// A slot is a packet that is to leave.
+type slot struct {
+	message []byte // nil for cover
+	number  uint64
 }
 
 func startSource(address Address, cfg Config) (*Session, error) {
@@ -174,8 +181,14 @@ func (s *source) Begin(now time.Time) {
 	}
 	s.stale = s.mailboxes > 0 && !s.port.Current(now)
 	s.trouble.note(now, s.diagnose())
+	for _, d := range s.departed {
+		s.machine.Departed(d)
+	}
+	s.departed = nil
+	s.machine.SetLag(s.port.Lag(now))
 	for !s.finished && !s.machine.NextSlot().After(now) {
-		s.slots = append(s.slots, s.machine.Slot(now))
+		message := s.machine.Slot(now)
+		s.slots = append(s.slots, slot{message, s.machine.LastNumber()})
 	}
 }
 
@@ -190,6 +203,7 @@ func (s *source) follow(now time.Time) {
 		mailboxes = append(mailboxes, supply.Mailbox{Gateway: box.Gateway, Mailbox: box.Name})
 	}
 	s.mailboxes = len(mailboxes)
+	s.machine.SetRates(view.Rates())
 	s.machine.SetNetwork(now, view, mailboxes)
 	s.machine.SetService(now, view.Intakes(s.address))
 	if s.mailboxes > 0 && s.cutOff.Swap(false) {
@@ -257,19 +271,25 @@ func (s *source) changes(batch *session.Batch, records []session.Change) (change
 }
 
 func (s *source) send() {
-	for _, message := range s.slots {
+	for _, slot := range s.slots {
 		var err error
-		if message == nil {
+		if slot.message == nil {
 			err = s.port.SendCover()
 		} else {
-			err = s.port.Send(message)
+			err = s.sendMessage(slot)
 		}
 		// A packet that could not be sent is lost like any other.
 		if err == nil && s.trace != nil && s.trace.Sent != nil {
-			s.trace.Sent(s.id, message == nil)
+			s.trace.Sent(s.id, slot.message == nil)
 		}
 	}
 	s.slots = nil
+}
+
+func (s *source) sendMessage(slot slot) error {
+	holds, err := s.port.SendTimed(slot.message)
+	s.departed = append(s.departed, session.Departure{Number: slot.number, At: time.Now(), Holds: holds})
+	return err
 }
 
 func (s *source) Stopped(error) { s.hangUp() }

@@ -97,6 +97,14 @@ type Hop struct {
 // A Path is three relays and a last hop.
 type Path [hops]Hop
 
+// Holds returns the sum of the path's holds.
+func (p *Path) Holds() (sum time.Duration) {
+	for _, hop := range p {
+		sum += hop.Hold
+	}
+	return sum
+}
+
 // A Packet is a header and an encrypted payload.
 type Packet [PacketSize]byte
 

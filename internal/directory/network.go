@@ -19,6 +19,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"slices"
@@ -28,6 +29,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/pace"
 	"example.org/wick/internal/settings"
 	"example.org/wick/sphinx"
 )
@@ -45,12 +47,13 @@ const (
 
 // A Network is the public network file: all that a node or a source must be
 // told, and the root of its trust. Everyone must have the same Hold,
-// KeyLifetime and authorities' identities, since signatures cover them.
+// KeyLifetime, Rates and authorities' identities, since signatures cover them.
 type Network struct {
 	Hold        time.Duration // the mean hold at each relay
 	KeyLifetime time.Duration // the length of an epoch
 	Authorities []Peer
-	Gateways    []Peer // among which a new source chooses; spares come from the View
+	Gateways    []Peer     // among which a new source chooses; spares come from the View
+	Rates       pace.Rates // at which sources send; nil for the default
 }
 
 // A Peer is what it takes to open a link.
@@ -60,10 +63,11 @@ type Peer struct {
 }
 
 type networkFile struct {
-	Hold        duration `toml:"hold"`
-	KeyLifetime duration `toml:"key_lifetime"`
-	Authorities []Peer   `toml:"authority"`
-	Gateways    []Peer   `toml:"gateway"`
+	Hold        duration  `toml:"hold"`
+	KeyLifetime duration  `toml:"key_lifetime"`
+	Rates       []float64 `toml:"rates,omitempty"`
+	Authorities []Peer    `toml:"authority"`
+	Gateways    []Peer    `toml:"gateway"`
 }
 
 // LoadNetwork reads the network file at path.
@@ -76,7 +80,11 @@ func ParseNetwork(text []byte) (*Network, error) {
 	if err := settings.Decode(text, &file); err != nil {
 		return nil, err
 	}
-	n := &Network{file.Hold.Duration, file.KeyLifetime.Duration, file.Authorities, file.Gateways}
+	n := &Network{file.Hold.Duration, file.KeyLifetime.Duration, file.Authorities, file.Gateways, file.Rates}
+	err := n.Rates.OrDefault().Check()
+	if err != nil {
+		return nil, fmt.Errorf("rates: %w", err)
+	}
 	switch {
 	case n.Hold < 0 || n.Hold > sphinx.MaxHold:
 		return nil, fmt.Errorf("set hold to the mean hold at a relay, such as \"450ms\", and at most %v", sphinx.MaxHold)
@@ -92,7 +100,7 @@ func ParseNetwork(text []byte) (*Network, error) {
 
 // Marshal returns the text of n's file.
 func (n *Network) Marshal() ([]byte, error) {
-	return toml.Marshal(networkFile{duration{n.Hold}, duration{n.KeyLifetime}, n.Authorities, n.Gateways})
+	return toml.Marshal(networkFile{duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, n.Gateways})
 }
 
 // Authority returns the place of an identity among the authorities, or -1.
@@ -106,9 +114,14 @@ type hash = [sha256.Size]byte
 
 // id keeps a signature made for one network from being used in another.
 func (n *Network) id() hash {
-	b := make([]byte, 0, 16+maxAuthorities*len(link.Key{}))
+	b := make([]byte, 0, 17+8*pace.MaxLevels+maxAuthorities*len(link.Key{}))
 	b = binary.BigEndian.AppendUint64(b, uint64(n.Hold))
 	b = binary.BigEndian.AppendUint64(b, uint64(n.KeyLifetime))
+	rates := n.Rates.OrDefault()
+	b = append(b, byte(len(rates)))
+	for _, rate := range rates {
+		b = binary.BigEndian.AppendUint64(b, math.Float64bits(rate))
+	}
 	for _, a := range n.Authorities {
 		b = append(b, a.Identity[:]...)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/pace"
 	"example.org/wick/sphinx"
 )
 
@@ -180,6 +181,9 @@ func (v *View) Loss() float64 { return float64(v.loss) / 100 }
 
 // Hold returns the mean hold at a relay.
 func (v *View) Hold() time.Duration { return v.network.Hold }
+
+// Rates returns the rates at which sources send.
+func (v *View) Rates() pace.Rates { return v.network.Rates.OrDefault() }
 
 // Digest sums up the working relays and their generations, and nothing else.
 func (v *View) Digest() uint32 { return v.digest }

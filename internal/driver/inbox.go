@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// maxInbox is a dozen seconds of the fastest source, by when it has sent them all again anyway.
-const maxInbox = 1024
+// maxInbox is five seconds of what arrives from the fastest source, which has slowed down by then.
+const maxInbox = 2048
 
 // An inbox holds what waits for the next pass, and sees that only one pass runs at a time. It has
 // a lock of its own, because packets arrive on goroutines that must not wait for the session's.

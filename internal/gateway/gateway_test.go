@@ -138,7 +138,7 @@ func TestRateLimit(t *testing.T) {
 	r.hungUp(flooder)
 	// Besides the flood, the gateway has seen loops and two packets for each post.
 	seconds := time.Since(began).Seconds()
-	if got, most := r.gateway.Counters.Received.Load(), int64(mix.MaxSourceRate*(2+seconds))+sent/50+int64(60*(seconds+2)); got > most {
+	if got, most := r.gateway.Counters.Received.Load(), int64(mix.MaxSourceRate(new(directory.Network))*(2+seconds))+sent/50+int64(60*(seconds+2)); got > most {
 		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
 	}
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxBurst frames may come at once, from a source that keeps to mix.MaxSourceRate.
-	maxBurst = 2 * mix.MaxSourceRate
+	// So many seconds' frames may come at once, from a source that keeps to mix.MaxSourceRate.
+	burstSeconds = 2
 
 	// A ping or a pull is four bytes, and costs the gateway a write. A source pings once in 15 s at
 	// most, and pulls four times a second. These leave room for a few that were held up on the way.
@@ -63,6 +63,7 @@ type source struct {
 	frames  *rate.Limiter
 	asks    *rate.Limiter // of pings and pulls
 	strikes int
+	earned  bool // a packet has been taken since the last numbered ping
 
 	greeted bool
 	hello   mix.Hello
@@ -78,7 +79,8 @@ type queuedReply struct {
 
 func (s *source) Opened(c *link.Conn) {
 	s.conn = c
-	s.frames = rate.NewLimiter(mix.MaxSourceRate, maxBurst)
+	most := mix.MaxSourceRate(s.g.mixer.Network())
+	s.frames = rate.NewLimiter(rate.Limit(most), int(burstSeconds*most))
 	c.SetLimits(sourceLimits)
 	s.g.counters.Sources.Add(1)
 	loser := s.g.seat(s)
@@ -112,6 +114,8 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 		return s.greet(kind, body)
 	case len(body) == 0 && (kind == mix.FramePing || kind == mix.FramePull && s.hello.Padded):
 		return s.answer(kind)
+	case kind == mix.FramePing && len(body) == mix.EchoSize:
+		return s.echo(body)
 	case kind != mix.FramePacket || !mix.ParsePacket(p, body):
 		return s.strike(node.DropMalformed)
 	case !s.frames.AllowN(s.g.now, 1):
@@ -120,6 +124,7 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 		s.g.counters.Drop(node.DropRoute)
 	default:
 		up, _ := delays(s.hello, s.g.mixer.Tick())
+		s.earned = true
 		s.g.mixer.Receive(p, up)
 	}
 	return nil
@@ -151,6 +156,17 @@ func (s *source) answer(kind link.Kind) error {
 	default:
 		s.conn.Send(mix.FramePadding, padding[:])
 	}
+	return nil
+}
+
+// echo answers a numbered ping, by which an upload measures the queue on its link. Each takes a
+// packet to earn, so they add little to what a link can cost.
+func (s *source) echo(number []byte) error {
+	if !s.earned || s.hello.Padded {
+		return s.strike(node.DropRate)
+	}
+	s.earned = false
+	s.conn.Send(mix.FramePing, number)
 	return nil
 }
 

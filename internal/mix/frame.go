@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
@@ -14,7 +15,7 @@ import (
 const (
 	FramePacket    link.Kind = 1 + iota // node, key, packet
 	FrameHello                          // source to gateway, first: a Hello
-	FramePing                           // source to gateway, and back; empty
+	FramePing                           // source to gateway, and back; empty, or a number
 	FrameReply                          // gateway to source: label, sealed payload
 	FramePadding                        // gateway to source: as long as a reply
 	FrameDirectory                      // gateway to source: an update
@@ -22,9 +23,8 @@ const (
 )
 
 const (
-	// MaxSourceRate is the frames a second that a gateway takes from one link: a quarter more than
-	// the fastest source sends. What keeps a flood from harming others is package link's fair shares.
-	MaxSourceRate = 800
+	// EchoSize is the length of a numbered ping, which must follow a packet.
+	EchoSize = 4
 
 	// PadInterval is the clock of a padded link. The source keeps it, for both ways.
 	PadInterval = 250 * time.Millisecond
@@ -110,4 +110,12 @@ func ParseHello(body []byte) (h Hello, ok bool) {
 		h.Shift = flag - 1
 	}
 	return h, true
+}
+
+// MaxSourceRate returns the frames a second that a gateway takes from one link: a quarter more than
+// the network's fastest source sends. What keeps a flood from harming others is package link's fair shares.
+func MaxSourceRate(n *directory.Network) float64 {
+	const least = 100 // an authority's probes come over such a link too
+	rates := n.Rates.OrDefault()
+	return max(1.25*rates[rates.Top()], least)
 }

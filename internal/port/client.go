@@ -81,7 +81,7 @@ type Client struct {
 	ready struct { // for toService
 		sync.Mutex
 		view      *directory.View
-		envelopes []sphinx.Envelope
+		envelopes []envelope
 	}
 }
 
@@ -150,10 +150,21 @@ func working(v *directory.View, gateway link.Key) (sphinx.Ref, bool) {
 // Send sends message to a random intake node of the service, over a fresh path.
 // It never blocks. An error means only that this packet is lost.
 func (c *Client) Send(message []byte) error {
+	_, err := c.SendTimed(message)
+	return err
+}
+
+// SendTimed is Send, and also returns how long the relays will hold the packet in all. A padded
+// Client does not know that yet, and returns zero.
+func (c *Client) SendTimed(message []byte) (holds time.Duration, err error) {
 	if c.cfg.Padded {
-		return c.wait(message)
+		return 0, c.wait(message)
 	}
-	return c.send(c.toService, carrying(message))
+	err = c.send(c.toService, func(e *envelope) (*sphinx.Packet, error) {
+		holds = e.holds
+		return e.Seal(message)
+	})
+	return holds, err
 }
 
 // SendCover is Send with nothing to say, which only the intake node can tell.
@@ -161,7 +172,7 @@ func (c *Client) SendCover() error {
 	if c.cfg.Padded {
 		return nil // the clock sees to it
 	}
-	return c.send(c.toService, (*sphinx.Envelope).Cover)
+	return c.send(c.toService, (*envelope).Cover)
 }
 
 // Ping asks a random gateway, reached like a service, to send message back on block.
@@ -169,12 +180,18 @@ func (c *Client) Ping(block *sphinx.Block, message []byte) error {
 	return c.send(toGateway, carrying(slices.Concat(block[:], message)))
 }
 
-func toGateway(v *directory.View) (*sphinx.Envelope, error) {
+func toGateway(v *directory.View) (*envelope, error) {
 	envelopes, err := address(v, v.Nodes(directory.GatewayTier), 1)
 	if err != nil {
 		return nil, err
 	}
 	return &envelopes[0], nil
+}
+
+// An envelope is a packet's header and keys, made ahead of its message.
+type envelope struct {
+	*sphinx.Envelope
+	holds time.Duration
 }
 
 // envelopeBatch fills the eight lanes of the curve arithmetic, which makes a
@@ -183,7 +200,7 @@ const envelopeBatch = 4
 
 // toService returns the next envelope. None outlives its view, so paths are as
 // uniform as if each were drawn at the last moment.
-func (c *Client) toService(v *directory.View) (_ *sphinx.Envelope, err error) {
+func (c *Client) toService(v *directory.View) (_ *envelope, err error) {
 	c.ready.Lock()
 	defer c.ready.Unlock()
 	if c.ready.view != v || len(c.ready.envelopes) == 0 {
@@ -201,7 +218,7 @@ func (c *Client) toService(v *directory.View) (_ *sphinx.Envelope, err error) {
 }
 
 // address returns count envelopes, each on a fresh path to one of lastHops.
-func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []sphinx.Envelope, err error) {
+func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []envelope, err error) {
 	if len(lastHops) == 0 {
 		return nil, errNoLastHop
 	}
@@ -211,15 +228,20 @@ func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []sphinx.En
 			return nil, err
 		}
 	}
-	return sphinx.NewEnvelopes(paths)
+	made, err := sphinx.NewEnvelopes(paths)
+	envelopes := make([]envelope, len(made))
+	for i := range made {
+		envelopes[i] = envelope{&made[i], paths[i].Holds()}
+	}
+	return envelopes, err
 }
 
-func carrying(message []byte) func(*sphinx.Envelope) (*sphinx.Packet, error) {
-	return func(e *sphinx.Envelope) (*sphinx.Packet, error) { return e.Seal(message) }
+func carrying(message []byte) func(*envelope) (*sphinx.Packet, error) {
+	return func(e *envelope) (*sphinx.Packet, error) { return e.Seal(message) }
 }
 
 // send sends the packet that fill makes of the envelope that next returns.
-func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill func(*sphinx.Envelope) (*sphinx.Packet, error)) error {
+func (c *Client) send(next func(*directory.View) (*envelope, error), fill func(*envelope) (*sphinx.Packet, error)) error {
 	v := c.View()
 	line := c.pickLine(time.Now())
 	if line == nil {
@@ -229,15 +251,15 @@ func (c *Client) send(next func(*directory.View) (*sphinx.Envelope, error), fill
 	if v == nil {
 		return ErrOffline
 	}
-	envelope, err := next(v)
+	e, err := next(v)
 	if err != nil {
 		return err
 	}
-	p, err := fill(envelope)
+	p, err := fill(e)
 	if err != nil {
 		return err
 	}
-	return line.Send(envelope.FirstHop(), p)
+	return line.Send(e.FirstHop(), p)
 }
 
 // pull asks each gateway for one frame. So a padded Client's clock drives the way down too, and no
@@ -274,5 +296,8 @@ func (c *Client) pickLine(now time.Time) *Line {
 	}
 	line := guards[c.turn].line
 	line.probe(now)
+	if !c.cfg.Padded {
+		line.measure(now)
+	}
 	return line.Line
 }

@@ -51,22 +51,22 @@ func (c *Client) keepTime(ctx context.Context) {
 }
 
 func (c *Client) sendAt(at time.Time) {
-	fill := (*sphinx.Envelope).Cover
+	fill := (*envelope).Cover
 	select {
 	case message := <-c.waiting:
 		fill = carrying(message)
 	default:
 	}
-	next := func(v *directory.View) (*sphinx.Envelope, error) {
+	next := func(v *directory.View) (*envelope, error) {
 		// A service that leaves the view must not thereby show a watcher which links are its sources'.
 		if len(v.Intakes(c.cfg.Service)) == 0 {
-			fill = (*sphinx.Envelope).Cover
+			fill = (*envelope).Cover
 			return toGateway(v)
 		}
 		return c.toService(v)
 	}
 	// A packet that cannot be sent is lost like any other.
-	_ = c.send(next, func(e *sphinx.Envelope) (*sphinx.Packet, error) {
+	_ = c.send(next, func(e *envelope) (*sphinx.Packet, error) {
 		defer func() { time.Sleep(time.Until(at)) }()
 		return fill(e)
 	})

@@ -57,6 +57,7 @@ type attachment struct {
 	stream  *directory.Stream
 	heard   time.Time
 	pinged  bool
+	echoes  echoes
 }
 
 // review notes whether the gateway is serving, and hangs up on one that withholds the directory.
@@ -168,10 +169,12 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 	defer cancel()
 	// Each gateway sees a mailbox of its own, so that two cannot match theirs up.
 	hello := mix.Hello{Secret: sha256.Sum256(append(c.secret[:], gateway.Identity[:]...)), Padded: c.cfg.Padded, Shift: c.shift}
+	began := time.Now()
 	line, err := dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, hello)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { line.Close() })()
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}
+		a.echoes.quickest = time.Since(began) / 2 // TCP and TLS take a round trip each
 		var kind link.Kind
 		if kind, err = c.receive(a); err == nil && a.stream.Behind() {
 			err = errWithholds
@@ -244,6 +247,9 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 	if line.pinged {
 		line.pinged = false
 		line.conn.SetReadDeadline(time.Time{})
+	}
+	if kind == mix.FramePing {
+		line.echoes.answered(now, body)
 	}
 	if kind == mix.FrameDirectory {
 		changed, err = line.stream.Apply(now, body)

@@ -1,74 +1,170 @@
 package session
 
-import "time"
+import (
+	"math"
+	"math/rand/v2"
+	"time"
 
-const (
-	// sampleSize packets tell a change of lossMargin from luck, by four standard deviations.
-	sampleSize = 256
-	lossMargin = 0.12
-	// calmFor is how long the ceiling stays down after a sign of congestion.
-	calmFor = 15 * time.Second
+	"example.org/wick/internal/pace"
+	"example.org/wick/internal/when"
 )
 
-// congestion lowers the ceiling on a source's rate when the network is truly congested. Loss
-// alone is no sign of that: the sign is loss well above what the whole network had before, or
-// queues that add more than the holds themselves to the round trip.
+// This file sets the ceiling on a source's rate, from gauge.go's readings. uplink.go sets another,
+// for the source's own link. journal/congestion.md has the measurements.
+
+const (
+	// An upload at the top rate tolerates so long a queue, and so small a share of the arrivals that
+	// the view's loss predicts. Each level below tolerates more, so that the fastest give way first.
+	topQueue  = 250 * time.Millisecond
+	queueStep = 1.4
+	topShare  = 0.82
+	shareStep = 0.9
+	// lossSample packets tell topShare from luck, by four standard deviations.
+	lossSample = 256
+
+	// A level is tried for so many holds, which is how long it takes to reach the last relay.
+	trialHolds = 3
+	leastTrial = 500 * time.Millisecond
+	// After congestion a trial is longer by about a second for each regrowth packets a second. So
+	// slow sources and fast ones regain the same rate in a second, on average.
+	regrowth = 12
+
+	// longQueue stops an upload for as long as it lasts. Halving the rate would take too long to empty it.
+	longQueue = 1200 * time.Millisecond
+	// restartAfter is the time with no upload after which all that was learned is out of date.
+	restartAfter = 30 * time.Second
+)
+
+// congestion is how fast the network lets a source send. Loss alone is no sign that it is full, since
+// a third is normal. The sign is a queue, or else far more loss than the view lists.
 type congestion struct {
-	ceiling int
-	raiseAt time.Time
-	usual   float64 // loss
+	rand  *rand.Rand
+	rates pace.Rates
 
-	from    count // at the start of the sample; zero if there is none
-	timed   uint64
-	timedAt time.Time // when packet number timed was sent; zero if none is being timed
-	slow    int       // round trips in a row that took too long
+	ceiling  pace.Level
+	wary     bool      // this upload has met congestion
+	draining bool      // it pauses, so that a long queue can empty
+	usedAt   time.Time // when a packet last left at a rate for uploads
+
+	sent    uint64 // the number of the last packet
+	oldNews uint64 // packets up to this one left before the last reaction had taken effect
+
+	// The ceiling rises once a trial's last packet has arrived with no sign of congestion.
+	trialLeft int    // packets still to be sent at the ceiling; zero if no trial has begun
+	trialEnd  uint64 // the number of the last; zero until it has left
+
+	queue        time.Duration // by the last reading
+	due, arrived int           // in the sample of loss so far
+	loss         float64       // as measured lately, or zero
 }
 
-// sent notes a packet that the intake will answer.
-func (c *congestion) sent(now time.Time, number uint64) {
-	if c.timedAt.IsZero() {
-		c.timed, c.timedAt = number, now
-	}
+// restart forgets all that was learned. Only the top rate has to be earned, since each step
+// takes a round trip, and the first window bounds what an upload can send before it is answered.
+func (c *congestion) restart(rates pace.Rates) {
+	*c = congestion{rand: c.rand, rates: rates, ceiling: max(rates.Top()-1, uploading)}
 }
 
-// observe takes the intake's newest count. least is the round trip that the holds explain.
-func (c *congestion) observe(now time.Time, p *pacer, to count, loss float64, least time.Duration) {
-	// The count lags the highest number by the packets in flight, so it needs a steady rate.
-	if p.level <= talking || now.Sub(p.since) < 2*least {
-		c.from, c.timedAt, c.slow = count{}, time.Time{}, 0
-		if c.ceiling == uploading {
-			c.usual = loss
-		}
-		return
-	}
-	if !c.timedAt.IsZero() && to.highest >= c.timed {
-		if c.slow++; now.Sub(c.timedAt) < 2*least+receiptEvery {
-			c.slow = 0
-		}
-		c.timedAt = time.Time{}
-	}
-	congested := c.slow >= 3
-	if c.from.highest == 0 || to.arrived < c.from.arrived || to.highest < c.from.highest {
-		c.from = to
-	} else if sent := to.highest - c.from.highest; sent >= sampleSize {
-		lost := 1 - float64(to.arrived-c.from.arrived)/float64(sent)
-		congested = congested || lost > c.usual+lossMargin
-		c.from = to
-		if p.level == racing {
-			c.usual = max(c.usual, lost) // slowing down has not helped, so the loss is not ours
-		}
-	}
-	if congested {
-		c.ceiling, c.raiseAt, c.slow = max(p.level-1, racing), now.Add(calmFor), 0
-	}
+// outdated reports whether an upload has been over for so long that the next must start afresh.
+func (c *congestion) outdated(now time.Time, hold time.Duration) bool {
+	return !c.usedAt.IsZero() && now.Sub(c.usedAt) > when.Stretch(restartAfter, hold)
 }
 
 // limit returns the highest level allowed now.
-func (c *congestion) limit(now time.Time) int {
-	if c.ceiling < uploading && !now.Before(c.raiseAt) {
-		c.ceiling, c.raiseAt = c.ceiling+1, now.Add(calmFor)
+func (c *congestion) limit() pace.Level {
+	if c.draining {
+		return racing
 	}
 	return c.ceiling
+}
+
+// send notes a packet that leaves at a level.
+func (c *congestion) send(now time.Time, number uint64, level pace.Level, hold time.Duration) {
+	c.sent = number
+	if level >= c.limit() || level >= uploading {
+		c.usedAt = now
+	}
+	if c.draining || level != c.ceiling || c.trialEnd != 0 {
+		return
+	}
+	if c.trialLeft == 0 {
+		c.trialLeft = c.trialLength(hold)
+	}
+	c.trialLeft--
+	if c.trialLeft == 0 {
+		c.trialEnd = number
+	}
+}
+
+// trialLength draws how many packets are to be sent at the ceiling before it can rise.
+func (c *congestion) trialLength(hold time.Duration) int {
+	rate := c.rates[c.ceiling]
+	seconds := max(trialHolds*hold, leastTrial).Seconds()
+	if c.wary {
+		spread := 2 * c.rand.Float64() // or all who slowed down together would speed up together
+		seconds += spread * rate / regrowth
+	}
+	return int(math.Ceil(seconds * rate))
+}
+
+// observe takes a reading, and the loss that the view lists.
+func (c *congestion) observe(r reading, listed float64) {
+	before := c.queue
+	c.queue = r.queue
+	if c.usedAt.IsZero() {
+		return // nothing but an upload is fast enough to be the cause
+	}
+	// A reading rests on one packet, which may have met one slow relay. So it takes two to show a queue.
+	queue := min(r.queue, 2*before)
+	if queue > longQueue {
+		if !c.draining {
+			c.slowDown()
+		}
+		c.draining = true
+		c.oldNews = c.sent
+		return
+	}
+	c.draining = false
+	if r.number <= c.oldNews {
+		return
+	}
+
+	c.due += r.due
+	c.arrived += r.arrived
+	below := float64(c.rates.Top() - c.ceiling)
+	switch {
+	case queue.Seconds() > topQueue.Seconds()*math.Pow(queueStep, below):
+		c.slowDown()
+	case c.due >= lossSample && c.endSample(listed) < topShare*math.Pow(shareStep, below):
+		c.slowDown()
+	case c.trialEnd != 0 && r.number >= c.trialEnd && r.queue < topQueue/2:
+		c.move(min(c.ceiling+1, c.rates.Top()))
+	}
+}
+
+// endSample returns the packets that arrived, as a share of those that the listed loss predicts.
+func (c *congestion) endSample(listed float64) float64 {
+	arriving := min(float64(c.arrived)/float64(c.due), 1)
+	c.due = 0
+	c.arrived = 0
+	if c.loss == 0 {
+		c.loss = listed
+	}
+	c.loss += (1 - arriving - c.loss) / 3
+	return arriving / (1 - min(listed, maxLoss))
+}
+
+func (c *congestion) slowDown() {
+	c.move(max(c.ceiling-1, racing))
+	c.wary = true
+	c.oldNews = c.sent
+	c.due = 0
+	c.arrived = 0
+}
+
+func (c *congestion) move(ceiling pace.Level) {
+	c.ceiling = ceiling
+	c.trialLeft = 0
+	c.trialEnd = 0
 }
 
 const (

@@ -124,8 +124,13 @@ func (e *end) followView(net supply.Network) {
 	}
 }
 
-// settle completes a Close that has nothing left to wait for.
+// settle takes in the bytes that had to wait for a save, and completes a Close that has nothing
+// left to wait for.
 func (e *end) settle() {
+	err := e.Streams.Advance()
+	if err != nil {
+		e.finish(LostState, false)
+	}
 	if e.closing && e.Streams.Idle() {
 		e.finish(Closed, false)
 	}

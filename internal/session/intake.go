@@ -57,6 +57,11 @@ func (c *IntakeConfig) networkTime(now time.Time) time.Time {
 	return c.NetworkTime(now)
 }
 
+// clock returns the network's time as packets carry it.
+func (c *IntakeConfig) clock(now time.Time) uint64 {
+	return uint64(c.networkTime(now).UnixMilli()) % maxPacketNumber
+}
+
 // An Intake is the service's end of one session. Every method that takes a Network needs one.
 type Intake struct {
 	end
@@ -68,6 +73,7 @@ type Intake struct {
 
 	sent    uint64 // flights of replies, which numbers them
 	count   count
+	arrived uint64  // packets of this life
 	drafts  []draft // for the next batch
 	replies []Reply // for the next batch
 
@@ -116,7 +122,9 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	r := s.restore(entries)
 	// The clock carries the numbers past those that a backup has forgotten, or the source would
 	// take every snapshot for an old one.
-	s.sent, s.count = max(r.Uint(), uint64(config.networkTime(now).UnixMilli())%maxPacketNumber), count{r.Uint(), r.Uint()}
+	s.sent = max(r.Uint(), config.clock(now))
+	s.count = count{r.Uint(), r.Uint(), r.Uint()}
+	s.arrived = s.count.arrived
 	s.emitBlocks(Stocked, s.stock.Restore(r, pagesAmong(entries)))
 	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
@@ -129,7 +137,7 @@ func (s *Intake) saveSecrets() {
 }
 
 func (s *Intake) appendState(b []byte) []byte {
-	return s.stock.AppendState(wire.AppendUints(b, s.sent, s.count.highest, s.count.arrived))
+	return s.stock.AppendState(wire.AppendUints(b, s.sent, s.count.highest, s.count.arrived, s.count.clock))
 }
 
 // Confirmed reports whether the source has shown that it has the session's keys.
@@ -195,7 +203,10 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 		s.spokeAt = now
 	}
 	newest := p.number > s.count.highest
-	s.count = count{max(s.count.highest, p.number), s.count.arrived + 1}
+	s.arrived++
+	if newest {
+		s.count = count{p.number, s.arrived, s.config.clock(now)}
+	}
 
 	wasRunning := s.cause == Running
 	data, owed := s.receive(now, net, p, newest, s.repliedAt)
@@ -229,6 +240,7 @@ func (s *Intake) beginLife(l life) {
 	s.Streams.Restart()
 	s.life = l
 	s.count = count{}
+	s.arrived = 0
 	s.dirty = true
 }
 
@@ -375,6 +387,9 @@ func (s *Intake) farewellAt(net supply.Network) time.Time {
 // Deadline returns when Flush next has something to do, or Finished turns true, or zero for a
 // quiet session. A Starved session should also be flushed when the view changes.
 func (s *Intake) Deadline(now time.Time, net supply.Network) time.Time {
+	if s.Streams.Advancing() {
+		return now
+	}
 	next := when.Earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net))
 	if s.cause == Running {
 		next = when.Earliest(next, s.Streams.Retry(s.policy(now, net)))

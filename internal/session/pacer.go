@@ -2,19 +2,19 @@ package session
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"example.org/wick/internal/pace"
 )
 
-// The public levels at which a source sends, in packets a second.
+// The levels that the rest of this package names.
 const (
-	quiet = iota
-	talking
-	racing // the copies of a message leave so close together that the fastest counts
-	throttled
-	uploading
+	quiet     = pace.Quiet
+	talking   = pace.Talking
+	racing    = pace.Racing
+	uploading = pace.Uploading
 )
-
-var levels = [...]float64{quiet: 0.1, talking: 2, racing: 12, throttled: 24, uploading: 80}
 
 const (
 	// ConstantInterval is the time between the slots of constant pacing. They are not Poisson: the
@@ -37,9 +37,9 @@ const (
 type pacer struct {
 	rand     *rand.Rand
 	constant bool
+	rates    pace.Rates
 
-	level    int
-	since    time.Time // when it took that level
+	level    pace.Level
 	stepDown time.Time // zero while the level is needed
 	next     time.Time
 }
@@ -53,7 +53,7 @@ func (p *pacer) draw(after time.Time) {
 	if p.constant {
 		p.next = after.Add(ConstantInterval)
 	} else {
-		p.next = after.Add(p.exponential(time.Duration(float64(time.Second) / levels[p.level])))
+		p.next = after.Add(p.exponential(time.Duration(float64(time.Second) / p.rates[p.level])))
 	}
 }
 
@@ -65,12 +65,12 @@ func (p *pacer) rests() bool { return p.constant && p.rand.Float64() < restShare
 
 // pace takes the level least, or a higher one if that is too slow for a backlog of so many
 // packets, but none above ceiling.
-func (p *pacer) pace(now time.Time, least int, backlog float64, ceiling int) {
+func (p *pacer) pace(now time.Time, least pace.Level, backlog float64, ceiling pace.Level) {
 	if p.constant {
 		return
 	}
 	needed := min(least, ceiling)
-	for needed < ceiling && backlog > levels[needed]*drainWithin {
+	for needed < ceiling && backlog > p.rates[needed]*drainWithin {
 		needed++
 	}
 	if needed > racing && p.level > needed && p.level <= ceiling {
@@ -90,7 +90,8 @@ func (p *pacer) pace(now time.Time, least int, backlog float64, ceiling int) {
 	}
 	if needed != p.level {
 		// The wait for a Poisson slot has no memory, so it can be drawn again at the new rate.
-		p.level, p.since, p.stepDown = needed, now, time.Time{}
+		p.level = needed
+		p.stepDown = time.Time{}
 		p.draw(now)
 	}
 }
@@ -104,4 +105,14 @@ func (p *pacer) linger(now time.Time) {
 	default:
 		p.stepDown = now.Add(p.exponential(lingerFaster))
 	}
+}
+
+// SetRates takes the network's rates, unless they are more than a network may ask.
+func (s *Source) SetRates(rates pace.Rates) {
+	if slices.Equal(rates, s.pacer.rates) || rates.Check() != nil {
+		return
+	}
+	s.pacer.rates = rates
+	s.pacer.level = min(s.pacer.level, rates.Top())
+	s.restartCeilings()
 }

@@ -31,7 +31,7 @@ const (
 	// bodyRoom is what a message has left for its body.
 	bodyRoom = sphinx.PayloadSize - envelopeSize - sealSize
 	// maxBodyHeader bounds a body but for its supply or snapshot and its frames.
-	maxBodyHeader = 2 + 5 + 3*7
+	maxBodyHeader = 2 + 5 + 4*7
 	// maxPacketNumber is more than the milliseconds from 1970 to any date that matters.
 	maxPacketNumber = 1 << 48
 	// pieceRoom is the room for frames that every reply has, and every packet with no supply.
@@ -115,7 +115,11 @@ type body struct {
 
 // A count tells the source how many of its packets arrive. There is none the other way: the fates
 // of a few blocks would give its gateways away.
-type count struct{ highest, arrived uint64 }
+type count struct {
+	highest uint64 // the greatest number that has arrived
+	arrived uint64 // how many packets had, with that one
+	clock   uint64 // the network's time then, in Unix milliseconds
+}
 
 // appendHeader appends all of a body but its frames.
 func (p *body) appendHeader(b []byte, reply bool) []byte {
@@ -124,7 +128,7 @@ func (p *body) appendHeader(b []byte, reply bool) []byte {
 		b = p.supply.Append(b)
 	}
 	if reply {
-		b = p.snapshot.Append(wire.AppendUints(b, p.count.highest, p.count.arrived))
+		b = p.snapshot.Append(wire.AppendUints(b, p.count.highest, p.count.arrived, p.count.clock))
 	}
 	return b
 }
@@ -139,7 +143,7 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 		p.supply.Parse(r)
 	}
 	if reply {
-		p.count = count{r.Uint(), r.Uint()}
+		p.count = count{r.Uint(), r.Uint(), r.Max(maxPacketNumber)}
 		p.snapshot.Parse(r)
 	}
 	if p.frames.Parse(r); r.Err() != nil {

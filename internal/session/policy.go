@@ -17,11 +17,16 @@ const (
 	// missAid is smallest: after a general outage, hundreds of messages wait on as many sources' first aid.
 	missAid  = 0.0002
 	missLast = 0.02
-	missNote = 0.03
+	// missUpload is for each of the many pieces that are sent within one repair's time of the end.
+	missUpload = 0.002
+	missNote   = 0.03
 	// missReceipt is large because nobody is kept waiting by a lost receipt, only by a run of them.
 	missReceipt = 0.1
 	// missSteady is large because a repair costs nothing while there is more to send meanwhile.
 	missSteady = 0.2
+
+	// repairTrips is how many round trips pass from a piece's first round until its repair has arrived.
+	repairTrips = 3
 
 	// minCopies is the fewest packets that carry anything, however clean the network.
 	minCopies = 2
@@ -77,10 +82,24 @@ func (p patience) Retry(first, last time.Time, copies float64) time.Time {
 }
 
 // sourcePolicy spends slots, which are cheap: most would be cover otherwise.
-type sourcePolicy struct{ patience }
+type sourcePolicy struct {
+	patience
+	bulkLoss   float64 // the view's figure, or what an upload has measured if that is more
+	repairSpan float64 // see [stream.Policy]
+}
+
+func (p sourcePolicy) RepairSpan() float64 { return p.repairSpan }
 
 func (p sourcePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
-	n := packets(need, p.loss, missFor(stake, missSourceUrgent))
+	loss := p.loss
+	miss := missFor(stake, missSourceUrgent)
+	if stake == stream.Last {
+		miss = missUpload
+	}
+	if stake == stream.Last || stake == stream.Steady {
+		loss = p.bulkLoss
+	}
+	n := packets(need, loss, miss)
 	return n, n
 }
 
@@ -104,6 +123,9 @@ type intakePolicy struct {
 	stock float64 // the worth of the blocks in hand
 	rapid bool    // see cadence
 }
+
+// RepairSpan is one piece, since blocks are too scarce to protect more than the last.
+func (intakePolicy) RepairSpan() float64 { return stream.MaxNeed }
 
 func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
 	if p.fixed > 0 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 	"example.org/wick/sphinx"
@@ -92,7 +93,7 @@ func TestUploadTellsLossFromCongestion(t *testing.T) {
 	done := w.upload(w.chat(true), 40<<20)
 	w.tally = tally{}
 	w.run(time.Minute)
-	w.require(w.source.congestion.ceiling == uploading, "random loss was taken for congestion")
+	w.require(w.source.congestion.ceiling == pace.Default.Top(), "random loss was taken for congestion")
 	w.require(w.tally.spent[ForControl] < w.tally.forward/20, "%d blocks acknowledged %d packets", w.tally.spent[ForControl], w.tally.forward)
 
 	// A bottleneck that passes 30 packets a second.
@@ -434,7 +435,7 @@ func TestKeyChangeRenewsInQuietSlots(t *testing.T) {
 		w.run(lifetimes*c.keyLifetime + time.Second) // to just after a lot of blocks have expired
 		slots, stock = slots+w.tally.slots, stock+w.source.Stock()
 	}
-	if rate := float64(slots) / sources / (lifetimes * c.keyLifetime).Seconds(); rate > 1.3*levels[quiet] || stock/sources < 56 {
+	if rate := float64(slots) / sources / (lifetimes * c.keyLifetime).Seconds(); rate > 1.3*pace.Default[quiet] || stock/sources < 56 {
 		t.Errorf("quiet sources sent %.3f packets a second, and kept %d blocks in stock", rate, stock/sources)
 	}
 }

@@ -3,12 +3,16 @@ package session
 import (
 	"time"
 
+	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/when"
 )
 
 // This file is what a source sends, and when. pacer.go draws the slots.
+
+// fewPackets of bulk go at the lowest rate for uploads. More go as fast as they may.
+const fewPackets = 16
 
 // An agenda is what the source has to send.
 type agenda struct {
@@ -20,7 +24,7 @@ type agenda struct {
 func (s *Source) plan(now time.Time) (a agenda) {
 	s.wakeAt = time.Time{}
 	if !s.connected() {
-		s.pacer.pace(now, quiet, 0, uploading)
+		s.pacer.pace(now, quiet, 0, s.pacer.rates.Top())
 		return a
 	}
 	if !s.confirmed {
@@ -28,7 +32,8 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	}
 	jammed := s.jam.holds(now)
 	roundTrip := s.expected(s.net)
-	policy := sourcePolicy{patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip}}
+	ceiling := s.ceiling(now)
+	policy := s.policy(roundTrip)
 	conditions := supply.Conditions{
 		RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now), Jammed: jammed,
 		Sure: sure(s.net.Loss(), missAid),
@@ -49,7 +54,9 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	}
 
 	least := s.leastLevel(now, a, jammed)
-	ceiling := s.congestion.limit(now)
+	if a.streams.Bulk > fewPackets {
+		least = max(least, ceiling)
+	}
 	if conditions.Silence > 4*roundTrip+2*receiptEvery {
 		ceiling = min(ceiling, racing) // it may only be that a receipt was lost, so a message still races
 		if a.streams.Want == 0 {
@@ -63,13 +70,41 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	return a
 }
 
+// ceiling returns the highest level that the network and the source's own link allow.
+func (s *Source) ceiling(now time.Time) pace.Level {
+	if s.congestion.outdated(now, s.net.Hold()) {
+		s.restartCeilings()
+	}
+	network := s.congestion.limit()
+	return min(network, s.uplink.limit(now, s.pacer.level, s.pacer.rates.Top()))
+}
+
+func (s *Source) restartCeilings() {
+	s.congestion.restart(s.pacer.rates)
+	s.uplink.restart(s.pacer.rates)
+}
+
+// policy returns how hard to try, on the network as the source now finds it.
+func (s *Source) policy(roundTrip time.Duration) sourcePolicy {
+	p := sourcePolicy{
+		patience: patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip},
+		bulkLoss: max(s.net.Loss(), s.congestion.loss),
+	}
+	rate := s.pacer.rates[min(s.congestion.ceiling, s.uplink.ceiling)]
+	if s.pacer.constant {
+		rate = 1 / ConstantInterval.Seconds()
+	}
+	p.repairSpan = rate * (1 - p.bulkLoss) * (repairTrips * roundTrip).Seconds()
+	return p
+}
+
 // leastLevel returns the lowest level that will do for an agenda.
-func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) int {
+func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
 	opening := s.cause == Running && s.errand >= s.copies() // the first few race, and the rest are for safety
 	lookingIn := s.cause == Running && s.confirmed && s.vigil.lookingIn(now)
 	switch {
 	case a.streams.Bulk > 0:
-		return throttled
+		return uploading
 	case a.streams.Want > 0, opening && !jammed, a.need.Urgency == supply.AtOnce:
 		return racing
 	case s.errand > 0, s.receipts > 0, a.need.Urgency == supply.Soon, lookingIn:
@@ -226,8 +261,8 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 
 	if load.Data {
 		s.talkedAt = now
-		s.congestion.sent(now, s.sent)
 	}
+	s.congestion.send(now, s.sent, s.pacer.level, s.net.Hold())
 	if p.ask || p.supply != nil && p.supply.Kind == supply.Prompt {
 		s.asked(now)
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/when"
@@ -44,7 +45,9 @@ type Source struct {
 	service    *ecdh.PublicKey
 	supplier   *supply.Supplier
 	pacer      pacer
+	gauge      gauge
 	congestion congestion
+	uplink     uplink
 
 	net       supply.Network // nil until the first SetNetwork
 	mailboxes []supply.Mailbox
@@ -56,8 +59,9 @@ type Source struct {
 	puzzle    *Puzzle         // to be solved before the next hello
 	work      struct{ challenge, nonce uint64 }
 
-	sent   uint64 // packets of this life, which numbers them
-	newest uint64 // the greatest number on a reply
+	sent     uint64 // packets of this life, which numbers them
+	departed uint64 // the last of them that the gauge has been told of
+	newest   uint64 // the greatest number on a reply
 
 	// errand is the packets still owed to whatever the session as a whole has to say: a hello, its
 	// confirmation, or the end. errandAt is when to say it again.
@@ -87,10 +91,11 @@ func newSource(now time.Time, config SourceConfig) *Source {
 		service:    config.Service,
 		returning:  config.Returning,
 		supplier:   supply.NewSupplier(config.Mint, config.Rand),
-		pacer:      pacer{rand: rand.New(config.Rand), constant: config.Constant},
-		congestion: congestion{ceiling: uploading},
+		pacer:      pacer{rand: rand.New(config.Rand), constant: config.Constant, rates: pace.Default},
+		congestion: congestion{rand: rand.New(config.Rand)},
 		talkedAt:   now, // so that the stock fills at once
 	}
+	s.restartCeilings()
 	s.pacer.draw(now)
 	return s
 }
@@ -289,7 +294,10 @@ func (s *Source) reply(now time.Time, p *body) {
 		gone, sent := s.supplier.Observe(now, &p.snapshot)
 		s.emitBlocks(Gone, gone)
 		s.measure(now, s.net, sent)
-		s.congestion.observe(now, &s.pacer, p.count, s.net.Loss(), 6*s.net.Hold()+slack)
+		r, fresh := s.gauge.read(now, p.count)
+		if fresh {
+			s.congestion.observe(r, s.net.Loss())
+		}
 	}
 	s.askedAt = time.Time{}
 	data, owed := s.receive(now, s.net, p, newest, s.ackedAt)
@@ -317,6 +325,9 @@ func (s *Source) copies() int { return sure(s.net.Loss(), missNote) }
 func (s *Source) Flush(now time.Time) *Batch {
 	s.settle()
 	s.plan(now)
+	if s.Streams.Advancing() {
+		s.wakeAt = now
+	}
 	if s.offer != nil {
 		s.dirty = false // there is nothing to resume yet
 	}

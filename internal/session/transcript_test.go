@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 )
@@ -42,7 +43,7 @@ type script struct {
 	chat    stream.ID
 	began   time.Time // what times are counted from
 	shown   map[string]bool
-	level   int
+	level   pace.Level
 	printed strings.Builder
 }
 
@@ -152,7 +153,7 @@ func (s *script) print(format string, args ...any) {
 func (s *script) noteRate() bool {
 	level := s.w.source.pacer.level
 	if level != s.level && s.shown["rates"] {
-		s.print("the source sends %v packets a second", levels[level])
+		s.print("the source sends %v packets a second", s.w.source.pacer.rates[level])
 	}
 	s.level = level
 	return false

@@ -48,6 +48,8 @@ type world struct {
 
 	slotAt, sourceAt, intakeAt time.Time // the timers that are set
 
+	uplink, bottleneck *link // before the relays and after them, if there are any
+
 	admit  func(*Hello) []Reply  // turns a hello away, if it returns anything
 	filter func(reply bool) bool // drops a packet, if it returns false
 
@@ -360,16 +362,15 @@ func (w *world) flushSource() {
 
 func (w *world) slot() {
 	w.tally.slots++
-	if message := w.source.Slot(w.now); message != nil {
+	message := w.source.Slot(w.now)
+	if message != nil {
 		w.require(len(message) <= sphinx.PayloadSize, "a message of %d bytes", len(message))
 		if w.onPacket != nil {
 			w.onPacket(message)
 		}
 		w.tally.forward++
-		if w.filter == nil || w.filter(false) {
-			w.carry(w.forwardPath(), func(duplicate bool) { w.reachIntake(message, duplicate) })
-		}
 	}
+	w.depart(message)
 	w.flushSource()
 }
 

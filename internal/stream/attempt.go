@@ -14,6 +14,8 @@ type Policy interface {
 	// Retry says when to try again for something that was first sent at first, last sent at last,
 	// and so far carried in that many packets for each one needed.
 	Retry(first, last time.Time, copies float64) time.Time
+	// RepairSpan says how many bulk symbols get across in the time that one repair takes.
+	RepairSpan() float64
 }
 
 // A Stake tells a Policy what a loss would cost.
@@ -22,8 +24,8 @@ type Stake uint8
 const (
 	Urgent Stake = iota // interactive bytes
 	Again               // interactive bytes whose last round seems to have been lost
-	Last                // bulk bytes with none behind them, so that a repair costs a whole round trip
-	Steady              // bulk bytes with more behind them
+	Last                // bulk bytes with few behind them, so that a repair costs a whole round trip
+	Steady              // bulk bytes with enough behind them to send while they are repaired
 	Note                // no bytes: an opening, a closing, or a question about the window
 )
 

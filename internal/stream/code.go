@@ -7,15 +7,15 @@ import (
 )
 
 const (
-	// maxNeed bounds the symbols that a piece is cut into. At 32, luck evens out to about a tenth,
+	// MaxNeed bounds the symbols that a piece is cut into. At 64, luck evens out to about a fourteenth,
 	// and decoding is still cheap.
-	maxNeed = 32
+	MaxNeed = 64
 	// symbols is how many different ones a piece has. Any need of them rebuild it.
 	symbols = 256
 )
 
 // codes holds a systematic Reed-Solomon code for each need, made when first used.
-var codes [maxNeed + 1]struct {
+var codes [MaxNeed + 1]struct {
 	once sync.Once
 	reedsolomon.Encoder
 }

@@ -43,7 +43,7 @@ func (d *data) append(b []byte) []byte {
 func (d *data) parse(r *wire.Reader) {
 	d.id, d.from = ID(r.Uint32()), r.Uint()
 	d.to = d.from + r.Max(InteractiveWindow)
-	d.need, d.sum, d.index = r.Int(maxNeed), r.Uint32(), r.Int(symbols-1)
+	d.need, d.sum, d.index = r.Int(MaxNeed), r.Uint32(), r.Int(symbols-1)
 	if r.Require(d.need > 0 && d.need <= d.length()); r.Err() == nil {
 		d.bytes = r.Bytes(symbolSize(d.length(), d.need))
 	}
@@ -90,7 +90,7 @@ func (p *report) parse(r *wire.Reader) {
 	p.acked, p.final, p.received, p.sum, p.window = r.Uint(), r.Uint(), r.Uint(), r.Uint32(), r.Max(BulkWindow)
 	for range r.Int(maxTallies) {
 		to := p.received + r.Max(BulkWindow)
-		p.tallies = append(p.tallies, tally{span{to - r.Max(to), to}, r.Int(maxNeed)})
+		p.tallies = append(p.tallies, tally{span{to - r.Max(to), to}, r.Int(MaxNeed)})
 	}
 }
 

@@ -23,6 +23,9 @@ type Mux struct {
 	disk    Disk  // once anything is parked
 	err     error // of the disk
 
+	advanced  int  // bytes that have come into order since the last Flush
+	advancing bool // more wait for the next
+
 	forgotten []ID      // finished streams that the other end has asked about
 	swept     []*Stream // finished streams that still have chunks on disk
 	dirty     bool

@@ -47,6 +47,25 @@ func (m *Mux) Receive(f *Frames, newest bool) (News, error) {
 	return news, nil
 }
 
+// Advancing reports whether whole pieces wait for a Flush, after which Advance is to be called.
+func (m *Mux) Advancing() bool { return m.advancing }
+
+// Advance takes in more of those pieces. After an error the session must fail.
+func (m *Mux) Advance() error {
+	if !m.advancing {
+		return nil
+	}
+	m.advancing = false
+	m.dirty = true
+	for _, s := range m.streams {
+		err := s.in.advance()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Behind reports whether the frames show that this end has forgotten something. It is for an end
 // that no longer calls Receive.
 func (m *Mux) Behind(f *Frames) bool {

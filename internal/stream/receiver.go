@@ -10,6 +10,10 @@ import (
 // fill memory unseen.
 const symbolOverhead = 64
 
+// maxAdvance bounds the bytes that come into order between two saves. One repair can complete a whole
+// window, which would be too much for one commit, and would hold up other sessions' messages.
+const maxAdvance = 1 << 20
+
 // A partial is a piece that lacks symbols, or waits for an earlier one. It is never saved.
 type partial struct {
 	shape
@@ -96,6 +100,10 @@ func (r *receiver) advance() error {
 		if len(p.have) < p.need || p.to <= r.log.end() {
 			continue
 		}
+		if r.log.mux.advanced >= maxAdvance {
+			r.log.mux.advancing = true
+			break
+		}
 		whole, err := decode(p.have, p.length())
 		if err != nil {
 			return err
@@ -105,6 +113,7 @@ func (r *receiver) advance() error {
 			return ErrLostState
 		}
 		r.log.append(fresh)
+		r.log.mux.advanced += len(fresh)
 		r.sum = p.sum
 	}
 	r.drop(func(p partial) bool { return p.to <= r.log.end() })

@@ -53,7 +53,9 @@ func (m *Mux) Flush(changes []Change) ([]Change, Mark) {
 			}
 		}
 	}
-	m.swept, m.dirty = nil, false
+	m.swept = nil
+	m.advanced = 0
+	m.dirty = false
 	return changes, mark
 }
 

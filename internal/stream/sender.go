@@ -10,7 +10,7 @@ const (
 	maxPieces = 256
 	// bulkAhead is how many packets' worth of bulk bytes are cut before they are sent. Cutting late
 	// makes full pieces out of small writes.
-	bulkAhead = 2 * maxNeed
+	bulkAhead = MaxNeed
 )
 
 // A piece is a run of written bytes that the receiver takes whole.
@@ -63,7 +63,8 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 			continue
 		}
 		stake := Urgent
-		if followed := s.log.end()-p.to >= uint64(maxNeed*symbol); bulk && followed && p.attempt.need == 0 {
+		behind := float64(s.log.end()-p.to) / float64(symbol)
+		if bulk && behind >= policy.RepairSpan() && p.attempt.need == 0 {
 			stake = Steady
 		} else if bulk {
 			stake = Last
@@ -76,7 +77,7 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 // cutPiece adds a piece, if there are bytes for one and the receiver has room for it.
 func (s *sender) cutPiece(symbol int) bool {
 	from, sum := s.cut()
-	to := min(s.log.end(), from+uint64(maxNeed*symbol))
+	to := min(s.log.end(), from+uint64(MaxNeed*symbol))
 	if to > s.limit && len(s.pieces) == 0 {
 		to = s.limit // a sliver, but there is nothing else to wait for
 	}

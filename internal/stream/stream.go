@@ -25,8 +25,8 @@ const (
 	MaxStreams = 32
 	// InteractiveWindow bounds the bytes of an interactive stream that wait at either end.
 	InteractiveWindow = 256 << 10
-	// BulkWindow covers three rounds of repair at the fastest pace.
-	BulkWindow = 4 << 20
+	// BulkWindow is seven seconds at the fastest pace, where an acknowledgement takes five.
+	BulkWindow = 8 << 20
 )
 
 var (

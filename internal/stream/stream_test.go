@@ -10,7 +10,7 @@ import (
 
 func TestAnySymbolsRebuildAPiece(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
-	for need := 1; need <= maxNeed; need++ {
+	for need := 1; need <= MaxNeed; need++ {
 		for _, length := range []int{need, need + 1, 7*need - 1, 1000} {
 			piece := noise(length)
 			var have []symbol
@@ -176,10 +176,10 @@ func TestStaleTallyDoesNotStallTheStream(t *testing.T) {
 
 func TestTinySymbolsCountForTheirMemory(t *testing.T) {
 	b := newPeer(t, Intake)
-	const sent = 2 * maxPieces * (maxNeed - 1)
+	const sent = 2 * maxPieces * (MaxNeed - 1)
 	for i := range sent {
-		from := uint64(1 + i/(maxNeed-1))
-		b.hear((&data{0, shape{span{from, from + maxNeed}, maxNeed, 0}, symbol{i % (maxNeed - 1), []byte{0}}}).append(nil))
+		from := uint64(1 + i/(MaxNeed-1))
+		b.hear((&data{0, shape{span{from, from + MaxNeed}, MaxNeed, 0}, symbol{i % (MaxNeed - 1), []byte{0}}}).append(nil))
 	}
 	kept := 0
 	for _, p := range b.Stream(0).in.partials {

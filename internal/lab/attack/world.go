@@ -245,8 +245,12 @@ func (w *world) slot() {
 	if message == nil && w.onTrip == nil {
 		return
 	}
+	path := w.drawPath()
+	if message != nil {
+		w.source.Departed(session.Departure{Number: w.source.LastNumber(), At: w.clock(), Holds: path.Holds()})
+	}
 	if linked := w.linked(); !linked[w.rand.IntN(len(linked))].dead && w.rand.Float64() >= hopLoss {
-		if at, ok := w.carry(w.drawPath(), false); ok && message != nil {
+		if at, ok := w.carry(path, false); ok && message != nil {
 			up, _ := w.hello.Delays()
 			at += up.Seconds()
 			w.at(at, func() { w.reachIntake(message) })

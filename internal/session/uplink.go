@@ -1,0 +1,54 @@
+package session
+
+import (
+	"time"
+
+	"example.org/wick/internal/pace"
+)
+
+const (
+	// maxLag is the queue that an upload may keep on the source's own link. Messages wait in it too.
+	maxLag = 250 * time.Millisecond
+	// clearFor is how long a level must go with no such queue before the next is tried.
+	clearFor = time.Second
+)
+
+// An uplink is how fast the source's own link lets it send. The intake's counts would take seconds
+// to show that, and a slow link would by then have a queue of many. The gateway's echoes show it at once.
+//
+// A link that lies between two rates is kept full by taking turns at them.
+type uplink struct {
+	lag     time.Duration // see [Source.SetLag]
+	backed  bool          // the lag was too long at the last look
+	ceiling pace.Level
+	since   time.Time // from when the source has sent at the ceiling, with no queue
+}
+
+// restart starts halfway up the rates for uploads. That is fast enough for a small document, and
+// leaves about a second's queue on a link of 2 Mbit/s.
+func (u *uplink) restart(rates pace.Rates) {
+	*u = uplink{ceiling: (uploading + rates.Top()) / 2}
+}
+
+// limit returns the highest level allowed now, for a source that is at level.
+func (u *uplink) limit(now time.Time, level, top pace.Level) pace.Level {
+	wasBacked := u.backed
+	u.backed = u.lag > maxLag
+	if u.backed && !wasBacked && level >= uploading {
+		u.ceiling = max(level-1, uploading)
+	}
+	if u.backed || level != u.ceiling {
+		u.since = now
+	}
+	switch {
+	case u.backed:
+		return racing
+	case now.Sub(u.since) > clearFor && u.lag < maxLag/4:
+		u.ceiling = min(u.ceiling+1, top)
+		u.since = now
+	}
+	return u.ceiling
+}
+
+// SetLag says how long packets now wait on their way to a gateway.
+func (s *Source) SetLag(lag time.Duration) { s.uplink.lag = lag }
