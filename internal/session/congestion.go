@@ -25,9 +25,9 @@ const (
 	// A level is tried for so many holds, which is how long it takes to reach the last relay.
 	trialHolds = 3
 	leastTrial = 500 * time.Millisecond
-	// After congestion a trial is longer by about a second for each regrowth packets a second. So
-	// slow sources and fast ones regain the same rate in a second, on average.
-	regrowth = 12
+	// After congestion a trial is longer by a sample of loss, and by about a second for each regrowth
+	// packets a second. So fast sources regain no more in a second than slow ones.
+	regrowth = 16
 
 	// longQueue stops an upload for as long as it lasts. Halving the rate would take too long to empty it.
 	longQueue = 1200 * time.Millisecond
@@ -99,11 +99,12 @@ func (c *congestion) send(now time.Time, number uint64, level pace.Level, hold t
 func (c *congestion) trialLength(hold time.Duration) int {
 	rate := c.rates[c.ceiling]
 	seconds := max(trialHolds*hold, leastTrial).Seconds()
-	if c.wary {
-		spread := 2 * c.rand.Float64() // or all who slowed down together would speed up together
-		seconds += spread * rate / regrowth
+	if !c.wary {
+		return int(math.Ceil(seconds * rate))
 	}
-	return int(math.Ceil(seconds * rate))
+	spread := 2 * c.rand.Float64() // or all who slowed down together would speed up together
+	seconds += spread * rate / regrowth
+	return lossSample + int(seconds*rate)
 }
 
 // observe takes a reading, and the loss that the view lists.

@@ -90,7 +90,7 @@ func TestNeighboursShareNoNode(t *testing.T) {
 
 func TestUploadTellsLossFromCongestion(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
-	done := w.upload(w.chat(true), 40<<20)
+	done := w.upload(w.chat(true), 90<<20)
 	w.tally = tally{}
 	w.run(time.Minute)
 	w.require(w.source.congestion.ceiling == pace.Default.Top(), "random loss was taken for congestion")
@@ -111,7 +111,7 @@ func TestUploadTellsLossFromCongestion(t *testing.T) {
 	w.require(w.tally.slots < 120*55, "%d packets in two minutes of congestion", w.tally.slots)
 
 	w.filter = nil
-	w.require(w.until(time.Minute, func() bool { return w.source.pacer.level == uploading }), "the rate never recovered")
+	w.require(w.until(time.Minute, func() bool { return pace.Default[w.source.pacer.level] >= 80 }), "the rate never recovered")
 	w.require(w.until(10*time.Minute, done), "the upload never finished")
 }
 

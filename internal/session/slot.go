@@ -16,8 +16,9 @@ const fewPackets = 16
 
 // An agenda is what the source has to send.
 type agenda struct {
-	streams stream.Backlog
-	need    supply.Need
+	streams  stream.Backlog
+	need     supply.Need
+	resupply bool
 }
 
 // plan works out the agenda, and sets the pace and the next deadline by it.
@@ -36,7 +37,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	policy := s.policy(roundTrip)
 	conditions := supply.Conditions{
 		RoundTrip: roundTrip, Talking: s.talking(now), Silence: s.Silence(now), Jammed: jammed,
-		Sure: sure(s.net.Loss(), missAid),
+		Sure: sure(s.net.Loss(), missAid), Download: s.download(now),
 	}
 
 	s.planErrand(now, jammed)
@@ -44,6 +45,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		s.followView(s.net)
 		a.streams = s.Streams.Plan(now, policy)
 		a.need = s.supplier.Need(now, conditions)
+		a.resupply = s.resupply.left > 0
 		s.wakeAt = when.Earliest(s.wakeAt, s.Streams.Retry(policy), s.supplier.Changes(conditions))
 		if s.vigil.lookInAt.After(now) {
 			s.wakeAt = when.Earliest(s.wakeAt, s.vigil.lookInAt)
@@ -105,7 +107,7 @@ func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
 	switch {
 	case a.streams.Bulk > 0:
 		return uploading
-	case a.streams.Want > 0, opening && !jammed, a.need.Urgency == supply.AtOnce:
+	case a.streams.Want > 0, opening && !jammed, a.need.Urgency == supply.AtOnce, a.resupply:
 		return racing
 	case s.errand > 0, s.receipts > 0, a.need.Urgency == supply.Soon, lookingIn:
 		return talking
@@ -250,10 +252,8 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 	if messageFirst {
 		frames, load = s.fill(now, s.net, stream.Order{Room: room, Worth: 1})
 	}
-	if a.need.Blocks > 0 {
-		const reports = 64 // room for a few streams' acknowledgements
-		p.supply = s.issue(now, a.need.Blocks, room-max(len(frames), reports), a.need.Kind)
-	}
+	const reports = 64 // room for a few streams' acknowledgements
+	p.supply = s.supplyFor(now, a.need, room-max(len(frames), reports))
 	if !messageFirst {
 		frames, load = s.fill(now, s.net, stream.Order{Room: bodyRoom - len(p.appendHeader(nil, false)), Worth: 1, Bulk: true})
 	}

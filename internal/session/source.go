@@ -74,6 +74,7 @@ type Source struct {
 	knockAt  time.Time // no knock goes before this
 	knocked  bool      // the last packet was a knock
 	vigil    vigil
+	resupply resupply
 	wakeAt   time.Time // see Deadline
 }
 

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// maxLag is the queue that an upload may keep on the source's own link. Messages wait in it too.
-	maxLag = 250 * time.Millisecond
+	// At so long a queue on its own link a source slows down, and at the second it pauses its upload.
+	// Messages wait in that queue too.
+	slowingLag = 300 * time.Millisecond
+	pausingLag = 600 * time.Millisecond
 	// clearFor is how long a level must go with no such queue before the next is tried.
 	clearFor = time.Second
 )
@@ -19,7 +21,7 @@ const (
 // A link that lies between two rates is kept full by taking turns at them.
 type uplink struct {
 	lag     time.Duration // see [Source.SetLag]
-	backed  bool          // the lag was too long at the last look
+	queued  bool          // the lag was too long at the last look
 	ceiling pace.Level
 	since   time.Time // from when the source has sent at the ceiling, with no queue
 }
@@ -32,18 +34,18 @@ func (u *uplink) restart(rates pace.Rates) {
 
 // limit returns the highest level allowed now, for a source that is at level.
 func (u *uplink) limit(now time.Time, level, top pace.Level) pace.Level {
-	wasBacked := u.backed
-	u.backed = u.lag > maxLag
-	if u.backed && !wasBacked && level >= uploading {
+	wasQueued := u.queued
+	u.queued = u.lag > slowingLag
+	if u.queued && !wasQueued && level >= uploading {
 		u.ceiling = max(level-1, uploading)
 	}
-	if u.backed || level != u.ceiling {
+	if u.queued || level != u.ceiling {
 		u.since = now
 	}
-	switch {
-	case u.backed:
+	if u.lag > pausingLag {
 		return racing
-	case now.Sub(u.since) > clearFor && u.lag < maxLag/4:
+	}
+	if now.Sub(u.since) > clearFor && u.lag < slowingLag/2 {
 		u.ceiling = min(u.ceiling+1, top)
 		u.since = now
 	}

@@ -119,6 +119,18 @@ func (m *Mux) Demand() Demand {
 	return d
 }
 
+// Awaited returns how many symbols of that size the other end has yet to get across, of the bulk
+// bytes that this end has room for.
+func (m *Mux) Awaited(symbol int) (n int) {
+	for _, s := range m.streams {
+		sendable := min(s.in.written, s.limit())
+		if s.receivesBulk() && sendable > s.in.log.end() {
+			n += max(int(sendable-s.in.log.end())-s.in.pending, 0) / symbol
+		}
+	}
+	return n
+}
+
 func (s *Stream) receivesBulk() bool { return s.id.Bulk() && !s.in.stopped && !s.reset }
 
 // wanted returns how many more bytes could be granted to the stream.

@@ -19,6 +19,8 @@ type Conditions struct {
 	Jammed bool
 	// Sure is how many packets it takes to be all but sure that one arrives.
 	Sure int
+	// Download is how many blocks the bulk bytes that the intake has yet to deliver will take.
+	Download int
 }
 
 // A Need is what the source should issue now.
@@ -146,6 +148,11 @@ func (s *Supplier) shortfall(now time.Time, c Conditions) Need {
 	want := target - float64(lasting) - arriving*float64(underWay.blocks)
 	if c.Talking && s.begun() {
 		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
+	}
+	if c.Download > 0 {
+		// The intake spends a download's blocks as they come, so they take no room in its stock.
+		ahead := min(c.Download, maxRoutes-maxTarget)
+		want = max(want, target+float64(ahead-lasting-underWay.blocks))
 	}
 	// A small shortfall is overlooked, or each supply's confirmation would call for the next.
 	if want <= max(target/8, answerCost) && s.Stock()+underWay.blocks >= answerCost {
