@@ -77,6 +77,7 @@ type Node struct {
 	counters *node.Counters
 	metrics  metrics
 	registry prometheus.Registerer
+	loaders  chan struct{} // holds one token for each session that is being loaded unasked
 
 	store   *store.Store
 	port    *port.Server
@@ -155,6 +156,7 @@ func newNode(cfg Config) (*Node, error) {
 		budget: cmp.Or(cfg.MemoryMiB, defaultMemory) << 20,
 		done:   make(chan struct{}),
 	}
+	n.loaders = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	n.door.crowd.free = max(freeCrowd, limit/2)
 	n.seats.taken = n.noteSeated
 	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())

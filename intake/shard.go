@@ -82,6 +82,7 @@ func (sh *shard) run() {
 }
 
 func (sh *shard) loadAll() error {
+	began := time.Now()
 	prefix := shardPrefix(sh.Index)
 	for after := ""; ; {
 		next, err := sh.Range(prefix, after, 1)
@@ -94,7 +95,7 @@ func (sh *shard) loadAll() error {
 		digits := next[0].Key[len(prefix):]
 		id, err := wick.ParseSessionID(digits[:min(idDigits, len(digits))])
 		if err == nil {
-			_, err = sh.load(id)
+			err = sh.loadInTurn(id)
 		}
 		if err != nil && !errors.Is(err, ErrNoSession) {
 			return err
@@ -105,7 +106,17 @@ func (sh *shard) loadAll() error {
 	sh.counted = true
 	sh.mu.Unlock()
 	sh.node.seats.ask(sh)
+	sh.node.log.Info("TMP loaded a shard", "shard", sh.Index, "sessions", sh.count(), "took", time.Since(began))
 	return nil
+}
+
+// loadInTurn loads a session that nobody has asked for yet. Only a few are loaded at a time in the
+// whole node, which leaves processors for the sessions that are wanted now.
+func (sh *shard) loadInTurn(id wick.SessionID) error {
+	sh.node.loaders <- struct{}{}
+	defer func() { <-sh.node.loaders }()
+	_, err := sh.load(id)
+	return err
 }
 
 func (sh *shard) lost() bool {

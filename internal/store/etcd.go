@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// A dead leader is replaced in half a second to a second.
+	// A leader that stalls is replaced in half a second to a second. For one that is gone, see replaceLeader.
 	tickEvery     = 50 * time.Millisecond
 	electionTicks = 10
 	// flushEvery is how often etcd brings its database up to date with its log, which is what makes a
@@ -179,7 +179,11 @@ func (s *Store) persist(ctx context.Context, try func(context.Context) error) er
 		if tryCtx.Err() == context.DeadlineExceeded {
 			patience = min(2*patience, maxTryFor)
 		}
-		s.sleep(ctx, retryEvery)
+		select {
+		case <-changed:
+		default:
+			s.sleep(ctx, retryEvery)
+		}
 	}
 	if ctx.Err() == nil {
 		return errStopped

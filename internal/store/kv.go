@@ -196,9 +196,9 @@ func getOp(key []byte) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
 }
 
-// ifUnchanged does op only if key is still at the given revision.
-func ifUnchanged(key []byte, revision int64, op *pb.RequestOp) *pb.RequestOp {
-	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: []*pb.RequestOp{op}}
+// ifUnchanged does ops only if key is still at the given revision.
+func ifUnchanged(key []byte, revision int64, ops ...*pb.RequestOp) *pb.RequestOp {
+	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: ops}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
 }
 

@@ -17,6 +17,13 @@ func (s *Store) Register(r prometheus.Registerer) {
 	}
 	r.MustRegister(
 		s.commitWait,
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "wick_store_takeovers_total", Help: "Times that this node has found another silent, and seen its shards taken over.",
+		}, func() float64 { return float64(s.takeovers.Load()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "wick_store_patience_seconds", Help: "How long another node may go unheard. It grows while signs of life come late.",
+		}, func() float64 { return s.signs.patience().Seconds() }),
+		gauge("wick_store_term", "Raft's term, which rises with each election.", func() int64 { return int64(s.etcd.Term()) }),
 		gauge("wick_store_shards", "Shards that this node owns.", func() int64 { return int64(s.routes.Load().count()) }),
 		gauge("wick_store_spool_bytes", "Size of the spool, with its recent history.", s.used.Load),
 		gauge("wick_store_spool_cap_bytes", "Size at which uploads wait.", func() int64 { return s.cfg.Cap + s.exempt.Load() }),

@@ -17,13 +17,14 @@ const (
 	// Shards divides evenly among any number of nodes up to six.
 	Shards = 60
 
-	// A node is taken for dead once its fence has stood still for deadAfter,
+	// A node that is gone loses its shards at once: see rollcall.go. One that still
+	// gives signs of life loses them once its fence has stood still for deadAfter,
 	// and for deadRounds rounds in which ours moved. The first rides out a slow
 	// disk. The second gives it time to recover from an outage that we shared.
 	deadAfter  = 2 * time.Second
 	deadRounds = 4
 	roundEvery = beatEvery
-	// handOverEvery spreads out the supply of new blocks that follows each move of a shard.
+	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
 	handOverEvery = 500 * time.Millisecond
 	// gatherFor is how long the first node of a cluster to start waits for the
 	// rest, sooner than take every shard only to hand most of them over.
@@ -115,8 +116,8 @@ func (s *Store) Serve(ctx context.Context, h Handler) error {
 // A keeper looks after the table of owners for the length of one tenure.
 //
 // A shard's entry names a tenure. It changes in only two ways: that tenure
-// hands it over, or its fence is gone and another claims it. So a group that
-// passes the fence is from the owner of every shard in it.
+// hands it over, or its fence is gone and another claims it or deals it out. So a
+// group that passes the fence is from the owner of every shard in it.
 type keeper struct {
 	tenure  *tenure
 	handler Handler
@@ -134,6 +135,10 @@ type fence struct {
 	revision int64
 	since    time.Time // when we first saw that revision
 	rounds   int       // since then, in which our own fence moved
+	// heard says that the roll call has had the node present during this tenure. One that comes
+	// back may begin a tenure before its signs of life get through again.
+	heard bool
+	gone  bool // it was heard, and is no longer
 }
 
 // A table is who is alive and who owns what, at one revision.
@@ -186,6 +191,7 @@ func (k *keeper) watch(ctx context.Context) {
 		case <-ticker.C:
 			tick = true
 		case <-moves.Chan():
+		case <-k.tenure.store.signs.changed:
 		case <-ctx.Done():
 			return
 		}
@@ -198,10 +204,14 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	k.countTakeovers(tab)
 	k.observe(tab, tick)
 	k.follow(ctx, tab)
 	k.examine(tab)
-	ops := k.evictions()
+	if silent := k.silent(); len(silent) > 0 {
+		return true, k.takeOver(tab, silent)
+	}
+	ops := k.endEarlierTenures()
 	if ops == nil {
 		ops = k.withdraw(tab)
 	}
@@ -250,11 +260,17 @@ func (k *keeper) observe(tab *table, tick bool) {
 	fences := make(map[string]*fence, len(tab.fences))
 	for name, revision := range tab.fences {
 		f := k.fences[name]
-		if f == nil || f.revision != revision {
+		switch {
+		case f == nil:
 			f = &fence{revision: revision, since: time.Now()}
-		} else if moved {
+		case f.revision != revision:
+			f = &fence{revision: revision, since: time.Now(), heard: f.heard}
+		case moved:
 			f.rounds++
 		}
+		gone := k.tenure.store.signs.isGone(addressOf(name))
+		f.heard = f.heard || !gone
+		f.gone = f.heard && gone
 		fences[name] = f
 	}
 	k.fences = fences
@@ -285,23 +301,6 @@ func (k *keeper) follow(ctx context.Context, tab *table) {
 	if gained > 0 {
 		s.cfg.Log.Debug("took shards", "count", gained)
 	}
-}
-
-// evictions ends the tenures of the silent, and this node's own earlier ones.
-func (k *keeper) evictions() (ops []*pb.RequestOp) {
-	s := k.tenure.store
-	for name, f := range k.fences {
-		silent := f.rounds >= deadRounds && time.Since(f.since) >= deadAfter
-		if name == k.tenure.name || !silent && addressOf(name) != s.cfg.Address {
-			continue
-		}
-		if silent {
-			s.cfg.Log.Warn("taking over the shards of a silent node", "node", addressOf(name))
-		}
-		key := []byte(fenceSpace + name)
-		ops = append(ops, ifUnchanged(key, f.revision, deleteOp(key, nil)))
-	}
-	return ops
 }
 
 // claims takes our part of the free shards. Every node deals them out alike.

@@ -24,6 +24,7 @@
 //	etcd.go     start etcd, with peers.go as its only network
 //	catchup.go  copy what it lacks, with no vote meanwhile
 //	shards.go   take, keep and hand over shards
+//	signs.go    notice quickly that a node is gone, by rollcall.go
 //	commit.go   save their changes in groups, behind the fence
 //	swap.go     save the keys that belong to no shard
 //	route.go    carry packets and calls to a shard's owner
@@ -137,6 +138,7 @@ type Store struct {
 	readMu   sync.RWMutex                 // held by readers, because etcd panics if one outlives it
 
 	callers callers
+	signs   *signs
 
 	routes    atomic.Pointer[routes]
 	withdrawn atomic.Value // a string: see Withdrawn
@@ -149,6 +151,7 @@ type Store struct {
 	exempt         atomic.Int64
 	keys           atomic.Int64
 	atCap          atomic.Bool
+	takeovers      atomic.Int64
 	commitWait     prometheus.Histogram
 }
 
@@ -159,6 +162,7 @@ func newStore(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}, swaps: make(chan *swap), commitWait: newCommitWait()}
+	s.signs = newSigns()
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.publish(new(routes))
 	return s, nil
@@ -202,6 +206,7 @@ func (s *Store) open(ctx context.Context) error {
 		return err
 	}
 	s.wg.Go(s.keepCheckingCallers)
+	s.wg.Go(s.keepCallingRoll)
 	if err := s.catchUp(ctx); err != nil {
 		return err
 	}
@@ -231,6 +236,7 @@ func (s *Store) listen() error {
 	mux.HandleFunc("POST /wick/add", s.running(serveJSON(s.add)))
 	mux.HandleFunc("POST /wick/remove", s.running(serveJSON(s.remove)))
 	mux.HandleFunc("POST /wick/backup", s.running(s.serveBackup))
+	mux.HandleFunc("POST /wick/signs", s.running(s.serveSigns))
 	mux.HandleFunc("POST /wick/packets", s.servePackets)
 	mux.HandleFunc("POST /wick/call/{shard}", s.serveCall)
 	mux.HandleFunc("/", s.serveRaft)
