@@ -206,6 +206,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	}
 	k.countTakeovers(tab)
 	k.observe(tab, tick)
+	k.noteGone(k.tenure.store.signs.isGone)
 	k.follow(ctx, tab)
 	k.examine(tab)
 	if silent := k.silent(); len(silent) > 0 {
@@ -268,9 +269,6 @@ func (k *keeper) observe(tab *table, tick bool) {
 		case moved:
 			f.rounds++
 		}
-		gone := k.tenure.store.signs.isGone(addressOf(name))
-		f.heard = f.heard || !gone
-		f.gone = f.heard && gone
 		fences[name] = f
 	}
 	k.fences = fences

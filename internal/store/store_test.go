@@ -273,6 +273,9 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 			t.Fatalf("the old owner's commit: %v", err)
 		}
 	}
+	if n := nodes[1].takeovers.Load() + nodes[2].takeovers.Load(); n == 0 {
+		t.Error("no takeover was counted")
+	}
 	eventually(t, "the old owner to let go", func() bool { return sh.ctx.Err() != nil })
 
 	nodes[0].anyShard(t)

@@ -7,6 +7,15 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// noteGone brings the roll call's verdicts into what is known of each tenure.
+func (k *keeper) noteGone(isGone func(address string) bool) {
+	for name, f := range k.fences {
+		gone := isGone(addressOf(name))
+		f.heard = f.heard || !gone
+		f.gone = f.heard && gone
+	}
+}
+
 // silent returns the other nodes' tenures that are to be ended, in order.
 func (k *keeper) silent() (names []string) {
 	for name, f := range k.fences {
@@ -51,7 +60,8 @@ func (k *keeper) countTakeovers(tab *table) {
 		if tab.fences[name] == 0 {
 			f := k.fences[name]
 			s.takeovers.Add(1)
-			s.cfg.Log.Warn("taking over the shards of a silent node", "node", addressOf(name), "gone", f.gone, "last_commit_ago", time.Since(f.since).Round(time.Millisecond))
+			s.cfg.Log.Warn("taking over the shards of a silent node",
+				"node", addressOf(name), "gone", f.gone, "last_commit_ago", time.Since(f.since).Round(time.Millisecond))
 		}
 	}
 }
