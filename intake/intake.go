@@ -77,7 +77,7 @@ type Node struct {
 	counters *node.Counters
 	metrics  metrics
 	registry prometheus.Registerer
-	loaders  chan struct{} // holds one token for each session that is being loaded unasked
+	loaders  chan struct{} // holds one token for each shard that is being loaded
 
 	store   *store.Store
 	port    *port.Server

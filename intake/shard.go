@@ -81,8 +81,13 @@ func (sh *shard) run() {
 	}
 }
 
+// loadAll waits its turn. Only a few shards are loaded at a time, which leaves processors for the
+// sessions that are wanted now.
 func (sh *shard) loadAll() error {
 	began := time.Now()
+	sh.node.loaders <- struct{}{}
+	defer func() { <-sh.node.loaders }()
+
 	prefix := shardPrefix(sh.Index)
 	for after := ""; ; {
 		next, err := sh.Range(prefix, after, 1)
@@ -95,7 +100,7 @@ func (sh *shard) loadAll() error {
 		digits := next[0].Key[len(prefix):]
 		id, err := wick.ParseSessionID(digits[:min(idDigits, len(digits))])
 		if err == nil {
-			err = sh.loadInTurn(id)
+			_, err = sh.load(id)
 		}
 		if err != nil && !errors.Is(err, ErrNoSession) {
 			return err
@@ -106,17 +111,8 @@ func (sh *shard) loadAll() error {
 	sh.counted = true
 	sh.mu.Unlock()
 	sh.node.seats.ask(sh)
-	sh.node.log.Info("TMP loaded a shard", "shard", sh.Index, "sessions", sh.count(), "took", time.Since(began))
+	sh.node.log.Debug("loaded a shard", "shard", sh.Index, "sessions", sh.count(), "took", time.Since(began))
 	return nil
-}
-
-// loadInTurn loads a session that nobody has asked for yet. Only a few are loaded at a time in the
-// whole node, which leaves processors for the sessions that are wanted now.
-func (sh *shard) loadInTurn(id wick.SessionID) error {
-	sh.node.loaders <- struct{}{}
-	defer func() { <-sh.node.loaders }()
-	_, err := sh.load(id)
-	return err
 }
 
 func (sh *shard) lost() bool {

@@ -129,10 +129,11 @@ func (s *Stock) Restore(state *wire.Reader, pages []Page) (stocked []Number) {
 	s.closed.parse(state, maxClosedRuns)
 	bequest.parse(state, MaxCapacity)
 
-	var found []held
+	found := make([]held, 0, min(len(pages)*pageSize, s.capacity))
+	blocks := make([]held, 0, pageSize)
 	var seen Set // in case damage has put one number in two pages
 	for _, p := range pages {
-		blocks := parsePage(p)
+		blocks = parsePage(blocks[:0], p)
 		s.pages = append(s.pages, page{p.Number, len(blocks)})
 		for _, b := range blocks {
 			if bequest.Has(b.number) && !seen.Has(b.number) && len(found) < s.capacity {
@@ -148,7 +149,8 @@ func (s *Stock) Restore(state *wire.Reader, pages []Page) (stocked []Number) {
 	return stocked
 }
 
-func parsePage(p Page) (blocks []held) {
+// parsePage appends the blocks of a page.
+func parsePage(blocks []held, p Page) []held {
 	for r := wire.NewReader(p.Blocks); r.More(); {
 		b := held{page: p.Number, health: intact}
 		b.number = Number(r.Max(maxNumber + pageSize))
