@@ -20,9 +20,9 @@ import (
 
 const (
 	// A source is away after some ten round trips of owing an acknowledgement, or after so many of
-	// its probes have failed to come that loss would explain it once in a thousand times.
+	// its probes have failed to come that loss would explain it less than once in 100,000 times.
 	awayAfter      = 30 * time.Second
-	quietAwayAfter = 6 * session.ProbeEvery
+	quietAwayAfter = 10 * session.ProbeEvery
 
 	// wantedEvery is how often an abandoned opening looks whether its seat is wanted.
 	wantedEvery = time.Second
