@@ -32,6 +32,8 @@ const (
 	minCopies = 2
 	// maxLoss keeps the arithmetic finite.
 	maxLoss = 0.85
+	// crowdLoss is 12% at each hop: see sure.
+	crowdLoss = 0.4
 	// slack is what an answer may spend waiting for a slot, or for other answers to join it.
 	slack = time.Second
 )
@@ -54,8 +56,10 @@ func packets(need int, loss, miss float64) float64 {
 	return max(float64(n)-over, float64(need), minCopies)
 }
 
-// sure returns how many packets it takes for one to arrive, but for a chance of miss.
-func sure(loss, miss float64) int { return int(math.Ceil(packets(1, loss, miss))) }
+// sure returns how many packets it takes for one to arrive, but for a chance of miss. It is for
+// what whole crowds send at once, such as openings and first aid. The loss may be that crowd's own
+// doing, so beyond crowdLoss it is not made up for: more packets would only add to it.
+func sure(loss, miss float64) int { return int(math.Ceil(packets(1, min(loss, crowdLoss), miss))) }
 
 func missFor(stake stream.Stake, urgent float64) float64 {
 	return [...]float64{stream.Urgent: urgent, stream.Again: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[stake]

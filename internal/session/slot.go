@@ -29,7 +29,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		return a
 	}
 	if !s.confirmed {
-		s.jam.observe(now, s.Silence(now)*2/3, unloaded(s.net)) // silence may also be loss
+		s.jam.observe(now, s.Silence(now), unloaded(s.net))
 	}
 	jammed := s.jam.holds(now)
 	roundTrip := s.expected(s.net)
@@ -60,10 +60,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		least = max(least, ceiling)
 	}
 	if conditions.Silence > 4*roundTrip+2*receiptEvery {
-		ceiling = min(ceiling, racing) // it may only be that a receipt was lost, so a message still races
-		if a.streams.Want == 0 {
-			ceiling = talking // nobody is listening
-		}
+		ceiling = min(ceiling, unansweredCeiling(a))
 	}
 	if jammed && least == quiet {
 		ceiling = quiet
@@ -98,6 +95,14 @@ func (s *Source) policy(roundTrip time.Duration) sourcePolicy {
 	}
 	p.repairSpan = rate * (1 - p.bulkLoss) * (repairTrips * roundTrip).Seconds()
 	return p
+}
+
+// unansweredCeiling returns the highest level for a source that has long been owed an answer.
+func unansweredCeiling(a agenda) pace.Level {
+	if a.streams.Want > 0 {
+		return racing // it may only be that a receipt was lost, so a message still races
+	}
+	return talking // nobody is listening
 }
 
 // leastLevel returns the lowest level that will do for an agenda.

@@ -99,9 +99,13 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	switch {
 	case c.Talking && !c.Jammed && (dry || draining):
 		need.Urgency = AtOnce
-	case dry && !c.Talking && c.Silence == 0 && !s.impatient:
+	case c.Talking && (dry || s.begun() || s.Stock() < s.target()/2):
+		need.Urgency = Soon
+	case dry && s.unanswered(c):
+		// The network may be congested, and if so most quiet sources are in this case. None of them hurries.
+	case dry && c.Silence == 0:
 		need = s.firstAid(now, c, need, underWay)
-	case dry, c.Talking && (s.begun() || s.Stock() < s.target()/2):
+	case dry:
 		need.Urgency = Soon
 	}
 
@@ -121,6 +125,9 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	}
 	return need
 }
+
+// unanswered reports that supplies have had ample time to be confirmed, and have not been.
+func (s *Supplier) unanswered(c Conditions) bool { return s.impatient || c.Silence > 4*c.RoundTrip }
 
 // begun reports that the intake has spent more than an opening takes.
 func (s *Supplier) begun() bool { return s.snapshot != nil && s.snapshot.Spent > openingCost }

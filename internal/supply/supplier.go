@@ -178,6 +178,9 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 func (s *Supplier) SetNetwork(now time.Time, net Network) {
 	old := s.net
 	s.net = net
+	if s.impatient && Survival(old, net) < hopeless {
+		s.impatient = false // this is a new outage, which calls for first aid again
+	}
 	for i := range s.routes {
 		r := &s.routes[i]
 		r.dead = r.dead || !net.Accepts(r.relays[0]) || !net.Accepts(r.relays[1]) || !net.Accepts(r.relays[2])
@@ -222,6 +225,7 @@ func (s *Supplier) Resend() { s.patientUntil = time.Time{} }
 func (s *Supplier) Renew(now time.Time, spread time.Duration) {
 	s.renewal.at = when.Earliest(s.renewal.at, s.within(now, spread))
 	s.renewal.below = s.credentials.next
+	s.impatient = false
 	s.homes = nil
 }
 
