@@ -54,13 +54,17 @@ type Config struct {
 	// Returning says that this session takes up an earlier one. A service that is full may then
 	// make room for it, for a second or so of work.
 	Returning bool
+	// Cell, if set, is the cell in which a new session is to open, even if that is closed to newcomers.
+	// If it is down, Dial waits. Left nil, the source draws one of the cells that take newcomers, and
+	// tries another if that one is full or down. A session that is resumed stays in its own cell.
+	Cell *Cell
 
 	// Handle, if set, is given the session's news: see [Handler].
 	Handle Handler
 	// HandleEarly has Handle first called as soon as the service has answered, a round trip before
 	// Dial returns. What it writes then has all the session's secrecy, and rides with the packets that
 	// complete the opening. If the service forgets the opening, those bytes go again in a session with
-	// another ID. So like early data in TLS, they must be safe for the service to see twice.
+	// another ID. So like early data in TLS, they must be safe for the service to see twice, even in two cells.
 	HandleEarly bool
 
 	// OnTrouble, if set, is told whenever [Status.Trouble] changes, even before Dial has returned.

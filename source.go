@@ -47,6 +47,8 @@ type source struct {
 	puzzle atomic.Pointer[session.Puzzle] // the one being solved
 
 	// Guarded by the session's lock.
+	view      *directory.View // the last that the state machine was given
+	cell      uint8           // that the port sends to
 	mailboxes int
 	stale     bool
 	trouble   troubleWatch
@@ -76,7 +78,7 @@ func startSource(address Address, cfg Config) (*Session, error) {
 	}
 	s := &source{folder: f, address: address, pacing: cfg.Pacing, early: cfg.HandleEarly, trace: cfg.Trace}
 	s.trouble.tell = cfg.OnTrouble
-	if err := s.load(cfg.Returning); err != nil {
+	if err := s.load(cfg); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
 	var handle func(*driver.Tx) error
@@ -96,8 +98,8 @@ func startSource(address Address, cfg Config) (*Session, error) {
 }
 
 // load restores the state machine from the folder, or makes a new one.
-func (s *source) load(returning bool) (err error) {
-	config := session.SourceConfig{Constant: s.pacing == Constant, Returning: returning, Trace: s.trace != nil}
+func (s *source) load(cfg Config) (err error) {
+	config := session.SourceConfig{Constant: s.pacing == Constant, Returning: cfg.Returning, Cell: (*uint8)(cfg.Cell), Trace: s.trace != nil}
 	if config.Service, err = ecdh.X25519().NewPublicKey(s.address[:]); err != nil {
 		return err
 	}
@@ -121,7 +123,7 @@ func (s *source) connect(cfg Config) {
 		s.driver.Kick()
 	}
 	config := port.ClientConfig{
-		Network: cfg.Network, Service: s.address,
+		Network: cfg.Network, Service: s.address, Cell: s.machine.Cell(),
 		Padded: cfg.Pacing == Constant, Dial: cfg.DialContext,
 		OnReply: func(label sphinx.Label, payload []byte) {
 			payload = bytes.Clone(payload)
@@ -205,7 +207,9 @@ func (s *source) follow(now time.Time) {
 	s.mailboxes = len(mailboxes)
 	s.machine.SetRates(view.Rates())
 	s.machine.SetNetwork(now, view, mailboxes)
-	s.machine.SetService(now, view.Intakes(s.address))
+	s.view = view
+	s.machine.SetCells(vacancies(view.Cells(s.address)))
+	s.followCell(now)
 	if s.mailboxes > 0 && s.cutOff.Swap(false) {
 		s.machine.Reconnected(now)
 	}
@@ -213,6 +217,9 @@ func (s *source) follow(now time.Time) {
 
 func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 	batch := s.machine.Flush(now)
+	if s.port != nil && s.view != nil && s.machine.Cell() != s.cell {
+		s.followCell(now)
+	}
 	s.id, s.finished = SessionID(s.machine.ID()), s.machine.Finished()
 	if s.trace != nil {
 		s.credentials.now = s.machine.CredentialBytes()

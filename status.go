@@ -10,7 +10,8 @@ import (
 	"example.org/wick/internal/session"
 )
 
-// A SessionID names a session, and is the same at both ends. It says nothing about the source.
+// A SessionID names a session, and is the same at both ends. It says which cell holds the
+// session, and nothing about the source.
 type SessionID [16]byte
 
 // ParseSessionID reads an ID as [SessionID.String] writes it.

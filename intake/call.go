@@ -25,7 +25,7 @@ const (
 	failed
 )
 
-// Call runs [Config.Answer] on the node that owns the session, and returns its answer once its
+// Call runs [Config.Answer] on the node that owns the session, in any cell, and returns its answer once its
 // Update is saved. It works on an ended session too, as long as that has records.
 //
 // Call tries again across failovers until ctx ends, so Answer may see one request more than once.
@@ -45,7 +45,7 @@ func (n *Node) Status(ctx context.Context, id wick.SessionID) (status wick.Statu
 }
 
 func (n *Node) call(ctx context.Context, verb byte, id wick.SessionID, request []byte) ([]byte, error) {
-	answer, err := n.store.Call(ctx, store.ShardOf(id[:]), slices.Concat([]byte{verb}, id[:], request))
+	answer, err := n.callOwner(ctx, id, slices.Concat([]byte{verb}, id[:], request))
 	switch {
 	case err != nil:
 		return nil, err

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -33,12 +34,15 @@ type Config struct {
 	// theirs. A lone node has neither.
 	Cluster string   `toml:"cluster,omitempty"`
 	Peers   []string `toml:"peers,omitempty"`
+	// Cell is the number of this node's cluster, if the service has several. The roster must say the
+	// same. It is fixed when the spool is created, and the other cells must be able to reach Cluster.
+	Cell wick.Cell `toml:"cell,omitempty"`
 
 	// Capacity is the most reply blocks held for one session. Zero means 64.
 	Capacity int `toml:"capacity,omitempty"`
 	// BlocksPerReply, if set, is spent on every reply that carries bytes. Zero follows the loss, and is two or more.
 	BlocksPerReply int `toml:"blocks_per_reply,omitempty"`
-	// Admit is the most sessions open in the whole cluster. Zero means 100,000.
+	// Admit is the most sessions open in this node's cell. Zero means 100,000.
 	Admit int `toml:"admit,omitempty"`
 	// WorkBits is the least proof of work that a new session costs. It is the only remedy for a
 	// flood that completes its handshakes, which looks like a busy day. 23 bits take about a second.
@@ -59,6 +63,10 @@ type Config struct {
 	Handle wick.Handler `toml:"-"`
 	// Answer serves [Node.Call] on the node that owns the session, as one Update.
 	Answer func(tx *wick.Tx, request []byte) ([]byte, error) `toml:"-"`
+	// BeforeRetire, if set, is called when an operator retires this node's cell, which by then has no
+	// session and no record. It is to move any shared entries that matter to another cell, or say why the
+	// cell must stay. It may be called more than once. Without it, a cell that has any entry is not retired.
+	BeforeRetire func(context.Context) error `toml:"-"`
 	// Trace, if set, is told what happens to blocks.
 	Trace *wick.Trace `toml:"-"`
 	// Hooks is for Wick's own lab. Its Dial and Listen open the cluster's sockets too.
@@ -113,7 +121,7 @@ func Create(cfg Config) error {
 func (c Config) Store() (store.Config, error) {
 	s, err := loadSecret(c.Key)
 	return store.Config{
-		Dir: c.Dir, Key: s.derive("store"), Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
+		Dir: c.Dir, Key: s.storeKey(c.Cell), Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
 		Dial: c.Hooks.Dial, Listen: c.Hooks.Listen,
 	}, err
 }

@@ -10,7 +10,7 @@ import (
 	"example.org/wick/internal/store"
 )
 
-// An Entry is a key and a value that belong to the whole cluster, and to no session. Values are
+// An Entry is a key and a value that belong to this node's whole cell, and to no session. Values are
 // encrypted at rest, and keys are not.
 type Entry struct {
 	Key     string

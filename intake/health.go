@@ -88,6 +88,9 @@ func (n *Node) Troubles() (troubles []string) {
 	case n.store.Full():
 		troubles = append(troubles, "the spool is at its cap or its disk is nearly full, so new uploads wait: delete something, or give it more room")
 	}
+	if n.cfg.Cluster == "" && len(n.Cells()) > 1 {
+		troubles = append(troubles, "the other cells cannot reach this node: set cluster in its file, and restart it")
+	}
 	if time.Duration(n.health.still.Load()) >= stillAfter {
 		troubles = append(troubles, "uploads stand still: sources have waited for over a minute, and none has moved")
 	}

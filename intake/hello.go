@@ -48,7 +48,7 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 		sh.confirm(hello.Disown())
 	case err == nil:
 		// A late copy of the hello of a session that is over.
-	case n.brimming():
+	case n.brimming() || n.closedTo(hello):
 		n.metrics.refusals.Add(1)
 		sh.confirm(hello.Refuse())
 	default:

@@ -15,9 +15,13 @@
 // state in the sessions' records ([Node.Records], [Node.Watch]) and in shared entries ([Node.Swap]),
 // and reaches any session from any node with [Node.Call].
 //
+// One cluster is a cell. A service that outgrows it adds more under the same key, each with its own
+// [Config.Cell]. Calls and records reach a session in any cell. Watches and shared entries stay within
+// one, and a [Method] asks the others.
+//
 // It promises that no byte is acknowledged and no block is spent until a majority of the nodes has
 // saved the fact, that only a session's owner can do either, and that no more sessions than
-// [Config.Admit] are open in the whole cluster.
+// [Config.Admit] are open in a cell.
 package intake
 
 // A packet's way through the files:
@@ -47,6 +51,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/wick"
+	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
@@ -85,6 +90,10 @@ type Node struct {
 	door    door
 	seats   seats
 	backlog backlog
+
+	neighbours neighbours
+	admission  admission
+	methods    sync.Map // of handlers, by name
 
 	// Hellos have a queue of their own, so that a flood of them cannot hold up a takeover.
 	hellos, strays chan visitor
@@ -125,6 +134,7 @@ func Listen(ctx context.Context, cfg Config) (*Node, error) {
 		if n.store != nil {
 			n.store.Close()
 		}
+		n.neighbours.close()
 		host.Close()
 		close(n.done)
 	}()
@@ -159,6 +169,8 @@ func newNode(cfg Config) (*Node, error) {
 	n.loaders = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	n.door.crowd.free = max(freeCrowd, limit/2)
 	n.seats.taken = n.noteSeated
+	n.neighbours.init(cfg, secret)
+	serveJSON(n, cells.MethodList, func(context.Context, none) (cells.List, error) { return n.neighbours.cells(), nil })
 	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())
 	return n, err
 }
@@ -171,21 +183,30 @@ func (n *Node) start(host *node.Node) error {
 		return err
 	}
 	viewed := make(chan struct{}, 1)
-	n.port, err = port.NewServer(host, port.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), OnView: func(*directory.View) {
+	onView := func(v *directory.View) {
+		if err := n.followCells(v, host.Endpoint.Identity.Key()); err != nil {
+			n.stop(err)
+			return
+		}
 		signal(viewed)
 		n.rouseStarved()
-	}})
+	}
+	n.port, err = port.NewServer(host, port.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, OnView: onView})
 	if err != nil {
 		return err
 	}
 	n.protocol.NetworkTime = n.port.Clock().At
 	n.door.hold = n.port.Hold()
 	settings.Log = n.log
+	settings.Ask = n.serveRequest
 	if n.store, err = store.Open(n.ctx, settings); err != nil {
 		return err
 	}
 	n.seats.store = n.store
 	if err := n.seats.read(n.ctx); err != nil {
+		return err
+	}
+	if _, _, err := n.readLedger(n.ctx); err != nil {
 		return err
 	}
 	n.registry = host.Registry
@@ -199,6 +220,12 @@ func (n *Node) start(host *node.Node) error {
 	case <-n.ctx.Done():
 		return fmt.Errorf("joining the mix network: %w", context.Cause(n.ctx))
 	}
+	if err := n.checkNoRival(); err != nil {
+		return err
+	}
+	n.serveCells()
+	n.wg.Go(n.followAdmission)
+	n.wg.Go(n.rememberCells)
 	n.wg.Go(func() {
 		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer, Trouble: n.networkTrouble}))
 	})
@@ -239,7 +266,7 @@ func (n *Node) Address() wick.Address { return n.address }
 // takeover, so use it to spare work, and never to guard it.
 func (n *Node) Owns(id wick.SessionID) bool {
 	sh := n.shards[store.ShardOf(id[:])].Load()
-	return sh != nil && !sh.lost()
+	return id.Cell() == n.cfg.Cell && sh != nil && !sh.lost()
 }
 
 // Now returns the time of day that a majority of the network's authorities bears out. Stamp

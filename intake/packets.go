@@ -20,6 +20,10 @@ func (n *Node) route(message []byte) {
 		n.counters.Drop(node.DropMalformed)
 		return
 	}
+	if wick.SessionID(id).Cell() != n.cfg.Cell {
+		n.counters.Drop(node.DropRoute) // this cell cannot say even that there is no such session
+		return
+	}
 	n.store.Send(store.ShardOf(id[:]), message)
 }
 

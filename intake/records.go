@@ -19,6 +19,9 @@ type Record struct {
 
 // Record returns the latest saved value of one record, or nil if there is none.
 func (n *Node) Record(ctx context.Context, id wick.SessionID, key string) ([]byte, error) {
+	if id.Cell() != n.cfg.Cell {
+		return n.remoteRecord(ctx, id, key)
+	}
 	e, err := n.store.Get(ctx, recordKey(id, key))
 	return e.Value, err
 }
@@ -26,10 +29,10 @@ func (n *Node) Record(ctx context.Context, id wick.SessionID, key string) ([]byt
 // Records yields a session's saved records that start with prefix, table by table and in order.
 // It reads a few at a time, so they need not all be of one instant.
 func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) iter.Seq2[Record, error] {
-	return n.pager(ctx).records(id, prefix)
+	return n.pagerOf(ctx, id.Cell()).records(id, prefix)
 }
 
-// Watch calls fn for every record of a table in every session, and then for each change, until
+// Watch calls fn for every record of a table in every session of this node's cell, and then for each change, until
 // ctx ends. A record's table is the part of its key before the first slash. A value may be
 // skipped, but none follows a later one, and the latest always comes.
 func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/store"
 )
 
@@ -33,13 +34,19 @@ type seats struct {
 	waiting map[*shard][]opening // an entry with no requests asks for a recount
 }
 
-// A ledger has each shard's count as four bytes.
-type ledger [4 * store.Shards]byte
+// A ledger has each shard's count as four bytes, and then one byte for the operator's order (admission.go).
+type ledger [orderAt + 1]byte
+
+const orderAt = 4 * store.Shards
+
+func (l *ledger) order() Admission { return Admission(l[orderAt]) }
+
+func (l *ledger) setOrder(order Admission) { l[orderAt] = byte(order) }
 
 func (l *ledger) set(shard, count int) { binary.BigEndian.PutUint32(l[4*shard:], uint32(count)) }
 
 func (l *ledger) total() (sum int) {
-	for count := range slices.Chunk(l[:], 4) {
+	for count := range slices.Chunk(l[:orderAt], 4) {
 		sum += int(binary.BigEndian.Uint32(count))
 	}
 	return sum
@@ -115,6 +122,9 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 		after.set(sh.Index, seated[sh])
 	}
 	free := max(0, s.limit-after.total())
+	if before.order() == directory.Retired {
+		free = 0
+	}
 	offered := free
 	// Those who have paid to displace a session come first, or a newcomer would take its seat.
 	for sh, requests := range turn {

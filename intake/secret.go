@@ -67,6 +67,15 @@ func (s secret) derive(purpose string) [32]byte {
 	return [32]byte(mac.Sum(nil))
 }
 
+// storeKey is different for each cell. So a node cannot speak to another cell's as a peer, start on its
+// disk or restore its backup, whatever its file says.
+func (s secret) storeKey(cell wick.Cell) [32]byte {
+	if cell == 0 {
+		return s.derive("store")
+	}
+	return s.derive(fmt.Sprint("store of cell ", cell))
+}
+
 func (s secret) private() *ecdh.PrivateKey {
 	seed := s.derive("handshake")
 	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // fails only on a seed of the wrong size

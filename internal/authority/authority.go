@@ -204,6 +204,13 @@ func (a *authority) listen(ctx context.Context, c *link.Conn) error {
 		if err != nil {
 			return err
 		}
+		var report directory.Report
+		if kind == directory.KindHeartbeat {
+			report, err = directory.ParseReport(body)
+			if err != nil {
+				return err
+			}
+		}
 		var d *directory.Descriptor
 		if kind == directory.KindDescriptor {
 			if d, err = directory.ParseDescriptor(body); err != nil {
@@ -218,6 +225,7 @@ func (a *authority) listen(ctx context.Context, c *link.Conn) error {
 		switch now := time.Now(); kind {
 		case directory.KindHeartbeat:
 			a.core.heartbeat(now, c.Peer())
+			a.core.takeReport(now, c.Peer(), report)
 		case directory.KindDescriptor:
 			a.core.publish(now, d)
 		case directory.KindUpdate:

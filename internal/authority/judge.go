@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 )
@@ -52,6 +54,9 @@ const (
 	maxChurn    = 6
 	churnWindow = time.Minute
 	churnPause  = churnWindow / maxChurn
+	// A change in an intake node's report wakes every source too, so it is held to the same rate.
+	// A few may come at once: the first report, and a cell that is closed and then retired.
+	reportBurst = 3
 )
 
 // A judge decides what one authority says of each node. It has no clock and
@@ -77,6 +82,9 @@ type subject struct {
 	ended      map[directory.Generation]time.Time
 	seen       directory.Entry // in the last View, but without a strike that is only upheld
 
+	report  directory.Report // of an intake node
+	reports *rate.Limiter    // of changes to it
+
 	alive   bool
 	heard   time.Time
 	due     time.Time // when it is given up
@@ -97,6 +105,7 @@ func newJudge(n *directory.Network, roster *directory.Roster, q *inquest) *judge
 	j := &judge{network: n, byKey: make(map[link.Key]*subject), inquest: q}
 	for _, node := range roster.Nodes {
 		s := &subject{Node: node, record: q.open(node), ended: make(map[directory.Generation]time.Time)}
+		s.reports = rate.NewLimiter(rate.Every(churnPause), reportBurst)
 		j.subjects, j.byKey[node.Identity] = append(j.subjects, s), s
 	}
 	slices.SortFunc(j.subjects, func(a, b *subject) int { return int(a.ID) - int(b.ID) })
@@ -117,6 +126,17 @@ func (j *judge) heartbeat(now time.Time, node link.Key) {
 		s.record.pardon(now) // a node that is not running is not silent
 	}
 	s.alive, s.heard, s.due, s.hungUp = true, now, now.Add(pauseAfter), false
+}
+
+// takeReport notes what an intake node says of itself. A change that comes too soon is left for a later heartbeat.
+func (j *judge) takeReport(now time.Time, node link.Key, report directory.Report) {
+	s := j.byKey[node]
+	if s.Tier != directory.IntakeTier || report == s.report {
+		return
+	}
+	if s.reports.AllowN(now, 1) {
+		s.report = report
+	}
 }
 
 // hangUp notes that a node's link has broken.
@@ -324,7 +344,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 }
 
 func (s *subject) verdict(now time.Time) directory.Entry {
-	e := directory.Entry{Node: s.Node, Status: directory.Absent, Strikes: max(s.strikes, s.charge)}
+	e := directory.Entry{Node: s.Node, Status: directory.Absent, Strikes: max(s.strikes, s.charge), Report: s.report}
 	if s.descriptor == nil {
 		return e
 	}

@@ -30,6 +30,8 @@ type AgentConfig struct {
 	// Unfit, if set, is asked at each heartbeat, from another goroutine. While it
 	// is true the node keeps silent, and so leaves the View, which it still follows.
 	Unfit func() bool
+	// Report, if set, is asked at each heartbeat too, and must not wait.
+	Report func() Report
 }
 
 // An Agent is the directory's part in a relay, a gateway or an intake node. It
@@ -167,8 +169,17 @@ func (a *Agent) greet(authority int, c *link.Conn) {
 		c.Queue(KindUpdate, a.edition.whole)
 	}
 	if !a.silent {
+		c.Queue(KindHeartbeat, a.report()) // first, or a closed cell would be listed as open for a moment
 		c.Send(KindDescriptor, a.descriptor)
 	}
+}
+
+// report returns the body of a heartbeat.
+func (a *Agent) report() []byte {
+	if a.cfg.Report == nil {
+		return nil
+	}
+	return a.cfg.Report().Marshal()
 }
 
 func (a *Agent) beat(ctx context.Context) {
@@ -183,7 +194,7 @@ func (a *Agent) beat(ctx context.Context) {
 			if a.silent = unfit; recovered {
 				a.sendAll(KindDescriptor, a.descriptor)
 			}
-			a.sendAll(KindHeartbeat, nil)
+			a.sendAll(KindHeartbeat, a.report())
 			a.mu.Unlock()
 		case <-ctx.Done():
 			return

@@ -445,7 +445,7 @@ func TestFiles(t *testing.T) {
 	if got, err := ParseNetwork(text); err != nil || fmt.Sprint(got) != fmt.Sprint(network) {
 		t.Errorf("%s came back as %v, %v", text, got, err)
 	}
-	roster := &Roster{[]Node{{7, 1, "r:1", key(3), [32]byte{}}, {8, IntakeTier, "i:1", key(4), [32]byte{5}}}}
+	roster := &Roster{[]Node{{7, 1, "r:1", key(3), [32]byte{}, 0}, {8, IntakeTier, "i:1", key(4), [32]byte{5}, 2}}}
 	text, _ = roster.Marshal()
 	if got, err := ParseRoster(text); err != nil || !slices.Equal(got.Nodes, roster.Nodes) {
 		t.Errorf("%s came back as %v, %v", text, got, err)

@@ -142,6 +142,7 @@ type Node struct {
 	Address  string
 	Identity link.Key
 	Service  [32]byte // of an intake node: its service's public key
+	Cell     uint8    // of an intake node: which of its service's clusters it is in
 }
 
 // Peer returns what it takes to dial the node.
@@ -165,6 +166,7 @@ type rosterLine struct {
 	Role string        `toml:"role"`
 	Peer
 	Service string `toml:"service,omitempty"`
+	Cell    uint8  `toml:"cell,omitempty"`
 }
 
 // LoadRoster reads the roster file at path.
@@ -182,7 +184,7 @@ func ParseRoster(text []byte) (*Roster, error) {
 	r, taken := new(Roster), make(map[sphinx.NodeID]bool)
 	var peers []Peer
 	for _, line := range file.Nodes {
-		node := Node{ID: line.ID, Tier: slices.Index(roles, line.Role), Address: line.Address, Identity: line.Identity}
+		node := Node{ID: line.ID, Tier: slices.Index(roles, line.Role), Address: line.Address, Identity: line.Identity, Cell: line.Cell}
 		service, err := hex.DecodeString(line.Service)
 		switch {
 		case taken[node.ID]:
@@ -193,6 +195,8 @@ func ParseRoster(text []byte) (*Roster, error) {
 			return nil, fmt.Errorf("node %d: set service to the service's public key, in hex", node.ID)
 		case node.Tier != IntakeTier && line.Service != "":
 			return nil, fmt.Errorf("node %d: only an intake has a service; remove it", node.ID)
+		case node.Tier != IntakeTier && line.Cell != 0:
+			return nil, fmt.Errorf("node %d: only an intake has a cell; remove it", node.ID)
 		}
 		copy(node.Service[:], service)
 		taken[node.ID] = true
@@ -205,7 +209,7 @@ func ParseRoster(text []byte) (*Roster, error) {
 func (r *Roster) Marshal() ([]byte, error) {
 	var file rosterFile
 	for _, n := range r.Nodes {
-		line := rosterLine{ID: n.ID, Role: roles[n.Tier], Peer: n.Peer()}
+		line := rosterLine{ID: n.ID, Role: roles[n.Tier], Peer: n.Peer(), Cell: n.Cell}
 		if n.Tier == IntakeTier {
 			line.Service = hex.EncodeToString(n.Service[:])
 		}

@@ -29,7 +29,8 @@ type Entry struct {
 	Node
 	Generation Generation
 	Status     Status
-	Strikes    uint8 // evictions for silence
+	Strikes    uint8  // evictions for silence
+	Report     Report // of an intake node: the last that was heard from it
 	key        keyBytes
 }
 
@@ -74,7 +75,7 @@ func (o *opinion) message(n *Network) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(o.epoch)-uint64(len(o.earlier)))
 	b = append(b, root[:]...)
 	for i := range o.entries {
-		b = appendEntry(b, &o.entries[i], hasNode|hasVerdict)
+		b = appendEntry(b, &o.entries[i], hasNode|hasVerdict|hasReport)
 	}
 	digest := sha256.Sum256(b)
 	o.id = sha256.Sum256(binary.BigEndian.AppendUint64(digest[:], uint64(o.epoch)))

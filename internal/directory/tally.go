@@ -76,7 +76,7 @@ func count(n *Network, opinions []*opinion) (*tally, error) {
 
 // elect returns what a majority holds of one node.
 func elect(n *Network, votes []Entry) Entry {
-	e := Entry{Node: votes[0].Node, Status: Absent}
+	e := Entry{Node: votes[0].Node, Status: Absent, Report: electReport(n, votes)}
 	e.Strikes = uint8(granted(n, votes, func(e Entry) int64 { return int64(e.Strikes) }))
 	type claim struct {
 		generation    Generation

@@ -75,6 +75,7 @@ const (
 	hasNode = 1 << iota
 	hasVerdict
 	hasKey
+	hasReport
 )
 
 func encodeUpdate(opinions, last []*opinion) []byte {
@@ -126,6 +127,9 @@ func (o *opinion) encode(from byte, base []Entry) []byte {
 		if e.Status.Listed() && e.key != was.key {
 			parts |= hasKey
 		}
+		if e.Report != was.Report {
+			parts |= hasReport
+		}
 		if parts != 0 {
 			changes, count = appendEntry(changes, &e, parts), count+1
 		}
@@ -139,7 +143,7 @@ func (o *opinion) encode(from byte, base []Entry) []byte {
 // bulk is about what o's entries take in an update, if they have nothing in common with a base.
 func (o *opinion) bulk() (size int64) {
 	for i := range o.entries {
-		size += int64(len(link.Key{}) + len(keyBytes{}) + len(o.entries[i].Address))
+		size += int64(len(link.Key{}) + len(keyBytes{}) + len(o.entries[i].Address) + len(o.entries[i].Report.Contact))
 	}
 	return size
 }
@@ -160,6 +164,7 @@ func appendEntry(b []byte, e *Entry, parts byte) []byte {
 		b = append(b, e.Address...)
 		if e.Tier == IntakeTier {
 			b = append(b, e.Service[:]...)
+			b = append(b, e.Cell)
 		}
 	}
 	if parts&hasVerdict != 0 {
@@ -168,6 +173,9 @@ func appendEntry(b []byte, e *Entry, parts byte) []byte {
 	}
 	if parts&hasKey != 0 {
 		b = append(b, e.key[:]...)
+	}
+	if parts&hasReport != 0 {
+		b = e.Report.append(b)
 	}
 	return b
 }
@@ -231,12 +239,13 @@ func (r *reader) entries(base []Entry) []Entry {
 	for n := r.count(2 * maxNodes); n > 0 && !r.bad; n-- {
 		id := sphinx.NodeID(r.count(math.MaxUint16))
 		e, known := entries[id]
-		parts := r.byte(hasNode | hasVerdict | hasKey)
+		parts := r.byte(hasNode | hasVerdict | hasKey | hasReport)
 		if parts&hasNode != 0 {
 			e.Node = Node{ID: id, Identity: link.Key(r.hash()), Tier: int(r.byte(IntakeTier))}
 			e.Address = string(r.bytes(int(r.byte(maxAddress))))
 			if e.Tier == IntakeTier {
 				e.Service = r.hash()
+				e.Cell = r.byte(math.MaxUint8)
 			}
 		} else if !known {
 			r.bad = true
@@ -247,6 +256,9 @@ func (r *reader) entries(base []Entry) []Entry {
 		}
 		if parts&hasKey != 0 {
 			e.key = r.hash()
+		}
+		if parts&hasReport != 0 {
+			e.Report = r.report()
 		}
 		if !e.Status.Listed() {
 			e.key = keyBytes{} // no signature covers it

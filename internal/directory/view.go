@@ -29,8 +29,9 @@ type View struct {
 	gateways   int // on the roster
 	tiers      [GatewayTier + 1][]sphinx.Ref
 	intakes    map[[32]byte][]sphinx.Ref
+	cells      map[[32]byte][]Cell
 	digest     uint32
-	public     hash // of the working nodes and their keys
+	public     hash // of the working nodes, their keys and their admissions
 }
 
 type member struct {
@@ -52,15 +53,17 @@ func internView(n *Network, epoch Epoch, loss uint8, entries []Entry) *View {
 	all := append(slices.Clone(working), loss)
 	for i := range entries {
 		e := &entries[i]
-		all = appendEntry(all, e, hasNode|hasVerdict|hasKey)
+		all = appendEntry(all, e, hasNode|hasVerdict|hasKey|hasReport)
 		if e.Status == Working {
 			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasVerdict|hasKey)
+			working = append(working, byte(e.Report.Admission))
 		}
 	}
 	id := sha256.Sum256(all)
 	v, _ := views.get(id, func() (*View, error) {
 		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, id: id, public: sha256.Sum256(working)}
 		v.index()
+		v.indexCells()
 		return v, nil
 	})
 	return v
@@ -111,7 +114,7 @@ func (v *View) member(id sphinx.NodeID) *member {
 // with the key to use now, in the order of their IDs.
 func (v *View) Nodes(tier int) []sphinx.Ref { return v.tiers[tier] }
 
-// Intakes is Nodes for the intake nodes of one service.
+// Intakes is Nodes for the intake nodes of one service, in all its cells.
 func (v *View) Intakes(service [32]byte) []sphinx.Ref { return v.intakes[service] }
 
 // Accepts reports whether ref's node is working, and its key is of the node's

@@ -53,6 +53,7 @@ type Role struct {
 	OnView    func(*directory.View)    // any goroutine
 	OnEdition func(*directory.Edition) // any goroutine
 	Unfit     func() bool              // to stay out of the view; any goroutine
+	Report    func() directory.Report  // for each heartbeat; any goroutine
 }
 
 // A Mixer is one hop. Only Run, View, Clock, Network and Linked may be called from outside its Role.
@@ -106,6 +107,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		OnView:    role.OnView,
 		OnEdition: role.OnEdition,
 		Unfit:     m.unfit,
+		Report:    role.Report,
 	})
 	n.ShowClock(m.Clock())
 	return m, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/internal/directory"
@@ -27,6 +28,7 @@ var (
 type ClientConfig struct {
 	Network *directory.Network
 	Service [32]byte // whose intake nodes Send reaches
+	Cell    uint8    // which of the service's cells, until SetCell
 
 	// Gateways and Absences are what OnGateways and OnAbsences last reported, if anything.
 	Gateways []directory.Peer
@@ -69,6 +71,7 @@ type Client struct {
 	cancel   context.CancelFunc
 	done     sync.WaitGroup
 	waiting  chan []byte // messages, for a padded Client's clock
+	cell     atomic.Uint32
 
 	mu      sync.Mutex
 	sample  []*guard // in order of preference
@@ -81,6 +84,7 @@ type Client struct {
 	ready struct { // for toService
 		sync.Mutex
 		view      *directory.View
+		cell      uint8
 		envelopes []envelope
 	}
 }
@@ -89,6 +93,7 @@ type Client struct {
 func NewClient(cfg ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), ctx: ctx, cancel: cancel}
+	c.SetCell(cfg.Cell)
 	rand.Read(c.secret[:])
 	c.shift = uint8(mix.Rand.IntN(mix.Shifts))
 	c.mu.Lock()
@@ -112,6 +117,14 @@ func (c *Client) Close() {
 
 // View returns the newest view, or nil before the first.
 func (c *Client) View() *directory.View { return c.follower.View() }
+
+// SetCell has all packets from now on go to one cell of the service, cover included.
+func (c *Client) SetCell(cell uint8) { c.cell.Store(uint32(cell)) }
+
+// destination returns the cell that packets go to.
+func (c *Client) destination(v *directory.View) directory.Cell {
+	return v.Cell(c.cfg.Service, uint8(c.cell.Load()))
+}
 
 // Trouble returns why a link to a gateway last failed, or nil. It is for telling
 // a person why there are no Mailboxes.
@@ -147,7 +160,7 @@ func working(v *directory.View, gateway link.Key) (sphinx.Ref, bool) {
 	return ref, ok && n.Tier == directory.GatewayTier && v.Accepts(ref)
 }
 
-// Send sends message to a random intake node of the service, over a fresh path.
+// Send sends message to a random intake node of the cell, over a fresh path.
 // It never blocks. An error means only that this packet is lost.
 func (c *Client) Send(message []byte) error {
 	_, err := c.SendTimed(message)
@@ -203,12 +216,17 @@ const envelopeBatch = 4
 func (c *Client) toService(v *directory.View) (_ *envelope, err error) {
 	c.ready.Lock()
 	defer c.ready.Unlock()
+	cell := c.destination(v)
+	if c.ready.cell != cell.Number {
+		c.ready.cell = cell.Number
+		c.ready.envelopes = nil
+	}
 	if c.ready.view != v || len(c.ready.envelopes) == 0 {
 		count := envelopeBatch
 		if c.ready.view != v { // views change in flurries, and a quiet source would waste the rest
 			c.ready.view, count = v, 1
 		}
-		if c.ready.envelopes, err = address(v, v.Intakes(c.cfg.Service), count); err != nil {
+		if c.ready.envelopes, err = address(v, cell.Working, count); err != nil {
 			return nil, err
 		}
 	}

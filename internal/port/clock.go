@@ -58,8 +58,8 @@ func (c *Client) sendAt(at time.Time) {
 	default:
 	}
 	next := func(v *directory.View) (*envelope, error) {
-		// A service that leaves the view must not thereby show a watcher which links are its sources'.
-		if len(v.Intakes(c.cfg.Service)) == 0 {
+		// A cell that leaves the view must not thereby show a watcher which links are its sources'.
+		if len(c.destination(v).Working) == 0 {
 			fill = (*envelope).Cover
 			return toGateway(v)
 		}

@@ -37,6 +37,8 @@ type ServerConfig struct {
 	OnView func(*directory.View)
 	// Unfit, if set, keeps the node out of the view for as long as it is true.
 	Unfit func() bool
+	// Report, if set, gives what the view is to say of the node.
+	Report func() directory.Report
 }
 
 // A Server is an intake node's attachment: the last hop of sources' packets,
@@ -71,6 +73,7 @@ func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
 		Tick:      s.tick,
 		OnView:    cfg.OnView,
 		Unfit:     cfg.Unfit,
+		Report:    cfg.Report,
 	})
 	if err != nil {
 		return nil, err

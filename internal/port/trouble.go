@@ -49,11 +49,10 @@ func (c *Client) Diagnose() error {
 			return ErrNetworkDown
 		}
 	}
-	if len(v.Intakes(c.cfg.Service)) > 0 {
+	if len(c.destination(v).Working) > 0 {
 		return nil
 	}
-	servesIt := func(n directory.Node) bool { return n.Tier == directory.IntakeTier && n.Service == c.cfg.Service }
-	if slices.ContainsFunc(v.Roster(), servesIt) {
+	if len(v.Cells(c.cfg.Service)) > 0 {
 		return ErrServiceDown
 	}
 	return ErrUnknownService

@@ -58,10 +58,12 @@ func (k *keys) check() []byte {
 	return sum[:16]
 }
 
-// nameOf returns the ID of the session that an offer opens. Nobody can choose another's.
-func nameOf(secret *key, offer []byte) ID {
+// nameOf returns the ID of the session that an offer opens in a cell. Nobody can choose another's.
+func nameOf(secret *key, offer []byte, cell uint8) ID {
 	sum := sha256.Sum256(append(append([]byte("wick 1 session"), secret[:]...), offer...))
-	return ID(sum[:])
+	id := ID(sum[:])
+	id[len(id)-1] = cell
+	return id
 }
 
 // A Puzzle is a proof of work that a service under pressure demands before it opens a session.
@@ -88,6 +90,8 @@ type Hello struct {
 	Knock bool
 	// Returning says that the source has had a session with this service before. Nothing proves it.
 	Returning bool
+	// Pinned says that the source asks for this very cell, and would go to no other.
+	Pinned bool
 	// Challenge and Nonce answer a [Puzzle], if the source has been given one.
 	Challenge, Nonce uint64
 
@@ -98,7 +102,7 @@ type Hello struct {
 }
 
 func (h *Hello) plaintext() []byte {
-	plain := append(wire.AppendFlags(nil, h.Knock, h.Returning), h.secret[:]...)
+	plain := append(wire.AppendFlags(nil, h.Knock, h.Returning, h.Pinned), h.secret[:]...)
 	plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(plain, h.Challenge), h.Nonce)
 	return h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
 }
@@ -130,13 +134,13 @@ func ParseHello(service hpke.PrivateKey, message []byte) (*Hello, error) {
 func parseHello(id ID, plain []byte) (*Hello, error) {
 	var work [16]byte
 	h, r := &Hello{ID: id}, wire.NewReader(plain)
-	r.Flags(&h.Knock, &h.Returning)
+	r.Flags(&h.Knock, &h.Returning, &h.Pinned)
 	r.Fill(h.secret[:])
 	r.Fill(work[:])
 	h.Challenge, h.Nonce = binary.BigEndian.Uint64(work[:]), binary.BigEndian.Uint64(work[8:])
 	h.offer, h.life = r.Blob(), life(r.Uint32())
 	h.supply.Parse(r)
-	if r.Err() != nil || !h.Knock && nameOf(&h.secret, h.offer) != id {
+	if r.Err() != nil || !h.Knock && nameOf(&h.secret, h.offer, id.Cell()) != id {
 		return nil, ErrForged
 	}
 	return h, nil

@@ -3,6 +3,7 @@
 //
 //	source.go  takes replies        slot.go   sends, in the slots that pacer.go draws
 //	intake.go  takes packets        reply.go  spends blocks, as policy.go advises
+//	cell.go    chooses where to open
 //	end.go     is what both share   packet.go and handshake.go are the formats
 //
 // A driver holds one of them under a lock, and after anything that happens to it (a packet, a
@@ -30,7 +31,7 @@ import (
 	"example.org/wick/sphinx"
 )
 
-// An ID names a session.
+// An ID names a session. Its last byte is the number of its cell.
 type ID [16]byte
 
 // A Change is one entry of saved state to put, or to delete if Value is nil.

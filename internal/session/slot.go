@@ -215,6 +215,7 @@ func (s *Source) asked(now time.Time) {
 // hello returns a hello, or once there are keys a knock.
 func (s *Source) hello(now time.Time) []byte {
 	h := Hello{ID: s.id, Knock: s.offer == nil, Returning: s.returning, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
+	h.Pinned = s.choice.pinned
 	var fresh *supply.Supply
 	if h.Knock {
 		h.offer = s.keys.check()

@@ -32,6 +32,8 @@ type SourceConfig struct {
 	Constant bool
 	// Returning is passed on in the [Hello].
 	Returning bool
+	// Cell, if set, is the only cell in which a new session is to open.
+	Cell *uint8
 	// Trace asks for Events.
 	Trace bool
 	// Mint and Rand are for simulations. Left nil, they are the real thing.
@@ -52,6 +54,7 @@ type Source struct {
 	net       supply.Network // nil until the first SetNetwork
 	mailboxes []supply.Mailbox
 
+	choice    choice
 	returning bool
 	secret    key
 	offer     hpke.PrivateKey // until the welcome
@@ -97,6 +100,9 @@ func newSource(now time.Time, config SourceConfig) *Source {
 		talkedAt:   now, // so that the stock fills at once
 	}
 	s.restartCeilings()
+	if config.Cell != nil {
+		s.choice = choice{cell: *config.Cell, pinned: true}
+	}
 	s.pacer.draw(now)
 	return s
 }
@@ -113,7 +119,7 @@ func NewSource(now time.Time, config SourceConfig) (*Source, error) {
 func (s *Source) startHandshake() (err error) {
 	cryptorand.Read(s.secret[:])
 	if s.offer, err = hpke.MLKEM768X25519().GenerateKey(); err == nil {
-		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes())
+		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes(), s.choice.cell)
 	}
 	s.newest, s.errand, s.errandAt, s.puzzle = 0, 0, time.Time{}, nil
 	s.Streams.Restart()
@@ -132,6 +138,8 @@ func RestoreSource(now time.Time, config SourceConfig, entries []Change) (*Sourc
 	if r.Flags(&s.confirmed); r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
 	}
+	s.choice.cell = s.id.Cell()
+	s.choice.drawn = true
 	s.nextLife()
 	s.dirty = true
 	return s, nil
@@ -247,7 +255,10 @@ func (s *Source) verdict(sealed []byte) error {
 	case cause == Unknown && !opening:
 		return s.startHandshake()
 	case cause == Refused && opening:
-		s.finish(Refused, true)
+		moved := s.leaveRefusingCell()
+		if !moved {
+			s.finish(Refused, true)
+		}
 	case cause == Running && opening && s.puzzle == nil:
 		if puzzle.Challenge != s.work.challenge || puzzle.Work(s.work.nonce) < puzzle.Bits {
 			s.puzzle = &puzzle
@@ -324,6 +335,7 @@ func (s *Source) copies() int { return sure(s.net.Loss(), missNote) }
 
 // Flush returns what is to be saved, and adjusts the pace to what there is to send.
 func (s *Source) Flush(now time.Time) *Batch {
+	s.leaveSilentCell(now)
 	s.settle()
 	s.plan(now)
 	if s.Streams.Advancing() {

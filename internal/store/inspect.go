@@ -48,7 +48,7 @@ func readDisk(cfg Config) (report, error) {
 	switch {
 	case err == nil:
 	case err == errOtherKey:
-		return r, fmt.Errorf("the data in %s was %w: give this node its cluster's key", cfg.Dir, err)
+		return r, fmt.Errorf("the data in %s was %w: give this node its cluster's key, and check that the disk is from this node's cell", cfg.Dir, err)
 	case errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fileutil.ErrLocked):
 		return r, fmt.Errorf("%s is in use: stop the node that is running on it", cfg.Dir)
 	case errors.Is(err, errDanglingLink) || fromSystem && !errors.Is(err, os.ErrNotExist):

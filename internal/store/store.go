@@ -28,6 +28,7 @@
 //	commit.go   save their changes in groups, behind the fence
 //	swap.go     save the keys that belong to no shard
 //	route.go    carry packets and calls to a shard's owner
+//	remote.go   carry requests from other clusters
 //	upkeep.go   compact, and measure the spool, and memory.go its memory
 package store
 
@@ -92,6 +93,8 @@ type Config struct {
 	Peers []string
 	// Cap is the size in bytes at which the spool is Full. Zero means 2 GiB.
 	Cap int64
+	// Ask, if set, answers what a Remote sends, even while the node waits to start.
+	Ask func(ctx context.Context, request []byte) ([]byte, error)
 	// Log is told what the node waits for, and when shards move.
 	Log *slog.Logger
 	// Dial and Listen, if set, make all of the node's sockets.
@@ -239,6 +242,8 @@ func (s *Store) listen() error {
 	mux.HandleFunc("POST /wick/signs", s.running(s.serveSigns))
 	mux.HandleFunc("POST /wick/packets", s.servePackets)
 	mux.HandleFunc("POST /wick/call/{shard}", s.serveCall)
+	mux.HandleFunc("POST /wick/ask", s.serveAsk)
+	mux.HandleFunc("POST /wick/ping", s.running(s.servePing))
 	mux.HandleFunc("/", s.serveRaft)
 	s.server = &http.Server{
 		Handler:           mux,

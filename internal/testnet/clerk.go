@@ -23,12 +23,14 @@ type clerk struct {
 
 	mu          sync.Mutex
 	descriptors map[link.Key]*directory.Descriptor
+	reports     map[link.Key]directory.Report
 	sent        map[*link.Conn]*directory.Edition // the last to each listener; nil has it sent a whole one
 	changed     bool
 }
 
 func (c *clerk) run(ctx context.Context, address string) error {
 	c.descriptors, c.sent = make(map[link.Key]*directory.Descriptor), make(map[*link.Conn]*directory.Edition)
+	c.reports = make(map[link.Key]directory.Report)
 	endpoint := link.Endpoint{Identity: c.identity}
 	ln, err := endpoint.Listen(address)
 	if err != nil {
@@ -65,6 +67,9 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 		if err != nil {
 			break
 		}
+		if kind == directory.KindHeartbeat {
+			c.takeReport(conn.Peer(), body)
+		}
 		if d, err := directory.ParseDescriptor(body); kind == directory.KindDescriptor && err == nil {
 			c.mu.Lock()
 			mine, c.descriptors[conn.Peer()], c.sent[conn], c.changed = d, d, nil, true
@@ -80,10 +85,20 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 	c.changed = true
 }
 
+func (c *clerk) takeReport(node link.Key, heartbeat []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	report, err := directory.ParseReport(heartbeat)
+	if err == nil && report != c.reports[node] {
+		c.reports[node] = report
+		c.changed = true
+	}
+}
+
 func (c *clerk) sign(now time.Time, to link.Key) *directory.Book {
 	entries := make([]directory.Entry, len(c.roster.Nodes))
 	for i, n := range c.roster.Nodes {
-		entries[i] = directory.Entry{Node: n, Status: directory.Absent}
+		entries[i] = directory.Entry{Node: n, Status: directory.Absent, Report: c.reports[n.Identity]}
 		if d := c.descriptors[n.Identity]; d != nil {
 			entries[i].Generation, entries[i].Status = d.Generation, directory.Working
 		}

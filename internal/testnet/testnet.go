@@ -47,8 +47,10 @@ type Options struct {
 	Liars int
 	Lie   func(to link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor)
 
-	// Intakes nodes of Service are put on the roster, for the test to run.
+	// Intakes nodes of Service are put on the roster, for the test to run: so many in each
+	// of its Cells, or in one if that is zero. They are in the order of their cells.
 	Intakes int
+	Cells   int
 	Service [32]byte
 
 	// Hooks, if set, gives each relay's and gateway's hooks, whenever it starts.
@@ -143,7 +145,7 @@ func New(dir string, o Options) (*Net, error) {
 	}
 
 	relays := cmp.Or(o.Relays, 2)
-	for tier, size := range []int{relays, relays, relays, cmp.Or(o.Gateways, 2), o.Intakes} {
+	for tier, size := range []int{relays, relays, relays, cmp.Or(o.Gateways, 2), o.Intakes * max(o.Cells, 1)} {
 		for range size {
 			nd, _ := add()
 			n.enrol(nd, tier)
@@ -177,6 +179,7 @@ func (n *Net) enrol(nd *Node, tier int) {
 	switch tier {
 	case directory.IntakeTier:
 		nd.Service = n.options.Service
+		nd.Cell = uint8(len(n.Tiers[tier]) / n.options.Intakes)
 	case directory.GatewayTier:
 		nd.run = func(ctx context.Context) error { return gateway.Run(ctx, nd.Config, n.hooks(nd)) }
 		n.Network.Gateways = append(n.Network.Gateways, nd.Peer())

@@ -39,24 +39,26 @@ type Service struct {
 	t testnet.T
 }
 
-// New starts a network, and creates a cluster of options.Intakes nodes, or one, each with the
-// settings in common. It starts none of them.
+// New starts a network, and creates a cluster of options.Intakes nodes, or one, in each of
+// options.Cells. Every node has the settings in common. It starts none of them.
 func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 	t.Helper()
 	dir := t.TempDir()
 	common.Key = filepath.Join(dir, "service.key")
 	address := must.Get(intake.NewKey(common.Key))(t)
 	options.Service, options.Intakes = address, max(options.Intakes, 1)
-	s := &Service{Net: testnet.Start(t, options), Address: address, Nodes: make([]*intake.Node, options.Intakes), t: t}
+	s := &Service{Net: testnet.Start(t, options), Address: address, t: t}
 
 	nodes := s.Net.Tiers[directory.IntakeTier]
+	s.Nodes = make([]*intake.Node, len(nodes))
 	host, _, _ := net.SplitHostPort(nodes[0].Address)
 	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
 	for i, nd := range nodes {
 		cfg := common
 		cfg.Config, cfg.Dir, cfg.Cluster = nd.Config, filepath.Join(dir, fmt.Sprint("spool-", i)), cluster(i)
-		for j := range nodes {
-			if j != i {
+		cfg.Cell = wick.Cell(nd.Cell)
+		for j, peer := range nodes {
+			if j != i && peer.Cell == nd.Cell {
 				cfg.Peers = append(cfg.Peers, cluster(j))
 			}
 		}

@@ -1,0 +1,33 @@
+package wick
+
+import (
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/session"
+)
+
+// A Cell is the number of one of the independent clusters that serve an address. Most services
+// have only cell 0. A session opens in one cell, and stays there.
+type Cell uint8
+
+// Cell returns the cell that holds the session.
+func (id SessionID) Cell() Cell { return Cell(session.ID(id).Cell()) }
+
+// vacancies returns the cells that a new session could go to.
+func vacancies(cells []directory.Cell) (up []session.Vacancy) {
+	for _, c := range cells {
+		if len(c.Working) > 0 && c.Admission != directory.Retired {
+			up = append(up, session.Vacancy{Cell: c.Number, Reluctance: int(c.Admission)})
+		}
+	}
+	return up
+}
+
+// followCell has the port send to the session's cell, and tells the state machine of that cell's nodes.
+// It is called after whatever may have changed the view or the cell.
+func (s *source) followCell(now time.Time) {
+	s.cell = s.machine.Cell()
+	s.port.SetCell(s.cell)
+	s.machine.SetService(now, s.view.Cell(s.address, s.cell).Working)
+}

@@ -1,0 +1,153 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/session"
+	"example.org/wick/internal/store"
+)
+
+// An Admission says whether a cell takes new sessions.
+type Admission = directory.Admission
+
+const (
+	// CellOpen takes them.
+	CellOpen = directory.Open
+	// CellFull has no room now, and opens again by itself.
+	CellFull = directory.Full
+	// CellClosed was closed by its operator. It takes only sources that ask for it by [wick.Config.Cell].
+	CellClosed = directory.Closed
+)
+
+// admissionEvery is how often a node reads what its operator has ordered, and how full its cell is.
+const admissionEvery = time.Second
+
+// admission is the seats' ledger as this node last read it.
+//
+// The operator's order is kept in the ledger, because every new session first raises a count there.
+// So a cell is found empty and retired in one swap, and no session can open in between.
+type admission struct {
+	ordered atomic.Uint32 // an Admission, but never Full
+	seated  atomic.Int64
+}
+
+func (a *admission) order() Admission { return Admission(a.ordered.Load()) }
+
+// readLedger returns the ledger, and its revision.
+func (n *Node) readLedger(ctx context.Context) (l ledger, revision int64, err error) {
+	entry, err := n.store.Get(ctx, seatsKey)
+	if err != nil {
+		return l, 0, err
+	}
+	copy(l[:], entry.Value)
+	n.admission.ordered.Store(uint32(l.order()))
+	n.admission.seated.Store(int64(l.total()))
+	return l, entry.Revision, nil
+}
+
+// followAdmission reads the ledger until the node stops.
+func (n *Node) followAdmission() {
+	for {
+		select {
+		case <-time.After(admissionEvery):
+			n.readLedger(n.ctx) // after a failure, the last reading stands
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// report returns what the view is to say of this node.
+func (n *Node) report() directory.Report {
+	report := directory.Report{Admission: n.admission.order(), Contact: n.neighbours.contact}
+	// A change wakes every source, which is of no use if they have nowhere else to go.
+	hasOthers := len(n.neighbours.cells()) > 1
+	if report.Admission == directory.Open && hasOthers && n.full() {
+		report.Admission = directory.Full
+	}
+	return report
+}
+
+// full reports whether a newcomer would do better in another cell.
+func (n *Node) full() bool {
+	return n.admission.seated.Load() >= int64(n.seats.limit) || n.brimming()
+}
+
+// closedTo reports whether the operator's order keeps a hello out.
+func (n *Node) closedTo(hello *session.Hello) bool {
+	order := n.admission.order()
+	return order == directory.Retired || order == directory.Closed && !hello.Pinned
+}
+
+func (n *Node) cellState(ctx context.Context, _ none) (cells.State, error) {
+	l, _, err := n.readLedger(ctx)
+	state := cells.State{Admission: l.order(), Sessions: l.total()}
+	if state.Admission == directory.Open && n.full() {
+		state.Admission = directory.Full
+	}
+	return state, err
+}
+
+// changeAdmission carries out an operator's order to open, close or retire this cell.
+func (n *Node) changeAdmission(ctx context.Context, order Admission) (none, error) {
+	for {
+		err := n.tryOrder(ctx, order)
+		if !errors.Is(err, store.ErrConflict) {
+			return none{}, err
+		}
+	}
+}
+
+func (n *Node) tryOrder(ctx context.Context, order Admission) error {
+	l, revision, err := n.readLedger(ctx)
+	switch {
+	case err != nil || l.order() == order:
+		return err
+	case l.order() == directory.Retired:
+		return errors.New("the cell is retired, which is final: add a new one")
+	case order == directory.Retired:
+		if err := n.checkRetirement(ctx, &l); err != nil {
+			return err
+		}
+	}
+	l.setOrder(order)
+	if err := n.store.Swap(ctx, store.Change{Key: seatsKey, Value: l[:]}, revision); err != nil {
+		return err
+	}
+	n.admission.ordered.Store(uint32(order))
+	n.log.Info("the operator has changed this cell's admission", "cell", n.cfg.Cell, "now", order.String())
+	return nil
+}
+
+// checkRetirement fails if anything would be lost with this cell.
+func (n *Node) checkRetirement(ctx context.Context, l *ledger) error {
+	switch {
+	case len(n.Cells()) < 2:
+		return errors.New("this is the service's only cell")
+	case l.order() != directory.Closed:
+		return errors.New("the cell still takes newcomers: close it first, with `wick cluster close`")
+	case l.total() > 0:
+		return fmt.Errorf("the cell still has %d sessions: wait for them to end, or end them", l.total())
+	}
+	if err := n.checkEmpty(ctx, recordSpace, "records of sessions that are over: delete them, once they are no longer needed"); err != nil {
+		return err
+	}
+	if n.cfg.BeforeRetire != nil {
+		return n.cfg.BeforeRetire(ctx)
+	}
+	return n.checkEmpty(ctx, sharedSpace, "shared entries: the service must move or delete them")
+}
+
+func (n *Node) checkEmpty(ctx context.Context, space, what string) error {
+	entries, err := n.pager(ctx)(space, "", 1)
+	if len(entries) > 0 {
+		return errors.New("the cell still has " + what)
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+package intake
+
+// A service may have many cells: clusters that share its address, and no consensus.
+//
+//	cell.go       which cells there are, and that this node is in the right one
+//	admission.go  whether this cell takes newcomers, and its retirement
+//	method.go     requests from one cell to another
+//	remote.go     calls and records of sessions in other cells
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/store"
+)
+
+// rivalTimeout is how long a starting node waits to hear from a stranger in its own cell.
+const rivalTimeout = 2 * time.Second
+
+// CellInfo is one cell, as the authorities last saw it.
+type CellInfo struct {
+	Cell      wick.Cell
+	Working   int // how many of its nodes are in the view
+	Admission Admission
+}
+
+// neighbours is what a node knows of the service's cells.
+type neighbours struct {
+	secret  secret
+	key     cells.ContactKey
+	contact string // this node's
+	list    atomic.Pointer[cells.List]
+	changed chan struct{}
+
+	mu      sync.Mutex
+	remotes map[wick.Cell]*store.Remote
+}
+
+func (nb *neighbours) init(cfg Config, s secret) {
+	nb.secret = s
+	nb.key = cells.ContactKey{Cipher: s.derive("contact"), Nonce: s.derive("contact nonce")}
+	nb.contact = nb.key.Seal(uint8(cfg.Cell), cfg.Cluster)
+	nb.changed = make(chan struct{}, 1)
+	nb.remotes = map[wick.Cell]*store.Remote{}
+	remembered := cells.Load(cfg.Dir)
+	nb.list.Store(&remembered)
+}
+
+func (nb *neighbours) cells() cells.List { return *nb.list.Load() }
+
+func (nb *neighbours) close() {
+	nb.mu.Lock()
+	defer nb.mu.Unlock()
+	for _, remote := range nb.remotes {
+		remote.Close()
+	}
+}
+
+// Cell returns the cell that this node is in.
+func (n *Node) Cell() wick.Cell { return n.cfg.Cell }
+
+// Cells returns the service's cells in order: this node's own, and those that are down, but none
+// that is retired. It follows the authorities' roster, and never waits.
+func (n *Node) Cells() []CellInfo {
+	var infos []CellInfo
+	for _, c := range n.neighbours.cells() {
+		if c.Admission != directory.Retired {
+			infos = append(infos, CellInfo{Cell: wick.Cell(c.Number), Working: c.Working(), Admission: c.Admission})
+		}
+	}
+	return infos
+}
+
+// followCells takes a new view. It fails if the roster has this node in another cell than its file.
+func (n *Node) followCells(v *directory.View, identity link.Key) error {
+	self, known := v.Lookup(identity)
+	if known && wick.Cell(self.Cell) != n.cfg.Cell {
+		return fmt.Errorf("the roster has this node in cell %d, and its file in cell %d: correct `cell` in one of them, or check which identity the file names",
+			self.Cell, n.cfg.Cell)
+	}
+	nb := &n.neighbours
+	next := nb.cells().Next(v.Cells(n.address), nb.key)
+	nb.list.Store(&next)
+	signal(nb.changed)
+	return nil
+}
+
+// rememberCells keeps the list in the node's folder, until the node stops.
+func (n *Node) rememberCells() {
+	saved := cells.Load(n.cfg.Dir)
+	for {
+		select {
+		case <-n.neighbours.changed:
+		case <-n.ctx.Done():
+			return
+		}
+		lasting := n.neighbours.cells().Lasting()
+		if reflect.DeepEqual(lasting, saved) {
+			continue
+		}
+		if err := lasting.Save(n.cfg.Dir); err != nil {
+			n.log.Warn("cannot save the list of cells", "why", err)
+			continue
+		}
+		saved = lasting
+	}
+}
+
+// checkNoRival fails if another cluster already serves this node's cell, as when a new cell was given
+// no number. Each would tell the other's sources that their sessions are gone. The store's own guard
+// looks after the nodes in peers.
+func (n *Node) checkNoRival() error {
+	own, _ := n.neighbours.cells().Find(uint8(n.cfg.Cell))
+	var strangers []string
+	for _, other := range own.Nodes {
+		familiar := other.Address == n.cfg.Cluster || slices.Contains(n.cfg.Peers, other.Address)
+		if other.Working && other.Address != "" && !familiar {
+			strangers = append(strangers, other.Address)
+		}
+	}
+	if len(strangers) == 0 {
+		return nil
+	}
+	remote, err := n.remote(n.cfg.Cell)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, rivalTimeout)
+	defer cancel()
+	era, err := cells.Ask[uint64](ctx, cells.To(remote, strangers), cells.MethodEra, nil)
+	if err == nil && era != n.store.Era() {
+		return fmt.Errorf("another cluster, with a node among %v, already serves cell %d: stop it, or if this is a new cell, "+
+			"give it a number of its own in its files and in the roster, and create it again", strangers, n.cfg.Cell)
+	}
+	return nil
+}
+
+// remote returns the way to a cell's nodes, which takes that cell's key.
+func (n *Node) remote(cell wick.Cell) (*store.Remote, error) {
+	nb := &n.neighbours
+	nb.mu.Lock()
+	defer nb.mu.Unlock()
+	if remote := nb.remotes[cell]; remote != nil {
+		return remote, nil
+	}
+	remote, err := store.NewRemote(store.Config{Key: nb.secret.storeKey(cell), Dial: n.cfg.Hooks.Dial})
+	if err != nil {
+		return nil, err
+	}
+	nb.remotes[cell] = remote
+	return remote, nil
+}

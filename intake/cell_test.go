@@ -1,0 +1,182 @@
+package intake_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func sourceFor(s *testservice.Service, cell wick.Cell) wick.Config {
+	return sourceWith(s.Source(), cell)
+}
+
+// countByCell counts sessions by their cells.
+func countByCell(sessions []*wick.Session) map[wick.Cell]int {
+	counts := map[wick.Cell]int{}
+	for _, session := range sessions {
+		counts[session.ID().Cell()]++
+	}
+	return counts
+}
+
+// converse has a node write to a session, and its source read that.
+func converse(t *testing.T, from *intake.Node, session *wick.Session, text string) {
+	t.Helper()
+	ctx := testservice.Context(t)
+	must.Get(from.Call(ctx, session.ID(), []byte(text)))(t)
+	var stream *wick.Stream
+	if streams := session.Status().Streams; len(streams) > 0 {
+		stream = must.Get(session.Stream(streams[0].ID))(t)
+	} else {
+		stream = must.Get(session.AcceptStream(ctx))(t)
+	}
+	expect(t, stream, text)
+}
+
+func TestSourcesSpreadOverCellsAndAnyNodeReachesThem(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{Answer: tell})
+	configs := sources(s, 40) // a cell gets none once in three million runs
+	sessions := dialAll(t, s, configs...)
+	if counts := countByCell(sessions); len(counts) != 3 || len(sessions) != 40 {
+		t.Fatalf("the sessions are in cells %v", counts)
+	}
+	for i, session := range sessions[:9] {
+		node, id := s.Nodes[i%3], session.ID()
+		converse(t, node, session, "hello")
+		if status := must.Get(node.Status(ctx, id))(t); status.State != wick.Open {
+			t.Errorf("the session is %v", status.State)
+		}
+		if node.Owns(id) != (node.Cell() == id.Cell()) {
+			t.Errorf("cell %d is wrong about owning %v", node.Cell(), id)
+		}
+	}
+
+	before := sessions[20].ID()
+	sessions[20].Close()
+	resumed := must.Get(s.Dial(sourceWith(configs[20], before.Cell()+1)))(t)
+	if resumed.ID() != before {
+		t.Fatalf("%v came back as %v", before, resumed.ID())
+	}
+	converse(t, s.Nodes[0], resumed, "again")
+
+	for _, id := range []wick.SessionID{{15: 1}, {15: 200}} {
+		if _, err := s.Nodes[0].Status(ctx, id); !errors.Is(err, intake.ErrNoSession) {
+			t.Errorf("%v: %v", id, err)
+		}
+	}
+}
+
+func sourceWith(cfg wick.Config, cell wick.Cell) wick.Config {
+	cfg.Cell = &cell
+	return cfg
+}
+
+func TestRecordsAreReadFromAnotherCell(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	value := func(i byte) []byte { return bytes.Repeat([]byte{i}, 250<<10) } // so that pages are cut
+	put := func(tx *wick.Tx, request []byte) ([]byte, error) {
+		tx.Put(fmt.Sprintf("part/\xff%02d", request[0]), value(request[0]))
+		return nil, nil
+	}
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: put})
+	id := must.Get(s.Dial(sourceFor(s, 1)))(t).ID()
+	for i := range byte(10) {
+		must.Get(s.Nodes[0].Call(ctx, id, []byte{i}))(t)
+	}
+	var next byte
+	for record, err := range s.Nodes[0].Records(ctx, id, "") {
+		if err != nil || record.Session != id || !bytes.Equal(record.Value, value(next)) {
+			t.Fatalf("record %d is %q: %v", next, record.Key, err)
+		}
+		next++
+	}
+	if next != 10 {
+		t.Errorf("read %d records", next)
+	}
+	if got := must.Get(s.Nodes[0].Record(ctx, id, "part/\xff03"))(t); !bytes.Equal(got, value(3)) {
+		t.Error("read the wrong record")
+	}
+	if got := must.Get(s.Nodes[0].Record(ctx, id, "part/\xff0"))(t); got != nil {
+		t.Error("read a record that does not exist")
+	}
+}
+
+var whoIs = intake.Method[string, wick.Cell]("test.who")
+
+func serveWhoIs(n *intake.Node) {
+	whoIs.Serve(n, func(_ context.Context, refusal string) (wick.Cell, error) {
+		if refusal != "" {
+			return 0, errors.New(refusal)
+		}
+		return n.Cell(), nil
+	})
+}
+
+func TestACellThatIsDownStallsOnlyItsOwnSessions(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: tell})
+	serveWhoIs(s.Nodes[0])
+	serveWhoIs(s.Nodes[1])
+	for cell := range wick.Cell(2) {
+		if got := must.Get(whoIs.Ask(ctx, s.Nodes[0], cell, ""))(t); got != cell {
+			t.Errorf("cell %d answered for %d", got, cell)
+		}
+		if _, err := whoIs.Ask(ctx, s.Nodes[0], cell, "no"); err == nil || err.Error() != "no" {
+			t.Errorf("cell %d's refusal came as %v", cell, err)
+		}
+	}
+	if _, err := whoIs.Ask(ctx, s.Nodes[0], 2, ""); !errors.Is(err, intake.ErrNoCell) {
+		t.Errorf("asking a cell that does not exist: %v", err)
+	}
+	inside := dialAll(t, s, sourceFor(s, 0), sourceFor(s, 1))
+
+	s.Stop(1)
+	if counts := countByCell(dialAll(t, s, sources(s, 8)...)); counts[0] != 8 {
+		t.Errorf("newcomers are in cells %v", counts)
+	}
+	converse(t, s.Nodes[0], inside[0], "still here")
+	if _, err := whoIs.Ask(ctx, s.Nodes[0], 1, ""); !errors.Is(err, intake.ErrCellSilent) {
+		t.Errorf("asking a cell that is down: %v", err)
+	}
+	want := []intake.CellInfo{{Cell: 0, Working: 1}, {Cell: 1}}
+	testnet.Eventually(t, "the cell to be listed as down", func() bool { return slices.Equal(s.Nodes[0].Cells(), want) })
+
+	called := make(chan error, 1)
+	go func() {
+		_, err := s.Nodes[0].Call(ctx, inside[1].ID(), []byte("back"))
+		called <- err
+	}()
+	s.Start()
+	must.Succeed(t, <-called)
+	expect(t, must.Get(inside[1].AcceptStream(ctx))(t), "back")
+}
+
+func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{Admit: 2})
+	var inside []*wick.Session
+	for _, cfg := range sources(s, 8) {
+		inside = append(inside, dialAll(t, s, cfg)...)
+	}
+	if counts := countByCell(inside); len(inside) != 6 {
+		t.Errorf("the sessions are in cells %v", counts)
+	}
+	testnet.Eventually(t, "every cell to be listed as full", func() bool {
+		return !slices.ContainsFunc(s.Nodes[0].Cells(), func(c intake.CellInfo) bool { return c.Admission != intake.CellFull })
+	})
+	must.Succeed(t, inside[0].End(testservice.Context(t)))
+	testnet.Eventually(t, "the freed seat", func() bool { return len(dialAll(t, s, s.Source())) == 1 })
+}

@@ -1,0 +1,116 @@
+package session
+
+import (
+	"slices"
+	"time"
+)
+
+// This file is how a source chooses among a service's cells. It may change its mind until the session
+// is established. From then on the ID names the cell, and the session never moves.
+
+// firstCellPatience is how long an opening waits on a cell that is in the view and does not answer:
+// some five round trips. It doubles at each move, since the fault may be the network's.
+const firstCellPatience = 15 * time.Second
+
+// Cell returns the number of the cell that holds the session.
+func (id ID) Cell() uint8 { return id[len(id)-1] }
+
+// A Vacancy is a cell that has a working node.
+type Vacancy struct {
+	Cell uint8
+	// Reluctance is zero for a cell that takes newcomers. If none does, a source asks one of the least
+	// reluctant, so that it is either let in or told plainly that the service is full.
+	Reluctance int
+}
+
+// A choice is what a source knows of the cells while it opens.
+type choice struct {
+	cell   uint8
+	pinned bool // the application named the cell
+	drawn  bool // cell was drawn from a view, and is not just zero
+
+	vacancies []Vacancy
+	refused   []uint8
+	silences  int // cells left for not answering
+}
+
+// Cell returns the cell to which all of the source's packets are to go, cover included.
+func (s *Source) Cell() uint8 { return s.id.Cell() }
+
+// SetCells takes the service's cells in the view that SetNetwork was last given.
+func (s *Source) SetCells(vacancies []Vacancy) {
+	c := &s.choice
+	c.vacancies = vacancies
+	if !s.mayMove() {
+		return
+	}
+	at := slices.IndexFunc(vacancies, func(v Vacancy) bool { return v.Cell == c.cell })
+	switch {
+	case !c.drawn || at < 0:
+		s.moveToOneOf(c.leastReluctant())
+	case vacancies[at].Reluctance > 0 && !s.Welcomed():
+		s.moveToOneOf(c.otherOpenCells())
+	}
+}
+
+func (s *Source) mayMove() bool { return s.cause == Running && !s.confirmed && !s.choice.pinned }
+
+// leaveRefusingCell reports whether there was another cell to try.
+func (s *Source) leaveRefusingCell() bool {
+	c := &s.choice
+	c.refused = append(c.refused, c.cell)
+	return s.mayMove() && s.moveToOneOf(c.otherOpenCells())
+}
+
+// leaveSilentCell is for a cell that is down and still in the view, as when the authorities are down too.
+func (s *Source) leaveSilentCell(now time.Time) {
+	c := &s.choice
+	if !s.mayMove() || s.puzzle != nil || s.Silence(now) < s.Stretch(firstCellPatience)<<c.silences {
+		return
+	}
+	if s.moveToOneOf(c.otherOpenCells()) {
+		c.silences++
+	}
+}
+
+// moveToOneOf begins the opening again in a random one of cells, and reports whether there was any.
+func (s *Source) moveToOneOf(cells []uint8) bool {
+	if len(cells) == 0 {
+		return false
+	}
+	next := cells[0]
+	if len(cells) > 1 {
+		next = cells[s.pacer.rand.IntN(len(cells))]
+	}
+	s.choice.drawn = true
+	if next == s.choice.cell {
+		return true
+	}
+	s.choice.cell = next
+	s.askedAt = time.Time{}
+	s.vigil = vigil{}
+	return s.startHandshake() == nil
+}
+
+func (c *choice) otherOpenCells() (cells []uint8) {
+	for _, v := range c.vacancies {
+		if v.Reluctance == 0 && v.Cell != c.cell && !slices.Contains(c.refused, v.Cell) {
+			cells = append(cells, v.Cell)
+		}
+	}
+	return cells
+}
+
+func (c *choice) leastReluctant() (cells []uint8) {
+	var least int
+	for _, v := range c.vacancies {
+		if len(cells) == 0 || v.Reluctance < least {
+			least = v.Reluctance
+			cells = nil
+		}
+		if v.Reluctance == least {
+			cells = append(cells, v.Cell)
+		}
+	}
+	return cells
+}
