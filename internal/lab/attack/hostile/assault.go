@@ -135,8 +135,8 @@ var programme = []struct {
 	trick   trick
 	seconds float64
 }{
-	{trickSeats, 80}, {trickStock, 90}, {trickAbandon, 30}, {trickPoison, 40}, {trickDrip, 70}, {trickUnfinished, 40},
-	{trickBabble, 20}, {trickChat, 80}, {trickDocuments, 60}, {trickReturns, 30}, {trickAll, 60},
+	{trickSeats, 130}, {trickStock, 100}, {trickAbandon, 20}, {trickPoison, 30}, {trickDrip, 50}, {trickUnfinished, 30},
+	{trickBabble, 10}, {trickChat, 80}, {trickDocuments, 60}, {trickReturns, 30}, {trickAll, 60},
 }
 
 const programmeLength = 600

@@ -40,8 +40,7 @@ func (r *raid) ping() {
 
 // stall begins a handshake with an authority or a gateway, and never finishes it.
 func (r *raid) stall() {
-	const recordSize = 16 << 10
-	record := append([]byte{22, 3, 1, recordSize >> 8, 0}, make([]byte, recordSize-1)...) // TLS's, one byte short
+	record := []byte{22, 3, 1, 0x40, 0} // TLS's header of a handshake of 16 KiB, which never comes
 	nodes := slices.Concat(r.network.Authorities, r.network.Gateways)
 	for ; r.ctx.Err() == nil; time.Sleep(redialAfter) {
 		conn, err := r.dialMetered(r.ctx, "tcp", nodes[mix.Rand.IntN(len(nodes))].Address)
