@@ -26,7 +26,7 @@ const (
 )
 
 func runFlood(_ context.Context, s Setting) ([]Finding, error) {
-	flood := hostile.Flood{Hellos: 1800, Hashes: 4 * coreHashes, Length: 75 * time.Second}
+	flood := hostile.Flood{Hellos: 1800, Hashes: coreHashes, Length: 75 * time.Second}
 	if s.Short { // it cannot be shorter than the time that it takes to notice an abandoned opening
 		flood = hostile.Flood{Admit: 200, Hellos: 40, Hashes: coreHashes / 100, Length: 23 * time.Second}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"example.org/wick/internal/lab/attack/hostile"
@@ -40,9 +41,6 @@ func runTrial(_ context.Context, s Setting) ([]Finding, error) {
 	if err := s.stage(func(t testnet.T) { r = trialFor(s).Mount(t) }); err != nil {
 		return nil, err
 	}
-	if r.Left == 0 || !s.Short && r.Sessions < freeCrowd {
-		return nil, fmt.Errorf("the attacker never pressed the desk: %.0f sessions were open, and it left %d", r.Sessions, r.Left)
-	}
 	// A test has too few messages for a p99, and no machine to itself.
 	timed := func(f Finding, limit float64) Finding {
 		if s.Short {
@@ -51,7 +49,7 @@ func runTrial(_ context.Context, s Setting) ([]Finding, error) {
 		return f.atMost(limit)
 	}
 	longest := func(waits []float64) float64 { return quantile(append(waits, 0), 1) }
-	return []Finding{
+	findings := []Finding{
 		timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(r.Replies, 0.99), Chance: quantile(r.CalmReplies, 0.99)}, 3),
 		{What: "honest reply wait, longest", Unit: "s", Success: longest(r.Replies), Chance: longest(r.CalmReplies)},
 		{What: "a new source's wait for its tip to be saved: median", Unit: "s", Success: quantile(r.Newcomers, 0.5)},
@@ -69,5 +67,11 @@ func runTrial(_ context.Context, s Setting) ([]Finding, error) {
 		{What: "left by the attacker", Unit: "sessions", Success: float64(r.Left)},
 		Finding{What: "left after one purge", Unit: "sessions", Success: float64(r.Unpurged)}.atMost(0),
 		{What: "the purge", Unit: "s", Success: r.Purge},
-	}, nil
+	}
+	if r.Left == 0 || !s.Short && r.Sessions < freeCrowd {
+		var table strings.Builder // ten minutes' figures are worth seeing even so
+		(&Result{Name: "siege", Findings: findings}).Print(&table)
+		return nil, fmt.Errorf("the attacker never pressed the desk, so these are no verdict:\n%s", &table)
+	}
+	return findings, nil
 }
