@@ -12,6 +12,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [pacing](pacing.md): five rates; constant pacing must be a clock; congestion is loss beyond the network's own.
 - [handshake](handshake.md): two HPKE encapsulations give forward secrecy and a post-quantum exchange in one round trip.
 - [stream-checksums](stream-checksums.md): offsets cannot show that an end has an old disk; a running CRC can.
+- [long-tail](long-tail.md): replies retry on news and not on timers, a crowd gives first aid, and a collapse of our own making.
+- [racing](racing.md): at 12 packets a second a source is heard in 2.3 s, and opens in two round trips.
 - [core-review](core-review.md): reading the state machines found seven stalls, and the fuzzers none.
 
 ## Packets
@@ -39,6 +41,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms commits in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
+- [inheriting](inheriting.md): each block is saved once, a successor inherits them all, and only a burst's trickle runs on a lease.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
 - [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; under overload a burst queued behind its own commits.

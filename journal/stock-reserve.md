@@ -1,5 +1,7 @@
 # What a takeover does with the stock
 
+*Replaced: see [inheriting.md](inheriting.md).*
+
 **The problem.** A full tip line holds 560 MB of blocks. Saving them all costs the store; dropping them
 leaves a third of the sources unreachable, with no way to tell them so.
 

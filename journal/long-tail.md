@@ -1,0 +1,70 @@
+# The long tail, and what a crowd does after an outage
+
+**The problem.** On a bad day replies waited for timers while live blocks lay in stock, repairs shrank as they repeated, and any outage made 40,000 sources
+send a whole stock each and have it saved at once. A quiet source whose intake had run dry took minutes to notice.
+
+Unless it says otherwise, a figure is from the simulation (`BenchmarkReplyWait`, and `TestResumesWithinTheQuantile` with 3,000 seeds).
+
+| | before (f1c4ae7) | after |
+| --- | --- | --- |
+| `blackout`: p99 and slowest | 10.7 and 44 s | 9.1 and 17 s |
+| `blackout`: commits a second | 3,331 | 1,317 |
+| a layer returns: p99 | 9.5 s | 6.0 s |
+| an intake restored with no blocks: p99 | 347 s | 33 s |
+| replies vanish for up to 20 minutes: p99 | 263 s | 58 s |
+
+## A reason to try again
+
+A round starts again as soon as a view has lost half of the paths that it took, and then waits only for blocks. A block counts for what it is worth, with no floor, and one worth under
+a tenth is not spent. A repair takes a whole round whatever the stock. The timer itself went from 7 s to 5.5.
+
+## First aid
+
+After a general outage nobody knows which few hundred of 40,000 sources have a message waiting, since the intake has no block to say so on. What each needs is that *one* packet
+arrives soon. So a quiet source sends eight small supplies, and the intake keeps them in memory. It saves and confirms them at a time of its own within 45 s, or at once if it has something to send.
+
+- *Spreading the sources' starts* lowers the peak, but any spread is added to the wait of those who are wanted.
+- *Letting blocks survive a gateway's restart* would avoid the problem. It was built and withdrawn ([gateways.md](gateways.md)): it puts a mixing key on a disk.
+
+**We made a collapse.** On eight machines whose links were already near their limit, `blackout` never recovered: p99 135 s, with 27,000 packets a second and 75% of replies lost. The
+authorities measured that loss and published it, and every source then answered it with more copies: 30 packets of first aid in place of 8, and again when that went unconfirmed. The older
+code has the same loop. Now whatever a whole crowd sends at once is sized for a loss of at most 40%, and a quiet source that has gone unanswered supplies only in its quiet slots.
+
+| packets a second from a quiet source, 60 to 180 s after the gateways restart | f1c4ae7 | after |
+| --- | --- | --- |
+| 15 s of queue, and 30% lost at each hop | 0.95 | 0.10 |
+| nothing gets through | 0.90 | 0.10 |
+
+## One lost gateway
+
+Every source used to renew its stock within a minute, at about 100 blocks each. Now a quiet one does nothing until a tenth of the gateways have gone, or until it is next in conversation.
+The intake counts every old block as three quarters, and so sends eight copies for six. The cost is in the threat model: the service can ask an old stock which gateway it was for an hour and
+not a minute, though it could always have kept blocks back to do that.
+
+## A quiet source and a dry intake
+
+The target was 60 s at p99. Probes cannot reach it. A quiet source has a slot every ten seconds and a third are lost, so even if all were probes, p99 would be 73 s. So the design avoids needing one.
+
+- The intake stays alive. A probe brings 16 blocks and no longer undoes the backing off, so the intake can try every 45 s for ever. With probes every 30 to 90 s it still ran dry by bad luck (p99 103 s), so they now come every 15 to 45 s.
+- A restore is public: all the service's nodes have new keys. Every source then looks in within 30 s. A signed "restored" flag would spare that after a plain restart, at the price of a new field.
+
+**What is left:** if nothing passes either way for minutes and no view shows it, p99 is 147 s.
+
+**What it costs.** No packets, since probes replace cover. Sources make 23,000 blocks a second for 14,700, which at 18 µs a block is 0.15 of a core among 40,000. The intake opens about 900 more packets
+a second. And it sees more of a silent source's slots: with a watcher of the link, it names a source on default pacing 99.8% of the time in ten minutes, for 86% before. That pacing never claimed to stop it, and `constant` is unchanged.
+
+## What each mechanism earns
+
+Ten could be removed from 817f1e4 with its tests still green. Each now fails a transcript when it is taken out, or has gone. Three seeds of `newsday-dense` each:
+
+| without | p99, s | blocks a message | starved | |
+| --- | --- | --- | --- | --- |
+| nothing | 1.77 to 1.81 | 5.4 | 0.05% | |
+| the trickle | 2.10 to 2.16 | 6.0 | 3.9% | kept |
+| its tenth more for lateness | 1.84 to 1.87 | 5.3 | 0.04% | kept |
+| supplying ahead of demand | 1.78 to 1.86 | 5.4 | 0.3% | kept |
+| the hedge against a lost supply | 1.78 to 1.82 | 5.4 | 0.1% | **removed**: it made a tenth more blocks |
+| dither | 1.77 to 1.81 | 5.4 | | **removed**: it was already gone in the first row, which is no worse than before |
+
+**Wrong guess: that the cap of a quarter of the stock earned nothing.** At 10% a hop it does not. At 20 and 30%, starvation was 2.5 and 18% without it, and 0.5 and 3% with it. It is back.
+We then spent four trials on why p99 at 20% was still 2.3 s where the old code had 2.0. The old code raised its rate for a large supply, and lingered there. Racing such a supply gave 2.08 s.
