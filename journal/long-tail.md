@@ -38,8 +38,8 @@ code has the same loop. Now whatever a whole crowd sends at once is sized for a 
 ## One lost gateway
 
 Every source used to renew its stock within a minute, at about 100 blocks each. Now a quiet one does nothing until a tenth of the gateways have gone, or until it is next in conversation.
-The intake counts every old block as three quarters, and so sends eight copies for six. The cost is in the threat model: the service can ask an old stock which gateway it was for an hour and
-not a minute, though it could always have kept blocks back to do that.
+The intake counts every old block as three quarters, and so sends eight copies for six. The cost is in the threat model. The first message on an old stock tells the service a little
+(AUC 0.61), for an hour and not a minute, though it could always have kept blocks back to learn far more (0.96). With more probes, a silent gateway's trace in quiet sessions rose from 0.54 to 0.57, against a limit of 0.6.
 
 ## A quiet source and a dry intake
 
