@@ -69,10 +69,11 @@ All of it ran on one machine of 32 cores, beside other heavy work, with no loss 
 | commit | left | receipts | failed | took | each node's peak, mapped files included |
 | --- | --- | --- | --- | --- | --- |
 | 0984c14 | 1,366 | 6,634 | 0 | 405 s | 1,352, 1,368 and 1,329 MiB |
+| ab8891c, before its rebase | 2,000 | 6,000 | 0 | 165 s | 1,312, 1,237 and 1,372 MiB |
 
-In that run a source left once half was *acknowledged*, and 634 of the 2,000 had their receipt before they noticed. Sources now leave once half
-is *sent*, and the run fails unless all 2,000 do. Streams took at most about 180 MiB of a node's memory. The spool reached about 1,700 MiB of
-its 2,048, nearly all of it history, so a much faster network would meet the cap and be paced by it.
+In the first a source left once half was *acknowledged*, and 634 of the 2,000 had their receipt before they noticed. Sources now leave once half
+is *sent*, and the run fails unless all 2,000 do. The second had a quieter machine. It was fast enough for the spool's recent history to reach the cap several times,
+so uploads waited for each compaction and then went on.
 
 ## What we got wrong
 
