@@ -120,7 +120,7 @@ func (w *world) unwellDesks(ctx context.Context) (reports []string) {
 	for _, m := range w.find("intake") {
 		status, text := visitor.try(ctx, above(m.address(), deskPort), "/healthz", "", nil)
 		if status != http.StatusOK {
-			reports = append(reports, fmt.Sprintf("%s: %d %.200s", m.name, status, text))
+			reports = append(reports, fmt.Sprintf("%s: %d %s", m.name, status, text))
 		}
 	}
 	return reports
