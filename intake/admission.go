@@ -25,8 +25,12 @@ const (
 	CellClosed = directory.Closed
 )
 
-// admissionEvery is how often a node reads what its operator has ordered, and how full its cell is.
-const admissionEvery = time.Second
+const (
+	// admissionEvery is how often a node reads what its operator has ordered, and how full its cell is.
+	admissionEvery = time.Second
+	// viewPatience is longer than the authorities can put off a change in a node's report.
+	viewPatience = 30 * time.Second
+)
 
 // admission is the seats' ledger as this node last read it.
 //
@@ -96,10 +100,30 @@ func (n *Node) cellState(ctx context.Context, _ none) (cells.State, error) {
 
 // changeAdmission carries out an operator's order to open, close or retire this cell.
 func (n *Node) changeAdmission(ctx context.Context, order Admission) (none, error) {
+	err := n.tryOrder(ctx, order)
+	for errors.Is(err, store.ErrConflict) {
+		err = n.tryOrder(ctx, order)
+	}
+	if err == nil && order == directory.Retired {
+		err = n.awaitRetiredInView(ctx)
+	}
+	return none{}, err
+}
+
+// awaitRetiredInView keeps the operator from stopping the nodes too soon. The other cells would then
+// take this one for a cell that is down, with sessions in it.
+func (n *Node) awaitRetiredInView(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, viewPatience)
+	defer cancel()
 	for {
-		err := n.tryOrder(ctx, order)
-		if !errors.Is(err, store.ErrConflict) {
-			return none{}, err
+		own, _ := n.neighbours.cells().Find(uint8(n.cfg.Cell))
+		if own.Admission == directory.Retired {
+			return nil
+		}
+		select {
+		case <-time.After(directory.HeartbeatEvery):
+		case <-ctx.Done():
+			return errors.New("the cell is retired, but the authorities have not said so: keep its nodes running, and try again")
 		}
 	}
 }

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-	"text/tabwriter"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/store"
@@ -19,13 +16,16 @@ func init() {
 
 type clusterCmd struct {
 	Create  clusterCreate  `cmd:"" help:"Lay out this node's spool for a new cluster. Run it once on each node."`
-	Status  clusterStatus  `cmd:"" help:"Show every node, and what it waits for. Fails unless all are serving."`
+	Status  clusterStatus  `cmd:"" help:"Show every node of every cell, and what it waits for. Fails unless all are serving."`
 	Add     clusterAdd     `cmd:"" help:"Let a new node join."`
 	Remove  clusterRemove  `cmd:"" help:"Take a node out."`
 	Replace clusterReplace `cmd:"" help:"Take a node out, and let one at another address join."`
-	Backup  clusterBackup  `cmd:"" help:"Write an encrypted copy of a running cluster's spool."`
-	Restore clusterRestore `cmd:"" help:"Start a new cluster from a backup, on this node."`
+	Backup  clusterBackup  `cmd:"" help:"Write an encrypted copy of every cell's spool, while they run."`
+	Restore clusterRestore `cmd:"" help:"Start a new cluster from a backup: on this node, or in every cell that has lost its data."`
 	Salvage clusterSalvage `cmd:"" help:"Make a backup from this stopped node's disk, when the others are gone for good."`
+	Close   clusterClose   `cmd:"" help:"Close a cell to newcomers. Its sessions go on."`
+	Open    clusterOpen    `cmd:"" help:"Have a closed cell take newcomers again."`
+	Retire  clusterRetire  `cmd:"" help:"End a closed cell for good. Fails if anything would be lost."`
 }
 
 // intakeFile is the first argument of every cluster command.
@@ -71,55 +71,6 @@ func (c *clusterCreate) Run() error {
 		fmt.Println("Do the same on each peer, then start them all.")
 	}
 	return nil
-}
-
-type clusterStatus struct{ intakeFile }
-
-func (c *clusterStatus) Run(ctx context.Context) error {
-	return c.withAdmin(func(admin *store.Admin) error {
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NODE\tSHARDS\tLOG\tSPOOL\tSTATE")
-		var unwell error
-		nodes := admin.Status(ctx)
-		for _, n := range nodes {
-			if !printNode(table, n) {
-				unwell = errors.New("not every node is serving: see docs/runbook.md")
-			}
-		}
-		err := table.Flush()
-		for _, n := range nodes {
-			if n.SetAside > 0 {
-				fmt.Printf("The node at %s keeps earlier data in %d set-aside folders. Erase them once you know that nothing is missing.\n", n.Address, n.SetAside)
-			}
-		}
-		return errors.Join(err, unwell)
-	})
-}
-
-func printNode(table io.Writer, n store.NodeStatus) (well bool) {
-	switch {
-	case n.Removed:
-		fmt.Fprintf(table, "%s\t-\t-\t-\tremoved: stop it, or add it again\n", n.Address)
-		return true
-	case !n.Up && n.Invited:
-		fmt.Fprintf(table, "%s\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
-		return true
-	case !n.Up:
-		fmt.Fprintf(table, "%s\t-\t-\t-\tno answer\n", n.Address)
-		return false
-	case n.Waiting != "":
-		fmt.Fprintf(table, "%s\t-\t%d\t-\twaiting for %s\n", n.Address, n.Commit, n.Waiting)
-		return false
-	case n.Withdrawn != "":
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, n.Withdrawn)
-		return false
-	}
-	state := "serving"
-	if n.Leader {
-		state += ", leader"
-	}
-	fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, state)
-	return true
 }
 
 type clusterAdd struct {
@@ -173,65 +124,6 @@ func (c *clusterReplace) Run(ctx context.Context) error {
 		}
 		return removeNode(ctx, admin, c.Old)
 	})
-}
-
-type clusterBackup struct {
-	intakeFile
-	File string `arg:"" help:"Where to write the backup."`
-}
-
-func (c *clusterBackup) Run(ctx context.Context) error {
-	return c.withAdmin(func(admin *store.Admin) error {
-		return writeBackup(c.File, func(w io.Writer) error { return admin.Backup(ctx, w) })
-	})
-}
-
-// writeBackup leaves at path either a whole backup or what was there before.
-func writeBackup(path string, write func(io.Writer) error) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".partial-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
-		return err
-	}
-	fmt.Printf("Wrote %s. It can be read only with the service's key.\n", path)
-	return nil
-}
-
-type clusterRestore struct {
-	intakeFile
-	File string `arg:"" help:"The backup."`
-}
-
-func (c *clusterRestore) Run(ctx context.Context) error {
-	cfg, err := c.load()
-	if err != nil {
-		return err
-	}
-	f, err := os.Open(c.File)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if err := store.Restore(ctx, cfg, f); err != nil {
-		return err
-	}
-	fmt.Println("Restored. Start this node, and any peers with their folders moved away. Keep those folders.")
-	fmt.Println("No node serves until every peer has a copy.")
-	fmt.Println("Sessions that have moved on since the backup will fail, and say so.")
-	return nil
 }
 
 type clusterSalvage struct {

@@ -49,6 +49,11 @@ func (l List) Find(number uint8) (Cell, bool) {
 	return l[at], true
 }
 
+// Live reports whether l is from a view, in which some node works, and not only remembered.
+func (l List) Live() bool {
+	return slices.ContainsFunc(l, func(c Cell) bool { return c.Working() > 0 })
+}
+
 // Working counts the cell's nodes that are in the view.
 func (c Cell) Working() (count int) {
 	for _, n := range c.Nodes {

@@ -13,7 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-var errNobodyServes = errors.New("no node that could do this is serving: see `wick cluster status`")
+// ErrNobodyServes means that a command found no node to carry it out.
+var ErrNobodyServes = errors.New("no node that could do this is serving: see `wick cluster status`")
 
 // An Admin is an operator's hold on a running cluster, from any machine that has its key.
 type Admin struct {
@@ -97,7 +98,7 @@ func (a *Admin) Remove(ctx context.Context, address string) error {
 func (a *Admin) change(ctx context.Context, verb, address string) error {
 	nodes := slices.DeleteFunc(a.working(ctx), func(via string) bool { return via == address })
 	if len(nodes) == 0 {
-		return errNobodyServes
+		return ErrNobodyServes
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
@@ -123,7 +124,7 @@ func (a *Admin) working(ctx context.Context) (addresses []string) {
 func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
 	nodes := a.working(ctx)
 	if len(nodes) == 0 {
-		return errNobodyServes
+		return ErrNobodyServes
 	}
 	var refusals error
 	for _, via := range nodes {

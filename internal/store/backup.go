@@ -30,7 +30,7 @@ const (
 	backupPage = 32
 )
 
-var errBadBackup = errors.New("the backup is cut short, damaged, or under another key")
+var errBadBackup = errors.New("the backup is cut short, damaged, under another key, or of another cell")
 
 func (s *Store) serveBackup(w http.ResponseWriter, req *http.Request) {
 	stop := func(string) error { return errCorrupt }

@@ -52,6 +52,9 @@ func (s *Store) guard(ctx context.Context) error {
 	began := time.Now()
 	var complained time.Time
 	for {
+		if err := s.takeRefill(ctx); err != nil {
+			return err
+		}
 		waiting, err := s.tryToStart(ctx, time.Since(began))
 		if err != nil {
 			return err

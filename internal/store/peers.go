@@ -28,7 +28,7 @@ const (
 	maxJSON = 64 << 10
 )
 
-var errStranger = errors.New("the other end has a different cluster key")
+var errStranger = errors.New("the other end has a different cluster key, or is in another cell")
 
 // peers is the only way from one node to another, for etcd and for us: HTTP
 // inside TLS 1.3, where both ends prove that they hold the cluster's key.
@@ -145,7 +145,11 @@ func refuse(w http.ResponseWriter, err error) {
 
 // post sends a request, and returns the body of a successful response.
 func post(ctx context.Context, via *http.Transport, address, path string, body []byte) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/wick/"+path, bytes.NewReader(body))
+	return postStream(ctx, via, address, path, bytes.NewReader(body))
+}
+
+func postStream(ctx context.Context, via *http.Transport, address, path string, body io.Reader) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/wick/"+path, body)
 	if err != nil {
 		return nil, err
 	}

@@ -148,7 +148,8 @@ type Store struct {
 	outboxMu  sync.Mutex
 	outboxes  map[string]*outbox
 
-	swaps chan *swap
+	swaps   chan *swap
+	refills chan refill
 
 	used, diskFree atomic.Int64
 	exempt         atomic.Int64
@@ -166,6 +167,7 @@ func newStore(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, outboxes: map[string]*outbox{}, swaps: make(chan *swap), commitWait: newCommitWait()}
 	s.signs = newSigns()
+	s.refills = make(chan refill)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.publish(new(routes))
 	return s, nil
@@ -239,6 +241,7 @@ func (s *Store) listen() error {
 	mux.HandleFunc("POST /wick/add", s.running(serveJSON(s.add)))
 	mux.HandleFunc("POST /wick/remove", s.running(serveJSON(s.remove)))
 	mux.HandleFunc("POST /wick/backup", s.running(s.serveBackup))
+	mux.HandleFunc("POST /wick/restore", s.serveRestore)
 	mux.HandleFunc("POST /wick/signs", s.running(s.serveSigns))
 	mux.HandleFunc("POST /wick/packets", s.servePackets)
 	mux.HandleFunc("POST /wick/call/{shard}", s.serveCall)

@@ -69,6 +69,9 @@ type Net struct {
 
 	options Options
 	roster  directory.Roster
+	dir     string
+	host    string // a loopback address of the Net's own, so that its ports are always free
+	made    int    // nodes
 }
 
 // A Node is one node of a Net.
@@ -126,20 +129,11 @@ func New(dir string, o Options) (*Net, error) {
 		NetworkFile: filepath.Join(dir, "network.toml"),
 		options:     o,
 	}
-	// Each Net has a loopback address to itself, so its ports are always free.
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	n.dir = dir
+	n.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	var err error
-	count := 0
 	add := func() (*Node, *link.Identity) {
-		count++
-		id, nd := link.NewIdentity(), new(Node)
-		nd.Address, nd.Identity = fmt.Sprintf("%s:%d", host, 14000+count), id.Key()
-		nd.Config = node.Config{
-			Identity: filepath.Join(dir, fmt.Sprintf("%d.key", count)),
-			Network:  n.NetworkFile,
-			Listen:   nd.Address,
-			Log:      slog.LevelError,
-		}
+		nd, id := n.newNode()
 		err = errors.Join(err, node.SaveIdentity(nd.Config.Identity, id))
 		return nd, id
 	}
@@ -151,7 +145,7 @@ func New(dir string, o Options) (*Net, error) {
 			n.enrol(nd, tier)
 		}
 	}
-	rosterFile := filepath.Join(dir, "roster.toml")
+	rosterFile := n.rosterFile()
 	for i := range max(o.Authorities, 1) {
 		nd, id := add()
 		nd.run = func(ctx context.Context) error {
@@ -163,6 +157,42 @@ func New(dir string, o Options) (*Net, error) {
 		n.Authorities, n.Network.Authorities = append(n.Authorities, nd), append(n.Network.Authorities, nd.Peer())
 	}
 	return n, errors.Join(err, write(n.NetworkFile, n.Network.Marshal), write(rosterFile, n.roster.Marshal))
+}
+
+func (n *Net) rosterFile() string { return filepath.Join(n.dir, "roster.toml") }
+
+// newNode gives a node an address and an identity, which is yet to be saved.
+func (n *Net) newNode() (*Node, *link.Identity) {
+	n.made++
+	id := link.NewIdentity()
+	nd := new(Node)
+	nd.Address = fmt.Sprintf("%s:%d", n.host, 14000+n.made)
+	nd.Identity = id.Key()
+	nd.Config = node.Config{
+		Identity: filepath.Join(n.dir, fmt.Sprintf("%d.key", n.made)),
+		Network:  n.NetworkFile,
+		Listen:   nd.Address,
+		Log:      slog.LevelError,
+	}
+	return nd, id
+}
+
+// AddCell puts the nodes of the next cell on the roster, as an operator does: it changes the file, and
+// restarts the authorities one at a time. The Net must have real authorities, and no liars.
+func (n *Net) AddCell(t T) (nodes []*Node) {
+	t.Helper()
+	for range n.options.Intakes {
+		nd, id := n.newNode()
+		must.Succeed(t, node.SaveIdentity(nd.Config.Identity, id))
+		n.enrol(nd, directory.IntakeTier)
+		nodes = append(nodes, nd)
+	}
+	must.Succeed(t, write(n.rosterFile(), n.roster.Marshal))
+	for _, a := range n.Authorities {
+		must.Succeed(t, a.Stop())
+		a.Start()
+	}
+	return nodes
 }
 
 func write(path string, marshal func() ([]byte, error)) error {

@@ -36,7 +36,8 @@ type Service struct {
 	Configs []intake.Config
 	Nodes   []*intake.Node // nil for one that is not running
 
-	t testnet.T
+	t      testnet.T
+	common intake.Config
 }
 
 // New starts a network, and creates a cluster of options.Intakes nodes, or one, in each of
@@ -49,28 +50,43 @@ func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 	options.Service, options.Intakes = address, max(options.Intakes, 1)
 	s := &Service{Net: testnet.Start(t, options), Address: address, t: t}
 
-	nodes := s.Net.Tiers[directory.IntakeTier]
-	s.Nodes = make([]*intake.Node, len(nodes))
-	host, _, _ := net.SplitHostPort(nodes[0].Address)
-	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
-	for i, nd := range nodes {
-		cfg := common
-		cfg.Config, cfg.Dir, cfg.Cluster = nd.Config, filepath.Join(dir, fmt.Sprint("spool-", i)), cluster(i)
-		cfg.Cell = wick.Cell(nd.Cell)
-		for j, peer := range nodes {
-			if j != i && peer.Cell == nd.Cell {
-				cfg.Peers = append(cfg.Peers, cluster(j))
-			}
-		}
-		must.Succeed(t, intake.Create(cfg))
-		s.Configs = append(s.Configs, cfg)
-	}
+	s.common = common
+	s.create(s.Net.Tiers[directory.IntakeTier])
 	t.Cleanup(func() {
 		for i := range s.Nodes {
 			s.Stop(i)
 		}
 	})
 	return s
+}
+
+// create lays out the spools of nodes that make up whole cells.
+func (s *Service) create(nodes []*testnet.Node) {
+	s.t.Helper()
+	first := len(s.Nodes)
+	host, _, _ := net.SplitHostPort(nodes[0].Address)
+	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+first+i) }
+	for i, nd := range nodes {
+		cfg := s.common
+		cfg.Config = nd.Config
+		cfg.Dir = filepath.Join(filepath.Dir(cfg.Key), fmt.Sprint("spool-", first+i))
+		cfg.Cluster = cluster(i)
+		cfg.Cell = wick.Cell(nd.Cell)
+		for j, peer := range nodes {
+			if j != i && peer.Cell == nd.Cell {
+				cfg.Peers = append(cfg.Peers, cluster(j))
+			}
+		}
+		must.Succeed(s.t, intake.Create(cfg))
+		s.Configs = append(s.Configs, cfg)
+		s.Nodes = append(s.Nodes, nil)
+	}
+}
+
+// AddCell creates one more cell, for Start to start. The network must have real authorities.
+func (s *Service) AddCell() {
+	s.t.Helper()
+	s.create(s.Net.AddCell(s.t))
 }
 
 // Start is New, and then starts every node.

@@ -1,0 +1,257 @@
+package main
+
+// The backup of one cell is the store's own format. That of several is a zip file, with one such
+// backup for each cell and a list of their nodes, so that a restore can find them again.
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/store"
+)
+
+const (
+	listEntry = "cells.json"
+	// incompleteSuffix keeps a backup that lacks a cell from replacing one that has it.
+	incompleteSuffix = ".incomplete"
+	zipMagic         = "PK"
+)
+
+func cellEntry(cell cells.Cell) string { return fmt.Sprintf("cell-%d.backup", cell.Number) }
+
+type clusterBackup struct {
+	intakeFile
+	File string `arg:"" help:"Where to write the backup."`
+}
+
+func (c *clusterBackup) Run(ctx context.Context) error {
+	s, err := c.findService(ctx)
+	if err != nil {
+		return err
+	}
+	if len(s.cells) > 1 {
+		return s.backUpAll(ctx, c.File)
+	}
+	return s.withAdmin(s.cells[0], func(admin *store.Admin) error {
+		if !s.known { // so there may be other cells
+			return store.ErrNobodyServes
+		}
+		return writeBackup(c.File, func(w io.Writer) error { return admin.Backup(ctx, w) })
+	})
+}
+
+// writeBackup leaves at path either a whole backup or what was there before.
+func writeBackup(path string, write func(io.Writer) error) error {
+	partial, err := writePartial(path, write)
+	if err != nil {
+		return err
+	}
+	return putInPlace(partial, path)
+}
+
+// writePartial returns the name of a new file beside path, which write has filled.
+func writePartial(path string, write func(io.Writer) error) (string, error) {
+	f, err := os.CreateTemp(filepath.Dir(path), ".partial-")
+	if err != nil {
+		return "", err
+	}
+	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
+		os.Remove(f.Name())
+		return "", err
+	}
+	return f.Name(), nil
+}
+
+func putInPlace(partial, path string) error {
+	defer os.Remove(partial)
+	if err := os.Rename(partial, path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s. It can be read only with the service's key.\n", path)
+	return nil
+}
+
+// backUpAll copies the cells in turn. One that is down does not keep the others from being saved.
+func (s *service) backUpAll(ctx context.Context, path string) error {
+	var saved cells.List
+	var missing error
+	partial, err := writePartial(path, func(w io.Writer) error {
+		archive := zip.NewWriter(w)
+		for _, cell := range s.cells.Lasting() {
+			if cell.Admission == directory.Retired {
+				continue
+			}
+			part, err := writePartial(path, func(w io.Writer) error {
+				return s.withAdmin(cell, func(admin *store.Admin) error { return admin.Backup(ctx, w) })
+			})
+			if err != nil {
+				missing = errors.Join(missing, fmt.Errorf("cell %d: %w", cell.Number, err))
+				continue
+			}
+			if err := moveInto(archive, cellEntry(cell), part); err != nil {
+				return err
+			}
+			fmt.Printf("Cell %d: copied.\n", cell.Number)
+			saved = append(saved, cell)
+		}
+		if len(saved) == 0 {
+			return missing
+		}
+		return finishArchive(archive, saved)
+	})
+	if err != nil {
+		return err
+	}
+	if missing == nil {
+		return putInPlace(partial, path)
+	}
+	lacking := fmt.Errorf("the backup lacks some cells, so %s is left as it was", path)
+	return errors.Join(putInPlace(partial, path+incompleteSuffix), lacking, missing)
+}
+
+func moveInto(archive *zip.Writer, name, path string) error {
+	defer os.Remove(path)
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // it is encrypted, and would not shrink
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(entry, f)
+	return err
+}
+
+func finishArchive(archive *zip.Writer, saved cells.List) error {
+	entry, err := archive.Create(listEntry)
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(entry).Encode(saved); err != nil {
+		return err
+	}
+	return archive.Close()
+}
+
+type clusterRestore struct {
+	intakeFile
+	File string `arg:"" help:"The backup."`
+}
+
+func (c *clusterRestore) Run(ctx context.Context) error {
+	f, err := os.Open(c.File)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	magic := make([]byte, len(zipMagic))
+	f.ReadAt(magic, 0) // a file that is too short is reported below
+	if string(magic) == zipMagic {
+		err = c.restoreAll(ctx)
+	} else {
+		err = c.restoreHere(ctx, f)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Println("No node serves until every peer has a copy.")
+	fmt.Println("Sessions that have moved on since the backup will fail, and say so.")
+	return nil
+}
+
+// restoreHere restores one cell's backup on this machine's disk.
+func (c *clusterRestore) restoreHere(ctx context.Context, backup io.Reader) error {
+	cfg, err := c.load()
+	if err != nil {
+		return err
+	}
+	if err := store.Restore(ctx, cfg, backup); err != nil {
+		return err
+	}
+	fmt.Println("Restored. Start this node, and any peers with their folders moved away. Keep those folders.")
+	return nil
+}
+
+// restoreAll restores every cell of the backup that has lost all its data, and leaves the others alone.
+func (c *clusterRestore) restoreAll(ctx context.Context) error {
+	cfg, err := intake.LoadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	archive, list, err := openArchive(c.File)
+	if err != nil {
+		return fmt.Errorf("%s is cut short or damaged: %w", c.File, err)
+	}
+	defer archive.Close()
+	s := &service{cfg: cfg, cells: list}
+	var failures error
+	restored := 0
+	for _, cell := range list {
+		err := c.restoreCell(ctx, s, cell, archive)
+		switch {
+		case err == nil:
+			fmt.Printf("Cell %d: restored.\n", cell.Number)
+			restored++
+		case errors.Is(err, store.ErrHasData):
+			fmt.Printf("Cell %d: left alone, since %v.\n", cell.Number, err)
+		default:
+			failures = errors.Join(failures, fmt.Errorf("cell %d is not restored: %w", cell.Number, err))
+		}
+	}
+	if restored == 0 && failures == nil {
+		return errors.New("no cell was restored: to take one back to the backup, stop its nodes, move their folders away, and start them")
+	}
+	return failures
+}
+
+func openArchive(path string) (*zip.ReadCloser, cells.List, error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	var list cells.List
+	entry, err := archive.Open(listEntry)
+	if err == nil {
+		err = json.NewDecoder(entry).Decode(&list)
+	}
+	if err != nil {
+		archive.Close()
+		return nil, nil, err
+	}
+	return archive, list, nil
+}
+
+// restoreCell sends a cell's part to its nodes. If none runs and the cell is this machine's, it restores it here.
+func (c *clusterRestore) restoreCell(ctx context.Context, s *service, cell cells.Cell, archive *zip.ReadCloser) error {
+	part, err := archive.Open(cellEntry(cell))
+	if err != nil {
+		return err
+	}
+	defer part.Close()
+	err = s.withAdmin(cell, func(admin *store.Admin) error { return admin.Restore(ctx, part) })
+	switch {
+	case !errors.Is(err, store.ErrNobodyAnswers):
+		return err
+	case s.isOwn(cell):
+		return c.restoreHere(ctx, part)
+	}
+	return fmt.Errorf("%w: if it has lost its disks, start all its nodes with empty folders, or run this on one of them", err)
+}

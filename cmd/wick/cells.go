@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/store"
+)
+
+const (
+	// askTimeout is how long a node has for a question that takes it no work.
+	askTimeout = 3 * time.Second
+	// orderTimeout covers a service that moves its last entries out of a cell that is being retired.
+	orderTimeout = 5 * time.Minute
+)
+
+// A service is all the cells behind one address, as found through one node's file.
+type service struct {
+	cfg   intake.Config
+	cells cells.List // just the node's own, if it knows of no other
+	known bool       // a node, or what one left in this machine's folder, has said which cells there are
+}
+
+func (f intakeFile) findService(ctx context.Context) (*service, error) {
+	cfg, err := intake.LoadConfig(f.Config)
+	if err != nil {
+		return nil, err
+	}
+	s := &service{cfg: cfg}
+	if err := s.askForCells(ctx); err != nil {
+		return nil, err
+	}
+	if len(s.cells) == 0 {
+		s.cells = cells.Load(cfg.Dir)
+		s.known = s.known || s.cells != nil
+	}
+	if _, listed := s.cells.Find(uint8(cfg.Cell)); !listed {
+		s.cells = append(s.cells, cells.Cell{Number: uint8(cfg.Cell)})
+	}
+	return s, nil
+}
+
+// askForCells asks all the nodes of the file's own cell. It prefers a list in which some node works,
+// since that is from the view, and a node that waits to start has only what it remembers.
+func (s *service) askForCells(ctx context.Context) error {
+	own, err := s.spool(cells.Cell{Number: uint8(s.cfg.Cell)})
+	if err != nil {
+		return err
+	}
+	remote, err := store.NewRemote(own)
+	if err != nil {
+		return err
+	}
+	defer remote.Close()
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, address := range addressesOf(own) {
+		wg.Go(func() {
+			list, err := cells.Ask[cells.List](ctx, cells.To(remote, []string{address}), cells.MethodList, nil)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			s.known = true
+			if list.Live() || len(s.cells) == 0 {
+				s.cells = list
+			}
+			if list.Live() {
+				cancel()
+			}
+		})
+	}
+	wg.Wait()
+	return nil
+}
+
+func addressesOf(spool store.Config) []string {
+	if spool.Address == "" {
+		return nil
+	}
+	return append([]string{spool.Address}, spool.Peers...)
+}
+
+func (s *service) isOwn(cell cells.Cell) bool { return wick.Cell(cell.Number) == s.cfg.Cell }
+
+// spool returns the key and the addresses by which a cell is reached.
+func (s *service) spool(cell cells.Cell) (store.Config, error) {
+	cfg := s.cfg
+	if !s.isOwn(cell) {
+		addresses := cell.Addresses()
+		if len(addresses) == 0 {
+			return store.Config{}, errors.New("none of its nodes has been heard with a cluster address: start them, with cluster set")
+		}
+		cfg = intake.Config{Key: s.cfg.Key, Cell: wick.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]}
+	}
+	spool, err := cfg.Store()
+	spool.KeyFile = cfg.Key
+	return spool, err
+}
+
+func (s *service) withAdmin(cell cells.Cell, use func(*store.Admin) error) error {
+	spool, err := s.spool(cell)
+	if err != nil {
+		return err
+	}
+	admin, err := store.NewAdmin(spool)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	return use(admin)
+}
+
+// ask makes a request of some live node of a cell.
+func ask[Out any](ctx context.Context, s *service, cell cells.Cell, method string, in any) (out Out, err error) {
+	spool, err := s.spool(cell)
+	if err != nil {
+		return out, err
+	}
+	remote, err := store.NewRemote(spool)
+	if err != nil {
+		return out, err
+	}
+	defer remote.Close()
+	return cells.Ask[Out](ctx, cells.To(remote, addressesOf(spool)), method, in)
+}
+
+// cellOrder is the arguments of the commands that change a cell's admission.
+type cellOrder struct {
+	intakeFile
+	Cell uint8 `arg:"" help:"The cell's number. It need not be the file's own."`
+}
+
+func (c cellOrder) give(ctx context.Context, order directory.Admission, done string) error {
+	s, err := c.findService(ctx)
+	if err != nil {
+		return err
+	}
+	cell, found := s.cells.Find(c.Cell)
+	if !found {
+		return fmt.Errorf("this node knows of no cell %d: see `wick cluster status`", c.Cell)
+	}
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	if _, err := ask[struct{}](ctx, s, cell, cells.MethodAdmit, order); err != nil {
+		return fmt.Errorf("cell %d: %w", c.Cell, err)
+	}
+	fmt.Printf("Cell %d is %v. %s\n", c.Cell, order, done)
+	return nil
+}
+
+type clusterClose struct{ cellOrder }
+
+func (c *clusterClose) Run(ctx context.Context) error {
+	return c.give(ctx, directory.Closed, "Its sessions go on, and newcomers go to any cell that is open.")
+}
+
+type clusterOpen struct{ cellOrder }
+
+func (c *clusterOpen) Run(ctx context.Context) error {
+	return c.give(ctx, directory.Open, "It takes its share of newcomers.")
+}
+
+type clusterRetire struct{ cellOrder }
+
+func (c *clusterRetire) Run(ctx context.Context) error {
+	return c.give(ctx, directory.Retired,
+		"It holds nothing. Take its nodes off the authorities' roster, stop them, and erase their spools and their copies of the service's key.")
+}

@@ -1,0 +1,212 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+func fileOf(t *testing.T, cfg intake.Config) intakeFile {
+	file := intakeFile{filepath.Join(t.TempDir(), "intake.toml")}
+	must.Succeed(t, os.WriteFile(file.Config, must.Get(toml.Marshal(cfg))(t), 0o600))
+	return file
+}
+
+func wantError(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Fatalf("got %v, want %q", err, want)
+	}
+}
+
+// statusSays waits until status prints all the phrases, and succeeds or fails as it should.
+func statusSays(t *testing.T, file intakeFile, well bool, phrases ...string) {
+	t.Helper()
+	testnet.Eventually(t, "status to say "+strings.Join(phrases, "; "), func() bool {
+		var out bytes.Buffer
+		err := (&clusterStatus{file}).print(t.Context(), &out)
+		lacks := func(phrase string) bool { return !strings.Contains(out.String(), phrase) }
+		return (err == nil) == well && !slices.ContainsFunc(phrases, lacks)
+	})
+}
+
+// keepNote keeps a request as the session's one record, or deletes that if the request is empty.
+func keepNote(tx *wick.Tx, request []byte) ([]byte, error) {
+	if len(request) == 0 {
+		tx.Delete("note/")
+	} else {
+		tx.Put("note/", request)
+	}
+	return nil, nil
+}
+
+func dialCell(s *testservice.Service, cell wick.Cell) (*wick.Session, error) {
+	cfg := s.Source()
+	cfg.Cell = &cell
+	return s.Dial(cfg)
+}
+
+func TestACellIsAddedClosedAndRetired(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Authorities: 3}, intake.Config{Answer: keepNote})
+	file := fileOf(t, s.Configs[0])
+	closeCell, retire := &clusterClose{cellOrder{file, 0}}, &clusterRetire{cellOrder{file, 0}}
+	old := must.Get(s.Dial(s.Source()))(t)
+	wantError(t, retire.Run(ctx), "only cell")
+	wantError(t, (&clusterClose{cellOrder{file, 1}}).Run(ctx), "no cell 1")
+
+	must.Succeed(t, closeCell.Run(ctx))
+	if _, err := s.Dial(s.Source()); !errors.Is(err, wick.ErrRefused) {
+		t.Fatalf("with every cell closed: %v", err)
+	}
+	statusSays(t, file, true, "New sessions are refused")
+	must.Succeed(t, (&clusterOpen{cellOrder{file, 0}}).Run(ctx))
+
+	s.AddCell()
+	s.Start()
+	statusSays(t, file, true, "Cell 0: open, 1 sessions", "Cell 1: open, 0 sessions")
+	wantError(t, retire.Run(ctx), "close it first")
+
+	file = fileOf(t, s.Configs[1])
+	closeCell, retire = &clusterClose{cellOrder{file, 0}}, &clusterRetire{cellOrder{file, 0}}
+	must.Succeed(t, closeCell.Run(ctx))
+	for range 4 { // without waiting for the view to say so
+		id := must.Get(s.Dial(s.Source()))(t).ID()
+		if id.Cell() != 1 {
+			t.Fatalf("a newcomer opened in cell %d", id.Cell())
+		}
+		must.Get(s.Nodes[0].Status(ctx, id))(t)
+	}
+	returning := must.Get(dialCell(s, 0))(t)
+	wantError(t, retire.Run(ctx), "still has 2 sessions")
+
+	must.Get(s.Nodes[1].Call(ctx, old.ID(), []byte("keep")))(t)
+	must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: "account", Value: []byte("x")}))
+	must.Succeed(t, errors.Join(old.End(ctx), returning.End(ctx)))
+	statusSays(t, file, true, "Cell 0: closed, 0 sessions")
+	wantError(t, retire.Run(ctx), "still has records")
+	must.Get(s.Nodes[1].Call(ctx, old.ID(), nil))(t)
+	wantError(t, retire.Run(ctx), "still has shared entries")
+	account := must.Get(s.Nodes[0].Get(ctx, "account"))(t)
+	must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: account.Key, Version: account.Version}))
+
+	must.Succeed(t, retire.Run(ctx))
+	if _, err := dialCell(s, 0); !errors.Is(err, wick.ErrRefused) {
+		t.Fatalf("dialling a retired cell: %v", err)
+	}
+	s.Stop(0)
+	statusSays(t, file, true, "Cell 0: retired")
+	if cells := s.Nodes[1].Cells(); len(cells) != 1 {
+		t.Errorf("the cells are %v", cells)
+	}
+}
+
+// startEmpty starts nodes whose disks are gone, and returns a function that waits until they serve.
+func startEmpty(t *testing.T, s *testservice.Service, nodes ...int) (wait func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var wg sync.WaitGroup
+	errs := make([]error, len(s.Nodes))
+	for _, i := range nodes {
+		must.Succeed(t, os.RemoveAll(s.Configs[i].Dir))
+		wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(ctx, s.Configs[i]) })
+	}
+	t.Cleanup(func() {
+		cancel()
+		wg.Wait()
+	})
+	return func() {
+		wg.Wait()
+		must.Succeed(t, errors.Join(errs...))
+	}
+}
+
+func TestOneCommandBacksUpAndRestoresEveryCell(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 3, Intakes: 3}, intake.Config{Answer: keepNote})
+	file, path := fileOf(t, s.Configs[0]), filepath.Join(t.TempDir(), "backup")
+	backup, restore := &clusterBackup{file, path}, &clusterRestore{file, path}
+	note := func(ids []wick.SessionID, text string) {
+		for _, id := range ids {
+			must.Get(s.Nodes[0].Call(ctx, id, []byte(text)))(t)
+		}
+	}
+	var ids []wick.SessionID
+	for cell := range wick.Cell(3) {
+		session := must.Get(dialCell(s, cell))(t)
+		ids = append(ids, session.ID())
+		session.Close()
+	}
+	note(ids, "before")
+	must.Succeed(t, backup.Run(ctx))
+	whole := must.Get(os.ReadFile(path))(t)
+	note(ids, "after")
+	wantError(t, restore.Run(ctx), "no cell was restored")
+
+	for i := 3; i < 9; i++ {
+		s.Stop(i)
+	}
+	statusSays(t, file, false, "Cell 0: open", "Cell 1: not serving", "Cell 2: not serving")
+	statusSays(t, fileOf(t, s.Configs[3]), false, "Cell 0: open", "Cell 1: not serving")
+	wantError(t, backup.Run(ctx), "lacks some cells")
+	must.Get(os.Stat(path + incompleteSuffix))(t)
+	if !bytes.Equal(must.Get(os.ReadFile(path))(t), whole) {
+		t.Fatal("a backup that lacks cells replaced a whole one")
+	}
+	wantError(t, restore.Run(ctx), "cell 1 is not restored: no node answers")
+
+	waitForMost := startEmpty(t, s, 3, 4, 5, 6, 7)
+	testnet.Eventually(t, "the cell whose nodes are all empty to be restored, and no other", func() bool {
+		err := restore.Run(ctx)
+		return !strings.Contains(err.Error(), "cell 1") && strings.Contains(err.Error(), s.Configs[8].Cluster+" does not answer, and may still have data")
+	})
+	waitForLast := startEmpty(t, s, 8)
+	testnet.Eventually(t, "the last cell to be restored", func() bool { return restore.Run(ctx) == nil })
+	waitForMost()
+	waitForLast()
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == len(s.Nodes) })
+	for cell, want := range []string{"after", "before", "before"} {
+		if got := must.Get(s.Nodes[0].Record(ctx, ids[cell], "note/"))(t); string(got) != want {
+			t.Errorf("cell %d has %q, want %q", cell, got, want)
+		}
+	}
+}
+
+func TestABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: keepNote})
+	zero, one := fileOf(t, s.Configs[0]), fileOf(t, s.Configs[1])
+	all, salvaged := filepath.Join(t.TempDir(), "all"), filepath.Join(t.TempDir(), "salvaged")
+	id := must.Get(dialCell(s, 1))(t).ID()
+	must.Get(s.Nodes[0].Call(ctx, id, []byte("kept")))(t)
+	must.Succeed(t, (&clusterBackup{zero, all}).Run(ctx))
+
+	s.Stop(0)
+	s.Stop(1)
+	must.Succeed(t, (&clusterSalvage{zero, salvaged, false}).Run(ctx))
+	must.Succeed(t, os.RemoveAll(s.Configs[1].Dir))
+	wantError(t, (&clusterRestore{one, salvaged}).Run(ctx), "of another cell")
+
+	wantError(t, (&clusterRestore{one, all}).Run(ctx), "cell 0 is not restored")
+	s.Start()
+	if got := must.Get(s.Nodes[0].Record(ctx, id, "note/"))(t); string(got) != "kept" {
+		t.Errorf("the restored cell has %q", got)
+	}
+}

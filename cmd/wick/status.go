@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"text/tabwriter"
+
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/store"
+)
+
+var errUnwell = errors.New("not every node is serving: see docs/runbook.md")
+
+type clusterStatus struct{ intakeFile }
+
+func (c *clusterStatus) Run(ctx context.Context) error { return c.print(ctx, os.Stdout) }
+
+func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
+	s, err := c.findService(ctx)
+	if err != nil {
+		return err
+	}
+	states := make([]cellStatus, len(s.cells))
+	var wg sync.WaitGroup
+	for i, cell := range s.cells {
+		wg.Go(func() { states[i] = s.inspect(ctx, cell) })
+	}
+	wg.Wait()
+	if len(states) == 1 {
+		return states[0].printAlone(w)
+	}
+	var unwell error
+	for i, state := range states {
+		if i > 0 {
+			fmt.Fprintln(w)
+		}
+		if !state.printAmongOthers(w) {
+			unwell = errUnwell
+		}
+	}
+	return unwell
+}
+
+// A cellStatus is what one cell's nodes say.
+type cellStatus struct {
+	cells.Cell
+	nodes []store.NodeStatus
+	state *cells.State // nil if no node could say
+	err   error        // why its nodes could not even be asked
+}
+
+func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
+	status := cellStatus{Cell: cell}
+	if cell.Admission == directory.Retired {
+		return status
+	}
+	status.err = s.withAdmin(cell, func(admin *store.Admin) error {
+		status.nodes = admin.Status(ctx)
+		return nil
+	})
+	serving := func(n store.NodeStatus) bool { return n.Up && n.Waiting == "" }
+	if len(s.cells) == 1 || !slices.ContainsFunc(status.nodes, serving) {
+		return status
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	state, err := ask[cells.State](ctx, s, cell, cells.MethodState, nil)
+	if err == nil {
+		status.state = &state
+	}
+	return status
+}
+
+// printAlone is for a service with one cell, whose operator need not know the word.
+func (c cellStatus) printAlone(w io.Writer) error {
+	if c.err != nil {
+		return c.err
+	}
+	well := printNodes(w, c.nodes)
+	if c.Admission == directory.Closed {
+		fmt.Fprintf(w, "New sessions are refused, until `wick cluster open` is run for cell %d.\n", c.Number)
+	}
+	if !well {
+		return errUnwell
+	}
+	return nil
+}
+
+func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
+	switch {
+	case c.Admission == directory.Retired:
+		fmt.Fprintf(w, "Cell %d: retired. Take its nodes off the roster.\n", c.Number)
+		return true
+	case c.err != nil:
+		fmt.Fprintf(w, "Cell %d: %v\n", c.Number, c.err)
+		return false
+	case c.state == nil:
+		fmt.Fprintf(w, "Cell %d: not serving\n", c.Number)
+	default:
+		fmt.Fprintf(w, "Cell %d: %v, %d sessions\n", c.Number, c.state.Admission, c.state.Sessions)
+	}
+	return printNodes(w, c.nodes) && c.state != nil
+}
+
+func printNodes(w io.Writer, nodes []store.NodeStatus) (well bool) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tSHARDS\tLOG\tSPOOL\tSTATE")
+	well = true
+	for _, n := range nodes {
+		if !printNode(table, n) {
+			well = false
+		}
+	}
+	table.Flush()
+	for _, n := range nodes {
+		if n.SetAside > 0 {
+			fmt.Fprintf(w, "The node at %s keeps earlier data in %d set-aside folders. Erase them once you know that nothing is missing.\n", n.Address, n.SetAside)
+		}
+	}
+	return well
+}
+
+func printNode(table io.Writer, n store.NodeStatus) (well bool) {
+	switch {
+	case n.Removed:
+		fmt.Fprintf(table, "%s\t-\t-\t-\tremoved: stop it, or add it again\n", n.Address)
+		return true
+	case !n.Up && n.Invited:
+		fmt.Fprintf(table, "%s\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
+		return true
+	case !n.Up:
+		fmt.Fprintf(table, "%s\t-\t-\t-\tno answer\n", n.Address)
+		return false
+	case n.Waiting != "":
+		fmt.Fprintf(table, "%s\t-\t%d\t-\twaiting for %s\n", n.Address, n.Commit, n.Waiting)
+		return false
+	case n.Withdrawn != "":
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, n.Withdrawn)
+		return false
+	}
+	state := "serving"
+	if n.Leader {
+		state += ", leader"
+	}
+	fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, state)
+	return true
+}
