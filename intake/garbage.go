@@ -16,14 +16,15 @@ const (
 	leastGCPercent       = 33
 )
 
-// gcPercent returns how much garbage to allow, as a share of the live heap.
-func gcPercent(live int64) int {
-	fits := 100 * (roomyHeap - live) / max(live, 1)
-	return int(min(max(fits, leastGCPercent), 100))
+// gcPercent returns how much garbage to allow, as a share of the live heap. So much of that is the
+// store's log. Uploads swell it, and it costs the collector nothing to mark, so it earns no allowance.
+func gcPercent(live, log int64) int {
+	garbage := min(roomyHeap-live, live-log)
+	return int(min(max(100*garbage/max(live, 1), leastGCPercent), 100))
 }
 
 // boundGarbage steers the process's collector until ctx ends, unless the operator does.
-func boundGarbage(ctx context.Context) {
+func (n *Node) boundGarbage(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -35,7 +36,7 @@ func boundGarbage(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		runtimemetrics.Read(live)
-		want := gcPercent(int64(live[0].Value.Uint64()))
+		want := gcPercent(int64(live[0].Value.Uint64()), n.store.LogMemory())
 		if ctx.Err() != nil {
 			want = 100
 		}

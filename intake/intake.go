@@ -232,7 +232,7 @@ func (n *Node) start(host *node.Node) error {
 	n.wg.Go(func() { n.seats.run(n.ctx) })
 	n.wg.Go(func() { n.makeWay(n.ctx) })
 	n.wg.Go(func() { n.survey(n.ctx) })
-	n.wg.Go(func() { boundGarbage(n.ctx) })
+	n.wg.Go(func() { n.boundGarbage(n.ctx) })
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })
 		n.wg.Go(func() { n.attend(n.strays, (*shard).stray) })

@@ -34,10 +34,10 @@ const (
 	maxBodyHeader = 2 + 5 + 4*7
 	// maxPacketNumber is more than the milliseconds from 1970 to any date that matters.
 	maxPacketNumber = 1 << 48
-	// pieceRoom is the room for frames that every reply has, and every packet with no supply.
+	// pieceRoom is the room for frames that every reply has.
 	pieceRoom = bodyRoom - maxBodyHeader - supply.MaxSnapshot
-	// reportRoom is what the intake's longest symbols leave for reports, so that a reply that is
-	// full of a download is still a receipt. A source's packets have the snapshot's room for that.
+	// reportRoom is what the longest symbols leave for reports, so that a packet that is full of
+	// bulk bytes is still a receipt.
 	reportRoom = 96
 )
 

@@ -91,7 +91,7 @@ func newSource(now time.Time, config SourceConfig) *Source {
 		config.Rand = rand.NewChaCha8(seed)
 	}
 	s := &Source{
-		end:        end{Streams: stream.New(stream.Source, pieceRoom), trace: config.Trace},
+		end:        end{Streams: stream.New(stream.Source, bodyRoom-maxBodyHeader-reportRoom), trace: config.Trace},
 		service:    config.Service,
 		returning:  config.Returning,
 		supplier:   supply.NewSupplier(config.Mint, config.Rand),

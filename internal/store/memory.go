@@ -16,10 +16,32 @@ import (
 
 // logBytes bounds the entries that are kept for a follower that lags. etcd bounds only their
 // number, and while many upload each is a megabyte.
-const logBytes = 192 << 20
+const logBytes = 96 << 20
 
 // Keys returns how many keys etcd has in memory. A deleted one counts until its history is compacted.
 func (s *Store) Keys() int64 { return s.keys.Load() }
+
+// LogMemory returns the bytes of etcd's log that are in memory.
+func (s *Store) LogMemory() int64 { return s.logMemory.Load() }
+
+// measureLog adds up the entries that are in memory.
+func (s *Store) measureLog() (size int64) {
+	log := s.raftLog()
+	if log == nil {
+		return 0
+	}
+	// Neither of these can fail in memory.
+	first, _ := log.FirstIndex()
+	last, _ := log.LastIndex()
+	if last < first {
+		return 0
+	}
+	entries, _ := log.Entries(first, last+1, math.MaxUint64)
+	for _, e := range entries {
+		size += int64(len(e.GetData()))
+	}
+	return size
+}
 
 // countKeys reads the size of etcd's index. The only public way is to walk the index, during
 // which nothing is applied.

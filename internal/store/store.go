@@ -154,6 +154,7 @@ type Store struct {
 	used, diskFree atomic.Int64
 	exempt         atomic.Int64
 	keys           atomic.Int64
+	logMemory      atomic.Int64
 	atCap          atomic.Bool
 	takeovers      atomic.Int64
 	commitWait     prometheus.Histogram

@@ -102,6 +102,7 @@ func (s *Store) keepMeasuring() {
 		}
 		s.trimMapping(maxMapped)
 		s.trimLog(logBytes)
+		s.logMemory.Store(s.measureLog())
 	}
 }
 

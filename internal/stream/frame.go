@@ -11,7 +11,7 @@ const (
 
 // maxTallies bounds what one report says of pieces that are not yet in order. A bulk window holds
 // fewer full pieces than this.
-const maxTallies = 40
+const maxTallies = 60
 
 // A span says which bytes of a stream a piece holds.
 type span struct{ from, to uint64 }

@@ -25,8 +25,9 @@ const (
 	MaxStreams = 32
 	// InteractiveWindow bounds the bytes of an interactive stream that wait at either end.
 	InteractiveWindow = 256 << 10
-	// BulkWindow is seven seconds at the fastest pace, where an acknowledgement takes five.
-	BulkWindow = 8 << 20
+	// BulkWindow is ten seconds at the fastest pace. It takes six or seven for bytes to be acknowledged,
+	// and for those written in their place to be granted room.
+	BulkWindow = 12 << 20
 )
 
 var (
