@@ -321,6 +321,10 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 		s.shedAt = time.Time{}
 		s.Streams.Shed()
 	}
+	if s.Streams.Unblocked() {
+		s.receiptAt = now
+		s.receiptMiss = missUrgent
+	}
 	if s.Streams.Widened() {
 		s.owe(now)
 	}

@@ -69,15 +69,18 @@ func (p *pacer) pace(now time.Time, least pace.Level, backlog float64, ceiling p
 	if p.constant {
 		return
 	}
+	if p.level > ceiling {
+		p.take(now, ceiling) // and there it lingers
+	}
 	needed := min(least, ceiling)
 	for needed < ceiling && backlog > p.rates[needed]*drainWithin {
 		needed++
 	}
-	if needed > racing && p.level > needed && p.level <= ceiling {
+	if needed > racing && p.level > needed {
 		needed = p.level // a document's end goes as fast as its start
 	}
 	switch {
-	case needed >= p.level || p.level > ceiling:
+	case needed >= p.level:
 		p.stepDown = time.Time{}
 	case p.stepDown.IsZero():
 		p.linger(now)
@@ -89,11 +92,15 @@ func (p *pacer) pace(now time.Time, least pace.Level, backlog float64, ceiling p
 		p.stepDown = time.Time{}
 	}
 	if needed != p.level {
-		// The wait for a Poisson slot has no memory, so it can be drawn again at the new rate.
-		p.level = needed
-		p.stepDown = time.Time{}
-		p.draw(now)
+		p.take(now, needed)
 	}
+}
+
+// take changes the level. The wait for a Poisson slot has no memory, so it can be drawn again at the new rate.
+func (p *pacer) take(now time.Time, level pace.Level) {
+	p.level = level
+	p.stepDown = time.Time{}
+	p.draw(now)
 }
 
 func (p *pacer) linger(now time.Time) {

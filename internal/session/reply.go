@@ -117,7 +117,7 @@ func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
 func (s *Intake) receiptCopies(net supply.Network) int {
 	copies := int(packets(1, net.Loss(), s.receiptMiss))
 	switch {
-	case s.receiptMiss == missUrgent: // an opening waits for it
+	case s.receiptMiss == missUrgent: // an opening or an upload waits for it
 		return copies
 	case s.config.BlocksPerReply > 0:
 		return minCopies

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +25,10 @@ import (
 //	show [replies] [packets] [rates]                   what later commands print
 //	drop [replies] [packets]                           what the network loses from now on
 //	write by=editor|source bytes=N [count=N gap=D] [bulk]
+//	document by=editor|source bytes=N                  an upload or a download begins
+//	network [loss=PERCENT] [queue=D] [uplink=N]        the real loss at a hop, queue, and packets a second
+//	clock ahead=D                                      the intake's clock jumps
+//	rates N N N N...                                   the view has other rates
 //	lose tier=1|2|3|gateways count=N [for=D]           nodes die, and leave the view at once
 //	restart [restored]                                 the service restarts, perhaps from a backup
 //	run for=D
@@ -44,6 +49,7 @@ type script struct {
 	began   time.Time // what times are counted from
 	shown   map[string]bool
 	level   pace.Level
+	arrived func() bool // of the document under way
 	printed strings.Builder
 }
 
@@ -61,6 +67,15 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) {
 		s.w.filter = func(reply bool) bool { return reply && !replies || !reply && !packets }
 	case "write":
 		s.write(t, d)
+	case "document":
+		s.document(t, d)
+	case "network":
+		s.network(t, d)
+	case "clock":
+		ahead := durationArg(t, d, "ahead", 0)
+		s.w.config.NetworkTime = func(now time.Time) time.Time { return now.Add(ahead) }
+	case "rates":
+		s.setRates(t, d)
 	case "lose":
 		s.lose(t, d)
 	case "restart":
@@ -134,6 +149,36 @@ func (s *script) write(t *testing.T, d *datadriven.TestData) {
 	s.noteRate()
 }
 
+// document says what the bytes cost once they have all arrived.
+func (s *script) document(t *testing.T, d *datadriven.TestData) {
+	var by string
+	d.ScanArgs(t, "by", &by)
+	side := map[string]stream.Side{"source": stream.Source, "editor": stream.Intake}[by]
+	s.w.tally = tally{}
+	s.arrived = s.w.document(side, intArg(t, d, "bytes", 0))
+	s.noteRate()
+}
+
+func (s *script) network(t *testing.T, d *datadriven.TestData) {
+	s.w.loss = float64(intArg(t, d, "loss", int(100*s.w.loss))) / 100
+	s.w.queue = durationArg(t, d, "queue", s.w.queue)
+	if d.HasArg("uplink") {
+		s.w.uplink = &link{rate: float64(intArg(t, d, "uplink", 0)), depth: time.Minute}
+	}
+}
+
+func (s *script) setRates(t *testing.T, d *datadriven.TestData) {
+	var rates pace.Rates
+	for _, arg := range d.CmdArgs {
+		rate, err := strconv.ParseFloat(arg.Key, 64)
+		if err != nil {
+			t.Fatalf("%s: %v", d.Pos, err)
+		}
+		rates = append(rates, rate)
+	}
+	s.w.source.SetRates(rates)
+}
+
 // lose takes a tier's last nodes, so that the source's own gateways go last.
 func (s *script) lose(t *testing.T, d *datadriven.TestData) {
 	var name string
@@ -156,6 +201,10 @@ func (s *script) noteRate() bool {
 		s.print("the source sends %v packets a second", s.w.source.pacer.rates[level])
 	}
 	s.level = level
+	if s.arrived != nil && s.arrived() {
+		s.print("the document is in, after %d packets and %d blocks", s.w.tally.forward, s.w.tally.issued)
+		s.arrived = nil
+	}
 	return false
 }
 

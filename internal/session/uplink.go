@@ -20,10 +20,11 @@ const (
 //
 // A link that lies between two rates is kept full by taking turns at them.
 type uplink struct {
-	lag     time.Duration // see [Source.SetLag]
-	queued  bool          // the lag was too long at the last look
-	ceiling pace.Level
-	since   time.Time // from when the source has sent at the ceiling, with no queue
+	lag      time.Duration // see [Source.SetLag]
+	queued   bool          // the lag was too long at the last look
+	ceiling  pace.Level
+	clear    time.Duration // for how long the source has sent at the ceiling since the last queue
+	lookedAt time.Time
 }
 
 // restart starts halfway up the rates for uploads. That is fast enough for a small document, and
@@ -39,15 +40,18 @@ func (u *uplink) limit(now time.Time, level, top pace.Level) pace.Level {
 	if u.queued && !wasQueued && level >= uploading {
 		u.ceiling = max(level-1, uploading)
 	}
-	if u.queued || level != u.ceiling {
-		u.since = now
+	if u.queued {
+		u.clear = 0
+	} else if level == u.ceiling {
+		u.clear += now.Sub(u.lookedAt)
 	}
+	u.lookedAt = now
 	if u.lag > pausingLag {
 		return racing
 	}
-	if now.Sub(u.since) > clearFor && u.lag < slowingLag/2 {
+	if u.clear > clearFor && u.lag < slowingLag/2 {
 		u.ceiling = min(u.ceiling+1, top)
-		u.since = now
+		u.clear = 0
 	}
 	return u.ceiling
 }

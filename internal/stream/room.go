@@ -176,6 +176,17 @@ func (m *Mux) Widened() bool {
 	return false
 }
 
+// Unblocked reports whether an upload is about to stand still for want of a window that is now open.
+func (m *Mux) Unblocked() bool {
+	for _, s := range m.streams {
+		spare := s.in.log.end() + SpareWindow
+		if s.receivesBulk() && s.in.told <= spare && min(s.in.written, s.limit()) > spare {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Stream) widened() bool {
 	limit, told := s.limit(), s.in.told
 	switch {
