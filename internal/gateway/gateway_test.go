@@ -272,3 +272,16 @@ func TestPingsAreRationed(t *testing.T) {
 	c.Flush()
 	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
 }
+
+func TestAPacketEarnsOneEcho(t *testing.T) {
+	r := newRig(t)
+	c := r.greet(mix.Hello{})
+	for _, earned := range []string{"1st.", "2nd."} {
+		c.Queue(mix.FramePing, []byte("free"))
+		mix.QueuePacket(c, r.view.Nodes(0)[0], new(sphinx.Packet))
+		c.Send(mix.FramePing, []byte(earned))
+		if got := string(r.next(c, mix.FramePing)); got != earned {
+			t.Fatalf("%q was echoed", got)
+		}
+	}
+}

@@ -6,6 +6,9 @@
 //	cell.go    chooses where to open
 //	end.go     is what both share   packet.go and handshake.go are the formats
 //
+// For bulk, gauge.go measures the network, congestion.go and uplink.go set an upload's ceiling, and
+// download.go supplies the blocks for the other way.
+//
 // A driver holds one of them under a lock, and after anything that happens to it (a packet, a
 // deadline, the application's use of Streams) does this:
 //

@@ -67,6 +67,10 @@ func (r *receiver) take(d *data, limit uint64) (bool, error) {
 	if r.stopped || d.to <= r.log.end() || d.to > limit {
 		return false, nil
 	}
+	// Decoding costs the cube of need, so a long code must come with bytes to match, as honest ones do.
+	if d.need > MaxNeed/2 && len(d.bytes) < r.log.mux.symbol/2 {
+		return false, nil
+	}
 	if r.closed && d.to > r.final {
 		return false, ErrLostState
 	}

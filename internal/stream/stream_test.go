@@ -258,3 +258,12 @@ func TestOneByteDoesNotPinAWindow(t *testing.T) {
 		t.Error("the last byte is wrong, or is still in the window's array")
 	}
 }
+
+func TestALongCodeOfTinySymbolsIsIgnored(t *testing.T) {
+	_, b := newPair(t)
+	tiny := data{shape: shape{span: span{0, MaxNeed}, need: MaxNeed}, symbol: symbol{MaxNeed, []byte{0}}}
+	b.hear(tiny.append(nil))
+	if b.Memory() != 0 {
+		t.Errorf("it holds %d bytes", b.Memory())
+	}
+}
