@@ -89,6 +89,12 @@ func (a abstainer) Step(ctx context.Context, m *raftpb.Message) error {
 		if belowFloor || candidate.before(a.bar.Log) || votedPerhaps {
 			return nil
 		}
+		if a.behind() {
+			// Raft ignores candidates for some ticks after it has heard a leader, and this node's ticks are stopped.
+			if err := a.Node.ForgetLeader(ctx); err != nil {
+				return err
+			}
+		}
 	case raftpb.MsgTimeoutNow:
 		if a.behind() {
 			return nil

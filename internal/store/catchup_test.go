@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"io"
+	stdlog "log"
 	"net"
 	"net/http"
 	"os"
@@ -9,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
@@ -183,10 +186,45 @@ func TestAColdStartVotesOnlyAboveItsBar(t *testing.T) {
 		"a term that has passed": {5, position{4, 9}, 0},
 	} {
 		var node stepCounter
-		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), bar: bar{Log: position{4, 9}, Term: 5}}
+		a := abstainer{Node: &node, etcd: new(etcdserver.EtcdServer), log: raft.NewMemoryStorage(), bar: bar{Log: position{4, 9}, Term: 5}}
 		must.Succeed(t, a.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &c.term, LogTerm: &c.last.Term, Index: &c.last.Index}))
 		if node.steps != c.steps {
 			t.Errorf("%s reached raft %d times", name, node.steps)
+		}
+	}
+}
+
+func (*stepCounter) ForgetLeader(context.Context) error { return nil }
+
+// The best disk is elected, and loses its majority before the others have caught up from it.
+func TestANodeThatIsBehindVotesAgainAfterLosingItsLeader(t *testing.T) {
+	log := raft.NewMemoryStorage()
+	start := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}}}
+	must.Succeed(t, log.ApplySnapshot(&raftpb.Snapshot{Metadata: start}))
+	node := raft.RestartNode(&raft.Config{
+		ID: 1, ElectionTick: 10, HeartbeatTick: 1, Storage: log, MaxInflightMsgs: 1, CheckQuorum: true, PreVote: true,
+		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+	})
+	defer node.Stop()
+	a := abstainer{Node: node, etcd: new(etcdserver.EtcdServer), log: log, bar: bar{Log: position{1, 9}, Term: 1}}
+	fromBest := func(kind raftpb.MessageType, term uint64) {
+		m := &raftpb.Message{Type: &kind, From: new(uint64(2)), To: new(uint64(1)), Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(9))}
+		must.Succeed(t, a.Step(t.Context(), m))
+	}
+
+	fromBest(raftpb.MsgHeartbeat, 2)
+	fromBest(raftpb.MsgPreVote, 3)
+
+	for limit := time.After(time.Minute); ; node.Advance() {
+		select {
+		case ready := <-node.Ready():
+			for _, m := range ready.Messages {
+				if m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() {
+					return
+				}
+			}
+		case <-limit:
+			t.Fatal("the candidate was ignored")
 		}
 	}
 }
