@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -67,6 +68,21 @@ func TestEchoThroughLoss(t *testing.T) {
 	wantErr(t, "after End", session.Err(), wick.ErrEnded)
 	_, err := session.OpenStream(ctx, wick.Interactive)
 	wantErr(t, "opening after End", err, wick.ErrEnded)
+}
+
+// BenchmarkDownload sends 5 MB from a service through real nodes, with the holds and the loss of the main scenarios.
+func BenchmarkDownload(b *testing.B) {
+	s := testservice.Start(b, testnet.Options{Relays: 5, Hold: 450 * time.Millisecond, Loss: 0.1}, intake.Config{})
+	session := must.Get(s.Dial(s.Source()))(b)
+	stream := must.Get(session.OpenStream(b.Context(), wick.Bulk))(b)
+	must.Get(stream.Write([]byte("?")))(b)
+	served := must.Get(s.Nodes[0].Accept())(b)
+	content := random(5_000_000)
+	for b.Loop() {
+		go served.Write(content)
+		must.Get(io.CopyN(io.Discard, stream, int64(len(content))))(b)
+	}
+	b.ReportMetric(float64(b.N*len(content))/1024/b.Elapsed().Seconds(), "KiB/s")
 }
 
 func TestKilledEndsKeepTheirPlace(t *testing.T) {

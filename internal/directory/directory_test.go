@@ -370,6 +370,11 @@ func TestForgeriesAreRefused(t *testing.T) {
 	if _, err := NewFollower(&other).NewStream(link.Key{1}).Apply(b.now, update); !errors.Is(err, ErrForged) {
 		t.Errorf("an update for another network: %v", err)
 	}
+	other = *b.network
+	other.Rates = []float64{0.1, 2, 12, 40}
+	if _, err := NewFollower(&other).NewStream(link.Key{1}).Apply(b.now, update); !errors.Is(err, ErrForged) {
+		t.Errorf("an update for a network with other rates: %v", err)
+	}
 }
 
 func TestLeavingTheViewEndsTheGeneration(t *testing.T) {

@@ -108,7 +108,6 @@ func (s *Source) LastNumber() uint64 { return s.sent }
 func (s *Source) Departed(d Departure) {
 	if d.Number > s.departed && !s.pacer.constant { // a hello has no number of its own
 		s.departed = d.Number
-		d.Holds += s.uplink.lag // that queue is uplink.go's business
 		s.gauge.departed(d)
 	}
 }

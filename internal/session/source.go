@@ -308,6 +308,7 @@ func (s *Source) reply(now time.Time, p *body) {
 		s.measure(now, s.net, sent)
 		r, fresh := s.gauge.read(now, p.count)
 		if fresh {
+			r.queue = max(r.queue-s.uplink.recent, 0) // the source's own link has its own ceiling
 			s.congestion.observe(r, s.net.Loss())
 		}
 	}

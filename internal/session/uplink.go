@@ -13,6 +13,8 @@ const (
 	pausingLag = 600 * time.Millisecond
 	// clearFor is how long a level must go with no such queue before the next is tried.
 	clearFor = time.Second
+	// lagMemory is how many times its own length it takes to forget a lag.
+	lagMemory = 10
 )
 
 // An uplink is how fast the source's own link lets it send. The intake's counts would take seconds
@@ -21,6 +23,7 @@ const (
 // A link that lies between two rates is kept full by taking turns at them.
 type uplink struct {
 	lag      time.Duration // see [Source.SetLag]
+	recent   time.Duration // the longest lag of late, which the intake's counts will yet show
 	queued   bool          // the lag was too long at the last look
 	ceiling  pace.Level
 	clear    time.Duration // for how long the source has sent at the ceiling since the last queue
@@ -45,11 +48,12 @@ func (u *uplink) limit(now time.Time, level, top pace.Level) pace.Level {
 	} else if level == u.ceiling {
 		u.clear += now.Sub(u.lookedAt)
 	}
+	u.recent = max(u.lag, u.recent-now.Sub(u.lookedAt)/lagMemory)
 	u.lookedAt = now
 	if u.lag > pausingLag {
 		return racing
 	}
-	if u.clear > clearFor && u.lag < slowingLag/2 {
+	if u.clear > clearFor {
 		u.ceiling = min(u.ceiling+1, top)
 		u.clear = 0
 	}

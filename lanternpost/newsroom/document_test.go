@@ -133,6 +133,28 @@ func TestAClusterWithNoBucketKeepsDocumentsInTheSpool(t *testing.T) {
 	nothingLeft(t, r.Rooms[1], s.Session().ID())
 }
 
+func TestADocumentCrossesTheLogOnce(t *testing.T) {
+	t.Parallel()
+	const size = format.PartSize + 100_000
+	for _, archive := range []newsroom.Archive{nil, newsroom.Folder(t.TempDir())} {
+		r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
+		s := r.Begin()
+		upload(t, s, size)
+		must.Succeed(t, s.WaitSent(t.Context()))
+		logged := 0
+		for _, path := range files(r.Dir(0)) {
+			if filepath.Ext(path) == ".wal" { // etcd fills these with zeros ahead of time
+				log := must.Get(os.ReadFile(path))(t)
+				logged += len(log) - bytes.Count(log, []byte{0})
+			}
+		}
+		t.Logf("%d bytes were logged for %d", logged, size)
+		if logged < size*9/10 || logged > size*3/2 {
+			t.Fail()
+		}
+	}
+}
+
 type flakyArchive struct {
 	newsroom.Folder
 	down    atomic.Bool

@@ -54,6 +54,9 @@ func (r *Rig) each(fn func(node int)) {
 	wg.Wait()
 }
 
+// Dir returns the folder of a node's spool.
+func (r *Rig) Dir(node int) string { return r.configs[node].Intake.Dir }
+
 // Stop stops a node, which loses all that it had in memory.
 func (r *Rig) Stop(node int) {
 	if r.Rooms[node] != nil {
