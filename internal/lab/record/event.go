@@ -62,8 +62,8 @@ const (
 )
 
 // Audited says whether the record follows every block in a session's stock.
-// For all sessions, that would be most of the record.
-func Audited(id [16]byte) bool { return id[15]%16 == 0 }
+// For all sessions, that would be most of the record. It goes by the first byte, since the last names the cell.
+func Audited(id [16]byte) bool { return id[0]%16 == 0 }
 
 // An Event is one line of the record.
 type Event struct {

@@ -135,3 +135,19 @@ func TestMergeWritesWhatWasSaidAgainOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSessionInSixteenIsAuditedInEveryCell(t *testing.T) {
+	for _, cell := range []byte{0, 1} {
+		audited := 0
+		for i := range 256 {
+			id := [16]byte(bytes.Repeat([]byte{byte(i)}, 16))
+			id[15] = cell
+			if Audited(id) {
+				audited++
+			}
+		}
+		if audited != 16 {
+			t.Errorf("cell %d: %d of 256 are audited", cell, audited)
+		}
+	}
+}
