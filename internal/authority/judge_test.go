@@ -530,3 +530,25 @@ func TestARestartWithNoMajorityIsNotSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestAFlappingCellCannotKeepSourcesAwake(t *testing.T) {
+	w := newWorld(t, 1, 3, 2)
+	n := w.tiers[directory.IntakeTier][0]
+	w.untilIn(time.Minute, n)
+	report := func(admission directory.Admission) directory.Admission {
+		w.each(func(a *simAuthority) { a.takeReport(w.now, n.Identity, directory.Report{Admission: admission}) })
+		w.run(directory.HeartbeatEvery)
+		return w.view.Entry(n.ID).Report.Admission
+	}
+	changes, seen := 0, directory.Open
+	for range churnWindow / directory.HeartbeatEvery {
+		next := report(directory.Full - seen)
+		if next != seen {
+			changes++
+		}
+		seen = next
+	}
+	if changes < maxChurn || changes > maxChurn+reportBurst {
+		t.Errorf("the view changed %d times in a minute", changes)
+	}
+}
