@@ -28,6 +28,8 @@ const (
 const (
 	// admissionEvery is how often a node reads what its operator has ordered, and how full its cell is.
 	admissionEvery = time.Second
+	// stalledAfter with nothing saved, a node sends newcomers elsewhere. It leaves the view only after strandedAfter.
+	stalledAfter = 2 * time.Second
 	// viewPatience is longer than the authorities can put off a change in a node's report.
 	viewPatience = 30 * time.Second
 )
@@ -80,7 +82,8 @@ func (n *Node) report() directory.Report {
 
 // full reports whether a newcomer would do better in another cell.
 func (n *Node) full() bool {
-	return n.admission.seated.Load() >= int64(n.seats.limit) || n.brimming()
+	stalled := time.Duration(n.health.unsaved.Load()) >= stalledAfter
+	return n.admission.seated.Load() >= int64(n.seats.limit) || n.brimming() || stalled
 }
 
 // closedTo reports whether the operator's order keeps a hello out.

@@ -70,7 +70,7 @@ func TestSourcesSpreadOverCellsAndAnyNodeReachesThem(t *testing.T) {
 	}
 	converse(t, s.Nodes[0], resumed, "again")
 
-	for _, id := range []wick.SessionID{{15: 1}, {15: 200}} {
+	for _, id := range []wick.SessionID{{13: 0xce, 14: 0x11, 15: 1}, {13: 0xce, 14: 0x11, 15: 200}} {
 		if _, err := s.Nodes[0].Status(ctx, id); !errors.Is(err, intake.ErrNoSession) {
 			t.Errorf("%v: %v", id, err)
 		}

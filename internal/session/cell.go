@@ -12,8 +12,29 @@ import (
 // some five round trips. It doubles at each move, since the fault may be the network's.
 const firstCellPatience = 15 * time.Second
 
+// An ID in any cell but 0 ends in cellMark and the cell's number, such as "ce1103" in hex. All other
+// IDs are in cell 0, so a service with one cell spends none of their bits on it.
+const (
+	cellMark   = "\xce\x11"
+	cellMarkAt = len(ID{}) - len(cellMark) - 1
+)
+
 // Cell returns the number of the cell that holds the session.
-func (id ID) Cell() uint8 { return id[len(id)-1] }
+func (id ID) Cell() uint8 {
+	if string(id[cellMarkAt:][:len(cellMark)]) != cellMark {
+		return 0
+	}
+	return id[len(id)-1]
+}
+
+// inCell returns the ID with its end changed, if need be, to name a cell.
+func (id ID) inCell(cell uint8) ID {
+	if id.Cell() != cell {
+		copy(id[cellMarkAt:], cellMark)
+		id[len(id)-1] = cell
+	}
+	return id
+}
 
 // A Vacancy is a cell that has a working node.
 type Vacancy struct {
@@ -89,6 +110,7 @@ func (s *Source) moveToOneOf(cells []uint8) bool {
 	s.choice.cell = next
 	s.askedAt = time.Time{}
 	s.vigil = vigil{}
+	s.jam = jam{watchUntil: s.jam.watchUntil} // the last cell's silence says nothing of the network
 	return s.startHandshake() == nil
 }
 

@@ -34,6 +34,20 @@ func TestSourcesDrawEvenlyAmongTheLeastReluctantCells(t *testing.T) {
 	}
 }
 
+func TestAnyHashCanNameAnyCell(t *testing.T) {
+	plain := ID{1, 2, 3, 15: 9}
+	if plain.Cell() != 0 || plain.inCell(0) != plain {
+		t.Error("a plain hash is not an ID in cell 0")
+	}
+	for _, hash := range []ID{plain, plain.inCell(5)} { // the second only happens to look marked
+		for _, cell := range []uint8{0, 5, 255} {
+			if got := hash.inCell(cell).Cell(); got != cell {
+				t.Errorf("%x in cell %d names cell %d", hash, cell, got)
+			}
+		}
+	}
+}
+
 func TestAnEstablishedSessionNeverMoves(t *testing.T) {
 	w := newWorld(t, 1, lossy())
 	w.setCells(Vacancy{Cell: 4})
@@ -93,6 +107,7 @@ func TestAnOpeningLeavesACellThatIsListedAndSilent(t *testing.T) {
 		return nil
 	}
 	w.require(w.until(2*firstCellPatience, w.source.Established), "it never opened")
+	w.require(!w.source.jam.holds(w.now), "it took the first cell's silence for a jam")
 }
 
 func TestARefusalIsFinalOnceEveryOpenCellHasRefused(t *testing.T) {

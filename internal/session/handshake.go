@@ -61,9 +61,7 @@ func (k *keys) check() []byte {
 // nameOf returns the ID of the session that an offer opens in a cell. Nobody can choose another's.
 func nameOf(secret *key, offer []byte, cell uint8) ID {
 	sum := sha256.Sum256(append(append([]byte("wick 1 session"), secret[:]...), offer...))
-	id := ID(sum[:])
-	id[len(id)-1] = cell
-	return id
+	return ID(sum[:]).inCell(cell)
 }
 
 // A Puzzle is a proof of work that a service under pressure demands before it opens a session.

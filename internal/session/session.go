@@ -34,7 +34,7 @@ import (
 	"example.org/wick/sphinx"
 )
 
-// An ID names a session. Its last byte is the number of its cell.
+// An ID names a session. It also names the session's cell: see [ID.Cell].
 type ID [16]byte
 
 // A Change is one entry of saved state to put, or to delete if Value is nil.
