@@ -44,16 +44,17 @@ needed no knob, and would have seen one sweep. A sweep that stopped using a tick
 ## The proof: 817f1e4
 
 The trials were built against 817f1e4's code and run once, all thirty side by side, on a machine that was also doing much else. Seeds 51 and 60 came
-later and ran alone. Seed 54 ran again after its flood was made of shorter messages, which a full spool still takes.
+later and ran alone. Seeds 54 and 55 first passed, and ran again after their flood was made of shorter messages, which a full spool still takes.
+Seed 35 ran again after a mistake of the check's. Seeds 39, 45 and 47 passed. The returns had other numbers then; these are today's.
 
 | fault of 817f1e4 | seeds | what the judge said |
 | --- | --- | --- |
-| Disks from before a change of members elect themselves | 31 to 34, 36 to 38 | Saved steps forgotten (2,785 findings in seed 34), blocks spent twice, sessions failed; in 37 and 38 the cluster was left split. |
+| Disks from before a change of members elect themselves | 31 to 38 | Saved steps forgotten (2,785 findings in seed 34), blocks spent twice, sessions failed; in 37 and 38 the cluster never served whole again. |
 | One node's clock deletes conversations | 40 to 42 | 68 to 551 entries that editors had been given positions for were gone. A year *behind* (41) does it too. |
 | An intake node 3 h ahead stalls its sessions | 43 | 17 lanes stood still, for up to 113 s. |
 | Unfinished uploads stop all uploads | 48, 50 | No receipts after four minutes. |
 | Uploads never resume after a bucket outage, which `/healthz` hides | 52, 53 | Every document stood still for 240 s. |
-| A spool that chat has filled stays stuck | 54 | After the flood was deleted, every document stood still for 186 s. |
+| A spool that chat has filled stays stuck | 54, 55 | After the flood was deleted, every document stood still for 186 and 210 s. |
 | A node that wakes ends a live session | 56 | One session failed, three seconds after the first of ten pauses ended. A second seed like it saw none. |
 | A return while the bucket is down drops an acknowledged document | 57 to 59 | 33 to 65 documents in each. |
 | Reconnect erases the last copy; a wrong clock is blamed on the connection | 60 | 367 messages vanished. |
@@ -76,6 +77,10 @@ It does not try damaged disks, the pages, the search for hidden details, the pro
 - **A handler could not tell an unreadable record from a missing one** (seed 36, as a node was removed). Nothing was saved, but it ran on with
   real streams and no ledger. There is now `Tx.Err`, and the check's handler asks it.
 - **An empty node reported "two histories"** that were two clusters, before and after a restore (seed 39; mended in 5489818). No verdict caught this; it was in the record.
+- **A cold start that never ends** (seed 32, in one run of ten; open when this was written). The best disk was elected, and lost its quorum before
+  the others had caught up. A node that is behind has its raft clock stopped, so its lease on that leader never runs out, and it ignores every later
+  request for a vote. Nothing is lost, and nothing serves. Eight more runs with debug logs all passed. Pausing the other nodes for three seconds at the
+  instant of the election then brought it out twice in two, with *lease is not expired* in their logs.
 - **An opening took 66 s** (seed 49, on a starved machine). After f356dc6 the seed's longest wait of any kind was 33 s.
 
 ## Where the check was wrong
@@ -84,4 +89,18 @@ It does not try damaged disks, the pages, the search for hidden details, the pro
 - It read a remark under the status table as a row (seed 39), and waited for a node that was serving.
 - It timed "the codename is unknown" and the opening that follows as one wait.
 - Its audit retried the lost document for ever, so the worst finding of all was first reported as "the record is incomplete".
+- It cut what `/healthz` said to 200 characters before looking for the bucket in it (seed 53).
 - The good disk first returned ten seconds late. A cold start now listens for up to thirty, which would have hidden a guard that waits for the wrong nodes. It is now forty, once in each seed.
+
+## The run of thirty
+
+Seeds 31 to 60 on 41291e3, once, ten at a time on a busy machine: 27 passed, in 16 minutes. A trial takes 190 to 410 s and about 0.6 of a core.
+
+| seed | finding | since |
+| --- | --- | --- |
+| 32 | the cold start above | open |
+| 36 | the handler that could not tell an unreadable ledger from none | the check's handler now asks `Tx.Err`; passed on 97ebcb9 |
+| 53 | the check's own cut of `/healthz` | mended; passed on 9af14b0 |
+
+In the seeds that passed, nothing stood still for more than 28 s, and no intake node had more than 311 MiB. Twelve further seeds from 100 up, chosen for their
+second faults, found only seed 227's. Ten of the storms passed on b8b2b5b; the other twenty have not all been run since the mends.
