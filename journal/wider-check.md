@@ -77,10 +77,10 @@ It does not try damaged disks, the pages, the search for hidden details, the pro
 - **A handler could not tell an unreadable record from a missing one** (seed 36, as a node was removed). Nothing was saved, but it ran on with
   real streams and no ledger. There is now `Tx.Err`, and the check's handler asks it.
 - **An empty node reported "two histories"** that were two clusters, before and after a restore (seed 39; mended in 5489818). No verdict caught this; it was in the record.
-- **A cold start that never ends** (seed 32, in one run of ten; open when this was written). The best disk was elected, and lost its quorum before
+- **A cold start that never ends** (seed 32, in one run of eleven; mended in d330492). The best disk was elected, and lost its quorum before
   the others had caught up. A node that is behind has its raft clock stopped, so its lease on that leader never runs out, and it ignores every later
   request for a vote. Nothing is lost, and nothing serves. Eight more runs with debug logs all passed. Pausing the other nodes for three seconds at the
-  instant of the election then brought it out twice in two, with *lease is not expired* in their logs.
+  instant of the election then brought it out twice in two, with *lease is not expired* in their logs. After the mend it recovered from that twice in two.
 - **An opening took 66 s** (seed 49, on a starved machine). After f356dc6 the seed's longest wait of any kind was 33 s.
 
 ## Where the check was wrong
@@ -98,9 +98,19 @@ Seeds 31 to 60 on 41291e3, once, ten at a time on a busy machine: 27 passed, in 
 
 | seed | finding | since |
 | --- | --- | --- |
-| 32 | the cold start above | open |
+| 32 | the cold start above | mended; no seed forces it |
 | 36 | the handler that could not tell an unreadable ledger from none | the check's handler now asks `Tx.Err`; passed on 97ebcb9 |
 | 53 | the check's own cut of `/healthz` | mended; passed on 9af14b0 |
 
 In the seeds that passed, nothing stood still for more than 28 s, and no intake node had more than 311 MiB. Twelve further seeds from 100 up, chosen for their
-second faults, found only seed 227's. Ten of the storms passed on b8b2b5b; the other twenty have not all been run since the mends.
+second faults, found only seed 227's. Ten of the storms passed on b8b2b5b, and three more on 296422e. The other seventeen have not been run since the mends.
+
+## The plants
+
+Five are new, one for each kind of trial but room, and each has been caught. A sixth, a cold start that votes for any log, was dropped: the nodes noticed their two
+histories and stopped, so the run failed, but not as promise 4. In one run of the plants on df03340, two old ones were missed, and were not run again:
+
+- `tips-sync`. In seed 30 a full disk is mended, with a sync, just before the first disk failure, and no editor's message was accepted between that and the storm's end.
+- `plain-write` needs a kill between a `Write` and its save. None seems to have fallen there.
+
+Both depend on luck in their storms, and want a fault that is aimed.
