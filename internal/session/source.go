@@ -188,12 +188,21 @@ func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
 // SetNetwork takes the present view, and the mailboxes at the gateways that are connected and in it.
 func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []supply.Mailbox) {
 	if net != s.net {
-		if s.net != nil && net.Digest() != s.net.Digest() && !s.askedAt.IsZero() {
-			s.askedAt = now // the silence may have had a cause that has now gone
-		}
+		s.excuseSilence(now, net)
 		s.supplier.SetNetwork(now, net)
 	}
 	s.net, s.mailboxes = net, mailboxes
+}
+
+// excuseSilence allows for a new view, which may show a cause of the intake's silence that has now gone.
+func (s *Source) excuseSilence(now time.Time, net supply.Network) {
+	switch {
+	case s.net == nil || s.askedAt.IsZero():
+	case supply.Survival(s.net, net) < likelyLost:
+		s.askedAt = time.Time{} // the question or its answer died on the way
+	case net.Digest() != s.net.Digest():
+		s.askedAt = now
+	}
 }
 
 // Reconnected says that the source was cut off from all its gateways, and so has missed replies.
