@@ -81,7 +81,7 @@ func densest(times []float64, window float64) (most float64) {
 func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 	const (
 		minute, tenSeconds = 60.0, 10.0
-		topRate            = 80 // packets a second, as docs/sessions.md states it
+		topRate            = 80 // packets a second: far below the rates for uploads, which a service cannot bring about
 		haste              = 39
 	)
 	long := float64(s.size(120, 3600))

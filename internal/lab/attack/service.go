@@ -87,7 +87,7 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 // forge returns a reply that asks for an answer. The source believes its snapshot if its number is
 // the greatest yet.
 func (k *sessionKeys) forge(number uint64, snapshot *supply.Snapshot, frames ...byte) []byte {
-	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), k.life, number, 0, 0)
+	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), k.life, number, 0, 0, 0)
 	plain = append(snapshot.Append(plain), frames...)
 	var nonce [chacha20poly1305.NonceSizeX]byte
 	rand.Read(nonce[:])
