@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/lab/scenario"
 )
 
@@ -38,8 +39,9 @@ const (
 // A tally is what a process of sources posts on the board.
 type tally struct {
 	Process string
-	Opened  []int // sessions, since its last tally
-	Refused []int // likewise
+	Opened  []int             // sessions, since its last tally
+	Refused []int             // likewise
+	Cells   map[int]wick.Cell // where each of Opened did
 	Counts  counts
 }
 
@@ -66,13 +68,13 @@ type board struct {
 	mu      sync.Mutex
 	phase   phase
 	roll    roll
-	opened  map[int]bool
+	opened  map[int]wick.Cell
 	refused map[int]bool
 	counts  map[string]counts // by process
 }
 
 func newBoard() *board {
-	return &board{opened: map[int]bool{}, refused: map[int]bool{}, counts: map[string]counts{}}
+	return &board{opened: map[int]wick.Cell{}, refused: map[int]bool{}, counts: map[string]counts{}}
 }
 
 func (b *board) routes() *http.ServeMux {
@@ -94,7 +96,7 @@ func (b *board) post(t tally) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, session := range t.Opened {
-		b.opened[session] = true
+		b.opened[session] = t.Cells[session]
 	}
 	for _, session := range t.Refused {
 		b.refused[session] = true
@@ -130,17 +132,17 @@ func (b *board) callRoll(s *scenario.Scenario) roll {
 		for session := range s.Sessions.Count {
 			if b.refused[session] {
 				a.Refused = append(a.Refused, session)
-			} else if !b.opened[session] {
+			} else if !b.hasOpened(session) {
 				a.Late[session] = scenario.Never
 			}
 		}
 	}
 	awaited := false
 	for session, from := range a.Late {
-		if from == scenario.Never && b.opened[session] {
+		if from == scenario.Never && b.hasOpened(session) {
 			a.Late[session] = b.roll.Until
 		}
-		awaited = awaited || !b.opened[session] && !b.refused[session]
+		awaited = awaited || !b.hasOpened(session) && !b.refused[session]
 	}
 	if b.roll = (roll{&a, b.roll.Until + rollEvery}); !awaited || b.roll.Until >= s.Duration {
 		b.roll.Until = scenario.Never
@@ -154,11 +156,24 @@ func (b *board) enter(p phase) {
 	b.phase = p
 }
 
-// session says whether a session has ever opened, or has been refused.
-func (b *board) session(number int) (opened, refused bool) {
+// hasOpened needs the lock.
+func (b *board) hasOpened(session int) bool {
+	_, opened := b.opened[session]
+	return opened
+}
+
+// cellOf says where a session opened, if it ever has.
+func (b *board) cellOf(session int) (cell wick.Cell, opened bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.opened[number], b.refused[number]
+	cell, opened = b.opened[session]
+	return cell, opened
+}
+
+func (b *board) wasRefused(session int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.refused[session]
 }
 
 func (b *board) refusals() []int {

@@ -92,7 +92,8 @@ func (c *crowd) launch(ctx context.Context) {
 
 // post puts a tally on the board, and returns how far the board's roll goes.
 func (c *crowd) post(ctx context.Context) time.Duration {
-	t, e := tally{Process: c.Name}, c.timetable.latest.Load()
+	t := tally{Process: c.Name, Cells: map[int]wick.Cell{}}
+	e := c.timetable.latest.Load()
 	if e.Until == scenario.Never {
 		t.Counts.Drawn = 1
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 	"example.org/wick/lanternpost/newsroom"
@@ -47,20 +48,21 @@ type editors struct {
 	*process
 	board     *board
 	timetable *timetable
-	intakes   *pool
-	desk      *deskClient
+	desks     []*deskClient // by cell
 
 	mu       sync.Mutex
 	outboxes map[int][]letter // what waits behind the letter that is under way, for sessions that have one
 }
 
 func (p *process) runEditors(ctx context.Context) error {
-	intakes := newPool(p.layout.withRole(scenario.Intake))
-	desk, err := newDeskClient(p.layout, intakes)
-	if err != nil {
-		return err
+	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), outboxes: map[int][]letter{}}
+	for _, nodes := range p.layout.cells() {
+		desk, err := newDeskClient(p.layout, newPool(nodes))
+		if err != nil {
+			return err
+		}
+		e.desks = append(e.desks, desk)
 	}
-	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), intakes: intakes, desk: desk, outboxes: map[int][]letter{}}
 	if time.Now().After(p.zero) {
 		return errors.New("the editors' host cannot join a run after its warm-up; start a new run")
 	}
@@ -77,9 +79,11 @@ func (p *process) runEditors(ctx context.Context) error {
 			until = r.Until
 		}
 	})
-	traffic.Go(func() { intakes.watch(live, desk.health) })
-	for i := range desk.accounts {
-		traffic.Go(func() { desk.token(live, &desk.accounts[i], "") })
+	for _, desk := range e.desks {
+		traffic.Go(func() { desk.pool.watch(live, desk.health) })
+		for i := range desk.accounts {
+			traffic.Go(func() { desk.token(live, &desk.accounts[i], "") })
+		}
 	}
 	traffic.Go(func() { e.schedule(live) })
 	traffic.Go(func() {
@@ -145,8 +149,12 @@ func (e *editors) awaitDrain(ctx context.Context) {
 
 // awaitLanding returns once the intake has heard that a letter is saved.
 func (e *editors) awaitLanding(ctx context.Context, l letter) error {
+	cell, opened := e.board.cellOf(l.Session)
+	if !opened {
+		return nil
+	}
 	for {
-		landed, err := askWitness[bool](ctx, e, "/landed", l)
+		landed, err := askWitness[bool](ctx, e, cell, "/landed", l)
 		if landed || err != nil {
 			return err
 		}
@@ -154,9 +162,9 @@ func (e *editors) awaitLanding(ctx context.Context, l letter) error {
 	}
 }
 
-// askWitness puts one of the lab's own questions, which no editor could ask, to any intake node.
-func askWitness[T any](ctx context.Context, e *editors, path string, question any) (T, error) {
-	a, err := askIntake(ctx, e.intakes, func(ctx context.Context, node Process) (T, error) {
+// askWitness puts one of the lab's own questions, which no editor could ask, to any node of a cell.
+func askWitness[T any](ctx context.Context, e *editors, cell wick.Cell, path string, question any) (T, error) {
+	a, err := askIntake(ctx, e.desks[cell].pool, func(ctx context.Context, node Process) (T, error) {
 		var value T
 		err := e.layout.ask(ctx, e.layout.address(node, witnessPort), path, question, &value)
 		return value, err
@@ -173,7 +181,7 @@ func (e *editors) schedule(ctx context.Context) {
 		if !sleepUntil(ctx, e.at(m.At)) {
 			return
 		}
-		if _, refused := e.board.session(m.Session); refused {
+		if e.board.wasRefused(m.Session) {
 			continue
 		}
 		content, _ := io.ReadAll(e.scenario.Content(m)) // a generator cannot fail
@@ -229,13 +237,17 @@ func (e *editors) collect(session int) []letter {
 
 // deliver returns once the desk has taken one session's letters, or never will.
 func (e *editors) deliver(ctx context.Context, letters []letter) error {
+	desk, err := e.deskFor(ctx, letters[0].Session)
+	if err != nil {
+		return err
+	}
 	for tries := 0; ; {
-		a, err := e.desk.write(ctx, letters)
+		a, err := desk.write(ctx, letters)
 		if err != nil {
 			return err
 		}
 		tries += a.tries
-		_, turnedAway := e.board.session(letters[0].Session)
+		turnedAway := e.board.wasRefused(letters[0].Session)
 		switch status := a.value.status; {
 		case status == http.StatusOK:
 			for _, l := range letters {
@@ -255,6 +267,21 @@ func (e *editors) deliver(ctx context.Context, letters []letter) error {
 	}
 }
 
+// deskFor returns the way to a session's cell. Which that is, if there are several, is not known until it has opened.
+func (e *editors) deskFor(ctx context.Context, session int) (*deskClient, error) {
+	for {
+		cell, opened := e.board.cellOf(session)
+		switch {
+		case opened || len(e.desks) == 1:
+			return e.desks[cell], nil
+		case e.board.wasRefused(session):
+			return nil, wick.ErrRefused
+		case !sleep(ctx, retryPause):
+			return nil, ctx.Err()
+		}
+	}
+}
+
 func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
 	return record.Event{
 		Ev: record.Send, T: p.at(m.At).UnixMicro(), Session: scenario.SessionName(m.Session),
@@ -268,11 +295,12 @@ func (e *editors) readBack(ctx context.Context, plan *scenario.Plan) {
 	var group errgroup.Group
 	group.SetLimit(readers)
 	for number := range plan.Sessions {
-		if opened, _ := e.board.session(number); !opened {
+		cell, opened := e.board.cellOf(number)
+		if !opened {
 			continue
 		}
 		group.Go(func() error {
-			kept, err := askWitness[[]record.Event](ctx, e, "/kept", number)
+			kept, err := askWitness[[]record.Event](ctx, e, cell, "/kept", number)
 			if len(kept) > 0 {
 				e.writer.Write(kept...)
 			}

@@ -64,7 +64,8 @@ type Layout struct {
 type Process struct {
 	Name string
 	Host int
-	Port int // its first
+	Port int       // its first
+	Cell wick.Cell `json:",omitempty"` // of an intake node
 }
 
 // The ports of a process, counted from its first.
@@ -87,10 +88,6 @@ func (p Process) ports() int {
 
 // NewLayout lays a scenario out over hosts, and writes the layout and new keys to dir.
 func NewLayout(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
-	// A network that is only up has no cluster of its own: its user makes one from the intake's files.
-	if cells := sc.Network.Cells(); cells > 1 && sc.Duration > 0 {
-		return nil, fmt.Errorf("%d intake nodes make %d cells, and a service can have only one so far; try --set network.intake=3 with a smaller --scale", sc.Network.Intake, cells)
-	}
 	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir, client: newClient()}
 	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
 	if err := l.place(); err != nil {
@@ -131,7 +128,7 @@ func (l *Layout) place() error {
 		for _, name := range processNames(l.Scenario, role, len(hosts)) {
 			host := slices.MinFunc(hosts, func(a, b int) int { return load[a] - load[b] })
 			load[host]++
-			p := Process{Name: name, Host: host, Port: port}
+			p := Process{Name: name, Host: host, Port: port, Cell: l.cellOf(name)}
 			l.Processes, port = append(l.Processes, p), port+p.ports()
 		}
 	}
@@ -184,7 +181,9 @@ func (l *Layout) writeKeys() (err error) {
 			n.Tier = directory.GatewayTier
 			network.Gateways = append(network.Gateways, peer)
 		case scenario.Intake:
-			n.Tier, n.Service = directory.IntakeTier, l.Service
+			n.Tier = directory.IntakeTier
+			n.Service = l.Service
+			n.Cell = uint8(p.Cell)
 		}
 		roster.Nodes = append(roster.Nodes, n)
 	}
@@ -246,10 +245,10 @@ func (l *Layout) nodeConfig(p Process) node.Config {
 func (l *Layout) intakeConfig(p Process, disk string) intake.Config {
 	s := l.Scenario.Sessions
 	cfg := intake.Config{
-		Config: l.nodeConfig(p), Key: l.path(serviceFile), Dir: disk,
-		Capacity: s.Capacity, BlocksPerReply: s.BlocksPerReply, Admit: s.Admit,
+		Config: l.nodeConfig(p), Key: l.path(serviceFile), Dir: disk, Cell: p.Cell,
+		Capacity: s.Capacity, BlocksPerReply: s.BlocksPerReply, Admit: l.admit(p.Cell),
 	}
-	for _, other := range l.withRole(scenario.Intake) {
+	for _, other := range l.cells()[p.Cell] {
 		if other != p {
 			cfg.Cluster = l.address(p, clusterPort)
 			cfg.Peers = append(cfg.Peers, l.address(other, clusterPort))

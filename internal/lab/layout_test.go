@@ -55,13 +55,27 @@ func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
 	}
 }
 
-func TestSeveralCellsAreRefused(t *testing.T) {
-	sc, err := scenario.Load("../../scenarios/nation.toml", 0.001, nil)
+func TestIntakeNodesFormCellsOfThree(t *testing.T) {
+	sc, err := scenario.Load("../../scenarios/smoke.toml", 1, []string{"network.intake=9", "sessions.admit=10"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := NewLayout(t.TempDir(), sc, thisMachine()); err == nil || !strings.Contains(err.Error(), "8 cells") {
-		t.Errorf("got %v", err)
+	l, err := NewLayout(t.TempDir(), sc, thisMachine())
+	if err != nil {
+		t.Fatal(err)
+	}
+	admitted := 0
+	for i, p := range l.withRole(scenario.Intake) {
+		cfg := l.intakeConfig(p, "")
+		if int(cfg.Cell) != i/3 || len(cfg.Peers) != 2 {
+			t.Errorf("%s is in cell %d, with the peers %v", p.Name, cfg.Cell, cfg.Peers)
+		}
+		if i%3 == 0 {
+			admitted += cfg.Admit
+		}
+	}
+	if admitted != 10 {
+		t.Errorf("the cells admit %d between them", admitted)
 	}
 }
 

@@ -29,6 +29,7 @@ type source struct {
 
 	mu              sync.Mutex
 	dialled, opened bool
+	cell            wick.Cell       // once it has opened
 	ending          string          // record.Close, Refused or Failed, once there is one
 	sent            [2]int          // chat messages and documents
 	received, acked int             // chat messages
@@ -51,6 +52,7 @@ func (s *source) note(e *record.Event) {
 		s.dialled = true
 	case e.Ev == record.Open:
 		s.opened = true
+		s.cell = wick.Cell(e.Cell)
 	case e.Ev == record.Close || e.Ev == record.Refused || e.Ev == record.Failed:
 		s.ending = e.Ev
 	case e.Ev == record.Send:
@@ -94,6 +96,7 @@ func (s *source) count(t *tally, planned int) (news bool) {
 		return false
 	case s.opened:
 		t.Opened = append(t.Opened, s.number)
+		t.Cells[s.number] = s.cell
 	case s.ending == record.Refused:
 		t.Refused = append(t.Refused, s.number)
 	default:
@@ -176,7 +179,7 @@ func (s *source) converse(ctx context.Context) error {
 	defer c.Close()
 	s.record(record.Event{Ev: record.Named, ID: c.Session().ID().String()})
 	if !resumed {
-		s.record(record.Event{Ev: record.Open})
+		s.record(record.Event{Ev: record.Open, Cell: int(c.Session().ID().Cell())})
 	}
 
 	writing, ctx := errgroup.WithContext(ctx)

@@ -29,7 +29,7 @@ const (
 	Kept  = "kept"  // Session, Stream, From, Seq, SHA; read back from disk after the run
 
 	Dial    = "dial"    // Session; T is the scheduled time
-	Open    = "open"    // Session
+	Open    = "open"    // Session, Cell
 	Close   = "close"   // Session
 	Refused = "refused" // Session
 	Failed  = "failed"  // Session, and Why if it is known
@@ -84,6 +84,7 @@ type Event struct {
 	Nodes []string `json:"nodes,omitzero"`
 	Loss  float64  `json:"loss,omitempty"`
 
+	Cell    int      `json:"cell,omitempty"`
 	Node    string   `json:"node,omitempty"`
 	Block   string   `json:"block,omitempty"` // unique within its session, across restarts too
 	Blocks  []string `json:"blocks,omitempty"`

@@ -126,14 +126,14 @@ func (l *ledger) emptyLayers() []span {
 	return union(spans)
 }
 
-// standstills lists the times when no reply could be expected to get through:
-// promise 5 needs a relay in each layer, a gateway, and two majorities.
-func (l *ledger) standstills() []span {
+// standstills lists the times when no reply could be expected to get through from the cell with
+// these nodes: promise 5 needs a relay in each layer, a gateway, and two majorities.
+func (l *ledger) standstills(cell []string) []span {
 	network := &l.Scenario.Network
 	return union(slices.Concat(
 		l.emptyLayers(),
 		l.faults.outages(network.Nodes(scenario.Gateway), 1),
 		l.faults.outages(network.Nodes(scenario.Authority), network.Authorities/2+1),
-		l.faults.outages(network.Nodes(scenario.Intake), network.Intake/2+1),
+		l.faults.outages(cell, len(cell)/2+1),
 	))
 }

@@ -94,6 +94,7 @@ type block struct{ spent, opened, arrived moment }
 
 type session struct {
 	dial, open, close, refused, failed moment
+	cell                               int // where it opened
 }
 
 type stockChange struct {
@@ -196,6 +197,7 @@ func (l *ledger) addToSession(e *record.Event, t moment) {
 		s.dial = min(s.dial, t)
 	case record.Open:
 		s.open = min(s.open, t)
+		s.cell = e.Cell
 	case record.Close:
 		s.close = min(s.close, t)
 	case record.Refused:

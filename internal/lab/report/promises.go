@@ -64,7 +64,9 @@ func (l *ledger) check() []Violation {
 	for _, stream := range l.streams {
 		l.checkDelivery(stream)
 	}
-	l.checkResumption()
+	for cell, nodes := range l.Scenario.Network.CellNodes() {
+		l.checkResumption(cell, l.standstills(nodes))
+	}
 
 	violations := []Violation{}
 	for _, v := range l.findings {
@@ -226,15 +228,14 @@ const (
 	lossyHops = 8
 )
 
-// checkResumption is promise 5. A reverse stream that is waiting when a
+// checkResumption is promise 5, for one cell. A reverse stream that is waiting when a
 // standstill ends must deliver something within the bound, unless its session
 // fails openly, its source is away, or the network or the run stops first.
-func (l *ledger) checkResumption() {
+func (l *ledger) checkResumption(cell int, standstills []span) {
 	network := &l.Scenario.Network
 	trips := resumeTrips / math.Pow(1-network.Loss, lossyHops)
 	bound := trips * max(network.RoundTrip(), minRoundTrip).Seconds()
 
-	standstills := l.standstills()
 	for _, stop := range standstills {
 		if stop.end.seconds()+bound > l.end.seconds() {
 			continue
@@ -245,7 +246,7 @@ func (l *ledger) checkResumption() {
 		}
 		for _, stream := range l.streams {
 			i := slices.IndexFunc(stream, func(m *message) bool { return m.send != nil && m.until >= stop.end })
-			if i < 0 {
+			if i < 0 || l.session(stream[0].session).cell != cell {
 				continue
 			}
 			m, s := stream[i], l.session(stream[i].session)

@@ -401,3 +401,23 @@ func TestOpeningsAreTimedFromTheDial(t *testing.T) {
 		t.Errorf("with a session that never opened, got %+v", got)
 	}
 }
+
+func TestACellThatIsDownExcusesOnlyItsOwnSessions(t *testing.T) {
+	for name, c := range map[string]struct {
+		down []string // while the stream should be resuming
+		exit int
+	}{
+		"its own cell":          {[]string{"intake-3", "intake-4"}, 0},
+		"the other cell":        {[]string{"intake-0", "intake-1", "intake-2"}, 1},
+		"a minority of its own": {[]string{"intake-0", "intake-1", "intake-3"}, 1},
+	} {
+		var s story
+		s.add(record.Open, -5, record.Event{Cell: 1})
+		s.emptyLayer(10, 20)
+		s.fault(21, 95, scenario.Pause, c.down...)
+		s.deliver("editor", 0, 15, 100)
+		if r := s.judge(t, "network.intake=6"); r.ExitCode() != c.exit {
+			t.Errorf("%s: exit %d, want %d: %+v", name, r.ExitCode(), c.exit, r.Violations)
+		}
+	}
+}

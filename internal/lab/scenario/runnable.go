@@ -3,6 +3,7 @@ package scenario
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/wick/internal/directory"
@@ -10,8 +11,12 @@ import (
 	"example.org/wick/sphinx"
 )
 
-// cellSize is the number of intake nodes in each cell, where there are several.
-const cellSize = 3
+const (
+	// cellSize is the number of intake nodes in each cell, where there are several.
+	cellSize = 3
+	// maxCells is how many the byte in a session's ID can name.
+	maxCells = 256
+)
 
 // Cells is the number of clusters that the intake nodes form, or zero if they can form none.
 func (n *Network) Cells() int {
@@ -22,6 +27,11 @@ func (n *Network) Cells() int {
 		return n.Intake / cellSize
 	}
 	return 0
+}
+
+// CellNodes names the intake nodes of each cell.
+func (n *Network) CellNodes() [][]string {
+	return slices.Collect(slices.Chunk(n.Nodes(Intake), n.Intake/n.Cells()))
 }
 
 // Check reports whether real nodes would start on this network, and if not, which key of [network]
@@ -52,6 +62,9 @@ func (n *Network) Check() (key string, err error) {
 	}
 	if err := checkRoster(nodes + n.Intake); err != nil {
 		return "intake", err
+	}
+	if n.Cells() > maxCells {
+		return "intake", fmt.Errorf("a service has at most %d cells", maxCells)
 	}
 	return "", nil
 }

@@ -265,3 +265,6 @@ func (s *Scenario) scale(f float64) {
 		}
 	}
 }
+
+// Part is what falls to one of so many takers, counted from zero, when total things are dealt out in turn.
+func Part(total, taker, takers int) int { return (total + takers - 1 - taker) / takers }
