@@ -49,6 +49,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity; a new link must start wide.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
 - [changing-members](changing-members.md): an old disk also forgets who the members are; whom to wait for, and what to do when nobody knows.
+- [cells](cells.md): many clusters behind one address; the ID names the cell, a key for each keeps them apart, and a dead one costs a newcomer seconds.
 - [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
 - [room](room.md): hold a source back before its bytes are acknowledged, and refuse nothing after; saved bytes need no memory.
 - [keeping-your-place](keeping-your-place.md): the application's records are saved in the session's own write.
