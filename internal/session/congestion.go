@@ -21,9 +21,11 @@ const (
 	shareStep = 0.9
 	// lossSample packets tell topShare from luck, by four standard deviations.
 	lossSample = 256
+	// listedError is how far too low the view's figure often is, since it moves seldom and in steps.
+	listedError = 0.04
 
-	// A level is tried for so many holds, which is how long it takes to reach the last relay.
-	trialHolds = 3
+	// A level is tried for so many holds, by when its first packets have met every queue on the way.
+	trialHolds = 2
 	leastTrial = 500 * time.Millisecond
 	// After congestion a trial is longer by a sample of loss, and by about a second for each regrowth
 	// packets a second. So fast sources regain no more in a second than slow ones.
@@ -55,13 +57,17 @@ type congestion struct {
 
 	queue        time.Duration // by the last reading
 	due, arrived int           // in the sample of loss so far
-	loss         float64       // as measured lately, or zero
+	loss         float64       // as measured lately
+	measured     bool
 }
 
-// restart forgets all that was learned. Only the top rate has to be earned, since each step
-// takes a round trip, and the first window bounds what an upload can send before it is answered.
+// startingLevel is halfway up the rates for uploads. By default that is fast enough for a small
+// document to be gone before any answer could come, and leaves a second's queue on a link of 2 Mbit/s.
+func startingLevel(rates pace.Rates) pace.Level { return (uploading + rates.Top()) / 2 }
+
+// restart forgets all that was learned.
 func (c *congestion) restart(rates pace.Rates) {
-	*c = congestion{rand: c.rand, rates: rates, ceiling: max(rates.Top()-1, uploading)}
+	*c = congestion{rand: c.rand, rates: rates, ceiling: startingLevel(rates)}
 }
 
 // outdated reports whether an upload has been over for so long that the next must start afresh.
@@ -147,15 +153,29 @@ func (c *congestion) endSample(listed float64) float64 {
 	arriving := min(float64(c.arrived)/float64(c.due), 1)
 	c.due = 0
 	c.arrived = 0
-	if c.loss == 0 {
-		c.loss = listed
+	if !c.measured {
+		c.loss = c.expectedLoss(listed)
+		c.measured = true
 	}
 	c.loss += (1 - arriving - c.loss) / 3
 	return arriving / (1 - min(listed, maxLoss))
 }
 
+// expectedLoss returns the loss to plan an upload's redundancy with.
+func (c *congestion) expectedLoss(listed float64) float64 {
+	if !c.measured {
+		return listed + listedError
+	}
+	return max(listed, c.loss)
+}
+
 func (c *congestion) slowDown() {
-	c.move(max(c.ceiling-1, racing))
+	lower := c.ceiling - 1
+	if !c.wary {
+		// It has been doubling its rate, like all who began with it. One step would not empty the queue.
+		lower--
+	}
+	c.move(max(lower, racing))
 	c.wary = true
 	c.oldNews = c.sent
 	c.due = 0

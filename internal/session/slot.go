@@ -80,14 +80,14 @@ func (s *Source) ceiling(now time.Time) pace.Level {
 
 func (s *Source) restartCeilings() {
 	s.congestion.restart(s.pacer.rates)
-	s.uplink.restart(s.pacer.rates)
+	s.uplink = uplink{ceiling: startingLevel(s.pacer.rates)}
 }
 
 // policy returns how hard to try, on the network as the source now finds it.
 func (s *Source) policy(roundTrip time.Duration) sourcePolicy {
 	p := sourcePolicy{
 		patience: patience{s.net.Loss(), roundTrip, s.heard, sourcePatience * roundTrip},
-		bulkLoss: max(s.net.Loss(), s.congestion.loss),
+		bulkLoss: s.congestion.expectedLoss(s.net.Loss()),
 	}
 	rate := s.pacer.rates[min(s.congestion.ceiling, s.uplink.ceiling)]
 	if s.pacer.constant {

@@ -30,12 +30,6 @@ type uplink struct {
 	lookedAt time.Time
 }
 
-// restart starts halfway up the rates for uploads. That is fast enough for a small document, and
-// leaves about a second's queue on a link of 2 Mbit/s.
-func (u *uplink) restart(rates pace.Rates) {
-	*u = uplink{ceiling: (uploading + rates.Top()) / 2}
-}
-
 // limit returns the highest level allowed now, for a source that is at level.
 func (u *uplink) limit(now time.Time, level, top pace.Level) pace.Level {
 	wasQueued := u.queued
