@@ -99,6 +99,7 @@ func BenchmarkTakeover(b *testing.B) {
 					r.served(slices.Delete(slices.Clone(r.nodes), victim, victim+1)...)
 					worst = max(worst, time.Since(began))
 					b.StopTimer()
+					time.Sleep(deadAfter) // or a pause would pass for lateness, and make the others more patient
 					back()
 					eventually(b, "its return", func() bool {
 						a, b, c := r.report(r.nodes[0]).Shards, r.report(r.nodes[1]).Shards, r.report(r.nodes[2]).Shards

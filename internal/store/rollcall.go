@@ -52,6 +52,13 @@ func (c *rollCall) hear(from string, misses []string) {
 	c.others[from] = &attendance{misses: misses}
 }
 
+// greet takes the first sign on a new connection. The gap before it was a restart or a broken link,
+// and no sign of lateness.
+func (c *rollCall) greet(from string, misses []string) {
+	delete(c.others, from)
+	c.hear(from, misses)
+}
+
 // tick lets one signEvery pass.
 func (c *rollCall) tick() {
 	c.ticks++
@@ -65,7 +72,8 @@ func (c *rollCall) tick() {
 			present++
 		}
 	}
-	if present < c.majority {
+	justStarted := len(c.others)+1 < c.majority
+	if present < c.majority && !justStarted {
 		c.waryUntil = c.ticks + mostPatience
 	}
 }

@@ -14,7 +14,7 @@ func newHall(names ...string) hall {
 	for _, name := range names {
 		h[name] = &rollCall{others: map[string]*attendance{}, majority: len(names)/2 + 1}
 	}
-	h.pass(mostPatience+1, allLinks) // a node that has just started is wary
+	h.pass(1, allLinks)
 	return h
 }
 
@@ -88,6 +88,15 @@ func TestAReturnDoesNotSlowTheNextTakeover(t *testing.T) {
 	h.pass(2, allLinks)
 	h.expect(t, mostPatience, allLinks) // c was the one cut off, and is wary for this long
 	h.expect(t, leastPatience+1, without("b"), "b")
+}
+
+func TestAQuickRestartIsNotLateness(t *testing.T) {
+	h := newHall("a", "b", "c")
+	h.pass(mostPatience/2, without("c"))
+	h["a"].greet("c", nil)
+	if patience := h["a"].patience(); patience != leastPatience {
+		t.Errorf("patience is %d ticks", patience)
+	}
 }
 
 func TestWhichTenuresAreEnded(t *testing.T) {

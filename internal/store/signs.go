@@ -131,12 +131,12 @@ func (s *Store) listenTo(ctx context.Context, address string) {
 	}
 	defer body.Close()
 	decoder := json.NewDecoder(body)
-	for {
+	for take := (*rollCall).greet; ; take = (*rollCall).hear {
 		var misses []string
 		if decoder.Decode(&misses) != nil {
 			return
 		}
-		s.updateRoll(func(roll *rollCall) { roll.hear(address, misses) })
+		s.updateRoll(func(roll *rollCall) { take(roll, address, misses) })
 	}
 }
 
