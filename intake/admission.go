@@ -74,16 +74,18 @@ func (n *Node) report() directory.Report {
 	report := directory.Report{Admission: n.admission.order(), Contact: n.neighbours.contact}
 	// A change wakes every source, which is of no use if they have nowhere else to go.
 	hasOthers := len(n.neighbours.cells()) > 1
-	if report.Admission == directory.Open && hasOthers && n.full() {
+	if report.Admission == directory.Open && hasOthers && n.AtCapacity() {
 		report.Admission = directory.Full
 	}
 	return report
 }
 
-// full reports whether a newcomer would do better in another cell.
-func (n *Node) full() bool {
+// AtCapacity reports whether the cluster takes no newcomers now, as far as this node can tell: its seats
+// are taken, it has no room, it cannot save, or it is overloaded. That passes by itself. It never waits.
+func (n *Node) AtCapacity() bool {
 	stalled := time.Duration(n.health.unsaved.Load()) >= stalledAfter
-	return n.admission.seated.Load() >= int64(n.seats.limit) || n.brimming() || stalled
+	seatsTaken := n.admission.seated.Load() >= int64(n.seats.limit)
+	return seatsTaken || n.brimming() || stalled || n.strain.overloaded.Load()
 }
 
 // closedTo reports whether the operator's order keeps a hello out.
@@ -95,7 +97,7 @@ func (n *Node) closedTo(hello *session.Hello) bool {
 func (n *Node) cellState(ctx context.Context, _ none) (cells.State, error) {
 	l, _, err := n.readLedger(ctx)
 	state := cells.State{Admission: l.order(), Sessions: l.total()}
-	if state.Admission == directory.Open && n.full() {
+	if state.Admission == directory.Open && n.AtCapacity() {
 		state.Admission = directory.Full
 	}
 	return state, err

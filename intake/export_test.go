@@ -95,3 +95,11 @@ func (n *Node) Shards() (count int) {
 	}
 	return count
 }
+
+// SetDebt makes the node believe that it has been under strain for so long, and has it judge at once.
+func (n *Node) SetDebt(debt time.Duration) {
+	n.strain.mu.Lock()
+	n.strain.debt = debt
+	n.strain.mu.Unlock()
+	n.strain.note(probe{wholePool: n.wholePool()})
+}

@@ -33,6 +33,10 @@ func (o opening) waits(now time.Time) bool { return now.Sub(o.asked) < seatWait 
 // hello takes a request for a new session, a copy of one, or a knock.
 func (sh *shard) hello(id wick.SessionID, message []byte) {
 	n := sh.node
+	if r, _ := sh.find(id); r == nil && !n.strain.takesHello() {
+		n.metrics.deferred.Add(1)
+		return
+	}
 	hello, err := session.ParseHello(n.key, message)
 	if err != nil {
 		n.counters.Drop(node.DropTampered)
@@ -48,7 +52,7 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 		sh.confirm(hello.Disown())
 	case err == nil:
 		// A late copy of the hello of a session that is over.
-	case n.brimming() || n.closedTo(hello):
+	case n.brimming() || n.closedTo(hello) || n.strain.overloaded.Load() && !hello.Returning:
 		n.metrics.refusals.Add(1)
 		sh.confirm(hello.Refuse())
 	default:
@@ -74,6 +78,11 @@ func (sh *shard) queue(hello *session.Hello) {
 	n, id := sh.node, wick.SessionID(hello.ID)
 	now := time.Now()
 	work, paid := n.door.check(now, hello)
+	if n.strain.overloaded.Load() {
+		// Only a source that is returning gets this far. Anyone can claim to be, so the claim is not free.
+		work = max(work, returnWork)
+		paid = paid && n.door.proved(now, hello) >= work
+	}
 	if !paid {
 		n.metrics.demands.Add(1)
 		sh.confirm(hello.Demand(n.door.challenge(now), work))

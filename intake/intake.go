@@ -29,6 +29,7 @@ package intake
 //	packets.go   from the relays, to the node that owns its shard
 //	shard.go     to its session, which is loaded if need be
 //	hello.go     or, for a new one, past the proof of work (door.go) and the limit (seats.go)
+//	strain.go    unless the node is overloaded
 //	makeway.go   for which a session with a weak claim (standing.go) may have to make way
 //	resident.go  through the state machine, the handler and the store, as far as there is room
 //	             (room.go for the node, grants.go between sessions, holding.go for each)
@@ -49,6 +50,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"example.org/wick"
 	"example.org/wick/internal/cells"
@@ -82,6 +84,7 @@ type Node struct {
 	counters *node.Counters
 	metrics  metrics
 	registry prometheus.Registerer
+	strain   strain
 	loaders  chan struct{} // holds one token for each shard that is being loaded
 
 	store   *store.Store
@@ -153,7 +156,7 @@ func newNode(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	limit := cmp.Or(cfg.Admit, defaultAdmit)
+	limit := cfg.sessionLimit()
 	n := &Node{
 		cfg: cfg, address: secret.address(),
 		protocol: session.IntakeConfig{
@@ -167,6 +170,7 @@ func newNode(cfg Config) (*Node, error) {
 		done:   make(chan struct{}),
 	}
 	n.loaders = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+	n.strain.hellos = rate.NewLimiter(strainedHellos, strainedHellos)
 	n.door.crowd.free = max(freeCrowd, limit/2)
 	n.seats.taken = n.noteSeated
 	n.neighbours.init(cfg, secret)
@@ -211,7 +215,7 @@ func (n *Node) start(host *node.Node) error {
 	}
 	n.registry = host.Registry
 	n.register(host.Registry)
-	n.grants.resize(n.streamsBudget() / grantsShare)
+	n.grants.resize(n.wholePool())
 
 	n.wg.Go(func() { n.stop(n.port.Run(n.ctx)) })
 	n.log.Info("waiting for the authorities' view")
@@ -233,6 +237,7 @@ func (n *Node) start(host *node.Node) error {
 	n.wg.Go(func() { n.makeWay(n.ctx) })
 	n.wg.Go(func() { n.survey(n.ctx) })
 	n.wg.Go(func() { n.boundGarbage(n.ctx) })
+	n.wg.Go(func() { n.watchStrain(n.ctx) })
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })
 		n.wg.Go(func() { n.attend(n.strays, (*shard).stray) })

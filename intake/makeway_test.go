@@ -88,3 +88,25 @@ func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
 		t.Error("it was asked for no work")
 	}
 }
+
+func TestAnOverloadedNodeTakesOnlySourcesThatReturn(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 1, 10)
+	node, inside := h.Nodes[0], h.seat(intake.Stranger, 0)
+	node.SetDebt(time.Hour)
+	if _, err := h.Dial(h.Source()); !errors.Is(err, wick.ErrRefused) || !node.AtCapacity() {
+		t.Errorf("a newcomer gets %v", err)
+	}
+	cfg := h.Source()
+	cfg.Returning = true
+	must.Get(h.Dial(cfg))(t)
+	if node.Demands() == 0 || !h.isOpen(inside) {
+		t.Errorf("a return cost %d demands for work; the session inside is open: %v", node.Demands(), h.isOpen(inside))
+	}
+
+	node.SetDebt(0)
+	must.Get(h.Dial(h.Source()))(t)
+	if node.AtCapacity() {
+		t.Error("the node has not opened again")
+	}
+}

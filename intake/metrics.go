@@ -9,7 +9,7 @@ import (
 
 // metrics are the node's totals. They say nothing of any one session.
 type metrics struct {
-	openings, refusals, demands, displaced, replies atomic.Int64
+	openings, refusals, demands, deferred, displaced, replies atomic.Int64
 }
 
 func (n *Node) register(r prometheus.Registerer) {
@@ -32,9 +32,10 @@ func (n *Node) register(r prometheus.Registerer) {
 	}
 	m := &n.metrics
 	counter("openings_total", "Sessions opened.", &m.openings)
-	counter("refusals_total", "Hellos refused because the cluster is at its limit.", &m.refusals)
+	counter("refusals_total", "Hellos refused because the cluster is at its limit, or overloaded.", &m.refusals)
 	counter("displaced_total", "Sessions that were aborted to make way for others.", &m.displaced)
 	counter("demands_total", "Hellos sent back for a proof of work.", &m.demands)
+	counter("deferred_total", "Hellos dropped unread under strain, which their sources send again.", &m.deferred)
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
 
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
@@ -46,6 +47,15 @@ func (n *Node) register(r prometheus.Registerer) {
 	})
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
+	gauge("strain", "1 while commits are slow, and 2 once newcomers are refused for it.", func() int64 {
+		switch {
+		case n.strain.overloaded.Load():
+			return 2
+		case n.strain.strained.Load():
+			return 1
+		}
+		return 0
+	})
 	gauge("sessions_starved", "Sessions that wait for reply blocks.", overShards(func(sh *shard) int { return len(sh.starved()) }))
 	gauge("sessions_idle", "Sessions that have begun nothing, as the application tells it.", n.door.standings[Idle].Load)
 	gauge("openings_abandoned", "Openings that their sources have not followed up.", n.door.abandoned.Load)

@@ -74,6 +74,9 @@ func (n *Node) kept() int64 {
 // streamsBudget returns the memory that all streams together may take.
 func (n *Node) streamsBudget() int64 { return max(n.budget-n.kept(), n.budget/leastStreamsShare) }
 
+// wholePool returns the memory that grants may take.
+func (n *Node) wholePool() int64 { return n.streamsBudget() / grantsShare }
+
 // brimming reports that sources may add nothing at all until something is deleted.
 func (n *Node) brimming() bool { return n.store.Brimming() || n.kept() >= n.budget }
 
@@ -138,7 +141,7 @@ func (n *Node) survey(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		n.grants.resize(n.streamsBudget() / grantsShare)
+		n.grants.resize(n.strain.pool(n.wholePool()))
 		n.health.observe(n)
 		full := n.store.Full()
 		if full && !wasFull {

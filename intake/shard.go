@@ -155,6 +155,12 @@ func (sh *shard) find(id wick.SessionID) (r *resident, counted bool) {
 	return sh.residents[id], sh.counted
 }
 
+func (sh *shard) loaded() bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return sh.counted
+}
+
 // load returns the session, from the store if need be, or [ErrNoSession].
 func (sh *shard) load(id wick.SessionID) (*resident, error) {
 	if r, _ := sh.find(id); r != nil {
