@@ -17,11 +17,9 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -205,13 +203,8 @@ func readReceivedDatabase(cfg Config, snapshot uint64) (database, error) {
 }
 
 func readDatabase(cfg Config, path string) (db database, err error) {
-	// bbolt trusts its file, so a damaged page makes it panic or read outside its mapping.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("its database is malformed: %v", cause)
-		}
-	}()
+	defer recoverMalformed(&err)
 	db.history = newHistory()
 	info, err := os.Stat(path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
@@ -237,6 +230,14 @@ func readDatabase(cfg Config, path string) (db database, err error) {
 	return db, err
 }
 
+// recoverMalformed turns a panic into an error. bbolt trusts its file, so a damaged page makes it
+// panic or read outside its mapping.
+func recoverMalformed(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("its database is malformed: %v", cause)
+	}
+}
+
 func (db *database) readMembers(members *bbolt.Bucket) error {
 	return members.ForEach(func(_, text []byte) error {
 		var m membership.Member
@@ -244,41 +245,4 @@ func (db *database) readMembers(members *bbolt.Bucket) error {
 		db.members = append(db.members, memberFrom(&m))
 		return err
 	})
-}
-
-// readRecords goes through every revision of every key, oldest first. etcd keeps
-// no checksum of its database, and would serve a bad record or copy it to others.
-func (db *database) readRecords(values cipher.AEAD, records *bbolt.Bucket) error {
-	return records.ForEach(func(id, text []byte) error {
-		var kv mvccpb.KeyValue
-		if err := proto.Unmarshal(text, &kv); err != nil {
-			return err
-		}
-		revision := mvcc.BytesToRev(id).Main
-		if revision < db.history.Revision {
-			return errors.New("its records are out of order")
-		}
-		db.history.Revision = revision
-		switch {
-		case mvcc.IsTombstone(id):
-			db.history.forget(kv.Key)
-		case kv.ModRevision != revision || !intact(values, &kv):
-			db.damage = errors.New("a saved value does not decrypt")
-		default:
-			return db.history.add(values, &kv)
-		}
-		return nil
-	})
-}
-
-// intact reports whether a record opens, or else is one of those that are not sealed.
-func intact(values cipher.AEAD, kv *mvccpb.KeyValue) bool {
-	_, ofCallers := suffix(kv, dataSpace)
-	_, ofHistory := suffix(kv, historySpace)
-	if ofCallers || ofHistory {
-		_, err := unseal(values, kv.Value, kv.Key)
-		return err == nil
-	}
-	_, ofTable := suffix(kv, tableSpace)
-	return ofTable || len(kv.Value) == 0
 }

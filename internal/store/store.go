@@ -17,7 +17,7 @@
 // A node's life runs through the files in this order:
 //
 //	disk.go     lay out a new disk
-//	inspect.go  read how far an old one got, and whether it is sound, with log.go
+//	inspect.go  read how far an old one got, and whether it is sound, with log.go and records.go
 //	guard.go    wait until it is safe to start, by rules.go and the others' reports
 //	            (report.go, history.go, callers.go)
 //	members.go  the leader lets it in
