@@ -210,7 +210,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	k.follow(ctx, tab)
 	k.examine(tab)
 	if silent := k.silent(); len(silent) > 0 {
-		return true, k.takeOver(tab, silent)
+		return true, k.takeOver(ctx, tab, silent)
 	}
 	ops := k.endEarlierTenures()
 	if ops == nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -31,8 +32,9 @@ func (k *keeper) silent() (names []string) {
 // takeOver ends silent tenures, and deals their shards out in the same commit.
 //
 // A tenure whose fence has moved since tab was read is left alone. If it has not moved, the tenure
-// has handed nothing over, so the shards that tab gives it are still its own.
-func (k *keeper) takeOver(tab *table, silent []string) error {
+// has handed nothing over, so the shards that tab gives it are still its own. That is all
+// the check that this needs, so it does not queue behind this node's own groups.
+func (k *keeper) takeOver(ctx context.Context, tab *table, silent []string) error {
 	load := tab.load()
 	for _, name := range silent {
 		delete(load, name)
@@ -50,7 +52,8 @@ func (k *keeper) takeOver(tab *table, silent []string) error {
 		}
 		ops = append(ops, ifUnchanged(fence, tab.fences[name], then...))
 	}
-	return k.tenure.do(ops...)
+	s := k.tenure.store
+	return s.persist(ctx, func(ctx context.Context) error { return s.write(ctx, ops...) })
 }
 
 // countTakeovers reports each silent tenure that has ended since the last round, whoever ended it.
