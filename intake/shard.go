@@ -90,6 +90,7 @@ func (sh *shard) loadAll() error {
 
 	prefix := shardPrefix(sh.Index)
 	for after := ""; ; {
+		sh.GiveWay()
 		next, err := sh.Range(prefix, after, 1)
 		if err != nil {
 			return err

@@ -26,6 +26,8 @@ const (
 	roundEvery = beatEvery
 	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
 	handOverEvery = 500 * time.Millisecond
+	// giveWayFor is several times as long as it takes to load a session.
+	giveWayFor = time.Millisecond
 	// gatherFor is how long the first node of a cluster to start waits for the
 	// rest, sooner than take every shard only to hand most of them over.
 	gatherFor = 2 * time.Second
@@ -71,6 +73,15 @@ func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
 // Pulse counts this node's groups. It rises several times a second, even when
 // the node is idle, for as long as the node reaches a majority.
 func (sh *Shard) Pulse() int64 { return sh.tenure.saved.Load() }
+
+// GiveWay is for a long run of reads that nobody waits for. It pauses for a moment if commits are
+// being applied, since every key that they write has to wait for the readers of etcd's index.
+func (sh *Shard) GiveWay() {
+	etcd := sh.tenure.store.etcd
+	if etcd.AppliedIndex() < etcd.CommittedIndex() {
+		time.Sleep(giveWayFor)
+	}
+}
 
 // Range is like Store.Range, but asks no other node. For the shard's own keys
 // it sees all that earlier owners saved, and every Commit that has finished,
