@@ -39,7 +39,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## The intake
 
-- [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms commits in 31 ms at p99.
+- [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms committed in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
 - [inheriting](inheriting.md): each block is saved once, a successor inherits them all, and only a burst's trickle runs on a lease.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
@@ -59,6 +59,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
+- [message-path](message-path.md): the audit line rides in the message's commit, a sign-in is a lease of a second, and a queue goes as one batch.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
 - [metadata](metadata.md): a search was shown as an all-clear; now it says what it cannot see, and one budget pays for all its work.
 - [proxy](proxy.md): SOCKS5 that fails closed, why torsocks is refused, and a conversation through a real Tor client.
@@ -79,4 +80,5 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [lab](lab.md): a run is a plan and a start time, with no conductor; how the lab itself spoilt the first full runs; and editors who use the real desk.
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [checker](checker.md): every process draws the same plan; a session's next owner tells its history again, so no missing line needs an excuse.
+- [less-cpu](less-cpu.md): the surge is bounded by etcd's one thread on the slowest node; the network takes 0.91 of its old cores, which misses 0.85.
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.

@@ -42,7 +42,7 @@ cores, so the CPU figures are rough.
 | 10 ms | 250 ms | 1.5 | 9 | 27 | 57 |
 | 20 ms | 250 ms | 1.5 | 28 | 877 | 1,238 |
 
-Ten milliseconds more is nothing beside a reply's two seconds, so CPU decided. The last row holds a
+Ten milliseconds more is nothing beside a reply's two seconds, so CPU decided. (It has since become 30 ms and 200: see [less-cpu](less-cpu.md).) The last row holds a
 stall of a second that was not traced; other tests were writing to the same disk.
 
 A wrong guess: since the log is what makes a commit durable, flushing the database only once a second

@@ -52,7 +52,8 @@ way, 15 ms in standard deviation beside the hold's own 450, and the mean is off 
 0.3 ms. `TestTicksDoNotBiasHolds` checks the mean and the bound. A longer tick would save little more,
 and each one is a burst that the kernel's buffers must take when a layer is down to one relay.
 
-Gateways and intake nodes have no hold to hide a tick in, so theirs are 5 and 4 ms.
+Gateways and intake nodes have no hold to hide a tick in, so theirs are 5 and 4 ms. A relay's has since become 56 ms,
+and a gateway's 20: see [less-cpu](less-cpu.md).
 
 ## Saturated
 
