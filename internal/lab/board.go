@@ -33,7 +33,7 @@ type phase int
 const (
 	running     phase = iota
 	readingBack       // the drain has ended
-	finished
+	finished          // the intake's disks have been read back
 )
 
 // A tally is what a process of sources posts on the board.
@@ -53,15 +53,25 @@ type counts struct {
 	Drawn                 int // processes that have the whole plan
 }
 
-// A notice is what anyone can read on the board.
-type notice struct {
-	Now    time.Time
-	Phase  phase
-	Until  time.Duration // of the roll
-	Counts counts
+func (c *counts) add(more counts) {
+	c.Open += more.Open
+	c.Refused += more.Refused
+	c.Failed += more.Failed
+	c.Delivered += more.Delivered
+	c.Owed += more.Owed
+	c.Opening += more.Opening
+	c.Drawn += more.Drawn
 }
 
-// A board holds the few facts about a run that no plan can know: which
+// A notice is what anyone can read on a board.
+type notice struct {
+	District int
+	Phase    phase
+	Until    time.Duration // of the roll
+	Counts   counts
+}
+
+// A board holds the few facts about a district that no plan can know: which
 // sessions opened, and whether anything is still under way. It lives in the
 // editors' process. It is told and asked, and never tells anyone what to do.
 type board struct {
@@ -83,7 +93,6 @@ func (b *board) routes() *http.ServeMux {
 		b.post(t)
 		return b.notice(), nil
 	})
-	route(mux, "/notice", func(context.Context, struct{}) (notice, error) { return b.notice(), nil })
 	route(mux, "/roll", func(context.Context, struct{}) (roll, error) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -107,15 +116,9 @@ func (b *board) post(t tally) {
 func (b *board) notice() notice {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	n := notice{Now: time.Now(), Phase: b.phase, Until: b.roll.Until}
+	n := notice{Phase: b.phase, Until: b.roll.Until}
 	for _, c := range b.counts {
-		n.Counts.Open += c.Open
-		n.Counts.Refused += c.Refused
-		n.Counts.Failed += c.Failed
-		n.Counts.Delivered += c.Delivered
-		n.Counts.Owed += c.Owed
-		n.Counts.Opening += c.Opening
-		n.Counts.Drawn += c.Drawn
+		n.Counts.add(c)
 	}
 	return n
 }
@@ -129,7 +132,8 @@ func (b *board) callRoll(s *scenario.Scenario) roll {
 	if last := b.roll.Attendance; last != nil {
 		a.Refused, a.Late = last.Refused, maps.Clone(last.Late)
 	} else {
-		for session := range s.Sessions.Count {
+		for i := range s.District.Part(s.Sessions.Count) {
+			session := s.District.Number(i)
 			if b.refused[session] {
 				a.Refused = append(a.Refused, session)
 			} else if !b.hasOpened(session) {
@@ -247,8 +251,12 @@ func (l *Layout) ask(ctx context.Context, address, path string, request, answer 
 	return json.Unmarshal(body, answer)
 }
 
-func (l *Layout) askBoard(ctx context.Context, path string, request, answer any) error {
+func (l *Layout) askBoard(ctx context.Context, district int, path string, request, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, boardTimeout)
 	defer cancel()
-	return l.ask(ctx, l.address(l.withRole(scenario.Editor)[0], linkPort), path, request, answer)
+	return l.ask(ctx, l.boardAddress(district), path, request, answer)
+}
+
+func (l *Layout) boardAddress(district int) string {
+	return l.address(l.withRole(scenario.Editor)[district], linkPort)
 }

@@ -21,6 +21,7 @@ import (
 )
 
 // A crowd is one process's share of the sources: every so-many'th session.
+// The step is a multiple of the number of districts, so they are all of one district.
 type crowd struct {
 	*process
 	step      int
@@ -53,7 +54,7 @@ func (p *process) runSources(ctx context.Context) (err error) {
 	for c.launch(ctx); sleep(ctx, boardPoll); {
 		var r roll
 		// After an error, it is asked again at the next tally.
-		if c.post(ctx) > c.timetable.latest.Load().Until && c.layout.askBoard(ctx, "/roll", struct{}{}, &r) == nil {
+		if c.post(ctx) > c.timetable.latest.Load().Until && c.layout.askBoard(ctx, c.self.District, "/roll", struct{}{}, &r) == nil {
 			c.timetable.extend(r)
 			c.launch(ctx)
 		}
@@ -85,8 +86,8 @@ func (c *crowd) recall(e *record.Event) {
 // launch starts those of this process's sessions that have become firm, each at its time.
 func (c *crowd) launch(ctx context.Context) {
 	e := c.timetable.latest.Load()
-	for ; c.next < len(e.plan.Sessions) && e.plan.Sessions[c.next].Open < e.Until; c.next += c.step {
-		go c.source(c.next).run(ctx, e.plan.Sessions[c.next].Open)
+	for ; e.plan.Session(c.next) != nil && e.plan.Session(c.next).Open < e.Until; c.next += c.step {
+		go c.source(c.next).run(ctx, e.plan.Session(c.next).Open)
 	}
 }
 
@@ -99,12 +100,12 @@ func (c *crowd) post(ctx context.Context) time.Duration {
 	}
 	var news []*source
 	for _, s := range c.sources {
-		if s.number < c.next && s.count(&t, len(e.plan.Sessions[s.number].Messages)) {
+		if s.number < c.next && s.count(&t, len(e.plan.Session(s.number).Messages)) {
 			news = append(news, s)
 		}
 	}
 	var n notice
-	if c.layout.askBoard(ctx, "/tally", t, &n) != nil {
+	if c.layout.askBoard(ctx, c.self.District, "/tally", t, &n) != nil {
 		return 0
 	}
 	for _, s := range news {

@@ -62,7 +62,8 @@ func (h *host) recordOutage() {
 			names = append(names, p.Name)
 			continue
 		}
-		for number, count := first, len(h.layout.Scenario.Draw(nil).Sessions); number < count; number += len(sources) {
+		plan := h.layout.district(p.District).Draw(nil)
+		for number := first; plan.Session(number) != nil; number += len(sources) {
 			names = append(names, scenario.SessionName(number))
 		}
 	}

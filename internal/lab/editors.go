@@ -42,7 +42,7 @@ type letter struct {
 	Content []byte
 }
 
-// editors writes the editors' messages. It is a process of its own, so that no
+// editors writes the editors' messages of one district. It is a process of its own, so that no
 // fault at the intake can hold up the schedule.
 type editors struct {
 	*process
@@ -66,15 +66,44 @@ func (p *process) runEditors(ctx context.Context) error {
 	if time.Now().After(p.zero) {
 		return errors.New("the editors' host cannot join a run after its warm-up; start a new run")
 	}
-	if err := p.layout.serve(ctx, p.self, linkPort, e.board.routes()); err != nil {
+	mux := e.board.routes()
+	if p.self.District == chief {
+		newOverview(p.layout.districts()).addRoutes(mux)
+	}
+	if err := p.layout.serve(ctx, p.self, linkPort, mux); err != nil {
 		return err
 	}
 
+	end := e.play(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
+	last := e.timetable.latest.Load()
+	o := outcome{Token: p.layout.Token, District: p.self.District, Start: p.Start, End: end, Attendance: last.Attendance, Refused: e.board.refusals()}
+	if err := writeJSON(filepath.Join(partsOf(p.Records, p.Start), p.Name+outcomeSuffix), o); err != nil {
+		return err
+	}
+	e.readBack(ctx, last.plan)
+	e.enter(ctx, finished)
+	<-ctx.Done()
+	return nil
+}
+
+// play calls the roll, writes the messages and records the faults, until the drain
+// has ended in every district. It returns when that was.
+func (e *editors) play(ctx context.Context) (end time.Time) {
 	live, endTraffic := context.WithCancel(ctx)
 	var traffic sync.WaitGroup
+	defer traffic.Wait()
+	defer endTraffic()
 	traffic.Go(func() {
-		for until := time.Duration(0); until != scenario.Never && sleepUntil(live, p.at(until-rollLead)); {
-			r := e.board.callRoll(p.scenario)
+		for sleep(live, boardPoll) {
+			e.postNotice(live) // only for the hosts' lines of progress
+		}
+	})
+	traffic.Go(func() {
+		for until := time.Duration(0); until != scenario.Never && sleepUntil(live, e.at(until-rollLead)); {
+			r := e.board.callRoll(e.scenario)
 			e.timetable.extend(r)
 			until = r.Until
 		}
@@ -88,26 +117,11 @@ func (p *process) runEditors(ctx context.Context) error {
 	traffic.Go(func() { e.schedule(live) })
 	traffic.Go(func() {
 		for s := range firm(live, e.timetable, func(p *scenario.Plan) []scenario.Strike { return p.Strikes }, strikeTime) {
-			traffic.Go(func() { follow(live, p.zero, []scenario.Strike{*s}, e.recordStrike) })
+			traffic.Go(func() { follow(live, e.zero, []scenario.Strike{*s}, e.recordStrike) })
 		}
 	})
 	e.awaitDrain(ctx)
-	endTraffic()
-	traffic.Wait()
-	if ctx.Err() != nil {
-		return nil
-	}
-
-	last := e.timetable.latest.Load()
-	o := outcome{Token: p.layout.Token, Start: p.Start, End: time.Now(), Attendance: last.Attendance, Refused: e.board.refusals()}
-	e.board.enter(readingBack)
-	if err := writeJSON(filepath.Join(partsOf(p.Records, p.Start), outcomeFile), o); err != nil {
-		return err
-	}
-	e.readBack(ctx, last.plan)
-	e.board.enter(finished)
-	<-ctx.Done()
-	return nil
+	return e.enter(ctx, readingBack).End
 }
 
 // recordStrike writes a strike's one line. Its targets may be on many hosts,
@@ -126,7 +140,7 @@ func (e *editors) awaitDrain(ctx context.Context) {
 	sleepUntil(ctx, e.at(e.scenario.Duration+lastSample))
 	ctx, cancel := context.WithDeadline(ctx, e.layout.drained(e.Start))
 	defer cancel()
-	sources := len(e.layout.withRole(scenario.Source))
+	sources := len(e.layout.withRole(scenario.Source)) / e.layout.districts()
 	for c := e.board.notice().Counts; c.Drawn < sources || c.Owed+c.Opening > 0; c = e.board.notice().Counts {
 		if !sleep(ctx, boardPoll) {
 			return
@@ -292,15 +306,26 @@ func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
 // readBack records what the intake has of the sources' messages, once it has
 // been killed and has come back from its disks.
 func (e *editors) readBack(ctx context.Context, plan *scenario.Plan) {
-	var group errgroup.Group
-	group.SetLimit(readers)
-	for number := range plan.Sessions {
-		cell, opened := e.board.cellOf(number)
-		if !opened {
-			continue
+	byCell := map[wick.Cell][]int{}
+	for _, session := range plan.Sessions {
+		if cell, opened := e.board.cellOf(session.Number); opened {
+			byCell[cell] = append(byCell[cell], session.Number)
 		}
+	}
+	// A cell that does not come back must not keep the others from being read.
+	var cells sync.WaitGroup
+	for cell, sessions := range byCell {
+		cells.Go(func() { e.readCell(ctx, cell, sessions) })
+	}
+	cells.Wait()
+}
+
+func (e *editors) readCell(ctx context.Context, cell wick.Cell, sessions []int) {
+	var group errgroup.Group
+	group.SetLimit(max(1, readers/e.layout.districts())) // every district reads every cell
+	for _, session := range sessions {
 		group.Go(func() error {
-			kept, err := askWitness[[]record.Event](ctx, e, cell, "/kept", number)
+			kept, err := askWitness[[]record.Event](ctx, e, cell, "/kept", session)
 			if len(kept) > 0 {
 				e.writer.Write(kept...)
 			}
@@ -308,6 +333,6 @@ func (e *editors) readBack(ctx context.Context, plan *scenario.Plan) {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		slog.Error("the intake's disks were not all read back", "error", err)
+		slog.Error("the intake's disks were not all read back", "cell", cell, "error", err)
 	}
 }

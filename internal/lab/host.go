@@ -240,9 +240,9 @@ func (h *host) watch(ctx context.Context, name string, until phase) (reached boo
 	var clock record.Event
 	printed := time.Now()
 	for !reached && sleep(ctx, boardPoll) {
-		var n notice
+		var n bulletin
 		asked := time.Now()
-		if h.layout.askBoard(ctx, "/notice", struct{}{}, &n) != nil {
+		if h.layout.askBoard(ctx, chief, "/bulletin", struct{}{}, &n) != nil {
 			continue
 		}
 		// The board read its clock between the asking and the answer, so the

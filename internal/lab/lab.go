@@ -31,14 +31,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
-	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/report"
 	"example.org/wick/internal/lab/scenario"
 )
@@ -77,73 +73,4 @@ func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []strin
 	err = os.RemoveAll(parts)
 	os.Remove(filepath.Dir(parts)) // it stays if an interrupted run has parts in it
 	return r, err
-}
-
-// outcomeFile is left among its parts by the editors' process.
-const outcomeFile = "outcome.json"
-
-// An outcome is what the checker must know of a run, and the layout does not say.
-type outcome struct {
-	Token      string
-	Start, End time.Time // of the warm-up, and of the drain
-	Attendance *scenario.Attendance
-	Refused    []int // at any time
-}
-
-// Merge joins the records of one run, found anywhere below the folder
-// records, and writes the history and the report to out.
-func Merge(l *Layout, records, out string, console io.Writer) (*report.Report, error) {
-	o, err := findOutcome(l, records, console)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.MkdirAll(out, 0o755); err != nil {
-		return nil, err
-	}
-	if err := record.Merge(records, out); err != nil {
-		return nil, err
-	}
-	refused := func(session int) bool {
-		_, found := slices.BinarySearch(o.Refused, session)
-		return found
-	}
-	// Traffic is for open sessions only, and the plan could not know which of
-	// those that churn brings would be refused.
-	plan := l.Scenario.Draw(o.Attendance)
-	plan.Messages = slices.DeleteFunc(plan.Messages, func(m scenario.Message) bool { return refused(m.Session) })
-	return report.Write(out, report.Run{Scenario: l.Scenario, Plan: plan, Start: l.zero(o.Start), End: o.End})
-}
-
-// findOutcome also makes sure that records holds one run, and of this layout.
-// It warns of hosts that are missing: one may have been destroyed on purpose.
-func findOutcome(l *Layout, records string, console io.Writer) (o outcome, err error) {
-	runs, writers := map[string]bool{}, map[string]bool{}
-	err = filepath.WalkDir(records, func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case filepath.Base(filepath.Dir(path)) == partsDir:
-			runs[entry.Name()] = true
-		case entry.Name() == outcomeFile:
-			return readJSON(path, &o)
-		default:
-			name, _, _ := strings.Cut(entry.Name(), ".")
-			writers[name] = true
-		}
-		return nil
-	})
-	switch {
-	case err != nil:
-		return o, err
-	case len(runs) > 1:
-		return o, fmt.Errorf("%s holds records with %d start times; keep those of one run", records, len(runs))
-	case o.Token != l.Token:
-		return o, fmt.Errorf("%s holds no finished run of this plan; fetch the records of the editors' host too", records)
-	}
-	for i, h := range l.Hosts {
-		if !writers[hostName(i)] {
-			fmt.Fprintf(console, "host %d (%s) has no records here; what it saw will count as not having happened\n", i, h.Name)
-		}
-	}
-	return o, nil
 }

@@ -41,8 +41,6 @@ const (
 	// sourcesPerProcess leaves each source its two gateways and its folder's
 	// files, twice over, under a limit of 20,000 open files.
 	sourcesPerProcess = 2500
-
-	editorsProcess = scenario.Editor + "-0"
 )
 
 // A Layout says which host runs what. With a start time it decides a whole run.
@@ -60,12 +58,13 @@ type Layout struct {
 	client *http.Client
 }
 
-// A Process is a node, a share of the sources, or the editors.
+// A Process is a node, a share of the sources, or one district's editors.
 type Process struct {
-	Name string
-	Host int
-	Port int       // its first
-	Cell wick.Cell `json:",omitempty"` // of an intake node
+	Name     string
+	Host     int
+	Port     int       // its first
+	Cell     wick.Cell `json:",omitempty"` // of an intake node
+	District int       `json:",omitempty"` // of sources and of editors
 }
 
 // The ports of a process, counted from its first.
@@ -89,7 +88,7 @@ func (p Process) ports() int {
 // NewLayout lays a scenario out over hosts, and writes the layout and new keys to dir.
 func NewLayout(dir string, sc *scenario.Scenario, hosts []Host) (*Layout, error) {
 	l := &Layout{Scenario: sc, Hosts: hosts, Token: rand.Text(), dir: dir, client: newClient()}
-	l.Strikes = slices.DeleteFunc(sc.Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
+	l.Strikes = slices.DeleteFunc(l.district(0).Draw(nil).Strikes, func(s scenario.Strike) bool { return s.Target == scenario.Source })
 	if err := l.place(); err != nil {
 		return nil, err
 	}
@@ -125,10 +124,13 @@ func (l *Layout) place() error {
 		if err != nil {
 			return err
 		}
-		for _, name := range processNames(l.Scenario, role, len(hosts)) {
+		for i, name := range l.processNames(role, len(hosts)) {
 			host := slices.MinFunc(hosts, func(a, b int) int { return load[a] - load[b] })
 			load[host]++
 			p := Process{Name: name, Host: host, Port: port, Cell: l.cellOf(name)}
+			if role == scenario.Source || role == scenario.Editor {
+				p.District = i % l.districts()
+			}
 			l.Processes, port = append(l.Processes, p), port+p.ports()
 		}
 	}
@@ -138,20 +140,29 @@ func (l *Layout) place() error {
 	return nil
 }
 
-func processNames(sc *scenario.Scenario, role string, hosts int) []string {
+func (l *Layout) processNames(role string, hosts int) []string {
+	each := 1 // district's number of processes
 	switch role {
 	case scenario.Editor:
-		return []string{editorsProcess}
 	case scenario.Source:
-		count := sc.Sessions.Count
-		names := make([]string, max((count+sourcesPerProcess-1)/sourcesPerProcess, min(hosts, count)))
-		for i := range names {
-			names[i] = role + "-" + strconv.Itoa(i)
-		}
-		return names
+		sessions := l.district(0).District.Part(l.Scenario.Sessions.Count) // no district has more
+		forFiles := (sessions + sourcesPerProcess - 1) / sourcesPerProcess
+		forHosts := (hosts + l.districts() - 1) / l.districts()
+		each = max(forFiles, min(forHosts, sessions))
+	default:
+		return l.Scenario.Network.Nodes(role)
 	}
-	return sc.Network.Nodes(role)
+	names := make([]string, each*l.districts())
+	for i := range names {
+		names[i] = role + "-" + strconv.Itoa(i)
+	}
+	return names
 }
+
+func (l *Layout) districts() int { return len(l.Scenario.Districts()) }
+
+// district is the scenario as one district's processes see it.
+func (l *Layout) district(index int) *scenario.Scenario { return l.Scenario.Districts()[index] }
 
 // writeKeys makes every identity, and the two files that list them.
 func (l *Layout) writeKeys() (err error) {

@@ -42,7 +42,7 @@ type ProcessConfig struct {
 type process struct {
 	ProcessConfig
 	layout   *Layout
-	scenario *scenario.Scenario
+	scenario *scenario.Scenario // as its district sees it
 	self     Process
 	zero     time.Time
 	writer   *record.Writer
@@ -55,7 +55,7 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 	if i < 0 {
 		return fmt.Errorf("the plan has no process %q", cfg.Name)
 	}
-	p := &process{ProcessConfig: cfg, layout: l, scenario: l.Scenario, self: l.Processes[i], zero: l.zero(cfg.Start)}
+	p := &process{ProcessConfig: cfg, layout: l, scenario: l.district(l.Processes[i].District), self: l.Processes[i], zero: l.zero(cfg.Start)}
 	if p.writer, err = record.Create(partsOf(cfg.Records, cfg.Start), cfg.Name); err != nil {
 		return err
 	}

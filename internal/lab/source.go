@@ -242,7 +242,7 @@ func (s *source) catchUp() (saved [2]int, err error) {
 // write sends the source's chat or its documents, from a number on, each at its
 // time or as soon after as the source is back.
 func (s *source) write(ctx context.Context, c *lanternpost.Conversation, upload bool, from int) error {
-	for m := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Message { return p.Sessions[s.number].Messages }, messageTime) {
+	for m := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Message { return p.Session(s.number).Messages }, messageTime) {
 		if m.From != scenario.Source || m.Upload != upload || m.Number < from {
 			continue
 		}
@@ -272,14 +272,14 @@ func (s *source) write(ctx context.Context, c *lanternpost.Conversation, upload 
 func (s *source) leave(ctx context.Context, c *lanternpost.Conversation) error {
 	due := make(chan struct{})
 	go func() {
-		for session := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Session { return p.Sessions[s.number:][:1] }, closingTime) {
+		for session := range firm(ctx, s.timetable, func(p *scenario.Plan) []scenario.Session { return []scenario.Session{*p.Session(s.number)} }, closingTime) {
 			if sleepUntil(ctx, s.at(session.Close)) {
 				close(due)
 			}
 		}
 	}()
 	err := await(ctx, c, due)
-	session := s.timetable.latest.Load().plan.Sessions[s.number]
+	session := s.timetable.latest.Load().plan.Session(s.number)
 	for err == nil && locked(s, s.delivered) < len(session.Messages) {
 		if err = c.Session().Err(); !sleep(ctx, boardPoll) {
 			return ctx.Err()

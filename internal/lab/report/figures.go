@@ -1,8 +1,6 @@
 package report
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -37,211 +35,110 @@ func ratio(a, b float64) Figure {
 	return Figure(a / b)
 }
 
-func (l *ledger) measure(r *Report) {
-	replies := l.chat(scenario.Editor)
-	r.ReplyWait = l.waits(replies)
-	r.SourceWait = l.waits(l.chat(scenario.Source))
-	r.Undelivered = len(l.sent(func(m *message) bool { return m.until == never }))
-
-	starved := l.sent(func(m *message) bool { return m.from == scenario.Editor && m.starved })
-	r.StarvedShare = ratio(float64(len(starved)), float64(len(replies)))
-	r.Blocks.PerMessage = ratio(float64(l.spentOnData), float64(len(replies)))
-	r.Blocks.Spent, r.Blocks.HeldMax, r.Blocks.Reopened = l.spent, l.heldMax, l.reopened
-	r.LiveKeysDropped, r.ClockError = l.liveKeysDropped, Figure(l.clockError.seconds())
-
-	l.measureDesk(r, replies)
-	l.measureUploads(r)
-	l.measureSessions(r)
-	l.measureOpenings(r)
-	l.measureAttendance(r)
-	l.measureReplies(r)
-	l.measureResumption(r, replies)
-	l.measureProcesses(r)
+func inSeconds(waits []moment) []float64 {
+	seconds := make([]float64, len(waits))
+	for i, wait := range waits {
+		seconds[i] = wait.seconds()
+	}
+	return seconds
 }
 
-func (l *ledger) waits(messages []*message) Waits {
-	var all []float64
-	bySession, byWindow := map[string][]float64{}, map[moment][]float64{}
-	for _, m := range messages {
+// report works out the figures of a whole run.
+func (j *Judgement) report(s *scenario.Scenario) (*Report, error) {
+	r := &Report{Name: s.Name, Seed: s.Seed, Scale: s.Scale, Set: append([]string{}, s.Sets...), Start: j.Start.UTC()}
+	r.Violations = append([]Violation{}, j.Violations...)
+	j.reportMessages(r, after(s.Duration))
+	j.reportSessions(r)
+	j.reportBlocks(r, &s.Network)
+	j.Machines.report(r)
+	return r, r.expect(s.Expect)
+}
+
+func (j *Judgement) reportMessages(r *Report, duration moment) {
+	r.ReplyWait = j.Replies.figures(duration)
+	r.SourceWait = j.SourceChat.figures(duration)
+	r.DeskWait = spreadOf(j.DeskWaits)
+	r.Undelivered = j.Sums.Undelivered
+	r.StarvedShare = ratio(float64(j.Sums.Starved), float64(r.ReplyWait.Count))
+
+	r.Upload.P50 = quantile(j.UploadSpeeds, 0.5)
+	r.Upload.P10 = quantile(j.UploadSpeeds, 0.1)
+	r.Upload.Count = len(j.UploadSpeeds)
+
+	resume := spreadOf(j.Resumes)
+	r.Resume.P99 = resume.P99
+	r.Resume.Max = resume.Max
+	r.Resume.Count = resume.Count
+}
+
+func (c *chatWaits) figures(duration moment) Waits {
+	all := inSeconds(c.Waits)
+	byWindow := map[moment][]float64{}
+	for i, sent := range c.Sent {
 		// The last bursts run on past the duration; they are too few to be a window.
-		w, wait := min(m.send.t, l.duration-1)/window, m.wait()
-		all = append(all, wait)
-		bySession[m.session] = append(bySession[m.session], wait)
-		byWindow[w] = append(byWindow[w], wait)
+		w := min(sent, duration-1) / window
+		byWindow[w] = append(byWindow[w], all[i])
 	}
 	w := Waits{P50: quantile(all, 0.5), P99: quantile(all, 0.99), P999: quantile(all, 0.999), Max: quantile(all, 1), Count: len(all)}
 	for _, waits := range byWindow {
 		w.Worst10sP99 = max(w.Worst10sP99, quantile(waits, 0.99))
 	}
-	names := slices.SortedFunc(maps.Keys(bySession), func(a, b string) int {
-		return cmp.Or(len(bySession[b])-len(bySession[a]), cmp.Compare(a, b))
-	})
-	var top []float64
-	for _, name := range names[:min(len(names), busiest)] {
-		top = append(top, bySession[name]...)
+	var top []moment
+	for _, talker := range c.Busiest {
+		top = append(top, talker.Waits...)
 	}
-	w.BusiestP99 = quantile(top, 0.99)
+	w.BusiestP99 = quantile(inSeconds(top), 0.99)
 	return w
 }
 
-// measureDesk times what an editor sees: how long until the desk says that a message is saved.
-func (l *ledger) measureDesk(r *Report, replies []*message) {
-	var waits []float64
-	for _, m := range replies {
-		handing := message{since: m.send.t, until: m.taken}
-		waits = append(waits, handing.wait())
-	}
-	r.DeskWait = spreadOf(waits)
+func spreadOf(waits []moment) Spread {
+	all := inSeconds(waits)
+	return Spread{P50: quantile(all, 0.5), P99: quantile(all, 0.99), Max: quantile(all, 1), Count: len(all)}
 }
 
-func (l *ledger) measureUploads(r *Report) {
-	var speeds []float64
-	for _, m := range l.sent(func(m *message) bool { return m.upload && m.send.bytes >= timedUpload }) {
-		speeds = append(speeds, float64(m.send.bytes)/1024/m.wait())
-	}
-	r.Upload.P50, r.Upload.P10, r.Upload.Count = quantile(speeds, 0.5), quantile(speeds, 0.1), len(speeds)
-}
-
-func (l *ledger) measureSessions(r *Report) {
-	var opens, ends []moment
-	for _, s := range l.sessions {
-		if s.open != never {
-			opens, ends = append(opens, s.open), append(ends, max(s.open, min(s.close, s.failed)))
-		}
-		if s.refused != never {
-			r.Sessions.Refused++
-		}
-		if s.failed != never {
-			r.Sessions.Failed++
-		}
-	}
-	slices.Sort(opens)
-	slices.Sort(ends)
-	for i, t := range opens {
-		ended, _ := slices.BinarySearch(ends, t+1)
+func (j *Judgement) reportSessions(r *Report) {
+	slices.Sort(j.Opens)
+	slices.Sort(j.Ends)
+	for i, t := range j.Opens {
+		ended, _ := slices.BinarySearch(j.Ends, t+1)
 		r.Sessions.Peak = max(r.Sessions.Peak, i+1-ended)
 	}
+	r.Sessions.Refused = j.Sums.Refused
+	r.Sessions.Failed = j.Sums.Failed
+	r.Sessions.Late = j.Sums.Late
+	r.Sessions.Unopened = j.Sums.Unopened
+	r.Open = spreadOf(j.OpenWaits)
+
+	silent := j.Sums.Messages == 0 && j.Sums.Owing > 0
+	r.empty = j.Sums.Planned > 0 && (r.Sessions.Peak == 0 || silent)
 }
 
-// measureOpenings times the sessions that churn brings, which are those that dial after the warm-up.
-// One that never opened waited for ever, unless it was refused.
-func (l *ledger) measureOpenings(r *Report) {
-	var waits []float64
-	for name, s := range l.sessions {
-		if s.dial == never || s.dial <= 0 || s.turnedAway() {
-			continue
-		}
-		opening := message{since: s.dial, until: never}
-		if back := l.faults.downUntil(name, s.dial); back != never {
-			opening.since = back
-		}
-		if s.open <= l.end {
-			opening.until = s.open
-		}
-		waits = append(waits, opening.wait())
-	}
-	r.Open = spreadOf(waits)
-}
+func (j *Judgement) reportBlocks(r *Report, network *scenario.Network) {
+	r.Blocks.Spent = j.Sums.Spent
+	r.Blocks.PerMessage = ratio(float64(j.Sums.SpentOnData), float64(len(j.Replies.Waits)))
+	r.Blocks.HeldMax = j.HeldMax
+	r.Blocks.Reopened = j.Sums.Reopened
+	r.LiveKeysDropped = j.Sums.LiveKeysDropped
+	r.Packets.Reply = j.Sums.Replies
 
-func spreadOf(waits []float64) Spread {
-	return Spread{P50: quantile(waits, 0.5), P99: quantile(waits, 0.99), Max: quantile(waits, 1), Count: len(waits)}
-}
-
-// measureAttendance sees that a run cannot pass by having had no sessions, or no traffic.
-func (l *ledger) measureAttendance(r *Report) {
-	if l.Plan == nil {
-		return
-	}
-	for i := range l.Plan.Sessions {
-		switch s := l.session(scenario.SessionName(i)); {
-		case s.turnedAway():
-		case s.open > l.end:
-			r.Sessions.Unopened++
-		case s.open > 0 && i < l.Scenario.Sessions.Count:
-			r.Sessions.Late++
-		}
-	}
-	silent := len(l.sent(func(*message) bool { return true })) == 0
-	r.empty = r.Sessions.Peak == 0 || silent && len(l.Scenario.Draw(nil).Messages) > 0
-}
-
-// lastJudged is the last time at which a reply was sent early enough to be
-// called lost if it is not in the record. Three holds outlast ten of their
-// means 0.3% of the time, and fifteen almost never.
-func (l *ledger) lastJudged() moment {
-	network := &l.Scenario.Network
-	return l.end - after(15*network.MixDelay+2*network.LinkTime())
-}
-
-// measureReplies follows every block from its spending to its arrival. The
-// hold is what the links leave unexplained, so it includes any queueing.
-func (l *ledger) measureReplies(r *Report) {
-	var judged, arrived, transit float64
-	last := l.lastJudged()
-	for _, b := range l.blocks {
-		if (span{0, l.duration}).holds(b.spent) {
-			r.Packets.Reply++
-		}
-		if b.spent > last {
-			continue
-		}
-		judged++
-		if b.arrived != never {
-			arrived++
-			transit += (b.arrived - b.spent).seconds()
-		}
-	}
-	network := &l.Scenario.Network
+	judged := float64(j.Sums.Judged)
+	arrived := float64(j.Sums.Arrived)
+	transit := j.Sums.Transit.seconds()
 	r.Measured.LossOneWay = ratio(judged-arrived, judged)
 	r.Measured.OneWay = ratio(transit, arrived)
+	// The hold is what the links leave unexplained, so it includes any queueing.
 	r.Measured.ReplyHold = ratio(transit-arrived*network.LinkTime().Seconds(), arrived*float64(len(network.Relays)))
 }
 
-func (l *ledger) measureResumption(r *Report, replies []*message) {
-	outages := l.emptyLayers()
-	var resumes []float64
-	for _, m := range replies {
-		// One that slipped through before the outage ended was not held up by it.
-		for _, outage := range slices.Backward(outages) {
-			if m.since < outage.end && m.until >= outage.end {
-				resumed := message{since: outage.end, until: m.until}
-				resumes = append(resumes, resumed.wait())
-				break
-			}
-		}
-	}
-	r.Resume.P99, r.Resume.Max, r.Resume.Count = quantile(resumes, 0.99), quantile(resumes, 1), len(resumes)
-}
-
-// share is how much of the sample falls within a span.
-func (s *sample) share(of span) float64 {
-	overlap := min(s.t, of.end) - max(s.t-moment(s.Span), of.start)
-	return float64(ratio(float64(max(overlap, 0)), float64(s.Span)))
-}
-
-func (l *ledger) measureProcesses(r *Report) {
-	r.Cores, r.RSS = map[string]Figure{networkCores: 0}, map[string]Figure{}
-	for _, role := range roles {
-		r.Cores[role], r.RSS[role] = 0, 0
-	}
-	var forward, cover, byFault, byOverload float64
-	for _, s := range l.samples {
-		r.Blocks.Issued += s.Issued
-		r.CredentialBytesMax = max(r.CredentialBytesMax, s.CredentialBytesMax)
-		r.RSS[s.role] = max(r.RSS[s.role], Figure(s.PeakRSS)/(1<<20))
-
-		share := s.share(span{0, l.duration})
-		cores := ratio(share*float64(s.CPU), float64(l.duration))
-		r.Cores[s.role] += cores
-		if s.role != scenario.Source && slices.Contains(roles, s.role) {
-			r.Cores[networkCores] += cores
-		}
-		forward += share * float64(s.Forward)
-		cover += share * float64(s.Cover)
-		byFault += share * float64(s.DroppedByFault)
-		byOverload += share * float64(s.DroppedByOverload)
-	}
-	r.Packets.Forward, r.Packets.Cover = int(math.Round(forward)), int(math.Round(cover))
-	r.Packets.DroppedByFault = int(math.Round(byFault))
-	r.Packets.DroppedByOverload = int(math.Ceil(byOverload)) // part of a drop must not round to none
+func (m *machines) report(r *Report) {
+	r.Cores = m.Cores
+	r.RSS = m.RSS
+	r.Blocks.Issued = m.Issued
+	r.CredentialBytesMax = m.CredentialBytesMax
+	r.ClockError = Figure(m.ClockError.seconds())
+	r.Crashes = append([]string{}, m.Crashes...)
+	r.Packets.Forward = int(math.Round(m.Forward))
+	r.Packets.Cover = int(math.Round(m.Cover))
+	r.Packets.DroppedByFault = int(math.Round(m.ByFault))
+	r.Packets.DroppedByOverload = int(math.Ceil(m.ByOverload)) // part of a drop must not round to none
 }

@@ -33,7 +33,7 @@ func (t moment) seconds() float64 {
 
 func (t moment) String() string { return fmt.Sprintf("%.3f s", t.seconds()) }
 
-// A ledger is the record gathered by what it speaks of. Events may be added in
+// A ledger is one district's record, gathered by what it speaks of. Events may be added in
 // any order; settle then prepares it for questions.
 type ledger struct {
 	Run
@@ -265,8 +265,8 @@ func (l *ledger) addPlanned() {
 	if l.Plan == nil {
 		return
 	}
-	for number, p := range l.Plan.Sessions {
-		s := l.session(scenario.SessionName(number))
+	for _, p := range l.Plan.Sessions {
+		s := l.session(scenario.SessionName(p.Number))
 		s.dial = min(s.dial, after(p.Open))
 	}
 	for _, p := range l.Plan.Messages {
@@ -307,12 +307,15 @@ func (l *ledger) timeMessage(m *message) {
 	}
 }
 
-// wait is in seconds, and infinite for a message that never arrived.
-func (m *message) wait() float64 {
-	if m.until == never {
-		return math.Inf(1)
+// wait is never for a message that never arrived.
+func (m *message) wait() moment { return between(m.since, m.until) }
+
+// between is the length of a wait, which may have no end.
+func between(since, until moment) moment {
+	if until == never {
+		return never
 	}
-	return max(0, m.until-m.since).seconds()
+	return max(0, until-since)
 }
 
 // sent lists the messages that count: those sent to or by a session that was let in.

@@ -27,8 +27,8 @@ type timeline struct {
 	step moment
 }
 
-func (l *ledger) timeline() timeline {
-	t := timeline{span: span{-after(l.Scenario.Warmup), max(l.end, l.duration)}}
+func newTimeline(s *scenario.Scenario, end moment) timeline {
+	t := timeline{span: span{-after(s.Warmup), max(end, after(s.Duration))}}
 	t.step = max(second, (t.end-t.start)/points/second*second)
 	t.start -= (t.step + t.start%t.step) % t.step // so that a step begins with the traffic
 	return t
@@ -75,26 +75,24 @@ type (
 	}
 )
 
-func writePage(w io.Writer, l *ledger, r *Report) error {
-	t := l.timeline()
-	p := page{Report: r, Scenario: l.Scenario}
-	place := func(s span, label, text string) band {
-		return band{label, text, t.x(s.start), t.x(s.end) - t.x(s.start)}
-	}
-	p.Bands = []band{place(span{t.start, 0}, "warm-up", ""), place(span{l.duration, t.end}, "drain", "")}
-	for _, s := range l.faults.all {
-		p.Faults = append(p.Faults, place(s.span, s.label(), s.when()))
-	}
+func (t timeline) band(s span, label, text string) band {
+	return band{label, text, t.x(s.start), t.x(s.end) - t.x(s.start)}
+}
+
+func writePage(w io.Writer, sc *scenario.Scenario, j *Judgement, r *Report) error {
+	t := newTimeline(sc, after(j.End.Sub(j.Start)))
+	p := page{Report: r, Scenario: sc, Faults: j.Machines.Faults}
+	p.Bands = []band{t.band(span{t.start, 0}, "warm-up", ""), t.band(span{after(sc.Duration), t.end}, "drain", "")}
 	every := roundStep((t.end - t.start).seconds() / 7)
 	for s := 0 - math.Floor(-t.start.seconds()/every)*every; s <= t.end.seconds(); s += every {
 		p.Ticks = append(p.Ticks, tick{t.x(moment(s * float64(second))), fmt.Sprint(Figure(s), " s")})
 	}
 	p.Charts = []chart{
-		l.waitChart(t, scenario.Editor, "Reply wait", "Seconds until an editor's message is saved by the source, by when it was written."),
-		l.stockChart(t),
-		l.lossChart(t),
-		l.coresChart(t),
-		l.waitChart(t, scenario.Source, "Source wait", "Seconds until a source's message is saved by the intake."),
+		j.Replies.chart(t, "Reply wait", "Seconds until an editor's message is saved by the source, by when it was written."),
+		j.stockChart(sc.Sessions.Capacity),
+		j.lossChart(),
+		j.coresChart(),
+		j.SourceChat.chart(t, "Source wait", "Seconds until a source's message is saved by the intake."),
 	}
 	for i := range p.Charts {
 		p.Charts[i].layOut(t)
@@ -132,66 +130,41 @@ func quantileLine(name string, steps [][]float64, q float64) line {
 	return line{Name: name, values: values}
 }
 
-func (l *ledger) waitChart(t timeline, from, title, note string) chart {
+func (c *chatWaits) chart(t timeline, title, note string) chart {
 	steps := make([][]float64, t.steps())
-	for _, m := range l.chat(from) {
-		i := t.index(m.send.t)
-		steps[i] = append(steps[i], m.wait())
+	for n, sent := range c.Sent {
+		i := t.index(sent)
+		steps[i] = append(steps[i], c.Waits[n].seconds())
 	}
 	return chart{Title: title, Note: note, Lines: []line{quantileLine("99th percentile", steps, 0.99), quantileLine("median", steps, 0.5)}}
 }
 
-func (l *ledger) stockChart(t timeline) chart {
-	steps := make([][]float64, t.steps())
-	for name := range l.stocks {
-		s, levels := l.session(name), l.stockLevels(name)
-		last, held := t.index(min(s.close, s.failed, l.end)-t.step), 0
-		for i := t.index(min(s.open, l.end)) + 1; i <= last; i++ {
-			lowest := held
-			for ; len(levels) > 0 && t.index(levels[0].t) <= i; levels = levels[1:] {
-				if held = levels[0].held; t.index(levels[0].t) < i {
-					lowest = held
-				}
-				lowest = min(lowest, held)
-			}
-			steps[i] = append(steps[i], float64(lowest))
+func (j *Judgement) stockChart(capacity int) chart {
+	steps := make([][]float64, len(j.Stocks))
+	for i := range steps {
+		for stock, sessions := range j.Stocks[i] {
+			steps[i] = append(steps[i], slices.Repeat([]float64{float64(stock)}, sessions)...)
 		}
 	}
 	return chart{
 		Title: "Stock",
-		Note:  fmt.Sprintf("Blocks that the intake holds for a session, at their lowest in each step. The capacity is %d; one session in 16 is followed.", l.Scenario.Sessions.Capacity),
+		Note:  fmt.Sprintf("Blocks that the intake holds for a session, at their lowest in each step. The capacity is %d; one session in 16 is followed.", capacity),
 		Lines: []line{quantileLine("1st percentile", steps, 0.01), quantileLine("median", steps, 0.5)},
 	}
 }
 
-func (l *ledger) lossChart(t timeline) chart {
-	sent, lost, last := make([]float64, t.steps()), make([]float64, t.steps()), l.lastJudged()
-	for _, b := range l.blocks {
-		if b.spent <= last {
-			sent[t.index(b.spent)]++
-			if b.arrived == never {
-				lost[t.index(b.spent)]++
-			}
-		}
-	}
+func (j *Judgement) lossChart() chart {
+	lost := make([]float64, len(j.RepliesLost))
 	for i := range lost {
-		lost[i] *= 100 / sent[i] // NaN where none were sent
+		lost[i] = 100 * float64(j.RepliesLost[i]) / float64(j.RepliesSent[i]) // NaN where none were sent
 	}
 	return chart{Title: "Loss", Note: "Percent of replies that never reached their source, by when they were sent.", Lines: []line{{Name: "replies lost", values: lost}}}
 }
 
-func (l *ledger) coresChart(t timeline) chart {
+func (j *Judgement) coresChart() chart {
 	c := chart{Title: "CPU", Note: "Cores in use by all the processes of each role, as the kernel counts them."}
 	for _, role := range roles {
-		// The last step is cut short, and would look like a fall.
-		cores := make([]float64, t.steps()-1)
-		for _, s := range l.samples {
-			for i := t.index(s.t - moment(s.Span)); s.role == role && i <= t.index(s.t) && i < len(cores); i++ {
-				start := t.start + moment(i)*t.step
-				cores[i] += s.share(span{start, start + t.step}) * float64(s.CPU) / float64(t.step)
-			}
-		}
-		c.Lines = append(c.Lines, line{Name: role, values: cores})
+		c.Lines = append(c.Lines, line{Name: role, values: j.Machines.CoresByStep[role]})
 	}
 	return c
 }

@@ -67,9 +67,24 @@ func (l *ledger) check() []Violation {
 	for cell, nodes := range l.Scenario.Network.CellNodes() {
 		l.checkResumption(cell, l.standstills(nodes))
 	}
+	return l.findings.list()
+}
 
+// absorb adds what was found in another district.
+func (f findings) absorb(more Violation) {
+	b := breach{more.Promise, more.What}
+	if f[b] == nil {
+		f[b] = &Violation{Promise: b.promise, What: b.what}
+	}
+	v := f[b]
+	v.Count += more.Count
+	v.Evidence = append(v.Evidence, more.Evidence...)
+	v.Evidence = v.Evidence[:min(len(v.Evidence), maxEvidence)]
+}
+
+func (f findings) list() []Violation {
 	violations := []Violation{}
-	for _, v := range l.findings {
+	for _, v := range f {
 		violations = append(violations, *v)
 	}
 	slices.SortFunc(violations, func(a, b Violation) int {

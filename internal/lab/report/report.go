@@ -8,6 +8,8 @@
 //	ledger.go    the record, gathered by message, block and session
 //	faults.go    when nodes, layers and sources were out of action
 //	promises.go  the checker
+//	measure.go   the waits and the sums that a checked record leaves
+//	judgement.go how those of several districts add up
 //	figures.go   the numbers
 //	page.go      report.html
 package report
@@ -30,7 +32,7 @@ import (
 	"example.org/wick/internal/lab/scenario"
 )
 
-// A Run is what the checker is told beside the record.
+// A Run is what the checker of one district is told beside the record.
 type Run struct {
 	Scenario *scenario.Scenario
 	Plan     *scenario.Plan // if given, a planned message that was never sent is undelivered, and a planned session must open
@@ -167,13 +169,40 @@ func (o Outcome) Wanted() string {
 	return plain(o.Min) + " to " + plain(o.Max)
 }
 
-// Write checks the merged record in dir, and writes report.json and report.html there.
-func Write(dir string, run Run) (*Report, error) {
-	l := newLedger(run)
-	if err := record.Read(dir, l.add); err != nil {
+// Write checks the whole merged record in dir, and writes report.json and report.html there.
+// It takes a Run for each district, in order.
+func Write(dir string, runs ...Run) (*Report, error) {
+	var ledgers []*ledger
+	for _, run := range runs {
+		ledgers = append(ledgers, newLedger(run))
+	}
+	err := record.Read(dir, func(e *record.Event) {
+		district := record.District(e.Ev, e.Session, len(ledgers))
+		if district != record.Everywhere {
+			ledgers[district].add(e)
+			return
+		}
+		for _, l := range ledgers {
+			l.add(e)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
-	r, err := l.judge()
+	var judgements []*Judgement
+	for _, l := range ledgers {
+		judgements = append(judgements, l.judge())
+	}
+	return Combine(dir, runs[0].Scenario, judgements)
+}
+
+// Combine writes report.json and report.html in dir. It takes every district's judgement, in order, and uses them up.
+func Combine(dir string, s *scenario.Scenario, judgements []*Judgement) (*Report, error) {
+	whole := judgements[0]
+	for _, j := range judgements[1:] {
+		whole.add(j)
+	}
+	r, err := whole.report(s)
 	if err != nil {
 		return nil, err
 	}
@@ -185,21 +214,10 @@ func Write(dir string, run Run) (*Report, error) {
 		return nil, err
 	}
 	var page bytes.Buffer
-	if err := writePage(&page, l, r); err != nil {
+	if err := writePage(&page, s, whole, r); err != nil {
 		return nil, err
 	}
 	return r, os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644)
-}
-
-// judge turns a ledger that has had all its events into a report.
-func (l *ledger) judge() (*Report, error) {
-	s := l.Scenario
-	r := &Report{Name: s.Name, Seed: s.Seed, Scale: s.Scale, Set: append([]string{}, s.Sets...), Start: l.Start.UTC()}
-	l.settle()
-	r.Violations = l.check()
-	l.measure(r)
-	r.Crashes = append([]string{}, l.crashes...)
-	return r, r.expect(s.Expect)
 }
 
 // expect holds the limits against r as it is written, so that whoever reads

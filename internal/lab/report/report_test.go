@@ -98,7 +98,7 @@ func (s story) judge(t *testing.T, sets ...string) *Report {
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(len(s)) {
 		l.add(&s[i])
 	}
-	r, err := l.judge()
+	r, err := l.judge().report(l.Scenario)
 	if err != nil {
 		t.Fatal(err)
 	}

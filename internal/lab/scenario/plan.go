@@ -15,17 +15,28 @@ import (
 // Never is the time of something that does not happen.
 const Never = time.Duration(math.MaxInt64)
 
-// A Plan is everything that happens in a run. Its times count from the end of
+// A Plan is everything that happens in one district of a run. Its times count from the end of
 // the warm-up, so the first sessions open at negative times.
 type Plan struct {
-	Sessions []Session // by number; those that churn brings come after the first Sessions.Count
+	District District
+	Sessions []Session // in order of number; those that churn brings have numbers from Sessions.Count on
 	Messages []Message // of all sessions and both sides, in order of time
-	Strikes  []Strike  // in order of time
+	Strikes  []Strike  // in order of time; only the first district has those on nodes
+}
+
+// Session returns one of the district's sessions by its number, or nil if there are not so many.
+func (p *Plan) Session(number int) *Session {
+	i := p.District.place(number)
+	if i >= len(p.Sessions) {
+		return nil
+	}
+	return &p.Sessions[i]
 }
 
 // A Session is one source's life.
 type Session struct {
-	Open time.Duration
+	Number int
+	Open   time.Duration
 	// Close is Never for most. The plan cannot know how long delivery takes, so
 	// a source stays beyond it until its Messages, both ways, have arrived.
 	Close    time.Duration
@@ -131,12 +142,15 @@ type Attendance struct {
 // attendance, which is nil if nobody is missing. A late session changes nothing
 // that comes before its time, so a run can follow a plan and draw it again.
 func (s *Scenario) Draw(a *Attendance) *Plan {
-	d := &drawer{s: s, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
+	d := &drawer{s: s, plan: Plan{District: s.District}, trip: max(s.Network.RoundTrip(), minRoundTrip), faulty: map[string]time.Duration{}}
 	d.openSessions(cmp.Or(a, new(Attendance)))
 
 	// Steps that fall together run in this order. Each table has a generator of
 	// its own, so that changing one leaves the others' times and sizes alone.
 	for i, f := range s.Faults {
+		if f.Target != Source && s.District.Index > 0 {
+			continue
+		}
 		rng := s.rand("fault", i)
 		d.at(f.At, func() { d.strike(rng, f) })
 	}
@@ -157,7 +171,7 @@ func (s *Scenario) Draw(a *Attendance) *Plan {
 		})
 	}
 	rng := s.rand("churn", 0)
-	for n := 0.5; n < s.Sessions.ChurnPerS*s.Duration.Seconds(); n++ {
+	for n := 0.5 + float64(s.District.Index); n < s.Sessions.ChurnPerS*s.Duration.Seconds(); n += float64(s.District.Stride()) {
 		at := seconds(n / s.Sessions.ChurnPerS)
 		d.at(at, func() { d.replace(rng, at) })
 	}
@@ -175,7 +189,11 @@ func (s *Scenario) generator(name string) *rand.ChaCha8 {
 }
 
 func (s *Scenario) rand(table string, i int) *rand.Rand {
-	return rand.New(s.generator(table + strconv.Itoa(i)))
+	name := table + strconv.Itoa(i)
+	if s.District.Index > 0 {
+		name += " of district " + strconv.Itoa(s.District.Index)
+	}
+	return rand.New(s.generator(name))
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -195,7 +213,7 @@ type drawer struct {
 	trip   time.Duration
 	steps  []step
 	ranks  []seat
-	busy   []time.Duration          // by session: until when it may have work under way
+	busy   []time.Duration          // as plan.Sessions: until when it may have work under way
 	faulty map[string]time.Duration // by name: until when a fault is in force
 }
 
@@ -216,38 +234,43 @@ func (d *drawer) at(at time.Duration, do func()) {
 	}
 }
 
+// open adds a session, and returns its number.
 func (d *drawer) open(at time.Duration) int {
-	d.plan.Sessions = append(d.plan.Sessions, Session{Open: at, Close: Never})
+	number := d.s.District.Number(len(d.plan.Sessions))
+	d.plan.Sessions = append(d.plan.Sessions, Session{Number: number, Open: at, Close: Never})
 	d.busy = append(d.busy, 0)
-	return len(d.busy) - 1
+	return number
 }
 
 func (d *drawer) openSessions(a *Attendance) {
+	district := d.s.District
 	count, warmup := d.s.Sessions.Count, d.s.Warmup
-	for i := range count {
-		d.open(seconds(warmup.Seconds()*2/3*float64(i)/float64(count)) - warmup)
+	for i := range district.Part(count) {
+		d.open(seconds(warmup.Seconds()*2/3*float64(district.Number(i))/float64(count)) - warmup)
 	}
 	refused := slices.Sorted(slices.Values(a.Refused))
 	// Ranks are shuffled, or the busiest would be the oldest, and share a process.
-	for _, i := range d.s.rand("ranks", 0).Perm(count) {
-		if _, found := slices.BinarySearch(refused, i); !found {
-			d.ranks = append(d.ranks, seat{session: i, ready: a.Late[i]})
+	for _, i := range d.s.rand("ranks", 0).Perm(district.Part(count)) {
+		number := district.Number(i)
+		if _, found := slices.BinarySearch(refused, number); !found {
+			d.ranks = append(d.ranks, seat{session: number, ready: a.Late[number]})
 		}
 	}
 }
 
 // arrive calls do at each time of a Poisson stream, with a session drawn by rank.
 func (d *drawer) arrive(rng *rand.Rand, a Arrivals, do func(at time.Duration, session int)) {
-	if len(d.ranks) == 0 || a.PerS == 0 {
+	perS := a.PerS * d.s.District.share(d.s.Sessions.Count, a.Zipf)
+	if len(d.ranks) == 0 || perS == 0 {
 		return
 	}
 	weights, total := make([]float64, len(d.ranks)), 0.0
 	for r := range weights {
-		total += math.Pow(float64(r+1), -a.Zipf)
+		total += d.s.District.weight(r, a.Zipf)
 		weights[r] = total
 	}
 	end := min(a.At+a.For, d.s.Duration).Seconds()
-	for t := a.At.Seconds() + rng.ExpFloat64()/a.PerS; t < end; t += rng.ExpFloat64() / a.PerS {
+	for t := a.At.Seconds() + rng.ExpFloat64()/perS; t < end; t += rng.ExpFloat64() / perS {
 		at := seconds(t)
 		d.at(at, func() {
 			for range maxTries {
@@ -272,7 +295,8 @@ func (d *drawer) burst(rng *rand.Rand, m Message, count int, gap time.Duration, 
 
 func (d *drawer) add(m Message) {
 	d.plan.Messages = append(d.plan.Messages, m)
-	d.busy[m.Session] = max(d.busy[m.Session], m.At+quietTrips*d.trip+seconds(float64(m.Bytes)/slowUpload))
+	i := d.s.District.place(m.Session)
+	d.busy[i] = max(d.busy[i], m.At+quietTrips*d.trip+seconds(float64(m.Bytes)/slowUpload))
 }
 
 // openAt lists the sessions that are open at a time, in a random order.
@@ -288,9 +312,11 @@ func (d *drawer) openAt(rng *rand.Rand, at time.Duration) []int {
 
 func (d *drawer) surge(rng *rand.Rand, s Surge) {
 	sessions := d.openAt(rng, s.At)
-	sessions = sessions[:min(len(sessions), s.Sessions)]
+	district := d.s.District
+	sessions = sessions[:min(len(sessions), district.Part(s.Sessions))]
 	for i, session := range sessions {
-		at := s.At + seconds(s.Over.Seconds()*float64(i)/float64(len(sessions)))
+		// The districts take turns.
+		at := s.At + seconds(s.Over.Seconds()*float64(district.Number(i))/float64(len(sessions)*district.Stride()))
 		d.burst(rng, Message{At: at, Session: session, From: Editor}, s.Messages, s.Gap, s.Bytes)
 	}
 }
@@ -299,6 +325,7 @@ func (d *drawer) strike(rng *rand.Rand, f Fault) {
 	names := d.s.Network.Nodes(f.Target)
 	rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	if f.Target == Source {
+		f.Count = d.s.District.Part(f.Count)
 		for _, session := range d.openAt(rng, f.At) {
 			names = append(names, SessionName(session))
 		}
@@ -319,10 +346,10 @@ func (d *drawer) replace(rng *rand.Rand, at time.Duration) {
 	for range maxTries {
 		seat := &d.ranks[rng.IntN(len(d.ranks))]
 		back, struck := d.faulty[SessionName(seat.session)]
-		if seat.ready > at || d.busy[seat.session] > at || struck && back > at-quietTrips*d.trip {
+		if seat.ready > at || d.busy[d.s.District.place(seat.session)] > at || struck && back > at-quietTrips*d.trip {
 			continue
 		}
-		d.plan.Sessions[seat.session].Close = at
+		d.plan.Session(seat.session).Close = at
 		seat.session, seat.ready = d.open(at), at+settleTrips*d.trip
 		return
 	}
@@ -342,7 +369,7 @@ func (d *drawer) number() {
 		l := lane{m.Session, m.From, m.Upload}
 		m.Number = counts[l]
 		counts[l]++
-		session := &d.plan.Sessions[m.Session]
+		session := d.plan.Session(m.Session)
 		session.Messages = append(session.Messages, *m)
 	}
 }

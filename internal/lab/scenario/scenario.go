@@ -33,6 +33,9 @@ type Scenario struct {
 	// Scale and Sets say how this differs from its file.
 	Scale float64
 	Sets  []string
+
+	// District is the part of all this that Draw draws.
+	District District `json:",omitzero"`
 }
 
 // Network is the [network] table.
@@ -265,6 +268,3 @@ func (s *Scenario) scale(f float64) {
 		}
 	}
 }
-
-// Part is what falls to one of so many takers, counted from zero, when total things are dealt out in turn.
-func Part(total, taker, takers int) int { return (total + takers - 1 - taker) / takers }
