@@ -34,6 +34,7 @@ const (
 	running     phase = iota
 	readingBack       // the drain has ended
 	finished          // the intake's disks have been read back
+	judged            // only if the hosts judge the run themselves
 )
 
 // A tally is what a process of sources posts on the board.
@@ -232,23 +233,30 @@ func (l *Layout) ask(ctx context.Context, address, path string, request, answer 
 	if err != nil {
 		return err
 	}
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path, bytes.NewReader(body))
+	body, err = l.post(ctx, address, path, body)
 	if err != nil {
 		return err
+	}
+	return json.Unmarshal(body, answer)
+}
+
+// post sends bytes to another of the run's processes, and returns its answer.
+func (l *Layout) post(ctx context.Context, address, path string, body []byte) ([]byte, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	r.Header.Set("Authorization", l.Token)
 	response, err := l.client.Do(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
-		return err
+	answer, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s", address, bytes.TrimSpace(answer))
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", address, bytes.TrimSpace(body))
-	}
-	return json.Unmarshal(body, answer)
+	return answer, err
 }
 
 func (l *Layout) askBoard(ctx context.Context, district int, path string, request, answer any) error {

@@ -69,7 +69,10 @@ func (p *process) runEditors(ctx context.Context) error {
 	mux := e.board.routes()
 	if p.self.District == chief {
 		newOverview(p.layout.districts()).addRoutes(mux)
+		newRegister(p.layout).addRoutes(mux)
 	}
+	judge := newJudge(p)
+	judge.addRoutes(mux)
 	if err := p.layout.serve(ctx, p.self, linkPort, mux); err != nil {
 		return err
 	}
@@ -85,6 +88,12 @@ func (p *process) runEditors(ctx context.Context) error {
 	}
 	e.readBack(ctx, last.plan)
 	e.enter(ctx, finished)
+	if p.layout.hostsJudge() {
+		if err := judge.run(ctx, o); err != nil {
+			slog.Error("the district was not judged", "error", err)
+		}
+		e.enter(ctx, judged)
+	}
 	<-ctx.Done()
 	return nil
 }
@@ -306,6 +315,9 @@ func (p *process) sendEvent(m *scenario.Message, sha string) record.Event {
 // readBack records what the intake has of the sources' messages, once it has
 // been killed and has come back from its disks.
 func (e *editors) readBack(ctx context.Context, plan *scenario.Plan) {
+	// The hosts give up first, and say so.
+	ctx, cancel := context.WithTimeout(ctx, readBackLimit+time.Minute)
+	defer cancel()
 	byCell := map[wick.Cell][]int{}
 	for _, session := range plan.Sessions {
 		if cell, opened := e.board.cellOf(session.Number); opened {

@@ -102,6 +102,9 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 	if ctx.Err() == nil {
 		h.readBack(ctx, name)
 	}
+	if ctx.Err() == nil && l.hostsJudge() {
+		h.seeJudged(ctx, name)
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx) // the disks stay, so that the host can rejoin
 	}

@@ -7,19 +7,22 @@
 //
 // A run is a layout and a start time. Every process works out its own traffic
 // and faults from those two, and takes no commands; [Run] is the case of one
-// host. The few facts that cannot be planned are on a board that the editors'
-// process keeps.
+// host. A scenario with several cells is cut into districts, each with its own plan, sources
+// and editors. The few facts that cannot be planned are on a board that a district's editors keep.
 //
-//	layout.go, hosts.go              who runs where, with which keys
+//	layout.go, hosts.go, cells.go    who runs where, with which keys
 //	host.go, disks.go, child.go      a host, and the faults that come from outside a process
 //	process.go                       the inside of a process, which is one of these:
-//	  editors.go, board.go             the editors, and the board
+//	  editors.go, board.go             a district's editors, and its board
+//	  overview.go                      the sum of the boards
 //	  deskclient.go, failover.go       how they reach the desk, whichever node is up
 //	  crowd.go, source.go              a share of the sources
 //	  newsroom.go, desk.go             an intake node, with its desk
 //	timetable.go                     the traffic, as far as it is settled
 //	inject.go, partition.go          the faults that a process does to itself
 //	witness.go                       the lab's own account of the blocks
+//	handin.go, judge.go              how the hosts judge a large run themselves
+//	merge.go                         from records or judgements to the report
 //	up.go                            a network with no scenario
 //
 // The lab promises that the code under test is the code that ships, reached

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -103,6 +104,7 @@ func TestRuns(t *testing.T) {
 	runs.Go(func() { t.Run("smoke", func(t *testing.T) { testOneHost(t, "../../scenarios/smoke.toml", 1) }) })
 	runs.Go(func() { t.Run("every fault", func(t *testing.T) { testOneHost(t, "testdata/every-fault.toml", 16) }) })
 	runs.Go(func() { t.Run("many hosts", testManyHosts) })
+	runs.Go(func() { t.Run("several cells", testSeveralCells) })
 	runs.Wait()
 }
 
@@ -113,21 +115,67 @@ func testOneHost(t *testing.T, file string, faults int) {
 	awaitNoProcess(t, out)
 }
 
-// testManyHosts also kills the hosts of the intake and of half the sources in
-// the middle of the run, and starts them again with the same commands.
 func testManyHosts(t *testing.T) {
+	path := runOnHosts(t, []string{"editor source", "", "", "source", "intake"}, 1, []int{3, 4})
+	t.Log(expect(t, 0, "merge", path("plan"), path("records"), "--out", path("out")))
+	checkRecord(t, path("out"), 3) // smoke's own, and the two outages
+}
+
+// The hosts' own judgements must give the very report that the whole record does.
+func testSeveralCells(t *testing.T) {
+	path := runOnHosts(t, []string{"editor source", "editor", "", "source", "intake", "intake"}, 101, []int{3},
+		"--set", "network.intake=6", "--set", "fault.0.target=intake", "--set", "fault.0.at=2s")
+	t.Log(expect(t, 0, "merge", path("plan"), path("records"), "--out", path("whole")))
+	checkRecord(t, path("whole"), 2)
+	cells := map[int]bool{}
+	err := record.Read(path("whole"), func(e *record.Event) {
+		if e.Ev == record.Open {
+			cells[e.Cell] = true
+		}
+	})
+	if err != nil || len(cells) != 2 {
+		t.Errorf("sessions opened in the cells %v: %v", cells, err)
+	}
+
+	parts, _ := filepath.Glob(path("records/*/parts"))
+	for _, dir := range parts {
+		os.RemoveAll(dir)
+	}
+	if output := expect(t, 0, "merge", path("plan"), path("records"), "--out", path("judged")); strings.Contains(output, "no records") {
+		t.Error(output)
+	}
+	whole, judged := readFigures(t, path("whole")), readFigures(t, path("judged"))
+	if !reflect.DeepEqual(whole, judged) {
+		t.Errorf("from the whole record: %v\nfrom the judgements: %v", whole, judged)
+	}
+}
+
+// readFigures reads report.json, but for what goes on being measured while the hosts judge.
+func readFigures(t *testing.T, out string) (figures map[string]any) {
+	text, _ := os.ReadFile(filepath.Join(out, "report.json"))
+	if err := json.Unmarshal(text, &figures); err != nil {
+		t.Fatal(err)
+	}
+	delete(figures, "clock_error_s")
+	delete(figures["rss_mib_max"].(map[string]any), "editor")
+	return figures
+}
+
+// runOnHosts runs a short smoke on hosts whose addresses end in first and up. It kills some of them
+// in the middle of the run, and starts them again with the same commands.
+func runOnHosts(t *testing.T, hosts []string, first int, killed []int, flags ...string) (path func(string) string) {
 	dir := t.TempDir()
-	path := func(name string) string { return filepath.Join(dir, name) }
-	hosts := []string{"editor source", "", "", "source", "intake"}
+	path = func(name string) string { return filepath.Join(dir, name) }
 	var list []byte
 	for i, roles := range hosts {
-		list = fmt.Appendf(list, "127.0.%d.%d %s\n", 1+os.Getpid()%255, 1+i, roles)
+		list = fmt.Appendf(list, "127.0.%d.%d %s\n", 1+os.Getpid()%255, first+i, roles)
 	}
 	if err := os.WriteFile(path("hosts"), list, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expect(t, 0, "plan", "../../scenarios/smoke.toml", "--hosts", path("hosts"), "--out", path("plan"), "--scale", "0.5",
-		"--set", "warmup=6s", "--set", "duration=9s", "--set", "network.mix_delay=20ms", "--set", "network.loss=0.02")
+	plan := []string{"plan", "../../scenarios/smoke.toml", "--hosts", path("hosts"), "--out", path("plan"), "--scale", "0.5",
+		"--set", "warmup=6s", "--set", "duration=9s", "--set", "network.mix_delay=20ms", "--set", "network.loss=0.02"}
+	expect(t, 0, append(plan, flags...)...)
 
 	start := time.Now().Add(3 * time.Second)
 	running := make([]*exec.Cmd, len(hosts))
@@ -143,7 +191,7 @@ func testManyHosts(t *testing.T) {
 		boot(i)
 	}
 	time.Sleep(time.Until(start.Add(9 * time.Second)))
-	for _, i := range []int{3, 4} {
+	for _, i := range killed {
 		running[i].Process.Kill()
 		running[i].Wait()
 		awaitNoProcess(t, path("records/"+strconv.Itoa(i)))
@@ -154,8 +202,7 @@ func testManyHosts(t *testing.T) {
 			t.Fatalf("host %d: %v", i, err)
 		}
 	}
-	t.Log(expect(t, 0, "merge", path("plan"), path("records"), "--out", path("out")))
-	checkRecord(t, path("out"), 3) // smoke's own, and the two outages
+	return path
 }
 
 // The figures are not judged here, only that a real relay process gives them. One that is built

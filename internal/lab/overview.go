@@ -45,7 +45,7 @@ func (o *overview) post(n notice) {
 func (o *overview) bulletin() bulletin {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	b := bulletin{Now: time.Now(), Phase: finished}
+	b := bulletin{Now: time.Now(), Phase: judged}
 	for _, n := range o.notices {
 		b.Phase = min(b.Phase, n.Phase)
 		b.Counts.add(n.Counts)

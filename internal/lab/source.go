@@ -177,7 +177,7 @@ func (s *source) converse(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	s.record(record.Event{Ev: record.Named, ID: c.Session().ID().String()})
+	s.record(namedEvent(s.name, c.Session().ID()))
 	if !resumed {
 		s.record(record.Event{Ev: record.Open, Cell: int(c.Session().ID().Cell())})
 	}

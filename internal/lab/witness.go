@@ -56,7 +56,7 @@ func (w *sourceWitness) issued(id wick.SessionID, b wick.IssuedBlock) {
 	defer w.mu.Unlock()
 	if id != w.id {
 		w.id = id
-		w.writer.Write(record.Event{Ev: record.Named, Session: w.name, ID: id.String()})
+		w.writer.Write(namedEvent(w.name, id))
 	}
 	w.labels[labelKey(b.Label)], w.live[b.ID] = b.ID, b.Expiry.UnixMicro()
 	if len(w.labels) > w.pruneAt {
@@ -65,6 +65,10 @@ func (w *sourceWitness) issued(id wick.SessionID, b wick.IssuedBlock) {
 		maps.DeleteFunc(w.labels, func(_ uint64, id wick.BlockID) bool { return w.live[id] == 0 })
 		w.pruneAt = 2 * len(w.labels)
 	}
+}
+
+func namedEvent(session string, id wick.SessionID) record.Event {
+	return record.Event{Ev: record.Named, Session: session, ID: id.String(), Cell: int(id.Cell())}
 }
 
 func (w *sourceWitness) arrived(_ wick.SessionID, a wick.Arrival) {

@@ -50,7 +50,7 @@ const (
 	Unopened = "unopened" // Session, Block, Live: a reply reached its source, which could not open it
 	Link     = "link"     // Node, Nodes: an intake node had a connection with these
 	Sampled  = "sample"   // Node, Sample
-	Named    = "named"    // Session, ID: lines may give this ID for the session, and Merge puts its name there
+	Named    = "named"    // Session, ID, Cell: lines may give this ID for the session, and Merge puts its name there
 	Crashed  = "crashed"  // Node, Why: a process failed with no fault to explain it
 	Clock    = "clock"    // Node, Offset, Doubt: how far a host's clock was ahead of the editors'
 )

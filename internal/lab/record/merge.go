@@ -26,6 +26,10 @@ const (
 	maxLine = 128 << 20
 	// batchBytes of lines are decoded together, which makes handing them over cheap.
 	batchBytes = 256 << 10
+	// sessionKey comes just before a line's session.
+	sessionKey = `"session":"`
+	// PackedSuffix ends the name of a part that has been through gzip.
+	PackedSuffix = partSuffix + ".packed"
 )
 
 // Merge joins every part in or below the folder parts into the history and the
@@ -149,11 +153,10 @@ func (m *merger) writeEvent(e Event) error {
 
 // write puts a session's name in place of its ID.
 func (m *merger) write(to io.Writer, line []byte) error {
-	const key = `"session":"`
-	if before, rest, ok := bytes.Cut(line, []byte(key)); ok {
+	if before, rest, ok := bytes.Cut(line, []byte(sessionKey)); ok {
 		id, _, _ := bytes.Cut(rest, []byte(`"`))
 		if name, ok := m.names[string(id)]; ok {
-			line = slices.Concat(before, []byte(key), []byte(name), rest[len(id):])
+			line = slices.Concat(before, []byte(sessionKey), []byte(name), rest[len(id):])
 		}
 	}
 	_, err := to.Write(line)
@@ -180,22 +183,37 @@ func Recall(dir, process string, each func(*Event)) error {
 // eachLine reads the parts in or below dir whose names start with prefix.
 func eachLine(dir, prefix string, each func(line []byte) error) error {
 	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !strings.HasPrefix(entry.Name(), prefix) || !strings.HasSuffix(path, partSuffix) {
+		isPart := strings.HasSuffix(path, partSuffix) || strings.HasSuffix(path, PackedSuffix)
+		if err != nil || !strings.HasPrefix(entry.Name(), prefix) || !isPart {
 			return err
 		}
-		f, err := os.Open(path)
+		if err := readPart(path, each); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	})
+}
+
+func readPart(path string, each func(line []byte) error) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var text io.Reader = f
+	if strings.HasSuffix(path, PackedSuffix) {
+		text, err = gzip.NewReader(f)
 		if err != nil {
 			return err
 		}
-		defer f.Close()
-		lines := wholeLines(f)
-		for lines.Scan() {
-			if err := each(lines.Bytes()); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
+	}
+	lines := wholeLines(text)
+	for lines.Scan() {
+		if err := each(lines.Bytes()); err != nil {
+			return err
 		}
-		return lines.Err()
-	})
+	}
+	return lines.Err()
 }
 
 // wholeLines scans lines that end in a newline, and leaves it on.
