@@ -281,8 +281,8 @@ func enact(t testing.TB, s *scenario.Scenario, plan *scenario.Plan, messages []s
 		t.Fatal(err)
 	}
 	rng := rand.New(rand.NewPCG(1, 2))
-	for i, session := range plan.Sessions {
-		w.Write(record.Event{Ev: record.Open, T: at(session.Open.Seconds()), Session: scenario.SessionName(i)})
+	for _, session := range plan.Sessions {
+		w.Write(record.Event{Ev: record.Open, T: at(session.Open.Seconds()), Session: scenario.SessionName(session.Number)})
 	}
 	for _, f := range plan.Strikes {
 		w.Write(record.Event{Ev: record.Fault, T: at(f.At.Seconds()), Do: f.Do, Nodes: f.Nodes},
