@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick"
@@ -44,12 +45,19 @@ type Events struct {
 // A Conversation is a source's side of the tip line. It is safe for concurrent use.
 type Conversation struct {
 	cfg     Config
-	session *wick.Session
+	address wick.Address
+	session atomic.Pointer[wick.Session]
+
+	life    context.Context // ends at Close
+	endLife context.CancelFunc
+	dialled chan struct{} // closed once Open has its session
+	mover   sync.WaitGroup
 
 	mu      sync.Mutex
 	feeding bool // the feeder is running
 	hungry  bool // and should look again before it stops
 	closed  bool
+	move    *move // the latest, if there has been one
 	feeder  sync.WaitGroup
 }
 
@@ -58,14 +66,12 @@ type Conversation struct {
 // begins a conversation or returns to one; [Conversation.WaitReady] tells how
 // that went. A folder made with another secret gives [wick.ErrWrongKey].
 func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
-	c := &Conversation{cfg: cfg}
-	wc := cfg.Wick
-	wc.Dir, wc.Key = sessionDir(cfg.Wick.Dir), cfg.Secret.folderKey()
-	wc.Returning = cfg.Return
-	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }
-	wc.HandleEarly = true // the first step writes only the hello
-	var err error
-	if c.session, err = wick.Dial(ctx, address, wc); err != nil {
+	c := &Conversation{cfg: cfg, address: address, dialled: make(chan struct{})}
+	c.life, c.endLife = context.WithCancel(context.Background())
+	err := c.dial(ctx)
+	close(c.dialled)
+	if err != nil {
+		c.endLife()
 		c.stopFeeder()
 		return nil, err
 	}
@@ -101,7 +107,7 @@ func Read(dir string, secret Secret) ([]Entry, error) {
 
 // History returns all the entries, with how far the source's own have got.
 func (c *Conversation) History(ctx context.Context) (entries []Entry, err error) {
-	err = c.session.Update(ctx, func(tx *wick.Tx) error {
+	err = c.transact(ctx, func(tx *wick.Tx) error {
 		entries, err = history(tx.Get, tx.Status())
 		return err
 	})
@@ -155,7 +161,11 @@ func (c *Conversation) Send(ctx context.Context, id string, text []byte) (Entry,
 }
 
 func (c *Conversation) update(ctx context.Context, fn func(*step) error) error {
-	return c.session.Update(ctx, func(tx *wick.Tx) error { return c.step(tx, fn) })
+	return c.transact(ctx, func(tx *wick.Tx) error { return c.step(tx, fn) })
+}
+
+func (c *Conversation) transact(ctx context.Context, fn func(*wick.Tx) error) error {
+	return c.withSession(ctx, func(session *wick.Session) error { return session.Update(ctx, fn) })
 }
 
 // WaitReady waits until the newsroom has the conversation, so that editors can
@@ -179,13 +189,18 @@ func (c *Conversation) WaitSent(ctx context.Context) error {
 }
 
 func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)) error {
+	return c.withSession(ctx, func(session *wick.Session) error { return c.waitIn(ctx, session, check) })
+}
+
+func (c *Conversation) waitIn(ctx context.Context, session *wick.Session, check func(*step) (bool, error)) error {
 	for {
-		changed, over := c.session.Changed(), c.session.Err()
+		changed, over := session.Changed(), session.Err()
 		var done bool
-		err := c.update(ctx, func(s *step) (err error) {
+		look := func(s *step) (err error) {
 			done, err = check(s)
 			return err
-		})
+		}
+		err := session.Update(ctx, func(tx *wick.Tx) error { return c.step(tx, look) })
 		if err != nil || done {
 			return err
 		}
@@ -201,8 +216,9 @@ func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)
 }
 
 // Session returns the session underneath, for its ID, Status, Changed and Err.
-// Changed also tells when the history may have changed.
-func (c *Conversation) Session() *wick.Session { return c.session }
+// Changed also tells when the history may have changed. A return that is sent to another cell
+// gets another session, so after a return call this once WaitReady has returned.
+func (c *Conversation) Session() *wick.Session { return c.session.Load() }
 
 // End waits for all that is under way to arrive, and then ends the session,
 // which frees its place at the newsroom. The codename can still return.
@@ -210,12 +226,15 @@ func (c *Conversation) End(ctx context.Context) error {
 	if err := c.WaitSent(ctx); err != nil {
 		return err
 	}
-	return c.session.End(ctx)
+	return c.Session().End(ctx)
 }
 
 // Close lets go of the conversation exactly as a crash would. Open resumes it.
 func (c *Conversation) Close() error {
-	err := c.session.Close()
+	c.endLife()
+	err := c.Session().Close()
 	c.stopFeeder()
+	c.mover.Wait()
+	c.Session().Close() // a move may have ended with a new one
 	return err
 }

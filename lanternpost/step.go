@@ -17,12 +17,14 @@ const (
 	beginning stage = iota // the hello is on its way; the source may already write
 	returning              // the history is on its way back
 	ready
-	unknown // the newsroom has no such conversation
+	unknown   // the newsroom has no such conversation
+	elsewhere // another cell has it: see follow.go
 )
 
 // The head is the one record that says where the conversation stands.
 type head struct {
 	Stage   stage
+	Home    wick.Cell `json:",omitempty"` // which, at the stage elsewhere
 	Chat    wick.StreamID
 	Entries int
 	Count   [Note]int     // the next Seq of each kind
@@ -64,6 +66,10 @@ func (c *Conversation) step(tx *wick.Tx, fn func(*step) error) error {
 	} else if err != nil {
 		return err
 	}
+	if s.Stage == elsewhere {
+		session, home := tx.Session(), s.Home
+		tx.OnSaved(func() { c.startMove(session, home) })
+	}
 	if s.dirty {
 		ledger.Put(tx, ledger.Head, &s.head)
 	}
@@ -99,7 +105,7 @@ func (s *step) admit(e *Entry) (bool, error) {
 		return false, wick.ErrFailed
 	case state == wick.Ending || state == wick.Ended:
 		return false, wick.ErrEnded
-	case s.Stage == returning:
+	case s.Stage == returning, s.Stage == elsewhere:
 		return false, ErrReturning
 	}
 	return true, nil
@@ -148,6 +154,13 @@ func (s *step) file(frame format.Frame) error {
 	case format.Past:
 		if s.Stage == returning {
 			return s.filePast(f)
+		}
+	case format.Elsewhere:
+		if s.Stage == returning && s.Entries == 0 {
+			s.Stage = elsewhere
+			s.Home = wick.Cell(f.Cell)
+			s.dirty = true
+			return nil
 		}
 	case format.Welcome:
 		if s.Stage == returning {

@@ -94,12 +94,12 @@ type account struct {
 
 // Keys are not encrypted, so an account's does not hold its name.
 func (d *Desk) accountKey(name string) string {
-	return fmt.Sprintf("account/%x", d.cfg.Key.sign("account", []byte(name))[:16])
+	return fmt.Sprintf(accountPrefix+"%x", d.cfg.Key.sign("account", []byte(name))[:16])
 }
 
 func (d *Desk) accounts(ctx context.Context) ([]account, error) {
 	var all []account
-	for e, err := range d.node.Entries(ctx, "account/", "") {
+	for e, err := range d.node.Entries(ctx, accountPrefix, "") {
 		var a account
 		if err == nil {
 			err = json.Unmarshal(e.Value, &a)
@@ -124,6 +124,9 @@ func (d *Desk) invited(ctx context.Context, token string) (invitation, intake.En
 	// One from the future would outlive the account's removal, and void all later ones until its time came.
 	if inv.Issued.Sub(d.now()) > inviteEarly {
 		return inv, intake.Entry{}, errEarlyInvitation
+	}
+	if _, err := d.catchUp(ctx, time.Now()); err != nil {
+		return inv, intake.Entry{}, err
 	}
 	var a account
 	e, err := d.load(ctx, d.accountKey(inv.Name), &a)
@@ -155,7 +158,7 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if err := d.record(v, "set up an account", ""); err != nil {
 		return nil, err
 	}
-	if err = d.store(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
+	if err = d.publish(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
 		err = errInvitation
 	}
 	if e.Value != nil { // it has replaced an account, whose logins are now void
@@ -180,7 +183,7 @@ func (d *Desk) remove(v *visit, name string) error {
 	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
 		removed.Changed = old.Changed
 	}
-	err = d.store(v.ctx, e, removed)
+	err = d.publish(v.ctx, e, removed)
 	outwaitChecks()
 	return err
 }

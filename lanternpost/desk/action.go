@@ -112,8 +112,11 @@ func (d *Desk) selected(v *visit, q query) (ids []lanternpost.ID, err error) {
 	form := v.r.PostForm
 	if form.Has("all") {
 		q.After = form.Get("drawn")
-		rows, _, err := d.find(v.ctx, v.editor.Name, q, maxBulk)
-		for _, r := range rows {
+		all, err := d.list(v.ctx, listRequest{Editor: v.editor.Name, Query: q, Limit: maxBulk})
+		if err == nil && len(all.Silent) > 0 {
+			err = all.Silent // or the editor would believe that all had been done
+		}
+		for _, r := range all.Rows {
 			ids = append(ids, r.ID)
 		}
 		return ids, err

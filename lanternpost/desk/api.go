@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 // apiWait is the longest that a request with ?wait is held. It leaves time within patience to answer.
 const apiWait = 10 * time.Second
+
+// pollEvery is how often such a request looks, if its conversation is in another cell.
+const pollEvery = 250 * time.Millisecond
 
 var errNoMessageID = badInput("Give the message an id of your own, so that a retry is delivered once.")
 
@@ -102,15 +106,27 @@ func (d *Desk) apiList(v *visit) error {
 	if err != nil {
 		return err
 	}
-	rows, next, err := d.find(v.ctx, v.editor.Name, q, pageSize)
+	found, err := d.list(v.ctx, listRequest{Editor: v.editor.Name, Query: q, Limit: pageSize})
 	if err != nil {
 		return err
 	}
-	list := make([]conversationJSON, len(rows))
-	for i, r := range rows {
-		list[i] = conversationOf(r.Summary)
+	list := make([]conversationJSON, len(found.Rows))
+	for i, r := range found.Rows {
+		list[i] = conversationOf(r)
 	}
-	return v.json(http.StatusOK, map[string]any{"conversations": list, "next": next})
+	return v.json(http.StatusOK, naming(found.Silent, map[string]any{"conversations": list, "next": found.Next}))
+}
+
+// naming adds to an answer the cells that are missing from it, if there are any.
+func naming(silent fanout.Silence, answer map[string]any) map[string]any {
+	var numbers []int // bytes would be written in base64
+	for _, cell := range silent {
+		numbers = append(numbers, int(cell))
+	}
+	if len(numbers) > 0 {
+		answer["silent"] = numbers
+	}
+	return answer
 }
 
 func (d *Desk) apiConversation(v *visit) error {
@@ -130,8 +146,7 @@ func (d *Desk) apiConversation(v *visit) error {
 	changed := d.index.changed(id)
 	t, err := d.thread(v, id, from)
 	if err == nil && len(t.Items) == 0 && form.Has("wait") {
-		v.await(changed, apiWait)
-		t, err = d.thread(v, id, from)
+		t, err = d.awaitEntries(v, t, changed)
 	}
 	if err != nil {
 		return err
@@ -146,6 +161,20 @@ func (d *Desk) apiConversation(v *visit) error {
 		Heard   time.Time   `json:"heard,omitzero"`
 		Entries []entryJSON `json:"entries"`
 	}{conversationOf(t.Summary), t.Source(), t.Status.Heard, entries})
+}
+
+// awaitEntries reads an empty thread again after its next change, or after apiWait.
+func (d *Desk) awaitEntries(v *visit, t thread, changed <-chan struct{}) (_ thread, err error) {
+	if t.Session.Cell() == d.node.Cell() {
+		v.await(changed, apiWait)
+		return d.thread(v, t.ID, t.From)
+	}
+	// This node follows only its own cell's changes.
+	for giveUp := time.Now().Add(apiWait); err == nil && len(t.Items) == 0 && time.Now().Before(giveUp); {
+		v.await(nil, pollEvery)
+		t, err = d.thread(v, t.ID, t.From)
+	}
+	return t, err
 }
 
 func (d *Desk) apiSend(v *visit) error {
@@ -241,9 +270,9 @@ func (d *Desk) apiDelete(v *visit) error {
 }
 
 func (d *Desk) apiAudit(v *visit) error {
-	events, next, err := d.events(v.ctx, v.r.URL.Query().Get("after"))
+	events, rest, err := d.events(v.ctx, v.r.URL.Query().Get("after"))
 	if err != nil {
 		return err
 	}
-	return v.json(http.StatusOK, map[string]any{"events": events, "next": next})
+	return v.json(http.StatusOK, naming(rest.Silent, map[string]any{"events": events, "next": rest.Next}))
 }

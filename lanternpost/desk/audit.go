@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
 )
 
 const (
@@ -92,7 +94,7 @@ func (d *Desk) auditLine(e event) intake.Entry {
 }
 
 func (d *Desk) audit(ctx context.Context, e event) error {
-	return d.node.Swap(ctx, d.auditLine(e))
+	return d.saveLine(ctx, d.auditLine(e))
 }
 
 // auditAttempt saves the line of an action that has failed, and so may not have saved the line itself.
@@ -100,39 +102,67 @@ func (d *Desk) audit(ctx context.Context, e event) error {
 func (d *Desk) auditAttempt(ctx context.Context, line intake.Entry) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptPatience)
 	defer cancel()
-	err := d.node.Swap(ctx, line)
+	err := d.saveLine(ctx, line)
 	if errors.Is(err, intake.ErrConflict) {
 		return nil // it is there already
 	}
 	return err
 }
 
-// events returns a page of the log, newest first, and the cursor of the next page if there is one.
-func (d *Desk) events(ctx context.Context, after string) (page []event, next string, err error) {
-	page = []event{}
-	for entry, err := range d.node.Entries(ctx, auditPrefix, auditPrefix+after) {
-		var e event
-		if err == nil {
-			err = json.Unmarshal(entry.Value, &e)
-		}
+// auditRest is what a page of the log leaves out.
+type auditRest struct {
+	Next   string // the cursor of the next page, if there is one
+	Silent fanout.Silence
+}
+
+var auditMethod = intake.Method[string, []intake.Entry]("desk.audit")
+
+// linesHere returns this cell's lines after a cursor: a page of them, and one more.
+func (d *Desk) linesHere(ctx context.Context, after string) (lines []intake.Entry, err error) {
+	for line, err := range d.node.Entries(ctx, auditPrefix, auditPrefix+after) {
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
-		if len(page) == auditPageSize {
-			return page, next, nil
+		lines = append(lines, line)
+		if len(lines) > auditPageSize {
+			break
 		}
-		page, next = append(page, e), strings.TrimPrefix(entry.Key, auditPrefix)
 	}
-	return page, "", nil
+	return lines, nil
+}
+
+// events returns a page of all cells' lines, newest first.
+func (d *Desk) events(ctx context.Context, after string) (page []event, rest auditRest, err error) {
+	lines, err := d.linesHere(ctx, after)
+	if err != nil {
+		return nil, rest, err
+	}
+	others, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), auditMethod, after, fanout.Patience)
+	lines = append(lines, slices.Concat(others...)...)
+	slices.SortFunc(lines, func(a, b intake.Entry) int { return strings.Compare(a.Key, b.Key) })
+	// Two cells have the line of a failed message, and those of a cell that is closing.
+	lines = slices.CompactFunc(lines, func(a, b intake.Entry) bool { return a.Key == b.Key })
+	if len(lines) > auditPageSize {
+		lines = lines[:auditPageSize]
+		rest.Next = strings.TrimPrefix(lines[auditPageSize-1].Key, auditPrefix)
+	}
+	rest.Silent = silent
+	page = make([]event, len(lines))
+	for i, line := range lines {
+		if err := json.Unmarshal(line.Value, &page[i]); err != nil {
+			return nil, rest, err
+		}
+	}
+	return page, rest, nil
 }
 
 func (d *Desk) auditPage(v *visit) error {
-	events, next, err := d.events(v.ctx, v.r.Form.Get("after"))
+	events, rest, err := d.events(v.ctx, v.r.Form.Get("after"))
 	if err != nil {
 		return err
 	}
 	return d.render(v, "audit", page{Title: "Audit log", Data: struct {
 		Events []event
-		Next   string
-	}{events, next}})
+		auditRest
+	}{events, rest}})
 }

@@ -16,6 +16,8 @@
 //	conversation.go, action.go       reading, answering and filing them
 //	api.go                           the same, as JSON
 //	purge.go, operator.go            clearing up after an attack
+//	cells.go, staff.go, quorum.go    one inbox, one audit log and one sign-in, over several cells
+//	retire.go                        what a cell hands over when it is retired
 //	audit.go, expiry.go              what was done, and what has had its time
 //	health.go                        what the operator and a load balancer are told
 package desk
@@ -36,6 +38,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/intake"
+	"example.org/wick/lanternpost/internal/fanout"
 	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -67,12 +70,14 @@ type Desk struct {
 	cfg     Config
 	room    *newsroom.Newsroom
 	node    *intake.Node
+	cells   *fanout.Cells
 	index   *index
 	handler http.Handler
 
 	now        func() time.Time // the network's
 	clockError func() (ahead time.Duration, known bool)
 
+	rounds        rounds
 	checks        sync.Map // the latest *check of each login in use, by its key
 	guessers      guessers
 	strangers     *rate.Limiter // audited guesses that no lock-out counts
@@ -86,11 +91,12 @@ type Desk struct {
 func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	d := &Desk{
-		cfg: cfg, room: room, node: room.Node(), index: newIndex(), now: room.Node().Now, clockError: room.Node().ClockError,
+		cfg: cfg, room: room, node: room.Node(), cells: room.Cells(), index: newIndex(), now: room.Node().Now, clockError: room.Node().ClockError,
 		guessers: guessers{limits: map[guesser]*rate.Limiter{}}, strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
 		trustedSlot: make(chan struct{}, 1), strangersSlot: make(chan struct{}, 1),
 		strangersPace: rate.NewLimiter(strangersPerSecond, strangersBurst),
 	}
+	d.serveCells()
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()
 	mux.Handle("GET /look.css", look.Handler())
@@ -164,6 +170,7 @@ func (d *Desk) Run(ctx context.Context) error {
 		d.room.ProbeArchive(ctx)
 		return nil
 	})
+	g.Go(func() error { return d.keepCatchingUp(ctx) })
 	g.Go(func() error { return d.keepSweeping(ctx) })
 	return g.Wait()
 }

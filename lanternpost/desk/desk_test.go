@@ -303,9 +303,9 @@ func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
 		t.Helper()
 		first, next, err := d.events(t.Context(), "")
 		must.Succeed(t, err)
-		second, last, err := d.events(t.Context(), next)
+		second, last, err := d.events(t.Context(), next.Next)
 		must.Succeed(t, err)
-		if len(first) != auditPageSize || len(first)+len(second) != count || last != "" {
+		if len(first) != auditPageSize || len(first)+len(second) != count || last.Next != "" {
 			t.Fatalf("pages of %d and %d, and then %q", len(first), len(second), last)
 		}
 		for i, e := range append(first, second...) {

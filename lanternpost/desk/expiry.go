@@ -77,14 +77,14 @@ func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Tim
 	} else if err != nil {
 		return err
 	}
-	if _, err := d.room.Look(ctx, id); !errors.Is(err, newsroom.ErrNotFound) {
+	if kept, err := d.room.Holds(ctx, id); kept || err != nil {
 		return err
 	}
 	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
 }
 
 func (d *Desk) expireLogins(ctx context.Context, past time.Time) error {
-	for e, err := range d.node.Entries(ctx, "login/", "") {
+	for e, err := range d.node.Entries(ctx, loginPrefix, "") {
 		var l login
 		if err == nil && json.Unmarshal(e.Value, &l) == nil && past.After(l.Expires) {
 			err = d.forget(ctx, e)

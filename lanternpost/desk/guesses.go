@@ -98,10 +98,12 @@ func (g *guessers) prune(now time.Time) {
 type attempts struct {
 	Count int
 	Next  time.Time
+	// Cleared is when it last signed in. It is kept only with several cells, to outrank their older counts.
+	Cleared time.Time `json:",omitzero"`
 }
 
 func (d *Desk) attemptsKey(name string) string {
-	return fmt.Sprintf("attempts/%x", d.cfg.Key.sign("attempts", []byte(name))[:16])
+	return fmt.Sprintf(attemptsPrefix+"%x", d.cfg.Key.sign("attempts", []byte(name))[:16])
 }
 
 // attempt counts such a try before it is honoured, so that guesses made in parallel, or on several
@@ -121,13 +123,16 @@ func (d *Desk) attempt(ctx context.Context, name string) (locked time.Duration, 
 		if a.Count >= freeAttempts {
 			a.Next = now.Add(min(firstWait<<min(a.Count-freeAttempts, 10), longestWait))
 		}
-		if err := d.store(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
+		if err := d.publish(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
 			return 0, err
 		}
 	}
 }
 
 func (d *Desk) forgetAttempts(ctx context.Context, name string) error {
+	if d.cells.Several() {
+		return d.publishOver(ctx, d.attemptsKey(name), attempts{Cleared: d.now()})
+	}
 	e, err := d.load(ctx, d.attemptsKey(name), new(attempts))
 	if err != nil {
 		return err

@@ -27,10 +27,12 @@ type check struct {
 	renewing atomic.Bool
 }
 
-// age goes by whichever clock makes the check older: the time of day may be set back, and the
+func (c *check) age() time.Duration { return elapsed(c.began) }
+
+// elapsed goes by whichever clock gives the longer time: the time of day may be set back, and the
 // monotonic clock stands still while the machine is suspended.
-func (c *check) age() time.Duration {
-	return max(time.Since(c.began), time.Since(c.began.Round(0)))
+func elapsed(since time.Time) time.Duration {
+	return max(time.Since(since), time.Since(since.Round(0)))
 }
 
 // outwaitChecks returns once no node trusts a check that began before it was called.
@@ -79,12 +81,25 @@ func (d *Desk) renew(key string, old *check) {
 
 // checkLogin asks the cluster about a login. It remembers only one that is good, so strangers take no memory.
 func (d *Desk) checkLogin(ctx context.Context, key string) (*check, error) {
-	began := time.Now()
+	asked := time.Now()
+	c, err := d.checkLoginSince(ctx, key, asked.Add(-roundEvery))
+	if err == errSignedOut && d.cells.Several() { // it may have been made in another cell just now
+		return d.checkLoginSince(ctx, key, asked)
+	}
+	return c, err
+}
+
+// checkLoginSince takes account of all that any cell had confirmed by a time.
+func (d *Desk) checkLoginSince(ctx context.Context, key string, since time.Time) (*check, error) {
+	began, err := d.catchUp(ctx, since)
+	if err != nil {
+		return nil, err
+	}
 	var l login
 	if _, err := d.load(ctx, key, &l); err != nil {
 		return nil, err
 	}
-	if !d.now().Before(l.Expires) {
+	if l.Ended || !d.now().Before(l.Expires) {
 		return nil, errSignedOut
 	}
 	var a account

@@ -90,11 +90,8 @@ func parsePlace(cursor string) (p place, err error) {
 
 type inboxPage struct {
 	query
-	Views  []view
-	Counts map[string]int // by view
-	Labels []labelCount
-	Rows   []*row
-	Next   string
+	listing
+	Views []view
 	// Drawn keeps "all that match" from reaching what came after the editor looked.
 	Drawn place
 	Done  string
@@ -105,11 +102,9 @@ func (d *Desk) inboxPage(v *visit) error {
 	if err != nil {
 		return err
 	}
-	p := inboxPage{query: q, Views: views, Counts: make(map[string]int), Labels: d.index.labels(), Drawn: place{active: d.now().UnixNano()}}
-	for _, view := range views {
-		p.Counts[view.Key] = d.index.count(query{View: view}.list(v.editor.Name))
-	}
-	if p.Rows, p.Next, err = d.find(v.ctx, v.editor.Name, q, pageSize); err != nil {
+	p := inboxPage{query: q, Views: views, Drawn: place{active: d.now().UnixNano()}}
+	p.listing, err = d.list(v.ctx, listRequest{Editor: v.editor.Name, Query: q, Limit: pageSize, Counted: true})
+	if err != nil {
 		return err
 	}
 	if a, ok := actions[v.r.Form.Get("did")]; ok {

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"maps"
 	"math"
@@ -77,16 +78,23 @@ type place struct {
 // top is before every conversation's place.
 var top = place{active: math.MaxInt64}
 
-func (r *row) place() place { return place{r.Active.UnixNano(), r.ID} }
+func placeOf(s *newsroom.Summary) place { return place{s.Active.UnixNano(), s.ID} }
+func (r *row) place() place             { return placeOf(&r.Summary) }
+
+// compare is negative if p comes first.
+func (p place) compare(q place) int {
+	if p.active != q.active {
+		return cmp.Compare(q.active, p.active)
+	}
+	return bytes.Compare(p.id[:], q.id[:])
+}
 
 type placed struct {
 	place
 	row *row
 }
 
-func (p placed) before(q placed) bool {
-	return p.active > q.active || p.active == q.active && bytes.Compare(p.id[:], q.id[:]) < 0
-}
+func (p placed) before(q placed) bool { return p.compare(q.place) < 0 }
 
 func newIndex() *index {
 	return &index{
@@ -118,6 +126,9 @@ func (x *index) setSummary(session wick.SessionID, s *newsroom.Summary) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	h := x.holder(session)
+	if r := x.rows[h.id]; s != nil && s.ID != h.id && r != nil && r.holder == h {
+		x.remove(r) // it has been set apart, under another ID
+	}
 	if s == nil {
 		delete(x.sessions, session)
 		if r := x.rows[h.id]; r != nil && r.holder == h {

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -33,6 +34,9 @@ func (d *Desk) authenticate(v *visit, name, passphrase, code string) (*account, 
 }
 
 func (d *Desk) judge(v *visit, name, passphrase, code string) (*account, error) {
+	if _, err := d.catchUp(v.ctx, time.Now()); err != nil {
+		return nil, err
+	}
 	a := new(account)
 	e, err := d.load(v.ctx, d.accountKey(name), a)
 	if err != nil {
@@ -70,7 +74,7 @@ func (d *Desk) judge(v *visit, name, passphrase, code string) (*account, error) 
 
 	a.LastLogin = d.now()
 	a.noteOrigin(who.origin)
-	if err := d.store(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
+	if err := d.publish(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
 		return nil, errLogin // the same code, at the same instant
 	} else if err != nil {
 		return nil, err
@@ -92,9 +96,13 @@ type login struct {
 	Name    string
 	Account time.Time // the account's Changed
 	Expires time.Time
+	// Ended marks one that has signed out. Merely deleted, it would come back from another cell.
+	Ended bool `json:",omitempty"`
 }
 
-func loginKey(token string) string { return fmt.Sprintf("login/%x", sha256.Sum256([]byte(token))) }
+func loginKey(token string) string {
+	return fmt.Sprintf(loginPrefix+"%x", sha256.Sum256([]byte(token)))
+}
 
 func (d *Desk) signIn(v *visit, a *account) (token string, expires time.Time, err error) {
 	v.editor = a
@@ -102,17 +110,26 @@ func (d *Desk) signIn(v *visit, a *account) (token string, expires time.Time, er
 		return "", expires, err
 	}
 	token, expires = rand.Text(), d.now().Add(loginLifetime)
-	return token, expires, d.store(v.ctx, intake.Entry{Key: loginKey(token)}, login{a.Name, a.Changed, expires})
+	return token, expires, d.publish(v.ctx, intake.Entry{Key: loginKey(token)}, login{Name: a.Name, Account: a.Changed, Expires: expires})
 }
 
 func (d *Desk) signOut(v *visit) error {
-	e, err := d.load(v.ctx, loginKey(v.token()), new(login))
+	var l login
+	e, err := d.load(v.ctx, loginKey(v.token()), &l)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(d.forget(v.ctx, e), d.record(v, "signed out", ""))
+	err = errors.Join(d.endLogin(v.ctx, e, l), d.record(v, "signed out", ""))
 	outwaitChecks()
 	return err
+}
+
+func (d *Desk) endLogin(ctx context.Context, e intake.Entry, l login) error {
+	if !d.cells.Several() {
+		return d.forget(ctx, e)
+	}
+	l.Ended = true
+	return d.publishOver(ctx, e.Key, l)
 }
 
 // token is the API's bearer token or the pages' cookie. Neither takes the other's.

@@ -4,6 +4,7 @@ package desk
 // An operator can count them by when they opened, and delete those of one stretch of time.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -13,7 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -22,6 +25,13 @@ const (
 	surveyRows = 12
 	// purgeWorkers share each of the store's commits, and leave it room for everyone else.
 	purgeWorkers = 128
+	// longestPurge is how long another cell is waited for.
+	longestPurge = time.Hour
+)
+
+var (
+	surveyMethod = intake.Method[Window, []Leavings]("desk.survey")
+	purgeMethod  = intake.Method[purgeOrder, Purged]("desk.purge")
 )
 
 // A Window is a stretch of time in which sessions opened. It includes Since, and not Until.
@@ -120,6 +130,30 @@ func (d *Desk) apiSurvey(v *visit) error {
 	if err := w.check(); err != nil {
 		return err
 	}
+	cells, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), surveyMethod, w, patience)
+	if len(silent) > 0 {
+		return silent
+	}
+	rows := cells[0]
+	for _, cell := range cells[1:] {
+		for i := range rows {
+			rows[i].addAll(cell[i])
+		}
+	}
+	return v.json(http.StatusOK, map[string]any{"slices": rows})
+}
+
+func (l *Leavings) addAll(more Leavings) {
+	l.Idle += more.Idle
+	l.Empty += more.Empty
+	l.Spam += more.Spam
+	l.Unread += more.Unread
+	l.Kept += more.Kept
+	l.Bytes += more.Bytes
+	l.Documents += more.Documents
+}
+
+func (d *Desk) surveyHere(_ context.Context, w Window) ([]Leavings, error) {
 	slice := w.Until.Sub(w.Since)/surveyRows + 1
 	rows := make([]Leavings, surveyRows)
 	for i := range rows {
@@ -137,7 +171,7 @@ func (d *Desk) apiSurvey(v *visit) error {
 			rows[r.Opened.Sub(w.Since)/slice].add(r)
 		}
 	}
-	return v.json(http.StatusOK, map[string]any{"slices": rows})
+	return rows, nil
 }
 
 // apiPurge goes on for as long as its caller waits. One that is cut short can be asked for again.
@@ -154,37 +188,60 @@ func (d *Desk) apiPurge(v *visit) error {
 	if err := d.record(v, "began a purge", window); err != nil {
 		return err
 	}
-	var purged Purged
-	var err error
-	purged.Sessions, err = d.room.EvictOpened(v.ctx, p.has)
+	order := purgeOrder{p, v.event("purged", "")}
+	others := d.cells.Others()
+	answers := fanout.Start(v.ctx, d.cells, others, purgeMethod, order, longestPurge)
+	purged, err := d.purgeHere(v.ctx, order)
+	for range others {
+		a := <-answers
+		purged.Sessions += a.Value.Sessions
+		purged.Conversations += a.Value.Conversations
+		err = cmp.Or(err, a.Err)
+	}
 	if err != nil {
 		return err
-	}
-	doomed := slices.DeleteFunc(d.index.all(), func(r *row) bool { return !p.takes(r) })
-	for batch := range slices.Chunk(doomed, maxBulk) {
-		deleted, err := d.purgeBatch(v, p, batch)
-		if err != nil {
-			return err
-		}
-		purged.Conversations += deleted
 	}
 	return v.json(http.StatusOK, purged)
 }
 
-func (d *Desk) purgeBatch(v *visit, p Purge, batch []*row) (int, error) {
+// A purgeOrder has one cell purge itself.
+type purgeOrder struct {
+	Purge Purge
+	Line  event // for the audit log, once for each batch
+}
+
+func (d *Desk) purgeHere(ctx context.Context, order purgeOrder) (purged Purged, err error) {
+	p := order.Purge
+	purged.Sessions, err = d.room.EvictOpened(ctx, p.has)
+	if err != nil {
+		return purged, err
+	}
+	doomed := slices.DeleteFunc(d.index.all(), func(r *row) bool { return !p.takes(r) })
+	for batch := range slices.Chunk(doomed, maxBulk) {
+		deleted, err := d.purgeBatch(ctx, order, batch)
+		if err != nil {
+			return purged, err
+		}
+		purged.Conversations += deleted
+	}
+	return purged, nil
+}
+
+func (d *Desk) purgeBatch(ctx context.Context, order purgeOrder, batch []*row) (int, error) {
 	ids := make([]lanternpost.ID, len(batch))
 	for i, r := range batch {
 		ids[i] = r.ID
 	}
-	if err := d.record(v, "purged", "", ids...); err != nil {
+	order.Line.Conversations = ids
+	if err := d.audit(ctx, order.Line); err != nil {
 		return 0, err
 	}
 	var deleted atomic.Int64
-	g, ctx := errgroup.WithContext(v.ctx)
+	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(purgeWorkers)
 	for _, id := range ids {
 		g.Go(func() error {
-			gone, err := d.purgeOne(ctx, p, id)
+			gone, err := d.purgeOne(ctx, order.Purge, id)
 			if gone {
 				deleted.Add(1)
 			}
@@ -205,7 +262,7 @@ func (d *Desk) purgeOne(ctx context.Context, p Purge, id lanternpost.ID) (gone b
 	if r.attention() == attentionEmpty && !p.Unread {
 		err = d.room.Expire(ctx, id, r.Active.Add(time.Nanosecond))
 	} else {
-		err = d.room.Delete(ctx, id)
+		err = d.room.Expire(ctx, id, time.Time{})
 	}
 	if errors.Is(err, newsroom.ErrNotFound) {
 		return false, nil

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -104,6 +105,9 @@ func (d *Desk) explain(err error) problem {
 	}
 	if errors.Is(err, newsroom.ErrIDTaken) {
 		return problem{http.StatusConflict, "Another message in this conversation has that id. Send this one under a new id."}
+	}
+	if silent, ok := errors.AsType[fanout.Silence](err); ok {
+		return problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
 	}
 	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrLargeBatch, newsroom.ErrDamaged} {
 		if text := known.Error(); errors.Is(err, known) {

@@ -12,6 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -61,6 +62,7 @@ const (
 	opAdopt  op = "adopt"  // take some of the predecessor's records
 	opJoin   op = "join"   // go live
 	opRefuse op = "refuse" // do not take up the conversation
+	opYield  op = "yield"  // leave the codename to a conversation in another cell
 	opTidied op = "tidied" // the predecessor's records are gone
 	opPurge  op = "purge"  // remove some of the history, or at last the head
 	opEvict  op = "evict"  // fail, if there is no conversation
@@ -78,10 +80,12 @@ type request struct {
 	Records  map[string][]byte `json:",omitempty"`
 	Head     *head             `json:",omitempty"` // the predecessor's
 	From     wick.SessionID    `json:",omitzero"`
-	ID       lanternpost.ID    `json:",omitzero"`  // the conversation to seal
+	ID       lanternpost.ID    `json:",omitzero"`  // the conversation that is meant
 	Queued   int               `json:",omitempty"` // as the job that refuses saw it
 	Before   time.Time         `json:",omitzero"`
 	Busy     bool              `json:",omitempty"` // why a return is refused
+	Home     *wick.Cell        `json:",omitempty"` // or the cell that it is sent to
+	Used     bool              `json:",omitempty"` // as the job that has it yield saw it
 	Prefix   string            `json:",omitempty"`
 	After    string            `json:",omitempty"` // the last key that was removed
 	Document string            `json:",omitempty"`
@@ -98,11 +102,53 @@ type response struct {
 	After string `json:",omitempty"`
 }
 
-// ask has the conversation's live session serve a request.
+// ask has the conversation's live session serve a request, in whichever cell that is.
 func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
-	n.mu.Lock()
-	session, cached := n.sessions[id]
-	n.mu.Unlock()
+	req.ID = id
+	session, known := n.recall(id)
+	if known && session.Cell() != n.node.Cell() {
+		r, err := n.call(ctx, session, req)
+		if errors.Is(err, intake.ErrCellSilent) {
+			err = fanout.Silence{session.Cell()}
+		}
+		if !outdated(err) {
+			return r, session, err
+		}
+		n.forget(id)
+	}
+	r, session, err := n.askHere(ctx, id, req)
+	if err != ErrNotFound || !n.cells.Several() {
+		return r, session, err
+	}
+	return n.askElsewhere(ctx, id, req)
+}
+
+// outdated reports whether a refusal may only mean that the conversation is now in another session.
+func outdated(err error) bool { return err == errAbsent || err == errMoved || err == ErrNotFound }
+
+// askElsewhere is ask for a conversation that this cell does not have.
+func (n *Newsroom) askElsewhere(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
+	for {
+		session, err := n.locate(ctx, id)
+		if err != nil {
+			return response{}, session, err
+		}
+		r, err := n.call(ctx, session, req)
+		if !outdated(err) {
+			n.remember(id, session)
+			return r, session, err
+		}
+		if err := sleep(ctx, locateAgain); err != nil {
+			return r, session, err
+		}
+	}
+}
+
+// askHere is ask for a conversation in this node's own cell.
+func (n *Newsroom) askHere(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
+	req.ID = id
+	session, cached := n.recall(id)
+	cached = cached && session.Cell() == n.node.Cell()
 	for {
 		if !cached {
 			l, err := n.line(ctx, id)
@@ -117,9 +163,9 @@ func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (res
 		}
 		r, err := n.call(ctx, session, req)
 		switch {
-		case cached && (err == errAbsent || err == errMoved || err == ErrNotFound):
+		case cached && outdated(err):
 			cached, err = false, nil
-		case err == errAbsent: // the line ends in a session that is gone
+		case err == errAbsent: // the line ends in a session that is gone, or was set apart
 			err = n.leave(ctx, id, session)
 		case err == errMoved:
 			err = sleep(ctx, askAgain)
@@ -130,6 +176,19 @@ func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (res
 			return r, session, err
 		}
 	}
+}
+
+func (n *Newsroom) recall(id lanternpost.ID) (session wick.SessionID, known bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	session, known = n.sessions[id]
+	return session, known
+}
+
+func (n *Newsroom) forget(id lanternpost.ID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.sessions, id)
 }
 
 func (n *Newsroom) remember(id lanternpost.ID, session wick.SessionID) {
@@ -198,6 +257,8 @@ func (s *step) serve(req request, r *response) (err error) {
 		err = s.seal(req.ID)
 	case opAdopt, opJoin, opRefuse:
 		err = s.join(req)
+	case opYield:
+		err = s.yield(req.ID, req.Used)
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
 	case opPurge:
@@ -220,6 +281,8 @@ func (s *step) serve(req request, r *response) (err error) {
 
 func (s *step) serveEditor(req request, r *response) (err error) {
 	switch {
+	case s.ID != req.ID: // it has been set apart
+		return errAbsent
 	case s.Stage == deleting && req.Op == opDelete:
 		return nil
 	case s.Stage == deleting, s.Stage == stranger:

@@ -1,5 +1,6 @@
 // Package newsroom is the newsroom's end of the tip line: an intake node that
-// keeps conversations. Every method works on every node of a cluster.
+// keeps conversations. Every method works on every node of every cell, and
+// reaches every conversation unless it says otherwise.
 //
 // It promises that a message is filed once and in order, in the same commit
 // that lets Wick acknowledge it; that an editor's message, retried under one id
@@ -19,6 +20,8 @@
 //	health.go    whether the archive works
 //	document.go  reading it back, and deleting it
 //	settle.go    joining, taking over from an old session, deleting
+//	cells.go     finding a conversation in another cell
+//	twins.go     when two cells have one codename
 //
 // Only moving and settling ever have a goroutine (job.go), and only while there is work.
 package newsroom
@@ -33,6 +36,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +45,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
@@ -49,7 +54,7 @@ var ErrNotFound = errors.New("not found: it may have been deleted")
 
 // Config is a newsroom node's settings.
 type Config struct {
-	// Intake is the node underneath. Open sets Handle and Answer.
+	// Intake is the node underneath. Open sets Handle, Answer and BeforeRetire.
 	Intake intake.Config
 	// Archive takes documents out of the spool. If it is nil, they stay there.
 	Archive Archive
@@ -121,6 +126,10 @@ type Newsroom struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 
+	cells    *fanout.Cells
+	census   *census
+	handOver atomic.Pointer[func(context.Context) error]
+
 	working          sync.WaitGroup
 	settling, moving chan struct{} // the jobs' slots
 	complaints       rate.Sometimes
@@ -142,17 +151,20 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	n := &Newsroom{
 		cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool), deleted: make(map[*wick.Session]bool),
 		settling: make(chan struct{}, maxSettling), moving: make(chan struct{}, maxMoving), complaints: rate.Sometimes{Interval: maxRetry},
-		sessions: make(map[lanternpost.ID]wick.SessionID), loiterers: make(map[wick.SessionID]time.Time),
+		sessions: make(map[lanternpost.ID]wick.SessionID), loiterers: make(map[wick.SessionID]time.Time), census: newCensus(),
 	}
 	n.ctx, n.stop = context.WithCancel(ctx)
 	cfg.Intake.Handle = func(tx *wick.Tx) error { return n.step(tx, nil) }
 	cfg.Intake.Answer = n.answer
+	cfg.Intake.BeforeRetire = n.beforeRetire
 	var err error
 	if n.node, err = intake.Listen(ctx, cfg.Intake); err != nil {
 		n.stop()
 		return nil, err
 	}
+	n.cells = fanout.New(n.ctx, n.node)
 	close(n.started)
+	n.serveCells()
 	if err := n.registerMetrics(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
@@ -389,24 +401,42 @@ func (n *Newsroom) History(ctx context.Context, id lanternpost.ID) ([]lanternpos
 // Delete removes a conversation with its documents, and fails its session. Once
 // begun, the deletion goes on even if ctx ends or this node dies.
 func (n *Newsroom) Delete(ctx context.Context, id lanternpost.ID) error {
-	return n.Expire(ctx, id, time.Time{})
+	_, session, err := n.ask(ctx, id, request{Op: opDelete})
+	if err != nil {
+		return err
+	}
+	return n.settleAnywhere(ctx, session)
 }
 
-// Expire is Delete, unless either side has added to the conversation since a time.
+// Expire is Delete, unless either side has added to the conversation since a time that is not zero.
+// It is for what Watch has shown, and so looks only in this node's own cell.
 func (n *Newsroom) Expire(ctx context.Context, id lanternpost.ID, idleSince time.Time) error {
-	_, session, err := n.ask(ctx, id, request{Op: opDelete, Before: idleSince})
+	_, session, err := n.askHere(ctx, id, request{Op: opDelete, Before: idleSince})
 	if err != nil {
 		return err
 	}
 	return n.settle(ctx, session)
 }
 
-// Watch calls fn for every session's conversation, and then for each change,
+// Holds reports whether this node's own cell has a conversation.
+func (n *Newsroom) Holds(ctx context.Context, id lanternpost.ID) (bool, error) {
+	_, _, err := n.askHere(ctx, id, request{Op: opLook})
+	if err == ErrNotFound {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Watch calls fn for every session's conversation in this node's own cell, and then for each change,
 // until ctx ends. The summary is nil once that session holds no conversation.
 // During a return, two sessions briefly hold the same one, and the one with more
 // Returns is the later. Watch also finishes what a crash left undone in sessions
-// that have ended, so at least one node should run it.
+// that have ended, so at least one node should run it. With several cells all should:
+// it is also how two conversations under one codename are found.
 func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.keepComparing(ctx)
 	return n.node.Watch(ctx, "head", func(r intake.Record) {
 		var h head
 		if r.Value != nil && json.Unmarshal(r.Value, &h) == nil && h.Over && h.unsettled() {
@@ -417,6 +447,7 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 			n.loiterers[r.Session] = h.Opened
 		}
 		n.mu.Unlock()
+		n.census.note(r.Session, &h)
 		if h.Stage == live {
 			n.remember(h.ID, r.Session) // so that an editor's first request need not read the line
 		}

@@ -93,6 +93,14 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	if place < 0 {
 		place = len(l.sessions)
 	}
+	// Once a job has set out to queue the session behind another, that one may be sealed for it.
+	undecided := place == 0 || h.Queued == 0
+	if h.Return && undecided && n.cells.Several() {
+		sent, err := n.sendHome(ctx, session, h)
+		if sent || err != nil {
+			return err
+		}
+	}
 	if h.Return != (place > 0) { // nothing to return to, or a beginning under a secret that is taken
 		return n.refuse(ctx, session, h)
 	}
@@ -136,12 +144,20 @@ func (n *Newsroom) enqueue(ctx context.Context, session wick.SessionID, l line) 
 // refuse keeps a session out of its conversation's line. One that begins is first given a line of its own.
 func (n *Newsroom) refuse(ctx context.Context, session wick.SessionID, h *head) error {
 	if !h.Return {
-		own := line{intake.Entry{Key: lineKey(apartID(session))}, []wick.SessionID{session}}
-		if err := n.setLine(ctx, own); err != nil && !errors.Is(err, intake.ErrConflict) { // a conflict is an earlier try
+		if err := n.lineApart(ctx, session); err != nil {
 			return err
 		}
 	}
 	_, err := n.call(ctx, session, request{Op: opRefuse, Queued: h.Queued})
+	return err
+}
+
+// lineApart gives a session the line that it needs once it is set apart.
+func (n *Newsroom) lineApart(ctx context.Context, session wick.SessionID) error {
+	err := n.setLine(ctx, line{intake.Entry{Key: lineKey(apartID(session))}, []wick.SessionID{session}})
+	if errors.Is(err, intake.ErrConflict) {
+		return nil // an earlier try has made it
+	}
 	return err
 }
 
@@ -280,11 +296,10 @@ func (s *step) join(req request) error {
 	case req.Op == opRefuse && req.Busy:
 		s.Stage = stranger
 		s.abort(reasonBusy)
+	case req.Op == opRefuse && req.Home != nil:
+		s.turnAway(format.Elsewhere{Cell: uint8(*req.Home)})
 	case req.Op == opRefuse && s.Return:
-		s.Stage = stranger
-		if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: false})); err != nil {
-			s.abort(reasonUnknown)
-		}
+		s.turnAway(format.Welcome{Known: false})
 	case req.Op == opRefuse:
 		return s.setApart()
 	default:
@@ -304,6 +319,15 @@ func (s *step) join(req request) error {
 	}
 	s.dirty = true
 	return nil
+}
+
+// turnAway tells a returning source that this cell has no conversation for it.
+func (s *step) turnAway(answer format.Frame) {
+	s.Stage = stranger
+	_, err := s.tx.Write(s.Chat, format.Encode(answer))
+	if err != nil {
+		s.abort(reasonUnknown)
+	}
 }
 
 // purge removes a batch of the session's history after a key, or at last its head. It returns the
@@ -348,7 +372,9 @@ type line struct {
 	sessions []wick.SessionID
 }
 
-func lineKey(id lanternpost.ID) string { return "conversation/" + id.String() }
+const linePrefix = "conversation/"
+
+func lineKey(id lanternpost.ID) string { return linePrefix + id.String() }
 
 func (n *Newsroom) line(ctx context.Context, id lanternpost.ID) (l line, err error) {
 	l.entry, err = n.node.Get(ctx, lineKey(id))

@@ -41,7 +41,7 @@ func Weight(text []byte) int64 { return int64(len(text)) + 256 }
 // ErrMalformed means that the other end does not follow the protocol.
 var ErrMalformed = errors.New("the other end does not speak this version of Lanternpost")
 
-// A Frame is a Hello, Text, Offer, Receipt, Past or Welcome.
+// A Frame is a Hello, Text, Offer, Receipt, Past, Welcome or Elsewhere.
 type Frame interface {
 	kind() byte
 	appendBody([]byte) []byte
@@ -54,6 +54,7 @@ const (
 	kindReceipt
 	kindPast
 	kindWelcome
+	kindElsewhere
 )
 
 // Hello opens the chat stream, from the source.
@@ -104,20 +105,25 @@ type Past struct {
 // Welcome follows the last Past. Only a returning source gets one.
 type Welcome struct{ Known bool }
 
-func (Hello) kind() byte   { return kindHello }
-func (Text) kind() byte    { return kindText }
-func (Offer) kind() byte   { return kindOffer }
-func (Receipt) kind() byte { return kindReceipt }
-func (Past) kind() byte    { return kindPast }
-func (Welcome) kind() byte { return kindWelcome }
+// Elsewhere takes the place of a Welcome. The source is to return in that cell, which has its conversation.
+type Elsewhere struct{ Cell uint8 }
+
+func (Elsewhere) kind() byte { return kindElsewhere }
+func (Hello) kind() byte     { return kindHello }
+func (Text) kind() byte      { return kindText }
+func (Offer) kind() byte     { return kindOffer }
+func (Receipt) kind() byte   { return kindReceipt }
+func (Past) kind() byte      { return kindPast }
+func (Welcome) kind() byte   { return kindWelcome }
 
 func (h Hello) appendBody(b []byte) []byte {
 	return append(append(b, version, bit(h.Return)), h.Proof[:]...)
 }
 
-func (t Text) appendBody(b []byte) []byte    { return append(b, t...) }
-func (r Receipt) appendBody(b []byte) []byte { return append(b, byte(r.Verdict)) }
-func (w Welcome) appendBody(b []byte) []byte { return append(b, bit(w.Known)) }
+func (t Text) appendBody(b []byte) []byte      { return append(b, t...) }
+func (r Receipt) appendBody(b []byte) []byte   { return append(b, byte(r.Verdict)) }
+func (e Elsewhere) appendBody(b []byte) []byte { return append(b, e.Cell) }
+func (w Welcome) appendBody(b []byte) []byte   { return append(b, bit(w.Known)) }
 
 func (o Offer) appendBody(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, o.Seq)
@@ -184,6 +190,8 @@ func decodeBody(kind byte, b []byte) Frame {
 		return Receipt{Verdict(b[0])}
 	case kind == kindWelcome && len(b) == 1 && b[0] <= 1:
 		return Welcome{b[0] == 1}
+	case kind == kindElsewhere && len(b) == 1:
+		return Elsewhere{b[0]}
 	case kind == kindOffer && len(b) >= offerFixed && len(b) <= offerFixed+MaxName:
 		size := int64(binary.BigEndian.Uint32(b[4:]))
 		if size <= MaxDocument {

@@ -31,8 +31,19 @@ type Rig struct {
 // Start runs a network that loses a share of packets at each hop, and a newsroom of some nodes.
 func Start(t *testing.T, nodes int, loss float64, cfg newsroom.Config) *Rig {
 	t.Helper()
-	service := testservice.New(t, testnet.Options{Relays: 3, Loss: loss, Intakes: nodes}, cfg.Intake)
-	r := &Rig{Address: service.Address, Network: service.Net.Network, Rooms: make([]*newsroom.Newsroom, nodes), t: t}
+	return start(t, testnet.Options{Relays: 3, Loss: loss, Intakes: nodes}, cfg)
+}
+
+// StartCells runs a newsroom of several cells, with so many nodes in each. Rooms are in order of cell.
+func StartCells(t *testing.T, cells, nodes int, cfg newsroom.Config) *Rig {
+	t.Helper()
+	return start(t, testnet.Options{Relays: 3, Cells: cells, Intakes: nodes}, cfg)
+}
+
+func start(t *testing.T, options testnet.Options, cfg newsroom.Config) *Rig {
+	t.Helper()
+	service := testservice.New(t, options, cfg.Intake)
+	r := &Rig{Address: service.Address, Network: service.Net.Network, Rooms: make([]*newsroom.Newsroom, len(service.Configs)), t: t}
 	cfg.Log = slog.New(slog.DiscardHandler)
 	for _, node := range service.Configs {
 		cfg.Intake = node
@@ -85,7 +96,17 @@ type Source struct {
 // Begin opens a conversation under a fresh secret, and waits until editors can write to it.
 func (r *Rig) Begin() *Source {
 	r.t.Helper()
-	var cfg lanternpost.Config
+	return r.begin(lanternpost.Config{})
+}
+
+// BeginIn is Begin in one cell.
+func (r *Rig) BeginIn(cell wick.Cell) *Source {
+	r.t.Helper()
+	return r.begin(lanternpost.Config{Wick: wick.Config{Cell: &cell}})
+}
+
+func (r *Rig) begin(cfg lanternpost.Config) *Source {
+	r.t.Helper()
 	rand.Read(cfg.Secret[:])
 	s := r.Open(cfg)
 	must.Succeed(r.t, s.WaitReady(r.t.Context()))
@@ -100,7 +121,7 @@ func (r *Rig) Begin() *Source {
 // Open opens a conversation in a fresh folder.
 func (r *Rig) Open(cfg lanternpost.Config) *Source {
 	r.t.Helper()
-	cfg.Wick = wick.Config{Network: r.Network, Proxy: wick.NoProxy, Dir: r.t.TempDir()}
+	cfg.Wick = wick.Config{Network: r.Network, Proxy: wick.NoProxy, Dir: r.t.TempDir(), Cell: cfg.Wick.Cell}
 	s := &Source{Config: cfg, ID: cfg.Secret.ID(), rig: r}
 	s.Resume()
 	r.t.Cleanup(func() { s.Close() })

@@ -1,0 +1,258 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A campus is an office with a desk on every node of several cells. Its clients go to one desk at a time.
+type campus struct {
+	*office
+	all       []*Desk
+	addresses []string
+}
+
+func openCells(t *testing.T, cells, nodes int) *campus {
+	t.Parallel()
+	c := &campus{office: &office{Rig: rig.StartCells(t, cells, nodes, newsroom.Config{}), t: t}}
+	c.clock.Store(time.Now().UnixNano())
+	c.all = make([]*Desk, len(c.Rooms))
+	c.addresses = make([]string, len(c.Rooms))
+	for node := range c.Rooms {
+		c.openDesk(node)
+	}
+	c.at(0)
+	return c
+}
+
+func (c *campus) openDesk(node int) {
+	d := New(c.Rooms[node], Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)})
+	d.now = c.now
+	go d.Run(c.t.Context())
+	server := httptest.NewServer(d)
+	c.t.Cleanup(server.Close)
+	c.all[node] = d
+	c.addresses[node] = server.URL
+}
+
+func (c *campus) restart(node int) {
+	c.Restart(node)
+	c.openDesk(node)
+}
+
+// at sends all clients to one node's desk.
+func (c *campus) at(node int) { c.urls = [2]string{c.addresses[node], c.addresses[node]} }
+
+// program returns a new editor, signed in to both the pages and the API.
+func (c *campus) program(name string, admin bool) *client {
+	editor := c.editor(name, admin)
+	c.pass(time.Minute)
+	editor.login(200, name, passphrase, c.code())
+	return editor
+}
+
+func (c *campus) order(cell wick.Cell, admission intake.Admission) error {
+	_, err := intake.Method[intake.Admission, fanout.None](cells.MethodAdmit).Ask(c.t.Context(), c.Rooms[0].Node(), cell, admission)
+	return err
+}
+
+func TestOneNewsroomFromEveryCell(t *testing.T) {
+	c := openCells(t, 3, 1)
+	ada := c.program("ada", true)
+	var sources []*rig.Source
+	for cell := range wick.Cell(3) {
+		s := c.BeginIn(cell)
+		s.Say("a tip about the harbour")
+		sources = append(sources, s)
+	}
+	for node := range 3 {
+		c.at(node)
+		for _, s := range sources {
+			ada.await("/?q=harbour", s.ID.String(), true)
+			ada.want(200, "POST", "/api/conversations/"+s.ID.String()+"/messages", map[string]string{"id": fmt.Sprint(node), "text": "thanks"})
+		}
+		ada.want(200, "GET", "/", nil, "Inbox <span>3</span>")
+		ada.login(401, "ada", passphrase, c.code()) // it was used in cell 0
+		ada.token = ""
+		c.pass(time.Minute)
+		ada.login(200, "ada", passphrase, c.code())
+	}
+	if log := ada.want(200, "GET", "/api/audit", nil); strings.Count(log, "wrote to the source") != 9 || strings.Contains(log, "silent") {
+		t.Errorf("the audit log is %s", log)
+	}
+	window := Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}
+	ada.want(204, "PATCH", "/api/conversations/"+sources[0].ID.String(), map[string]bool{"spam": true})
+	ada.await("/?view=spam", "thanks", true)
+	ada.want(200, "POST", "/api/survey", window, `"spam":1,"unread":0,"kept":2`)
+	ada.want(200, "POST", "/api/purge", Purge{Window: window}, `"conversations":1`)
+
+	c.Stop(1)
+	c.at(0)
+	c.pass(time.Minute)
+	ada.login(200, "ada", passphrase, c.code())
+	ada.want(200, "GET", "/", nil, "No answer from cell 1.", sources[2].ID.String())
+	ada.want(200, "GET", "/?q=harbour", nil, "No answer from cell 1.", sources[2].ID.String())
+	ada.want(200, "GET", "/audit", nil, "No answer from cell 1.", "wrote to the source")
+	ada.want(200, "GET", "/api/conversations", nil, `"silent":[1]`)
+	ada.want(503, "POST", "/bulk", url.Values{"all": {"on"}, "do": {"read"}}, "cell 1")
+	ada.want(503, "POST", "/api/purge", Purge{Window: window}, "cell 1")
+	ada.want(204, "DELETE", "/api/conversations/"+sources[2].ID.String(), nil)
+
+	c.restart(1)
+	ada.await("/", sources[1].ID.String(), true)
+	c.at(1)
+	ada.want(204, "POST", "/api/logout", nil) // a login that was made while this cell was down
+	c.at(2)
+	ada.want(401, "GET", "/api/conversations", nil)
+}
+
+func TestARemovalReachesACellThatWasDown(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada, bo := c.program("ada", true), c.program("bo", false)
+	c.at(1)
+	bo.want(200, "GET", "/api/conversations", nil)
+
+	// Cell 0 carries on alone, even across a restart.
+	c.Stop(1)
+	c.at(0)
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	bo.want(401, "GET", "/api/conversations", nil)
+	c.restart(0)
+	c.at(0)
+	c.pass(time.Minute)
+	testnet.Eventually(t, "cell 0 is sure that cell 1 is down", func() bool { return c.all[0].allDown([]wick.Cell{1}) })
+	ada.login(200, "ada", passphrase, c.code())
+
+	// Cell 1 may not, since it cannot know what it has missed.
+	c.Stop(0)
+	c.restart(1)
+	testnet.Eventually(t, "cell 1 is sure that cell 0 is down", func() bool { return c.all[1].allDown([]wick.Cell{0}) })
+	briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := c.all[1].checkLogin(briefly, loginKey(bo.token)); err == nil {
+		t.Fatal("cell 1 let a removed editor in")
+	}
+
+	c.restart(0)
+	c.at(1)
+	bo.want(401, "GET", "/api/conversations", nil)
+	c.pass(time.Minute)
+	bo.login(401, "bo", passphrase, c.code())
+	ada.want(200, "GET", "/api/audit", nil, "removed an account")
+}
+
+func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {
+	c := openCells(t, 2, 3)
+	ada := c.program("ada", true)
+	s := c.BeginIn(1)
+	s.Say("tip")
+	path := "/api/conversations/" + s.ID.String() + "/messages"
+	ada.want(200, "POST", path, map[string]string{"id": "1", "text": "one"})
+	c.Stop(3)
+	ada.want(200, "POST", path, map[string]string{"id": "2", "text": "two"})
+	c.Stop(4)
+	c.pass(time.Minute)
+	ada.login(200, "ada", passphrase, c.code())
+	ada.want(200, "GET", "/api/conversations", nil, `"silent":[1]`)
+	var both sync.WaitGroup // with no leader, each waits for the other
+	both.Go(func() { c.restart(3) })
+	both.Go(func() { c.restart(4) })
+	both.Wait()
+	ada.want(200, "POST", path, map[string]string{"id": "3", "text": "three"}, `"position":3`)
+}
+
+func TestARetiredCellLeavesItsAuditLogAndAccounts(t *testing.T) {
+	c := openCells(t, 2, 1)
+	c.at(1)
+	ada := c.program("ada", true)
+	s := c.BeginIn(1)
+	ada.want(200, "POST", "/api/conversations/"+s.ID.String()+"/messages", map[string]string{"id": "1", "text": "hello"})
+	must.Succeed(t, s.End(t.Context()))
+	must.Succeed(t, c.order(1, intake.CellClosed))
+	testnet.Eventually(t, "the cell knows that it is closed", c.all[1].closing)
+	if c.order(1, directory.Retired) == nil {
+		t.Fatal("a cell with a conversation was retired")
+	}
+	ada.want(204, "DELETE", "/api/conversations/"+s.ID.String(), nil)
+	before := ada.want(200, "GET", "/api/audit", nil, "set up an account", "wrote to the source", "deleted")
+	testnet.Eventually(t, "the cell retires", func() bool { return c.order(1, directory.Retired) == nil })
+	testnet.Eventually(t, "both cells know it", func() bool { return c.all[1].retired() && !c.all[0].cells.Several() })
+	ada.await("/", "has been retired", true)
+	c.Stop(1)
+	c.at(0)
+	if after := ada.want(200, "GET", "/api/audit", nil); after != before {
+		t.Errorf("the audit log was\n%s\nand is\n%s", before, after)
+	}
+}
+
+// A search may stop anywhere in each cell, and paging must still meet every conversation once, in order.
+func TestMergedPagesSkipNothing(t *testing.T) {
+	var want []string
+	held := make([][]newsroom.Summary, 3)
+	for i := range 200 {
+		s := newsroom.Summary{Active: time.Unix(int64(1000-i/2), 0)}
+		s.ID[0] = byte(i)
+		want = append(want, s.ID.String())
+		held[i*i%7%3] = append(held[i*i%7%3], s)
+	}
+	var got []string
+	for cursor, first := "", true; first || cursor != ""; first = false {
+		after := must.Get(parsePlace(cursor))(t)
+		var pages []listing
+		for cell, all := range held {
+			rows := slices.DeleteFunc(slices.Clone(all), func(s newsroom.Summary) bool { return placeOf(&s).compare(after) <= 0 })
+			page := listing{Rows: rows}
+			if stop := 2 + 4*cell; len(rows) > stop {
+				page = listing{Rows: rows[:stop], Next: placeOf(&rows[stop-1]).String()}
+			}
+			pages = append(pages, page)
+		}
+		merged := mergeListings(pages, 10)
+		for _, s := range merged.Rows {
+			got = append(got, s.ID.String())
+		}
+		cursor = merged.Next
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("paging gave %d conversations of %d, or in another order", len(got), len(want))
+	}
+}
+
+func TestCopiesOfAnAccountMergeInAnyOrder(t *testing.T) {
+	then := time.Unix(1000, 0)
+	var ranked [][]byte
+	for _, a := range []account{
+		{Changed: then, Step: 1},
+		{Changed: then, Step: 2},
+		{Changed: then, Removed: true},
+		{Changed: then.Add(time.Second)},
+	} {
+		ranked = append(ranked, must.Get(json.Marshal(a))(t))
+	}
+	for i, a := range ranked {
+		for j, b := range ranked {
+			if got := mergeValues(accountPrefix, a, b); !slices.Equal(got, ranked[max(i, j)]) {
+				t.Errorf("%s and %s merge to %s", a, b, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package lanternpost
+
+// A newsroom may have several cells, and a returning source does not know which has its
+// conversation. If it has picked another it is told which, and opens a session there in place of
+// the first. Nothing is lost with the first, since a source cannot write until its history is back.
+
+import (
+	"context"
+	"time"
+
+	"example.org/wick"
+)
+
+// farewell is how long a source waits for the wrong cell to hear that its seat is free.
+const farewell = 10 * time.Second
+
+// dial resumes the session in the folder, or opens one.
+func (c *Conversation) dial(ctx context.Context) error {
+	wc := c.cfg.Wick
+	wc.Dir = sessionDir(c.cfg.Wick.Dir)
+	wc.Key = c.cfg.Secret.folderKey()
+	wc.Returning = c.cfg.Return
+	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }
+	wc.HandleEarly = true // the first step writes only the hello
+	session, err := wick.Dial(ctx, c.address, wc)
+	if err == nil {
+		c.session.Store(session)
+	}
+	return err
+}
+
+// A move is the replacing of one session by another.
+type move struct {
+	from *wick.Session
+	done chan struct{}
+	err  error // set before done is closed
+}
+
+// startMove has a session replaced by one in another cell, once.
+func (c *Conversation) startMove(from *wick.Session, to wick.Cell) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || c.move != nil && c.move.from == from {
+		return
+	}
+	earlier := c.move
+	m := &move{from: from, done: make(chan struct{})}
+	c.move = m
+	c.mover.Go(func() {
+		defer close(m.done)
+		// A session's first steps may come before the dial that made it has returned.
+		<-c.dialled
+		if earlier != nil {
+			<-earlier.done
+		}
+		m.err = c.moveTo(from, to)
+	})
+}
+
+func (c *Conversation) moveTo(from *wick.Session, to wick.Cell) error {
+	ctx, cancel := context.WithTimeout(c.life, farewell)
+	defer cancel()
+	from.End(ctx) // if this fails, the cell frees the seat later
+	from.Close()
+	if err := wick.Erase(sessionDir(c.cfg.Wick.Dir)); err != nil {
+		return err
+	}
+	c.cfg.Return = true
+	c.cfg.Wick.Cell = &to
+	return c.dial(c.life)
+}
+
+func (c *Conversation) latestMove() *move {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.move
+}
+
+// withSession runs fn on the conversation's session, and again if that was replaced meanwhile.
+func (c *Conversation) withSession(ctx context.Context, fn func(*wick.Session) error) error {
+	for {
+		m := c.latestMove()
+		if m != nil {
+			select {
+			case <-m.done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if m.err != nil {
+				return m.err
+			}
+		}
+		err := fn(c.Session())
+		if err == nil || c.latestMove() == m {
+			return err
+		}
+	}
+}

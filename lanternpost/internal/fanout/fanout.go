@@ -1,0 +1,167 @@
+// Package fanout puts one question to many of a newsroom's cells at once.
+//
+// It promises that a cell which is down holds up only the first few questions. A cell that has
+// failed to answer counts as silent at once, until a probe in the background hears from it again.
+package fanout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+)
+
+const (
+	// Patience is how long a cell has for a question that takes a read or a commit: longer than an election.
+	Patience = 2 * time.Second
+	// probeEvery is the pause between two probes of a silent cell.
+	probeEvery = 200 * time.Millisecond
+)
+
+// None is a question or an answer that has nothing to say.
+type None struct{}
+
+var probeMethod = intake.Method[None, None]("lanternpost.probe")
+
+// Silence lists cells that did not answer, in order. As an error it means that they were needed.
+type Silence []wick.Cell
+
+func (s Silence) Error() string { return s.Names() + " did not answer" }
+
+// Names returns "cell 1", or "cells 1, 4 and 7".
+func (s Silence) Names() string {
+	var numbers []string
+	for _, cell := range s {
+		numbers = append(numbers, fmt.Sprint(cell))
+	}
+	last := len(numbers) - 1
+	if last < 1 {
+		return "cell " + strings.Join(numbers, "")
+	}
+	return "cells " + strings.Join(numbers[:last], ", ") + " and " + numbers[last]
+}
+
+// Cells is one node's way to all the cells.
+type Cells struct {
+	ctx  context.Context // ends the probes
+	node *intake.Node
+
+	mu     sync.Mutex
+	silent map[wick.Cell]bool // each has a probe running
+}
+
+// New has the node answer probes. Its own end with ctx.
+func New(ctx context.Context, node *intake.Node) *Cells {
+	c := &Cells{ctx: ctx, node: node, silent: map[wick.Cell]bool{}}
+	probeMethod.Serve(node, func(ctx context.Context, _ None) (None, error) { return None{}, c.CheckMajority(ctx) })
+	return c
+}
+
+// CheckMajority fails if this node is cut off from most of its own cell, and so may be out of date.
+func (c *Cells) CheckMajority(ctx context.Context) error {
+	_, err := c.node.Get(ctx, "health")
+	return err
+}
+
+// Others returns every cell but this node's own.
+func (c *Cells) Others() (others []wick.Cell) {
+	for _, info := range c.node.Cells() {
+		if info.Cell != c.node.Cell() {
+			others = append(others, info.Cell)
+		}
+	}
+	return others
+}
+
+// All returns every cell, with this node's own first.
+func (c *Cells) All() []wick.Cell { return append([]wick.Cell{c.node.Cell()}, c.Others()...) }
+
+// Several reports whether the newsroom has more than one cell.
+func (c *Cells) Several() bool { return len(c.Others()) > 0 }
+
+// An Answer is one cell's.
+type Answer[Out any] struct {
+	Cell  wick.Cell
+	Value Out
+	Err   error
+}
+
+// Ask asks one cell, which has until limit to answer.
+func Ask[In, Out any](ctx context.Context, c *Cells, cell wick.Cell, method intake.Method[In, Out], question In, limit time.Duration) (answer Out, err error) {
+	if c.isSilent(cell) {
+		return answer, Silence{cell}
+	}
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	answer, err = method.Ask(limited, c.node, cell, question)
+	if errors.Is(err, intake.ErrCellSilent) && ctx.Err() == nil {
+		c.noteSilent(cell)
+		return answer, Silence{cell}
+	}
+	return answer, err
+}
+
+// Start asks some cells side by side. The channel gets one answer from each, and need not be read to its end.
+func Start[In, Out any](ctx context.Context, c *Cells, cells []wick.Cell, method intake.Method[In, Out], question In, limit time.Duration) <-chan Answer[Out] {
+	answers := make(chan Answer[Out], len(cells))
+	for _, cell := range cells {
+		go func() {
+			value, err := Ask(ctx, c, cell, method, question, limit)
+			answers <- Answer[Out]{cell, value, err}
+		}()
+	}
+	return answers
+}
+
+// Gather asks some cells side by side, and waits for all. One that fails in any way counts as silent.
+func Gather[In, Out any](ctx context.Context, c *Cells, cells []wick.Cell, method intake.Method[In, Out], question In, limit time.Duration) (values []Out, silent Silence) {
+	answers := Start(ctx, c, cells, method, question, limit)
+	for range cells {
+		a := <-answers
+		if a.Err != nil {
+			silent = append(silent, a.Cell)
+		} else {
+			values = append(values, a.Value)
+		}
+	}
+	slices.Sort(silent)
+	return values, silent
+}
+
+func (c *Cells) isSilent(cell wick.Cell) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.silent[cell]
+}
+
+func (c *Cells) noteSilent(cell wick.Cell) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.silent[cell] {
+		c.silent[cell] = true
+		go c.awaitReturn(cell)
+	}
+}
+
+// awaitReturn probes a silent cell until it answers, or is no longer one of the newsroom's.
+func (c *Cells) awaitReturn(cell wick.Cell) {
+	for c.ctx.Err() == nil && !c.probe(cell) {
+		time.Sleep(probeEvery)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.silent, cell)
+}
+
+func (c *Cells) probe(cell wick.Cell) (over bool) {
+	ctx, cancel := context.WithTimeout(c.ctx, Patience)
+	defer cancel()
+	_, err := probeMethod.Ask(ctx, c.node, cell, None{})
+	return err == nil || errors.Is(err, intake.ErrNoCell)
+}

@@ -1,0 +1,184 @@
+package newsroom_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// openIn begins under a secret, or returns to it, starting in one cell.
+func openIn(r *rig.Rig, cell wick.Cell, secret lanternpost.Secret, returning bool) *rig.Source {
+	return r.Open(lanternpost.Config{Wick: wick.Config{Cell: &cell}, Secret: secret, Return: returning})
+}
+
+// A census is what one cell's Watch has shown.
+type census struct {
+	mu  sync.Mutex
+	ids map[wick.SessionID]lanternpost.ID
+}
+
+func watch(t *testing.T, room *newsroom.Newsroom) *census {
+	c := &census{ids: map[wick.SessionID]lanternpost.ID{}}
+	go room.Watch(t.Context(), func(session wick.SessionID, s *newsroom.Summary) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.ids, session)
+		if s != nil {
+			c.ids[session] = s.ID
+		}
+	})
+	return c
+}
+
+func (c *census) of(session wick.SessionID) lanternpost.ID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ids[session]
+}
+
+func TestAConversationIsReachedFromEveryCell(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 3, 1, newsroom.Config{})
+	ctx := t.Context()
+	s := r.BeginIn(1)
+	s.Say("tip")
+	content := bytes.Repeat([]byte("memo"), 5000)
+	document := must.Get(s.Upload(ctx, "", "memo.txt", bytes.NewReader(content)))(t)
+	reply(t, r.Rooms[0], s.ID, "one")
+	reply(t, r.Rooms[2], s.ID, "two")
+	agree(t, r.Rooms[2], s, []string{"tip"}, []string{"one", "two"})
+
+	// Cells 0 and 2 now remember a session that the return replaces.
+	back := openIn(r, 2, s.Config.Secret, true)
+	must.Succeed(t, back.WaitReady(ctx))
+	if cell := back.Session().ID().Cell(); cell != 1 {
+		t.Fatalf("the source came back in cell %d", cell)
+	}
+	back.Resume()
+	back.Say("back")
+	reply(t, r.Rooms[0], s.ID, "three")
+	agree(t, r.Rooms[2], back, []string{"tip", "back"}, []string{"one", "two", "three"})
+	testnet.Eventually(t, "the wrong cell has kept nothing", func() bool {
+		return must.Get(cellState.Ask(ctx, r.Rooms[2].Node(), 2, fanout.None{}))(t).Sessions == 0
+	})
+
+	history := must.Get(r.Rooms[0].History(ctx, s.ID))(t)
+	position := slices.IndexFunc(history, func(e lanternpost.Entry) bool { return e.Kind == document.Kind })
+	_, reader, err := r.Rooms[0].Document(ctx, s.ID, position)
+	must.Succeed(t, err)
+	if !bytes.Equal(must.Get(io.ReadAll(reader))(t), content) {
+		t.Error("the document came back changed")
+	}
+
+	must.Succeed(t, r.Rooms[0].Delete(ctx, s.ID))
+	for cell, room := range r.Rooms {
+		if _, err := room.Look(ctx, s.ID); !errors.Is(err, newsroom.ErrNotFound) {
+			t.Errorf("after the deletion, cell %d gives %v", cell, err)
+		}
+	}
+	if err := openIn(r, 0, s.Config.Secret, true).WaitReady(ctx); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return to the deleted conversation gives %v", err)
+	}
+}
+
+func TestASilentCellStallsOnlyItsOwnConversations(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 3, 1, newsroom.Config{})
+	ctx := t.Context()
+	stalled, well := r.BeginIn(2), r.BeginIn(1)
+	for _, s := range []*rig.Source{stalled, well} {
+		s.Say("tip")
+		must.Succeed(t, s.WaitSent(ctx))
+	}
+	r.Stop(2)
+	waiting := openIn(r, 0, stalled.Config.Secret, true)
+
+	reply(t, r.Rooms[0], r.BeginIn(1).ID, "welcome")
+	back := openIn(r, 0, well.Config.Secret, true)
+	must.Succeed(t, back.WaitReady(ctx))
+	reply(t, r.Rooms[0], well.ID, "one")
+	agree(t, r.Rooms[0], back, []string{"tip"}, []string{"one"})
+
+	_, err := r.Rooms[1].Look(ctx, stalled.ID)
+	if silent, _ := errors.AsType[fanout.Silence](err); !slices.Equal(silent, fanout.Silence{2}) {
+		t.Errorf("looking for the silent cell's conversation gives %v", err)
+	}
+	briefly, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	if err := waiting.WaitReady(briefly); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a return to the silent cell's conversation gives %v", err)
+	}
+
+	r.Restart(2)
+	must.Succeed(t, waiting.WaitReady(ctx))
+	reply(t, r.Rooms[1], stalled.ID, "at last")
+	agree(t, r.Rooms[0], waiting, []string{"tip"}, []string{"at last"})
+}
+
+func TestTwoCellsWithOneCodename(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := t.Context()
+	begin := func(cell wick.Cell, secret lanternpost.Secret, text string) *rig.Source {
+		s := openIn(r, cell, secret, false)
+		must.Succeed(t, s.WaitReady(ctx))
+		if text != "" {
+			s.Say(text)
+			must.Succeed(t, s.WaitSent(ctx))
+		}
+		testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[cell].Holds(ctx, s.ID))(t) })
+		return s
+	}
+	var twice, abandoned, unseen lanternpost.Secret
+	rand.Read(twice[:])
+	rand.Read(abandoned[:])
+	rand.Read(unseen[:])
+	first, second := begin(1, twice, "first"), begin(0, twice, "second")
+	orphan, real := begin(0, abandoned, ""), begin(1, abandoned, "real")
+	reply(t, r.Rooms[0], second.ID, "to the second")
+
+	// Nothing is watching yet, so the return meets the orphan before anyone has dealt with it.
+	begin(0, unseen, "")
+	begin(1, unseen, "here")
+	back := openIn(r, 0, unseen, true)
+	must.Succeed(t, back.WaitReady(ctx))
+	agree(t, r.Rooms[1], back, []string{"here"}, nil)
+
+	cell0 := watch(t, r.Rooms[0])
+	watch(t, r.Rooms[1])
+	var apart lanternpost.ID
+	testnet.Eventually(t, "the weaker of each pair has yielded", func() bool {
+		apart = cell0.of(second.Session().ID())
+		return apart != second.ID && apart != lanternpost.ID{} && !must.Get(r.Rooms[0].Holds(ctx, orphan.ID))(t)
+	})
+	reply(t, r.Rooms[0], first.ID, "to the first")
+	agree(t, r.Rooms[0], first, []string{"first"}, []string{"to the first"})
+	reply(t, r.Rooms[0], real.ID, "to the real one")
+	agree(t, r.Rooms[0], real, []string{"real"}, []string{"to the real one"})
+
+	kept := must.Get(r.Rooms[1].History(ctx, apart))(t)
+	if len(kept) != 3 || string(kept[0].Text) != "second" || string(kept[1].Text) != "to the second" || kept[2].Kind != lanternpost.Note {
+		t.Errorf("the conversation that was set apart has %v", kept)
+	}
+	back = openIn(r, 0, twice, true)
+	must.Succeed(t, back.WaitReady(ctx))
+	agree(t, r.Rooms[0], back, []string{"first"}, []string{"to the first"})
+}
+
+var cellState = intake.Method[fanout.None, cells.State](cells.MethodState)
