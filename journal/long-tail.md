@@ -35,6 +35,10 @@ code has the same loop. Now whatever a whole crowd sends at once is sized for a 
 | 15 s of queue, and 30% lost at each hop | 0.95 | 0.10 |
 | nothing gets through | 0.90 | 0.10 |
 
+**That was not the main loop.** A later `worst-minute` on those machines collapsed in its warm-up, with no fault, and stayed so for five minutes (p99 83 s). The authorities' logs showed 1,166
+ended generations. Half of the relays shared a saturated machine, missed heartbeats for 2 s, and were evicted. Each eviction killed blocks and sent a new view to 40,000 sources, who replaced them, which kept
+the machine saturated. The "loss" was mostly replies on dead keys. The existing patience began only when *most* nodes were quiet *at once*. Now an authority that sees a tenth of the nodes come late waits longer for all.
+
 ## One lost gateway
 
 Every source used to renew its stock within a minute, at about 100 blocks each. Now a quiet one does nothing until a tenth of the gateways have gone, or until it is next in conversation.

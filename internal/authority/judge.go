@@ -87,6 +87,7 @@ type subject struct {
 
 	alive   bool
 	heard   time.Time
+	late    time.Time // when a heartbeat last came late
 	due     time.Time // when it is given up
 	hungUp  bool
 	against time.Time // until when the vote against this generation stands
@@ -122,6 +123,7 @@ func (j *judge) heartbeat(now time.Time, node link.Key) {
 	j.heard = now
 
 	s := j.byKey[node]
+	j.noteLateness(now, s)
 	if now.Sub(s.heard) > pauseAfter {
 		s.record.pardon(now) // a node that is not running is not silent
 	}
@@ -264,17 +266,16 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 	if j.crowdQuiet() {
 		j.crowded = j.heard
 	}
-	var patience time.Duration
-	if j.heard.Sub(j.crowded) < deafAfter { // they do not all wake at once
-		patience = crowdPatience
-	}
+	strained := j.strained(now)
+	j.inquest.loss.strained = strained
+	grace := j.grace(strained)
 	entries := make([]directory.Entry, len(j.subjects))
 	for i, s := range j.subjects {
-		overdue := now.After(s.due.Add(patience))
+		overdue := now.After(s.due.Add(grace.quiet))
 		if s.hungUp {
 			// All links break at once for an authority that is cut off, so
 			// another node must have been heard since.
-			overdue = j.heard.After(s.due)
+			overdue = j.heard.After(s.due.Add(grace.hungUp))
 		}
 		if s.alive && overdue && now.After(j.calmUntil) {
 			s.alive, s.against = false, now.Add(standFor)

@@ -272,6 +272,22 @@ func TestOverloadEvictsNobody(t *testing.T) {
 	})
 }
 
+// A third of the nodes share a machine whose stalls grow longer. A node that really dies still leaves.
+func TestALastingOverloadEvictsOnlyTheDead(t *testing.T) {
+	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
+		busy, dead := w.nodes[:11], w.nodes[20]
+		for _, seconds := range []float64{1.4, 3, 6, 3, 8, 4} {
+			pause(busy, true)
+			w.run(time.Duration(seconds * float64(time.Second)))
+			pause(busy, false)
+			w.run(2 * time.Second)
+		}
+		w.kill(dead)
+		w.untilOut(5*time.Second, dead)
+		w.onlyDeparted(dead)
+	})
+}
+
 func TestAuthoritiesWakeWithoutEvicting(t *testing.T) {
 	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
 		for _, cut := range []bool{false, true} {

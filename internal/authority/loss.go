@@ -29,6 +29,7 @@ type lossMeter struct {
 	samples   float64
 	published float64
 	changed   time.Time
+	strained  bool // see strain.go
 }
 
 func newLossMeter() lossMeter { return lossMeter{recent: 0.5, published: directory.UnknownLoss} }
@@ -55,6 +56,9 @@ func (m *lossMeter) note(survived bool) {
 
 // add takes the fate of a probe whose path was drawn as a source would draw it.
 func (m *lossMeter) add(now time.Time, survived bool) {
+	if m.strained {
+		return
+	}
 	m.samples = min(m.samples+1, lossSamples)
 	m.mean += (share(survived) - m.mean) / m.samples
 	if m.samples < minSamples || now.Sub(m.changed) < lossGap {
