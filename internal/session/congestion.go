@@ -46,6 +46,7 @@ type congestion struct {
 	ceiling  pace.Level
 	wary     bool      // this upload has met congestion
 	draining bool      // it pauses, so that a long queue can empty
+	overdue  bool      // see await
 	usedAt   time.Time // when a packet last left at a rate for uploads
 
 	sent    uint64 // the number of the last packet
@@ -159,6 +160,15 @@ func (c *congestion) endSample(listed float64) float64 {
 	}
 	c.loss += (1 - arriving - c.loss) / 3
 	return arriving / (1 - min(listed, maxLoss))
+}
+
+// await takes whether the intake's answer is overdue. In a network that is badly jammed no reading
+// comes in time, and a small document would otherwise be repeated at the rate at which it began.
+func (c *congestion) await(overdue bool) {
+	if overdue && !c.overdue && !c.usedAt.IsZero() {
+		c.slowDown()
+	}
+	c.overdue = overdue
 }
 
 // expectedLoss returns the loss to plan an upload's redundancy with.
