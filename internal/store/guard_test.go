@@ -25,6 +25,7 @@ func TestDecide(t *testing.T) {
 		return r
 	}
 	running := func(r report) report { r.Running = true; return r }
+	opening := func(r report) report { r.Opening = true; return running(r) }
 	leading := func(r report) report { r.Leader = true; return running(r) }
 	behind := func(r report) report { r.Behind = true; return running(r) }
 	foreign := func(r report) report { r.Cluster = 8; return r }
@@ -53,6 +54,7 @@ func TestDecide(t *testing.T) {
 		"a running node's counts":    {[]report{disk(2, 2, 8), running(disk(1, 2, 9)), disk(3, 2, 7)}, "bar {2 9}"},
 		"also if it is behind":       {[]report{disk(1, 2, 5), running(disk(2, 2, 6)), behind(disk(3, 2, 7))}, "bar {2 7}"},
 		"a majority needs no help":   {[]report{disk(3, 2, 7), running(disk(1, 2, 9)), running(disk(2, 2, 8))}, "elect"},
+		"three open side by side":    {[]report{disk(3, 2, 7), opening(disk(1, 2, 9)), opening(disk(2, 2, 8))}, "bar {2 9}"},
 		"an empty disk never starts": {[]report{empty("a"), disk(2, 2, 8), running(disk(3, 2, 7))}, "admit this node"},
 		"two empty disks":            {[]report{disk(1, 2, 9), empty("b"), empty("c")}, "salvage"},
 		"three":                      {[]report{empty("a"), empty("b"), empty("c")}, "only if there never was one"},

@@ -17,6 +17,7 @@ type report struct {
 	Cluster, ID uint64   // zero if its disk is empty, or its log cannot be read
 	Damage      string   // what is wrong with its data, if anything
 	Running     bool     // the guard has let it start
+	Opening     bool     // but etcd is still reading its database, which can take seconds
 	Behind      bool     // it runs, but cannot be elected until it has caught up
 	Leader      bool
 	Waiting     string // what for, if it is not serving yet
@@ -44,7 +45,7 @@ func (p position) before(q position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
-func (r report) voting() bool { return r.Running && !r.Behind }
+func (r report) voting() bool { return r.Running && !r.Opening && !r.Behind }
 
 // named returns the addresses that have, or may by now have, a member.
 func (r report) named() (addresses []string) {
@@ -123,6 +124,7 @@ func (s *Store) ownReport() (report, error) {
 	r.SetAside = len(asideIn(s.cfg.Dir))
 	if s.raft.Load() == nil {
 		r.Peers = slices.Concat(r.Peers, s.callers.list())
+		r.Opening = r.Running
 		return r, nil
 	}
 	r.Term = s.voter.Status().GetTerm()
