@@ -164,6 +164,17 @@ func TestACellThatIsDownStallsOnlyItsOwnSessions(t *testing.T) {
 	expect(t, must.Get(inside[1].AcceptStream(ctx))(t), "back")
 }
 
+// A cell may have been added since the node last heard the authorities.
+func TestAStaleRosterDeniesNoCell(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	must.Succeed(t, s.Net.Authorities[0].Stop())
+	testnet.Eventually(t, "the node to doubt its roster", func() bool {
+		_, err := whoIs.Ask(t.Context(), s.Nodes[0], 1, "")
+		return errors.Is(err, intake.ErrCellSilent)
+	})
+}
+
 func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{Admit: 2})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/cells"
@@ -104,6 +105,9 @@ func (n *Node) askCell(ctx context.Context, cell wick.Cell, request []byte) ([]b
 		return n.askSelf(ctx, request)
 	}
 	found, known := n.neighbours.cells().Find(uint8(cell))
+	if !known && !n.port.Clock().HearsMajority(time.Now()) {
+		return nil, fmt.Errorf("cell %d: %w: this node's roster lacks it, and may be out of date", cell, ErrCellSilent)
+	}
 	if !known || found.Admission == directory.Retired {
 		return nil, ErrNoCell
 	}

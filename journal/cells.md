@@ -81,6 +81,9 @@ A restore writes to a disk, so it used to run on that disk's machine. For many c
 that node's peers show empty folders too. A cell with any data is left alone, so the command can be given the whole backup when one cell is lost. A backup that lacks a cell
 goes to another name: the likeliest time to make one is just after that cell has died, when the last whole backup is all that is left of it.
 
+With every node a real process, we followed the runbook: added a cell to a running line, froze it with SIGSTOP, killed and wiped both cells, and restored them with one command.
+At holds of 100 ms, ten new sources fetched a page in 2.0 s, and in 4.3 s when they began as the cell froze. The spools were nearly empty.
+
 ## Not done
 
 A cell that is taken off the roster before it is retired is simply gone for the others, and calls to its sessions get `ErrNoSession`. Remembering it would need a way to forget it.
