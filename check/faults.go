@@ -175,6 +175,30 @@ func powerCut(_ *world, _ blow, m *machine, wait func()) {
 	m.start()
 }
 
+// cutPowerDuringSaves is aimed at whoever says "saved" too soon. A save takes milliseconds, so a storm's
+// power cuts seldom fall inside one. Here both ends are at work, and no sync finishes before the power goes.
+func (w *world) cutPowerDuringSaves(ctx context.Context) error {
+	const (
+		working  = 5 * time.Second // for the sessions to get going again
+		stalling = 3 * time.Second
+	)
+	if err := w.mark.await(ctx); err != nil {
+		return err
+	}
+	sleep(ctx, working)
+	w.write(line{Kind: fault, Text: "every disk stalls, and then loses power"})
+	var wg sync.WaitGroup
+	for _, m := range slices.Concat(w.find("intake"), w.find("source")) {
+		wg.Go(func() {
+			m.turn(syncKnob, int64(time.Hour))
+			sleep(ctx, stalling)
+			powerCut(w, blow{}, m, func() { m.turn(syncKnob, 0) })
+		})
+	}
+	wg.Wait()
+	return nil
+}
+
 func failDisk(_ *world, _ blow, m *machine, wait func()) {
 	m.failDisk()
 	wait()

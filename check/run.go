@@ -155,6 +155,9 @@ func (c *seedCmd) Run(ctx context.Context) error {
 	var err error
 	if w.trial.run == nil {
 		w.storm(ctx, dice)
+		if w.work != ledgerWork { // which goes on to time promise 5, and a restart would rescue its stalled streams
+			err = w.cutPowerDuringSaves(ctx)
+		}
 	} else {
 		err = w.trial.run(w, ctx, dice)
 	}
