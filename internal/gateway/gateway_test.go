@@ -184,6 +184,7 @@ func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
 			}
 			defer c.Close()
 			c.SetReadDeadline(time.Now().Add(time.Minute))
+			c.Send(mix.FrameHello, new(mix.Hello).Bytes()) // or it might hang up only because the link is silent
 			if _, _, err := c.Receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Fatal("the gateway took a link")
 			}
@@ -231,6 +232,17 @@ func TestPaddedWayDown(t *testing.T) {
 			r.next(c, mix.FramePing)
 		}
 	}
+}
+
+// Four bytes up bring a whole reply's size down.
+func TestPullsAreRationed(t *testing.T) {
+	r := newRig(t)
+	c := r.greet(mix.Hello{Padded: true})
+	for range 100 {
+		c.Queue(mix.FramePull)
+	}
+	c.Flush()
+	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
 }
 
 func TestAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {

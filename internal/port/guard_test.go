@@ -34,6 +34,7 @@ type fakeGateway struct {
 	frozen  atomic.Bool
 	stopped atomic.Bool // it refuses connections
 	links   atomic.Int64
+	pulls   atomic.Int64
 	update  atomic.Pointer[[]byte] // for a new link
 	latest  atomic.Pointer[link.Conn]
 	hello   atomic.Pointer[mix.Hello]
@@ -91,6 +92,8 @@ func emptyTown(t *testing.T) *town {
 						hello, _ := mix.ParseHello(body)
 						g.hello.Store(&hello)
 						c.Send(mix.FrameDirectory, *g.update.Load())
+					case kind == mix.FramePull:
+						g.pulls.Add(1)
 					case kind == mix.FramePing:
 						c.Send(mix.FramePing)
 					}
@@ -284,6 +287,26 @@ func TestEachRunAsksBothGatewaysForOneNewShift(t *testing.T) {
 		}
 		if len(shifts) < 4 {
 			t.Errorf("eight runs asked for %v", shifts)
+		}
+	})
+}
+
+// Each pull brings one frame, so this is what keeps the way down constant.
+func TestAPaddedSourcePullsEachGatewayFourTimesASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := emptyTown(t)
+		w.saved.Padded = true
+		w.arrive(t, w.network.Gateways[:sampleSize])
+		time.Sleep(time.Second + mix.PadInterval/2)
+		a := w.gateways["a:1"]
+		b := w.gateways["b:1"]
+		for tick := range 240 {
+			a.pulls.Store(0)
+			b.pulls.Store(0)
+			time.Sleep(time.Second / 4)
+			if a.pulls.Load() != 1 || b.pulls.Load() != 1 {
+				t.Fatalf("tick %d brought %d pulls and %d", tick, a.pulls.Load(), b.pulls.Load())
+			}
 		}
 	})
 }

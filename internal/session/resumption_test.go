@@ -109,6 +109,12 @@ var stalls = map[string]stall{
 		w.run(outage)
 		w.filter = nil
 	}},
+	"the intake loses its blocks, and no view shows it": {false, func(w *world, outage time.Duration, write func()) {
+		w.crashIntake(outage)
+		dropPages(w.ends[stream.Intake].disk)
+		w.run(outage)
+		write()
+	}},
 	"the intake comes back with no blocks": {false, func(w *world, outage time.Duration, write func()) {
 		w.restartIntake(outage)
 		dropPages(w.ends[stream.Intake].disk)

@@ -166,6 +166,22 @@ func TestTakeoverRepliesAtOnce(t *testing.T) {
 	w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "the inherited stock did not carry a reply")
 }
 
+// The model lets a former owner spend its lease, because the lease runs out before the source drops those keys.
+func TestAnOwnerThatWasPausedSavesBeforeItUsesItsLease(t *testing.T) {
+	for pause, wantSave := range map[time.Duration]bool{200 * time.Millisecond: false, 2*time.Second + time.Millisecond: true} {
+		w := newWorld(t, 1, lossy()).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		for i := 0; i < 20 && w.intake.trickleAt.IsZero(); i++ { // until a burst has copies waiting
+			w.run(50 * time.Millisecond)
+			w.say(stream.Intake, id, 100)
+		}
+		b := w.intake.Flush(w.now.Add(pause), w.view)
+		saves := len(b.Changes) > 0
+		w.require(len(b.Replies) > 0 && saves == wantSave, "after %v: %d replies, and %d changes", pause, len(b.Replies), len(b.Changes))
+	}
+}
+
 // Every source must do alike, or the intake could tell whose gateway it was.
 func TestLostGatewaysRenewEveryStockAlike(t *testing.T) {
 	for _, gateway := range []int{0, 5} { // the source's, and another

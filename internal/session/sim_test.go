@@ -95,7 +95,8 @@ func simulate(t *testing.T, seed uint64) *world {
 	w.require(w.until(eventually, func() bool { return w.intake == nil || w.intake.Finished(w.now) }), "the intake never finished")
 	for side, p := range w.ends {
 		for key := range p.disk {
-			w.require(len(key) == 1 || strings.HasPrefix(key, PagePrefix), "end %d left the chunk %s on its disk", side, key)
+			page := stream.Side(side) == stream.Intake && strings.HasPrefix(key, PagePrefix)
+			w.require(len(key) == 1 || page, "end %d left the chunk %s on its disk", side, key)
 		}
 	}
 	return w

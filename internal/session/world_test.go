@@ -45,6 +45,7 @@ type world struct {
 	ends        [2]party  // by stream.Side
 	landing     time.Time // when all the packets that are in flight will have arrived
 	commitAt    time.Time
+	savingAt    time.Time // when the intake last flushed something to save
 
 	slotAt, sourceAt, intakeAt time.Time // the timers that are set
 
@@ -57,6 +58,7 @@ type world struct {
 	used        map[uint32]bool            // blocks that a reply has left on
 	live        map[sphinx.Label]time.Time // credentials that must work, and until when
 	labels      map[BlockID]sphinx.Label
+	spent       map[BlockID]bool
 	opened      map[BlockID]bool
 	carrying    map[BlockID]bool // blocks spent on data, if the map has been made
 	tally       tally
@@ -141,7 +143,7 @@ var (
 func newWorld(tb testing.TB, seed uint64, c conditions) *world {
 	w := &world{
 		conditions: c, tb: tb, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), now: genesis,
-		stocked: map[BlockID]bool{}, used: map[uint32]bool{}, opened: map[BlockID]bool{},
+		stocked: map[BlockID]bool{}, used: map[uint32]bool{}, spent: map[BlockID]bool{}, opened: map[BlockID]bool{},
 	}
 	w.config.Trace = true
 	for side := range w.ends {
@@ -483,7 +485,10 @@ func (w *world) flushIntake() {
 	}
 	if len(b.Changes) > 0 {
 		w.tally.commits++
+		w.savingAt = w.now
 	}
+	onLease := len(b.Changes) == 0 && len(b.Replies) > 0
+	w.require(!onLease || w.now.Sub(w.savingAt) <= 2*time.Second, "replies that wait for no save, long after the last")
 	if w.onFlight != nil && len(b.Replies) > 0 {
 		w.onFlight(b)
 	}
@@ -501,8 +506,22 @@ func (w *world) flushIntake() {
 			for _, reply := range b.Replies {
 				w.send(reply)
 			}
+			if onLease {
+				w.checkBequest(s.id)
+			}
 		}
 	})
+}
+
+// checkBequest shows that a successor would inherit no spent block, if the intake died now.
+func (w *world) checkBequest(id ID) {
+	successor, err := RestoreIntake(w.now, &w.config, id, w.ends[stream.Intake].entries())
+	w.require(err == nil, "restoring the intake: %v", err)
+	for _, e := range successor.events {
+		for _, block := range e.Blocks {
+			w.require(!w.spent[block], "a successor would inherit the spent block %x", block)
+		}
+	}
 }
 
 func (w *world) send(reply Reply) {
@@ -542,6 +561,7 @@ func (w *world) observe(events []Event) {
 				if w.carrying != nil && e.Kind == Spent && e.Purpose != ForControl {
 					w.carrying[id] = true
 				}
+				w.spent[id] = e.Kind == Spent
 				w.require(w.stocked[id], "block %x left a stock that it was not in", id)
 				delete(w.stocked, id)
 			case Issued:

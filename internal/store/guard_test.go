@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +141,10 @@ func TestTheMostAdvancedLogHasAVeto(t *testing.T) {
 		}
 		if running <= n/2 {
 			t.Fatalf("seed %d: no majority runs: %+v", seed, reports)
+		}
+		clearsTheBar := func(r report) bool { return r.Running && r.Last.Term<<8|r.Last.Index == best }
+		if !slices.ContainsFunc(inOrder(reports), clearsTheBar) {
+			t.Fatalf("seed %d: no node that runs can be elected: %+v", seed, reports)
 		}
 	}
 }

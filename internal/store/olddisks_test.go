@@ -147,7 +147,7 @@ func TestAForgottenNodeIsHeardWhenItCalls(t *testing.T) {
 func TestTwoHistoriesStopTheClusterAndEraseNothing(t *testing.T) {
 	t.Parallel()
 	old, others := grow(t)
-	must.Succeed(t, os.Remove(stampPath(old.Dir))) // so it hardly listens
+	must.Succeed(t, os.RemoveAll(stampPath(old.Dir))) // so it hardly listens
 	forgetful := start(t, old)[0]
 	must.Succeed(t, forgetful.Swap(patient(t), Change{Key: "later", Value: []byte("saved too")}, 0))
 
@@ -191,7 +191,7 @@ func TestALeaderDoesNotWriteOverAnotherHistory(t *testing.T) {
 	var c cutter
 	c.hook(&old)
 	c.cut.Store(true)
-	must.Succeed(t, os.Remove(stampPath(old.Dir)))
+	must.Succeed(t, os.RemoveAll(stampPath(old.Dir))) // it may not have been written yet
 	forgetful := start(t, old)[0]
 	must.Succeed(t, forgetful.Swap(patient(t), Change{Key: "later", Value: []byte("saved too")}, 0))
 	c.cut.Store(false)

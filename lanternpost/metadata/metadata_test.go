@@ -152,6 +152,17 @@ func TestInspect(t *testing.T) {
 	}
 }
 
+func TestFindingsAreBoundedAndSaySo(t *testing.T) {
+	content := "%PDF-1.4"
+	for n := range 100 {
+		content += fmt.Sprintf("/Author(Ada %d)", n)
+	}
+	result := Inspect(strings.NewReader(content), int64(len(content)))
+	if len(result.Findings) != maxOfAKind || !slices.Contains(result.Unseen, unseenTooMany) {
+		t.Errorf("%d findings, and unseen %q", len(result.Findings), result.Unseen)
+	}
+}
+
 type panicking struct{}
 
 func (panicking) ReadAt([]byte, int64) (int, error) { panic("a bug") }
