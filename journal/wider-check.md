@@ -113,4 +113,6 @@ histories and stopped, so the run failed, but not as promise 4. In one run of th
 - `tips-sync`. In seed 30 a full disk is mended, with a sync, just before the first disk failure, and no editor's message was accepted between that and the storm's end.
 - `plain-write` needs a kill between a `Write` and its save. None seems to have fallen there.
 
-Both depend on luck in their storms, and want a fault that is aimed.
+Both depended on luck in their storms: run once more, `plain-write` was caught by a single `Write`, and `tips-sync` was missed again. So the storms of
+`plain` and `tips` now end with a fault that is aimed: with both ends at work every sync hangs for three seconds, and then every disk loses power.
+On the same seeds, in two runs each, `plain-write` was then caught 38 and 37 times, and `tips-sync` 1,778 and 1,619 times.
