@@ -58,6 +58,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## The tip line
 
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
+- [one-newsroom](one-newsroom.md): over many cells there is no directory, twins are parted afterwards, and accounts merge; a page of a million takes 14 ms.
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
 - [message-path](message-path.md): the audit line rides in the message's commit, a sign-in is a lease of a second, and a queue goes as one batch.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.

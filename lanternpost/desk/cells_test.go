@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http/httptest"
 	"net/url"
 	"slices"
@@ -29,11 +30,41 @@ type campus struct {
 	*office
 	all       []*Desk
 	addresses []string
+
+	mu    sync.Mutex
+	cut   bool       // no node reaches another's cluster address
+	links []net.Conn // to those addresses
+}
+
+func (c *campus) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil || !strings.Contains(address, ":1500") {
+		return conn, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.links = append(c.links, conn)
+	if c.cut {
+		conn.Close()
+	}
+	return conn, nil
+}
+
+func (c *campus) setCut(cut bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cut = cut
+	for _, conn := range c.links {
+		conn.Close()
+	}
 }
 
 func openCells(t *testing.T, cells, nodes int) *campus {
 	t.Parallel()
-	c := &campus{office: &office{Rig: rig.StartCells(t, cells, nodes, newsroom.Config{}), t: t}}
+	c := &campus{}
+	var cfg newsroom.Config
+	cfg.Intake.Hooks.Dial = c.dial
+	c.office = &office{Rig: rig.StartCells(t, cells, nodes, cfg), t: t}
 	c.clock.Store(time.Now().UnixNano())
 	c.all = make([]*Desk, len(c.Rooms))
 	c.addresses = make([]string, len(c.Rooms))
@@ -158,6 +189,25 @@ func TestARemovalReachesACellThatWasDown(t *testing.T) {
 	c.pass(time.Minute)
 	bo.login(401, "bo", passphrase, c.code())
 	ada.want(200, "GET", "/api/audit", nil, "removed an account")
+}
+
+// Each would otherwise go on without the other's removals.
+func TestTwoCellsThatAreCutApartLetNobodyIn(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", true)
+	c.setCut(true)
+	for cell, d := range c.all {
+		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := d.checkLoginSince(briefly, loginKey(ada.token), time.Now()); err == nil {
+			t.Errorf("cell %d let an editor in", cell)
+		}
+	}
+	c.setCut(false)
+	for node := range c.all {
+		c.at(node)
+		ada.want(200, "GET", "/api/conversations", nil)
+	}
 }
 
 func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {

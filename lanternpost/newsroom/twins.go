@@ -130,11 +130,11 @@ func (n *Newsroom) compareWith(ctx context.Context, cell wick.Cell) {
 		return
 	}
 	for _, id := range twins {
-		if n.partTwins(ctx, id, cell) != nil {
-			return
-		}
+		err = errors.Join(err, n.partTwins(ctx, id, cell))
 	}
-	n.census.markShown(cell, len(ids))
+	if err == nil {
+		n.census.markShown(cell, len(ids))
+	}
 }
 
 // partTwins sets apart whichever of this cell's conversation and another cell's has the weaker claim.

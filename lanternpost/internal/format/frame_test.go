@@ -16,6 +16,7 @@ var samples = []Frame{
 	Past{Editor: true, Time: time.Unix(1800000000, 0), Text: bytes.Repeat([]byte("x"), MaxText)},
 	Past{Time: time.Unix(1800000000, 0), Document: &Offer{Size: 1, Name: "a"}, Verdict: Damaged},
 	Welcome{Known: true},
+	Elsewhere{Cell: 7},
 }
 
 func TestFramesDecodeOnlyWhenWhole(t *testing.T) {

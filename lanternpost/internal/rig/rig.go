@@ -24,23 +24,23 @@ type Rig struct {
 	// Rooms holds nil for a node that is stopped.
 	Rooms []*newsroom.Newsroom
 
-	t       *testing.T
+	t       testing.TB
 	configs []newsroom.Config
 }
 
 // Start runs a network that loses a share of packets at each hop, and a newsroom of some nodes.
-func Start(t *testing.T, nodes int, loss float64, cfg newsroom.Config) *Rig {
+func Start(t testing.TB, nodes int, loss float64, cfg newsroom.Config) *Rig {
 	t.Helper()
 	return start(t, testnet.Options{Relays: 3, Loss: loss, Intakes: nodes}, cfg)
 }
 
 // StartCells runs a newsroom of several cells, with so many nodes in each. Rooms are in order of cell.
-func StartCells(t *testing.T, cells, nodes int, cfg newsroom.Config) *Rig {
+func StartCells(t testing.TB, cells, nodes int, cfg newsroom.Config) *Rig {
 	t.Helper()
 	return start(t, testnet.Options{Relays: 3, Cells: cells, Intakes: nodes}, cfg)
 }
 
-func start(t *testing.T, options testnet.Options, cfg newsroom.Config) *Rig {
+func start(t testing.TB, options testnet.Options, cfg newsroom.Config) *Rig {
 	t.Helper()
 	service := testservice.New(t, options, cfg.Intake)
 	r := &Rig{Address: service.Address, Network: service.Net.Network, Rooms: make([]*newsroom.Newsroom, len(service.Configs)), t: t}
