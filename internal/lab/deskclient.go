@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// staff is the number of editors' accounts. Each answers every so-many'th session.
+	// staff is the number of editors' accounts in a district. Each answers every so-many'th session.
 	staff = 4
 	// codePeriod is how long an authenticator shows one code.
 	codePeriod = 30 * time.Second
@@ -36,12 +36,12 @@ const (
 	connectTimeout = 2 * time.Second
 )
 
-// A deskClient speaks the desk's HTTP API, as docs/desk.md describes it.
+// A deskClient speaks the desk's HTTP API, as docs/desk.md describes it, to the nodes of one cell.
 type deskClient struct {
 	layout   *Layout
 	pool     *pool
 	http     *http.Client
-	accounts [staff]account
+	accounts *[staff]account // shared with the other cells' clients: one sign-in works everywhere
 }
 
 // An account is one editor's place at the desk.
@@ -60,7 +60,7 @@ func (r reply) Error() string {
 	return fmt.Sprintf("the desk answered %d: %.200s", r.status, bytes.TrimSpace(r.body))
 }
 
-func newDeskClient(l *Layout, nodes *pool) (*deskClient, error) {
+func newDeskClient(l *Layout, nodes *pool, accounts *[staff]account) (*deskClient, error) {
 	certificate, err := l.deskCertificate()
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func newDeskClient(l *Layout, nodes *pool) (*deskClient, error) {
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &deskClient{layout: l, pool: nodes, http: &http.Client{Transport: transport, CheckRedirect: stay}}, nil
+	return &deskClient{layout: l, pool: nodes, accounts: accounts, http: &http.Client{Transport: transport, CheckRedirect: stay}}, nil
 }
 
 // call makes one request of one node: a GET if there is no body, and otherwise a POST of a form or
@@ -184,8 +184,9 @@ func (c *deskClient) write(ctx context.Context, letters []letter) (answer[reply]
 		messages = append(messages, map[string]string{"id": strconv.Itoa(l.Number), "text": string(l.Content)})
 	}
 	body := map[string]any{"messages": messages}
+	account := &c.accounts[session/c.layout.districts()%staff]
 	for refused := ""; ; {
-		token := c.token(ctx, &c.accounts[session%staff], refused)
+		token := c.token(ctx, account, refused)
 		a, err := askIntake(ctx, c.pool, func(ctx context.Context, node Process) (reply, error) {
 			return c.call(ctx, node, path, token, body)
 		})

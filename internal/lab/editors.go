@@ -56,8 +56,9 @@ type editors struct {
 
 func (p *process) runEditors(ctx context.Context) error {
 	e := &editors{process: p, board: newBoard(), timetable: newTimetable(p.scenario), outboxes: map[int][]letter{}}
+	accounts := new([staff]account)
 	for _, nodes := range p.layout.cells() {
-		desk, err := newDeskClient(p.layout, newPool(nodes))
+		desk, err := newDeskClient(p.layout, newPool(nodes), accounts)
 		if err != nil {
 			return err
 		}
@@ -119,9 +120,10 @@ func (e *editors) play(ctx context.Context) (end time.Time) {
 	})
 	for _, desk := range e.desks {
 		traffic.Go(func() { desk.pool.watch(live, desk.health) })
-		for i := range desk.accounts {
-			traffic.Go(func() { desk.token(live, &desk.accounts[i], "") })
-		}
+	}
+	entrance := e.desks[e.self.District] // there are no more districts than cells
+	for i := range entrance.accounts {
+		traffic.Go(func() { entrance.token(live, &entrance.accounts[i], "") })
 	}
 	traffic.Go(func() { e.schedule(live) })
 	traffic.Go(func() {

@@ -159,7 +159,7 @@ func (l *Layout) processNames(role string, hosts int) []string {
 	return names
 }
 
-func (l *Layout) districts() int { return len(l.Scenario.Districts()) }
+func (l *Layout) districts() int { return l.Scenario.DistrictCount() }
 
 // district is the scenario as one district's processes see it.
 func (l *Layout) district(index int) *scenario.Scenario { return l.Scenario.Districts()[index] }

@@ -10,9 +10,12 @@ import "math"
 // Districts are the lab's own, and have nothing to do with where a session opens: the sources of each
 // spread over all the cells.
 
+// DistrictCount is the number of cells, unless there are fewer sessions.
+func (s *Scenario) DistrictCount() int { return max(1, min(s.Network.Cells(), s.Sessions.Count)) }
+
 // Districts cuts the whole scenario up. With one cell there is one district, which is all of it.
 func (s *Scenario) Districts() []*Scenario {
-	districts := make([]*Scenario, max(1, min(s.Network.Cells(), s.Sessions.Count)))
+	districts := make([]*Scenario, s.DistrictCount())
 	for i := range districts {
 		district := *s
 		district.District = District{Index: i, Others: len(districts) - 1}
