@@ -16,7 +16,11 @@ import (
 // through a surge. Every node saves every session, so more nodes do not raise the figure.
 // journal/overload.md has the measurements.
 const (
-	sessionsPerCore = 15_000
+	// Much of a lone core goes on what a node does at any load. Beyond two, etcd's one thread
+	// for applying commits is the limit, and further cores only leave it in peace.
+	sessionsOnOneCore  = 15_000
+	sessionsOnTwoCores = 45_000
+	sessionsPerFurther = 7_500
 	// bytesPerSession leaves room for the sessions of a node that has died, and for the kernel's cache.
 	bytesPerSession = 48 << 10
 )
@@ -28,7 +32,11 @@ func (c Config) sessionLimit() int {
 }
 
 func carried(cores int, memory int64) int {
-	return int(min(int64(cores)*sessionsPerCore, memory/bytesPerSession, defaultAdmit))
+	byCores := sessionsOnOneCore
+	if cores >= 2 {
+		byCores = sessionsOnTwoCores + (cores-2)*sessionsPerFurther
+	}
+	return int(min(int64(byCores), memory/bytesPerSession, defaultAdmit))
 }
 
 // usableMemory returns the machine's memory, or the limit of this process's control group if that

@@ -95,7 +95,8 @@ func TestTheLimitFollowsTheMachine(t *testing.T) {
 		memory int64
 		want   int
 	}{
-		{1, 16 * gib, sessionsPerCore},
+		{1, 16 * gib, 15_000},
+		{4, 16 * gib, 60_000},
 		{64, gib, gib / bytesPerSession},
 		{64, usableMemory(fstest.MapFS{}), defaultAdmit},
 	} {

@@ -210,7 +210,7 @@ func readDatabase(cfg Config, path string) (db database, err error) {
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
 		return db, nil // etcd has yet to run here, or lost power as it began
 	}
-	file, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience})
+	file, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience, MmapFlags: mapWholeFile})
 	if err != nil {
 		return db, err
 	}

@@ -10,6 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// mapWholeFile has a file read in one sweep when it is mapped. After a power cut nothing is cached,
+// and a database read page by page would take one of the disk's operations for each 4 KiB.
+const mapWholeFile = unix.MAP_POPULATE
+
 func diskFree(dir string) int64 {
 	var fs unix.Statfs_t
 	if unix.Statfs(dir, &fs) != nil {
