@@ -16,7 +16,7 @@ const (
 	// An upload at the top rate tolerates so long a queue, and so small a share of the arrivals that
 	// the view's loss predicts. Each level below tolerates more, so that the fastest give way first.
 	topQueue  = 250 * time.Millisecond
-	queueStep = 1.4
+	queueStep = 1.6
 	topShare  = 0.82
 	shareStep = 0.9
 	// lossSample packets tell topShare from luck, by four standard deviations.
@@ -29,7 +29,11 @@ const (
 	leastTrial = 500 * time.Millisecond
 	// After congestion a trial is longer by a sample of loss, and by about a second for each regrowth
 	// packets a second. So fast sources regain no more in a second than slow ones.
-	regrowth = 16
+	regrowth      = 16
+	longestSample = 7 * time.Second // at the lowest rates a trial does not wait for a whole sample
+	// While more is lost than the top rate tolerates, a higher one is unlikely to help. So a trial is
+	// this many times as long.
+	lossyTrial = 3
 
 	// longQueue stops an upload for as long as it lasts. Halving the rate would take too long to empty it.
 	longQueue = 1200 * time.Millisecond
@@ -46,7 +50,7 @@ type congestion struct {
 	ceiling  pace.Level
 	wary     bool      // this upload has met congestion
 	draining bool      // it pauses, so that a long queue can empty
-	overdue  bool      // see await
+	slowed   bool      // and it has yet to hear what came of slowing down
 	usedAt   time.Time // when a packet last left at a rate for uploads
 
 	sent    uint64 // the number of the last packet
@@ -59,6 +63,7 @@ type congestion struct {
 	queue        time.Duration // by the last reading
 	due, arrived int           // in the sample of loss so far
 	loss         float64       // as measured lately
+	lossy        bool          // by the last sample
 	measured     bool
 }
 
@@ -111,7 +116,11 @@ func (c *congestion) trialLength(hold time.Duration) int {
 	}
 	spread := 2 * c.rand.Float64() // or all who slowed down together would speed up together
 	seconds += spread * rate / regrowth
-	return lossSample + int(seconds*rate)
+	packets := int(seconds*rate + min(lossSample, longestSample.Seconds()*rate))
+	if c.lossy {
+		packets *= lossyTrial
+	}
+	return packets
 }
 
 // observe takes a reading, and the loss that the view lists.
@@ -123,8 +132,10 @@ func (c *congestion) observe(r reading, listed float64) {
 	}
 	// A reading rests on one packet, which may have met one slow relay. So it takes two to show a queue.
 	queue := min(r.queue, 2*before)
+	below := float64(c.rates.Top() - c.ceiling)
+	intolerable := queue.Seconds() > topQueue.Seconds()*math.Pow(queueStep, below)
 	if queue > longQueue {
-		if !c.draining {
+		if intolerable {
 			c.slowDown()
 		}
 		c.draining = true
@@ -135,12 +146,12 @@ func (c *congestion) observe(r reading, listed float64) {
 	if r.number <= c.oldNews {
 		return
 	}
+	c.slowed = false
 
 	c.due += r.due
 	c.arrived += r.arrived
-	below := float64(c.rates.Top() - c.ceiling)
 	switch {
-	case queue.Seconds() > topQueue.Seconds()*math.Pow(queueStep, below):
+	case intolerable:
 		c.slowDown()
 	case c.due >= lossSample && c.endSample(listed) < topShare*math.Pow(shareStep, below):
 		c.slowDown()
@@ -159,16 +170,17 @@ func (c *congestion) endSample(listed float64) float64 {
 		c.measured = true
 	}
 	c.loss += (1 - arriving - c.loss) / 3
-	return arriving / (1 - min(listed, maxLoss))
+	share := arriving / (1 - min(listed, maxLoss))
+	c.lossy = share < topShare
+	return share
 }
 
-// await takes whether the intake's answer is overdue. In a network that is badly jammed no reading
-// comes in time, and a small document would otherwise be repeated at the rate at which it began.
-func (c *congestion) await(overdue bool) {
-	if overdue && !c.overdue && !c.usedAt.IsZero() {
-		c.slowDown()
+// overdue notes that the intake's answer is long overdue. In a network that is badly jammed no
+// reading comes in time, and a small document would otherwise be repeated at its first rate.
+func (c *congestion) overdue() {
+	if !c.usedAt.IsZero() {
+		c.fall(2)
 	}
-	c.overdue = overdue
 }
 
 // expectedLoss returns the loss to plan an upload's redundancy with.
@@ -179,13 +191,23 @@ func (c *congestion) expectedLoss(listed float64) float64 {
 	return max(listed, c.loss)
 }
 
+// slowDown answers a queue or a loss.
 func (c *congestion) slowDown() {
-	lower := c.ceiling - 1
-	if !c.wary {
+	if !c.wary && c.ceiling > startingLevel(c.rates) {
 		// It has been doubling its rate, like all who began with it. One step would not empty the queue.
-		lower--
+		c.fall(2)
+	} else {
+		c.fall(1)
 	}
-	c.move(max(lower, racing))
+}
+
+// fall lowers the ceiling, once for all the signs of one spell of congestion.
+func (c *congestion) fall(levels pace.Level) {
+	if c.slowed {
+		return
+	}
+	c.slowed = true
+	c.move(max(c.ceiling-levels, racing))
 	c.wary = true
 	c.oldNews = c.sent
 	c.due = 0

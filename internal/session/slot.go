@@ -74,7 +74,9 @@ func (s *Source) ceiling(now time.Time) pace.Level {
 	if s.congestion.outdated(now, s.net.Hold()) {
 		s.restartCeilings()
 	}
-	s.congestion.await(s.Silence(now) > s.expected(s.net)*3/2+slack)
+	if s.Silence(now) > s.expected(s.net)*3/2+slack {
+		s.congestion.overdue()
+	}
 	network := s.congestion.limit()
 	return min(network, s.uplink.limit(now, s.pacer.level, s.pacer.rates.Top()))
 }
