@@ -26,6 +26,9 @@ The first rule that came to mind, that the earlier wins as it does within a cell
 with the hello, and that is the earlier. So use comes first. But use changes while two nodes compare, and both twins might yield. A claim can only grow
 stronger, and the yield carries the strength that lost as its condition, so the strongest never yields.
 
+A one-off trial ran 20 sources at a time, returning and being answered through random nodes of three cells, while nodes were stopped and restarted for 90 s. With cells of
+one node and of three, it made 972 returns and 3,888 replies across 36 restarts. Every history was exact, and no source was told "unknown".
+
 Setting a *live* conversation apart was new, and two things had assumed that a live session keeps its ID. Editors' requests did not name their conversation, so
 a remembered session would have taken replies meant for its twin. The desk's index kept the old row. Both were mended with it.
 
@@ -44,6 +47,9 @@ silence alone. The authorities' view can, so a cell carries on alone if they see
 
 The first version took a cell for down when the view had none of its nodes. A test that stopped two nodes of three showed editors locked out for good: the third node
 stays in the view. A cell is now down when it lacks a majority there.
+
+That version also made nine reads one after another for each check of a sign-in, against two with one cell. Reads are slow just when the surge is on, and a check must be
+renewed within half a second or messages wait. A round's reads now go side by side, and checks are made from its result. This was reasoned, and not measured under load.
 
 ## The inbox
 

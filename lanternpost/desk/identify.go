@@ -91,25 +91,25 @@ func (d *Desk) checkLogin(ctx context.Context, key string) (*check, error) {
 
 // checkLoginSince takes account of all that any cell had confirmed by a time.
 func (d *Desk) checkLoginSince(ctx context.Context, key string, since time.Time) (*check, error) {
-	began, err := d.catchUp(ctx, since)
+	found, err := d.catchUp(ctx, since)
 	if err != nil {
 		return nil, err
 	}
 	var l login
-	if _, err := d.load(ctx, key, &l); err != nil {
+	if err := d.consult(ctx, found, key, &l); err != nil {
 		return nil, err
 	}
 	if l.Ended || !d.now().Before(l.Expires) {
 		return nil, errSignedOut
 	}
 	var a account
-	if _, err := d.load(ctx, d.accountKey(l.Name), &a); err != nil {
+	if err := d.consult(ctx, found, d.accountKey(l.Name), &a); err != nil {
 		return nil, err
 	}
 	if a.Removed || !a.Changed.Equal(l.Account) {
 		return nil, errSignedOut
 	}
-	c := &check{editor: account{Name: a.Name, Admin: a.Admin}, expires: l.Expires, began: began}
+	c := &check{editor: account{Name: a.Name, Admin: a.Admin}, expires: l.Expires, began: found.asOf}
 	d.checks.Store(key, c)
 	return c, nil
 }

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/internal/fanout"
@@ -27,7 +29,7 @@ const (
 	// idleRoundEvery keeps a cell up to date that no editor is using.
 	idleRoundEvery = 2 * time.Second
 	// stragglers is how long a majority waits for the rest. A round must end well within trustFor.
-	stragglers = 200 * time.Millisecond
+	stragglers = 100 * time.Millisecond
 	// unbroken is the longest gap between two good rounds for a cell to count as having stayed up. It
 	// covers the time that the authorities take to see that another cell is down.
 	unbroken = 15 * time.Second
@@ -42,7 +44,26 @@ type rounds struct {
 	mu      sync.Mutex
 	running *round    // or nil
 	tried   time.Time // when the latest began
-	good    time.Time // when the latest good one began
+	good    findings  // of the latest good one
+}
+
+// findings are a copy of the staff that has every change which was confirmed before asOf. With one
+// cell there is no copy, and the store is read.
+type findings struct {
+	asOf  time.Time
+	staff staff // never changed
+}
+
+// consult decodes an entry of the staff into v, if it exists.
+func (d *Desk) consult(ctx context.Context, f findings, key string, v any) error {
+	if f.staff == nil {
+		_, err := d.load(ctx, key, v)
+		return err
+	}
+	if f.staff[key] == nil {
+		return nil
+	}
+	return json.Unmarshal(f.staff[key], v)
 }
 
 type round struct {
@@ -50,9 +71,8 @@ type round struct {
 	err  error // set before done is closed
 }
 
-// catchUp returns once this cell has every change that was confirmed before since. It returns a
-// time, no earlier, of which that is true.
-func (d *Desk) catchUp(ctx context.Context, since time.Time) (asOf time.Time, err error) {
+// catchUp returns once this cell has every change that was confirmed before since.
+func (d *Desk) catchUp(ctx context.Context, since time.Time) (none findings, err error) {
 	for d.cells.Several() {
 		good, r := d.joinRound(since)
 		if r == nil {
@@ -65,44 +85,45 @@ func (d *Desk) catchUp(ctx context.Context, since time.Time) (asOf time.Time, er
 			if err == nil {
 				err = ctx.Err()
 			}
-			return asOf, err
+			return none, err
 		}
 		if err == errRetired {
-			return asOf, err
+			return none, err
 		}
 	}
-	return time.Now(), nil
+	return findings{asOf: time.Now()}, nil
 }
 
-// joinRound returns the start of a good round that is recent enough, or else a round to wait for.
-func (d *Desk) joinRound(since time.Time) (good time.Time, wait *round) {
+// joinRound returns the findings of a good round that is recent enough, or else a round to wait for.
+func (d *Desk) joinRound(since time.Time) (good findings, wait *round) {
 	rs := &d.rounds
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if !rs.good.Before(since) && !rs.good.Round(0).Before(since.Round(0)) { // by both clocks, as in elapsed
+	if !rs.good.asOf.Before(since) && !rs.good.asOf.Round(0).Before(since.Round(0)) { // by both clocks, as in elapsed
 		return rs.good, nil
 	}
 	if rs.running == nil {
 		rs.running = &round{done: make(chan struct{})}
-		go d.runRound(rs.running, time.Until(rs.tried.Add(roundEvery)))
+		go d.runRound(rs.running, time.Until(rs.tried.Add(roundEvery)), rs.good.staff)
 	}
 	return good, rs.running
 }
 
-func (d *Desk) runRound(r *round, pause time.Duration) {
+func (d *Desk) runRound(r *round, pause time.Duration, known staff) {
 	time.Sleep(pause)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	began := time.Now()
-	r.err = d.pull(ctx)
+	found, err := d.pull(ctx, known)
 
 	rs := &d.rounds
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	rs.tried = began
-	if r.err == nil {
-		rs.good = began
+	if err == nil {
+		rs.good = findings{began, found}
 	}
+	r.err = err
 	rs.running = nil
 	close(r.done)
 }
@@ -126,25 +147,38 @@ func (d *Desk) keepCatchingUp(ctx context.Context) error {
 func (rs *rounds) noteAlone() {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.good = time.Now()
+	rs.good = findings{asOf: time.Now()}
 }
 
 func (rs *rounds) stayedUp() bool {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	return elapsed(rs.good) < unbroken
+	return elapsed(rs.good.asOf) < unbroken
 }
 
-// pull merges the other cells' copies of the staff into this cell's.
-func (d *Desk) pull(ctx context.Context) error {
+// pull merges the other cells' copies of the staff into this cell's, and returns the result. A cell
+// sends nothing if its copy is the known one, which an earlier round has saved here.
+//
+// Editors' messages wait whenever a round outlasts their check, so all its reads go side by side.
+func (d *Desk) pull(ctx context.Context, known staff) (staff, error) {
 	if d.retired() {
-		return errRetired
+		return nil, errRetired
 	}
-	here, err := d.staffHere(ctx)
-	if err != nil {
+	var here staff
+	var mark intake.Entry
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		here, err = d.staffHere(ctx)
 		return err
+	})
+	reads.Go(func() (err error) {
+		mark, err = d.node.Get(ctx, survivorKey)
+		return err
+	})
+	copies, missing := canvass(d, staffMethod, known.digest())
+	if err := reads.Wait(); err != nil {
+		return nil, err
 	}
-	copies, missing := canvass(d, staffMethod, here.digest())
 	news := staff{}
 	for _, theirs := range copies {
 		for key, value := range theirs {
@@ -156,9 +190,9 @@ func (d *Desk) pull(ctx context.Context) error {
 		}
 	}
 	if err := d.merge(ctx, news); err != nil {
-		return err
+		return nil, err
 	}
-	return d.enough(ctx, len(copies), missing)
+	return here, d.enough(ctx, mark, len(copies), missing)
 }
 
 // canvass asks the other cells. It returns when all have answered or failed, or soon after a
@@ -189,11 +223,7 @@ func canvass[In, Out any](d *Desk, method intake.Method[In, Out], question In) (
 func isMajority(others int, missing fanout.Silence) bool { return 1+others > len(missing) }
 
 // enough fails unless this cell may go on without the missing ones.
-func (d *Desk) enough(ctx context.Context, answered int, missing fanout.Silence) error {
-	mark, err := d.node.Get(ctx, survivorKey)
-	if err != nil {
-		return err
-	}
+func (d *Desk) enough(ctx context.Context, mark intake.Entry, answered int, missing fanout.Silence) error {
 	mark.Key = survivorKey
 	marked := mark.Value != nil
 	switch {
@@ -237,7 +267,11 @@ func (d *Desk) publishOver(ctx context.Context, key string, v any) error {
 func (d *Desk) push(ctx context.Context, news staff) error {
 	for d.cells.Several() {
 		saved, missing := canvass(d, mergeMethod, news)
-		err := d.enough(ctx, len(saved), missing)
+		mark, err := d.node.Get(ctx, survivorKey)
+		if err != nil {
+			return err
+		}
+		err = d.enough(ctx, mark, len(saved), missing)
 		if err == nil {
 			return nil
 		}

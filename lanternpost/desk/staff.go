@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/internal/fanout"
@@ -38,17 +39,21 @@ var (
 // staffHere returns this cell's copy, without the logins that have expired.
 func (d *Desk) staffHere(ctx context.Context) (staff, error) {
 	all := staff{}
-	for _, prefix := range []string{accountPrefix, attemptsPrefix, loginPrefix} {
+	var mu sync.Mutex
+	err := forEach(ctx, []string{accountPrefix, attemptsPrefix, loginPrefix}, func(ctx context.Context, prefix string) error {
 		for e, err := range d.node.Entries(ctx, prefix, "") {
 			if err != nil {
-				return nil, err
+				return err
 			}
 			if prefix != loginPrefix || d.now().Before(decoded[login](e.Value).Expires) {
+				mu.Lock()
 				all[e.Key] = e.Value
+				mu.Unlock()
 			}
 		}
-	}
-	return all, nil
+		return nil
+	})
+	return all, err
 }
 
 func (s staff) digest() []byte {
