@@ -3,6 +3,7 @@ package attack
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,14 +27,23 @@ const (
 )
 
 func runFlood(_ context.Context, s Setting) ([]Finding, error) {
-	flood := hostile.Flood{Hellos: 1800, Hashes: coreHashes, Length: 75 * time.Second}
+	// Much more would at times pass the 2,000 a second at which even the control is asked for work.
+	flood := hostile.Flood{Hellos: 1300, Hashes: coreHashes, Length: 75 * time.Second}
 	if s.Short { // it cannot be shorter than the time that it takes to notice an abandoned opening
 		flood = hostile.Flood{Admit: 200, Hellos: 40, Hashes: coreHashes / 100, Length: 23 * time.Second}
 	}
 	free := flood
 	free.Admit = boundless // which the door measures pressure by, so that it never asks for work
 	var with, without hostile.Flooded
-	if err := s.stages(func(t testnet.T) { with = flood.Mount(t) }, func(t testnet.T) { without = free.Mount(t) }); err != nil {
+	defended := func(t testnet.T) { with = flood.Mount(t) }
+	control := func(t testnet.T) { without = free.Mount(t) }
+	var err error
+	if s.Short {
+		err = s.stages(defended, control)
+	} else { // each takes five cores
+		err = errors.Join(s.stage(defended), s.stage(control))
+	}
+	if err != nil {
 		return nil, err
 	}
 	seats := float64(cmp.Or(flood.Admit, defaultSeats))

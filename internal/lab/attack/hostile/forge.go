@@ -155,7 +155,9 @@ func (f *forger) babble(kind int) {
 	case 1:
 		f.post(content)
 	case 2:
-		f.post(envelop(kindHello, session.ID(noise(len(f.id))), content))
+		id := f.id
+		rand.Read(id[:len(id)-1]) // the last byte names the cell, and must be right
+		f.post(envelop(kindHello, id, content))
 	case 3:
 		f.post(envelop(kindForward, f.id, content))
 	case 4:
