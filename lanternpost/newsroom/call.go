@@ -264,6 +264,10 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opPurge:
 		r.After, err = s.purge(req.After)
 	case opEvict:
+		if s.outside() {
+			s.Stage = stranger
+			s.dirty = true
+		}
 		if s.loitering() {
 			s.abort(reasonLoitered)
 		}

@@ -443,7 +443,7 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 			n.startSettling(r.Session, &h)
 		}
 		n.mu.Lock()
-		if delete(n.loiterers, r.Session); h.loitering() {
+		if delete(n.loiterers, r.Session); h.loitering() || h.outside() {
 			n.loiterers[r.Session] = h.Opened
 		}
 		n.mu.Unlock()

@@ -72,6 +72,9 @@ type head struct {
 // loitering reports that the session holds a seat, and no conversation that an editor could delete.
 func (h *head) loitering() bool { return h.Stage == mute || h.Stage == stranger }
 
+// outside reports that the session is returning, and has yet to be given a place in the line.
+func (h *head) outside() bool { return h.Stage == joining && h.Return && h.Queued == 0 }
+
 // filing reports that what arrives is filed. A new conversation has no history
 // to wait for, so its first words are filed at once.
 func (h *head) filing() bool { return h.Stage == live || h.Stage == joining && !h.Return }
