@@ -61,6 +61,16 @@ address has its own guesses at each account, familiar addresses have their own s
 one factor can lock an account. The first version left strangers a slot with no pace, and a small siege showed the desks at four cores,
 hashing guesses.
 
+## Returns, and what the siege showed
+
+A return copied a whole history for the price of an opening. A stranger's conversation now rests between returns, and the
+waiting is done outside its line: inside, it would have held up the editor who wanted to delete it. Those waiting sessions were then
+in no list, and a purge of 58,754 left two. They now count as idle.
+
+The first full siege gave no verdict, because 300 stalled handshakes of 16 KiB took the attacker's own uplink. The second met every limit but two
+([hostile.md](../docs/hostile.md)). The one still open is CPU: 1.06 cores a minute after the end, against 0.37 before. We
+suspected the sessions left behind, but a profile with 11,600 of them showed 0.03 cores. The spool's compaction is the next suspect.
+
 ## Purging
 
 Nothing tells a real tip from a flood's, so the command does not pretend to. By default it deletes only what holds no tip.
