@@ -43,6 +43,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
 - [inheriting](inheriting.md): each block is saved once, a successor inherits them all, and only a burst's trickle runs on a lease.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
+- [quick-takeover](quick-takeover.md): signs of life that touch no disk tell gone from slow; a takeover takes 0.5 s, and loading must give way to commits.
+- [overload](overload.md): a limit from cores and memory keeps p99 at 2.1 s with twice as many offered; slow commits close the line only after 30 s.
 - [surge](surge.md): a p99 of 20 s was not etcd, but a busy loop, the lab's retries and a shared machine; and a crowd of openings must be frugal.
 - [slow-machines](slow-machines.md): on a slower processor `newsday` went from 6.5 s to 1.8; under overload a burst queued behind its own commits.
 - [baseline](baseline.md): two plain copies give a p99 of 17 s on `newsday` at 16 blocks.

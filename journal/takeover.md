@@ -1,5 +1,7 @@
 # A takeover, timed from end to end
 
+This is the first design. [quick-takeover.md](quick-takeover.md) has the present one.
+
 **The problem.** When an intake node dies, its sessions must be served again within 4 s, and replies must flow
 within two round trips more, which is 10 s in all. Only the store's part had been timed
 ([group-commit.md](group-commit.md)).
