@@ -61,6 +61,9 @@ checkers from before and after wrote the same `report.json` and `report.html`, b
   twenty minutes every session of a one-cell run was followed, at the intake's expense, and nothing failed. It now goes by the first byte (823765a).
 - Promise 5 excused a stream while "the intake" had no majority. Counted over 24 nodes, a dead cell would have been no
   standstill at all. It is now judged for each cell, and a cell that is down excuses nobody else's sessions.
+- With two cells of three down for 25 s, one session "failed" that no source had. Its source had said hello to a cell that then died, and opened
+  in another; the first cell came back, found the twin, and ended it, as it should. The lab counted every `failed` line. It now leaves out one whose
+  ID its source gave up, before it had ever opened, for a cell in which it did open. Any other ID still counts, and so would a message in the twin.
 - 24 nodes on one shared disk all stall together. In the first two runs of `nation` at a hundredth, the desks of unrelated cells
   stood still at the same moment, for 14 and for 6 s, and p99 was 8.1 and 2.8 s. No promise broke. With the disks
   in memory, a run at a fiftieth had no such stall, and a p99 of 1.88 s.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -41,6 +42,41 @@ func TestEveryLineIsDealtToTheDistrictOfItsSession(t *testing.T) {
 	} {
 		if !slices.Equal(got[ev], want) {
 			t.Errorf("%s went to the districts %v, want %v", ev, got[ev], want)
+		}
+	}
+}
+
+func TestOnlyAHandshakeLeftForAnotherCellMayFailUncounted(t *testing.T) {
+	first := Event{Ev: Named, T: 1, Session: "s0", ID: "first", Cell: 1}
+	second := func(cell int) Event { return Event{Ev: Named, T: 3, Session: "s0", ID: "second", Cell: cell} }
+	open := func(t int64, cell int) Event { return Event{Ev: Open, T: t, Session: "s0", Cell: cell} }
+	failed := func(id string, again bool) Event { return Event{Ev: Failed, T: 9, Session: id, Again: again} }
+	for name, c := range map[string]struct {
+		events []Event
+		want   string
+	}{
+		"left for another cell":        {[]Event{first, second(2), open(4, 2), failed("first", false)}, Dropped},
+		"and found so on a disk":       {[]Event{first, second(2), open(4, 2), failed("first", true)}, Dropped},
+		"the session that it moved to": {[]Event{first, second(2), open(4, 2), failed("second", false)}, Failed},
+		"begun again in one cell":      {[]Event{first, second(1), open(4, 1), failed("first", false)}, Failed},
+		"left after it had opened":     {[]Event{first, open(2, 1), second(2), failed("first", false)}, Failed},
+		"never opened anywhere":        {[]Event{first, second(2), failed("first", false)}, Failed},
+		"claimed by nobody":            {[]Event{first, second(2), open(4, 2), failed("third", false)}, Failed},
+	} {
+		dir := t.TempDir()
+		w, err := Create(dir, "all")
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Write(c.events...)
+		var got []string
+		err = errors.Join(w.Close(), Merge(dir, dir), Read(dir, func(e *Event) {
+			if e.T == 9 {
+				got = append(got, e.Ev)
+			}
+		}))
+		if err != nil || !slices.Equal(got, []string{c.want}) {
+			t.Errorf("%s: got %v, want %s: %v", name, got, c.want, err)
 		}
 	}
 }

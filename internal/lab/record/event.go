@@ -51,6 +51,7 @@ const (
 	Link     = "link"     // Node, Nodes: an intake node had a connection with these
 	Sampled  = "sample"   // Node, Sample
 	Named    = "named"    // Session, ID, Cell: lines may give this ID for the session, and Merge puts its name there
+	Dropped  = "dropped"  // Session, which is an ID, and Node: a cell ended a handshake that its source had left for another cell
 	Crashed  = "crashed"  // Node, Why: a process failed with no fault to explain it
 	Clock    = "clock"    // Node, Offset, Doubt: how far a host's clock was ahead of the editors'
 )

@@ -48,6 +48,7 @@ func Merge(parts, dir string) (err error) {
 	m := &merger{
 		history: files[0], samples: files[1],
 		named: map[string]Event{}, names: map[string]string{}, found: map[fact]Event{}, knew: map[finding]int64{},
+		firstNamed: map[string]Event{}, opened: map[string]Event{},
 	}
 	if err := eachLine(parts, "", m.survey); err != nil {
 		return err
@@ -76,6 +77,9 @@ type merger struct {
 	names map[string]string // by ID
 	found map[fact]Event    // the earliest line marked Again, until it is written
 	knew  map[finding]int64 // when it was first made
+
+	firstNamed map[string]Event // each ID's earliest Named line
+	opened     map[string]Event // each session's earliest Open line
 }
 
 // A fact is what a line says, whoever wrote it and whenever.
@@ -95,26 +99,44 @@ func (e *Event) fact() fact { return fact{e.Ev, e.Session, e.Stream, e.From, e.S
 func saidAgain(line []byte) bool { return bytes.Contains(line, []byte(`"again":true`)) }
 
 func (m *merger) survey(line []byte) error {
-	if eventOf(line) != Named && !saidAgain(line) {
+	if eventOf(line) != Named && eventOf(line) != Open && !saidAgain(line) {
 		return nil
 	}
 	var e Event
 	if err := json.Unmarshal(line, &e); err != nil {
 		return err
 	}
+	if e.Ev == Open {
+		keepEarliest(m.opened, e.Session, e)
+		return nil
+	}
 	if e.Ev == Named {
+		keepEarliest(m.firstNamed, e.ID, e)
 		if e.T >= m.named[e.Session].T {
 			m.named[e.Session] = e
 		}
 		return nil
 	}
-	if first, ok := m.found[e.fact()]; !ok || e.T < first.T {
-		m.found[e.fact()] = e
-	}
+	keepEarliest(m.found, e.fact(), e)
 	if since, ok := m.knew[finding{e.fact(), e.Node}]; !ok || e.T < since {
 		m.knew[finding{e.fact(), e.Node}] = e.T
 	}
 	return nil
+}
+
+func keepEarliest[K comparable](events map[K]Event, key K, e Event) {
+	if first, ok := events[key]; !ok || e.T < first.T {
+		events[key] = e
+	}
+}
+
+// dropped reports whether a line is only a cell ending a handshake that its source had given up, and
+// then opened its session in another cell. That source never had this session, and nothing of its has failed.
+func (m *merger) dropped(e *Event) bool {
+	named, claimed := m.firstNamed[e.Session]
+	opened, hasOpened := m.opened[named.Session]
+	_, isLatest := m.names[e.Session]
+	return e.Ev == Failed && claimed && hasOpened && !isLatest && named.Cell != opened.Cell && named.T < opened.T
 }
 
 // copy passes a line on. What was found on a disk stands in for one line that
@@ -131,6 +153,10 @@ func (m *merger) copy(line []byte) error {
 		if err := json.Unmarshal(line, &e); err != nil {
 			return err
 		}
+		if m.dropped(&e) {
+			delete(m.found, e.fact())
+			return m.writeEvent(e)
+		}
 		if since, ok := m.knew[finding{e.fact(), e.Node}]; ok && since < e.T && e.Ev == Recv {
 			break // its writer was given what it already had, which is a second delivery
 		}
@@ -145,10 +171,15 @@ func (m *merger) copy(line []byte) error {
 func (m *merger) writeEvent(e Event) error {
 	var line bytes.Buffer
 	e.Again = false
+	to := m.history
+	if m.dropped(&e) {
+		e.Ev = Dropped
+		to = m.samples
+	}
 	if err := e.encode(json.NewEncoder(&line)); err != nil {
 		return err
 	}
-	return m.write(m.history, line.Bytes())
+	return m.write(to, line.Bytes())
 }
 
 // write puts a session's name in place of its ID.
