@@ -9,10 +9,6 @@ import (
 
 // cellOf gives the cell of an intake node, and zero for any other process.
 func (l *Layout) cellOf(name string) wick.Cell {
-	// A network that is only up has no cluster of its own: its user makes one from the intake's files.
-	if l.Scenario.Duration == 0 {
-		return 0
-	}
 	cell := slices.IndexFunc(l.Scenario.Network.CellNodes(), func(nodes []string) bool { return slices.Contains(nodes, name) })
 	return wick.Cell(max(cell, 0))
 }
