@@ -83,8 +83,11 @@ func (n *Newsroom) deleteParts(ctx, promptly context.Context, session wick.Sessi
 		}
 	}
 	if p.inSpool() {
-		return n.repeat(ctx, p.Spool, request{Op: opDrop, Prefix: partPrefix(p.Name)})
+		if err := n.repeat(ctx, p.Spool, request{Op: opDrop, Prefix: partPrefix(p.Name)}); err != nil {
+			return err
+		}
 	}
+	// The chore above is not enough: a session that has given up its last part is soon forgotten, and takes none.
 	if !p.Archived || n.deleteArchived(promptly, p.Name) == nil {
 		return nil
 	}

@@ -2,6 +2,8 @@ package newsroom
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"testing"
 
 	"example.org/wick"
@@ -124,5 +126,20 @@ func TestALateRefusalLosesToAJobThatReadTheLineAfterIt(t *testing.T) {
 	must.Get(n.call(ctx, session.ID(), request{Op: opQueue}))(t)
 	if err := n.refuse(ctx, session.ID(), seen); err != errMoved {
 		t.Errorf("the refusal gave %v", err)
+	}
+}
+
+// A session is forgotten once the archive has taken its last parts, and can then be given no chore.
+func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	n, _ := startWithHandlerPutOff(t)
+	n.cfg.Archive = Folder(t.TempDir())
+	must.Succeed(t, n.put(ctx, "minutes", 0, []byte("a part")))
+
+	forgotten, successor := wick.SessionID{1}, wick.SessionID{2}
+	must.Succeed(t, n.deleteParts(ctx, ctx, successor, &parts{Name: "minutes", Archived: true, Spool: forgotten}))
+	if _, err := n.cfg.Archive.Get(ctx, "minutes", 0); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the part is still in the archive: %v", err)
 	}
 }
