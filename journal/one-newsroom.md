@@ -51,6 +51,9 @@ stays in the view. A cell is now down when it lacks a majority there.
 That version also made nine reads one after another for each check of a sign-in, against two with one cell. Reads are slow just when the surge is on, and a check must be
 renewed within half a second or messages wait. A round's reads now go side by side, and checks are made from its result. This was reasoned, and not measured under load.
 
+`smoke` was run at three times its scale on two cells of three, with one node of cell 0 and two of cell 1 out for 20 s (376f762). Replies written in cell 0 meanwhile took 0.8 s at
+the median. The longest took 6.6 s when the nodes were killed, and 3.0 s when they were paused. Cell 1's waited for its return, and none was lost.
+
 ## The inbox
 
 Each cell returns its own page, and the asking desk merges them, up to the place where the first cell stopped looking. `BenchmarkInboxOfAMillion` runs 25 cells of one node,
