@@ -9,7 +9,9 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [tail-or-window](tail-or-window.md): a window code is no quicker than repeating the unacknowledged messages.
 - [supply](supply.md): the intake always takes the newest blocks and lets the oldest go, so a lost snapshot cannot stall it.
 - [supply-model](supply-model.md): spin finds no fault in 2.2 million states, and catches ten planted bugs of eleven.
-- [pacing](pacing.md): five rates; constant pacing must be a clock; congestion is loss beyond the network's own.
+- [pacing](pacing.md): a few public rates; constant pacing must be a clock; the first congestion test.
+- [uploads](uploads.md): 830 KiB/s up and 120 down through a third lost, and what each gain costs.
+- [congestion](congestion.md): the source chose the holds, so it can take them out, and read the queue from one packet.
 - [handshake](handshake.md): two HPKE encapsulations give forward secrecy and a post-quantum exchange in one round trip.
 - [stream-checksums](stream-checksums.md): offsets cannot show that an end has an old disk; a running CRC can.
 - [long-tail](long-tail.md): replies retry on news and not on timers, a crowd gives first aid, and a collapse of our own making.

@@ -1,5 +1,7 @@
 # Pacing, and telling loss from congestion
 
+The rates, the uploads and the congestion test below have since been replaced: see [uploads](uploads.md) and [congestion](congestion.md).
+
 **Levels.** 0.1, 2, 8, 24 and 80 packets a second. A source takes the lowest that clears its backlog
 in 3 s, and keeps it for an exponential time after the need has gone (5 s on average when talking).
 80 follows from the target: 128 KiB/s is 37 full symbols a second, and 62 with the loss and the
