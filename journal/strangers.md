@@ -58,8 +58,8 @@ One limit was shared by everyone, and five guesses from anywhere locked a name. 
 behind a proxy, and falls to anyone with many addresses. Checking the cheap code before the dear passphrase would let every real
 editor through any flood, but would also let someone who has the passphrase guess codes at the flood's rate. So each
 address has its own guesses at each account, familiar addresses have their own slot for Argon2, and only someone with
-one factor can lock an account. The first version left strangers a slot with no pace, and a small siege showed the desks at four cores,
-hashing guesses.
+one factor can lock an account. The first version left strangers a slot with no pace, and a small siege showed the desks at four cores.
+They now stretch two strangers' passphrases a second.
 
 ## Returns, and what the siege showed
 
