@@ -93,3 +93,18 @@ func FuzzParseHosts(f *testing.F) {
 		}
 	})
 }
+
+func TestANetworkThatIsOnlyUpMayHaveCells(t *testing.T) {
+	sc, err := scenario.Load("../../scenarios/newsday.toml", 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc.Network.Intake = 6
+	l, err := planUp(t.TempDir(), sc.Network)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cells := l.cells(); len(cells) != 2 {
+		t.Errorf("six intake nodes make %d cells", len(cells))
+	}
+}
