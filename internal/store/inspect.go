@@ -216,6 +216,9 @@ func readDatabase(cfg Config, path string) (db database, err error) {
 	}
 	defer file.Close()
 	err = file.View(func(tx *bbolt.Tx) error {
+		if info.Size() < tx.Size() { // the pages that are read below may all lie before the cut
+			db.damage = errors.New("its database is cut short")
+		}
 		meta := tx.Bucket(schema.Meta.Name())
 		members := tx.Bucket(schema.Members.Name())
 		records := tx.Bucket(schema.Key.Name())
