@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -96,14 +97,30 @@ func (a *Admin) Remove(ctx context.Context, address string) error {
 }
 
 func (a *Admin) change(ctx context.Context, verb, address string) error {
-	nodes := slices.DeleteFunc(a.working(ctx), func(via string) bool { return via == address })
-	if len(nodes) == 0 {
-		return ErrNobodyServes
+	via, err := a.awaitWorking(ctx, address)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	_, err := askJSON[none](ctx, a.peers, nodes[0], verb, address)
+	_, err = askJSON[none](ctx, a.peers, via, verb, address)
 	return err
+}
+
+// awaitWorking returns any working node but one, and sits out an election if need be.
+func (a *Admin) awaitWorking(ctx context.Context, except string) (string, error) {
+	deadline := time.Now().Add(electionPatience)
+	for {
+		for _, address := range a.working(ctx) {
+			if address != except {
+				return address, nil
+			}
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return "", ErrNobodyServes
+		}
+		time.Sleep(electionPatience / 30)
+	}
 }
 
 // working returns the nodes that serve, or would but for an unfinished restore.

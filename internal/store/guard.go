@@ -34,6 +34,9 @@ const (
 	pollTimeout = time.Second
 	// admitTimeout covers a change of leader and a few writes.
 	admitTimeout = 10 * time.Second
+	// electionPatience is how long an operator's command waits for a leader. An operator
+	// changes members just when one has died, and the dead one may have led.
+	electionPatience = 6 * time.Second
 	// complainEvery spaces the log's lines about one wait.
 	complainEvery = 10 * time.Second
 )

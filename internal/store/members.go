@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // maxMembers is five, and one on its way in before another leaves.
@@ -85,7 +86,11 @@ func (s *Store) invited(address string) bool {
 
 // probe commits a write. Once it returns, this node's copy is up to date.
 func (s *Store) probe(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*tryFor)
+	return s.probeFor(ctx, 2*tryFor)
+}
+
+func (s *Store) probeFor(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return s.persist(ctx, func(ctx context.Context) error { return s.write(ctx, putOp([]byte(probeKey), nil)) })
 }
@@ -125,7 +130,7 @@ func (s *Store) resign(ctx context.Context, except uint64) error {
 func (s *Store) add(ctx context.Context, address string) (none, error) {
 	s.admitMu.Lock()
 	defer s.admitMu.Unlock()
-	if err := errors.Join(checkAddress(address), s.probe(ctx)); err != nil {
+	if err := errors.Join(checkAddress(address), s.probeFor(ctx, electionPatience)); err != nil {
 		return none{}, err
 	}
 	if _, ok := s.memberAt(address); !ok && len(s.members()) >= maxMembers {
@@ -138,7 +143,7 @@ func (s *Store) add(ctx context.Context, address string) (none, error) {
 func (s *Store) remove(ctx context.Context, address string) (none, error) {
 	s.admitMu.Lock()
 	defer s.admitMu.Unlock()
-	if err := s.probe(ctx); err != nil {
+	if err := s.probeFor(ctx, electionPatience); err != nil {
 		return none{}, err
 	}
 	m, isMember := s.memberAt(address)

@@ -525,7 +525,9 @@ func TestACompactionIsSeenWhileItIsUnderWay(t *testing.T) {
 	for i := range 20_000 { // twenty of etcd's batches, with their pauses
 		ops = append(ops, s.encode(Change{Key: fmt.Sprint(i)}))
 	}
-	must.Succeed(t, s.write(ctx, ops...))
+	for batch := range slices.Chunk(ops, 1000) {
+		must.Succeed(t, s.write(ctx, batch...))
+	}
 	must.Get(s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev()}))(t)
 	for _, underWay := range []bool{true, false} {
 		for s.compacting() != underWay {
