@@ -79,11 +79,10 @@ const (
 )
 
 func (r *row) attention() attention {
-	fromSource := r.Count[lanternpost.FromSource] + r.Count[lanternpost.Upload]
 	switch {
 	case r.Spam:
 		return attentionSpam
-	case r.Seen || r.Entries > fromSource || len(r.Labels) > 0 || r.Assignee != "":
+	case r.TakenUp():
 		return attentionKept
 	case r.Entries == 0:
 		return attentionEmpty
@@ -253,18 +252,19 @@ func (d *Desk) purgeBatch(ctx context.Context, order purgeOrder, batch []*row) (
 }
 
 // purgeOne looks again first, since a purge takes minutes, in which an editor may have taken the
-// conversation up, or its source may have written for the first time.
+// conversation up, or its source may have written for the first time. The index is always a little
+// behind, and far behind after a pause, so the conversation's owner has the last word.
 func (d *Desk) purgeOne(ctx context.Context, p Purge, id lanternpost.ID) (gone bool, err error) {
 	r := d.index.row(id)
 	if !p.takes(r) {
 		return false, nil
 	}
+	var idleSince time.Time
 	if r.attention() == attentionEmpty && !p.Unread {
-		err = d.room.Expire(ctx, id, r.Active.Add(time.Nanosecond))
-	} else {
-		err = d.room.Expire(ctx, id, time.Time{})
+		idleSince = r.Active.Add(time.Nanosecond)
 	}
-	if errors.Is(err, newsroom.ErrNotFound) {
+	err = d.room.Discard(ctx, &r.Summary, idleSince)
+	if errors.Is(err, newsroom.ErrNotFound) || errors.Is(err, newsroom.ErrChanged) {
 		return false, nil
 	}
 	return err == nil, err

@@ -58,6 +58,31 @@ func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 	testnet.Eventually(t, "the idle session fails", func() bool { return idle.Err() != nil })
 }
 
+// A node that wakes from a pause goes on with its purge before its index has caught up.
+func TestAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
+	o := open(t)
+	ctx, room := t.Context(), o.Rooms[0]
+	purge := Purge{Window: Window{Until: time.Now().Add(time.Hour)}, Unread: true}
+	for name, changes := range map[string]struct{ before, after newsroom.Change }{
+		"labelled":       {after: newsroom.Change{Label: "city"}},
+		"no longer spam": {before: newsroom.Change{Spam: new(true)}, after: newsroom.Change{Spam: new(false)}},
+	} {
+		s := o.Begin()
+		s.Say("a tip")
+		must.Succeed(t, s.WaitSent(ctx))
+		must.Succeed(t, room.Change(ctx, s.ID, changes.before))
+		seen := must.Get(room.Look(ctx, s.ID))(t)
+		woken := &Desk{room: room, index: newIndex()}
+		woken.index.setSummary(seen.Session, &seen.Summary)
+		must.Succeed(t, room.Change(ctx, s.ID, changes.after))
+
+		gone := must.Get(woken.purgeOne(ctx, purge, s.ID))(t)
+		if _, err := room.Look(ctx, s.ID); gone || err != nil {
+			t.Errorf("%s: counted as gone: %v; looking at it: %v", name, gone, err)
+		}
+	}
+}
+
 func TestOnlyOperatorsAndAdministratorsPurge(t *testing.T) {
 	o := open(t)
 	purge := Purge{Window: Window{Since: o.now(), Until: o.now().Add(time.Hour)}}

@@ -36,11 +36,13 @@ var (
 	// ErrLargeBatch and ErrIDTaken are refusals of [Newsroom.Submit].
 	ErrLargeBatch = fmt.Errorf("a batch holds up to %d messages: send the rest once these are saved", MaxBatch)
 	ErrIDTaken    = errors.New("another message in this conversation has that id: send this one under a new id")
+	// ErrChanged is the refusal of [Newsroom.Discard].
+	ErrChanged = errors.New("the conversation has changed since it was chosen for deletion")
 
 	errMoved  = errors.New("the conversation is passing to a new session: try again")
 	errAbsent = errors.New("the session holds no conversation")
 	// refusals cross between nodes as their text.
-	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, lanternpost.ErrFull}
+	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull}
 )
 
 type op string
@@ -83,6 +85,7 @@ type request struct {
 	ID       lanternpost.ID    `json:",omitzero"`  // the conversation that is meant
 	Queued   int               `json:",omitempty"` // as the job that refuses saw it
 	Before   time.Time         `json:",omitzero"`
+	Regard   *regard           `json:",omitempty"` // as whoever discards the conversation saw it
 	Busy     bool              `json:",omitempty"` // why a return is refused
 	Home     *wick.Cell        `json:",omitempty"` // or the cell that it is sent to
 	Used     bool              `json:",omitempty"` // as the job that has it yield saw it
@@ -308,12 +311,23 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	case opChange:
 		err = s.change(*req.Change)
 	case opDelete:
-		if req.Before.IsZero() || s.Active.Before(req.Before) {
-			s.Stage, s.dirty = deleting, true
-			s.abort(reasonDeleted)
-		}
+		err = s.delete(req)
 	}
 	return err
+}
+
+// delete begins the conversation's deletion, if the request's conditions hold.
+func (s *step) delete(req request) error {
+	idle := req.Before.IsZero() || s.Active.Before(req.Before)
+	if req.Regard != nil && (!idle || *req.Regard != s.regard()) {
+		return ErrChanged
+	}
+	if idle {
+		s.Stage = deleting
+		s.dirty = true
+		s.abort(reasonDeleted)
+	}
+	return nil
 }
 
 func (s *step) submit(messages []Message) (positions []int, err error) {

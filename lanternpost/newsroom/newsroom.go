@@ -418,6 +418,27 @@ func (n *Newsroom) Expire(ctx context.Context, id lanternpost.ID, idleSince time
 	return n.settle(ctx, session)
 }
 
+// TakenUp reports that an editor has read, labelled, assigned or written in the conversation.
+func (s *Summary) TakenUp() bool {
+	fromSource := s.Count[lanternpost.FromSource] + s.Count[lanternpost.Upload]
+	return s.Seen || s.Entries > fromSource || len(s.Labels) > 0 || s.Assignee != ""
+}
+
+// A regard is what editors have made of a conversation.
+type regard struct{ Spam, TakenUp bool }
+
+func (s *Summary) regard() regard { return regard{s.Spam, s.TakenUp()} }
+
+// Discard is Expire for a conversation that was chosen by a summary from Watch, which may be old. It gives
+// [ErrChanged] if that is not idle, or if editors have since taken it up or changed its mark as spam.
+func (n *Newsroom) Discard(ctx context.Context, seen *Summary, idleSince time.Time) error {
+	_, session, err := n.askHere(ctx, seen.ID, request{Op: opDelete, Before: idleSince, Regard: new(seen.regard())})
+	if err != nil {
+		return err
+	}
+	return n.settle(ctx, session)
+}
+
 // Holds reports whether this node's own cell has a conversation.
 func (n *Newsroom) Holds(ctx context.Context, id lanternpost.ID) (bool, error) {
 	_, _, err := n.askHere(ctx, id, request{Op: opLook})
