@@ -70,7 +70,22 @@ checkers from before and after wrote the same `report.json` and `report.html`, b
 - At first every district's editors signed in to every cell. Those 256 sign-ins, each a passphrase to hash, were not done by the end of a
   60 s warm-up on a busy machine, and the first replies waited 7 s. Editors now sign in once, each district's at a different cell.
 
+Every run so far was on one shared machine, at a load of 100 to 200 on 32 cores. No promise broke in any. Those of `nation` had fewer relays and gateways
+and a shorter warm-up than its file; the last three had their disks in memory.
+
+| run | seed | reply p99 | desk p50 | exit |
+| --- | --- | --- | --- | --- |
+| `nation` at 0.01 | 1 | 8.14 s | 11 ms | 3 |
+| the same, in districts | 2 | 2.81 s | 16 ms | 3 |
+| at 0.02, a sign-in for each cell | 3 | 1.88 s | 22 ms | 3: a hold of 0.49 s |
+| one sign-in, checked across the cells | 4 | 3.79 s | 544 ms | 3 |
+| the same, with that check's reads side by side (376f762) | 5 | 1.96 s | 43 ms | 0 |
+
+The machine was also less busy in the last run, so the gain is not all that commit's. A check of a sign-in holds for a second, so a slow round over the cells delays every
+message. `desk_wait_s` is the figure to watch at full size. `bad-disks` on two cells and the tests' `every-fault` on three both exited 0. With two cells of three down for 25 s,
+the third cell's replies had a p99 of 2.5 s.
+
 ## Not done
 
-Processes' samples all go to the first district's judge. Editors write only to desks in a conversation's own cell, so the lab does
+Nothing here has run at full size, or on more than one machine. Processes' samples all go to the first district's judge. Editors write only to desks in a conversation's own cell, so the lab does
 not load the path through another cell's desk. A fault cannot name a cell.

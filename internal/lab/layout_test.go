@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/lab/scenario"
@@ -106,5 +107,16 @@ func TestANetworkThatIsOnlyUpMayHaveCells(t *testing.T) {
 	}
 	if cells := l.cells(); len(cells) != 2 {
 		t.Errorf("six intake nodes make %d cells", len(cells))
+	}
+}
+
+func TestANetworkThatIsOnlyUpTakesAnyNumberOfIntakeNodes(t *testing.T) {
+	network := scenario.Network{Relays: [3]int{1, 1, 1}, Gateways: 1, Authorities: 1, Intake: 4, KeyLifetime: time.Hour}
+	l, err := NewLayout(t.TempDir(), &scenario.Scenario{Network: network}, thisMachine())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cells := l.cells(); len(cells) != 1 {
+		t.Errorf("four nodes make the cells %v", cells)
 	}
 }

@@ -29,9 +29,10 @@ func (n *Network) Cells() int {
 	return 0
 }
 
-// CellNodes names the intake nodes of each cell.
+// CellNodes names the intake nodes of each cell. A number that no scenario may have, such as the
+// four of a network that is only up, makes one cell.
 func (n *Network) CellNodes() [][]string {
-	return slices.Collect(slices.Chunk(n.Nodes(Intake), n.Intake/n.Cells()))
+	return slices.Collect(slices.Chunk(n.Nodes(Intake), n.Intake/max(1, n.Cells())))
 }
 
 // Check reports whether real nodes would start on this network, and if not, which key of [network]
