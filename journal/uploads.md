@@ -63,3 +63,7 @@ It was 40 at 817f1e4. The budget is unchanged. It falls to 24 blocks a second af
 | supplies ahead of a download | None in blocks: `hoard` still gets 4,095 a minute. With racing it drives the source to 16 packets a second over ten seconds, where it was 8.6. |
 
 `constant` pacing is as it was: `watcher` and `phase` stay at chance, and an upload goes at 5 KiB/s.
+
+`outage` seemed to improve: uploading sessions gave a paused gateway away with an AUC of 0.67, not 1. But its document now ended before the outage began.
+Begun later, it gives 1 again. `budgets` and `flood` hold. Both had first failed when confined to eight threads of a very busy machine: honest replies
+took 9.6 s at p99, against 1.98 without that limit, and the flood was too weak for its control. `siege` has not been run with the new rates, which its uploaders use.

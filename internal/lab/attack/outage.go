@@ -128,7 +128,7 @@ func nothingMore() []int { return nil }
 func idling(*world) func() []int { return nothingMore }
 
 func uploading(w *world) func() []int {
-	w.upload(3 << 20)
+	w.at(outageAt-2, func() { w.upload(3 << 20) }) // it takes less than ten seconds
 	return nothingMore
 }
 
