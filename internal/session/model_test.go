@@ -52,6 +52,15 @@ var (
 		w.crash(gatewayTier, w.rand.Perm(w.gateways), time.Second, 6*time.Second)
 		w.isolate(w.uniform(6*time.Second, 9*time.Second))
 	}}
+	// All but one relay of each layer fail, some silently. Then the middle layer has none for a while.
+	oneRelayLeft = fault{20 * time.Second, func(w *world) {
+		for layer := range gatewayTier {
+			failing := w.rand.Perm(w.relays - 1)
+			w.crash(layer, failing[:10], 4*time.Second, 110*time.Second)
+			w.crash(layer, failing[10:], time.Second, 110*time.Second)
+		}
+	}}
+	noRelayLeft    = fault{60 * time.Second, func(w *world) { w.crash(1, []int{w.relays - 1}, time.Second, 26*time.Second) }}
 	intakesRestart = fault{110 * time.Second, func(w *world) { w.restartIntake(8 * time.Second) }}
 )
 
@@ -64,6 +73,7 @@ func models() map[string]model {
 		"newsday-dense": {conditions: lossy(), sessions: 2000, bursts: 20, surged: 0.2, faults: []fault{relaysFail}},
 		"worst-minute":  {conditions: lossy(), sessions: 40000, bursts: 100, surged: 0.05, faults: []fault{relaysFail, machinesDie}},
 		"blackout":      {conditions: lossy(), sessions: 40000, bursts: 100, faults: []fault{gatewaysRestart, intakesRestart}},
+		"last-relay":    {conditions: lossy(), sessions: 4000, bursts: 10, faults: []fault{oneRelayLeft, noRelayLeft}},
 		"sixteen":       {conditions: tight, sessions: 8000, bursts: 30, surged: 0.05},
 		"crowded":       {conditions: lossy(), sessions: 2000, bursts: 30},
 	}
@@ -110,6 +120,18 @@ func TestNewsdayStaysInItsBands(t *testing.T) {
 				t.Errorf("seed %d: %s is %.4g, outside %v", seed, name, got, band)
 			}
 		}
+	}
+}
+
+// The first outage's aid goes unanswered for a few sources, and lapses just as the second ends.
+func TestASecondOutageGetsFirstAidToo(t *testing.T) {
+	if *seeds < usualSeeds {
+		t.Skip("this is a short run")
+	}
+	t.Parallel()
+	const outage, resumption = 26, 18 // seconds
+	if slowest := models()["last-relay"].run(t, 3<<32)["max"]; slowest > outage+resumption {
+		t.Errorf("a reply took %.0f s", slowest)
 	}
 }
 

@@ -178,15 +178,15 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 func (s *Supplier) SetNetwork(now time.Time, net Network) {
 	old := s.net
 	s.net = net
-	if s.impatient && Survival(old, net) < hopeless {
-		s.impatient = false // this is a new outage, which calls for first aid again
-	}
 	for i := range s.routes {
 		r := &s.routes[i]
 		r.dead = r.dead || !net.Accepts(r.relays[0]) || !net.Accepts(r.relays[1]) || !net.Accepts(r.relays[2])
 	}
 	if old == nil {
 		return
+	}
+	if Survival(old, net) < hopeless {
+		s.beginOutage()
 	}
 	if net.Expiry().After(old.Expiry()) {
 		// The new epoch has just begun. Going by the source's time of day instead would
@@ -225,8 +225,14 @@ func (s *Supplier) Resend() { s.patientUntil = time.Time{} }
 func (s *Supplier) Renew(now time.Time, spread time.Duration) {
 	s.renewal.at = when.Earliest(s.renewal.at, s.within(now, spread))
 	s.renewal.below = s.credentials.next
-	s.impatient = false
+	s.beginOutage()
 	s.homes = nil
+}
+
+// beginOutage forgets the last outage's first aid. That it goes unanswered says nothing of the next's.
+func (s *Supplier) beginOutage() {
+	s.patientUntil = time.Time{}
+	s.impatient = false
 }
 
 func (s *Supplier) within(now time.Time, spread time.Duration) time.Time {
