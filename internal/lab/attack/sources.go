@@ -27,12 +27,14 @@ const (
 )
 
 func runFlood(_ context.Context, s Setting) ([]Finding, error) {
-	// Much more would at times pass the 2,000 a second at which even the control is asked for work.
-	flood := hostile.Flood{Hellos: 1300, Hashes: coreHashes, Length: 75 * time.Second}
+	// With much more, the control would at times pass the 2,000 a second at which any opening costs work.
+	const controlHellos = 1300
+	flood := hostile.Flood{Hellos: 1800, Hashes: coreHashes, Length: 75 * time.Second}
 	if s.Short { // it cannot be shorter than the time that it takes to notice an abandoned opening
 		flood = hostile.Flood{Admit: 200, Hellos: 40, Hashes: coreHashes / 100, Length: 23 * time.Second}
 	}
 	free := flood
+	free.Hellos = min(flood.Hellos, controlHellos)
 	free.Admit = boundless // which the door measures pressure by, so that it never asks for work
 	var with, without hostile.Flooded
 	defended := func(t testnet.T) { with = flood.Mount(t) }
