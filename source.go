@@ -201,7 +201,7 @@ func (s *source) follow(now time.Time) {
 		return
 	}
 	var mailboxes []supply.Mailbox
-	for _, box := range s.port.Mailboxes() {
+	for _, box := range s.port.StockMailboxes() {
 		mailboxes = append(mailboxes, supply.Mailbox{Gateway: box.Gateway, Mailbox: box.Name})
 	}
 	s.mailboxes = len(mailboxes)

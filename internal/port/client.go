@@ -142,10 +142,20 @@ func (c *Client) Current(now time.Time) bool { return c.follower.Current(now) }
 func (c *Client) Mailboxes() []Mailbox {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var boxes []Mailbox
-	for _, g := range c.inUse() {
+	return c.mailboxesAt(c.inUse())
+}
+
+// StockMailboxes is Mailboxes for blocks that will be kept, and may name a gateway that is about to connect.
+func (c *Client) StockMailboxes() []Mailbox {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.mailboxesAt(c.collecting(time.Now()))
+}
+
+func (c *Client) mailboxesAt(guards []*guard) (boxes []Mailbox) {
+	for _, g := range guards {
 		ref, _ := working(c.View(), g.gateway.Identity)
-		boxes = append(boxes, Mailbox{ref, g.line.mailbox})
+		boxes = append(boxes, Mailbox{ref, g.mailbox})
 	}
 	return boxes
 }

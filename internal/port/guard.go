@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
+	"example.org/wick/sphinx"
 )
 
 const (
@@ -39,13 +40,16 @@ var errWithholds = errors.New("its directory is far behind that of the other gat
 type guard struct {
 	c       *Client
 	gateway directory.Peer
+	mailbox sphinx.Mailbox
 	absence Absence
 
 	cancel context.CancelFunc // ends the goroutine that keeps the link; nil while the link is not wanted
 	line   *attachment        // nil while there is no link
 
 	serving     bool      // it is connected, and in the view
+	upSince     time.Time // when it last began to serve
 	hasServed   bool      // since the Client started
+	hasFailed   bool      // a dial or a link, since the Client started
 	downSince   time.Time // zero unless it is known to be down
 	blocksUntil time.Time // by when all the blocks made for it will have expired
 }
@@ -67,7 +71,11 @@ func (g *guard) review(v *directory.View, now time.Time) {
 		g.line = nil
 	}
 	_, listed := working(v, g.gateway.Identity)
+	wasServing := g.serving
 	g.serving = listed && g.line != nil
+	if g.serving && !wasServing {
+		g.upSince = now
+	}
 	g.hasServed = g.hasServed || g.serving
 
 	// A standby that is not being dialled is judged by the view alone.
@@ -125,6 +133,7 @@ func (g *guard) run(ctx context.Context) {
 			lost = time.Now()
 		}
 		g.c.mu.Lock()
+		g.hasFailed = true
 		g.c.review(time.Now())
 		g.c.mu.Unlock()
 		select {
@@ -163,14 +172,18 @@ func (g *guard) connect(ctx context.Context) *attachment {
 	return nil
 }
 
+// hello gives each gateway a mailbox of its own, so that two cannot match theirs up.
+func (c *Client) hello(gateway directory.Peer) mix.Hello {
+	secret := sha256.Sum256(slices.Concat(c.secret[:], gateway.Identity[:]))
+	return mix.Hello{Secret: secret, Padded: c.cfg.Padded, Shift: c.shift}
+}
+
 // attach returns nil unless gateway answers with a directory that is not far behind.
 func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment {
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
-	// Each gateway sees a mailbox of its own, so that two cannot match theirs up.
-	hello := mix.Hello{Secret: sha256.Sum256(append(c.secret[:], gateway.Identity[:]...)), Padded: c.cfg.Padded, Shift: c.shift}
 	began := time.Now()
-	line, err := dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, hello)
+	line, err := dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, c.hello(gateway))
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { line.Close() })()
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}

@@ -70,7 +70,9 @@ func (c *Client) enlist(peer directory.Peer, now time.Time) {
 	if len(c.sample) == sampleSize || c.sampled(peer) {
 		return
 	}
-	c.sample = append(c.sample, &guard{c: c, gateway: peer, absence: c.cfg.Absences[peer.Identity], downSince: now})
+	hello := c.hello(peer)
+	g := &guard{c: c, gateway: peer, mailbox: hello.Mailbox(), absence: c.cfg.Absences[peer.Identity], downSince: now}
+	c.sample = append(c.sample, g)
 	c.unsaved = true
 }
 
@@ -125,6 +127,29 @@ func (c *Client) inUse() []*guard {
 		}
 	}
 	return guards
+}
+
+// collecting returns the gateways that blocks are to be made for: those in use, as a rule.
+//
+// At the start, or when both first choices restart, one link is up a moment before the other, and in
+// that moment the source makes its stock. If every block were for that one gateway, they could all
+// die with it. So the other counts too for a few seconds, if it is likely to follow.
+func (c *Client) collecting(now time.Time) []*guard {
+	inUse := c.inUse()
+	if len(inUse) != 1 || len(c.sample) < firstChoices || now.Sub(inUse[0].upSince) > shortOutage {
+		return inUse
+	}
+	for _, g := range c.sample[:firstChoices] {
+		_, listed := working(c.View(), g.gateway.Identity)
+		unreachable := g.hasFailed && !g.hasServed
+		if !listed || unreachable {
+			return inUse
+		}
+	}
+	if !slices.Contains(c.sample[:firstChoices], inUse[0]) {
+		return inUse
+	}
+	return c.sample[:firstChoices]
 }
 
 func (c *Client) standbyNeeded(now time.Time, inUse int) bool {

@@ -173,3 +173,21 @@ func TestShortNetworkFileIsMadeUpFromTheRoster(t *testing.T) {
 		}
 	})
 }
+
+func TestASourceWithOneLinkBackMakesBlocksForBoth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.after(time.Minute)
+		w.stop("a:1", "b:1")
+		w.after(2 * time.Second)
+		w.restart("b:1")
+		w.uses(t, "just after one is back", w.after(3*time.Second), 1)
+		if boxes := w.client.StockMailboxes(); len(boxes) != 2 {
+			t.Errorf("it makes blocks for %d gateways", len(boxes))
+		}
+		w.after(2 * shortOutage)
+		if boxes := w.client.StockMailboxes(); !slices.Equal(boxes, w.client.Mailboxes()) {
+			t.Errorf("it still makes blocks for a gateway that never followed: %v", boxes)
+		}
+	})
+}

@@ -222,11 +222,17 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	if p.supply != nil {
 		s.review(now, net)
 		s.discarded(s.stock.Revoke(p.supply, net))
-		if p.supply.Kind != supply.Probe || s.stock.Short() {
+		if p.supply.Kind != supply.Probe || s.wantsProbe() {
 			s.take(now, net, p.supply)
 		}
 	}
 	return nil
+}
+
+// wantsProbe reports whether blocks that were sent on the off chance are worth a write. A stock
+// that looks full may all be for a gateway that has gone, so bytes that wait are reason enough then.
+func (s *Intake) wantsProbe() bool {
+	return s.stock.Short() || s.stock.Doubted() && !s.Streams.Idle()
 }
 
 // review discards the blocks that are known to be dead.

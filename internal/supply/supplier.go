@@ -92,6 +92,12 @@ type Supplier struct {
 	doubted      Number  // a gateway has been lost since the blocks below this were made
 	gatewaysLeft float64 // the share that has outlived the oldest block that counts
 
+	// lone is the last run of blocks that were all made for one gateway, for want of a second.
+	lone struct {
+		gateway sphinx.Ref
+		run
+	}
+
 	stale   Number           // blocks below this no longer count, though they may still work
 	homes   []sphinx.Mailbox // those of the first supply since the last renewal
 	renewal struct {
@@ -197,6 +203,30 @@ func (s *Supplier) SetNetwork(now time.Time, net Network) {
 		s.ageing.until = now.Add(left - when.Stretch(lastCall, net.Hold()))
 	}
 	s.followGateways(now, surviving(old, net, gateways))
+	if s.stranded() {
+		s.Renew(now, 0)
+	}
+}
+
+// noteLone records a supply whose blocks were all made for one gateway.
+func (s *Supplier) noteLone(gateway sphinx.Ref, blocks run) {
+	if s.lone.gateway.Node != gateway.Node || s.lone.to != blocks.from {
+		s.lone.from = blocks.from
+	}
+	s.lone.gateway = gateway
+	s.lone.to = blocks.to
+}
+
+// stranded reports that blocks which still count were all made for a gateway that has gone. Round
+// after round would be spent on them. So the intake could tell whose gateway it was even if the
+// source kept quiet.
+func (s *Supplier) stranded() bool {
+	if s.net.Accepts(s.lone.gateway) {
+		return false
+	}
+	return slices.ContainsFunc(s.routes, func(r route) bool {
+		return r.number >= s.lone.from && r.number < s.lone.to && s.counts(r)
+	})
 }
 
 // followGateways takes the share of the gateways that a new view has kept.
@@ -291,6 +321,9 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind, mailboxes []
 	var err error
 	if supply.Blocks, err = s.mint.NewBlocks(specs); err != nil {
 		return nil, nil
+	}
+	if len(mailboxes) == 1 {
+		s.noteLone(mailboxes[0].Gateway, run{supply.First, s.credentials.next})
 	}
 	if kind != Probe {
 		s.shipments = append(s.shipments, shipment{run{supply.First, s.credentials.next}, now})

@@ -283,6 +283,21 @@ func TestStockIsRenewedOnceAllItsGatewaysAreReplaced(t *testing.T) {
 	}
 }
 
+func TestLosingOneGatewayRenewsOnlyAStockThatHadNoOther(t *testing.T) {
+	mine := Mailbox{Gateway: sphinx.Ref{Node: 4 * gateways}}
+	other := Mailbox{Gateway: sphinx.Ref{Node: 4*gateways + 1}}
+	for _, mailboxes := range [][]Mailbox{{mine}, {mine, other}} {
+		p := newPair(8)
+		supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, Prompt, mailboxes)
+		p.take(supply)
+		p.report()
+		p.SetNetwork(p.now, &network{down: []sphinx.NodeID{mine.Gateway.Node}})
+		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (len(mailboxes) == 1) {
+			t.Errorf("having had %d gateways, the source wants %d blocks at once", len(mailboxes), need.Blocks)
+		}
+	}
+}
+
 func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
 	for phase := range 200 {
 		p := newPair(8)
