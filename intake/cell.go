@@ -68,6 +68,19 @@ func (nb *neighbours) close() {
 // Cell returns the cell that this node is in.
 func (n *Node) Cell() wick.Cell { return n.cfg.Cell }
 
+// Accepted returns when the service answered the opening of a step's session, in the network's time. It
+// is zero once only the session's records are left.
+//
+// A source may give up an opening and move to another cell, with early bytes still on their way to the
+// first. Those can arrive at any time, but the opening that it gave up was always accepted earlier.
+func Accepted(tx *wick.Tx) time.Time {
+	machine := residentOf(tx).machine
+	if machine == nil {
+		return time.Time{}
+	}
+	return machine.Accepted()
+}
+
 // Cells returns the service's cells in order: this node's own, and those that are down, but none
 // that is retired. It follows the authorities' roster, and never waits.
 func (n *Node) Cells() []CellInfo {

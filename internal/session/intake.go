@@ -71,6 +71,8 @@ type Intake struct {
 	since   time.Time     // when it was accepted or taken over; once it is over, when it ended
 	hold    time.Duration // the network's, from the first Flush on
 
+	accepted time.Time // when its hello was answered, in the network's time
+
 	sent    uint64 // flights of replies, which numbers them
 	count   count
 	arrived uint64  // packets of this life
@@ -106,6 +108,7 @@ func Accept(now time.Time, net supply.Network, config *IntakeConfig, hello *Hell
 		return nil, err
 	}
 	s.life = hello.life
+	s.accepted = time.UnixMilli(config.networkTime(now).UnixMilli()) // as it is saved
 	s.saveSecrets()
 	s.Hello(now, net, hello)
 	return s, nil
@@ -116,6 +119,7 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	s := newIntake(now, config, id)
 	secrets := wire.NewReader(lookup(entries, keySecrets))
 	s.keys.parse(secrets)
+	s.accepted = time.UnixMilli(int64(secrets.Uint()))
 	if secrets.More() {
 		s.welcome = bytes.Clone(secrets.Bytes(welcomeEncSize))
 	}
@@ -133,7 +137,9 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 }
 
 func (s *Intake) saveSecrets() {
-	s.changes, s.dirty = append(s.changes, Change{Key: keySecrets, Value: append(s.keys.append(nil), s.welcome...)}), true
+	secrets := wire.AppendUints(s.keys.append(nil), uint64(s.accepted.UnixMilli()))
+	s.changes = append(s.changes, Change{Key: keySecrets, Value: append(secrets, s.welcome...)})
+	s.dirty = true
 }
 
 func (s *Intake) appendState(b []byte) []byte {
@@ -142,6 +148,9 @@ func (s *Intake) appendState(b []byte) []byte {
 
 // Confirmed reports whether the source has shown that it has the session's keys.
 func (s *Intake) Confirmed() bool { return s.welcome == nil }
+
+// Accepted returns when the session's hello was answered, in the network's time.
+func (s *Intake) Accepted() time.Time { return s.accepted }
 
 // Stock returns the number of blocks held.
 func (s *Intake) Stock() int { return s.stock.Len() }

@@ -101,6 +101,7 @@ type response struct {
 	Positions []int               `json:",omitempty"`
 	Head      *head               `json:",omitempty"`
 	Status    wick.Status         `json:",omitzero"`
+	Accepted  time.Time           `json:",omitzero"` // see [intake.Accepted]
 	// After is the last key that was removed, if there may be more.
 	After string `json:",omitempty"`
 }
@@ -253,6 +254,7 @@ func (s *step) serve(req request, r *response) (err error) {
 		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
+		r.Accepted = intake.Accepted(s.tx)
 	case opQueue:
 		err = s.queue()
 	case opSeal:

@@ -43,9 +43,10 @@ func (n *Newsroom) Cells() *fanout.Cells { return n.cells }
 
 // A claim is a cell's word that it has a conversation. Rarely two cells have one: see twins.go.
 type claim struct {
-	Session wick.SessionID
-	Opened  time.Time
-	Used    bool
+	Session  wick.SessionID
+	Opened   time.Time
+	Accepted time.Time
+	Used     bool
 }
 
 // used reports that the source has done more than say hello. Once true, it stays so.
@@ -61,12 +62,13 @@ func (c *claim) beats(other *claim) bool {
 		return c != nil
 	case c.Used != other.Used:
 		return c.Used
-	case c.Opened.Equal(other.Opened):
-		return c.Session.Cell() < other.Session.Cell()
-	case c.Used:
+	case c.Used && !c.Opened.Equal(other.Opened):
 		return c.Opened.Before(other.Opened) // as in one cell, the first to begin keeps it
+	case !c.Used && !c.Accepted.Equal(other.Accepted):
+		// The source gave up on the earlier one. Opened would not do: a cell that wakes from a pause reads old hellos late.
+		return c.Accepted.After(other.Accepted)
 	}
-	return c.Opened.After(other.Opened) // the source gave up on the earlier one
+	return c.Session.Cell() < other.Session.Cell()
 }
 
 // claimHere returns this cell's claim to a conversation, or nil.
@@ -84,7 +86,7 @@ func (n *Newsroom) claimHere(ctx context.Context, id lanternpost.ID) (*claim, er
 				return nil, err
 			}
 			if err == nil && r.Head.ID == id && (r.Head.filing() || r.Head.Stage == sealed) {
-				return &claim{Session: session, Opened: r.Head.Opened, Used: r.Head.used()}, nil
+				return &claim{Session: session, Opened: r.Head.Opened, Accepted: r.Accepted, Used: r.Head.used()}, nil
 			}
 		}
 		searched = l.sessions

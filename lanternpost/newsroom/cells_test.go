@@ -18,6 +18,7 @@ import (
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -179,6 +180,37 @@ func TestTwoCellsWithOneCodename(t *testing.T) {
 	back = openIn(r, 0, twice, true)
 	must.Succeed(t, back.WaitReady(ctx))
 	agree(t, r.Rooms[0], back, []string{"first"}, []string{"to the first"})
+}
+
+// A cell that wakes from a pause reads the hellos of sources that have since moved to another.
+func TestAHelloThatIsReadLateEndsNoLiveSession(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := t.Context()
+	var hello format.Hello
+	dial := func(cell wick.Cell) *wick.Session {
+		session := must.Get(wick.Dial(ctx, r.Address, wick.Config{Network: r.Network, Dir: t.TempDir(), Key: [32]byte{1}, Cell: &cell}))(t)
+		t.Cleanup(func() { session.Close() })
+		return session
+	}
+	greet := func(session *wick.Session) {
+		chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+		must.Get(chat.Write(format.Encode(hello)))(t)
+		room := r.Rooms[session.ID().Cell()]
+		testnet.Eventually(t, "its cell has it", func() bool { return must.Get(room.Holds(ctx, hello.Proof.ID()))(t) })
+	}
+	givenUp := dial(0)
+	live := dial(1)
+	greet(live)
+	greet(givenUp)
+
+	r.Restart(0) // the order of the openings must outlast that
+	watch(t, r.Rooms[0])
+	watch(t, r.Rooms[1])
+	testnet.Eventually(t, "one has yielded", func() bool { return givenUp.Err() != nil || live.Err() != nil })
+	if err := live.Err(); err != nil {
+		t.Errorf("the session that the source moved to: %v", err)
+	}
 }
 
 var cellState = intake.Method[fanout.None, cells.State](cells.MethodState)
