@@ -30,8 +30,9 @@ const (
 	maxParked = 1024
 	parkFor   = 5 * time.Second
 
-	// A new directory goes to sweepBatch sources a tick, so that packets keep moving.
-	sweepBatch = 512
+	// A new directory goes to sweepBatch sources a tick, or about 10,000 a second. A faster burst
+	// can overflow the machine's own queue, and every link that loses its part stalls until TCP repeats it.
+	sweepBatch = 192
 )
 
 // A gateway is used only on its mixer's goroutine, but for edition.
