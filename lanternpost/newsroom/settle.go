@@ -105,12 +105,12 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 		return n.refuse(ctx, session, h)
 	}
 	if place == len(l.sessions) {
-		busy, err := n.lineIsBusy(ctx, l)
+		busy, atLeast, err := n.lineIsBusy(ctx, l)
 		if err != nil {
 			return err
 		}
 		if busy {
-			return n.waitOutside(ctx, session, h)
+			return n.waitOutside(ctx, session, h, atLeast)
 		}
 		if err := n.enqueue(ctx, session, l); err != nil {
 			return err

@@ -91,25 +91,31 @@ func (h *head) rest() time.Duration {
 	return time.Duration(history/copyRate) * time.Second
 }
 
-// lineIsBusy reports whether a further session must wait outside a conversation's line.
-func (n *Newsroom) lineIsBusy(ctx context.Context, l line) (bool, error) {
+// lineIsBusy reports whether a further session must wait outside a conversation's line, and if so,
+// the least that it would have to wait.
+func (n *Newsroom) lineIsBusy(ctx context.Context, l line) (busy bool, atLeast time.Duration, err error) {
 	if len(l.sessions) == 0 || len(l.sessions) == maxLine {
-		return len(l.sessions) == maxLine, nil
+		return len(l.sessions) == maxLine, 0, nil
 	}
 	first, err := n.call(ctx, l.sessions[0], request{Op: opStage})
 	if err == errAbsent {
-		return false, nil
+		return false, 0, nil
 	}
 	if err != nil {
-		return false, err
+		return false, 0, err
 	}
 	rest := first.Head.rest()
-	return rest > 0 && (len(l.sessions) > 1 || n.now().Sub(first.Head.Returned) < rest), nil
+	if rest > 0 && len(l.sessions) == 1 { // otherwise a return is under way, and its whole rest is to come
+		rest -= n.now().Sub(first.Head.Returned)
+	}
+	return rest > 0, rest, nil
 }
 
-// waitOutside has a returning session's job tried again, or gives up on the session.
-func (n *Newsroom) waitOutside(ctx context.Context, session wick.SessionID, h *head) error {
-	if n.now().Sub(h.Opened) < longestOutside {
+// waitOutside has a returning session's job tried again, unless it cannot have a place in time.
+// It is then failed at once, since each try costs the cluster several writes.
+func (n *Newsroom) waitOutside(ctx context.Context, session wick.SessionID, h *head, atLeast time.Duration) error {
+	waited := n.now().Sub(h.Opened)
+	if waited+atLeast < longestOutside {
 		return errMoved
 	}
 	_, err := n.call(ctx, session, request{Op: opRefuse, Queued: h.Queued, Busy: true})

@@ -1,9 +1,11 @@
 package newsroom
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
@@ -49,42 +51,73 @@ func TestStandingsAndQuotasFollowTheConversation(t *testing.T) {
 	}
 }
 
-func TestAHeavyStrangersReturnsRestAndThenFail(t *testing.T) {
-	t.Parallel()
-	ctx := testservice.Context(t)
-	service := testservice.New(t, testnet.Options{}, intake.Config{})
-	n := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)
-	defer n.Close()
-	open := func(returning bool) *lanternpost.Conversation {
-		c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source(), Return: returning}))(t)
-		t.Cleanup(func() { c.Close() })
-		return c
+// A restingLine is a stranger's conversation that has just been returned to.
+type restingLine struct {
+	*Newsroom
+	t       *testing.T
+	ctx     context.Context
+	service *testservice.Service
+	holder  wick.SessionID
+}
+
+// newRestingLine gives the conversation enough history to rest for about so long.
+func newRestingLine(t *testing.T, rest time.Duration) *restingLine {
+	l := &restingLine{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
+	l.Newsroom = must.Get(Open(l.ctx, Config{Intake: l.service.Configs[0]}))(t)
+	t.Cleanup(func() { l.Close() })
+	first := l.open(false)
+	for range int(rest.Seconds()) * copyRate / lanternpost.MaxText {
+		must.Get(first.Send(l.ctx, "", make([]byte, lanternpost.MaxText)))(t)
 	}
-	first := open(false)
-	for range 16 { // over a minute's rest
-		must.Get(first.Send(ctx, "", make([]byte, lanternpost.MaxText)))(t)
-	}
-	must.Succeed(t, first.WaitSent(ctx))
-	second := open(true)
+	must.Succeed(t, first.WaitSent(l.ctx))
+	l.holder = l.open(true).Session().ID()
 	testnet.Eventually(t, "the first return is not made to wait", func() bool {
-		v, err := n.Look(ctx, lanternpost.Secret{}.ID())
+		v, err := l.Look(l.ctx, lanternpost.Secret{}.ID())
 		return err == nil && v.Returns == 1
 	})
+	return l
+}
 
-	third := open(true).Session()
+func (l *restingLine) open(returning bool) *lanternpost.Conversation {
+	c := must.Get(lanternpost.Open(l.ctx, l.service.Address, lanternpost.Config{Wick: l.service.Source(), Return: returning}))(l.t)
+	l.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// expectFailed waits for a later return to be failed, and sees that the conversation is unharmed.
+func (l *restingLine) expectFailed(late *wick.Session) {
+	testnet.Eventually(l.t, "it is failed", func() bool { return late.Err() != nil })
+	if v := must.Get(l.Look(l.ctx, lanternpost.Secret{}.ID()))(l.t); v.Session != l.holder || v.Over {
+		l.t.Errorf("the conversation has suffered: %+v", v.Summary)
+	}
+}
+
+func TestAHeavyStrangersReturnsRestAndThenFail(t *testing.T) {
+	t.Parallel()
+	l := newRestingLine(t, longestOutside-time.Second)
+	third := l.open(true).Session()
 	var waiting *head
 	testnet.Eventually(t, "the next has said hello", func() bool {
-		r, _ := n.call(ctx, third.ID(), request{Op: opStage})
+		r, _ := l.call(l.ctx, third.ID(), request{Op: opStage})
 		waiting = r.Head
 		return waiting != nil && waiting.Stage != mute
 	})
-	if err := n.join(ctx, third.ID(), waiting); err != errMoved {
+	if err := l.join(l.ctx, third.ID(), waiting); err != errMoved {
 		t.Fatalf("it is not made to wait: %v", err)
 	}
 	waiting.Opened = waiting.Opened.Add(-longestOutside)
-	must.Succeed(t, n.join(ctx, third.ID(), waiting))
-	testnet.Eventually(t, "it is failed", func() bool { return third.Err() != nil })
-	if v := must.Get(n.Look(ctx, lanternpost.Secret{}.ID()))(t); v.Session != second.Session().ID() || v.Over {
-		t.Errorf("the conversation has suffered: %+v", v.Summary)
+	must.Succeed(t, l.join(l.ctx, third.ID(), waiting))
+	l.expectFailed(third)
+}
+
+// A flood of such returns would otherwise keep the nodes asking for a minute after it had ended.
+func TestAReturnDoesNotWaitForARestThatOutlastsIt(t *testing.T) {
+	t.Parallel()
+	l := newRestingLine(t, 2*longestOutside)
+	third := l.open(true).Session()
+	justArrived := &head{Summary: Summary{ID: lanternpost.Secret{}.ID(), Opened: l.now()}, Stage: joining, Return: true}
+	if err := l.join(l.ctx, third.ID(), justArrived); err == errMoved {
+		t.Fatal("it is made to wait")
 	}
+	l.expectFailed(third)
 }
