@@ -39,6 +39,23 @@ code has the same loop. Now whatever a whole crowd sends at once is sized for a 
 ended generations. Half of the relays shared a saturated machine, missed heartbeats for 2 s, and were evicted. Each eviction killed blocks and sent a new view to 40,000 sources, who replaced them, which kept
 the machine saturated. The "loss" was mostly replies on dead keys. The existing patience began only when *most* nodes were quiet *at once*. Now an authority that sees a tenth of the nodes come late waits longer for all.
 
+**The cure had a hole of its own.** `last-relay` had passed with a p99 of 5.6 s, and then missed twice (11.8 and 19.7 s, slowest 59). The scenario has two outages. For about one source in a hundred
+the first one's aid was never confirmed, and its patience ran out just as the second ended, so it did not hurry. No simulation had two outages. One does now: its slowest reply took 60 to 121 s, and takes 29 to 33 s,
+of which 26 are the outage. A view that kills nine tenths of the paths starts afresh.
+
+## Round after round on dead blocks
+
+Three runs on real machines had sessions whose every round was lost, for a minute or for good, long after the fault. One broke promise 5 (`blackout`, four sessions), and two left messages undelivered (`worst-minute`, 1 and 28).
+The simulation had never shown it. We found two causes, and **did not establish which struck which session**, since the record does not name a block's gateway.
+
+- *A stock for one gateway.* A source makes its stock the moment that its first link is up, which may be seconds before the second. The rule "do nothing for one lost gateway" assumes that half of the blocks survive.
+  In that `blackout` a gateway was evicted 3.5 s after it had restarted, which is just when such stocks had been made. Now the second gateway counts for 8 s if the view lists it, and a source renews at once when a stock's only gateway goes.
+  And an intake that doubts its stock, and has bytes waiting, takes the blocks in a probe. It used to refuse them, since the stock looked full.
+- *The gateways' machines dropped packets.* Six or twelve gateways shared a machine, and each sent a new view to its 6,700 sources in a quarter of a second. One machine's queue dropped 3.7 million packets, and TCP timed out 2 million times.
+  A view now goes out at 10,000 sources a second. The last of 6,700 hears 0.45 s later than it did.
+
+With the first half of the first mend alone, and six gateways to a machine, `blackout`'s slowest reply fell from 154 to 46 s. [performance.md](../docs/performance.md) has the runs with all of them.
+
 ## One lost gateway
 
 Every source used to renew its stock within a minute, at about 100 blocks each. Now a quiet one does nothing until a tenth of the gateways have gone, or until it is next in conversation.
