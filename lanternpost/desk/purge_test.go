@@ -9,6 +9,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -56,6 +57,30 @@ func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 	check(true, unread)
 	check(false, earlier, labelled, putBack)
 	testnet.Eventually(t, "the idle session fails", func() bool { return idle.Err() != nil })
+}
+
+// A flood can have all its conversations set apart, by beginning each under one codename.
+func TestTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	o.clock.Store(time.Now().UnixNano())
+	window := Window{Since: time.Now().Add(-time.Minute), Until: time.Now().Add(time.Hour)}
+	for range 2 {
+		session := must.Get(wick.Dial(ctx, o.Address, wick.Config{Network: o.Network, Dir: t.TempDir(), Key: [32]byte{1}}))(t)
+		defer session.Close()
+		chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+		must.Get(chat.Write(append(format.Encode(format.Hello{}), format.Encode(format.Text("junk"))...)))(t)
+	}
+
+	operator := Operator{URL: o.urls[0], Key: Key{1}, Client: http.DefaultClient}
+	var got Leavings
+	testnet.Eventually(t, "the survey counts both", func() bool {
+		got = must.Get(operator.Survey(ctx, window))(t)[0]
+		return got.Unread+got.Kept == 2
+	})
+	if got.Kept > 0 {
+		t.Errorf("no purge would take it: %+v", got)
+	}
 }
 
 // A node that wakes from a pause goes on with its purge before its index has caught up.

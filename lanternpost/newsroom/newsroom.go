@@ -114,6 +114,8 @@ type Summary struct {
 	Spam bool `json:",omitempty"`
 	// Returns counts the times that the source has come back by codename.
 	Returns int `json:",omitempty"`
+	// Apart says that it began under a codename that was taken, and has a note from Lanternpost to that effect.
+	Apart bool `json:",omitempty"`
 	// Over says that its session has ended or failed. Messages then wait for a return.
 	Over bool `json:",omitempty"`
 }
@@ -420,8 +422,11 @@ func (n *Newsroom) Expire(ctx context.Context, id lanternpost.ID, idleSince time
 
 // TakenUp reports that an editor has read, labelled, assigned or written in the conversation.
 func (s *Summary) TakenUp() bool {
-	fromSource := s.Count[lanternpost.FromSource] + s.Count[lanternpost.Upload]
-	return s.Seen || s.Entries > fromSource || len(s.Labels) > 0 || s.Assignee != ""
+	written := s.Count[lanternpost.FromEditor] + s.Count[lanternpost.Note]
+	if s.Apart {
+		written--
+	}
+	return s.Seen || written > 0 || len(s.Labels) > 0 || s.Assignee != ""
 }
 
 // A regard is what editors have made of a conversation.

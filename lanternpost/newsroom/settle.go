@@ -265,6 +265,7 @@ func (s *step) setApart() error {
 	s.ID, s.Stage = apartID(s.tx.Session().ID()), deleting
 	if s.Entries > 0 {
 		s.Stage = live
+		s.Apart = true
 		s.append(&record{Entry: lanternpost.Entry{Kind: lanternpost.Note, Author: "Lanternpost", Text: note}})
 	}
 	return nil
