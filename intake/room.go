@@ -61,6 +61,7 @@ func (n *Node) SetMemory(bytes int64) { n.usage.service.Store(bytes) }
 func (n *Node) noteSeated(sessions int) {
 	n.door.setSeated(sessions)
 	pages, bytes := supply.SavedSize(n.protocol.Capacity)
+	bytes *= 2 // pages that have been replaced stay in the spool's history until it is compacted
 	n.store.Exempt(int64(sessions) * int64(bytes))
 	n.usage.pages.Store(int64(sessions) * int64(pages))
 }

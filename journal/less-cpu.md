@@ -59,7 +59,7 @@ A compaction ran all through that surge. The threads were at most 61% busy, the 
 
 With every block saved, a session takes 22 to 23 KB of the spool and about ten keys. 100,000 that had sent nothing would
 have filled the default cap, and used most of `memory_mib`. A larger default would have left a small newsroom with a looser bound on what strangers
-send. But `admit` bounds blocks already, so each open session now raises the cap by 22 KB, and its pages' keys are not counted (7e8a83b).
+send. But `admit` bounds blocks already, so each open session now raises the cap by 22 KB (since doubled, for the history of replaced pages), and its pages' keys are not counted (7e8a83b).
 
 100,000 sessions with `newsday`'s chat and uploads, no surge and no faults, for 40 s (38f887b, seed 304, nine machines, `admit` raised so that
 openings were free): the spool was 2,420 MiB and never full, reply p99 1.91 s, the desk's 0.06 s. **The largest node took 1,746 MiB,** of which 1,040 were live. So 1.5 GiB
