@@ -127,13 +127,12 @@ func (l *ledger) emptyLayers() []span {
 }
 
 // standstills lists the times when no reply could be expected to get through from the cell with
-// these nodes: promise 5 needs a relay in each layer, a gateway, and two majorities.
+// these nodes: promise 5 needs a relay in each layer, a gateway, and a majority of the cell.
 func (l *ledger) standstills(cell []string) []span {
 	network := &l.Scenario.Network
 	return union(slices.Concat(
 		l.emptyLayers(),
 		l.faults.outages(network.Nodes(scenario.Gateway), 1),
-		l.faults.outages(network.Nodes(scenario.Authority), network.Authorities/2+1),
 		l.faults.outages(cell, len(cell)/2+1),
 	))
 }
