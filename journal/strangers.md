@@ -67,9 +67,37 @@ A return copied a whole history for the price of an opening. A stranger's conver
 waiting is done outside its line: inside, it would have held up the editor who wanted to delete it. Those waiting sessions were then
 in no list, and a purge of 58,754 left two. They now count as idle.
 
-The first full siege gave no verdict, because 300 stalled handshakes of 16 KiB took the attacker's own uplink. The second met every limit but two
-([hostile.md](../docs/hostile.md)). The one still open is CPU: 1.06 cores a minute after the end, against 0.37 before. We
-suspected the sessions left behind, but a profile with 11,600 of them showed 0.03 cores. The spool's compaction is the next suspect.
+The first full siege gave no verdict, because 300 stalled handshakes of 16 KiB took the attacker's own uplink. The second (aada29a) met every limit
+but two: that purge, and the CPU.
+
+## The minute after
+
+A minute after that siege the desks used 1.06 cores, against 0.37 before. We suspected the sessions left behind, and then the spool's compaction.
+So we profiled a siege of four minutes, which left 42,000 sessions. These are the three desks together, in cores, each over ten seconds:
+
+| | all | compaction | collector | the rest |
+| --- | --- | --- | --- | --- |
+| before the attack | 0.27 | 0 | 0 | 0.27 |
+| 20 s after its end | 0.55 | 0.10 | 0.07 | 0.38 |
+| 40 s | 0.51 | 0 | 0.03 | 0.48 |
+| 50 s | 0.47 | 0 | 0 | 0.47 |
+| 60 s | 0.37 | 0 | 0.03 | 0.34 |
+
+The sessions' timers cost nothing that we could see, and compaction was the smaller part. What stood out was the jobs of returns that waited outside a line.
+Each asked again and again, with several writes each time, and was failed after its minute, though a heavy history rests for longer than that.
+The attacker's last returns thus ran out just as the CPU was measured.
+
+| option | why, or why not |
+| --- | --- |
+| wait for less than a minute | An honest source with a long history, who returns twice, would be failed where it now gets in. |
+| give up when the source has gone | A quiet source is not known to be away for over seven minutes. |
+| **fail at once a return that cannot have a place in time** (41ad70a) | It would have been failed anyway, unless an editor had answered or deleted within that minute. |
+
+Only the last was built. The one full siege since met every limit ([hostile.md](../docs/hostile.md)): 0.37 cores against 0.29 before, and none of 60,741 left
+by the purge. The minute after took 31 s of CPU, where the two before took 73 and 66. Those jobs were under 1% of its samples, compaction 23% and the collector 17%.
+
+Two doubts remain. The short siege never showed 1.06 cores, and the earlier runs shared a much busier machine, so we do not know how much of the gain is this change's.
+And the measure is one spell of ten seconds: five seconds that began 40 s after the end took 0.71 cores, which is over the limit.
 
 ## Purging
 
