@@ -108,6 +108,7 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 	if ctx.Err() != nil {
 		return context.Cause(ctx) // the disks stay, so that the host can rejoin
 	}
+	h.end(roles...) // or a node could still be writing
 	return os.RemoveAll(cfg.Data)
 }
 
