@@ -94,8 +94,10 @@ func (e Endpoint) Listen(address string) (net.Listener, error) {
 func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bool, handle func(*Conn)) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	defer ln.Close()
-	defer context.AfterFunc(ctx, func() { ln.Close() })()
+	// A second Close would not wait for the first, and the address could still be in use on return.
+	closeListener := sync.OnceFunc(func() { ln.Close() })
+	defer closeListener()
+	defer context.AfterFunc(ctx, closeListener)()
 
 	lobby := newLobby()
 	for {
