@@ -70,3 +70,12 @@ out why the jam kept itself going.
 
 Until the surge, the desk answered in about 40 ms. The surge then came on top of five times the usual writes of blocks, and of a compaction. After the kill, groups
 took 0.1 to 0.8 s for twelve seconds, and **the desk's p99 was 6.7 s** for the sessions that had opened early. From three seconds on the editors ask a second node too, which added a third to the requests.
+
+Later, with the jam mended, a kill left the desk's p99 at 0.4 to 1.5 s, and a real power cut at 5.0 s. In that run the takeover was not the delay:
+
+| seconds after the cut | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| editors' messages saved | 2,242 | 2,641 | 3,000 | 2,427 | 1,402 | 915 | 1,051 | 1,433 | 1,984 | 1,581 | 2,927 |
+
+Both survivors slowed together, on three of their eight cores, which points to etcd's one thread. A gateway had lost power too, so each of the surge's 2,000 sources was then due to replace
+its 64 blocks, and all of those are saved. A compaction would look the same. **Neither guess has been tested.** If it is the blocks, the cure may be to hold new pages in memory while commits are slow.
