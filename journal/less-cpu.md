@@ -46,6 +46,9 @@ These were measured together and not one by one, except where a figure is given.
 A relay's cost is by the packet (system calls 30%, the curve 19%, TLS 13%, Adiantum 7%), so we had hoped for too much from its tick.
 A compaction ran all through that surge. The threads were at most 61% busy, the slowest group took 0.13 s, and the desk's p99 was 0.145 s.
 
+**Without IFMA there is no gain at all.** Run alternately on one such machine, the later fbb433b took 9.31 and 8.99 cores, and 817f1e4 took 9.13, 8.61 and 8.35. The gateways took less and the intake the same,
+though it now runs the desk. The relays took 7 to 10% more, which is about what the sources' racing adds in packets.
+
 ## Ticks that were taken back
 
 - A relay at 75 ms (5b315ce) made holds 1.2 ms too long on average, and `TestTicksDoNotBiasHolds` allows 0.9. The tick gave way (717273c).

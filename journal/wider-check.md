@@ -116,3 +116,7 @@ histories and stopped, so the run failed, but not as promise 4. In one run of th
 Both depended on luck in their storms: run once more, `plain-write` was caught by a single `Write`, and `tips-sync` was missed again. So the storms of
 `plain` and `tips` now end with a fault that is aimed: with both ends at work every sync hangs for three seconds, and then every disk loses power.
 On the same seeds, in two runs each, `plain-write` was then caught 38 and 37 times, and `tips-sync` 1,778 and 1,619 times.
+
+## After the mends
+
+All sixty seeds passed on a2e2373, each run once, five at a time on virtual machines of eight cores. None of them has more than one cell.
