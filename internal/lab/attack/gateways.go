@@ -58,7 +58,7 @@ func runCrowding(_ context.Context, s Setting) ([]Finding, error) {
 		Sources: 360, Volley: 40, Copies: 1,
 	}
 	if s.Short {
-		crowding = hostile.Crowding{Network: testnet.Options{Relays: 1, Gateways: 4}, Sources: 8, Volley: 12, Copies: 32}
+		crowding = hostile.Crowding{Network: testnet.Options{Relays: 1, Gateways: 4}, Sources: 8, Volley: 12, Copies: 32, InStep: true}
 	}
 	var areas [2]float64
 	measure := func(shared bool) func(testnet.T) {

@@ -36,6 +36,10 @@ type Crowding struct {
 	// Copies is how many of the crowd's replies the lab makes of each that reaches the gateway. More
 	// than one saves a small machine the work of sending them all.
 	Copies int
+	// InStep has the service send a few replies at a time, and wait until they have reached their
+	// gateways. It is for a network that loses nothing. Without it, a gateway that the copying slows
+	// may fall behind and shed everyone's replies, whatever its queues are like.
+	InStep bool
 	// Shared gives the gateways one room for all their queues, as a control.
 	Shared bool
 }
@@ -49,8 +53,9 @@ type victim struct {
 // Mount returns how many of the volley were lost, for the sources that use the crowded gateway and
 // for the others.
 func (c Crowding) Mount(t testnet.T) (users, others []float64) {
-	var waiting atomic.Int64 // of the crowd's replies
-	c.Network.Hooks = func(*testnet.Node) node.Hooks { return node.Hooks{Out: c.gatewayHook(&waiting)} }
+	var reached atomic.Int64 // replies that have reached a gateway
+	var waiting atomic.Int64 // the crowd's replies there, with their copies
+	c.Network.Hooks = func(*testnet.Node) node.Hooks { return node.Hooks{Out: c.gatewayHook(&reached, &waiting)} }
 	network := testnet.Start(t, c.Network)
 	target := network.Tiers[directory.GatewayTier][0]
 	victims := make([]victim, c.Sources)
@@ -77,13 +82,17 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 		volleys = append(volleys, service.prepare(slices.Repeat(pair, c.Volley), sphinx.Label{})...)
 	}
 
+	sendSome := service.sendSome
+	if c.InStep {
+		sendSome = service.inStep(2*c.Volley, &reached) // a source's volley stays in one piece
+	}
 	const enough = crowdLinks * crowdDepth
 	for len(filling) > 0 && waiting.Load() < enough {
-		filling = service.sendSome(filling)
+		filling = sendSome(filling)
 	}
 	testnet.Eventually(t, "the crowd's queues to fill", func() bool { return waiting.Load() >= enough })
 	for len(volleys) > 0 {
-		volleys = service.sendSome(volleys)
+		volleys = sendSome(volleys)
 	}
 	awaitLull(victims, time.Duration(c.Volley)*mix.PadInterval+arrival+13*network.Network.Hold)
 
@@ -98,13 +107,16 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 	return users, others
 }
 
-// gatewayHook counts and copies the crowd's replies. In the control, once they take all the room, it
+// gatewayHook counts replies, and copies the crowd's. In the control, once they take all the room, it
 // passes only two of anybody else's at a time.
-func (c Crowding) gatewayHook(waiting *atomic.Int64) func(node.Sink) node.Sink {
+func (c Crowding) gatewayHook(reached, waiting *atomic.Int64) func(node.Sink) node.Sink {
 	return func(next node.Sink) node.Sink {
 		var crowd int
 		drained := make(map[sphinx.Mailbox]time.Time) // when each queue will be empty
 		return func(p *node.Packet) {
+			if p.Final {
+				defer reached.Add(1)
+			}
 			switch {
 			case p.Final && p.Label == crowdLabel:
 				for range c.Copies {
@@ -190,4 +202,16 @@ func (s sender) sendSome(packets []addressed) []addressed {
 	}
 	time.Sleep(spacing)
 	return packets[n:]
+}
+
+// inStep returns a sendSome that sends count packets, and waits until reached has grown by as many.
+func (s sender) inStep(count int, reached *atomic.Int64) func([]addressed) []addressed {
+	s.couriers = s.couriers[:count]
+	return func(packets []addressed) []addressed {
+		before := reached.Load()
+		rest := s.sendSome(packets)
+		sent := int64(len(packets) - len(rest))
+		testnet.Eventually(s.t, "replies to reach their gateways", func() bool { return reached.Load() >= before+sent })
+		return rest
+	}
 }
