@@ -11,6 +11,14 @@ So each link has 32 places of its own, and nothing is shared (bf2a2c1). Memory i
 The same attack then named 6 of 24, counting a source's standby as right, where chance is 6. Ours, `crowding`, has an AUC of 0.52, and 0.99 in its control.
 Its first full run proved nothing, with 0.51 against a control of 0.46: twelve replies, spread by the holds, never queue. It now fires forty.
 
+**The short form failed on busy machines,** with an AUC of 0.75 to 0.875, or never filled the queues: two runs of nine, under the race detector on shared cores. The counters showed 200 to 600
+packets dropped for overload at the gateway in every run. To spare a small machine, the lab makes 32 copies of each of the crowd's replies inside the gateway, and that made the gateway slower than its link.
+A node that is a second behind sheds that link, so a volley that came then was lost, whatever the queues were like. The short form now sends 24 replies at a time and waits for them.
+It held in eight runs of eight under the same load, and gave 1.0 with the shared room put back into the real gateway.
+
+The accident shows a true leak, which the threat model now names: whoever can send a gateway more than it can unwrap makes it lose replies, and can see whose. We know of no cure but spare capacity.
+A gateway cannot tell the crowd's replies from others' until it has unwrapped them.
+
 ## The clock's phase
 
 A service that keeps a `constant` source's queue full can number its slots. That undid the slots left to cover at random, and gave an AUC of 0.91 in ten minutes.
