@@ -56,7 +56,7 @@ import (
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/node"
-	"example.org/wick/internal/port"
+	"example.org/wick/internal/port/intakeport"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/when"
@@ -88,7 +88,7 @@ type Node struct {
 	loaders  chan struct{} // holds one token for each shard that is being loaded
 
 	store   *store.Store
-	port    *port.Server
+	port    *intakeport.Server
 	shards  [store.Shards]atomic.Pointer[shard]
 	door    door
 	seats   seats
@@ -195,7 +195,7 @@ func (n *Node) start(host *node.Node) error {
 		signal(viewed)
 		n.rouseStarved()
 	}
-	n.port, err = port.NewServer(host, port.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, OnView: onView})
+	n.port, err = intakeport.NewServer(host, intakeport.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, OnView: onView})
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/proxy"
 	"example.org/wick/sphinx"
@@ -107,8 +107,8 @@ func (p *pinger) send(seq int) error {
 	if len(boxes) == 0 {
 		return port.ErrOffline
 	}
-	box := boxes[mix.Rand.IntN(len(boxes))]
-	path, err := mix.DrawPath(p.client.View(), 0, box.Gateway)
+	box := boxes[mixnet.Rand.IntN(len(boxes))]
+	path, err := mixnet.DrawPath(p.client.View(), 0, box.Gateway)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 )
 
@@ -146,7 +146,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	}
 	for {
 		select {
-		case <-time.After(min(mix.DrawHold(meanStep), maxStep)):
+		case <-time.After(min(mixnet.DrawHold(meanStep), maxStep)):
 			a.step()
 		case <-ctx.Done():
 			return nil

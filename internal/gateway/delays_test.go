@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 )
 
 func TestTicksDoNotRoundAShift(t *testing.T) {
 	const draws = 10_000 // which leaves each mean a deviation of 0.1 ms
-	for shift := range uint8(mix.Shifts) {
-		h := mix.Hello{Padded: true, Shift: shift}
+	for shift := range uint8(mixnet.Shifts) {
+		h := mixnet.Hello{Padded: true, Shift: shift}
 		var ups, downs time.Duration
 		for range draws {
 			up, down := delays(h, maxTick)

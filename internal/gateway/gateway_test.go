@@ -9,7 +9,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
@@ -38,10 +38,10 @@ func (r rig) dial() *link.Conn {
 }
 
 // greet returns once the gateway has taken the hello.
-func (r rig) greet(hello mix.Hello) *link.Conn {
+func (r rig) greet(hello mixnet.Hello) *link.Conn {
 	c := r.dial()
-	c.Send(mix.FrameHello, hello.Bytes())
-	r.next(c, mix.FrameDirectory)
+	c.Send(mixnet.FrameHello, hello.Bytes())
+	r.next(c, mixnet.FrameDirectory)
 	return c
 }
 
@@ -53,7 +53,7 @@ func (r rig) next(c *link.Conn, want link.Kind) []byte {
 		if err == nil && kind == want {
 			return body
 		}
-		if err != nil || kind != mix.FrameDirectory {
+		if err != nil || kind != mixnet.FrameDirectory {
 			r.Fatalf("got a frame of kind %d, %v; want kind %d", kind, err, want)
 		}
 	}
@@ -61,7 +61,7 @@ func (r rig) next(c *link.Conn, want link.Kind) []byte {
 
 // post sends a reply through the network to a mailbox.
 func (r rig) post(c *link.Conn, to sphinx.Mailbox) sphinx.Label {
-	path, err := mix.DrawPath(r.view, 0, r.view.Nodes(directory.GatewayTier)[0])
+	path, err := mixnet.DrawPath(r.view, 0, r.view.Nodes(directory.GatewayTier)[0])
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -70,14 +70,14 @@ func (r rig) post(c *link.Conn, to sphinx.Mailbox) sphinx.Label {
 	label := sphinx.Label([]byte(rand.Text()))
 	block, _ := sphinx.NewBlock(path, &seed, to, label)
 	p, _ := block.Reply(nil)
-	mix.QueuePacket(c, block.FirstHop(), p)
+	mixnet.QueuePacket(c, block.FirstHop(), p)
 	c.Flush()
 	return label
 }
 
 func (r rig) collects(c *link.Conn, label sphinx.Label) {
 	r.Helper()
-	if got := sphinx.Label(r.next(c, mix.FrameReply)); got != label {
+	if got := sphinx.Label(r.next(c, mixnet.FrameReply)); got != label {
 		r.Fatal("collected another reply than the one expected")
 	}
 }
@@ -96,9 +96,9 @@ func (r rig) dropped(why node.Drop) int64 { return r.gateway.Counters.Dropped[wh
 
 func TestOnlyTheOwnerCollects(t *testing.T) {
 	r := newRig(t)
-	owner := mix.Hello{Secret: [32]byte{1}}
+	owner := mixnet.Hello{Secret: [32]byte{1}}
 	// The thief knows the mailbox's name, and tries it as the secret.
-	var thief mix.Hello
+	var thief mixnet.Hello
 	name := owner.Mailbox()
 	copy(thief.Secret[:], name[:])
 	thiefs := r.greet(thief)
@@ -116,19 +116,19 @@ func TestOnlyTheOwnerCollects(t *testing.T) {
 
 func TestUncollectedRepliesExpire(t *testing.T) {
 	r := newRig(t)
-	r.post(r.greet(mix.Hello{}), sphinx.Mailbox{1})
+	r.post(r.greet(mixnet.Hello{}), sphinx.Mailbox{1})
 	testnet.Eventually(t, "the reply to expire", func() bool { return r.dropped(node.DropMailbox) == 1 })
 }
 
 func TestRateLimit(t *testing.T) {
 	r := newRig(t)
-	honest, flooder := mix.Hello{Secret: [32]byte{1}}, r.greet(mix.Hello{})
+	honest, flooder := mixnet.Hello{Secret: [32]byte{1}}, r.greet(mixnet.Hello{})
 	honests := r.greet(honest)
 	began := time.Now()
 	first, sent := r.view.Nodes(0)[0], int64(0)
 	for r.dropped(node.DropRate) <= 2000 {
 		for range 100 {
-			if mix.QueuePacket(flooder, first, new(sphinx.Packet)) == nil {
+			if mixnet.QueuePacket(flooder, first, new(sphinx.Packet)) == nil {
 				sent++
 			}
 		}
@@ -138,27 +138,27 @@ func TestRateLimit(t *testing.T) {
 	r.hungUp(flooder)
 	// Besides the flood, the gateway has seen loops and two packets for each post.
 	seconds := time.Since(began).Seconds()
-	if got, most := r.gateway.Counters.Received.Load(), int64(mix.MaxSourceRate(new(directory.Network))*(2+seconds))+sent/50+int64(60*(seconds+2)); got > most {
+	if got, most := r.gateway.Counters.Received.Load(), int64(mixnet.MaxSourceRate(new(directory.Network))*(2+seconds))+sent/50+int64(60*(seconds+2)); got > most {
 		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
 	}
 }
 
 func TestMisbehavingSources(t *testing.T) {
 	r := newRig(t)
-	rude, oversized := r.dial(), r.greet(mix.Hello{})
-	rude.Send(mix.FramePacket, make([]byte, mix.PacketFrameSize))
+	rude, oversized := r.dial(), r.greet(mixnet.Hello{})
+	rude.Send(mixnet.FramePacket, make([]byte, mixnet.PacketFrameSize))
 	r.hungUp(rude)
-	oversized.Send(mix.FramePacket, make([]byte, mix.PacketFrameSize+1))
+	oversized.Send(mixnet.FramePacket, make([]byte, mixnet.PacketFrameSize+1))
 	r.hungUp(oversized)
 
 	// A source may send only to the first layer, and so not to the gateway itself.
-	c := r.greet(mix.Hello{})
+	c := r.greet(mixnet.Hello{})
 	for tier := 1; tier <= directory.GatewayTier; tier++ {
-		mix.QueuePacket(c, r.view.Nodes(tier)[0], new(sphinx.Packet))
+		mixnet.QueuePacket(c, r.view.Nodes(tier)[0], new(sphinx.Packet))
 	}
-	c.Send(mix.FramePacket, []byte("short"))
-	c.Send(mix.FramePing)
-	r.next(c, mix.FramePing)
+	c.Send(mixnet.FramePacket, []byte("short"))
+	c.Send(mixnet.FramePing)
+	r.next(c, mixnet.FramePing)
 	if malformed, route := r.dropped(node.DropMalformed), r.dropped(node.DropRoute); malformed != 3 || route < 3 {
 		t.Errorf("counted %d malformed and %d misrouted, want 3 of each", malformed, route)
 	}
@@ -184,7 +184,7 @@ func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
 			}
 			defer c.Close()
 			c.SetReadDeadline(time.Now().Add(time.Minute))
-			c.Send(mix.FrameHello, new(mix.Hello).Bytes()) // or it might hang up only because the link is silent
+			c.Send(mixnet.FrameHello, new(mixnet.Hello).Bytes()) // or it might hang up only because the link is silent
 			if _, _, err := c.Receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Fatal("the gateway took a link")
 			}
@@ -193,19 +193,19 @@ func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
 	}
 	net.Authorities[0].Start()
 	r.gateway.Await(t, func(*directory.View) bool { return true })
-	r.greet(mix.Hello{})
+	r.greet(mixnet.Hello{})
 }
 
 // pull returns the kind of frame that answers a pull. It keeps to the source's clock.
 func (r rig) pull(c *link.Conn) link.Kind {
-	time.Sleep(mix.PadInterval)
-	c.Send(mix.FramePull)
+	time.Sleep(mixnet.PadInterval)
+	c.Send(mixnet.FramePull)
 	for {
 		kind, body, err := c.Receive()
-		if err == nil && kind == mix.FrameDirectory {
+		if err == nil && kind == mixnet.FrameDirectory {
 			continue
 		}
-		if err != nil || len(body) != mix.ReplyFrameSize {
+		if err != nil || len(body) != mixnet.ReplyFrameSize {
 			r.Fatalf("a pull was answered with %d bytes, %v", len(body), err)
 		}
 		return kind
@@ -214,9 +214,9 @@ func (r rig) pull(c *link.Conn) link.Kind {
 
 func TestPaddedWayDown(t *testing.T) {
 	r := newRig(t)
-	hello := mix.Hello{Padded: true}
+	hello := mixnet.Hello{Padded: true}
 	c := r.greet(hello)
-	if kind := r.pull(c); kind != mix.FramePadding {
+	if kind := r.pull(c); kind != mixnet.FramePadding {
 		t.Fatalf("with nothing waiting, a pull brought a frame of kind %d", kind)
 	}
 	for range 4 {
@@ -224,12 +224,12 @@ func TestPaddedWayDown(t *testing.T) {
 	}
 	// Replies take the padding's place, and never come unasked: the ping's answer is the next frame.
 	for replies := 0; replies < 4; {
-		if r.pull(c) == mix.FrameReply {
+		if r.pull(c) == mixnet.FrameReply {
 			replies++
 		}
 		if replies == 1 {
-			c.Send(mix.FramePing)
-			r.next(c, mix.FramePing)
+			c.Send(mixnet.FramePing)
+			r.next(c, mixnet.FramePing)
 		}
 	}
 }
@@ -237,9 +237,9 @@ func TestPaddedWayDown(t *testing.T) {
 // Four bytes up bring a whole reply's size down.
 func TestPullsAreRationed(t *testing.T) {
 	r := newRig(t)
-	c := r.greet(mix.Hello{Padded: true})
+	c := r.greet(mixnet.Hello{Padded: true})
 	for range 100 {
-		c.Queue(mix.FramePull)
+		c.Queue(mixnet.FramePull)
 	}
 	c.Flush()
 	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
@@ -247,9 +247,9 @@ func TestPullsAreRationed(t *testing.T) {
 
 func TestAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {
 	r := newRig(t)
-	plain := mix.Hello{Secret: [32]byte{1}}
+	plain := mixnet.Hello{Secret: [32]byte{1}}
 	plains := r.greet(plain)
-	slowUp := mix.Hello{Secret: [32]byte{2}, Padded: true, Shift: mix.Shifts - 1}
+	slowUp := mixnet.Hello{Secret: [32]byte{2}, Padded: true, Shift: mixnet.Shifts - 1}
 	slowUps := r.greet(slowUp)
 	began := time.Now()
 	r.collects(plains, r.post(slowUps, plain.Mailbox()))
@@ -257,29 +257,29 @@ func TestAPaddedLinkDelaysEachWayAsAsked(t *testing.T) {
 		t.Errorf("a packet went up in %v", time.Since(began))
 	}
 
-	slowDown := mix.Hello{Secret: [32]byte{3}, Padded: true}
+	slowDown := mixnet.Hello{Secret: [32]byte{3}, Padded: true}
 	slowDowns := r.greet(slowDown)
 	began = time.Now()
 	r.post(plains, slowDown.Mailbox())
-	time.Sleep(mix.PadInterval / 2)
-	slowDowns.Send(mix.FramePull)
-	if kind, _, _ := slowDowns.Receive(); kind == mix.FrameReply && time.Since(began) < mix.PadInterval*9/10 {
+	time.Sleep(mixnet.PadInterval / 2)
+	slowDowns.Send(mixnet.FramePull)
+	if kind, _, _ := slowDowns.Receive(); kind == mixnet.FrameReply && time.Since(began) < mixnet.PadInterval*9/10 {
 		t.Errorf("a reply came down in %v", time.Since(began))
 	}
 }
 
 func TestRepliesThatAreNeverPulledExpire(t *testing.T) {
 	r := newRig(t)
-	hello := mix.Hello{Padded: true}
+	hello := mixnet.Hello{Padded: true}
 	r.post(r.greet(hello), hello.Mailbox())
 	testnet.Eventually(t, "the reply to expire", func() bool { return r.dropped(node.DropMailbox) == 1 })
 }
 
 func TestPingsAreRationed(t *testing.T) {
 	r := newRig(t)
-	c := r.greet(mix.Hello{})
+	c := r.greet(mixnet.Hello{})
 	for range 100 {
-		c.Queue(mix.FramePing)
+		c.Queue(mixnet.FramePing)
 	}
 	c.Flush()
 	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
@@ -287,12 +287,12 @@ func TestPingsAreRationed(t *testing.T) {
 
 func TestAPacketEarnsOneEcho(t *testing.T) {
 	r := newRig(t)
-	c := r.greet(mix.Hello{})
+	c := r.greet(mixnet.Hello{})
 	for _, earned := range []string{"1st.", "2nd."} {
-		c.Queue(mix.FramePing, []byte("free"))
-		mix.QueuePacket(c, r.view.Nodes(0)[0], new(sphinx.Packet))
-		c.Send(mix.FramePing, []byte(earned))
-		if got := string(r.next(c, mix.FramePing)); got != earned {
+		c.Queue(mixnet.FramePing, []byte("free"))
+		mixnet.QueuePacket(c, r.view.Nodes(0)[0], new(sphinx.Packet))
+		c.Send(mixnet.FramePing, []byte(earned))
+		if got := string(r.next(c, mixnet.FramePing)); got != earned {
 			t.Fatalf("%q was echoed", got)
 		}
 	}

@@ -11,18 +11,19 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
 
 const (
-	// So many seconds' frames may come at once, from a source that keeps to mix.MaxSourceRate.
+	// So many seconds' frames may come at once, from a source that keeps to mixnet.MaxSourceRate.
 	burstSeconds = 2
 
 	// A ping or a pull is four bytes, and costs the gateway a write. A source pings once in 15 s at
 	// most, and pulls four times a second. These leave room for a few that were held up on the way.
 	maxPingRate = 1
-	maxPullRate = 1.25 * float64(time.Second/mix.PadInterval)
+	maxPullRate = 1.25 * float64(time.Second/mixnet.PadInterval)
 	maxAskBurst = 8
 
 	// maxStrikes is how many of a link's frames are dropped before the link is.
@@ -41,11 +42,11 @@ const (
 )
 
 // A source that stops reading costs 16 replies, beyond the kernel's buffer.
-var sourceLimits = link.Limits{Frame: mix.PacketFrameSize, Backlog: 16 * mix.ReplyFrameSize}
+var sourceLimits = link.Limits{Frame: mixnet.PacketFrameSize, Backlog: 16 * mixnet.ReplyFrameSize}
 
 var errMisbehaved = errors.New("the source broke the protocol")
 
-var padding [mix.ReplyFrameSize]byte
+var padding [mixnet.ReplyFrameSize]byte
 
 // maxSources keeps an eighth of the file descriptors for relays and handshakes,
 // and bounds memory where there is no limit on those.
@@ -66,7 +67,7 @@ type source struct {
 	earned  bool // a packet has been taken since the last numbered ping
 
 	greeted bool
-	hello   mix.Hello
+	hello   mixnet.Hello
 	mailbox sphinx.Mailbox
 	edition *directory.Edition // the last one sent
 	queued  []queuedReply      // on a padded link; oldest first
@@ -79,7 +80,7 @@ type queuedReply struct {
 
 func (s *source) Opened(c *link.Conn) {
 	s.conn = c
-	most := mix.MaxSourceRate(s.g.mixer.Network())
+	most := mixnet.MaxSourceRate(s.g.mixer.Network())
 	s.frames = rate.NewLimiter(rate.Limit(most), int(burstSeconds*most))
 	c.SetLimits(sourceLimits)
 	s.g.counters.Sources.Add(1)
@@ -112,11 +113,11 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 	switch {
 	case !s.greeted:
 		return s.greet(kind, body)
-	case len(body) == 0 && (kind == mix.FramePing || kind == mix.FramePull && s.hello.Padded):
+	case len(body) == 0 && (kind == mixnet.FramePing || kind == mixnet.FramePull && s.hello.Padded):
 		return s.answer(kind)
-	case kind == mix.FramePing && len(body) == mix.EchoSize:
+	case kind == mixnet.FramePing && len(body) == mixnet.EchoSize:
 		return s.echo(body)
-	case kind != mix.FramePacket || !mix.ParsePacket(p, body):
+	case kind != mixnet.FramePacket || !mix.ParsePacket(p, body):
 		return s.strike(node.DropMalformed)
 	case !s.frames.AllowN(s.g.now, 1):
 		return s.strike(node.DropRate)
@@ -135,12 +136,12 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 // The loop rounds the first down to whole ticks, and the second up. That would leave a padded link
 // only a dozen shifts, and a patient service could then tell the phase of its clock, to within a
 // tick's remainder. With a random part of a tick mixed in, the rounded delays have the exact means.
-func delays(h mix.Hello, tick time.Duration) (up, down time.Duration) {
+func delays(h mixnet.Hello, tick time.Duration) (up, down time.Duration) {
 	if !h.Padded {
 		return 0, 0
 	}
 	up, down = h.Delays()
-	dither := time.Duration(mix.Rand.Int64N(int64(tick)))
+	dither := time.Duration(mixnet.Rand.Int64N(int64(tick)))
 	return up + dither, down - dither
 }
 
@@ -149,12 +150,12 @@ func (s *source) answer(kind link.Kind) error {
 	switch {
 	case !s.asks.AllowN(s.g.now, 1):
 		return s.strike(node.DropRate)
-	case kind == mix.FramePing:
-		s.conn.Send(mix.FramePing)
+	case kind == mixnet.FramePing:
+		s.conn.Send(mixnet.FramePing)
 	case len(s.queued) > 0 && !s.queued[0].ready.After(s.g.now):
 		s.send(s.dequeue())
 	default:
-		s.conn.Send(mix.FramePadding, padding[:])
+		s.conn.Send(mixnet.FramePadding, padding[:])
 	}
 	return nil
 }
@@ -166,13 +167,13 @@ func (s *source) echo(number []byte) error {
 		return s.strike(node.DropRate)
 	}
 	s.earned = false
-	s.conn.Send(mix.FramePing, number)
+	s.conn.Send(mixnet.FramePing, number)
 	return nil
 }
 
 func (s *source) greet(kind link.Kind, body []byte) error {
-	hello, ok := mix.ParseHello(body)
-	if kind != mix.FrameHello || !ok {
+	hello, ok := mixnet.ParseHello(body)
+	if kind != mixnet.FrameHello || !ok {
 		s.g.counters.Drop(node.DropMalformed)
 		return errMisbehaved
 	}
@@ -202,7 +203,7 @@ func (s *source) update(e *directory.Edition) {
 	if s.conn == nil || e == s.edition {
 		return
 	}
-	if update := e.Since(s.edition); len(update) > 0 && s.conn.Send(mix.FrameDirectory, update) != nil {
+	if update := e.Since(s.edition); len(update) > 0 && s.conn.Send(mixnet.FrameDirectory, update) != nil {
 		s.conn.Close()
 	}
 	s.edition = e
@@ -215,7 +216,7 @@ func (s *source) deliver(p *node.Packet) {
 	case len(s.queued) < maxQueued:
 		_, down := delays(s.hello, s.g.mixer.Tick())
 		s.queued = append(s.queued, queuedReply{s.g.now.Add(down), slices.Concat(p.Label[:], payload)})
-		s.g.expiring.add(s.g.now.Add(mix.PadInterval+queueFor), s)
+		s.g.expiring.add(s.g.now.Add(mixnet.PadInterval+queueFor), s)
 	default:
 		s.g.counters.Drop(node.DropMailbox)
 	}
@@ -236,7 +237,7 @@ func (s *source) expire(now time.Time) {
 }
 
 func (s *source) send(reply ...[]byte) {
-	if s.conn.Send(mix.FrameReply, reply...) != nil {
+	if s.conn.Send(mixnet.FrameReply, reply...) != nil {
 		s.g.counters.Drop(node.DropMailbox)
 		return
 	}

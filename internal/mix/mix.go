@@ -21,6 +21,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
@@ -271,7 +272,7 @@ func (m *Mixer) Forward(p *node.Packet, r *sphinx.Result) {
 	switch {
 	case r.Kind != sphinx.KindForward:
 		m.node.Counters.Drop(node.DropRoute)
-	case r.Hold > maxHold(m.view.Hold()):
+	case r.Hold > mixnet.MaxHold(m.view.Hold()):
 		m.node.Counters.Drop(node.DropHold)
 	default:
 		p.To, p.Due, p.Blinding = r.Next, p.Arrived.Add(r.Hold), r.Blinding

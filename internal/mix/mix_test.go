@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
@@ -152,7 +153,7 @@ func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
 	var picked [4 * width]float64
 	var sum, long float64
 	for range draws {
-		path, err := DrawPath(v, 2, v.Nodes(1)[0]) // a loop from the middle layer
+		path, err := mixnet.DrawPath(v, 2, v.Nodes(1)[0]) // a loop from the middle layer
 		if err != nil || path[1].Hold != 0 {
 			t.Fatalf("got %v, and a hold of %v at the gateway", err, path[1].Hold)
 		}
@@ -178,13 +179,13 @@ func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add(Hello{Padded: true}.Bytes())
-	f.Add(make([]byte, PacketFrameSize))
+	f.Add(mixnet.Hello{Padded: true}.Bytes())
+	f.Add(make([]byte, mixnet.PacketFrameSize))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if h, ok := ParseHello(body); ok && !bytes.Equal(h.Bytes(), body) {
+		if h, ok := mixnet.ParseHello(body); ok && !bytes.Equal(h.Bytes(), body) {
 			t.Errorf("%x is a second spelling of %+v", body, h)
 		}
-		if p := new(node.Packet); ParsePacket(p, body) && !bytes.Equal(p.Data[:], body[refSize:]) {
+		if p := new(node.Packet); ParsePacket(p, body) && !bytes.Equal(p.Data[:], body[mixnet.PacketFrameSize-sphinx.PacketSize:]) {
 			t.Error("the packet changed")
 		}
 	})

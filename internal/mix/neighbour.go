@@ -7,6 +7,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
@@ -25,7 +26,7 @@ const (
 )
 
 // A neighbour that stops reading costs 256 packets, beyond the kernel's buffer.
-var neighbourLimits = link.Limits{Frame: PacketFrameSize, Backlog: 256 * PacketFrameSize}
+var neighbourLimits = link.Limits{Frame: mixnet.PacketFrameSize, Backlog: 256 * mixnet.PacketFrameSize}
 
 var errUnexpected = errors.New("unexpected frame")
 
@@ -135,7 +136,7 @@ func (m *Mixer) forward(p *node.Packet) {
 		m.node.Counters.Drop(node.DropRoute)
 	case o.conn == nil && len(o.waiting) < maxWaiting:
 		o.waiting = append(o.waiting, clone(p))
-	case o.conn == nil || QueuePacket(o.conn, p.To, &p.Data) != nil:
+	case o.conn == nil || mixnet.QueuePacket(o.conn, p.To, &p.Data) != nil:
 		m.node.Counters.Drop(node.DropNeighbour)
 	default:
 		m.node.Counters.Sent.Add(1)
@@ -219,7 +220,7 @@ func (in *inlink) Opened(c *link.Conn) {
 func (in *inlink) Receive(kind link.Kind, body []byte) error {
 	m, counters := in.m, in.m.node.Counters
 	switch behind := in.conn.Behind(); {
-	case kind != FramePacket || !ParsePacket(&m.scratch, body):
+	case kind != mixnet.FramePacket || !ParsePacket(&m.scratch, body):
 		counters.Drop(node.DropMalformed)
 	case m.scratch.To.Node != m.self.ID:
 		counters.Drop(node.DropRoute)
@@ -238,4 +239,18 @@ func (in *inlink) Closed(why error) {
 	if in.m.inlinks[in.conn.Peer()] == in.conn {
 		delete(in.m.inlinks, in.conn.Peer())
 	}
+}
+
+// ParsePacket reads a packet's frame into p, and reports whether it is one.
+func ParsePacket(p *node.Packet, body []byte) bool {
+	to, data, ok := mixnet.ParsePacket(body)
+	if !ok {
+		return false
+	}
+	p.To = to
+	p.Final = false
+	p.Mailbox = sphinx.Mailbox{}
+	p.Label = sphinx.Label{}
+	p.Data = *data
+	return true
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 )
 
@@ -31,7 +32,7 @@ func (q *queue) add(p *node.Packet) bool {
 		heap.Push(q, clone(p))
 		return true
 	}
-	if leaf := maxHeld/2 + Rand.IntN(maxHeld/2); p.Due.Before((*q)[leaf].Due) {
+	if leaf := maxHeld/2 + mixnet.Rand.IntN(maxHeld/2); p.Due.Before((*q)[leaf].Due) {
 		*(*q)[leaf] = *p
 		heap.Fix(q, leaf)
 	}

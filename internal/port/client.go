@@ -11,7 +11,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -65,7 +65,7 @@ type Mailbox struct {
 type Client struct {
 	cfg      ClientConfig
 	secret   [32]byte // from which each gateway's mailbox is derived
-	shift    uint8    // see mix.Hello; the same at each gateway, or the service could compare them
+	shift    uint8    // see mixnet.Hello; the same at each gateway, or the service could compare them
 	follower *directory.Follower
 	ctx      context.Context // of every link
 	cancel   context.CancelFunc
@@ -95,7 +95,7 @@ func NewClient(cfg ClientConfig) *Client {
 	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), ctx: ctx, cancel: cancel}
 	c.SetCell(cfg.Cell)
 	rand.Read(c.secret[:])
-	c.shift = uint8(mix.Rand.IntN(mix.Shifts))
+	c.shift = uint8(mixnet.Rand.IntN(mixnet.Shifts))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.drawSample(time.Now())
@@ -252,7 +252,7 @@ func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []envelope,
 	}
 	paths := make([]sphinx.Path, count)
 	for i := range paths {
-		if paths[i], err = mix.DrawPath(v, 0, lastHops[mix.Rand.IntN(len(lastHops))]); err != nil {
+		if paths[i], err = mixnet.DrawPath(v, 0, lastHops[mixnet.Rand.IntN(len(lastHops))]); err != nil {
 			return nil, err
 		}
 	}
@@ -297,7 +297,7 @@ func (c *Client) pull() {
 	defer c.mu.Unlock()
 	for _, g := range c.sample {
 		if g.line != nil {
-			g.line.conn.Send(mix.FramePull)
+			g.line.conn.Send(mixnet.FramePull)
 		}
 	}
 }
@@ -320,7 +320,7 @@ func (c *Client) pickLine(now time.Time) *Line {
 	if c.cfg.Padded {
 		c.turn = (c.turn + 1) % len(guards)
 	} else {
-		c.turn = mix.Rand.IntN(len(guards))
+		c.turn = mixnet.Rand.IntN(len(guards))
 	}
 	line := guards[c.turn].line
 	line.probe(now)

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/sphinx"
 )
 
 const (
 	// tickInterval is the clock of a padded Client's way up. A session's slots come as often.
-	tickInterval = mix.PadInterval
+	tickInterval = mixnet.PadInterval
 	// tickLead is how long before it leaves a packet is begun: far more than making any takes, so
 	// that its timing does not show whether it is cover.
 	tickLead = 20 * time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 )
 
 // This file measures the queue between a source and a gateway, wherever it is: in the kernel, a
@@ -53,7 +53,7 @@ func (e *echoes) ask(now time.Time) []byte {
 
 // answered takes an echo. The link keeps order, so it stands for all before it too.
 func (e *echoes) answered(now time.Time, body []byte) {
-	if len(body) != mix.EchoSize {
+	if len(body) != mixnet.EchoSize {
 		return
 	}
 	place := binary.BigEndian.Uint32(body) - e.first
@@ -80,7 +80,7 @@ func (e *echoes) lag(now time.Time) time.Duration {
 func (a *attachment) measure(now time.Time) {
 	body := a.echoes.ask(now)
 	if body != nil {
-		a.conn.Queue(mix.FramePing, body)
+		a.conn.Queue(mixnet.FramePing, body)
 	}
 }
 

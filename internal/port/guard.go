@@ -11,7 +11,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -137,7 +137,7 @@ func (g *guard) run(ctx context.Context) {
 		g.c.review(time.Now())
 		g.c.mu.Unlock()
 		select {
-		case <-time.After(pause/2 + time.Duration(mix.Rand.Int64N(int64(pause)))):
+		case <-time.After(pause/2 + time.Duration(mixnet.Rand.Int64N(int64(pause)))):
 		case <-ctx.Done():
 			return
 		}
@@ -173,9 +173,9 @@ func (g *guard) connect(ctx context.Context) *attachment {
 }
 
 // hello gives each gateway a mailbox of its own, so that two cannot match theirs up.
-func (c *Client) hello(gateway directory.Peer) mix.Hello {
+func (c *Client) hello(gateway directory.Peer) mixnet.Hello {
 	secret := sha256.Sum256(slices.Concat(c.secret[:], gateway.Identity[:]))
-	return mix.Hello{Secret: secret, Padded: c.cfg.Padded, Shift: c.shift}
+	return mixnet.Hello{Secret: secret, Padded: c.cfg.Padded, Shift: c.shift}
 }
 
 // attach returns nil unless gateway answers with a directory that is not far behind.
@@ -191,7 +191,7 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment
 		var kind link.Kind
 		if kind, err = c.receive(a); err == nil && a.stream.Behind() {
 			err = errWithholds
-		} else if err == nil && kind == mix.FrameDirectory {
+		} else if err == nil && kind == mixnet.FrameDirectory {
 			return a
 		} else if ctx.Err() != nil {
 			err = errNoDirectory
@@ -261,10 +261,10 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 		line.pinged = false
 		line.conn.SetReadDeadline(time.Time{})
 	}
-	if kind == mix.FramePing {
+	if kind == mixnet.FramePing {
 		line.echoes.answered(now, body)
 	}
-	if kind == mix.FrameDirectory {
+	if kind == mixnet.FrameDirectory {
 		changed, err = line.stream.Apply(now, body)
 		c.review(now)
 	}
@@ -274,7 +274,7 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 	if changed && c.cfg.OnView != nil {
 		c.cfg.OnView(c.View())
 	}
-	if kind != mix.FrameReply {
+	if kind != mixnet.FrameReply {
 		return kind, err
 	}
 	label, payload, err := parseReply(body)
@@ -288,7 +288,7 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 func (a *attachment) probe(now time.Time) {
 	if !a.pinged && now.Sub(a.heard) > quietLimit {
 		a.pinged = true
-		a.conn.Queue(mix.FramePing)
+		a.conn.Queue(mixnet.FramePing)
 		a.conn.SetReadDeadline(now.Add(pingPatience))
 	}
 }

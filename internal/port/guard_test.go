@@ -13,7 +13,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -37,7 +37,7 @@ type fakeGateway struct {
 	pulls   atomic.Int64
 	update  atomic.Pointer[[]byte] // for a new link
 	latest  atomic.Pointer[link.Conn]
-	hello   atomic.Pointer[mix.Hello]
+	hello   atomic.Pointer[mixnet.Hello]
 	done    <-chan struct{}
 }
 
@@ -88,14 +88,14 @@ func emptyTown(t *testing.T) *town {
 				for kind, body, err := c.Receive(); err == nil; kind, body, err = c.Receive() {
 					switch {
 					case g.frozen.Load() || w.offline.Load():
-					case kind == mix.FrameHello:
-						hello, _ := mix.ParseHello(body)
+					case kind == mixnet.FrameHello:
+						hello, _ := mixnet.ParseHello(body)
 						g.hello.Store(&hello)
-						c.Send(mix.FrameDirectory, *g.update.Load())
-					case kind == mix.FramePull:
+						c.Send(mixnet.FrameDirectory, *g.update.Load())
+					case kind == mixnet.FramePull:
 						g.pulls.Add(1)
-					case kind == mix.FramePing:
-						c.Send(mix.FramePing)
+					case kind == mixnet.FramePing:
+						c.Send(mixnet.FramePing)
 					}
 				}
 			})
@@ -207,11 +207,11 @@ func TestWithholdingGatewayIsHungUpOn(t *testing.T) {
 		w := newTown(t)
 		honest := w.gateways["b:1"]
 		w.after(11 * time.Minute)
-		honest.latest.Load().Send(mix.FrameDirectory, w.sign())
+		honest.latest.Load().Send(mixnet.FrameDirectory, w.sign())
 		if got := w.after(2 * time.Minute); !slices.Equal(got, []sphinx.NodeID{0, 1}) {
 			t.Errorf("with one gateway a little behind, the source has %v", got)
 		}
-		honest.latest.Load().Send(mix.FrameDirectory, w.sign())
+		honest.latest.Load().Send(mixnet.FrameDirectory, w.sign())
 		if got := w.after(time.Minute); !slices.Equal(got, []sphinx.NodeID{1}) || !w.client.Current(time.Now()) {
 			t.Errorf("with one gateway withholding, the source has %v", got)
 		}
@@ -229,7 +229,7 @@ func TestWithholdingGatewayIsReplaced(t *testing.T) {
 		for _, address := range []string{"b:1", "c:1", "d:1", "e:1"} {
 			w.gateways[address].update.Store(&update)
 		}
-		w.gateways["b:1"].latest.Load().Send(mix.FrameDirectory, update)
+		w.gateways["b:1"].latest.Load().Send(mixnet.FrameDirectory, update)
 		if got := w.after(outage + time.Minute); !slices.Equal(got, []sphinx.NodeID{1, 2}) {
 			t.Errorf("the source has %v", got)
 		}
@@ -297,7 +297,7 @@ func TestAPaddedSourcePullsEachGatewayFourTimesASecond(t *testing.T) {
 		w := emptyTown(t)
 		w.saved.Padded = true
 		w.arrive(t, w.network.Gateways[:sampleSize])
-		time.Sleep(time.Second + mix.PadInterval/2)
+		time.Sleep(time.Second + mixnet.PadInterval/2)
 		a := w.gateways["a:1"]
 		b := w.gateways["b:1"]
 		for tick := range 240 {
@@ -312,7 +312,7 @@ func TestAPaddedSourcePullsEachGatewayFourTimesASecond(t *testing.T) {
 }
 
 func FuzzParseReply(f *testing.F) {
-	f.Add(make([]byte, mix.ReplyFrameSize))
+	f.Add(make([]byte, mixnet.ReplyFrameSize))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if _, payload, err := parseReply(body); err == nil && len(payload) != sphinx.SealedSize {
 			t.Errorf("a payload of %d bytes", len(payload))

@@ -1,5 +1,5 @@
-// Package port owns the two ends' attachment to the network: a Client for a
-// source, a Server for an intake node, and the bare Line under a Client.
+// Package port owns a source's attachment to the network: a Client, and the
+// bare Line under it.
 //
 // It promises that every path is drawn uniformly from the shared view, that
 // sending never blocks, and that a source shows itself to as few gateways as it
@@ -13,12 +13,12 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/sphinx"
 )
 
 // A gateway that stops reading costs 32 packets, beyond the kernel's buffer.
-var lineLimits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 * mix.PacketFrameSize}
+var lineLimits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 * mixnet.PacketFrameSize}
 
 var errBadFrame = errors.New("the gateway sent a malformed frame")
 
@@ -35,18 +35,18 @@ func Dial(ctx context.Context, dial link.DialFunc, gateway directory.Peer) (*Lin
 
 // DialAs is Dial from an endpoint that may have an identity, as an authority's has.
 func DialAs(ctx context.Context, from link.Endpoint, gateway directory.Peer) (*Line, error) {
-	var hello mix.Hello
+	var hello mixnet.Hello
 	rand.Read(hello.Secret[:])
 	return dialLine(ctx, from, gateway, hello)
 }
 
-func dialLine(ctx context.Context, from link.Endpoint, gateway directory.Peer, hello mix.Hello) (*Line, error) {
+func dialLine(ctx context.Context, from link.Endpoint, gateway directory.Peer, hello mixnet.Hello) (*Line, error) {
 	conn, err := from.Dial(ctx, gateway.Address, gateway.Identity)
 	if err != nil {
 		return nil, err
 	}
 	conn.SetLimits(lineLimits)
-	if err := conn.Send(mix.FrameHello, hello.Bytes()); err != nil {
+	if err := conn.Send(mixnet.FrameHello, hello.Bytes()); err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (l *Line) Mailbox() sphinx.Mailbox { return l.mailbox }
 
 // Send gives the gateway a packet for a relay of the first layer. It never blocks.
 func (l *Line) Send(to sphinx.Ref, p *sphinx.Packet) error {
-	if err := mix.QueuePacket(l.conn, to, p); err != nil {
+	if err := mixnet.QueuePacket(l.conn, to, p); err != nil {
 		return err
 	}
 	return l.conn.Flush()
@@ -71,7 +71,7 @@ func (l *Line) Receive() (sphinx.Label, []byte, error) {
 		if err != nil {
 			return sphinx.Label{}, nil, err
 		}
-		if kind == mix.FrameReply {
+		if kind == mixnet.FrameReply {
 			return parseReply(body)
 		}
 	}
@@ -81,7 +81,7 @@ func (l *Line) Receive() (sphinx.Label, []byte, error) {
 func (l *Line) Close() error { return l.conn.Close() }
 
 func parseReply(body []byte) (label sphinx.Label, payload []byte, err error) {
-	if len(body) != mix.ReplyFrameSize {
+	if len(body) != mixnet.ReplyFrameSize {
 		return label, nil, errBadFrame
 	}
 	return sphinx.Label(body), body[len(label):], nil

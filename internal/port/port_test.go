@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
+	"example.org/wick/internal/port/intakeport"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
 )
@@ -25,8 +26,8 @@ func echo(t *testing.T, nd *testnet.Node) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var server *port.Server
-	server, err = port.NewServer(n, port.ServerConfig{OnMessage: func(message []byte) {
+	var server *intakeport.Server
+	server, err = intakeport.NewServer(n, intakeport.ServerConfig{OnMessage: func(message []byte) {
 		server.Reply((*sphinx.Block)(message), message[sphinx.BlockSize:])
 	}})
 	if err != nil {
@@ -79,12 +80,12 @@ func (s *source) converse(t *testing.T, ask func(*sphinx.Block) error) {
 	testnet.Eventually(t, "an echo", func() bool {
 		time.Sleep(20 * time.Millisecond)
 		if boxes := s.Mailboxes(); len(boxes) > 0 {
-			box := boxes[mix.Rand.IntN(len(boxes))]
+			box := boxes[mixnet.Rand.IntN(len(boxes))]
 			var seed sphinx.Seed
 			var label sphinx.Label
 			rand.Read(seed[:])
 			rand.Read(label[:])
-			if path, err := mix.DrawPath(s.View(), 0, box.Gateway); err == nil {
+			if path, err := mixnet.DrawPath(s.View(), 0, box.Gateway); err == nil {
 				block, _ := sphinx.NewBlock(path, &seed, box.Name, label)
 				s.seeds.Store(label, &seed)
 				asked = append(asked, label)
@@ -153,7 +154,7 @@ func TestWholeLayerComesBack(t *testing.T) {
 	for _, relay := range net.Tiers[1] {
 		relay.Stop()
 	}
-	testnet.Eventually(t, "an empty layer", func() bool { return s.ping(new(sphinx.Block)) == mix.ErrNoPath })
+	testnet.Eventually(t, "an empty layer", func() bool { return s.ping(new(sphinx.Block)) == mixnet.ErrNoPath })
 	net.Tiers[1][0].Start()
 	s.converse(t, s.ping)
 }

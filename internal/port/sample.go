@@ -10,7 +10,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 )
 
 // This file decides which gateways a source dials. Each of them learns its address, so it keeps to
@@ -178,7 +178,7 @@ func (c *Client) countAbsences(v *directory.View, now time.Time) {
 			g.stop()
 			c.sample = slices.Delete(c.sample, i, i+1)
 			c.cfg.Absences = nil
-			c.enlist(others[mix.Rand.IntN(len(others))], now)
+			c.enlist(others[mixnet.Rand.IntN(len(others))], now)
 			return
 		}
 	}

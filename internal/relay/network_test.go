@@ -11,7 +11,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/testnet"
@@ -91,7 +91,7 @@ func (r *rig) reply(path sphinx.Path) reply {
 }
 
 func (r *rig) send(p reply) {
-	mix.QueuePacket(r.feed, p.to, &p.data)
+	mixnet.QueuePacket(r.feed, p.to, &p.data)
 	r.feed.Flush()
 }
 
@@ -142,11 +142,11 @@ func TestHostileInput(t *testing.T) {
 		}
 		r.drops(c.what, c.why, func() { r.send(p) })
 	}
-	r.drops("a truncated packet", node.DropMalformed, func() { r.feed.Send(mix.FramePacket, make([]byte, 100)) })
-	r.drops("an unknown frame", node.DropMalformed, func() { r.feed.Send(99, make([]byte, mix.PacketFrameSize)) })
+	r.drops("a truncated packet", node.DropMalformed, func() { r.feed.Send(mixnet.FramePacket, make([]byte, 100)) })
+	r.drops("an unknown frame", node.DropMalformed, func() { r.feed.Send(99, make([]byte, mixnet.PacketFrameSize)) })
 	r.passes(r.reply(r.path(v)))
 
-	r.drops("an oversized packet", node.DropMalformed, func() { r.feed.Send(mix.FramePacket, make([]byte, 1<<20)) })
+	r.drops("an oversized packet", node.DropMalformed, func() { r.feed.Send(mixnet.FramePacket, make([]byte, 1<<20)) })
 	r.feed = r.dial(r.net.Tiers[directory.IntakeTier][0])
 	r.passes(r.reply(r.path(v)))
 }
@@ -264,7 +264,7 @@ func TestSheddingOneLinkSparesTheOthers(t *testing.T) {
 	v := r.net.First
 	shed, first := &r.relay.Counters.Dropped[node.DropOverload], v.Nodes(0)[0]
 	testnet.Eventually(t, "the flood to be shed", func() bool {
-		for mix.QueuePacket(r.feed, first, new(sphinx.Packet)) == nil && shed.Load() == 0 {
+		for mixnet.QueuePacket(r.feed, first, new(sphinx.Packet)) == nil && shed.Load() == 0 {
 		}
 		// Another link's packets pass meanwhile.
 		if p := r.reply(r.path(v)); r.line.Send(p.to, &p.data) != nil {
@@ -291,9 +291,9 @@ func TestALaggingRelayShedsAndRecovers(t *testing.T) {
 	v := r.net.First
 	junk := r.reply(r.path(v))
 	junk.data[50] ^= 1
-	r.feed.SetLimits(link.Limits{Backlog: 2 * burst * mix.PacketFrameSize})
+	r.feed.SetLimits(link.Limits{Backlog: 2 * burst * mixnet.PacketFrameSize})
 	for range burst {
-		mix.QueuePacket(r.feed, junk.to, &junk.data)
+		mixnet.QueuePacket(r.feed, junk.to, &junk.data)
 	}
 	r.feed.Flush()
 	shed, read := &r.relay.Counters.Dropped[node.DropOverload], &r.relay.Counters.Dropped[node.DropTampered]

@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
@@ -54,7 +55,7 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 		return err
 	}
 	defer n.Close()
-	r := &relay{counters: n.Counters, last: time.Now(), toLoop: mix.Rand.ExpFloat64()}
+	r := &relay{counters: n.Counters, last: time.Now(), toLoop: mixnet.Rand.ExpFloat64()}
 	rand.Read(r.token[:])
 	r.mixer, err = mix.New(n, mix.Role{
 		Name:      "relay",
@@ -94,7 +95,7 @@ func (r *relay) loopsDue(now time.Time, hold time.Duration) (n int) {
 	wanted := max(floor, shortfall)
 	r.toLoop -= elapsed * min(wanted, maxLoopRate)
 	for ; r.toLoop <= 0; n++ {
-		r.toLoop += mix.Rand.ExpFloat64()
+		r.toLoop += mixnet.Rand.ExpFloat64()
 	}
 	return n
 }
@@ -107,7 +108,7 @@ func (r *relay) loop(now time.Time) {
 	if !listed {
 		return
 	}
-	path, err := mix.DrawPath(v, self.Tier+1, ref)
+	path, err := mixnet.DrawPath(v, self.Tier+1, ref)
 	if err != nil {
 		return
 	}
@@ -116,5 +117,5 @@ func (r *relay) loop(now time.Time) {
 		return
 	}
 	r.counters.Loops.Add(1)
-	r.mixer.Send(&node.Packet{To: path[0].Ref, Arrived: now, Due: now.Add(mix.DrawHold(v.Hold())), Data: *data})
+	r.mixer.Send(&node.Packet{To: path[0].Ref, Arrived: now, Due: now.Add(mixnet.DrawHold(v.Hold())), Data: *data})
 }

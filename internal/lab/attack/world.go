@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
@@ -38,7 +38,7 @@ type world struct {
 	view      *view
 	mint      mint
 	gateways  [2]gatewayModel
-	hello     mix.Hello // what the source has asked of them
+	hello     mixnet.Hello // what the source has asked of them
 	source    *session.Source
 	intake    *session.Intake
 	keys      sessionKeys
@@ -128,7 +128,7 @@ func openWorld(rng *rand.Rand, t terms) *world {
 	w := &world{terms: t, view: wholeView, rand: rng, now: 20 * rng.Float64(), mint: mint{bias: t.bias}, chat: noStream, hastenAt: settled}
 	for i, at := range rng.Perm(gatewayCount)[:2] {
 		w.gateways[i] = gatewayModel{ref: ref(gatewayTier, at), tick: w.now + pullLag}
-		w.hello.Shift = uint8(rng.Float64() * mix.Shifts)
+		w.hello.Shift = uint8(rng.Float64() * mixnet.Shifts)
 	}
 	w.hello.Padded = t.constant && !t.unshifted
 	var seed [32]byte

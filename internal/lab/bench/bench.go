@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/session"
 	"example.org/wick/sphinx"
 )
@@ -114,7 +114,7 @@ func blocks(keys *[len(sphinx.Path{})][layerSize]*sphinx.PublicKey) (float64, er
 			for j := range specs {
 				rand.Read(specs[j].Seed[:])
 				for tier := range keys {
-					specs[j].Path[tier] = sphinx.Hop{Key: keys[tier][mix.Rand.IntN(layerSize)], Hold: mix.DrawHold(networkHold)}
+					specs[j].Path[tier] = sphinx.Hop{Key: keys[tier][mixnet.Rand.IntN(layerSize)], Hold: mixnet.DrawHold(networkHold)}
 				}
 			}
 			_, err = sphinx.NewBlocks(specs)

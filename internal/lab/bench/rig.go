@@ -15,7 +15,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
@@ -78,7 +78,7 @@ func newRig(ctx context.Context, dir, program string) (_ *rig, err error) {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { r.feed.Close() })
-	r.feed.SetLimits(link.Limits{Backlog: 2 * packetsPerRound * mix.PacketFrameSize})
+	r.feed.SetLimits(link.Limits{Backlog: 2 * packetsPerRound * mixnet.PacketFrameSize})
 	return r, nil
 }
 
@@ -131,9 +131,9 @@ func (r *rig) round(ctx context.Context) (float64, error) {
 	last, _ := v.Ref(r.net.Tiers[2][0].ID)
 	after := sphinx.Hop{Ref: last, Key: v.PublicKey(last)}
 	for range packetsPerRound {
-		p, err := sphinx.NewCover(sphinx.Path{{Ref: middle, Key: v.PublicKey(middle), Hold: mix.DrawHold(packetHold)}, after, after, after})
+		p, err := sphinx.NewCover(sphinx.Path{{Ref: middle, Key: v.PublicKey(middle), Hold: mixnet.DrawHold(packetHold)}, after, after, after})
 		if err == nil {
-			err = mix.QueuePacket(r.feed, middle, p)
+			err = mixnet.QueuePacket(r.feed, middle, p)
 		}
 		if err != nil {
 			return 0, err

@@ -12,7 +12,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
@@ -90,7 +90,7 @@ func (r *raid) spend(bytes int) {
 
 // dialFromAnywhere gives the attacker as many addresses as it likes, so that no limit by address binds it.
 func dialFromAnywhere(ctx context.Context, network, address string) (net.Conn, error) {
-	from := &net.TCPAddr{IP: net.IPv4(127, 255, byte(mix.Rand.IntN(256)), byte(1+mix.Rand.IntN(250)))}
+	from := &net.TCPAddr{IP: net.IPv4(127, 255, byte(mixnet.Rand.IntN(256)), byte(1+mixnet.Rand.IntN(250)))}
 	return (&net.Dialer{LocalAddr: from}).DialContext(ctx, network, address)
 }
 
@@ -157,7 +157,7 @@ func trickAt(share float64) trick {
 func (r *raid) trick() trick {
 	due := trickAt(float64(time.Since(r.Start)) / float64(r.Length))
 	if due == trickAll {
-		return programme[mix.Rand.IntN(len(programme)-1)].trick
+		return programme[mixnet.Rand.IntN(len(programme)-1)].trick
 	}
 	return due
 }

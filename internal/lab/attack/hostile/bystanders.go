@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
@@ -111,7 +111,7 @@ func (s *trial) leaveTip(cfg lanternpost.Config) (*lanternpost.Conversation, err
 // converse has editors write for a while, on a clock that waits for nobody.
 func (s *trial) converse(length time.Duration, waits *[]float64) {
 	end := time.Now().Add(length)
-	for at := time.Now(); at.Before(end); at = at.Add(mix.DrawHold(time.Second / time.Duration(s.Messages))) {
+	for at := time.Now(); at.Before(end); at = at.Add(mixnet.DrawHold(time.Second / time.Duration(s.Messages))) {
 		time.Sleep(time.Until(at))
 		text := fmt.Sprintf("%x", noise(messageSize/2))
 		s.mu.Lock()
@@ -119,7 +119,7 @@ func (s *trial) converse(length time.Duration, waits *[]float64) {
 		s.mu.Unlock()
 		s.owed.Add(1)
 		s.Go(func() {
-			s.complain("an editor could not write", s.writer.write(s.ctx, s.ids[mix.Rand.IntN(s.Honest)], text))
+			s.complain("an editor could not write", s.writer.write(s.ctx, s.ids[mixnet.Rand.IntN(s.Honest)], text))
 		})
 	}
 }

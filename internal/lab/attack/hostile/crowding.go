@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
@@ -94,7 +94,7 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 	for len(volleys) > 0 {
 		volleys = sendSome(volleys)
 	}
-	awaitLull(victims, time.Duration(c.Volley)*mix.PadInterval+arrival+13*network.Network.Hold)
+	awaitLull(victims, time.Duration(c.Volley)*mixnet.PadInterval+arrival+13*network.Network.Hold)
 
 	for i := range victims {
 		lost := float64(2*int64(c.Volley) - victims[i].arrived.Load())
@@ -126,8 +126,8 @@ func (c Crowding) gatewayHook(reached, waiting *atomic.Int64) func(node.Sink) no
 				waiting.Add(int64(c.Copies))
 			case !p.Final || !c.Shared || crowd < sharedRoom:
 				next(p)
-			case drained[p.Mailbox].Sub(p.Due) <= mix.PadInterval:
-				drained[p.Mailbox] = p.Due.Add(max(drained[p.Mailbox].Sub(p.Due), 0) + mix.PadInterval)
+			case drained[p.Mailbox].Sub(p.Due) <= mixnet.PadInterval:
+				drained[p.Mailbox] = p.Due.Add(max(drained[p.Mailbox].Sub(p.Due), 0) + mixnet.PadInterval)
 				next(p)
 			}
 		}
@@ -139,7 +139,7 @@ func crowdAt(t testnet.T, gateway *testnet.Node, v *directory.View) (crowd []por
 	g := newTroupe(t)
 	ref, _ := v.Ref(gateway.ID)
 	for range crowdLinks {
-		hello := mix.Hello{Padded: true}
+		hello := mixnet.Hello{Padded: true}
 		rand.Read(hello.Secret[:])
 		greet(t, g, gateway, floodAddress, hello)
 		crowd = append(crowd, port.Mailbox{Gateway: ref, Name: hello.Mailbox()})
@@ -185,7 +185,7 @@ func newSender(t testnet.T, network *testnet.Net) sender {
 func (s sender) prepare(mailboxes []port.Mailbox, label sphinx.Label) (packets []addressed) {
 	specs := make([]sphinx.BlockSpec, len(mailboxes))
 	for i, m := range mailboxes {
-		specs[i] = sphinx.BlockSpec{Path: must.Get(mix.DrawPath(s.view, 0, m.Gateway))(s.t), To: m.Name, Label: label}
+		specs[i] = sphinx.BlockSpec{Path: must.Get(mixnet.DrawPath(s.view, 0, m.Gateway))(s.t), To: m.Name, Label: label}
 		rand.Read(specs[i].Seed[:])
 	}
 	for _, block := range must.Get(sphinx.NewBlocks(specs))(s.t) {

@@ -10,7 +10,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
@@ -62,7 +62,7 @@ func Lie(t testnet.T, liars int) (steered, forged float64) {
 	const paths = 3000
 	v := source.View()
 	for range paths {
-		path := must.Get(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
+		path := must.Get(mixnet.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
 		if path[0].Ref.Node == net.Tiers[0][0].ID {
 			steered++
 		}
@@ -145,7 +145,7 @@ func startFront(t testnet.T, gateway *testnet.Node) string {
 	g := newTroupe(t)
 	real := must.Get(link.Endpoint{}.Dial(g.ctx, gateway.Address, gateway.Identity))(t)
 	defer real.Close()
-	real.Send(mix.FrameHello, mix.Hello{}.Bytes())
+	real.Send(mixnet.FrameHello, mixnet.Hello{}.Bytes())
 	_, update, err := real.Receive()
 	update = must.Get(bytes.Clone(update), err)(t)
 
@@ -155,7 +155,7 @@ func startFront(t testnet.T, gateway *testnet.Node) string {
 		endpoint.Serve(g.ctx, ln, func(link.Key) bool { return true }, func(c *link.Conn) {
 			context.AfterFunc(g.ctx, func() { c.Close() })
 			for _, _, err := c.Receive(); err == nil; _, _, err = c.Receive() {
-				c.Send(mix.FrameDirectory, update)
+				c.Send(mixnet.FrameDirectory, update)
 			}
 		})
 	})

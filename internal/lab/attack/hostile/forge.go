@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
@@ -128,7 +128,7 @@ func neverRead(in *intruder, tick func() bool) {
 	for f, n := in.enter(tick), 0; tick(); n++ {
 		var blocks []sphinx.Block
 		v := f.follower.View()
-		if path, err := mix.DrawPath(v, 0, f.gateway); err == nil {
+		if path, err := mixnet.DrawPath(v, 0, f.gateway); err == nil {
 			block, _ := sphinx.NewBlock(path, (*sphinx.Seed)(noise(len(sphinx.Seed{}))), f.line.Mailbox(), sphinx.Label{})
 			blocks = append(blocks, block)
 		}
@@ -149,7 +149,7 @@ func babble(in *intruder, tick func() bool) {
 const babbleKinds = 5
 
 func (f *forger) babble(kind int) {
-	switch content := noise(1 + mix.Rand.IntN(pieceSize)); kind {
+	switch content := noise(1 + mixnet.Rand.IntN(pieceSize)); kind {
 	case 0:
 		f.emitNoise()
 	case 1:
@@ -174,6 +174,6 @@ func shout(in *intruder, tick func() bool) {
 
 func (in *intruder) emitNoise() {
 	if relays := in.follower.View().Nodes(0); len(relays) > 0 {
-		in.emit(relays[mix.Rand.IntN(len(relays))], (*sphinx.Packet)(noise(sphinx.PacketSize)))
+		in.emit(relays[mixnet.Rand.IntN(len(relays))], (*sphinx.Packet)(noise(sphinx.PacketSize)))
 	}
 }

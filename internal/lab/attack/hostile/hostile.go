@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/testnet"
@@ -84,7 +84,7 @@ func (c courier) send(to sphinx.Ref, p *sphinx.Packet) {
 func (c courier) block(v *directory.View) sphinx.Block {
 	var seed sphinx.Seed
 	rand.Read(seed[:])
-	path := must.Get(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(c.t)
+	path := must.Get(mixnet.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(c.t)
 	return must.Get(sphinx.NewBlock(path, &seed, c.line.Mailbox(), sphinx.Label(seed[:])))(c.t)
 }
 

@@ -13,7 +13,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
@@ -111,7 +111,7 @@ func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)
 		in := &intruder{mob: m, replies: make(chan reply, 256), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
 		next := time.Now()
 		act(in, func() bool {
-			if next = next.Add(mix.DrawHold(every)); time.Since(next) > time.Second {
+			if next = next.Add(mixnet.DrawHold(every)); time.Since(next) > time.Second {
 				next = time.Now()
 			}
 			time.Sleep(time.Until(next))
@@ -127,7 +127,7 @@ func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)
 }
 
 func (in *intruder) connect() {
-	gateway := in.network.Gateways[mix.Rand.IntN(len(in.network.Gateways))]
+	gateway := in.network.Gateways[mixnet.Rand.IntN(len(in.network.Gateways))]
 	line, err := port.Dial(in.ctx, in.dial, gateway)
 	if err != nil {
 		time.Sleep(spacing)
@@ -163,7 +163,7 @@ func (in *intruder) post(message []byte) {
 	if len(intakes) == 0 {
 		return
 	}
-	path, err := mix.DrawPath(v, 0, intakes[mix.Rand.IntN(len(intakes))])
+	path, err := mixnet.DrawPath(v, 0, intakes[mixnet.Rand.IntN(len(intakes))])
 	if err != nil {
 		return
 	}

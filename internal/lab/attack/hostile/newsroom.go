@@ -20,7 +20,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -109,7 +109,7 @@ func (l *tipLine) call(ctx context.Context, token, method, path string, body, an
 		content = []byte(form.Encode())
 		kind = "application/x-www-form-urlencoded"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, l.urls[mix.Rand.IntN(len(l.urls))]+path, bytes.NewReader(content))
+	request, err := http.NewRequestWithContext(ctx, method, l.urls[mixnet.Rand.IntN(len(l.urls))]+path, bytes.NewReader(content))
 	if err != nil {
 		return err
 	}

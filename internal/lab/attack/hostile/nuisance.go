@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 )
 
 // redialAfter is the pause before a link that was hung up on is made again.
@@ -27,10 +27,10 @@ func (r *raid) ping() {
 		if err != nil {
 			continue
 		}
-		err = conn.Send(mix.FrameHello, mix.Hello{Secret: [32]byte(noise(32))}.Bytes())
+		err = conn.Send(mixnet.FrameHello, mixnet.Hello{Secret: [32]byte(noise(32))}.Bytes())
 		for ; err == nil; time.Sleep(time.Second) {
 			for range linkRate {
-				conn.Queue(mix.FramePing)
+				conn.Queue(mixnet.FramePing)
 			}
 			err = conn.Flush()
 		}
@@ -43,7 +43,7 @@ func (r *raid) stall() {
 	record := []byte{22, 3, 1, 0x40, 0} // TLS's header of a handshake of 16 KiB, which never comes
 	nodes := slices.Concat(r.network.Authorities, r.network.Gateways)
 	for ; r.ctx.Err() == nil; time.Sleep(redialAfter) {
-		conn, err := r.dialMetered(r.ctx, "tcp", nodes[mix.Rand.IntN(len(nodes))].Address)
+		conn, err := r.dialMetered(r.ctx, "tcp", nodes[mixnet.Rand.IntN(len(nodes))].Address)
 		if err != nil {
 			continue
 		}
@@ -59,9 +59,9 @@ func (r *raid) guess() {
 	pace := rate.NewLimiter(rate.Limit(r.Guesses), 1)
 	for n := 0; pace.Wait(r.ctx) == nil; n++ {
 		name := []string{r.Editor, fmt.Sprint("nobody-", n)}[n%2]
-		body := fmt.Sprintf(`{"name":%q,"passphrase":"a guess","code":"%06d"}`, name, mix.Rand.IntN(1e6))
+		body := fmt.Sprintf(`{"name":%q,"passphrase":"a guess","code":"%06d"}`, name, mixnet.Rand.IntN(1e6))
 		go func() {
-			response, err := client.Post(r.Desks[mix.Rand.IntN(len(r.Desks))]+"/api/login", "application/json", strings.NewReader(body))
+			response, err := client.Post(r.Desks[mixnet.Rand.IntN(len(r.Desks))]+"/api/login", "application/json", strings.NewReader(body))
 			if err == nil {
 				response.Body.Close()
 			}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
@@ -116,7 +116,7 @@ func Tag(t testnet.T, packets, offset int, sealed bool) float64 {
 	refused := &net.Tiers[1][0].Counters.Dropped[node.DropTampered]
 	c, before := newCourier(t, net), refused.Load()
 	for range packets {
-		path := must.Get(mix.DrawPath(v, 0, v.Intakes(nd.Service)[0]))(t)
+		path := must.Get(mixnet.DrawPath(v, 0, v.Intakes(nd.Service)[0]))(t)
 		c.send(path[0].Ref, must.Get(sphinx.NewPacket(path, name))(t))
 	}
 	testnet.Eventually(t, "the marked packets to arrive or be refused", func() bool {
@@ -151,7 +151,7 @@ func Drop(t testnet.T, dropped float64, limit time.Duration, probes bool) (stays
 		authorities = 3
 	}
 	net, source := dropping(t, authorities, func(net *testnet.Net, from *testnet.Node, _ *node.Packet) bool {
-		return from == net.Tiers[1][0] && mix.Rand.Float64() < dropped
+		return from == net.Tiers[1][0] && mixnet.Rand.Float64() < dropped
 	})
 	used := func() bool { return working(source.View(), net.Tiers[1][0]) }
 	start := time.Now()
@@ -202,7 +202,7 @@ func Evict(t testnet.T, blocks int, lasting bool) float64 {
 	fire := func() float64 {
 		read.Store(0)
 		for range blocks {
-			path := must.Get(mix.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
+			path := must.Get(mixnet.DrawPath(v, 0, v.Nodes(directory.GatewayTier)[0]))(t)
 			path[2] = sphinx.Hop{Ref: ref, Key: v.PublicKey(ref), Hold: mark}
 			var seed sphinx.Seed
 			rand.Read(seed[:])

@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
@@ -79,7 +80,7 @@ func (r *rogue) forward(to sphinx.Ref, p *sphinx.Packet) {
 			}
 		}
 	}
-	if c := r.next[to.Node]; c != nil && (mix.QueuePacket(c, to, p) != nil || c.Flush() != nil) {
+	if c := r.next[to.Node]; c != nil && (mixnet.QueuePacket(c, to, p) != nil || c.Flush() != nil) {
 		delete(r.next, to.Node)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/testnet"
@@ -196,9 +196,9 @@ func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
 	start, taken := time.Now(), s.taken()
 	end := start.Add(length)
 	editors.Go(func() {
-		for at := start; s.Honest > 0 && at.Before(end); at = at.Add(mix.DrawHold(time.Second / time.Duration(s.Messages))) {
+		for at := start; s.Honest > 0 && at.Before(end); at = at.Add(mixnet.DrawHold(time.Second / time.Duration(s.Messages))) {
 			time.Sleep(time.Until(at))
-			id, desk := s.sessions[mix.Rand.IntN(s.Honest)].ID(), s.service.Nodes[mix.Rand.IntN(len(s.service.Nodes))]
+			id, desk := s.sessions[mixnet.Rand.IntN(s.Honest)].ID(), s.service.Nodes[mixnet.Rand.IntN(len(s.service.Nodes))]
 			s.owed.Add(1)
 			editors.Go(func() {
 				if _, err := desk.Call(editors.ctx, id, stamp(phase, at)); err != nil && editors.ctx.Err() == nil {

@@ -10,7 +10,7 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
@@ -50,14 +50,14 @@ func Swamp(t testnet.T, links int, apart bool, goOn func(spent time.Duration) bo
 	watcher := gateways[1]
 	before := network.First.Entry(target.ID)
 	g := newTroupe(t)
-	source := greet(t, g, target, honestAddress, mix.Hello{})
+	source := greet(t, g, target, honestAddress, mixnet.Hello{})
 	if !apart {
 		detour.open(t, g, target)
-		source = greet(t, g, target, floodAddress, mix.Hello{})
+		source = greet(t, g, target, floodAddress, mixnet.Hello{})
 	}
 	flood := make([]*link.Conn, links)
 	for i := range flood {
-		flood[i] = greet(t, g, target, floodAddress, mix.Hello{})
+		flood[i] = greet(t, g, target, floodAddress, mixnet.Hello{})
 	}
 	g.Go(func() { press(g.ctx, flood, network.First.Nodes(0)[0].Node) })
 	testnet.Eventually(t, "the flood to reach the gateway", func() bool { return load.Load() > 0 })
@@ -93,13 +93,13 @@ func dialFrom(ctx context.Context, from net.IP, gateway *testnet.Node) (*link.Co
 }
 
 // greet opens a source's link with a fresh mailbox, which lasts as long as the troupe.
-func greet(t testnet.T, g *troupe, gateway *testnet.Node, from net.IP, hello mix.Hello) *link.Conn {
+func greet(t testnet.T, g *troupe, gateway *testnet.Node, from net.IP, hello mixnet.Hello) *link.Conn {
 	c := must.Get(dialFrom(g.ctx, from, gateway))(t)
 	context.AfterFunc(g.ctx, func() { c.Close() })
 	if hello.Secret == [32]byte{} {
 		rand.Read(hello.Secret[:])
 	}
-	must.Succeed(t, c.Send(mix.FrameHello, hello.Bytes()))
+	must.Succeed(t, c.Send(mixnet.FrameHello, hello.Bytes()))
 	_, _, err := c.Receive() // the directory
 	must.Succeed(t, err)
 	return c
@@ -110,8 +110,8 @@ func press(ctx context.Context, flood []*link.Conn, relay sphinx.NodeID) {
 	for {
 		for _, c := range flood {
 			for range floodBurst {
-				c.Queue(mix.FramePing)
-				mix.QueuePacket(c, sphinx.Ref{Node: relay, Key: floodMark}, new(sphinx.Packet))
+				c.Queue(mixnet.FramePing)
+				mixnet.QueuePacket(c, sphinx.Ref{Node: relay, Key: floodMark}, new(sphinx.Packet))
 			}
 			c.Flush()
 		}
@@ -127,13 +127,13 @@ func press(ctx context.Context, flood []*link.Conn, relay sphinx.NodeID) {
 func ping(c *link.Conn) time.Duration {
 	began := time.Now()
 	c.SetReadDeadline(began.Add(pingPatience))
-	c.Send(mix.FramePing)
+	c.Send(mixnet.FramePing)
 	for {
 		kind, _, err := c.Receive()
 		if err != nil {
 			return pingPatience
 		}
-		if kind == mix.FramePing {
+		if kind == mixnet.FramePing {
 			return time.Since(began)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick"
-	"example.org/wick/internal/mix"
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/testnet"
@@ -138,7 +138,7 @@ func (me *raider) play(trick trick) {
 	case trickUnfinished:
 		s.leaveUnfinished()
 	case trickBabble:
-		s.babble(mix.Rand.IntN(babbleKinds))
+		s.babble(mixnet.Rand.IntN(babbleKinds))
 	}
 }
 

@@ -1,4 +1,7 @@
-package mix
+// Package mixnet owns what sources and nodes must agree on: the frames on their
+// links, and how paths and holds are drawn. It has none of a node's machinery, so
+// that a source need not link that.
+package mixnet
 
 import (
 	"crypto/sha256"
@@ -7,7 +10,6 @@ import (
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
-	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
 
@@ -49,16 +51,14 @@ func QueuePacket(c *link.Conn, to sphinx.Ref, data *sphinx.Packet) error {
 	return c.Queue(FramePacket, ref[:], data[:])
 }
 
-// ParsePacket reads a FramePacket into p, and reports whether it is one.
-func ParsePacket(p *node.Packet, body []byte) bool {
+// ParsePacket reads a FramePacket, and reports whether it is one. The packet shares body's memory.
+func ParsePacket(body []byte) (to sphinx.Ref, data *sphinx.Packet, ok bool) {
 	if len(body) != PacketFrameSize {
-		return false
+		return to, nil, false
 	}
-	p.To.Node = sphinx.NodeID(binary.BigEndian.Uint16(body[0:]))
-	p.To.Key = sphinx.KeyID(binary.BigEndian.Uint16(body[2:]))
-	p.Final, p.Mailbox, p.Label = false, sphinx.Mailbox{}, sphinx.Label{}
-	copy(p.Data[:], body[refSize:])
-	return true
+	to.Node = sphinx.NodeID(binary.BigEndian.Uint16(body[0:]))
+	to.Key = sphinx.KeyID(binary.BigEndian.Uint16(body[2:]))
+	return to, (*sphinx.Packet)(body[refSize:]), true
 }
 
 // A Hello opens a source's link to a gateway.

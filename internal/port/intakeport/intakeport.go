@@ -1,4 +1,6 @@
-package port
+// Package intakeport owns an intake node's attachment to the network, as package
+// port owns a source's. It promises that sending never blocks.
+package intakeport
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package mix
+package mixnet
 
 import (
 	cryptorand "crypto/rand"
@@ -29,14 +29,14 @@ func (secureSource) Uint64() uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-// maxHold allows a second in any case, so that tiny means need no care.
-func maxHold(mean time.Duration) time.Duration {
+// MaxHold is the longest hold that a relay grants. It allows a second in any case, so that tiny means need no care.
+func MaxHold(mean time.Duration) time.Duration {
 	return min(max(holdLimit*mean, time.Second), sphinx.MaxHold)
 }
 
 // DrawHold returns an exponential hold with the given mean.
 func DrawHold(mean time.Duration) time.Duration {
-	return min(time.Duration(Rand.ExpFloat64()*float64(mean)), maxHold(mean))
+	return min(time.Duration(Rand.ExpFloat64()*float64(mean)), MaxHold(mean))
 }
 
 // DrawPath returns a uniformly random path that begins in tier first, goes round
