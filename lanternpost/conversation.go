@@ -2,6 +2,7 @@ package lanternpost
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"os"
@@ -46,6 +47,7 @@ type Events struct {
 type Conversation struct {
 	cfg     Config
 	address wick.Address
+	run     string // tells this Open from earlier ones
 	session atomic.Pointer[wick.Session]
 
 	life    context.Context // ends at Close
@@ -66,7 +68,7 @@ type Conversation struct {
 // begins a conversation or returns to one; [Conversation.WaitReady] tells how
 // that went. A folder made with another secret gives [wick.ErrWrongKey].
 func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
-	c := &Conversation{cfg: cfg, address: address, dialled: make(chan struct{})}
+	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), dialled: make(chan struct{})}
 	c.life, c.endLife = context.WithCancel(context.Background())
 	err := c.dial(ctx)
 	close(c.dialled)

@@ -27,6 +27,10 @@ var (
 	ErrUnknown = errors.New("the newsroom has no conversation under this codename: check the words and their order, or begin a new one")
 	// ErrReturning means that the history is still on its way back.
 	ErrReturning = errors.New("the conversation is still being brought back: wait a moment, then try again")
+	// ErrTooLate means that there is nothing left to cancel.
+	ErrTooLate = errors.New("this document is no longer on its way, so it cannot be cancelled: ask the editors to delete it")
+
+	errCutOff = errors.New("the document was cut off: choose it again")
 )
 
 // A Kind says what an entry is.
@@ -68,11 +72,22 @@ type Entry struct {
 // A Document describes an upload.
 type Document struct {
 	Name string
+	// Size and Hash are those of the bytes that are sent, and that an editor downloads.
 	Size int64
 	Hash Hash
+	// Sealed says that those bytes are in the age format. At the newsroom this is the source's word.
+	Sealed bool `json:",omitempty"`
+	// Original is the hash of a sealed document before it was sealed. It never leaves the source.
+	Original Hash `json:",omitzero"`
 	// Saved is how many of its bytes the newsroom has.
 	Saved   int64
 	Verdict Verdict
+	// Cancelled says that its source stopped it. At the source, MayHaveArrived then says that its
+	// last bytes had already left, so the newsroom may have all of it.
+	Cancelled      bool `json:",omitempty"`
+	MayHaveArrived bool `json:",omitempty"`
+	// Deleted says that the newsroom no longer has its bytes, name, size or hash.
+	Deleted bool `json:",omitempty"`
 }
 
 // A Hash is a document's SHA-256.

@@ -29,15 +29,29 @@ func (c *Conversation) HandOver(ctx context.Context, next *Conversation) error {
 	}
 	for _, u := range pending {
 		document := history[u.Position].Document
-		if slices.ContainsFunc(returned, document.verifiedIn) {
+		if u.Cancelled || slices.ContainsFunc(returned, document.verifiedIn) {
 			continue
 		}
-		_, err := next.Upload(ctx, "", document.Name, &outboxReader{c: c, upload: u})
-		if err != nil && err != errOutbox { // a copy that cannot be read is no copy
+		err := next.uploadAgain(ctx, document, &outboxReader{c: c, upload: u})
+		if err != nil && !errors.Is(err, errOutbox) { // a copy that cannot be read is no copy
 			return err
 		}
 	}
 	return nil
+}
+
+// uploadAgain sends a copy from another session's outbox. One that is sealed goes as it is.
+func (c *Conversation) uploadAgain(ctx context.Context, earlier *Document, r io.Reader) (err error) {
+	if !earlier.Sealed {
+		_, err = c.Upload(ctx, "", earlier.Name, r)
+		return err
+	}
+	_, err = c.enqueue(ctx, "", r, func(d *Document) {
+		d.Name = earlier.Name
+		d.Sealed = true
+		d.Original = earlier.Original
+	})
+	return err
 }
 
 func (d *Document) verifiedIn(e Entry) bool {

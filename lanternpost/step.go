@@ -31,6 +31,8 @@ type head struct {
 	Weight  [Upload]int64 // of each side's messages
 	Out     ledger.Outbox
 	Uploads []upload `json:",omitempty"` // those with no receipt, oldest first
+	// Choices has where on the chat each of the source's choices ends, or zero once it is saved.
+	Choices map[format.Choice]int64 `json:",omitempty"`
 }
 
 // A step is the head, open for change within one Tx.
@@ -165,6 +167,9 @@ func (s *step) file(frame format.Frame) error {
 	case format.Welcome:
 		if s.Stage == returning {
 			s.Stage, s.dirty = ready, true
+			if f.NoHistory {
+				s.noteChoice(format.NoHistory, 0)
+			}
 			if !f.Known {
 				s.Stage = unknown
 				s.tx.Abort("the newsroom does not know the codename") // to free the session's place
@@ -197,7 +202,7 @@ func (s *step) filePast(p format.Past) (err error) {
 	case o != nil:
 		// Documents may have reached the newsroom out of order, so each keeps its number.
 		e := Entry{Position: s.Entries, Kind: Upload, Seq: int(o.Seq), Time: p.Time,
-			Document: &Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Verdict: p.Verdict}}
+			Document: &Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Sealed: o.Sealed, Verdict: p.Verdict, Deleted: p.Deleted}}
 		s.Entries++
 		s.Count[Upload] = max(s.Count[Upload], e.Seq+1)
 		ledger.Put(s.tx, ledger.Key(e.Position), e)
@@ -219,6 +224,7 @@ func (s *step) send() error {
 	if s.Stage == beginning && chat.Saved >= helloSize {
 		s.Stage, s.dirty = ready, true
 	}
+	s.landChoices(chat.Saved)
 	from, to := s.Out.Land(chat.Saved)
 	s.dirty = s.dirty || from < to
 	if saved := s.c.cfg.Events.Saved; saved != nil {

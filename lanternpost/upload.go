@@ -31,24 +31,22 @@ type upload struct {
 	File     string
 	Key      format.DocumentKey
 	Stream   wick.StreamID
-	Start    int64 // where the document starts on the stream; 0 until there is one
+	Start    int64  // where the document starts on the stream; 0 until there is one
+	Run      string // of the Conversation that opened the stream
+	// A cancelled upload keeps its turn until the newsroom has heard, or that would count one too many.
+	Cancelled bool `json:",omitempty"`
 }
 
-// Upload copies a document into the folder, encrypted, and puts it on its way.
-// From then on it does not need r, and resumes after any crash. The copy is for
-// this session alone, and goes with the receipt, whatever that says.
-// An id works as for [Conversation.Send].
-func (c *Conversation) Upload(ctx context.Context, id, name string, r io.Reader) (Entry, error) {
-	if name == "" || len(name) > MaxName {
-		return Entry{}, ErrBadName
-	}
+// enqueue copies r into the outbox, and puts it on its way. Once r is read, describe completes the entry.
+func (c *Conversation) enqueue(ctx context.Context, id string, r io.Reader, describe func(*Document)) (Entry, error) {
 	u := upload{File: rand.Text(), Key: format.NewDocumentKey()}
 	doc, err := c.stash(ctx, u, r)
 	if err != nil {
 		os.Remove(c.path(u))
 		return Entry{}, err
 	}
-	doc.Name, u.Size = name, doc.Size
+	describe(&doc)
+	u.Size = doc.Size
 	e := Entry{Kind: Upload, ID: id, Document: &doc}
 	err = c.update(ctx, func(s *step) error {
 		if fresh, err := s.admit(&e); !fresh {
@@ -82,9 +80,7 @@ func (c *Conversation) stash(ctx context.Context, u upload, r io.Reader) (doc Do
 		if last = err == io.EOF; !last && err != nil {
 			return doc, err
 		}
-		if doc.Size += int64(size); doc.Size > MaxDocument {
-			return doc, ErrTooLarge
-		}
+		doc.Size += int64(size)
 		hash.Write(part[:size])
 		if _, err := f.Write(u.Key.Seal(n, part[:size])); err != nil || ctx.Err() != nil {
 			return doc, errors.Join(err, ctx.Err())
@@ -111,7 +107,7 @@ func (c *Conversation) sweepOutbox(ctx context.Context) error {
 	files, _ := os.ReadDir(dir) // most conversations have no outbox
 	return c.update(ctx, func(s *step) error {
 		for _, f := range files {
-			if !slices.ContainsFunc(s.Uploads, func(u upload) bool { return u.File == f.Name() }) {
+			if !slices.ContainsFunc(s.Uploads, func(u upload) bool { return u.File == f.Name() && !u.Cancelled }) {
 				os.Remove(filepath.Join(dir, f.Name()))
 			}
 		}
@@ -123,6 +119,14 @@ func (c *Conversation) sweepOutbox(ctx context.Context) error {
 func (s *step) upload() error {
 	for i := 0; i < min(len(s.Uploads), format.MaxUploads); i++ {
 		u := &s.Uploads[i]
+		if u.Cancelled {
+			if _, open := s.tx.Stream(u.Stream); !open {
+				s.Uploads = slices.Delete(s.Uploads, i, i+1)
+				s.dirty = true
+				i--
+			}
+			continue
+		}
 		if u.Start == 0 {
 			if err := s.offer(u); err != nil || u.Start == 0 {
 				return err
@@ -156,8 +160,11 @@ func (s *step) offer(u *upload) error {
 	if err != nil {
 		return nil // too many are open: it waits
 	}
-	u.Stream, s.dirty = stream, true
-	u.Start, err = s.tx.Write(stream, format.Encode(format.Offer{Seq: uint32(e.Seq), Size: u.Size, Hash: e.Document.Hash, Name: e.Document.Name}))
+	u.Stream = stream
+	u.Run = s.c.run
+	s.dirty = true
+	offer := format.Offer{Seq: uint32(e.Seq), Size: u.Size, Hash: e.Document.Hash, Name: e.Document.Name, Sealed: e.Document.Sealed}
+	u.Start, err = s.tx.Write(stream, format.Encode(offer))
 	return err
 }
 
@@ -190,7 +197,7 @@ func (h *head) progress(e *Entry, status wick.Status) {
 		return
 	}
 	i := slices.IndexFunc(h.Uploads, func(u upload) bool { return u.Position == e.Position })
-	if i < 0 || e.Document.Verdict != Unfinished || ledger.Over(status) {
+	if i < 0 || e.Document.Verdict != Unfinished || e.Document.Cancelled || ledger.Over(status) {
 		e.Delivery = wick.DeliveryFailed
 		return
 	}

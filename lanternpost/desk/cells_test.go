@@ -215,6 +215,7 @@ func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {
 	ada := c.program("ada", true)
 	s := c.BeginIn(1)
 	s.Say("tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
 	path := "/api/conversations/" + s.ID.String() + "/messages"
 	ada.want(200, "POST", path, map[string]string{"id": "1", "text": "one"})
 	c.Stop(3)

@@ -54,6 +54,7 @@ const (
 	opSubmit op = "submit"
 	opChange op = "change"
 	opDelete op = "delete"
+	opShred  op = "shred" // delete one document
 )
 
 // What the slow jobs ask.
@@ -65,6 +66,7 @@ const (
 	opJoin   op = "join"   // go live
 	opRefuse op = "refuse" // do not take up the conversation
 	opYield  op = "yield"  // leave the codename to a conversation in another cell
+	opVoid   op = "void"   // leave the codename, as its source has asked
 	opTidied op = "tidied" // the predecessor's records are gone
 	opPurge  op = "purge"  // remove some of the history, or at last the head
 	opEvict  op = "evict"  // fail, if there is no conversation
@@ -92,6 +94,7 @@ type request struct {
 	Prefix   string            `json:",omitempty"`
 	After    string            `json:",omitempty"` // the last key that was removed
 	Document string            `json:",omitempty"`
+	Position int               `json:",omitempty"`
 	Chore    chore             `json:",omitempty"`
 }
 
@@ -250,7 +253,7 @@ func (s *step) serve(req request, r *response) (err error) {
 		return errAbsent
 	}
 	switch req.Op {
-	case opLook, opSend, opSubmit, opChange, opDelete:
+	case opLook, opSend, opSubmit, opChange, opDelete, opShred:
 		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
@@ -264,6 +267,8 @@ func (s *step) serve(req request, r *response) (err error) {
 		err = s.join(req)
 	case opYield:
 		err = s.yield(req.ID, req.Used)
+	case opVoid:
+		s.void()
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
 	case opPurge:
@@ -314,6 +319,8 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 		err = s.change(*req.Change)
 	case opDelete:
 		err = s.delete(req)
+	case opShred:
+		err = s.deleteDocument(req.Position)
 	}
 	return err
 }

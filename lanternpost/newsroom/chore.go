@@ -6,6 +6,7 @@ package newsroom
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"strconv"
 	"strings"
@@ -23,7 +24,22 @@ type chore string
 const (
 	choreMove   chore = "move"   // take the parts that are in the session's records
 	choreDelete chore = "delete" // remove all its parts
+	// Followed by a session's ID, these remove its parts from that session's records, or from those and the archive.
+	choreDrop  chore = "drop "
+	choreSweep chore = "sweep "
 )
+
+// sweepChore returns the chore that removes a document's parts, wherever they are.
+func sweepChore(p *parts) chore {
+	spool := chore(hex.EncodeToString(p.Spool[:]))
+	switch {
+	case !p.inSpool():
+		return choreDelete
+	case p.Archived:
+		return choreSweep + spool
+	}
+	return choreDrop + spool
+}
 
 var errNotOurs = errors.New("another node has the chore")
 
@@ -74,18 +90,39 @@ func (n *Newsroom) doChores(ctx context.Context, session wick.SessionID, documen
 		if !n.node.Owns(session) {
 			return errNotOurs
 		}
-		if chore(noted) == choreMove {
-			err = n.moveSpooled(ctx, session, document)
-		} else {
-			err = n.deleteArchived(ctx, document)
-		}
-		if err != nil {
+		if err := n.doChore(ctx, session, document, chore(noted)); err != nil {
 			return err
 		}
 		if _, err := n.call(ctx, session, request{Op: opDone, Document: document, Chore: chore(noted)}); err != nil {
 			return err
 		}
 	}
+}
+
+func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, document string, c chore) error {
+	switch c {
+	case choreMove:
+		return n.moveSpooled(ctx, session, document)
+	case choreDelete:
+		return n.deleteArchived(ctx, document)
+	}
+	_, digits, _ := strings.Cut(string(c), " ")
+	id, err := hex.DecodeString(digits)
+	if err != nil || len(id) != len(wick.SessionID{}) {
+		return errors.New("this node does not know the chore: run one version on all nodes")
+	}
+	spool := wick.SessionID(id)
+	archived := strings.HasPrefix(string(c), string(choreSweep))
+	if archived && spool != session { // as in deleteParts
+		if err := n.askChore(ctx, spool, document, choreDelete); err != nil {
+			return err
+		}
+	}
+	err = n.repeat(ctx, spool, request{Op: opDrop, Prefix: partPrefix(document)})
+	if err != nil || !archived {
+		return err
+	}
+	return n.deleteArchived(ctx, document)
 }
 
 // moveSpooled moves a document's parts from a session's records to the archive.

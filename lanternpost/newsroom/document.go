@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"example.org/wick"
@@ -92,6 +94,48 @@ func (n *Newsroom) deleteParts(ctx, promptly context.Context, session wick.Sessi
 		return nil
 	}
 	return n.askChore(ctx, session, p.Name, choreDelete)
+}
+
+// DeleteDocument removes the document at a position in a conversation's history, with its name, size
+// and hash. Its entry stays, marked Deleted. One that is still arriving is declined. When it returns,
+// the document's key is gone, and the parts will follow even if this node dies. Deleting twice is harmless.
+func (n *Newsroom) DeleteDocument(ctx context.Context, id lanternpost.ID, position int) error {
+	_, _, err := n.ask(ctx, id, request{Op: opShred, Position: position})
+	return err
+}
+
+func (s *step) deleteDocument(position int) error {
+	var r record
+	if _, err := ledger.Get(s.tx, ledger.Key(position), &r); err != nil {
+		return err
+	}
+	if r.Document == nil {
+		return ErrNotFound
+	}
+	if r.Document.Deleted {
+		return nil
+	}
+	s.shred(&r)
+	i := slices.IndexFunc(s.Uploads, func(u upload) bool { return u.Position == position })
+	if i >= 0 {
+		return s.finish(i, &r, lanternpost.Declined)
+	}
+	ledger.Put(s.tx, ledger.Key(position), r)
+	return nil
+}
+
+// shred takes out of a document's record all that tells of it, its key included, and leaves a chore
+// to remove its parts.
+func (s *step) shred(r *record) {
+	if p := r.Parts; p.inSpool() || p.Archived {
+		s.owe(p.Name, sweepChore(p))
+	}
+	if s.Last == lanternpost.Upload && strings.HasPrefix(r.Document.Name, string(s.Preview)) {
+		s.Preview = nil
+	}
+	r.Parts = nil
+	r.Document = &lanternpost.Document{Verdict: r.Document.Verdict, Cancelled: r.Document.Cancelled, Deleted: true}
+	s.dirty = true
 }
 
 // Document returns the verified document at a position in a conversation's

@@ -23,6 +23,7 @@ const (
 type job struct {
 	session  wick.SessionID
 	stage    stage
+	voiding  bool // a codename may be voided just as the stage's other job ends
 	document string
 	mover    *wick.Session // each time a node takes a session over is another value
 }

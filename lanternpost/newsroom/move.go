@@ -128,7 +128,10 @@ func (n *Newsroom) releaseLoad(ctx context.Context, session *wick.Session, l *lo
 	err := session.Update(ctx, func(tx *wick.Tx) error {
 		return n.step(tx, func(s *step) error {
 			i := slices.Index(s.Uploads, l.upload)
-			if i < 0 || s.held(l.upload.Stream) < int64(len(l.bytes)) {
+			if i < 0 {
+				return s.recall(l)
+			}
+			if s.held(l.upload.Stream) < int64(len(l.bytes)) {
 				return nil
 			}
 			return s.release(i, &l.record, len(l.bytes))
@@ -136,6 +139,18 @@ func (n *Newsroom) releaseLoad(ctx context.Context, session *wick.Session, l *lo
 	})
 	if err == nil && n.wasDeleted(session) { // the load may have landed after the other parts were removed
 		return n.askChore(ctx, session.ID(), l.record.Parts.Name, choreDelete)
+	}
+	return err
+}
+
+// recall has a load removed from the archive if its document was deleted while it was on its way.
+func (s *step) recall(l *load) error {
+	var r record
+	found, err := ledger.Get(s.tx, ledger.Key(l.upload.Position), &r)
+	name := l.record.Parts.Name
+	// A chore that is there already may have more to remove than this one.
+	if found && err == nil && r.Document.Deleted && s.tx.Get(choreKey(name)) == nil {
+		s.owe(name, choreDelete)
 	}
 	return err
 }

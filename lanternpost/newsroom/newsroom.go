@@ -20,6 +20,7 @@
 //	health.go    whether the archive works
 //	document.go  reading it back, and deleting it
 //	settle.go    joining, taking over from an old session, deleting
+//	void.go      a source that gives up its codename
 //	cells.go     finding a conversation in another cell
 //	twins.go     when two cells have one codename
 //
@@ -114,8 +115,12 @@ type Summary struct {
 	Spam bool `json:",omitempty"`
 	// Returns counts the times that the source has come back by codename.
 	Returns int `json:",omitempty"`
-	// Apart says that it began under a codename that was taken, and has a note from Lanternpost to that effect.
+	// Apart says that no codename leads to it, because that was taken or is void. It has a note from Lanternpost to that effect.
 	Apart bool `json:",omitempty"`
+	// Void says that the source has voided its codename, so nothing can reach it. It is then also Apart.
+	Void bool `json:",omitempty"`
+	// NoHistory says that a return brings the source only the replies that it has not saved.
+	NoHistory bool `json:",omitempty"`
 	// Over says that its session has ended or failed. Messages then wait for a return.
 	Over bool `json:",omitempty"`
 }
@@ -170,9 +175,7 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	if err := n.registerMetrics(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	if cfg.Archive != nil {
-		n.working.Go(n.watchChores)
-	}
+	n.working.Go(n.watchChores)
 	return n, nil
 }
 

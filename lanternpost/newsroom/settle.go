@@ -45,7 +45,7 @@ const (
 // ends only once the stage is past, so asking again meanwhile asks nothing.
 func (n *Newsroom) startSettling(session wick.SessionID, h *head) {
 	id, begins := h.ID, h.Stage == joining && !h.Return
-	n.start(job{session: session, stage: h.Stage}, n.settling, func(ctx context.Context) error {
+	n.start(job{session: session, stage: h.Stage, voiding: h.Voiding}, n.settling, func(ctx context.Context) error {
 		if begins { // nearly always, and it need read nothing
 			if err := n.setLine(ctx, line{intake.Entry{Key: lineKey(id)}, []wick.SessionID{session}}); err == nil {
 				n.remember(id, session)
@@ -67,11 +67,13 @@ func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
 		if err = n.purge(ctx, r.Head.ID, r.Head.Tidy); err == nil { // its documents are now this session's
 			_, err = n.call(ctx, session, request{Op: opTidied})
 		}
-		if err == nil && r.Head.Stage == deleting {
+		if err == nil && (r.Head.Stage == deleting || r.Head.Voiding) {
 			return n.settle(ctx, session)
 		}
 	case r.Head.Stage == joining:
 		err = n.join(ctx, session, r.Head)
+	case r.Head.Voiding && r.Head.Stage == live:
+		err = n.void(ctx, session, r.Head.ID)
 	case r.Head.unsettled(): // deleting, or over without ever having had a conversation
 		if err = n.deleteDocuments(ctx, session); err == nil {
 			err = n.purge(ctx, r.Head.ID, session)
@@ -231,6 +233,13 @@ func (s *step) seal(id lanternpost.ID) error {
 	case s.Stage != live || s.unsettled():
 		return errMoved
 	}
+	// What has arrived counts, even if the handler has been put off: it may void the codename.
+	if err := s.receive(); err != nil && !errors.Is(err, format.ErrMalformed) {
+		return err
+	}
+	if s.Voiding {
+		return errMoved
+	}
 	if err := s.cutOff(reasonReplaced); err != nil {
 		return err
 	}
@@ -263,6 +272,7 @@ func (s *step) setApart() error {
 	}
 	note := fmt.Appendf(nil, noteApart, s.ID)
 	s.ID, s.Stage = apartID(s.tx.Session().ID()), deleting
+	s.Voiding = false // it has left the codename anyway
 	if s.Entries > 0 {
 		s.Stage = live
 		s.Apart = true

@@ -50,6 +50,8 @@ type head struct {
 	Summary
 	Stage  stage
 	Return bool `json:",omitempty"`
+	// Voiding says that the source has voided its codename, and the conversation is still in that line.
+	Voiding bool `json:",omitempty"`
 	// Queued counts the jobs that have set out to put a joining session in its line.
 	Queued int `json:",omitempty"`
 	// Returned is when this session took the conversation over, if it did.
@@ -81,7 +83,7 @@ func (h *head) filing() bool { return h.Stage == live || h.Stage == joining && !
 
 // unsettled reports that settle has work to do.
 func (h *head) unsettled() bool {
-	return h.Stage == joining || h.Stage == deleting || h.loitering() && h.Over || h.Tidy != wick.SessionID{}
+	return h.Stage == joining || h.Stage == deleting || h.Voiding || h.loitering() && h.Over || h.Tidy != wick.SessionID{}
 }
 
 // A step is the head, open for change within one Tx.
@@ -200,9 +202,19 @@ func (s *step) end() {
 	}
 }
 
+// countOpen counts the streams that the source has not cancelled.
+func (s *step) countOpen() (open int) {
+	for _, st := range s.status.Streams {
+		if !st.Reset {
+			open++
+		}
+	}
+	return open
+}
+
 // greet reads the hello, on the first interactive stream.
 func (s *step) greet() error {
-	if len(s.status.Streams) > 1+format.MaxUploads {
+	if s.countOpen() > 1+format.MaxUploads {
 		return format.ErrMalformed
 	}
 	for _, st := range s.status.Streams {
@@ -225,10 +237,10 @@ func (s *step) greet() error {
 	return nil
 }
 
-// receive files the whole messages that have arrived, up to the first frame that is not one.
+// receive files the whole messages and choices that have arrived, up to the first frame that is neither.
 func (s *step) receive() error {
 	arrived := s.tx.Peek(s.Chat)
-	texts, used, err := decodeMessages(arrived, format.MaxChat-s.Weight[lanternpost.FromSource])
+	texts, choices, used, err := decodeMessages(arrived, format.MaxChat-s.Weight[lanternpost.FromSource])
 	if used == 0 {
 		return err
 	}
@@ -237,20 +249,28 @@ func (s *step) receive() error {
 		texts[i] = bytes.Clone(texts[i])
 	}
 	s.fileMessages(texts)
+	for _, choice := range choices {
+		s.choose(choice)
+	}
 	return errors.Join(err, s.tx.Release(s.Chat, used))
 }
 
-// decodeMessages returns the whole messages at the start of a chat, and the bytes that they take.
+// decodeMessages returns the whole messages and choices at the start of a chat, and the bytes that they take.
 // It returns them even if what follows is malformed, or weighs more than there is room for.
-func decodeMessages(chat []byte, room int64) (texts []format.Text, used int, err error) {
+func decodeMessages(chat []byte, room int64) (texts []format.Text, choices []format.Choice, used int, err error) {
 	for {
 		frame, size, err := format.Decode(chat[used:])
 		if frame == nil {
-			return texts, used, err
+			return texts, choices, used, err
+		}
+		if choice, ok := frame.(format.Choice); ok {
+			choices = append(choices, choice)
+			used += size
+			continue
 		}
 		text, ok := frame.(format.Text)
 		if !ok || format.Weight(text) > room {
-			return texts, used, format.ErrMalformed
+			return texts, choices, used, format.ErrMalformed
 		}
 		texts = append(texts, text)
 		used += size
@@ -321,7 +341,7 @@ func (s *step) send() error {
 	}
 	for s.status.State == wick.Open && !s.Out.Full() {
 		if s.Owed && s.Out.Next == s.Replay {
-			if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: true})); err != nil {
+			if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: true, NoHistory: s.NoHistory})); err != nil {
 				return nil // no room yet
 			}
 			s.Owed, s.dirty = false, true
@@ -346,9 +366,12 @@ func (s *step) send() error {
 // encode returns the frame that tells the source of an entry, or nil if it is not to be told.
 func (s *step) encode(e lanternpost.Entry) []byte {
 	switch editor := e.Kind == lanternpost.FromEditor; {
+	case s.Owed && s.NoHistory && (!editor || e.Seq < s.Out.Saved):
+		return nil
 	case s.Owed && e.Kind == lanternpost.Upload:
-		offer := format.Offer{Seq: uint32(e.Seq), Size: e.Document.Size, Hash: e.Document.Hash, Name: e.Document.Name}
-		return format.Encode(format.Past{Time: e.Time, Document: &offer, Verdict: e.Document.Verdict})
+		d := e.Document
+		offer := format.Offer{Seq: uint32(e.Seq), Size: d.Size, Hash: d.Hash, Name: d.Name, Sealed: d.Sealed}
+		return format.Encode(format.Past{Time: e.Time, Document: &offer, Verdict: d.Verdict, Deleted: d.Deleted})
 	case s.Owed && e.Kind != lanternpost.Note:
 		return format.Encode(format.Past{Time: e.Time, Editor: editor, Text: e.Text})
 	case editor:

@@ -71,10 +71,17 @@ func (s *step) takeUploads() error {
 	return nil
 }
 
-// abandon gives up a stream that its source has reset, and frees its bytes.
+// abandon gives up a stream that its source has reset. A document that had no verdict is cancelled,
+// and nothing of it is kept.
 func (s *step) abandon(st wick.StreamStatus) error {
 	if i := s.findUpload(st.ID); i >= 0 {
-		if err := s.giveUp(i); err != nil {
+		var r record
+		if err := ledger.Entry(s.tx, s.Uploads[i].Position, &r); err != nil {
+			return err
+		}
+		r.Document.Cancelled = true
+		s.shred(&r)
+		if err := s.finish(i, &r, lanternpost.Damaged); err != nil {
 			return err
 		}
 	}
@@ -127,7 +134,7 @@ func (s *step) takeOffer(st wick.StreamStatus) error {
 	}
 	s.Stored += max(o.Size, minStored)
 	r := record{
-		lanternpost.Entry{Kind: lanternpost.Upload, Seq: int(o.Seq), Document: &lanternpost.Document{Name: o.Name, Size: o.Size, Hash: o.Hash}},
+		lanternpost.Entry{Kind: lanternpost.Upload, Seq: int(o.Seq), Document: &lanternpost.Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Sealed: o.Sealed}},
 		&parts{Name: rand.Text(), Key: format.NewDocumentKey(), Archived: s.n.cfg.Archive != nil},
 	}
 	s.append(&r)
@@ -200,7 +207,9 @@ func (s *step) finish(i int, r *record, verdict lanternpost.Verdict) error {
 	s.Uploads = slices.Delete(s.Uploads, i, i+1)
 	s.dirty = true
 	r.Document.Verdict = verdict
-	r.Parts.Hashing = nil
+	if r.Parts != nil {
+		r.Parts.Hashing = nil
+	}
 	ledger.Put(s.tx, ledger.Key(r.Position), r)
 	s.report(r.Entry)
 	err := s.receipt(stream, verdict)

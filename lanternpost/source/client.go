@@ -98,6 +98,8 @@ type Entrance struct {
 	Address  wick.Address
 	Codename lanternpost.Codename
 	Constant bool // pacing
+	// NoHistory makes the choice of [Client.WithholdHistory] before anything is written.
+	NoHistory bool
 	// Return brings back the codename's conversation, and ends its session on
 	// any other computer. Otherwise the codename is new, and begins one.
 	Return bool
@@ -115,17 +117,21 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 		key:      newSettingsKey(e.Codename),
 		secret:   stretch(e.Codename, e.Address.String()),
 	}
+	var choose func(*opened) error
+	if e.NoHistory {
+		choose = func(o *opened) error { return o.conversation.WithholdHistory(ctx) }
+	}
 	if e.Return {
-		return c.connect(ctx, o, true, nil)
+		return c.connect(ctx, o, true, choose)
 	}
 	// A try that was given up may have reached the newsroom, which would fail a second beginning.
 	if c.begun == o.secret.ID() {
-		if err := c.connect(ctx, o, true, nil); !errors.Is(err, lanternpost.ErrUnknown) {
+		if err := c.connect(ctx, o, true, choose); !errors.Is(err, lanternpost.ErrUnknown) {
 			return err
 		}
 	}
 	c.begun = o.secret.ID()
-	return c.connect(ctx, o, false, nil)
+	return c.connect(ctx, o, false, choose)
 }
 
 // connect opens a new session in a new subfolder. Saving the settings, which

@@ -34,6 +34,10 @@ func (c *Client) Reconnect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	withheld, err := o.conversation.HistoryWithheld(ctx)
+	if err != nil {
+		return err
+	}
 	next := *o
 	next.settings.Unsent = leftBehind(o.settings.Unsent, history)
 	inherit := func(successor *opened) error {
@@ -41,12 +45,35 @@ func (c *Client) Reconnect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		successor.settings.Lost = forgotten(o.settings.Lost, history, returned)
+		if withheld { // a newsroom that was restored may have forgotten the choice
+			if err := successor.conversation.WithholdHistory(ctx); err != nil {
+				return err
+			}
+		}
+		if err := successor.keep(ctx, history, returned); err != nil {
+			return err
+		}
 		return o.conversation.HandOver(ctx, successor.conversation)
 	}
 	err = c.connect(ctx, next, true, inherit)
 	if errors.Is(err, lanternpost.ErrUnknown) {
 		return c.connect(ctx, next, false, inherit)
+	}
+	return err
+}
+
+// keep has o's settings hold what the last session's history had, and the return did not bring back.
+func (o *opened) keep(ctx context.Context, history, returned []lanternpost.Entry) error {
+	withheld, err := o.conversation.HistoryWithheld(ctx)
+	if !withheld {
+		o.settings.Lost = forgotten(o.settings.Lost, history, returned)
+		return err
+	}
+	// Nothing says whether the newsroom still has these. The counts start again, too.
+	o.settings.Earlier = slices.Concat(o.settings.Earlier, forgotten(nil, history, returned))
+	o.settings.Lost = notResent(o.settings.Lost, history)
+	for i := range o.settings.Unsent {
+		o.settings.Unsent[i].Seq = 0
 	}
 	return err
 }
@@ -61,7 +88,9 @@ func forgotten(lost, history, returned []lanternpost.Entry) []lanternpost.Entry 
 	}
 	lost = notResent(lost, history)
 	for _, e := range history {
-		if e.Delivery == wick.DeliverySaved && !back[fingerprintOf(e)] {
+		// A document that editors have deleted comes back with its number and no hash.
+		deleted := e.Kind == lanternpost.Upload && back[fingerprint{kind: e.Kind, seq: e.Seq}]
+		if e.Delivery == wick.DeliverySaved && !back[fingerprintOf(e)] && !deleted {
 			e.ID = rand.Text()
 			lost = append(lost, e)
 		}
@@ -96,6 +125,9 @@ func notResent(lost, history []lanternpost.Entry) []lanternpost.Entry {
 func leftBehind(unsent, history []lanternpost.Entry) []lanternpost.Entry {
 	left, saved := missing(unsent, history), 0
 	for _, e := range history {
+		if e.Document != nil && (e.Document.Cancelled || e.Document.Deleted) {
+			continue
+		}
 		if e.Delivery != wick.DeliverySaved {
 			left = append(left, e)
 		} else if e.Kind == lanternpost.FromSource {
@@ -129,7 +161,8 @@ func repeats(e, old lanternpost.Entry) bool {
 		return false
 	}
 	if e.Kind == lanternpost.Upload {
-		return e.Document.Hash == old.Document.Hash
+		// Sealing gives other bytes each time.
+		return e.Document.Hash == old.Document.Hash || old.Document.Sealed && e.Document.Original == old.Document.Original
 	}
 	return e.Seq >= old.Seq && bytes.Equal(e.Text, old.Text)
 }

@@ -47,6 +47,10 @@ type View struct {
 	Connection Connection
 	Constant   bool
 	Items      []Item
+	// Masthead is the newsroom's name and words, and says whether documents are sealed.
+	Masthead lanternpost.Masthead
+	// NoHistory says that the newsroom has saved the choice of [Client.WithholdHistory].
+	NoHistory bool
 	// Changed is closed when a new View may differ. Speeds also change with time alone.
 	Changed <-chan struct{}
 }
@@ -70,6 +74,12 @@ type Item struct {
 	Percent  int
 	Progress string // while it is under way: how much, how fast, and how long to go
 	Receipt  string // the hash that the newsroom verified
+
+	Sealed         bool // the document cannot be opened on the newsroom's servers
+	Cancellable    bool // see [Client.Cancel]
+	Cancelled      bool
+	MayHaveArrived bool // it was cancelled after its last bytes had left
+	Deleted        bool // the newsroom no longer has it, so a return brought back no name
 
 	Tone   Tone
 	State  string // of the source's own
@@ -105,6 +115,10 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 	if v.Connection.Tone == Good {
 		explainQuotas(v.Items, history, time.Now())
 	}
+	v.Items = append(c.earlierItems(o.settings.Earlier), v.Items...)
+	// An error here is one that History has met too, or one that Upload will tell of.
+	v.Masthead, _ = o.conversation.Masthead(ctx)
+	v.NoHistory, _ = o.conversation.HistoryWithheld(ctx)
 	for _, e := range notResent(o.settings.Lost, history) {
 		v.Items = append(v.Items, c.lostItem(e))
 	}
@@ -116,6 +130,17 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 		v.Items = append(v.Items, item)
 	}
 	return v, nil
+}
+
+// earlierItems describes what only this computer shows, since the history is withheld.
+func (c *Client) earlierItems(earlier []lanternpost.Entry) (items []Item) {
+	for _, e := range earlier {
+		e.Delivery = wick.DeliverySaved
+		item := c.item(e, time.Now())
+		item.Key = "earlier-" + e.ID
+		items = append(items, item)
+	}
+	return items
 }
 
 // lostItem describes what the newsroom had once, and has no longer.
@@ -153,7 +178,7 @@ func connection(status wick.Status, err error) Connection {
 }
 
 func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
-	item := Item{Key: fmt.Sprint("entry-", e.Position), Mine: e.Kind != lanternpost.FromEditor, Time: e.Time, Text: strings.ToValidUTF8(string(e.Text), "\uFFFD")}
+	item := Item{Key: fmt.Sprint(entryPrefix, e.Position), Mine: e.Kind != lanternpost.FromEditor, Time: e.Time, Text: strings.ToValidUTF8(string(e.Text), "\uFFFD")}
 	switch {
 	case !item.Mine:
 	case e.Delivery == wick.DeliverySaved:
@@ -170,7 +195,16 @@ func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
 		return item
 	}
 	item.Name, item.Size = d.Name, look.Size(d.Size)
+	item.Sealed = d.Sealed
+	item.Cancellable = item.Tone == Waiting
+	item.Cancelled = d.Cancelled
+	item.MayHaveArrived = d.MayHaveArrived
+	item.Deleted = d.Deleted
 	switch {
+	case d.Cancelled:
+		item.State = "Cancelled"
+	case d.Deleted:
+		item.State = "No longer on the newsroom's servers"
 	case d.Verdict == lanternpost.Verified:
 		item.State, item.Receipt = "Received in full by the newsroom", d.Hash.String()
 	case d.Verdict == lanternpost.Declined:

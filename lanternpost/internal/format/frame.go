@@ -21,6 +21,8 @@ const (
 	MaxName = 255
 	// MaxDocument is the largest document: 500 MB, whichever way that is counted.
 	MaxDocument = 500 << 20
+	// MaxSealed is the largest document once it is sealed, which adds a header and 16 bytes to each 64 KiB.
+	MaxSealed = MaxDocument + 256<<10
 	// MaxUploads is how many documents of one conversation travel at once. Each
 	// may fill a window in the spool, and more would not be faster.
 	MaxUploads = 4
@@ -41,7 +43,7 @@ func Weight(text []byte) int64 { return int64(len(text)) + 256 }
 // ErrMalformed means that the other end does not follow the protocol.
 var ErrMalformed = errors.New("the other end does not speak this version of Lanternpost")
 
-// A Frame is a Hello, Text, Offer, Receipt, Past, Welcome or Elsewhere.
+// A Frame is a Hello, Text, Offer, Receipt, Past, Welcome, Elsewhere or Choice.
 type Frame interface {
 	kind() byte
 	appendBody([]byte) []byte
@@ -55,6 +57,8 @@ const (
 	kindPast
 	kindWelcome
 	kindElsewhere
+	kindSealedOffer
+	kindChoice
 )
 
 // Hello opens the chat stream, from the source.
@@ -73,6 +77,8 @@ type Offer struct {
 	Size int64
 	Hash Hash
 	Name string
+	// Sealed says that the bytes are in the age format. Size and Hash are then those of the sealed bytes.
+	Sealed bool
 }
 
 // Receipt is the newsroom's only word on a bulk stream.
@@ -100,10 +106,30 @@ type Past struct {
 	Text     Text
 	Document *Offer // instead of Text
 	Verdict  Verdict
+	Deleted  bool // the document was deleted or cancelled, and only its number is left
 }
 
+// The flags of a Past's second byte.
+const (
+	pastDocument = 1 << iota
+	pastSealed
+	pastDeleted
+)
+
 // Welcome follows the last Past. Only a returning source gets one.
-type Welcome struct{ Known bool }
+type Welcome struct {
+	Known     bool
+	NoHistory bool // it is known, and its source has made that Choice
+}
+
+// A Choice is the source's word on the chat about what its codename may do from now on.
+type Choice uint8
+
+// The choices.
+const (
+	NoHistory Choice = iota + 1 // a return brings back only the replies that the source has not saved
+	Void                        // the codename leads nowhere
+)
 
 // Elsewhere takes the place of a Welcome. The source is to return in that cell, which has its conversation.
 type Elsewhere struct{ Cell uint8 }
@@ -111,10 +137,17 @@ type Elsewhere struct{ Cell uint8 }
 func (Elsewhere) kind() byte { return kindElsewhere }
 func (Hello) kind() byte     { return kindHello }
 func (Text) kind() byte      { return kindText }
-func (Offer) kind() byte     { return kindOffer }
+func (Choice) kind() byte    { return kindChoice }
 func (Receipt) kind() byte   { return kindReceipt }
 func (Past) kind() byte      { return kindPast }
 func (Welcome) kind() byte   { return kindWelcome }
+
+func (o Offer) kind() byte {
+	if o.Sealed {
+		return kindSealedOffer
+	}
+	return kindOffer
+}
 
 func (h Hello) appendBody(b []byte) []byte {
 	return append(append(b, version, bit(h.Return)), h.Proof[:]...)
@@ -123,7 +156,8 @@ func (h Hello) appendBody(b []byte) []byte {
 func (t Text) appendBody(b []byte) []byte      { return append(b, t...) }
 func (r Receipt) appendBody(b []byte) []byte   { return append(b, byte(r.Verdict)) }
 func (e Elsewhere) appendBody(b []byte) []byte { return append(b, e.Cell) }
-func (w Welcome) appendBody(b []byte) []byte   { return append(b, bit(w.Known)) }
+func (w Welcome) appendBody(b []byte) []byte   { return append(b, bit(w.Known)+bit(w.NoHistory)) }
+func (c Choice) appendBody(b []byte) []byte    { return append(b, byte(c)) }
 
 func (o Offer) appendBody(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, o.Seq)
@@ -132,7 +166,11 @@ func (o Offer) appendBody(b []byte) []byte {
 }
 
 func (p Past) appendBody(b []byte) []byte {
-	b = append(b, bit(p.Editor), bit(p.Document != nil), byte(p.Verdict))
+	var flags byte
+	if p.Document != nil {
+		flags = pastDocument | pastSealed*bit(p.Document.Sealed) | pastDeleted*bit(p.Deleted)
+	}
+	b = append(b, bit(p.Editor), flags, byte(p.Verdict))
 	b = binary.BigEndian.AppendUint32(b, uint32(p.Time.Unix()))
 	if p.Document != nil {
 		return p.Document.appendBody(b)
@@ -188,25 +226,43 @@ func decodeBody(kind byte, b []byte) Frame {
 		return Text(b)
 	case kind == kindReceipt && len(b) == 1 && Verdict(b[0]) >= Verified && Verdict(b[0]) <= Declined:
 		return Receipt{Verdict(b[0])}
-	case kind == kindWelcome && len(b) == 1 && b[0] <= 1:
-		return Welcome{b[0] == 1}
+	case kind == kindWelcome && len(b) == 1 && b[0] <= 2:
+		return Welcome{Known: b[0] >= 1, NoHistory: b[0] == 2}
+	case kind == kindChoice && len(b) == 1 && (Choice(b[0]) == NoHistory || Choice(b[0]) == Void):
+		return Choice(b[0])
 	case kind == kindElsewhere && len(b) == 1:
 		return Elsewhere{b[0]}
-	case kind == kindOffer && len(b) >= offerFixed && len(b) <= offerFixed+MaxName:
-		size := int64(binary.BigEndian.Uint32(b[4:]))
-		if size <= MaxDocument {
-			return Offer{binary.BigEndian.Uint32(b), size, Hash(b[8:]), string(b[offerFixed:])}
-		}
-	case kind == kindPast && len(b) > pastFixed && b[0] <= 1 && b[1] <= 1 && Verdict(b[2]) <= Declined:
-		p := Past{Editor: b[0] == 1, Verdict: Verdict(b[2]), Time: time.Unix(int64(binary.BigEndian.Uint32(b[3:])), 0)}
-		if b[1] == 0 {
-			p.Text = b[pastFixed:]
-			return p
-		}
-		if o, ok := decodeBody(kindOffer, b[pastFixed:]).(Offer); ok && !p.Editor {
-			p.Document = &o
-			return p
-		}
+	case kind == kindOffer, kind == kindSealedOffer:
+		return decodeOffer(b, kind == kindSealedOffer)
+	case kind == kindPast && len(b) > pastFixed && b[0] <= 1 && Verdict(b[2]) <= Declined:
+		return decodePast(b)
 	}
 	return nil
+}
+
+func decodeOffer(b []byte, sealed bool) Frame {
+	if len(b) < offerFixed || len(b) > offerFixed+MaxName {
+		return nil
+	}
+	size := int64(binary.BigEndian.Uint32(b[4:]))
+	if size > MaxSealed || size > MaxDocument && !sealed {
+		return nil
+	}
+	return Offer{Seq: binary.BigEndian.Uint32(b), Size: size, Hash: Hash(b[8:]), Name: string(b[offerFixed:]), Sealed: sealed}
+}
+
+func decodePast(b []byte) Frame {
+	p := Past{Editor: b[0] == 1, Verdict: Verdict(b[2]), Time: time.Unix(int64(binary.BigEndian.Uint32(b[3:])), 0)}
+	flags := b[1]
+	if flags == 0 {
+		p.Text = b[pastFixed:]
+		return p
+	}
+	offer, ok := decodeOffer(b[pastFixed:], flags&pastSealed != 0).(Offer)
+	if !ok || p.Editor || flags&^(pastSealed|pastDeleted) != pastDocument {
+		return nil
+	}
+	p.Document = &offer
+	p.Deleted = flags&pastDeleted != 0
+	return p
 }

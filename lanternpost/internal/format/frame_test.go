@@ -17,6 +17,11 @@ var samples = []Frame{
 	Past{Time: time.Unix(1800000000, 0), Document: &Offer{Size: 1, Name: "a"}, Verdict: Damaged},
 	Welcome{Known: true},
 	Elsewhere{Cell: 7},
+	Offer{Size: MaxSealed, Name: "minutes.pdf", Sealed: true},
+	Past{Time: time.Unix(1800000000, 0), Document: &Offer{Seq: 3, Sealed: true}, Verdict: Verified, Deleted: true},
+	Welcome{Known: true, NoHistory: true},
+	NoHistory,
+	Void,
 }
 
 func TestFramesDecodeOnlyWhenWhole(t *testing.T) {
@@ -40,6 +45,8 @@ func TestFramesBeyondTheLimits(t *testing.T) {
 		"long text":            Encode(Text(make([]byte, MaxText+1))),
 		"long, not yet whole":  {kindText, 0xff, 0xff},
 		"large document":       Encode(Offer{Size: MaxDocument + 1}),
+		"large and sealed":     Encode(Offer{Size: MaxSealed + 1, Sealed: true}),
+		"unknown choice":       Encode(Void + 1),
 		"long name":            Encode(Offer{Name: string(make([]byte, MaxName+1))}),
 		"receipt with no word": Encode(Receipt{Unfinished}),
 		"unknown kind":         {99, 0, 0},

@@ -1,0 +1,147 @@
+package lanternpost
+
+// What a source can take back: a document that is on its way, its history, or its codename.
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// Cancel stops the document at a position in the history, and has the newsroom delete what it has of
+// it. The others go on. It never waits for the network, and cancelling twice is harmless. A document
+// that has its receipt gives [ErrTooLate]. One whose last bytes have left may get there first: see
+// [Document.MayHaveArrived].
+func (c *Conversation) Cancel(ctx context.Context, position int) error {
+	return c.update(ctx, func(s *step) error { return s.cancel(position) })
+}
+
+func (s *step) cancel(position int) error {
+	var e Entry
+	if _, err := ledger.Get(s.tx, ledger.Key(position), &e); err != nil {
+		return err
+	}
+	if e.Document != nil && e.Document.Cancelled {
+		return nil
+	}
+	i := slices.IndexFunc(s.Uploads, func(u upload) bool { return u.Position == position })
+	if i < 0 {
+		return ErrTooLate
+	}
+	u := s.Uploads[i]
+	e.Document.Cancelled = true
+	e.Document.MayHaveArrived = s.allHasLeft(u)
+	ledger.Put(s.tx, ledger.Key(position), e)
+	s.Uploads[i].Cancelled = true
+	s.dirty = true
+	s.tx.OnSaved(func() { go os.Remove(s.c.path(u)) })
+	if u.Start == 0 || s.over {
+		s.Uploads = slices.Delete(s.Uploads, i, i+1)
+		return nil
+	}
+	return s.tx.Reset(u.Stream)
+}
+
+// allHasLeft reports whether the document's last byte may have been sent.
+func (s *step) allHasLeft(u upload) bool {
+	if u.Start == 0 {
+		return false
+	}
+	st, ok := s.tx.Stream(u.Stream)
+	if !ok {
+		return true
+	}
+	if u.Run == s.c.run {
+		return st.Sent >= u.Start+u.Size
+	}
+	return st.Written >= u.Start+u.Size // what was sent before a restart is not recorded
+}
+
+// WithholdHistory has every later return bring back no history: only the editors' messages that the
+// source has not yet saved. It returns once the newsroom has saved the choice. That cannot be undone,
+// or whoever had the codename could undo it.
+func (c *Conversation) WithholdHistory(ctx context.Context) error {
+	return c.choose(ctx, format.NoHistory)
+}
+
+// HistoryWithheld reports whether the newsroom has saved that choice.
+func (c *Conversation) HistoryWithheld(ctx context.Context) (withheld bool, err error) {
+	err = c.update(ctx, func(s *step) error {
+		withheld = s.chosen(format.NoHistory)
+		return nil
+	})
+	return withheld, err
+}
+
+// Void makes the codename like one that was never used: the newsroom keeps what it has, and nothing
+// leads a source to it any more. Void returns once the newsroom has saved that, and ends the session.
+// Documents that are still on their way are cancelled. The folder still opens with the codename, so
+// [Erase] it next.
+func (c *Conversation) Void(ctx context.Context) error {
+	if err := c.choose(ctx, format.Void); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, farewell)
+	defer cancel()
+	c.update(ctx, (*step).cancelAll)
+	c.Session().End(ctx) // if either fails, the newsroom frees the seat later
+	return nil
+}
+
+func (s *step) cancelAll() (err error) {
+	for _, u := range slices.Clone(s.Uploads) {
+		err = errors.Join(err, s.cancel(u.Position))
+	}
+	return err
+}
+
+// choose writes a choice to the chat once there is room, and waits until the newsroom has saved it.
+// If ctx ends after it was written, it still goes.
+func (c *Conversation) choose(ctx context.Context, choice format.Choice) error {
+	return c.wait(ctx, func(s *step) (bool, error) {
+		ready, err := s.isReady()
+		if !ready {
+			return false, err
+		}
+		if _, written := s.Choices[choice]; written {
+			return s.chosen(choice), nil
+		}
+		end, err := s.tx.Write(s.Chat, format.Encode(choice))
+		if errors.Is(err, wick.ErrNoRoom) {
+			return false, nil
+		}
+		if err == nil {
+			s.noteChoice(choice, end)
+		}
+		return false, err
+	})
+}
+
+// noteChoice records where on the chat a choice ends, or zero once the newsroom has saved it.
+func (s *step) noteChoice(choice format.Choice, end int64) {
+	if s.Choices == nil {
+		s.Choices = map[format.Choice]int64{}
+	}
+	s.Choices[choice] = end
+	s.dirty = true
+}
+
+// landChoices notes the choices that are within the chat's first saved bytes.
+func (s *step) landChoices(saved int64) {
+	for choice, end := range s.Choices {
+		if end != 0 && end <= saved {
+			s.noteChoice(choice, 0)
+		}
+	}
+}
+
+// chosen reports whether the newsroom has saved a choice.
+func (h *head) chosen(choice format.Choice) bool {
+	end, written := h.Choices[choice]
+	return written && end == 0
+}

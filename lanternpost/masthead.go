@@ -1,0 +1,112 @@
+package lanternpost
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"filippo.io/age"
+
+	"example.org/wick/internal/version"
+)
+
+// MaxRecipients keeps a sealed document's header small. Each costs about 100 bytes.
+const MaxRecipients = 16
+
+var mastheadFormat = version.Format{Name: "masthead", Newest: 1}
+
+// ErrUnsealed means that the newsroom has named no key to seal to.
+var ErrUnsealed = errors.New("the newsroom's masthead names no key to seal to: add one with `lanternpost-desk masthead`")
+
+// A Masthead is what a newsroom says of itself. It is the content of the service's card, which the
+// offline root key signs, so no server can change it. The zero value is a newsroom that has said nothing.
+type Masthead struct {
+	Name string `json:"name,omitempty"`
+	// Words are the newsroom's greeting to a source, as plain text, by language tag: "en", "pt-BR".
+	Words map[string]string `json:"words,omitempty"`
+	// Recipients are age public keys, "age1…". Any one of their holders can open a sealed document.
+	// If there are none, documents are not sealed, and a server can read them.
+	Recipients []string `json:"recipients,omitempty"`
+}
+
+// ParseMasthead reads a card's content. An empty one gives the zero Masthead.
+func ParseMasthead(card []byte) (Masthead, error) {
+	var m Masthead
+	if len(card) == 0 {
+		return m, nil
+	}
+	text, err := mastheadFormat.Cut(card)
+	if err != nil {
+		return m, err
+	}
+	if err := json.Unmarshal(text, &m); err != nil {
+		return Masthead{}, fmt.Errorf("the service's card is not a newsroom's masthead: check the address (%w)", err)
+	}
+	return m, m.check()
+}
+
+// Marshal returns the masthead as a card's content.
+func (m Masthead) Marshal() ([]byte, error) {
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(m)
+	return append(mastheadFormat.Append(nil), text...), err
+}
+
+func (m Masthead) check() error {
+	if !utf8.ValidString(m.Name) || len(m.Name) > MaxName {
+		return fmt.Errorf("a newsroom's name is up to %d bytes of UTF-8: shorten it", MaxName)
+	}
+	if len(m.Recipients) > MaxRecipients {
+		return fmt.Errorf("a masthead takes up to %d recipients: remove some", MaxRecipients)
+	}
+	_, err := m.recipients()
+	return err
+}
+
+func (m Masthead) recipients() ([]age.Recipient, error) {
+	var all []age.Recipient
+	for i, text := range m.Recipients {
+		r, err := age.ParseX25519Recipient(text)
+		if err != nil { // not repeated, since it may be a secret key given by mistake
+			return nil, fmt.Errorf("recipient %d is not an age public key: give the line that `age-keygen -y` prints, which starts with age1", i+1)
+		}
+		all = append(all, r)
+	}
+	return all, nil
+}
+
+// WordsIn returns the greeting that suits a language best, and the tag of the one that it is in.
+// Failing that language it gives English, and failing English whichever comes first.
+func (m Masthead) WordsIn(language string) (words, tag string) {
+	base, _, _ := strings.Cut(language, "-")
+	choices := append([]string{language, base, "en"}, slices.Sorted(maps.Keys(m.Words))...)
+	for _, tag := range choices {
+		if m.Words[tag] != "" {
+			return m.Words[tag], tag
+		}
+	}
+	return "", ""
+}
+
+// Seals reports whether documents are sealed.
+func (m Masthead) Seals() bool { return len(m.Recipients) > 0 }
+
+// Seal returns a reader of plain's bytes in the age format, which holds 64 KiB at a time. Each call
+// draws a fresh key. It gives [ErrUnsealed] if there is no recipient.
+func (m Masthead) Seal(plain io.Reader) (io.Reader, error) {
+	recipients, err := m.recipients()
+	if err != nil {
+		return nil, err
+	}
+	if len(recipients) == 0 {
+		return nil, ErrUnsealed
+	}
+	return age.EncryptReader(plain, recipients...)
+}

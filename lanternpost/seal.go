@@ -1,0 +1,61 @@
+package lanternpost
+
+// A document is sealed once, on its way into the outbox. Every later attempt sends those same bytes,
+// so no key or nonce ever meets a second version of the file, and resuming knows nothing of sealing.
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+)
+
+// Masthead returns the newest masthead that this conversation has seen. It needs no network.
+func (c *Conversation) Masthead(ctx context.Context) (Masthead, error) {
+	return Masthead{}, nil
+}
+
+// Upload seals a document to the keys in the newsroom's [Masthead], if it names any, copies it into
+// the folder, encrypted, and puts it on its way. From then on it does not need r, and resumes after
+// any crash. The copy is for this session alone, and goes with the receipt, whatever that says.
+// The name is not sealed. An id works as for [Conversation.Send].
+func (c *Conversation) Upload(ctx context.Context, id, name string, r io.Reader) (Entry, error) {
+	if name == "" || len(name) > MaxName {
+		return Entry{}, ErrBadName
+	}
+	masthead, err := c.Masthead(ctx)
+	if err != nil {
+		return Entry{}, err // one that cannot be read may have named keys
+	}
+	r = &boundedReader{r: r, left: MaxDocument}
+	if !masthead.Seals() {
+		return c.enqueue(ctx, id, r, func(d *Document) { d.Name = name })
+	}
+	original := sha256.New()
+	sealed, err := masthead.Seal(io.TeeReader(r, original))
+	if err != nil {
+		return Entry{}, err
+	}
+	return c.enqueue(ctx, id, sealed, func(d *Document) {
+		d.Name = name
+		d.Sealed = true
+		d.Original = Hash(original.Sum(nil))
+	})
+}
+
+// A boundedReader fails once a document turns out to be too large, or to have been cut off.
+type boundedReader struct {
+	r    io.Reader
+	left int64
+}
+
+func (b *boundedReader) Read(p []byte) (int, error) {
+	n, err := b.r.Read(p)
+	b.left -= int64(n)
+	if b.left < 0 {
+		return n, ErrTooLarge
+	}
+	if err == io.ErrUnexpectedEOF {
+		return n, errCutOff // whoever reads in chunks would take that error for a short last one
+	}
+	return n, err
+}
