@@ -148,12 +148,13 @@ func (c *editorCmd) try(ctx context.Context, desk, path, token string, body any)
 	return response.StatusCode, answer
 }
 
-// signIn sets up a new account. An old one's codes may be used up, or its name locked by a desk's wrong clock.
+// signIn sets up a new account, an administrator's so that it can delete.
+// An old one's codes may be used up, or its name locked by a desk's wrong clock.
 func (c *editorCmd) signIn(ctx context.Context) {
 	const codeLasts = 30 * time.Second
 	for sleep(ctx, 500*time.Millisecond) {
 		name := "editor-" + strings.ToLower(rand.Text()[:8])
-		link, err := exec.Command(deskBeside(c.Wick), "invite", filepath.Join(c.Plan, "desk-0.toml"), name).Output()
+		link, err := exec.Command(deskBeside(c.Wick), "invite", filepath.Join(c.Plan, "desk-0.toml"), name, "--admin").Output()
 		if err != nil {
 			log.Fatal("invite: ", err)
 		}

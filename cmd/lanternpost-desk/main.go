@@ -107,7 +107,7 @@ func (c config) listen() (net.Listener, error) {
 type inviteCmd struct {
 	configArg
 	Name  string `arg:"" help:"The name that they will sign in with."`
-	Admin bool   `help:"Let them manage people and read the audit log."`
+	Admin bool   `help:"Let them manage people, delete, and read the audit log."`
 }
 
 func (c inviteCmd) Run() error {

@@ -42,14 +42,13 @@ func (d *Desk) act(v *visit, name, argument string, ids ...lanternpost.ID) error
 	switch {
 	case !ok:
 		return badInput("Go back, and choose what to do.")
+	case name == "delete" && !v.editor.Admin:
+		return errNotAdmin
 	case name == "label" && argument == "":
 		return badInput("The label is empty. Go back, and type one.")
 	case name == "assign" && argument != "":
-		var assignee account
-		if _, err := d.load(v.ctx, d.accountKey(argument), &assignee); err != nil {
+		if err := d.checkEditor(v.ctx, argument); err != nil {
 			return err
-		} else if assignee.Hash == nil {
-			return badInput("There is no editor of that name. Choose another.")
 		}
 	case name != "label" && name != "unlabel":
 		argument = ""
@@ -57,7 +56,7 @@ func (d *Desk) act(v *visit, name, argument string, ids ...lanternpost.ID) error
 	if len(argument) > newsroom.MaxName {
 		return newsroom.ErrLongName
 	}
-	if err := d.record(v, a.done, argument, ids...); err != nil {
+	if err := d.recordOn(v, a.done, argument, ids...); err != nil {
 		return err
 	}
 	g, ctx := errgroup.WithContext(v.ctx)
@@ -92,7 +91,7 @@ func (d *Desk) bulkForm(v *visit) error {
 		return badInput("Nothing was selected. Go back, and tick some conversations first.")
 	}
 	name, argument := form.Get("do"), form.Get("argument")
-	if name == "delete" && !form.Has("sure") {
+	if name == "delete" && v.editor.Admin && !form.Has("sure") {
 		return d.render(v, "delete", page{Title: "Delete", Data: struct {
 			query
 			IDs []lanternpost.ID
@@ -112,7 +111,7 @@ func (d *Desk) selected(v *visit, q query) (ids []lanternpost.ID, err error) {
 	form := v.r.PostForm
 	if form.Has("all") {
 		q.After = form.Get("drawn")
-		all, err := d.list(v.ctx, listRequest{Editor: v.editor.Name, Query: q, Limit: maxBulk})
+		all, err := d.browse(v, listRequest{Query: q, Limit: maxBulk})
 		if err == nil && len(all.Silent) > 0 {
 			err = all.Silent // or the editor would believe that all had been done
 		}

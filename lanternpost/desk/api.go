@@ -30,13 +30,14 @@ type conversationJSON struct {
 	Preview   string         `json:"preview"`
 	Labels    []string       `json:"labels"`
 	Assignee  string         `json:"assignee"`
+	Editors   []string       `json:"editors"`
 	Spam      bool           `json:"spam"`
 	Returns   int            `json:"returns"`
 }
 
-func conversationOf(s newsroom.Summary) conversationJSON {
-	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread, s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, s.Spam, s.Returns}
+func conversationOf(s newsroom.Summary, editor string) conversationJSON {
+	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
+		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, append([]string{}, s.Editors...), s.Spam, s.Returns}
 }
 
 type entryJSON struct {
@@ -106,13 +107,13 @@ func (d *Desk) apiList(v *visit) error {
 	if err != nil {
 		return err
 	}
-	found, err := d.list(v.ctx, listRequest{Editor: v.editor.Name, Query: q, Limit: pageSize})
+	found, err := d.browse(v, listRequest{Query: q, Limit: pageSize})
 	if err != nil {
 		return err
 	}
 	list := make([]conversationJSON, len(found.Rows))
 	for i, r := range found.Rows {
-		list[i] = conversationOf(r)
+		list[i] = conversationOf(r, v.editor.Name)
 	}
 	return v.json(http.StatusOK, naming(found.Silent, map[string]any{"conversations": list, "next": found.Next}))
 }
@@ -143,7 +144,7 @@ func (d *Desk) apiConversation(v *visit) error {
 	if err := d.recordReading(v, id); err != nil {
 		return err
 	}
-	changed := d.index.changed(id)
+	changed := d.index.changed(v.editor.Name, id)
 	t, err := d.thread(v, id, from)
 	if err == nil && len(t.Items) == 0 && form.Has("wait") {
 		t, err = d.awaitEntries(v, t, changed)
@@ -157,10 +158,11 @@ func (d *Desk) apiConversation(v *visit) error {
 	}
 	return v.json(http.StatusOK, struct {
 		conversationJSON
-		Source  string      `json:"source"`
-		Heard   time.Time   `json:"heard,omitzero"`
-		Entries []entryJSON `json:"entries"`
-	}{conversationOf(t.Summary), t.Source(), t.Status.Heard, entries})
+		Source    string      `json:"source"`
+		Heard     time.Time   `json:"heard,omitzero"`
+		Answering []string    `json:"answering,omitempty"`
+		Entries   []entryJSON `json:"entries"`
+	}{conversationOf(t.Summary, v.editor.Name), t.Source(), t.Status.Heard, t.Answering, entries})
 }
 
 // awaitEntries reads an empty thread again after its next change, or after apiWait.
@@ -235,9 +237,13 @@ func (d *Desk) apiChange(v *visit) error {
 	var body struct {
 		Read, Spam               *bool
 		Assignee, Label, Unlabel *string
+		Editors                  *[]string
 	}
 	if err := v.decode(&body); err != nil {
 		return err
+	}
+	if body.Editors != nil { // first, so that no one else sees the rest
+		err = d.restrict(v, id, *body.Editors)
 	}
 	for name, on := range map[string]*bool{"read": body.Read, "spam": body.Spam} {
 		if on != nil && !*on {
@@ -270,7 +276,7 @@ func (d *Desk) apiDelete(v *visit) error {
 }
 
 func (d *Desk) apiAudit(v *visit) error {
-	events, rest, err := d.events(v.ctx, v.r.URL.Query().Get("after"))
+	events, rest, err := d.eventsFor(v, v.r.URL.Query().Get("after"))
 	if err != nil {
 		return err
 	}

@@ -10,11 +10,13 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 	attemptPatience = 2 * time.Second
 )
 
-// An event is one line of the audit log. It never holds what anyone wrote.
+// An event is one line of the audit log. It never holds a message or a note.
 type event struct {
 	Time          time.Time        `json:"time"`
 	Editor        string           `json:"editor,omitempty"`
@@ -35,6 +37,10 @@ type event struct {
 	Action        string           `json:"action"`
 	Detail        string           `json:"detail,omitempty"`
 	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+	// Restricted says that one of them was restricted at the time, and so is not shown once it is deleted.
+	Restricted bool `json:"restricted,omitempty"`
+	// Withheld counts those that this reader is not shown. It is never stored.
+	Withheld int `json:"withheld,omitempty"`
 }
 
 func (v *visit) from() string {
@@ -47,11 +53,36 @@ func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
 }
 
 // record notes what the visit's editor is about to do.
-func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
-	return d.audit(v.ctx, v.event(action, detail, ids...))
+func (d *Desk) record(v *visit, action, detail string) error {
+	return d.audit(v.ctx, v.event(action, detail))
 }
 
-// recordReading is record for reading a conversation. A live page reads every
+// recordOn is record for an action on conversations. It also notes whether any of them is restricted.
+func (d *Desk) recordOn(v *visit, action, detail string, ids ...lanternpost.ID) error {
+	var seen, restricted atomic.Bool
+	err := forEach(v.ctx, ids, func(ctx context.Context, id lanternpost.ID) error {
+		view, err := d.room.Look(ctx, id)
+		if errors.Is(err, newsroom.ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		seen.Store(true)
+		if view.Restricted() {
+			restricted.Store(true)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	e := v.event(action, detail, ids...)
+	e.Restricted = restricted.Load() || !seen.Load() // it may be restricted to others
+	return d.audit(v.ctx, e)
+}
+
+// recordReading is recordOn for reading a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
 func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
 	key, now := reading{v.editor.Name, id}, d.now()
@@ -61,7 +92,7 @@ func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
 	if _, err := d.room.Look(v.ctx, id); err != nil {
 		return err
 	}
-	err := d.record(v, "read", "", id)
+	err := d.recordOn(v, "read", "", id)
 	if err == nil {
 		d.readings.Store(key, now)
 	}
@@ -157,7 +188,7 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 }
 
 func (d *Desk) auditPage(v *visit) error {
-	events, rest, err := d.events(v.ctx, v.r.Form.Get("after"))
+	events, rest, err := d.eventsFor(v, v.r.Form.Get("after"))
 	if err != nil {
 		return err
 	}

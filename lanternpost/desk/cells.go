@@ -5,7 +5,6 @@ package desk
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"example.org/wick/intake"
@@ -20,6 +19,7 @@ var listMethod = intake.Method[listRequest, listing]("desk.list")
 func (d *Desk) serveCells() {
 	listMethod.Serve(d.node, d.listForOther)
 	auditMethod.Serve(d.node, d.linesHere)
+	admitsMethod.Serve(d.node, d.admitsHere)
 	surveyMethod.Serve(d.node, d.surveyHere)
 	purgeMethod.Serve(d.node, d.purgeHere)
 	staffMethod.Serve(d.node, d.staffUnless)
@@ -41,8 +41,26 @@ type listing struct {
 	// Next is a cursor, if there may be more. All conversations up to it have been looked at.
 	Next   string
 	Counts map[string]int // by view
-	Labels []labelCount
+	Labels map[string]int
 	Silent fanout.Silence
+}
+
+// browse returns a page for the visit's editor. If it is a search, it is in the audit log before it is shown.
+func (d *Desk) browse(v *visit, req listRequest) (listing, error) {
+	req.Editor = v.editor.Name
+	found, err := d.list(v.ctx, req)
+	if err != nil || req.Query.Search == "" {
+		return found, err
+	}
+	e := v.event("searched", req.Query.Search)
+	for _, r := range found.Rows {
+		e.Conversations = append(e.Conversations, r.ID)
+		e.Restricted = e.Restricted || r.Restricted()
+	}
+	if err := d.audit(v.ctx, e); err != nil {
+		return listing{}, err
+	}
+	return found, nil
 }
 
 // list returns a page of the whole newsroom, as far as its cells answer.
@@ -78,29 +96,25 @@ func (d *Desk) listHere(ctx context.Context, req listRequest) (listing, error) {
 		here.Rows = append(here.Rows, r.Summary)
 	}
 	if req.Counted {
-		here.Labels = d.index.labels()
+		here.Labels = d.index.labels(req.Editor)
 		here.Counts = map[string]int{}
 		for _, view := range views {
-			here.Counts[view.Key] = d.index.count(query{View: view}.list(req.Editor))
+			here.Counts[view.Key] = d.index.count(req.Editor, query{View: view}.list(req.Editor))
 		}
 	}
 	return here, err
 }
 
 func mergeListings(pages []listing, limit int) listing {
-	all := listing{Counts: map[string]int{}}
+	all := listing{Counts: map[string]int{}, Labels: map[string]int{}}
 	all.Rows, all.Next = mergeRows(pages, limit)
-	labels := map[string]int{}
 	for _, p := range pages {
 		for view, n := range p.Counts {
 			all.Counts[view] += n
 		}
-		for _, label := range p.Labels {
-			labels[label.Name] += label.Count
+		for label, n := range p.Labels {
+			all.Labels[label] += n
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		all.Labels = append(all.Labels, labelCount{name, labels[name]})
 	}
 	return all
 }

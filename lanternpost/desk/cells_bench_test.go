@@ -32,7 +32,7 @@ func BenchmarkInboxOfAMillion(b *testing.B) {
 		return all.Counts[viewInbox] == cells*each
 	})
 	middle := d.index.all()[0].place().String()
-	for name, address := range map[string]string{"first": "/", "later": "/?after=" + middle, "search": "/?q=absent+words"} {
+	for name, address := range map[string]string{"first": "/", "later": "/?after=" + middle, "unread": "/?view=unread", "search": "/?q=absent+words"} {
 		b.Run(name, func(b *testing.B) {
 			request := httptest.NewRequest("GET", address, nil)
 			request.ParseForm()

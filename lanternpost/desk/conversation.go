@@ -91,8 +91,8 @@ func (v *visit) await(changed <-chan struct{}, limit time.Duration) {
 
 type conversationPage struct {
 	thread
-	Editors   []account
-	Labels    []labelCount
+	Staff     []account
+	Known     map[string]int // labels to suggest
 	Expires   time.Time
 	MessageID string
 }
@@ -106,29 +106,41 @@ func (d *Desk) conversationPage(v *visit) error {
 		return err
 	}
 	if v.live() {
-		v.await(d.index.changed(id), liveWait)
+		v.await(d.index.changed(v.editor.Name, id), liveWait)
 	}
 	from, err := strconv.Atoi(v.r.Form.Get("from"))
 	if err != nil {
 		from = -1
 	}
-	p := conversationPage{Labels: d.index.labels(), MessageID: rand.Text()}
+	p := conversationPage{Known: d.index.labels(v.editor.Name), MessageID: rand.Text()}
 	if p.thread, err = d.thread(v, id, from); err != nil {
 		return err
 	}
-	if p.Editors, err = d.accounts(v.ctx); err != nil {
+	if p.Staff, err = d.accounts(v.ctx); err != nil {
 		return err
 	}
 	if d.cfg.Keep > 0 {
 		p.Expires = p.Active.Add(d.cfg.Keep)
 	}
 	// A live page reads only what is new to it, or it would undo its own "Mark unread".
-	if last := p.Later() - 1; p.Unread > 0 && last >= 0 && v.r.Form.Get("shown") != strconv.Itoa(last) {
+	if last := p.Later() - 1; p.Unread(v.editor.Name) > 0 && last >= 0 && v.r.Form.Get("shown") != strconv.Itoa(last) {
 		if err := d.room.Change(v.ctx, id, newsroom.Change{Read: new(p.Later())}); err != nil {
 			return err
 		}
 	}
 	return d.render(v, "conversation", page{Title: nickname(id), Data: p})
+}
+
+// answering lets the other editors see, for a few seconds, that this one is writing a reply.
+func (d *Desk) answering(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	if err := d.room.NoteAnswering(v.ctx, id); err != nil {
+		return err
+	}
+	return v.done()
 }
 
 // send saves one note, or some replies, and returns their positions. Their line of the audit log
@@ -216,7 +228,7 @@ func (d *Desk) download(v *visit) error {
 	if err != nil {
 		return errNoPage
 	}
-	if err := d.record(v, "downloaded a document", "entry "+strconv.Itoa(position), id); err != nil {
+	if err := d.recordOn(v, "downloaded a document", "entry "+strconv.Itoa(position), id); err != nil {
 		return err
 	}
 	doc, content, err := d.room.Document(v.r.Context(), id, position) // 500 MB takes longer than patience

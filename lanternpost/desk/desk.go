@@ -14,6 +14,7 @@
 //	guesses.go, host.go              what keeps strangers from getting in their way
 //	index.go, inbox.go, search.go    finding conversations
 //	conversation.go, action.go       reading, answering and filing them
+//	restrict.go                      keeping one to named editors
 //	api.go                           the same, as JSON
 //	purge.go, operator.go            clearing up after an attack
 //	cells.go, staff.go, quorum.go    one inbox, one audit log and one sign-in, over several cells
@@ -113,11 +114,14 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route(anyone, "POST /join/{token}", d.joinForm)
 	route(editors, "POST /logout", d.logoutForm)
 	route(editors, "GET /{$}", d.inboxPage)
+	route(editors, "GET /news", d.news)
 	route(editors, "POST /bulk", d.bulkForm)
 	route(editors, "GET /c/{id}", d.conversationPage)
 	route(editors, "POST /c/{id}/send", d.replyForm)
 	route(editors, "POST /c/{id}/note", d.noteForm)
 	route(editors, "POST /c/{id}/file", d.fileForm)
+	route(editors, "POST /c/{id}/restrict", d.restrictForm)
+	route(editors, "POST /c/{id}/answering", d.answering)
 	route(editors, "GET /c/{id}/documents/{position}", d.download)
 	route(admins, "GET /people", d.peoplePage)
 	route(admins, "POST /people", d.peopleForm)
@@ -128,9 +132,10 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route(editors, "GET /api/conversations", d.apiList)
 	route(editors, "GET /api/conversations/{id}", d.apiConversation)
 	route(editors, "PATCH /api/conversations/{id}", d.apiChange)
-	route(editors, "DELETE /api/conversations/{id}", d.apiDelete)
+	route(admins, "DELETE /api/conversations/{id}", d.apiDelete)
 	route(editors, "POST /api/conversations/{id}/messages", d.apiSend)
 	route(editors, "POST /api/conversations/{id}/batch", d.apiSendBatch)
+	route(editors, "POST /api/conversations/{id}/answering", d.answering)
 	route(editors, "GET /api/conversations/{id}/documents/{position}", d.download)
 	route(admins, "GET /api/audit", d.apiAudit)
 	route(operators, "POST /api/survey", d.apiSurvey)

@@ -215,7 +215,7 @@ func TestAConversation(t *testing.T) {
 	c.await("/?view=unread", nickname(s.ID), false)
 	c.want(200, "POST", page+"/file", url.Values{"do": {"unread"}})
 	c.want(200, "GET", page+"?shown=1", nil) // as the page that is being left does
-	if v, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil || v.Unread == 0 {
+	if v, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil || v.Unread("ada") == 0 {
 		t.Errorf("it did not stay unread: %v", err)
 	}
 	if c.want(200, "GET", page+"/documents/1", nil) != content || c.header.Get("Content-Type") != "application/octet-stream" ||

@@ -60,27 +60,28 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 		return nil
 	}
 	idleSince := past.Add(-d.cfg.Keep)
-	for _, view := range []string{viewInbox, viewSpam, viewSilent} { // each conversation is in one of these
-		for r := range d.index.walk(list{view: view}, place{active: idleSince.UnixNano()}, func(*row) bool { return true }) {
-			if err := d.expire(ctx, r.ID, idleSince); err != nil {
-				return err
-			}
+	for _, r := range d.index.all() {
+		if r.Active.After(idleSince) {
+			continue
+		}
+		if err := d.expire(ctx, r, idleSince); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.
-func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Time) error {
-	if err := d.room.Expire(ctx, id, idleSince); errors.Is(err, newsroom.ErrNotFound) {
+func (d *Desk) expire(ctx context.Context, r *row, idleSince time.Time) error {
+	if err := d.room.Expire(ctx, r.ID, idleSince); errors.Is(err, newsroom.ErrNotFound) {
 		return nil // another node got there first
 	} else if err != nil {
 		return err
 	}
-	if kept, err := d.room.Holds(ctx, id); kept || err != nil {
+	if kept, err := d.room.Holds(ctx, r.ID); kept || err != nil {
 		return err
 	}
-	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
+	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{r.ID}, Restricted: r.Restricted()})
 }
 
 func (d *Desk) expireLogins(ctx context.Context, past time.Time) error {

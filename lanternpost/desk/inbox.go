@@ -2,14 +2,20 @@ package desk
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.org/wick/lanternpost"
 )
 
 // pageSize is the most conversations on one page of the inbox, or of the API.
 const pageSize = 50
+
+// maxSearch is the most bytes in a search, all of which go into the audit log.
+const maxSearch = 500
 
 // A view is a way to look at the inbox.
 type view struct{ Key, Title, Empty string }
@@ -50,6 +56,9 @@ func parseQuery(form url.Values) (query, error) {
 		return q, badInput("There is no such view. Leave it out, or use unread, mine, unassigned, documents, spam or silent.")
 	}
 	q.View = views[i]
+	if len(q.Search) > maxSearch {
+		return q, badInput("That is too long to search for. Choose a few of the words.")
+	}
 	return q, nil
 }
 
@@ -103,7 +112,7 @@ func (d *Desk) inboxPage(v *visit) error {
 		return err
 	}
 	p := inboxPage{query: q, Views: views, Drawn: place{active: d.now().UnixNano()}}
-	p.listing, err = d.list(v.ctx, listRequest{Editor: v.editor.Name, Query: q, Limit: pageSize, Counted: true})
+	p.listing, err = d.browse(v, listRequest{Query: q, Limit: pageSize, Counted: true})
 	if err != nil {
 		return err
 	}
@@ -112,4 +121,21 @@ func (d *Desk) inboxPage(v *visit) error {
 		p.Done = fmt.Sprintf("%s: %s.", count(n, "conversation"), a.done)
 	}
 	return d.render(v, "inbox", page{Title: q.View.Title, Data: p})
+}
+
+// news is what desk.js needs for the tab's title and the browser's notice: how many conversations
+// are unread, and when a source last added to one of them, in milliseconds.
+func (d *Desk) news(v *visit) error {
+	const enough = 10 // to look past a few that other editors have just answered
+	unread, err := d.browse(v, listRequest{Query: query{View: view{Key: viewUnread}}, Limit: enough, Counted: true})
+	if err != nil {
+		return err
+	}
+	var latest int64
+	for _, r := range unread.Rows {
+		if r.Last != lanternpost.FromEditor {
+			latest = max(latest, r.Active.UnixMilli())
+		}
+	}
+	return v.json(http.StatusOK, map[string]any{"unread": unread.Counts[viewUnread], "latest": latest})
 }

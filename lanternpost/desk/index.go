@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/google/btree"
@@ -19,11 +18,12 @@ import (
 
 // An index is the inbox: every conversation's summary, and a sketch of its words.
 // The lists are kept in order as conversations change, so a page costs the same
-// however many there are.
+// however many there are. Whatever takes an editor's name gives only what that editor may see.
 type index struct {
 	mu       sync.RWMutex
 	rows     map[lanternpost.ID]*row
-	lists    map[list]*btree.BTreeG[placed] // none is empty
+	lists    map[shelf]*btree.BTreeG[placed] // none is empty
+	caughtUp map[string]int                  // how many of the unread list each editor has read to the end
 	sessions map[wick.SessionID]*holder
 	waiting  map[lanternpost.ID]chan struct{} // closed at the conversation's next change
 }
@@ -44,6 +44,28 @@ type holder struct {
 // A list is the conversations of one view, of one editor's "mine", or of one label in the inbox.
 type list struct{ view, editor, label string }
 
+// A shelf is the part of a list that is open to all, or the part that is restricted and admits one
+// editor. An editor is only ever shown those two, so there is no filter to forget.
+type shelf struct {
+	list
+	only string // that editor
+}
+
+func shelvesFor(editor string, l list) [2]shelf { return [2]shelf{{l, ""}, {l, editor}} }
+
+// shelves returns those that the row is on.
+func (r *row) shelves() (on []shelf) {
+	for _, l := range r.lists() {
+		if !r.Restricted() {
+			on = append(on, shelf{list: l})
+		}
+		for _, editor := range r.Editors {
+			on = append(on, shelf{l, editor})
+		}
+	}
+	return on
+}
+
 // lists returns those that the row is in.
 func (r *row) lists() []list {
 	switch {
@@ -56,7 +78,7 @@ func (r *row) lists() []list {
 	if r.Assignee == "" {
 		in[1].view = viewUnassigned
 	}
-	if r.Unread > 0 {
+	if r.Arrived > 0 { // each editor's view leaves out what that editor has read
 		in = append(in, list{view: viewUnread})
 	}
 	if r.Count[lanternpost.Upload] > 0 {
@@ -98,7 +120,7 @@ func (p placed) before(q placed) bool { return p.compare(q.place) < 0 }
 
 func newIndex() *index {
 	return &index{
-		rows: make(map[lanternpost.ID]*row), lists: make(map[list]*btree.BTreeG[placed]),
+		rows: make(map[lanternpost.ID]*row), lists: make(map[shelf]*btree.BTreeG[placed]), caughtUp: make(map[string]int),
 		sessions: make(map[wick.SessionID]*holder), waiting: make(map[lanternpost.ID]chan struct{}),
 	}
 }
@@ -150,7 +172,8 @@ func (x *index) setSummary(session wick.SessionID, s *newsroom.Summary) {
 func (x *index) insert(r *row) {
 	const degree = 32 // of the trees; it matters little
 	x.rows[r.ID] = r
-	for _, l := range r.lists() {
+	x.countReaders(r, +1)
+	for _, l := range r.shelves() {
 		if x.lists[l] == nil {
 			x.lists[l] = btree.NewG(degree, placed.before)
 		}
@@ -160,9 +183,21 @@ func (x *index) insert(r *row) {
 
 func (x *index) remove(r *row) {
 	delete(x.rows, r.ID)
-	for _, l := range r.lists() {
+	x.countReaders(r, -1)
+	for _, l := range r.shelves() {
 		if x.lists[l].Delete(placed{place: r.place()}); x.lists[l].Len() == 0 {
 			delete(x.lists, l)
+		}
+	}
+}
+
+func (x *index) countReaders(r *row, change int) {
+	if r.Spam {
+		return
+	}
+	for editor := range r.Read {
+		if r.Unread(editor) == 0 && r.Admits(editor) {
+			x.caughtUp[editor] += change
 		}
 	}
 }
@@ -186,10 +221,13 @@ func (x *index) setEntry(session wick.SessionID, e *lanternpost.Entry) {
 }
 
 // changed returns a channel that is closed at a known conversation's next change.
-func (x *index) changed(id lanternpost.ID) <-chan struct{} {
+func (x *index) changed(editor string, id lanternpost.ID) <-chan struct{} {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.waiting[id] == nil && x.rows[id] != nil {
+	if r := x.rows[id]; r == nil || !r.Admits(editor) {
+		return nil
+	}
+	if x.waiting[id] == nil {
 		x.waiting[id] = make(chan struct{})
 	}
 	return x.waiting[id]
@@ -197,18 +235,35 @@ func (x *index) changed(id lanternpost.ID) <-chan struct{} {
 
 // walk yields the rows of a list that come after a place, and that keep wants.
 // It holds the lock while it calls keep, and not while it yields.
-func (x *index) walk(l list, after place, keep func(*row) bool) iter.Seq[*row] {
+func (x *index) walk(editor string, l list, after place, keep func(*row) bool) iter.Seq[*row] {
+	wanted := func(r *row) bool { return (l.view != viewUnread || r.Unread(editor) > 0) && keep(r) }
 	return func(yield func(*row) bool) {
-		for r := x.next(l, after, keep); r != nil && yield(r); {
-			r = x.next(l, r.place(), keep)
+		shelves := shelvesFor(editor, l)
+		open := x.next(shelves[0], after, wanted)
+		own := x.next(shelves[1], after, wanted)
+		for open != nil || own != nil {
+			first := open
+			if open == nil || own != nil && own.place().compare(open.place()) < 0 {
+				first = own
+			}
+			if !yield(first) {
+				return
+			}
+			// Both move on if the conversation went from one shelf to the other just now.
+			if open != nil && open.ID == first.ID {
+				open = x.next(shelves[0], first.place(), wanted)
+			}
+			if own != nil && own.ID == first.ID {
+				own = x.next(shelves[1], first.place(), wanted)
+			}
 		}
 	}
 }
 
-func (x *index) next(l list, after place, keep func(*row) bool) (found *row) {
+func (x *index) next(s shelf, after place, keep func(*row) bool) (found *row) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if rows := x.lists[l]; rows != nil {
+	if rows := x.lists[s]; rows != nil {
 		rows.AscendGreaterOrEqual(placed{place: after}, func(p placed) bool {
 			if p.place != after && keep(p.row) {
 				found = p.row
@@ -219,43 +274,43 @@ func (x *index) next(l list, after place, keep func(*row) bool) (found *row) {
 	return found
 }
 
-// all returns every conversation's row, in no order.
+// all returns every conversation's row, restricted or not, in no order.
 func (x *index) all() []*row {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	return slices.Collect(maps.Values(x.rows))
 }
 
-// row returns a conversation's row, or nil.
+// row returns a conversation's row, restricted or not, or nil.
 func (x *index) row(id lanternpost.ID) *row {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	return x.rows[id]
 }
 
-func (x *index) count(l list) int {
+func (x *index) count(editor string, l list) (n int) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if rows := x.lists[l]; rows != nil {
-		return rows.Len()
-	}
-	return 0
-}
-
-type labelCount struct {
-	Name  string
-	Count int
-}
-
-// labels returns those in use in the inbox, in order.
-func (x *index) labels() (labels []labelCount) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for l, rows := range x.lists {
-		if l.label != "" {
-			labels = append(labels, labelCount{l.label, rows.Len()})
+	for _, s := range shelvesFor(editor, l) {
+		if rows := x.lists[s]; rows != nil {
+			n += rows.Len()
 		}
 	}
-	slices.SortFunc(labels, func(a, b labelCount) int { return strings.Compare(a.Name, b.Name) })
+	if l.view == viewUnread {
+		n -= x.caughtUp[editor]
+	}
+	return n
+}
+
+// labels counts the conversations in the inbox under each label.
+func (x *index) labels(editor string) map[string]int {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	labels := map[string]int{}
+	for s, rows := range x.lists {
+		if s.label != "" && (s.only == "" || s.only == editor) {
+			labels[s.label] += rows.Len()
+		}
+	}
 	return labels
 }

@@ -18,7 +18,12 @@ import (
 func (x *index) addSample(i int) {
 	sum := sha256.Sum256(fmt.Append(nil, i))
 	session := wick.SessionID(sum[16:])
-	x.setSummary(session, &newsroom.Summary{ID: lanternpost.ID(sum[:16]), Entries: 1, Unread: i % 2, Active: time.Unix(int64(i/7), 0)})
+	// Nearly all have been read, so the unread view must look far. One in ten is restricted.
+	s := &newsroom.Summary{ID: lanternpost.ID(sum[:16]), Entries: 1, Arrived: 1, Read: map[string]int{"ada": min(i%10_000, 1)}, Active: time.Unix(int64(i/7), 0)}
+	if i%10 == 1 {
+		s.Editors = []string{"ada", "bo"}
+	}
+	x.setSummary(session, s)
 	x.setEntry(session, &lanternpost.Entry{Text: fmt.Appendf(nil, "tip number %d", i)})
 }
 
@@ -30,7 +35,7 @@ func TestPagesStayPutWhileTipsArrive(t *testing.T) {
 	}
 	seen, q := make(map[lanternpost.ID]bool), query{View: views[0]}
 	for page := 0; page == 0 || q.After != ""; page++ {
-		rows, next, err := d.find(t.Context(), "", q, pageSize)
+		rows, next, err := d.find(t.Context(), "ada", q, pageSize)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -72,14 +77,14 @@ func TestListsFollowTheFiling(t *testing.T) {
 		want    []list
 	}{
 		{newsroom.Summary{}, []list{{view: viewSilent}}},
-		{newsroom.Summary{Entries: 1, Unread: 1}, []list{{}, {view: viewUnread}, {view: viewUnassigned}}},
+		{newsroom.Summary{Entries: 1, Arrived: 1}, []list{{}, {view: viewUnread}, {view: viewUnassigned}}},
 		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Count: [4]int{lanternpost.Upload: 1}},
 			[]list{{}, {label: "port"}, {view: viewMine, editor: "ada"}, {view: viewDocuments}}},
 		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Spam: true}, []list{{view: viewSpam}}},
 	} {
 		c.summary.Active = time.Unix(int64(c.summary.Entries), 0)
 		x.setSummary(wick.SessionID{}, &c.summary)
-		if len(x.lists) != len(c.want) || slices.ContainsFunc(c.want, func(l list) bool { return x.count(l) != 1 }) {
+		if len(x.lists) != len(c.want) || slices.ContainsFunc(c.want, func(l list) bool { return x.count("ada", l) != 1 }) {
 			t.Errorf("%+v: want it once in each of %q, and nowhere else", c.summary, c.want)
 		}
 	}
@@ -93,7 +98,7 @@ func TestASearchTakesNoBystanders(t *testing.T) {
 		"$$$": 0, "amber": 0, "2027": 0, "amber avocet 2028": 0,
 		"amber avocet": 1, "Amber Avocet 2027": 1, id.String(): 1,
 	} {
-		if rows, _, err := d.find(t.Context(), "", query{Search: search}, pageSize); err != nil || len(rows) != want {
+		if rows, _, err := d.find(t.Context(), "ada", query{Search: search}, pageSize); err != nil || len(rows) != want {
 			t.Errorf("%q found %d, %v", search, len(rows), err)
 		}
 	}
@@ -133,7 +138,7 @@ func BenchmarkInbox(b *testing.B) {
 	for i := range 40_000 {
 		d.index.addSample(i)
 	}
-	for name, address := range map[string]string{"page": "/", "search": "/?q=absent+words"} {
+	for name, address := range map[string]string{"page": "/", "unread": "/?view=unread"} {
 		b.Run(name, func(b *testing.B) {
 			r := httptest.NewRequest("GET", address, nil)
 			r.ParseForm()

@@ -42,6 +42,9 @@ type Window struct {
 
 func (w Window) has(t time.Time) bool { return !t.Before(w.Since) && t.Before(w.Until) }
 
+// reaches leaves out restricted conversations, which no administrator may count or delete unseen.
+func (w Window) reaches(r *row) bool { return w.has(r.Opened) && !r.Restricted() }
+
 // Leavings counts what opened in a window. Each session is in one of the first five counts.
 type Leavings struct {
 	Window
@@ -91,7 +94,7 @@ func (r *row) attention() attention {
 }
 
 func (p Purge) takes(r *row) bool {
-	if r == nil || !p.has(r.Opened) {
+	if r == nil || !p.reaches(r) {
 		return false
 	}
 	a := r.attention()
@@ -166,7 +169,7 @@ func (d *Desk) surveyHere(_ context.Context, w Window) ([]Leavings, error) {
 		}
 	}
 	for _, r := range d.index.all() {
-		if w.has(r.Opened) {
+		if w.reaches(r) {
 			rows[r.Opened.Sub(w.Since)/slice].add(r)
 		}
 	}

@@ -27,7 +27,7 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 		return nil, "", nil // a search for "$$$" must not find everything, to be marked as spam
 	}
 	wanted, named := sketchOf(slices.Values(terms)), namedBy(terms)
-	rows := d.index.walk(q.list(editor), after, func(r *row) bool {
+	rows := d.index.walk(editor, q.list(editor), after, func(r *row) bool {
 		return (q.Label == "" || slices.Contains(r.Labels, q.Label)) && (r.holder.words.covers(&wanted) || named(r.ID))
 	})
 	deadline := time.Now().Add(searchTime)
@@ -70,6 +70,9 @@ func (d *Desk) mentions(ctx context.Context, r *row, terms []string) (bool, erro
 	for e, err := range d.room.Log(ctx, r.holder.session) {
 		if err != nil {
 			return false, err
+		}
+		if e.Position >= r.Entries {
+			break // it may have come after a restriction that the index has yet to hear of
 		}
 		for w := range words(searchable(e)) {
 			if missing = slices.DeleteFunc(missing, func(t string) bool { return t == w }); len(missing) == 0 {

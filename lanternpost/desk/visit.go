@@ -69,7 +69,12 @@ func (d *Desk) serve(who access, fn func(*visit) error) http.Handler {
 			v.editor, err = d.identify(v)
 		}
 		if err == nil && who >= admins && !v.editor.Admin {
-			err = problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
+			err = errNotAdmin
+		}
+		if err == nil && v.editor != nil {
+			// From here on, the newsroom refuses whatever this editor may not see.
+			v.ctx = newsroom.As(v.ctx, v.editor.Name)
+			v.r = r.WithContext(newsroom.As(r.Context(), v.editor.Name))
 		}
 		if err == nil {
 			err = fn(v)
@@ -91,7 +96,8 @@ func (p problem) Error() string { return p.text }
 func badInput(text string) problem { return problem{http.StatusBadRequest, text} }
 
 var (
-	errNoPage    = problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, or have expired."}
+	errNoPage    = problem{http.StatusNotFound, "There is nothing at this address. It may have been deleted, have expired, or be restricted to other editors."}
+	errNotAdmin  = problem{http.StatusForbidden, "This is for administrators. Ask one of them."}
 	errSignedOut = problem{http.StatusUnauthorized, "You are signed out. Sign in again in another tab, then retry."}
 )
 
@@ -109,7 +115,8 @@ func (d *Desk) explain(err error) problem {
 	if silent, ok := errors.AsType[fanout.Silence](err); ok {
 		return problem{http.StatusServiceUnavailable, "This needs " + silent.Names() + " of the newsroom, which did not answer. It is safe to try again; if this goes on, tell your operator."}
 	}
-	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrLargeBatch, newsroom.ErrDamaged} {
+	for _, known := range []error{lanternpost.ErrEmpty, lanternpost.ErrTooLong, lanternpost.ErrFull, newsroom.ErrLongName, newsroom.ErrManyLabels, newsroom.ErrLargeBatch, newsroom.ErrDamaged,
+		newsroom.ErrManyEditors, newsroom.ErrShutOut} {
 		if text := known.Error(); errors.Is(err, known) {
 			return badInput(strings.ToUpper(text[:1]) + text[1:] + ".")
 		}

@@ -42,7 +42,7 @@ var (
 	errMoved  = errors.New("the conversation is passing to a new session: try again")
 	errAbsent = errors.New("the session holds no conversation")
 	// refusals cross between nodes as their text.
-	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull}
+	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull, errRestricted, ErrShutOut}
 )
 
 type op string
@@ -55,6 +55,8 @@ const (
 	opChange op = "change"
 	opDelete op = "delete"
 	opShred  op = "shred" // delete one document
+
+	opAnswering op = "answering"
 )
 
 // What the slow jobs ask.
@@ -78,6 +80,7 @@ const (
 // A request is served by a session's owner, perhaps more than once.
 type request struct {
 	Op       op
+	Editor   string            `json:",omitempty"` // who asks, if not the newsroom itself
 	Messages []Message         `json:",omitempty"`
 	Entry    *intake.Entry     `json:",omitempty"` // to be saved with the messages
 	Change   *Change           `json:",omitempty"`
@@ -103,6 +106,7 @@ type response struct {
 	Entries   []lanternpost.Entry `json:",omitempty"`
 	Positions []int               `json:",omitempty"`
 	Head      *head               `json:",omitempty"`
+	Answering []string            `json:",omitempty"`
 	Status    wick.Status         `json:",omitzero"`
 	Accepted  time.Time           `json:",omitzero"` // see [intake.Accepted]
 	// After is the last key that was removed, if there may be more.
@@ -112,6 +116,7 @@ type response struct {
 // ask has the conversation's live session serve a request, in whichever cell that is.
 func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
 	req.ID = id
+	req.Editor = editorOf(ctx)
 	session, known := n.recall(id)
 	if known && session.Cell() != n.node.Cell() {
 		r, err := n.call(ctx, session, req)
@@ -253,7 +258,7 @@ func (s *step) serve(req request, r *response) (err error) {
 		return errAbsent
 	}
 	switch req.Op {
-	case opLook, opSend, opSubmit, opChange, opDelete, opShred:
+	case opLook, opAnswering, opSend, opSubmit, opChange, opDelete, opShred:
 		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
@@ -297,6 +302,8 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	switch {
 	case s.ID != req.ID: // it has been set apart
 		return errAbsent
+	case s.Stage != sealed && req.Editor != "" && !s.Admits(req.Editor): // a sealed session's list may be out of date
+		return errRestricted
 	case s.Stage == deleting && req.Op == opDelete:
 		return nil
 	case s.Stage == deleting, s.Stage == stranger:
@@ -307,6 +314,9 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	switch req.Op {
 	case opLook:
 		r.Head, r.Status = &s.head, s.status
+		r.Answering = s.n.drafts.others(s.ID, req.Editor)
+	case opAnswering:
+		s.n.drafts.note(s.ID, req.Editor)
 	case opSend:
 		r.Entries = make([]lanternpost.Entry, len(req.Messages))
 		for i := 0; i < len(req.Messages) && err == nil; i++ {
@@ -315,8 +325,9 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 	case opSubmit:
 		intake.PutEntry(s.tx, req.Entry.Key, req.Entry.Value)
 		r.Positions, err = s.submit(req.Messages)
+		s.n.drafts.end(s.ID, req.Editor)
 	case opChange:
-		err = s.change(*req.Change)
+		err = s.change(req.Editor, *req.Change)
 	case opDelete:
 		err = s.delete(req)
 	case opShred:
@@ -374,7 +385,10 @@ func (s *step) accept(m Message) (e lanternpost.Entry, err error) {
 	return r.Entry, err
 }
 
-func (s *step) change(c Change) error {
+func (s *step) change(editor string, c Change) error {
+	if c.Assignee != nil && *c.Assignee != "" && !s.Admits(*c.Assignee) {
+		return ErrShutOut
+	}
 	if c.Label != "" && !slices.Contains(s.Labels, c.Label) {
 		if len(s.Labels) == maxLabels {
 			return ErrManyLabels
@@ -389,11 +403,11 @@ func (s *step) change(c Change) error {
 	if c.Spam != nil {
 		s.Spam = *c.Spam
 	}
-	if c.Read != nil && *c.Read == 0 {
-		s.Unread = max(s.Unread, 1)
-	} else if c.Read != nil {
-		s.Seen = true
-		s.Unread = min(s.Unread, max(s.Entries-*c.Read, 0)) // what came after the editor looked stays unread
+	if c.Editors != nil {
+		s.restrict(*c.Editors)
+	}
+	if c.Read != nil {
+		s.markRead(editor, *c.Read)
 	}
 	s.dirty = true
 	return nil

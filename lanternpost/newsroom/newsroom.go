@@ -13,6 +13,7 @@
 //	step.go      the handler: files what arrives, writes what waits
 //	run.go       how a source's messages share records
 //	call.go      what other nodes ask of the session's owner
+//	editors.go   who may see it, who has read it, and who is answering
 //	ids.go       how an editor's retry finds its message
 //	upload.go    taking a document off its stream, in parts (part.go)
 //	move.go      moving those to the archive
@@ -102,8 +103,11 @@ type Summary struct {
 	Count   [lanternpost.Note + 1]int
 	// Filed is about how many bytes of the spool the source's messages take.
 	Filed int64 `json:",omitempty"`
-	// Unread counts what the source has sent since an editor last looked.
-	Unread int `json:",omitempty"`
+	// Arrived counts the source's messages and documents, and Read how many of them each editor has seen.
+	Arrived int            `json:",omitempty"`
+	Read    map[string]int `json:",omitempty"`
+	// Editors are the only ones who may see it. If there are none, all may.
+	Editors []string `json:",omitempty"`
 	// Seen says that an editor has looked at least once, even if it was then marked unread.
 	Seen bool `json:",omitempty"`
 	// Preview is the start of the last message, or the last document's name, and Last is its kind.
@@ -141,6 +145,7 @@ type Newsroom struct {
 	settling, moving chan struct{} // the jobs' slots
 	complaints       rate.Sometimes
 	health           archiveHealth
+	drafts           drafts
 
 	mu        sync.Mutex
 	jobs      map[job]bool           // running; true if it must look again before it stops
@@ -275,18 +280,23 @@ func prepare(messages []Message) ([]Message, error) {
 
 // A Change is an edit to how a conversation is filed. Making one twice is harmless.
 type Change struct {
-	// Read, if set, says that an editor has seen that many entries. Zero marks it unread.
-	Read     *int    `json:",omitempty"`
-	Assignee *string `json:",omitempty"`
-	Spam     *bool   `json:",omitempty"`
-	Label    string  `json:",omitempty"`
-	Unlabel  string  `json:",omitempty"`
+	// Read, if set, says that the context's editor has seen that many entries. Zero marks it unread.
+	Read *int `json:",omitempty"`
+	// Editors, if set, restricts it to them. An empty list, which must not be nil, opens it to all.
+	Editors  *[]string `json:",omitempty"`
+	Assignee *string   `json:",omitempty"`
+	Spam     *bool     `json:",omitempty"`
+	Label    string    `json:",omitempty"`
+	Unlabel  string    `json:",omitempty"`
 }
 
 // Change edits how a conversation is filed.
 func (n *Newsroom) Change(ctx context.Context, id lanternpost.ID, c Change) error {
 	if len(c.Label) > MaxName || c.Assignee != nil && len(*c.Assignee) > MaxName {
 		return ErrLongName
+	}
+	if c.Editors != nil && len(*c.Editors) > MaxEditors {
+		return ErrManyEditors
 	}
 	_, _, err := n.ask(ctx, id, request{Op: opChange, Change: &c})
 	return err
@@ -297,8 +307,10 @@ type View struct {
 	Summary
 	Session wick.SessionID
 	Status  wick.Status
-	chat    wick.StreamID
-	out     ledger.Outbox
+	// Answering lists the other editors who are writing a reply.
+	Answering []string
+	chat      wick.StreamID
+	out       ledger.Outbox
 }
 
 // Look returns a conversation's state.
@@ -307,7 +319,7 @@ func (n *Newsroom) Look(ctx context.Context, id lanternpost.ID) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &View{r.Head.Summary, session, r.Status, r.Head.Chat, r.Head.Out}, nil
+	return &View{r.Head.Summary, session, r.Status, r.Answering, r.Head.Chat, r.Head.Out}, nil
 }
 
 // Delivery says how far the editor's message with this Seq has got.
@@ -423,19 +435,19 @@ func (n *Newsroom) Expire(ctx context.Context, id lanternpost.ID, idleSince time
 	return n.settle(ctx, session)
 }
 
-// TakenUp reports that an editor has read, labelled, assigned or written in the conversation.
+// TakenUp reports that an editor has read, labelled, assigned, restricted or written in the conversation.
 func (s *Summary) TakenUp() bool {
 	written := s.Count[lanternpost.FromEditor] + s.Count[lanternpost.Note]
 	if s.Apart {
 		written--
 	}
-	return s.Seen || written > 0 || len(s.Labels) > 0 || s.Assignee != ""
+	return s.Seen || written > 0 || len(s.Labels) > 0 || s.Assignee != "" || s.Restricted()
 }
 
 // A regard is what editors have made of a conversation.
-type regard struct{ Spam, TakenUp bool }
+type regard struct{ Spam, TakenUp, Restricted bool }
 
-func (s *Summary) regard() regard { return regard{s.Spam, s.TakenUp()} }
+func (s *Summary) regard() regard { return regard{s.Spam, s.TakenUp(), s.Restricted()} }
 
 // Discard is Expire for a conversation that was chosen by a summary from Watch, which may be old. It gives
 // [ErrChanged] if that is not idle, or if editors have since taken it up or changed its mark as spam.

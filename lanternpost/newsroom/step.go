@@ -306,7 +306,7 @@ func (s *step) count(r *lanternpost.Entry) {
 		s.Weight[r.Kind] += format.Weight(r.Text)
 	}
 	if r.Kind == lanternpost.FromSource || r.Kind == lanternpost.Upload {
-		s.Unread++
+		s.Arrived++
 	}
 	if r.Kind != lanternpost.Note {
 		s.touch(r.Time)

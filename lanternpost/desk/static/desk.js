@@ -1,5 +1,5 @@
 // The desk works without this file. It keeps a page live by fetching it again,
-// sends without leaving the page, and keeps a draft until it has been saved.
+// sends without leaving the page, keeps a draft until it has been saved, and tells of new tips.
 "use strict";
 const $ = (selector) => document.querySelector(selector);
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -111,7 +111,55 @@ function compose(form) {
   });
 }
 
+// announceDraft lets the other editors see that this one is answering, while there is a draft in sight.
+async function announceDraft(form) {
+  const text = form.querySelector("textarea");
+  const address = form.action.replace(/send$/, "answering");
+  for (;;) {
+    const answering = text.value && !text.readOnly && !document.hidden;
+    if (answering) await ask(address, { method: "POST" }).catch(() => {}); // stayLive reports it
+    await pause(answering ? 3000 : 250);
+  }
+}
+
+// watchForTips runs in a hidden tab too. The notice is always the same, since the
+// computer may show it on a locked screen, and keep it.
+async function watchForTips() {
+  const title = document.title;
+  let known;
+  for (;;) {
+    try {
+      const { unread, latest } = JSON.parse(await ask("/news"));
+      document.title = unread ? `(${unread}) ${title}` : title;
+      if (latest > known) notify();
+      known = Math.max(latest, known ?? 0);
+    } catch {
+      document.title = `(?) ${title}`; // signed out or cut off, which must not look like no news
+    }
+    await pause(5000);
+  }
+}
+
+function notify() {
+  if (window.Notification?.permission !== "granted") return;
+  try {
+    const notice = new Notification("Lanternpost", { body: "There is something new at the desk.", tag: "news", renotify: true });
+    notice.onclick = () => window.focus();
+  } catch {} // phones allow notices only from a service worker; the title still tells
+}
+
+function offerNotices(button) {
+  const offer = () => (button.hidden = window.Notification?.permission !== "default");
+  button.addEventListener("click", () => Notification.requestPermission().then(offer));
+  offer();
+}
+
 tidy(document);
+if ($("#notify")) {
+  offerNotices($("#notify"));
+  watchForTips();
+}
+if ($("#compose")) announceDraft($("#compose"));
 if ($("[data-every]")) stayLive(Number($("[data-every]").dataset.every));
 for (const form of document.querySelectorAll("[data-draft]")) compose(form);
 if ($("#page")) {

@@ -145,11 +145,11 @@ type editor struct {
 // errNoCode means that the authenticator has no unused code to show yet.
 var errNoCode = errors.New("the next code is not due")
 
-// enrol makes an account.
+// enrol makes an account, an administrator's so that it can delete.
 func (l *tipLine) enrol(ctx context.Context, name string) *editor {
 	const secretLength = 32
 	e := &editor{tipLine: l, name: name, passphrase: rand.Text(), secret: (rand.Text() + rand.Text())[:secretLength]}
-	invitation := must.Get(l.key.Invite(name, false, time.Now()))(l.t)
+	invitation := must.Get(l.key.Invite(name, true, time.Now()))(l.t)
 	form := url.Values{"passphrase": {e.passphrase}, "secret": {e.secret}, "code": {must.Get(e.code())(l.t)}}
 	must.Succeed(l.t, l.call(ctx, "", http.MethodPost, invitation, form, nil))
 	return e

@@ -1,0 +1,139 @@
+package desk
+
+// A restricted conversation does not exist for anyone else, administrators included. Requests for one
+// conversation are checked by its owner, since serve makes them all as the editor (newsroom.As). Lists
+// and counts come from an index that files it under its editors alone (index.go). That leaves the audit
+// log, which this file edits for its reader.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// restrict limits a conversation to some editors, or with none opens it to all.
+func (d *Desk) restrict(v *visit, id lanternpost.ID, editors []string) error {
+	if len(editors) > newsroom.MaxEditors {
+		return newsroom.ErrManyEditors
+	}
+	if len(editors) > 0 && !slices.Contains(editors, v.editor.Name) {
+		return badInput("Name yourself too, so that a slip cannot lose the conversation. Any of the others can then take you off.")
+	}
+	for _, name := range editors {
+		if err := d.checkEditor(v.ctx, name); err != nil {
+			return err
+		}
+	}
+	if _, err := d.room.Look(v.ctx, id); err != nil {
+		return err
+	}
+	e := v.event("restricted", strings.Join(editors, ", "), id)
+	e.Restricted = true
+	if len(editors) == 0 {
+		e.Action = "opened to all editors"
+	}
+	if err := d.audit(v.ctx, e); err != nil {
+		return err
+	}
+	return d.room.Change(v.ctx, id, newsroom.Change{Editors: new(append([]string{}, editors...))})
+}
+
+func (d *Desk) checkEditor(ctx context.Context, name string) error {
+	var a account
+	if _, err := d.load(ctx, d.accountKey(name), &a); err != nil {
+		return err
+	}
+	if a.Hash == nil {
+		return badInput("There is no editor of that name. Choose another.")
+	}
+	return nil
+}
+
+func (d *Desk) restrictForm(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	var editors []string
+	if !v.r.PostForm.Has("open") {
+		editors = append(v.r.PostForm["editor"], v.editor.Name)
+	}
+	if err := d.restrict(v, id, editors); err != nil {
+		return err
+	}
+	return v.redirect("/c/" + id.String())
+}
+
+// An admission asks which of some conversations an editor may see.
+type admission struct {
+	Editor string
+	IDs    []lanternpost.ID
+}
+
+// admissions has the answer for each conversation that exists.
+type admissions map[lanternpost.ID]bool
+
+var admitsMethod = intake.Method[admission, admissions]("desk.admits")
+
+func (d *Desk) admitsHere(ctx context.Context, question admission) (admissions, error) {
+	found := admissions{}
+	for _, id := range question.IDs {
+		if r := d.index.row(id); r != nil {
+			found[id] = r.Admits(question.Editor)
+		}
+	}
+	return found, d.cells.CheckMajority(ctx) // or the index may be out of date
+}
+
+// eventsFor returns a page of the audit log as an administrator may see it. No line is left out, or
+// restricting a conversation would be a way to work unobserved. But a line does not say which
+// conversation it was, nor give any detail, unless the reader may see that conversation.
+func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
+	events, rest, err := d.events(v.ctx, after)
+	if err != nil {
+		return nil, rest, err
+	}
+	named := map[lanternpost.ID]bool{}
+	for _, e := range events {
+		for _, id := range e.Conversations {
+			named[id] = true
+		}
+	}
+	admitted := admissions{}
+	allAnswered := true
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(named)), maxAdmissions) {
+		answers, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), admitsMethod, admission{v.editor.Name, ids}, fanout.Patience)
+		allAnswered = allAnswered && len(silent) == 0
+		for _, answer := range answers {
+			maps.Copy(admitted, answer)
+		}
+	}
+	for i := range events {
+		events[i].withhold(admitted, allAnswered)
+	}
+	return events, rest, nil
+}
+
+// maxAdmissions is the most conversations in one question.
+const maxAdmissions = 10_000
+
+func (e *event) withhold(admitted admissions, allAnswered bool) {
+	all := len(e.Conversations)
+	e.Conversations = slices.DeleteFunc(e.Conversations, func(id lanternpost.ID) bool {
+		may, exists := admitted[id]
+		if exists {
+			return !may
+		}
+		return e.Restricted || !allAnswered // it has been deleted, unless a silent cell has it
+	})
+	e.Withheld = all - len(e.Conversations)
+	if e.Withheld > 0 {
+		e.Detail = ""
+	}
+}

@@ -1,0 +1,188 @@
+package desk
+
+import (
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// lack fails if a page has any of some texts.
+func (c *client) lack(path string, secrets ...string) {
+	c.t.Helper()
+	page := c.want(200, "GET", path, nil)
+	for _, secret := range secrets {
+		if strings.Contains(page, secret) {
+			c.t.Errorf("%s shows %q:\n%s", path, secret, page)
+		}
+	}
+}
+
+func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada, bo, cy := c.program("ada", true), c.program("bo", false), c.program("cy", true)
+	s, other := c.BeginIn(1), c.BeginIn(1)
+	other.Say("nothing much")
+	s.Say("the minister's harbour")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	ada.want(200, "GET", page, nil, "harbour")
+
+	bo.want(400, "PATCH", api, map[string]any{"editors": []string{"cy"}}, "yourself")
+	bo.want(400, "PATCH", api, map[string]any{"editors": []string{"bo", "nobody"}}, "no editor")
+	bo.want(204, "PATCH", api, map[string]any{"assignee": "ada"})
+	bo.want(204, "PATCH", api, map[string]any{"editors": []string{"bo", "cy"}, "label": "cabinet"})
+	bo.want(400, "PATCH", api, map[string]any{"assignee": "ada"}, "restricted")
+	bo.want(200, "GET", api, nil, `"assignee":"","editors":["bo","cy"]`)
+
+	secrets := []string{s.ID.String(), nickname(s.ID), "cabinet", "minister"}
+	for node := range 2 {
+		c.at(node)
+		// Each answer is the one for a conversation that never was.
+		for _, r := range []struct {
+			method, path string
+			body         any
+		}{
+			{"GET", page, nil},
+			{"GET", page + "/documents/0", nil},
+			{"POST", page + "/answering", nil},
+			{"POST", page + "/restrict", url.Values{"open": {"1"}}},
+			{"POST", page + "/file", url.Values{"do": {"spam"}}},
+			{"GET", api + "?wait&from=9", nil},
+			{"POST", api + "/messages", map[string]string{"id": "1", "text": "hello"}},
+			{"POST", api + "/batch", batch("2:hello")},
+			{"PATCH", api, map[string]any{"editors": []string{"ada"}}},
+			{"PATCH", api, map[string]any{"read": true}},
+			{"DELETE", api, nil},
+		} {
+			never := strings.Replace(r.path, s.ID.String(), lanternpost.ID{1}.String(), 1)
+			if ada.want(404, r.method, r.path, r.body) != ada.want(404, r.method, never, r.body) {
+				t.Errorf("%s %s tells that it exists", r.method, r.path)
+			}
+		}
+		bo.await("/?label=cabinet", "minister", true)
+		bo.await("/?q=minister", s.ID.String(), true)
+		bo.await("/", "Inbox <span>2</span>", true)
+		ada.want(200, "GET", "/", nil, "Inbox <span>1</span>", "Unassigned <span>1</span>")
+		for _, path := range []string{"/", "/?view=unassigned", "/?q=harbour", "/api/conversations?label=cabinet", "/api/conversations?q=" + s.ID.String(), "/c/" + other.ID.String()} {
+			ada.lack(path, secrets...)
+		}
+	}
+	ada.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "sure": {"1"}, "id": {s.ID.String(), other.ID.String()}})
+	bo.want(204, "PATCH", api, map[string]any{"spam": true})
+	bo.await("/?view=spam", "minister", true)
+	window := Window{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)}
+	if survey := ada.want(200, "POST", "/api/survey", window); strings.Contains(survey, `"spam":1`) {
+		t.Errorf("the survey counts it: %s", survey)
+	}
+	ada.want(200, "POST", "/api/purge", Purge{Window: window, Unread: true}, `"conversations":0`)
+
+	// The restriction goes with the conversation when its source returns.
+	back := c.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+	must.Succeed(t, back.WaitReady(t.Context()))
+	bo.await(api, `"returns":1`, true)
+	ada.want(404, "GET", api, nil)
+
+	cy.want(200, "POST", page+"/restrict", url.Values{"open": {"1"}}, "Open to all editors")
+	ada.want(200, "GET", api, nil, "minister")
+}
+
+func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada, cy := c.program("ada", true), c.program("cy", true)
+	s := c.BeginIn(1)
+	s.Say("the minister's harbour")
+	api := "/api/conversations/" + s.ID.String()
+	cy.want(204, "PATCH", api, map[string]any{"label": "early"})
+	cy.want(204, "PATCH", api, map[string]any{"editors": []string{"cy"}, "label": "cabinet"})
+	cy.await("/?label=cabinet", "minister", true)
+	cy.await("/?q=minister", s.ID.String(), true)
+	cy.want(200, "GET", "/api/conversations?q=airport", nil)
+
+	cy.want(200, "GET", "/audit", nil, nickname(s.ID), "cabinet", "searched (<bdi>minister")
+	ada.want(200, "GET", "/audit", nil, "searched (<bdi>airport", "labelled", "1 conversation that you may not see")
+	for _, path := range []string{"/audit", "/api/audit"} {
+		ada.lack(path, s.ID.String(), nickname(s.ID), "early", "cabinet")
+	}
+	c.Stop(1)
+	ada.lack("/api/audit", s.ID.String(), "early")
+	c.restart(1)
+	cy.await(api, "minister", true)
+	cy.want(204, "DELETE", api, nil)
+	cy.await("/", s.ID.String(), false)
+	ada.lack("/api/audit", "cabinet")
+}
+
+func TestOnlyAnAdministratorDeletes(t *testing.T) {
+	o := open(t)
+	bo, s := o.program("bo", false), o.Begin()
+	s.Say("a tip")
+	bo.await("/", "a tip", true)
+	bo.want(403, "DELETE", "/api/conversations/"+s.ID.String(), nil, "administrators")
+	bo.want(403, "POST", "/bulk", url.Values{"do": {"delete"}, "id": {s.ID.String()}})
+	bo.want(403, "POST", "/bulk", url.Values{"do": {"delete"}, "all": {"on"}, "sure": {"1"}})
+	bo.lack("/", "Delete")
+	bo.lack("/c/"+s.ID.String(), "Delete")
+}
+
+func TestUnreadIsEachEditorsOwnAndAnsweringIsShared(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada, bo := c.program("ada", true), c.program("bo", false)
+	s := c.BeginIn(1)
+	say := func(s *rig.Source) {
+		s.Say("a tip")
+		must.Succeed(t, s.WaitSent(t.Context()))
+	}
+	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	say(s)
+	ada.await("/news", `"unread":1`, true)
+	ada.want(200, "GET", page, nil)
+	ada.await("/news", `"latest":0,"unread":0`, true)
+	bo.want(200, "GET", "/?view=unread", nil, "Unread <span>1</span>", s.ID.String())
+	say(s)
+	ada.want(200, "GET", api, nil, `"unread":1`)
+	bo.want(200, "GET", api, nil, `"unread":2`)
+
+	ada.want(204, "POST", page+"/answering", nil)
+	ada.lack(api, "answering")
+	c.at(1)
+	bo.want(200, "GET", api, nil, `"answering":["ada"]`)
+	ada.want(200, "POST", api+"/messages", map[string]string{"id": "1", "text": "Thank you."})
+	bo.lack(api, "answering")
+}
+
+// The lists and counts are kept up as conversations change. Here they are worked out afresh, to compare.
+func TestEachEditorsListsAndCountsAreRight(t *testing.T) {
+	x := newIndex()
+	editors := []string{"ada", "bo", "cy"}
+	for range 3000 {
+		n := byte(rand.N(30))
+		s := &newsroom.Summary{ID: lanternpost.ID{1, n}, Entries: 2, Arrived: rand.N(3), Spam: rand.N(5) == 0, Active: time.Unix(rand.Int64N(9), 0), Read: map[string]int{}}
+		for _, editor := range editors {
+			if read := rand.N(s.Arrived + 1); read > 0 {
+				s.Read[editor] = read
+			}
+			if rand.N(4) == 0 {
+				s.Editors = append(s.Editors, editor)
+			}
+		}
+		x.setSummary(wick.SessionID{n}, s)
+
+		editor := editors[rand.N(len(editors))]
+		want := slices.DeleteFunc(x.all(), func(r *row) bool { return r.Spam || !r.Admits(editor) || r.Unread(editor) == 0 })
+		slices.SortFunc(want, func(a, b *row) int { return a.place().compare(b.place()) })
+		unread := list{view: viewUnread}
+		got := slices.Collect(x.walk(editor, unread, top, func(*row) bool { return true }))
+		if !slices.Equal(got, want) || x.count(editor, unread) != len(want) {
+			t.Fatalf("%s is shown %d unread and told of %d, and has %d", editor, len(got), x.count(editor, unread), len(want))
+		}
+	}
+}
