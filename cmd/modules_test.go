@@ -80,3 +80,19 @@ func TestRelayHasFewModules(t *testing.T) {
 		t.Errorf("wick-node may link %d modules; a volunteer should have to trust at most %d", n, most)
 	}
 }
+
+func TestOnlyTheReplicaKnowsEtcd(t *testing.T) {
+	const format = `{{$p := .ImportPath}}{{range .Imports}}{{$p}}:{{.}} {{end}}{{range .TestImports}}{{$p}}:{{.}} {{end}}{{range .XTestImports}}{{$p}}:{{.}} {{end}}`
+	for _, edge := range linked(t, "../...", "linux", format) {
+		pkg, imported, _ := strings.Cut(edge, ":")
+		if !strings.HasPrefix(pkg, module) || pkg == module+"/internal/store/replica" {
+			continue
+		}
+		if strings.HasPrefix(imported, "go.etcd.io/") {
+			t.Errorf("%s imports %s: add what it needs to package replica", pkg, imported)
+		}
+		if pkg == module+"/internal/store" && (imported == "reflect" || imported == "unsafe") {
+			t.Errorf("%s imports %s: only package replica may reach into etcd", pkg, imported)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 )
@@ -94,7 +95,7 @@ func (n *Node) closedTo(hello *session.Hello) bool {
 	return order == directory.Retired || order == directory.Closed && !hello.Pinned
 }
 
-func (n *Node) cellState(ctx context.Context, _ none) (cells.State, error) {
+func (n *Node) cellState(ctx context.Context, _ peer.None) (cells.State, error) {
 	l, _, err := n.readLedger(ctx)
 	state := cells.State{Admission: l.order(), Sessions: l.total()}
 	if state.Admission == directory.Open && n.AtCapacity() {
@@ -104,7 +105,7 @@ func (n *Node) cellState(ctx context.Context, _ none) (cells.State, error) {
 }
 
 // changeAdmission carries out an operator's order to open, close or retire this cell.
-func (n *Node) changeAdmission(ctx context.Context, order Admission) (none, error) {
+func (n *Node) changeAdmission(ctx context.Context, order Admission) (peer.None, error) {
 	err := n.tryOrder(ctx, order)
 	for errors.Is(err, store.ErrConflict) {
 		err = n.tryOrder(ctx, order)
@@ -112,7 +113,7 @@ func (n *Node) changeAdmission(ctx context.Context, order Admission) (none, erro
 	if err == nil && order == directory.Retired {
 		err = n.awaitRetiredInView(ctx)
 	}
-	return none{}, err
+	return peer.None{}, err
 }
 
 // awaitRetiredInView keeps the operator from stopping the nodes too soon. The other cells would then

@@ -2,114 +2,139 @@ package intake
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"slices"
 
 	"example.org/wick"
 	"example.org/wick/internal/driver"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/wire"
 )
 
-// A call between nodes is a verb, a session's ID, and a request. Its answer is an outcome, and
-// then the answer proper or an error's text.
-const (
-	verbAnswer = iota
-	verbStatus
-)
-
-const (
-	answered = iota
-	noSession
-	failed
-)
-
-// Call runs [Config.Answer] on the node that owns the session, in any cell, and returns its answer once its
-// Update is saved. It works on an ended session too, as long as that has records.
+// A SessionMethod is the name of a request that is answered in a step of one session, with the types
+// of the request and of its answer. They travel as those of a [Method] do.
 //
-// Call tries again across failovers until ctx ends, so Answer may see one request more than once.
-// To act on it once, give the request an ID, and have Answer note that in a record. An error of
-// Answer's own comes back as its text alone, and is not retried.
+//	var post = intake.SessionMethod[Letter, Receipt]("shop.post/1")
+//
+//	post.Serve(node, writeLetter)                   // on every node
+//	receipt, err := post.Ask(ctx, node, id, letter) // on any
+type SessionMethod[In, Out any] string
+
+const (
+	callMethod   SessionMethod[[]byte, []byte]         = "wick.call/1"
+	statusMethod SessionMethod[peer.None, wick.Status] = "wick.status/1"
+)
+
+// Serve has this node answer the method for the sessions that it owns. Until then, requests wait.
+// answer runs as [Config.Handle] does, and if it fails, nothing that it did is saved.
+func (m SessionMethod[In, Out]) Serve(n *Node, answer func(*wick.Tx, In) (Out, error)) {
+	checkMethodName(string(m))
+	m.serve(n, answer)
+}
+
+func (m SessionMethod[In, Out]) serve(n *Node, answer func(*wick.Tx, In) (Out, error)) {
+	peer.Method[addressed[In], Out](m).Serve(&n.methods, func(ctx context.Context, call addressed[In]) (out Out, err error) {
+		if call.forward {
+			return m.Ask(ctx, n, call.session, call.request)
+		}
+		err = n.update(ctx, call.session, func(tx *wick.Tx) (err error) {
+			out, err = answer(tx, call.request)
+			return err
+		})
+		return out, err
+	})
+}
+
+// Ask has the node that owns a session answer, in any cell, and returns once that step is saved. It
+// works on an ended session too, as long as that has records. If not, it returns [ErrNoSession].
+//
+// Ask tries again across failovers until ctx ends, so one request may be served more than once. To act
+// on it once, give the request an ID, and note that in a record. An error of the method's own comes back
+// as its text alone, and is not retried.
+func (m SessionMethod[In, Out]) Ask(ctx context.Context, n *Node, id wick.SessionID, request In) (Out, error) {
+	call := addressed[In]{session: id, request: request}
+	send := n.store.Owner(store.ShardOf(id[:]))
+	if id.Cell() != n.cfg.Cell {
+		call.forward = true // only that cell knows which of its nodes is the owner
+		send = n.insist(id.Cell())
+	}
+	out, err := peer.Method[addressed[In], Out](m).Ask(ctx, send, call)
+	if errors.Is(err, ErrNoSession) || errors.Is(err, ErrNoCell) {
+		return out, ErrNoSession
+	}
+	return out, err
+}
+
+// Call asks [Config.Answer], as [SessionMethod.Ask] asks a method.
 func (n *Node) Call(ctx context.Context, id wick.SessionID, request []byte) ([]byte, error) {
-	return n.call(ctx, verbAnswer, id, request)
+	return callMethod.Ask(ctx, n, id, request)
 }
 
 // Status returns a session's status, from the node that owns it.
-func (n *Node) Status(ctx context.Context, id wick.SessionID) (status wick.Status, err error) {
-	answer, err := n.call(ctx, verbStatus, id, nil)
+func (n *Node) Status(ctx context.Context, id wick.SessionID) (wick.Status, error) {
+	return statusMethod.Ask(ctx, n, id, peer.None{})
+}
+
+func (n *Node) serveSessions() {
+	statusMethod.serve(n, func(tx *wick.Tx, _ peer.None) (wick.Status, error) { return tx.Status(), nil })
+	callMethod.serve(n, func(tx *wick.Tx, request []byte) ([]byte, error) {
+		if n.cfg.Answer == nil {
+			return nil, errors.New("the service takes no calls: set Config.Answer on every node")
+		}
+		return n.cfg.Answer(tx, request)
+	})
+}
+
+// update runs one step of a session that this node owns, and waits until that is saved. A failure waits
+// for the fence too, since a former owner's "no" may be as wrong as its "yes".
+func (n *Node) update(ctx context.Context, id wick.SessionID, step func(*wick.Tx) error) error {
+	sh := n.shards[store.ShardOf(id[:])].Load()
+	if sh == nil || sh.lost() {
+		return store.ErrLost
+	}
+	r, err := sh.load(id)
 	if err == nil {
-		err = json.Unmarshal(answer, &status)
+		err = r.driver.Update(ctx, func(tx *driver.Tx) error {
+			if tx.Status().Opening {
+				return ErrNoSession
+			}
+			return step((*wick.Tx)(tx))
+		})
 	}
-	return status, err
-}
-
-func (n *Node) call(ctx context.Context, verb byte, id wick.SessionID, request []byte) ([]byte, error) {
-	answer, err := n.callOwner(ctx, id, slices.Concat([]byte{verb}, id[:], request))
-	switch {
-	case err != nil:
-		return nil, err
-	case len(answer) == 0:
-		return nil, errors.New("the session's owner gave no answer: check that all nodes run the same version")
-	case answer[0] == answered:
-		return answer[1:], nil
-	case answer[0] == noSession:
-		return nil, ErrNoSession
-	}
-	return nil, errors.New(string(answer[1:]))
-}
-
-// answer serves a call at the owner. Every outcome waits for the fence, since a former owner's
-// "no" may be as wrong as its "yes".
-func (n *Node) answer(ctx context.Context, owned *store.Shard, call []byte) ([]byte, error) {
-	const header = 1 + len(wick.SessionID{})
-	if len(call) < header {
-		return nil, errors.New("the call is cut short")
-	}
-	sh := n.shard(owned)
-	if sh == nil {
-		return nil, store.ErrLost
-	}
-	answer, err := sh.update(ctx, wick.SessionID(call[1:]), call[0], call[header:])
 	switch {
 	case err == nil:
-		return append([]byte{answered}, answer...), nil
+		return nil
 	case errors.Is(err, driver.ErrRetired) || errors.Is(err, store.ErrLost) || sh.lost():
-		return nil, store.ErrLost // which has the caller try again
+		return store.ErrLost // which has the caller try again
 	case ctx.Err() != nil:
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
-	if err := sh.commit(ctx, nil); err != nil {
-		return nil, err
+	if fenceErr := sh.commit(ctx, nil); fenceErr != nil {
+		return fenceErr
 	}
-	if errors.Is(err, ErrNoSession) {
-		return []byte{noSession}, nil
-	}
-	return fmt.Append([]byte{failed}, err), nil
+	return err
 }
 
-// update answers a request in one step of its session, and waits until that is saved.
-func (sh *shard) update(ctx context.Context, id wick.SessionID, verb byte, request []byte) (answer []byte, err error) {
-	r, err := sh.load(id)
-	if err != nil {
-		return nil, err
-	}
-	err = r.driver.Update(ctx, func(tx *driver.Tx) (err error) {
-		if tx.Status().Opening {
-			return ErrNoSession
-		}
-		answer, err = sh.node.respond((*wick.Tx)(tx), verb, request)
-		return err
-	})
-	return answer, err
+// An addressed is a request for one session.
+type addressed[In any] struct {
+	session wick.SessionID
+	forward bool // it comes from another cell, to any node of this one
+	request In
 }
 
-func (n *Node) respond(tx *wick.Tx, verb byte, request []byte) ([]byte, error) {
-	switch {
-	case verb == verbStatus:
-		return json.Marshal(tx.Status())
-	case n.cfg.Answer == nil:
-		return nil, errors.New("the service takes no calls: set Config.Answer on every node")
+func (a *addressed[In]) AppendBinary(b []byte) ([]byte, error) {
+	b = append(b, a.session[:]...)
+	b = wire.AppendFlags(b, a.forward)
+	return peer.Append(b, a.request)
+}
+
+func (a *addressed[In]) UnmarshalBinary(b []byte) (err error) {
+	r := wire.NewReader(b)
+	r.Fill(a.session[:])
+	r.Flags(&a.forward)
+	if r.Err() != nil {
+		return r.Err()
 	}
-	return n.cfg.Answer(tx, request)
+	a.request, err = peer.Parse[In](r.Rest())
+	return err
 }

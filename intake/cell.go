@@ -5,7 +5,7 @@ package intake
 //	cell.go       which cells there are, and that this node is in the right one
 //	admission.go  whether this cell takes newcomers, and its retirement
 //	method.go     requests from one cell to another
-//	remote.go     calls and records of sessions in other cells
+//	remote.go     records of sessions in other cells
 
 import (
 	"context"
@@ -20,7 +20,9 @@ import (
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/replica"
 )
 
 // rivalTimeout is how long a starting node waits to hear from a stranger in its own cell.
@@ -42,7 +44,7 @@ type neighbours struct {
 	changed chan struct{}
 
 	mu      sync.Mutex
-	remotes map[wick.Cell]*store.Remote
+	remotes map[wick.Cell]*peer.Remote
 }
 
 func (nb *neighbours) init(cfg Config, s secret) {
@@ -50,7 +52,7 @@ func (nb *neighbours) init(cfg Config, s secret) {
 	nb.key = cells.ContactKey{Cipher: s.derive("contact"), Nonce: s.derive("contact nonce")}
 	nb.contact = nb.key.Seal(uint8(cfg.Cell), cfg.Cluster)
 	nb.changed = make(chan struct{}, 1)
-	nb.remotes = map[wick.Cell]*store.Remote{}
+	nb.remotes = map[wick.Cell]*peer.Remote{}
 	remembered := cells.Load(cfg.Dir)
 	nb.list.Store(&remembered)
 }
@@ -156,7 +158,7 @@ func (n *Node) checkNoRival() error {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, rivalTimeout)
 	defer cancel()
-	era, err := cells.Ask[uint64](ctx, cells.To(remote, strangers), cells.MethodEra, nil)
+	era, err := cells.MethodEra.Ask(ctx, remote.Any(strangers), peer.None{})
 	if err == nil && era != n.store.Era() {
 		return fmt.Errorf("another cluster, with a node among %v, already serves cell %d: stop it, or if this is a new cell, "+
 			"give it a number of its own in its files and in the roster, and create it again", strangers, n.cfg.Cell)
@@ -165,17 +167,18 @@ func (n *Node) checkNoRival() error {
 }
 
 // remote returns the way to a cell's nodes, which takes that cell's key.
-func (n *Node) remote(cell wick.Cell) (*store.Remote, error) {
+func (n *Node) remote(cell wick.Cell) (*peer.Remote, error) {
 	nb := &n.neighbours
 	nb.mu.Lock()
 	defer nb.mu.Unlock()
 	if remote := nb.remotes[cell]; remote != nil {
 		return remote, nil
 	}
-	remote, err := store.NewRemote(store.Config{Key: nb.secret.storeKey(cell), Dial: n.cfg.Hooks.Dial})
+	client, err := replica.NewClient(store.Config{Key: nb.secret.storeKey(cell), Dial: n.cfg.Hooks.Dial})
 	if err != nil {
 		return nil, err
 	}
+	remote := peer.NewRemote(client)
 	nb.remotes[cell] = remote
 	return remote, nil
 }

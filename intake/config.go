@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/replica"
 	"example.org/wick/internal/supply"
 )
 
@@ -115,7 +116,7 @@ func Create(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	return store.Create(spool)
+	return replica.Create(spool)
 }
 
 // Store returns the settings of the node's spool, for Wick's own commands. It reads the key.

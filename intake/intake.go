@@ -56,6 +56,7 @@ import (
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/node"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/port/intakeport"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
@@ -64,7 +65,7 @@ import (
 
 var (
 	// ErrNoSession means that the cluster has neither such a session nor any record of it.
-	ErrNoSession = errors.New("no such session")
+	ErrNoSession error = &peer.Error{Code: peer.NoSession, Text: "no such session"}
 	// ErrConflict means that a shared entry has changed since it was read.
 	ErrConflict = store.ErrConflict
 	// ErrUnknown means that a swap may or may not have been made. Read the entry to find out.
@@ -96,7 +97,7 @@ type Node struct {
 
 	neighbours neighbours
 	admission  admission
-	methods    sync.Map // of handlers, by name
+	methods    peer.Mux
 
 	// Hellos have a queue of their own, so that a flood of them cannot hold up a takeover.
 	hellos, strays chan visitor
@@ -174,7 +175,8 @@ func newNode(cfg Config) (*Node, error) {
 	n.door.crowd.free = max(freeCrowd, limit/2)
 	n.seats.taken = n.noteSeated
 	n.neighbours.init(cfg, secret)
-	serveJSON(n, cells.MethodList, func(context.Context, none) (cells.List, error) { return n.neighbours.cells(), nil })
+	n.methods.Stopping = func() bool { return n.ctx.Err() != nil }
+	cells.MethodList.Serve(&n.methods, func(context.Context, peer.None) (cells.List, error) { return n.neighbours.cells(), nil })
 	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())
 	return n, err
 }
@@ -202,7 +204,7 @@ func (n *Node) start(host *node.Node) error {
 	n.protocol.NetworkTime = n.port.Clock().At
 	n.door.hold = n.port.Hold()
 	settings.Log = n.log
-	settings.Ask = n.serveRequest
+	settings.Methods = &n.methods
 	if n.store, err = store.Open(n.ctx, settings); err != nil {
 		return err
 	}
@@ -228,10 +230,11 @@ func (n *Node) start(host *node.Node) error {
 		return err
 	}
 	n.serveCells()
+	n.serveSessions()
 	n.wg.Go(n.followAdmission)
 	n.wg.Go(n.rememberCells)
 	n.wg.Go(func() {
-		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Call: n.answer, Trouble: n.networkTrouble}))
+		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Trouble: n.networkTrouble}))
 	})
 	n.wg.Go(func() { n.seats.run(n.ctx) })
 	n.wg.Go(func() { n.makeWay(n.ctx) })

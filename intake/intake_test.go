@@ -22,7 +22,7 @@ import (
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/replica"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -231,14 +231,14 @@ func TestAfterARestore(t *testing.T) {
 	}
 	spool := must.Get(s.Configs[0].Store())(t)
 	var backup bytes.Buffer
-	must.Succeed(t, must.Get(store.NewAdmin(spool))(t).Backup(ctx, &backup))
+	must.Succeed(t, must.Get(replica.NewAdmin(spool))(t).Backup(ctx, &backup))
 	quiet, talker := streams[0], streams[1]
 	roundTrip(talker, "lost")
 	late := must.Get(must.Get(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
 
 	s.Stop(0)
 	must.Succeed(t, os.RemoveAll(spool.Dir))
-	must.Succeed(t, store.Restore(ctx, spool, &backup))
+	must.Succeed(t, replica.Restore(ctx, spool, &backup))
 	s.Start()
 
 	for _, stream := range []*wick.Stream{talker, late} {

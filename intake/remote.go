@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/cells"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
 )
 
@@ -21,32 +21,11 @@ const (
 	maxRemotePage = 1 << 20
 )
 
-// callOwner has the owner of a session answer a call, in whichever cell that is.
-func (n *Node) callOwner(ctx context.Context, id wick.SessionID, call []byte) ([]byte, error) {
-	if id.Cell() == n.cfg.Cell {
-		return n.store.Call(ctx, store.ShardOf(id[:]), call)
-	}
-	answer, err := n.insist(id.Cell())(ctx, cells.Envelop(cells.MethodCall, call))
-	if errors.Is(err, ErrNoCell) {
-		return nil, ErrNoSession
-	}
-	return answer, err
-}
-
-// callHere takes a call from another cell to the session's owner in this one.
-func (n *Node) callHere(ctx context.Context, call []byte) ([]byte, error) {
-	if len(call) < 1+len(wick.SessionID{}) {
-		return nil, errors.New("the call is cut short")
-	}
-	id := wick.SessionID(call[1:])
-	return n.store.Call(ctx, store.ShardOf(id[:]), call)
-}
-
 // insist returns a way to a cell that outlasts its outages, as calls within a cell do.
-func (n *Node) insist(cell wick.Cell) cells.Send {
-	return func(ctx context.Context, request []byte) ([]byte, error) {
+func (n *Node) insist(cell wick.Cell) peer.Send {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
 		for pause := firstCellPause; ; pause = min(2*pause, maxCellPause) {
-			answer, err := n.askCell(ctx, cell, request)
+			answer, err := n.askCell(ctx, cell, method, request)
 			if !errors.Is(err, ErrCellSilent) {
 				return answer, err
 			}
@@ -60,6 +39,8 @@ func (n *Node) insist(cell wick.Cell) cells.Send {
 		}
 	}
 }
+
+const rangeMethod peer.Method[pageRequest, remotePage] = "wick.range/1"
 
 // A pageRequest is a pager's arguments. Keys need not be text, so they travel as bytes.
 type pageRequest struct {
@@ -100,7 +81,7 @@ func (n *Node) pagerOf(ctx context.Context, cell wick.Cell) pager {
 	return func(prefix, after string, limit int) (entries []store.Entry, err error) {
 		for {
 			req := pageRequest{Prefix: []byte(prefix), After: []byte(after), Limit: limit - len(entries)}
-			page, err := cells.Ask[remotePage](ctx, n.insist(cell), cells.MethodRange, req)
+			page, err := rangeMethod.Ask(ctx, n.insist(cell), req)
 			if errors.Is(err, ErrNoCell) {
 				return nil, nil
 			}

@@ -16,7 +16,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/replica"
 )
 
 const (
@@ -41,9 +41,9 @@ func (c *clusterBackup) Run(ctx context.Context) error {
 	if len(s.cells) > 1 {
 		return s.backUpAll(ctx, c.File)
 	}
-	return s.withAdmin(s.cells[0], func(admin *store.Admin) error {
+	return s.withAdmin(s.cells[0], func(admin *replica.Admin) error {
 		if !s.known { // so there may be other cells
-			return store.ErrNobodyServes
+			return replica.ErrNobodyServes
 		}
 		return writeBackup(c.File, func(w io.Writer) error { return admin.Backup(ctx, w) })
 	})
@@ -98,7 +98,7 @@ func (s *service) backUpAll(ctx context.Context, path string) error {
 				continue
 			}
 			part, err := writePartial(path, func(w io.Writer) error {
-				return s.withAdmin(cell, func(admin *store.Admin) error { return admin.Backup(ctx, w) })
+				return s.withAdmin(cell, func(admin *replica.Admin) error { return admin.Backup(ctx, w) })
 			})
 			if err != nil {
 				missing = errors.Join(missing, fmt.Errorf("cell %d: %w", cell.Number, err))
@@ -183,7 +183,7 @@ func (c *clusterRestore) restoreHere(ctx context.Context, backup io.Reader) erro
 	if err != nil {
 		return err
 	}
-	if err := store.Restore(ctx, cfg, backup); err != nil {
+	if err := replica.Restore(ctx, cfg, backup); err != nil {
 		return err
 	}
 	fmt.Println("Restored. Start this node, and any peers with their folders moved away. Keep those folders.")
@@ -210,7 +210,7 @@ func (c *clusterRestore) restoreAll(ctx context.Context) error {
 		case err == nil:
 			fmt.Printf("Cell %d: restored.\n", cell.Number)
 			restored++
-		case errors.Is(err, store.ErrHasData):
+		case errors.Is(err, replica.ErrHasData):
 			fmt.Printf("Cell %d: left alone, since %v.\n", cell.Number, err)
 		default:
 			failures = errors.Join(failures, fmt.Errorf("cell %d is not restored: %w", cell.Number, err))
@@ -246,9 +246,9 @@ func (c *clusterRestore) restoreCell(ctx context.Context, s *service, cell cells
 		return err
 	}
 	defer part.Close()
-	err = s.withAdmin(cell, func(admin *store.Admin) error { return admin.Restore(ctx, part) })
+	err = s.withAdmin(cell, func(admin *replica.Admin) error { return admin.Restore(ctx, part) })
 	switch {
-	case !errors.Is(err, store.ErrNobodyAnswers):
+	case !errors.Is(err, replica.ErrNobodyAnswers):
 		return err
 	case s.isOwn(cell):
 		return c.restoreHere(ctx, part)

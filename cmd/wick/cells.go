@@ -11,7 +11,9 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/replica"
 )
 
 const (
@@ -54,10 +56,11 @@ func (s *service) askForCells(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	remote, err := store.NewRemote(own)
+	client, err := replica.NewClient(own)
 	if err != nil {
 		return err
 	}
+	remote := peer.NewRemote(client)
 	defer remote.Close()
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -65,7 +68,7 @@ func (s *service) askForCells(ctx context.Context) error {
 	var wg sync.WaitGroup
 	for _, address := range addressesOf(own) {
 		wg.Go(func() {
-			list, err := cells.Ask[cells.List](ctx, cells.To(remote, []string{address}), cells.MethodList, nil)
+			list, err := cells.MethodList.Ask(ctx, remote.Any([]string{address}), peer.None{})
 			if err != nil {
 				return
 			}
@@ -108,12 +111,12 @@ func (s *service) spool(cell cells.Cell) (store.Config, error) {
 	return spool, err
 }
 
-func (s *service) withAdmin(cell cells.Cell, use func(*store.Admin) error) error {
+func (s *service) withAdmin(cell cells.Cell, use func(*replica.Admin) error) error {
 	spool, err := s.spool(cell)
 	if err != nil {
 		return err
 	}
-	admin, err := store.NewAdmin(spool)
+	admin, err := replica.NewAdmin(spool)
 	if err != nil {
 		return err
 	}
@@ -122,17 +125,17 @@ func (s *service) withAdmin(cell cells.Cell, use func(*store.Admin) error) error
 }
 
 // ask makes a request of some live node of a cell.
-func ask[Out any](ctx context.Context, s *service, cell cells.Cell, method string, in any) (out Out, err error) {
+func ask[In, Out any](ctx context.Context, s *service, cell cells.Cell, method peer.Method[In, Out], in In) (out Out, err error) {
 	spool, err := s.spool(cell)
 	if err != nil {
 		return out, err
 	}
-	remote, err := store.NewRemote(spool)
+	client, err := replica.NewClient(spool)
 	if err != nil {
 		return out, err
 	}
-	defer remote.Close()
-	return cells.Ask[Out](ctx, cells.To(remote, addressesOf(spool)), method, in)
+	defer client.Close()
+	return method.Ask(ctx, peer.NewRemote(client).Any(addressesOf(spool)), in)
 }
 
 // cellOrder is the arguments of the commands that change a cell's admission.
@@ -152,7 +155,7 @@ func (c cellOrder) give(ctx context.Context, order directory.Admission, done str
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	if _, err := ask[struct{}](ctx, s, cell, cells.MethodAdmit, order); err != nil {
+	if _, err := ask(ctx, s, cell, cells.MethodAdmit, order); err != nil {
 		return fmt.Errorf("cell %d: %w", c.Cell, err)
 	}
 	fmt.Printf("Cell %d is %v. %s\n", c.Cell, order, done)

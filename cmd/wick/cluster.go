@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/replica"
 )
 
 func init() {
@@ -43,12 +44,12 @@ func (f intakeFile) load() (store.Config, error) {
 	return spool, err
 }
 
-func (f intakeFile) withAdmin(use func(*store.Admin) error) error {
+func (f intakeFile) withAdmin(use func(*replica.Admin) error) error {
 	cfg, err := f.load()
 	if err != nil {
 		return err
 	}
-	admin, err := store.NewAdmin(cfg)
+	admin, err := replica.NewAdmin(cfg)
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,7 @@ func (c *clusterCreate) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := store.Create(cfg); err != nil {
+	if err := replica.Create(cfg); err != nil {
 		return err
 	}
 	fmt.Println("Created the spool in", cfg.Dir)
@@ -79,10 +80,10 @@ type clusterAdd struct {
 }
 
 func (c *clusterAdd) Run(ctx context.Context) error {
-	return c.withAdmin(func(admin *store.Admin) error { return addNode(ctx, admin, c.Address) })
+	return c.withAdmin(func(admin *replica.Admin) error { return addNode(ctx, admin, c.Address) })
 }
 
-func addNode(ctx context.Context, admin *store.Admin, address string) error {
+func addNode(ctx context.Context, admin *replica.Admin, address string) error {
 	if err := admin.Add(ctx, address); err != nil {
 		return err
 	}
@@ -96,10 +97,10 @@ type clusterRemove struct {
 }
 
 func (c *clusterRemove) Run(ctx context.Context) error {
-	return c.withAdmin(func(admin *store.Admin) error { return removeNode(ctx, admin, c.Address) })
+	return c.withAdmin(func(admin *replica.Admin) error { return removeNode(ctx, admin, c.Address) })
 }
 
-func removeNode(ctx context.Context, admin *store.Admin, address string) error {
+func removeNode(ctx context.Context, admin *replica.Admin, address string) error {
 	if err := admin.Remove(ctx, address); err != nil {
 		return err
 	}
@@ -117,7 +118,7 @@ func (c *clusterReplace) Run(ctx context.Context) error {
 	if c.Old == c.New {
 		return errors.New("a node that keeps its address needs no command: start it, with whatever its folder holds")
 	}
-	return c.withAdmin(func(admin *store.Admin) error {
+	return c.withAdmin(func(admin *replica.Admin) error {
 		// The invitation goes first: it has no vote, and a mistake in it costs nothing.
 		if err := addNode(ctx, admin, c.New); err != nil {
 			return err
@@ -147,5 +148,5 @@ func (c *clusterSalvage) Run(ctx context.Context) error {
 		fmt.Printf("Left out the damaged record %q.\n", key)
 		return nil
 	}
-	return writeBackup(c.File, func(w io.Writer) error { return store.Salvage(ctx, cfg, w, damaged) })
+	return writeBackup(c.File, func(w io.Writer) error { return replica.Salvage(ctx, cfg, w, damaged) })
 }

@@ -12,7 +12,8 @@ import (
 
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/peer"
+	"example.org/wick/internal/store/replica"
 )
 
 var errUnwell = errors.New("not every node is serving: see docs/runbook.md")
@@ -50,7 +51,7 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 // A cellStatus is what one cell's nodes say.
 type cellStatus struct {
 	cells.Cell
-	nodes []store.NodeStatus
+	nodes []replica.NodeStatus
 	state *cells.State // nil if no node could say
 	err   error        // why its nodes could not even be asked
 }
@@ -60,17 +61,17 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 	if cell.Admission == directory.Retired {
 		return status
 	}
-	status.err = s.withAdmin(cell, func(admin *store.Admin) error {
+	status.err = s.withAdmin(cell, func(admin *replica.Admin) error {
 		status.nodes = admin.Status(ctx)
 		return nil
 	})
-	serving := func(n store.NodeStatus) bool { return n.Up && n.Waiting == "" }
+	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" }
 	if len(s.cells) == 1 || !slices.ContainsFunc(status.nodes, serving) {
 		return status
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	state, err := ask[cells.State](ctx, s, cell, cells.MethodState, nil)
+	state, err := ask(ctx, s, cell, cells.MethodState, peer.None{})
 	if err == nil {
 		status.state = &state
 	}
@@ -108,7 +109,7 @@ func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 	return printNodes(w, c.nodes) && c.state != nil
 }
 
-func printNodes(w io.Writer, nodes []store.NodeStatus) (well bool) {
+func printNodes(w io.Writer, nodes []replica.NodeStatus) (well bool) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tSHARDS\tLOG\tSPOOL\tSTATE")
 	well = true
@@ -126,7 +127,7 @@ func printNodes(w io.Writer, nodes []store.NodeStatus) (well bool) {
 	return well
 }
 
-func printNode(table io.Writer, n store.NodeStatus) (well bool) {
+func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	switch {
 	case n.Removed:
 		fmt.Fprintf(table, "%s\t-\t-\t-\tremoved: stop it, or add it again\n", n.Address)

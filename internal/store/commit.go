@@ -8,18 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"example.org/wick/internal/store/replica"
 )
 
 const (
-	// MaxCommit bounds the keys and values of one commit.
-	MaxCommit = 8 << 20
-	// maxGroup closes a group early, so that raft's heartbeats are not held up behind it.
-	maxGroup = 1 << 20
-	// groupEvery is the least time between the starts of two groups. A group
-	// costs every node a sync and several wake-ups, whatever its size; see
-	// journal/group-commit.md.
-	groupEvery = 30 * time.Millisecond
 	// beatEvery is how often an idle node commits anyway, to show that it lives.
 	beatEvery = 200 * time.Millisecond
 	// giveUpAfter is how long a group is retried. Safety does not depend on it.
@@ -34,7 +26,7 @@ var errFenced = errors.New("the others took this node for dead")
 
 // A tenure is one unbroken stretch in which a node may own shards.
 //
-// It is a key in etcd, the fence, which every group checks and rewrites. That
+// It is a key in the table, the fence, which every group checks and rewrites. That
 // one write does three jobs. The others see the node alive by it. They end the
 // tenure by deleting it, after which no group can succeed. And it makes a group
 // safe to send again when its outcome is unknown: a second copy finds the
@@ -54,7 +46,7 @@ type tenure struct {
 
 type commit struct {
 	shard *Shard // nil for the tenure's own
-	ops   []*pb.RequestOp
+	ops   []replica.Op
 	size  int
 	done  func(error)
 	asked time.Time
@@ -62,10 +54,10 @@ type commit struct {
 
 func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
 	t := &tenure{store: s, version: 1, wake: make(chan struct{}, 1)}
-	return t, s.persist(ctx, func(ctx context.Context) error {
+	return t, s.replica.Persist(ctx, func(ctx context.Context) error {
 		// A new name for each try, or a late copy could raise a fence that had fallen.
 		t.name = s.cfg.Address + "/" + rand.Text()[:13]
-		return s.write(ctx, putOp(t.fence(), nil))
+		return s.replica.Write(ctx, putOp(t.fence(), nil))
 	})
 }
 
@@ -81,25 +73,17 @@ func (t *tenure) fence() []byte { return []byte(fenceSpace + t.name) }
 // Calls of done share one goroutine, so they must be brief.
 func (sh *Shard) Commit(changes []Change, done func(error)) {
 	s := sh.tenure.store
-	err := s.room(changes)
+	err := s.replica.Room(changes)
 	if err == nil {
-		c := commit{ops: make([]*pb.RequestOp, len(changes)), size: size(changes), done: done}
+		c := commit{ops: make([]replica.Op, len(changes)), size: replica.Size(changes), done: done}
 		for i, change := range changes {
-			c.ops[i] = s.encode(change)
+			c.ops[i] = s.replica.Seal(change)
 		}
 		err = sh.tenure.enqueue(sh, c)
 	}
 	if err != nil {
 		go done(err)
 	}
-}
-
-func size(changes []Change) (n int) {
-	const overhead = 64 // the nonce, the tag and etcd's framing
-	for _, c := range changes {
-		n += 2*len(c.Key) + len(c.Value) + overhead
-	}
-	return n
 }
 
 // enqueue adds c to the next group, on behalf of sh unless that is nil.
@@ -116,7 +100,7 @@ func (t *tenure) enqueue(sh *Shard, c commit) error {
 }
 
 // do saves ops behind the fence, and waits.
-func (t *tenure) do(ops ...*pb.RequestOp) error {
+func (t *tenure) do(ops ...replica.Op) error {
 	result := make(chan error, 1)
 	if err := t.enqueue(nil, commit{ops: ops, done: func(err error) { result <- err }}); err != nil {
 		return err
@@ -147,7 +131,7 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 			case <-ctx.Done():
 			}
 		}
-		next := time.Now().Add(groupEvery)
+		next := time.Now().Add(replica.GroupEvery)
 		group, backlog = t.nextGroup()
 		if err = t.save(ctx, group); err != nil {
 			break
@@ -175,7 +159,7 @@ func (t *tenure) nextGroup() (group []commit, backlog bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := 0
-	for size := 0; n < len(t.queue) && size < maxGroup; n++ {
+	for size := 0; n < len(t.queue) && size < replica.MaxGroup; n++ {
 		size += t.queue[n].size
 	}
 	group, t.queue = t.queue[:n:n], append([]commit(nil), t.queue[n:]...)
@@ -183,39 +167,40 @@ func (t *tenure) nextGroup() (group []commit, backlog bool) {
 }
 
 func (t *tenure) save(ctx context.Context, group []commit) error {
-	fence := t.fence()
-	txn := &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: fence, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{Version: t.version}}},
-		Success: []*pb.RequestOp{putOp(fence, []byte{byte(t.condition.Load())})},
-		Failure: []*pb.RequestOp{getOp(fence)},
-	}
+	ops := []replica.Op{putOp(t.fence(), []byte{byte(t.condition.Load())})}
 	for _, c := range group {
-		txn.Success = append(txn.Success, c.ops...)
+		ops = append(ops, c.ops...)
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	var resp *pb.TxnResponse
-	err := t.store.persist(ctx, func(ctx context.Context) (err error) {
-		resp, err = t.store.etcd.Txn(ctx, txn)
+	var fence replica.Count
+	err := t.store.replica.Persist(ctx, func(ctx context.Context) (err error) {
+		fence, err = t.store.replica.WriteIf(ctx, t.fence(), t.version, ops)
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	// The fence has moved by one if this copy of the group was saved, or an earlier one.
 	t.version++
-	if !resp.Succeeded && found(resp).GetVersion() != t.version {
+	if fence.Writes != t.version {
 		return errFenced
-	}
-	revision := resp.Header.Revision
-	if !resp.Succeeded {
-		revision = found(resp).ModRevision // an earlier copy saved it, and a shard may have been handed over since
 	}
 	for _, c := range group {
 		if c.shard != nil {
-			c.shard.ownedAt(revision)
+			c.shard.ownedAt(fence.Revision)
 		}
 	}
 	return nil
+}
+
+func putOp(key, value []byte) replica.Op { return replica.Op{Key: key, Value: value} }
+
+func deleteOp(key []byte) replica.Op { return replica.Op{Key: key, Delete: true} }
+
+// ifUnchanged does ops only if key is still at the given revision.
+func ifUnchanged(key []byte, revision int64, ops ...replica.Op) replica.Op {
+	return replica.Op{Key: key, Revision: revision, Then: ops}
 }
 
 // signal wakes whoever waits on c, which has room for one.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -22,21 +21,4 @@ func TestAFailedDiskAcknowledgesNothing(t *testing.T) {
 	}
 	p.start()
 	r.served(p)
-}
-
-func TestTheSpoolDoesNotStayMapped(t *testing.T) {
-	const mebibytes = 16
-	n := start(t, lone(t))[0]
-	sh := n.anyShard(t)
-	for i := range mebibytes {
-		must.Succeed(t, save(sh, Change{Key: fmt.Sprint(i), Value: make([]byte, 1<<20)}))
-	}
-	n.etcd.Backend().ForceCommit()
-	_, err := sh.Range("", "", 0)
-	must.Succeed(t, err)
-	before := mappedBytes()
-	n.trimMapping(0)
-	if freed := (before - mappedBytes()) >> 20; freed < mebibytes/2 {
-		t.Errorf("only %d MiB were unmapped", freed)
-	}
 }

@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/peer"
+	"example.org/wick/internal/store/replica"
 )
 
 // The tests in this file run each node as a process of its own: the test binary
@@ -51,7 +53,7 @@ func runNode(text string) error {
 	if err != nil {
 		return err
 	}
-	return s.Serve(context.Background(), new(counters).handler())
+	return s.Serve(context.Background(), new(counters).handler(s))
 }
 
 type process struct {
@@ -112,7 +114,7 @@ func (p *process) rollBack() {
 type rig struct {
 	ledger
 	nodes []*process
-	admin *Admin
+	peers *peer.Client
 }
 
 func newRig(t *testing.T, n int) *rig {
@@ -130,7 +132,7 @@ func startRig(t testing.TB, n int) *rig {
 		r.nodes = append(r.nodes, p)
 	}
 	var err error
-	r.admin, err = NewAdmin(configs[0])
+	r.peers, err = replica.NewClient(configs[0])
 	must.Succeed(t, err)
 
 	var load sync.WaitGroup
@@ -140,7 +142,7 @@ func startRig(t testing.TB, n int) *rig {
 			load.Go(func() {
 				for t.Context().Err() == nil {
 					if !r.ask(t.Context(), p, rand.N(Shards)) {
-						time.Sleep(retryEvery)
+						time.Sleep(firstCallPause)
 					}
 				}
 			})
@@ -153,7 +155,7 @@ func startRig(t testing.TB, n int) *rig {
 // ask goes straight to one node, which answers only if it thinks that it owns the shard.
 func (r *rig) ask(ctx context.Context, p *process, shard int) bool {
 	return r.count(shard, func() ([]byte, error) {
-		return exchange(ctx, r.admin.peers.calls, p.Address, fmt.Sprint("call/", shard), nil)
+		return countMethod.Ask(ctx, r.peers.Shared(p.Address), countRequest{Shard: shard})
 	})
 }
 
@@ -177,8 +179,19 @@ func (r *rig) served(by ...*process) {
 	must.Succeed(r.t, ctx.Err())
 }
 
+// A report is the part of what a replica says of itself that these tests look at.
+type report struct {
+	Running, Leader bool
+	Waiting         string
+	Shards          int
+}
+
+type caller struct{ Address string }
+
+const reportMethod peer.Method[caller, report] = "wick.report/1"
+
 func (r *rig) report(p *process) report {
-	rep, _ := askJSON[report](patient(r.t), r.admin.peers, p.Address, "report", none{})
+	rep, _ := reportMethod.Ask(patient(r.t), r.peers.Apart(p.Address), caller{})
 	return rep
 }
 
@@ -219,13 +232,13 @@ func TestTheOnlyCopyIsWaitedFor(t *testing.T) {
 				back()
 				forgetful.start()
 				r.waits(forgetful, keeper.Address+" to answer")
-				ctx, cancel := context.WithTimeout(t.Context(), 2*electionTicks*tickEvery+tryFor)
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // two elections, and a write
 				defer cancel()
 				for shard := 0; ctx.Err() == nil; shard++ {
 					if r.ask(ctx, forgetful, shard%Shards) || r.report(forgetful).Running {
 						t.Fatal("it started without the only copy")
 					}
-					time.Sleep(retryEvery)
+					time.Sleep(firstCallPause)
 				}
 
 				keeper.start()

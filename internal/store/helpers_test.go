@@ -5,54 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/peer"
+	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/store/storetest"
 )
 
-// patience bounds every wait, only so that a hang is reported as one.
-const patience = 60 * time.Second
+const pollEvery = 100 * time.Millisecond
 
-var testKey = [32]byte{1, 2, 3}
-
-func eventually(t testing.TB, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
-}
-
-func patient(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-var portsGiven sync.Map
-
-// freeAddress picks a port below those that the kernel hands out, so that it
-// stays free while its node is down.
-func freeAddress() string {
-	for {
-		address := fmt.Sprint("127.0.0.1:", 2000+rand.N(8000))
-		if _, given := portsGiven.LoadOrStore(address, true); given {
-			continue
-		}
-		if l, err := net.Listen("tcp", address); err == nil {
-			l.Close()
-			return address
-		}
-	}
-}
+var (
+	testKey     = storetest.Key
+	patient     = storetest.Patient
+	eventually  = storetest.Eventually
+	freeAddress = storetest.FreeAddress
+)
 
 // create lays out a cluster of n nodes.
 func create(t testing.TB, n int) []Config {
@@ -66,7 +40,7 @@ func create(t testing.TB, n int) []Config {
 		// etcd exits after its gravest errors, and what the test had logged is then never printed.
 		grave := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})
 		cfg.Log = slog.New(slog.NewMultiHandler(slog.NewTextHandler(t.Output(), nil), grave)).With("test", t.Name(), "at", address)
-		must.Succeed(t, Create(cfg))
+		must.Succeed(t, replica.Create(cfg))
 		configs = append(configs, cfg)
 	}
 	return configs
@@ -81,9 +55,25 @@ type counters struct {
 	packets atomic.Int64
 }
 
-func (c *counters) handler() Handler {
+// A countRequest is for one shard. With a Refusal, it fails with that.
+type countRequest struct {
+	Shard   int
+	Refusal string
+}
+
+const countMethod peer.Method[countRequest, []byte] = "count/1"
+
+// count asks the owner of a shard for its next count.
+func (s *Store) count(ctx context.Context, shard int) ([]byte, error) {
+	return countMethod.Ask(ctx, s.Owner(shard), countRequest{Shard: shard})
+}
+
+func (c *counters) handler(s *Store) Handler {
 	c.counts = map[*Shard]int{}
-	return Handler{Own: c.own, Packet: func(*Shard, []byte) { c.packets.Add(1) }, Call: c.call}
+	countMethod.Serve(s.cfg.Methods, func(_ context.Context, request countRequest) ([]byte, error) {
+		return c.call(s.routes.Load().owned(request.Shard), request.Refusal)
+	})
+	return Handler{Own: c.own, Packet: func(*Shard, []byte) { c.packets.Add(1) }}
 }
 
 func (c *counters) own(sh *Shard) {
@@ -94,9 +84,12 @@ func (c *counters) own(sh *Shard) {
 	}
 }
 
-func (c *counters) call(_ context.Context, sh *Shard, request []byte) ([]byte, error) {
-	if len(request) > 0 {
-		return nil, errors.New(string(request))
+func (c *counters) call(sh *Shard, refusal string) ([]byte, error) {
+	if sh == nil {
+		return nil, ErrLost
+	}
+	if refusal != "" {
+		return nil, errors.New(refusal)
 	}
 	saved := make(chan error, 1)
 	c.mu.Lock()
@@ -156,7 +149,7 @@ func launch(t testing.TB, cfg Config) (wait func() *testNode) {
 		s, err := Open(opening, cfg)
 		n.Store = s
 		if opened <- err; err == nil {
-			n.served <- n.Serve(ctx, n.handler())
+			n.served <- n.Serve(ctx, n.handler(s))
 			n.Close()
 		}
 	})
@@ -217,10 +210,31 @@ func countAll(t testing.TB, l *ledger, via *testNode) {
 	ctx := patient(t)
 	for shard := range Shards {
 		wg.Go(func() {
-			if !l.count(shard, func() ([]byte, error) { return via.Call(ctx, shard, nil) }) {
+			if !l.count(shard, func() ([]byte, error) { return via.count(ctx, shard) }) {
 				t.Errorf("shard %d is not served", shard)
 			}
 		})
 	}
 	wg.Wait()
+}
+
+type cutter struct{ storetest.Cutter }
+
+func (c *cutter) hook(cfg *Config) {
+	cfg.Dial = c.Dial
+	cfg.Listen = c.Listen
+}
+
+func lone(t testing.TB) Config {
+	cfg := Config{Dir: t.TempDir(), Key: testKey}
+	must.Succeed(t, replica.Create(cfg))
+	return cfg
+}
+
+func keys(entries []Entry) string {
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Key)
+	}
+	return strings.Join(names, " ")
 }

@@ -3,16 +3,15 @@ package store
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"math"
 	"math/rand/v2"
-	"net/http"
-	"strconv"
 	"sync"
 	"time"
+
+	"example.org/wick/internal/peer"
+	"example.org/wick/internal/store/replica"
 )
 
 const (
@@ -22,14 +21,17 @@ const (
 	sendTimeout = time.Second
 	// maxOutbox is a tenth of a second of the heaviest traffic. More is dropped.
 	maxOutbox = 4 << 20
-	// maxCall bounds a request and its answer.
-	maxCall = 2 * MaxCommit
+	// firstCallPause comes before a call is made again, and then doubles.
+	firstCallPause = 20 * time.Millisecond
 	// maxCallPause keeps thousands of waiting calls from swamping a node that is
 	// already struggling. A change of owner cuts the pause short.
 	maxCallPause = time.Second
 	// packetHeader is a shard and a length.
 	packetHeader = 3
 )
+
+// packetsMethod carries a batch: for each packet its shard, its length and its bytes.
+const packetsMethod peer.Method[[]byte, peer.None] = "wick.packets/1"
 
 // routes says where each shard is served. It does not change once published.
 type routes struct {
@@ -100,7 +102,7 @@ func (s *Store) outbox(address string) *outbox {
 		o = &outbox{wake: make(chan struct{}, 1)}
 		s.outboxes[address] = o
 		if s.ctx.Err() == nil {
-			s.wg.Go(func() { s.drain(o, address) })
+			s.drains.Go(func() { s.drain(o, address) })
 		}
 	}
 	return o
@@ -131,7 +133,7 @@ func (s *Store) drain(o *outbox, address string) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, sendTimeout)
-		if _, err := exchange(ctx, s.peers.requests, address, "packets", batch); err != nil {
+		if _, err := packetsMethod.Ask(ctx, s.replica.Peers().Apart(address), batch); err != nil {
 			s.cfg.Log.Debug("dropped packets", "to", address, "why", err)
 		}
 		cancel()
@@ -152,98 +154,52 @@ func packets(batch []byte) iter.Seq2[int, []byte] {
 	}
 }
 
-func (s *Store) servePackets(_ http.ResponseWriter, req *http.Request) {
-	batch, err := readBody(req, maxOutbox)
-	if err != nil {
-		return
-	}
+func (s *Store) takePackets(_ context.Context, batch []byte) (peer.None, error) {
 	r := s.routes.Load()
 	for shard, packet := range packets(batch) {
 		if sh := r.owned(shard); sh != nil {
 			r.handler.Packet(sh, packet)
 		}
 	}
+	return peer.None{}, nil
 }
 
-// Call has the Handler of the shard's owner answer a request. It tries again
-// across failovers until ctx ends, so the request may be handled more than once.
-// An error of the Handler's own is not retried; from another node it comes back
-// as its text alone.
-func (s *Store) Call(ctx context.Context, shard int, request []byte) ([]byte, error) {
-	if len(request) > maxCall {
-		return nil, ErrTooLarge
-	}
-	for pause := retryEvery; ; pause = min(2*pause, maxCallPause) {
-		r := s.routes.Load()
-		answer, err := s.callOnce(ctx, r, shard, request)
-		if !errors.Is(err, ErrLost) {
-			return answer, err
-		}
-		select {
-		case <-r.tenancy[shard].Done():
-		case <-time.After(pause/2 + rand.N(pause)):
-		case <-ctx.Done():
-		}
-		if s.ctx.Err() != nil {
-			return nil, errStopped
-		}
-		if ctx.Err() != nil {
-			return nil, fmt.Errorf("no node answered for the session: %w", ctx.Err())
+// Owner returns the way to a shard's owner, which may be this node. A method that finds that its node
+// does not own the shard fails with ErrLost. The call is then made again, across failovers and until ctx
+// ends, so it may be served more than once.
+func (s *Store) Owner(shard int) peer.Send {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		for pause := firstCallPause; ; pause = min(2*pause, maxCallPause) {
+			r := s.routes.Load()
+			var answer []byte
+			var err error
+			if r.remote[shard] == "" {
+				answer, err = s.cfg.Methods.Send(ctx, method, request)
+			} else {
+				answer, err = s.callRemote(ctx, r, shard, method, request)
+			}
+			if err == nil || peer.Settled(err) && ctx.Err() == nil {
+				return answer, err
+			}
+			select {
+			case <-r.tenancy[shard].Done():
+			case <-time.After(pause/2 + rand.N(pause)):
+			case <-ctx.Done():
+			}
+			if s.ctx.Err() != nil {
+				return nil, replica.ErrStopped
+			}
+			if ctx.Err() != nil {
+				return nil, fmt.Errorf("no node answered for the session (%v): %w", err, ctx.Err())
+			}
 		}
 	}
 }
 
-func (s *Store) callOnce(ctx context.Context, r *routes, shard int, request []byte) ([]byte, error) {
-	address := r.remote[shard]
-	if address == "" {
-		return r.answer(ctx, shard, request)
-	}
+func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method string, request []byte) ([]byte, error) {
 	// A paused owner neither answers nor hangs up, so leave once it is replaced.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.tenancy[shard], cancel)()
-	answer, err := exchange(ctx, s.peers.calls, address, "call/"+strconv.Itoa(shard), request)
-	if _, refused := errors.AsType[refusal](err); err != nil && !refused {
-		return nil, ErrLost
-	}
-	return answer, err
-}
-
-func (r *routes) answer(ctx context.Context, shard int, request []byte) ([]byte, error) {
-	sh := r.owned(shard)
-	if sh == nil {
-		return nil, ErrLost
-	}
-	answer, err := r.handler.Call(ctx, sh, request)
-	if len(answer) > maxCall {
-		return nil, ErrTooLarge
-	}
-	return answer, err
-}
-
-func (s *Store) serveCall(w http.ResponseWriter, req *http.Request) {
-	shard, err := strconv.Atoi(req.PathValue("shard"))
-	request, readErr := readBody(req, maxCall)
-	if err != nil || readErr != nil {
-		w.WriteHeader(http.StatusBadRequest)
-		return
-	}
-	answer, err := s.routes.Load().answer(req.Context(), shard, request)
-	switch {
-	case errors.Is(err, ErrLost):
-		w.WriteHeader(http.StatusMisdirectedRequest)
-	case err != nil:
-		refuse(w, err)
-	default:
-		w.Write(answer)
-	}
-}
-
-func readBody(req *http.Request, limit int64) ([]byte, error) {
-	if req.ContentLength < 0 || req.ContentLength > limit {
-		return nil, ErrTooLarge
-	}
-	body := make([]byte, req.ContentLength)
-	_, err := io.ReadFull(req.Body, body)
-	return body, err
+	return s.replica.Peers().Shared(r.remote[shard])(ctx, method, request)
 }

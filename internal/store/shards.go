@@ -9,19 +9,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"example.org/wick/internal/store/replica"
 )
 
 const (
 	// Shards divides evenly among any number of nodes up to six.
 	Shards = 60
 
-	// A node that is gone loses its shards at once: see rollcall.go. One that still
+	// A node that is gone loses its shards at once: see replica/rollcall.go. One that still
 	// gives signs of life loses them once its fence has stood still for deadAfter,
 	// and for deadRounds rounds in which ours moved. The first rides out a slow
 	// disk. The second gives it time to recover from an outage that we shared.
-	deadAfter  = 2 * time.Second
+	deadAfter  = replica.DeadAfter
 	deadRounds = 4
 	roundEvery = beatEvery
 	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
@@ -31,6 +30,12 @@ const (
 	// gatherFor is how long the first node of a cluster to start waits for the
 	// rest, sooner than take every shard only to hand most of them over.
 	gatherFor = 2 * time.Second
+)
+
+// The parts of the table.
+const (
+	fenceSpace = replica.TableSpace + "f/" // by a tenure's name: its condition
+	ownerSpace = replica.TableSpace + "o/" // by a shard's number: a tenure's name
 )
 
 // ShardOf returns the shard of the session with the given ID.
@@ -43,8 +48,6 @@ type Handler struct {
 	Own func(*Shard)
 	// Packet receives what was given to Send, and must not keep it.
 	Packet func(sh *Shard, packet []byte)
-	// Call answers Store.Call. If it fails with ErrLost, the next owner is asked.
-	Call func(ctx context.Context, sh *Shard, request []byte) ([]byte, error)
 	// Trouble, if set, says how badly this node would serve shards, and why: see withdraw.go.
 	Trouble func() Trouble
 }
@@ -77,8 +80,7 @@ func (sh *Shard) Pulse() int64 { return sh.tenure.saved.Load() }
 // GiveWay is for a long run of reads that nobody waits for. It pauses for a moment if commits are
 // being applied, since every key that they write has to wait for the readers of etcd's index.
 func (sh *Shard) GiveWay() {
-	etcd := sh.tenure.store.etcd
-	if etcd.AppliedIndex() < etcd.CommittedIndex() {
+	if sh.tenure.store.replica.Applying() {
 		time.Sleep(giveWayFor)
 	}
 }
@@ -87,20 +89,12 @@ func (sh *Shard) GiveWay() {
 // it sees all that earlier owners saved, and every Commit that has finished,
 // and nothing that a later owner saves.
 func (sh *Shard) Range(prefix, after string, limit int) ([]Entry, error) {
-	req := rangeRequest(prefix, after, limit)
-	req.Serializable, req.Revision = true, sh.revision.Load()
-	entries, _, err := sh.tenure.store.read(sh.ctx, req)
-	return entries, err
+	return sh.tenure.store.replica.RangeAt(sh.revision.Load(), prefix, after, limit)
 }
 
 // Get is like Range, for one key.
 func (sh *Shard) Get(key string) (Entry, error) {
-	req := &pb.RangeRequest{Key: []byte(dataSpace + key), Serializable: true, Revision: sh.revision.Load()}
-	entries, _, err := sh.tenure.store.read(sh.ctx, req)
-	if len(entries) == 0 {
-		return Entry{Key: key}, err
-	}
-	return entries[0], nil
+	return sh.tenure.store.replica.GetAt(sh.revision.Load(), key)
 }
 
 // Serve takes this node's share of the shards, and serves them until ctx ends,
@@ -117,7 +111,7 @@ func (s *Store) Serve(ctx context.Context, h Handler) error {
 			break
 		}
 		if s.ctx.Err() != nil {
-			return errStopped
+			return replica.ErrStopped
 		}
 		s.cfg.Log.Warn("gave up this node's shards; it takes its share again once it reaches a majority", "why", err)
 	}
@@ -177,17 +171,19 @@ func (k *keeper) serve(parent context.Context) error {
 	// If this fails, the fence's silence has the same effect.
 	farewell, cancel := context.WithTimeout(s.ctx, beatEvery)
 	defer cancel()
-	s.write(farewell, deleteOp(k.tenure.fence(), nil))
+	s.replica.Write(farewell, deleteOp(k.tenure.fence()))
 	return err
 }
 
 // watch runs a round on every tick, and as soon as a shard has moved.
 func (k *keeper) watch(ctx context.Context) {
-	moves := k.tenure.store.etcd.Watchable().NewWatchStream()
-	defer moves.Close()
-	if _, err := moves.Watch(ctx, clientv3.AutoWatchID, []byte(ownerSpace), prefixEnd(ownerSpace), 0); err != nil {
-		return
-	}
+	r := k.tenure.store.replica
+	moves := make(chan struct{}, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	var notifier sync.WaitGroup
+	defer notifier.Wait()
+	defer cancel()
+	notifier.Go(func() { r.NotifyTable(ctx, ownerSpace, moves) }) // should it fail, the ticks do its work
 	ticker := time.NewTicker(roundEvery)
 	defer ticker.Stop()
 	for tick := false; ; {
@@ -201,8 +197,8 @@ func (k *keeper) watch(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			tick = true
-		case <-moves.Chan():
-		case <-k.tenure.store.signs.changed:
+		case <-moves:
+		case <-r.GoneChanged():
 		case <-ctx.Done():
 			return
 		}
@@ -217,7 +213,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	}
 	k.countTakeovers(tab)
 	k.observe(tab, tick)
-	k.noteGone(k.tenure.store.signs.isGone)
+	k.noteGone(k.tenure.store.replica.Gone)
 	k.follow(ctx, tab)
 	k.examine(tab)
 	if silent := k.silent(); len(silent) > 0 {
@@ -240,14 +236,14 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 }
 
 func (s *Store) readTable() (*table, error) {
-	kvs, revision, err := s.local(&pb.RangeRequest{Key: []byte(tableSpace), RangeEnd: prefixEnd(tableSpace)})
+	kvs, revision, err := s.replica.Table()
 	tab := &table{revision: revision, fences: map[string]int64{}, conditions: map[string]condition{}}
 	for _, kv := range kvs { // the fences sort first
-		if name, ok := suffix(kv, fenceSpace); ok {
-			tab.fences[name] = kv.ModRevision
+		if name, ok := strings.CutPrefix(kv.Key, fenceSpace); ok {
+			tab.fences[name] = kv.Revision
 			tab.conditions[name] = parseCondition(kv.Value)
-		} else if i, ok := suffix(kv, ownerSpace); ok && len(i) == 1 && i[0] < Shards {
-			tab.revisions[i[0]] = kv.ModRevision
+		} else if i, ok := strings.CutPrefix(kv.Key, ownerSpace); ok && len(i) == 1 && i[0] < Shards {
+			tab.revisions[i[0]] = kv.Revision
 			if tab.fences[string(kv.Value)] != 0 {
 				tab.owners[i[0]] = string(kv.Value)
 			}
@@ -313,9 +309,9 @@ func (k *keeper) follow(ctx context.Context, tab *table) {
 }
 
 // claims takes our part of the free shards. Every node deals them out alike.
-func (k *keeper) claims(tab *table) (ops []*pb.RequestOp) {
+func (k *keeper) claims(tab *table) (ops []replica.Op) {
 	load := tab.load()
-	if len(load) == 0 || len(tab.fences) < len(k.tenure.store.etcd.Cluster().Members()) && time.Now().Before(k.gatherUntil) {
+	if len(load) == 0 || len(tab.fences) < k.tenure.store.replica.Nodes() && time.Now().Before(k.gatherUntil) {
 		return nil
 	}
 	for i, owner := range tab.owners {
@@ -333,7 +329,7 @@ func (k *keeper) claims(tab *table) (ops []*pb.RequestOp) {
 
 // handOver gives one shard to a node that has too few. Commits already queued
 // for it go first, and no more can follow.
-func (k *keeper) handOver(tab *table) []*pb.RequestOp {
+func (k *keeper) handOver(tab *table) []replica.Op {
 	load := tab.load()
 	if load[k.tenure.name] == 0 || slices.Contains(tab.owners[:], "") || time.Now().Before(k.nextHandOver) {
 		return nil
@@ -346,7 +342,7 @@ func (k *keeper) handOver(tab *table) []*pb.RequestOp {
 	i := slices.Index(tab.owners[:], k.tenure.name)
 	k.owned[i].lose()
 	k.owned[i] = nil
-	return []*pb.RequestOp{putOp(ownerKey(i), []byte(heir))}
+	return []replica.Op{putOp(ownerKey(i), []byte(heir))}
 }
 
 // load counts the shards of each tenure that may be given more: the live ones, but for any that has

@@ -3,12 +3,9 @@ package store
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"io/fs"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,24 +16,9 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/store/replica"
 )
-
-func lone(t testing.TB) Config {
-	cfg := Config{Dir: t.TempDir(), Key: testKey}
-	must.Succeed(t, Create(cfg))
-	return cfg
-}
-
-func keys(entries []Entry) string {
-	var names []string
-	for _, e := range entries {
-		names = append(names, e.Key)
-	}
-	return strings.Join(names, " ")
-}
 
 func TestCommitsSurviveARestart(t *testing.T) {
 	t.Parallel()
@@ -66,7 +48,7 @@ func TestCommitsSurviveARestart(t *testing.T) {
 	if _, err := Open(patient(t), wrong); err == nil || !strings.Contains(err.Error(), "another key") {
 		t.Errorf("opening with the wrong key: %v", err)
 	}
-	if Create(cfg) == nil {
+	if replica.Create(cfg) == nil {
 		t.Error("Create overwrote a cluster")
 	}
 
@@ -91,67 +73,6 @@ func TestCommitsSurviveARestart(t *testing.T) {
 	}
 }
 
-func TestAnEmptyDiskIsNotACluster(t *testing.T) {
-	if _, err := Open(patient(t), Config{Dir: t.TempDir(), Key: testKey}); err != ErrNoCluster {
-		t.Fatal(err)
-	}
-}
-
-func TestTheCap(t *testing.T) {
-	t.Parallel()
-	cfg := lone(t)
-	cfg.Cap = 4 << 20
-	n := start(t, cfg)[0]
-	sh := n.anyShard(t)
-	uploaded := int64(0)
-	upload := func() error { // in pieces far smaller than the cap, which is measured in pages
-		uploaded += 128 << 10
-		defer n.measure()
-		defer n.etcd.Backend().ForceCommit()
-		return save(sh, Change{Key: fmt.Sprint("upload/", uploaded), Value: make([]byte, 128<<10)})
-	}
-	for !n.Full() && uploaded <= cfg.Cap {
-		must.Succeed(t, upload())
-	}
-	if !n.Full() || uploaded < cfg.Cap/2 {
-		t.Fatalf("after %d bytes, Full is %v", uploaded, n.Full())
-	}
-	must.Succeed(t, save(sh, Change{Key: "chat", Value: []byte("hello")}))
-	for err := upload(); err != ErrFull; err = upload() {
-		if err != nil || uploaded > 2*cfg.Cap {
-			t.Fatalf("after %d bytes: %v", uploaded, err)
-		}
-	}
-	if uploaded < cfg.Cap*5/4 {
-		t.Errorf("refused after only %d bytes", uploaded)
-	}
-	eventually(t, "callers to be told to take nothing more", func() bool {
-		upload() // usage dips after a flush, and one more piece may fit
-		return n.Brimming()
-	})
-	must.Succeed(t, save(sh, Change{Key: "deleting", Value: []byte("has begun")}))
-	if keys := n.Keys(); keys < uploaded/(128<<10)/2 {
-		t.Errorf("%d keys are counted", keys)
-	}
-	if err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)}); err != ErrTooLarge {
-		t.Errorf("an oversized commit: %v", err)
-	}
-	must.Succeed(t, save(sh))
-	must.Succeed(t, save(sh, Change{Key: "upload/", Delete: true, Prefix: true}))
-
-	var c compactor
-	eventually(t, "room", func() bool {
-		c.last = time.Time{}
-		c.step(n.Store)
-		return !n.Full()
-	})
-	for _, err := range n.Watch(patient(t), "", 1) {
-		if err != ErrCompacted {
-			t.Fatalf("watching old history: %v", err)
-		}
-	}
-}
-
 func TestAnyNodeReachesAnyShard(t *testing.T) {
 	t.Parallel()
 	nodes := start(t, create(t, 3)...)
@@ -165,7 +86,7 @@ func TestAnyNodeReachesAnyShard(t *testing.T) {
 	}
 	for shard := range Shards {
 		nodes[0].Send(shard, []byte("packet"))
-		if _, err := nodes[0].Call(ctx, shard, []byte("no")); err == nil || err.Error() != "no" {
+		if _, err := countMethod.Ask(ctx, nodes[0].Owner(shard), countRequest{shard, "no"}); err == nil || err.Error() != "no" {
 			t.Errorf("the handler's error came back as %v", err)
 		}
 	}
@@ -208,50 +129,6 @@ func TestAnyNodeReachesAnyShard(t *testing.T) {
 	}
 }
 
-// A cutter isolates a node through its hooks.
-type cutter struct{ cut atomic.Bool }
-
-type cutConn struct {
-	net.Conn
-	*cutter
-}
-
-func (c cutConn) Read(b []byte) (int, error) {
-	for {
-		if n, err := c.Conn.Read(b); err != nil || !c.cut.Load() {
-			return n, err
-		}
-	}
-}
-
-func (c cutConn) Write(b []byte) (int, error) {
-	if c.cut.Load() {
-		return len(b), nil
-	}
-	return c.Conn.Write(b)
-}
-
-type cutListener struct {
-	net.Listener
-	*cutter
-}
-
-func (l cutListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	return cutConn{c, l.cutter}, err
-}
-
-func (c *cutter) hook(cfg *Config) {
-	cfg.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		return cutConn{conn, c}, err
-	}
-	cfg.Listen = func(network, address string) (net.Listener, error) {
-		l, err := net.Listen(network, address)
-		return cutListener{l, c}, err
-	}
-}
-
 func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 	t.Parallel()
 	configs := create(t, 3)
@@ -262,12 +139,12 @@ func TestAnIsolatedOwnerSavesNothing(t *testing.T) {
 	countAll(t, l, nodes[1])
 	sh := nodes[0].anyShard(t)
 
-	c.cut.Store(true)
+	c.Cut.Store(true)
 	stale := make(chan error, 2)
 	go func() { stale <- save(sh, Change{Key: "stale"}) }()
 	go func() { stale <- save(sh) }()
 	countAll(t, l, nodes[1])
-	c.cut.Store(false)
+	c.Cut.Store(false)
 	for range 2 {
 		if err := <-stale; err != ErrLost {
 			t.Fatalf("the old owner's commit: %v", err)
@@ -300,8 +177,7 @@ func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
 	for range Shards {
 		for _, k := range keepers {
 			k.nextHandOver = time.Time{}
-			for _, op := range k.handOver(tab) {
-				put := op.GetRequestPut()
+			for _, put := range k.handOver(tab) {
 				tab.owners[put.Key[len(ownerSpace)]] = string(put.Value)
 				moves++
 			}
@@ -324,38 +200,19 @@ func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
 	late := &tenure{store: s, name: first.name, version: first.version}
 	put := func(value string) []commit {
 		c := commit{}
-		c.ops = append(c.ops, s.encode(Change{Key: "k", Value: []byte(value)}))
+		c.ops = append(c.ops, s.replica.Seal(Change{Key: "k", Value: []byte(value)}))
 		return []commit{c}
 	}
 	must.Succeed(t, first.save(ctx, put("one")))
 	must.Succeed(t, again.save(ctx, put("one")))
 	must.Succeed(t, first.save(ctx, put("two")))
 	late.save(ctx, put("one"))
-	must.Succeed(t, s.write(ctx, deleteOp(first.fence(), nil)))
+	must.Succeed(t, s.replica.Write(ctx, deleteOp(first.fence())))
 	if err := first.save(ctx, put("three")); err != errFenced {
 		t.Errorf("a group behind a fallen fence: %v", err)
 	}
 	if e, _ := s.Get(ctx, "k"); string(e.Value) != "two" {
 		t.Errorf("k = %q", e.Value)
-	}
-}
-
-func TestStrangersAreShutOut(t *testing.T) {
-	t.Parallel()
-	cfg := create(t, 1)[0]
-	start(t, cfg)
-	other := cfg.withDefaults()
-	other.Key[0]++
-	stranger, err := newPeers(other)
-	must.Succeed(t, err)
-	if _, err := askJSON[report](patient(t), stranger, cfg.Address, "report", none{}); !errors.Is(err, errStranger) {
-		t.Errorf("we trusted a node with another key: %v", err)
-	}
-	for _, certificates := range [][]tls.Certificate{nil, stranger.tls.Certificates} {
-		client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true, Certificates: certificates}}}
-		if resp, err := client.Get("https://" + cfg.Address + "/members"); err == nil {
-			t.Errorf("etcd answered a stranger: %s", resp.Status)
-		}
 	}
 }
 
@@ -366,12 +223,12 @@ func TestReplacingANode(t *testing.T) {
 	l := &ledger{t: t}
 	countAll(t, l, nodes[0])
 	ctx := patient(t)
-	admin, err := NewAdmin(configs[0])
+	admin, err := replica.NewAdmin(configs[0])
 	must.Succeed(t, err)
 	defer admin.Close()
 
 	must.Succeed(t, admin.Remove(ctx, configs[2].Address))
-	if err := <-nodes[2].served; err != errStopped {
+	if err := <-nodes[2].served; err != replica.ErrStopped {
 		t.Errorf("the removed node: %v", err)
 	}
 	nodes[2].halt()
@@ -380,10 +237,10 @@ func TestReplacingANode(t *testing.T) {
 	fresh.Dir, fresh.Address = t.TempDir(), freeAddress()
 	invited := make(chan error, 1)
 	go func() {
-		watch, _ := NewAdmin(fresh)
+		watch, _ := replica.NewAdmin(fresh)
 		defer watch.Close()
 		for ctx.Err() == nil && !strings.Contains(fmt.Sprint(watch.Status(ctx)), "wick cluster add") {
-			nodes[0].sleep(ctx, pollEvery)
+			time.Sleep(pollEvery)
 		}
 		invited <- admin.Add(ctx, fresh.Address)
 	}()
@@ -405,10 +262,10 @@ func TestBackupAndRestore(t *testing.T) {
 	l := &ledger{t: t}
 	countAll(t, l, nodes[0])
 	for i := range 3 { // several frames
-		must.Succeed(t, nodes[0].Swap(patient(t), Change{Key: fmt.Sprint("big/", i), Value: make([]byte, maxGroup)}, 0))
+		must.Succeed(t, nodes[0].Swap(patient(t), Change{Key: fmt.Sprint("big/", i), Value: make([]byte, replica.MaxGroup)}, 0))
 	}
 	ctx := patient(t)
-	admin, err := NewAdmin(configs[0])
+	admin, err := replica.NewAdmin(configs[0])
 	must.Succeed(t, err)
 	defer admin.Close()
 	var backup, salvaged bytes.Buffer
@@ -417,21 +274,21 @@ func TestBackupAndRestore(t *testing.T) {
 	for _, n := range nodes {
 		n.halt()
 	}
-	must.Succeed(t, Salvage(ctx, configs[0], &salvaged, nil))
+	must.Succeed(t, replica.Salvage(ctx, configs[0], &salvaged, nil))
 	if salvaged.Len() != backup.Len() {
 		t.Errorf("salvaged %d bytes of %d", salvaged.Len(), backup.Len())
 	}
 
-	if Restore(ctx, configs[0], &backup) == nil {
+	if replica.Restore(ctx, configs[0], &backup) == nil {
 		t.Error("restored over a node's data")
 	}
 	for i := range configs {
 		configs[i].Dir = t.TempDir()
 	}
-	if err := Restore(ctx, configs[0], bytes.NewReader(backup.Bytes()[:backup.Len()-44])); !errors.Is(err, errBadBackup) {
+	if err := replica.Restore(ctx, configs[0], bytes.NewReader(backup.Bytes()[:backup.Len()-44])); err == nil || !strings.Contains(err.Error(), "cut short") {
 		t.Errorf("restoring all but the last frame: %v", err)
 	}
-	must.Succeed(t, Restore(ctx, configs[0], &backup))
+	must.Succeed(t, replica.Restore(ctx, configs[0], &backup))
 	nodes = start(t, configs...)
 	if nodes[1].Era() == era {
 		t.Error("the era did not change")
@@ -455,16 +312,6 @@ func FuzzPackets(f *testing.F) {
 	})
 }
 
-func FuzzBackup(f *testing.F) {
-	aead := newAEAD(Config{Key: testKey}, "backups")
-	valid := bytes.NewBufferString(backupMagic)
-	(&frameChain{aead: aead}).write(valid, nil)
-	f.Add(valid.Bytes())
-	f.Fuzz(func(t *testing.T, backup []byte) {
-		readBackup(aead, bytes.NewReader(backup), nil) // only a forged frame could reach the nil
-	})
-}
-
 func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 	t.Parallel()
 	cfg := create(t, 1)[0]
@@ -474,9 +321,9 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 		dials.Add(1)
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
-	p, err := newPeers(cfg)
+	p, err := replica.NewClient(cfg)
 	must.Succeed(t, err)
-	defer p.close()
+	defer p.Close()
 	ctx := patient(t)
 	var wg sync.WaitGroup
 	for i := range 2000 {
@@ -486,7 +333,7 @@ func TestABurstOfCallsSharesOneConnection(t *testing.T) {
 			if i%2 == 0 {
 				go cancel()
 			}
-			if _, err := exchange(ctx, p.calls, cfg.Address, fmt.Sprint("call/", i%Shards), nil); err != nil && i%2 != 0 {
+			if _, err := countMethod.Ask(ctx, p.Shared(cfg.Address), countRequest{Shard: i % Shards}); err != nil && i%2 != 0 {
 				t.Error(err)
 			}
 		})
@@ -504,8 +351,8 @@ func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
 	n := start(t, lone(t))[0]
 	sh := n.anyShard(t)
 	must.Succeed(t, save(sh, Change{Key: "k", Value: []byte("mine")}))
-	must.Succeed(t, n.write(patient(t), deleteOp(sh.tenure.fence(), nil)))
-	must.Succeed(t, n.write(patient(t), n.encode(Change{Key: "k", Value: []byte("theirs")})))
+	must.Succeed(t, n.replica.Write(patient(t), deleteOp(sh.tenure.fence())))
+	must.Succeed(t, n.replica.Write(patient(t), n.replica.Seal(Change{Key: "k", Value: []byte("theirs")})))
 
 	e, err := sh.Get("k")
 	must.Succeed(t, err)
@@ -513,51 +360,5 @@ func TestAFormerOwnerReadsNothingOfTheNext(t *testing.T) {
 	must.Succeed(t, err)
 	if string(e.Value) != "mine" || len(all) != 1 || string(all[0].Value) != "mine" {
 		t.Errorf("it read %q and %v", e.Value, all)
-	}
-}
-
-func TestACompactionIsSeenWhileItIsUnderWay(t *testing.T) {
-	t.Parallel()
-	ctx := patient(t)
-	s := must.Get(Open(ctx, lone(t)))(t)
-	defer s.Close()
-	var ops []*pb.RequestOp
-	for i := range 20_000 { // twenty of etcd's batches, with their pauses
-		ops = append(ops, s.encode(Change{Key: fmt.Sprint(i)}))
-	}
-	for batch := range slices.Chunk(ops, 1000) {
-		must.Succeed(t, s.write(ctx, batch...))
-	}
-	must.Get(s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev()}))(t)
-	for _, underWay := range []bool{true, false} {
-		for s.compacting() != underWay {
-			must.Succeed(t, s.sleep(ctx, time.Millisecond))
-		}
-	}
-}
-
-// A group is one revision, and may delete a key and then set it again.
-func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
-	t.Parallel()
-	ctx := patient(t)
-	s, err := Open(ctx, lone(t))
-	must.Succeed(t, err)
-	defer s.Close()
-	must.Succeed(t, s.write(ctx, s.encode(Change{Key: "k", Value: []byte("old")})))
-	must.Succeed(t, s.write(ctx, s.encode(Change{Key: "k", Delete: true}), s.encode(Change{Key: "k", Value: []byte("new")})))
-
-	var c compactor
-	for range 2 {
-		c.last = time.Time{}
-		c.step(s)
-	}
-	if c.done.IsZero() {
-		t.Fatal("nothing was compacted")
-	}
-	must.Succeed(t, s.probe(ctx))
-	_, err = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev(), Physical: true}) // waits for the first too
-	must.Succeed(t, err)
-	if e, err := s.Get(ctx, "k"); err != nil || string(e.Value) != "new" {
-		t.Errorf("k = %q, %v", e.Value, err)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"example.org/wick/internal/store/replica"
 )
 
 // noteGone brings the roll call's verdicts into what is known of each tenure.
@@ -39,10 +39,10 @@ func (k *keeper) takeOver(ctx context.Context, tab *table, silent []string) erro
 	for _, name := range silent {
 		delete(load, name)
 	}
-	var ops []*pb.RequestOp
+	var ops []replica.Op
 	for _, name := range silent {
 		fence := []byte(fenceSpace + name)
-		then := []*pb.RequestOp{deleteOp(fence, nil)}
+		then := []replica.Op{deleteOp(fence)}
 		for i, owner := range tab.owners {
 			if owner == name && len(load) > 0 {
 				heir := lightest(load)
@@ -53,7 +53,7 @@ func (k *keeper) takeOver(ctx context.Context, tab *table, silent []string) erro
 		ops = append(ops, ifUnchanged(fence, tab.fences[name], then...))
 	}
 	s := k.tenure.store
-	return s.persist(ctx, func(ctx context.Context) error { return s.write(ctx, ops...) })
+	return s.replica.Persist(ctx, func(ctx context.Context) error { return s.replica.Write(ctx, ops...) })
 }
 
 // countTakeovers reports each silent tenure that has ended since the last round, whoever ended it.
@@ -70,11 +70,11 @@ func (k *keeper) countTakeovers(tab *table) {
 }
 
 // endEarlierTenures frees the shards that this node had before it was restarted or cut off.
-func (k *keeper) endEarlierTenures() (ops []*pb.RequestOp) {
+func (k *keeper) endEarlierTenures() (ops []replica.Op) {
 	for name, f := range k.fences {
 		if name != k.tenure.name && addressOf(name) == k.tenure.store.cfg.Address {
 			fence := []byte(fenceSpace + name)
-			ops = append(ops, ifUnchanged(fence, f.revision, deleteOp(fence, nil)))
+			ops = append(ops, ifUnchanged(fence, f.revision, deleteOp(fence)))
 		}
 	}
 	return ops

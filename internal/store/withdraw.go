@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"example.org/wick/internal/store/replica"
 )
 
 // A node can be well in its cluster and still be of no use to its sessions, for instance if it
@@ -70,7 +70,7 @@ func (s *Store) Withdrawn() string {
 // examine finds out how this node is, and has the next group tell the others.
 func (k *keeper) examine(tab *table) {
 	s := k.tenure.store
-	trouble := k.diskTrouble(s.diskFree.Load())
+	trouble := k.diskTrouble(s.replica.DiskFree())
 	if k.handler.Trouble != nil {
 		if other := k.handler.Trouble(); other.Grade > trouble.Grade {
 			trouble = other
@@ -94,11 +94,11 @@ func (k *keeper) examine(tab *table) {
 // diskTrouble grades the room on this node's own disk, by the limits of [Store.Full] and [Store.Brimming].
 func (k *keeper) diskTrouble(free int64) Trouble {
 	// etcd's log comes and goes in large files, so trouble ends only once there is room to spare.
-	const spare = diskReserve / 2
+	const spare = replica.DiskReserve / 2
 	switch {
-	case free < diskReserve, k.disk == Disabled && free < diskReserve+spare:
+	case free < replica.DiskReserve, k.disk == Disabled && free < replica.DiskReserve+spare:
 		k.disk = Disabled
-	case free < 2*diskReserve, k.disk != Well && free < 2*diskReserve+spare:
+	case free < 2*replica.DiskReserve, k.disk != Well && free < 2*replica.DiskReserve+spare:
 		k.disk = Impaired
 	default:
 		k.disk = Well
@@ -122,7 +122,7 @@ func (k *keeper) judge(now time.Time, tab *table, grade Grade) condition {
 }
 
 // withdraw deals all of this node's shards out to the others, if it is to have none.
-func (k *keeper) withdraw(tab *table) (ops []*pb.RequestOp) {
+func (k *keeper) withdraw(tab *table) (ops []replica.Op) {
 	load := tab.load()
 	if _, mayOwn := load[k.tenure.name]; mayOwn || len(load) == 0 {
 		return nil

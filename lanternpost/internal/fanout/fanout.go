@@ -25,7 +25,7 @@ const (
 )
 
 // None is a question or an answer that has nothing to say.
-type None struct{}
+type None = struct{}
 
 var probeMethod = intake.Method[None, None]("lanternpost.probe")
 

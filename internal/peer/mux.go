@@ -1,0 +1,104 @@
+package peer
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+)
+
+const (
+	// Path begins the path of every call. The method follows.
+	Path = "/wick/"
+	// codeHeader has the number of an error, whose text is the body.
+	codeHeader = "Wick-Error"
+)
+
+type (
+	handler       func(ctx context.Context, request []byte) ([]byte, error)
+	streamHandler func(ctx context.Context, w io.Writer, request io.Reader) error
+)
+
+// A Mux holds the methods that a node serves. They may be added while it runs.
+type Mux struct {
+	// Stopping, if set, reports that the node is stopping. Whatever fails then is [ErrNotReady].
+	Stopping func() bool
+
+	methods sync.Map // handlers and streamHandlers, by name
+}
+
+// Send is the [Send] to this node itself. Its errors have the shape that they have from another
+// node, so that code which works on one node works on many.
+func (mux *Mux) Send(ctx context.Context, method string, request []byte) ([]byte, error) {
+	found, _ := mux.methods.Load(method)
+	serve, ok := found.(handler)
+	if !ok {
+		return nil, &Error{NoMethod, "a node does not serve " + method + ": it is starting, or needs an upgrade"}
+	}
+	answer, err := serve(ctx, request)
+	switch {
+	case err != nil && mux.Stopping != nil && mux.Stopping():
+		return nil, ErrNotReady
+	case err != nil:
+		return nil, numbered(err)
+	case len(answer) > MaxBody:
+		return nil, ErrTooLarge
+	}
+	return answer, nil
+}
+
+// ServeHTTP answers a request whose path begins with [Path].
+func (mux *Mux) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	method := req.URL.Path[len(Path):]
+	found, _ := mux.methods.Load(method)
+	if serve, ok := found.(streamHandler); ok {
+		serveStream(w, req, serve)
+		return
+	}
+	if req.ContentLength < 0 || req.ContentLength > MaxBody {
+		refuse(w, ErrTooLarge)
+		return
+	}
+	request := make([]byte, req.ContentLength)
+	if _, err := io.ReadFull(req.Body, request); err != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	answer, err := mux.Send(req.Context(), method, request)
+	if err != nil {
+		refuse(w, err)
+		return
+	}
+	w.Write(answer)
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	e := numbered(err)
+	w.Header().Set(codeHeader, strconv.Itoa(int(e.Code)))
+	w.WriteHeader(http.StatusConflict)
+	io.WriteString(w, e.Text)
+}
+
+func serveStream(w http.ResponseWriter, req *http.Request, serve streamHandler) {
+	out := &streamWriter{w: w}
+	err := serve(req.Context(), out, req.Body)
+	if err != nil && !out.begun {
+		refuse(w, err)
+	}
+}
+
+// A streamWriter sends each write at once.
+type streamWriter struct {
+	w     http.ResponseWriter
+	begun bool
+}
+
+func (s *streamWriter) Write(b []byte) (int, error) {
+	s.begun = true
+	n, err := s.w.Write(b)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(s.w).Flush()
+}

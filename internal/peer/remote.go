@@ -1,0 +1,165 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// This file carries requests from outside a cluster to whichever of its nodes is alive. They come
+// from the service's other cells, and from the operator.
+
+const (
+	// pingEvery is how long a request waits before its node is asked for a sign of life, and how long such a sign counts.
+	pingEvery = 200 * time.Millisecond
+	// pingTimeout is how long the node then has. A slow request to a live node is never repeated
+	// elsewhere, since that would add to the load that made it slow.
+	pingTimeout = 500 * time.Millisecond
+	// suspectFor is how long a node that gave no sign is asked last.
+	suspectFor = 5 * time.Second
+)
+
+var (
+	// ErrSilent means that none of a cluster's nodes answered.
+	ErrSilent = errors.New("no node of the cell answered")
+
+	errNoAddress = errors.New("none has a known cluster address")
+)
+
+// Ping asks for a sign of life. It fails at a node that is cut off from its cluster, which would keep a request waiting.
+const Ping Method[None, None] = "wick.ping/1"
+
+// A Remote sends requests to whichever of a cell's nodes is alive.
+type Remote struct {
+	peers *Client
+
+	mu    sync.Mutex
+	pings map[string]*ping // the last to each address
+}
+
+// A ping asks a node for a sign of life, on behalf of every request that waits for it.
+type ping struct {
+	done   chan struct{}
+	ended  time.Time // zero until done; guarded by the Remote's lock
+	failed bool
+}
+
+// NewRemote takes a client that has the cell's key.
+func NewRemote(peers *Client) *Remote { return &Remote{peers: peers, pings: map[string]*ping{}} }
+
+// Close releases the connections.
+func (r *Remote) Close() { r.peers.Close() }
+
+type outcome struct {
+	answer []byte
+	err    error
+}
+
+// Any returns a Send that tries the nodes in turn, and returns the first answer. It goes on to the next
+// node when one fails or shows no sign of life, so a request may be served more than once. An error
+// that is not a node's own answer wraps ErrSilent.
+func (r *Remote) Any(addresses []string) Send {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		return r.send(ctx, addresses, method, request)
+	}
+}
+
+func (r *Remote) send(ctx context.Context, addresses []string, method string, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	untried := r.suspectsLast(addresses)
+	outcomes := make(chan outcome, len(untried))
+	givenUp := make(chan struct{}, len(untried)+1) // one for each node that need not be waited for alone
+	givenUp <- struct{}{}
+	why := errNoAddress
+	for unanswered := len(untried); unanswered > 0; {
+		select {
+		case <-givenUp:
+			if len(untried) > 0 {
+				go r.try(ctx, untried[0], method, request, outcomes, givenUp)
+				untried = untried[1:]
+			}
+		case o := <-outcomes:
+			if Settled(o.err) {
+				return o.answer, o.err
+			}
+			why = o.err
+			unanswered--
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrSilent, ctx.Err())
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrSilent, ctx.Err())
+	}
+	return nil, fmt.Errorf("%w: %v", ErrSilent, why) // not wrapped, or its number would pass for this node's
+}
+
+// try asks one node. It sends one outcome, and signals givenUp at most once.
+func (r *Remote) try(ctx context.Context, address, method string, request []byte, outcomes chan<- outcome, givenUp chan<- struct{}) {
+	giveUp := sync.OnceFunc(func() { givenUp <- struct{}{} })
+	watch := time.AfterFunc(pingEvery, func() {
+		r.awaitSilence(ctx, address)
+		giveUp()
+	})
+	defer watch.Stop()
+	answer, err := r.peers.Shared(address)(ctx, method, request)
+	outcomes <- outcome{answer, err}
+	if !Settled(err) {
+		giveUp()
+	}
+}
+
+// awaitSilence returns when a ping fails, or ctx ends.
+func (r *Remote) awaitSilence(ctx context.Context, address string) {
+	for ctx.Err() == nil {
+		p := r.ping(address)
+		<-p.done
+		if p.failed {
+			return
+		}
+		time.Sleep(pingEvery)
+	}
+}
+
+// ping returns the ping that is under way or has just ended, or else starts one.
+func (r *Remote) ping(address string) *ping {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.pings[address]
+	if p != nil && (p.ended.IsZero() || time.Since(p.ended) < pingEvery) {
+		return p
+	}
+	p = &ping{done: make(chan struct{}), failed: p != nil && p.failed}
+	r.pings[address] = p
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+		defer cancel()
+		_, err := Ping.Ask(ctx, r.peers.Shared(address), None{})
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		p.failed = err != nil
+		p.ended = time.Now()
+		close(p.done)
+	}()
+	return p
+}
+
+// suspectsLast keeps the order, but for nodes that have lately failed a ping.
+func (r *Remote) suspectsLast(addresses []string) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var trusted, suspects []string
+	for _, address := range addresses {
+		p := r.pings[address]
+		if p != nil && p.failed && (p.ended.IsZero() || time.Since(p.ended) < suspectFor) {
+			suspects = append(suspects, address)
+		} else {
+			trusted = append(trusted, address)
+		}
+	}
+	return slices.Concat(trusted, suspects)
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// If every disk at hand is from before some node was invited, and no list of peers
+// names it, then only that node can tell the others that it exists. It does, by
+// calling them. This file listens for such calls: before a cold start, to prevent
+// two histories, and afterwards, to stop if it was too late.
+
+const (
+	// listenBriefly is long enough to hear from a node that is up: it calls every pollEvery.
+	listenBriefly = 3 * pollEvery
+	// listenAtMost gives a node that is slower to boot the time to call.
+	listenAtMost = 30 * time.Second
+	// Disks that have been idle for longer than staleAfter may be snapshots that were put back.
+	staleAfter = 10 * time.Minute
+
+	// stampFile holds the time at which the node last followed a leader. It only
+	// ever decides how long to listen, so a wrong clock can do no other harm.
+	stampFile  = "last-served"
+	stampEvery = time.Second
+	// A stamp that the file system changed more than stampSlack after its time is a copy.
+	stampSlack = 2 * time.Second
+)
+
+// callers is a set of addresses from which nodes with data have called.
+type callers struct {
+	mu        sync.Mutex
+	addresses map[string]bool
+}
+
+func (c *callers) add(address string) {
+	if address == "" {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.addresses == nil {
+		c.addresses = map[string]bool{}
+	}
+	c.addresses[address] = true
+}
+
+func (c *callers) list() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Sorted(maps.Keys(c.addresses))
+}
+
+func (c *callers) take() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	addresses := slices.Collect(maps.Keys(c.addresses))
+	clear(c.addresses)
+	return addresses
+}
+
+// serveRaft passes a request to etcd. One that comes before etcd runs counts as a call.
+func (s *Replica) serveRaft(w http.ResponseWriter, r *http.Request) {
+	from := peerAddress(r.Header.Values("X-PeerURLs"))
+	raft := s.raft.Load()
+	if raft == nil {
+		s.callers.add(from)
+		http.Error(w, errNotStarted.Text, http.StatusServiceUnavailable)
+		return
+	}
+	// The leader of another history would write over this one.
+	if _, known := s.memberAt(from); !known && from != "" {
+		if err := s.compareWith(from); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
+	(*raft).ServeHTTP(w, r)
+}
+
+// listenFor returns how long to listen for callers before a cold start. Disks that
+// were all in use a moment ago need no delay. If one is in doubt, the delay is as
+// long as the freshest has been idle: the time in which a node could have joined.
+func listenFor(cluster uint64, reports map[string]report) time.Duration {
+	idle := staleAfter
+	doubt := false
+	for _, r := range reports {
+		if r.Cluster != cluster || r.Copied {
+			doubt = true
+		}
+		if r.Cluster == cluster {
+			idle = min(idle, r.Idle)
+		}
+	}
+	if !doubt && idle < staleAfter {
+		return listenBriefly
+	}
+	return min(max(idle, listenBriefly), listenAtMost)
+}
+
+func stampPath(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), stampFile) }
+
+// readStamp returns how long the disk has been idle, and whether its files are copies.
+func readStamp(dir string) (idle time.Duration, copied bool) {
+	text, err := os.ReadFile(stampPath(dir))
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, false // it is new
+	}
+	at, err := time.Parse(time.RFC3339, string(text))
+	if err != nil || time.Since(at) < 0 {
+		return staleAfter, false
+	}
+	return time.Since(at), changedAt(stampPath(dir)).Sub(at) > stampSlack
+}
+
+// writeStamp does not sync. A stamp that is lost or late costs only some listening.
+func writeStamp(dir string) {
+	f, err := os.OpenFile(stampPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	f.WriteString(time.Now().UTC().Format(time.RFC3339)) // always of the same length
+}
+
+func (s *Replica) keepStamping() {
+	for s.ctx.Err() == nil {
+		if s.etcd.Lead() != 0 {
+			writeStamp(s.cfg.Dir)
+		}
+		s.sleep(s.ctx, stampEvery)
+	}
+}
+
+func (s *Replica) keepCheckingCallers() {
+	for s.sleep(s.ctx, pollEvery) == nil {
+		for _, address := range s.callers.take() {
+			s.compareWith(address) // if it cannot be asked now, it will call again
+		}
+	}
+}
+
+// compareWith stops this node if the one at address holds writes that this one's
+// history lacks. To go on would be to deny them, and to pile more on the wrong history.
+func (s *Replica) compareWith(address string) error {
+	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
+	defer cancel()
+	other, err := reportMethod.Ask(ctx, s.peers.Apart(address), caller{})
+	if err != nil {
+		return err
+	}
+	self, err := s.ownReport()
+	if err != nil {
+		return err
+	}
+	var waiting string
+	switch {
+	case other.Cluster == self.Cluster:
+		waiting = forkIn([]report{self, other})
+	case other.supersedes(self):
+		waiting = supersededBy(other)
+	}
+	if waiting == "" {
+		return nil
+	}
+	s.cfg.Log.Error("stopping", "waiting_for", waiting)
+	s.stop()
+	return ErrStopped
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// leaderlessFor is how long a node that is behind waits for the others to elect
+// a leader without it: two elections, at their slowest.
+const leaderlessFor = 2 * 2 * electionTicks * tickEvery
+
+var errLeaderless = errors.New("the leader was lost before this node had caught up")
+
+// A floor is a place in the log that the others committed after a node came
+// back. Below it, the node is behind. The zero floor holds nothing back.
+type floor struct{ Term, Index uint64 }
+
+func (f floor) above(etcd *etcdserver.EtcdServer) bool { return etcd.CommittedIndex() < f.Index }
+
+// A bar is what a candidate must clear to get the vote of a node that made a cold start.
+type bar struct {
+	Log  position // its log must end no earlier: this was the most advanced of all
+	Term uint64   // its term must be later: up to this one, the disk may have forgotten a vote
+}
+
+// An abstainer is etcd's raft node, kept out of elections while it is behind.
+// It still takes the log from a leader.
+type abstainer struct {
+	raft.Node
+	etcd  *etcdserver.EtcdServer
+	log   *raft.MemoryStorage
+	floor floor // of an admission
+	bar   bar   // of a cold start
+}
+
+// abstain puts an abstainer in front of the raft node of an etcd that has not started.
+func abstain(etcd *etcdserver.EtcdServer, f floor, b bar) (abstainer, error) {
+	v := field(etcd, "r", "Node")
+	log := field(etcd, "r", "raftStorage")
+	if !v.CanAddr() || v.Type() != reflect.TypeFor[raft.Node]() || !log.IsValid() || log.Type() != reflect.TypeFor[*raft.MemoryStorage]() {
+		return abstainer{}, errOtherEtcd
+	}
+	node := (*raft.Node)(v.Addr().UnsafePointer())
+	a := abstainer{Node: *node, etcd: etcd, log: (*raft.MemoryStorage)(log.UnsafePointer()), floor: f, bar: b}
+	*node = a
+	return a, nil
+}
+
+// last returns where this node's log ends.
+func (a abstainer) last() position {
+	for {
+		index, _ := a.log.LastIndex()  // never fails
+		term, err := a.log.Term(index) // fails if the log was cut in between
+		if err == nil {
+			return position{term, index}
+		}
+	}
+}
+
+func (a abstainer) behind() bool { return a.floor.above(a.etcd) || a.last().before(a.bar.Log) }
+
+// Tick stops raft's clock, so that the node does not stand for election.
+func (a abstainer) Tick() {
+	if !a.behind() {
+		a.Node.Tick()
+	}
+}
+
+// Step drops the requests to vote or to stand that this node must not grant.
+func (a abstainer) Step(ctx context.Context, m *raftpb.Message) error {
+	belowFloor := a.floor.above(a.etcd)
+	// A leader from before the floor's term counts on what the disk forgot.
+	if belowFloor && m.GetTerm() < a.floor.Term {
+		return nil
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		candidate := position{m.GetLogTerm(), m.GetIndex()}
+		// A pre-vote binds nobody, and its refusal tells the candidate of the later term.
+		votedPerhaps := m.GetType() == raftpb.MsgVote && m.GetTerm() <= a.bar.Term
+		if belowFloor || candidate.before(a.bar.Log) || votedPerhaps {
+			return nil
+		}
+		if a.behind() {
+			// Raft ignores candidates for some ticks after it has heard a leader, and this node's ticks are stopped.
+			if err := a.Node.ForgetLeader(ctx); err != nil {
+				return err
+			}
+		}
+	case raftpb.MsgTimeoutNow:
+		if a.behind() {
+			return nil
+		}
+	}
+	return a.Node.Step(ctx, m)
+}
+
+// awaitLog returns once this node is no longer behind, or with errLeaderless
+// if there is nobody left to catch up from.
+func (s *Replica) awaitLog(ctx context.Context) error {
+	for hoped := time.Now(); s.voter.behind(); {
+		if time.Since(hoped) > leaderlessFor {
+			return errLeaderless
+		}
+		if err := s.sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+		// With its clock stopped, raft would not notice that the leader is gone.
+		if s.voter.behind() && slices.ContainsFunc(copiesOf(s.Era(), s.survey(ctx)), s.mayCatchUpFrom) {
+			hoped = time.Now()
+		}
+	}
+	return nil
+}
+
+// mayCatchUpFrom reports whether a node leads, or could with this node's vote.
+func (s *Replica) mayCatchUpFrom(r report) bool {
+	return r.Leader || s.coldStart() && r.Damage == "" && !r.Last.before(s.bar.Log)
+}
+
+func (s *Replica) coldStart() bool { return s.bar != bar{} }
+
+// awaitReady returns once a write of etcd's own has come back through the log.
+func (s *Replica) awaitReady(ctx context.Context) error {
+	for {
+		select {
+		case <-s.etcd.ReadyNotify():
+			return nil
+		case <-time.After(complainEvery):
+			s.cfg.Log.Warn("not serving yet", "waiting_for", s.standing.Load().Waiting)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.ctx.Done():
+			return ErrStopped
+		}
+	}
+}
+
+// catchUp returns once this node has applied all that was committed before it
+// started, and has a vote.
+func (s *Replica) catchUp(ctx context.Context) error {
+	if err := s.awaitLog(ctx); err != nil {
+		return err
+	}
+	if err := s.awaitReady(ctx); err != nil {
+		return err
+	}
+	if s.coldStart() {
+		if err := s.Persist(ctx, s.mark); err != nil {
+			return err
+		}
+	}
+	return s.Persist(ctx, s.takeSeat)
+}
+
+// takeSeat makes this node a voter at its own address, if it is not one already.
+func (s *Replica) takeSeat(ctx context.Context) error {
+	if err := s.etcd.LinearizableReadNotify(ctx); err != nil {
+		return err
+	}
+	id := s.etcd.MemberID()
+	m := s.etcd.Cluster().Member(id)
+	if m == nil {
+		return ErrStopped
+	}
+	if m.IsLearner {
+		if _, err := s.etcd.PromoteMember(ctx, uint64(id)); err != nil {
+			return err
+		}
+	}
+	if former := peerAddress(m.PeerURLs); former != s.cfg.Address {
+		if err := s.write(ctx, s.rollOp(former, removed)); err != nil {
+			return err
+		}
+		if _, err := s.etcd.UpdateMember(ctx, etcdMember(uint64(id), s.cfg.Address, false)); err != nil {
+			return err
+		}
+	}
+	if s.statusOf(s.cfg.Address) == awaited {
+		return s.write(ctx, s.rollOp(s.cfg.Address, invited))
+	}
+	return nil
+}
+
+// awaitRestore returns once all the nodes of a restored cluster have a vote.
+// Until then, a majority is fewer disks than its operator counts on.
+func (s *Replica) awaitRestore(ctx context.Context) error {
+	for {
+		self, err := s.ownReport()
+		if err != nil {
+			return err
+		}
+		missing := self.stillAwaited()
+		if len(missing) == 0 {
+			return nil
+		}
+		waiting := strings.Join(missing, " and ") + " to copy the restored spool"
+		if waiting != self.Waiting {
+			s.cfg.Log.Warn("not serving yet", "waiting_for", waiting)
+			s.stand(true, waiting)
+		}
+		if err := s.sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+}

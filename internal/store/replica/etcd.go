@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"reflect"
+	"time"
+
+	"go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"example.org/wick/internal/peer"
+)
+
+const (
+	// A leader that stalls is replaced in half a second to a second. For one that is gone, see replaceLeader.
+	tickEvery     = 50 * time.Millisecond
+	electionTicks = 10
+	// flushEvery is how often etcd brings its database up to date with its log, which is what makes a
+	// commit durable. Nothing is applied meanwhile, so rarer flushes cost less and stall for longer.
+	flushEvery = 200 * time.Millisecond
+	// logEntries are kept in memory for a follower that lags: a dozen seconds'
+	// worth. One that lags more is sent the whole spool.
+	logEntries = 2000
+	// tryFor is how long a request may go unanswered under one leader before it
+	// is taken for lost. It may only be slow, and a second copy would slow it
+	// further, so that doubles up to maxTryFor. retryEvery separates the tries.
+	tryFor     = time.Second
+	maxTryFor  = 8 * time.Second
+	retryEvery = 20 * time.Millisecond
+)
+
+var errOtherEtcd = errors.New("this version of etcd cannot be embedded: build with the one in go.mod")
+
+// startEtcd runs etcd on the disk as it is. With alone, it drops the other members.
+func (s *Replica) startEtcd(alone bool) error {
+	log := etcdLogger(s.cfg.Log)
+	kept := uint64(logEntries)
+	if alone {
+		kept = logEntries / 20 // there is no follower, and a restore's entries are a megabyte each
+	}
+	etcd, err := etcdserver.NewServer(config.ServerConfig{
+		Name:                        s.cfg.Address,
+		PeerURLs:                    types.URLs{*peerURL(s.cfg.Address)},
+		DataDir:                     s.cfg.Dir,
+		ForceNewCluster:             alone,
+		TickMs:                      uint(tickEvery.Milliseconds()),
+		ElectionTicks:               electionTicks,
+		InitialElectionTickAdvance:  true,
+		PreVote:                     true,
+		SnapshotCount:               kept,
+		SnapshotCatchUpEntries:      kept,
+		MaxSnapFiles:                2,
+		MaxWALFiles:                 2,
+		MaxLearners:                 maxMembers,
+		MaxRequestBytes:             MaxCommit + MaxGroup + 1<<16,
+		BackendFreelistType:         bbolt.FreelistMapType,
+		BackendBatchInterval:        flushEvery,
+		CompactionSleepInterval:     compactPause,
+		QuotaBackendBytes:           -1, // etcd's quota would stop the fences, and so all deleting; see Room
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+		DowngradeCheckTime:          time.Hour,
+		V2Deprecation:               config.V2DeprDefault,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(s.cfg.Address, log),
+		Logger:                      log,
+	})
+	if err != nil {
+		return fmt.Errorf("starting etcd in %s: %w", s.cfg.Dir, err)
+	}
+	// In this order, because messages come in as soon as etcd has a network.
+	s.voter, err = abstain(etcd, s.floor, s.bar)
+	if err == nil {
+		err = carry(etcd, s.peers)
+	}
+	if err != nil {
+		etcd.Cleanup()
+		return err
+	}
+	etcd.Start()
+	s.etcd = etcd
+	s.raft.Store(new(etcdhttp.NewPeerHandler(log, etcd)))
+	s.wg.Go(func() {
+		<-etcd.StoppingNotify()
+		s.stop()
+	})
+	return nil
+}
+
+func (s *Replica) leading() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
+// peerURL is a member's URL as etcd knows it. Nothing can listen on port zero,
+// so the only way to that member is through carry, which reads the user part.
+func peerURL(address string) *url.URL {
+	return &url.URL{Scheme: "http", User: url.User(address), Host: "127.0.0.1:0"}
+}
+
+func peerAddress(urls []string) string {
+	for _, text := range urls {
+		if u, err := url.Parse(text); err == nil {
+			return u.User.Username()
+		}
+	}
+	return ""
+}
+
+// carry makes etcd send everything through p. etcd has no setting for a dialer,
+// and wants its TLS keys in files, so this reaches its three HTTP clients by name.
+func carry(etcd *etcdserver.EtcdServer, p *peer.Client) error {
+	for _, client := range []struct {
+		via  *http.Transport
+		path []string
+	}{
+		{p.Messages, []string{"peerRt"}},
+		{p.Messages, []string{"r", "transport", "pipelineRt"}},
+		{p.Streams, []string{"r", "transport", "streamRt"}},
+	} {
+		v := field(etcd, client.path...)
+		if v.Kind() != reflect.Interface || v.IsNil() || v.Elem().Type() != reflect.TypeFor[*http.Transport]() {
+			return errOtherEtcd
+		}
+		(*http.Transport)(v.Elem().UnsafePointer()).RegisterProtocol("http", redirect{client.via})
+	}
+	return nil
+}
+
+// field follows a path of names into etcd's unexported fields, as far as they exist.
+func field(etcd *etcdserver.EtcdServer, path ...string) reflect.Value {
+	v := reflect.ValueOf(etcd)
+	for _, name := range path {
+		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
+			v = v.Elem()
+		}
+		if v.Kind() == reflect.Struct {
+			v = v.FieldByName(name)
+		}
+	}
+	return v
+}
+
+// redirect sends a request for a peerURL to the address in it.
+type redirect struct{ via *http.Transport }
+
+func (r redirect) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	req.URL.Scheme, req.URL.Host, req.URL.User = "https", req.URL.User.Username(), nil
+	return r.via.RoundTrip(req)
+}
+
+// Persist repeats try until it succeeds or ctx ends. A try that failed may still
+// take effect later. Raft drops requests silently when the leader changes, so
+// that ends a try at once.
+func (s *Replica) Persist(ctx context.Context, try func(context.Context) error) error {
+	for patience := tryFor; ctx.Err() == nil && s.ctx.Err() == nil; {
+		tryCtx, cancel := context.WithTimeout(ctx, patience)
+		changed := s.etcd.LeaderChangedNotify()
+		go func() {
+			select {
+			case <-changed:
+				cancel()
+			case <-tryCtx.Done():
+			}
+		}()
+		err := try(tryCtx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if tryCtx.Err() == context.DeadlineExceeded {
+			patience = min(2*patience, maxTryFor)
+		}
+		select {
+		case <-changed:
+		default:
+			s.sleep(ctx, retryEvery)
+		}
+	}
+	if ctx.Err() == nil {
+		return ErrStopped
+	}
+	return noMajority(ctx)
+}
+
+func noMajority(ctx context.Context) error {
+	return fmt.Errorf("no majority of the cluster answered: %w", ctx.Err())
+}
+
+// write makes one try at saving ops, with no fence.
+func (s *Replica) write(ctx context.Context, ops ...*pb.RequestOp) error {
+	_, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: ops})
+	return err
+}
+
+func (s *Replica) sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return ErrStopped
+	}
+}
+
+// etcdLogger passes on only what stops etcd, such as a disk that fails to sync,
+// unless the log is set to debug. The rest is mostly about peers that are down.
+func etcdLogger(log *slog.Logger) *zap.Logger {
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
+	grave := zapcore.NewCore(encoder, logWriter{log, slog.LevelError}, zapcore.DPanicLevel)
+	if !log.Enabled(context.Background(), slog.LevelDebug) {
+		return zap.New(grave)
+	}
+	return zap.New(zapcore.NewTee(grave, zapcore.NewCore(encoder, logWriter{log, slog.LevelDebug}, zapcore.InfoLevel)))
+}
+
+type logWriter struct {
+	log   *slog.Logger
+	level slog.Level
+}
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.log.Log(context.Background(), w.level, "etcd: "+string(bytes.TrimSpace(line)))
+	return len(line), nil
+}
+
+func (logWriter) Sync() error { return nil }

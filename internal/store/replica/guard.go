@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// Raft trusts a member to remember what it acknowledged. A disk that was emptied
+// or put back breaks that trust, and an old disk can look just like a good one.
+// So at every start the guard treats this node's disk as possibly old, and lets
+// etcd run only in one of two ways:
+//
+//  1. Admission. A majority works without this node. It changes leader and commits
+//     a write, after which it holds all that this node ever acknowledged, and expects
+//     nothing of it. See admit. This node has no vote until it has that write;
+//     if the leader is lost before then, it stops etcd and begins again.
+//  2. A cold start. There is no leader, and every node that might hold a write has
+//     shown its log. This node then votes, even for itself, only for a log as advanced
+//     as the best of those, which holds every commit that survives anywhere.
+//
+// An empty or damaged disk never runs under its old ID. Its data is set aside, and
+// it joins anew, without a vote until it has caught up.
+//
+// The rules are in rules.go, and model/guard.pml checks them.
+
+const (
+	// pollEvery is how often a waiting node asks the others, for up to pollTimeout.
+	pollEvery   = 100 * time.Millisecond
+	pollTimeout = time.Second
+	// admitTimeout covers a change of leader and a few writes.
+	admitTimeout = 10 * time.Second
+	// electionPatience is how long an operator's command waits for a leader. An operator
+	// changes members just when one has died, and the dead one may have led.
+	electionPatience = 6 * time.Second
+	// complainEvery spaces the log's lines about one wait.
+	complainEvery = 10 * time.Second
+)
+
+// guard returns once etcd may start on the disk, which it may have replaced.
+func (s *Replica) guard(ctx context.Context) error {
+	disk := *s.standing.Load()
+	for _, m := range disk.Members {
+		if m.ID == disk.ID && m.Address != disk.Address {
+			return fmt.Errorf("the data in %s belongs to the node at %s: to move a node, use `wick cluster replace`", s.cfg.Dir, m.Address)
+		}
+	}
+	if err := s.checkNotAlone(disk); err != nil {
+		return err
+	}
+	began := time.Now()
+	var complained time.Time
+	for {
+		if err := s.takeRefill(ctx); err != nil {
+			return err
+		}
+		waiting, err := s.tryToStart(ctx, time.Since(began))
+		if err != nil {
+			return err
+		}
+		if waiting == "" {
+			s.stand(true, "its copy of the spool to catch up")
+			return nil
+		}
+		if waiting != s.standing.Load().Waiting || time.Since(complained) > complainEvery {
+			s.cfg.Log.Warn("not serving yet", "waiting_for", waiting)
+			complained = time.Now()
+		}
+		s.stand(false, waiting)
+		if err := s.sleep(ctx, pollEvery); err != nil {
+			return fmt.Errorf("%w while waiting for %s", err, waiting)
+		}
+	}
+}
+
+// checkNotAlone fails if this node needs a copy of the spool, and knows nobody to ask.
+func (s *Replica) checkNotAlone(disk report) error {
+	another := func(address string) bool { return address != disk.Address }
+	switch {
+	case slices.ContainsFunc(s.cfg.Peers, another) || slices.ContainsFunc(disk.named(), another):
+		return nil
+	case disk.Damage != "":
+		return fmt.Errorf("the data in %s is damaged (%s): keep it. If the cluster has other nodes, list them in peers; if not, see `wick cluster salvage`", s.cfg.Dir, disk.Damage)
+	case disk.ID == 0:
+		return ErrNoCluster
+	}
+	return nil
+}
+
+// tryToStart asks the others once, and returns what to wait for, if anything.
+func (s *Replica) tryToStart(ctx context.Context, listened time.Duration) (waiting string, err error) {
+	reports := s.survey(ctx)
+	self := reports[s.cfg.Address]
+	leader, waiting := decide(self, reports)
+	if waiting != "" {
+		return waiting, nil
+	}
+	if leader != "" {
+		return s.askAdmission(ctx, reports[leader], self)
+	}
+	if self.Address != "" && listened < listenFor(self.Cluster, reports) {
+		return "any node that joined after these disks were written to call", nil
+	}
+	s.bar = barOf(copiesOf(self.Cluster, reports))
+	if self.Term < s.bar.Term {
+		// Or it might stand in a term in which it has voted for another.
+		return "", raiseTerm(datadir.ToWALDir(s.cfg.Dir), s.bar.Term)
+	}
+	return "", nil
+}
+
+func (s *Replica) askAdmission(ctx context.Context, leader, self report) (waiting string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
+	who := applicant{Address: self.Address, Cluster: leader.Cluster}
+	if self.Damage == "" {
+		who.ID = self.ID
+	}
+	as, err := admitMethod.Ask(ctx, s.peers.Apart(leader.Address), who)
+	if err != nil {
+		return fmt.Sprintf("%s to admit this node: %v", leader.Address, err), nil
+	}
+	if as.ID == self.ID {
+		s.floor = as.Floor
+		return "", nil
+	}
+	s.cfg.Log.Warn("joining as a new member, to copy the spool from the others")
+	if self.ID != 0 && self.Damage == "" && self.Last == (position{}) {
+		// It was never sent anything. A node that keeps failing to join must not fill its disk with these.
+		if err := os.RemoveAll(datadir.ToMemberDir(s.cfg.Dir)); err != nil {
+			return "", err
+		}
+	}
+	if err := layDisk(s.cfg, as.Cluster, as.ID, nil); err != nil {
+		return "", fmt.Errorf("making room for a new copy of the spool in %s: %w", s.cfg.Dir, err)
+	}
+	disk, err := readDisk(s.cfg)
+	s.standing.Store(&disk)
+	return "", err
+}

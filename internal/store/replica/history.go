@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"crypto/cipher"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// The keys in which the cluster records its own past, for the guard.
+const (
+	historySpace  = "m/"
+	rollSpace     = historySpace + "r/" // by address: a status
+	markSpace     = historySpace + "m/" // by a random name: nothing
+	ancestorSpace = historySpace + "a/" // by the ID of a cluster that this one was restored from: nothing
+)
+
+// keptMarks bounds the size of a report. A cold start makes one for each node.
+const keptMarks = 100
+
+// A status is what the cluster expects of an address. It is recorded before the
+// node there can join, so a disk that lacks the member still knows the address.
+type status string
+
+const (
+	invited status = "invited" // may join, or has
+	awaited status = "awaited" // invited by a restore, which is not over until it has joined
+	removed status = "removed" // holds nothing that the others lack
+)
+
+// A history is what one copy of the spool knows of the cluster's past.
+type history struct {
+	Revision int64 // of the copy
+	Roll     map[string]status
+	// Marks has the revision of each recent cold start, by a random name. Copies
+	// can part ways only at a cold start, so if they have, their marks differ.
+	Marks     map[string]int64
+	Ancestors map[string]bool
+}
+
+func newHistory() history {
+	return history{Roll: map[string]status{}, Marks: map[string]int64{}, Ancestors: map[string]bool{}}
+}
+
+// add takes in a record, if it is one of historySpace.
+func (h history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
+	if _, ok := suffix(kv, historySpace); !ok {
+		return nil
+	}
+	value, err := unseal(values, kv.Value, kv.Key)
+	if err != nil {
+		return err
+	}
+	if address, ok := suffix(kv, rollSpace); ok {
+		h.Roll[address] = status(value)
+	}
+	if name, ok := suffix(kv, markSpace); ok {
+		h.Marks[name] = kv.ModRevision
+	}
+	if cluster, ok := suffix(kv, ancestorSpace); ok {
+		h.Ancestors[cluster] = true
+	}
+	return nil
+}
+
+// lacksMarkOf reports whether h went past one of other's cold starts without it.
+func (h history) lacksMarkOf(other history) bool {
+	var forgottenBefore int64
+	if len(h.Marks) >= keptMarks {
+		forgottenBefore = slices.Min(slices.Collect(maps.Values(h.Marks)))
+	}
+	for name, revision := range other.Marks {
+		if forgottenBefore <= revision && revision <= h.Revision && h.Marks[name] != revision {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Replica) history() (history, error) {
+	h := newHistory()
+	kvs, revision, err := s.local(&pb.RangeRequest{Key: []byte(historySpace), RangeEnd: prefixEnd(historySpace)})
+	h.Revision = revision
+	for _, kv := range kvs {
+		err = cmp.Or(err, h.add(s.aead, kv))
+	}
+	return h, err
+}
+
+// statusOf returns nothing for an address that was never invited, and once the store has stopped.
+func (s *Replica) statusOf(address string) status {
+	h, _ := s.history()
+	return h.Roll[address]
+}
+
+func (s *Replica) rollOp(address string, is status) *pb.RequestOp {
+	return s.historyOp(rollSpace+address, string(is))
+}
+
+// historyOp seals its value like a caller's, so that one bad bit cannot pass for another history.
+func (s *Replica) historyOp(key, value string) *pb.RequestOp {
+	return putOp([]byte(key), seal(s.aead, []byte(value), []byte(key)))
+}
+
+// mark records a cold start, and drops the oldest marks.
+func (s *Replica) mark(ctx context.Context) error {
+	h, err := s.history()
+	if err != nil {
+		return err
+	}
+	ops := []*pb.RequestOp{s.historyOp(markSpace+rand.Text(), "")}
+	oldestFirst := slices.SortedFunc(maps.Keys(h.Marks), func(a, b string) int { return cmp.Compare(h.Marks[a], h.Marks[b]) })
+	excess := max(0, len(oldestFirst)-keptMarks)
+	for _, name := range oldestFirst[:excess] {
+		ops = append(ops, deleteOp([]byte(markSpace+name), nil))
+	}
+	return s.write(ctx, ops...)
+}
+
+// forget takes in the deletion of a key. Of the history, only marks are deleted.
+func (h history) forget(key []byte) {
+	if name, ok := strings.CutPrefix(string(key), markSpace); ok {
+		delete(h.Marks, name)
+	}
+}

@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"context"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+	"iter"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+// The parts of etcd's key space, beside historySpace.
+const (
+	dataSpace  = "d"  // the callers' keys
+	TableSpace = "c/" // who is alive, and who owns what
+	holdKey    = "h"  // a backup is reading old revisions
+	probeKey   = "p"  // written to show that a majority works
+)
+
+var errCorrupt = errors.New("a saved value does not decrypt, so this node's copy is damaged: restart the node, which then copies the spool from the others, if there are any")
+
+// A Change sets or deletes a key. All shards, and Swap, share one key space.
+type Change struct {
+	Key    string
+	Value  []byte
+	Delete bool
+	Prefix bool // with Delete: every key that starts with Key
+}
+
+// An Entry is a key's value.
+type Entry struct {
+	Key      string
+	Value    []byte // nil only if the key is absent, or deleted in a watch
+	Revision int64  // of its last change; zero if the key is absent
+}
+
+// newAEAD has nonces long enough to draw at random for ever. A counter would
+// repeat after a rollback.
+func newAEAD(cfg Config, purpose string) cipher.AEAD {
+	aead, _ := chacha20poly1305.NewX(cfg.derive(purpose)) // fails only for a key of another size
+	return aead
+}
+
+func seal(aead cipher.AEAD, plain, context []byte) []byte {
+	nonce := make([]byte, aead.NonceSize(), aead.NonceSize()+len(plain)+aead.Overhead())
+	rand.Read(nonce)
+	return aead.Seal(nonce, nonce, plain, context)
+}
+
+func unseal(aead cipher.AEAD, sealed, context []byte) ([]byte, error) {
+	n := aead.NonceSize()
+	if len(sealed) < n {
+		return nil, errCorrupt
+	}
+	plain, err := aead.Open([]byte{}, sealed[:n], sealed[n:], context)
+	if err != nil {
+		return nil, errCorrupt
+	}
+	return plain, nil
+}
+
+// Seal returns the write that makes a change. It binds the value to its key, so that values cannot be swapped on disk.
+func (s *Replica) Seal(c Change) Op {
+	key := []byte(dataSpace + c.Key)
+	if c.Delete {
+		return Op{Key: key, Delete: true, Prefix: c.Prefix}
+	}
+	return Op{Key: key, Value: seal(s.aead, c.Value, key)}
+}
+
+func (s *Replica) encode(c Change) *pb.RequestOp { return s.Seal(c).request() }
+
+// Size returns at least the bytes that the changes take in a write.
+func Size(changes []Change) (n int) {
+	const overhead = 64 // the nonce, the tag and etcd's framing
+	for _, c := range changes {
+		n += 2*len(c.Key) + len(c.Value) + overhead
+	}
+	return n
+}
+
+func (s *Replica) decode(kv *mvccpb.KeyValue) (Entry, error) {
+	value, err := unseal(s.aead, kv.Value, kv.Key)
+	return Entry{Key: string(kv.Key[len(dataSpace):]), Value: value, Revision: kv.ModRevision}, err
+}
+
+// Get returns the key's latest saved value. It waits for a majority.
+func (s *Replica) Get(ctx context.Context, key string) (Entry, error) {
+	entries, _, err := s.read(ctx, &pb.RangeRequest{Key: []byte(dataSpace + key)})
+	if len(entries) == 0 {
+		return Entry{Key: key}, err
+	}
+	return entries[0], nil
+}
+
+// Range returns, in order, the latest entries whose keys start with prefix and
+// sort later than after: at most limit of them, unless that is zero. It also
+// returns the revision that it read, for Watch. It waits for a majority.
+func (s *Replica) Range(ctx context.Context, prefix, after string, limit int) ([]Entry, int64, error) {
+	return s.read(ctx, rangeRequest(prefix, after, limit))
+}
+
+func rangeRequest(prefix, after string, limit int) *pb.RangeRequest {
+	from := prefix
+	if after != "" {
+		from = max(from, after+"\x00")
+	}
+	return &pb.RangeRequest{Key: []byte(dataSpace + from), RangeEnd: prefixEnd(dataSpace + prefix), Limit: int64(limit)}
+}
+
+func (s *Replica) read(ctx context.Context, req *pb.RangeRequest) ([]Entry, int64, error) {
+	if !req.Serializable {
+		if err := s.Persist(ctx, s.etcd.LinearizableReadNotify); err != nil {
+			return nil, 0, err
+		}
+	}
+	kvs, revision, err := s.local(req)
+	if err != nil {
+		return nil, 0, err
+	}
+	entries := make([]Entry, len(kvs))
+	for i, kv := range kvs {
+		if entries[i], err = s.decode(kv); err != nil {
+			return nil, 0, err
+		}
+	}
+	return entries, revision, nil
+}
+
+// local reads this node's copy as it stands.
+func (s *Replica) local(req *pb.RangeRequest) ([]*mvccpb.KeyValue, int64, error) {
+	s.readMu.RLock()
+	defer s.readMu.RUnlock()
+	if s.ctx.Err() != nil {
+		return nil, 0, ErrStopped
+	}
+	// Unlike etcd's Range, this neither counts the keys beyond the limit nor
+	// copies the buffer of recent writes.
+	tx := s.etcd.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
+	defer tx.End()
+	r, err := tx.Range(s.ctx, req.Key, req.RangeEnd, mvcc.RangeOptions{Limit: req.Limit, Rev: req.Revision})
+	if err != nil {
+		return nil, 0, err
+	}
+	return r.KVs, r.Rev, nil
+}
+
+// Watch yields every change under prefix that is later than the given revision,
+// in order. It ends with an error: ctx's, or ErrCompacted.
+func (s *Replica) Watch(ctx context.Context, prefix string, after int64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		stream := s.etcd.Watchable().NewWatchStream()
+		defer stream.Close()
+		_, err := stream.Watch(ctx, clientv3.AutoWatchID, []byte(dataSpace+prefix), prefixEnd(dataSpace+prefix), after+1)
+		for err == nil {
+			select {
+			case <-ctx.Done():
+				err = ctx.Err()
+			case <-s.ctx.Done():
+				err = ErrStopped
+			case r := <-stream.Chan():
+				if r.CompactRevision != 0 {
+					err = ErrCompacted
+				}
+				for _, ev := range r.Events {
+					e, err := s.decode(ev.Kv)
+					if ev.Type == mvccpb.DELETE {
+						err = nil
+					}
+					if !yield(e, err) || err != nil {
+						return
+					}
+				}
+			}
+		}
+		yield(Entry{}, err)
+	}
+}
+
+func prefixEnd(prefix string) []byte { return []byte(clientv3.GetPrefixRangeEnd(prefix)) }
+
+func suffix(kv *mvccpb.KeyValue, space string) (string, bool) {
+	return strings.CutPrefix(string(kv.Key), space)
+}
+
+func putOp(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func deleteOp(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}}
+}
+
+func getOp(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+}
+
+// ifUnchanged does ops only if key is still at the given revision.
+func ifUnchanged(key []byte, revision int64, ops ...*pb.RequestOp) *pb.RequestOp {
+	txn := &pb.TxnRequest{Compare: unchanged(key, revision), Success: ops}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
+}
+
+func unchanged(key []byte, revision int64) []*pb.Compare {
+	return []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
+}
+
+// found returns what a transaction's first operation, a getOp, read, if anything.
+func found(resp *pb.TxnResponse) *mvccpb.KeyValue {
+	if kvs := resp.Responses[0].GetResponseRange().Kvs; len(kvs) > 0 {
+		return kvs[0]
+	}
+	return nil
+}

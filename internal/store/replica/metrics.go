@@ -1,0 +1,19 @@
+package replica
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// Register adds the replica's metrics to r.
+func (s *Replica) Register(r prometheus.Registerer) {
+	gauge := func(name, help string, value func() int64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	r.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "wick_store_patience_seconds", Help: "How long another node may go unheard. It grows while signs of life come late.",
+		}, func() float64 { return s.signs.patience().Seconds() }),
+		gauge("wick_store_term", "Raft's term, which rises with each election.", func() int64 { return int64(s.etcd.Term()) }),
+		gauge("wick_store_spool_bytes", "Size of the spool, with its recent history.", s.used.Load),
+		gauge("wick_store_spool_cap_bytes", "Size at which uploads wait.", func() int64 { return s.cfg.Cap + s.exempt.Load() }),
+		gauge("wick_store_disk_free_bytes", "Room left on the spool's disk.", s.diskFree.Load),
+	)
+}

@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// This file is the guard's reasoning, with no clock, disk or network. The reports,
+// by address, are those of one survey, and include the deciding node's own.
+
+// decide returns the leader to ask for admission, or else what to wait for.
+// If it returns neither, this node may take part in a cold start.
+func decide(self report, reports map[string]report) (leader, waiting string) {
+	cluster := cmp.Or(self.Cluster, newestCluster(reports))
+	copies := copiesOf(cluster, reports)
+	if waiting := forkIn(copies); waiting != "" {
+		return "", waiting
+	}
+	chief := leaderOf(cluster, reports)
+	switch {
+	case chief.Address == "":
+		return "", awaitColdStart(self, copies, reports)
+	case self.ID == 0 || chief.supersedes(self):
+		return chief.Address, ""
+	case chief.Cluster != self.Cluster:
+		return "", twoClusters(self, chief)
+	case chief.Revision < self.Revision && self.Damage == "":
+		return "", chief.Address + " to get as far as this node's disk"
+	}
+	return chief.Address, ""
+}
+
+// forkIn says what to wait for if two copies have each saved what the other lacks.
+// That happens if a cold start left out a node, because no disk or file named it.
+func forkIn(copies []report) (waiting string) {
+	for _, without := range copies {
+		for _, with := range copies {
+			if without.Damage == "" && with.Damage == "" && without.lacksMarkOf(with.history) {
+				return fmt.Sprintf("an operator: %s started without the writes that %s holds, so each has some that the other lacks. "+
+					"Erase neither; see \"Two histories\" in docs/runbook.md", with.Address, without.Address)
+			}
+		}
+	}
+	return ""
+}
+
+func twoClusters(self, other report) (waiting string) {
+	if self.Ancestors[clusterName(other.Cluster)] {
+		return twoClusters(other, self)
+	}
+	if other.Ancestors[clusterName(self.Cluster)] {
+		return fmt.Sprintf("an operator: %s was restored from a backup, but %s has the cluster's earlier disk, which may hold later writes. "+
+			"Erase neither; see \"Two clusters\" in docs/runbook.md", other.Address, self.Address)
+	}
+	return fmt.Sprintf("an operator: %s has the data of another cluster than %s. Erase neither; see \"Two clusters\" in docs/runbook.md", other.Address, self.Address)
+}
+
+// awaitColdStart says what a node waits for when there is no leader, if anything.
+func awaitColdStart(self report, copies []report, reports map[string]report) (waiting string) {
+	latest := latestOf(copies)
+	if waiting := awaitOneCluster(copies, reports); waiting != "" {
+		return waiting
+	}
+	voters := votersOf(latest.Members)
+	var sound, voting int
+	for _, r := range copies {
+		if !isVoter(r.ID, voters) {
+			continue
+		}
+		if r.Damage == "" {
+			sound++
+		}
+		if r.voting() {
+			voting++
+		}
+	}
+	majority := len(voters)/2 + 1
+	if voting >= majority {
+		return "the running nodes to elect a leader"
+	}
+	if waiting := awaitEveryone(copies, reports); waiting != "" {
+		return waiting
+	}
+	best := bestOf(copies)
+	switch {
+	case len(voters) == 0:
+		return "a node that has the cluster's data. If there was a cluster, check that each node's disk is mounted and its dir is right; " +
+			"only if there never was one, run `wick cluster create` on each node"
+	case best.Last.Index < latest.Commit:
+		return salvageFrom(latest)
+	case best.Damage != "":
+		return damagedAndMaybeAhead(best)
+	case sound < majority || !electable(best, latest):
+		return salvageFrom(best)
+	case self.Damage != "" || !isVoter(self.ID, latest.Members):
+		return "the others to elect a leader, and admit this node"
+	}
+	return ""
+}
+
+func supersededBy(r report) (waiting string) {
+	return "the cluster on " + r.Address + " to admit this node: its disk is from before that was restored"
+}
+
+func salvageFrom(r report) (waiting string) {
+	return fmt.Sprintf("an operator: too many disks are empty, old or damaged to elect the latest copy, which is on %s. "+
+		"Put back any disk that you still have; failing that, run `wick cluster salvage` there", r.Address)
+}
+
+func damagedAndMaybeAhead(r report) (waiting string) {
+	return fmt.Sprintf("an operator: the data on %s is damaged (%s), and may hold writes that no other disk has. "+
+		"Keep it; see \"A damaged disk\" in docs/runbook.md", r.Address, r.Damage)
+}
+
+// awaitOneCluster waits while another cluster's disk may hold later writes than ours.
+func awaitOneCluster(copies []report, reports map[string]report) (waiting string) {
+	for _, other := range copiesOf(0, reports) {
+		ours := copies[0] // some node has a log, so there is a cluster
+		switch {
+		case other.Cluster == ours.Cluster || superseded(other, copies):
+		case other.supersedes(ours):
+			return supersededBy(other)
+		default:
+			return twoClusters(ours, other)
+		}
+	}
+	return ""
+}
+
+// awaitEveryone waits until every node that might hold a write has shown its log.
+// An old disk does not know who has joined since, so a mere mention is enough: by any
+// disk, in any node's peers, or by calling. Only a recorded removal excuses a node.
+func awaitEveryone(copies []report, reports map[string]report) (waiting string) {
+	latest := latestOf(copies)
+	onDisks := slices.Concat(latest.named(), bestOf(copies).named())
+	for _, r := range copies {
+		onDisks = append(onDisks, latest.notRemoved(r.named())...)
+	}
+	mentioned := slices.Clone(onDisks)
+	for _, r := range reports {
+		mentioned = append(mentioned, latest.notRemoved(r.Peers)...)
+	}
+	silent := slices.DeleteFunc(mentioned, func(address string) bool { return reports[address].Address == address })
+	slices.Sort(silent)
+	silent = slices.Compact(silent)
+	if len(silent) > 0 {
+		waiting = strings.Join(silent, " and ") + " to answer: no majority is running, and only that disk may hold the latest writes"
+		if !slices.Contains(onDisks, silent[0]) {
+			waiting += ". If " + silent[0] + " never joined, take it out of every node's peers, and restart them"
+		}
+		return waiting
+	}
+	for _, r := range inOrder(reports) {
+		if r.Damage != "" && r.ID == 0 && latest.Roll[r.Address] != removed {
+			return damagedAndMaybeAhead(r)
+		}
+	}
+	return ""
+}
+
+func superseded(old report, others []report) bool {
+	return slices.ContainsFunc(others, func(r report) bool { return r.supersedes(old) })
+}
+
+// newestCluster passes over disks from before a restore, whose logs may well be longer.
+func newestCluster(reports map[string]report) uint64 {
+	all := copiesOf(0, reports)
+	current := slices.DeleteFunc(slices.Clone(all), func(r report) bool { return superseded(r, all) })
+	return latestOf(current).Cluster
+}
+
+func inOrder(reports map[string]report) []report {
+	return slices.SortedFunc(maps.Values(reports), func(a, b report) int { return cmp.Compare(a.Address, b.Address) })
+}
+
+// copiesOf returns the reports of the nodes that have a log of the cluster. Zero stands for any.
+func copiesOf(cluster uint64, reports map[string]report) []report {
+	return slices.DeleteFunc(inOrder(reports), func(r report) bool {
+		return r.ID == 0 || cluster != 0 && r.Cluster != cluster
+	})
+}
+
+// leaderOf returns the leader's report, or else a blank one. The given cluster's is preferred.
+func leaderOf(cluster uint64, reports map[string]report) (leader report) {
+	for _, r := range slices.Concat(copiesOf(cluster, reports), copiesOf(0, reports)) {
+		// An old leader that is cut off may linger, but not with the latest commit.
+		later := r.Cluster == leader.Cluster && r.Commit > leader.Commit
+		if r.Leader && (leader.Address == "" || later) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+// latestOf returns the copy with the newest list of members.
+func latestOf(copies []report) (latest report) {
+	for _, r := range copies {
+		if len(r.Members) > 0 && r.Commit >= latest.Commit {
+			latest = r
+		}
+	}
+	return latest
+}
+
+// bestOf returns the copy with the most advanced log: of equals, one that can be elected.
+// Every log counts. One whose node is not a member may be from after it was added.
+func bestOf(copies []report) (best report) {
+	latest := latestOf(copies)
+	for _, r := range copies {
+		if best.Last.before(r.Last) || best.Last == r.Last && electable(r, latest) {
+			best = r
+		}
+	}
+	return best
+}
+
+// electable reports whether a node would be let start, and would then stand for election.
+func electable(r, latest report) bool {
+	return r.Damage == "" && isVoter(r.ID, latest.Members) && isVoter(r.ID, r.Members)
+}
+
+func barOf(copies []report) bar {
+	b := bar{Log: bestOf(copies).Last}
+	for _, r := range copies {
+		b.Term = max(b.Term, r.Term)
+	}
+	return b
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// listenAgainAfter is the pause before asking a node for its signs of life again.
+	listenAgainAfter = 250 * time.Millisecond
+	// When the leader is gone the others stand one after another, since two at once would split the
+	// vote. Each has standFor to itself, and needs it only if its log is too short to win.
+	standFor = 100 * time.Millisecond
+	// canvassEvery repeats a request for votes that came before the voter knew that the leader is gone.
+	canvassEvery = 25 * time.Millisecond
+)
+
+// signs carries signs of life between the nodes, for a rollCall.
+type signs struct {
+	changed chan struct{} // wakes the keeper when the list of the gone changes
+
+	mu     sync.Mutex
+	roll   rollCall
+	gone   []string
+	ticked chan struct{} // closed and replaced at each tick
+}
+
+func newSigns() *signs {
+	return &signs{
+		changed: make(chan struct{}, 1),
+		roll:    rollCall{others: map[string]*attendance{}},
+		ticked:  make(chan struct{}),
+	}
+}
+
+func (g *signs) isGone(address string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Contains(g.gone, address)
+}
+
+func (g *signs) patience() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Duration(g.roll.patience()) * signEvery
+}
+
+// serveSigns sends a sign at each tick, for as long as the other node listens.
+func (s *Replica) serveSigns(ctx context.Context, w io.Writer) error {
+	for {
+		s.signs.mu.Lock()
+		missed := s.signs.roll.missed()
+		ticked := s.signs.ticked
+		s.signs.mu.Unlock()
+
+		if err := json.NewEncoder(w).Encode(missed); err != nil {
+			return err
+		}
+		select {
+		case <-ticked:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// keepCallingRoll listens to every other voter, and keeps the roll call's time.
+func (s *Replica) keepCallingRoll() {
+	listeners := map[string]context.CancelFunc{}
+	ticker := time.NewTicker(signEvery)
+	defer ticker.Stop()
+	for {
+		others := s.otherVoters()
+		for _, address := range others {
+			if listeners[address] == nil {
+				ctx, cancel := context.WithCancel(s.ctx)
+				listeners[address] = cancel
+				s.wg.Go(func() { s.keepListening(ctx, address) })
+			}
+		}
+		for address, cancel := range listeners {
+			if !slices.Contains(others, address) {
+				cancel()
+				delete(listeners, address)
+			}
+		}
+		s.updateRoll(func(roll *rollCall) {
+			roll.majority = (len(others)+1)/2 + 1
+			roll.tick()
+			close(s.signs.ticked)
+			s.signs.ticked = make(chan struct{})
+		})
+		select {
+		case <-ticker.C:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Replica) otherVoters() (addresses []string) {
+	for _, m := range votersOf(s.members()) {
+		if m.Address != s.cfg.Address {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
+}
+
+func (s *Replica) keepListening(ctx context.Context, address string) {
+	for ctx.Err() == nil {
+		s.listenTo(ctx, address)
+		s.sleep(ctx, listenAgainAfter)
+	}
+	s.signs.mu.Lock()
+	defer s.signs.mu.Unlock()
+	delete(s.signs.roll.others, address)
+}
+
+// listenTo takes one node's signs until the connection fails.
+func (s *Replica) listenTo(ctx context.Context, address string) {
+	body, err := s.peers.Follow(ctx, address, signsStream)
+	if err != nil {
+		return
+	}
+	defer body.Close()
+	decoder := json.NewDecoder(body)
+	for take := (*rollCall).greet; ; take = (*rollCall).hear {
+		var misses []string
+		if decoder.Decode(&misses) != nil {
+			return
+		}
+		s.updateRoll(func(roll *rollCall) { take(roll, address, misses) })
+	}
+}
+
+// updateRoll changes the roll call, and acts on any node that it now finds gone.
+func (s *Replica) updateRoll(change func(*rollCall)) {
+	g := s.signs
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change(&g.roll)
+	gone := g.roll.gone()
+	if slices.Equal(gone, g.gone) {
+		return
+	}
+	for _, address := range gone {
+		if !slices.Contains(g.gone, address) {
+			s.wg.Go(func() { s.replaceLeader(address) })
+		}
+	}
+	g.gone = gone
+	signal(g.changed)
+}
+
+// replaceLeader holds an election at once if the node that is gone was the leader.
+//
+// etcd's own timeout stays long, because a leader's heartbeats wait for its disk. Raft is as safe
+// with an early election as with any, and its pre-vote leaves alone a leader that a majority still hears.
+func (s *Replica) replaceLeader(gone string) {
+	before := s.voter.Status()
+	isLeader := func(m member) bool { return m.Address == gone && m.ID == before.Lead }
+	if !slices.ContainsFunc(s.members(), isLeader) {
+		return
+	}
+	s.cfg.Log.Warn("the leader is gone, so another is elected", "node", gone)
+	s.voter.ForgetLeader(s.ctx) // or this node would refuse its vote until that timeout
+
+	ctx, cancel := context.WithTimeout(s.ctx, electionTicks*tickEvery)
+	defer cancel()
+	pause := time.Duration(s.placeInLine()) * standFor
+	for s.sleep(ctx, pause) == nil {
+		now := s.voter.Status()
+		settled := now.Lead != raft.None || now.GetTerm() != before.GetTerm()
+		if settled || s.voter.behind() {
+			return
+		}
+		s.voter.Campaign(ctx)
+		pause = canvassEvery
+	}
+}
+
+// placeInLine returns how many of the voters that are left stand for election before this one.
+func (s *Replica) placeInLine() (place int) {
+	for _, address := range s.otherVoters() {
+		if address < s.cfg.Address && !s.signs.isGone(address) {
+			place++
+		}
+	}
+	return place
+}

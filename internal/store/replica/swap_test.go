@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// Swaps that are made together share a group, but each key has one winner.
+func TestSwapsTogether(t *testing.T) {
+	t.Parallel()
+	const keys, rivals = 20, 8
+	n := start(t, create(t, 1)...)[0]
+	ctx := patient(t)
+	var winners [keys]atomic.Int32
+	var wg sync.WaitGroup
+	for i := range keys * rivals {
+		wg.Go(func() {
+			key, value := fmt.Sprint(i%keys), fmt.Sprint(i)
+			err := n.Swap(ctx, Change{Key: key, Value: []byte(value)}, 0)
+			if err == ErrConflict || err == ErrUnknown {
+				return
+			}
+			winners[i%keys].Add(1)
+			if e, _ := n.Get(ctx, key); err != nil || string(e.Value) != value {
+				t.Errorf("swapping %s to %s gave %v, and left %q", key, value, err, e.Value)
+			}
+		})
+	}
+	wg.Wait()
+	for key := range winners {
+		if got := winners[key].Load(); got != 1 {
+			t.Errorf("key %d had %d winners", key, got)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+)
+
+const (
+	// measureEvery lets at most a few megabytes past the cap.
+	measureEvery = 250 * time.Millisecond
+	// compactEvery is also the least history that is kept, for watches.
+	compactEvery = 15 * time.Second
+	// Each compaction reads the whole database, so unless room is short it waits
+	// until that has grown by half. compactWithin bounds how long deleted data stays.
+	compactWithin = 3 * time.Minute
+	// compactPause follows each thousand keys, during which nothing is applied.
+	// With 30 ms, a compaction that met a surge held commits up for seconds.
+	compactPause = 100 * time.Millisecond
+	// holdPatience is how long a backup waits for a majority.
+	holdPatience = 30 * time.Second
+	// wobble is how far below its cap a full spool must fall to have room again.
+	// Usage counts the pages that a flush has just copied, so it dips by itself.
+	wobble = 8 << 20
+	// DiskReserve is left free for etcd's log, which grows by 64 MB at a time.
+	// Should the disk fill even so, etcd ends the process.
+	DiskReserve = 256 << 20
+	// smallCommit is more than a session's own state, or a line of an audit log, ever takes.
+	smallCommit = 128 << 10
+	// maxMapped is how much of its files the process may keep mapped in: the
+	// program itself, and the recent end of the database.
+	maxMapped = 96 << 20
+)
+
+// Usage returns the bytes that the spool takes up, with its recent history, and the size at which it is Full.
+func (s *Replica) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap + s.exempt.Load() }
+
+// Exempt says how many of the spool's bytes do not count against its cap, since the caller bounds them in another way.
+func (s *Replica) Exempt(bytes int64) { s.exempt.Store(bytes) }
+
+// Counted returns the bytes that do count, and the cap.
+func (s *Replica) Counted() (counted, limit int64) {
+	return max(s.used.Load()-s.exempt.Load(), 0), s.cfg.Cap
+}
+
+// Full reports whether the spool has reached its cap, or the disk is nearly full.
+// Callers then begin nothing that can wait.
+func (s *Replica) Full() bool {
+	return s.atCap.Load() || s.diskFree.Load() < 2*DiskReserve
+}
+
+// Overfull reports that the spool is a quarter past its cap, or the disk as near to
+// full. Callers then hold back all that can wait, even if it is begun.
+func (s *Replica) Overfull() bool {
+	counted, limit := s.Counted()
+	return counted >= limit+limit/4 || s.diskFree.Load() < DiskReserve*3/2
+}
+
+// Brimming reports that the spool is at twice its cap, or the disk as good as full.
+// Callers then take nothing more from strangers.
+func (s *Replica) Brimming() bool {
+	counted, limit := s.Counted()
+	return counted/2 >= limit || s.diskFree.Load() < DiskReserve
+}
+
+// Room refuses changes that do not fit. Any that delete something always do. So do small
+// ones, until the disk is truly at its end: it takes a few to sign in and begin deleting.
+func (s *Replica) Room(changes []Change) error {
+	size := Size(changes)
+	deletes := slices.ContainsFunc(changes, func(c Change) bool { return c.Delete })
+	switch {
+	case size > MaxCommit:
+		return ErrTooLarge
+	case size == 0 || deletes:
+		return nil
+	case s.diskFree.Load() < DiskReserve/2:
+		return ErrFull
+	case size > smallCommit && s.Brimming():
+		return ErrFull
+	}
+	return nil
+}
+
+func (s *Replica) measure() {
+	s.used.Store(s.etcd.Backend().SizeInUse())
+	counted, limit := s.Counted()
+	if s.atCap.Load() {
+		limit -= min(wobble, limit/4)
+	}
+	s.atCap.Store(counted >= limit)
+	s.keys.Store(s.countKeys())
+	s.diskFree.Store(diskFree(s.cfg.Dir))
+}
+
+func (s *Replica) keepMeasuring() {
+	for full := false; s.sleep(s.ctx, measureEvery) == nil; {
+		s.measure()
+		if s.Full() != full {
+			full = !full
+			s.cfg.Log.Warn("the spool's state has changed", "full", full, "used", s.used.Load(), "cap", s.cfg.Cap, "disk_free", s.diskFree.Load())
+		}
+		s.trimMapping(maxMapped)
+		s.trimLog(logBytes)
+		s.logMemory.Store(s.measureLog())
+	}
+}
+
+func (s *Replica) keepCompacting() {
+	var c compactor
+	for s.sleep(s.ctx, measureEvery) == nil {
+		c.step(s)
+	}
+}
+
+// A compactor drops the history from before its previous turn.
+//
+// Each turn makes a revision of its own, to compact at. A group's will not do:
+// it may delete a key and set it again, which etcd's API forbids in one
+// revision, and compacting at such a revision destroys the new value.
+type compactor struct {
+	last     time.Time // the previous turn
+	revision int64     // which that made
+	done     time.Time // the last compaction
+	least    int64     // usage since then
+}
+
+func (c *compactor) worthwhile(s *Replica) bool {
+	counted, limit := s.Counted()
+	return s.used.Load() > c.least*3/2 || counted > limit/2 || s.Full() || time.Since(c.done) > compactWithin
+}
+
+func (c *compactor) step(s *Replica) {
+	if c.least = min(c.least, s.used.Load()); time.Since(c.last) < compactEvery {
+		return
+	}
+	c.last = time.Now()
+	ctx, cancel := context.WithTimeout(s.ctx, maxTryFor)
+	defer cancel()
+	turn, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp([]byte(holdKey)), putOp([]byte(probeKey), nil)}})
+	if err != nil {
+		return
+	}
+	before := c.revision
+	c.revision = turn.Header.Revision
+	held := found(turn).GetModRevision() > before
+	if before == 0 || held || !s.leading() || !c.worthwhile(s) || s.compacting() {
+		return
+	}
+	c.done, c.least = time.Now(), s.used.Load()
+	s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: before}) // if this fails, the next covers it
+}
+
+// compacting reports that the last compaction is still under way. etcd would queue another behind it,
+// and each would read the whole database, for ever older history.
+func (s *Replica) compacting() bool {
+	s.readMu.RLock()
+	defer s.readMu.RUnlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	tx := s.etcd.Backend().ReadTx()
+	tx.RLock()
+	defer tx.RUnlock()
+	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	return finished < scheduled
+}
+
+// holdHistory brings this node up to date, and puts off compaction until release
+// is called. The hold must be renewed, so it ends if this node dies.
+func (s *Replica) holdHistory(ctx context.Context) (release func(), err error) {
+	renew := func(ctx context.Context) error { return s.write(ctx, putOp([]byte(holdKey), nil)) }
+	first, cancel := context.WithTimeout(ctx, holdPatience)
+	defer cancel()
+	if err := s.Persist(first, renew); err != nil {
+		return nil, err
+	}
+	ctx, release = context.WithCancel(ctx)
+	go func() {
+		for s.sleep(ctx, compactEvery/3) == nil && s.Persist(ctx, renew) == nil {
+		}
+	}()
+	return release, nil
+}
