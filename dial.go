@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/folder"
+	"example.org/wick/internal/port"
 	"example.org/wick/internal/proxy"
 )
 
@@ -71,10 +72,14 @@ type Config struct {
 	// It must be quick, and must not wait for the session.
 	OnTrouble func(trouble error)
 
-	// Proxy is a SOCKS5 proxy, such as Tor's "socks5://127.0.0.1:9050". Every connection goes
-	// through it, and it resolves the gateways' names. If it fails, nothing is sent another way.
+	// Proxy is a SOCKS5 proxy, such as Tor's "socks5://127.0.0.1:9050", or an HTTP one, such as
+	// "http://192.0.2.1:3128". Every connection goes through it, and it resolves the gateways' names.
+	// If it fails, nothing is sent another way.
 	// If Proxy is empty, ALL_PROXY in the environment is used; [NoProxy] ignores that.
 	Proxy string
+	// Web reaches the gateways as a browser does: by WebSocket, inside ordinary HTTPS. Nothing in the
+	// clear then names Wick. It is implied by an HTTP proxy, and in a browser.
+	Web bool
 	// DialContext, if set, makes the connections: to the proxy if there is one, or else to gateways.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Trace, if set, is told what happens to blocks and packets.
@@ -100,6 +105,10 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 		return nil, err
 	}
 	cfg.DialContext = route.Dialer(cfg.DialContext)
+	cfg.Web = cfg.Web || route.NeedsWeb()
+	if cfg.Web && len(cfg.Network.Web) == 0 {
+		return nil, port.ErrNoWeb
+	}
 	s, err := startSource(address, cfg)
 	if err != nil {
 		return nil, err

@@ -124,7 +124,7 @@ func (s *source) connect(cfg Config) {
 	}
 	config := port.ClientConfig{
 		Network: cfg.Network, Service: s.address, Cell: s.machine.Cell(),
-		Padded: cfg.Pacing == Constant, Dial: cfg.DialContext,
+		Padded: cfg.Pacing == Constant, Dial: cfg.DialContext, Web: cfg.Web,
 		OnReply: func(label sphinx.Label, payload []byte) {
 			payload = bytes.Clone(payload)
 			// A reply that cannot be opened is a copy or a forgery, and the trace hears of it.

@@ -10,7 +10,7 @@ import (
 // These are the values of [Status.Trouble]. Each says what to do next. The source
 // keeps trying whichever it is, and a [Dial] that runs out of time wraps the last.
 var (
-	// ErrProxy means that the proxy is not there, does not speak SOCKS5, or refuses the password.
+	// ErrProxy means that the proxy is not there, is of another kind, or refuses the password.
 	ErrProxy = port.ErrProxy
 	// ErrProxyBlocked means that the proxy answers, but connects to no gateway.
 	ErrProxyBlocked = port.ErrProxyBlocked

@@ -109,8 +109,8 @@ func TestAllProxyCarriesEveryConnectionAndName(t *testing.T) {
 		t.Errorf("the proxy was asked for %q, and not for a gateway by name", asked)
 	}
 
-	t.Setenv("ALL_PROXY", "http://127.0.0.1:8080")
-	if _, err := s.Dial(cfg); err == nil || !strings.Contains(err.Error(), "not a SOCKS5 proxy") {
-		t.Errorf("a proxy that is not SOCKS5 gave %v", err)
+	t.Setenv("ALL_PROXY", "socks4://127.0.0.1:8080")
+	if _, err := s.Dial(cfg); err == nil || !strings.Contains(err.Error(), "not a SOCKS5 or HTTP proxy") {
+		t.Errorf("a proxy of another kind gave %v", err)
 	}
 }

@@ -32,7 +32,8 @@ type cli struct {
 type newsroom struct {
 	Address string `arg:"" optional:"" help:"The newsroom's address. Leave it out to be asked, which keeps it out of your shell's history."`
 	Network string `type:"path" default:"${network}" help:"The network file that the newsroom publishes."`
-	Proxy   string `placeholder:"URL" help:"A SOCKS5 proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	Proxy   string `placeholder:"URL" help:"A SOCKS5 or HTTP proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	Web     bool   `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
 
 	NewGateways bool `help:"Choose three new gateways, which will learn your internet address. Use this only if yours have been down for days: someone may have taken them down so that you would."`
 }
@@ -55,6 +56,7 @@ func (n newsroom) client(dir string) (*source.Client, error) {
 	fmt.Printf("Lanternpost connects %v.\n", route)
 	client := source.New(dir, network)
 	client.Proxy = n.Proxy
+	client.Web = n.Web
 	if n.NewGateways {
 		client.DrawNewGateways()
 	}

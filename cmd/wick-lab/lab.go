@@ -57,6 +57,10 @@ type labUpCmd struct {
 	LinkJitter  time.Duration `help:"The most that is added to that at random."`
 	Loss        float64       `help:"The share of packets that each relay and gateway drops."`
 	Duplicate   float64       `help:"The share that each sends twice."`
+
+	Web            bool   `help:"Have the gateways speak WebSocket too, for browsers."`
+	WebCertificate string `type:"existingfile" and:"tls" help:"With --web, the gateways' certificate. Without one they use no TLS."`
+	WebKey         string `type:"existingfile" and:"tls" help:"Its key."`
 }
 
 func (c *labUpCmd) Validate() error {
@@ -78,7 +82,11 @@ func (c *labUpCmd) Validate() error {
 }
 
 func (c *labUpCmd) Run(ctx context.Context) error {
-	return lab.Up(ctx, c.network(), c.Dir, os.Stdout)
+	var web *lab.Web
+	if c.Web {
+		web = &lab.Web{Certificate: c.WebCertificate, Key: c.WebKey}
+	}
+	return lab.Up(ctx, c.network(), web, c.Dir, os.Stdout)
 }
 
 func (c *labUpCmd) network() scenario.Network {

@@ -25,7 +25,8 @@ type connectCmd struct {
 	Listen      string       `default:"127.0.0.1:4780" placeholder:"HOST:PORT" help:"Where to take connections (${default})."`
 	Interactive bool         `help:"Spend more packets on each byte, for quick answers: for a shell or a chat, not for files."`
 	Constant    bool         `help:"Send at one slow rate all the time, which hides even when you are active."`
-	Proxy       string       `placeholder:"URL" help:"A SOCKS5 proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	Proxy       string       `placeholder:"URL" help:"A SOCKS5 or HTTP proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	Web         bool         `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
 }
 
 func (c *connectCmd) Run(ctx context.Context) error {
@@ -41,7 +42,7 @@ func (c *connectCmd) Run(ctx context.Context) error {
 
 	// TCP connections die with this process, so the session need not outlive it either. Its key
 	// is never written down.
-	cfg := wick.Config{Network: network, Proxy: c.Proxy}
+	cfg := wick.Config{Network: network, Proxy: c.Proxy, Web: c.Web}
 	cfg.OnTrouble = printTrouble
 	rand.Read(cfg.Key[:])
 	if cfg.Dir, err = os.MkdirTemp("", "wick-"); err != nil {

@@ -32,7 +32,8 @@ type pingCmd struct {
 	Count    uint          `short:"c" help:"Stop after this many pings. Without it, go on until interrupted."`
 	Interval time.Duration `short:"i" default:"1s" help:"The time between pings."`
 	Quiet    bool          `short:"q" help:"Print only the summary."`
-	Proxy    string        `placeholder:"URL" help:"A SOCKS5 proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	Proxy    string        `placeholder:"URL" help:"A SOCKS5 or HTTP proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	Web      bool          `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
 }
 
 // A pinger's round trip is three relays to a random gateway, which answers, and
@@ -64,8 +65,12 @@ func (c *pingCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	web := c.Web || route.NeedsWeb()
+	if web && len(network.Web) == 0 {
+		return port.ErrNoWeb
+	}
 	p := &pinger{quiet: c.Quiet, pending: make(map[sphinx.Label]*ping)}
-	p.client = port.NewClient(port.ClientConfig{Network: network, Dial: route.Dialer(nil), OnReply: p.receive})
+	p.client = port.NewClient(port.ClientConfig{Network: network, Dial: route.Dialer(nil), Web: web, OnReply: p.receive})
 	defer p.client.Close()
 
 	for began := time.Now(); len(p.client.Mailboxes()) == 0; time.Sleep(minPingInterval) {

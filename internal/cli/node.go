@@ -28,6 +28,14 @@ func CheckNode(role, file string, cfg node.Config) error {
 	if err != nil {
 		return err
 	}
+	if cfg.Web != nil && role != "gateway" {
+		return fmt.Errorf("only a gateway speaks WebSocket: remove [web] from %s", file)
+	}
+	if cfg.Web != nil {
+		if _, err := cfg.Web.LoadCertificate(); err != nil {
+			return err
+		}
+	}
 	listed := network.Authority(id.Key()) >= 0
 	switch {
 	case role == "authority" && !listed:

@@ -54,6 +54,8 @@ type Network struct {
 	Authorities []Peer
 	Gateways    []Peer     // among which a new source chooses; spares come from the View
 	Rates       pace.Rates // at which sources send; nil for the default
+	// Web has the WebSocket address of each of Gateways that has one.
+	Web map[link.Key]string
 }
 
 // A Peer is what it takes to open a link.
@@ -63,11 +65,16 @@ type Peer struct {
 }
 
 type networkFile struct {
-	Hold        duration  `toml:"hold"`
-	KeyLifetime duration  `toml:"key_lifetime"`
-	Rates       []float64 `toml:"rates,omitempty"`
-	Authorities []Peer    `toml:"authority"`
-	Gateways    []Peer    `toml:"gateway"`
+	Hold        duration      `toml:"hold"`
+	KeyLifetime duration      `toml:"key_lifetime"`
+	Rates       []float64     `toml:"rates,omitempty"`
+	Authorities []Peer        `toml:"authority"`
+	Gateways    []gatewayLine `toml:"gateway"`
+}
+
+type gatewayLine struct {
+	Peer
+	Web string `toml:"web,omitempty"`
 }
 
 // LoadNetwork reads the network file at path.
@@ -80,7 +87,10 @@ func ParseNetwork(text []byte) (*Network, error) {
 	if err := settings.Decode(text, &file); err != nil {
 		return nil, err
 	}
-	n := &Network{file.Hold.Duration, file.KeyLifetime.Duration, file.Authorities, file.Gateways, file.Rates}
+	n := &Network{Hold: file.Hold.Duration, KeyLifetime: file.KeyLifetime.Duration, Authorities: file.Authorities, Rates: file.Rates}
+	if err := n.readGateways(file.Gateways); err != nil {
+		return nil, err
+	}
 	err := n.Rates.OrDefault().Check()
 	if err != nil {
 		return nil, fmt.Errorf("rates: %w", err)
@@ -98,9 +108,31 @@ func ParseNetwork(text []byte) (*Network, error) {
 	return n, checkPeers(slices.Concat(n.Authorities, n.Gateways))
 }
 
+func (n *Network) readGateways(lines []gatewayLine) error {
+	n.Web = make(map[link.Key]string)
+	for _, line := range lines {
+		n.Gateways = append(n.Gateways, line.Peer)
+		if line.Web == "" {
+			continue
+		}
+		if _, err := link.ParseWebAddress(line.Web); err != nil {
+			return err
+		}
+		n.Web[line.Identity] = line.Web
+	}
+	return nil
+}
+
+func (n *Network) gatewayLines() (lines []gatewayLine) {
+	for _, gateway := range n.Gateways {
+		lines = append(lines, gatewayLine{gateway, n.Web[gateway.Identity]})
+	}
+	return lines
+}
+
 // Marshal returns the text of n's file.
 func (n *Network) Marshal() ([]byte, error) {
-	return toml.Marshal(networkFile{duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, n.Gateways})
+	return toml.Marshal(networkFile{duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, n.gatewayLines()})
 }
 
 // Authority returns the place of an identity among the authorities, or -1.

@@ -19,16 +19,28 @@ type rig struct {
 	*testing.T
 	gateway *testnet.Node
 	view    *directory.View
+	web     string // the gateway's web address, if links are to go that way
 }
 
 func newRig(t *testing.T) rig {
 	t.Parallel()
-	net := testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1})
-	return rig{t, net.Tiers[directory.GatewayTier][0], net.First}
+	options := testnet.Options{Relays: 1, Gateways: 1}
+	if overTheWeb(t) {
+		options.Web = new(node.Web)
+	}
+	net := testnet.Start(t, options)
+	gateway := net.Tiers[directory.GatewayTier][0]
+	return rig{t, gateway, net.First, net.Network.Web[gateway.Identity]}
 }
 
 func (r rig) dial() *link.Conn {
-	c, err := link.Endpoint{}.Dial(r.Context(), r.gateway.Address, r.gateway.Identity)
+	var source link.Endpoint
+	address := r.gateway.Address
+	if r.web != "" {
+		source.Dialer = link.WebDialer(nil)
+		address = r.web
+	}
+	c, err := source.Dial(r.Context(), address, r.gateway.Identity)
 	if err != nil {
 		r.Fatal(err)
 	}

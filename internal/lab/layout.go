@@ -53,6 +53,7 @@ type Layout struct {
 	Strikes []scenario.Strike
 	Service wick.Address
 	Token   string // keeps strangers from the board and the intake nodes' witness ports
+	Web     *Web   `json:",omitempty"`
 
 	dir    string
 	client *http.Client

@@ -76,7 +76,9 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 	case scenario.Relay:
 		return relay.Run(ctx, l.nodeConfig(p.self), p.hooks(ctx))
 	case scenario.Gateway:
-		return gateway.Run(ctx, l.nodeConfig(p.self), p.hooks(ctx))
+		cfg := l.nodeConfig(p.self)
+		cfg.Web = l.webConfig(p.self)
+		return gateway.Run(ctx, cfg, p.hooks(ctx))
 	case scenario.Authority:
 		return authority.Run(ctx, authority.Config{Config: l.nodeConfig(p.self), Roster: l.path(rosterFile)}, p.hooks(ctx))
 	case scenario.Intake:

@@ -22,8 +22,8 @@ import (
 const upLimit = time.Minute
 
 // Up runs a mix network on this machine until ctx ends, with its files in dir.
-// It leaves the intake to the caller, and writes a file for each of its nodes.
-func Up(ctx context.Context, network scenario.Network, dir string, console io.Writer) error {
+// It leaves the intake to the caller, and writes a file for each of its nodes. web may be nil.
+func Up(ctx context.Context, network scenario.Network, web *Web, dir string, console io.Writer) error {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
@@ -35,6 +35,11 @@ func Up(ctx context.Context, network scenario.Network, dir string, console io.Wr
 		}
 	} else if l.Scenario.Network != network || l.Scenario.Duration > 0 {
 		return fmt.Errorf("%s holds a network with other settings; remove it, or choose another folder", dir)
+	}
+	if web != nil {
+		if err := l.offerWeb(web); err != nil {
+			return err
+		}
 	}
 
 	live, abort := context.WithCancelCause(ctx)

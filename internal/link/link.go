@@ -40,7 +40,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 // A DialFunc that goes through a proxy fails with one of these.
 var (
-	// ErrProxyUnusable means that the proxy is not there, does not speak SOCKS5, or refuses the password.
+	// ErrProxyUnusable means that the proxy is not there, is of another kind, or refuses the password.
 	ErrProxyUnusable = errors.New("the proxy cannot be used")
 	// ErrProxyNoPassage means that the proxy answers, but did not connect to the address.
 	ErrProxyNoPassage = errors.New("the proxy did not get through")
@@ -76,7 +76,9 @@ func (e Endpoint) Dial(ctx context.Context, address string, peer Key) (*Conn, er
 	if e.Gossip {
 		protocols = []string{gossipProtocol}
 	}
-	return e.handshake(ctx, raw, raw, tls.Client, protocols, func(k Key) bool { return k == peer })
+	c := newConn(raw, raw, maxHandshakeBytes)
+	err = e.handshake(ctx, c, &c.socket, tls.Client, protocols, func(k Key) bool { return k == peer })
+	return c.open(raw, err)
 }
 
 // Listen opens a socket for Serve.
@@ -92,6 +94,26 @@ func (e Endpoint) Listen(address string) (net.Listener, error) {
 // handshake; a source presents the zero Key. Each link is given to handle on a
 // goroutine of its own, and is then handle's to close.
 func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bool, handle func(*Conn)) {
+	e.ServeWithWeb(ctx, ln, nil, admit, handle)
+}
+
+// ServeWithWeb is Serve, and also takes sources' links over WebSocket on web, unless that is nil.
+// Both listeners have one lobby, so an address gains no greater share by using both.
+func (e Endpoint) ServeWithWeb(ctx context.Context, ln net.Listener, web *WebListener, admit func(Key) bool, handle func(*Conn)) {
+	lobby := newLobby()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	if web != nil {
+		admitSource := func(k Key) bool { return k == Key{} && admit(k) }
+		greet := func(raw net.Conn, v *visitor) (*Conn, error) { return e.greetWeb(raw, v, web, admitSource) }
+		wg.Go(func() { acceptAll(ctx, web, lobby, greet, handle) })
+	}
+	greet := func(raw net.Conn, v *visitor) (*Conn, error) { return e.greet(raw, v, admit) }
+	acceptAll(ctx, ln, lobby, greet, handle)
+}
+
+// acceptAll has greet make a link of each socket that comes to ln.
+func acceptAll(ctx context.Context, ln net.Listener, lobby *lobby, greet func(net.Conn, *visitor) (*Conn, error), handle func(*Conn)) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	// A second Close would not wait for the first, and the address could still be in use on return.
@@ -99,7 +121,6 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 	defer closeListener()
 	defer context.AfterFunc(ctx, closeListener)()
 
-	lobby := newLobby()
 	for {
 		raw, err := ln.Accept()
 		if ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
@@ -114,7 +135,7 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 		}
 		v := lobby.enter(ctx, Origin(remote(raw)))
 		wg.Go(func() {
-			c, err := e.handshake(v.ctx, raw, visitingConn{raw, v}, tls.Server, []string{protocol, gossipProtocol}, admit)
+			c, err := greet(raw, v)
 			v.leave()
 			if err == nil {
 				handle(c)
@@ -123,11 +144,47 @@ func (e Endpoint) Serve(ctx context.Context, ln net.Listener, admit func(Key) bo
 	}
 }
 
-// handshake makes a link of raw. Until then it reads and writes through via.
-func (e Endpoint) handshake(ctx context.Context, raw, via net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, protocols []string, admit func(Key) bool) (*Conn, error) {
+func (e Endpoint) greet(raw net.Conn, v *visitor, admit func(Key) bool) (*Conn, error) {
+	c := newConn(raw, visitingConn{raw, v}, maxHandshakeBytes)
+	err := e.handshake(v.ctx, c, &c.socket, tls.Server, []string{protocol, gossipProtocol}, admit)
+	return c.open(raw, err)
+}
+
+// greetWeb puts the outer layers between the link's TLS and its socket. So a Poller reads such a link
+// like any other, and the work of those layers counts toward its address's share.
+func (e Endpoint) greetWeb(raw net.Conn, v *visitor, web *WebListener, admit func(Key) bool) (*Conn, error) {
+	c := newConn(raw, visitingConn{raw, v}, maxWebHandshakeBytes)
+	stop := context.AfterFunc(v.ctx, func() { raw.Close() })
+	inside, err := web.accept(&c.socket, raw)
+	stop()
+	if err == nil {
+		err = e.handshake(v.ctx, c, inside, tls.Server, []string{protocol}, admit)
+	}
+	return c.open(raw, err)
+}
+
+// newConn begins a link on raw. Until it is open it reads and writes through via, and reads at most limit bytes.
+func newConn(raw, via net.Conn, limit int) *Conn {
 	tune(raw)
-	c := &Conn{socket: socket{Conn: &meteredConn{Conn: via}}}
+	c := &Conn{socket: socket{Conn: &meteredConn{Conn: via, left: limit}}}
 	c.SetLimits(defaultLimits)
+	return c
+}
+
+// open returns the link, ready for use, unless its handshake ended in an error.
+func (c *Conn) open(raw net.Conn, err error) (*Conn, error) {
+	if err != nil {
+		raw.Close()
+		return nil, fmt.Errorf("link handshake: %w", err)
+	}
+	c.socket.Conn = raw
+	c.socket.peer = c.peer
+	c.socket.buffered = true
+	return c, nil
+}
+
+// handshake does c's TLS handshake over under, which is c's socket or lies on it.
+func (e Endpoint) handshake(ctx context.Context, c *Conn, under net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, protocols []string, admit func(Key) bool) error {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		NextProtos: protocols,
@@ -155,13 +212,6 @@ func (e Endpoint) handshake(ctx context.Context, raw, via net.Conn, side func(ne
 	if e.Identity != nil {
 		config.Certificates = []tls.Certificate{e.Identity.cert}
 	}
-	c.tls = side(&c.socket, config)
-	if err := c.tls.HandshakeContext(ctx); err != nil {
-		raw.Close()
-		return nil, fmt.Errorf("link handshake: %w", err)
-	}
-	c.socket.Conn = raw
-	c.socket.peer = c.peer
-	c.socket.buffered = true
-	return c, nil
+	c.tls = side(under, config)
+	return c.tls.HandshakeContext(ctx)
 }

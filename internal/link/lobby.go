@@ -196,14 +196,14 @@ func (c visitingConn) Write(p []byte) (int, error) {
 // A meteredConn fails once the peer has sent more than a handshake needs.
 type meteredConn struct {
 	net.Conn
-	read int
+	left int // the bytes that the peer may still send
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
-	if c.read == maxHandshakeBytes {
+	if c.left == 0 {
 		return 0, errLongHandshake
 	}
-	n, err := c.Conn.Read(p[:min(len(p), maxHandshakeBytes-c.read)])
-	c.read += n
+	n, err := c.Conn.Read(p[:min(len(p), c.left)])
+	c.left -= n
 	return n, err
 }

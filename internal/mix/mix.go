@@ -89,6 +89,9 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.Config.Web != nil && role.Source == nil {
+		return nil, fmt.Errorf("only a gateway speaks WebSocket: remove [web] from this %s's file", role.Name)
+	}
 	m := &Mixer{
 		node:      n,
 		network:   network,
@@ -159,6 +162,13 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer ln.Close()
+	web, err := m.node.ListenWeb()
+	if err != nil {
+		return err
+	}
+	if web != nil {
+		defer web.Close()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.workers.Wait()
 	defer cancel()
@@ -169,7 +179,9 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 	// Until there is a view nothing reads the links, so those who dial wait in the kernel's queue.
 	// But if the authorities are away, other nodes may have to bring this one its first view.
 	serve := sync.OnceFunc(func() {
-		m.workers.Go(func() { m.node.Endpoint.Serve(ctx, ln, m.admitAny, func(c *link.Conn) { m.accept(ctx, c) }) })
+		m.workers.Go(func() {
+			m.node.Endpoint.ServeWithWeb(ctx, ln, web, m.admitAny, func(c *link.Conn) { m.accept(ctx, c) })
+		})
 	})
 	for ; m.view == nil && ctx.Err() == nil; ticker.Wait() {
 		if err := m.follow(ctx); err != nil {

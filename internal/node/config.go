@@ -27,6 +27,7 @@ type Config struct {
 	Listen   string     `toml:"listen"`            // host:port for links
 	Metrics  string     `toml:"metrics,omitempty"` // host:port for Prometheus; ":port" is loopback; none if empty
 	Log      slog.Level `toml:"log,omitempty"`     // debug, info, warn or error
+	Web      *Web       `toml:"web,omitempty"`     // a gateway's, if it speaks WebSocket
 }
 
 // Load reads the node's file at path into cfg, which is a *Config or embeds one.
@@ -47,6 +48,11 @@ func Load(path string, cfg interface{ common() *Config }) error {
 	}
 	if _, _, err := net.SplitHostPort(c.Metrics); err != nil && c.Metrics != "" {
 		return fmt.Errorf("%s: set metrics to a port, such as \":9470\", or leave it out", path)
+	}
+	if c.Web != nil {
+		if err := c.Web.resolve(path); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	c.Identity, c.Network = Beside(path, c.Identity), Beside(path, c.Network)
 	return nil

@@ -42,6 +42,9 @@ type ClientConfig struct {
 	Padded bool
 
 	Dial link.DialFunc // nil means the system's
+	// Web has every link run inside a WebSocket. Only gateways for which
+	// the network file gives a web address are then drawn into the sample.
+	Web bool
 
 	// OnReply is given a payload for sphinx.Open, which it may not keep.
 	OnReply func(label sphinx.Label, payload []byte)

@@ -154,6 +154,9 @@ func (g *guard) connect(ctx context.Context) *attachment {
 	g.c.mu.Lock()
 	known := g.gateway
 	g.c.mu.Unlock()
+	if g.c.cfg.Web {
+		return g.c.attach(ctx, known) // only the network file has web addresses
+	}
 	peers := []directory.Peer{known}
 	if v := g.c.View(); v != nil {
 		n, _ := v.Lookup(known.Identity)
@@ -178,16 +181,35 @@ func (c *Client) hello(gateway directory.Peer) mixnet.Hello {
 	return mixnet.Hello{Secret: secret, Padded: c.cfg.Padded, Shift: c.shift}
 }
 
+func (c *Client) dial(ctx context.Context, gateway directory.Peer) (*Line, error) {
+	if !c.cfg.Web {
+		return dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, c.hello(gateway))
+	}
+	if c.outOfReach(gateway) { // it was drawn when the source came another way
+		return nil, ErrNoWeb
+	}
+	gateway.Address = c.cfg.Network.Web[gateway.Identity]
+	return dialLine(ctx, link.Endpoint{Dialer: link.WebDialer(c.cfg.Dial)}, gateway, c.hello(gateway))
+}
+
+// handshakes returns how many round trips a dial takes.
+func (c *Client) handshakes() time.Duration {
+	if c.cfg.Web {
+		return 4 // TCP, the outer TLS, WebSocket and the link's TLS
+	}
+	return 2
+}
+
 // attach returns nil unless gateway answers with a directory that is not far behind.
 func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment {
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
 	began := time.Now()
-	line, err := dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, c.hello(gateway))
+	line, err := c.dial(ctx, gateway)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { line.Close() })()
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}
-		a.echoes.quickest = time.Since(began) / 2 // TCP and TLS take a round trip each
+		a.echoes.quickest = time.Since(began) / c.handshakes()
 		var kind link.Kind
 		if kind, err = c.receive(a); err == nil && a.stream.Behind() {
 			err = errWithholds

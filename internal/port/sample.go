@@ -50,7 +50,7 @@ func (c *Client) drawSample(now time.Time) {
 		c.enlist(peer, now)
 	}
 	c.unsaved = false
-	c.fillSample(c.cfg.Network.Gateways, now)
+	c.fillSample(slices.DeleteFunc(slices.Clone(c.cfg.Network.Gateways), c.outOfReach), now)
 }
 
 // fillSample fills any free places from peers, in an order that only the seed decides.
@@ -76,6 +76,11 @@ func (c *Client) enlist(peer directory.Peer, now time.Time) {
 	c.unsaved = true
 }
 
+// outOfReach reports whether this Client has no way to dial a gateway.
+func (c *Client) outOfReach(gateway directory.Peer) bool {
+	return c.cfg.Web && c.cfg.Network.Web[gateway.Identity] == ""
+}
+
 func (c *Client) sampled(peer directory.Peer) bool {
 	return slices.ContainsFunc(c.sample, func(g *guard) bool { return g.gateway.Identity == peer.Identity })
 }
@@ -83,7 +88,7 @@ func (c *Client) sampled(peer directory.Peer) bool {
 // unsampled returns the roster's other gateways, whether they work or not.
 func (c *Client) unsampled(v *directory.View) (peers []directory.Peer) {
 	for _, n := range v.Roster() {
-		if n.Tier == directory.GatewayTier && !c.sampled(n.Peer()) {
+		if n.Tier == directory.GatewayTier && !c.sampled(n.Peer()) && !c.outOfReach(n.Peer()) {
 			peers = append(peers, n.Peer())
 		}
 	}

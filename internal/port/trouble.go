@@ -32,6 +32,10 @@ var (
 		"there is nothing to put right on this computer, so wait, or try later")
 )
 
+// ErrNoWeb means that WebSocket was asked for, and the network file gives no address for it.
+var ErrNoWeb = errors.New("the network file gives no web address for the gateways, which a browser, --web and an HTTP proxy need: " +
+	"get the latest network file, or connect another way")
+
 var errNoDirectory = errors.New("it answered, but sent no directory in time")
 
 // Diagnose says why packets cannot reach the service now. It returns one of the
@@ -76,7 +80,7 @@ func diagnoseLink(err error) error {
 		return ErrProxyBlocked
 	case errors.Is(err, directory.ErrClock):
 		return ErrClock
-	case errors.Is(err, link.ErrWrongPeer), errors.Is(err, directory.ErrForged):
+	case errors.Is(err, link.ErrWrongPeer), errors.Is(err, directory.ErrForged), errors.Is(err, ErrNoWeb):
 		return ErrNetworkFile
 	case errors.Is(err, errRefused):
 		return ErrPortRefused

@@ -1,4 +1,4 @@
-// Package proxy decides how a source reaches its gateways: directly, or through SOCKS5.
+// Package proxy decides how a source reaches its gateways: directly, or through a SOCKS5 or HTTP proxy.
 //
 // It promises to fail closed. Once a proxy has been asked for, every connection
 // and every name goes to it, with no exceptions for NO_PROXY or local addresses.
@@ -25,13 +25,14 @@ import (
 const None = "none"
 
 // errSetting does not repeat the setting, which may hold a password.
-var errSetting = errors.New("the proxy in --proxy or ALL_PROXY is not a SOCKS5 proxy: " +
-	"write it as socks5://HOST:PORT, or give --proxy none to connect directly")
+var errSetting = errors.New("the proxy in --proxy or ALL_PROXY is not a SOCKS5 or HTTP proxy: " +
+	"write it as socks5://HOST:PORT or http://HOST:PORT, or give --proxy none to connect directly")
 
 // A Route is the way to the gateways. The zero Route is direct.
 type Route struct {
 	address string        // the proxy's host and port
 	user    *url.Userinfo // nil if none was given
+	http    bool          // it is an HTTP proxy, and not SOCKS5
 }
 
 // Choose returns the route that setting names. If that is empty, the environment decides.
@@ -51,11 +52,15 @@ func Choose(setting string) (Route, error) {
 		return Route{}, errSetting
 	}
 	// Elsewhere only socks5h leaves names to the proxy. Here both do.
-	if u.Scheme != "socks5" && u.Scheme != "socks5h" {
+	if u.Scheme != "socks5" && u.Scheme != "socks5h" && u.Scheme != "http" {
 		return Route{}, errSetting
 	}
-	return Route{address: u.Host, user: u.User}, nil
+	return Route{address: u.Host, user: u.User, http: u.Scheme == "http"}, nil
 }
+
+// NeedsWeb reports whether links must run inside WebSockets. An HTTP proxy usually lets nothing
+// else through, and whoever runs it should not be shown a link's ALPN name.
+func (r Route) NeedsWeb() bool { return r.http || link.InBrowser }
 
 // checkNotWrapped refuses to run under torsocks and its kind. They replace the C library's
 // connect, which Go does not call, so their user would be connecting directly without knowing.
@@ -100,7 +105,12 @@ func (r Route) Dialer(dial link.DialFunc) link.DialFunc {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", link.ErrProxyUnusable, err)
 		}
-		if err := negotiate(ctx, conn, &auth, network, gateway); err != nil {
+		if r.http {
+			err = tunnel(ctx, conn, r.user, gateway)
+		} else {
+			err = negotiate(ctx, conn, &auth, network, gateway)
+		}
+		if err != nil {
 			conn.Close()
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -22,7 +23,8 @@ func TestChoose(t *testing.T) {
 		{"", "ALL_PROXY", "socks5://b:2", "b:2"},
 		{"", "all_proxy", "SOCKS5H://b:2/", "b:2"},
 		{None, "ALL_PROXY", "socks5://b:2", direct},
-		{"", "ALL_PROXY", "http://name:secret@b:2", refused},
+		{"", "ALL_PROXY", "http://name:secret@b:2", "b:2"},
+		{"", "ALL_PROXY", "https://name:secret@b:2", refused},
 		{"", "ALL_PROXY", "socks4://b:2", refused},
 		{"", "ALL_PROXY", "socks5://b", refused},
 		{"", "ALL_PROXY", " ", refused},
@@ -48,6 +50,13 @@ func TestChoose(t *testing.T) {
 	}
 }
 
+// answering returns the address of an HTTP proxy that has one answer to everything.
+func answering(t *testing.T, status int) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 func TestEachFailureIsNamedAndNoneConnectsDirectly(t *testing.T) {
 	gateway := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer gateway.Close()
@@ -65,6 +74,9 @@ func TestEachFailureIsNamedAndNoneConnectsDirectly(t *testing.T) {
 	}{
 		{"no proxy there", closed.Addr().String(), gateway.Addr(), link.ErrProxyUnusable},
 		{"not SOCKS", web.Listener.Addr().String(), gateway.Addr(), link.ErrProxyUnusable},
+		{"no HTTP proxy there", "http://" + closed.Addr().String(), gateway.Addr(), link.ErrProxyUnusable},
+		{"an HTTP proxy wants a password", answering(t, http.StatusProxyAuthRequired), gateway.Addr(), link.ErrProxyUnusable},
+		{"an HTTP proxy forbids it", answering(t, http.StatusForbidden), gateway.Addr(), link.ErrProxyNoPassage},
 		{"no gateway there", proxytest.Start(t).URL, closed.Addr(), link.ErrProxyNoPassage},
 	} {
 		route := must.Get(Choose(c.proxy))(t)

@@ -53,6 +53,9 @@ type Options struct {
 	Cells   int
 	Service [32]byte
 
+	// Web, if set, has the gateways speak WebSocket too, with its certificate if it has one.
+	Web *node.Web
+
 	// Hooks, if set, gives each relay's and gateway's hooks, whenever it starts.
 	Hooks func(*Node) node.Hooks
 	// AuthorityDial, if set, opens the real authorities' sockets.
@@ -213,6 +216,7 @@ func (n *Net) enrol(nd *Node, tier int) {
 	case directory.GatewayTier:
 		nd.run = func(ctx context.Context) error { return gateway.Run(ctx, nd.Config, n.hooks(nd)) }
 		n.Network.Gateways = append(n.Network.Gateways, nd.Peer())
+		n.offerWeb(nd)
 	default:
 		nd.run = func(ctx context.Context) error { return relay.Run(ctx, nd.Config, n.hooks(nd)) }
 	}

@@ -35,8 +35,9 @@ var (
 // A Client is safe for concurrent use. Its methods that take a context may
 // wait for the network for as long as that allows.
 type Client struct {
-	// Proxy is as in [wick.Config]. Set it before the first call.
+	// Proxy and Web are as in [wick.Config]. Set them before the first call.
 	Proxy string
+	Web   bool
 
 	dir     string
 	network *wick.Network
@@ -173,7 +174,7 @@ func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) err
 }
 
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
-	cfg := wick.Config{Network: c.network, Proxy: c.Proxy, Dir: filepath.Join(c.dir, o.settings.Folder)}
+	cfg := wick.Config{Network: c.network, Proxy: c.Proxy, Web: c.Web, Dir: filepath.Join(c.dir, o.settings.Folder)}
 	cfg.GatewayDraw = c.draw
 	cfg.OnTrouble = c.noteTrouble
 	c.noteTrouble(nil)

@@ -1,0 +1,49 @@
+package lab
+
+import (
+	"errors"
+	"net"
+	"strconv"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
+)
+
+// webPortOffset puts a gateway's port for WebSockets clear of every other port of a plan.
+const webPortOffset = 10000
+
+// Web has a network's gateways speak WebSocket. With no certificate they do so without TLS,
+// which a browser allows on the loopback.
+type Web struct {
+	Certificate string
+	Key         string
+}
+
+// webConfig returns a gateway's [web] table, or nil.
+func (l *Layout) webConfig(p Process) *node.Web {
+	if l.Web == nil {
+		return nil
+	}
+	return &node.Web{Listen: l.listenAddress(p, webPortOffset), Certificate: l.Web.Certificate, Key: l.Web.Key}
+}
+
+// offerWeb changes the plan and the network file so that every gateway speaks WebSocket.
+func (l *Layout) offerWeb(web *Web) error {
+	l.Web = web
+	network, err := directory.LoadNetwork(l.path(networkFile))
+	if err != nil {
+		return err
+	}
+	scheme := "wss://"
+	if web.Certificate == "" {
+		scheme = "ws://"
+	}
+	network.Web = make(map[link.Key]string)
+	for _, gateway := range network.Gateways {
+		host, port, _ := net.SplitHostPort(gateway.Address)
+		number, _ := strconv.Atoi(port)
+		network.Web[gateway.Identity] = scheme + net.JoinHostPort(host, strconv.Itoa(number+webPortOffset)) + "/"
+	}
+	return errors.Join(writeFile(l.path(networkFile), network.Marshal), writeJSON(l.path(layoutFile), l))
+}

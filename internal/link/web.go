@@ -1,0 +1,53 @@
+package link
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+)
+
+// The web is a second way to a gateway, for browsers and for networks that let only HTTPS out:
+//
+//	TCP, then TLS with an ordinary certificate, then WebSocket, and inside that a link like any other
+//
+// The outer layers only get the link through. Nothing rests on them but hiding its ALPN name.
+
+// maxWebHandshakeBytes is maxHandshakeBytes, and as much again for the outer TLS and a browser's request.
+const maxWebHandshakeBytes = 2 * maxHandshakeBytes
+
+// A WebListener is where a gateway takes WebSockets.
+type WebListener struct {
+	net.Listener
+	// Certificate gives the ordinary certificate. If it is nil, there is no outer TLS.
+	Certificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+}
+
+// ParseWebAddress reads a gateway's address on the web: wss://, or ws:// on the loopback.
+func ParseWebAddress(address string) (*url.URL, error) {
+	u, err := url.Parse(address)
+	if err == nil && isHost(u.Hostname()) && u.User == nil && u.Fragment == "" {
+		if u.Scheme == "wss" || u.Scheme == "ws" && IsLoopback(u.Hostname()) {
+			return u, nil
+		}
+	}
+	return nil, fmt.Errorf("%q is not a gateway's address on the web; write one such as \"wss://example.org/\"", address)
+}
+
+// isHost is stricter than url.Parse, since the host goes into a content security policy.
+func isHost(host string) bool {
+	for _, c := range host {
+		allowed := 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '.' || c == ':'
+		if !allowed {
+			return false
+		}
+	}
+	return host != ""
+}
+
+// IsLoopback reports whether host is an IP address of this machine alone.
+func IsLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.IsLoopback()
+}
