@@ -72,9 +72,17 @@ func (k *layerKey) cipher() *hbsh.HBSH {
 	return adiantum.New(key[:])
 }
 
-// Adiantum works in place, and returns its argument.
-func (k *layerKey) encrypt(payload []byte) { k.cipher().Encrypt(payload, nil) }
-func (k *layerKey) decrypt(payload []byte) { k.cipher().Decrypt(payload, nil) }
+// encrypt works in place.
+func (k *layerKey) encrypt(payload []byte) {
+	k.cipher().Encrypt(payload, nil)
+	tidyRegisters()
+}
+
+// decrypt works in place.
+func (k *layerKey) decrypt(payload []byte) {
+	k.cipher().Decrypt(payload, nil)
+	tidyRegisters()
+}
 
 // seedSecrets is what a sender derives from a seed.
 type seedSecrets struct {
