@@ -58,6 +58,8 @@ type Entry struct {
 	Seq int
 	// Time is when this end first had it.
 	Time time.Time
+	// DayOnly says that the newsroom has forgotten the time of day, so Time is midnight in UTC.
+	DayOnly bool `json:",omitempty"`
 	// ID is the one that its sender gave, and Author is the editor who wrote it.
 	// Neither leaves the sender's end.
 	ID     string `json:",omitempty"`

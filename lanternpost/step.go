@@ -185,12 +185,16 @@ func (s *step) fileText(kind Kind, text []byte, at time.Time) error {
 		return format.ErrMalformed
 	}
 	e := Entry{Kind: kind, Text: bytes.Clone(text), Delivery: wick.DeliverySaved}
+	e.DayOnly = s.Stage == returning && dayOnly(at)
 	s.append(&e, at)
 	if received := s.c.cfg.Events.Received; received != nil && kind == FromEditor {
 		s.tx.OnSaved(func() { received(e) })
 	}
 	return nil
 }
+
+// dayOnly reports whether a time from the newsroom is one that it has cut to its day.
+func dayOnly(t time.Time) bool { return t.Equal(t.Truncate(24 * time.Hour)) }
 
 // maxPastDocuments is above what a newsroom takes, and bounds one that lies.
 const maxPastDocuments = 1 << 16
@@ -201,7 +205,7 @@ func (s *step) filePast(p format.Past) (err error) {
 		err = format.ErrMalformed
 	case o != nil:
 		// Documents may have reached the newsroom out of order, so each keeps its number.
-		e := Entry{Position: s.Entries, Kind: Upload, Seq: int(o.Seq), Time: p.Time,
+		e := Entry{Position: s.Entries, Kind: Upload, Seq: int(o.Seq), Time: p.Time, DayOnly: dayOnly(p.Time),
 			Document: &Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Sealed: o.Sealed, Verdict: p.Verdict, Deleted: p.Deleted}}
 		s.Entries++
 		s.Count[Upload] = max(s.Count[Upload], e.Seq+1)

@@ -37,6 +37,9 @@ type event struct {
 	Action        string           `json:"action"`
 	Detail        string           `json:"detail,omitempty"`
 	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+	// Deleted counts the conversations that it no longer names, and DayOnly says that Time has lost its time of day.
+	Deleted int  `json:"deleted,omitempty"`
+	DayOnly bool `json:"day_only,omitempty"`
 	// Restricted says that one of them was restricted at the time, and so is not shown once it is deleted.
 	Restricted bool `json:"restricted,omitempty"`
 	// Withheld counts those that this reader is not shown. It is never stored.

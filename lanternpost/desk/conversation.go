@@ -152,7 +152,7 @@ func (d *Desk) send(v *visit, id lanternpost.ID, messages ...newsroom.Message) (
 		}
 		messages[i].Author = v.editor.Name
 	}
-	e := v.event("wrote to the source", "", id)
+	e := v.event(actionReply, "", id)
 	if messages[0].Note {
 		e.Action = "added a note"
 	}

@@ -274,11 +274,16 @@ func TestSpamInBulkAndExpiry(t *testing.T) {
 	c.await("/", "watches", false)
 	c.await("/", "a real tip", true)
 
+	// An old conversation has only its day, so it expires as the thirtieth day after that one ends.
 	o.pass(29 * 24 * time.Hour)
+	must.Succeed(t, o.desks[0].sweep(t.Context()))
+	last := must.Get(o.Rooms[0].Look(t.Context(), sources[2].ID))(t)
+	due := newsroom.DayOf(last.Active).AddDate(0, 0, 31)
+	o.pass(due.Sub(o.now()) - time.Minute)
 	must.Succeed(t, o.desks[0].sweep(t.Context()))
 	_, err := o.Rooms[0].Look(t.Context(), sources[2].ID)
 	must.Succeed(t, err)
-	o.pass(24 * time.Hour)
+	o.pass(2 * time.Minute)
 	must.Succeed(t, o.desks[0].sweep(t.Context()))
 	for _, s := range sources {
 		if _, err := o.Rooms[0].Look(t.Context(), s.ID); err != newsroom.ErrNotFound {

@@ -45,6 +45,8 @@ func (d *Desk) sweep(ctx context.Context) error {
 		d.expireConversations(ctx, past),
 		d.expireLogins(ctx, past),
 		d.expireAudit(ctx, past),
+		d.room.Blur(ctx, past.Add(-sharpFor)),
+		d.redactAudit(ctx, past),
 	)
 }
 

@@ -69,6 +69,7 @@ const (
 	opRefuse op = "refuse" // do not take up the conversation
 	opYield  op = "yield"  // leave the codename to a conversation in another cell
 	opVoid   op = "void"   // leave the codename, as its source has asked
+	opBlur   op = "blur"   // take the time of day off some old records
 	opTidied op = "tidied" // the predecessor's records are gone
 	opPurge  op = "purge"  // remove some of the history, or at last the head
 	opEvict  op = "evict"  // fail, if there is no conversation
@@ -274,6 +275,8 @@ func (s *step) serve(req request, r *response) (err error) {
 		err = s.yield(req.ID, req.Used)
 	case opVoid:
 		s.void()
+	case opBlur:
+		r.After, err = s.blur(req.Before)
 	case opTidied:
 		s.Tidy, s.dirty = wick.SessionID{}, true
 	case opPurge:

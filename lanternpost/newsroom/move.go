@@ -134,6 +134,9 @@ func (n *Newsroom) releaseLoad(ctx context.Context, session *wick.Session, l *lo
 			if s.held(l.upload.Stream) < int64(len(l.bytes)) {
 				return nil
 			}
+			if l.record.Position < s.Blurred { // perhaps since the load was read
+				blurEntry(&l.record.Entry)
+			}
 			return s.release(i, &l.record, len(l.bytes))
 		})
 	})

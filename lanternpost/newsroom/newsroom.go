@@ -21,6 +21,7 @@
 //	health.go    whether the archive works
 //	document.go  reading it back, and deleting it
 //	settle.go    joining, taking over from an old session, deleting
+//	blur.go      forgetting the time of day of old entries
 //	void.go      a source that gives up its codename
 //	cells.go     finding a conversation in another cell
 //	twins.go     when two cells have one codename
@@ -152,6 +153,7 @@ type Newsroom struct {
 	deleted   map[*wick.Session]bool // for as long as its mover runs; see noteDeleted
 	sessions  map[lanternpost.ID]wick.SessionID
 	loiterers map[wick.SessionID]time.Time // when each opened, as Watch has seen
+	sharp     map[wick.SessionID]time.Time // each head's Sharp, likewise
 }
 
 // Open starts a node, and returns once it has joined its cluster. It runs until
@@ -164,6 +166,7 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 		cfg: cfg, started: make(chan struct{}), jobs: make(map[job]bool), deleted: make(map[*wick.Session]bool),
 		settling: make(chan struct{}, maxSettling), moving: make(chan struct{}, maxMoving), complaints: rate.Sometimes{Interval: maxRetry},
 		sessions: make(map[lanternpost.ID]wick.SessionID), loiterers: make(map[wick.SessionID]time.Time), census: newCensus(),
+		sharp: make(map[wick.SessionID]time.Time),
 	}
 	n.ctx, n.stop = context.WithCancel(ctx)
 	cfg.Intake.Handle = func(tx *wick.Tx) error { return n.step(tx, nil) }
@@ -489,6 +492,7 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 		}
 		n.mu.Unlock()
 		n.census.note(r.Session, &h)
+		n.noteSharp(r.Session, &h)
 		if h.Stage == live {
 			n.remember(h.ID, r.Session) // so that an editor's first request need not read the line
 		}

@@ -317,8 +317,10 @@ func (s *step) join(req request) error {
 		if old := req.Head; old != nil {
 			s.head = head{Summary: old.Summary, Return: true, Tidy: req.From, Chat: s.Chat, Weight: old.Weight, Stored: old.Stored,
 				Out: ledger.Outbox{Saved: old.Out.Saved}, Recent: old.Recent, Owed: true, Replay: old.Entries}
+			s.Sharp = old.Sharp
+			s.Blurred = old.Blurred
 			s.Returns++
-			s.Returned = s.n.now()
+			s.Returned = s.stamp()
 			s.Over = false
 			s.touch(s.n.now())
 		}

@@ -52,6 +52,10 @@ type head struct {
 	Return bool `json:",omitempty"`
 	// Voiding says that the source has voided its codename, and the conversation is still in that line.
 	Voiding bool `json:",omitempty"`
+	// Sharp is no later than the oldest time of day that the conversation holds, or zero if it holds none.
+	// The entries before position Blurred have only their day.
+	Sharp   time.Time `json:",omitzero"`
+	Blurred int       `json:",omitempty"`
 	// Queued counts the jobs that have set out to put a joining session in its line.
 	Queued int `json:",omitempty"`
 	// Returned is when this session took the conversation over, if it did.
@@ -231,6 +235,7 @@ func (s *step) greet() error {
 		}
 		now := s.n.now()
 		s.head = head{Summary: Summary{ID: hello.Proof.ID(), Opened: now, Active: now}, Stage: joining, Return: hello.Return, Chat: st.ID}
+		s.Sharp = DayOf(now)
 		s.dirty = true
 		return s.tx.Release(st.ID, n)
 	}
@@ -293,7 +298,7 @@ func (s *step) append(r *record) {
 
 // count gives an entry its place in the history. A document keeps the number that its source gave it.
 func (s *step) count(r *lanternpost.Entry) {
-	r.Position, r.Time = s.Entries, s.n.now()
+	r.Position, r.Time = s.Entries, s.stamp()
 	preview := r.Text
 	if r.Kind == lanternpost.Upload {
 		preview = []byte(r.Document.Name)
