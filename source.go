@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/folder"
+	"example.org/wick/internal/link"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
@@ -233,12 +234,19 @@ func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 	return batch, when.Earliest(s.machine.Deadline(), when.Earliest(s.machine.NextSlot(), s.nextDiagnosis(now)))
 }
 
+// noncesAtATime is some 20 ms of work in a browser.
+const noncesAtATime = 1 << 14
+
 // solve works until it has the answer, or the puzzle is no longer wanted.
 func (s *source) solve(puzzle *session.Puzzle) {
 	for nonce := uint64(0); s.puzzle.Load() == puzzle; nonce++ {
 		if puzzle.Work(nonce) >= puzzle.Bits {
 			s.driver.Post(func(time.Time) { s.machine.Solved(puzzle, nonce) }, nil)
 			return
+		}
+		// A browser has one thread, and hears nothing from its sockets until that is idle.
+		if link.InBrowser && nonce%noncesAtATime == 0 {
+			time.Sleep(2 * time.Millisecond)
 		}
 	}
 }

@@ -18,8 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/rogpeppe/go-internal/lockedfile"
 )
 
 const (
@@ -241,7 +239,7 @@ func shred(path string) error {
 // lock keeps other processes out of dir for the length of one operation.
 func lock(dir string) (unlock func(), err error) {
 	busy <- struct{}{}
-	file, err := lockedfile.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := openLocked(filepath.Join(dir, lockName))
 	if err != nil {
 		<-busy
 		return nil, err

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -52,12 +51,6 @@ func deriveSettingsKey(codename lanternpost.Codename, salt [16]byte) settingsKey
 	block, _ := aes.NewCipher(key[:]) // neither can fail with a key of this size
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return settingsKey{salt, aead}
-}
-
-// stretch hands Argon2id's 256 MiB back at once, so that two stretches need no more than one.
-func stretch(codename lanternpost.Codename, salt string) lanternpost.Secret {
-	defer debug.FreeOSMemory()
-	return codename.Secret(salt)
 }
 
 func loadSettings(dir string, codename lanternpost.Codename) (s settings, key settingsKey, err error) {
