@@ -55,8 +55,7 @@ type Client struct {
 // opened is what the codename has unlocked. It is replaced, never changed.
 type opened struct {
 	settings     settings
-	key          settingsKey
-	secret       lanternpost.Secret
+	key          func() settingsKey // waits for it, if it is still being stretched
 	conversation *lanternpost.Conversation
 }
 
@@ -113,11 +112,12 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 	if c.Stored() {
 		return ErrOccupied
 	}
+	secret := stretch(e.Codename, e.Address.String())
 	o := opened{
-		settings: settings{Address: e.Address, Constant: e.Constant},
-		key:      newSettingsKey(e.Codename),
-		secret:   stretch(e.Codename, e.Address.String()),
+		settings: settings{Address: e.Address, Secret: secret, Constant: e.Constant},
+		key:      sync.OnceValue(func() settingsKey { return newSettingsKey(e.Codename) }),
 	}
+	go o.key() // a phone takes seconds, which it can spend while the session opens
 	var choose func(*opened) error
 	if e.NoHistory {
 		choose = func(o *opened) error { return o.conversation.WithholdHistory(ctx) }
@@ -126,12 +126,12 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 		return c.connect(ctx, o, true, choose)
 	}
 	// A try that was given up may have reached the newsroom, which would fail a second beginning.
-	if c.begun == o.secret.ID() {
+	if c.begun == secret.ID() {
 		if err := c.connect(ctx, o, true, choose); !errors.Is(err, lanternpost.ErrUnknown) {
 			return err
 		}
 	}
-	c.begun = o.secret.ID()
+	c.begun = secret.ID()
 	return c.connect(ctx, o, false, choose)
 }
 
@@ -165,7 +165,7 @@ func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) err
 		err = inherit(o)
 	}
 	if err == nil {
-		err = o.settings.save(c.dir, o.key)
+		err = o.settings.save(c.dir, o.key())
 	}
 	if err != nil {
 		o.conversation.Close()
@@ -181,18 +181,18 @@ func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpo
 	if o.settings.Constant {
 		cfg.Pacing = wick.Constant
 	}
-	return lanternpost.Open(ctx, o.settings.Address, lanternpost.Config{Wick: cfg, Secret: o.secret, Return: returning})
+	return lanternpost.Open(ctx, o.settings.Address, lanternpost.Config{Wick: cfg, Secret: o.settings.Secret, Return: returning})
 }
 
 // Unlock opens the conversation in the folder. It needs no network.
-func (c *Client) Unlock(ctx context.Context, codename lanternpost.Codename) (err error) {
+func (c *Client) Unlock(ctx context.Context, codename lanternpost.Codename) error {
 	c.turn.Lock()
 	defer c.turn.Unlock()
-	var o opened
-	if o.settings, o.key, err = loadSettings(c.dir, codename); err != nil {
+	saved, key, err := loadSettings(c.dir, codename)
+	if err != nil {
 		return err
 	}
-	o.secret = stretch(codename, o.settings.Address.String())
+	o := opened{settings: saved, key: func() settingsKey { return key }}
 	if err := c.resume(ctx, o); err != nil {
 		return err
 	}
@@ -218,7 +218,7 @@ func (c *Client) SetConstant(ctx context.Context, constant bool) error {
 	}
 	next := *o
 	next.settings.Constant = constant
-	if err := next.settings.save(c.dir, next.key); err != nil {
+	if err := next.settings.save(c.dir, next.key()); err != nil {
 		return err
 	}
 	return c.resume(context.WithoutCancel(ctx), next) // or giving up half-way would lock the conversation

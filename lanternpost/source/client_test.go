@@ -21,7 +21,7 @@ func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 
 	// The first try begins the conversation, and leaves no folder, as if it were given up at the last moment.
 	must.Succeed(t, c.Enter(ctx, e))
-	secret := c.current().secret
+	secret := c.current().settings.Secret
 	testnet.Eventually(t, "the newsroom has it", func() bool {
 		_, err := r.Rooms[0].Look(ctx, secret.ID())
 		return err == nil
@@ -67,7 +67,7 @@ func TestReconnectKeepsWhatTheNewsroomHasLost(t *testing.T) {
 	c := New(t.TempDir(), r.Network)
 	t.Cleanup(c.Lock)
 	must.Succeed(t, c.Enter(ctx, Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
-	old, id := c.current().conversation, c.current().secret.ID()
+	old, id := c.current().conversation, c.current().settings.Secret.ID()
 	must.Succeed(t, c.Send(ctx, "", "the tip"))
 	must.Succeed(t, old.WaitSent(ctx))
 	testnet.Eventually(t, "an editor can answer", func() bool {

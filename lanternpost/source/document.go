@@ -21,10 +21,21 @@ type Document struct {
 	Size int64
 	metadata.Result
 
-	content interface {
-		io.ReaderAt
-		io.Closer
+	content Content
+}
+
+// Content is where a document's bytes are.
+type Content interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// NewDocument inspects a document where it lies. Closing the document closes content.
+func NewDocument(name string, size int64, content Content) (*Document, error) {
+	if size > lanternpost.MaxDocument {
+		return nil, lanternpost.ErrTooLarge
 	}
+	return &Document{rand.Text(), name, size, metadata.Inspect(content, size), content}, nil
 }
 
 // OpenDocument inspects the file at path.
@@ -42,7 +53,7 @@ func OpenDocument(path string) (*Document, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read %s: check its permissions", path)
 	}
-	return &Document{rand.Text(), filepath.Base(path), info.Size(), metadata.Inspect(f, info.Size()), f}, nil
+	return NewDocument(filepath.Base(path), info.Size(), f)
 }
 
 const stagedPrefix = "staged-"
@@ -64,7 +75,7 @@ func (c *Client) Stage(name string, r io.Reader) (*Document, error) {
 		s.Close()
 		return nil, err
 	}
-	return &Document{rand.Text(), name, s.size, metadata.Inspect(s, s.size), s}, nil
+	return NewDocument(name, s.size, s)
 }
 
 func (d *Document) reader() io.Reader { return io.NewSectionReader(d.content, 0, d.Size) }

@@ -26,6 +26,7 @@ const (
 // settings are what must be known before the conversation can be opened.
 type settings struct {
 	Address  wick.Address
+	Secret   lanternpost.Secret // kept, so that unlocking takes one stretch and not two
 	Constant bool
 	Folder   string              // the subfolder that holds the conversation
 	Unsent   []lanternpost.Entry // what earlier sessions may have failed to deliver
