@@ -3,6 +3,7 @@ package wick
 import (
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/folder"
+	"example.org/wick/internal/version"
 )
 
 // Test for these with [errors.Is]: most are returned wrapped, with the detail.
@@ -32,4 +33,7 @@ var (
 	ErrWrongKey = folder.ErrWrongKey
 	// ErrDamaged means that the folder can no longer be read, with any key: see [Erase].
 	ErrDamaged = folder.ErrDamaged
+	// ErrNewer means that a folder, a file or the other end is from a later release. Nothing is wrong
+	// with it, and nothing was changed: upgrade the program.
+	ErrNewer = version.ErrNewer
 )

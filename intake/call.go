@@ -37,10 +37,19 @@ func (m SessionMethod[In, Out]) serve(n *Node, answer func(*wick.Tx, In) (Out, e
 		if call.forward {
 			return m.Ask(ctx, n, call.session, call.request)
 		}
-		err = n.update(ctx, call.session, func(tx *wick.Tx) (err error) {
-			out, err = answer(tx, call.request)
-			return err
-		})
+		sh, r, err := n.findOwned(call.session)
+		if err == nil {
+			err = r.driver.Update(ctx, func(tx *driver.Tx) (err error) {
+				if tx.Status().Opening {
+					return ErrNoSession
+				}
+				out, err = answer((*wick.Tx)(tx), call.request)
+				return err
+			})
+		}
+		if err != nil && sh != nil {
+			err = sh.confirmFailure(ctx, err)
+		}
 		return out, err
 	})
 }
@@ -85,25 +94,19 @@ func (n *Node) serveSessions() {
 	})
 }
 
-// update runs one step of a session that this node owns, and waits until that is saved. A failure waits
-// for the fence too, since a former owner's "no" may be as wrong as its "yes".
-func (n *Node) update(ctx context.Context, id wick.SessionID, step func(*wick.Tx) error) error {
+// findOwned returns a session and its shard. The shard is nil if this node does not own it.
+func (n *Node) findOwned(id wick.SessionID) (*shard, *resident, error) {
 	sh := n.shards[store.ShardOf(id[:])].Load()
 	if sh == nil || sh.lost() {
-		return store.ErrLost
+		return nil, nil, store.ErrLost
 	}
 	r, err := sh.load(id)
-	if err == nil {
-		err = r.driver.Update(ctx, func(tx *driver.Tx) error {
-			if tx.Status().Opening {
-				return ErrNoSession
-			}
-			return step((*wick.Tx)(tx))
-		})
-	}
+	return sh, r, err
+}
+
+// confirmFailure has a call's error wait for the fence, since a former owner's "no" may be as wrong as its "yes".
+func (sh *shard) confirmFailure(ctx context.Context, err error) error {
 	switch {
-	case err == nil:
-		return nil
 	case errors.Is(err, driver.ErrRetired) || errors.Is(err, store.ErrLost) || sh.lost():
 		return store.ErrLost // which has the caller try again
 	case ctx.Err() != nil:

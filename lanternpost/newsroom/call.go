@@ -1,9 +1,7 @@
 package newsroom
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,9 +39,35 @@ var (
 
 	errMoved  = errors.New("the conversation is passing to a new session: try again")
 	errAbsent = errors.New("the session holds no conversation")
-	// refusals cross between nodes as their text.
+	// refusals cross between nodes as their place in this list, so add only to its end.
 	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull, errRestricted, ErrShutOut}
 )
+
+// A refusal is one more than an index of refusals, or zero for none. It is an answer like any other,
+// so that the step still runs, and starts whatever job the caller is waiting for.
+type refusal int
+
+// refusalOf returns err as a refusal if it is one, and otherwise as it is.
+func refusalOf(err error) (refusal, error) {
+	i := slices.Index(refusals, err)
+	if i < 0 {
+		return 0, err
+	}
+	return refusal(i + 1), nil
+}
+
+// outcome returns the error of a call, or else the refusal in its answer.
+func outcome(r refusal, err error) error {
+	switch {
+	case errors.Is(err, intake.ErrNoSession):
+		return errAbsent
+	case err != nil || r == 0:
+		return err
+	case r < 0 || int(r) > len(refusals):
+		return fmt.Errorf("another node gave refusal %d: %w", r, wick.ErrNewer)
+	}
+	return refusals[r-1]
+}
 
 type op string
 
@@ -51,7 +75,6 @@ type op string
 const (
 	opLook   op = "look"
 	opSend   op = "send"
-	opSubmit op = "submit"
 	opChange op = "change"
 	opDelete op = "delete"
 	opShred  op = "shred" // delete one document
@@ -78,12 +101,14 @@ const (
 	opDone   op = "done"   // remove a chore
 )
 
+// requestMethod carries all that is asked of a session, but for editors' messages: see submit.go.
+const requestMethod intake.SessionMethod[request, response] = "newsroom.request/1"
+
 // A request is served by a session's owner, perhaps more than once.
 type request struct {
 	Op       op
 	Editor   string            `json:",omitempty"` // who asks, if not the newsroom itself
 	Messages []Message         `json:",omitempty"`
-	Entry    *intake.Entry     `json:",omitempty"` // to be saved with the messages
 	Change   *Change           `json:",omitempty"`
 	Records  map[string][]byte `json:",omitempty"`
 	Head     *head             `json:",omitempty"` // the predecessor's
@@ -103,9 +128,8 @@ type request struct {
 }
 
 type response struct {
-	Refusal   string              `json:",omitempty"`
+	Refusal   refusal             `json:",omitempty"`
 	Entries   []lanternpost.Entry `json:",omitempty"`
-	Positions []int               `json:",omitempty"`
 	Head      *head               `json:",omitempty"`
 	Answering []string            `json:",omitempty"`
 	Status    wick.Status         `json:",omitzero"`
@@ -115,66 +139,89 @@ type response struct {
 }
 
 // ask has the conversation's live session serve a request, in whichever cell that is.
-func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
+func (n *Newsroom) ask(ctx context.Context, id lanternpost.ID, req request) (r response, session wick.SessionID, err error) {
 	req.ID = id
 	req.Editor = editorOf(ctx)
+	session, err = n.reach(ctx, id, n.asking(ctx, req, &r))
+	return r, session, err
+}
+
+// askHere is ask for a conversation in this node's own cell.
+func (n *Newsroom) askHere(ctx context.Context, id lanternpost.ID, req request) (r response, session wick.SessionID, err error) {
+	req.ID = id
+	session, err = n.reachHere(ctx, id, n.asking(ctx, req, &r))
+	return r, session, err
+}
+
+// An attempt makes a call to a session that may be a conversation's live one.
+type attempt func(wick.SessionID) error
+
+func (n *Newsroom) asking(ctx context.Context, req request, r *response) attempt {
+	return func(session wick.SessionID) (err error) {
+		*r, err = n.call(ctx, session, req)
+		return err
+	}
+}
+
+// reach repeats an attempt until it has met the conversation's live session, which it returns. Nearly
+// always that is the one that this node remembers.
+func (n *Newsroom) reach(ctx context.Context, id lanternpost.ID, try attempt) (wick.SessionID, error) {
 	session, known := n.recall(id)
-	if known && session.Cell() != n.node.Cell() {
-		r, err := n.call(ctx, session, req)
+	if known {
+		err := try(session)
 		if errors.Is(err, intake.ErrCellSilent) {
 			err = fanout.Silence{session.Cell()}
 		}
 		if !outdated(err) {
-			return r, session, err
+			return session, err
 		}
 		n.forget(id)
 	}
-	r, session, err := n.askHere(ctx, id, req)
+	session, err := n.reachHere(ctx, id, try)
 	if err != ErrNotFound || !n.cells.Several() {
-		return r, session, err
+		return session, err
 	}
-	return n.askElsewhere(ctx, id, req)
+	return n.reachElsewhere(ctx, id, try)
 }
 
 // outdated reports whether a refusal may only mean that the conversation is now in another session.
 func outdated(err error) bool { return err == errAbsent || err == errMoved || err == ErrNotFound }
 
-// askElsewhere is ask for a conversation that this cell does not have.
-func (n *Newsroom) askElsewhere(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
+// reachElsewhere is reach for a conversation that this cell does not have.
+func (n *Newsroom) reachElsewhere(ctx context.Context, id lanternpost.ID, try attempt) (wick.SessionID, error) {
 	for {
 		session, err := n.locate(ctx, id)
 		if err != nil {
-			return response{}, session, err
+			return session, err
 		}
-		r, err := n.call(ctx, session, req)
+		err = try(session)
 		if !outdated(err) {
 			n.remember(id, session)
-			return r, session, err
+			return session, err
 		}
 		if err := sleep(ctx, locateAgain); err != nil {
-			return r, session, err
+			return session, err
 		}
 	}
 }
 
-// askHere is ask for a conversation in this node's own cell.
-func (n *Newsroom) askHere(ctx context.Context, id lanternpost.ID, req request) (response, wick.SessionID, error) {
-	req.ID = id
+// reachHere is reach for a conversation in this node's own cell.
+func (n *Newsroom) reachHere(ctx context.Context, id lanternpost.ID, try attempt) (wick.SessionID, error) {
 	session, cached := n.recall(id)
 	cached = cached && session.Cell() == n.node.Cell()
 	for {
 		if !cached {
 			l, err := n.line(ctx, id)
 			if err != nil {
-				return response{}, session, err
+				return session, err
 			}
 			if len(l.sessions) == 0 {
-				return response{}, session, ErrNotFound
+				return session, ErrNotFound
 			}
 			session = l.sessions[len(l.sessions)-1]
 			n.remember(id, session)
 		}
-		r, err := n.call(ctx, session, req)
+		err := try(session)
 		switch {
 		case cached && outdated(err):
 			cached, err = false, nil
@@ -183,10 +230,10 @@ func (n *Newsroom) askHere(ctx context.Context, id lanternpost.ID, req request) 
 		case err == errMoved:
 			err = sleep(ctx, askAgain)
 		default:
-			return r, session, err
+			return session, err
 		}
 		if err != nil {
-			return r, session, err
+			return session, err
 		}
 	}
 }
@@ -213,43 +260,20 @@ func (n *Newsroom) remember(id lanternpost.ID, session wick.SessionID) {
 	n.sessions[id] = session
 }
 
-func (n *Newsroom) call(ctx context.Context, session wick.SessionID, req request) (r response, err error) {
-	b, _ := json.Marshal(req) // plain structs always encode
-	if b, err = n.node.Call(ctx, session, b); errors.Is(err, intake.ErrNoSession) {
-		return r, errAbsent
-	} else if err != nil {
-		return r, err
-	}
-	if err := json.Unmarshal(b, &r); err != nil {
-		return r, err
-	}
-	for _, refusal := range refusals {
-		if r.Refusal == refusal.Error() {
-			return r, refusal
-		}
-	}
-	return r, nil
+func (n *Newsroom) call(ctx context.Context, session wick.SessionID, req request) (response, error) {
+	r, err := requestMethod.Ask(ctx, n.node, session, req)
+	return r, outcome(r.Refusal, err)
 }
 
-// answer serves a call. A refusal is an answer like any other, so that the step
-// still runs, and starts whatever job the caller is waiting for.
-func (n *Newsroom) answer(tx *wick.Tx, b []byte) ([]byte, error) {
-	var req request
-	if err := json.Unmarshal(b, &req); err != nil {
-		return nil, err
-	}
-	var r response
-	err := n.step(tx, func(s *step) error {
-		err := s.serve(req, &r)
-		if slices.Contains(refusals, err) {
-			r, err = response{Refusal: err.Error()}, nil
+func (n *Newsroom) answer(tx *wick.Tx, req request) (r response, err error) {
+	err = n.step(tx, func(s *step) error {
+		refused, err := refusalOf(s.serve(req, &r))
+		if refused != 0 {
+			r = response{Refusal: refused}
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(r)
+	return r, err
 }
 
 func (s *step) serve(req request, r *response) (err error) {
@@ -259,7 +283,7 @@ func (s *step) serve(req request, r *response) (err error) {
 		return errAbsent
 	}
 	switch req.Op {
-	case opLook, opAnswering, opSend, opSubmit, opChange, opDelete, opShred:
+	case opLook, opAnswering, opSend, opChange, opDelete, opShred:
 		err = s.serveEditor(req, r)
 	case opStage:
 		r.Head = &s.head
@@ -296,23 +320,33 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opDone:
 		s.discharge(req.Document, req.Chore)
 	default:
-		err = fmt.Errorf("this node does not know the request %q: run one version on all nodes", req.Op)
+		err = fmt.Errorf("this node does not know the request %q: %w", req.Op, wick.ErrNewer)
 	}
 	return err
 }
 
-func (s *step) serveEditor(req request, r *response) (err error) {
+// checkEditor fails unless this session carries the conversation, and the editor may see it.
+func (s *step) checkEditor(id lanternpost.ID, editor string) error {
 	switch {
-	case s.ID != req.ID: // it has been set apart
+	case s.Stage == absent, s.ID != id: // or it has been set apart
 		return errAbsent
-	case s.Stage != sealed && req.Editor != "" && !s.Admits(req.Editor): // a sealed session's list may be out of date
+	case s.Stage != sealed && editor != "" && !s.Admits(editor): // a sealed session's list may be out of date
 		return errRestricted
-	case s.Stage == deleting && req.Op == opDelete:
-		return nil
 	case s.Stage == deleting, s.Stage == stranger:
 		return ErrNotFound
 	case s.Stage != live:
 		return errMoved
+	}
+	return nil
+}
+
+func (s *step) serveEditor(req request, r *response) error {
+	err := s.checkEditor(req.ID, req.Editor)
+	if err == ErrNotFound && s.Stage == deleting && req.Op == opDelete {
+		return nil
+	}
+	if err != nil {
+		return err
 	}
 	switch req.Op {
 	case opLook:
@@ -325,10 +359,6 @@ func (s *step) serveEditor(req request, r *response) (err error) {
 		for i := 0; i < len(req.Messages) && err == nil; i++ {
 			r.Entries[i], err = s.accept(req.Messages[i])
 		}
-	case opSubmit:
-		intake.PutEntry(s.tx, req.Entry.Key, req.Entry.Value)
-		r.Positions, err = s.submit(req.Messages)
-		s.n.drafts.end(s.ID, req.Editor)
 	case opChange:
 		err = s.change(req.Editor, *req.Change)
 	case opDelete:
@@ -351,20 +381,6 @@ func (s *step) delete(req request) error {
 		s.abort(reasonDeleted)
 	}
 	return nil
-}
-
-func (s *step) submit(messages []Message) (positions []int, err error) {
-	for _, m := range messages {
-		e, err := s.accept(m)
-		if err != nil {
-			return nil, err
-		}
-		if !bytes.Equal(e.Text, m.Text) || (e.Kind == lanternpost.Note) != m.Note {
-			return nil, ErrIDTaken
-		}
-		positions = append(positions, e.Position)
-	}
-	return positions, nil
 }
 
 // accept files a message, unless one with its ID is there already. It returns whichever is filed.

@@ -170,7 +170,6 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	}
 	n.ctx, n.stop = context.WithCancel(ctx)
 	cfg.Intake.Handle = func(tx *wick.Tx) error { return n.step(tx, nil) }
-	cfg.Intake.Answer = n.answer
 	cfg.Intake.BeforeRetire = n.beforeRetire
 	var err error
 	if n.node, err = intake.Listen(ctx, cfg.Intake); err != nil {
@@ -179,6 +178,8 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	}
 	n.cells = fanout.New(n.ctx, n.node)
 	close(n.started)
+	requestMethod.Serve(n.node, n.answer)
+	submitMethod.Serve(n.node, n.takeSubmission)
 	n.serveCells()
 	if err := n.registerMetrics(); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -244,23 +245,6 @@ func (n *Newsroom) SendAll(ctx context.Context, id lanternpost.ID, messages []Me
 		entries = append(entries, r.Entries...)
 	}
 	return entries, nil
-}
-
-// Submit adds up to [MaxBatch] messages in one commit, in order, and returns their positions. The
-// same commit sets a shared entry, such as a line of an audit log: no message is ever saved without it.
-//
-// It stops at a message that is refused, with those before it taken. One whose ID was taken by
-// another text is refused with [ErrIDTaken].
-func (n *Newsroom) Submit(ctx context.Context, id lanternpost.ID, messages []Message, with intake.Entry) (positions []int, err error) {
-	if len(messages) > MaxBatch {
-		return nil, ErrLargeBatch
-	}
-	messages, err = prepare(messages)
-	if err != nil {
-		return nil, err
-	}
-	r, _, err := n.ask(ctx, id, request{Op: opSubmit, Messages: messages, Entry: &with})
-	return r.Positions, err
 }
 
 // prepare checks messages, and returns a copy in which each has an ID.

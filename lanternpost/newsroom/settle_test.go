@@ -21,8 +21,9 @@ func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
 	n := &Newsroom{jobs: make(map[job]bool), started: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(t.Context())
 	n.stop() // so that no job runs
-	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }, Answer: n.answer})
+	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
 	n.node = service.Nodes[0]
+	requestMethod.Serve(n.node, n.answer)
 	close(n.started)
 	return n, service
 }

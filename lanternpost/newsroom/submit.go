@@ -1,0 +1,130 @@
+package newsroom
+
+// This file is the way of an editor's messages, from any node to the owner of their conversation.
+// That is the tip line's main job, so it has a method of its own, which travels in binary.
+
+import (
+	"bytes"
+	"context"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/wire"
+	"example.org/wick/lanternpost"
+)
+
+const submitMethod intake.SessionMethod[submission, receipt] = "newsroom.submit/1"
+
+// A submission is messages for one conversation, and a shared entry to save with them.
+type submission struct {
+	id       lanternpost.ID
+	editor   string
+	with     intake.Entry
+	messages []Message
+}
+
+// A receipt has the positions of a submission's messages, or else why one was refused.
+type receipt struct {
+	refusal   refusal
+	positions []int
+}
+
+// Submit adds up to [MaxBatch] messages in one commit, in order, and returns their positions. The
+// same commit sets a shared entry, such as a line of an audit log: no message is ever saved without it.
+//
+// It stops at a message that is refused, with those before it taken. One whose ID was taken by
+// another text is refused with [ErrIDTaken].
+func (n *Newsroom) Submit(ctx context.Context, id lanternpost.ID, messages []Message, with intake.Entry) (positions []int, err error) {
+	if len(messages) > MaxBatch {
+		return nil, ErrLargeBatch
+	}
+	messages, err = prepare(messages)
+	if err != nil {
+		return nil, err
+	}
+	sub := submission{id: id, editor: editorOf(ctx), with: with, messages: messages}
+	_, err = n.reach(ctx, id, func(session wick.SessionID) error {
+		r, err := submitMethod.Ask(ctx, n.node, session, sub)
+		positions = r.positions
+		return outcome(r.refusal, err)
+	})
+	return positions, err
+}
+
+// takeSubmission files the messages, in the step that also puts them on the chat stream.
+func (n *Newsroom) takeSubmission(tx *wick.Tx, sub submission) (r receipt, err error) {
+	err = n.step(tx, func(s *step) error {
+		positions, err := s.submit(sub)
+		r.positions = positions
+		r.refusal, err = refusalOf(err)
+		return err
+	})
+	return r, err
+}
+
+func (s *step) submit(sub submission) (positions []int, err error) {
+	if err := s.checkEditor(sub.id, sub.editor); err != nil {
+		return nil, err
+	}
+	intake.PutEntry(s.tx, sub.with.Key, sub.with.Value)
+	s.n.drafts.end(s.ID, sub.editor)
+	for _, m := range sub.messages {
+		e, err := s.accept(m)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(e.Text, m.Text) || (e.Kind == lanternpost.Note) != m.Note {
+			return nil, ErrIDTaken
+		}
+		positions = append(positions, e.Position)
+	}
+	return positions, nil
+}
+
+func (sub *submission) AppendBinary(b []byte) ([]byte, error) {
+	b = append(b, sub.id[:]...)
+	b = wire.AppendBlob(b, []byte(sub.editor))
+	b = wire.AppendBlob(b, []byte(sub.with.Key))
+	b = wire.AppendBlob(b, sub.with.Value)
+	for _, m := range sub.messages {
+		b = wire.AppendFlags(b, m.Note)
+		b = wire.AppendBlob(b, []byte(m.ID))
+		b = wire.AppendBlob(b, []byte(m.Author))
+		b = wire.AppendBlob(b, m.Text)
+	}
+	return b, nil
+}
+
+func (sub *submission) UnmarshalBinary(b []byte) error {
+	r := wire.NewReader(b)
+	r.Fill(sub.id[:])
+	sub.editor = string(r.Blob())
+	sub.with.Key = string(r.Blob())
+	sub.with.Value = r.Blob()
+	for r.More() {
+		var m Message
+		r.Flags(&m.Note)
+		m.ID = string(r.Blob())
+		m.Author = string(r.Blob())
+		m.Text = r.Blob()
+		sub.messages = append(sub.messages, m)
+	}
+	return r.Err()
+}
+
+func (rc *receipt) AppendBinary(b []byte) ([]byte, error) {
+	b = wire.AppendUints(b, uint64(rc.refusal))
+	for _, position := range rc.positions {
+		b = wire.AppendUints(b, uint64(position))
+	}
+	return b, nil
+}
+
+func (rc *receipt) UnmarshalBinary(b []byte) error {
+	r := wire.NewReader(b)
+	rc.refusal = refusal(r.Uint32())
+	for r.More() {
+		rc.positions = append(rc.positions, int(r.Uint32()))
+	}
+	return r.Err()
+}
