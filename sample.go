@@ -13,11 +13,12 @@ import (
 	"example.org/wick/internal/port"
 )
 
-// The folder's keys for the sample of gateways. The values are JSON.
+// The folder's keys for the sample of gateways, and for the replacements of authorities. The values are JSON.
 const (
-	gatewaysKey = "gateways"
-	absencesKey = "absences"
-	drawKey     = "draw"
+	gatewaysKey     = "gateways"
+	absencesKey     = "absences"
+	drawKey         = "draw"
+	replacementsKey = "replacements"
 )
 
 // A savedSample carries news of the sample of gateways from the port's goroutines to the next save.
@@ -68,6 +69,21 @@ func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
 	config.OnGateways = func(gateways []directory.Peer) {
 		s.sample.set(gatewaysKey, gateways)
 		s.sample.set(drawKey, draw) // after them, so that a crash cannot use up the consent
+		s.driver.Kick()
+	}
+}
+
+// keepNetwork adds to the network file the replacements that this source has heard of, and saves
+// any more. So a retired authority never counts again, however old the file.
+func (s *source) keepNetwork(config *port.ClientConfig) {
+	var saved []directory.Replacement
+	json.Unmarshal(s.folder.Get(replacementsKey), &saved)
+	// If they do not fit the file, the person has chosen another network, and the file decides.
+	if updated, err := config.Network.Updated(saved); err == nil {
+		config.Network = updated
+	}
+	config.OnNetwork = func(n *directory.Network) {
+		s.sample.set(replacementsKey, n.Replacements)
 		s.driver.Kick()
 	}
 }

@@ -142,6 +142,7 @@ func (s *source) connect(cfg Config) {
 		},
 	}
 	s.keepSample(cfg, &config)
+	s.keepNetwork(&config)
 	s.port = port.NewClient(config)
 }
 

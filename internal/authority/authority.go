@@ -12,7 +12,7 @@
 // It promises to vote against a crashed or paused node within three seconds,
 // and against a silent one only on the word of paths that work; to evict nobody
 // for its own deafness; and never to list again a generation that has left the
-// view. It keeps nothing on disk, so it has no old state to come back with: it
+// view. It keeps no verdict on disk, so it has no old state to come back with: it
 // catches up from the nodes and the other authorities before it votes.
 package authority
 
@@ -72,13 +72,13 @@ func LoadConfig(path string) (Config, error) {
 
 type authority struct {
 	*node.Node
-	network *directory.Network
-	prober  *prober
-	states  *prometheus.GaugeVec
-	loss    prometheus.Gauge
+	prober *prober
+	states *prometheus.GaugeVec
+	loss   prometheus.Gauge
 
 	mu          sync.Mutex
 	core        *core
+	network     *directory.Network // as last saved in the network file
 	subscribers map[link.Key]*subscriber
 	book        *directory.Book
 	edition     *directory.Edition
@@ -109,9 +109,9 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		return err
 	}
 	defer n.Close()
-	self := network.Authority(n.Endpoint.Identity.Key())
-	if self < 0 {
-		return fmt.Errorf("%s has no authority with the identity %v; add it there", cfg.Network, n.Endpoint.Identity.Key())
+	self, err := network.Seat(n.Endpoint.Identity.Key())
+	if err != nil {
+		return fmt.Errorf("%s %w", cfg.Network, err)
 	}
 	ln, err := n.Endpoint.Listen(cfg.Listen)
 	if err != nil {
@@ -135,19 +135,24 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() { a.watchFiles(ctx, cfg) })
 	wg.Go(func() { n.Endpoint.Serve(ctx, ln, a.admit, func(c *link.Conn) { a.serve(ctx, c) }) })
 	wg.Go(func() { a.prober.run(ctx) })
 	wg.Go(func() { a.core.clock.Watch(ctx, n.Log) })
 	for i := range network.Authorities {
 		if i != self {
-			peer := directory.Subscription{Network: network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
+			peer := directory.Subscription{Network: a.core.follower.Network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
 			wg.Go(func() { peer.Run(ctx) })
 		}
 	}
 	for {
 		select {
 		case <-time.After(min(mixnet.DrawHold(meanStep), maxStep)):
-			a.step()
+			if err := a.step(); err != nil {
+				return fmt.Errorf("the network %w", err)
+			}
 		case <-ctx.Done():
 			return nil
 		}
@@ -155,6 +160,8 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 }
 
 func (a *authority) admit(key link.Key) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	return a.core.byKey[key] != nil || a.network.Authority(key) >= 0
 }
 
@@ -163,11 +170,13 @@ func (a *authority) serve(ctx context.Context, c *link.Conn) {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetLimits(limits)
 	key := c.Peer()
-	subject, s := a.core.byKey[key], &subscriber{conn: c}
+	s := &subscriber{conn: c}
+	a.mu.Lock()
+	network := a.network
+	subject := a.core.byKey[key]
 	if subject == nil || subject.Tier >= directory.GatewayTier {
 		s.descriptors = make(map[link.Key]*directory.Descriptor)
 	}
-	a.mu.Lock()
 	if old := a.subscribers[key]; old != nil {
 		old.conn.Close()
 	}
@@ -178,7 +187,7 @@ func (a *authority) serve(ctx context.Context, c *link.Conn) {
 	if subject == nil {
 		_, _, err = c.Receive() // an authority has nothing to say here
 	} else {
-		err = a.listen(ctx, c)
+		err = a.listen(ctx, c, network)
 	}
 	a.Log.Debug("lost a link", "peer", key, "error", err)
 
@@ -186,14 +195,14 @@ func (a *authority) serve(ctx context.Context, c *link.Conn) {
 	defer a.mu.Unlock()
 	if a.subscribers[key] == s {
 		delete(a.subscribers, key)
-		if subject != nil {
+		if a.core.byKey[key] != nil {
 			a.core.hangUp(time.Now(), key)
 		}
 	}
 }
 
 // listen takes a node's frames until its link fails.
-func (a *authority) listen(ctx context.Context, c *link.Conn) error {
+func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory.Network) error {
 	limit := rate.NewLimiter(maxFrameRate, maxFrameBurst)
 	for {
 		c.SetReadDeadline(time.Now().Add(idleAfter))
@@ -216,12 +225,16 @@ func (a *authority) listen(ctx context.Context, c *link.Conn) error {
 			if d, err = directory.ParseDescriptor(body); err != nil {
 				return err
 			}
-			if d.Identity != c.Peer() || !d.Verify(a.network) {
+			if d.Identity != c.Peer() || !d.Verify(network) {
 				a.Log.Warn("a node's keys are not signed for this network; compare its network file with this one", "identity", c.Peer())
 				return errors.New("bad descriptor")
 			}
 		}
 		a.mu.Lock()
+		if a.core.byKey[c.Peer()] == nil {
+			a.mu.Unlock()
+			return errors.New("it has left the roster")
+		}
 		switch now := time.Now(); kind {
 		case directory.KindHeartbeat:
 			a.core.heartbeat(now, c.Peer())
@@ -247,11 +260,21 @@ func (a *authority) back(p *probe) {
 	a.core.inquest.back(time.Now(), p)
 }
 
-func (a *authority) step() {
+// step fails only if this authority has been replaced.
+func (a *authority) step() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if latest := a.core.follower.Network(); latest != a.network {
+		a.network = latest
+		a.KeepNetwork(latest)
+		a.expelStrangers()
+	}
+	seat, err := a.network.Seat(a.core.identity.Key())
+	if err != nil {
+		return err
+	}
 	now, before := time.Now(), a.core.said
-	a.core.clock.Hear(now, a.network.Authority(a.core.identity.Key()), now)
+	a.core.clock.Hear(now, seat, now)
 	book, probes := a.core.step(now)
 	if book != nil {
 		a.book, a.edition = book, a.edition.Next(a.network, book)
@@ -263,6 +286,7 @@ func (a *authority) step() {
 		}
 	}
 	a.prober.submit(a.core.inquest.view, probes)
+	return nil
 }
 
 // update sends a subscriber what it lacks.
@@ -296,9 +320,14 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 // report counts the verdicts that have just been signed, and logs those that are new.
 func (a *authority) report(before []directory.Entry) {
 	var counts [directory.Working + 1]float64
-	for i, e := range a.core.said {
+	last := make(map[directory.Node]directory.Entry)
+	for _, e := range before {
+		last[e.Node] = e
+	}
+	for _, e := range a.core.said {
 		counts[e.Status]++
-		if before == nil || e.Status != before[i].Status || e.Strikes != before[i].Strikes {
+		old, known := last[e.Node]
+		if !known || e.Status != old.Status || e.Strikes != old.Strikes {
 			a.Log.Info("verdict", "node", e.ID, "status", e.Status.String(), "generation", e.Generation, "strikes", e.Strikes)
 		}
 	}

@@ -52,6 +52,14 @@ func (c *core) remind(now time.Time, gateway link.Key, update []byte) {
 	}
 }
 
+// reload takes a new roster.
+func (c *core) reload(now time.Time, roster *directory.Roster) {
+	c.setRoster(roster)
+	if v := c.follower.SignedView(); v != nil {
+		c.see(now, v)
+	}
+}
+
 // step returns a new opinion if one is due, and the probes to send.
 func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 	probes := c.inquest.step(now)
@@ -65,13 +73,15 @@ func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 			descriptors[s.Identity] = s.descriptor
 		}
 	}
+	network := c.follower.Network()
 	loss := c.inquest.loss.published
 	at := c.clock.At(now)
 	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && loss == c.loss &&
-		now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch {
+		now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch && network == c.network {
 		return nil, probes
 	}
 	c.said, c.descriptors, c.loss, c.signed = entries, descriptors, loss, now
+	c.network = network
 	c.epoch = c.network.Epoch(at)
 
 	// An opinion must be later than the last, even if the clock has gone back a little.

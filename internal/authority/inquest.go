@@ -134,14 +134,6 @@ func newInquest(hold time.Duration, seed [32]byte) *inquest {
 	return &inquest{hold: hold, rand: rand.New(rand.NewChaCha8(seed)), transit: 300 * time.Millisecond, loss: newLossMeter()}
 }
 
-func (q *inquest) open(node directory.Node) *record {
-	r := &record{Node: node}
-	if node.Tier < tiers {
-		q.records = append(q.records, r)
-	}
-	return r
-}
-
 // pardon forgets the evidence, both for and against.
 func (r *record) pardon(now time.Time) { r.since, r.losses, r.passes = now, nil, 0 }
 

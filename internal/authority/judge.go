@@ -103,14 +103,35 @@ type subject struct {
 }
 
 func newJudge(n *directory.Network, roster *directory.Roster, q *inquest) *judge {
-	j := &judge{network: n, byKey: make(map[link.Key]*subject), inquest: q}
+	j := &judge{network: n, inquest: q}
+	j.setRoster(roster)
+	return j
+}
+
+// setRoster changes who is judged. All that is known of a node that stays is kept, even if it has
+// moved, so that no change of the roster evicts a bystander or pardons a strike.
+func (j *judge) setRoster(roster *directory.Roster) {
+	old := j.byKey
+	j.subjects = nil
+	j.byKey = make(map[link.Key]*subject)
+	j.inquest.records = nil
 	for _, node := range roster.Nodes {
-		s := &subject{Node: node, record: q.open(node), ended: make(map[directory.Generation]time.Time)}
-		s.reports = rate.NewLimiter(rate.Every(churnPause), reportBurst)
-		j.subjects, j.byKey[node.Identity] = append(j.subjects, s), s
+		s := old[node.Identity]
+		// Intake nodes are judged in another way than the rest, so nothing carries over between the two.
+		if s == nil || (s.Tier < tiers) != (node.Tier < tiers) {
+			s = &subject{ended: make(map[directory.Generation]time.Time), reports: rate.NewLimiter(rate.Every(churnPause), reportBurst)}
+		}
+		if s.Node != node {
+			s.Node = node
+			s.record = &record{Node: node, newcomer: true}
+		}
+		if node.Tier < tiers {
+			j.inquest.records = append(j.inquest.records, s.record)
+		}
+		j.subjects = append(j.subjects, s)
+		j.byKey[node.Identity] = s
 	}
 	slices.SortFunc(j.subjects, func(a, b *subject) int { return int(a.ID) - int(b.ID) })
-	return j
 }
 
 // heartbeat notes a sign of life.

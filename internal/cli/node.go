@@ -36,11 +36,11 @@ func CheckNode(role, file string, cfg node.Config) error {
 			return err
 		}
 	}
-	listed := network.Authority(id.Key()) >= 0
+	_, err = network.Seat(id.Key())
 	switch {
-	case role == "authority" && !listed:
-		return fmt.Errorf("%s has no authority with the identity %v; add it there", cfg.Network, id.Key())
-	case role != "authority" && listed:
+	case role == "authority" && err != nil:
+		return fmt.Errorf("%s %w", cfg.Network, err)
+	case role != "authority" && err == nil:
 		return fmt.Errorf("%s has this identity as an authority's; make the %s its own with `keygen`", cfg.Network, role)
 	}
 	fmt.Printf("%s is fine: %s %v, listening on %s\n", file, role, id.Key(), cfg.Listen)

@@ -24,6 +24,8 @@ type AgentConfig struct {
 	OnKeys func([]MixKey)
 	// OnView is given each new View.
 	OnView func(*View)
+	// OnNetwork is given the network when an authority has been replaced.
+	OnNetwork func(*Network)
 	// OnEdition is given, at a gateway, what to pass on to sources.
 	OnEdition func(*Edition)
 
@@ -45,6 +47,7 @@ type Agent struct {
 	outage      atomic.Bool
 	gossip      *gossip
 	view        atomic.Pointer[View]
+	network     atomic.Pointer[Network]
 
 	majorityAt time.Time // when most authorities were last heard; only Run uses it
 
@@ -60,11 +63,16 @@ func NewAgent(cfg AgentConfig) *Agent {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Agent{
+	a := &Agent{
 		cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), gossip: newGossip(cfg),
 		conns: make([]*link.Conn, len(cfg.Network.Authorities)), unreachable: make([]atomic.Bool, len(cfg.Network.Authorities)),
 	}
+	a.network.Store(cfg.Network)
+	return a
 }
+
+// Network returns the network with every replacement that has been heard of.
+func (a *Agent) Network() *Network { return a.network.Load() }
 
 // View returns the latest View, or nil if there is none yet.
 func (a *Agent) View() *View { return a.view.Load() }
@@ -88,7 +96,7 @@ func (a *Agent) Run(ctx context.Context) {
 	for i := range a.conns {
 		wg.Go(func() {
 			Subscription{
-				Network: a.cfg.Network, Authority: i, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: k.clock,
+				Network: a.Network, Authority: i, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: k.clock,
 				Opened: func(c *link.Conn) { a.greet(i, c) },
 				Heard: func(b *Book) {
 					select {
@@ -139,6 +147,12 @@ func (a *Agent) act(t turn) (next time.Time) {
 		a.descriptor = t.descriptor.Marshal()
 		a.sendAll(KindDescriptor, a.descriptor)
 		a.mu.Unlock()
+	}
+	if t.network != nil {
+		a.network.Store(t.network)
+		if a.cfg.OnNetwork != nil {
+			a.cfg.OnNetwork(t.network)
+		}
 	}
 	if t.view != nil {
 		a.view.Store(t.view)

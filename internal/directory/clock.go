@@ -109,9 +109,14 @@ func (c *Clock) Error(now time.Time) (ahead time.Duration, known bool) {
 
 // HearsMajority reports whether most of the authorities have been heard in the last few seconds.
 func (c *Clock) HearsMajority(now time.Time) bool {
+	return c.Unheard(now) <= len(c.readings)-c.network.majority()
+}
+
+// Unheard returns how many authorities have not been heard in the last few seconds.
+func (c *Clock) Unheard(now time.Time) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.fresh(now)) >= c.network.majority()
+	return len(c.readings) - len(c.fresh(now))
 }
 
 // Watch logs when this machine's clock goes wrong, and when it is put right, until ctx ends.

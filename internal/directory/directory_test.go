@@ -130,7 +130,7 @@ func whole(books ...*Book) []byte {
 	for _, b := range books {
 		opinions[b.opinion.authority] = b.opinion
 	}
-	return (*Edition)(nil).next(opinions).whole
+	return (*Edition)(nil).next(&Network{Replacements: books[0].replacements}, opinions).whole
 }
 
 // delivers reports whether n can unwrap a packet made from v.
@@ -445,7 +445,7 @@ func TestALiarCannotBloatUpdates(t *testing.T) {
 
 func TestFiles(t *testing.T) {
 	key := func(i byte) link.Key { return link.Key{i} }
-	network := &Network{time.Second, time.Hour, []Peer{{"a:1", key(1)}}, []Peer{{"g:1", key(2)}}, []float64{0.1, 2, 12, 48}, map[link.Key]string{key(2): "wss://g/"}}
+	network := &Network{time.Second, time.Hour, []Peer{{"a:1", key(1)}}, []Peer{{"g:1", key(2)}}, []float64{0.1, 2, 12, 48}, map[link.Key]string{key(2): "wss://g/"}, nil}
 	text, _ := network.Marshal()
 	if got, err := ParseNetwork(text); err != nil || fmt.Sprint(got) != fmt.Sprint(network) {
 		t.Errorf("%s came back as %v, %v", text, got, err)

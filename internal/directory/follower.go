@@ -29,9 +29,8 @@ var ErrClock = errors.New("directory: the network's keys are for another time; c
 // it came, and the View that they add up to. One honest Stream is so enough to
 // keep it up to date. It is safe for concurrent use.
 type Follower struct {
-	network *Network
-
 	mu       sync.Mutex
+	network  *Network // with every replacement that has been heard of
 	opinions []*opinion
 	tally    *tally     // the last that had a majority
 	notices  []*notice  // certified, and later than the tally: one for a node, in the order of their identities
@@ -43,6 +42,34 @@ type Follower struct {
 // NewFollower returns a Follower that has no View yet.
 func NewFollower(n *Network) *Follower {
 	return &Follower{network: n, opinions: make([]*opinion, len(n.Authorities))}
+}
+
+// Network returns the network with every replacement that has been heard of.
+func (f *Follower) Network() *Network {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.network
+}
+
+// Learn takes those of replacements that are new, if they are approved and follow those that it has.
+func (f *Follower) Learn(replacements []Replacement) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.learn(replacements)
+}
+
+func (f *Follower) learn(replacements []Replacement) error {
+	n, err := f.network.Updated(replacements)
+	if err != nil {
+		return err
+	}
+	f.network = n
+	for seat, o := range f.opinions {
+		if o != nil && !o.seated(n) {
+			f.opinions[seat] = nil
+		}
+	}
+	return nil
 }
 
 // View returns the latest View, or nil if there is none yet.
@@ -105,6 +132,9 @@ func (f *Follower) standing(now time.Time, authority int) *opinion {
 func (f *Follower) Add(now time.Time, b *Book) (changed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.learn(b.replacements) != nil {
+		return false
+	}
 	changed, _ = f.merge(now, []*opinion{b.opinion}, true)
 	return changed
 }
@@ -119,6 +149,9 @@ func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (ch
 			continue
 		}
 		err = nil
+		if !o.seated(f.network) {
+			continue // the sender has yet to hear of a replacement
+		}
 		if held := f.standing(now, o.authority); held == nil || o.signed > held.signed || o.signed == held.signed && o.epoch > held.epoch {
 			f.opinions[o.authority] = o
 		}
@@ -177,13 +210,15 @@ func (f *Follower) findNotice(node link.Key) (at int, found bool) {
 type Stream struct {
 	follower *Follower
 	gateway  link.Key
+	network  *Network // as the gateway knows it
 	opinions []*opinion
 	update   *contents // held so that the process's other Streams find it
 }
 
 // NewStream returns the Stream for a new link to a gateway.
 func (f *Follower) NewStream(gateway link.Key) *Stream {
-	return &Stream{follower: f, gateway: gateway, opinions: make([]*opinion, len(f.opinions))}
+	n := f.Network().founding()
+	return &Stream{follower: f, gateway: gateway, network: n, opinions: make([]*opinion, len(n.Authorities))}
 }
 
 var updates interner[contents]
@@ -199,16 +234,20 @@ func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
 		return false, errMalformed
 	}
 	// An opinion proves itself, so an update that has been decoded once means
-	// the same on any link.
-	network, sum := f.network.id(), sha256.Sum256(update)
+	// the same on any link that has had the same replacements.
+	id := chain(s.network.history(), sha256.Sum256(update))
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	news, err := updates.get(chain(network, sum), func() (*contents, error) {
-		return decodeUpdate(f.network, update, s.opinions)
+	news, err := updates.get(id, func() (*contents, error) {
+		return decodeUpdate(s.network, update, s.opinions)
 	})
 	if err != nil {
 		return false, err
 	}
+	if err := f.learn(news.network.Replacements); err != nil {
+		return false, err
+	}
+	s.network = news.network
 	if len(f.spoken) < witnesses && !slices.Contains(f.spoken, s.gateway) {
 		f.spoken = append(f.spoken, s.gateway)
 	}

@@ -26,8 +26,16 @@ var gossipLimits = link.Limits{Frame: MaxUpdate, Backlog: 4 * MaxUpdate}
 
 // A bulletin is what one node passes on to another. It never changes.
 type bulletin struct {
-	opinions []*opinion // by authority; nil where there is none
-	notices  []*notice
+	replacements []Replacement
+	opinions     []*opinion // by authority; nil where there is none
+	notices      []*notice
+}
+
+// since returns the update for a receiver that has been sent an earlier bulletin.
+func (b *bulletin) since(sent *bulletin) []byte {
+	update := encodeReplacements(b.replacements, sent.replacements)
+	update = append(update, encodeUpdate(b.opinions, sent.opinions)...)
+	return appendNotices(update, b.notices, sent.notices)
 }
 
 // A gossip is a node's links for the directory during an outage of the authorities:
@@ -60,7 +68,7 @@ func newGossip(cfg AgentConfig) *gossip {
 func (g *gossip) post(b *bulletin) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if slices.Equal(b.opinions, g.latest.opinions) && slices.Equal(b.notices, g.latest.notices) {
+	if len(b.replacements) == len(g.latest.replacements) && slices.Equal(b.opinions, g.latest.opinions) && slices.Equal(b.notices, g.latest.notices) {
 		return
 	}
 	g.latest = b
@@ -155,8 +163,7 @@ func (g *gossip) send(ctx context.Context, conn *link.Conn) {
 		g.mu.Unlock()
 
 		// An empty update is a sign of life.
-		update := appendNotices(encodeUpdate(b.opinions, sent.opinions), b.notices, sent.notices)
-		if conn.Send(KindUpdate, update) != nil {
+		if conn.Send(KindUpdate, b.since(sent)) != nil {
 			return
 		}
 		sent = b
@@ -171,6 +178,7 @@ func (g *gossip) send(ctx context.Context, conn *link.Conn) {
 }
 
 func (g *gossip) receive(ctx context.Context, conn *link.Conn) error {
+	network := g.network.founding()
 	last := make([]*opinion, len(g.network.Authorities))
 	limit := rate.NewLimiter(maxGossipRate, MaxUpdate)
 	for {
@@ -188,15 +196,16 @@ func (g *gossip) receive(ctx context.Context, conn *link.Conn) error {
 		if err := limit.WaitN(ctx, len(body)); err != nil {
 			return err
 		}
-		news, err := decodeUpdate(g.network, body, last)
+		news, err := decodeUpdate(network, body, last)
 		if err != nil {
 			return err
 		}
+		network = news.network
 		for _, o := range news.opinions {
 			last[o.authority] = o
 		}
 		select {
-		case g.heard <- &bulletin{slices.Clone(last), news.notices}:
+		case g.heard <- &bulletin{network.Replacements, slices.Clone(last), news.notices}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

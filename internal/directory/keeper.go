@@ -55,6 +55,7 @@ type turn struct {
 	keys       []MixKey
 	erase      []*sphinx.PrivateKey // once keys are in force
 	descriptor *Descriptor
+	network    *Network // if an authority has been replaced
 	view       *View
 	edition    *Edition
 	next       time.Time // of the next step, unless a Book comes first
@@ -69,13 +70,18 @@ func newKeeper(n *Network, identity *link.Identity) *keeper {
 }
 
 // hear takes a Book from the authority's own link, and so its latest word, whatever its clock says.
-func (k *keeper) hear(b *Book) { k.books[b.opinion.authority] = b }
+func (k *keeper) hear(b *Book) {
+	if k.follower.learn(b.replacements) == nil && b.opinion.seated(k.follower.network) {
+		k.books[b.opinion.authority] = b
+	}
+}
 
 func (k *keeper) step(now time.Time) turn {
 	k.now = now
 	networkTime := k.clock.At(now)
 	epoch := k.network.Epoch(networkTime)
 	t := turn{next: now.Add(k.network.start(epoch + 1).Sub(networkTime))}
+	k.takeNetwork(&t)
 	k.follower.merge(networkTime, k.opinions(epoch), true)
 	k.takeView(&t)
 	k.rotate(now, epoch, &t)
@@ -86,6 +92,20 @@ func (k *keeper) step(now time.Time) turn {
 		k.publish(now, &t)
 	}
 	return t
+}
+
+// takeNetwork takes any replacements that the follower has learnt of.
+func (k *keeper) takeNetwork(t *turn) {
+	if k.network == k.follower.network {
+		return
+	}
+	k.network = k.follower.network
+	t.network = k.network
+	for seat, b := range k.books {
+		if b != nil && !b.opinion.seated(k.network) {
+			k.books[seat] = nil
+		}
+	}
 }
 
 // takeView takes the follower's View, if that is new.
@@ -209,11 +229,12 @@ func (k *keeper) publish(now time.Time, t *turn) {
 			due = earliest
 		}
 	}
-	if now.Before(due) {
+	replaced := k.edition != nil && len(k.edition.replacements) < len(k.network.Replacements)
+	if now.Before(due) && !replaced {
 		t.wakeBy(due)
 		return
 	}
-	k.edition = k.edition.next(k.follower.opinions, k.follower.notices...)
+	k.edition = k.edition.next(k.network, k.follower.opinions, k.follower.notices...)
 	k.published, k.publishedAt, k.differsFrom = k.view, now, time.Time{}
 	// The jitter keeps the gateways' beacons apart.
 	k.beaconAt = now.Add(beaconEvery - rand.N(beaconEvery/5))

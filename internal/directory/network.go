@@ -31,6 +31,7 @@ import (
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/pace"
 	"example.org/wick/internal/settings"
+	"example.org/wick/internal/version"
 	"example.org/wick/sphinx"
 )
 
@@ -47,7 +48,8 @@ const (
 
 // A Network is the public network file: all that a node or a source must be
 // told, and the root of its trust. Everyone must have the same Hold,
-// KeyLifetime, Rates and authorities' identities, since signatures cover them.
+// KeyLifetime, Rates and first authorities, since signatures cover them. It never changes:
+// a [Replacement] makes a new one.
 type Network struct {
 	Hold        time.Duration // the mean hold at each relay
 	KeyLifetime time.Duration // the length of an epoch
@@ -56,6 +58,8 @@ type Network struct {
 	Rates       pace.Rates // at which sources send; nil for the default
 	// Web has the WebSocket address of each of Gateways that has one.
 	Web map[link.Key]string
+
+	Replacements []Replacement // that have led to these Authorities, oldest first
 }
 
 // A Peer is what it takes to open a link.
@@ -64,12 +68,20 @@ type Peer struct {
 	Identity link.Key `toml:"identity"`
 }
 
+var (
+	networkFormat = version.Format{Name: "network file", Newest: 1}
+	rosterFormat  = version.Format{Name: "roster", Newest: 1}
+)
+
 type networkFile struct {
+	Version     int           `toml:"version"`
 	Hold        duration      `toml:"hold"`
 	KeyLifetime duration      `toml:"key_lifetime"`
 	Rates       []float64     `toml:"rates,omitempty"`
 	Authorities []Peer        `toml:"authority"`
 	Gateways    []gatewayLine `toml:"gateway"`
+
+	Replacements []Replacement `toml:"replacement,omitempty"`
 }
 
 type gatewayLine struct {
@@ -84,10 +96,10 @@ func LoadNetwork(path string) (*Network, error) { return load(path, ParseNetwork
 func ParseNetwork(text []byte) (*Network, error) {
 	// The hold has no default: a forgotten line must not make a network that does not mix.
 	file := networkFile{Hold: duration{-1}, KeyLifetime: duration{defaultKeyLifetime}}
-	if err := settings.Decode(text, &file); err != nil {
+	if err := settings.DecodeVersioned(text, networkFormat, &file); err != nil {
 		return nil, err
 	}
-	n := &Network{Hold: file.Hold.Duration, KeyLifetime: file.KeyLifetime.Duration, Authorities: file.Authorities, Rates: file.Rates}
+	n := &Network{Hold: file.Hold.Duration, KeyLifetime: file.KeyLifetime.Duration, Authorities: file.Authorities, Rates: file.Rates, Replacements: file.Replacements}
 	if err := n.readGateways(file.Gateways); err != nil {
 		return nil, err
 	}
@@ -105,7 +117,10 @@ func ParseNetwork(text []byte) (*Network, error) {
 	case len(n.Gateways) == 0:
 		return nil, errors.New("list at least one [[gateway]] for sources to start from")
 	}
-	return n, checkPeers(slices.Concat(n.Authorities, n.Gateways))
+	if err := checkPeers(slices.Concat(n.Authorities, n.Gateways)); err != nil {
+		return nil, err
+	}
+	return n, n.checkReplacements()
 }
 
 func (n *Network) readGateways(lines []gatewayLine) error {
@@ -132,7 +147,24 @@ func (n *Network) gatewayLines() (lines []gatewayLine) {
 
 // Marshal returns the text of n's file.
 func (n *Network) Marshal() ([]byte, error) {
-	return toml.Marshal(networkFile{duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, n.gatewayLines()})
+	return toml.Marshal(networkFile{networkFormat.Newest, duration{n.Hold}, duration{n.KeyLifetime}, n.Rates, n.Authorities, n.gatewayLines(), n.Replacements})
+}
+
+// UpdateNetworkFile adds to the file at path any of n's replacements that it lacks.
+func UpdateNetworkFile(path string, n *Network) error {
+	old, err := LoadNetwork(path)
+	if err != nil {
+		return err
+	}
+	updated, err := old.Updated(n.Replacements)
+	if err != nil || updated == old {
+		return err
+	}
+	text, err := updated.Marshal()
+	if err != nil {
+		return err
+	}
+	return settings.WriteFile(path, text, 0o644)
 }
 
 // Authority returns the place of an identity among the authorities, or -1.
@@ -144,7 +176,10 @@ func (n *Network) majority() int { return len(n.Authorities)/2 + 1 }
 
 type hash = [sha256.Size]byte
 
-// id keeps a signature made for one network from being used in another.
+// SameAs reports whether n and other are one network, perhaps before and after some replacements.
+func (n *Network) SameAs(other *Network) bool { return n.id() == other.id() }
+
+// id keeps a signature made for one network from being used in another. No replacement changes it.
 func (n *Network) id() hash {
 	b := make([]byte, 0, 17+8*pace.MaxLevels+maxAuthorities*len(link.Key{}))
 	b = binary.BigEndian.AppendUint64(b, uint64(n.Hold))
@@ -154,7 +189,7 @@ func (n *Network) id() hash {
 	for _, rate := range rates {
 		b = binary.BigEndian.AppendUint64(b, math.Float64bits(rate))
 	}
-	for _, a := range n.Authorities {
+	for _, a := range n.founding().Authorities {
 		b = append(b, a.Identity[:]...)
 	}
 	return sha256.Sum256(b)
@@ -189,8 +224,12 @@ type Roster struct {
 // roles are the tiers' names in a roster file.
 var roles = []string{"relay:1", "relay:2", "relay:3", "gateway", "intake"}
 
+// Role returns the name of the node's tier, as a roster file has it.
+func (n Node) Role() string { return roles[n.Tier] }
+
 type rosterFile struct {
-	Nodes []rosterLine `toml:"node"`
+	Version int          `toml:"version,omitempty"` // left out while it is 1, so that rosters can be joined end to end
+	Nodes   []rosterLine `toml:"node"`
 }
 
 type rosterLine struct {
@@ -207,7 +246,7 @@ func LoadRoster(path string) (*Roster, error) { return load(path, ParseRoster) }
 // ParseRoster parses the text of a roster file.
 func ParseRoster(text []byte) (*Roster, error) {
 	var file rosterFile
-	if err := settings.Decode(text, &file); err != nil {
+	if err := settings.DecodeVersioned(text, rosterFormat, &file); err != nil {
 		return nil, err
 	}
 	if len(file.Nodes) == 0 || len(file.Nodes) > maxNodes {
@@ -241,7 +280,7 @@ func ParseRoster(text []byte) (*Roster, error) {
 func (r *Roster) Marshal() ([]byte, error) {
 	var file rosterFile
 	for _, n := range r.Nodes {
-		line := rosterLine{ID: n.ID, Role: roles[n.Tier], Peer: n.Peer(), Cell: n.Cell}
+		line := rosterLine{ID: n.ID, Role: n.Role(), Peer: n.Peer(), Cell: n.Cell}
 		if n.Tier == IntakeTier {
 			line.Service = hex.EncodeToString(n.Service[:])
 		}

@@ -40,9 +40,10 @@ type Entry struct {
 // hashes with a link for each epoch. Whoever has the descriptors can so turn an
 // opinion to a later epoch without its authority.
 type opinion struct {
-	authority int
-	signed    int64 // in Unix microseconds; it orders an authority's opinions
-	loss      uint8 // in percent
+	authority int      // its seat
+	signer    link.Key // who sat there, as far as the sender knew
+	signed    int64    // in Unix microseconds; it orders an authority's opinions
+	loss      uint8    // in percent
 	epoch     Epoch
 	entries   []Entry // sorted by ID
 	earlier   []hash  // the key hashes of the epochs since it was signed
@@ -70,6 +71,7 @@ func (o *opinion) message(n *Network) []byte {
 
 	network := n.id()
 	b := append([]byte(opinionLabel), network[:]...)
+	b = append(b, o.signer[:]...)
 	b = append(b, byte(o.authority), o.loss)
 	b = binary.BigEndian.AppendUint64(b, uint64(o.signed))
 	b = binary.BigEndian.AppendUint64(b, uint64(o.epoch)-uint64(len(o.earlier)))
@@ -83,13 +85,17 @@ func (o *opinion) message(n *Network) []byte {
 }
 
 func (o *opinion) verify(n *Network) bool {
-	return n.Authorities[o.authority].Identity.Verify(o.message(n), o.signature)
+	return o.signer.Verify(o.message(n), o.signature)
 }
+
+// seated reports whether the opinion's signer still has its seat in n.
+func (o *opinion) seated(n *Network) bool { return n.Authorities[o.authority].Identity == o.signer }
 
 // A Book is an authority's opinion, with the descriptors that it rests on.
 type Book struct {
-	opinion     *opinion
-	descriptors map[link.Key]*Descriptor
+	opinion      *opinion
+	descriptors  map[link.Key]*Descriptor
+	replacements []Replacement // that its authority knows of
 }
 
 // Sign returns the Book in which an authority says entries, which must be
@@ -98,12 +104,13 @@ type Book struct {
 func Sign(n *Network, authority *link.Identity, now time.Time, loss float64, entries []Entry, descriptors map[link.Key]*Descriptor) *Book {
 	o := &opinion{
 		authority: n.Authority(authority.Key()),
+		signer:    authority.Key(),
 		signed:    now.UnixMicro(),
 		loss:      uint8(loss*100 + 0.5),
 		epoch:     n.Epoch(now),
 		entries:   entries,
 	}
-	b := &Book{o, descriptors}
+	b := &Book{o, descriptors, n.Replacements}
 	b.opinion = b.turn(n, o.epoch)
 	b.opinion.signature = authority.Sign(b.opinion.message(n))
 	return b
@@ -153,7 +160,7 @@ func (b *Book) at(n *Network, e Epoch) *Book {
 		return b
 	}
 	if o = b.turn(n, e); !o.verify(n) {
-		return &Book{opinion: b.opinion} // and do not try again
+		return &Book{opinion: b.opinion, replacements: b.replacements} // and do not try again
 	}
-	return &Book{o, b.descriptors}
+	return &Book{o, b.descriptors, b.replacements}
 }

@@ -50,8 +50,11 @@ func (a *Agent) mostUnreachable() bool {
 // gossipPeers returns the nodes to dial in an outage. Relays and gateways dial every gateway. An
 // intake node must never deal with the sources' side of the network, so the last layer dials it.
 func (a *Agent) gossipPeers() (peers []Peer) {
-	if !a.keeper.outage || a.cfg.Intake {
+	if a.cfg.Intake {
 		return nil
+	}
+	if !a.keeper.outage {
+		return a.strandedIntakes()
 	}
 	v := a.View()
 	if v == nil {
@@ -61,6 +64,23 @@ func (a *Agent) gossipPeers() (peers []Peer) {
 	for _, n := range v.Roster() {
 		if n.Tier == GatewayTier || n.Tier == IntakeTier && self.Tier == Layers-1 {
 			peers = append(peers, n.Peer())
+		}
+	}
+	return peers
+}
+
+// strandedIntakes returns, in the last layer, the intake nodes that may have been away while every
+// authority of their network file was replaced. Having nobody to dial, they must be brought the news.
+func (a *Agent) strandedIntakes() (peers []Peer) {
+	n := a.Network()
+	v := a.View()
+	if v == nil || len(n.Replacements) < len(n.Authorities) {
+		return nil
+	}
+	self, _ := v.Lookup(a.cfg.Endpoint.Identity.Key())
+	for _, node := range v.Roster() {
+		if self.Tier == Layers-1 && node.Tier == IntakeTier && !v.Listed(node.ID) {
+			peers = append(peers, node.Peer())
 		}
 	}
 	return peers

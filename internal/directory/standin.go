@@ -44,6 +44,9 @@ type stay struct {
 func (k *keeper) overhear(now time.Time, b *bulletin) {
 	k.now = now
 	networkTime := k.clock.At(now)
+	if k.follower.learn(b.replacements) != nil {
+		return
+	}
 	k.follower.merge(networkTime, withoutBulky(k.network, b.opinions), true)
 	k.follower.amend(b.notices)
 	for _, n := range b.notices {
@@ -211,7 +214,7 @@ func (k *keeper) noteDepartures(old, next *View) {
 // bulletin returns what this node has to pass on to others. Relays pass on the
 // certified notices too, since all the gateways may have restarted and forgotten them.
 func (k *keeper) bulletin() *bulletin {
-	b := &bulletin{opinions: slices.Clone(k.follower.opinions), notices: slices.Clone(k.follower.notices)}
+	b := &bulletin{replacements: k.follower.network.Replacements, opinions: slices.Clone(k.follower.opinions), notices: slices.Clone(k.follower.notices)}
 	if k.own != nil && k.undecided(k.own) {
 		b.notices = append(b.notices, k.own)
 	}

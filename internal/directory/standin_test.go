@@ -54,7 +54,7 @@ func (o *outage) tell(b *bulletin, listeners ...*benchNode) {
 	none := make([]*opinion, len(o.authorities))
 	news := must.Get(decodeUpdate(o.network, appendNotices(encodeUpdate(b.opinions, none), b.notices, nil), none))(o.t)
 	for _, n := range listeners {
-		n.overhear(o.now, &bulletin{news.opinions, news.notices})
+		n.overhear(o.now, &bulletin{opinions: news.opinions, notices: news.notices})
 		n.turn(o.now)
 	}
 }

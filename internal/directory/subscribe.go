@@ -35,9 +35,9 @@ const (
 	maxUpdateRate = 20
 )
 
-// A Subscription is a lasting link to one authority.
+// A Subscription is a lasting link to whichever authority has one seat.
 type Subscription struct {
-	Network   *Network
+	Network   func() *Network // with the latest replacements
 	Authority int
 	Endpoint  link.Endpoint
 	Log       *slog.Logger
@@ -50,13 +50,13 @@ type Subscription struct {
 
 // Run keeps the link up until ctx ends.
 func (s Subscription) Run(ctx context.Context) {
-	peer := s.Network.Authorities[s.Authority]
 	for warned := false; ctx.Err() == nil; {
+		peer := s.peer()
 		conn, err := s.Endpoint.Dial(ctx, peer.Address, peer.Identity)
 		if err == nil {
 			stop := context.AfterFunc(ctx, func() { conn.Close() })
 			s.Opened(conn)
-			err = s.follow(ctx, conn, &warned)
+			err = s.follow(ctx, conn, peer, &warned)
 			s.Clock.lose(s.Authority)
 			stop()
 			conn.Close()
@@ -74,8 +74,11 @@ func (s Subscription) Run(ctx context.Context) {
 	}
 }
 
-func (s Subscription) follow(ctx context.Context, conn *link.Conn, warned *bool) error {
-	last := make([]*opinion, len(s.Network.Authorities))
+func (s Subscription) peer() Peer { return s.Network().Authorities[s.Authority] }
+
+func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer Peer, warned *bool) error {
+	network := s.Network().founding()
+	last := make([]*opinion, len(network.Authorities))
 	descriptors := make(map[link.Key]*Descriptor)
 	limit := rate.NewLimiter(maxUpdateRate, maxUpdateRate)
 	for {
@@ -83,6 +86,9 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, warned *bool)
 		kind, body, err := conn.Receive()
 		if err != nil {
 			return err
+		}
+		if s.peer() != peer {
+			return errors.New("directory: the authority has been replaced")
 		}
 		*warned = false
 		switch kind {
@@ -104,14 +110,15 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, warned *bool)
 			if err := limit.Wait(ctx); err != nil {
 				return err
 			}
-			news, err := decodeUpdate(s.Network, body, last)
+			news, err := decodeUpdate(network, body, last)
 			if err != nil {
 				return err
 			}
-			if len(news.opinions) != 1 || news.opinions[0].authority != s.Authority {
+			if len(news.opinions) != 1 || news.opinions[0].signer != peer.Identity {
 				return errMalformed
 			}
-			book := &Book{news.opinions[0], make(map[link.Key]*Descriptor)}
+			network = news.network
+			book := &Book{news.opinions[0], make(map[link.Key]*Descriptor), network.Replacements}
 			for _, e := range book.opinion.entries {
 				if d := descriptors[e.Identity]; d != nil && e.Status.Listed() {
 					book.descriptors[e.Identity] = d

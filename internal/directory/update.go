@@ -24,28 +24,27 @@ var (
 	ErrForged = errors.New("directory: an update is not signed by this network's authorities; check the network file")
 )
 
-// An Edition is the opinions, and any certified notices, that one sender has published at one time.
+// An Edition is the replacements, the opinions and any certified notices that one sender has published at one time.
 type Edition struct {
-	serial   uint64
-	opinions []*opinion // by authority; nil where there is none
-	notices  []*notice
-	whole    []byte
-	delta    []byte // from the Edition before
+	serial uint64
+	bulletin
+	whole []byte
+	delta []byte // from the Edition before
 }
 
 // Next returns the Edition after e, which may be nil, with b's opinion in it.
 func (e *Edition) Next(n *Network, b *Book) *Edition {
 	opinions := make([]*opinion, len(n.Authorities))
 	opinions[b.opinion.authority] = b.opinion
-	return e.next(opinions)
+	return e.next(n, opinions)
 }
 
-func (e *Edition) next(opinions []*opinion, notices ...*notice) *Edition {
-	next := &Edition{opinions: slices.Clone(opinions), notices: slices.Clone(notices)}
-	next.whole = appendNotices(encodeUpdate(opinions, make([]*opinion, len(opinions))), notices, nil)
+func (e *Edition) next(n *Network, opinions []*opinion, notices ...*notice) *Edition {
+	next := &Edition{bulletin: bulletin{n.Replacements, slices.Clone(opinions), slices.Clone(notices)}}
+	next.whole = next.since(&bulletin{opinions: make([]*opinion, len(opinions))})
 	if e != nil {
 		next.serial = e.serial + 1
-		next.delta = appendNotices(encodeUpdate(opinions, e.opinions), notices, e.notices)
+		next.delta = next.since(&e.bulletin)
 	}
 	return next
 }
@@ -180,21 +179,27 @@ func appendEntry(b []byte, e *Entry, parts byte) []byte {
 	return b
 }
 
-// The contents of an update are the opinions that have changed, and then any new notices.
+// The contents of an update are any new replacements, the opinions that have changed, and any new notices.
 type contents struct {
+	network  *Network // as the sender now knows it
 	opinions []*opinion
 	notices  []*notice
 }
 
-// decodeUpdate returns what is in an update, verified. last holds the opinions
-// that came before it on the same link.
+// decodeUpdate returns what is in an update, verified. n and last are the network and the
+// opinions as the link's earlier updates have left them. A link starts from the founding network,
+// because its sender may know of more replacements than its receiver, or of fewer.
 func decodeUpdate(n *Network, update []byte, last []*opinion) (*contents, error) {
 	r := reader{rest: update}
+	n, err := r.replacements(n)
+	if err != nil {
+		return nil, err
+	}
 	opinions, err := r.opinions(n, last)
 	if err != nil {
 		return nil, err
 	}
-	c := &contents{opinions: opinions}
+	c := &contents{network: n, opinions: opinions}
 	for len(r.rest) > 0 {
 		notice, err := r.notice(n)
 		if err != nil {
@@ -218,6 +223,7 @@ func (r *reader) opinions(n *Network, last []*opinion) ([]*opinion, error) {
 			later:     r.hash(),
 			signature: slices.Clone(r.bytes(signatureSize)),
 		}
+		o.signer = n.Authorities[o.authority].Identity
 		from := r.byte(fromPrevious)
 		base := []*opinion{fromNothing: {}, fromOwnLast: last[o.authority], fromPrevious: previous}[from]
 		if base == nil || previous != nil && previous.authority >= o.authority {

@@ -3,7 +3,6 @@ package lab
 import (
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,16 +18,15 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/lab/scenario"
-	"example.org/wick/internal/link"
+	"example.org/wick/internal/netplan"
 	"example.org/wick/internal/node"
-	"example.org/wick/sphinx"
 )
 
 // What a plan's folder holds.
 const (
 	layoutFile  = "plan.json"
-	networkFile = "network.toml"
-	rosterFile  = "roster.toml"
+	networkFile = netplan.NetworkFile
+	rosterFile  = netplan.RosterFile
 	serviceFile = "service.key"
 	keysDir     = "keys"
 )
@@ -170,36 +168,33 @@ func (l *Layout) writeKeys() (err error) {
 	if l.Service, err = intake.NewKey(l.path(serviceFile)); err != nil {
 		return err
 	}
-	network := directory.Network{Hold: l.Scenario.Network.MixDelay, KeyLifetime: l.Scenario.Network.KeyLifetime}
-	var roster directory.Roster
+	plan := netplan.Plan{Network: directory.Network{Hold: l.Scenario.Network.MixDelay, KeyLifetime: l.Scenario.Network.KeyLifetime}}
 	for _, p := range l.Processes {
 		role := p.Role()
 		if role == scenario.Source || role == scenario.Editor {
 			continue
 		}
-		id := link.NewIdentity()
-		if err := node.SaveIdentity(l.nodeConfig(p).Identity, id); err != nil {
+		id, err := netplan.Identity(l.nodeConfig(p).Identity)
+		if err != nil {
 			return err
 		}
-		peer := directory.Peer{Address: l.address(p, linkPort), Identity: id.Key()}
-		n := directory.Node{ID: sphinx.NodeID(len(roster.Nodes) + 1), Address: peer.Address, Identity: peer.Identity}
+		n := directory.Node{Address: l.address(p, linkPort), Identity: id.Key()}
 		switch role {
 		case scenario.Authority:
-			network.Authorities = append(network.Authorities, peer)
+			plan.AddAuthority(n.Peer())
 			continue
 		case scenario.Relay:
 			n.Tier = int(p.Name[len("relay-")] - '1')
 		case scenario.Gateway:
 			n.Tier = directory.GatewayTier
-			network.Gateways = append(network.Gateways, peer)
 		case scenario.Intake:
 			n.Tier = directory.IntakeTier
 			n.Service = l.Service
 			n.Cell = uint8(p.Cell)
 		}
-		roster.Nodes = append(roster.Nodes, n)
+		plan.AddNode(n)
 	}
-	return errors.Join(writeFile(l.path(networkFile), network.Marshal), writeFile(l.path(rosterFile), roster.Marshal))
+	return plan.Write(l.dir)
 }
 
 // Print lists each host's processes.

@@ -60,7 +60,6 @@ type Role struct {
 // A Mixer is one hop. Only Run, View, Clock, Network and Linked may be called from outside its Role.
 type Mixer struct {
 	node    *node.Node
-	network *directory.Network
 	role    Role
 	tick    time.Duration
 	agent   *directory.Agent
@@ -94,7 +93,6 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 	}
 	m := &Mixer{
 		node:      n,
-		network:   network,
 		role:      role,
 		tick:      min(max(network.Hold/ticksPerHold, minTick), role.MaxTick),
 		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped},
@@ -109,6 +107,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		Intake:    m.is(directory.IntakeTier),
 		OnKeys:    func(keys []directory.MixKey) { keys = slices.Clone(keys); m.newKeys.Store(&keys) },
 		OnView:    role.OnView,
+		OnNetwork: n.KeepNetwork,
 		OnEdition: role.OnEdition,
 		Unfit:     m.unfit,
 		Report:    role.Report,
@@ -134,8 +133,8 @@ func (m *Mixer) View() *directory.View { return m.agent.View() }
 // Clock returns the network's clock.
 func (m *Mixer) Clock() *directory.Clock { return m.agent.Clock() }
 
-// Network returns what the network file says.
-func (m *Mixer) Network() *directory.Network { return m.network }
+// Network returns what the network file says, and any replacements since.
+func (m *Mixer) Network() *directory.Network { return m.agent.Network() }
 
 // Linked returns the number of nodes of the next tier to which a link is up.
 func (m *Mixer) Linked() int { return int(m.linked.Load()) }

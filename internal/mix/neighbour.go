@@ -187,7 +187,7 @@ func (m *Mixer) admit(key link.Key) bool {
 // actsAsSource reports whether key is nobody's, or an authority's. An authority says who it is, so
 // that its probes are served with the nodes' links, and no flood of strangers can delay them.
 func (m *Mixer) actsAsSource(key link.Key) bool {
-	return key == link.Key{} || m.network.Authority(key) >= 0
+	return key == link.Key{} || m.Network().Authority(key) >= 0
 }
 
 func (m *Mixer) accept(ctx context.Context, c *link.Conn) {

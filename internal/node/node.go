@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,6 +37,8 @@ type Node struct {
 	Registry *prometheus.Registry // for the role's own metrics
 
 	metrics http.Server
+	saves   sync.WaitGroup // of the network file
+	saving  sync.Mutex
 }
 
 // Open loads the node's identity, and starts its log and its metrics.
@@ -90,14 +93,40 @@ func loopbackByDefault(address string) string {
 	return address
 }
 
-// ShowClock adds this machine's clock's error to the metrics.
+// ShowClock adds to the metrics this machine's clock's error, and how many authorities it hears the time from.
 func (n *Node) ShowClock(c *directory.Clock) {
 	opts := prometheus.GaugeOpts{Name: "wick_clock_error_seconds", Help: "How far this machine's clock is ahead of the authorities', beyond a second."}
 	n.Registry.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 {
 		ahead, _ := c.Error(time.Now())
 		return ahead.Seconds()
 	}))
+	opts = prometheus.GaugeOpts{Name: "wick_authorities_unheard", Help: "The authorities that this node does not hear."}
+	n.Registry.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 { return float64(c.Unheard(time.Now())) }))
+	opts = prometheus.GaugeOpts{Name: "wick_authorities_majority", Help: "1 if this node hears most of the authorities."}
+	n.Registry.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 {
+		if c.HearsMajority(time.Now()) {
+			return 1
+		}
+		return 0
+	}))
 }
 
-// Close stops serving metrics.
-func (n *Node) Close() { n.metrics.Close() }
+// KeepNetwork saves news of a replaced authority in the node's network file. If it cannot, the node
+// carries on, and learns the same from the network after its next start.
+func (n *Node) KeepNetwork(network *directory.Network) {
+	last := network.Replacements[len(network.Replacements)-1]
+	n.Log.Info("an authority has been replaced", "number", last.Number, "retired", last.Retired, "successor", last.Successor.Address)
+	n.saves.Go(func() { // a slow disk must not hold up the directory
+		n.saving.Lock()
+		defer n.saving.Unlock()
+		if err := directory.UpdateNetworkFile(n.Config.Network, network); err != nil {
+			n.Log.Warn("cannot save the replacement; let this node write in its network file's folder, or put the latest file there", "error", err)
+		}
+	})
+}
+
+// Close stops serving metrics, and waits for KeepNetwork.
+func (n *Node) Close() {
+	n.metrics.Close()
+	n.saves.Wait()
+}

@@ -50,6 +50,8 @@ type ClientConfig struct {
 	OnReply func(label sphinx.Label, payload []byte)
 	// OnView is told of each new view. Calls may cross, so View has the last word.
 	OnView func(*directory.View)
+	// OnNetwork is told when an authority has been replaced. Its Replacements are to be saved.
+	OnNetwork func(*directory.Network)
 	// OnLink is told when a link to a gateway comes up or goes down.
 	OnLink func(up bool)
 	// OnGateways and OnAbsences are told of the sample when it has changed. Both are to be saved.
@@ -82,7 +84,8 @@ type Client struct {
 	turn    int      // which link a padded Client used last
 	trouble error
 
-	reporting sync.Mutex // keeps reports of the sample in order
+	reporting sync.Mutex // keeps reports in order, and guards reported
+	reported  *directory.Network
 
 	ready struct { // for toService
 		sync.Mutex
@@ -95,7 +98,7 @@ type Client struct {
 // NewClient starts to connect, and returns at once.
 func NewClient(cfg ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), ctx: ctx, cancel: cancel}
+	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), reported: cfg.Network, ctx: ctx, cancel: cancel}
 	c.SetCell(cfg.Cell)
 	rand.Read(c.secret[:])
 	c.shift = uint8(mixnet.Rand.IntN(mixnet.Shifts))

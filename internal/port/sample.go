@@ -189,10 +189,15 @@ func (c *Client) countAbsences(v *directory.View, now time.Time) {
 	}
 }
 
-// report hands over the sample, if it has changed. It is called without the lock.
+// report hands over the network and the sample, if they have changed. It is called without the lock.
 func (c *Client) report() {
 	c.reporting.Lock()
 	defer c.reporting.Unlock()
+	n := c.follower.Network()
+	if n != c.reported && c.cfg.OnNetwork != nil {
+		c.cfg.OnNetwork(n)
+	}
+	c.reported = n
 	peers, absences, changed := c.takeUnsaved()
 	if changed && c.cfg.OnAbsences != nil {
 		c.cfg.OnAbsences(absences)

@@ -1,14 +1,19 @@
-// Package settings decodes the TOML files that people write. It promises that a key which is not
-// understood is an error, and that errors name their line.
+// Package settings decodes the TOML files that people write, and replaces files whole. It promises
+// that a key which is not understood is an error, and that errors name their line.
 package settings
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"example.org/wick/internal/version"
 )
 
 // A Mistake is something wrong on one line.
@@ -32,4 +37,40 @@ func Decode(text []byte, v any) error {
 		return Mistake{line, strings.TrimPrefix(bad.Error(), "toml: ")}
 	}
 	return err
+}
+
+// DecodeVersioned is Decode for a file that passes between programs of different ages. Its version
+// is read first, so that a newer file's keys are not taken for mistakes. A file with none is of version 1.
+func DecodeVersioned(text []byte, format version.Format, v any) error {
+	header := struct {
+		Version int `toml:"version"`
+	}{Version: 1}
+	// Decode finds any mistake again, and names its line.
+	if toml.Unmarshal(text, &header) == nil {
+		if err := format.Check(header.Version); err != nil {
+			return err
+		}
+	}
+	return Decode(text, v)
+}
+
+// WriteFile puts text at path. A reader, or a crash, finds the old file or the new one, never a part.
+func WriteFile(path string, text []byte, mode fs.FileMode) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(text)
+	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }

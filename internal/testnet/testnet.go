@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -21,10 +20,10 @@ import (
 	"example.org/wick/internal/gateway"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/netplan"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/relay"
-	"example.org/wick/sphinx"
 )
 
 // patience is long, so that only a hang fails a test on a busy machine.
@@ -71,7 +70,7 @@ type Net struct {
 	First       *directory.View // as Start left it, with every relay and gateway
 
 	options Options
-	roster  directory.Roster
+	plan    netplan.Plan
 	dir     string
 	host    string // a loopback address of the Net's own, so that its ports are always free
 	made    int    // nodes
@@ -83,9 +82,10 @@ type Node struct {
 	Config   node.Config
 	Counters node.Counters
 
-	run  func(context.Context) error // nil for an intake node
-	stop func() error
-	view atomic.Pointer[directory.View]
+	identity *link.Identity
+	run      func(context.Context) error // nil for an intake node
+	stop     func() error
+	view     atomic.Pointer[directory.View]
 }
 
 // T is the part of testing.TB that a Net needs.
@@ -127,100 +127,118 @@ func (n *Net) complete(v *directory.View) bool {
 
 // New writes a network's files in dir, and starts nothing.
 func New(dir string, o Options) (*Net, error) {
-	n := &Net{
-		Network:     &directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour)},
-		NetworkFile: filepath.Join(dir, "network.toml"),
-		options:     o,
-	}
-	n.dir = dir
+	n := &Net{NetworkFile: filepath.Join(dir, netplan.NetworkFile), options: o, dir: dir}
+	n.plan.Network = directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour)}
 	n.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
-	var err error
-	add := func() (*Node, *link.Identity) {
-		nd, id := n.newNode()
-		err = errors.Join(err, node.SaveIdentity(nd.Config.Identity, id))
-		return nd, id
-	}
 
 	relays := cmp.Or(o.Relays, 2)
 	for tier, size := range []int{relays, relays, relays, cmp.Or(o.Gateways, 2), o.Intakes * max(o.Cells, 1)} {
 		for range size {
-			nd, _ := add()
+			nd, err := n.newNode()
+			if err != nil {
+				return nil, err
+			}
 			n.enrol(nd, tier)
 		}
 	}
-	rosterFile := n.rosterFile()
 	for i := range max(o.Authorities, 1) {
-		nd, id := add()
-		nd.run = func(ctx context.Context) error {
-			if i >= o.Authorities-o.Liars {
-				return (&clerk{network: n.Network, roster: &n.roster, identity: id, lie: o.Lie}).run(ctx, nd.Address)
-			}
-			return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: rosterFile}, node.Hooks{Dial: o.AuthorityDial})
+		nd, err := n.newAuthority()
+		if err != nil {
+			return nil, err
 		}
-		n.Authorities, n.Network.Authorities = append(n.Authorities, nd), append(n.Network.Authorities, nd.Peer())
+		if i >= o.Authorities-o.Liars {
+			nd.run = func(ctx context.Context) error {
+				return (&clerk{network: n.Network, roster: &n.plan.Roster, identity: nd.identity, lie: o.Lie}).run(ctx, nd.Address)
+			}
+		}
+		n.Authorities = append(n.Authorities, nd)
+		n.plan.AddAuthority(nd.Peer())
 	}
-	return n, errors.Join(err, write(n.NetworkFile, n.Network.Marshal), write(rosterFile, n.roster.Marshal))
+	first := n.plan.Network
+	n.Network = &first
+	return n, n.plan.Write(dir)
 }
 
-func (n *Net) rosterFile() string { return filepath.Join(n.dir, "roster.toml") }
+// RosterFile returns the path of the authorities' roster.
+func (n *Net) RosterFile() string { return filepath.Join(n.dir, netplan.RosterFile) }
 
-// newNode gives a node an address and an identity, which is yet to be saved.
-func (n *Net) newNode() (*Node, *link.Identity) {
+// newNode gives a node an address and an identity.
+func (n *Net) newNode() (*Node, error) {
 	n.made++
-	id := link.NewIdentity()
-	nd := new(Node)
+	keyFile := filepath.Join(n.dir, fmt.Sprintf("%d.key", n.made))
+	id, err := netplan.Identity(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	nd := &Node{identity: id}
 	nd.Address = fmt.Sprintf("%s:%d", n.host, 14000+n.made)
 	nd.Identity = id.Key()
-	nd.Config = node.Config{
-		Identity: filepath.Join(n.dir, fmt.Sprintf("%d.key", n.made)),
-		Network:  n.NetworkFile,
-		Listen:   nd.Address,
-		Log:      slog.LevelError,
-	}
-	return nd, id
+	nd.Config = node.Config{Identity: keyFile, Network: n.NetworkFile, Listen: nd.Address, Log: slog.LevelError}
+	return nd, nil
 }
 
-// AddCell puts the nodes of the next cell on the roster, as an operator does: it changes the file, and
-// restarts the authorities one at a time. The Net must have real authorities, and no liars.
+func (n *Net) newAuthority() (*Node, error) {
+	nd, err := n.newNode()
+	if err != nil {
+		return nil, err
+	}
+	nd.run = func(ctx context.Context) error {
+		return authority.Run(ctx, authority.Config{Config: nd.Config, Roster: n.RosterFile()}, node.Hooks{Dial: n.options.AuthorityDial})
+	}
+	return nd, nil
+}
+
+// Add puts one more node on the roster, as an operator does: it changes the file, and the authorities
+// notice. It does not start the node. The Net must have real authorities, and no liars.
+func (n *Net) Add(t T, tier int) *Node {
+	t.Helper()
+	nd := must.Get(n.newNode())(t)
+	n.enrol(nd, tier)
+	must.Succeed(t, n.plan.Write(n.dir))
+	return nd
+}
+
+// AddCell is Add for the intake nodes of the next cell.
 func (n *Net) AddCell(t T) (nodes []*Node) {
 	t.Helper()
 	for range n.options.Intakes {
-		nd, id := n.newNode()
-		must.Succeed(t, node.SaveIdentity(nd.Config.Identity, id))
-		n.enrol(nd, directory.IntakeTier)
-		nodes = append(nodes, nd)
-	}
-	must.Succeed(t, write(n.rosterFile(), n.roster.Marshal))
-	for _, a := range n.Authorities {
-		must.Succeed(t, a.Stop())
-		a.Start()
+		nodes = append(nodes, n.Add(t, directory.IntakeTier))
 	}
 	return nodes
 }
 
-func write(path string, marshal func() ([]byte, error)) error {
-	text, err := marshal()
-	if err != nil {
-		return err
+// ReplaceAuthority stops an authority for good, has the others approve a successor in NetworkFile, and
+// starts that. Network stays as it first was, like the file of a source that has heard nothing.
+func (n *Net) ReplaceAuthority(t T, seat int) {
+	t.Helper()
+	must.Succeed(t, n.Authorities[seat].Stop())
+	successor := must.Get(n.newAuthority())(t)
+	before := n.plan.Network
+	r := directory.Replacement{Number: len(before.Replacements) + 1, Retired: n.Authorities[seat].Identity, Successor: successor.Peer()}
+	for _, a := range n.Authorities {
+		r.Approvals = append(r.Approvals, before.Approve(r, a.identity))
 	}
-	return os.WriteFile(path, text, 0o600)
+	n.plan.Network = *must.Get(before.Updated([]directory.Replacement{r}))(t)
+	must.Succeed(t, n.plan.Write(n.dir))
+	n.Authorities[seat] = successor
+	successor.Start()
 }
 
 // enrol puts a node on the roster, and says how to run it.
 func (n *Net) enrol(nd *Node, tier int) {
-	nd.ID, nd.Tier = sphinx.NodeID(len(n.roster.Nodes)+1), tier
+	nd.Tier = tier
 	switch tier {
 	case directory.IntakeTier:
 		nd.Service = n.options.Service
 		nd.Cell = uint8(len(n.Tiers[tier]) / n.options.Intakes)
 	case directory.GatewayTier:
 		nd.run = func(ctx context.Context) error { return gateway.Run(ctx, nd.Config, n.hooks(nd)) }
-		n.Network.Gateways = append(n.Network.Gateways, nd.Peer())
 		n.offerWeb(nd)
 	default:
 		nd.run = func(ctx context.Context) error { return relay.Run(ctx, nd.Config, n.hooks(nd)) }
 	}
-	n.Tiers[tier], n.roster.Nodes = append(n.Tiers[tier], nd), append(n.roster.Nodes, nd.Node)
+	nd.Node = n.plan.AddNode(nd.Node)
+	n.Tiers[tier] = append(n.Tiers[tier], nd)
 }
 
 // hooks adds the Net's own loss and counters to the test's hooks.

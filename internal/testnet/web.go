@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.org/wick/internal/link"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/node"
 )
@@ -42,10 +41,7 @@ func (n *Net) offerWeb(nd *Node) {
 		ip := net.ParseIP(n.host).To4()
 		address = fmt.Sprintf("wss://%d-%d-%d-%d.%s:%d/", ip[0], ip[1], ip[2], ip[3], WebDomain, port)
 	}
-	if n.Network.Web == nil {
-		n.Network.Web = make(map[link.Key]string)
-	}
-	n.Network.Web[nd.Identity] = address
+	n.plan.OfferWeb(nd.Identity, address)
 }
 
 // WriteCertificate writes a new self-signed certificate for all of WebDomain in dir, and its key.

@@ -117,7 +117,8 @@ func (r *rogue) claim(descriptors ...*directory.Descriptor) (leave func()) {
 	for i := range r.net.Authorities {
 		r.Go(func() {
 			directory.Subscription{
-				Network: r.net.Network, Authority: i, Endpoint: r.endpoint, Log: slog.New(slog.DiscardHandler),
+				Network:   func() *directory.Network { return r.net.Network },
+				Authority: i, Endpoint: r.endpoint, Log: slog.New(slog.DiscardHandler),
 				Clock: directory.NewClock(r.net.Network),
 				Heard: func(*directory.Book) {},
 				Opened: func(c *link.Conn) {

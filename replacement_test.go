@@ -1,0 +1,85 @@
+package wick_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/folder"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// Every authority is replaced in turn. One source talks all the while. Another source, a relay, a
+// gateway and the intake node come back afterwards with files that name only retired authorities.
+func TestEveryAuthorityIsReplaced(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Authorities: 3, Loss: 0.1}, intake.Config{})
+	go echo(s.Nodes[0])
+	talk := func(session *wick.Session) {
+		t.Helper()
+		stream := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+		deadline, _ := ctx.Deadline()
+		stream.SetDeadline(deadline)
+		want := random(500)
+		must.Get(stream.Write(want))(t)
+		must.Succeed(t, stream.CloseWrite())
+		if got := must.Get(io.ReadAll(stream))(t); !bytes.Equal(got, want) {
+			t.Fatalf("got %d other bytes back", len(got))
+		}
+	}
+	firstFile := must.Get(os.ReadFile(s.Net.NetworkFile))(t)
+	var oldFiles []string
+	oldFile := func() string {
+		path := filepath.Join(t.TempDir(), "network.toml")
+		must.Succeed(t, os.WriteFile(path, firstFile, 0o644))
+		oldFiles = append(oldFiles, path)
+		return path
+	}
+
+	awayConfig := s.Source()
+	must.Succeed(t, must.Get(s.Dial(awayConfig))(t).Close())
+	present := must.Get(s.Dial(s.Source()))(t)
+	for seat := range s.Net.Authorities {
+		s.Net.ReplaceAuthority(t, seat)
+		talk(present)
+	}
+
+	sleepers := []*testnet.Node{s.Net.Tiers[0][0], s.Net.Tiers[directory.GatewayTier][0]}
+	for _, nd := range sleepers {
+		must.Succeed(t, nd.Stop())
+		nd.Config.Network = oldFile()
+	}
+	s.Stop(0)
+	s.Configs[0].Network = oldFile()
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Nodes(0)) == 1 && len(v.Intakes(s.Address)) == 0 })
+	for _, nd := range sleepers {
+		nd.Start()
+	}
+	s.Start()
+	go echo(s.Nodes[0])
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Nodes(0)) == 2 && len(v.Nodes(directory.GatewayTier)) == 2 })
+	for _, path := range oldFiles {
+		testnet.Eventually(t, "a node to save the replacements", func() bool {
+			return len(must.Get(wick.LoadNetwork(path))(t).Replacements) == 3
+		})
+	}
+
+	talk(present)
+	away := must.Get(s.Dial(awayConfig))(t)
+	talk(away)
+	must.Succeed(t, away.Close())
+	var kept []directory.Replacement
+	must.Succeed(t, json.Unmarshal(must.Get(folder.Read(awayConfig.Dir, awayConfig.Key))(t)["replacements"], &kept))
+	if updated := must.Get(s.Net.Network.Updated(kept))(t); len(updated.Replacements) != 3 {
+		t.Errorf("the source kept %v", kept)
+	}
+}
