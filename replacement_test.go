@@ -50,6 +50,7 @@ func TestEveryAuthorityIsReplaced(t *testing.T) {
 	present := must.Get(s.Dial(s.Source()))(t)
 	for seat := range s.Net.Authorities {
 		s.Net.ReplaceAuthority(t, seat)
+		s.Net.AwaitReplacements(t)
 		talk(present)
 	}
 
@@ -82,4 +83,26 @@ func TestEveryAuthorityIsReplaced(t *testing.T) {
 	if updated := must.Get(s.Net.Network.Updated(kept))(t); len(updated.Replacements) != 3 {
 		t.Errorf("the source kept %v", kept)
 	}
+}
+
+// No authority that the nodes know is left to tell them. One gateway that starts with the new file is enough.
+func TestAllAuthoritiesAreReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	net := testnet.Start(t, testnet.Options{Authorities: 3, Relays: 1})
+	for _, a := range net.Authorities {
+		must.Succeed(t, a.Stop())
+	}
+	for seat := range net.Authorities {
+		net.ReplaceAuthority(t, seat)
+	}
+	restarted := net.Tiers[directory.GatewayTier][0]
+	must.Succeed(t, restarted.Stop())
+	restarted.Start()
+	net.AwaitReplacements(t)
+
+	added := net.Add(t, 0) // which only the new authorities can list
+	added.Start()
+	net.Await(t, func(v *directory.View) bool {
+		return len(v.Nodes(0)) == 2 && len(v.Nodes(1)) == 1 && len(v.Nodes(2)) == 1 && len(v.Nodes(directory.GatewayTier)) == 2
+	})
 }

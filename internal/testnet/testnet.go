@@ -208,7 +208,7 @@ func (n *Net) AddCell(t T) (nodes []*Node) {
 }
 
 // ReplaceAuthority stops an authority for good, has the others approve a successor in NetworkFile, and
-// starts that. Network stays as it first was, like the file of a source that has heard nothing.
+// starts that. Network stays as it first was, like the file of a source that was away.
 func (n *Net) ReplaceAuthority(t T, seat int) {
 	t.Helper()
 	must.Succeed(t, n.Authorities[seat].Stop())
@@ -222,6 +222,15 @@ func (n *Net) ReplaceAuthority(t T, seat int) {
 	must.Succeed(t, n.plan.Write(n.dir))
 	n.Authorities[seat] = successor
 	successor.Start()
+}
+
+// AwaitReplacements returns once a source with the first network file can learn of every replacement.
+func (n *Net) AwaitReplacements(t T) {
+	t.Helper()
+	var heard atomic.Int64
+	c := port.NewClient(port.ClientConfig{Network: n.Network, OnNetwork: func(latest *directory.Network) { heard.Store(int64(len(latest.Replacements))) }})
+	defer c.Close()
+	Eventually(t, "the replacement to reach a source", func() bool { return heard.Load() == int64(len(n.plan.Network.Replacements)) })
 }
 
 // enrol puts a node on the roster, and says how to run it.
