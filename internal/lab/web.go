@@ -5,8 +5,7 @@ import (
 	"net"
 	"strconv"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/link"
+	"example.org/wick/internal/netplan"
 	"example.org/wick/internal/node"
 )
 
@@ -31,7 +30,7 @@ func (l *Layout) webConfig(p Process) *node.Web {
 // offerWeb changes the plan and the network file so that every gateway speaks WebSocket.
 func (l *Layout) offerWeb(web *Web) error {
 	l.Web = web
-	network, err := directory.LoadNetwork(l.path(networkFile))
+	plan, err := netplan.Load(l.dir)
 	if err != nil {
 		return err
 	}
@@ -39,11 +38,10 @@ func (l *Layout) offerWeb(web *Web) error {
 	if web.Certificate == "" {
 		scheme = "ws://"
 	}
-	network.Web = make(map[link.Key]string)
-	for _, gateway := range network.Gateways {
+	for _, gateway := range plan.Network.Gateways {
 		host, port, _ := net.SplitHostPort(gateway.Address)
 		number, _ := strconv.Atoi(port)
-		network.Web[gateway.Identity] = scheme + net.JoinHostPort(host, strconv.Itoa(number+webPortOffset)) + "/"
+		plan.OfferWeb(gateway.Identity, scheme+net.JoinHostPort(host, strconv.Itoa(number+webPortOffset))+"/")
 	}
-	return errors.Join(writeFile(l.path(networkFile), network.Marshal), writeJSON(l.path(layoutFile), l))
+	return errors.Join(plan.Write(l.dir), writeJSON(l.path(layoutFile), l))
 }

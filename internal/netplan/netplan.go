@@ -29,6 +29,19 @@ type Plan struct {
 	Roster  directory.Roster
 }
 
+// Load reads what Write wrote in dir.
+func Load(dir string) (*Plan, error) {
+	network, err := directory.LoadNetwork(filepath.Join(dir, NetworkFile))
+	if err != nil {
+		return nil, err
+	}
+	roster, err := directory.LoadRoster(filepath.Join(dir, RosterFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Plan{*network, *roster}, nil
+}
+
 // Identity returns the identity that is kept at path, and makes one first if there is none.
 func Identity(path string) (*link.Identity, error) {
 	_, err := os.Stat(path)
