@@ -13,6 +13,7 @@
 //	identify.go                      whose request this is
 //	guesses.go, host.go              what keeps strangers from getting in their way
 //	index.go, inbox.go, search.go    finding conversations
+//	words.go                         what a search takes for the same word
 //	conversation.go, action.go       reading, answering and filing them
 //	restrict.go                      keeping one to named editors
 //	api.go                           the same, as JSON

@@ -206,7 +206,7 @@ func (x *index) countReaders(r *row, change int) {
 func (x *index) setEntry(session wick.SessionID, e *lanternpost.Entry) {
 	var s sketch
 	if e != nil {
-		s = sketchOf(words(searchable(*e)))
+		s = sketchOf(searchable(*e))
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()

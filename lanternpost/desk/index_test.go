@@ -126,8 +126,7 @@ func FuzzStrangersText(f *testing.F) {
 		if _, err := (Key{1}).parseInvitation(s); err == nil {
 			t.Error("an invitation was forged")
 		}
-		for range words(s) {
-		}
+		sketchOf(s)
 		parsePlace(s)
 	})
 }

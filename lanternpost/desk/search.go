@@ -3,12 +3,10 @@ package desk
 import (
 	"context"
 	"hash/maphash"
-	"iter"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
-	"unicode/utf8"
 
 	"example.org/wick/lanternpost"
 )
@@ -22,13 +20,13 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 	if err != nil {
 		return nil, "", err
 	}
-	terms := slices.Collect(words(q.Search))
+	terms := parseTerms(q.Search)
 	if q.Search != "" && len(terms) == 0 {
 		return nil, "", nil // a search for "$$$" must not find everything, to be marked as spam
 	}
-	wanted, named := sketchOf(slices.Values(terms)), namedBy(terms)
+	named := namedBy(slices.Collect(words(q.Search)))
 	rows := d.index.walk(editor, q.list(editor), after, func(r *row) bool {
-		return (q.Label == "" || slices.Contains(r.Labels, q.Label)) && (r.holder.words.covers(&wanted) || named(r.ID))
+		return (q.Label == "" || slices.Contains(r.Labels, q.Label)) && (r.holder.words.mayHave(terms) || named(r.ID))
 	})
 	deadline := time.Now().Add(searchTime)
 	var last *row
@@ -50,6 +48,39 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 	return found, "", nil
 }
 
+// A term is one word of a search.
+type term struct {
+	word  string // without accents
+	exact bool   // it was in quotes, so its ending counts
+	stems []string
+	marks []mark // of the stems
+}
+
+func parseTerms(search string) (terms []term) {
+	for i, part := range strings.Split(search, `"`) {
+		for word := range words(part) {
+			t := term{word: fold(word), exact: i%2 == 1, stems: stems(word)}
+			for _, stem := range t.stems {
+				t.marks = append(t.marks, markOf(stem))
+			}
+			terms = append(terms, t)
+		}
+	}
+	return terms
+}
+
+// mayMatch spares most words their stemming, which never changes a Latin word's first letter.
+func (t term) mayMatch(word string) bool {
+	return word[0] > unicode.MaxASCII || strings.HasPrefix(t.word, word[:1])
+}
+
+func (t term) matches(word string, itsStems []string) bool {
+	if t.exact {
+		return t.word == fold(word)
+	}
+	return slices.ContainsFunc(itsStems, func(stem string) bool { return slices.Contains(t.stems, stem) })
+}
+
 // namedBy returns a test of whether terms are a conversation's ID, or its nickname with or
 // without the digits. One word is not enough: a flood of "silver" would take real tips with it.
 func namedBy(terms []string) func(lanternpost.ID) bool {
@@ -65,7 +96,7 @@ func namedBy(terms []string) func(lanternpost.ID) bool {
 }
 
 // mentions reports whether each term is somewhere in the conversation.
-func (d *Desk) mentions(ctx context.Context, r *row, terms []string) (bool, error) {
+func (d *Desk) mentions(ctx context.Context, r *row, terms []term) (bool, error) {
 	missing := slices.Clone(terms)
 	for e, err := range d.room.Log(ctx, r.holder.session) {
 		if err != nil {
@@ -75,7 +106,12 @@ func (d *Desk) mentions(ctx context.Context, r *row, terms []string) (bool, erro
 			break // it may have come after a restriction that the index has yet to hear of
 		}
 		for w := range words(searchable(e)) {
-			if missing = slices.DeleteFunc(missing, func(t string) bool { return t == w }); len(missing) == 0 {
+			if !slices.ContainsFunc(missing, func(t term) bool { return t.mayMatch(w) }) {
+				continue
+			}
+			itsStems := stems(w)
+			missing = slices.DeleteFunc(missing, func(t term) bool { return t.matches(w, itsStems) })
+			if len(missing) == 0 {
 				return true, nil
 			}
 		}
@@ -83,27 +119,48 @@ func (d *Desk) mentions(ctx context.Context, r *row, terms []string) (bool, erro
 	return false, nil
 }
 
-// A sketch is a Bloom filter of 4,096 bits. It rules a conversation out of a
-// search; one that it lets through is read to be sure. With 100 different words
-// in it, it lets through one wrong word in 3,000; with 500, one in 35.
+// A sketch is a Bloom filter of 4,096 bits, which holds stems. It rules a conversation out
+// of a search; one that it lets through is read to be sure. With 100 different stems
+// in it, it lets through one wrong stem in 3,000; with 500, one in 35.
 type sketch [64]uint64
+
+// A mark is the bits that one stem sets.
+type mark [3]uint16
 
 var sketchSeed = maphash.MakeSeed() // random, so that no source can aim at a word
 
-func sketchOf(words iter.Seq[string]) (s sketch) {
-	for word := range words {
-		h := maphash.String(sketchSeed, word)
-		for range 3 {
-			s[h>>6&63] |= 1 << (h & 63)
-			h >>= 12
+func markOf(stem string) (m mark) {
+	h := maphash.String(sketchSeed, stem)
+	for i := range m {
+		m[i] = uint16(h % 4096)
+		h /= 4096
+	}
+	return m
+}
+
+func sketchOf(text string) (s sketch) {
+	for word := range words(text) {
+		for _, stem := range stems(word) {
+			for _, bit := range markOf(stem) {
+				s[bit/64] |= 1 << (bit % 64)
+			}
 		}
 	}
 	return s
 }
 
-func (s *sketch) covers(t *sketch) bool {
-	for i := range s {
-		if t[i] != 0 && s[i]&t[i] != t[i] {
+func (s *sketch) has(m mark) bool {
+	for _, bit := range m {
+		if s[bit/64]&(1<<(bit%64)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sketch) mayHave(terms []term) bool {
+	for _, t := range terms {
+		if !slices.ContainsFunc(t.marks, s.has) {
 			return false
 		}
 	}
@@ -115,22 +172,4 @@ func searchable(e lanternpost.Entry) string {
 		return e.Document.Name
 	}
 	return string(e.Text)
-}
-
-// words yields the runs of letters and digits in text, in lower case. In the
-// scripts that put no spaces between words, each character is one.
-func words(text string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		text, start := strings.ToLower(text)+" ", 0
-		for i, r := range text {
-			alone := r > unicode.MaxLatin1 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
-			if !alone && (unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)) {
-				continue
-			}
-			if start < i && !yield(text[start:i]) || alone && !yield(string(r)) {
-				return
-			}
-			start = i + utf8.RuneLen(r) // ToLower has replaced what was invalid
-		}
-	}
 }
