@@ -35,6 +35,7 @@ type config struct {
 		Region      string `toml:"region"`
 		Credentials string `toml:"credentials"`
 	} `toml:"bucket"`
+	Reminders *reminders `toml:"reminders"`
 
 	node intake.Config
 	key  desk.Key
@@ -51,6 +52,9 @@ func loadConfig(path string) (c config, err error) {
 	paths := []*string{&c.Intake, &c.Certificate, &c.CertificateKey, &c.Documents}
 	if c.Bucket != nil {
 		paths = append(paths, &c.Bucket.Credentials)
+	}
+	if c.Reminders != nil && c.Reminders.Mail != nil {
+		paths = append(paths, &c.Reminders.Mail.Credentials, &c.Reminders.Mail.CA)
 	}
 	for _, p := range paths {
 		if *p != "" && !filepath.IsAbs(*p) {

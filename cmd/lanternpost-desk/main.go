@@ -24,6 +24,7 @@ import (
 
 var cli struct {
 	Run         runCmd         `cmd:"" help:"Run an intake node and its desk."`
+	Check       checkCmd       `cmd:"" help:"Try the desk's file: its certificate, its bucket, its mail server and its webhook."`
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
@@ -62,6 +63,10 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	reminders, err := cfg.reminders()
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Config, err)
+	}
 	listener, err := cfg.listen()
 	if err != nil {
 		return err
@@ -71,7 +76,7 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Log: log})
+	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 
 	g, running := errgroup.WithContext(ctx)

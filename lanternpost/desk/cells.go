@@ -20,6 +20,7 @@ func (d *Desk) serveCells() {
 	listMethod.Serve(d.node, d.listForOther)
 	auditMethod.Serve(d.node, d.linesHere)
 	admitsMethod.Serve(d.node, d.admitsHere)
+	dispatchMethod.Serve(d.node, d.mergeDispatch)
 	surveyMethod.Serve(d.node, d.surveyHere)
 	purgeMethod.Serve(d.node, d.purgeHere)
 	staffMethod.Serve(d.node, d.staffUnless)

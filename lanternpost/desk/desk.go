@@ -21,6 +21,7 @@
 //	cells.go, staff.go, quorum.go    one inbox, one audit log and one sign-in, over several cells
 //	retire.go                        what a cell hands over when it is retired
 //	audit.go, expiry.go              what was done, and what has had its time
+//	reminders.go                     the mail and the webhook, once for the whole newsroom
 //	health.go                        what the operator and a load balancer are told
 package desk
 
@@ -63,6 +64,8 @@ type Config struct {
 	Keep time.Duration
 	// Hosts are the names that editors reach the desk by. It also answers to localhost and to bare addresses.
 	Hosts []string
+	// Reminders are the same on every node. By default there are none.
+	Reminders Reminders
 	// Log is told of requests that fail. If it is nil, slog's default is used.
 	Log *slog.Logger
 }
@@ -79,6 +82,7 @@ type Desk struct {
 	now        func() time.Time // the network's
 	clockError func() (ahead time.Duration, known bool)
 
+	dispatches    dispatches
 	rounds        rounds
 	checks        sync.Map // the latest *check of each login in use, by its key
 	guessers      guessers
@@ -166,9 +170,17 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	d.handler.ServeHTTP(w, r)
 }
 
-// Run keeps the inbox up to date and removes what has expired, until ctx ends.
+// Run keeps the inbox up to date, sends reminders and removes what has expired, until ctx ends.
 func (d *Desk) Run(ctx context.Context) error {
+	if len(d.cfg.Reminders.Channels) > 0 {
+		if err := d.node.Register(&d.dispatches); err != nil {
+			return err
+		}
+	}
 	g, ctx := errgroup.WithContext(ctx)
+	for _, channel := range d.cfg.Reminders.Channels {
+		g.Go(func() error { return d.keepReminding(ctx, channel) })
+	}
 	g.Go(func() error { return d.room.Watch(ctx, d.index.setSummary) })
 	g.Go(func() error { return d.room.WatchEntries(ctx, d.index.setEntry) })
 	g.Go(func() error { return d.keepReportingMemory(ctx) })

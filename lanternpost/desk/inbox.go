@@ -102,8 +102,9 @@ type inboxPage struct {
 	listing
 	Views []view
 	// Drawn keeps "all that match" from reaching what came after the editor looked.
-	Drawn place
-	Done  string
+	Drawn     place
+	Done      string
+	Reminders []dispatch
 }
 
 func (d *Desk) inboxPage(v *visit) error {
@@ -111,7 +112,7 @@ func (d *Desk) inboxPage(v *visit) error {
 	if err != nil {
 		return err
 	}
-	p := inboxPage{query: q, Views: views, Drawn: place{active: d.now().UnixNano()}}
+	p := inboxPage{query: q, Views: views, Reminders: d.dispatches.all(), Drawn: place{active: d.now().UnixNano()}}
 	p.listing, err = d.browse(v, listRequest{Query: q, Limit: pageSize, Counted: true})
 	if err != nil {
 		return err

@@ -61,6 +61,7 @@ type peoplePage struct {
 	Name, Link    string
 	Admin         bool
 	SourceAddress string
+	Reminders     []dispatch
 }
 
 func (d *Desk) peoplePage(v *visit) error { return d.renderPeople(v, peoplePage{}, nil) }
@@ -96,6 +97,7 @@ func (d *Desk) renderPeople(v *visit, p peoplePage, cause error) (err error) {
 		return err
 	}
 	p.SourceAddress = d.node.Address().String()
+	p.Reminders = d.dispatches.all()
 	shown := page{Title: "People", Data: p}
 	if cause != nil {
 		shown.Problem = d.explain(cause)

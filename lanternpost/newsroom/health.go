@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -54,20 +55,34 @@ func (n *Newsroom) ProbeArchive(ctx context.Context) {
 	}
 }
 
-// probe writes a few bytes, reads them back, and deletes them.
-func (n *Newsroom) probe(ctx context.Context) error {
+// CheckArchive writes a few bytes, reads them back, deletes them, and sees that they are gone. It needs no node.
+func CheckArchive(ctx context.Context, a Archive) error {
 	name := "probe-" + rand.Text()
-	if err := n.put(ctx, name, 0, []byte(name)); err != nil {
-		return err
+	if err := a.Put(ctx, name, 0, []byte(name)); err != nil {
+		return fmt.Errorf("writing failed: %w", err)
 	}
-	err := n.archive(ctx, func(ctx context.Context, a Archive) error {
-		got, err := a.Get(ctx, name, 0)
-		if err == nil && !bytes.Equal(got, []byte(name)) {
-			return errForgetful
-		}
-		return err
-	})
-	return errors.Join(err, n.deleteArchived(ctx, name))
+	got, readErr := a.Get(ctx, name, 0)
+	deleteErr := a.Delete(ctx, name)
+	switch {
+	case readErr != nil:
+		return fmt.Errorf("reading failed: %w", readErr)
+	case !bytes.Equal(got, []byte(name)):
+		return errForgetful
+	case deleteErr != nil:
+		return fmt.Errorf("listing or deleting failed: %w", deleteErr)
+	}
+	if _, err := a.Get(ctx, name, 0); err == nil {
+		return errors.New("what it had deleted could still be read")
+	}
+	return nil
+}
+
+func (n *Newsroom) probe(ctx context.Context) error {
+	err := n.archive(ctx, CheckArchive)
+	if err == nil {
+		n.health.putFailed.Store(false)
+	}
+	return err
 }
 
 func (n *Newsroom) registerMetrics() error {

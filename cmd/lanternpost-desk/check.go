@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/remind"
+)
+
+// checkPatience is how long each service has to answer.
+const checkPatience = 20 * time.Second
+
+var errCheck = errors.New("mend what has failed, and check again")
+
+type checkCmd struct {
+	configArg
+	Send bool `help:"Also send a reminder now, by mail and by webhook."`
+}
+
+func (c checkCmd) Run(ctx context.Context) error {
+	cfg, err := loadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	list := checklist{ctx: ctx, out: os.Stdout}
+	list.try("file", func(context.Context) (string, error) { return "it and the intake's can be read", nil })
+	list.tryAll(cfg, c.Send)
+	if list.failed {
+		return errCheck
+	}
+	return nil
+}
+
+// A checklist goes on after a failure, so that one run shows all that is wrong.
+type checklist struct {
+	ctx    context.Context
+	out    io.Writer
+	failed bool
+}
+
+func (l *checklist) try(what string, check func(context.Context) (found string, err error)) {
+	ctx, cancel := context.WithTimeout(l.ctx, checkPatience)
+	defer cancel()
+	found, err := check(ctx)
+	if err != nil {
+		l.failed = true
+		fmt.Fprintf(l.out, "FAILED  %s: %v\n", what, err)
+		return
+	}
+	fmt.Fprintf(l.out, "ok      %s: %s\n", what, found)
+}
+
+func (l *checklist) tryAll(cfg config, send bool) {
+	l.try("certificate", cfg.checkCertificate)
+	l.try("documents", cfg.checkArchive)
+	reminders, err := cfg.reminders()
+	if err != nil || len(reminders.Channels) == 0 {
+		l.try("reminders", func(context.Context) (string, error) {
+			return "there are none, so only an open tab tells of a new tip: see [reminders] in docs/desk.md", err
+		})
+		return
+	}
+	for _, channel := range reminders.Channels {
+		l.try(channel.Name(), func(ctx context.Context) (string, error) {
+			if !send {
+				return "it answers; --send sends a reminder to be sure", channel.Check(ctx)
+			}
+			_, err := channel.Send(ctx, remind.Reminder{Due: time.Now(), Desk: reminders.Desk})
+			return "a reminder was sent: see that it arrives", err
+		})
+	}
+}
+
+func (c config) checkCertificate(context.Context) (string, error) {
+	const remedy = "put a new one there, or make one with `lanternpost-desk certificate`"
+	if c.Certificate == "" {
+		return "there is none, and the desk listens on this machine alone", nil
+	}
+	pair, err := tls.LoadX509KeyPair(c.Certificate, c.CertificateKey)
+	if err != nil {
+		return "", fmt.Errorf("%w: %s", err, remedy)
+	}
+	until := pair.Leaf.NotAfter.Format(time.DateOnly)
+	if time.Now().After(pair.Leaf.NotAfter) {
+		return "", fmt.Errorf("it expired on %s: %s", until, remedy)
+	}
+	if pair.Leaf.VerifyHostname(c.host()) != nil {
+		return "", fmt.Errorf("it is not for %s: set host to the name that editors use, or %s", c.host(), remedy)
+	}
+	return fmt.Sprintf("it is good for %s until %s", c.host(), until), nil
+}
+
+func (c config) checkArchive(ctx context.Context) (string, error) {
+	remedy := "see that the desk's user owns that folder, and that its disk has room"
+	if c.Bucket != nil {
+		remedy = "check the bucket's url and region, that it exists, and that the key in credentials may put, get, list and delete there"
+	}
+	_, err := os.Stat(c.Documents)
+	if c.Documents != "" && errors.Is(err, os.ErrNotExist) {
+		// Made now, it might belong to another user than the desk's.
+		return "the folder is not there yet, and the desk will make it", nil
+	}
+	archive, err := c.archive()
+	if err != nil {
+		return "", err
+	}
+	if archive == nil {
+		return "they stay in the spool, and count against its cap", nil
+	}
+	if err := newsroom.CheckArchive(ctx, archive); err != nil {
+		return "", fmt.Errorf("%w: %s", err, remedy)
+	}
+	return "a few bytes were written, read back and deleted", nil
+}

@@ -1,0 +1,137 @@
+package desk
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/remind"
+)
+
+// A tally is a channel that counts what it is given.
+type tally struct {
+	sent   atomic.Int64
+	before func(context.Context) error // if set, it may fail the sending
+}
+
+func (*tally) Name() string                { return "mail" }
+func (*tally) Check(context.Context) error { return nil }
+
+func (c *tally) Send(ctx context.Context, _ remind.Reminder) (bool, error) {
+	if c.before != nil {
+		if err := c.before(ctx); err != nil {
+			return false, err
+		}
+	}
+	c.sent.Add(1)
+	return true, nil
+}
+
+func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
+	c := openCells(t, 2, 3)
+	schedule := must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
+	for _, d := range c.all {
+		d.cfg.Reminders.Schedule = schedule
+	}
+	channel := &tally{}
+	// look has all running nodes look at once.
+	look := func() {
+		var nodes sync.WaitGroup
+		for i, d := range c.all {
+			if c.Rooms[i] != nil {
+				nodes.Go(func() { d.dispatches.set(d.remind(t.Context(), channel, dispatch{Channel: "mail"})) })
+			}
+		}
+		nodes.Wait()
+	}
+	want := func(what string, sent int64) {
+		t.Helper()
+		testnet.Eventually(t, what, func() bool {
+			look()
+			return channel.sent.Load() >= sent
+		})
+		look()
+		if channel.sent.Load() != sent {
+			t.Fatalf("%s: %d have been sent, want %d", what, channel.sent.Load(), sent)
+		}
+	}
+	nextDay := func() { c.clock.Store(schedule.Latest(c.now()).Add(24 * time.Hour).UnixNano()) }
+	answering := func() bool { return len(must.Get(c.all[3].list(t.Context(), listRequest{Limit: 1}))(t).Silent) == 0 }
+
+	nextDay()
+	testnet.Eventually(t, "the cells answer each other", answering)
+	want("at its time", 1)
+	for range 3 {
+		c.pass(reminderTurn)
+		want("in later turns", 1)
+	}
+
+	// A failure is known in the other cell, which tries next.
+	nextDay()
+	ada := c.editor("ada", true)
+	c.clock.Store(schedule.Latest(c.now()).UnixNano())
+	channel.before = func(context.Context) error { return errors.New("the password is wrong") }
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(&c.all[4].dispatches)
+	failing := func() bool { return must.Get(metrics.Gather())(t)[0].Metric[0].Gauge.GetValue() == 1 }
+	testnet.Eventually(t, "the metric tells of the failure", func() bool {
+		look()
+		c.all[0].shareDispatch(t.Context(), c.all[0].dispatches.all()[0]) // as each node does now and then
+		return failing()
+	})
+	c.at(4)
+	ada.want(200, "GET", "/", nil, "The last reminder by mail failed")
+	ada.want(200, "GET", "/people", nil, "the password is wrong")
+	channel.before = nil
+	want("in the same turn", 1)
+	c.pass(reminderTurn)
+	want("in the next turn", 2)
+	if failing() || strings.Contains(ada.want(200, "GET", "/people", nil, "was sent"), "is wrong") {
+		t.Error("the failure is still shown")
+	}
+
+	// A node dies with the claim, and before it has sent anything.
+	nextDay()
+	dying, die := context.WithCancel(t.Context())
+	doomed := &tally{before: func(context.Context) error {
+		c.Stop(0)
+		die()
+		return errors.New("dead")
+	}}
+	testnet.Eventually(t, "a node has the claim", func() bool {
+		c.all[0].remind(dying, doomed, dispatch{Channel: "mail"})
+		return dying.Err() != nil
+	})
+	c.pass(reminderTurn)
+	want("after a node's death", 3)
+
+	// A whole cell is down at the time, and does not send it again when it is back.
+	c.Stop(1)
+	c.Stop(2)
+	nextDay()
+	c.pass(reminderTurn)
+	want("with a cell down", 4)
+	var back sync.WaitGroup
+	for node := range 3 {
+		back.Go(func() { c.restart(node) })
+	}
+	back.Wait()
+	for _, d := range c.all[:3] {
+		d.cfg.Reminders.Schedule = schedule
+		testnet.Eventually(t, "it reaches the other cell", func() bool { return len(must.Get(d.list(t.Context(), listRequest{Limit: 1}))(t).Silent) == 0 })
+	}
+	c.pass(reminderTurn)
+	want("when the cell is back", 4)
+
+	nextDay()
+	c.pass(reminderTurns * reminderTurn)
+	want("when its hour is over", 4)
+}

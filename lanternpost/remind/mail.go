@@ -1,0 +1,150 @@
+package remind
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/mail"
+	"net/smtp"
+	"strings"
+	"time"
+)
+
+// implicitTLSPort begins with TLS (RFC 8314). On any other, STARTTLS follows the greeting.
+const implicitTLSPort = "465"
+
+// Mail sends through an SMTP server. It insists on TLS, unless that server is on this machine.
+type Mail struct {
+	Server         string // host and port
+	From           *mail.Address
+	To             []*mail.Address
+	User, Password string         // if the server wants them
+	Roots          *x509.CertPool // nil for the system's
+}
+
+// Name implements Channel.
+func (Mail) Name() string { return "mail" }
+
+// Send implements Channel. One editor's wrong address does not keep the mail from the others.
+func (m Mail) Send(ctx context.Context, r Reminder) (sent bool, err error) {
+	err = m.converse(ctx, func(c *smtp.Client) error {
+		accepted, refusals := m.address(c)
+		if accepted == 0 {
+			return refusals
+		}
+		if err := m.write(c, r); err != nil {
+			return fmt.Errorf("the mail server did not take the message (%w): see its log", err)
+		}
+		sent = true
+		return refusals
+	})
+	return sent, err
+}
+
+// Check implements Channel.
+func (m Mail) Check(ctx context.Context) error {
+	return m.converse(ctx, func(c *smtp.Client) error {
+		_, refusals := m.address(c)
+		return refusals
+	})
+}
+
+// converse connects, signs in, and runs fn.
+func (m Mail) converse(ctx context.Context, fn func(*smtp.Client) error) error {
+	host, port, _ := net.SplitHostPort(m.Server) // if it is malformed, the dial says so
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.Server)
+	if err != nil {
+		return fmt.Errorf("the mail server cannot be reached (%w): check server, and that this machine may connect to it", err)
+	}
+	defer conn.Close()
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	defer stop()
+
+	settings := &tls.Config{ServerName: host, RootCAs: m.Roots}
+	line := conn
+	if port == implicitTLSPort {
+		line = tls.Client(conn, settings)
+	}
+	c, err := smtp.NewClient(line, host)
+	if err != nil {
+		return fmt.Errorf("the mail server sent no greeting (%w): check its port, which is usually 587 or 465, and its certificate", err)
+	}
+	if err := secure(c, settings, conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()); err != nil {
+		return err
+	}
+	if err := m.signIn(c, host); err != nil {
+		return err
+	}
+	err = fn(c)
+	c.Quit() // a courtesy: the server has answered for the message already
+	return err
+}
+
+func secure(c *smtp.Client, settings *tls.Config, local bool) error {
+	_, secured := c.TLSConnectionState()
+	offered, _ := c.Extension("STARTTLS")
+	switch {
+	case secured, local && !offered:
+		return nil
+	case !offered:
+		return errors.New("the mail server offers no STARTTLS, so nothing was sent to it: use its port 587 or 465")
+	}
+	if err := c.StartTLS(settings); err != nil {
+		return fmt.Errorf("TLS with the mail server failed (%w): give server the name in its certificate, or set ca to whoever signed that", err)
+	}
+	return nil
+}
+
+func (m Mail) signIn(c *smtp.Client, host string) error {
+	if m.User == "" {
+		return nil
+	}
+	if err := c.Auth(smtp.PlainAuth("", m.User, m.Password, host)); err != nil {
+		return fmt.Errorf("the mail server did not take the user and password (%w): correct the credentials file, and see that the server allows AUTH PLAIN", err)
+	}
+	return nil
+}
+
+// address gives the server the sender and the recipients, and returns how many of those it took.
+func (m Mail) address(c *smtp.Client) (accepted int, refusals error) {
+	if err := c.Mail(m.From.Address); err != nil {
+		return 0, fmt.Errorf("the mail server refused the sender (%w): check from, and whether it wants credentials", err)
+	}
+	for _, to := range m.To {
+		if err := c.Rcpt(to.Address); err != nil {
+			refusals = errors.Join(refusals, fmt.Errorf("the mail server refused %s (%w): correct it in to, or check whether it wants credentials", to.Address, err))
+		} else {
+			accepted++
+		}
+	}
+	return accepted, refusals
+}
+
+func (m Mail) write(c *smtp.Client, r Reminder) error {
+	var to []string
+	for _, address := range m.To {
+		to = append(to, address.String())
+	}
+	domain := m.From.Address[strings.LastIndex(m.From.Address, "@")+1:]
+	lines := []string{
+		"From: " + m.From.String(),
+		"To: " + strings.Join(to, ",\n "),
+		"Subject: " + subject,
+		"Date: " + r.Due.Format(time.RFC1123Z),
+		"Message-ID: <" + r.id() + "@" + domain + ">",
+		"Auto-Submitted: auto-generated",
+		"MIME-Version: 1.0",
+		"Content-Type: text/plain; charset=utf-8",
+		"",
+		r.text(),
+	}
+	w, err := c.Data()
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(w, strings.Join(lines, "\n")) // the writer makes the line endings
+	return errors.Join(err, w.Close())
+}
