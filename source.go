@@ -209,6 +209,7 @@ func (s *source) follow(now time.Time) {
 	s.mailboxes = len(mailboxes)
 	s.machine.SetRates(view.Rates())
 	s.machine.SetNetwork(now, view, mailboxes)
+	s.port.SendStubs(view, s.machine.Stubs)
 	s.view = view
 	s.machine.SetCells(vacancies(view.Cells(s.address)))
 	s.followCell(now)

@@ -29,23 +29,39 @@ func NewBlock(path Path, seed *Seed, to Mailbox, label Label) (Block, error) {
 
 // NewBlocks is [NewBlock] for each of specs, and cheaper.
 func NewBlocks(specs []BlockSpec) ([]Block, error) {
-	blocks, drafts := make([]Block, len(specs)), make([]*draft, len(specs))
+	blocks, _, err := NewBlocksWithStubs(specs)
+	return blocks, err
+}
+
+// NewBlocksWithStubs is [NewBlocks], and also returns each block's [Stub].
+func NewBlocksWithStubs(specs []BlockSpec) ([]Block, []Stub, error) {
+	drafts := make([]*draft, len(specs))
 	for i := range specs {
 		if err := specs[i].Path.check(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		drafts[i] = new(draft)
 		drafts[i].init(&specs[i].Path, &specs[i].Seed)
 	}
 	exchange(drafts)
+	blocks := make([]Block, len(specs))
+	stubs := make([]Stub, len(specs))
 	for i, d := range drafts {
 		s, b := &specs[i], &blocks[i]
 		s.Path[0].Ref.append(b[:0])
-		d.wrap(b.header(), KindReply, s.To[:], s.Label[:])
+		stubs[i] = d.wrap(b.header(), KindReply, s.To[:], s.Label[:])
 		*b.inner() = d.inner
 	}
-	return blocks, nil
+	return blocks, stubs, nil
 }
+
+// A Stub is the start of the MAC with which a reply reaches its gateway. Only the block's maker can
+// foresee it. So the maker can name the reply to a gateway that has lost the key to its header.
+type Stub [6]byte
+
+// Stubbed returns the [Stub] of a reply that has passed its relays, and its payload for [Open].
+// The payload points into the packet.
+func (p *Packet) Stubbed() (Stub, []byte) { return Stub(p.header().mac()[:]), p.payload() }
 
 // FirstHop says where the block's reply is to be sent.
 func (b *Block) FirstHop() Ref { return parseRef(b[:]) }

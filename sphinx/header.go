@@ -62,8 +62,9 @@ func exchange(drafts []*draft) {
 }
 
 // wrap writes the header, encrypting the route from the last hop back to the
-// first. The last hop's field is kind and parts, and random padding.
-func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) {
+// first. The last hop's field is kind and parts, and random padding. It
+// returns the stub of the header as the last hop will see it.
+func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) Stub {
 	*out.point() = d.point
 	route, mac, last := out.route(), out.mac(), d.padding
 	field := append(last[:0], byte(kind))
@@ -81,6 +82,7 @@ func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) {
 	}
 	subtle.XORBytes(route, last[:], d.hops[relays].stream[:])
 	*mac = d.hops[relays].mac(route)
+	stub := Stub(mac[:])
 
 	for i := relays - 1; i >= 0; i-- {
 		copy(route[relayFieldSize:], route)
@@ -92,4 +94,5 @@ func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) {
 		subtle.XORBytes(route, route, d.hops[i].stream[:])
 		*mac = d.hops[i].mac(route)
 	}
+	return stub
 }

@@ -127,10 +127,11 @@ func (v *View) Accepts(ref sphinx.Ref) bool {
 
 // Forwards reports whether the hop before is to pass on a packet for ref. Unlike
 // Accepts it admits nodes on probation, and leaves expiry to the node itself, so
-// that a relay needs no news while the authorities are down.
+// that a relay needs no news while the authorities are down. It admits a gateway's
+// earlier generations too, whose replies are delivered by their [sphinx.Stub].
 func (v *View) Forwards(ref sphinx.Ref) bool {
 	m := v.member(ref.Node)
-	return m.Status.Listed() && m.Generation == generationOf(ref.Key)
+	return m.Status.Listed() && (m.Generation == generationOf(ref.Key) || m.Tier == GatewayTier)
 }
 
 // Listed reports whether a node is working or on probation.

@@ -46,6 +46,7 @@ type gateway struct {
 	places      places
 	authorities map[link.Key]*source // the links for probes, which need no place
 	mailboxes   map[sphinx.Mailbox]*source
+	stubs       map[sphinx.Stub]addressee
 	parked      []*node.Packet // oldest first
 	silent      timetable      // sources that owe a hello, by deadline
 	expiring    timetable      // sources with a reply that waits for a pull, by its deadline
@@ -67,12 +68,14 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 		places:      newPlaces(maxSources()),
 		authorities: make(map[link.Key]*source),
 		mailboxes:   make(map[sphinx.Mailbox]*source),
+		stubs:       make(map[sphinx.Stub]addressee),
 	}
 	g.mixer, err = mix.New(n, mix.Role{
 		Name:      "gateway",
 		Tiers:     []int{directory.GatewayTier},
 		MaxTick:   maxTick,
 		Unwrapped: g.unwrapped,
+		Keyless:   g.keyless,
 		Deliver:   g.deliver,
 		Tick:      g.tick,
 		Source:    func() link.Receiver { return &source{g: g} },
@@ -111,7 +114,11 @@ func (g *gateway) echo(p *node.Packet, message []byte) {
 
 func (g *gateway) deliver(p *node.Packet) {
 	if s := g.mailboxes[p.Mailbox]; s != nil {
-		s.deliver(p)
+		s.deliver(p.Label, p)
+		return
+	}
+	delivered := g.deliverByStub(p)
+	if delivered {
 		return
 	}
 	if len(g.parked) == maxParked {
@@ -122,8 +129,14 @@ func (g *gateway) deliver(p *node.Packet) {
 }
 
 func (g *gateway) dropParked() {
-	g.parked[0], g.parked = nil, g.parked[1:]
-	g.counters.Drop(node.DropMailbox)
+	p := g.parked[0]
+	g.parked[0] = nil
+	g.parked = g.parked[1:]
+	if p.Stub != (sphinx.Stub{}) {
+		g.counters.Drop(node.DropKey)
+	} else {
+		g.counters.Drop(node.DropMailbox)
+	}
 }
 
 // seat makes room for a new link, and returns who is to be hung up on for that, if anyone.
@@ -148,7 +161,7 @@ func (g *gateway) open(s *source) {
 		if p.Mailbox != s.mailbox {
 			return false
 		}
-		s.deliver(p)
+		s.deliver(p.Label, p)
 		return true
 	})
 }

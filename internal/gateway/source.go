@@ -62,13 +62,14 @@ type source struct {
 	g       *gateway
 	conn    *link.Conn // nil once closed
 	frames  *rate.Limiter
-	asks    *rate.Limiter // of pings and pulls
+	asks    *rate.Limiter // of pings, pulls and stubs
 	strikes int
 	earned  bool // a packet has been taken since the last numbered ping
 
 	greeted bool
 	hello   mixnet.Hello
 	mailbox sphinx.Mailbox
+	stubs   []sphinx.Stub      // the last that it sent
 	edition *directory.Edition // the last one sent
 	queued  []queuedReply      // on a padded link; oldest first
 }
@@ -104,6 +105,7 @@ func (s *source) Closed(why error) {
 	s.g.counters.Dropped[node.DropMailbox].Add(int64(len(s.queued)))
 	s.g.counters.Sources.Add(-1)
 	s.g.places.free(s)
+	s.dropStubs()
 	s.conn = nil
 	s.queued = nil
 }
@@ -117,6 +119,8 @@ func (s *source) Receive(kind link.Kind, body []byte) error {
 		return s.answer(kind)
 	case kind == mixnet.FramePing && len(body) == mixnet.EchoSize:
 		return s.echo(body)
+	case kind == mixnet.FrameStubs:
+		return s.takeStubs(body)
 	case kind != mixnet.FramePacket || !mix.ParsePacket(p, body):
 		return s.strike(node.DropMalformed)
 	case !s.frames.AllowN(s.g.now, 1):
@@ -209,13 +213,13 @@ func (s *source) update(e *directory.Edition) {
 	s.edition = e
 }
 
-func (s *source) deliver(p *node.Packet) {
+func (s *source) deliver(label sphinx.Label, p *node.Packet) {
 	switch payload := p.Data[:sphinx.SealedSize]; {
 	case !s.hello.Padded:
-		s.send(p.Label[:], payload)
+		s.send(label[:], payload)
 	case len(s.queued) < maxQueued:
 		_, down := delays(s.hello, s.g.mixer.Tick())
-		s.queued = append(s.queued, queuedReply{s.g.now.Add(down), slices.Concat(p.Label[:], payload)})
+		s.queued = append(s.queued, queuedReply{s.g.now.Add(down), slices.Concat(label[:], payload)})
 		s.g.expiring.add(s.g.now.Add(mixnet.PadInterval+queueFor), s)
 	default:
 		s.g.counters.Drop(node.DropMailbox)

@@ -48,6 +48,7 @@ type Role struct {
 	Unwrapped func(p *node.Packet, r *sphinx.Result)
 
 	// The rest are optional.
+	Keyless   node.Sink                // a packet for a key that this node does not have
 	Deliver   node.Sink                // a final packet that is due
 	Tick      func(now time.Time)      // once a tick
 	Source    func() link.Receiver     // a source, or an authority with probes, has connected; any goroutine
@@ -95,7 +96,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		node:      n,
 		role:      role,
 		tick:      min(max(network.Hold/ticksPerHold, minTick), role.MaxTick),
-		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped},
+		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped, keyless: role.Keyless},
 		inlinks:   make(map[link.Key]*link.Conn),
 		outlinks:  make(map[sphinx.NodeID]*outlink),
 	}

@@ -30,6 +30,7 @@ type mixKey struct {
 type unwrapper struct {
 	counters *node.Counters
 	next     func(*node.Packet, *sphinx.Result)
+	keyless  node.Sink // may be nil
 
 	keys    map[sphinx.KeyID]*mixKey
 	tagRoom int
@@ -60,6 +61,10 @@ func (u *unwrapper) setKeys(keys []directory.MixKey) {
 
 func (u *unwrapper) add(p *node.Packet) {
 	key := u.keys[p.To.Key]
+	if key == nil && u.keyless != nil {
+		u.keyless(p)
+		return
+	}
 	if key == nil {
 		u.counters.Drop(node.DropKey)
 		return

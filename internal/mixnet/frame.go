@@ -22,6 +22,7 @@ const (
 	FramePadding                        // gateway to source: as long as a reply
 	FrameDirectory                      // gateway to source: an update
 	FramePull                           // source to gateway, on a padded link: asks for one reply or padding; empty
+	FrameStubs                          // source to gateway: see Stub
 )
 
 const (

@@ -19,6 +19,8 @@ type Packet struct {
 	Final   bool
 	Mailbox sphinx.Mailbox
 	Label   sphinx.Label
+	// Stub, unless it is zero, stands for those two in a reply whose key the gateway has lost.
+	Stub sphinx.Stub
 
 	Arrived time.Time // the hold counts from here, and nothing is passed on before it
 	Due     time.Time // on the way out: when the packet leaves

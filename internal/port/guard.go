@@ -62,6 +62,9 @@ type attachment struct {
 	heard   time.Time
 	pinged  bool
 	echoes  echoes
+
+	hasStubs    bool       // the gateway has been sent them
+	stubsBefore sphinx.Ref // for all its keys before this one
 }
 
 // review notes whether the gateway is serving, and hangs up on one that withholds the directory.

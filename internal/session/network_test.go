@@ -57,15 +57,17 @@ type node struct {
 // mint makes blocks that are a first hop and a place in its list.
 type mint struct{ specs []sphinx.BlockSpec }
 
-func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
+func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error) {
 	blocks := make([]sphinx.Block, len(specs))
+	stubs := make([]sphinx.Stub, len(specs))
 	for i, spec := range specs {
 		binary.BigEndian.PutUint16(blocks[i][0:], uint16(spec.Path[0].Ref.Node))
 		binary.BigEndian.PutUint16(blocks[i][2:], uint16(spec.Path[0].Ref.Key))
 		binary.BigEndian.PutUint32(blocks[i][4:], uint32(len(m.specs)))
 		m.specs = append(m.specs, spec)
+		stubs[i] = sphinx.Stub(spec.Seed[:])
 	}
-	return blocks, nil
+	return blocks, stubs, nil
 }
 
 func (m *mint) Open(seed *sphinx.Seed, payload []byte) ([]byte, error) {
@@ -111,7 +113,47 @@ func (w *world) tellSource() {
 	}
 	w.source.SetNetwork(w.now, w.view, mailboxes)
 	w.source.SetService(w.now, []sphinx.Ref{w.view.service})
+	if w.reconnecting && len(mailboxes) > 0 {
+		w.reconnecting = false
+		w.source.Reconnected(w.now)
+	}
+	w.handOverStubs(mailboxes)
 	w.flushSource()
+}
+
+// A link to one of the source's gateways has the stubs that were sent on it.
+type gatewayLink struct {
+	to    sphinx.Ref
+	stubs map[sphinx.Stub]bool // nil while it is down
+}
+
+// handOverStubs does the port's work for links that are new, or whose gateway has new keys.
+func (w *world) handOverStubs(mailboxes []supply.Mailbox) {
+	var links [2]gatewayLink
+	for _, m := range mailboxes {
+		l := &links[m.Gateway.Node&0xff]
+		*l = w.links[m.Gateway.Node&0xff]
+		if l.stubs != nil && w.view.Accepts(l.to) {
+			continue
+		}
+		*l = gatewayLink{m.Gateway, map[sphinx.Stub]bool{}}
+		for _, s := range w.source.Stubs(m.Gateway.Node) {
+			l.stubs[s.Stub] = true
+		}
+	}
+	w.links = links
+}
+
+// redeem delivers a reply whose gateway has lost its key, once its stub is there. It can wait so long.
+func (w *world) redeem(spec sphinx.BlockSpec, patience time.Duration, deliver func()) {
+	const poll = 250 * time.Millisecond
+	stubs := w.links[spec.Path[gatewayTier].Ref.Node&0xff].stubs
+	if stub := sphinx.Stub(spec.Seed[:]); stubs[stub] {
+		delete(stubs, stub)
+		deliver()
+	} else if patience > 0 {
+		w.after(poll, func() { w.redeem(spec, patience-poll, deliver) })
+	}
 }
 
 // crash stops some nodes of a tier, which leave the view after noticed, and return after outage.
@@ -136,9 +178,9 @@ func (w *world) crash(tier int, which []int, noticed, outage time.Duration) {
 // carry takes a packet along a path, and calls arrive as often as it comes out at the end.
 func (w *world) carry(path sphinx.Path, arrive func(duplicate bool)) {
 	transit := w.queue
-	for _, hop := range path {
+	for tier, hop := range path {
 		n := w.node(hop.Ref)
-		if n.down || n.generation != uint8(hop.Ref.Key>>8) || uint8(w.view.epoch)-uint8(hop.Ref.Key) > 1 || w.rand.Float64() < w.loss {
+		if n.down || tier != gatewayTier && n.generation != uint8(hop.Ref.Key>>8) || uint8(w.view.epoch)-uint8(hop.Ref.Key) > 1 || w.rand.Float64() < w.loss {
 			return
 		}
 		transit += hop.Hold

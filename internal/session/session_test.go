@@ -494,12 +494,11 @@ func TestFirstAidIsRepeatedWhenAnIntakeNodeIsLost(t *testing.T) {
 	w.require(w.source.plan(w.now).need.Urgency == supply.Soon, "the first aid is not sent again")
 }
 
-// A source may never see both its links down at once, if one gateway is back before the other's reset arrives.
 func TestASourceThatIsOwedAnAnswerStillGivesFirstAid(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	w.run(time.Minute)
 	w.source.asked(w.now.Add(-time.Minute))
-	w.crash(gatewayTier, w.rand.Perm(w.gateways), 0, time.Second)
+	w.crash(1, w.rand.Perm(w.relays), 0, time.Second)
 	w.run(time.Second)
 	w.require(w.source.pacer.level == talking, "the source did not hurry to replace its dead stock")
 }

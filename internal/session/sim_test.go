@@ -155,9 +155,8 @@ func (w *world) isolate(outage time.Duration) {
 	w.cutOff = true
 	w.tellSource()
 	w.after(outage, func() {
-		if w.cutOff = false; w.source != nil {
-			w.source.Reconnected(w.now)
-		}
+		w.cutOff = false
+		w.reconnecting = w.source != nil
 		w.tellSource()
 	})
 }

@@ -200,7 +200,7 @@ func (s *Source) knockDue(now time.Time) bool {
 }
 
 func (s *Source) issue(now time.Time, count, room int, kind supply.Kind) *supply.Supply {
-	fresh, issued := s.supplier.Issue(now, count, room, kind, s.mailboxes)
+	fresh, issued := s.supplier.Issue(now, count, room, kind)
 	if s.trace {
 		for _, block := range issued {
 			s.emit(Event{Kind: Issued, Blocks: s.life.blocks(block.Number), Issued: block})

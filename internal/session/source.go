@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
@@ -20,6 +21,9 @@ const (
 	talkingFor = 20 * time.Second
 	// sourcePatience bounds the wait between tries at a silent intake, in round trips.
 	sourcePatience = 4
+	// longestRestart is how long a source can be cut off and still take the gateways to have been
+	// away with it. After that, they may have restarted one by one while it was offline.
+	longestRestart = time.Minute
 	// helloBlocks is enough for one welcome, and for another if that is lost.
 	helloBlocks = 8
 )
@@ -53,6 +57,7 @@ type Source struct {
 
 	net       supply.Network // nil until the first SetNetwork
 	mailboxes []supply.Mailbox
+	cutOff    cutOff
 
 	choice    choice
 	returning bool
@@ -189,10 +194,17 @@ func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
 func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []supply.Mailbox) {
 	if net != s.net {
 		s.excuseSilence(now, net)
-		s.supplier.SetNetwork(now, net)
 	}
-	s.net, s.mailboxes = net, mailboxes
+	if len(mailboxes) == 0 && len(s.mailboxes) > 0 {
+		s.cutOff = cutOff{now, s.net}
+	}
+	s.supplier.SetNetwork(now, net, mailboxes)
+	s.net = net
+	s.mailboxes = mailboxes
 }
+
+// Stubs returns what a gateway needs to deliver the replies on blocks from before its restart.
+func (s *Source) Stubs(gateway sphinx.NodeID) []mixnet.Stub { return s.supplier.Stubs(gateway) }
 
 // excuseSilence allows for a new view, which may show a cause of the intake's silence that has now gone.
 func (s *Source) excuseSilence(now time.Time, net supply.Network) {
@@ -208,10 +220,30 @@ func (s *Source) excuseSilence(now time.Time, net supply.Network) {
 // Reconnected says that the source was cut off from all its gateways, and so has missed replies.
 // It must not be called for the loss of one: the renewal would tell the intake whose it was.
 func (s *Source) Reconnected(now time.Time) {
-	s.supplier.Renew(now, 0)
+	if s.missedNothing(now) {
+		s.supplier.AwaitStragglers(now)
+	} else {
+		s.supplier.Renew()
+	}
+	s.cutOff = cutOff{}
 	s.Streams.Restart()
 	s.askedAt = time.Time{}
 	s.errandAt = time.Time{}
+}
+
+// A cutOff is when a source last lost all its gateways, and the view that it then had.
+type cutOff struct {
+	at  time.Time
+	net supply.Network
+}
+
+// missedNothing reports that a quiet source was cut off only because all gateways restarted. The intake
+// saw that too, and kept its blocks. This spares the network a new stock from every source at once.
+func (s *Source) missedNothing(now time.Time) bool {
+	if now.Sub(s.cutOff.at) > longestRestart || s.talking(s.cutOff.at) {
+		return false
+	}
+	return supply.AllGatewaysRestarted(s.cutOff.net, s.net)
 }
 
 func (s *Source) talking(now time.Time) bool { return now.Sub(s.talkedAt) < s.Stretch(talkingFor) }

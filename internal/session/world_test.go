@@ -31,10 +31,12 @@ type world struct {
 	now    time.Time
 	agenda timeline
 
-	nodes  [tiers][]node
-	view   *view
-	mint   mint
-	cutOff bool // the source has no gateway
+	nodes        [tiers][]node
+	view         *view
+	mint         mint
+	links        [2]gatewayLink
+	cutOff       bool // the source has no gateway
+	reconnecting bool // it is to be told of that once it has one again
 
 	source      *Source
 	intake      *Intake
@@ -338,6 +340,7 @@ func (w *world) startSource() {
 		w.source, err = NewSource(w.now, config)
 	}
 	w.require(err == nil, "starting the source: %v", err)
+	w.links = [2]gatewayLink{}
 	w.live, w.labels = map[sphinx.Label]time.Time{}, map[BlockID]sphinx.Label{}
 	w.tellSource()
 }
@@ -533,10 +536,18 @@ func (w *world) send(reply Reply) {
 	if w.filter != nil && !w.filter(true) {
 		return
 	}
-	w.carry(spec.Path, func(bool) {
+	deliver := func() {
 		if w.source != nil && !w.cutOff {
 			_ = w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...)) // observe judges it
 			w.flushSource()
+		}
+	}
+	w.carry(spec.Path, func(bool) {
+		const parkFor = 5 * time.Second // as in package gateway
+		if gateway := spec.Path[gatewayTier].Ref; w.node(gateway).generation == uint8(gateway.Key>>8) {
+			deliver()
+		} else {
+			w.redeem(spec, parkFor, deliver)
 		}
 	})
 }

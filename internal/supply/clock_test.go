@@ -16,7 +16,7 @@ func (e *epoch) Expiry() time.Time { return e.Began().Add(48 * time.Hour) }
 
 func TestCredentialsExpireByTheViewAndNotByTheClock(t *testing.T) {
 	p := newPair(64)
-	p.SetNetwork(p.now, &epoch{days: 0})
+	p.SetNetwork(p.now, &epoch{days: 0}, p.mailboxes)
 	p.take(p.issue(8))
 	p.report()
 
@@ -25,12 +25,12 @@ func TestCredentialsExpireByTheViewAndNotByTheClock(t *testing.T) {
 	if err := p.open(0); err != nil {
 		t.Errorf("with the clock far ahead: %v", err)
 	}
-	p.SetNetwork(p.now, &epoch{days: 1})
+	p.SetNetwork(p.now, &epoch{days: 1}, p.mailboxes)
 	p.wait(3 * linger)
 	if err := p.open(1); err != nil {
 		t.Errorf("in the next epoch: %v", err)
 	}
-	p.SetNetwork(p.now, &epoch{days: 2})
+	p.SetNetwork(p.now, &epoch{days: 2}, p.mailboxes)
 	p.wait(linger - time.Second)
 	if err := p.open(2); err != nil {
 		t.Errorf("for a reply that was under way when its keys expired: %v", err)

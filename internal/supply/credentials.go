@@ -98,7 +98,7 @@ func (c *credentials) room() int { return int(min(maxSpan-(c.next-c.low), maxNum
 func (c *credentials) issue(count int, at time.Time) {
 	for range count {
 		if c.next%64 == 0 {
-			c.live = append(c.live, 0)
+			c.addWord()
 		}
 		c.live[len(c.live)-1] |= 1 << (c.next % 64)
 		c.next++
@@ -108,6 +108,14 @@ func (c *credentials) issue(count int, at time.Time) {
 	} else {
 		c.expiries = append(c.expiries, expiry{c.next, at})
 	}
+}
+
+// addWord makes room for 64 more bits. A plain append would overshoot maxSpan.
+func (c *credentials) addWord() {
+	if len(c.live) == cap(c.live) {
+		c.live = append(make([]uint64, 0, min(2*len(c.live)+1, maxSpan/64)), c.live...)
+	}
+	c.live = append(c.live, 0)
 }
 
 // retire drops the credentials that can open nothing any more. latest is the newest snapshot,

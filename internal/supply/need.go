@@ -187,18 +187,14 @@ func (s *Supplier) firstAid(now time.Time, c Conditions, rest Need, underWay con
 // age stops counting the blocks that have turned stale, and the supplies that have lapsed.
 func (s *Supplier) age(now time.Time, c Conditions) {
 	if when.Due(s.renewal.at, now) {
-		s.stale = max(s.stale, s.renewal.below)
-		s.renewal.at = time.Time{}
+		s.writeOff(s.renewal.below)
 	}
 	if when.Due(s.ageing.until, now) {
 		s.stale = max(s.stale, s.ageing.below)
 		s.ageing.until = time.Time{}
 	}
 	if c.Talking {
-		s.stale = max(s.stale, s.doubted)
-	}
-	if s.stale >= s.doubted {
-		s.gatewaysLeft = 1
+		s.stale = max(s.stale, s.absent.doubted())
 	}
 	if when.Due(s.patientUntil, now) {
 		s.impatient = true

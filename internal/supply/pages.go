@@ -111,7 +111,7 @@ func (s *Stock) AppendState(b []byte) []byte {
 	for i := range s.blocks {
 		if h := &s.blocks[i]; h.leased {
 			spent++
-		} else if s.usable(h) {
+		} else if s.relayChance(h) >= hopeless {
 			bequest.add(h.number, h.number+1)
 		}
 	}
@@ -152,7 +152,7 @@ func (s *Stock) Restore(state *wire.Reader, pages []Page) (stocked []Number) {
 // parsePage appends the blocks of a page.
 func parsePage(blocks []held, p Page) []held {
 	for r := wire.NewReader(p.Blocks); r.More(); {
-		b := held{page: p.Number, health: intact}
+		b := held{page: p.Number, relays: 1}
 		b.number = Number(r.Max(maxNumber + pageSize))
 		b.expiry = parseTime(r).Unix()
 		r.Fill(b.block[:])

@@ -33,9 +33,9 @@ type held struct {
 	block  sphinx.Block
 	leased bool // the saved state counts it as spent
 	number Number
-	page   uint32   // that it is saved in; zero if none
-	expiry int64    // Unix seconds
-	health survival // from when it was made to Stock.basis
+	page   uint32  // that it is saved in; zero if none
+	expiry int64   // Unix seconds
+	relays float32 // the chance that those unseen have lasted from when it was made to Stock.basis
 }
 
 // A Stock is the blocks that the intake holds for one life of one source.
@@ -48,14 +48,15 @@ type Stock struct {
 
 	basis    Network  // the view at the last supply
 	reviewed Network  // the view at the last Review
-	since    survival // from the one to the other
+	since    float32  // the share of the unseen relays that has lasted from the one to the other
+	absent   absences // as of reviewed
 
 	pages    []page
 	lastPage uint32
 }
 
 // NewStock returns an empty stock.
-func NewStock(capacity int) *Stock { return &Stock{capacity: capacity, since: intact} }
+func NewStock(capacity int) *Stock { return &Stock{capacity: capacity, since: 1} }
 
 // Len returns the number of blocks held.
 func (s *Stock) Len() int { return len(s.blocks) }
@@ -85,6 +86,7 @@ func (s *Stock) discard(match func(*held) bool) (numbers []Number) {
 func (s *Stock) Clear() []Number {
 	s.closed = nil
 	s.stale = 0
+	s.absent = nil
 	return s.discard(func(*held) bool { return true })
 }
 
@@ -120,14 +122,14 @@ func (s *Stock) Take(supply *Supply, net Network) (discarded, stocked []Number) 
 	s.rebase(net)
 	behind := supply.First - min(supply.First, maxBehind)
 	s.closed.add(0, behind)
-	discarded = s.discard(func(b *held) bool { return b.number < behind || !s.usable(b) })
+	discarded = s.discard(func(b *held) bool { return b.number < behind || s.relayChance(b) < hopeless })
 
 	var fresh []held
 	for i := range supply.Blocks {
 		block := &supply.Blocks[i]
 		number := supply.First + Number(i)
 		if !s.closed.Has(number) && len(fresh) < s.capacity && net.Accepts(block.FirstHop()) {
-			fresh = append(fresh, held{block: *block, number: number, expiry: supply.Expiry.Unix(), health: intact})
+			fresh = append(fresh, held{block: *block, number: number, expiry: supply.Expiry.Unix(), relays: 1})
 			stocked = append(stocked, number)
 		}
 	}

@@ -19,8 +19,6 @@ const (
 	runLength = 12
 	// answerSize is enough blocks for the intake to answer on, twice.
 	answerSize = 4
-	// gatewaysLost is the share of all gateways that must go before quiet sources renew their stocks.
-	gatewaysLost = 0.1
 	// mintBatch blocks cost as much to make as one, so large supplies come in multiples of it.
 	mintBatch = 4
 	// maxTimed is more supplies than it takes to fill a stock.
@@ -29,8 +27,6 @@ const (
 	demandMemory = 5 * time.Second
 	// lastCall is how long before they expire old blocks stop counting: time for a supply or two.
 	lastCall = 20 * time.Second
-	// gatewaySpread is the time over which quiet sources renew their stock when gateways are lost.
-	gatewaySpread = time.Minute
 )
 
 // ErrNoCredential means that a reply's block was opened before, or is not this source's.
@@ -38,15 +34,15 @@ var ErrNoCredential = errors.New("no credential for this reply")
 
 // A Mint does the public-key work of making blocks and opening replies. Simulations skip it.
 type Mint interface {
-	NewBlocks([]sphinx.BlockSpec) ([]sphinx.Block, error)
+	NewBlocks([]sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error)
 	Open(seed *sphinx.Seed, payload []byte) ([]byte, error)
 }
 
 // Sphinx is the real Mint.
 type Sphinx struct{}
 
-func (Sphinx) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
-	return sphinx.NewBlocks(specs)
+func (Sphinx) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error) {
+	return sphinx.NewBlocksWithStubs(specs)
 }
 
 func (Sphinx) Open(seed *sphinx.Seed, payload []byte) ([]byte, error) {
@@ -61,10 +57,12 @@ type Mailbox struct {
 
 // A route is what the source remembers of a block that the intake may hold.
 type route struct {
-	number Number
-	relays [layers]sphinx.Ref
-	dead   bool
-	held   bool // by the newest snapshot
+	number  Number
+	relays  [layers]sphinx.Ref
+	gateway sphinx.Ref
+	stub    sphinx.Stub // zero once its reply has come
+	dead    bool
+	held    bool // by the newest snapshot
 }
 
 // A shipment is a supply that no snapshot has yet confirmed.
@@ -81,6 +79,7 @@ type Supplier struct {
 	budgets     [len(budgets)]budget
 
 	net       Network
+	mailboxes []Mailbox // that blocks are made for
 	snapshot  *Snapshot // the newest; nil before the first
 	routes    []route   // by number
 	shipments []shipment
@@ -89,21 +88,11 @@ type Supplier struct {
 	patientUntil time.Time // when Patient supplies lapse; zero if none awaits its snapshot
 	impatient    bool      // they have lapsed, and no snapshot has come since
 
-	doubted      Number  // a gateway has been lost since the blocks below this were made
-	gatewaysLeft float64 // the share that has outlived the oldest block that counts
+	absent          absences
+	renewal         renewal   // that the absences call for
+	stragglersUntil time.Time // no such renewal comes before this
 
-	// lone is the last run of blocks that were all made for one gateway, for want of a second.
-	lone struct {
-		gateway sphinx.Ref
-		run
-	}
-
-	stale   Number           // blocks below this no longer count, though they may still work
-	homes   []sphinx.Mailbox // those of the first supply since the last renewal
-	renewal struct {
-		below Number
-		at    time.Time // when stale moves up to below; zero if it is there
-	}
+	stale Number // blocks below this no longer count, though they may still work
 	// Blocks made under the last keys still work, so they are replaced in slots that would be cover.
 	ageing struct {
 		below       Number
@@ -118,12 +107,12 @@ type Supplier struct {
 func NewSupplier(mint Mint, rng *rand.ChaCha8) *Supplier {
 	var secret [32]byte
 	_, _ = rng.Read(secret[:]) // never fails
-	return &Supplier{mint: mint, rand: rand.New(rng), credentials: newCredentials(secret), budgets: budgets, gatewaysLeft: 1}
+	return &Supplier{mint: mint, rand: rand.New(rng), credentials: newCredentials(secret), budgets: budgets}
 }
 
 // CredentialBytes returns the memory held for opening replies and for replacing dead blocks.
 func (s *Supplier) CredentialBytes() int {
-	const routeSize = 20
+	const routeSize = 28
 	return s.credentials.size() + routeSize*cap(s.routes)
 }
 
@@ -133,6 +122,7 @@ func (s *Supplier) Open(label sphinx.Label, payload []byte) (Number, []byte, err
 	if !live {
 		return 0, nil, ErrNoCredential
 	}
+	s.forgetStub(n)
 	seed := s.credentials.seed(n)
 	message, err := s.mint.Open(&seed, payload)
 	if err == nil { // or a gateway could use up the block with a forgery
@@ -180,8 +170,16 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 	return gone, sent
 }
 
-// SetNetwork takes a new view.
-func (s *Supplier) SetNetwork(now time.Time, net Network) {
+// SetNetwork takes the present view, and the mailboxes that blocks are to be made for.
+func (s *Supplier) SetNetwork(now time.Time, net Network, mailboxes []Mailbox) {
+	s.mailboxes = mailboxes
+	if net != s.net {
+		s.followView(now, net)
+	}
+	s.planRenewal(now)
+}
+
+func (s *Supplier) followView(now time.Time, net Network) {
 	old := s.net
 	s.net = net
 	for i := range s.routes {
@@ -202,62 +200,11 @@ func (s *Supplier) SetNetwork(now time.Time, net Network) {
 		s.ageing.from = s.within(now, left/4)
 		s.ageing.until = now.Add(left - when.Stretch(lastCall, net.Hold()))
 	}
-	s.followGateways(now, surviving(old, net, gateways))
-	if s.stranded() {
-		s.Renew(now, 0)
-	}
-}
-
-// noteLone records a supply whose blocks were all made for one gateway.
-func (s *Supplier) noteLone(gateway sphinx.Ref, blocks run) {
-	if s.lone.gateway.Node != gateway.Node || s.lone.to != blocks.from {
-		s.lone.from = blocks.from
-	}
-	s.lone.gateway = gateway
-	s.lone.to = blocks.to
-}
-
-// stranded reports that blocks which still count were all made for a gateway that has gone. Round
-// after round would be spent on them. So the intake could tell whose gateway it was even if the
-// source kept quiet.
-func (s *Supplier) stranded() bool {
-	if s.net.Accepts(s.lone.gateway) {
-		return false
-	}
-	return slices.ContainsFunc(s.routes, func(r route) bool {
-		return r.number >= s.lone.from && r.number < s.lone.to && s.counts(r)
-	})
-}
-
-// followGateways takes the share of the gateways that a new view has kept.
-//
-// Naming the blocks that died with a gateway would tell the intake whose gateway it was. So every
-// source does the same, whichever gateways it uses. It renews its whole stock when it is next in
-// conversation, or sooner if so many have gone that both of its own might be among them.
-func (s *Supplier) followGateways(now time.Time, kept float64) {
-	if kept == 1 {
-		return
-	}
-	s.doubted = s.credentials.next
-	s.gatewaysLeft *= kept
-	switch {
-	case s.gatewaysLeft < hopeless:
-		s.Renew(now, 0)
-	case s.gatewaysLeft <= 1-gatewaysLost:
-		s.Renew(now, gatewaySpread)
-	}
+	s.absent.follow(old, net, s.stale, s.credentials.next)
 }
 
 // Resend says that the supplies which await their snapshot may have gone with an intake node.
 func (s *Supplier) Resend() { s.patientUntil = time.Time{} }
-
-// Renew has all the blocks issued so far replaced, starting at a random time within spread.
-func (s *Supplier) Renew(now time.Time, spread time.Duration) {
-	s.renewal.at = when.Earliest(s.renewal.at, s.within(now, spread))
-	s.renewal.below = s.credentials.next
-	s.beginOutage()
-	s.homes = nil
-}
 
 // beginOutage forgets the last outage's first aid. That it goes unanswered says nothing of the next's.
 func (s *Supplier) beginOutage() {
@@ -269,20 +216,6 @@ func (s *Supplier) within(now time.Time, spread time.Duration) time.Time {
 	return now.Add(time.Duration(s.rand.Float64() * float64(max(spread, 0))))
 }
 
-// settleIn renews the stock once the source has replaced every gateway that the stock was made
-// for. It waits for both replacements: acting on a loss would tell the intake whose it was.
-func (s *Supplier) settleIn(now time.Time, mailboxes []Mailbox) {
-	kept := slices.ContainsFunc(mailboxes, func(m Mailbox) bool { return slices.Contains(s.homes, m.Mailbox) })
-	if s.homes != nil && !kept && len(mailboxes) > 1 {
-		s.Renew(now, 0)
-	}
-	if s.homes == nil {
-		for _, m := range mailboxes {
-			s.homes = append(s.homes, m.Mailbox)
-		}
-	}
-}
-
 // An Issued block is what only the source knows of one.
 type Issued struct {
 	Number Number
@@ -292,11 +225,10 @@ type Issued struct {
 
 // Issue makes a supply of up to count blocks whose encoding fits in room. It returns nil if the
 // budget, the memory or the network allows none.
-func (s *Supplier) Issue(now time.Time, count, room int, kind Kind, mailboxes []Mailbox) (*Supply, []Issued) {
-	if !Passable(s.net) || len(mailboxes) == 0 {
+func (s *Supplier) Issue(now time.Time, count, room int, kind Kind) (*Supply, []Issued) {
+	if !Passable(s.net) || len(s.mailboxes) == 0 {
 		return nil, nil
 	}
-	s.settleIn(now, mailboxes)
 	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Kind: kind, Stale: s.stale, Dead: s.dead(), Digest: s.net.Digest()}
 	room -= maxSupplyHeader + len(supply.Dead.append(nil))
 	if count = min(count, room/sphinx.BlockSize, s.allowance(now)); count <= 0 {
@@ -310,7 +242,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind, mailboxes []
 	specs, issued := make([]sphinx.BlockSpec, count), make([]Issued, count)
 	for i := range specs {
 		n := supply.First + Number(i)
-		to := s.mailboxFor(n, mailboxes)
+		to := s.mailboxFor(n)
 		specs[i] = sphinx.BlockSpec{Path: s.path(n, to.Gateway), Seed: s.credentials.seed(n), To: to.Mailbox, Label: s.credentials.label(n)}
 		issued[i] = Issued{n, &specs[i], supply.Expiry}
 	}
@@ -318,12 +250,13 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind, mailboxes []
 	for i := range s.budgets {
 		s.budgets[i].used += float64(count)
 	}
-	var err error
-	if supply.Blocks, err = s.mint.NewBlocks(specs); err != nil {
+	blocks, stubs, err := s.mint.NewBlocks(specs)
+	if err != nil {
 		return nil, nil
 	}
-	if len(mailboxes) == 1 {
-		s.noteLone(mailboxes[0].Gateway, run{supply.First, s.credentials.next})
+	supply.Blocks = blocks
+	for i, stub := range stubs {
+		s.routes[len(s.routes)-count+i].stub = stub
 	}
 	if kind != Probe {
 		s.shipments = append(s.shipments, shipment{run{supply.First, s.credentials.next}, now})
@@ -334,10 +267,10 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind, mailboxes []
 
 // mailboxFor sends each pair of blocks to both gateways, so that a reply's copies do not die with
 // one. The order within a pair is secret, or the intake could measure each gateway by itself.
-func (s *Supplier) mailboxFor(n Number, mailboxes []Mailbox) Mailbox {
+func (s *Supplier) mailboxFor(n Number) Mailbox {
 	secret := s.credentials.secretAt(n)
 	order := derive(&secret, 'g', n/2)
-	return mailboxes[(int(n%2)+int(order[0]))%len(mailboxes)]
+	return s.mailboxes[(int(n%2)+int(order[0]))%len(s.mailboxes)]
 }
 
 // dead returns the blocks that pass through a relay that has left the view.
@@ -353,7 +286,7 @@ func (s *Supplier) dead() (set Set) {
 // path draws block n's path. Each relay is uniform in its layer, but for those of the last few
 // blocks, so that the copies of a reply do not die together. Holds are independent of everything.
 func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
-	r := route{number: n}
+	r := route{number: n, gateway: gateway}
 	for layer := range layers {
 		nodes := s.net.Nodes(layer)
 		recent := s.routes[max(0, len(s.routes)-min(len(nodes)/2, runLength-1)):]

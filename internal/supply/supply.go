@@ -26,7 +26,7 @@ const (
 
 // A Network is one immutable view of the directory. Views are compared with ==.
 type Network interface {
-	Nodes(tier int) []sphinx.Ref
+	Nodes(tier int) []sphinx.Ref // in the order of their IDs
 	Accepts(sphinx.Ref) bool
 	PublicKey(sphinx.Ref) *sphinx.PublicKey
 	// Began and Expiry are when the view's keys came into use, and when blocks made with them stop working.
@@ -37,9 +37,17 @@ type Network interface {
 	Digest() uint32
 }
 
-// Passable reports whether every layer has a working relay.
+// Passable reports whether every layer has a working relay, and some gateway works.
 func Passable(net Network) bool {
-	return net != nil && len(net.Nodes(0)) > 0 && len(net.Nodes(1)) > 0 && len(net.Nodes(2)) > 0
+	if net == nil {
+		return false
+	}
+	for tier := range gateways + 1 {
+		if len(net.Nodes(tier)) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // A Number names a block within one life of a source. Numbers only go up.

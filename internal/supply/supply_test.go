@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/wire"
 	"example.org/wick/sphinx"
 )
@@ -37,12 +38,14 @@ func (n *network) Digest() uint32                         { return uint32(len(n.
 // A mint's blocks are only a first hop, and its replies only a seed.
 type mint struct{}
 
-func (mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
+func (mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error) {
 	blocks := make([]sphinx.Block, len(specs))
+	stubs := make([]sphinx.Stub, len(specs))
 	for i := range specs {
 		binary.BigEndian.PutUint16(blocks[i][:], uint16(specs[i].Path[0].Ref.Node))
+		stubs[i] = sphinx.Stub(specs[i].Seed[:])
 	}
-	return blocks, nil
+	return blocks, stubs, nil
 }
 
 func (mint) Open(seed *sphinx.Seed, payload []byte) ([]byte, error) {
@@ -65,12 +68,20 @@ type pair struct {
 
 func newPair(capacity int) *pair {
 	p := &pair{Supplier: NewSupplier(mint{}, rand.NewChaCha8([32]byte{})), stock: NewStock(capacity), now: start, pages: map[uint32][]byte{}}
-	p.SetNetwork(start, new(network))
+	p.SetNetwork(start, new(network), mailboxesAt(0, 1))
 	return p
 }
 
+// mailboxesAt takes places in the tier of the gateways.
+func mailboxesAt(places ...int) (mailboxes []Mailbox) {
+	for _, place := range places {
+		mailboxes = append(mailboxes, Mailbox{Gateway: sphinx.Ref{Node: sphinx.NodeID(4*gateways + place)}})
+	}
+	return mailboxes
+}
+
 func (p *pair) issue(count int) *Supply {
-	supply, issued := p.Issue(p.now, count, sphinx.PayloadSize, Prompt, []Mailbox{{}})
+	supply, issued := p.Issue(p.now, count, sphinx.PayloadSize, Prompt)
 	for _, block := range issued {
 		p.specs = append(p.specs, block.Spec)
 	}
@@ -155,13 +166,11 @@ func TestSetAgreesWithAMap(t *testing.T) {
 func TestFirstHopIsIndependentOfTheGateway(t *testing.T) {
 	const sources, blocks = 2000, 8
 	r := rand.New(rand.NewPCG(1, 1))
-	gateways := new(network).Nodes(layers)
 	var seen [4][4]float64 // by gateway and first hop
 	for i := range sources {
 		s := NewSupplier(mint{}, rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}))
-		s.SetNetwork(start, new(network))
-		own := r.Perm(len(gateways))
-		_, issued := s.Issue(start, blocks, sphinx.PayloadSize, Prompt, []Mailbox{{Gateway: gateways[own[0]]}, {Gateway: gateways[own[1]]}})
+		s.SetNetwork(start, new(network), mailboxesAt(r.Perm(4)[:2]...))
+		_, issued := s.Issue(start, blocks, sphinx.PayloadSize, Prompt)
 		for _, block := range issued {
 			seen[block.Spec.Path[layers].Ref.Node%4][block.Spec.Path[0].Ref.Node]++
 		}
@@ -248,7 +257,7 @@ func TestDeadBlocksAreRevoked(t *testing.T) {
 	p := newPair(64)
 	p.take(p.issue(16))
 	p.report()
-	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{5}})
+	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{5}}, p.mailboxes)
 	working := p.Stock()
 	if p.take(p.issue(1)); working == 16 || p.stock.Len() != working+1 {
 		t.Fatalf("%d blocks work, and %d are held", working+1, p.stock.Len())
@@ -264,37 +273,93 @@ func TestDeadBlocksAreRevoked(t *testing.T) {
 // say too much, but after the second none of its blocks works, and nobody else knows.
 func TestStockIsRenewedOnceAllItsGatewaysAreReplaced(t *testing.T) {
 	p := newPair(8)
-	for i, gateways := range [][]byte{{1, 2}, {2}, {2, 3}, {3}, {3, 4}} {
-		var mailboxes []Mailbox
-		for _, g := range gateways {
-			mailboxes = append(mailboxes, Mailbox{Mailbox: sphinx.Mailbox{g}})
-		}
+	for i, gateways := range [][]int{{0, 1}, {1}, {1, 2}, {2, 3}} {
+		p.SetNetwork(p.now, p.net, mailboxesAt(gateways...))
 		kind := Probe
 		if i == 0 {
 			kind = Prompt
 		}
-		if supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, kind, mailboxes); i == 0 {
+		if supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, kind); i == 0 {
 			p.take(supply)
 			p.report()
 		}
-		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (i == 4) {
+		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (i == 3) {
 			t.Errorf("with the gateways %v, the source wants %d blocks", gateways, need.Blocks)
 		}
 	}
 }
 
 func TestLosingOneGatewayRenewsOnlyAStockThatHadNoOther(t *testing.T) {
-	mine := Mailbox{Gateway: sphinx.Ref{Node: 4 * gateways}}
-	other := Mailbox{Gateway: sphinx.Ref{Node: 4*gateways + 1}}
-	for _, mailboxes := range [][]Mailbox{{mine}, {mine, other}} {
+	for _, mailboxes := range [][]Mailbox{mailboxesAt(0), mailboxesAt(0, 1)} {
 		p := newPair(8)
-		supply, _ := p.Issue(p.now, 8, sphinx.PayloadSize, Prompt, mailboxes)
-		p.take(supply)
+		p.SetNetwork(p.now, p.net, mailboxes)
+		p.take(p.issue(8))
 		p.report()
-		p.SetNetwork(p.now, &network{down: []sphinx.NodeID{mine.Gateway.Node}})
+		p.SetNetwork(p.now, &network{down: []sphinx.NodeID{mailboxes[0].Gateway.Node}}, mailboxesAt(1))
 		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (len(mailboxes) == 1) {
 			t.Errorf("having had %d gateways, the source wants %d blocks at once", len(mailboxes), need.Blocks)
 		}
+	}
+}
+
+// restarted is a network whose gateways all have new keys.
+type restarted struct{ network }
+
+func (r *restarted) Nodes(tier int) []sphinx.Ref {
+	refs := r.network.Nodes(tier)
+	for i := range refs {
+		refs[i].Key = sphinx.KeyID(tier / gateways)
+	}
+	return refs
+}
+
+func (r *restarted) Accepts(ref sphinx.Ref) bool {
+	return r.network.Accepts(ref) && ref.Key == sphinx.KeyID(ref.Node/(4*gateways))
+}
+
+func TestAGatewayGetsTheStubsOfItsOwnUnusedOldBlocks(t *testing.T) {
+	p := newPair(64)
+	p.take(p.issue(16))
+	p.report()
+	own := p.specs[0].Path[gateways].Ref.Node
+	if stubs := p.Stubs(own); len(stubs) > 0 {
+		t.Errorf("a gateway that has its keys is sent %d stubs", len(stubs))
+	}
+	p.Open(p.specs[0].Label, []byte("damaged on the way"))
+	p.SetNetwork(p.now, new(restarted), p.mailboxes)
+
+	var want []mixnet.Stub
+	for _, spec := range p.specs[1:] {
+		if spec.Path[gateways].Ref.Node == own {
+			want = append(want, mixnet.Stub{Stub: sphinx.Stub(spec.Seed[:]), Label: spec.Label})
+		}
+	}
+	if got := p.Stubs(own); !slices.Equal(got, want) {
+		t.Errorf("got %d stubs, want %d others", len(got), len(want))
+	}
+}
+
+func TestBothEndsCountAStockAgainWhenItsGatewaysReturn(t *testing.T) {
+	p := newPair(64)
+	p.take(p.issue(16))
+	p.report()
+	late := p.issue(4)
+	none := &network{down: []sphinx.NodeID{12, 13, 14, 15}}
+	p.SetNetwork(p.now, none, nil)
+	p.stock.Review(p.now, none)
+	p.take(late)
+	if usable, _ := p.stock.Usable(); usable > len(late.Blocks) || Passable(none) {
+		t.Errorf("with no gateway, %d blocks would be spent", usable)
+	}
+
+	p.SetNetwork(p.now, &restarted{network{down: none.down[1:]}}, mailboxesAt(0))
+	p.AwaitStragglers(p.now)
+	p.wait(stragglers - time.Second)
+	p.SetNetwork(p.now, new(restarted), mailboxesAt(0, 1))
+	p.wait(2 * gatewaySpread)
+	p.stock.Review(p.now, p.net)
+	if _, worth := p.stock.Usable(); worth != 20 || p.Stock() != 16 {
+		t.Errorf("the intake counts %v blocks, and the source %d", worth, p.Stock())
 	}
 }
 
@@ -320,7 +385,7 @@ func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
 func TestOneOldBlockDoesNotStopTheSupply(t *testing.T) {
 	for name, prepare := range map[string]func(*pair){
 		"a lost supply":                func(p *pair) { p.issue(4) },
-		"a block that is never picked": func(p *pair) { p.take(p.issue(1)); p.stock.blocks[0].health.gateway = 0.5 },
+		"a block that is never picked": func(p *pair) { p.take(p.issue(1)); p.stock.blocks[0].relays = 0.5 },
 	} {
 		p := newPair(64)
 		for prepare(p); p.credentials.next < 2*maxSpan; p.now = p.now.Add(time.Second) {
@@ -430,7 +495,7 @@ func FuzzRestore(f *testing.F) {
 func TestBlocksThatTheSourceHasWrittenOffGoLast(t *testing.T) {
 	p := newPair(64)
 	p.take(p.issue(8))
-	p.Renew(p.now, 0)
+	p.Renew()
 	p.wait(time.Second)
 	p.take(p.issue(2))
 	p.save(0)

@@ -5,37 +5,29 @@ package supply
 // nodes has gone since the block was made.
 
 const (
-	// gatewayDoubt is the most that a block is worth once any gateway has been lost. The source never
-	// says whether the gateway was its own, and if it was, half of its blocks are dead.
+	// gatewayDoubt is the most that a block is worth while any gateway is absent. The source never
+	// says whether the gateway is its own, and if it is, half of its blocks lead nowhere.
 	gatewayDoubt = 0.75
 	// writtenOff is the most that a block is worth once its source has begun to replace it. It is
 	// low enough that a stock of nothing else is short.
 	writtenOff = 0.65
 	// hopeless is the worth below which a block is not spent. It is kept until the next supply,
-	// since its nodes may only have been paused.
+	// since its relays may only have been paused, and for longer if it only waits for its gateway.
 	hopeless = 0.1
 )
 
-// A survival is the chance that a block's unseen hops have outlived some stretch of time.
-type survival struct{ relays, gateway float32 }
-
-var intact = survival{1, 1}
-
-func survivalOf(then, now Network) survival {
-	return survival{
-		relays:  float32(surviving(then, now, 1) * surviving(then, now, 2)),
-		gateway: float32(surviving(then, now, gateways)),
-	}
-}
-
-func (s survival) times(other survival) survival {
-	return survival{s.relays * other.relays, s.gateway * other.gateway}
-}
-
-// Survival returns the chance that a path which was drawn in one view still works in another.
+// Survival returns the chance that a packet whose path was drawn in one view was not lost with a
+// node, given a later one.
 func Survival(then, now Network) float64 {
-	unseen := survivalOf(then, now)
-	return surviving(then, now, 0) * float64(unseen.relays*unseen.gateway)
+	return surviving(then, now, 0) * unseenRelaysSurviving(then, now) * surviving(then, now, gateways)
+}
+
+// AllGatewaysRestarted reports whether all but a few have gone or restarted between two views.
+func AllGatewaysRestarted(then, now Network) bool { return surviving(then, now, gateways) < hopeless }
+
+// unseenRelaysSurviving is for the layers that a block does not show.
+func unseenRelaysSurviving(then, now Network) float64 {
+	return surviving(then, now, 1) * surviving(then, now, 2)
 }
 
 // surviving returns the share of a tier's nodes in then that now still accepts.
@@ -58,8 +50,13 @@ func (s *Stock) appraise(net Network) {
 	if s.basis == nil {
 		s.basis = net
 	}
+	if len(s.blocks) == 0 {
+		s.absent = nil
+	} else if s.reviewed != nil {
+		s.absent.follow(s.reviewed, net, s.blocks[0].number, s.blocks[len(s.blocks)-1].number+1)
+	}
 	s.reviewed = net
-	s.since = survivalOf(s.basis, net)
+	s.since = float32(unseenRelaysSurviving(s.basis, net))
 }
 
 // rebase writes what has happened since the last supply into each block, so that the blocks of
@@ -70,36 +67,39 @@ func (s *Stock) rebase(net Network) {
 	}
 	s.appraise(net)
 	for i := range s.blocks {
-		s.blocks[i].health = s.blocks[i].health.times(s.since)
+		s.blocks[i].relays *= s.since
 	}
 	s.basis = net
-	s.since = intact
+	s.since = 1
 }
 
 // vouch notes that the source has just named all the blocks whose relays are dead in net.
 func (s *Stock) vouch(net Network) {
 	s.rebase(net)
 	for i := range s.blocks {
-		s.blocks[i].health.relays = 1
+		s.blocks[i].relays = 1
 	}
 }
 
-// health returns what is known of a block's chances. The views alone would not do: a supply may
-// arrive after its view has passed, and a new owner knows nothing of the views before its time.
-func (s *Stock) health(b *held) survival {
-	health := b.health.times(s.since)
+// relayChance returns how likely it is that a block's unseen relays work.
+func (s *Stock) relayChance(b *held) float64 { return float64(b.relays * s.since) }
+
+// gatewayChance is the same for its gateway. The views alone would not do: a supply may arrive
+// after its view has passed, and a new owner knows nothing of the views before its time.
+func (s *Stock) gatewayChance(b *held) float64 {
+	chance := s.absent.chance(b.number, s.reviewed)
 	if b.number < s.stale {
-		health.gateway = min(health.gateway, writtenOff)
+		return min(chance, writtenOff)
 	}
-	return health
+	return chance
 }
 
 func (s *Stock) worth(b *held) float64 {
-	health := s.health(b)
-	if health.gateway < 1 {
-		return float64(health.relays * min(health.gateway, gatewayDoubt))
+	gateway := s.gatewayChance(b)
+	if gateway < 1 {
+		return s.relayChance(b) * min(gateway, gatewayDoubt)
 	}
-	return float64(health.relays)
+	return s.relayChance(b)
 }
 
 func (s *Stock) usable(b *held) bool { return s.worth(b) >= hopeless }
@@ -120,16 +120,15 @@ func (s *Stock) Usable() (count int, worth float64) {
 func (s *Stock) Short() bool {
 	working := 0.0
 	for i := range s.blocks {
-		health := s.health(&s.blocks[i])
-		working += float64(health.relays * health.gateway)
+		working += s.relayChance(&s.blocks[i]) * s.gatewayChance(&s.blocks[i])
 	}
 	return working < shortBelow*float64(s.Full())
 }
 
-// Doubted reports whether a gateway may have been lost since the newest block was made.
+// Doubted reports whether a gateway may have gone since the newest block was made, and not be back.
 func (s *Stock) Doubted() bool {
 	for i := range s.blocks {
-		if s.health(&s.blocks[i]).gateway == 1 {
+		if s.gatewayChance(&s.blocks[i]) == 1 {
 			return false
 		}
 	}

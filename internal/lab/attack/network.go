@@ -80,7 +80,7 @@ type route struct {
 	delivered bool
 }
 
-func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
+func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error) {
 	blocks := make([]sphinx.Block, len(specs))
 	for i, spec := range specs {
 		if m.bias != nil {
@@ -91,7 +91,7 @@ func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, error) {
 			m.onBlock()
 		}
 	}
-	return blocks, nil
+	return blocks, nil, nil
 }
 
 // name makes b the block with that place in the list, which is also its number.

@@ -1,0 +1,53 @@
+package wick_test
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// Nothing that the source sends gets past the restarted gateways, so only its old blocks can carry the reply.
+func TestBlocksOutlastARestartOfEveryGateway(t *testing.T) {
+	t.Parallel()
+	var restarted atomic.Bool
+	hooks := func(nd *testnet.Node) node.Hooks {
+		deaf := restarted.Load()
+		return node.Hooks{In: func(next node.Sink) node.Sink {
+			return func(p *node.Packet) {
+				if !deaf || p.To.Node == nd.ID {
+					next(p)
+				}
+			}
+		}}
+	}
+	s := testservice.Start(t, testnet.Options{Hooks: hooks}, intake.Config{})
+	session := must.Get(s.Dial(s.Source()))(t)
+	stream := must.Get(session.OpenStream(testservice.Context(t), wick.Interactive))(t)
+	must.Get(stream.Write([]byte("?")))(t)
+	theirs := must.Get(s.Nodes[0].Accept())(t)
+	testnet.Eventually(t, "a stock", func() bool { return session.Status().Stock >= 48 })
+
+	gateways := s.Net.Tiers[directory.GatewayTier]
+	for _, gateway := range gateways {
+		must.Succeed(t, gateway.Stop())
+	}
+	restarted.Store(true)
+	for _, gateway := range gateways {
+		gateway.Start()
+	}
+	testnet.Eventually(t, "the gateways to be back", func() bool {
+		return gateways[0].Counters.Sources.Load() > 0 && gateways[1].Counters.Sources.Load() > 0
+	})
+	must.Get(theirs.Write([]byte("!")))(t)
+	must.Succeed(t, stream.SetReadDeadline(time.Now().Add(testservice.Patience)))
+	must.Get(io.ReadFull(stream, make([]byte, 1)))(t)
+}
