@@ -41,7 +41,7 @@ func remote(c net.Conn) netip.Addr {
 // busy, origins take turns, and so the node's other work waits for one handshake and not for all.
 type lobby struct {
 	mu       sync.Mutex
-	visitors []*visitor // oldest first
+	visitors []*visitor // oldest first, counting from its first turn for one that has begun
 	parties  map[netip.Prefix]*party
 	idle     int    // processors that no handshake has
 	turns    uint64 // given so far
@@ -64,6 +64,7 @@ type visitor struct {
 
 	// The lobby's lock covers these.
 	party   *party // nil once it has left
+	begun   bool   // it has had a turn
 	waiting bool
 	working bool
 }
@@ -105,16 +106,36 @@ func (l *lobby) remove(v *visitor) {
 	l.visitors = slices.Delete(l.visitors, i, i+1)
 }
 
-// next returns the visitor to be given a processor, or nil: the newest of the party that has waited
-// longest. The oldest is the next to be put out, so work on it would likely be wasted.
+// next returns the visitor to be given a processor, or nil. It is of the party that has waited longest.
+// Handshakes that are begun come first: when thousands return to a gateway at once, they would
+// otherwise be put out with their dearest step done, and have to try again.
 func (l *lobby) next() *visitor {
 	var next *visitor
 	for _, v := range l.visitors {
-		if v.waiting && (next == nil || v.party.lastTurn <= next.party.lastTurn) {
+		if v.waiting && (next == nil || v.precedes(next)) {
 			next = v
 		}
 	}
 	return next
+}
+
+func (v *visitor) precedes(other *visitor) bool {
+	if v.party.lastTurn != other.party.lastTurn {
+		return v.party.lastTurn < other.party.lastTurn
+	}
+	return v.begun && !other.begun
+}
+
+// employ gives v a processor. The first time, that also makes it the last to be put out.
+func (l *lobby) employ(v *visitor) {
+	v.waiting = false
+	v.working = true
+	if v.begun || v.party == nil {
+		return
+	}
+	v.begun = true
+	i := slices.Index(l.visitors, v)
+	l.visitors = append(slices.Delete(l.visitors, i, i+1), v)
 }
 
 // work waits for a processor.
@@ -123,7 +144,7 @@ func (v *visitor) work() error {
 	l.mu.Lock()
 	if l.idle > 0 {
 		l.idle--
-		v.working = true
+		l.employ(v)
 		l.mu.Unlock()
 		// The handshakes that were woken along with this one must find the processor taken. Otherwise
 		// they would run in the scheduler's order, all of them before the node's own work.
@@ -157,8 +178,7 @@ func (v *visitor) rest() {
 	}
 	l.turns++
 	next.party.lastTurn = l.turns
-	next.waiting = false
-	next.working = true
+	l.employ(next)
 	select {
 	case next.turn <- struct{}{}:
 	default: // it gave up its last wait, and is about to leave

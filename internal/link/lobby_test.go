@@ -59,6 +59,34 @@ func TestAddressesTakeTurnsAtAProcessor(t *testing.T) {
 	})
 }
 
+// Newcomers arrive twice as fast as turns are given, and a peer takes ten turns to answer.
+func TestAnOverrunLobbyFinishesWhatItBegins(t *testing.T) {
+	const turns = 2 * maxHandshakes
+	l := newLobby()
+	var begun []*visitor
+	finished := 0
+	for range turns {
+		for range 2 {
+			l.enter(t.Context(), greedy).waiting = true
+		}
+		v := l.next()
+		if slices.Contains(begun, v) {
+			finished++
+			v.leave()
+			continue
+		}
+		l.employ(v)
+		begun = append(begun, v)
+		if len(begun) > 10 {
+			begun[len(begun)-11].waiting = true
+		}
+		v.working = false
+	}
+	if finished < turns/2-10 {
+		t.Errorf("%d handshakes were begun, and %d finished", len(begun), finished)
+	}
+}
+
 func TestALongHandshakeIsRefused(t *testing.T) {
 	address, key, conns := serve(t, anyone)
 	id := NewIdentity()
