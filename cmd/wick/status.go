@@ -121,7 +121,7 @@ func printNodes(w io.Writer, nodes []replica.NodeStatus) (well bool) {
 	table.Flush()
 	for _, n := range nodes {
 		if n.SetAside > 0 {
-			fmt.Fprintf(w, "The node at %s keeps earlier data in %d set-aside folders. Erase them once you know that nothing is missing.\n", n.Address, n.SetAside)
+			fmt.Fprintf(w, "The node at %s keeps earlier data in %d set-aside folders. They keep what has been deleted since. Once you know that nothing is missing, add .erase to their names, and the node overwrites them.\n", n.Address, n.SetAside)
 		}
 	}
 	return well

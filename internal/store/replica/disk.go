@@ -25,6 +25,9 @@ const (
 	keyCheckFile = "key-check"
 	// asidePrefix begins the name of a folder that holds an earlier copy of the spool.
 	asidePrefix = "set-aside-"
+	// These are temporary: a disk that is being laid out, and a backup that is being received.
+	scratchName    = "scratch"
+	receivedPrefix = "received-backup-"
 	// lockPatience is how long a locked file is waited for, before the disk is called in use.
 	lockPatience = time.Second
 )
@@ -153,7 +156,7 @@ func scratchDir(cfg Config) (string, error) {
 	if cfg.Dir == "" {
 		return "", errors.New("the spool has no folder: set one in the node's file")
 	}
-	scratch := filepath.Join(cfg.Dir, "scratch")
+	scratch := filepath.Join(cfg.Dir, scratchName)
 	if err := os.RemoveAll(scratch); err != nil {
 		return "", err
 	}
@@ -212,7 +215,7 @@ func setAside(cfg Config) error {
 	if err := os.Rename(member, datadir.ToMemberDir(aside)); err != nil {
 		return err
 	}
-	cfg.withDefaults().Log.Warn("set this node's earlier data aside: erase it once you know that nothing is missing", "folder", aside)
+	cfg.withDefaults().Log.Warn("set this node's earlier data aside: it keeps what is deleted from now on. Once you know that nothing is missing, add "+eraseSuffix+" to its name", "folder", aside)
 	return errors.Join(syncPath(aside), syncPath(cfg.Dir))
 }
 

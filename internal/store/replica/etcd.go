@@ -63,7 +63,7 @@ func (s *Replica) startEtcd(alone bool) error {
 		SnapshotCount:               kept,
 		SnapshotCatchUpEntries:      kept,
 		MaxSnapFiles:                2,
-		MaxWALFiles:                 2,
+		MaxWALFiles:                 0, // scrub.go drops them
 		MaxLearners:                 maxMembers,
 		MaxRequestBytes:             MaxCommit + MaxGroup + 1<<16,
 		BackendFreelistType:         bbolt.FreelistMapType,
@@ -137,8 +137,8 @@ func carry(etcd *etcdserver.EtcdServer, p *peer.Client) error {
 }
 
 // field follows a path of names into etcd's unexported fields, as far as they exist.
-func field(etcd *etcdserver.EtcdServer, path ...string) reflect.Value {
-	v := reflect.ValueOf(etcd)
+func field(from any, path ...string) reflect.Value {
+	v := reflect.ValueOf(from)
 	for _, name := range path {
 		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
 			v = v.Elem()

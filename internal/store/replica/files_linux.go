@@ -47,3 +47,17 @@ func giveToNode(cfg Config, dir, tree string) error {
 		return os.Lchown(path, int(owner.Uid), int(owner.Gid))
 	})
 }
+
+// links returns how many names a file has, or -1 if that is not known.
+func links(file *os.File) int {
+	var info unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &info) != nil {
+		return -1
+	}
+	return int(info.Nlink)
+}
+
+// lockAlone takes the lock that the database takes on its file, if that is free.
+func lockAlone(file *os.File) bool {
+	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+}

@@ -17,3 +17,7 @@ func giveToNode(Config, string, string) error {
 	}
 	return nil
 }
+
+// Without these two, the files that are dropped are removed and not overwritten.
+func links(*os.File) int      { return -1 }
+func lockAlone(*os.File) bool { return false }

@@ -55,7 +55,7 @@ func (s *Replica) serveRestore(ctx context.Context, _ io.Writer, body io.Reader)
 	if err := makeDirs(s.cfg, s.cfg.Dir); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(s.cfg.Dir, "received-backup-")
+	file, err := os.CreateTemp(s.cfg.Dir, receivedPrefix)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@
 //	swap.go     save those that belong to no shard
 //	table.go    what package store builds its shards and fences on
 //	upkeep.go   compact, and measure the spool, and memory.go its memory
+//	scrub.go    overwrite what has been deleted, with freepages.go
 package replica
 
 import (
@@ -42,8 +43,10 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/time/rate"
 
 	"example.org/wick/internal/peer"
 )
@@ -96,10 +99,13 @@ type Config struct {
 	// Dial and Listen, if set, make all of the node's sockets.
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	Listen func(network, address string) (net.Listener, error)
+
+	scrubEvery time.Duration // for tests
 }
 
 func (c Config) withDefaults() Config {
 	c.Cap = cmp.Or(c.Cap, DefaultCap)
+	c.scrubEvery = cmp.Or(c.scrubEvery, scrubEvery)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Methods = cmp.Or(c.Methods, new(peer.Mux))
 	if c.Dial == nil {
@@ -158,6 +164,10 @@ type Replica struct {
 	keys           atomic.Int64
 	logMemory      atomic.Int64
 	atCap          atomic.Bool
+
+	swept           atomic.Pointer[time.Time] // when the last whole sweep of free pages began
+	notOverwritten  atomic.Int64
+	scrubComplaints rate.Sometimes
 }
 
 func newReplica(cfg Config) (*Replica, error) {
@@ -168,6 +178,8 @@ func newReplica(cfg Config) (*Replica, error) {
 	}
 	s := &Replica{cfg: cfg, aead: newAEAD(cfg, "values"), peers: peers, swaps: make(chan *swap)}
 	s.signs = newSigns()
+	s.swept.Store(new(time.Now()))
+	s.scrubComplaints.Interval = scrubEvery
 	s.refills = make(chan refill)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
@@ -207,9 +219,14 @@ func (s *Replica) open(ctx context.Context) error {
 	if err := s.guard(ctx); err != nil {
 		return err
 	}
+	// Before etcd can make a temporary file, or replace the database.
+	abandoned := s.temporaries()
+	database := s.holdDatabase()
 	if err := s.startEtcd(false); err != nil {
+		database.Close()
 		return err
 	}
+	s.wg.Go(func() { s.keepScrubbingDatabase(database) })
 	s.wg.Go(s.keepCheckingCallers)
 	s.wg.Go(s.keepCallingRoll)
 	if err := s.catchUp(ctx); err != nil {
@@ -223,6 +240,7 @@ func (s *Replica) open(ctx context.Context) error {
 	s.measure()
 	s.wg.Go(s.keepMeasuring)
 	s.wg.Go(s.keepCompacting)
+	s.wg.Go(func() { s.keepScrubbingFiles(abandoned) })
 	s.wg.Go(s.groupSwaps)
 	return nil
 }

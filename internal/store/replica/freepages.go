@@ -1,0 +1,240 @@
+package replica
+
+// The database never shrinks, and keeps a page's bytes until it needs the page again. Making a fresh
+// copy would stop the node for as long as that took. So its free pages are overwritten where they lie,
+// a few at a time, under the lock that its one writer holds. A page is written only if that writer
+// could take it at that very moment: neither a reader nor the last commit refers to it.
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+const (
+	// firstSweepAfter lets a node that has just started catch up and take its shards.
+	firstSweepAfter = 30 * time.Second
+	// pagesPerLook is how many pages are looked up under the lock at once: a fraction of a millisecond.
+	pagesPerLook = 4096
+	// The database's next flush must sync what was overwritten. So that is at most so many pages, in
+	// so many stretches, before each pause.
+	pagesPerWrite     = 256
+	stretchesPerWrite = 32
+	sweepPause        = 100 * time.Millisecond
+	// maxPending keeps the lock brief. More pages than this wait only for a long reader, such as a
+	// follower that is being sent the spool.
+	maxPending = 1 << 16
+)
+
+var errLongReader = errors.New("a long read of the database is under way")
+
+// keepScrubbingDatabase runs until the store stops. first is the database's file as the node found it.
+func (s *Replica) keepScrubbingDatabase(first *os.File) {
+	held := first
+	defer func() { held.Close() }()
+	for pause := min(firstSweepAfter, s.cfg.scrubEvery); s.sleep(s.ctx, pause) == nil; pause = s.cfg.scrubEvery {
+		var err error
+		held, err = s.eraseIfReplaced(held)
+		s.noteScrub(err)
+		began := time.Now()
+		err = s.sweepFreePages()
+		if err == nil {
+			s.swept.Store(&began)
+		}
+		s.noteScrub(err)
+	}
+}
+
+// holdDatabase opens the database's file, or returns nil if there is none yet.
+func (s *Replica) holdDatabase() *os.File {
+	file, _ := os.OpenFile(datadir.ToBackendFileName(s.cfg.Dir), os.O_WRONLY, 0)
+	return file
+}
+
+// eraseIfReplaced overwrites the held file if a leader's copy has taken its place, as happens to a node
+// that was away. It returns the file to hold from now on.
+func (s *Replica) eraseIfReplaced(held *os.File) (*os.File, error) {
+	if held == nil {
+		return s.holdDatabase(), nil
+	}
+	if links(held) != 0 || !lockAlone(held) { // etcd keeps its lock until its last reader is done
+		return held, nil
+	}
+	next := s.holdDatabase()
+	// The replacement must be durable, or a crash would bring this file back.
+	err := syncPath(datadir.ToSnapDir(s.cfg.Dir))
+	if err == nil {
+		err = s.overwrite(held)
+	}
+	return next, errors.Join(err, held.Close())
+}
+
+// sweepFreePages goes once through the database's file.
+func (s *Replica) sweepFreePages() error {
+	for from := uint64(0); ; from += pagesPerLook {
+		var seen pageMap
+		var free []uint64
+		err := s.withPages(func(pages pageMap) error {
+			seen = pages
+			for id := from; id < min(from+pagesPerLook, pages.inFile); id++ {
+				if pages.unused(id) {
+					free = append(free, id)
+				}
+			}
+			return nil
+		})
+		if err != nil || from >= seen.inFile {
+			return err
+		}
+		// Reading may wait for the disk, so it is done without the lock.
+		stale, err := notBlank(seen.file, seen.size, free)
+		if err != nil {
+			return err
+		}
+		if err := s.blank(stale); err != nil {
+			return err
+		}
+	}
+}
+
+func notBlank(file *os.File, size int64, ids []uint64) (stale []uint64, err error) {
+	page := make([]byte, size)
+	for _, id := range ids {
+		if _, err := file.ReadAt(page, int64(id)*size); err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(page, zeros[:size]) {
+			stale = append(stale, id)
+		}
+	}
+	return stale, nil
+}
+
+// blank overwrites those of some pages that are still free. They are in order.
+func (s *Replica) blank(ids []uint64) error {
+	for len(ids) > 0 {
+		n := nextWrite(ids)
+		err := s.withPages(func(pages pageMap) error { return pages.blank(ids[:n]) })
+		if err == nil {
+			ids = ids[n:]
+		} else if err != errLongReader {
+			return err
+		}
+		if err := s.sleep(s.ctx, sweepPause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nextWrite returns how many of the pages to overwrite before the next pause.
+func nextWrite(ids []uint64) int {
+	stretches := 1
+	for n := 1; n < len(ids); n++ {
+		if ids[n] != ids[n-1]+1 {
+			stretches++
+		}
+		if n == pagesPerWrite || stretches > stretchesPerWrite {
+			return n
+		}
+	}
+	return len(ids)
+}
+
+// A pageMap is the database's own account of its pages. Its methods need the writer's lock.
+type pageMap struct {
+	file         *os.File
+	size         int64  // of a page
+	used, inFile uint64 // pages from used on have never been handed out, but a commit that a crash cut short may have written them
+	// freed has the pages that are free, and also the pending ones, which a reader or the last commit still needs.
+	freed   map[uint64]struct{}
+	pending reflect.Value // by transaction, a pointer to a struct with their ids
+}
+
+func (p pageMap) unused(id uint64) bool {
+	_, freed := p.freed[id]
+	return id < p.inFile && (freed || id >= p.used)
+}
+
+// blank overwrites those of some pages that the writer could take now. They are in order.
+func (p pageMap) blank(ids []uint64) error {
+	needed := map[uint64]bool{}
+	count := 0
+	for _, transaction := range p.pending.Seq2() {
+		pending := transaction.Elem().FieldByName("ids")
+		count += pending.Len()
+		if count > maxPending {
+			return errLongReader
+		}
+		for i := range pending.Len() {
+			id := pending.Index(i).Uint()
+			if _, asked := slices.BinarySearch(ids, id); asked {
+				needed[id] = true
+			}
+		}
+	}
+	for _, id := range ids {
+		if !p.unused(id) || needed[id] {
+			continue // it has been written since, or is left for the next sweep
+		}
+		if _, err := p.file.WriteAt(zeros[:p.size], int64(id)*p.size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withPages calls use while nothing else can write to the database.
+func (s *Replica) withPages(use func(pageMap) error) error {
+	s.readMu.RLock()
+	defer s.readMu.RUnlock()
+	if s.ctx.Err() != nil {
+		return ErrStopped
+	}
+	writer := s.etcd.Backend().BatchTx()
+	writer.LockOutsideApply()
+	defer writer.Unlock()
+	open := field(writer, "tx")
+	if !open.IsValid() || open.Type() != reflect.TypeFor[*bbolt.Tx]() {
+		return errOtherEtcd
+	}
+	tx := (*bbolt.Tx)(open.UnsafePointer())
+	if tx == nil || tx.DB() == nil {
+		return errors.New("the database has just been replaced")
+	}
+	pages, err := mapPages(tx)
+	if err != nil {
+		return err
+	}
+	return use(pages)
+}
+
+// mapPages reaches into the database for what it does not export.
+func mapPages(tx *bbolt.Tx) (pageMap, error) {
+	file := field(tx.DB(), "file")
+	freed := field(tx.DB(), "freelist", "shared", "cache")
+	pending := field(tx.DB(), "freelist", "shared", "pending")
+	if !file.IsValid() || file.Type() != reflect.TypeFor[*os.File]() || freed.Kind() != reflect.Map || pending.Kind() != reflect.Map ||
+		freed.Type().Key().Kind() != reflect.Uint64 || freed.Type().Elem() != reflect.TypeFor[struct{}]() {
+		return pageMap{}, errOtherEtcd
+	}
+	p := pageMap{
+		file:    (*os.File)(file.UnsafePointer()),
+		size:    int64(tx.DB().Info().PageSize),
+		freed:   *(*map[uint64]struct{})(freed.Addr().UnsafePointer()),
+		pending: pending,
+	}
+	info, err := p.file.Stat()
+	if err != nil {
+		return pageMap{}, err
+	}
+	p.used = uint64(tx.Size() / p.size)
+	p.inFile = uint64(info.Size() / p.size)
+	return p, nil
+}

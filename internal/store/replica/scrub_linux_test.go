@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"example.org/wick/internal/must"
+)
+
+// A seizure holds open every file that it has seen, as a disk keeps the blocks of one that is removed.
+type seizure struct {
+	t     *testing.T
+	files []*os.File
+}
+
+func (z *seizure) hold(dir string) {
+	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		// The log's next file is long and empty, and is seen once it is in use.
+		if err != nil || !entry.Type().IsRegular() || filepath.Ext(path) == ".tmp" {
+			return nil
+		}
+		if file, err := os.Open(path); err == nil {
+			z.files = append(z.files, file)
+			z.t.Cleanup(func() { file.Close() })
+		}
+		return nil
+	})
+}
+
+// finds returns the name that a file had in which one of the traces is, or nothing.
+func (z *seizure) finds(traces [][]byte) string {
+	for _, file := range z.files {
+		content, _ := io.ReadAll(io.NewSectionReader(file, 0, 16<<20)) // the rest is room that was never written
+		for _, trace := range traces {
+			if bytes.Contains(content, trace) {
+				return file.Name()
+			}
+		}
+	}
+	return ""
+}
+
+// churn overwrites some keys from many goroutines, and returns what each was last set to.
+func churn(t *testing.T, n *testNode, commits int) map[string]string {
+	const writers = 50
+	var mu sync.Mutex
+	latest := map[string]string{}
+	var all sync.WaitGroup
+	for w := range writers {
+		all.Go(func() {
+			for i := range commits / writers {
+				key, value := fmt.Sprint("kept/", w, "/", i%4), string(bytes.Repeat([]byte(rand.Text()), 1+i%20))
+				if err := n.save(t, Change{Key: key, Value: []byte(value)}); err != nil {
+					t.Error(err)
+				}
+				mu.Lock()
+				latest[key] = value
+				mu.Unlock()
+			}
+		})
+	}
+	all.Wait()
+	return latest
+}
+
+func compact(t *testing.T, n *testNode) {
+	must.Succeed(t, n.save(t, Change{Key: "turn"}))
+	must.Succeed(t, n.Persist(patient(t), func(ctx context.Context) error {
+		_, err := n.etcd.Compact(ctx, &pb.CompactionRequest{Revision: n.etcd.KV().Rev(), Physical: true})
+		if errors.Is(err, mvcc.ErrCompacted) {
+			return nil
+		}
+		return err
+	}))
+}
+
+func TestWhatIsDeletedLeavesEveryDisk(t *testing.T) {
+	t.Parallel()
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	traces := [][]byte{[]byte("secret/")}
+	for i, size := range []int{10, 3000, 200_000, 200_000} {
+		key := fmt.Sprint("secret/", i)
+		must.Succeed(t, nodes[0].save(t, Change{Key: key, Value: make([]byte, size)}))
+		kvs, _, err := nodes[0].local(&pb.RangeRequest{Key: []byte(dataSpace + key)})
+		must.Succeed(t, err)
+		sealed := kvs[0].Value
+		traces = append(traces, sealed[len(sealed)/2:][:16], sealed[len(sealed)-16:])
+	}
+	must.Get(nodes[2].Get(patient(t), "secret/3"))(t)
+	halt(nodes...)
+	seized := &seizure{t: t}
+	for i := range configs {
+		must.Succeed(t, os.WriteFile(filepath.Join(datadir.ToWALDir(configs[i].Dir), "0.wal.broken"), traces[0], 0o600))
+		seized.hold(configs[i].Dir)
+		configs[i].scrubEvery = 300 * time.Millisecond
+	}
+	for _, trace := range traces {
+		if seized.finds([][]byte{trace}) == "" {
+			t.Fatal("the search is blind")
+		}
+	}
+
+	nodes = start(t, configs...)
+	nodes[2].halt() // it misses the deletion, and so much more that it is sent the whole spool
+	must.Succeed(t, nodes[0].save(t, Change{Key: "secret/", Delete: true, Prefix: true}))
+	compact(t, nodes[0])
+	churn(t, nodes[0], logEntries*3/2)
+	compact(t, nodes[0])
+	nodes[2] = start(t, configs[2])[0]
+	var latest map[string]string
+	for deadline := time.Now().Add(2 * time.Minute); ; {
+		latest = churn(t, nodes[0], logEntries/2)
+		compact(t, nodes[0])
+		now := &seizure{t: t}
+		for _, cfg := range configs {
+			now.hold(cfg.Dir)
+		}
+		found := seized.finds(traces) + now.finds(traces)
+		if found == "" {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%s still has what was deleted", found)
+		}
+	}
+
+	halt(nodes...)
+	for _, cfg := range configs {
+		if disk := must.Get(readDisk(cfg.withDefaults()))(t); disk.Damage != "" || len(asideIn(cfg.Dir)) > 0 {
+			t.Errorf("%s is damaged: %s", cfg.Address, disk.Damage)
+		}
+	}
+	for _, n := range start(t, configs...) {
+		for key, want := range latest {
+			if got := must.Get(n.Get(patient(t), key))(t); string(got.Value) != want {
+				t.Fatalf("%s has lost %s", n.cfg.Address, key)
+			}
+		}
+	}
+}
+
+func TestASweepSparesThePagesThatAReaderNeeds(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	cfg.scrubEvery = 100 * time.Millisecond
+	n := start(t, cfg)[0]
+	must.Succeed(t, n.save(t, Change{Key: "old", Value: make([]byte, 100_000)}))
+	kvs, _, err := n.local(&pb.RangeRequest{Key: []byte(dataSpace + "old")})
+	must.Succeed(t, err)
+	trace := kvs[0].Value[50_000:][:16]
+	reader := n.etcd.Backend().Snapshot() // as when a follower is sent the spool
+	must.Succeed(t, n.save(t, Change{Key: "old", Delete: true}))
+	compact(t, n)
+
+	must.Succeed(t, n.sweepFreePages())
+	var sent bytes.Buffer
+	must.Get(reader.WriteTo(&sent))(t)
+	must.Succeed(t, reader.Close())
+	if !bytes.Contains(sent.Bytes(), trace) {
+		t.Error("a page was overwritten under its reader")
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(cfg.scrubEvery) {
+		must.Succeed(t, n.save(t, Change{Key: "new"})) // a commit frees the pages that the reader kept
+		if !bytes.Contains(must.Get(os.ReadFile(datadir.ToBackendFileName(n.cfg.Dir)))(t), trace) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the page was not overwritten after its reader had gone")
+		}
+	}
+}
+
+func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
+	s := must.Get(newReplica(lone(t)))(t)
+	defer s.Close()
+	s.diskFree.Store(4 * DiskReserve)
+	backup := filepath.Join(t.TempDir(), "backup")
+	kept, marked := filepath.Join(s.cfg.Dir, asidePrefix+"1"), filepath.Join(s.cfg.Dir, asidePrefix+"2"+eraseSuffix)
+	for _, dir := range []string{kept, marked} {
+		must.Succeed(t, errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "db"), []byte("tip"), 0o600)))
+	}
+	seized := &seizure{t: t}
+	seized.hold(marked)
+	must.Succeed(t, errors.Join(os.WriteFile(backup, []byte("tip"), 0o600),
+		os.Link(backup, filepath.Join(marked, "hard")), os.Symlink(backup, filepath.Join(marked, "soft"))))
+
+	must.Succeed(t, s.eraseLeftovers())
+	if left := asideIn(s.cfg.Dir); len(left) != 1 || seized.finds([][]byte{[]byte("tip")}) != "" {
+		t.Errorf("the marked copy was not overwritten and removed: %v", left)
+	}
+	for _, path := range []string{backup, filepath.Join(kept, "db")} {
+		if string(must.Get(os.ReadFile(path))(t)) != "tip" {
+			t.Errorf("%s was overwritten", path)
+		}
+	}
+}
