@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// An Address names a service. It is the service's public key, so whoever has the right address
+// An Address names a service. It is the public half of the service's root key, so whoever has the right address
 // cannot be led to an impostor.
 type Address [32]byte
 

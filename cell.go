@@ -29,5 +29,9 @@ func vacancies(cells []directory.Cell) (up []session.Vacancy) {
 func (s *source) followCell(now time.Time) {
 	s.cell = s.machine.Cell()
 	s.port.SetCell(s.cell)
-	s.machine.SetService(now, s.view.Cell(s.address, s.cell).Working)
+	cell := s.view.Cell(s.address, s.cell)
+	s.machine.SetService(now, cell.Working)
+	if cell.Oldest != nil {
+		s.machine.SetServiceKey(cell.Oldest.Handshake)
+	}
 }

@@ -72,6 +72,10 @@ type Config struct {
 	// It must be quick, and must not wait for the session.
 	OnTrouble func(trouble error)
 
+	// OnCard, if set, is told whenever [Session.Card] changes, even before Dial has returned. It must
+	// be quick, and must not wait for the session.
+	OnCard func(Card)
+
 	// Proxy is a SOCKS5 proxy, such as Tor's "socks5://127.0.0.1:9050", or an HTTP one, such as
 	// "http://192.0.2.1:3128". Every connection goes through it, and it resolves the gateways' names.
 	// If it fails, nothing is sent another way.
@@ -100,14 +104,8 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 	case cfg.Key == [32]byte{}:
 		return nil, errors.New("set Config.Key to 32 secret bytes, which encrypt the folder")
 	}
-	route, err := proxy.Choose(cfg.Proxy)
-	if err != nil {
+	if err := cfg.chooseRoute(); err != nil {
 		return nil, err
-	}
-	cfg.DialContext = route.Dialer(cfg.DialContext)
-	cfg.Web = cfg.Web || route.NeedsWeb()
-	if cfg.Web && len(cfg.Network.Web) == 0 {
-		return nil, port.ErrNoWeb
 	}
 	s, err := startSource(address, cfg)
 	if err != nil {
@@ -132,6 +130,20 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// chooseRoute sets DialContext and Web to what the proxy calls for.
+func (cfg *Config) chooseRoute() error {
+	route, err := proxy.Choose(cfg.Proxy)
+	if err != nil {
+		return err
+	}
+	cfg.DialContext = route.Dialer(cfg.DialContext)
+	cfg.Web = cfg.Web || route.NeedsWeb()
+	if cfg.Web && len(cfg.Network.Web) == 0 {
+		return port.ErrNoWeb
+	}
+	return nil
 }
 
 // explainWait adds what is known of the cause to the error of an opening that ran out of time.

@@ -49,22 +49,7 @@ func (s *savedSample) take() (changes []folder.Change) {
 
 // keepSample has the port start from the folder's sample of gateways, and save any change to it.
 func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
-	// A value that is missing stays zero, and the port then draws the sample.
-	var draw uint64
-	json.Unmarshal(s.folder.Get(drawKey), &draw)
-	if cfg.GatewayDraw == 0 || cfg.GatewayDraw == draw {
-		json.Unmarshal(s.folder.Get(gatewaysKey), &config.Gateways)
-		json.Unmarshal(s.folder.Get(absencesKey), &config.Absences)
-	} else {
-		draw = cfg.GatewayDraw
-	}
-
-	// Nothing is saved until the service has answered, and a service can end a session at will. So
-	// the draw rests on the key: to try again, or to start again in a new folder, is not to draw again.
-	purpose := fmt.Sprintf("wick gateways %x %d", s.address[:], draw)
-	seed, _ := hkdf.Key(sha256.New, cfg.Key[:], nil, purpose, len(config.Seed)) // fails only on a length over 8 KB
-	config.Seed = [32]byte(seed)
-
+	draw := restoreSample(s.folder.Get, s.address, cfg, config)
 	config.OnAbsences = func(absences map[link.Key]port.Absence) { s.sample.set(absencesKey, absences) }
 	config.OnGateways = func(gateways []directory.Peer) {
 		s.sample.set(gatewaysKey, gateways)
@@ -73,15 +58,39 @@ func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
 	}
 }
 
-// keepNetwork adds to the network file the replacements that this source has heard of, and saves
-// any more. So a retired authority never counts again, however old the file.
-func (s *source) keepNetwork(config *port.ClientConfig) {
-	var saved []directory.Replacement
-	json.Unmarshal(s.folder.Get(replacementsKey), &saved)
+// restoreSample sets config's sample from what a folder has saved, and returns the number of its draw.
+func restoreSample(saved func(key string) []byte, address Address, cfg Config, config *port.ClientConfig) (draw uint64) {
+	// A value that is missing stays zero, and the port then draws the sample.
+	json.Unmarshal(saved(drawKey), &draw)
+	if cfg.GatewayDraw == 0 || cfg.GatewayDraw == draw {
+		json.Unmarshal(saved(gatewaysKey), &config.Gateways)
+		json.Unmarshal(saved(absencesKey), &config.Absences)
+	} else {
+		draw = cfg.GatewayDraw
+	}
+
+	// Nothing is saved until the service has answered, and a service can end a session at will. So
+	// the draw rests on the key: to try again, or to start again in a new folder, is not to draw again.
+	purpose := fmt.Sprintf("wick gateways %x %d", address[:], draw)
+	seed, _ := hkdf.Key(sha256.New, cfg.Key[:], nil, purpose, len(config.Seed)) // fails only on a length over 8 KB
+	config.Seed = [32]byte(seed)
+	return draw
+}
+
+// restoreNetwork adds to the network file the replacements that a folder has saved. So a retired
+// authority never counts again, however old the file.
+func restoreNetwork(saved func(key string) []byte, config *port.ClientConfig) {
+	var replacements []directory.Replacement
+	json.Unmarshal(saved(replacementsKey), &replacements)
 	// If they do not fit the file, the person has chosen another network, and the file decides.
-	if updated, err := config.Network.Updated(saved); err == nil {
+	if updated, err := config.Network.Updated(replacements); err == nil {
 		config.Network = updated
 	}
+}
+
+// keepNetwork has the port start from the replacements that this source has heard of, and save any more.
+func (s *source) keepNetwork(config *port.ClientConfig) {
+	restoreNetwork(s.folder.Get, config)
 	config.OnNetwork = func(n *directory.Network) {
 		s.sample.set(replacementsKey, n.Replacements)
 		s.driver.Kick()

@@ -2,7 +2,6 @@ package wick
 
 import (
 	"bytes"
-	"crypto/ecdh"
 	"fmt"
 	"iter"
 	"sync/atomic"
@@ -24,6 +23,7 @@ const (
 	stateSpace  = "s/"
 	recordSpace = "r/"
 	addressKey  = "address"
+	charterKey  = "charter"
 )
 
 // awayAfter is some ten round trips: far more silence than loss explains.
@@ -53,6 +53,7 @@ type source struct {
 	mailboxes int
 	stale     bool
 	trouble   troubleWatch
+	card      cardWatch
 
 	// The rest belongs to the pass.
 	port        *port.Client // nil once it has hung up
@@ -79,6 +80,7 @@ func startSource(address Address, cfg Config) (*Session, error) {
 	}
 	s := &source{folder: f, address: address, pacing: cfg.Pacing, early: cfg.HandleEarly, trace: cfg.Trace}
 	s.trouble.tell = cfg.OnTrouble
+	s.card = cardWatch{tell: cfg.OnCard, latest: savedCharter(f.Get(charterKey), address)}
 	if err := s.load(cfg); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
@@ -101,9 +103,6 @@ func startSource(address Address, cfg Config) (*Session, error) {
 // load restores the state machine from the folder, or makes a new one.
 func (s *source) load(cfg Config) (err error) {
 	config := session.SourceConfig{Constant: s.pacing == Constant, Returning: cfg.Returning, Cell: (*uint8)(cfg.Cell), Trace: s.trace != nil}
-	if config.Service, err = ecdh.X25519().NewPublicKey(s.address[:]); err != nil {
-		return err
-	}
 	var entries []session.Change
 	for _, key := range s.folder.Keys(stateSpace) {
 		entries = append(entries, session.Change{Key: key[len(stateSpace):], Value: s.folder.Get(key)})
@@ -211,6 +210,7 @@ func (s *source) follow(now time.Time) {
 	s.machine.SetNetwork(now, view, mailboxes)
 	s.port.SendStubs(view, s.machine.Stubs)
 	s.view = view
+	s.card.note(view.Charter(s.address))
 	s.machine.SetCells(vacancies(view.Cells(s.address)))
 	s.followCell(now)
 	if s.mailboxes > 0 && s.cutOff.Swap(false) {
@@ -284,6 +284,7 @@ func (s *source) changes(batch *session.Batch, records []session.Change) (change
 		}
 		changes = append(changes, folder.Change{Key: addressKey, Value: s.address[:]})
 	}
+	changes = append(changes, s.card.take()...)
 	return append(changes, s.sample.take()...)
 }
 

@@ -19,6 +19,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/keyfile"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
@@ -37,7 +38,7 @@ type CellInfo struct {
 
 // neighbours is what a node knows of the service's cells.
 type neighbours struct {
-	secret  secret
+	keys    *keyfile.Keys
 	key     cells.ContactKey
 	contact string // this node's
 	list    atomic.Pointer[cells.List]
@@ -47,9 +48,9 @@ type neighbours struct {
 	remotes map[wick.Cell]*peer.Remote
 }
 
-func (nb *neighbours) init(cfg Config, s secret) {
-	nb.secret = s
-	nb.key = cells.ContactKey{Cipher: s.derive("contact"), Nonce: s.derive("contact nonce")}
+func (nb *neighbours) init(cfg Config, keys *keyfile.Keys) {
+	nb.keys = keys
+	nb.key = cells.ContactKey{Cipher: keys.Derive("contact"), Nonce: keys.Derive("contact nonce")}
 	nb.contact = nb.key.Seal(uint8(cfg.Cell), cfg.Cluster)
 	nb.changed = make(chan struct{}, 1)
 	nb.remotes = map[wick.Cell]*peer.Remote{}
@@ -110,7 +111,7 @@ func (n *Node) followCells(v *directory.View, identity link.Key) error {
 			self.Cell, n.cfg.Cell)
 	}
 	nb := &n.neighbours
-	next := nb.cells().Next(v.Cells(n.address), nb.key)
+	next := nb.cells().Next(n.credentials.ownCells(v), nb.key)
 	nb.list.Store(&next)
 	signal(nb.changed)
 	return nil
@@ -174,7 +175,7 @@ func (n *Node) remote(cell wick.Cell) (*peer.Remote, error) {
 	if remote := nb.remotes[cell]; remote != nil {
 		return remote, nil
 	}
-	client, err := replica.NewClient(store.Config{Key: nb.secret.storeKey(cell), Dial: n.cfg.Hooks.Dial})
+	client, err := replica.NewClient(store.Config{Key: nb.keys.Derive(storePurpose(cell)), Dial: n.cfg.Hooks.Dial})
 	if err != nil {
 		return nil, err
 	}

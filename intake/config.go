@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"example.org/wick"
+	"example.org/wick/internal/keyfile"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
@@ -26,8 +27,8 @@ type Config struct {
 	// paths of those files; Listen, the host and port for relays; Metrics; and Log.
 	node.Config
 
-	// Key is the path of the service's secret, which [NewKey] makes and all its nodes share. It
-	// gives the service its address and encrypts the spool, so keep it off the disk that holds Dir.
+	// Key is the path of the service's keys, which all its nodes share: the file that [Certify] writes,
+	// or the root's own, from [NewKey]. It encrypts the spool, so keep it off the disk that holds Dir.
 	Key string `toml:"key"`
 	// Dir is the folder that holds this node's spool.
 	Dir string `toml:"dir"`
@@ -121,9 +122,16 @@ func Create(cfg Config) error {
 
 // Store returns the settings of the node's spool, for Wick's own commands. It reads the key.
 func (c Config) Store() (store.Config, error) {
-	s, err := loadSecret(c.Key)
+	keys, err := keyfile.Load(c.Key)
+	if err != nil {
+		return store.Config{}, err
+	}
+	return c.storeUnder(keys), nil
+}
+
+func (c Config) storeUnder(keys *keyfile.Keys) store.Config {
 	return store.Config{
-		Dir: c.Dir, Key: s.storeKey(c.Cell), Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
+		Dir: c.Dir, Key: keys.Derive(storePurpose(c.Cell)), Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
 		Dial: c.Hooks.Dial, Listen: c.Hooks.Listen,
-	}, err
+	}
 }

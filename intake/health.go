@@ -60,7 +60,10 @@ func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()
 // networkTrouble grades the node's links to the mix network.
 func (n *Node) networkTrouble() store.Trouble {
 	why, grave := n.port.Trouble()
+	refusal := n.refusal()
 	switch {
+	case refusal != "":
+		return store.Trouble{Grade: store.Disabled, Why: refusal}
 	case grave:
 		return store.Trouble{Grade: store.Disabled, Why: why}
 	case why != "":

@@ -37,7 +37,7 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 		n.metrics.deferred.Add(1)
 		return
 	}
-	hello, err := session.ParseHello(n.key, message)
+	hello, err := n.openHello(message)
 	if err != nil {
 		n.counters.Drop(node.DropTampered)
 		return

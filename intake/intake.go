@@ -39,7 +39,6 @@ package intake
 import (
 	"cmp"
 	"context"
-	"crypto/hpke"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -55,6 +54,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/keyfile"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/peer"
 	"example.org/wick/internal/port/intakeport"
@@ -77,16 +77,16 @@ const strandedAfter = 5 * time.Second
 
 // A Node is one member of a service's intake.
 type Node struct {
-	cfg      Config
-	address  wick.Address
-	key      hpke.PrivateKey
-	protocol session.IntakeConfig
-	log      *slog.Logger
-	counters *node.Counters
-	metrics  metrics
-	registry prometheus.Registerer
-	strain   strain
-	loaders  chan struct{} // holds one token for each shard that is being loaded
+	cfg         Config
+	address     wick.Address
+	credentials credentials
+	protocol    session.IntakeConfig
+	log         *slog.Logger
+	counters    *node.Counters
+	metrics     metrics
+	registry    prometheus.Registerer
+	strain      strain
+	loaders     chan struct{} // holds one token for each shard that is being loaded
 
 	store   *store.Store
 	port    *intakeport.Server
@@ -153,17 +153,17 @@ func newNode(cfg Config) (*Node, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	secret, err := loadSecret(cfg.Key)
+	keys, err := keyfile.Load(cfg.Key)
 	if err != nil {
 		return nil, err
 	}
 	limit := cfg.sessionLimit()
 	n := &Node{
-		cfg: cfg, address: secret.address(),
+		cfg: cfg, address: keys.Charter.Address, credentials: credentials{keys: keys},
 		protocol: session.IntakeConfig{
 			Capacity: cmp.Or(cfg.Capacity, defaultCapacity), BlocksPerReply: cfg.BlocksPerReply, Trace: cfg.Trace != nil,
 		},
-		door:    door{key: secret.derive("challenge"), patience: max(minAbandoned, int64(limit/abandonedShare)), least: cfg.WorkBits},
+		door:    door{key: keys.Derive("challenge"), patience: max(minAbandoned, int64(limit/abandonedShare)), least: cfg.WorkBits},
 		seats:   seats{limit: limit, wake: make(chan struct{}, 1), waiting: map[*shard][]opening{}},
 		backlog: backlog{wake: make(chan struct{}, 1)},
 		hellos:  make(chan visitor, maxLobby), strays: make(chan visitor, maxLobby),
@@ -174,20 +174,20 @@ func newNode(cfg Config) (*Node, error) {
 	n.strain.hellos = rate.NewLimiter(strainedHellos, strainedHellos)
 	n.door.crowd.free = max(freeCrowd, limit/2)
 	n.seats.taken = n.noteSeated
-	n.neighbours.init(cfg, secret)
+	n.neighbours.init(cfg, keys)
 	n.methods.Stopping = func() bool { return n.ctx.Err() != nil }
 	cells.MethodList.Serve(&n.methods, func(context.Context, peer.None) (cells.List, error) { return n.neighbours.cells(), nil })
-	n.key, err = hpke.NewDHKEMPrivateKey(secret.private())
-	return n, err
+	return n, nil
 }
 
 // start opens the store before the port, so that sources send nothing to a node that is still
 // waiting for its cluster.
 func (n *Node) start(host *node.Node) error {
-	settings, err := n.cfg.Store()
+	err := n.credentials.load(host.Endpoint.Identity.Key())
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", n.cfg.Key, err)
 	}
+	settings := n.cfg.storeUnder(n.credentials.keys)
 	viewed := make(chan struct{}, 1)
 	onView := func(v *directory.View) {
 		if err := n.followCells(v, host.Endpoint.Identity.Key()); err != nil {
@@ -197,7 +197,7 @@ func (n *Node) start(host *node.Node) error {
 		signal(viewed)
 		n.rouseStarved()
 	}
-	n.port, err = intakeport.NewServer(host, intakeport.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, OnView: onView})
+	n.port, err = intakeport.NewServer(host, intakeport.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, Charter: n.credentials.keys.Charter, OnView: onView})
 	if err != nil {
 		return err
 	}
@@ -233,6 +233,7 @@ func (n *Node) start(host *node.Node) error {
 	n.serveSessions()
 	n.wg.Go(n.followAdmission)
 	n.wg.Go(n.rememberCells)
+	n.wg.Go(n.watchCertificate)
 	n.wg.Go(func() {
 		n.stop(n.store.Serve(n.ctx, store.Handler{Own: n.own, Packet: n.deliver, Trouble: n.networkTrouble}))
 	})

@@ -3,7 +3,6 @@ package intake_test
 import (
 	"bytes"
 	"context"
-	"crypto/ecdh"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -278,8 +277,9 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	node := s.Nodes[0]
 	client := port.NewClient(port.ClientConfig{Network: s.Net.Network, Service: s.Address})
 	defer client.Close()
-	testnet.Eventually(t, "a mailbox", func() bool { return len(client.Mailboxes()) > 0 })
-	machine := must.Get(session.NewSource(time.Now(), session.SourceConfig{Service: must.Get(ecdh.X25519().NewPublicKey(s.Address[:]))(t)}))(t)
+	testnet.Eventually(t, "a mailbox", func() bool { return len(client.Mailboxes()) > 0 && len(client.View().Intakes(s.Address)) > 0 })
+	machine := must.Get(session.NewSource(time.Now(), session.SourceConfig{}))(t)
+	machine.SetServiceKey(client.View().Cell(s.Address, 0).Oldest.Handshake)
 	machine.SetNetwork(time.Now(), client.View(), []supply.Mailbox{{Gateway: client.Mailboxes()[0].Gateway}})
 	testnet.Eventually(t, "an opening", func() bool {
 		if hello := machine.Slot(time.Now()); hello != nil {

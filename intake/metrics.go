@@ -45,6 +45,15 @@ func (n *Node) register(r prometheus.Registerer) {
 		}
 		return 0
 	})
+	gauge("certificate_seconds_left", "Until this node's certificate runs out, and sources send it nothing.", func() int64 {
+		return n.credentials.certificate.Until.Unix() - n.Now().Unix()
+	})
+	gauge("holds_root", "1 if this node holds the service's root key, so that its theft could not be undone.", func() int64 {
+		if n.credentials.keys.HoldsRoot() {
+			return 1
+		}
+		return 0
+	})
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
 	gauge("strain", "1 while commits are slow, and 2 once newcomers are refused for it.", func() int64 {

@@ -1,85 +1,168 @@
 package intake
 
+// This file is what an operator does with a service's keys. docs/keys.md says when.
+
 import (
-	"crypto/ecdh"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
+	"slices"
+	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/keyfile"
+	"example.org/wick/internal/link"
 )
 
-// A secret is what a service's key file holds. Its keys are derived from it, one for each purpose.
-type secret [32]byte
+// DefaultLifetime is how long certificates last, and so how often the root must leave its safe.
+const DefaultLifetime = 90 * 24 * time.Hour
 
-// NewKey writes a new service's secret to path, and returns the address that goes with it.
+// An Identity is a node's public key, as `wick keygen` prints it.
+type Identity = link.Key
+
+// NewKey writes a new service's root key to path, and returns its address. A node that is given this
+// file certifies itself. To keep the root off the nodes, see [Certify].
 func NewKey(path string) (wick.Address, error) {
-	var s secret
-	rand.Read(s[:])
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return wick.Address{}, fmt.Errorf("%s already exists; move it away first if you mean to start a new service", path)
-	}
-	if err != nil {
-		return wick.Address{}, err
-	}
-	_, err = fmt.Fprintf(f, "%s%x\n", secretPrefix, s[:])
-	return s.address(), errors.Join(err, f.Sync(), f.Close())
+	keys := keyfile.New()
+	return keys.Charter.Address, keys.Create(path)
 }
 
-// KeyAddress returns the address that goes with the secret at path.
+// KeyAddress returns the address that goes with the root's file or the nodes' file at path.
 func KeyAddress(path string) (wick.Address, error) {
-	s, err := loadSecret(path)
+	keys, err := keyfile.Load(path)
 	if err != nil {
 		return wick.Address{}, err
 	}
-	return s.address(), nil
+	return keys.Charter.Address, nil
 }
 
-// secretPrefix keeps a node's identity from being taken for a service's secret.
-const secretPrefix = "wick-service-secret-"
-
-func loadSecret(path string) (secret, error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return secret{}, fmt.Errorf("no service key at %s; copy it from another node, or for a new service run `wick keygen --service %[1]s`", path)
-	}
+// DeriveKey returns a secret for a purpose of the application's own. It is the same for every node's
+// file and for the root's. It changes at each revocation, so nothing that is to outlive one may need it.
+func DeriveKey(path, purpose string) ([32]byte, error) {
+	keys, err := keyfile.Load(path)
 	if err != nil {
-		return secret{}, err
+		return [32]byte{}, err
 	}
-	digits, ok := strings.CutPrefix(strings.TrimSpace(string(text)), secretPrefix)
-	raw, err := hex.DecodeString(digits)
-	if !ok || err != nil || len(raw) != len(secret{}) {
-		return secret{}, fmt.Errorf("%s is not a key that `wick keygen --service` wrote", path)
+	return keys.Derive("application " + purpose), nil
+}
+
+// An Order says what [Certify] is to sign.
+type Order struct {
+	// Add and Remove change the list of nodes, which the root's file remembers.
+	Add, Remove []Identity
+	// Lifetime is how long the certificates last. Zero means [DefaultLifetime].
+	Lifetime time.Duration
+	// Revoke voids all earlier certificates, and changes every secret that the nodes hold. Without
+	// it they stand until they run out, even those of nodes that are removed.
+	Revoke bool
+}
+
+// Certify has the root sign fresh certificates for the service's nodes. It writes them to nodesFile, with
+// the secrets that nodes need and without the root. That is then [Config.Key] on every node.
+func Certify(rootFile, nodesFile string, order Order) error {
+	keys, err := loadRoot(rootFile, nodesFile)
+	if err != nil {
+		return err
 	}
-	return secret(raw), nil
-}
-
-func (s secret) derive(purpose string) [32]byte {
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write([]byte("wick service " + purpose))
-	return [32]byte(mac.Sum(nil))
-}
-
-// storeKey is different for each cell. So a node cannot speak to another cell's as a peer, start on its
-// disk or restore its backup, whatever its file says.
-func (s secret) storeKey(cell wick.Cell) [32]byte {
-	if cell == 0 {
-		return s.derive("store")
+	nodes, err := order.apply(keys.Nodes())
+	if err != nil {
+		return err
 	}
-	return s.derive(fmt.Sprint("store of cell ", cell))
+	if order.Revoke {
+		if err := keys.Revoke(); err != nil {
+			return err
+		}
+	}
+	until := time.Now().Add(cmp.Or(order.Lifetime, DefaultLifetime))
+	if err := keys.Certify(nodes, until); err != nil {
+		return err
+	}
+	return saveBoth(keys, rootFile, nodesFile)
 }
 
-func (s secret) private() *ecdh.PrivateKey {
-	seed := s.derive("handshake")
-	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // fails only on a seed of the wrong size
-	return key
+// apply returns the nodes that are to be certified.
+func (o Order) apply(nodes []Identity) ([]Identity, error) {
+	for _, identity := range o.Remove {
+		at := slices.Index(nodes, identity)
+		if at < 0 {
+			return nil, fmt.Errorf("the root has not certified %v: `wick key show` lists the nodes that it has", identity)
+		}
+		nodes = slices.Delete(nodes, at, at+1)
+	}
+	for _, identity := range o.Add {
+		if slices.Contains(o.Remove, identity) {
+			return nil, fmt.Errorf("%v is both removed and added: give the node a new identity with `wick keygen`", identity)
+		}
+		if !slices.Contains(nodes, identity) {
+			nodes = append(nodes, identity)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, errors.New("there is no node to certify: give each one's identity, as `wick keygen` printed it, with --add")
+	}
+	return nodes, nil
 }
 
-func (s secret) address() wick.Address { return wick.Address(s.private().PublicKey().Bytes()) }
+// SignCard has the root sign the service's [wick.Card], and keeps that in the root's file. If a
+// nodes' file is named, it is written again with the card. Nodes publish it when they next start.
+func SignCard(rootFile string, text []byte, nodesFile ...string) error {
+	keys, err := loadRoot(rootFile, nodesFile...)
+	if err != nil {
+		return err
+	}
+	if len(nodesFile) > 0 && len(keys.Nodes()) == 0 {
+		return errors.New("the root has certified no node yet: name no file for the nodes, and then run `wick key certify`")
+	}
+	if err := keys.SignCard(text); err != nil {
+		return err
+	}
+	return saveBoth(keys, rootFile, nodesFile...)
+}
+
+// loadRoot reads the root's file, and makes sure that nothing is lost by replacing the nodes' files.
+func loadRoot(rootFile string, nodesFiles ...string) (*keyfile.Keys, error) {
+	keys, err := keyfile.Load(rootFile)
+	if err != nil {
+		return nil, err
+	}
+	root, err := os.Stat(rootFile)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range nodesFiles {
+		there, err := os.Stat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil && os.SameFile(root, there) {
+			return nil, fmt.Errorf("%s is the root's own file, and would lose the root: name another for the nodes", path)
+		}
+		previous, err := keyfile.Load(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w; it is left as it was", err)
+		}
+		if err := keys.CatchUp(previous); err != nil {
+			return nil, fmt.Errorf("%s, with %s: %w", rootFile, path, err)
+		}
+	}
+	return keys, nil
+}
+
+// saveBoth saves the root's file first, so that the root knows of whatever is published.
+func saveBoth(keys *keyfile.Keys, rootFile string, nodesFiles ...string) error {
+	if err := keys.Save(rootFile); err != nil {
+		return fmt.Errorf("the root's file records what it has signed, so it must be writable: %w", err)
+	}
+	for _, path := range nodesFiles {
+		if err := keys.ForNodes().Save(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storePurpose is different for each cell. So a node cannot speak to another cell's as a peer, start on
+// its disk or restore its backup, whatever its file says.
+func storePurpose(cell wick.Cell) string { return fmt.Sprint("store of cell ", cell) }

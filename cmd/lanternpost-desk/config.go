@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -67,12 +65,7 @@ func loadConfig(path string) (c config, err error) {
 	if c.Documents != "" && len(c.node.Peers) > 0 {
 		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], or neither", path)
 	}
-	if _, err := intake.KeyAddress(c.node.Key); err != nil {
-		return c, err
-	}
-	// Whoever holds the service's secret can read the spool anyway, so it may sign invitations too.
-	secret, err := os.ReadFile(c.node.Key)
-	c.key = sha256.Sum256(append([]byte("lanternpost desk 1 "), bytes.TrimSpace(secret)...))
+	c.key, err = intake.DeriveKey(c.node.Key, "lanternpost desk")
 	return c, err
 }
 

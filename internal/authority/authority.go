@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mixnet"
@@ -43,7 +44,7 @@ const (
 	idleAfter = 30 * time.Second
 
 	// A node needs one descriptor for each start or eviction, and a gateway sends
-	// one update. More only make the authority work, and are made to wait.
+	// one update, as an intake node does one charter. More only make the authority work, and are made to wait.
 	maxFrameRate  = 1
 	maxFrameBurst = 4
 )
@@ -230,6 +231,13 @@ func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory
 				return errors.New("bad descriptor")
 			}
 		}
+		var offered *charter.Charter
+		if kind == directory.KindCharter {
+			offered, err = directory.ParseCharter(body)
+			if err != nil {
+				return err
+			}
+		}
 		a.mu.Lock()
 		if a.core.byKey[c.Peer()] == nil {
 			a.mu.Unlock()
@@ -243,6 +251,8 @@ func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory
 			a.core.publish(now, d)
 		case directory.KindUpdate:
 			a.core.remind(now, c.Peer(), body)
+		case directory.KindCharter:
+			a.core.takeCharter(offered)
 		}
 		a.mu.Unlock()
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 )
@@ -15,9 +16,11 @@ type core struct {
 	identity *link.Identity
 	clock    *directory.Clock // so that an authority whose own is wrong can still vote
 	follower *directory.Follower
+	charters map[[32]byte]*charterFile // by service
 
 	said        []directory.Entry
 	descriptors map[link.Key]*directory.Descriptor
+	published   []*charter.Charter
 	loss        float64
 	signed      time.Time
 	epoch       directory.Epoch // of the last opinion
@@ -31,7 +34,10 @@ const (
 )
 
 func newCore(n *directory.Network, roster *directory.Roster, identity *link.Identity, seed [32]byte) *core {
-	return &core{judge: newJudge(n, roster, newInquest(n.Hold, seed)), identity: identity, clock: directory.NewClock(n), follower: directory.NewFollower(n)}
+	return &core{
+		judge: newJudge(n, roster, newInquest(n.Hold, seed)), identity: identity, clock: directory.NewClock(n),
+		follower: directory.NewFollower(n), charters: make(map[[32]byte]*charterFile),
+	}
 }
 
 // hear takes an authority's opinion.
@@ -39,6 +45,7 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 	for _, d := range b.Descriptors() {
 		c.compare(now, d)
 	}
+	c.takeCharters(b.Charters())
 	if c.follower.Add(c.clock.At(now), b) {
 		c.see(now, c.follower.SignedView())
 	}
@@ -48,6 +55,7 @@ func (c *core) hear(now time.Time, b *directory.Book) {
 // themselves, and tell an authority that has restarted what it had said.
 func (c *core) remind(now time.Time, gateway link.Key, update []byte) {
 	if changed, _ := c.follower.NewStream(gateway).Apply(c.clock.At(now), update); changed {
+		c.takeCharters(c.follower.SignedView().Charters())
 		c.see(now, c.follower.SignedView())
 	}
 }
@@ -76,19 +84,21 @@ func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 	network := c.follower.Network()
 	loss := c.inquest.loss.published
 	at := c.clock.At(now)
-	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && loss == c.loss &&
+	charters := c.publishCharters(now)
+	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && slices.Equal(charters, c.published) && loss == c.loss &&
 		now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch && network == c.network {
 		return nil, probes
 	}
 	c.said, c.descriptors, c.loss, c.signed = entries, descriptors, loss, now
 	c.network = network
+	c.published = charters
 	c.epoch = c.network.Epoch(at)
 
 	// An opinion must be later than the last, even if the clock has gone back a little.
 	if last := c.follower.Signed(at, c.network.Authority(c.identity.Key())); at.Sub(last) < time.Microsecond {
 		at = last.Add(time.Microsecond)
 	}
-	book := directory.Sign(c.network, c.identity, at, loss, entries, descriptors)
+	book := directory.Sign(c.network, c.identity, at, loss, entries, descriptors, charters...)
 	c.hear(now, book)
 	return book, probes
 }

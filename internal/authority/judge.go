@@ -201,6 +201,10 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		if e.Node != s.Node {
 			e = directory.Entry{Status: directory.Absent} // the others have another roster
 		}
+		if s.report.Certificate == "" {
+			// It is down, and this authority has restarted. It will need that to return during an outage.
+			s.report.Certificate = e.Report.Certificate
+		}
 		if s.seen.Status.Listed() && (e.Status < s.seen.Status || e.Generation != s.seen.Generation) {
 			j.end(now, s, s.seen.Generation)
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/link"
 )
 
@@ -34,6 +35,8 @@ type AgentConfig struct {
 	Unfit func() bool
 	// Report, if set, is asked at each heartbeat too, and must not wait.
 	Report func() Report
+	// Charter, if set, is the service's, for the authorities to publish.
+	Charter *charter.Charter
 }
 
 // An Agent is the directory's part in a relay, a gateway or an intake node. It
@@ -181,6 +184,9 @@ func (a *Agent) greet(authority int, c *link.Conn) {
 	a.unreachable[authority].Store(false)
 	if a.edition != nil {
 		c.Queue(KindUpdate, a.edition.whole)
+	}
+	if a.cfg.Charter != nil {
+		c.Send(KindCharter, []byte(a.cfg.Charter.Signed)) // even from a node that is unfit: it may hold a revocation
 	}
 	if !a.silent {
 		c.Queue(KindHeartbeat, a.report()) // first, or a closed cell would be listed as open for a moment

@@ -3,14 +3,15 @@ package directory
 import (
 	"slices"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/sphinx"
 )
 
 // A service's intake nodes stand in cells: clusters that share its address, and no consensus. The
 // roster says which cell a node is in. The node itself says whether that cell takes newcomers.
 
-// maxContact is what one length byte can say.
-const maxContact = 255
+// maxField is what one length byte can say.
+const maxField = 255
 
 // An Admission says whether a cell takes new sessions.
 type Admission uint8
@@ -33,6 +34,8 @@ type Report struct {
 	Admission Admission
 	// Contact is where the service's other cells reach the node, sealed so that only they can read it.
 	Contact string
+	// Certificate is the root's word for the node, which everyone checks: see service.go.
+	Certificate string
 }
 
 // Marshal returns the body of a heartbeat. It is empty for a node with nothing to report.
@@ -57,18 +60,22 @@ func ParseReport(body []byte) (Report, error) {
 }
 
 func (r Report) append(b []byte) []byte {
-	contact := r.Contact
-	if len(contact) > maxContact {
-		contact = ""
+	b = append(b, byte(r.Admission))
+	for _, field := range []string{r.Contact, r.Certificate} {
+		if len(field) > maxField {
+			field = ""
+		}
+		b = append(b, byte(len(field)))
+		b = append(b, field...)
 	}
-	b = append(b, byte(r.Admission), byte(len(contact)))
-	return append(b, contact...)
+	return b
 }
 
 func (r *reader) report() Report {
 	admission := Admission(r.byte(int(Retired)))
-	contact := r.bytes(int(r.byte(maxContact)))
-	return Report{Admission: admission, Contact: string(contact)}
+	contact := r.bytes(int(r.byte(maxField)))
+	certificate := r.bytes(int(r.byte(maxField)))
+	return Report{Admission: admission, Contact: string(contact), Certificate: string(certificate)}
 }
 
 // electReport returns what a majority has heard from one node.
@@ -79,6 +86,10 @@ func electReport(n *Network, votes []Entry) Report {
 	if same != nil {
 		report.Contact = same[0].Report.Contact
 	}
+	same = agreeing(n, votes, func(e Entry) string { return e.Report.Certificate })
+	if same != nil {
+		report.Certificate = same[0].Report.Certificate
+	}
 	return report
 }
 
@@ -88,6 +99,9 @@ type Cell struct {
 	Admission Admission
 	Working   []sphinx.Ref // each with the key to use now
 	Roster    []Entry      // working or not
+	// Oldest is the earliest certificate among the working nodes, or nil. While a new key file goes
+	// round, its handshake key is the one that all of them have.
+	Oldest *charter.Certificate
 }
 
 // Cells returns all of a service's cells that the roster has, in the order of their numbers.
@@ -111,8 +125,16 @@ func findCell(cells []Cell, number uint8) (at int, found bool) {
 func (v *View) indexCells() {
 	v.cells = make(map[[32]byte][]Cell)
 	for _, e := range v.entries {
-		if e.Tier != IntakeTier {
+		m := v.member(e.ID)
+		impostor := e.Status.Listed() && m.certificate == nil
+		if e.Tier != IntakeTier || impostor {
 			continue
+		}
+		if m.certificate == nil || m.refusal == ErrRevoked {
+			e.Report = Report{} // or a stranger or a thief could retire the cell
+		}
+		if m.refusal != nil {
+			e.Status = min(e.Status, Absent)
 		}
 		cells := v.cells[e.Service]
 		at, found := findCell(cells, e.Cell)
@@ -124,6 +146,9 @@ func (v *View) indexCells() {
 		ref, usable := v.Ref(e.ID)
 		if usable && e.Status == Working {
 			cells[at].Working = append(cells[at].Working, ref)
+			if cells[at].Oldest == nil || m.certificate.Issue < cells[at].Oldest.Issue {
+				cells[at].Oldest = m.certificate
+			}
 		}
 	}
 	for _, cells := range v.cells {

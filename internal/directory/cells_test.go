@@ -21,7 +21,8 @@ func TestSourcesLearnOfACellWhatAMajorityHeard(t *testing.T) {
 		t.Fatalf("the cell is %+v", c)
 	}
 
-	intake.Report = Report{Admission: Closed, Contact: "other"}
+	intake.Report.Admission = Closed
+	intake.Report.Contact = "other"
 	b.say(0)
 	if c := seen(); c.Admission != Open || c.Roster[0].Report.Contact != "sealed" {
 		t.Errorf("one authority made it %+v", c)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/link"
 	"example.org/wick/sphinx"
 )
@@ -33,6 +34,8 @@ type benchNode struct {
 	next       time.Time
 }
 
+var benchRoot = charter.NewRoot([32]byte{1})
+
 func newBench(t testing.TB, relays int, lifetime time.Duration) *bench {
 	b := &bench{
 		t: t, now: time.Date(2027, 1, 1, 0, 0, 10, 0, time.UTC),
@@ -48,6 +51,10 @@ func newBench(t testing.TB, relays int, lifetime time.Duration) *bench {
 			n := &benchNode{keeper: newKeeper(b.network, id)}
 			n.Node = Node{ID: sphinx.NodeID(len(b.nodes)), Tier: tier, Address: "192.0.2.1:4700", Identity: id.Key()}
 			n.Status = Working
+			if tier == IntakeTier {
+				n.Service = benchRoot.Address()
+				n.Report.Certificate = benchRoot.Certify(n.Identity, charter.Certificate{Until: charter.Never})
+			}
 			n.turn(b.now)
 			if b.nodes = append(b.nodes, n); tier == GatewayTier {
 				b.gateway = n

@@ -127,7 +127,7 @@ func (v *View) amended(notices []*notice) *View {
 				e.Status = Absent // it has stopped giving notice
 			}
 		}
-		return internView(v.network, v.epoch, v.loss, entries), nil
+		return internView(v.network, v.epoch, v.loss, entries, v.charters), nil
 	})
 	return amended
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/link"
 )
 
@@ -46,8 +47,9 @@ type opinion struct {
 	loss      uint8    // in percent
 	epoch     Epoch
 	entries   []Entry // sorted by ID
-	earlier   []hash  // the key hashes of the epochs since it was signed
-	later     hash    // the chain from the next epoch on
+	charters  Charters
+	earlier   []hash // the key hashes of the epochs since it was signed
+	later     hash   // the chain from the next epoch on
 	signature []byte
 	id        hash // of what was signed, and epoch
 }
@@ -76,6 +78,7 @@ func (o *opinion) message(n *Network) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(o.signed))
 	b = binary.BigEndian.AppendUint64(b, uint64(o.epoch)-uint64(len(o.earlier)))
 	b = append(b, root[:]...)
+	b = appendCharters(b, o.charters, nil)
 	for i := range o.entries {
 		b = appendEntry(b, &o.entries[i], hasNode|hasVerdict|hasReport)
 	}
@@ -101,7 +104,7 @@ type Book struct {
 // Sign returns the Book in which an authority says entries, which must be
 // sorted by ID. It keeps entries and descriptors. Each Book must be signed at
 // a later microsecond than the last.
-func Sign(n *Network, authority *link.Identity, now time.Time, loss float64, entries []Entry, descriptors map[link.Key]*Descriptor) *Book {
+func Sign(n *Network, authority *link.Identity, now time.Time, loss float64, entries []Entry, descriptors map[link.Key]*Descriptor, charters ...*charter.Charter) *Book {
 	o := &opinion{
 		authority: n.Authority(authority.Key()),
 		signer:    authority.Key(),
@@ -109,6 +112,10 @@ func Sign(n *Network, authority *link.Identity, now time.Time, loss float64, ent
 		loss:      uint8(loss*100 + 0.5),
 		epoch:     n.Epoch(now),
 		entries:   entries,
+		charters:  make(Charters),
+	}
+	for _, c := range charters {
+		o.charters.Keep(c)
 	}
 	b := &Book{o, descriptors, n.Replacements}
 	b.opinion = b.turn(n, o.epoch)

@@ -70,7 +70,7 @@ func count(n *Network, opinions []*opinion) (*tally, error) {
 			return nil, errNoMajority
 		}
 		loss := granted(n, voters, func(o *opinion) int64 { return int64(o.loss) })
-		return &tally{internView(n, epoch, uint8(loss), entries), signed}, nil
+		return &tally{internView(n, epoch, uint8(loss), entries, electCharters(n, voters)), signed}, nil
 	})
 }
 

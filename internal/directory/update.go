@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -84,12 +85,12 @@ func encodeUpdate(opinions, last []*opinion) []byte {
 		if o == nil || last[i] != nil && last[i].id == o.id {
 			continue
 		}
-		best := o.encode(fromNothing, nil)
+		best := o.encode(fromNothing, new(opinion))
 		for from, base := range []*opinion{fromOwnLast: last[i], fromPrevious: previous} {
 			if base == nil {
 				continue
 			}
-			if b := o.encode(byte(from), base.entries); len(b) < len(best) {
+			if b := o.encode(byte(from), base); len(b) < len(best) {
 				best = b
 			}
 		}
@@ -98,7 +99,7 @@ func encodeUpdate(opinions, last []*opinion) []byte {
 	return update
 }
 
-func (o *opinion) encode(from byte, base []Entry) []byte {
+func (o *opinion) encode(from byte, base *opinion) []byte {
 	b := []byte{byte(o.authority), o.loss}
 	b = binary.BigEndian.AppendUint64(b, uint64(o.signed))
 	b = binary.BigEndian.AppendUint64(b, uint64(o.epoch))
@@ -112,7 +113,7 @@ func (o *opinion) encode(from byte, base []Entry) []byte {
 
 	var changes []byte
 	var count uint16
-	old := byID(base)
+	old := byID(base.entries)
 	for _, e := range o.entries {
 		was, known := old[e.ID]
 		delete(old, e.ID)
@@ -136,13 +137,18 @@ func (o *opinion) encode(from byte, base []Entry) []byte {
 	for _, id := range slices.Sorted(maps.Keys(old)) {
 		changes, count = appendEntry(changes, &Entry{Node: Node{ID: id}}, 0), count+1
 	}
-	return append(binary.BigEndian.AppendUint16(b, count), changes...)
+	b = append(binary.BigEndian.AppendUint16(b, count), changes...)
+	return appendCharters(b, o.charters, base.charters)
 }
 
 // bulk is about what o's entries take in an update, if they have nothing in common with a base.
 func (o *opinion) bulk() (size int64) {
 	for i := range o.entries {
 		size += int64(len(link.Key{}) + len(keyBytes{}) + len(o.entries[i].Address) + len(o.entries[i].Report.Contact))
+		size += int64(len(o.entries[i].Report.Certificate))
+	}
+	for _, c := range o.charters {
+		size += int64(len(c.Signed))
 	}
 	return size
 }
@@ -231,6 +237,11 @@ func (r *reader) opinions(n *Network, last []*opinion) ([]*opinion, error) {
 		}
 		if o.entries = r.entries(base.entries); r.bad || len(o.entries) > maxNodes {
 			return nil, errMalformed
+		}
+		var err error
+		o.charters, err = r.charters(base.charters)
+		if err != nil || r.bad {
+			return nil, cmp.Or(err, errMalformed)
 		}
 		if !o.verify(n) {
 			return nil, ErrForged

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/pace"
 	"example.org/wick/sphinx"
@@ -17,11 +18,12 @@ const UnknownLoss = 0.3
 // A View is what a majority of the authorities says, in one epoch. It never
 // changes, and neither may the slices that it returns.
 type View struct {
-	network *Network
-	epoch   Epoch
-	loss    uint8
-	entries []Entry
-	id      hash // of the above
+	network  *Network
+	epoch    Epoch
+	loss     uint8
+	entries  []Entry
+	charters Charters
+	id       hash // of the above
 
 	members    []*member // by ID
 	identities map[link.Key]*member
@@ -31,12 +33,16 @@ type View struct {
 	intakes    map[[32]byte][]sphinx.Ref
 	cells      map[[32]byte][]Cell
 	digest     uint32
-	public     hash // of the working nodes, their keys and their admissions
+	public     hash // of the working nodes, their keys, admissions and certificates, and the charters
 }
 
 type member struct {
 	Entry
 	public *sphinx.PublicKey // nil unless listed with a usable key
+
+	// Of an intake node: see service.go.
+	certificate *charter.Certificate
+	refusal     error
 }
 
 var (
@@ -47,21 +53,22 @@ var (
 )
 
 // internView takes entries sorted by ID.
-func internView(n *Network, epoch Epoch, loss uint8, entries []Entry) *View {
+func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters Charters) *View {
 	network := n.id()
 	working := binary.BigEndian.AppendUint64(network[:], uint64(epoch))
+	working = appendCharters(working, charters, nil)
 	all := append(slices.Clone(working), loss)
 	for i := range entries {
 		e := &entries[i]
 		all = appendEntry(all, e, hasNode|hasVerdict|hasKey|hasReport)
 		if e.Status == Working {
 			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasVerdict|hasKey)
-			working = append(working, byte(e.Report.Admission))
+			working = Report{Admission: e.Report.Admission, Certificate: e.Report.Certificate}.append(working)
 		}
 	}
 	id := sha256.Sum256(all)
 	v, _ := views.get(id, func() (*View, error) {
-		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, id: id, public: sha256.Sum256(working)}
+		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, charters: charters, id: id, public: sha256.Sum256(working)}
 		v.index()
 		v.indexCells()
 		return v, nil
@@ -75,7 +82,10 @@ func (v *View) index() {
 	var relays []byte
 	for _, e := range v.entries {
 		m := &member{Entry: e}
-		if e.Status.Listed() {
+		if e.Tier == IntakeTier {
+			m.certificate, m.refusal = v.checkCertificate(e)
+		}
+		if e.Status.Listed() && m.refusal == nil {
 			// A node with no usable key is left out of Nodes, and so gets no packets.
 			m.public, _ = publicKeys.get(e.key, func() (*sphinx.PublicKey, error) { return sphinx.ParsePublicKey(e.key[:]) })
 		}
@@ -122,7 +132,7 @@ func (v *View) Intakes(service [32]byte) []sphinx.Ref { return v.intakes[service
 func (v *View) Accepts(ref sphinx.Ref) bool {
 	m := v.member(ref.Node)
 	sinceLast := (Epoch(ref.Key) - (v.epoch - 1)) & epochMask
-	return m.Status == Working && m.Generation == generationOf(ref.Key) && sinceLast <= 2
+	return m.Status == Working && m.refusal == nil && m.Generation == generationOf(ref.Key) && sinceLast <= 2
 }
 
 // Forwards reports whether the hop before is to pass on a packet for ref. Unlike
@@ -131,7 +141,7 @@ func (v *View) Accepts(ref sphinx.Ref) bool {
 // earlier generations too, whose replies are delivered by their [sphinx.Stub].
 func (v *View) Forwards(ref sphinx.Ref) bool {
 	m := v.member(ref.Node)
-	return m.Status.Listed() && (m.Generation == generationOf(ref.Key) || m.Tier == GatewayTier)
+	return m.Status.Listed() && m.refusal == nil && (m.Generation == generationOf(ref.Key) || m.Tier == GatewayTier)
 }
 
 // Listed reports whether a node is working or on probation.

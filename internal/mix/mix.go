@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mixnet"
@@ -52,6 +53,7 @@ type Role struct {
 	Deliver   node.Sink                // a final packet that is due
 	Tick      func(now time.Time)      // once a tick
 	Source    func() link.Receiver     // a source, or an authority with probes, has connected; any goroutine
+	Charter   *charter.Charter         // an intake node's
 	OnView    func(*directory.View)    // any goroutine
 	OnEdition func(*directory.Edition) // any goroutine
 	Unfit     func() bool              // to stay out of the view; any goroutine
@@ -112,6 +114,7 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		OnEdition: role.OnEdition,
 		Unfit:     m.unfit,
 		Report:    role.Report,
+		Charter:   role.Charter,
 	})
 	n.ShowClock(m.Clock())
 	return m, nil

@@ -18,7 +18,7 @@ import (
 	"example.org/wick/sphinx"
 )
 
-var service = [32]byte{1}
+var service = testnet.Root.Address()
 
 // echo runs an intake node that takes a message for a block and what to send on it.
 func echo(t *testing.T, nd *testnet.Node) {
@@ -27,7 +27,7 @@ func echo(t *testing.T, nd *testnet.Node) {
 		t.Fatal(err)
 	}
 	var server *intakeport.Server
-	server, err = intakeport.NewServer(n, intakeport.ServerConfig{OnMessage: func(message []byte) {
+	server, err = intakeport.NewServer(n, intakeport.ServerConfig{Report: nd.Report, OnMessage: func(message []byte) {
 		server.Reply((*sphinx.Block)(message), message[sphinx.BlockSize:])
 	}})
 	if err != nil {

@@ -217,6 +217,10 @@ func (s *Source) asked(now time.Time) {
 
 // hello returns a hello, or once there are keys a knock.
 func (s *Source) hello(now time.Time) []byte {
+	if s.service == nil {
+		s.asked(now) // as if it were lost: the service is not in the view
+		return nil
+	}
 	h := Hello{ID: s.id, Knock: s.offer == nil, Returning: s.returning, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
 	h.Pinned = s.choice.pinned
 	var fresh *supply.Supply

@@ -30,7 +30,7 @@ const (
 
 // SourceConfig is what a source is made of.
 type SourceConfig struct {
-	// Service is the X25519 key in the service's address.
+	// Service is the key that hellos are sealed to, until [Source.SetServiceKey] gives another. It may be nil.
 	Service *ecdh.PublicKey
 	// Constant asks for slots on a fixed clock, whatever there is to send.
 	Constant bool
@@ -205,6 +205,11 @@ func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []suppl
 
 // Stubs returns what a gateway needs to deliver the replies on blocks from before its restart.
 func (s *Source) Stubs(gateway sphinx.NodeID) []mixnet.Stub { return s.supplier.Stubs(gateway) }
+
+// SetServiceKey takes the handshake key that the service's root has certified for the session's cell.
+func (s *Source) SetServiceKey(handshake [32]byte) {
+	s.service, _ = ecdh.X25519().NewPublicKey(handshake[:]) // fails only on a key of the wrong size
+}
 
 // excuseSilence allows for a new view, which may show a cause of the intake's silence that has now gone.
 func (s *Source) excuseSilence(now time.Time, net supply.Network) {

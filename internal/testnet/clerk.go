@@ -24,6 +24,7 @@ type clerk struct {
 	mu          sync.Mutex
 	descriptors map[link.Key]*directory.Descriptor
 	reports     map[link.Key]directory.Report
+	charters    directory.Charters
 	sent        map[*link.Conn]*directory.Edition // the last to each listener; nil has it sent a whole one
 	changed     bool
 }
@@ -31,6 +32,7 @@ type clerk struct {
 func (c *clerk) run(ctx context.Context, address string) error {
 	c.descriptors, c.sent = make(map[link.Key]*directory.Descriptor), make(map[*link.Conn]*directory.Edition)
 	c.reports = make(map[link.Key]directory.Report)
+	c.charters = make(directory.Charters)
 	endpoint := link.Endpoint{Identity: c.identity}
 	ln, err := endpoint.Listen(address)
 	if err != nil {
@@ -70,6 +72,9 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 		if kind == directory.KindHeartbeat {
 			c.takeReport(conn.Peer(), body)
 		}
+		if kind == directory.KindCharter {
+			c.takeCharter(body)
+		}
 		if d, err := directory.ParseDescriptor(body); kind == directory.KindDescriptor && err == nil {
 			c.mu.Lock()
 			mine, c.descriptors[conn.Peer()], c.sent[conn], c.changed = d, d, nil, true
@@ -95,6 +100,16 @@ func (c *clerk) takeReport(node link.Key, heartbeat []byte) {
 	}
 }
 
+func (c *clerk) takeCharter(signed []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offered, err := directory.ParseCharter(signed)
+	if err == nil {
+		c.charters.Keep(offered)
+		c.changed = true
+	}
+}
+
 func (c *clerk) sign(now time.Time, to link.Key) *directory.Book {
 	entries := make([]directory.Entry, len(c.roster.Nodes))
 	for i, n := range c.roster.Nodes {
@@ -107,7 +122,7 @@ func (c *clerk) sign(now time.Time, to link.Key) *directory.Book {
 	if c.lie != nil {
 		c.lie(to, entries, keys)
 	}
-	return directory.Sign(c.network, c.identity, now, directory.UnknownLoss, entries, keys)
+	return directory.Sign(c.network, c.identity, now, directory.UnknownLoss, entries, keys, c.charters.List()...)
 }
 
 func (c *clerk) publish(now time.Time) {

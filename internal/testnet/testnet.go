@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/authority"
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/gateway"
 	"example.org/wick/internal/link"
@@ -28,6 +29,9 @@ import (
 
 // patience is long, so that only a hang fails a test on a busy machine.
 const patience = time.Minute
+
+// Root certifies the intake nodes of a test that has no service of its own.
+var Root = charter.NewRoot([32]byte{1})
 
 // Options describe a network. The zero value is a usable one.
 type Options struct {
@@ -50,7 +54,7 @@ type Options struct {
 	// of its Cells, or in one if that is zero. They are in the order of their cells.
 	Intakes int
 	Cells   int
-	Service [32]byte
+	Service [32]byte // [Root]'s if zero
 
 	// Web, if set, has the gateways speak WebSocket too, with its certificate if it has one.
 	Web *node.Web
@@ -86,6 +90,11 @@ type Node struct {
 	run      func(context.Context) error // nil for an intake node
 	stop     func() error
 	view     atomic.Pointer[directory.View]
+}
+
+// Report returns what an intake node of [Root]'s service must say to be given packets.
+func (nd *Node) Report() directory.Report {
+	return directory.Report{Certificate: Root.Certify(nd.Identity, charter.Certificate{Until: charter.Never})}
 }
 
 // T is the part of testing.TB that a Net needs.
@@ -238,7 +247,7 @@ func (n *Net) enrol(nd *Node, tier int) {
 	nd.Tier = tier
 	switch tier {
 	case directory.IntakeTier:
-		nd.Service = n.options.Service
+		nd.Service = cmp.Or(n.options.Service, Root.Address())
 		nd.Cell = uint8(len(n.Tiers[tier]) / n.options.Intakes)
 	case directory.GatewayTier:
 		nd.run = func(ctx context.Context) error { return gateway.Run(ctx, nd.Config, n.hooks(nd)) }

@@ -1,18 +1,14 @@
 package attack
 
 import (
-	"crypto/ecdh"
-	"crypto/hmac"
 	"crypto/hpke"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"example.org/wick"
 	"example.org/wick/internal/folder"
+	"example.org/wick/internal/keyfile"
 	"example.org/wick/internal/session"
 	"example.org/wick/sphinx"
 )
@@ -70,20 +66,13 @@ func (c *transcript) add(message []byte, hello bool, handshake hpke.PrivateKey, 
 	return nil
 }
 
-// handshakeKey derives the service's private key from its file, as package intake does.
+// handshakeKey reads the key that opens hellos from the service's file.
 func handshakeKey(path string) (hpke.PrivateKey, error) {
-	text, err := os.ReadFile(path)
-	var secret []byte
-	if err == nil {
-		_, err = fmt.Sscanf(string(text), "wick-service-secret-%x", &secret)
-	}
+	keys, err := keyfile.Load(path)
 	if err != nil {
 		return nil, err
 	}
-	mac := hmac.New(sha256.New, secret)
-	mac.Write([]byte("wick service handshake"))
-	key, _ := ecdh.X25519().NewPrivateKey(mac.Sum(nil)) // the size is right
-	return hpke.NewDHKEMPrivateKey(key)
+	return hpke.NewDHKEMPrivateKey(keys.Handshakes()[0])
 }
 
 // guessGateways learns to tell, from a block's bytes, whether its gateway's number is even.

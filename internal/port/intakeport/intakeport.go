@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/mix"
 	"example.org/wick/internal/node"
@@ -41,6 +42,8 @@ type ServerConfig struct {
 	Unfit func() bool
 	// Report, if set, gives what the view is to say of the node.
 	Report func() directory.Report
+	// Charter, if set, is what the view is to say of the service.
+	Charter *charter.Charter
 }
 
 // A Server is an intake node's attachment: the last hop of sources' packets,
@@ -76,6 +79,7 @@ func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
 		OnView:    cfg.OnView,
 		Unfit:     cfg.Unfit,
 		Report:    cfg.Report,
+		Charter:   cfg.Charter,
 	})
 	if err != nil {
 		return nil, err

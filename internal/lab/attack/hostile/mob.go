@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"bytes"
-	"crypto/ecdh"
 	"maps"
 	"runtime"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mixnet"
-	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
@@ -36,7 +34,6 @@ type mob struct {
 	network  *directory.Network
 	address  wick.Address
 	dial     link.DialFunc // nil for the ordinary one
-	key      *ecdh.PublicKey
 	follower *port.Client
 	puzzles  chan *opening
 	supplier atomic.Pointer[session.ID] // one of the sessions that oversupply
@@ -44,7 +41,7 @@ type mob struct {
 
 func newMob(t testnet.T, network *directory.Network, address wick.Address, hashesPerSecond float64) *mob {
 	m := &mob{
-		network: network, address: address, key: must.Get(ecdh.X25519().NewPublicKey(address[:]))(t),
+		network: network, address: address,
 		follower: follow(t, port.ClientConfig{Network: network}),
 		troupe:   newTroupe(t), puzzles: make(chan *opening, solvers),
 	}
@@ -178,7 +175,7 @@ func (in *intruder) begin() {
 		in.sweptAt = time.Now()
 		maps.DeleteFunc(in.openings, func(_ sphinx.Label, o *opening) bool { return in.sweptAt.Sub(o.sent) > answerWithin })
 	}
-	if machine, err := session.NewSource(time.Now(), session.SourceConfig{Service: in.key, Trace: true}); err == nil {
+	if machine, err := session.NewSource(time.Now(), session.SourceConfig{Trace: true}); err == nil {
 		in.hello(&opening{machine: machine, solved: in.solved})
 	}
 }
@@ -189,6 +186,9 @@ func (in *intruder) hello(o *opening) (sent bool) {
 	}
 	o.sent = time.Now()
 	o.machine.SetNetwork(o.sent, in.follower.View(), []supply.Mailbox{{Gateway: in.gateway, Mailbox: in.line.Mailbox()}})
+	if oldest := in.follower.View().Cell(in.address, 0).Oldest; oldest != nil {
+		o.machine.SetServiceKey(oldest.Handshake)
+	}
 	message := o.machine.Slot(o.sent)
 	for _, e := range o.machine.Flush(o.sent).Events {
 		if e.Kind == session.Issued {

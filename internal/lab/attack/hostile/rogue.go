@@ -22,6 +22,7 @@ import (
 type rogue struct {
 	*troupe
 	net      *testnet.Net
+	report   []byte // for its heartbeats
 	endpoint link.Endpoint
 	// before may change a packet that is about to be unwrapped. after is shown the outcome.
 	before func(*sphinx.Packet)
@@ -38,6 +39,9 @@ func (r *rogue) usurp(t testnet.T, net *testnet.Net, nd *testnet.Node) {
 		t.Fatal(err)
 	}
 	r.troupe, r.net, r.next = newTroupe(t), net, map[sphinx.NodeID]*link.Conn{}
+	if nd.Tier == directory.IntakeTier {
+		r.report = nd.Report().Marshal()
+	}
 	r.endpoint.Identity = must.Get(node.LoadIdentity(nd.Config.Identity))(t)
 	ln := must.Get(r.endpoint.Listen(nd.Address))(t)
 	r.Go(func() {
@@ -122,9 +126,10 @@ func (r *rogue) claim(descriptors ...*directory.Descriptor) (leave func()) {
 				Clock: directory.NewClock(r.net.Network),
 				Heard: func(*directory.Book) {},
 				Opened: func(c *link.Conn) {
+					c.Send(directory.KindHeartbeat, r.report)
 					c.Send(directory.KindDescriptor, descriptors[i%len(descriptors)].Marshal())
 					r.Go(func() {
-						for ctx.Err() == nil && c.Send(directory.KindHeartbeat) == nil {
+						for ctx.Err() == nil && c.Send(directory.KindHeartbeat, r.report) == nil {
 							time.Sleep(directory.HeartbeatEvery)
 						}
 					})

@@ -1,0 +1,127 @@
+package wick
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/charter"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/driver"
+	"example.org/wick/internal/folder"
+	"example.org/wick/internal/port"
+)
+
+// MaxCard is the most bytes that a [Card] can have.
+const MaxCard = charter.MaxCard
+
+// A Card is what a service tells every source. Its root key signs it, so whoever seizes its servers
+// cannot change it. It comes with the network's directory, so all sources see the same one, and
+// nobody learns who reads it.
+type Card struct {
+	// Serial is greater on a later card. It is zero if the service has none.
+	Serial uint64
+	// Text means nothing to Wick.
+	Text []byte
+}
+
+func cardOf(c *charter.Charter) Card { return Card{Serial: c.Serial, Text: slices.Clone(c.Card)} }
+
+// Card returns the latest card that the source has seen. The folder keeps it, so it is there offline
+// too, and never goes back to an earlier one. At the intake it is empty: ask the node.
+func (s *Session) Card() (card Card) {
+	if source, ok := s.driver().End().(*source); ok {
+		s.look(func(*driver.Tx) { card = cardOf(source.card.latest) })
+	}
+	return card
+}
+
+// ReadCard returns a service's card with no session. It connects to gateways for as long as it takes
+// them to send the directory, and sends the service nothing. Only cfg.Network is needed. With Key and
+// Dir it uses the gateways that [Dial] would. OnTrouble, Proxy, Web and DialContext work as they do there.
+func ReadCard(ctx context.Context, address Address, cfg Config) (Card, error) {
+	if cfg.Network == nil {
+		return Card{}, errors.New("set Config.Network: LoadNetwork reads it from the network's file")
+	}
+	if err := cfg.chooseRoute(); err != nil {
+		return Card{}, err
+	}
+	var saved map[string][]byte
+	if cfg.Key == [32]byte{} {
+		rand.Read(cfg.Key[:]) // or all who have no key would draw the same gateways
+	} else if cfg.Dir != "" {
+		saved, _ = folder.Read(cfg.Dir, cfg.Key) // there may be no session yet
+	}
+	viewed := make(chan struct{}, 1)
+	config := port.ClientConfig{Network: cfg.Network, Service: address, Dial: cfg.DialContext, Web: cfg.Web}
+	config.OnView = func(*directory.View) {
+		select {
+		case viewed <- struct{}{}:
+		default:
+		}
+	}
+	get := func(key string) []byte { return saved[key] }
+	restoreSample(get, address, cfg, &config)
+	restoreNetwork(get, &config)
+	client := port.NewClient(config)
+	defer client.Close()
+
+	card := cardWatch{latest: savedCharter(saved[charterKey], address)}
+	trouble := troubleWatch{tell: cfg.OnTrouble}
+	for {
+		view := client.View()
+		if view != nil && view.Charters()[address] != nil {
+			card.note(view.Charter(address))
+			return cardOf(card.latest), nil
+		}
+		trouble.note(time.Now(), client.Diagnose())
+		select {
+		case <-viewed:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			if trouble.lasting != nil {
+				return Card{}, fmt.Errorf("%w (%w)", trouble.lasting, ctx.Err())
+			}
+			return Card{}, ctx.Err()
+		}
+	}
+}
+
+// A cardWatch keeps the latest charter that a source has seen, so that no view can take it back.
+type cardWatch struct {
+	tell    func(Card) // Config.OnCard
+	latest  *charter.Charter
+	unsaved bool
+}
+
+// savedCharter reads the folder's charter. If there is none, the next view brings it.
+func savedCharter(signed []byte, address Address) *charter.Charter {
+	c, err := directory.ParseCharter(signed)
+	if err != nil {
+		return &charter.Charter{Address: address}
+	}
+	return c
+}
+
+func (w *cardWatch) note(c *charter.Charter) {
+	if charter.Compare(c, w.latest) <= 0 {
+		return
+	}
+	before := w.latest
+	w.latest = c
+	w.unsaved = true
+	if w.tell != nil && c.Serial != before.Serial {
+		w.tell(cardOf(c))
+	}
+}
+
+func (w *cardWatch) take() []folder.Change {
+	if !w.unsaved {
+		return nil
+	}
+	w.unsaved = false
+	return []folder.Change{{Key: charterKey, Value: []byte(w.latest.Signed)}}
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/keyfile"
+)
+
+// maxDays keeps a certificate short-lived, whatever is typed.
+const maxDays = 366
+
+func init() {
+	command("key", "Operators", "Use a service's root key. None of this needs a network.", &keyCmd{})
+}
+
+type keyCmd struct {
+	Certify keyCertify `cmd:"" help:"Certify the intake nodes, or renew their certificates, and write the file for them."`
+	Revoke  keyRevoke  `cmd:"" help:"After a theft: void all that the nodes hold, and write a new file for them."`
+	Card    keyCard    `cmd:"" help:"Sign the card that every source is shown."`
+	Show    keyShow    `cmd:"" help:"Say what a key file holds, without its secrets."`
+}
+
+type keyCertify struct {
+	Root   string            `arg:"" help:"The root's file, which 'wick keygen --service' wrote."`
+	Out    string            `arg:"" help:"Where to write the nodes' file."`
+	Add    []intake.Identity `placeholder:"IDENTITY" help:"A node to certify from now on."`
+	Remove []intake.Identity `placeholder:"IDENTITY" help:"A node to certify no longer."`
+	Days   int               `default:"90" help:"How long the certificates last."`
+}
+
+func (c *keyCertify) sign(revoke bool) error {
+	if c.Days < 1 || c.Days > maxDays {
+		return fmt.Errorf("set --days to a number from 1 to %d", maxDays)
+	}
+	order := intake.Order{Add: c.Add, Remove: c.Remove, Lifetime: time.Duration(c.Days) * 24 * time.Hour, Revoke: revoke}
+	if err := intake.Certify(c.Root, c.Out, order); err != nil {
+		return err
+	}
+	return showKeys(c.Out)
+}
+
+func (c *keyCertify) Run() error {
+	if err := c.sign(false); err != nil {
+		return err
+	}
+	fmt.Println("If that date is not what you expect, set this machine's clock and run this again.")
+	fmt.Printf("Copy %s to every intake node, and restart them one at a time. Keep %s off them.\n", c.Out, c.Root)
+	return nil
+}
+
+type keyRevoke struct {
+	keyCertify
+	KeepAll bool `help:"Remove no node, because only the key file got out, and no node's identity."`
+}
+
+func (c *keyRevoke) Run() error {
+	if len(c.Remove) == 0 && !c.KeepAll {
+		return errors.New("name each node that was stolen with --remove, or the thief would be certified again; if none was, say --keep-all")
+	}
+	if err := c.sign(true); err != nil {
+		return err
+	}
+	fmt.Printf("Stop every intake node, copy %s to each, and start them. The first to start publishes the revocation.\n", c.Out)
+	fmt.Println(`The rest is in docs/runbook.md, under "After a theft".`)
+	return nil
+}
+
+type keyCard struct {
+	Root string `arg:"" help:"The root's file, which keeps the card."`
+	Card string `arg:"" help:"The file with the card's text."`
+	Out  string `arg:"" optional:"" help:"The nodes' file, to be written again with the card."`
+}
+
+func (c *keyCard) Run() error {
+	text, err := os.ReadFile(c.Card)
+	if err != nil {
+		return err
+	}
+	if c.Out == "" {
+		err = intake.SignCard(c.Root, text)
+	} else {
+		err = intake.SignCard(c.Root, text, c.Out)
+	}
+	if err != nil {
+		return err
+	}
+	if c.Out == "" {
+		fmt.Printf("Signed, in %s. It goes into the nodes' file with the next `wick key certify`.\n", c.Root)
+	} else {
+		fmt.Printf("Signed. Copy %s to every intake node. Sources see the card once one has restarted with it.\n", c.Out)
+	}
+	return nil
+}
+
+type keyShow struct {
+	File string `arg:"" help:"The root's file or the nodes'."`
+}
+
+func (c *keyShow) Run() error { return showKeys(c.File) }
+
+func showKeys(path string) error {
+	keys, err := keyfile.Load(path)
+	if err != nil {
+		return err
+	}
+	if keys.HoldsRoot() {
+		fmt.Printf("%s holds the root key. A node that is given it certifies itself, and its theft cannot be undone.\n", path)
+	} else {
+		fmt.Printf("%s is for the intake nodes, and does not hold the root key.\n", path)
+	}
+	fmt.Printf("address      %s\n", wick.Address(keys.Charter.Address))
+	fmt.Printf("revocations  %d\n", keys.Charter.Revocations)
+	if keys.Charter.Serial > 0 {
+		fmt.Printf("card         number %d, of %d bytes\n", keys.Charter.Serial, len(keys.Charter.Card))
+	}
+	for _, identity := range keys.Nodes() {
+		_, certificate, err := keys.ForNodes().Certificate(identity)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		fmt.Printf("node         %v, until %s\n", identity, certificate.Until.UTC().Format(time.DateOnly))
+	}
+	return nil
+}
