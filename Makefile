@@ -11,7 +11,7 @@ STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BROWSERTEST := lanternpost/browsertest
 
 # The race detector needs gcc, the models spin, and the pages a browser.
-TOOLS := gcc spin chromium node npm curl
+TOOLS := age gcc spin chromium node npm curl
 
 # Every step builds alike, and so do the tests that build programs. So etcd is compiled only
 # twice: with the race detector and without.

@@ -7,11 +7,17 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+
+	"example.org/wick"
 )
 
 // Masthead returns the newest masthead that this conversation has seen. It needs no network.
-func (c *Conversation) Masthead(ctx context.Context) (Masthead, error) {
-	return Masthead{}, nil
+func (c *Conversation) Masthead(ctx context.Context) (m Masthead, err error) {
+	err = c.withSession(ctx, func(session *wick.Session) error {
+		m, err = ParseMasthead(session.Card().Text)
+		return err
+	})
+	return m, err
 }
 
 // Upload seals a document to the keys in the newsroom's [Masthead], if it names any, copies it into

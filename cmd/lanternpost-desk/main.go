@@ -27,6 +27,7 @@ var cli struct {
 	Check       checkCmd       `cmd:"" help:"Try the desk's file: its certificate, its bucket, its mail server and its webhook."`
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
+	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that documents are sealed to. Run it where the root key is."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
 	Purge       purgeCmd       `cmd:"" help:"Delete those of one stretch of time, after an attack."`
 	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`
@@ -78,6 +79,9 @@ func (c runCmd) Run(ctx context.Context) error {
 	}
 	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
+	if masthead, err := room.Masthead(); !masthead.Seals() {
+		log.Warn("documents are not sealed, so this server can read them: see `lanternpost-desk masthead`", "err", err)
+	}
 
 	g, running := errgroup.WithContext(ctx)
 	g.Go(func() error { return d.Serve(running, listener) })

@@ -23,13 +23,15 @@ import (
 	"syscall"
 	"time"
 
+	"filippo.io/age"
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick/lanternpost"
 )
 
 const (
-	editor = "editor"
+	editor       = "editor"
+	documentsKey = "documents.key"
 	// stopLimit is how long a program has to stop before it is killed.
 	stopLimit = 10 * time.Second
 )
@@ -68,6 +70,9 @@ func run(ctx context.Context) (err error) {
 	fmt.Println("Starting the newsroom's desk, and a source.")
 	passphrase := strings.Join(strings.Fields(string(lanternpost.NewCodename()))[:4], " ")
 	secret := (rand.Text() + rand.Text())[:32]
+	if err := d.signMasthead(); err != nil {
+		return err
+	}
 	desk, err := d.startDesk(passphrase, secret)
 	if err != nil {
 		return err
@@ -81,10 +86,14 @@ Open these side by side. Ctrl-C stops everything and erases it.
 
   The source   %s
 
+  Documents    are sealed at the source. To open one that you download from the desk:
+               age --decrypt -i %s -o NAME NAME.age
+               (age is at https://age-encryption.org. A real newsroom keeps that key off its servers.)
+
   The desk     %s
                name        %s
                passphrase  %s
-`, source, desk, editor, passphrase)
+`, source, d.path(documentsKey), desk, editor, passphrase)
 	return d.showCodes(secret)
 }
 
@@ -124,6 +133,27 @@ func (d *demo) start(pattern, name string, args ...string) (string, error) {
 	case <-d.ctx.Done():
 		return "", context.Cause(d.ctx)
 	}
+}
+
+// signMasthead makes a key to seal documents to, as age-keygen would, and has the root vouch for it.
+func (d *demo) signMasthead() error {
+	key, err := age.GenerateX25519Identity()
+	if err != nil {
+		return err
+	}
+	masthead := fmt.Sprintf("name = 'The Daily Example'\nrecipients = ['%s']\n[words]\nen = 'We read every tip. This one is only a demonstration.'\n", key.Recipient())
+	err = errors.Join(
+		os.WriteFile(d.path(documentsKey), []byte(key.String()+"\n"), 0o600),
+		os.WriteFile(d.path("masthead.toml"), []byte(masthead), 0o600),
+	)
+	if err != nil {
+		return err
+	}
+	output, err := exec.Command(program("lanternpost-desk"), "masthead", d.path("masthead.toml"), d.path("service.key")).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("signing the masthead: %w: %s", err, output)
+	}
+	return nil
 }
 
 // startDesk starts the desk, and sets up an account on it as an invited editor would.

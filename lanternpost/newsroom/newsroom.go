@@ -191,6 +191,11 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 // Node returns the intake node underneath, for its Address, Wait and shared entries.
 func (n *Newsroom) Node() *intake.Node { return n.node }
 
+// Masthead returns what sources are told of the newsroom, and the keys that they seal documents to.
+func (n *Newsroom) Masthead() (lanternpost.Masthead, error) {
+	return lanternpost.ParseMasthead(n.node.Card().Text)
+}
+
 // now returns the network's time. All that expires is stamped with it, since
 // a stamp from a clock that is behind would have it deleted early.
 func (n *Newsroom) now() time.Time {

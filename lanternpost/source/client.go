@@ -42,6 +42,8 @@ type Client struct {
 	dir     string
 	network *wick.Network
 	draw    uint64 // see [wick.Config.GatewayDraw]
+	// browsing chooses the gateways for [Client.Masthead], so that asking again shows no more of them this computer's address.
+	browsing [32]byte
 
 	turn  sync.Mutex     // held while the conversation is being opened, replaced or erased
 	begun lanternpost.ID // of the last conversation that Enter may have begun; under turn
@@ -61,7 +63,9 @@ type opened struct {
 
 // New returns a locked client for the folder dir, which need not exist.
 func New(dir string, network *wick.Network) *Client {
-	return &Client{dir: dir, network: network}
+	c := &Client{dir: dir, network: network}
+	rand.Read(c.browsing[:])
+	return c
 }
 
 // DrawNewGateways records the person's consent to new gateways. Call it before anything else.
@@ -173,10 +177,14 @@ func (c *Client) adopt(ctx context.Context, o *opened, inherit func(*opened) err
 	return err
 }
 
+// config returns how this client reaches the network.
+func (c *Client) config() wick.Config {
+	return wick.Config{Network: c.network, Proxy: c.Proxy, Web: c.Web, GatewayDraw: c.draw, OnTrouble: c.noteTrouble}
+}
+
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
-	cfg := wick.Config{Network: c.network, Proxy: c.Proxy, Web: c.Web, Dir: filepath.Join(c.dir, o.settings.Folder)}
-	cfg.GatewayDraw = c.draw
-	cfg.OnTrouble = c.noteTrouble
+	cfg := c.config()
+	cfg.Dir = filepath.Join(c.dir, o.settings.Folder)
 	c.noteTrouble(nil)
 	if o.settings.Constant {
 		cfg.Pacing = wick.Constant

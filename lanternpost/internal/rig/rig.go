@@ -9,7 +9,10 @@ import (
 	"sync"
 	"testing"
 
+	"filippo.io/age"
+
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -67,6 +70,23 @@ func (r *Rig) each(fn func(node int)) {
 
 // Dir returns the folder of a node's spool.
 func (r *Rig) Dir(node int) string { return r.configs[node].Intake.Dir }
+
+// KeyFile returns the service's root key, which all its nodes run on.
+func (r *Rig) KeyFile() string { return r.configs[0].Intake.Key }
+
+// Seal signs a masthead with a fresh key to seal to, restarts a node, and waits until sources see it.
+func (r *Rig) Seal() *age.X25519Identity {
+	r.t.Helper()
+	key := must.Get(age.GenerateX25519Identity())(r.t)
+	card := must.Get(lanternpost.Masthead{Name: "The Daily Example", Recipients: []string{key.Recipient().String()}}.Marshal())(r.t)
+	must.Succeed(r.t, intake.SignCard(r.KeyFile(), card))
+	r.Restart(0)
+	testnet.Eventually(r.t, "the masthead is published", func() bool {
+		seen, _ := wick.ReadCard(r.t.Context(), r.Address, wick.Config{Network: r.Network, Proxy: wick.NoProxy})
+		return slices.Equal(seen.Text, card)
+	})
+	return key
+}
 
 // Stop stops a node, which loses all that it had in memory.
 func (r *Rig) Stop(node int) {

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"filippo.io/age"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+)
+
+func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {
+	dir := t.TempDir()
+	c := mastheadCmd{Masthead: filepath.Join(dir, "masthead.toml"), Root: filepath.Join(dir, "root.key")}
+	must.Get(intake.NewKey(c.Root))(t)
+	key := must.Get(age.GenerateX25519Identity())(t)
+	recipients := "recipients = ['" + key.Recipient().String() + "']\n"
+	for text, advice := range map[string]string{
+		recipients:                              "",
+		"unsealed = true":                       "",
+		"name = 'The Daily Example'":            "age-keygen",
+		recipients + "unsealed = true":          "remove one",
+		"recipients = ['" + key.String() + "']": "not an age public key",
+		"name = 'A'\n[words]\n" + recipients:    "line 3",
+		recipients + "[words]\nen = '" + strings.Repeat("x", 5000) + "'": "shorten it",
+	} {
+		must.Succeed(t, os.WriteFile(c.Masthead, []byte(text), 0o600))
+		err := c.Run()
+		if (err == nil) != (advice == "") || err != nil && !strings.Contains(err.Error(), advice) {
+			t.Errorf("%.60q: got %v, want %q", text, err, advice)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package source
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"filippo.io/age"
+
+	"example.org/wick"
+	"example.org/wick/internal/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func failSession(t *testing.T, c *Client) {
+	must.Succeed(t, c.current().conversation.Session().Update(t.Context(), func(tx *wick.Tx) error {
+		tx.Abort("the test")
+		return nil
+	}))
+}
+
+func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
+	t.Parallel()
+	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
+	key := r.Seal()
+	c := New(t.TempDir(), r.Network)
+	t.Cleanup(c.Lock)
+	if m, err := c.Masthead(ctx, r.Address); err != nil || m.Name == "" || !m.Seals() {
+		t.Errorf("before any session: %+v, %v", m, err)
+	}
+	must.Succeed(t, c.Enter(ctx, Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+	r.Stop(0)
+	for _, name := range []string{"wrong", "right"} {
+		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader("the "+name+" file")))(t)
+	}
+	must.Succeed(t, c.Cancel(ctx, must.Get(c.View(ctx))(t).Items[0].Key))
+	failSession(t, c)
+	r.Restart(0)
+	must.Succeed(t, c.Reconnect(ctx))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+
+	view, id := must.Get(c.View(ctx))(t), c.current().settings.Secret.ID()
+	if last := view.Items[len(view.Items)-1]; last.Receipt == "" || !last.Sealed || last.Name != "right" || !view.Masthead.Seals() {
+		t.Errorf("the source sees %+v", view)
+	}
+	history := must.Get(r.Rooms[0].History(ctx, id))(t)
+	_, sealed, err := r.Rooms[0].Document(ctx, id, len(history)-1)
+	must.Succeed(t, err)
+	if plain := must.Get(io.ReadAll(must.Get(age.Decrypt(sealed, key))(t)))(t); string(plain) != "the right file" {
+		t.Errorf("it opens as %q", plain)
+	}
+
+	// Editors download it and delete it, which is no reason to send it again.
+	must.Succeed(t, r.Rooms[0].DeleteDocument(ctx, id, len(history)-1))
+	failSession(t, c)
+	must.Succeed(t, c.Reconnect(ctx))
+	for _, item := range must.Get(c.View(ctx))(t).Items {
+		if item.Unsent {
+			t.Errorf("the source is asked to send %+v", item)
+		}
+	}
+}
+
+func TestReconnectKeepsAWithheldHistoryHere(t *testing.T) {
+	t.Parallel()
+	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
+	c, e := New(t.TempDir(), r.Network), Entrance{Address: r.Address, Codename: lanternpost.NewCodename(), NoHistory: true}
+	t.Cleanup(c.Lock)
+	must.Succeed(t, c.Enter(ctx, e))
+	must.Succeed(t, c.Send(ctx, "", "the tip"))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	failSession(t, c)
+	must.Succeed(t, c.Reconnect(ctx))
+	view := must.Get(c.View(ctx))(t)
+	if !view.NoHistory || len(view.Items) != 1 || view.Items[0].Text != "the tip" || view.Items[0].Tone != Good {
+		t.Errorf("the source sees %+v", view)
+	}
+
+	must.Succeed(t, c.Void(ctx))
+	e.Return = true
+	if err := c.Enter(ctx, e); !errors.Is(err, lanternpost.ErrUnknown) || c.Stored() {
+		t.Errorf("after voiding: %v", err)
+	}
+}
