@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"os"
-	"runtime"
 
 	"example.org/wick/internal/gateway"
 	"example.org/wick/internal/node"
@@ -19,10 +18,8 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err := node.Load(c.Config, &cfg); err != nil {
 		return err
 	}
-	// One goroutine does a relay's work, and spare threads would only spin. A
-	// gateway keeps its own, for its sources' handshakes.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
+		go fitThreads(ctx)
 	}
 	return relay.Run(ctx, cfg, node.Hooks{})
 }

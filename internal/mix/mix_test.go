@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -189,4 +190,32 @@ func FuzzFrames(f *testing.F) {
 			t.Error("the packet changed")
 		}
 	})
+}
+
+func TestThreadsShareABatchAndMissNoPacket(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	key := directory.MixKey{ID: 1, Private: sphinx.GenerateKey()}
+	var held []*node.Packet
+	u := unwrapper{counters: new(node.Counters), next: func(p *node.Packet, r *sphinx.Result) {
+		p.Blinding = r.Blinding
+		held = append(held, clone(p))
+	}}
+	u.setKeys([]directory.MixKey{key})
+	const count = batchSize + 5*leastShare + 1
+	for range count {
+		p := packetFor(t, key, 0)
+		u.add(p)
+		u.add(p) // a replay, perhaps in another thread's share
+	}
+	u.flush()
+	if len(held) != count {
+		t.Fatalf("%d of %d packets passed", len(held), count)
+	}
+	u.flush(held...)
+	for i, p := range held {
+		_, err := sphinx.Unwrap(key.Private, &p.Data)
+		if err != nil {
+			t.Fatalf("the next hop refuses packet %d: %v", i, err)
+		}
+	}
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// batchSize fills the vector lanes several times over, and stays in the cache.
-	batchSize = 32
+	// batchSize is work for eight threads, and still stays in one core's cache.
+	batchSize = 8 * leastShare
 
 	// maxTags bounds the replay tags of all live keys to about 512 MiB: two hours
 	// of 9,000 packets a second. A node that has no room left refuses packets.
@@ -82,7 +82,7 @@ func (u *unwrapper) flush(due ...*node.Packet) {
 	for _, p := range due {
 		u.leaving = append(u.leaving, sphinx.Leaving{Packet: &p.Data, Blinding: &p.Blinding})
 	}
-	sphinx.UnwrapAll(u.jobs, u.leaving)
+	unwrapOnAllThreads(u.jobs, u.leaving)
 	for i, p := range u.batch {
 		if why, ok := u.admit(u.keys[p.To.Key], &u.jobs[i]); !ok {
 			u.counters.Drop(why)
