@@ -2,6 +2,7 @@ package wick
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"sync/atomic"
@@ -111,10 +112,11 @@ func (s *source) load(cfg Config) (err error) {
 		s.machine, err = session.NewSource(time.Now(), config)
 		return err
 	}
-	if s.machine, err = session.RestoreSource(time.Now(), config, entries); err != nil {
+	s.machine, err = session.RestoreSource(time.Now(), config, entries)
+	if errors.Is(err, session.ErrDamaged) {
 		return fmt.Errorf("%w: %w", err, ErrDamaged)
 	}
-	return nil
+	return err
 }
 
 func (s *source) connect(cfg Config) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/port"
+	"example.org/wick/internal/version"
 )
 
 // These are the values of [Status.Trouble]. Each says what to do next. The source
@@ -29,6 +30,12 @@ var (
 	ErrUnknownService = port.ErrUnknownService
 	// ErrServiceDown means that the directory lists nodes for the address, and none is working.
 	ErrServiceDown = port.ErrServiceDown
+	// ErrOutdated means that the gateways or the service no longer speak any version that this program does.
+	// It wraps [ErrNewer]. The session is kept, and goes on under a later release.
+	ErrOutdated = port.ErrOutdated
+	// ErrServiceOutdated means the reverse: the service runs too early a release for this program.
+	ErrServiceOutdated = errors.New("the service runs a release that is too old for this program: " +
+		"use the program that the service hands out, or wait until it has upgraded")
 	// ErrBusy means that the service is under load, and has set a puzzle that is being solved.
 	ErrBusy = errors.New("the line is busy, and lets newcomers in only after some computing: " +
 		"leave this running, or try later")
@@ -41,10 +48,17 @@ const troubleAfter = 3 * time.Second
 // diagnose says what keeps the source from the service at this instant, if it knows.
 func (s *source) diagnose() error {
 	trouble := s.port.Diagnose()
-	if trouble == nil && s.puzzle.Load() != nil {
+	switch mismatch := s.machine.Mismatch(); {
+	case trouble != nil:
+		return trouble
+	case errors.Is(mismatch, version.ErrNewer):
+		return ErrOutdated
+	case mismatch != nil:
+		return ErrServiceOutdated
+	case s.puzzle.Load() != nil:
 		return ErrBusy
 	}
-	return trouble
+	return nil
 }
 
 // nextDiagnosis asks for a pass in a second, if someone is waiting to hear of trouble and

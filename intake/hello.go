@@ -42,6 +42,10 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 		n.counters.Drop(node.DropTampered)
 		return
 	}
+	if !hello.Spoken() {
+		sh.confirm(hello.Excuse())
+		return
+	}
 	r, err := sh.load(id)
 	switch {
 	case err == nil && r.machine != nil:

@@ -271,6 +271,11 @@ func (n *Node) stranded() func() bool {
 // Address returns what sources dial.
 func (n *Node) Address() wick.Address { return n.address }
 
+// Level returns the level of the cell's spool. It rises when an operator finishes an upgrade, after which
+// no earlier release can run. So begin to write a new field, or to ask a new method, only at the level
+// that brought it, and keep what you read at any. See docs/upgrades.md.
+func (n *Node) Level() int { return n.store.Level() }
+
 // Owns reports whether this node believes that it owns the session. It may be wrong during a
 // takeover, so use it to spare work, and never to guard it.
 func (n *Node) Owns(id wick.SessionID) bool {

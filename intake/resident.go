@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/version"
 	"example.org/wick/internal/when"
 )
 
@@ -85,6 +87,11 @@ func (sh *shard) restore(id wick.SessionID) (*resident, error) {
 	}
 	entries, outdated := sh.node.sortState(prefix, saved)
 	machine, err := session.RestoreIntake(time.Now(), &sh.node.protocol, session.ID(id), entries)
+	if version.Foreign(err) {
+		// The spool's level should have kept this node out. Leave the session, and all others, to a node that can read it.
+		sh.node.stop(fmt.Errorf("a session in the spool: %w", err))
+		return nil, errMoved
+	}
 	if err != nil {
 		sh.node.log.Error("a session has failed, and its state is left in the spool", "session", id, "why", err)
 		return newTomb(sh, id, []byte{byte(session.LostState)}), nil

@@ -45,10 +45,11 @@ type Events struct {
 
 // A Conversation is a source's side of the tip line. It is safe for concurrent use.
 type Conversation struct {
-	cfg     Config
-	address wick.Address
-	run     string // tells this Open from earlier ones
-	session atomic.Pointer[wick.Session]
+	cfg      Config
+	address  wick.Address
+	run      string // tells this Open from earlier ones
+	session  atomic.Pointer[wick.Session]
+	outdated atomic.Bool
 
 	life    context.Context // ends at Close
 	endLife context.CancelFunc
@@ -221,6 +222,10 @@ func (c *Conversation) waitIn(ctx context.Context, session *wick.Session, check 
 // Changed also tells when the history may have changed. A return that is sent to another cell
 // gets another session, so after a return call this once WaitReady has returned.
 func (c *Conversation) Session() *wick.Session { return c.session.Load() }
+
+// Outdated reports that the newsroom has sent something that only a later release can read. Nothing more is
+// shown until the program is upgraded, and nothing is lost. What the source writes still goes.
+func (c *Conversation) Outdated() bool { return c.outdated.Load() }
 
 // End waits for all that is under way to arrive, and then ends the session,
 // which frees its place at the newsroom. The codename can still return.

@@ -134,6 +134,11 @@ func (s *step) receive() error {
 	arrived, used := s.tx.Peek(s.Chat), 0
 	for filed := 0; ; filed++ {
 		frame, n, err := format.Decode(arrived[used:])
+		if err == format.ErrUnknownKind {
+			// It stays on the stream, with all that follows, for a later release to read.
+			s.c.outdated.Store(true)
+			err = nil
+		}
 		if frame != nil && filed < maxFiled {
 			if err = s.file(frame); err == nil {
 				used += n

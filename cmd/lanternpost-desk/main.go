@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/cli/versionflag"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -38,6 +39,7 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second signal kills
 	err := kong.Parse(&cli,
 		kong.Name("lanternpost-desk"),
+		versionflag.For("lanternpost-desk"),
 		kong.Description("A newsroom's end of the Lanternpost tip line."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

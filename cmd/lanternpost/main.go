@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.org/wick"
+	"example.org/wick/internal/cli/versionflag"
 	"example.org/wick/internal/proxy"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/page"
@@ -121,6 +122,7 @@ func main() {
 	var cli cli
 	command := kong.Parse(&cli,
 		kong.Name("lanternpost"),
+		versionflag.For("lanternpost"),
 		kong.Description("Write to a newsroom without saying who or where you are."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"dir": filepath.Join(home, ".lanternpost"), "network": filepath.Join(filepath.Dir(program), "network.toml")},

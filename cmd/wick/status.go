@@ -27,12 +27,8 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	states := make([]cellStatus, len(s.cells))
-	var wg sync.WaitGroup
-	for i, cell := range s.cells {
-		wg.Go(func() { states[i] = s.inspect(ctx, cell) })
-	}
-	wg.Wait()
+	states := s.inspectAll(ctx)
+	defer upgradeOf(states).print(w)
 	if len(states) == 1 {
 		return states[0].printAlone(w)
 	}
@@ -54,6 +50,16 @@ type cellStatus struct {
 	nodes []replica.NodeStatus
 	state *cells.State // nil if no node could say
 	err   error        // why its nodes could not even be asked
+}
+
+func (s *service) inspectAll(ctx context.Context) []cellStatus {
+	states := make([]cellStatus, len(s.cells))
+	var wg sync.WaitGroup
+	for i, cell := range s.cells {
+		wg.Go(func() { states[i] = s.inspect(ctx, cell) })
+	}
+	wg.Wait()
+	return states
 }
 
 func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
@@ -111,7 +117,7 @@ func (c cellStatus) printAmongOthers(w io.Writer) (well bool) {
 
 func printNodes(w io.Writer, nodes []replica.NodeStatus) (well bool) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSHARDS\tLOG\tSPOOL\tSTATE")
+	fmt.Fprintln(table, "NODE\tSHARDS\tLOG\tRELEASE\tSPOOL\tSTATE")
 	well = true
 	for _, n := range nodes {
 		if !printNode(table, n) {
@@ -130,25 +136,25 @@ func printNodes(w io.Writer, nodes []replica.NodeStatus) (well bool) {
 func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	switch {
 	case n.Removed:
-		fmt.Fprintf(table, "%s\t-\t-\t-\tremoved: stop it, or add it again\n", n.Address)
+		fmt.Fprintf(table, "%s\t-\t-\t-\t-\tremoved: stop it, or add it again\n", n.Address)
 		return true
 	case !n.Up && n.Invited:
-		fmt.Fprintf(table, "%s\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
+		fmt.Fprintf(table, "%s\t-\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
 		return true
 	case !n.Up:
-		fmt.Fprintf(table, "%s\t-\t-\t-\tno answer\n", n.Address)
+		fmt.Fprintf(table, "%s\t-\t-\t-\t-\tno answer\n", n.Address)
 		return false
 	case n.Waiting != "":
-		fmt.Fprintf(table, "%s\t-\t%d\t-\twaiting for %s\n", n.Address, n.Commit, n.Waiting)
+		fmt.Fprintf(table, "%s\t-\t%d\t%s\t-\twaiting for %s\n", n.Address, n.Commit, n.Release, n.Waiting)
 		return false
 	case n.Withdrawn != "":
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, n.Withdrawn)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Withdrawn)
 		return false
 	}
 	state := "serving"
 	if n.Leader {
 		state += ", leader"
 	}
-	fmt.Fprintf(table, "%s\t%d\t%d\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Used>>20, n.Cap>>20, state)
+	fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\t%s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, state)
 	return true
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"example.org/wick/internal/cli/versionflag"
 )
 
 // Main runs one of grammar's commands, whose Run method may take the context that ends on a signal.
@@ -21,6 +23,7 @@ func Main(name, description string, grammar any, options ...kong.Option) {
 
 	options = append(options,
 		kong.Name(name),
+		versionflag.For(name),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

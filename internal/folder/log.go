@@ -11,6 +11,8 @@ import (
 	"os"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"example.org/wick/internal/version"
 )
 
 // A log is one file: a header, then one frame for each commit.
@@ -26,8 +28,10 @@ type log struct {
 	end    int64
 }
 
+var logFormat = version.Format{Name: "folder", Newest: 1}
+
 const (
-	magic      = "wick folder 1\n"
+	magic      = "wick folder 1\n" // the format's line
 	saltSize   = 32
 	checkSize  = 16
 	headerSize = len(magic) + saltSize + checkSize
@@ -102,6 +106,9 @@ func (l *log) open(file []byte, at int) (plain []byte, next int) {
 
 // parseLog replays a log. A bad last frame is a commit that never returned, and is left out.
 func parseLog(file []byte, key [32]byte) (map[string][]byte, error) {
+	if _, err := logFormat.CheckLine(file); version.Foreign(err) {
+		return nil, err
+	}
 	if len(file) < headerSize || string(file[:len(magic)]) != magic {
 		return nil, ErrDamaged
 	}

@@ -16,13 +16,19 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"example.org/wick/internal/version"
 )
 
 const (
-	// protocol is the ALPN name, and changes with the frame format.
+	// protocol is the ALPN name, and its number is the version of every frame on a link. A release
+	// offers all that it speaks, newest first.
 	protocol = "wick/1"
 	// gossipProtocol marks a link between nodes that carries only the directory.
 	gossipProtocol = "wick-gossip/1"
+	// noProtocol is offered last, and so is chosen if the two ends have no version in common. Unlike
+	// an alert, that comes with proof of who says so.
+	noProtocol = "wick/none"
 
 	// handshakeTimeout leaves room for a gateway to which thousands of sources
 	// have turned at once.
@@ -187,7 +193,7 @@ func (c *Conn) open(raw net.Conn, err error) (*Conn, error) {
 func (e Endpoint) handshake(ctx context.Context, c *Conn, under net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, protocols []string, admit func(Key) bool) error {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		NextProtos: protocols,
+		NextProtos: append(protocols, noProtocol),
 		// Identities are pinned, so there is no chain to verify. TLS still checks
 		// that the peer holds the key in its certificate.
 		InsecureSkipVerify: true,
@@ -213,5 +219,11 @@ func (e Endpoint) handshake(ctx context.Context, c *Conn, under net.Conn, side f
 		config.Certificates = []tls.Certificate{e.Identity.cert}
 	}
 	c.tls = side(under, config)
-	return c.tls.HandshakeContext(ctx)
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if c.tls.ConnectionState().NegotiatedProtocol == noProtocol {
+		return fmt.Errorf("the other end no longer speaks %s: %w", protocols[0], version.ErrNewer)
+	}
+	return nil
 }

@@ -3,10 +3,12 @@ package port
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/version"
 )
 
 // The kinds of trouble that keep a source from its service. Each says what is
@@ -30,6 +32,7 @@ var (
 		"check the address, and that the network file came from the same place")
 	ErrServiceDown = errors.New("the address is known, but its servers are not running: " +
 		"there is nothing to put right on this computer, so wait, or try later")
+	ErrOutdated = fmt.Errorf("the network or the service cannot be used, since %w", version.ErrNewer)
 )
 
 // ErrNoWeb means that WebSocket was asked for, and the network file gives no address for it.
@@ -78,6 +81,8 @@ func diagnoseLink(err error) error {
 		return ErrProxy
 	case errors.Is(err, link.ErrProxyNoPassage):
 		return ErrProxyBlocked
+	case errors.Is(err, version.ErrNewer):
+		return ErrOutdated
 	case errors.Is(err, directory.ErrClock):
 		return ErrClock
 	case errors.Is(err, link.ErrWrongPeer), errors.Is(err, directory.ErrForged), errors.Is(err, ErrNoWeb):

@@ -5,6 +5,7 @@ import (
 
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/version"
 	"example.org/wick/internal/wire"
 )
 
@@ -157,14 +158,15 @@ func (e *end) measure(now time.Time, net supply.Network, sent time.Time) {
 	}
 }
 
-const stateVersion = 1
+// stateFormat covers all that a session saves: its state, its secrets, its streams' chunks and its stock's pages.
+var stateFormat = version.Format{Name: "session state", Newest: 1}
 
 // batch collects the unsaved changes. appendOwn appends the state that only one end has.
 func (e *end) batch(appendOwn func([]byte) []byte) *Batch {
 	b := &Batch{Events: e.events}
 	if e.dirty || e.Streams.Dirty() {
 		b.Changes, b.mark = e.Streams.Flush(e.changes)
-		state := wire.AppendUints(make([]byte, 0, 128), stateVersion, uint64(e.life), uint64(e.cause))
+		state := wire.AppendUints(stateFormat.Append(make([]byte, 0, 128)), uint64(e.life), uint64(e.cause))
 		state = e.Streams.AppendState(wire.AppendFlags(state, e.closing, e.peerEnded))
 		b.Changes = append(b.Changes, Change{Key: keyState, Value: appendOwn(state)})
 	}
@@ -172,14 +174,18 @@ func (e *end) batch(appendOwn func([]byte) []byte) *Batch {
 	return b
 }
 
-// restore reads what batch saved, and returns a reader of the rest.
-func (e *end) restore(entries []Change) *wire.Reader {
-	r := wire.NewReader(lookup(entries, keyState))
-	r.Require(r.Uint() == stateVersion)
+// restore reads what batch saved, and returns a reader of the rest. It fails only for the state of another release.
+func (e *end) restore(entries []Change) (*wire.Reader, error) {
+	state, err := stateFormat.Cut(lookup(entries, keyState))
+	if version.Foreign(err) {
+		return nil, err
+	}
+	r := wire.NewReader(state)
+	r.Require(err == nil)
 	e.life, e.cause = life(r.Uint32()), Cause(r.Int(int(Refused)))
 	r.Flags(&e.closing, &e.peerEnded)
 	e.Streams.Restore(r, entries)
-	return r
+	return r, nil
 }
 
 func lookup(entries []Change, key string) []byte {

@@ -5,9 +5,11 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/version"
 	"example.org/wick/internal/wire"
 )
 
@@ -33,6 +35,15 @@ const (
 	// MaxWork bounds the leading zero bits that a service may demand: about a minute of one core.
 	MaxWork = 28
 )
+
+// protocolFormat is the version of the rest of the handshake, and of every later packet of a session.
+// The hello and the verdict stand outside it. They may grow only at their ends, so that any two
+// releases can tell each other what they speak.
+var protocolFormat = version.Format{Name: "session protocol", Oldest: 1, Newest: 1}
+
+// sourceVersion is the one that a source asks for. It is the oldest that its release speaks, so that it
+// tells the service as little as can be about which release that is.
+var sourceVersion = protocolFormat.Oldest
 
 // keys are a session's keys, one for each direction.
 type keys struct{ forward, reply key }
@@ -93,14 +104,16 @@ type Hello struct {
 	// Challenge and Nonce answer a [Puzzle], if the source has been given one.
 	Challenge, Nonce uint64
 
-	secret key
-	offer  []byte // the one-time public key; in a knock, the keys' check
-	life   life
-	supply supply.Supply
+	version int // of the protocol
+	secret  key
+	offer   []byte // the one-time public key; in a knock, the keys' check
+	life    life
+	supply  supply.Supply
 }
 
 func (h *Hello) plaintext() []byte {
-	plain := append(wire.AppendFlags(nil, h.Knock, h.Returning, h.Pinned), h.secret[:]...)
+	plain := wire.AppendUints(nil, uint64(h.version))
+	plain = append(wire.AppendFlags(plain, h.Knock, h.Returning, h.Pinned), h.secret[:]...)
 	plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(plain, h.Challenge), h.Nonce)
 	return h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
 }
@@ -132,6 +145,7 @@ func ParseHello(service hpke.PrivateKey, message []byte) (*Hello, error) {
 func parseHello(id ID, plain []byte) (*Hello, error) {
 	var work [16]byte
 	h, r := &Hello{ID: id}, wire.NewReader(plain)
+	h.version = r.Int(math.MaxUint8)
 	r.Flags(&h.Knock, &h.Returning, &h.Pinned)
 	r.Fill(h.secret[:])
 	r.Fill(work[:])
@@ -147,6 +161,12 @@ func parseHello(id ID, plain []byte) (*Hello, error) {
 // Work returns the bits of work that the hello proves, for its own Challenge.
 func (h *Hello) Work() int { return (&Puzzle{ID: h.ID, Challenge: h.Challenge}).Work(h.Nonce) }
 
+// Spoken reports whether this release speaks the hello's version. If not, use only [Hello.Excuse].
+func (h *Hello) Spoken() bool { return protocolFormat.Check(h.version) == nil }
+
+// Excuse returns replies that say only which versions the service speaks. They end no session.
+func (h *Hello) Excuse() []Reply { return h.verdict(Running, Puzzle{}) }
+
 // Refuse returns the replies that say that the service is full.
 func (h *Hello) Refuse() []Reply { return h.verdict(Refused, Puzzle{}) }
 
@@ -161,9 +181,11 @@ func (h *Hello) Demand(challenge uint64, bits int) []Reply {
 
 func (h *Hello) verdict(cause Cause, puzzle Puzzle) []Reply {
 	plain := wire.AppendUints(binary.BigEndian.AppendUint64(nil, puzzle.Challenge), uint64(cause), uint64(puzzle.Bits))
+	plain = wire.AppendUints(plain, uint64(protocolFormat.Oldest), uint64(protocolFormat.Newest))
 	return answer(h.ID, h.life, &h.supply, func() []byte { return h.secret.seal(kindVerdict, h.ID, nil, plain) })
 }
 
+// parseVerdict fails with an error of package version if the service does not speak this source's.
 func parseVerdict(secret *key, id ID, sealed []byte) (Cause, Puzzle, error) {
 	var challenge [8]byte
 	r := secret.open(kindVerdict, sealed)
@@ -171,7 +193,17 @@ func parseVerdict(secret *key, id ID, sealed []byte) (Cause, Puzzle, error) {
 	cause := Cause(r.Int(int(Refused)))
 	r.Require(cause == Running || cause >= Unknown)
 	puzzle := Puzzle{id, binary.BigEndian.Uint64(challenge[:]), r.Int(MaxWork)}
-	return cause, puzzle, r.Err()
+	oldest := r.Int(math.MaxUint8)
+	newest := r.Int(math.MaxUint8)
+	switch {
+	case r.Err() != nil:
+		return cause, puzzle, r.Err()
+	case oldest > sourceVersion:
+		return cause, puzzle, version.ErrNewer
+	case newest < sourceVersion:
+		return cause, puzzle, version.ErrRetired
+	}
+	return cause, puzzle, nil
 }
 
 // answer replies on the blocks of a supply that no stock has taken. The Sphinx replay filter sees

@@ -123,7 +123,10 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	if secrets.More() {
 		s.welcome = bytes.Clone(secrets.Bytes(welcomeEncSize))
 	}
-	r := s.restore(entries)
+	r, err := s.restore(entries)
+	if err != nil {
+		return nil, err
+	}
 	// The clock carries the numbers past those that a backup has forgotten, or the source would
 	// take every snapshot for an old one.
 	s.sent = max(r.Uint(), config.clock(now))

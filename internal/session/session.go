@@ -49,7 +49,7 @@ const (
 	PagePrefix = "r"
 )
 
-// ErrDamaged means that saved state is incomplete, or from another version.
+// ErrDamaged means that saved state is incomplete.
 var ErrDamaged = errors.New("the session's saved state is damaged")
 
 // A Cause is why a session is over.

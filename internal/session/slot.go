@@ -222,6 +222,7 @@ func (s *Source) hello(now time.Time) []byte {
 		return nil
 	}
 	h := Hello{ID: s.id, Knock: s.offer == nil, Returning: s.returning, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
+	h.version = sourceVersion
 	h.Pinned = s.choice.pinned
 	var fresh *supply.Supply
 	if h.Knock {

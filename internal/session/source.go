@@ -11,6 +11,7 @@ import (
 	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
+	"example.org/wick/internal/version"
 	"example.org/wick/internal/when"
 	"example.org/wick/internal/wire"
 	"example.org/wick/sphinx"
@@ -65,6 +66,7 @@ type Source struct {
 	offer     hpke.PrivateKey // until the welcome
 	confirmed bool            // the intake has said that it has heard us use the keys
 	puzzle    *Puzzle         // to be solved before the next hello
+	mismatch  error           // see Mismatch
 	work      struct{ challenge, nonce uint64 }
 
 	sent     uint64 // packets of this life, which numbers them
@@ -139,7 +141,10 @@ func RestoreSource(now time.Time, config SourceConfig, entries []Change) (*Sourc
 	secrets.Fill(s.id[:])
 	secrets.Fill(s.secret[:])
 	s.keys.parse(secrets)
-	r := s.restore(entries)
+	r, err := s.restore(entries)
+	if err != nil {
+		return nil, err
+	}
 	if r.Flags(&s.confirmed); r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
 	}
@@ -181,6 +186,10 @@ func (s *Source) Silence(now time.Time) time.Duration {
 
 // Puzzle returns the proof of work that the service wants, or nil. It can take a while to solve.
 func (s *Source) Puzzle() *Puzzle { return s.puzzle }
+
+// Mismatch returns [version.ErrNewer] or [version.ErrRetired] if the service's last word was that it does
+// not speak this source's version. The source keeps trying, since the service may yet go back or catch up.
+func (s *Source) Mismatch() error { return s.mismatch }
 
 // Solved takes the answer to what Puzzle returned.
 func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
@@ -294,6 +303,8 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 func (s *Source) verdict(sealed []byte) error {
 	cause, puzzle, err := parseVerdict(&s.secret, s.id, sealed)
 	switch opening := s.offer != nil; {
+	case version.Foreign(err):
+		s.mismatch = err
 	case err != nil:
 		return ErrForged
 	case cause == Unknown && s.confirmed:
@@ -335,6 +346,7 @@ func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 
 // reply takes an authentic reply.
 func (s *Source) reply(now time.Time, p *body) {
+	s.mismatch = nil
 	if p.life != s.life {
 		s.fail(Superseded)
 		return

@@ -54,6 +54,7 @@ type Spool interface {
 	Watch(ctx context.Context, prefix string, after int64) iter.Seq2[Entry, error]
 	Swap(ctx context.Context, c Change, revision int64) error
 	Era() uint64
+	Level() int
 
 	Usage() (used, limit int64)
 	Counted() (counted, limit int64)

@@ -6,8 +6,10 @@
 package version
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
 )
 
 var (
@@ -60,3 +62,19 @@ func (f Format) Cut(b []byte) (rest []byte, err error) {
 	}
 	return b[1:], nil
 }
+
+// Line returns a line with which a file says what it is, such as "wick folder 1\n".
+func (f Format) Line(version int) string { return fmt.Sprintf("wick %s %d\n", f.Name, version) }
+
+// CheckLine checks the [Format.Line] at the front of b, and returns its version.
+func (f Format) CheckLine(b []byte) (version int, err error) {
+	line, _, whole := bytes.Cut(b, []byte("\n"))
+	digits, named := bytes.CutPrefix(line, []byte("wick "+f.Name+" "))
+	if whole && named {
+		version, _ = strconv.Atoi(string(digits)) // zero is no version
+	}
+	return version, f.Check(version)
+}
+
+// Foreign reports whether err is about sound data from another release, as opposed to damage.
+func Foreign(err error) bool { return errors.Is(err, ErrNewer) || errors.Is(err, ErrRetired) }

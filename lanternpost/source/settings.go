@@ -13,11 +13,16 @@ import (
 	"path/filepath"
 
 	"example.org/wick"
+	"example.org/wick/internal/version"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 )
 
-// The settings file is a salt, and then the settings sealed with AES-GCM.
+// settingsFormat stands for the whole of a source's folder, with the records and the outbox in it.
+var settingsFormat = version.Format{Name: "source's folder", Newest: 1}
+
+// The settings file is its version, a salt, and then the settings sealed with AES-GCM. The version
+// is in the clear, since a later one may stretch the codename in another way.
 const (
 	settingsFile = "settings"
 	nextSettings = "settings.new"
@@ -59,6 +64,10 @@ func loadSettings(dir string, codename lanternpost.Codename) (s settings, key se
 	if err != nil {
 		return s, key, err
 	}
+	sealed, err = settingsFormat.Cut(sealed)
+	if version.Foreign(err) {
+		return s, key, err
+	}
 	if len(sealed) < len(key.salt) {
 		return s, key, fmt.Errorf("the folder %s is damaged: erase it, and bring the conversation back with your codename", dir)
 	}
@@ -81,7 +90,7 @@ func (s settings) save(dir string, key settingsKey) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(key.aead.Seal(key.salt[:], nil, text, nil))
+	_, err = f.Write(key.aead.Seal(append(settingsFormat.Append(nil), key.salt[:]...), nil, text, nil))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}

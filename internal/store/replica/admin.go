@@ -56,6 +56,10 @@ type NodeStatus struct {
 	Used, Cap int64  // of the spool, in bytes
 	SetAside  int    // earlier copies of the spool in its folder
 	Withdrawn string // why it has given up its shards, if it has
+
+	Release     string
+	Level       int // of the spool: see level.go
+	NewestLevel int // that the release knows
 }
 
 // Status returns the state of every member and invited node, and of any other peer that answers.
@@ -79,6 +83,7 @@ func (a *Admin) Status(ctx context.Context) []NodeStatus {
 			Invited: !isMember && latest.Roll[address] == invited,
 			Removed: !isMember && latest.Roll[address] == removed,
 			Shards:  r.Shards, Commit: r.Commit, Used: r.Used, Cap: r.Cap, SetAside: r.SetAside, Withdrawn: r.Withdrawn,
+			Release: r.Release, Level: r.Level, NewestLevel: r.NewestLevel,
 		})
 	}
 	return nodes
@@ -106,6 +111,18 @@ func (a *Admin) change(ctx context.Context, method peer.Method[string, peer.None
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	_, err = method.Ask(ctx, a.peers.Apart(via), address)
+	return err
+}
+
+// FinishUpgrade raises the spool's level, which cannot be undone. It fails unless every member's release knows that level.
+func (a *Admin) FinishUpgrade(ctx context.Context, level int) error {
+	via, err := a.awaitWorking(ctx, "")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
+	_, err = finishMethod.Ask(ctx, a.peers.Apart(via), level)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/cipher"
@@ -16,13 +17,17 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/protobuf/proto"
+
+	"example.org/wick/internal/version"
 )
 
-// A backup is backupMagic and then frames, each a 32-bit length and a sealed
+// backupFormat's versions are the spool's levels.
+var backupFormat = version.Format{Name: "spool backup", Oldest: SpoolFormat.Oldest, Newest: SpoolFormat.Newest}
+
+// A backup is backupFormat's line and then frames, each a 32-bit length and a sealed
 // list of puts. Each is bound to the tag of the one before, and the last is
 // empty, so none can be dropped, moved or brought in from another backup.
 const (
-	backupMagic = "wick spool backup 1\n"
 	// maxFrame holds the lineage, a full group, and then one more value of the largest size.
 	maxFrame = MaxGroup + MaxCommit + 1<<16
 	// backupPage is how many values are in memory at a time.
@@ -53,7 +58,17 @@ func (s *Replica) writeBackup(ctx context.Context, w io.Writer, damaged func(key
 		return err
 	}
 	defer release()
-	if _, err := io.WriteString(w, backupMagic); err != nil {
+	// The revision is fixed first, so that no value is of a later level than the backup says.
+	_, revision, err := s.local(rangeRequest("", "", 1))
+	if err != nil {
+		return err
+	}
+	l, _, err := s.readLevels()
+	if err != nil && !errors.Is(err, errCorrupt) {
+		return err
+	}
+	level := cmp.Or(l.Level, readLevelFile(s.cfg.Dir), SpoolFormat.Newest)
+	if _, err := io.WriteString(w, backupFormat.Line(level)); err != nil {
 		return err
 	}
 	frames := frameChain{aead: newAEAD(s.cfg, "backups")}
@@ -61,8 +76,9 @@ func (s *Replica) writeBackup(ctx context.Context, w io.Writer, damaged func(key
 	if err != nil {
 		return err
 	}
+	ops = append(ops, s.levelsOp(levels{Level: level}))
 	size := 0
-	err = s.eachValue(func(kv *mvccpb.KeyValue) error {
+	err = s.eachValue(revision, func(kv *mvccpb.KeyValue) error {
 		if !intact(s.aead, kv) {
 			return damaged(string(kv.Key[len(dataSpace):]))
 		}
@@ -103,15 +119,13 @@ func (s *Replica) lineage() ([]*pb.RequestOp, error) {
 }
 
 // eachValue visits the callers' keys as they are at one revision.
-func (s *Replica) eachValue(visit func(*mvccpb.KeyValue) error) error {
+func (s *Replica) eachValue(revision int64, visit func(*mvccpb.KeyValue) error) error {
 	req := rangeRequest("", "", backupPage)
+	req.Revision = revision
 	for {
-		kvs, revision, err := s.local(req)
+		kvs, _, err := s.local(req)
 		if err != nil || len(kvs) == 0 {
 			return err
-		}
-		if req.Revision == 0 {
-			req.Revision = revision
 		}
 		for _, kv := range kvs {
 			if err := visit(kv); err != nil {
@@ -158,12 +172,17 @@ func (c *frameChain) read(r io.Reader) ([]*pb.RequestOp, error) {
 }
 
 func readBackup(aead cipher.AEAD, r io.Reader, apply func([]*pb.RequestOp) error) error {
-	magic := make([]byte, len(backupMagic))
-	if _, err := io.ReadFull(r, magic); err != nil || string(magic) != backupMagic {
-		return errors.Join(errBadBackup, err)
+	buffered := bufio.NewReader(r)
+	line, readErr := buffered.ReadSlice('\n')
+	_, err := backupFormat.CheckLine(line)
+	if version.Foreign(err) {
+		return err
+	}
+	if err != nil {
+		return errors.Join(errBadBackup, readErr)
 	}
 	for frames := (frameChain{aead: aead}); ; {
-		ops, err := frames.read(r)
+		ops, err := frames.read(buffered)
 		if err != nil || len(ops) == 0 {
 			return err
 		}

@@ -94,6 +94,12 @@ func (s *Replica) checkNotAlone(disk report) error {
 // tryToStart asks the others once, and returns what to wait for, if anything.
 func (s *Replica) tryToStart(ctx context.Context, listened time.Duration) (waiting string, err error) {
 	reports := s.survey(ctx)
+	for _, r := range inOrder(reports) {
+		// Before admission, which may set this node's disk aside.
+		if r.Level > SpoolFormat.Newest {
+			return "", fmt.Errorf("the node at %s: %w", r.Address, checkLevel(r.Level))
+		}
+	}
 	self := reports[s.cfg.Address]
 	leader, waiting := decide(self, reports)
 	if waiting != "" {

@@ -38,6 +38,10 @@ var errOtherKey = errors.New("saved under another key")
 // readDisk reports how far this node had got. It fails if the disk is unreadable.
 func readDisk(cfg Config) (report, error) {
 	r := report{Address: cfg.Address, history: newHistory()}
+	r.Level = readLevelFile(cfg.Dir)
+	if err := checkLevel(r.Level); err != nil {
+		return r, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
 	empty, err := isEmpty(cfg.Dir)
 	if err == nil && !empty {
 		err = r.readFrom(cfg)

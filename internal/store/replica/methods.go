@@ -13,6 +13,7 @@ const (
 	admitMethod  peer.Method[applicant, admission] = "wick.join/1"
 	addMethod    peer.Method[string, peer.None]    = "wick.add/1"
 	removeMethod peer.Method[string, peer.None]    = "wick.remove/1"
+	finishMethod peer.Method[int, peer.None]       = "wick.finish-upgrade/1"
 
 	backupStream  peer.Stream = "wick.backup/1"
 	restoreStream peer.Stream = "wick.restore/1"
@@ -29,6 +30,7 @@ func (s *Replica) serveMethods() {
 	admitMethod.Serve(mux, whenRunning(s, s.admit))
 	addMethod.Serve(mux, whenRunning(s, s.add))
 	removeMethod.Serve(mux, whenRunning(s, s.remove))
+	finishMethod.Serve(mux, whenRunning(s, s.finishUpgrade))
 	peer.Ping.Serve(mux, whenRunning(s, s.ping))
 	backupStream.Serve(mux, s.streamWhenRunning(s.serveBackup))
 	signsStream.Serve(mux, s.streamWhenRunning(s.serveSigns))

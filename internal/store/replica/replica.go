@@ -22,6 +22,7 @@
 //	members.go  the leader lets it in
 //	etcd.go     start etcd, with package peer as its only network
 //	catchup.go  copy what it lacks, with no vote meanwhile
+//	level.go    check that this release can read the spool
 //	signs.go    notice quickly that a node is gone, by rollcall.go
 //	kv.go       read and watch the callers' keys
 //	swap.go     save those that belong to no shard
@@ -163,6 +164,7 @@ type Replica struct {
 	exempt         atomic.Int64
 	keys           atomic.Int64
 	logMemory      atomic.Int64
+	level          atomic.Int64
 	atCap          atomic.Bool
 
 	swept           atomic.Pointer[time.Time] // when the last whole sweep of free pages began
@@ -230,6 +232,9 @@ func (s *Replica) open(ctx context.Context) error {
 	s.wg.Go(s.keepCheckingCallers)
 	s.wg.Go(s.keepCallingRoll)
 	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	if err := s.enterLevel(ctx); err != nil {
 		return err
 	}
 	s.wg.Go(s.keepStamping)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"example.org/wick/internal/peer"
+	"example.org/wick/internal/version"
 )
 
 // A report is what a node says of itself.
@@ -29,6 +30,10 @@ type report struct {
 	Commit  uint64
 	Members []member // as of Commit
 	history
+
+	Release     string
+	Level       int // of its copy; zero if it has never served
+	NewestLevel int // that its release knows
 
 	Idle   time.Duration // see readStamp
 	Copied bool
@@ -122,6 +127,9 @@ func (s *Replica) ownReport() (report, error) {
 	disk := s.standing.Load()
 	r := *disk
 	r.Peers = s.cfg.Peers
+	r.Release = version.Release()
+	r.Level = max(r.Level, s.Level())
+	r.NewestLevel = SpoolFormat.Newest
 	r.SetAside = len(asideIn(s.cfg.Dir))
 	if s.raft.Load() == nil {
 		r.Peers = slices.Concat(r.Peers, s.callers.list())

@@ -5,13 +5,18 @@
 package format
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
+
+	"example.org/wick/internal/version"
 )
 
-// version is the first thing a source says.
-const version = 1
+// chatFormat's version is the first thing a source says: the newest that it understands. A newsroom
+// takes any, and sends nothing newer than that, unless it is to have the source upgrade.
+var chatFormat = version.Format{Name: "tip line", Newest: 1}
 
 const (
 	// MaxText is the longest message, some twenty pages. More is a document. A
@@ -41,7 +46,11 @@ const (
 func Weight(text []byte) int64 { return int64(len(text)) + 256 }
 
 // ErrMalformed means that the other end does not follow the protocol.
-var ErrMalformed = errors.New("the other end does not speak this version of Lanternpost")
+var ErrMalformed = errors.New("the other end has broken the rules of Lanternpost")
+
+// ErrUnknownKind is the ErrMalformed for a kind of frame that a later version may have. A source takes it
+// for that. A newsroom does not, since it is sent no such frame until it has asked for them.
+var ErrUnknownKind = fmt.Errorf("%w, or is from a newer release", ErrMalformed)
 
 // A Frame is a Hello, Text, Offer, Receipt, Past, Welcome, Elsewhere or Choice.
 type Frame interface {
@@ -59,12 +68,14 @@ const (
 	kindElsewhere
 	kindSealedOffer
 	kindChoice
+	firstUnknownKind
 )
 
 // Hello opens the chat stream, from the source.
 type Hello struct {
-	Return bool // take up the conversation, rather than begin it
-	Proof  Proof
+	Version uint8 // zero is sent as this release's
+	Return  bool  // take up the conversation, rather than begin it
+	Proof   Proof
 }
 
 // Text is one message on the chat stream, in either direction. It has no time
@@ -150,7 +161,7 @@ func (o Offer) kind() byte {
 }
 
 func (h Hello) appendBody(b []byte) []byte {
-	return append(append(b, version, bit(h.Return)), h.Proof[:]...)
+	return append(append(b, cmp.Or(h.Version, uint8(chatFormat.Newest)), bit(h.Return)), h.Proof[:]...)
 }
 
 func (t Text) appendBody(b []byte) []byte      { return append(b, t...) }
@@ -204,6 +215,9 @@ func Decode(b []byte) (Frame, int, error) {
 	if len(b) < headerSize {
 		return nil, 0, nil
 	}
+	if b[0] >= firstUnknownKind {
+		return nil, 0, ErrUnknownKind
+	}
 	size := int(binary.BigEndian.Uint16(b[1:]))
 	if size > pastFixed+MaxText {
 		return nil, 0, ErrMalformed
@@ -220,8 +234,8 @@ func Decode(b []byte) (Frame, int, error) {
 
 func decodeBody(kind byte, b []byte) Frame {
 	switch {
-	case kind == kindHello && len(b) == 2+len(Proof{}) && b[0] == version && b[1] <= 1:
-		return Hello{b[1] == 1, Proof(b[2:])}
+	case kind == kindHello && len(b) == 2+len(Proof{}) && b[0] >= 1 && b[1] <= 1:
+		return Hello{b[0], b[1] == 1, Proof(b[2:])}
 	case kind == kindText && len(b) > 0 && len(b) <= MaxText:
 		return Text(b)
 	case kind == kindReceipt && len(b) == 1 && Verdict(b[0]) >= Verified && Verdict(b[0]) <= Declined:

@@ -8,7 +8,8 @@ import (
 )
 
 var samples = []Frame{
-	Hello{Return: true, Proof: Proof{1, 2, 3}},
+	Hello{Version: 1, Return: true, Proof: Proof{1, 2, 3}},
+	Hello{Version: 9},
 	Text("hello"),
 	Text(bytes.Repeat([]byte{0xff}, MaxText)),
 	Offer{Seq: 7, Size: MaxDocument, Hash: [32]byte{9}, Name: "minutes.pdf"},
