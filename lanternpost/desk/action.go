@@ -56,7 +56,7 @@ func (d *Desk) act(v *visit, name, argument string, ids ...lanternpost.ID) error
 	if len(argument) > newsroom.MaxName {
 		return newsroom.ErrLongName
 	}
-	if err := d.recordOn(v, a.done, argument, ids...); err != nil {
+	if err := d.record(v, a.done, argument, ids...); err != nil {
 		return err
 	}
 	g, ctx := errgroup.WithContext(v.ctx)

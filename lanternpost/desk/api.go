@@ -32,18 +32,20 @@ type conversationJSON struct {
 	Assignee  string         `json:"assignee"`
 	Editors   []string       `json:"editors"`
 	Spam      bool           `json:"spam"`
+	Void      bool           `json:"void"`
 	Returns   int            `json:"returns"`
 }
 
 func conversationOf(s newsroom.Summary, editor string) conversationJSON {
 	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, append([]string{}, s.Editors...), s.Spam, s.Returns}
+		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, append([]string{}, s.Editors...), s.Spam, s.Void, s.Returns}
 }
 
 type entryJSON struct {
 	Position int           `json:"position"`
 	Kind     string        `json:"kind"`
 	Time     time.Time     `json:"time"`
+	DayOnly  bool          `json:"day_only,omitempty"`
 	ID       string        `json:"id,omitempty"`
 	Author   string        `json:"author,omitempty"`
 	Text     string        `json:"text,omitempty"`
@@ -52,20 +54,23 @@ type entryJSON struct {
 }
 
 type documentJSON struct {
-	Name    string           `json:"name"`
-	Size    int64            `json:"size"`
-	Saved   int64            `json:"saved"`
-	SHA256  lanternpost.Hash `json:"sha256"`
-	Verdict string           `json:"verdict"`
+	Name      string           `json:"name"`
+	Size      int64            `json:"size"`
+	Saved     int64            `json:"saved"`
+	SHA256    lanternpost.Hash `json:"sha256"`
+	Verdict   string           `json:"verdict"`
+	Sealed    bool             `json:"sealed"`
+	Deleted   bool             `json:"deleted,omitempty"`
+	Cancelled bool             `json:"cancelled,omitempty"`
 }
 
 func entryOf(e lanternpost.Entry) entryJSON {
-	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), ID: e.ID, Author: e.Author, Text: clean(string(e.Text))}
+	j := entryJSON{Position: e.Position, Kind: e.Kind.String(), Time: e.Time.UTC(), DayOnly: e.DayOnly, ID: e.ID, Author: e.Author, Text: clean(string(e.Text))}
 	if e.Kind == lanternpost.FromEditor {
 		j.Delivery = delivery(e.Delivery).Name
 	}
 	if doc := e.Document; doc != nil {
-		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String()}
+		j.Document = &documentJSON{fileName(doc.Name), doc.Size, doc.Saved, doc.Hash, doc.Verdict.String(), doc.Sealed, doc.Deleted, doc.Cancelled}
 	}
 	return j
 }

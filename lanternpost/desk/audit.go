@@ -10,13 +10,11 @@ import (
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/fanout"
-	"example.org/wick/lanternpost/newsroom"
 )
 
 const (
@@ -40,8 +38,6 @@ type event struct {
 	// Deleted counts the conversations that it no longer names, and DayOnly says that Time has lost its time of day.
 	Deleted int  `json:"deleted,omitempty"`
 	DayOnly bool `json:"day_only,omitempty"`
-	// Restricted says that one of them was restricted at the time, and so is not shown once it is deleted.
-	Restricted bool `json:"restricted,omitempty"`
 	// Withheld counts those that this reader is not shown. It is never stored.
 	Withheld int `json:"withheld,omitempty"`
 }
@@ -56,36 +52,11 @@ func (v *visit) event(action, detail string, ids ...lanternpost.ID) event {
 }
 
 // record notes what the visit's editor is about to do.
-func (d *Desk) record(v *visit, action, detail string) error {
-	return d.audit(v.ctx, v.event(action, detail))
+func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) error {
+	return d.audit(v.ctx, v.event(action, detail, ids...))
 }
 
-// recordOn is record for an action on conversations. It also notes whether any of them is restricted.
-func (d *Desk) recordOn(v *visit, action, detail string, ids ...lanternpost.ID) error {
-	var seen, restricted atomic.Bool
-	err := forEach(v.ctx, ids, func(ctx context.Context, id lanternpost.ID) error {
-		view, err := d.room.Look(ctx, id)
-		if errors.Is(err, newsroom.ErrNotFound) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		seen.Store(true)
-		if view.Restricted() {
-			restricted.Store(true)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	e := v.event(action, detail, ids...)
-	e.Restricted = restricted.Load() || !seen.Load() // it may be restricted to others
-	return d.audit(v.ctx, e)
-}
-
-// recordReading is recordOn for reading a conversation. A live page reads every
+// recordReading is record for reading a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
 func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
 	key, now := reading{v.editor.Name, id}, d.now()
@@ -95,7 +66,7 @@ func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
 	if _, err := d.room.Look(v.ctx, id); err != nil {
 		return err
 	}
-	err := d.recordOn(v, "read", "", id)
+	err := d.record(v, "read", "", id)
 	if err == nil {
 		d.readings.Store(key, now)
 	}

@@ -53,12 +53,11 @@ func (d *Desk) browse(v *visit, req listRequest) (listing, error) {
 	if err != nil || req.Query.Search == "" {
 		return found, err
 	}
-	e := v.event("searched", req.Query.Search)
+	var hits []lanternpost.ID
 	for _, r := range found.Rows {
-		e.Conversations = append(e.Conversations, r.ID)
-		e.Restricted = e.Restricted || r.Restricted()
+		hits = append(hits, r.ID)
 	}
-	if err := d.audit(v.ctx, e); err != nil {
+	if err := d.record(v, "searched", req.Query.Search, hits...); err != nil {
 		return listing{}, err
 	}
 	return found, nil

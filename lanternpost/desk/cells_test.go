@@ -244,6 +244,7 @@ func TestARetiredCellLeavesItsAuditLogAndAccounts(t *testing.T) {
 		t.Fatal("a cell with a conversation was retired")
 	}
 	ada.want(204, "DELETE", "/api/conversations/"+s.ID.String(), nil)
+	ada.await("/api/audit", s.ID.String(), false)
 	before := ada.want(200, "GET", "/api/audit", nil, "set up an account", "wrote to the source", "deleted")
 	testnet.Eventually(t, "the cell retires", func() bool { return c.order(1, directory.Retired) == nil })
 	testnet.Eventually(t, "both cells know it", func() bool { return c.all[1].retired() && !c.all[0].cells.Several() })

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/base64"
 	"fmt"
-	"io"
-	"mime"
 	"strconv"
 	"strings"
 	"time"
@@ -94,6 +91,7 @@ type conversationPage struct {
 	Staff     []account
 	Known     map[string]int // labels to suggest
 	Expires   time.Time
+	Seals     bool
 	MessageID string
 }
 
@@ -112,7 +110,7 @@ func (d *Desk) conversationPage(v *visit) error {
 	if err != nil {
 		from = -1
 	}
-	p := conversationPage{Known: d.index.labels(v.editor.Name), MessageID: rand.Text()}
+	p := conversationPage{Known: d.index.labels(v.editor.Name), MessageID: rand.Text(), Seals: d.seals()}
 	if p.thread, err = d.thread(v, id, from); err != nil {
 		return err
 	}
@@ -217,38 +215,4 @@ func (d *Desk) fileForm(v *visit) error {
 		return v.redirect("/?did=" + name + "&n=1")
 	}
 	return v.redirect("/c/" + id.String())
-}
-
-func (d *Desk) download(v *visit) error {
-	id, err := v.conversation()
-	if err != nil {
-		return err
-	}
-	position, err := strconv.Atoi(v.r.PathValue("position"))
-	if err != nil {
-		return errNoPage
-	}
-	if err := d.recordOn(v, "downloaded a document", "entry "+strconv.Itoa(position), id); err != nil {
-		return err
-	}
-	doc, content, err := d.room.Document(v.r.Context(), id, position) // 500 MB takes longer than patience
-	if err != nil {
-		return err
-	}
-	first := make([]byte, min(doc.Size, 1))
-	if _, err := io.ReadFull(content, first); err != nil {
-		return err // while it can still be put into words
-	}
-	h := v.w.Header()
-	h.Set("Content-Type", "application/octet-stream")
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName(doc.Name)}))
-	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	h.Set("Content-Length", strconv.FormatInt(doc.Size, 10))
-	h.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(doc.Hash[:])+":")
-	v.w.Write(first)
-	// A damaged document stops short of its length, which every client reports as a failed download.
-	if _, err := io.Copy(v.w, content); err != nil {
-		d.cfg.Log.Warn("a download stopped short", "err", err)
-	}
-	return nil
 }

@@ -15,6 +15,7 @@
 //	index.go, inbox.go, search.go    finding conversations
 //	words.go                         what a search takes for the same word
 //	conversation.go, action.go       reading, answering and filing them
+//	document.go, export.go           what leaves the desk as a file
 //	restrict.go                      keeping one to named editors
 //	api.go                           the same, as JSON
 //	purge.go, operator.go            clearing up after an attack
@@ -128,6 +129,9 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route(editors, "POST /c/{id}/restrict", d.restrictForm)
 	route(editors, "POST /c/{id}/answering", d.answering)
 	route(editors, "GET /c/{id}/documents/{position}", d.download)
+	route(editors, "GET /c/{id}/export", d.export)
+	route(admins, "GET /c/{id}/documents/{position}/delete", d.deleteDocumentPage)
+	route(admins, "POST /c/{id}/documents/{position}/delete", d.deleteDocument)
 	route(admins, "GET /people", d.peoplePage)
 	route(admins, "POST /people", d.peopleForm)
 	route(admins, "GET /audit", d.auditPage)
@@ -142,6 +146,8 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	route(editors, "POST /api/conversations/{id}/batch", d.apiSendBatch)
 	route(editors, "POST /api/conversations/{id}/answering", d.answering)
 	route(editors, "GET /api/conversations/{id}/documents/{position}", d.download)
+	route(admins, "DELETE /api/conversations/{id}/documents/{position}", d.deleteDocument)
+	route(editors, "GET /api/conversations/{id}/export", d.export)
 	route(admins, "GET /api/audit", d.apiAudit)
 	route(operators, "POST /api/survey", d.apiSurvey)
 	route(operators, "POST /api/purge", d.apiPurge)

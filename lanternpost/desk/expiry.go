@@ -66,7 +66,7 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 		if r.Active.After(idleSince) {
 			continue
 		}
-		if err := d.expire(ctx, r, idleSince); err != nil {
+		if err := d.expire(ctx, r.ID, idleSince); err != nil {
 			return err
 		}
 	}
@@ -74,16 +74,16 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 }
 
 // expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.
-func (d *Desk) expire(ctx context.Context, r *row, idleSince time.Time) error {
-	if err := d.room.Expire(ctx, r.ID, idleSince); errors.Is(err, newsroom.ErrNotFound) {
+func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Time) error {
+	if err := d.room.Expire(ctx, id, idleSince); errors.Is(err, newsroom.ErrNotFound) {
 		return nil // another node got there first
 	} else if err != nil {
 		return err
 	}
-	if kept, err := d.room.Holds(ctx, r.ID); kept || err != nil {
+	if kept, err := d.room.Holds(ctx, id); kept || err != nil {
 		return err
 	}
-	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{r.ID}, Restricted: r.Restricted()})
+	return d.audit(ctx, event{Action: "expired", Conversations: []lanternpost.ID{id}})
 }
 
 func (d *Desk) expireLogins(ctx context.Context, past time.Time) error {

@@ -105,6 +105,7 @@ type inboxPage struct {
 	Drawn     place
 	Done      string
 	Reminders []dispatch
+	Seals     bool
 }
 
 func (d *Desk) inboxPage(v *visit) error {
@@ -112,7 +113,7 @@ func (d *Desk) inboxPage(v *visit) error {
 	if err != nil {
 		return err
 	}
-	p := inboxPage{query: q, Views: views, Reminders: d.dispatches.all(), Drawn: place{active: d.now().UnixNano()}}
+	p := inboxPage{query: q, Views: views, Reminders: d.dispatches.all(), Seals: d.seals(), Drawn: place{active: d.now().UnixNano()}}
 	p.listing, err = d.browse(v, listRequest{Query: q, Limit: pageSize, Counted: true})
 	if err != nil {
 		return err

@@ -30,15 +30,11 @@ func (d *Desk) restrict(v *visit, id lanternpost.ID, editors []string) error {
 			return err
 		}
 	}
-	if _, err := d.room.Look(v.ctx, id); err != nil {
-		return err
-	}
-	e := v.event("restricted", strings.Join(editors, ", "), id)
-	e.Restricted = true
+	action := "restricted"
 	if len(editors) == 0 {
-		e.Action = "opened to all editors"
+		action = "opened to all editors"
 	}
-	if err := d.audit(v.ctx, e); err != nil {
+	if err := d.record(v, action, strings.Join(editors, ", "), id); err != nil {
 		return err
 	}
 	return d.room.Change(v.ctx, id, newsroom.Change{Editors: new(append([]string{}, editors...))})
@@ -76,63 +72,53 @@ type admission struct {
 	IDs    []lanternpost.ID
 }
 
-// admissions has the answer for each conversation that exists.
-type admissions map[lanternpost.ID]bool
+// maxAdmission is the most conversations in one.
+const maxAdmission = 10_000
 
-var admitsMethod = intake.Method[admission, admissions]("desk.admits")
+var admitsMethod = intake.Method[admission, []lanternpost.ID]("desk.admits")
 
-func (d *Desk) admitsHere(ctx context.Context, question admission) (admissions, error) {
-	found := admissions{}
+func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []lanternpost.ID, err error) {
+	if err := d.cells.CheckMajority(ctx); err != nil {
+		return nil, err // the index may be out of date
+	}
 	for _, id := range question.IDs {
-		if r := d.index.row(id); r != nil {
-			found[id] = r.Admits(question.Editor)
+		if r := d.index.row(id); r != nil && r.Admits(question.Editor) {
+			admitted = append(admitted, id)
 		}
 	}
-	return found, d.cells.CheckMajority(ctx) // or the index may be out of date
+	return admitted, nil
 }
 
 // eventsFor returns a page of the audit log as an administrator may see it. No line is left out, or
-// restricting a conversation would be a way to work unobserved. But a line does not say which
-// conversation it was, nor give any detail, unless the reader may see that conversation.
+// restricting a conversation would be a way to work unobserved. But a line names a conversation only
+// if its cell says that the reader may see it, and has its detail only if that is so of them all.
 func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 	events, rest, err := d.events(v.ctx, after)
 	if err != nil {
 		return nil, rest, err
 	}
-	named := map[lanternpost.ID]bool{}
+	admitted := map[lanternpost.ID]bool{}
 	for _, e := range events {
 		for _, id := range e.Conversations {
-			named[id] = true
+			admitted[id] = false
 		}
 	}
-	admitted := admissions{}
-	allAnswered := true
-	for ids := range slices.Chunk(slices.Collect(maps.Keys(named)), maxAdmissions) {
-		answers, silent := fanout.Gather(v.ctx, d.cells, d.cells.All(), admitsMethod, admission{v.editor.Name, ids}, fanout.Patience)
-		allAnswered = allAnswered && len(silent) == 0
-		for _, answer := range answers {
-			maps.Copy(admitted, answer)
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(admitted)), maxAdmission) {
+		answers, _ := fanout.Gather(v.ctx, d.cells, d.cells.All(), admitsMethod, admission{v.editor.Name, ids}, fanout.Patience)
+		for _, id := range slices.Concat(answers...) {
+			admitted[id] = true
 		}
 	}
 	for i := range events {
-		events[i].withhold(admitted, allAnswered)
+		events[i].withhold(admitted)
 	}
 	return events, rest, nil
 }
 
-// maxAdmissions is the most conversations in one question.
-const maxAdmissions = 10_000
-
-func (e *event) withhold(admitted admissions, allAnswered bool) {
-	all := len(e.Conversations)
-	e.Conversations = slices.DeleteFunc(e.Conversations, func(id lanternpost.ID) bool {
-		may, exists := admitted[id]
-		if exists {
-			return !may
-		}
-		return e.Restricted || !allAnswered // it has been deleted, unless a silent cell has it
-	})
-	e.Withheld = all - len(e.Conversations)
+func (e *event) withhold(admitted map[lanternpost.ID]bool) {
+	named := len(e.Conversations)
+	e.Conversations = slices.DeleteFunc(e.Conversations, func(id lanternpost.ID) bool { return !admitted[id] })
+	e.Withheld = named - len(e.Conversations)
 	if e.Withheld > 0 {
 		e.Detail = ""
 	}

@@ -53,6 +53,8 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 		}{
 			{"GET", page, nil},
 			{"GET", page + "/documents/0", nil},
+			{"GET", page + "/export", nil},
+			{"DELETE", api + "/documents/0", nil},
 			{"POST", page + "/answering", nil},
 			{"POST", page + "/restrict", url.Values{"open": {"1"}}},
 			{"POST", page + "/file", url.Values{"do": {"spam"}}},
@@ -107,8 +109,9 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	cy.await("/?q=minister", s.ID.String(), true)
 	cy.want(200, "GET", "/api/conversations?q=airport", nil)
 
+	cy.await("/audit", "cabinet", true)
 	cy.want(200, "GET", "/audit", nil, nickname(s.ID), "cabinet", "searched (<bdi>minister")
-	ada.want(200, "GET", "/audit", nil, "searched (<bdi>airport", "labelled", "1 conversation that you may not see")
+	ada.want(200, "GET", "/audit", nil, "searched (<bdi>airport", "labelled", "1 conversation deleted, or not yours to see")
 	for _, path := range []string{"/audit", "/api/audit"} {
 		ada.lack(path, s.ID.String(), nickname(s.ID), "early", "cabinet")
 	}
@@ -118,7 +121,7 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	cy.await(api, "minister", true)
 	cy.want(204, "DELETE", api, nil)
 	cy.await("/", s.ID.String(), false)
-	ada.lack("/api/audit", "cabinet")
+	ada.lack("/api/audit", s.ID.String(), "early", "cabinet")
 }
 
 func TestOnlyAnAdministratorDeletes(t *testing.T) {

@@ -1,0 +1,108 @@
+package desk
+
+import (
+	"encoding/base64"
+	"io"
+	"mime"
+	"strconv"
+
+	"example.org/wick/lanternpost"
+)
+
+// seals reports whether the newsroom has keys for sources to seal their documents to.
+func (d *Desk) seals() bool {
+	masthead, err := d.room.Masthead()
+	return err == nil && masthead.Seals()
+}
+
+// downloadName is safe to save under, and to paste into a shell between quotes.
+func downloadName(name string, sealed bool) string {
+	if sealed {
+		return fileName(name) + ".age"
+	}
+	return fileName(name)
+}
+
+func (v *visit) document() (id lanternpost.ID, position int, err error) {
+	id, err = v.conversation()
+	if err != nil {
+		return id, 0, err
+	}
+	position, err = strconv.Atoi(v.r.PathValue("position"))
+	if err != nil || position < 0 {
+		return id, 0, errNoPage
+	}
+	return id, position, nil
+}
+
+// attach has the browser save the response, and never show or run it.
+func (v *visit) attach(name string) {
+	h := v.w.Header()
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+}
+
+func (d *Desk) download(v *visit) error {
+	id, position, err := v.document()
+	if err != nil {
+		return err
+	}
+	if err := d.record(v, "downloaded a document", "entry "+strconv.Itoa(position), id); err != nil {
+		return err
+	}
+	doc, content, err := d.room.Document(v.r.Context(), id, position) // 500 MB takes longer than patience
+	if err != nil {
+		return err
+	}
+	first := make([]byte, min(doc.Size, 1))
+	if _, err := io.ReadFull(content, first); err != nil {
+		return err // while it can still be put into words
+	}
+	v.attach(downloadName(doc.Name, doc.Sealed))
+	h := v.w.Header()
+	h.Set("Content-Length", strconv.FormatInt(doc.Size, 10))
+	h.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(doc.Hash[:])+":")
+	v.w.Write(first)
+	// A damaged document stops short of its length, which every client reports as a failed download.
+	if _, err := io.Copy(v.w, content); err != nil {
+		d.cfg.Log.Warn("a download stopped short", "err", err)
+	}
+	return nil
+}
+
+// deleteDocumentPage asks first.
+func (d *Desk) deleteDocumentPage(v *visit) error {
+	id, position, err := v.document()
+	if err != nil {
+		return err
+	}
+	if err := d.recordReading(v, id); err != nil {
+		return err
+	}
+	t, err := d.thread(v, id, position)
+	if err != nil {
+		return err
+	}
+	if len(t.Items) == 0 || t.Items[0].Document == nil || t.Items[0].Document.Deleted {
+		return errNoPage
+	}
+	return d.render(v, "delete-document", page{Title: "Delete a document", Data: t})
+}
+
+func (d *Desk) deleteDocument(v *visit) error {
+	id, position, err := v.document()
+	if err != nil {
+		return err
+	}
+	if err := d.record(v, "deleted a document", "entry "+strconv.Itoa(position), id); err != nil {
+		return err
+	}
+	if err := d.room.DeleteDocument(v.ctx, id, position); err != nil {
+		return err
+	}
+	if v.api() {
+		return v.done()
+	}
+	return v.redirect("/c/" + id.String())
+}

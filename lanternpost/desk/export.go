@@ -1,0 +1,147 @@
+package desk
+
+// An export is a whole conversation in one zip file, sealed to the keys in the newsroom's masthead
+// as a source's documents are. It is made as it is sent, so it takes little memory and no disk.
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+var errNoExport = problem{http.StatusConflict, "An export is always sealed, and this newsroom has no key to seal to. Ask your operator to add one with “lanternpost-desk masthead”."}
+
+func (d *Desk) export(v *visit) error {
+	id, err := v.conversation()
+	if err != nil {
+		return err
+	}
+	view, err := d.room.Look(v.ctx, id)
+	if err != nil {
+		return err
+	}
+	masthead, err := d.room.Masthead()
+	if err != nil {
+		return err
+	}
+	if !masthead.Seals() {
+		return errNoExport
+	}
+	if err := d.record(v, "exported", "", id); err != nil {
+		return err
+	}
+	plain, w := io.Pipe()
+	defer plain.Close()
+	go func() {
+		err := d.pack(v.r.Context(), w, view, v.editor.Name) // it may take longer than patience
+		if err != nil {
+			err = errors.New(err.Error()) // age would take a kind of EOF for the end, and seal a part as the whole
+		}
+		w.CloseWithError(err)
+	}()
+	sealed, err := masthead.Seal(plain)
+	if err != nil {
+		return err
+	}
+	v.attach(exportName(id) + ".age")
+	if _, err := io.Copy(v.w, sealed); err != nil {
+		d.cfg.Log.Warn("an export stopped short", "err", err)
+		panic(http.ErrAbortHandler) // with no length given, only a broken connection tells the client
+	}
+	return nil
+}
+
+func exportName(id lanternpost.ID) string {
+	return strings.ToLower(strings.ReplaceAll(nickname(id), " ", "-")) + ".zip"
+}
+
+// pack writes the conversation for people, then for programs, and then its documents.
+func (d *Desk) pack(ctx context.Context, w io.Writer, view *newsroom.View, editor string) error {
+	var entries []entryJSON
+	for e, err := range d.room.Entries(ctx, view, 0) {
+		if err != nil {
+			return err
+		}
+		entries = append(entries, entryOf(e))
+	}
+	z := zip.NewWriter(w)
+	add := func(name string, content io.Reader) error {
+		file, err := z.CreateHeader(&zip.FileHeader{Name: name, Modified: d.now().UTC()})
+		if err == nil {
+			_, err = io.Copy(file, content)
+		}
+		return err
+	}
+	if err := add("conversation.txt", strings.NewReader(transcript(view.ID, entries))); err != nil {
+		return err
+	}
+	all, _ := json.MarshalIndent(struct { // plain structs always encode
+		conversationJSON
+		Entries []entryJSON `json:"entries"`
+	}{conversationOf(view.Summary, editor), entries}, "", "  ")
+	if err := add("conversation.json", strings.NewReader(string(all))); err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if !e.downloadable() {
+			continue
+		}
+		_, content, err := d.room.Document(ctx, view.ID, e.Position)
+		if err == nil {
+			err = add(e.path(), content)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return z.Close()
+}
+
+func (e entryJSON) downloadable() bool {
+	return e.Document != nil && !e.Document.Deleted && e.Document.Verdict == lanternpost.Verified.String()
+}
+
+// path is where a document lies in an export. Its position keeps two of one name apart.
+func (e entryJSON) path() string {
+	return fmt.Sprintf("documents/%d-%s", e.Position, downloadName(e.Document.Name, e.Document.Sealed))
+}
+
+func (e entryJSON) when() string {
+	if e.DayOnly {
+		return e.Time.Format(time.DateOnly)
+	}
+	return e.Time.Format(time.RFC3339)
+}
+
+// transcript indents every line of a message, so that a source cannot forge an editor's heading.
+func transcript(id lanternpost.ID, entries []entryJSON) string {
+	var b strings.Builder
+	indent := strings.NewReplacer("\n", "\n    ", "\u2028", "\n    ", "\u2029", "\n    ")
+	fmt.Fprintf(&b, "%s (%s)\n", nickname(id), id)
+	for _, e := range entries {
+		who, text := "Source", e.Text
+		switch {
+		case e.Kind == lanternpost.Note.String():
+			who = "Note by " + e.Author + ", not sent"
+		case e.Kind == lanternpost.FromEditor.String():
+			who = e.Author
+		case e.downloadable():
+			who = "Source, a document"
+			text = e.path()
+		case e.Document != nil:
+			who = "Source, a document"
+			text = "It is not here: it was deleted, or has not arrived whole."
+		}
+		fmt.Fprintf(&b, "\n%s, %s\n    %s\n", e.when(), who, indent.Replace(text))
+	}
+	return b.String()
+}
