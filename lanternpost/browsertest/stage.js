@@ -40,14 +40,16 @@ export class Stage {
     return child;
   }
 
-  async open() {
-    const network = ["--dir=net", "--relays=3", "--loss=0.10", "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"];
+  // open calls prepare before the desk starts, for more lines of its file.
+  async open({ loss = "0.10", prepare = () => "" } = {}) {
+    const network = ["--dir=net", "--relays=3", `--loss=${loss}`, "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"];
     this.lab = await this.start("wick-lab", ["up", ...network], /address +(wick1\w+)\n/);
     this.address = this.lab.match[1];
 
+    const more = await prepare();
     const probe = createServer().listen(0, "127.0.0.1");
     await once(probe, "listening");
-    writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "127.0.0.1:${probe.address().port}"\n`);
+    writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "127.0.0.1:${probe.address().port}"\n${more}`);
     await once(probe.close(), "close");
     await this.start("lanternpost-desk", ["run", "desk.toml"], /the desk is open/);
 
