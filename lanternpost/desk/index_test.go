@@ -3,7 +3,6 @@ package desk
 import (
 	"crypto/sha256"
 	"fmt"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -129,23 +128,4 @@ func FuzzStrangersText(f *testing.F) {
 		sketchOf(s)
 		parsePlace(s)
 	})
-}
-
-// BenchmarkInbox draws the first page of an inbox of 40,000 conversations.
-func BenchmarkInbox(b *testing.B) {
-	d := &Desk{index: newIndex(), now: time.Now}
-	for i := range 40_000 {
-		d.index.addSample(i)
-	}
-	for name, address := range map[string]string{"page": "/", "unread": "/?view=unread"} {
-		b.Run(name, func(b *testing.B) {
-			r := httptest.NewRequest("GET", address, nil)
-			r.ParseForm()
-			for b.Loop() {
-				if err := d.inboxPage(&visit{httptest.NewRecorder(), r, b.Context(), &account{Name: "ada"}}); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
-	}
 }
