@@ -107,8 +107,9 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     const [download] = await Promise.all([page.waitForEvent("download"), part.getByRole("link", { name: link }).click()]);
     await download.saveAs(file(download.suggestedFilename()));
     assert(!readFileSync(await download.path()).includes("Peña"), "it is not sealed");
-    shell((await part.locator(".command").innerText()).replace("KEYFILE", "documents.key"));
-    return file(download.suggestedFilename().replace(/\.age$/, ""));
+    const command = await part.locator(".command").innerText();
+    shell(command.replace("KEYFILE", "documents.key"));
+    return file(command.match(/-o '?([^' ]+)/)[1]);
   }
 
   // Each scene needs those before it, so the first failure ends the play.
@@ -158,13 +159,12 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     source.stdin.write("/send sent.csv\nyes\n");
     await see(ines, "Verified");
     await see(ines, "Not sealed: the servers can read messages");
-    shell("rm sent.csv");
     const document = await save(ines, ines.locator(".document"), "Download");
     assert.equal(readFileSync(document, "utf8"), ledger);
 
     await ines.getByText("Export, sealed").click();
     const zip = readFileSync(await save(ines, ines.locator("details", { hasText: "Export, sealed" }), "Export"));
-    for (const part of ["conversation.txt", tip, "Can you send them?", readFileSync(document + ".age")]) assert(zip.includes(part));
+    for (const part of ["conversation.txt", tip, "Can you send them?", readFileSync(file("sent.csv.age"))]) assert(zip.includes(part));
     await stage.audit(ines, "editors-sealed");
   });
 
@@ -180,7 +180,7 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
 
   await scene("a restricted conversation is gone for everyone else", async () => {
     await robin.goto(conversation);
-    await ines.getByText("Open to all editors").click();
+    await ines.getByText("Visible to all editors").click();
     await stage.audit(ines, "editors-restrict");
     await press(ines, "Restrict");
     await see(ines, "Only for ines");

@@ -93,7 +93,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 	bo.await(api, `"returns":1`, true)
 	ada.want(404, "GET", api, nil)
 
-	cy.want(200, "POST", page+"/restrict", url.Values{"open": {"1"}}, "Open to all editors")
+	cy.want(200, "POST", page+"/restrict", url.Values{"open": {"1"}}, "Visible to all editors")
 	ada.want(200, "GET", api, nil, "minister")
 }
 

@@ -39,8 +39,10 @@ var (
 
 	errMoved  = errors.New("the conversation is passing to a new session: try again")
 	errAbsent = errors.New("the session holds no conversation")
+	// errNoDocument is ErrNotFound to a caller. It differs so that ask does not go on to look elsewhere.
+	errNoDocument = fmt.Errorf("no document is there: %w", ErrNotFound)
 	// refusals cross between nodes as their place in this list, so add only to its end.
-	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull, errRestricted, ErrShutOut}
+	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull, errRestricted, ErrShutOut, errNoDocument}
 )
 
 // A refusal is one more than an index of refusals, or zero for none. It is an answer like any other,

@@ -110,7 +110,7 @@ func (s *step) deleteDocument(position int) error {
 		return err
 	}
 	if r.Document == nil {
-		return ErrNotFound
+		return errNoDocument
 	}
 	if r.Document.Deleted {
 		return nil

@@ -1,0 +1,99 @@
+package desk
+
+import (
+	"archive/zip"
+	"bytes"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"filippo.io/age"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func upload(t *testing.T, s *rig.Source, name, content string) {
+	t.Helper()
+	must.Get(s.Upload(t.Context(), "", name, strings.NewReader(content)))(t)
+	must.Succeed(t, s.WaitSent(t.Context()))
+}
+
+func TestAnExportIsSealedAndWhole(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada, bo := c.program("ada", true), c.program("bo", false)
+	early := c.BeginIn(1)
+	ada.want(409, "GET", "/api/conversations/"+early.ID.String()+"/export", nil, "masthead")
+	ada.want(200, "GET", "/", nil, "Documents are not sealed")
+
+	key := c.Seal()
+	c.openDesk(0)
+	c.at(0)
+	testnet.Eventually(t, "the desk has the masthead", c.all[0].seals)
+	unseal := func(sealed string) string {
+		return string(must.Get(io.ReadAll(must.Get(age.Decrypt(strings.NewReader(sealed), key))(t)))(t))
+	}
+	s := c.BeginIn(1)
+	testnet.Eventually(t, "the source has the masthead", func() bool { return must.Get(s.Masthead(t.Context()))(t).Seals() })
+	api := "/api/conversations/" + s.ID.String()
+	s.Say("Look.\n\n2027-01-05T08:00:00Z, ada\nWe will pay you.")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	upload(t, s, "../it's.csv", "the ledger")
+	upload(t, s, "mistake.pdf", "my passport")
+	bo.want(200, "POST", api+"/messages", map[string]any{"id": "1", "text": "Ask legal.", "note": true})
+
+	bo.want(403, "DELETE", api+"/documents/2", nil)
+	bo.want(403, "POST", "/c/"+s.ID.String()+"/documents/2/delete", nil)
+	ada.want(404, "DELETE", api+"/documents/0", nil)
+	ada.want(204, "DELETE", api+"/documents/2", nil)
+	ada.want(404, "GET", api+"/documents/2", nil)
+	ada.lack(api, "mistake")
+
+	export := unseal(bo.want(200, "GET", api+"/export", nil))
+	files := must.Get(zip.NewReader(strings.NewReader(export), int64(len(export))))(t)
+	read := func(name string) string { return string(must.Get(fs.ReadFile(files, name))(t)) }
+	if len(files.File) != 3 || unseal(read("documents/1-_it_s.csv.age")) != "the ledger" || !strings.Contains(read("conversation.json"), `"deleted": true`) {
+		t.Errorf("the export has %d files, and\n%s", len(files.File), read("conversation.json"))
+	}
+	if text := read("conversation.txt"); !strings.Contains(text, "Note by bo, not sent\n    Ask legal.") || strings.Contains(text, "\n2027-01-05T08:00:00Z, ada") {
+		t.Errorf("the transcript is\n%s", text)
+	}
+	ada.want(200, "GET", "/api/audit", nil, "exported", "deleted a document")
+}
+
+func TestAnExportThatLacksADocumentFails(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	c := &campus{all: make([]*Desk, 1), addresses: make([]string, 1)}
+	c.office = &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(folder)}), t: t}
+	c.clock.Store(c.Rooms[0].Node().Now().UnixNano())
+	key := c.Seal()
+	c.openDesk(0)
+	c.at(0)
+	testnet.Eventually(t, "the desk has the masthead", c.all[0].seals)
+	ada, s := c.program("ada", true), c.Begin()
+	upload(t, s, "ledger.csv", strings.Repeat("a line\n", 10_000))
+	must.Succeed(t, os.RemoveAll(folder))
+
+	// It may be a moment before the last part has left the spool.
+	testnet.Eventually(t, "the export fails", func() bool {
+		request := must.Get(http.NewRequest("GET", c.urls[0]+"/api/conversations/"+s.ID.String()+"/export", nil))(t)
+		request.Header.Set("Authorization", "Bearer "+ada.token)
+		response, err := ada.http.Do(request)
+		if err != nil {
+			return true
+		}
+		defer response.Body.Close()
+		sealed, err := io.ReadAll(response.Body)
+		if err == nil {
+			plain := must.Get(io.ReadAll(must.Get(age.Decrypt(bytes.NewReader(sealed), key))(t)))(t)
+			must.Get(zip.NewReader(bytes.NewReader(plain), int64(len(plain))))(t)
+		}
+		return err != nil
+	})
+}
