@@ -42,14 +42,27 @@ func NewCodename() Codename {
 func ParseCodename(typed string) (Codename, error) {
 	words := strings.FieldsFunc(strings.ToLower(typed), func(r rune) bool { return unicode.IsSpace(r) || r == ',' })
 	if len(words) != CodenameWords {
-		return "", fmt.Errorf("a codename has %d words, and this has %d: type them all, with spaces between", CodenameWords, len(words))
+		return "", &CodenameError{Words: len(words)}
 	}
 	for i, w := range words {
 		if !wordList()[w] {
-			return "", fmt.Errorf("word %d is not one that codenames use: check its spelling", i+1)
+			return "", &CodenameError{Words: len(words), Misspelt: i + 1}
 		}
 	}
 	return Codename(strings.Join(words, " ")), nil
+}
+
+// A CodenameError says what is wrong with a codename as it was typed.
+type CodenameError struct {
+	Words    int // how many were typed
+	Misspelt int // the first that no codename has, counted from 1; or 0 if it is their number that is wrong
+}
+
+func (e *CodenameError) Error() string {
+	if e.Misspelt > 0 {
+		return fmt.Sprintf("word %d is not one that codenames use: check its spelling", e.Misspelt)
+	}
+	return fmt.Sprintf("a codename has %d words, and this has %d: type them all, with spaces between", CodenameWords, e.Words)
 }
 
 var wordList = sync.OnceValue(func() map[string]bool {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -17,12 +18,15 @@ import (
 	"example.org/wick/internal/cli/versionflag"
 	"example.org/wick/internal/proxy"
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/source/link"
 	"example.org/wick/lanternpost/source/page"
 	"example.org/wick/lanternpost/source/terminal"
+	"example.org/wick/lanternpost/words"
 )
 
 type cli struct {
-	Dir string `type:"path" default:"${dir}" help:"The folder that holds the conversation, encrypted."`
+	Dir  string `type:"path" default:"${dir}" help:"The folder that holds the conversation, encrypted."`
+	Lang string `placeholder:"TAG" help:"The language: en, es, fr or ar. By default, this computer's."`
 
 	Page  pageCmd  `cmd:"" default:"withargs" help:"Serve a page to open in your browser. This is the default."`
 	Chat  chatCmd  `cmd:"" help:"Talk in this terminal."`
@@ -31,7 +35,7 @@ type cli struct {
 
 // newsroom is where to write to.
 type newsroom struct {
-	Address string `arg:"" optional:"" help:"The newsroom's address. Leave it out to be asked, which keeps it out of your shell's history."`
+	Address string `arg:"" optional:"" help:"The newsroom's link, or its address. The link's site is never contacted. Leave it out to be asked, which keeps it out of your shell's history."`
 	Network string `type:"path" default:"${network}" help:"The network file that the newsroom publishes."`
 	Proxy   string `placeholder:"URL" help:"A SOCKS5 or HTTP proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
 	Web     bool   `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
@@ -39,23 +43,29 @@ type newsroom struct {
 	NewGateways bool `help:"Choose three new gateways, which will learn your internet address. Use this only if yours have been down for days: someone may have taken them down so that you would."`
 }
 
-func (n newsroom) client(dir string) (*source.Client, error) {
-	if _, err := wick.ParseAddress(n.Address); n.Address != "" && err != nil {
+// client takes its network from the network file alone, whatever site the link names.
+func (n newsroom) client(dir string, l *words.Language) (*source.Client, error) {
+	if _, err := link.Read(n.Address); n.Address != "" && err != nil {
 		return nil, err
 	}
 	network, err := wick.LoadNetwork(n.Network)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("there is no network file at %s: put the newsroom's there, or name it with --network", n.Network)
+		return nil, words.New("There is no network file at {file}. Put the newsroom's there, or name it with --network.", n.Network)
 	} else if err != nil {
-		return nil, err
+		return nil, errors.Join(words.New("The network file cannot be used. Get it again, with the latest Lanternpost."), err)
 	}
 	// A proxy that cannot be used is refused now, and not after the source has learnt a codename.
 	route, err := proxy.Choose(n.Proxy)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(words.New("Nothing was sent, because the proxy is not set up in a way that Lanternpost can use."), err)
 	}
-	fmt.Printf("Lanternpost connects %v.\n", route)
+	if route.Address() == "" {
+		fmt.Println(l.Say("Lanternpost connects directly, with no proxy."))
+	} else {
+		fmt.Println(l.Say("Lanternpost connects only through the proxy at {address}.", route.Address()))
+	}
 	client := source.New(dir, network)
+	client.SetLanguage(l)
 	client.Proxy = n.Proxy
 	client.Web = n.Web
 	if n.NewGateways {
@@ -69,8 +79,8 @@ type pageCmd struct {
 	Port uint16 `help:"The page's port on this computer. Leave this out on a shared computer: a free one is chosen, which other users cannot prepare for."`
 }
 
-func (c *pageCmd) Run(ctx context.Context, cli *cli) error {
-	client, err := c.client(cli.Dir)
+func (c *pageCmd) Run(ctx context.Context, cli *cli, l *words.Language) error {
+	client, err := c.client(cli.Dir, l)
 	if err != nil {
 		return err
 	}
@@ -78,38 +88,59 @@ func (c *pageCmd) Run(ctx context.Context, cli *cli) error {
 	if err != nil {
 		return err
 	}
+	server.FollowBrowser = cli.Lang == "" && l == words.English // Windows and macOS name no language in the environment
 	// No browser is started: its command line would show the address to every other user.
-	fmt.Printf("Open this in a private window of your browser:\n\n    %s\n\n", server.URL())
-	fmt.Println("It works only on this computer, and only until you stop Lanternpost with Ctrl-C. Close the tab then.")
+	fmt.Printf("%s\n\n    %s\n\n", l.Say("Open this in a private window of your browser:"), server.URL())
+	fmt.Println(l.Say("It works only on this computer, and only until you stop Lanternpost with Ctrl-C. Close the tab then."))
 	return server.Serve(ctx)
 }
 
 type chatCmd struct {
 	newsroom
-	Constant bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 175 MB an hour."`
+	Constant  bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 175 MB an hour."`
+	NoHistory bool `help:"Have your codename bring back no history. This cannot be undone."`
 }
 
-func (c *chatCmd) Run(ctx context.Context, cli *cli) error {
-	client, err := c.client(cli.Dir)
+func (c *chatCmd) Run(ctx context.Context, cli *cli, l *words.Language) error {
+	client, err := c.client(cli.Dir, l)
 	if err != nil {
 		return err
 	}
-	return terminal.Run(ctx, client, os.Stdin, os.Stdout, terminal.Options{Address: c.Address, Constant: c.Constant})
+	return terminal.Run(ctx, client, os.Stdin, os.Stdout, terminal.Options{Address: c.Address, Constant: c.Constant, NoHistory: c.NoHistory})
 }
 
 type eraseCmd struct{}
 
-func (eraseCmd) Run(cli *cli) error {
+func (eraseCmd) Run(cli *cli, l *words.Language) error {
 	client := source.New(cli.Dir, nil)
-	said := source.Erased
+	said := source.Erased()
 	if !client.Stored() {
-		said = fmt.Sprintf("There is no conversation in %s. If yours is in another folder, name it with --dir.", cli.Dir)
+		said = words.New("There is no conversation in {folder}. If yours is in another folder, name it with --dir.", cli.Dir)
 	}
 	if err := client.Erase(); err != nil {
 		return err
 	}
-	fmt.Println(said)
+	fmt.Println(said.In(l))
 	return nil
+}
+
+// chosenLanguage reads --lang before the other flags are parsed, since their help is in that language.
+func chosenLanguage(args []string) *words.Language {
+	_, after, _ := strings.Cut(" "+strings.Join(args, " "), " --lang")
+	flag, _, _ := strings.Cut(strings.TrimLeft(after, "= "), " ")
+	return words.Match(flag, os.Getenv("LC_ALL"), os.Getenv("LC_MESSAGES"), os.Getenv("LANG"))
+}
+
+func translateHelp(k *kong.Kong, l *words.Language) error {
+	return kong.Visit(k.Model, func(node kong.Visitable, next kong.Next) error {
+		switch node := node.(type) {
+		case *kong.Node:
+			node.Help = l.Say(node.Help)
+		case *kong.Value:
+			node.Help = l.Say(node.Help)
+		}
+		return next(nil)
+	})
 }
 
 func main() {
@@ -119,17 +150,20 @@ func main() {
 	// If either is unknown, the working directory stands in.
 	home, _ := os.UserHomeDir()
 	program, _ := os.Executable()
+	l := chosenLanguage(os.Args[1:])
 	var cli cli
 	command := kong.Parse(&cli,
 		kong.Name("lanternpost"),
 		versionflag.For("lanternpost"),
-		kong.Description("Write to a newsroom without saying who or where you are."),
+		kong.Description(l.Say("Write to a newsroom without saying who or where you are")+"."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"dir": filepath.Join(home, ".lanternpost"), "network": filepath.Join(filepath.Dir(program), "network.toml")},
 		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(l),
+		kong.PostBuild(func(k *kong.Kong) error { return translateHelp(k, l) }),
 	)
 	if err := command.Run(&cli); err != nil {
-		fmt.Fprintln(os.Stderr, source.Explain(err))
+		fmt.Fprintln(os.Stderr, source.ExplainIn(l, err))
 		os.Exit(1)
 	}
 }

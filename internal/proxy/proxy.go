@@ -75,6 +75,9 @@ func checkNotWrapped() error {
 	return nil
 }
 
+// Address is the proxy's host and port, or empty if the route is direct.
+func (r Route) Address() string { return r.address }
+
 // String completes the sentence "It connects ...".
 func (r Route) String() string {
 	if r.address == "" {

@@ -22,6 +22,13 @@ const reply = "Thank you for writing. Can you send the original? <script>alert(1
 const pdf = Buffer.concat([Buffer.from("%PDF-1.4\n<</Author (Dana Example) /Company (Example Water)>>\n"), randomBytes(3_000_000)]);
 const pdfHash = createHash("sha256").update(pdf).digest("hex");
 
+// The hash is behind "Details", which a frame with no script closes whenever it has news.
+async function seeReceipt(page) {
+  const details = message(page, "Received in full").locator("details");
+  await details.getByText("Details").click();
+  assert.match(await details.textContent(), new RegExp(pdfHash));
+}
+
 test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
@@ -60,14 +67,17 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
 
   await scene("a source begins, and mistakes lose nothing typed", async () => {
     program = await stage.source("laptop", source);
-    await stage.audit(source, "welcome");
+    await stage.audit(source, "address");
     const address = source.getByLabel("The newsroom's address");
     await address.fill(stage.address.slice(0, -1));
-    await press(source, "Begin a conversation");
+    await press(source, "Find the newsroom");
     await source.getByRole("alert").waitFor();
     assert.equal(await address.inputValue(), stage.address.slice(0, -1));
-    await stage.audit(source, "welcome-mistake");
+    await stage.audit(source, "address-mistake");
     await address.fill(stage.address);
+    await press(source, "Find the newsroom");
+    await see(source, "Begin a conversation");
+    await stage.audit(source, "welcome");
     await press(source, "Begin a conversation");
 
     await see(source, "This is your codename");
@@ -170,7 +180,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     assert.notEqual(await source.getByRole("progressbar").getAttribute("value"), "0", "it should resume, not restart");
     await stage.audit(source, "conversation-uploading");
     await message(source, "Take your time").waitFor();
-    await see(source, pdfHash);
+    await seeReceipt(source);
     await stage.audit(source, "conversation");
 
     const [download] = await Promise.all([editor.waitForEvent("download"), follow(editor, "Download")]);
@@ -188,7 +198,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     const thread = other.frameLocator("iframe");
     await message(thread, tip).waitFor();
     await message(thread, reply).waitFor();
-    await see(thread, pdfHash);
+    await seeReceipt(thread);
 
     await write(other, "I am at the library now.");
     await message(editor, "at the library").waitFor();
@@ -262,12 +272,14 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await see(source, "The newsroom has no conversation under this codename");
     assert.equal(await source.getByLabel("Your codename").inputValue(), codename);
 
-    // Nobody answers at this address. The page's wait for news is held, so that it keeps still for its audit.
+    // Nobody answers at this address, as if the newsroom had gone since it was found.
+    await press(source, "Begin a new one instead");
+    const nobody = stage.run("wick", "keygen", "--service", "nobody.key").match(/wick1\w+/)[0];
+    await source.locator("form[action=begin] [name=address]").evaluate((field, address) => (field.value = address), nobody);
+    // The page's wait for news is held, so that it keeps still for its audit.
     let audited;
     const held = new Promise((resolve) => (audited = resolve));
     await source.route("**/wait?*", (route) => held.then(() => route.continue()));
-    await press(source, "Begin a new one instead");
-    await source.getByLabel("The newsroom's address").fill(stage.run("wick", "keygen", "--service", "nobody.key").match(/wick1\w+/)[0]);
     await press(source, "Begin a conversation");
     await see(source, "This is your codename");
     const words = await source.locator(".words li").allInnerTexts();

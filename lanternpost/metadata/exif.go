@@ -169,7 +169,7 @@ func (t *tiffFile) reportPosition(values map[uint16][]byte) {
 		longitude = -longitude
 	}
 	if latitude != 0 || longitude != 0 {
-		t.found(place, coordinates(latitude, longitude))
+		t.foundPhrase(place, coordinates(latitude, longitude))
 	}
 }
 

@@ -1,8 +1,14 @@
 package metadata
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.org/wick/lanternpost/words"
+)
 
 // What a finding can be.
+//
+//words:translate
 const (
 	author    = "Author"
 	editedBy  = "Edited or commented on by"
@@ -41,6 +47,6 @@ var fields = map[string]string{
 	"filepath": linked, "hyperlinkbase": linked,
 }
 
-func coordinates(latitude, longitude float64) string {
-	return fmt.Sprintf("latitude %.5f, longitude %.5f", latitude, longitude)
+func coordinates(latitude, longitude float64) *words.Phrase {
+	return words.New("latitude {north}, longitude {east}", fmt.Sprintf("%.5f", latitude), fmt.Sprintf("%.5f", longitude))
 }

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"example.org/wick/lanternpost/words"
 )
 
 // A Finding is one thing that a file gives away.
@@ -24,18 +26,39 @@ type Finding struct {
 	What  string // in plain words, such as "Author"
 	Value string // printable, and short
 	In    string // the file within an archive, if it was in one
+
+	phrase *words.Phrase // Value, if it is in our words and not the file's
+}
+
+// attachment is the In of a file that a PDF holds.
+//
+//words:translate
+const attachment = "an attached file"
+
+// Translate returns the finding in a source's language. What the file itself says is left as it is.
+func (f Finding) Translate(l *words.Language) Finding {
+	f.What = l.Say(f.What)
+	if f.phrase != nil {
+		f.Value = f.phrase.In(l)
+	}
+	if f.In == attachment {
+		f.In = l.Say(attachment)
+	}
+	return f
 }
 
 // A Result is what was found in a file, and what could not be seen.
 type Result struct {
 	Findings []Finding
-	// Unseen says, in whole sentences, where else the file may hold details.
+	// Unseen says, in whole sentences, where else the file may hold details. Each is in the catalogues.
 	Unseen []string
 	// Checked is true only if Unseen is empty, which it is for plain text alone.
 	Checked bool
 }
 
 // What a search cannot see, for each kind of file.
+//
+//words:translate
 const (
 	unseenInPDF = "A PDF can also hold text under black boxes, hidden layers, earlier versions, " +
 		"signatures and fields of its maker's own."
@@ -52,6 +75,8 @@ const (
 )
 
 // What can stop a search.
+//
+//words:translate
 const (
 	unseenDamaged  = "Part of it is damaged, locked, or packed in an unknown way, and was not searched."
 	unseenTooLarge = "It is too large or too tangled to search to the end."
@@ -162,12 +187,21 @@ func (i *inspector) found(what, value string) {
 	i.Findings = append(i.Findings, Finding{What: what, Value: value, In: printable(i.in)})
 }
 
+// foundPhrase is found for a value that is in our own words.
+func (i *inspector) foundPhrase(what string, value *words.Phrase) {
+	before := len(i.Findings)
+	i.found(what, value.In(words.English))
+	if len(i.Findings) > before {
+		i.Findings[before].phrase = value
+	}
+}
+
 func printable(s string) string {
 	if !utf8.ValidString(s) {
 		s = latin1([]byte(s))
 	}
-	words := strings.FieldsFunc(s, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) })
-	runes := []rune(strings.Join(words, " "))
+	parts := strings.FieldsFunc(s, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) })
+	runes := []rune(strings.Join(parts, " "))
 	if len(runes) > maxValue {
 		return string(runes[:maxValue]) + "…"
 	}

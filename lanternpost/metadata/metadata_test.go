@@ -185,7 +185,7 @@ func FuzzInspect(f *testing.F) {
 		}
 		for _, finding := range i.Findings {
 			if strings.ContainsFunc(finding.Value+finding.In, unicode.IsControl) {
-				t.Errorf("%q is not printable", finding)
+				t.Errorf("%q is not printable", finding.Value+finding.In)
 			}
 		}
 	})

@@ -134,7 +134,7 @@ func (i *inspector) pdfStream(h hit) {
 		i.inflate(content, func(objects []byte) { i.pdfObjects(dictionary, objects) })
 	case !holds(dictionary, "/Filter"): // so the search sees it as it is
 	case holds(dictionary, "/EmbeddedFile"), holds(dictionary, "/Params"):
-		i.inflate(content, func(file []byte) { i.packedFile("an attached file", file) })
+		i.inflate(content, func(file []byte) { i.packedFile(attachment, file) })
 	case holds(dictionary, "/XML"), holds(dictionary, "/Metadata") && !holds(dictionary, "/Subtype"):
 		i.inflate(content, func(xmp []byte) { i.search(section(xmp), commonMarks) })
 	}

@@ -141,7 +141,7 @@ func (i *inspector) videoPosition(h hit) {
 	if m := i.match(iso6709, h.after); m != nil {
 		latitude, _ := strconv.ParseFloat(string(m[1]), 64) // the pattern admits only numbers
 		longitude, _ := strconv.ParseFloat(string(m[2]), 64)
-		i.found(place, coordinates(latitude, longitude))
+		i.foundPhrase(place, coordinates(latitude, longitude))
 	}
 }
 

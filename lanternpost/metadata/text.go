@@ -4,12 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"strings"
 	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"example.org/wick/lanternpost/words"
 )
 
 // otherFile reads a file of no known kind to its end, to learn whether it is plain text.
@@ -26,7 +27,7 @@ func (i *inspector) otherFile(r *io.SectionReader) {
 		i.search(r, commonMarks)
 	}
 	if text.invisible > 0 && !text.binary {
-		i.found(invisible, fmt.Sprintf("%d, which can mark whose copy this is", text.invisible))
+		i.foundPhrase(invisible, words.New("{n}, which can mark whose copy this is", text.invisible))
 	}
 }
 

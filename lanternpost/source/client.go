@@ -1,5 +1,5 @@
 // Package source is the program that a source runs, apart from its two faces:
-// package page for a browser, and package terminal.
+// package screens for a browser, and package terminal.
 //
 // A [Client] owns one folder. It takes the source from a codename to an open
 // conversation, and says in plain words how that is doing. It promises that
@@ -13,23 +13,24 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/words"
 )
 
 // Test for these with [errors.Is].
 var (
-	ErrCodename = errors.New("this is not the codename of the conversation on this computer: check the words and their order")
-	ErrLocked   = errors.New("the conversation is locked: open it with your codename")
-	ErrOccupied = errors.New("this computer already holds a conversation: open it with its codename, or erase it first")
+	ErrCodename error = words.New("This is not the codename of the conversation that is kept here. Check the words and their order.")
+	ErrLocked   error = words.New("The conversation is locked. Open it with your codename.")
+	ErrOccupied error = words.New("A conversation is already kept here. Open it with its codename, or erase it first.")
 )
 
 // A Client is safe for concurrent use. Its methods that take a context may
@@ -44,6 +45,8 @@ type Client struct {
 	draw    uint64 // see [wick.Config.GatewayDraw]
 	// browsing chooses the gateways for [Client.Masthead], so that asking again shows no more of them this computer's address.
 	browsing [32]byte
+
+	language atomic.Pointer[words.Language]
 
 	turn  sync.Mutex     // held while the conversation is being opened, replaced or erased
 	begun lanternpost.ID // of the last conversation that Enter may have begun; under turn
@@ -266,10 +269,17 @@ func (c *Client) Erase() error {
 	defer c.turn.Unlock()
 	c.replace(nil)
 	if err := errors.Join(sweep(c.dir, ""), eraseSettings(c.dir)); err != nil {
-		return fmt.Errorf("not everything could be erased: delete the folder %s yourself (%w)", c.dir, err)
+		return errors.Join(notErased(c.dir), err)
 	}
 	os.Remove(c.dir) // unless it holds something that is not ours
 	return nil
+}
+
+func notErased(dir string) error {
+	if inBrowser {
+		return words.New("Not everything could be erased. Clear this site's data in your browser's settings.")
+	}
+	return words.New("Not everything could be erased. Delete the folder {folder} yourself.", dir)
 }
 
 const folderPrefix = "conversation-"

@@ -3,7 +3,6 @@ package source
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/metadata"
+	"example.org/wick/lanternpost/words"
 )
 
 // A Document is a file that has been chosen and inspected, and not yet sent.
@@ -43,15 +43,15 @@ func OpenDocument(path string) (*Document, error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("cannot find %s: check its name", path)
+		return nil, words.New("Cannot find {file}. Check its name.", path)
 	case !info.Mode().IsRegular():
-		return nil, fmt.Errorf("%s is not a file: to send a folder, make a ZIP archive of it", path)
+		return nil, words.New("{file} is not a file. To send a folder, make a ZIP archive of it.", path)
 	case info.Size() > lanternpost.MaxDocument:
 		return nil, lanternpost.ErrTooLarge
 	}
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read %s: check its permissions", path)
+		return nil, words.New("Cannot read {file}. Check its permissions.", path)
 	}
 	return NewDocument(filepath.Base(path), info.Size(), f)
 }
@@ -84,21 +84,21 @@ func (d *Document) reader() io.Reader { return io.NewSectionReader(d.content, 0,
 func (d *Document) Close() error { return d.content.Close() }
 
 // Warning says what the inspection means for the source.
-func (d *Document) Warning() string {
+func (d *Document) Warning() *words.Phrase {
 	switch {
 	case len(d.Findings) > 0:
-		return "This file carries hidden details that could point to you or to someone else."
+		return words.New("This file carries hidden details that could point to you or to someone else.")
 	case d.Checked:
-		return "This is plain text, and no invisible characters were found in it. Read it through: every line of it goes."
+		return words.New("This is plain text, and no invisible characters were found in it. Read it through: every line of it goes.")
 	}
-	return "A search found no names or places, but it cannot see everything in a file like this. Assume that it has some."
+	return words.New("A search found no names or places, but it cannot see everything in a file like this. Assume that it has some.")
 }
 
 // Caution holds for every document.
-const Caution = "Lanternpost sends a file exactly as it is, and removes nothing. It cannot tell what the words or pictures give away, or find a hidden watermark. If few people have seen this document, having it may be enough to identify you."
+var Caution = words.New("Lanternpost sends a file exactly as it is, and removes nothing. It cannot tell what the words or pictures give away, or find a hidden watermark. If few people have seen this document, having it may be enough to identify you.")
 
 // KeepOriginal holds for every document too: a failed session takes its copy with it.
-const KeepOriginal = "Keep the original until you have the receipt, in case it has to be sent again."
+var KeepOriginal = words.New("Keep the original until you have the receipt, in case it has to be sent again.")
 
 // A staged file is written once from start to end, and read anywhere.
 type staged struct {

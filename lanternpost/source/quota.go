@@ -6,19 +6,15 @@ import (
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/words"
 )
 
-const (
-	// heldAfter is many times what a message takes, so one that is still on its way is being held back.
-	heldAfter = time.Minute
-
-	messageHeld  = "Waiting: the newsroom takes only so much until an editor has answered. Stay connected or come back, and it will go by itself"
-	documentSlow = " · slowed until an editor has answered"
-)
+// heldAfter is many times what a message takes, so one that is still on its way is being held back.
+const heldAfter = time.Minute
 
 // explainQuotas says why items wait, if it may be for the quotas of a source that no editor has
 // answered. items are those of history, in its order.
-func explainQuotas(items []Item, history []lanternpost.Entry, now time.Time) {
+func explainQuotas(l *words.Language, items []Item, history []lanternpost.Entry, now time.Time) {
 	if slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return e.Kind == lanternpost.FromEditor }) {
 		return
 	}
@@ -32,9 +28,9 @@ func explainQuotas(items []Item, history []lanternpost.Entry, now time.Time) {
 		switch item := &items[i]; {
 		case item.Tone != Waiting:
 		case e.Document != nil && documents > format.StrangerDocuments:
-			item.Progress += documentSlow
+			item.Progress += " · " + l.Say("slowed until an editor has answered")
 		case e.Document == nil && now.Sub(e.Time) > heldAfter:
-			item.State = messageHeld
+			item.State = l.Say("Waiting: the newsroom takes only so much until an editor has answered. Stay connected or come back, and it will go by itself")
 		}
 	}
 }

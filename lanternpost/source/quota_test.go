@@ -7,6 +7,7 @@ import (
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/words"
 )
 
 func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
@@ -16,13 +17,13 @@ func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
 		{Time: now},
 		{Kind: lanternpost.Upload, Document: &lanternpost.Document{Saved: format.StrangerDocuments + 1}},
 	}
-	told := func() (words [3]bool) {
+	told := func() (said [3]bool) {
 		items := []Item{{Tone: Waiting}, {Tone: Waiting}, {Tone: Waiting}, {}}
-		explainQuotas(items, history, now)
-		for i := range words {
-			words[i] = strings.Contains(items[i].State+items[i].Progress, "until an editor has answered")
+		explainQuotas(words.English, items, history, now)
+		for i := range said {
+			said[i] = strings.Contains(items[i].State+items[i].Progress, "until an editor has answered")
 		}
-		return words
+		return said
 	}
 	if got := told(); got != [3]bool{true, false, true} {
 		t.Errorf("a stranger is told: %v", got)

@@ -27,7 +27,7 @@ func (c *Client) Reconnect(ctx context.Context) error {
 	switch session := o.conversation.Session(); {
 	case errors.Is(session.Err(), wick.ErrNotSaved):
 		return c.resume(ctx, *o) // the session is sound, if the disk now is
-	case !connection(session.Status(), session.Err()).Over:
+	case !over(session.Status(), session.Err()):
 		return nil // it could still accept a message, which would go with its folder
 	}
 	history, err := o.conversation.History(ctx)

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,7 +68,7 @@ func loadSettings(dir string, codename lanternpost.Codename) (s settings, key se
 		return s, key, err
 	}
 	if len(sealed) < len(key.salt) {
-		return s, key, fmt.Errorf("the folder %s is damaged: erase it, and bring the conversation back with your codename", dir)
+		return s, key, errDamaged
 	}
 	key = deriveSettingsKey(codename, [16]byte(sealed))
 	text, err := key.aead.Open(nil, nil, sealed[len(key.salt):], nil)

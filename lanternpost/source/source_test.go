@@ -115,7 +115,7 @@ func TestProgressLeavesOutTheFirstRoundTrip(t *testing.T) {
 
 func TestASearchThatFindsNothingDoesNotReassure(t *testing.T) {
 	d, err := New(t.TempDir(), nil).Stage("a.pdf", strings.NewReader("%PDF-1.4 /MadeUpField(Ada)"))
-	if err != nil || d.Checked || !strings.Contains(d.Warning(), "Assume that it has some") {
+	if err != nil || d.Checked || !strings.Contains(d.Warning().Error(), "Assume that it has some") {
 		t.Fatal(d, err)
 	}
 	d.Close()

@@ -4,39 +4,77 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/lanternpost/words"
 )
 
-// troubles puts each value of [wick.Status.Trouble] into a source's words.
-var troubles = map[error]struct{ title, advice string }{
-	wick.ErrProxy: {"The proxy cannot be used",
-		"Nothing is sent any other way. Check that the proxy is running, and that its address is right: Tor's port is 9050, and Tor Browser's is 9150."},
-	wick.ErrProxyBlocked: {"The proxy is not getting through",
-		"Nothing is sent any other way. Check that the proxy is connected: Tor can take a minute. If it is, get the newsroom's latest network file."},
-	wick.ErrUnreachable: {"The network does not answer",
-		"Check this computer's internet connection. If other sites work, this one may be blocked: try from somewhere else, or through Tor with --proxy."},
-	wick.ErrPortRefused: {"Connections to the network are refused",
-		"A firewall may be blocking its port: try from somewhere else, or through Tor with --proxy. If it is the same there, get the newsroom's latest network file."},
-	wick.ErrNetworkFile: {"The network file does not match the network",
-		"It may be out of date: get the latest from the newsroom, and start Lanternpost again. If you have the latest, something here is answering in the network's place: try from somewhere else."},
-	wick.ErrClock: {"This computer's clock is wrong",
-		"It is too far from the network's. Set the date, the time and the time zone."},
-	wick.ErrNetworkDown: {"The network is not working just now",
-		"This computer has reached it, so there is nothing to put right here. Wait, or try later."},
-	wick.ErrUnknownService: {"This network has no newsroom at that address",
-		"Check the address, and that the network file came from the same newsroom."},
-	wick.ErrServiceDown: {"The newsroom's computers are not running",
-		"The network knows its address, so there is nothing to put right here. Wait, or try later."},
-	wick.ErrBusy: {"The newsroom's line is busy",
-		"It lets newcomers in only after their computer has done some work, which this one is doing. Leave it running, or try later."},
+var (
+	nothingElse = words.New("Nothing is sent any other way. Check that the proxy is running and connected.")
+	tryTor      = words.New("To go through Tor, start Lanternpost with --proxy. If it is the same everywhere, get the latest network file.")
+	justWait    = words.New("There is nothing to put right here. Wait, or try later.")
+)
+
+// troubles puts each value of [wick.Status.Trouble] into a source's words. The details
+// are about the program's flags and files, so the page leaves them out.
+var troubles = map[error]struct{ title, advice, details *words.Phrase }{
+	wick.ErrProxy: {
+		title:   words.New("The proxy cannot be used"),
+		advice:  nothingElse,
+		details: words.New("Check the proxy's address: Tor's port is 9050, and Tor Browser's is 9150."),
+	},
+	wick.ErrProxyBlocked: {
+		title:   words.New("The proxy is not getting through"),
+		advice:  nothingElse,
+		details: words.New("Tor can take a minute to connect. If it has, get the latest network file."),
+	},
+	wick.ErrUnreachable: {
+		title:   words.New("The network does not answer"),
+		advice:  words.New("Check your internet connection. If other sites work, this one may be blocked: try from somewhere else."),
+		details: tryTor,
+	},
+	wick.ErrPortRefused: {
+		title:   words.New("Connections to the network are refused"),
+		advice:  words.New("A firewall may be blocking them: try from somewhere else."),
+		details: tryTor,
+	},
+	wick.ErrNetworkFile: {
+		title:   words.New("The network file does not match the network"),
+		advice:  words.New("Your copy of Lanternpost may be out of date: get the latest. If you have it, something here is answering in the network's place: try from somewhere else."),
+		details: words.New("Replace network.toml with the latest, and start Lanternpost again."),
+	},
+	wick.ErrClock: {
+		title:  words.New("This computer's clock is wrong"),
+		advice: words.New("It is too far from the network's. Set the date, the time and the time zone."),
+	},
+	wick.ErrNetworkDown: {
+		title:  words.New("The network is not working just now"),
+		advice: justWait,
+	},
+	wick.ErrUnknownService: {
+		title:   words.New("This network has no newsroom at that address"),
+		advice:  words.New("Take the link again from the newsroom's own website or paper."),
+		details: words.New("The program takes only the address from a link. Its network.toml must be that of the newsroom's network."),
+	},
+	wick.ErrServiceDown: {
+		title:  words.New("The newsroom's computers are not running"),
+		advice: justWait,
+	},
+	wick.ErrBusy: {
+		title:  words.New("The newsroom's line is busy"),
+		advice: words.New("It lets newcomers in only after their computer has done some work, which this one is doing. Leave it running, or try later."),
+	},
 }
 
 // troubled describes a value of [wick.Status.Trouble].
-func troubled(trouble error) Connection {
-	words, known := troubles[trouble]
+func troubled(l *words.Language, trouble error) Connection {
+	said, known := troubles[trouble]
 	if !known {
-		return Connection{Tone: Waiting, Title: "Not connected", Advice: Explain(trouble)}
+		return Connection{Tone: Waiting, Title: l.Say("Not connected"), Advice: l.Say("Lanternpost keeps trying."), Details: trouble.Error()}
 	}
-	return Connection{Tone: Waiting, Title: words.title, Advice: words.advice}
+	c := Connection{Tone: Waiting, Title: said.title.In(l), Advice: said.advice.In(l)}
+	if !inBrowser {
+		c.Details = said.details.In(l)
+	}
+	return c
 }
 
 // slowAfter is how long connecting can take before loss no longer explains it.
@@ -47,12 +85,13 @@ const slowAfter = 45 * time.Second
 func (c *Client) Obstacle(waited time.Duration) Connection {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	l := c.Language()
 	switch {
 	case c.trouble != nil:
-		return troubled(c.trouble)
+		return troubled(l, c.trouble)
 	case waited > slowAfter:
-		return Connection{Tone: Waiting, Title: "The newsroom has not answered yet",
-			Advice: "No fault was found at this end. The newsroom or the network may be overloaded. Wait, or try later."}
+		return Connection{Tone: Waiting, Title: l.Say("The newsroom has not answered yet"),
+			Advice: l.Say("No fault was found at this end. The newsroom or the network may be overloaded. Wait, or try later.")}
 	}
 	return Connection{}
 }

@@ -1,36 +1,17 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/look"
+	"example.org/wick/lanternpost/words"
 )
-
-// What constant pacing gives, and what it costs: four packets of 4 kB a second up,
-// and as many down from each gateway.
-const (
-	ConstantGives = "Someone who watches your internet connection can see that Lanternpost is running, and normally also when you write or send a document. Constant pacing hides when you write or send, by keeping one rate all the time. They still see when you start and stop Lanternpost."
-	ConstantCosts = "It uses about 175 MB of data an hour, even when you do nothing. Documents are slow: about 35 minutes for every 10 MB."
-)
-
-// What the source is promised, and what not. Both follow docs/threat-model.md, and must claim no more.
-const (
-	Promise = "Your words and documents travel encrypted, mixed in with other people's. The editors can answer you, and Lanternpost does not tell them where you are."
-	Watched = "Whoever runs your network can see that you use Lanternpost, and when, though not what you say. Assume that they can tell which newsroom it is for."
-	Limits  = "Someone who has the newsroom's records, and also watches your connection or runs part of the mix network, may be able to find you. Lanternpost has had no outside audit."
-)
-
-// Erased is what to tell the source after [Client.Erase].
-const Erased = "The conversation is erased from this computer. Your codename can still bring it back. The program, its network file, your browser's and shell's history, and any backups are still there."
 
 // A Tone says how a state should be shown. The words always say it too.
 type Tone string
@@ -44,6 +25,7 @@ const (
 
 // A View is the conversation at one instant, in words.
 type View struct {
+	Address    wick.Address // the newsroom's
 	Connection Connection
 	Constant   bool
 	Items      []Item
@@ -59,7 +41,8 @@ type View struct {
 type Connection struct {
 	Tone          Tone
 	Title, Advice string
-	Over          bool // nothing more will be sent before [Client.Reconnect]
+	Details       string // for whoever helps the source
+	Over          bool   // nothing more will be sent before [Client.Reconnect]
 }
 
 // An Item is a message or a document.
@@ -86,6 +69,14 @@ type Item struct {
 	Unsent bool   // it was left behind by an earlier session: see [Client.Resend]
 }
 
+// Fingerprint says what the Receipt is.
+func (item Item) Fingerprint() *words.Phrase {
+	if item.Sealed {
+		return words.New("Receipt: the newsroom's copy has this SHA-256 fingerprint, the same as the sealed copy that left here. Your own file's is different.")
+	}
+	return words.New("Receipt: the newsroom's copy has this SHA-256 fingerprint, the same as yours.")
+}
+
 // UnderWay counts what the newsroom has yet to save.
 func (v *View) UnderWay() (n int) {
 	for _, item := range v.Items {
@@ -103,9 +94,9 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 		return nil, ErrLocked
 	}
 	session := o.conversation.Session()
-	v := &View{Changed: session.Changed(), Constant: o.settings.Constant}
+	v := &View{Address: o.settings.Address, Changed: session.Changed(), Constant: o.settings.Constant}
 	history, err := o.conversation.History(ctx)
-	v.Connection = connection(session.Status(), session.Err())
+	v.Connection = connection(c.Language(), session.Status(), session.Err())
 	if err != nil && !v.Connection.Over {
 		return nil, err
 	}
@@ -113,7 +104,7 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 		v.Items = append(v.Items, c.item(e, time.Now()))
 	}
 	if v.Connection.Tone == Good {
-		explainQuotas(v.Items, history, time.Now())
+		explainQuotas(c.Language(), v.Items, history, time.Now())
 	}
 	v.Items = append(c.earlierItems(o.settings.Earlier), v.Items...)
 	// An error here is one that History has met too, or one that Upload will tell of.
@@ -126,7 +117,7 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 		e.Delivery = wick.DeliveryFailed
 		item := c.item(e, time.Now())
 		item.Key, item.Unsent = unsentKey(e), true
-		item.State = "Not delivered"
+		item.State = c.Language().Say("Not delivered")
 		v.Items = append(v.Items, item)
 	}
 	return v, nil
@@ -150,75 +141,91 @@ func (c *Client) lostItem(e lanternpost.Entry) Item {
 	item.Unsent = item.Mine
 	item.Receipt = ""
 	item.Tone = Bad
-	item.State = "The newsroom no longer has this"
+	item.State = c.Language().Say("The newsroom no longer has this")
 	return item
 }
 
-func connection(status wick.Status, err error) Connection {
-	const kept = "What you write is kept here, and will go by itself."
+// over reports whether nothing more will be sent in a session.
+func over(status wick.Status, err error) bool { return err != nil || status.State == wick.Ending }
+
+func connection(l *words.Language, status wick.Status, err error) Connection {
+	waiting := func(title, advice string) Connection {
+		kept := l.Say("What you write is kept here, and will go by itself.")
+		return Connection{Tone: Waiting, Title: title, Advice: advice + " " + kept}
+	}
 	switch {
 	case errors.Is(err, wick.ErrNotSaved):
-		return Connection{Bad, "Cannot save to this computer", "Its disk may be full, or another copy of Lanternpost may be running. Put that right, then reconnect.", true}
-	case err != nil || status.State == wick.Ending:
-		return Connection{Bad, "This session has ended", "Your codename may have been used on another computer, or the newsroom may have closed the conversation, or needed its place while it was full. Reconnect to carry on here. If you did not use your codename elsewhere, someone else may have it.", true}
+		return Connection{Tone: Bad, Over: true, Title: l.Say("Cannot save to this computer"),
+			Advice: l.Say("Its disk may be full, or another copy of Lanternpost may be running. Put that right, then reconnect.")}
+	case over(status, err):
+		return Connection{Tone: Bad, Over: true, Title: l.Say("This session has ended"),
+			Advice: l.Say("Your codename may have been used on another computer, or the newsroom may have closed the conversation, or needed its place while it was full. Reconnect to carry on here. If you did not use your codename elsewhere, someone else may have it.")}
 	case status.Trouble != nil:
-		c := troubled(status.Trouble)
-		c.Advice += " " + kept
+		trouble := troubled(l, status.Trouble)
+		c := waiting(trouble.Title, trouble.Advice)
+		c.Details = trouble.Details
 		return c
 	case status.Gateways == 0:
-		return Connection{Waiting, "Looking for the network", "If this lasts, check your internet connection. " + kept, false}
+		return waiting(l.Say("Looking for the network"), l.Say("If this lasts, check your internet connection."))
 	case status.Away:
-		return Connection{Waiting, "The newsroom is not answering", "Lanternpost keeps trying. " + kept, false}
+		return waiting(l.Say("The newsroom is not answering"), l.Say("Lanternpost keeps trying."))
 	case status.Heard.IsZero():
-		return Connection{Waiting, "Reaching the newsroom", "This takes a few seconds. " + kept, false}
+		return waiting(l.Say("Reaching the newsroom"), l.Say("This takes a few seconds."))
 	case status.Stale:
-		return Connection{Waiting, "Connected, with an old map of the network", "Messages may be slow, and someone could be keeping the new map from you. If what you have to send can wait, let it.", false}
+		return Connection{Tone: Waiting, Title: l.Say("Connected, with an old map of the network"),
+			Advice: l.Say("Messages may be slow, and someone could be keeping the new map from you. If what you have to send can wait, let it.")}
 	}
-	return Connection{Tone: Good, Title: "Connected to the newsroom"}
+	return Connection{Tone: Good, Title: l.Say("Connected to the newsroom")}
 }
 
 func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
+	l := c.Language()
 	item := Item{Key: fmt.Sprint(entryPrefix, e.Position), Mine: e.Kind != lanternpost.FromEditor, Time: e.Time, Text: strings.ToValidUTF8(string(e.Text), "\uFFFD")}
 	switch {
 	case !item.Mine:
 	case e.Delivery == wick.DeliverySaved:
-		item.Tone, item.State = Good, "Saved by the newsroom"
+		item.Tone, item.State = Good, l.Say("Saved by the newsroom")
 	case e.Delivery == wick.DeliveryFailed:
-		item.Tone, item.State = Bad, "May not have arrived"
+		item.Tone, item.State = Bad, l.Say("May not have arrived")
 	case e.Delivery == wick.DeliveryAway:
-		item.Tone, item.State = Waiting, "Waiting for the connection"
+		item.Tone, item.State = Waiting, l.Say("Waiting for the connection")
 	default:
-		item.Tone, item.State = Waiting, "On its way"
+		item.Tone, item.State = Waiting, l.Say("On its way")
 	}
 	d := e.Document
 	if d == nil {
 		return item
 	}
-	item.Name, item.Size = d.Name, look.Size(d.Size)
+	item.Name = cmp.Or(d.Name, l.Say("A document")) // a deleted one comes back with no name or size
+	if d.Name != "" {
+		item.Size = l.Size(d.Size)
+	}
 	item.Sealed = d.Sealed
 	item.Cancellable = item.Tone == Waiting
 	item.Cancelled = d.Cancelled
 	item.MayHaveArrived = d.MayHaveArrived
 	item.Deleted = d.Deleted
 	switch {
+	case d.Cancelled && d.MayHaveArrived:
+		item.State = l.Say("Cancelled, but all of it had already left: the newsroom may have it")
 	case d.Cancelled:
-		item.State = "Cancelled"
+		item.State = l.Say("Cancelled")
 	case d.Deleted:
-		item.State = "No longer on the newsroom's servers"
+		item.State = l.Say("No longer on the newsroom's servers")
 	case d.Verdict == lanternpost.Verified:
-		item.State, item.Receipt = "Received in full by the newsroom", d.Hash.String()
+		item.State, item.Receipt = l.Say("Received in full by the newsroom"), d.Hash.String()
 	case d.Verdict == lanternpost.Declined:
-		item.State = "Not taken: the newsroom takes no more documents in this conversation"
+		item.State = l.Say("Not taken: the newsroom takes no more documents in this conversation")
 	case item.Tone == Bad:
-		item.State = "Did not arrive whole: send it again"
+		item.State = l.Say("Did not arrive whole: send it again")
 	case d.Saved >= d.Size:
-		item.Percent, item.Progress = 100, "All sent; waiting for the receipt"
+		item.Percent, item.Progress = 100, l.Say("All sent; waiting for the receipt")
 	default:
 		item.Percent = int(100 * d.Saved / d.Size)
-		item.Progress = look.Size(d.Saved) + " of " + item.Size
+		item.Progress = l.Say("{saved} of {size}", l.Size(d.Saved), item.Size)
 		if speed := c.speed(e.Position, d.Saved, now); speed >= 1 {
 			left := time.Duration(min(float64(d.Size-d.Saved)/speed+1, 1e9)) * time.Second
-			item.Progress += fmt.Sprintf(" · %s a second · about %s left", look.Size(int64(speed)), look.Span(left))
+			item.Progress += " · " + l.Say("{speed} a second · about {time} left", l.Size(int64(speed)), l.Span(left))
 		}
 	}
 	return item
@@ -252,39 +259,4 @@ func (c *Client) speed(position int, saved int64, now time.Time) float64 {
 		return float64(saved-s[0].saved) / elapsed.Seconds()
 	}
 	return 0
-}
-
-// Explain turns an error into sentences for a source.
-func Explain(err error) string {
-	if disk, ok := errors.AsType[*fs.PathError](err); ok {
-		return fmt.Sprintf("Lanternpost cannot use %s (%v). Check that the disk has room and can be written to, then try again.", disk.Path, disk.Err)
-	}
-	switch {
-	case errors.Is(err, wick.ErrRefused):
-		return "The newsroom is full just now, and has kept nothing of yours. Try again in a while."
-	case errors.Is(err, wick.ErrFailed), errors.Is(err, wick.ErrEnded):
-		return "This session has ended. Reconnect, then try again."
-	}
-	// The others already say what is wrong, a colon, and what to do.
-	sentences := strings.Split(err.Error(), ": ")
-	for i, s := range sentences {
-		first, size := utf8.DecodeRuneInString(s)
-		sentences[i] = string(unicode.ToUpper(first)) + s[size:] + "."
-	}
-	return strings.Join(sentences, " ")
-}
-
-// CheckNoted returns an error unless the source has typed the codename.
-func CheckNoted(codename lanternpost.Codename, typed string) error {
-	got, err := lanternpost.ParseCodename(typed)
-	if err != nil {
-		return err
-	}
-	want := strings.Fields(string(codename))
-	for i, word := range strings.Fields(string(got)) {
-		if word != want[i] {
-			return fmt.Errorf("word %d is not the one in your codename: check your note against the codename", i+1)
-		}
-	}
-	return nil
 }

@@ -3,7 +3,7 @@
 // shows the proof that came with the page. The tab never sends the proof anywhere.
 "use strict";
 
-const proof = document.currentScript.dataset.proof;
+const { proof, stopped: stoppedWords } = document.currentScript.dataset;
 const proofHeader = "Lanternpost-Proof";
 let hasStopped = false;
 
@@ -14,8 +14,7 @@ function stopped() {
   const notice = document.createElement("p");
   notice.className = "connection bad";
   notice.setAttribute("role", "alert");
-  notice.textContent = "Lanternpost has stopped. What you sent will carry on when you start it again. " +
-    "Copy anything that you have typed, and close this tab. Do not reload it: another program may answer.";
+  notice.textContent = stoppedWords;
   document.getElementById("live")?.replaceChildren();
   (document.getElementById("live") ?? document.querySelector("main")).prepend(notice);
   for (const button of document.querySelectorAll("button")) button.disabled = true;
@@ -51,7 +50,8 @@ async function fetchOurs(address) {
     try {
       const answer = await fetch(address);
       if (answer.headers.get(proofHeader) !== proof) break;
-      return await answer.text();
+      const text = await answer.text();
+      return hasStopped ? null : text;
     } catch {
       // A laptop that wakes up drops a request or two.
       await new Promise((resolve) => setTimeout(resolve, 1000));
@@ -61,8 +61,12 @@ async function fetchOurs(address) {
   return null;
 }
 
-// A page that waits for news, as the one for connecting does, names where to wait.
 document.addEventListener("DOMContentLoaded", async () => {
+  followThread((version) => fetchOurs("thread?after=" + version)); // in live.js
+
+  // A screen that waits for news, as the one for connecting does, says what it is showing.
   const waiting = document.querySelector("[data-wait]");
-  if (waiting && (await fetchOurs(waiting.dataset.wait)) !== null) location.replace("./");
+  if (!waiting) return;
+  const news = await fetchOurs("wait?script&shown=" + encodeURIComponent(waiting.dataset.wait));
+  if (news !== null) location.replace("./");
 });

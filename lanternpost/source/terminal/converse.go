@@ -4,21 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 	"time"
 
-	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
 )
-
-const help = `Type a message and press Enter to send it. Or:
-  /send FILE    check a document, and send it
-  /pacing       turn constant pacing on or off
-  /reconnect    carry on after the session has ended
-  /erase        erase the conversation from this computer, at once
-  /quit         lock it and leave; anything under way goes on next time`
 
 // shown is what the screen already says.
 type shown struct {
@@ -28,7 +20,8 @@ type shown struct {
 }
 
 func (t *terminal) converse(ctx context.Context) error {
-	t.say("%s\n", help)
+	t.help()
+	t.say("")
 	s := &shown{states: map[string]string{}, typed: map[string]bool{}}
 	for ended := false; ; {
 		view, err := t.client.View(ctx)
@@ -42,7 +35,7 @@ func (t *terminal) converse(ctx context.Context) error {
 		case !ended:
 			next = t.next()
 		case view.Connection.Over:
-			return errors.New("the session has ended: run this again, and give /reconnect")
+			return words.New("The session has ended. Run this again, and give /reconnect.")
 		case view.UnderWay() == 0:
 			return nil
 		}
@@ -69,20 +62,20 @@ func (t *terminal) update(s *shown, view *source.View) {
 	for _, item := range view.Items {
 		state, seen := s.states[item.Key]
 		s.states[item.Key] = item.State
-		when := item.Time.Local().Format("2 Jan, 15:04")
+		when := t.Moment(item.Time)
 		switch {
 		case seen || item.Name != "":
 		case !item.Mine:
-			t.write(t.wrap("", "The newsroom, "+when+":") + t.wrap("  │ ", item.Text))
+			t.write(t.wrap("", t.Say("The newsroom")+", "+when+":") + t.wrap("  │ ", item.Text))
 		case s.typed[item.Text]:
 			delete(s.typed, item.Text)
 		default:
-			t.write(t.wrap("", "You, "+when+":") + t.wrap("  │ ", item.Text))
+			t.write(t.wrap("", t.Say("You")+", "+when+":") + t.wrap("  │ ", item.Text))
 		}
 		if item.Mine && state != item.State {
-			t.write(t.wrap("  ", fmt.Sprintf("%s: %s", item.State, cmp.Or(item.Name, excerpt(item.Text)))))
+			t.write(t.wrap("  ", item.State+": "+cmp.Or(item.Name, excerpt(item.Text))))
 			if item.Receipt != "" {
-				t.write(t.wrap("  ", "Receipt, SHA-256: "+item.Receipt))
+				t.write(t.wrap("  ", t.Say("Receipt, SHA-256: {hash}", item.Receipt)))
 			}
 		}
 		if item.Progress != "" && prompt == "> " {
@@ -92,11 +85,18 @@ func (t *terminal) update(s *shown, view *source.View) {
 	if c := view.Connection; c != s.connection {
 		s.connection = c
 		if c.Over {
-			c.Advice += " Type /reconnect."
+			c.Advice += " " + t.Say("Type /reconnect.")
 		}
-		t.say("%s", strings.TrimSpace(c.Title+". "+c.Advice))
+		t.describe(c)
 	}
 	t.setPrompt(prompt)
+}
+
+func (t *terminal) describe(c source.Connection) {
+	t.say(strings.TrimSpace(c.Title + ". " + c.Advice))
+	if c.Details != "" {
+		t.say(t.Say("Details: {details}", c.Details))
+	}
 }
 
 func excerpt(text string) string {
@@ -119,73 +119,4 @@ func (t *terminal) hear(ctx context.Context, s *shown, view *source.View, l line
 	}
 	t.complain(err)
 	return nil
-}
-
-func (t *terminal) obey(ctx context.Context, s *shown, view *source.View, typed string) error {
-	switch command, rest, _ := strings.Cut(typed, " "); command {
-	case "":
-		return nil
-	case "/help":
-		t.say("%s", help)
-		return nil
-	case "/send":
-		return t.sendDocument(ctx, strings.Trim(rest, ` "'`))
-	case "/pacing":
-		t.say("%s %s", source.ConstantGives, source.ConstantCosts)
-		now := map[bool]string{true: "on", false: "off"}
-		yes, err := t.confirm(ctx, fmt.Sprintf("It is %s. Turn it %s?", now[view.Constant], now[!view.Constant]))
-		if !yes {
-			return err
-		}
-		return t.client.SetConstant(ctx, !view.Constant)
-	case "/reconnect":
-		if !view.Connection.Over {
-			return errors.New("the session has not ended: there is no need to reconnect")
-		}
-		clear(s.states) // the history comes back in the newsroom's order
-		return t.patiently(ctx, t.client.Reconnect)
-	case "/erase":
-		if err := t.client.Erase(); err != nil {
-			return err
-		}
-		t.clear()
-		t.say("%s", source.Erased)
-		return errQuit
-	case "/quit":
-		return errQuit
-	}
-	// A mistyped /send would otherwise give the newsroom a path, and so a user's name.
-	if strings.HasPrefix(typed, "/") {
-		return errors.New("that is not a command, and was not sent: type /help to see them")
-	}
-	s.typed[typed] = t.console != nil
-	return t.client.Send(ctx, "", typed)
-}
-
-func (t *terminal) sendDocument(ctx context.Context, path string) error {
-	if path == "" {
-		return errors.New("there is no file in that: type /send, a space, and the file's name")
-	}
-	d, err := source.OpenDocument(path)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	t.say("\n%s, %s\n%s", d.Name, look.Size(d.Size), d.Warning())
-	for _, f := range d.Findings {
-		if f.In != "" {
-			f.Value += " (in " + f.In + ")"
-		}
-		t.write(t.wrap("  ", f.What+": "+f.Value))
-	}
-	if len(d.Unseen) > 0 {
-		t.say("What the search could not see:")
-		t.write(t.wrap("  ", strings.Join(d.Unseen, "\n")))
-	}
-	t.say("%s %s\n", source.Caution, source.KeepOriginal)
-	if yes, err := t.confirm(ctx, "Send it as it is, under that name?"); !yes {
-		t.say("The document was not sent.")
-		return err
-	}
-	return t.client.Upload(ctx, d, d.Name)
 }

@@ -10,6 +10,8 @@ import (
 	"unicode"
 
 	"golang.org/x/term"
+
+	"example.org/wick/lanternpost/words"
 )
 
 // A screen is a terminal, where news appears above the line being typed, or
@@ -58,9 +60,10 @@ func (s *screen) write(text string) {
 }
 
 // say prints some paragraphs.
-func (s *screen) say(format string, args ...any) {
-	s.write(s.wrap("", fmt.Sprintf(format, args...)))
-}
+func (s *screen) say(text string) { s.write(s.wrap("", text)) }
+
+// noIsolates takes out the marks that a catalogue puts around an argument, which few terminals understand.
+var noIsolates = strings.NewReplacer(words.Isolate, "", words.EndIsolate, "")
 
 // wrap breaks text into lines that each start with margin. The newsroom writes
 // some of the text, so whatever a terminal would obey is made visible instead.
@@ -72,7 +75,7 @@ func (s *screen) wrap(margin, text string) string {
 			return unicode.ReplacementChar
 		}
 		return r
-	}, strings.ReplaceAll(text, "\r\n", "\n"))
+	}, strings.ReplaceAll(noIsolates.Replace(text), "\r\n", "\n"))
 
 	var b strings.Builder
 	room := max(s.width-len([]rune(margin)), 1)
@@ -109,7 +112,7 @@ func (s *screen) clear() {
 func (s *screen) setPrompt(prompt string) {
 	if s.console != nil && prompt != s.prompt {
 		s.prompt = prompt
-		s.console.SetPrompt(prompt)
+		s.console.SetPrompt(noIsolates.Replace(prompt))
 		s.write("") // redraws it
 	}
 }

@@ -10,22 +10,27 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/source/link"
+	"example.org/wick/lanternpost/words"
 )
 
 // Options are the answers that were given on the command line.
 type Options struct {
-	Address  string // asked for if it is empty
-	Constant bool   // pacing, from the first packet of a conversation that is new here
+	Address   string // or the link; asked for if it is empty
+	Constant  bool   // pacing, from the first packet of a conversation that is new here
+	NoHistory bool   // see [source.Entrance]
 }
 
 type terminal struct {
 	*screen
+	*words.Language
 	client *source.Client
 }
 
@@ -34,11 +39,14 @@ func Run(ctx context.Context, client *source.Client, in io.Reader, out io.Writer
 	s, restore := newScreen(in, out)
 	defer restore()
 	defer client.Lock()
-	t := &terminal{screen: s, client: client}
+	t := &terminal{screen: s, Language: client.Language(), client: client}
 
+	if t.Language != words.English {
+		t.tell(source.Unchecked)
+	}
 	var err error
 	if client.Stored() {
-		err = t.unlock(ctx)
+		err = t.unlock(ctx, options)
 	} else {
 		err = t.enter(ctx, options)
 	}
@@ -48,12 +56,21 @@ func Run(ctx context.Context, client *source.Client, in io.Reader, out io.Writer
 	if ctx.Err() != nil || errors.Is(err, errQuit) || errors.Is(err, io.EOF) && s.console != nil {
 		return nil
 	} else if errors.Is(err, io.EOF) {
-		return errors.New("the input ended before a question was answered: give one answer on each line")
+		return words.New("The input ended before a question was answered. Give one answer on each line.")
 	}
 	return err
 }
 
 var errQuit = errors.New("quit")
+
+// tell prints phrases as one paragraph.
+func (t *terminal) tell(phrases ...*words.Phrase) {
+	var sentences []string
+	for _, p := range phrases {
+		sentences = append(sentences, p.In(t.Language))
+	}
+	t.say(strings.Join(sentences, " "))
+}
 
 // insist asks until accept takes the answer.
 func (t *terminal) insist(ctx context.Context, prompt string, accept func(string) error) error {
@@ -70,59 +87,106 @@ func (t *terminal) insist(ctx context.Context, prompt string, accept func(string
 }
 
 func (t *terminal) complain(err error) {
-	t.say("%s", source.Explain(err))
+	t.say(source.ExplainIn(t.Language, err))
 	if t.console != nil {
-		t.say("(The up arrow brings back what you typed.)")
+		t.say(t.Say("(The up arrow brings back what you typed.)"))
 	}
 }
 
 // confirm takes anything but a yes for a no.
 func (t *terminal) confirm(ctx context.Context, question string) (bool, error) {
-	t.say("%s", question)
-	answer, err := t.ask(ctx, "yes or no: ")
-	return strings.EqualFold(answer, "yes") || strings.EqualFold(answer, "y"), err
+	t.say(question)
+	answer, err := t.ask(ctx, t.Say("yes or no:")+" ")
+	// Translators: every way to answer yes in your language, with commas between and no spaces.
+	yes := strings.Split(t.Say("yes,y")+",yes", ",")
+	return slices.Contains(yes, strings.ToLower(answer)), err
 }
 
-func (t *terminal) unlock(ctx context.Context) error {
-	defer t.clear()
-	t.say("The conversation on this computer is locked. Type its codename to open it.")
-	return t.insist(ctx, "Codename: ", func(typed string) error {
+func (t *terminal) codenamePrompt() string { return t.Say("Codename:") + " " }
+
+func (t *terminal) unlock(ctx context.Context, options Options) error {
+	t.say(t.Say("The conversation on this computer is locked. Type its codename to open it."))
+	err := t.insist(ctx, t.codenamePrompt(), func(typed string) error {
 		codename, err := lanternpost.ParseCodename(typed)
 		if err != nil {
 			return err
 		}
 		return t.client.Unlock(ctx, codename)
 	})
+	t.clear()
+	if err != nil {
+		return err
+	}
+	view, err := t.client.View(ctx)
+	if err != nil {
+		return err
+	}
+	if wanted, err := link.Read(options.Address); err == nil && wanted != view.Address {
+		return words.New("The conversation in this folder is with another newsroom. Leave the address out, or name another folder with --dir.")
+	}
+	t.introduce(view.Masthead)
+	return nil
 }
 
-func (t *terminal) enter(ctx context.Context, options Options) (err error) {
-	e := source.Entrance{Constant: options.Constant}
-	t.say("Write to a newsroom without saying who or where you are.\n")
-	t.say("%s %s\n", source.Watched, source.Limits)
-	if e.Address, err = wick.ParseAddress(options.Address); err != nil {
-		t.say("What is the newsroom's address? It starts with wick1.")
-		err = t.insist(ctx, "Address: ", func(typed string) (err error) {
-			e.Address, err = wick.ParseAddress(typed)
+// introduce prints the newsroom's own name and words, behind a margin that they cannot leave.
+func (t *terminal) introduce(m lanternpost.Masthead) {
+	greeting, _ := m.WordsIn(t.Tag)
+	if own := strings.TrimSpace(m.Name + "\n" + greeting); own != "" {
+		t.write(t.wrap("  │ ", own))
+	}
+	t.tell(source.Sealing(m))
+	t.say("")
+}
+
+func (t *terminal) askAddress(ctx context.Context, given string) (wick.Address, error) {
+	address, err := link.Read(given)
+	if err == nil {
+		return address, nil
+	}
+	t.say(t.Say("What is the newsroom's link, or its address?"))
+	err = t.insist(ctx, t.Say("Address:")+" ", func(typed string) (err error) {
+		address, err = link.Read(typed)
+		return err
+	})
+	return address, err
+}
+
+func (t *terminal) enter(ctx context.Context, options Options) error {
+	t.say(t.Say("Write to a newsroom without saying who or where you are") + ".\n")
+	t.tell(source.Own)
+	t.tell(source.Watched, source.Limits)
+	t.say("")
+	address, err := t.askAddress(ctx, options.Address)
+	if err != nil {
+		return err
+	}
+	var masthead lanternpost.Masthead
+	err = t.patiently(ctx, func(ctx context.Context) (err error) {
+		masthead, err = t.client.Masthead(ctx, address)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	t.introduce(masthead)
+
+	e := source.Entrance{Address: address, Constant: options.Constant, NoHistory: options.NoHistory}
+	for {
+		if err := t.chooseCodename(ctx, &e); err != nil {
 			return err
-		})
-	}
-	for err == nil {
-		if err = t.chooseCodename(ctx, &e); err != nil {
-			break
 		}
-		if err = t.connect(ctx, e); !errors.Is(err, lanternpost.ErrUnknown) {
-			break
+		err := t.connect(ctx, e)
+		if !errors.Is(err, lanternpost.ErrUnknown) {
+			return err
 		}
-		t.say("%s\n", source.Explain(err))
-		err = nil
+		t.say(source.ExplainIn(t.Language, err) + "\n")
 	}
-	return err
 }
 
 func (t *terminal) chooseCodename(ctx context.Context, e *source.Entrance) error {
 	defer t.clear()
-	t.say("If you have a codename, type it to bring your conversation back. To begin a new one, press Enter.")
-	err := t.insist(ctx, "Codename: ", func(typed string) (err error) {
+	t.say(t.Say("If you have a codename, type it to bring your conversation back. To begin a new one, press Enter."))
+	err := t.insist(ctx, t.codenamePrompt(), func(typed string) (err error) {
 		if e.Return = typed != ""; e.Return {
 			e.Codename, err = lanternpost.ParseCodename(typed)
 		}
@@ -134,14 +198,14 @@ func (t *terminal) chooseCodename(ctx context.Context, e *source.Entrance) error
 
 	e.Codename = lanternpost.NewCodename()
 	for noted := false; !noted && err == nil; {
-		t.say("\nThis is your codename:\n\n    %s\n", e.Codename)
-		t.say("It is the only way back to this conversation, and nobody can recover it for you. Write it on paper, or learn it by heart. Whoever has it can read the conversation and write as you.\n")
-		if _, err := t.ask(ctx, "Press Enter when you have noted it. "); err != nil {
+		t.say("\n" + t.Say("This is your codename") + ":\n\n    " + string(e.Codename) + "\n")
+		t.say(t.Say("It is the only way back to this conversation, and nobody can recover it for you. Write it on paper, or learn it by heart. Whoever has it can read the conversation and write as you.") + "\n")
+		if _, err := t.ask(ctx, t.Say("Press Enter when you have noted it.")+" "); err != nil {
 			return err
 		}
 		t.clear()
-		t.say("Now type it, so that you know it will work. To see it again, press Enter.")
-		err = t.insist(ctx, "Codename: ", func(typed string) error {
+		t.say(t.Say("Now type it, so that you know it will work. To see it again, press Enter."))
+		err = t.insist(ctx, t.codenamePrompt(), func(typed string) error {
 			if noted = typed != ""; noted {
 				return source.CheckNoted(e.Codename, typed)
 			}
@@ -157,7 +221,7 @@ func (t *terminal) connect(ctx context.Context, e source.Entrance) error {
 		if !errors.Is(err, wick.ErrRefused) || t.console == nil {
 			return err
 		}
-		t.say("%s Press Enter to try again, or Ctrl-C to leave.", source.Explain(err))
+		t.say(source.ExplainIn(t.Language, err) + " " + t.Say("Press Enter to try again, or Ctrl-C to leave."))
 		if _, err := t.ask(ctx, "> "); err != nil {
 			return err
 		}
@@ -167,7 +231,7 @@ func (t *terminal) connect(ctx context.Context, e source.Entrance) error {
 // patiently waits for the network, and says what is holding it up. A raw
 // terminal turns Ctrl-C into input, so it has to keep reading.
 func (t *terminal) patiently(ctx context.Context, connect func(context.Context) error) error {
-	t.say("Reaching the newsroom. This usually takes less than half a minute. Ctrl-C stops.")
+	t.say(t.Say("Reaching the newsroom. This usually takes less than half a minute. Ctrl-C stops."))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
@@ -188,7 +252,8 @@ func (t *terminal) patiently(ctx context.Context, connect func(context.Context) 
 			obstacle := t.client.Obstacle(time.Since(began))
 			if obstacle.Title != "" && !told[obstacle.Title] {
 				told[obstacle.Title] = true
-				t.say("%s. %s Lanternpost keeps trying.", obstacle.Title, obstacle.Advice)
+				obstacle.Advice += " " + t.Say("Lanternpost keeps trying.")
+				t.describe(obstacle)
 			}
 		case l := <-typed:
 			t.taken()
@@ -197,7 +262,7 @@ func (t *terminal) patiently(ctx context.Context, connect func(context.Context) 
 				<-done
 				return errQuit
 			}
-			t.say("Not connected yet, so that was not sent. The up arrow brings it back.")
+			t.say(t.Say("Not connected yet, so that was not sent. The up arrow brings it back."))
 		}
 	}
 }

@@ -128,6 +128,6 @@ func TestTroubleIsToldWhileConnecting(t *testing.T) {
 	nobody := &rig.Rig{Network: r.Network, Address: wick.Address{9}}
 	v := begin(t, nobody, t.TempDir())
 	v.expect("Assume that they can tell which newsroom")
-	v.noteCodename()
+	v.say(string(lanternpost.NewCodename()))
 	v.expect("This network has no newsroom at that address")
 }

@@ -1,0 +1,164 @@
+package source
+
+import (
+	"errors"
+	"io/fs"
+	"runtime"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/internal/version"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/words"
+)
+
+// inBrowser is true in the WebAssembly page, which has no folder, flags or network file to speak of.
+const inBrowser = runtime.GOOS == "js"
+
+// What constant pacing gives, and what it costs: four packets of 4 kB a second up,
+// and as many down from each gateway.
+var (
+	ConstantGives = words.New("Someone who watches your internet connection can see that Lanternpost is running, and normally also when you write or send a document. Constant pacing hides when you write or send, by keeping one rate all the time. They still see when you start and stop Lanternpost.")
+	ConstantCosts = words.New("It uses about 175 MB of data an hour, even when you do nothing. Documents are slow: about 35 minutes for every 10 MB.")
+)
+
+// What the source is promised, and what not. These follow docs/threat-model.md, and must claim no more.
+var (
+	Promise = words.New("Your words and documents travel encrypted, mixed in with other people's. The editors can answer you, and Lanternpost does not tell them where you are.")
+	Own     = words.New("Use a device and a network that your employer does not control.")
+	Watched = words.New("Whoever runs your network can see that you use Lanternpost, and when, though not what you say. Assume that they can tell which newsroom it is for.")
+	Limits  = words.New("Someone who has the newsroom's records, and also watches your connection or runs some of the computers that carry your messages, may be able to find you. Lanternpost has had no outside audit.")
+)
+
+// Unchecked is said in every language but English.
+var Unchecked = words.New("No native speaker has checked this translation. If in doubt, rely on the English.")
+
+// AnyName says what a masthead's signature proves.
+var AnyName = words.New("The name and words above are signed by the key of this address. Anyone can give themselves any name, so check that the address is the one that the newsroom publishes.")
+
+// Sealing says who can read what is sent to a newsroom.
+func Sealing(m lanternpost.Masthead) *words.Phrase {
+	if m.Seals() {
+		return words.New("Documents are sealed on this device, so the newsroom's servers cannot open them. Messages, and the names of documents, are not: editors read them on those servers, and so could whoever seizes one.")
+	}
+	return words.New("This newsroom does not seal documents. Editors read your messages and documents on its servers, and so could whoever seizes one.")
+}
+
+// What [Client.WithholdHistory] and [Client.Void] do, said before and after.
+var (
+	Withholding = words.New("Your codename can be made to bring back none of the conversation, only replies that you have not had yet. Whoever has it could still write as you, and open the copy on this device until you erase it. The newsroom keeps its copy. This cannot be undone.")
+	Withheld    = words.New("Your codename brings back no history. It still opens the copy on this device, until you erase it.")
+	Voiding     = words.New("Your codename will stop working, for you and for anyone who has it, and the conversation will be erased from this device. The newsroom keeps what you have sent, and can no longer answer you. This cannot be undone.")
+	Voided      = words.New("Your codename is void, and the conversation is erased from this device.")
+)
+
+// ErrUnconfirmed is for a source that has stopped waiting for either of those.
+var ErrUnconfirmed = words.New("The newsroom has not confirmed your choice. It may still take effect, but do not count on it: try again.")
+
+// NotSent is what to tell a source that has held a document back.
+var NotSent = words.New("The document was not sent.")
+
+// Erased is what to tell the source after [Client.Erase].
+func Erased() *words.Phrase {
+	if inBrowser {
+		return words.New("The conversation is erased from this browser. Your codename still works. Your browser's history, its copy of this page, and any backups are still there.")
+	}
+	return words.New("The conversation is erased from this computer. Your codename still works. The program, its network file, your browser's and shell's history, and any backups are still there.")
+}
+
+// SetLanguage chooses the language of all that the client says from now on. It is kept
+// only in memory, and nothing that is sent depends on it.
+func (c *Client) SetLanguage(l *words.Language) { c.language.Store(l) }
+
+// Language is English until another is set.
+func (c *Client) Language() *words.Language {
+	if l := c.language.Load(); l != nil {
+		return l
+	}
+	return words.English
+}
+
+var sessionEnded = words.New("This session has ended. Reconnect, then try again.")
+
+// explanations are a source's words for the errors of the packages below, which speak only English.
+var explanations = []struct {
+	err   error
+	words *words.Phrase
+}{
+	{wick.ErrRefused, words.New("The newsroom is full just now, and has kept nothing of yours. Try again in a while.")},
+	{wick.ErrFailed, sessionEnded},
+	{wick.ErrEnded, sessionEnded},
+	{version.ErrNewer, words.New("This needs a newer version of Lanternpost. Get it, and try again. Nothing has been changed.")},
+	{wick.ErrDamaged, errDamaged},
+	{lanternpost.ErrEmpty, words.New("The message is empty. Write something first.")},
+	{lanternpost.ErrTooLong, words.New("The message is too long. Send it in parts.")},
+	{lanternpost.ErrTooLarge, words.New("A document may be up to 500 MB. Split it, and send the parts.")},
+	{lanternpost.ErrBadName, words.New("The document's name is empty, or too long. Rename it.")},
+	{lanternpost.ErrFull, words.New("This conversation holds all that one can. Begin another.")},
+	{lanternpost.ErrUnknown, words.New("The newsroom has no conversation under this codename. Check the words and their order, or begin a new one.")},
+	{lanternpost.ErrTooLate, words.New("This document is no longer on its way, so it cannot be cancelled. Ask the editors to delete it.")},
+	{lanternpost.ErrReturning, words.New("The conversation is still being brought back. Wait a moment, then try again.")},
+}
+
+var errDamaged = words.New("The conversation that is kept here is damaged. Erase it, and bring it back with your codename.")
+
+// Describe turns an error into sentences for a source. details is for whoever helps
+// the source: it is in English, and is empty if the sentences say all.
+func Describe(l *words.Language, err error) (sentences, details string) {
+	if phrase, ok := errors.AsType[*words.Phrase](err); ok {
+		// Whatever was joined to the phrase is its cause.
+		return phrase.In(l), strings.TrimSpace(strings.Replace(err.Error(), phrase.Error(), "", 1))
+	}
+	if typed, ok := errors.AsType[*lanternpost.CodenameError](err); ok {
+		return describeCodename(l, typed), ""
+	}
+	if _, onDisk := errors.AsType[*fs.PathError](err); onDisk || errors.Is(err, wick.ErrNotSaved) {
+		return l.Say("Lanternpost cannot save here. Check that the disk has room and can be written to, then try again."), err.Error()
+	}
+	for _, known := range explanations {
+		if errors.Is(err, known.err) {
+			return known.words.In(l), ""
+		}
+	}
+	for trouble := range troubles {
+		if errors.Is(err, trouble) {
+			c := troubled(l, trouble)
+			return c.Title + ". " + c.Advice, c.Details
+		}
+	}
+	return l.Say("That did not work. The details say why, in English."), err.Error()
+}
+
+func describeCodename(l *words.Language, err *lanternpost.CodenameError) string {
+	if err.Misspelt > 0 {
+		return l.Say("Word {n} is not one that codenames use. Check its spelling.", err.Misspelt)
+	}
+	return l.Say("A codename has 7 words, and this has {n}. Type them all, with spaces between.", err.Words)
+}
+
+// Explain is [Describe] in English, with the details after the sentences.
+func Explain(err error) string { return ExplainIn(words.English, err) }
+
+// ExplainIn is [Describe], with the details after the sentences.
+func ExplainIn(l *words.Language, err error) string {
+	sentences, details := Describe(l, err)
+	if details == "" {
+		return sentences
+	}
+	return sentences + "\n" + l.Say("Details: {details}", details)
+}
+
+// CheckNoted returns an error unless the source has typed the codename.
+func CheckNoted(codename lanternpost.Codename, typed string) error {
+	got, err := lanternpost.ParseCodename(typed)
+	if err != nil {
+		return err
+	}
+	want := strings.Fields(string(codename))
+	for i, word := range strings.Fields(string(got)) {
+		if word != want[i] {
+			return words.New("Word {n} is not the one in your codename. Check your note against the codename.", i+1)
+		}
+	}
+	return nil
+}

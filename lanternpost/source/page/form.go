@@ -1,0 +1,68 @@
+package page
+
+import (
+	"io"
+	"mime/multipart"
+	"net/http"
+	"net/url"
+
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/source/screens"
+	"example.org/wick/lanternpost/words"
+)
+
+// maxForm bounds a form without a document. It is far above the longest
+// message, so that one which is too long can be handed back to be shortened.
+const maxForm = 4 << 20
+
+var errCutShort = words.New("The browser did not hand over all of that. Try again.")
+
+func readPlainForm(w http.ResponseWriter, r *http.Request) screens.Form {
+	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+	if err := r.ParseForm(); err != nil {
+		return screens.Form{Err: errCutShort}
+	}
+	return screens.Form{Values: r.Form}
+}
+
+// readMessageForm streams the parts, because net/http would spill a file to disk unencrypted.
+func (s *Server) readMessageForm(r *http.Request) screens.Form {
+	parts, err := r.MultipartReader()
+	if err != nil {
+		return screens.Form{Err: errCutShort}
+	}
+	defer io.Copy(io.Discard, r.Body) // or the browser would show a broken connection, and not the reason
+	f := screens.Form{Values: url.Values{}}
+	for f.Err == nil {
+		part, err := parts.NextPart()
+		switch {
+		case err == io.EOF:
+			return f
+		case err != nil:
+			f.Err = errCutShort
+		default:
+			f.Err = s.readPart(&f, part)
+		}
+	}
+	return f
+}
+
+func (s *Server) readPart(f *screens.Form, part *multipart.Part) error {
+	if part.FileName() == "" {
+		value, err := io.ReadAll(io.LimitReader(part, maxForm))
+		if err != nil {
+			return errCutShort
+		}
+		f.Set(part.FormName(), string(value))
+		return nil
+	}
+	if !s.client.Unlocked() {
+		return source.ErrLocked
+	}
+	document, err := s.client.Stage(part.FileName(), part)
+	if err != nil {
+		return err
+	}
+	f.Documents = append(f.Documents, document)
+	return nil
+}

@@ -1,0 +1,229 @@
+package screens
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick/lanternpost/source"
+)
+
+// minWait spaces out the updates of an upload, whose progress changes with every packet.
+const minWait = 300 * time.Millisecond
+
+func digest(parts ...any) string {
+	sum := sha256.Sum256(fmt.Append(nil, parts...))
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+func (s *Screens) showConversation(ctx context.Context, st state) string {
+	view, err := s.client.View(ctx)
+	if err != nil {
+		st.Problem = err
+		view = &source.View{}
+	}
+	if len(st.Review.Waiting) > 0 {
+		return s.show("review", st, view)
+	}
+	return s.show("conversation", st, view)
+}
+
+// Thread returns the part of the conversation that changes by itself, as a document of its own.
+// Asked for what comes after a version, it waits until there is something, or ctx ends. live.js
+// calls it in a loop. With no script it is a frame that refreshes to its own successor, which
+// leaves the message being typed outside it undisturbed.
+func (s *Screens) Thread(ctx context.Context, after string) string {
+	began := time.Now()
+	for {
+		c := content{Language: s.client.Language(), Host: Host{ServedBy: s.host.ServedBy}}
+		view, err := s.client.View(ctx)
+		if err != nil {
+			return render("gone", c)
+		}
+		s.tellOfAttempt(view)
+		c.View = view
+		c.Version = digest(view.Connection, view.Items)
+		if c.Version != after || time.Since(began) > maxWait || ctx.Err() != nil {
+			return render("thread", c)
+		}
+		select {
+		case <-view.Changed:
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+		time.Sleep(minWait)
+	}
+}
+
+// tellOfAttempt is for the frame, whose Reconnect stays in the frame, and must be told there how that goes.
+func (s *Screens) tellOfAttempt(view *source.View) {
+	st := s.now()
+	l := s.client.Language()
+	obstacle := s.obstacle(st.Attempt)
+	switch {
+	case obstacle.Title != "":
+		view.Connection = obstacle
+	case st.Attempt != nil && st.Attempt.Purpose == connecting:
+		view.Connection = source.Connection{Tone: source.Waiting, Title: l.Say("Reconnecting")}
+	case view.Connection.Over && st.Problem != nil:
+		view.Connection.Advice, view.Connection.Details = source.Describe(l, st.Problem)
+	}
+}
+
+// A review takes the source through the files that were chosen together, one at a time,
+// so that the warnings of each are seen.
+type review struct {
+	Waiting  []*source.Document
+	Decided  int
+	HeldBack bool // one of them was not sent
+}
+
+// Number counts the document on the screen from 1, among Total.
+func (r review) Number() int { return r.Decided + 1 }
+func (r review) Total() int  { return r.Decided + len(r.Waiting) }
+
+func closeAll(documents []*source.Document) {
+	for _, d := range documents {
+		d.Close()
+	}
+}
+
+// hold makes documents the ones that await the source's word.
+func (s *Screens) hold(documents []*source.Document) {
+	var old review
+	s.change(func(st *state) {
+		old = st.Review
+		st.Review = review{Waiting: documents}
+	})
+	closeAll(old.Waiting)
+}
+
+// send takes the message form. A message that comes with documents waits for
+// the source's word on them, since it may well speak of them.
+func (s *Screens) send(ctx context.Context, f Form) (string, error) {
+	if len(f.Documents) == 0 {
+		return "", s.sendDraft(ctx, f.Get("nonce"), f.Get("text"))
+	}
+	if !s.client.Unlocked() {
+		closeAll(f.Documents)
+		return "", source.ErrLocked
+	}
+	s.hold(f.Documents)
+	return "", nil
+}
+
+func (s *Screens) sendDraft(ctx context.Context, nonce, draft string) error {
+	text := strings.TrimSpace(strings.ReplaceAll(draft, "\r\n", "\n"))
+	if err := s.client.Send(ctx, digest(nonce, text), text); err != nil {
+		s.change(func(st *state) { st.Field = "text" })
+		return err
+	}
+	s.change(func(st *state) { st.Draft = "" })
+	return nil
+}
+
+// underReview returns the document that a form is about, if that is the one on the screen. The
+// source must have seen this very document's warnings, and not the last one's, or another tab's.
+func (st state) underReview(f Form) *source.Document {
+	if len(st.Review.Waiting) == 0 || st.Review.Waiting[0].ID != f.Get("document") {
+		return nil
+	}
+	return st.Review.Waiting[0]
+}
+
+// decide moves the review on from the form's document. It reports whether that was the last, and all were sent.
+func (s *Screens) decide(f Form, sent bool) (allSent bool) {
+	var d *source.Document
+	s.change(func(st *state) {
+		d = st.underReview(f)
+		if d == nil {
+			return
+		}
+		st.Review.Waiting = slices.Clone(st.Review.Waiting[1:])
+		st.Review.Decided++
+		if !sent {
+			st.Review.HeldBack = true
+			st.Notice = source.NotSent
+		}
+		allSent = len(st.Review.Waiting) == 0 && !st.Review.HeldBack
+	})
+	if d != nil {
+		d.Close()
+	}
+	return allSent
+}
+
+func (s *Screens) sendDocument(ctx context.Context, f Form) (string, error) {
+	st := s.now()
+	d := st.underReview(f)
+	if d == nil {
+		return "", nil
+	}
+	if err := s.client.Upload(ctx, d, f.Get("name")); err != nil {
+		s.change(func(st *state) {
+			st.Field = "name"
+			st.Typed = f.Get("name")
+		})
+		return "", err
+	}
+	allSent := s.decide(f, true)
+	if !allSent || strings.TrimSpace(st.Draft) == "" {
+		return "", nil
+	}
+	return "", s.sendDraft(ctx, d.ID, st.Draft)
+}
+
+func (s *Screens) discard(_ context.Context, f Form) (string, error) {
+	s.decide(f, false)
+	return "", nil
+}
+
+// cancel stops a document that is on its way.
+func (s *Screens) cancel(ctx context.Context, f Form) (string, error) {
+	return "", s.client.Cancel(ctx, f.Get("item"))
+}
+
+// resend sends again a message that an earlier session left behind.
+func (s *Screens) resend(ctx context.Context, f Form) (string, error) {
+	return "", s.client.Resend(ctx, f.Get("item"))
+}
+
+func (s *Screens) pacing(ctx context.Context, f Form) (string, error) {
+	return "", s.client.SetConstant(ctx, f.Get("constant") != "")
+}
+
+func (s *Screens) reconnect(context.Context, Form) (string, error) {
+	s.attempt(connecting, s.client.Reconnect, func(*state) {})
+	return "", nil
+}
+
+func (s *Screens) withhold(context.Context, Form) (string, error) {
+	s.attempt(telling, s.client.WithholdHistory, func(st *state) { st.Notice = source.Withheld })
+	return "", nil
+}
+
+func (s *Screens) void(context.Context, Form) (string, error) {
+	s.hold(nil)
+	s.attempt(telling, s.client.Void, func(st *state) { *st = state{Notice: source.Voided} })
+	return "", nil
+}
+
+// lock keeps a draft, which no screen shows until the codename is given again.
+func (s *Screens) lock(context.Context, Form) (string, error) {
+	s.giveUp()
+	s.hold(nil)
+	s.client.Lock()
+	return "", nil
+}
+
+func (s *Screens) erase(context.Context, Form) (string, error) {
+	s.Forget()
+	if err := s.client.Erase(); err != nil {
+		return "", err
+	}
+	s.change(func(st *state) { st.Notice = source.Erased() })
+	return "", nil
+}

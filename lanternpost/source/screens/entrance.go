@@ -1,0 +1,161 @@
+package screens
+
+import (
+	"context"
+	"errors"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/source/link"
+)
+
+// readAddress makes the newsroom of a link the one that is wanted.
+func (s *Screens) readAddress(typed string) error {
+	address, err := link.Read(typed)
+	s.change(func(st *state) {
+		if address != st.Wanted {
+			st.Masthead = nil
+		}
+		st.Address = typed
+		st.Wanted = address
+		if err != nil {
+			st.Field = "address"
+		}
+	})
+	return err
+}
+
+// lookForNewsroom starts the search for the wanted newsroom's masthead, once. It is left until the
+// first screen is asked for, so that a program that is started and never looked at connects to nothing.
+func (s *Screens) lookForNewsroom() {
+	st := s.now()
+	if st.Wanted == (wick.Address{}) || st.LookedFor || st.Entrance != nil || s.client.Stored() {
+		return
+	}
+	var masthead lanternpost.Masthead
+	find := func(ctx context.Context) (err error) {
+		masthead, err = s.client.Masthead(ctx, st.Wanted)
+		return err
+	}
+	s.attempt(finding, find, func(now *state) {
+		if now.Wanted == st.Wanted {
+			now.Masthead = &masthead
+		}
+	})
+	s.change(func(st *state) { st.LookedFor = true })
+}
+
+// stopFinding makes way for a source that has gone on without the masthead.
+func (s *Screens) stopFinding() {
+	if a := s.now().Attempt; a != nil && a.Purpose == finding {
+		a.cancel()
+		<-a.done
+	}
+}
+
+func (s *Screens) find(_ context.Context, f Form) (string, error) {
+	s.stopFinding()
+	s.change(func(st *state) { st.LookedFor = false })
+	err := s.readAddress(f.Get("address"))
+	if !f.Has("address") { // the source wants to be asked for another
+		s.change(func(st *state) { st.Field = "" })
+		return "", nil
+	}
+	return "", err
+}
+
+// blame marks a form's field as the cause of err, and keeps the codename that was typed.
+func (s *Screens) blame(f Form, field string, err error) error {
+	s.change(func(st *state) {
+		st.Field = field
+		st.Typed = f.Get("codename")
+	})
+	return err
+}
+
+func (s *Screens) readEntrance(f Form) (source.Entrance, error) {
+	s.stopFinding()
+	err := s.readAddress(f.Get("address"))
+	st := s.change(func(st *state) {
+		st.Constant = f.Get("constant") != ""
+		st.NoHistory = f.Get("no-history") != ""
+	})
+	return source.Entrance{Address: st.Wanted, Constant: st.Constant, NoHistory: st.NoHistory}, err
+}
+
+func (s *Screens) begin(_ context.Context, f Form) (string, error) {
+	e, err := s.readEntrance(f)
+	if err != nil {
+		return "", err
+	}
+	e.Codename = lanternpost.NewCodename()
+	s.change(func(st *state) {
+		st.Entrance = &e
+		st.Noted = false
+	})
+	return "", nil
+}
+
+func (s *Screens) check(ctx context.Context, f Form) (string, error) {
+	e := s.now().Entrance
+	if e == nil {
+		return "", nil
+	}
+	if err := source.CheckNoted(e.Codename, f.Get("codename")); err != nil {
+		return "check", s.blame(f, "codename", err)
+	}
+	s.change(func(st *state) { st.Noted = true })
+	return s.retry(ctx, f)
+}
+
+func (s *Screens) comeBack(ctx context.Context, f Form) (string, error) {
+	e, err := s.readEntrance(f)
+	if err != nil {
+		return "return", s.blame(f, "address", err)
+	}
+	e.Return = true
+	e.Codename, err = lanternpost.ParseCodename(f.Get("codename"))
+	if err != nil {
+		return "return", s.blame(f, "codename", err)
+	}
+	s.change(func(st *state) {
+		st.Entrance = &e
+		st.Noted = true
+	})
+	return s.retry(ctx, f)
+}
+
+func (s *Screens) retry(context.Context, Form) (string, error) {
+	st := s.now()
+	if st.Noted && st.Entrance != nil {
+		enter := func(ctx context.Context) error { return s.client.Enter(ctx, *st.Entrance) }
+		s.attempt(connecting, enter, (*state).dropCodename)
+	}
+	return "", nil
+}
+
+func (st *state) dropCodename() {
+	st.Entrance = nil
+	st.Noted = false
+}
+
+func (s *Screens) restart(context.Context, Form) (string, error) {
+	s.change((*state).dropCodename)
+	return "", nil
+}
+
+func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {
+	codename, err := lanternpost.ParseCodename(f.Get("codename"))
+	if err != nil {
+		return "", s.blame(f, "codename", err)
+	}
+	err = s.client.Unlock(ctx, codename)
+	switch {
+	case errors.Is(err, source.ErrCodename):
+		return "", s.blame(f, "codename", err)
+	case err != nil:
+		return "", s.blame(f, "", err)
+	}
+	return "", nil
+}

@@ -1,0 +1,53 @@
+// Keeps the thread up to date in place. Without this script a frame does the
+// same by reloading, and only loses the reader's place and the announcements.
+"use strict";
+
+// followThread does so until the screen that is showing has gone. ask(version) resolves
+// to the thread that comes after that version, or to null if there will be no more.
+async function followThread(ask) {
+  const live = document.getElementById("live");
+  const spoken = document.getElementById("spoken");
+  const compose = document.getElementById("compose");
+  if (!live) return;
+
+  function announce(text) {
+    const line = spoken.appendChild(document.createElement("p"));
+    line.textContent = text;
+    setTimeout(() => line.remove(), 5000);
+  }
+
+  // patch makes parent's children like fresh's. It keeps every element that it can, so that a
+  // button keeps its focus, and details stay open, while a document's progress changes beside them.
+  function patch(parent, fresh) {
+    const wanted = [...fresh.childNodes];
+    wanted.forEach((child, i) => {
+      const old = parent.childNodes[i];
+      if (old?.isEqualNode(child)) return;
+      if (child.dataset?.spoken && child.dataset.spoken !== old?.dataset?.spoken) announce(child.dataset.spoken);
+      if (!old) return parent.append(child);
+      if (!child.tagName || old.tagName !== child.tagName || old.id !== child.id) return old.replaceWith(child);
+      for (const name of old.getAttributeNames()) {
+        if (name !== "open" && !child.hasAttribute(name)) old.removeAttribute(name);
+      }
+      for (const { name, value } of child.attributes) old.setAttribute(name, value);
+      patch(old, child);
+    });
+    while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+  }
+
+  // The thread's own buttons take the draft along, as the screen's others do.
+  live.addEventListener("formdata", (event) => event.formData.set("text", compose.text.value));
+
+  compose.text.addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) compose.requestSubmit();
+  });
+
+  let version = "";
+  do {
+    const text = await ask(version);
+    if (text === null || !live.isConnected) return;
+    const { body } = new DOMParser().parseFromString(text, "text/html");
+    version = body.dataset.version;
+    patch(live, body);
+  } while (version); // the thread that says "not open here" has none
+}

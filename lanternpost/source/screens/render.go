@@ -1,0 +1,134 @@
+package screens
+
+import (
+	"crypto/rand"
+	"embed"
+	"fmt"
+	"html/template"
+	"path"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/source/link"
+	"example.org/wick/lanternpost/words"
+)
+
+// Files holds page.css and live.js. The screens also need the files of package look.
+//
+//go:embed page.css live.js
+var Files embed.FS
+
+//go:embed *.html
+var pages embed.FS
+
+// shared names the phrases that the terminal says too.
+var shared = map[string]*words.Phrase{
+	"promise":       source.Promise,
+	"own":           source.Own,
+	"watched":       source.Watched,
+	"limits":        source.Limits,
+	"anyName":       source.AnyName,
+	"caution":       source.Caution,
+	"keepOriginal":  source.KeepOriginal,
+	"constantGives": source.ConstantGives,
+	"constantCosts": source.ConstantCosts,
+	"withholding":   source.Withholding,
+	"withheld":      source.Withheld,
+	"voiding":       source.Voiding,
+	"unchecked":     source.Unchecked,
+	"unsupported":   Unsupported,
+}
+
+// Unsupported is for a browser that cannot run the WebAssembly page.
+var Unsupported = words.New("This page needs JavaScript and WebAssembly. Use another browser, or the Lanternpost program, which needs neither.")
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"fields":    func(s any) []string { return strings.Fields(fmt.Sprint(s)) },
+	"parts":     link.Parts,
+	"languages": words.All,
+	"sealing":   source.Sealing,
+}).ParseFS(pages, "*.html"))
+
+// content is what a template is given. It speaks through the methods of its language.
+type content struct {
+	*words.Language
+	state
+	Host     Host
+	Screen   string
+	View     *source.View
+	Version  string            // of the View
+	Stored   bool              // there is a conversation here
+	Obstacle source.Connection // to the Attempt
+	Nonce    string            // new for each form, so that pressing Send twice sends once
+}
+
+// Shared says one of the shared phrases.
+func (c content) Shared(name string) string { return shared[name].In(c.Language) }
+
+// InBrowser reports whether this is the WebAssembly page.
+func (c content) InBrowser() bool { return c.Host.ServedBy != "" }
+
+// Complaint is the Problem in words.
+func (c content) Complaint() (said struct{ Sentences, Details string }) {
+	said.Sentences, said.Details = source.Describe(c.Language, c.Problem)
+	return said
+}
+
+// Greeting is a newsroom's own words, and the language that they are in.
+func (c content) Greeting(m lanternpost.Masthead) (greeting struct{ Words, Tag string }) {
+	greeting.Words, greeting.Tag = m.WordsIn(c.Tag)
+	return greeting
+}
+
+// ProposedName is for the document under review. A name is never sealed, so that of a sealed document says nothing.
+func (c content) ProposedName() string {
+	name := c.Review.Waiting[0].Name
+	if !c.View.Masthead.Seals() {
+		return name
+	}
+	return fmt.Sprintf("document-%d%s", c.Review.Number(), path.Ext(name)) // in English, which gives away no language
+}
+
+// OtherNewsroom reports whether the open conversation is not with the newsroom of the link that was given.
+func (c content) OtherNewsroom() bool {
+	var none wick.Address
+	return c.Wanted != none && c.View.Address != none && c.Wanted != c.View.Address
+}
+
+// show renders a whole screen, which uses up any notice or problem in st.
+func (s *Screens) show(name string, st state, view *source.View) string {
+	s.change(func(current *state) {
+		// An attempt may have ended since st was taken, and its news is for the screen after this.
+		if current.Attempt == st.Attempt {
+			current.Notice = nil
+			current.Problem = nil
+			current.Field = ""
+			current.Typed = ""
+		}
+	})
+	return render(name, content{
+		Language: s.client.Language(),
+		state:    st,
+		Host:     s.host,
+		Screen:   name,
+		View:     view,
+		Stored:   s.client.Stored(),
+		Obstacle: s.obstacle(st.Attempt),
+		Nonce:    rand.Text(),
+	})
+}
+
+func render(name string, c content) string {
+	var page strings.Builder
+	if err := templates.ExecuteTemplate(&page, name, c); err != nil {
+		return template.HTMLEscapeString(source.ExplainIn(c.Language, err))
+	}
+	return page.String()
+}
+
+// Loading returns the body that the WebAssembly page shows until its program runs, or if that cannot.
+// Its script fills in #served-by and #download, and may swap #loading for one of the hidden parts:
+// #load-failed, #unsupported, #other-tab with its button #use-here, #stopped and #framed.
+func Loading(l *words.Language) string { return render("loading", content{Language: l}) }

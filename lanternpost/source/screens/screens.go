@@ -1,0 +1,237 @@
+// Package screens is what a source sees in a browser, and what its buttons do: state in, HTML out,
+// and a named action in. The program's local server (package page) and the WebAssembly page both
+// call it, so the tip line is written once. It knows nothing of HTTP or of a browser's objects.
+//
+// It promises that all text is escaped for its place by html/template, that no screen needs a
+// script or loads anything from elsewhere, and that showing a screen again repeats no action.
+//
+//	screens.go       the state, the actions by name, and which screen to show
+//	render.go        what the templates are given
+//	attempt.go       whatever waits for the network
+//	entrance.go      from the link to an open conversation
+//	conversation.go  messages, documents and the live thread
+package screens
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"sync"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
+)
+
+// A Host describes whoever shows the screens.
+type Host struct {
+	// Link is the newsroom's link or address. If it is empty, the source is asked.
+	Link string
+	// ServedBy names the site that served the WebAssembly page. It is empty in the program.
+	ServedBy string
+	// Keeps says what becomes of the conversation when the tab is closed.
+	Keeps Keeping
+	// Proof is for the program's guard.js, which is loaded only if there is one.
+	Proof string
+}
+
+// Keeping is how well a host keeps a conversation.
+type Keeping string
+
+// The kinds of keeping.
+const (
+	OnDisk       Keeping = ""        // until it is erased
+	MayKeep      Keeping = "maybe"   // in a browser's storage, which a private window throws away
+	KeepsNothing Keeping = "nothing" // in memory
+)
+
+// Screens serves one person, so what that person is in the middle of is kept here, and
+// showing a screen afresh finds it again. It is safe for concurrent use.
+type Screens struct {
+	client *source.Client
+	host   Host
+
+	mu    sync.Mutex
+	state state
+}
+
+// state is everything typed or chosen that the client does not have yet.
+type state struct {
+	Address   string                // as it was typed, or came in the link
+	Wanted    wick.Address          // what that reads as, or zero
+	LookedFor bool                  // the search for Wanted's masthead has been started
+	Masthead  *lanternpost.Masthead // of Wanted, once it is found
+	Constant  bool
+	NoHistory bool
+	Entrance  *source.Entrance // once the address, and any old codename, have been accepted
+	Noted     bool             // the source has typed the codename
+	Attempt   *attempt         // while one runs
+
+	Draft  string
+	Review review
+
+	// These are shown once, by the next screen.
+	Notice  *words.Phrase
+	Problem error
+	Field   string // the field that the problem is about
+	Typed   string // what was in it
+}
+
+// New returns the screens of a client. They speak its [source.Client.Language].
+func New(client *source.Client, host Host) *Screens {
+	s := &Screens{client: client, host: host}
+	if host.Link != "" {
+		s.complain(s.readAddress(host.Link))
+	}
+	return s
+}
+
+func (s *Screens) change(fn func(*state)) state {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fn(&s.state)
+	return s.state
+}
+
+func (s *Screens) now() state { return s.change(func(*state) {}) }
+
+// complain has the next screen show err, if there is one.
+func (s *Screens) complain(err error) {
+	// A button pressed twice cancels its first request, which is no problem of the source's.
+	if err != nil && !errors.Is(err, context.Canceled) {
+		s.change(func(st *state) { st.Problem = err })
+	}
+}
+
+// Forget drops all that was typed or chosen, and stops whatever waits for the network.
+func (s *Screens) Forget() {
+	var old state
+	s.change(func(st *state) {
+		old = *st
+		*st = state{}
+	})
+	if old.Attempt != nil {
+		old.Attempt.cancel()
+	}
+	closeAll(old.Review.Waiting)
+}
+
+// A Form is what came with the press of a button.
+type Form struct {
+	url.Values
+	// Documents are the files that were chosen. The screens close them.
+	Documents []*source.Document
+	// Err says why the form, or one of its files, could not be read. Nothing of it is then sent.
+	Err error
+}
+
+// An action returns the name of the screen to show next, which is empty for wherever the source has got to.
+type action func(*Screens, context.Context, Form) (next string, err error)
+
+var actions = map[string]action{
+	"find":    (*Screens).find,
+	"begin":   (*Screens).begin,
+	"check":   (*Screens).check,
+	"return":  (*Screens).comeBack,
+	"unlock":  (*Screens).unlock,
+	"retry":   (*Screens).retry,
+	"stop":    (*Screens).stop,
+	"restart": (*Screens).restart,
+
+	"send":      (*Screens).send,
+	"document":  (*Screens).sendDocument,
+	"discard":   (*Screens).discard,
+	"cancel":    (*Screens).cancel,
+	"resend":    (*Screens).resend,
+	"pacing":    (*Screens).pacing,
+	"reconnect": (*Screens).reconnect,
+	"withhold":  (*Screens).withhold,
+	"void":      (*Screens).void,
+	"lock":      (*Screens).lock,
+	"erase":     (*Screens).erase,
+
+	"show": (*Screens).turnTo,
+}
+
+// Actions lists the names that [Screens.Do] knows.
+func Actions() (names []string) {
+	for name := range actions {
+		names = append(names, name)
+	}
+	return names
+}
+
+// Do carries out the action that a form names, and returns the screen to give [Screens.Page]
+// next. Any error is shown there. It does not wait for the network.
+func (s *Screens) Do(ctx context.Context, name string, f Form) (next string) {
+	if f.Has("text") { // whichever button was pressed, what was typed is kept
+		s.change(func(st *state) { st.Draft = f.Get("text") })
+	}
+	do, known := actions[name]
+	if name != "send" || f.Err != nil {
+		closeAll(f.Documents)
+	}
+	if !known || f.Err != nil {
+		s.complain(f.Err)
+		return ""
+	}
+	next, err := do(s, ctx, f)
+	s.complain(err)
+	return next
+}
+
+// turnTo shows a screen, perhaps in another language. Unlike a link, it brings the draft along.
+func (s *Screens) turnTo(_ context.Context, f Form) (string, error) {
+	if f.Has("language") {
+		s.client.SetLanguage(words.Match(f.Get("language")))
+	}
+	if s.Has(f.Get("screen")) {
+		return f.Get("screen"), nil
+	}
+	return "", nil
+}
+
+// Has reports whether a screen that is reached by its name makes sense now.
+func (s *Screens) Has(name string) bool {
+	st := s.now()
+	if st.Attempt != nil && st.Attempt.Purpose != finding {
+		return false
+	}
+	switch name {
+	case "return":
+		return !s.client.Stored()
+	case "check":
+		return !s.client.Stored() && st.Entrance != nil
+	case "withhold", "void":
+		return s.client.Unlocked()
+	}
+	return false
+}
+
+// Page returns a whole HTML document: the screen that a link or [Screens.Do] has named if
+// [Screens.Has] it, and otherwise whichever the source has got to.
+func (s *Screens) Page(ctx context.Context, name string) string {
+	if s.Has(name) {
+		return s.show(name, s.now(), nil)
+	}
+	s.lookForNewsroom()
+	st := s.now()
+	switch {
+	case st.Attempt != nil:
+		return s.show("connecting", st, nil)
+	case s.client.Unlocked():
+		return s.showConversation(ctx, st)
+	case s.client.Stored():
+		return s.show("unlock", st, nil)
+	case st.Entrance == nil && st.Masthead == nil:
+		return s.show("address", st, nil)
+	case st.Entrance == nil:
+		return s.show("welcome", st, nil)
+	case st.Entrance.Return:
+		return s.show("return", st, nil)
+	case st.Noted:
+		return s.show("retry", st, nil)
+	}
+	return s.show("codename", st, nil)
+}

@@ -1,0 +1,203 @@
+package terminal
+
+import (
+	"context"
+	"os"
+	"regexp"
+	"strings"
+
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
+)
+
+// commands are listed by /help. Their names are the same in every language.
+var commands = []struct {
+	name string
+	does *words.Phrase
+}{
+	{"/send", words.New("check the files that you name, and send them")},
+	{"/cancel", words.New("stop the document that you name, on its way")},
+	{"/pacing", words.New("turn constant pacing on or off")},
+	{"/reconnect", words.New("carry on after the session has ended")},
+	{"/nohistory", words.New("have your codename bring back no history")},
+	{"/void", words.New("make your codename stop working, for good")},
+	{"/erase", words.New("erase the conversation from this computer, at once")},
+	{"/quit", words.New("lock it and leave; anything under way goes on next time")},
+}
+
+func (t *terminal) help() {
+	t.say(t.Say("Type a message and press Enter to send it. Or:"))
+	for _, c := range commands {
+		const column = 14
+		t.write(t.wrap("  ", c.name+strings.Repeat(" ", column-len(c.name))+c.does.In(t.Language)))
+	}
+}
+
+func (t *terminal) obey(ctx context.Context, s *shown, view *source.View, typed string) error {
+	command, rest, _ := strings.Cut(typed, " ")
+	switch command {
+	case "":
+		return nil
+	case "/help":
+		t.help()
+		return nil
+	case "/send":
+		return t.sendDocuments(ctx, fileNames(rest))
+	case "/cancel":
+		return t.cancel(ctx, view, unquote(rest))
+	case "/pacing":
+		return t.switchPacing(ctx, view.Constant)
+	case "/reconnect":
+		if !view.Connection.Over {
+			return words.New("The session has not ended. There is no need to reconnect.")
+		}
+		clear(s.states) // the history comes back in the newsroom's order
+		return t.patiently(ctx, t.client.Reconnect)
+	case "/nohistory":
+		return t.withholdHistory(ctx)
+	case "/void":
+		return t.void(ctx)
+	case "/erase":
+		return t.leave(source.Erased(), t.client.Erase())
+	case "/quit":
+		return errQuit
+	}
+	// A mistyped /send would otherwise give the newsroom a path, and so a user's name.
+	if strings.HasPrefix(typed, "/") {
+		return words.New("That is not a command, and was not sent. Type /help to see them.")
+	}
+	s.typed[typed] = t.console != nil
+	return t.client.Send(ctx, "", typed)
+}
+
+// leave wipes the screen and ends the program with some last words, unless there was an error.
+func (t *terminal) leave(last *words.Phrase, err error) error {
+	if err != nil {
+		return err
+	}
+	t.clear()
+	t.tell(last)
+	return errQuit
+}
+
+func (t *terminal) switchPacing(ctx context.Context, constant bool) error {
+	t.tell(source.ConstantGives, source.ConstantCosts)
+	question := t.Say("It is off. Turn it on?")
+	if constant {
+		question = t.Say("It is on. Turn it off?")
+	}
+	yes, err := t.confirm(ctx, question)
+	if !yes {
+		return err
+	}
+	return t.client.SetConstant(ctx, !constant)
+}
+
+func (t *terminal) withholdHistory(ctx context.Context) error {
+	t.tell(source.Withholding)
+	yes, err := t.confirm(ctx, t.Say("Bring back no history?"))
+	if !yes {
+		return err
+	}
+	if err := t.awaitChoice(ctx, t.client.WithholdHistory); err != nil {
+		return err
+	}
+	t.tell(source.Withheld)
+	return nil
+}
+
+func (t *terminal) void(ctx context.Context) error {
+	t.tell(source.Voiding)
+	yes, err := t.confirm(ctx, t.Say("Void your codename?"))
+	if !yes {
+		return err
+	}
+	return t.leave(source.Voided, t.awaitChoice(ctx, t.client.Void))
+}
+
+// awaitChoice makes sure that a source who stops waiting does not take the choice for made.
+func (t *terminal) awaitChoice(ctx context.Context, choose func(context.Context) error) error {
+	err := t.patiently(ctx, choose)
+	if err != nil {
+		t.tell(source.ErrUnconfirmed)
+	}
+	return err
+}
+
+func unquote(name string) string { return strings.Trim(name, ` "'`) }
+
+var quotedOrWord = regexp.MustCompile(`"[^"]+"|'[^']+'|\S+`)
+
+// fileNames reads the name of one file, which may have spaces in it, or
+// else of several, of which those with spaces are in quotation marks.
+func fileNames(typed string) (names []string) {
+	if _, err := os.Stat(unquote(typed)); err == nil {
+		return []string{unquote(typed)}
+	}
+	for _, name := range quotedOrWord.FindAllString(typed, -1) {
+		names = append(names, unquote(name))
+	}
+	return names
+}
+
+// sendDocuments opens every file first, so that one mistyped name sends none.
+func (t *terminal) sendDocuments(ctx context.Context, paths []string) error {
+	if len(paths) == 0 {
+		return words.New("Type /send, a space, and the names of the files. Put quotation marks around a name with spaces.")
+	}
+	var documents []*source.Document
+	for _, path := range paths {
+		d, err := source.OpenDocument(path)
+		if err != nil {
+			return err
+		}
+		defer d.Close()
+		documents = append(documents, d)
+	}
+	for _, d := range documents {
+		if err := t.sendDocument(ctx, d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *terminal) sendDocument(ctx context.Context, d *source.Document) error {
+	t.say("\n" + d.Name + ", " + t.Size(d.Size))
+	t.tell(d.Warning())
+	for _, f := range d.Findings {
+		f = f.Translate(t.Language)
+		if f.In != "" {
+			f.Value += " (" + t.Say("in {file}", f.In) + ")"
+		}
+		t.write(t.wrap("  ", f.What+": "+f.Value))
+	}
+	if len(d.Unseen) > 0 {
+		t.say(t.Say("What the search could not see") + ":")
+	}
+	for _, sentence := range d.Unseen {
+		t.write(t.wrap("  ", t.Say(sentence)))
+	}
+	t.tell(source.Caution, source.KeepOriginal)
+	t.say("")
+	yes, err := t.confirm(ctx, t.Say("Send it as it is, under that name?"))
+	if !yes {
+		t.tell(source.NotSent)
+		return err
+	}
+	return t.client.Upload(ctx, d, d.Name)
+}
+
+// cancel stops the latest document on its way that has the name.
+func (t *terminal) cancel(ctx context.Context, view *source.View, name string) error {
+	key := ""
+	for _, item := range view.Items {
+		if item.Cancellable && item.Name == name {
+			key = item.Key
+		}
+	}
+	if key == "" {
+		return words.New("No document of that name is on its way. Type /cancel, a space, and its name without the folder.")
+	}
+	return t.client.Cancel(ctx, key)
+}
