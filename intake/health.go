@@ -23,7 +23,8 @@ type health struct {
 	unsaved, still atomic.Int64
 
 	// As of the last survey, to which they belong.
-	lastPulse, lastTaken int64
+	lastPulse time.Time
+	lastTaken int64
 }
 
 func (n *Node) countTaken(bytes int64) {
@@ -38,7 +39,7 @@ func (h *health) observe(n *Node) {
 	for sh := range n.owned() {
 		pulse = sh.Pulse()
 	}
-	lengthen(&h.unsaved, pulse == h.lastPulse)
+	lengthen(&h.unsaved, pulse.Equal(h.lastPulse))
 	h.lastPulse = pulse
 
 	taken := h.taken.Load()
@@ -56,6 +57,39 @@ func lengthen(spell *atomic.Int64, goesOn bool) {
 }
 
 func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()) >= strandedAfter }
+
+// stranded returns a check of whether the node has long been unable to save. It is then cut off
+// from its cluster, and would swallow its share of every source's packets.
+func (n *Node) stranded() func() bool {
+	var w saveWatch
+	return func() bool {
+		// It takes no shard before it has a view, and a silent node might never be sent one.
+		if n.port.View() == nil {
+			return false
+		}
+		pulse := w.pulse
+		for sh := range n.owned() {
+			pulse = sh.Pulse()
+		}
+		return w.stranded(time.Now(), pulse)
+	}
+}
+
+// A saveWatch follows a node's [store.Shard.Pulse].
+type saveWatch struct {
+	pulse   time.Time
+	savedAt time.Time // when it was last seen to move
+}
+
+func (w *saveWatch) stranded(now, pulse time.Time) bool {
+	// A node that wakes from a pause hears of a save from before it, and may be far behind.
+	saved := !pulse.Equal(w.pulse) && now.Sub(pulse) < strandedAfter
+	w.pulse = pulse
+	if saved || w.savedAt.IsZero() {
+		w.savedAt = now
+	}
+	return now.Sub(w.savedAt) > strandedAfter
+}
 
 // networkTrouble grades the node's links to the mix network.
 func (n *Node) networkTrouble() store.Trouble {

@@ -250,24 +250,6 @@ func (n *Node) start(host *node.Node) error {
 	return nil
 }
 
-// stranded returns a check of whether the node has long been unable to save. It is then cut off
-// from its cluster, and would swallow its share of every source's packets.
-func (n *Node) stranded() func() bool {
-	var last int64
-	var since time.Time
-	return func() bool {
-		pulse := last
-		for sh := range n.owned() {
-			pulse = sh.Pulse()
-		}
-		// It takes no shard before it has a view, and a silent node might never be sent one.
-		if pulse != last || since.IsZero() || n.port.View() == nil {
-			last, since = pulse, time.Now()
-		}
-		return time.Since(since) > strandedAfter
-	}
-}
-
 // Address returns what sources dial.
 func (n *Node) Address() wick.Address { return n.address }
 

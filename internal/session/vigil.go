@@ -85,6 +85,8 @@ func (s *Source) SetService(now time.Time, nodes []sphinx.Ref) {
 	}
 	if restarted {
 		s.Streams.Restart()
+		s.askedAt = time.Time{} // or an opening would take the outage for a jam
+		s.jam.until = now
 		s.errandAt = time.Time{}
 		s.vigil.lookInAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(restartSpread))))
 		s.vigil.lookIns = sure(s.net.Loss(), missUrgent)

@@ -33,10 +33,11 @@ var errFenced = errors.New("the others took this node for dead")
 // fence's version already advanced, and does nothing.
 type tenure struct {
 	store     *Store
-	name      string        // the node's address, a slash, and a random word
-	version   int64         // of the fence
-	saved     atomic.Int64  // counts groups
-	condition atomic.Uint32 // what the fence is to say of this node
+	name      string                    // the node's address, a slash, and a random word
+	version   int64                     // of the fence
+	saved     atomic.Int64              // counts groups
+	pulse     atomic.Pointer[time.Time] // when the last of them was begun
+	condition atomic.Uint32             // what the fence is to say of this node
 	wake      chan struct{}
 
 	mu    sync.Mutex
@@ -54,6 +55,7 @@ type commit struct {
 
 func (s *Store) beginTenure(ctx context.Context) (*tenure, error) {
 	t := &tenure{store: s, version: 1, wake: make(chan struct{}, 1)}
+	t.pulse.Store(new(time.Time))
 	return t, s.replica.Persist(ctx, func(ctx context.Context) error {
 		// A new name for each try, or a late copy could raise a fence that had fallen.
 		t.name = s.cfg.Address + "/" + rand.Text()[:13]
@@ -131,12 +133,14 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 			case <-ctx.Done():
 			}
 		}
-		next := time.Now().Add(replica.GroupEvery)
+		began := time.Now()
+		next := began.Add(replica.GroupEvery)
 		group, backlog = t.nextGroup()
 		if err = t.save(ctx, group); err != nil {
 			break
 		}
 		t.saved.Add(1)
+		t.pulse.Store(&began)
 		saved <- group
 		if !backlog {
 			time.Sleep(time.Until(next))

@@ -73,9 +73,9 @@ func (sh *Shard) ownedAt(revision int64) {
 // Done is closed once this node knows that it has lost the shard.
 func (sh *Shard) Done() <-chan struct{} { return sh.ctx.Done() }
 
-// Pulse counts this node's groups. It rises several times a second, even when
-// the node is idle, for as long as the node reaches a majority.
-func (sh *Shard) Pulse() int64 { return sh.tenure.saved.Load() }
+// Pulse returns when the last group that this node has saved was begun. It moves several times
+// a second, even when the node is idle, for as long as the node reaches a majority.
+func (sh *Shard) Pulse() time.Time { return *sh.tenure.pulse.Load() }
 
 // GiveWay is for a long run of reads that nobody waits for. It pauses for a moment if commits are
 // being applied, since every key that they write has to wait for the readers of etcd's index.
