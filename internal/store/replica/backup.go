@@ -79,7 +79,7 @@ func (s *Replica) writeBackup(ctx context.Context, w io.Writer, damaged func(key
 	ops = append(ops, s.levelsOp(levels{Level: level}))
 	size := 0
 	err = s.eachValue(revision, func(kv *mvccpb.KeyValue) error {
-		if !intact(s.aead, kv) {
+		if !intact(s.aead, kv, nil) {
 			return damaged(string(kv.Key[len(dataSpace):]))
 		}
 		op := putOp(kv.Key, kv.Value)

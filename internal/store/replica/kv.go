@@ -55,11 +55,16 @@ func seal(aead cipher.AEAD, plain, context []byte) []byte {
 }
 
 func unseal(aead cipher.AEAD, sealed, context []byte) ([]byte, error) {
+	return unsealInto([]byte{}, aead, sealed, context)
+}
+
+// unsealInto uses buffer's memory, if that is enough.
+func unsealInto(buffer []byte, aead cipher.AEAD, sealed, context []byte) ([]byte, error) {
 	n := aead.NonceSize()
 	if len(sealed) < n {
 		return nil, errCorrupt
 	}
-	plain, err := aead.Open([]byte{}, sealed[:n], sealed[n:], context)
+	plain, err := aead.Open(buffer[:0], sealed[:n], sealed[n:], context)
 	if err != nil {
 		return nil, errCorrupt
 	}

@@ -1,15 +1,18 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"errors"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -95,29 +98,60 @@ func (db *database) openRecords(values cipher.AEAD, records *bbolt.Bucket) (batc
 func (b *recordBatch) open(values cipher.AEAD) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer recoverMalformed(&err)
+	kv := new(mvccpb.KeyValue)
+	var scratch []byte
 	for _, r := range b.records {
-		kv := new(mvccpb.KeyValue)
-		if err := proto.Unmarshal(r.text, kv); err != nil {
+		if err := viewRecord(r.text, kv); err != nil {
 			return err
 		}
+		scratch = slices.Grow(scratch, len(kv.Value))
 		deleted := mvcc.IsTombstone(r.id)
-		if !deleted && (kv.ModRevision != mvcc.BytesToRev(r.id).Main || !intact(values, kv)) {
+		if !deleted && (kv.ModRevision != mvcc.BytesToRev(r.id).Main || !intact(values, kv, scratch)) {
 			b.damaged = true
-		} else if _, ofHistory := suffix(kv, historySpace); ofHistory {
-			b.history = append(b.history, historyRecord{kv, deleted})
+		} else if hasSpace(kv, historySpace) {
+			kept := new(mvccpb.KeyValue)
+			if err := proto.Unmarshal(r.text, kept); err != nil {
+				return err
+			}
+			b.history = append(b.history, historyRecord{kept, deleted})
 		}
 	}
 	return nil
 }
 
-// intact reports whether a record opens, or else is one of those that are not sealed.
-func intact(values cipher.AEAD, kv *mvccpb.KeyValue) bool {
-	_, ofCallers := suffix(kv, dataSpace)
-	_, ofHistory := suffix(kv, historySpace)
-	if ofCallers || ofHistory {
-		_, err := unseal(values, kv.Value, kv.Key)
+// viewRecord sets kv's key, value and revision, which point into text. proto.Unmarshal would copy
+// them, and copies of a whole spool keep the collector busy for longer than all the rest takes.
+func viewRecord(text []byte, kv *mvccpb.KeyValue) error {
+	const keyField, revisionField, valueField = 1, 3, 5
+	kv.Reset()
+	for len(text) > 0 {
+		number, kind, size := protowire.ConsumeField(text)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		_, _, tagSize := protowire.ConsumeTag(text)
+		content := text[tagSize:size]
+		text = text[size:]
+		switch {
+		case number == keyField && kind == protowire.BytesType:
+			kv.Key, _ = protowire.ConsumeBytes(content)
+		case number == valueField && kind == protowire.BytesType:
+			kv.Value, _ = protowire.ConsumeBytes(content)
+		case number == revisionField && kind == protowire.VarintType:
+			revision, _ := protowire.ConsumeVarint(content)
+			kv.ModRevision = int64(revision)
+		}
+	}
+	return nil
+}
+
+// intact reports whether a record opens, or else is one of those that are not sealed. It may overwrite scratch.
+func intact(values cipher.AEAD, kv *mvccpb.KeyValue, scratch []byte) bool {
+	if hasSpace(kv, dataSpace) || hasSpace(kv, historySpace) {
+		_, err := unsealInto(scratch, values, kv.Value, kv.Key)
 		return err == nil
 	}
-	_, ofTable := suffix(kv, TableSpace)
-	return ofTable || len(kv.Value) == 0
+	return hasSpace(kv, TableSpace) || len(kv.Value) == 0
 }
+
+func hasSpace(kv *mvccpb.KeyValue, space string) bool { return bytes.HasPrefix(kv.Key, []byte(space)) }
