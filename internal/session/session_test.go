@@ -502,3 +502,14 @@ func TestASourceThatIsOwedAnAnswerStillGivesFirstAid(t *testing.T) {
 	w.run(time.Second)
 	w.require(w.source.pacer.level == talking, "the source did not hurry to replace its dead stock")
 }
+
+func TestAnOpeningThatWaitedForItsServiceIsInNoJam(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0))
+	w.intakeDown = true
+	w.source.SetService(w.now, nil)
+	w.run(12 * time.Second)
+	w.intakeDown = false
+	w.tellSource()
+	w.require(!w.source.jam.holds(w.now), "the outage passed for a jam")
+	w.require(w.until(8*time.Second, w.source.Established), "the opening waited for its timer")
+}

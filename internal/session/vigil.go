@@ -79,15 +79,19 @@ func (v *vigil) follow(net supply.Network, listed []sphinx.Ref) (lost, restarted
 
 // SetService takes the service's nodes in the view that SetNetwork was last given.
 func (s *Source) SetService(now time.Time, nodes []sphinx.Ref) {
+	returned := len(s.vigil.listed) == 0 && len(nodes) > 0
 	lost, restarted := s.vigil.follow(s.net, nodes)
 	if lost {
 		s.supplier.Resend()
 	}
-	if restarted {
+	if returned || restarted {
 		s.Streams.Restart()
-		s.askedAt = time.Time{} // or an opening would take the outage for a jam
-		s.jam.until = now
 		s.errandAt = time.Time{}
+		// An opening must not take the outage for a jam.
+		s.askedAt = time.Time{}
+		s.jam.until = now
+	}
+	if restarted {
 		s.vigil.lookInAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(restartSpread))))
 		s.vigil.lookIns = sure(s.net.Loss(), missUrgent)
 	}
