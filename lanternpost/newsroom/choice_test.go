@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -222,4 +223,55 @@ func TestOldEntriesKeepOnlyTheirDay(t *testing.T) {
 			t.Fatalf("entry %d has the time %v", e.Position, e.Time)
 		}
 	}
+}
+
+// Each source cancels, and then makes a choice, while a thief returns with its codename and a node stops.
+func TestChoicesHoldThroughFailovers(t *testing.T) {
+	t.Parallel()
+	const conversations = 12
+	r, ctx := rig.Start(t, 3, 0.05, newsroom.Config{Archive: newsroom.Folder(t.TempDir())}), t.Context()
+	room := r.Rooms[1]
+	var ready, done sync.WaitGroup
+	var held atomic.Int32
+	ready.Add(conversations)
+	for i := range conversations {
+		done.Go(func() {
+			s := r.Begin()
+			s.Say("tip")
+			upload(t, s, 100)
+			must.Succeed(t, s.WaitSent(ctx))
+			upload(t, s, 8<<20)
+			must.Succeed(t, room.DeleteDocument(ctx, s.ID, document(t, room, s.ID, 0).Position))
+			must.Succeed(t, s.Cancel(ctx, 2))
+			ready.Done()
+			ready.Wait()
+			headStart := time.Duration(i-conversations/3) * 300 * time.Millisecond // the source's, so that either may be first
+			choose, voids := s.WithholdHistory, i%2 == 0
+			if voids {
+				choose = s.Void
+			}
+			chosen := make(chan error, 1)
+			go func() {
+				time.Sleep(-headStart)
+				chosen <- choose(ctx)
+			}()
+			time.Sleep(headStart)
+			thief := r.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+			returned := thief.WaitReady(ctx)
+			got := len(must.Get(thief.History(ctx))(t))
+			switch err := <-chosen; {
+			case err == nil && (got > 0 || errors.Is(returned, lanternpost.ErrUnknown) != voids):
+				t.Errorf("source %d was told that its choice is saved, but a return gave %d entries and %v", i, got, returned)
+			case err != nil && !errors.Is(err, wick.ErrFailed):
+				t.Errorf("source %d: %v", i, err)
+			case err == nil:
+				held.Add(1)
+			}
+		})
+	}
+	ready.Wait()
+	r.Stop(0)
+	r.Restart(0)
+	done.Wait()
+	t.Logf("%d of %d chose in time", held.Load(), conversations)
 }
