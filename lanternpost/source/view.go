@@ -47,10 +47,11 @@ type Connection struct {
 
 // An Item is a message or a document.
 type Item struct {
-	Key  string // the same in every View of one session
-	Mine bool
-	Time time.Time
-	Text string // of a message; it may hold anything but invalid UTF-8
+	Key     string // the same in every View of one session
+	Mine    bool
+	Time    time.Time
+	DayOnly bool   // as in [lanternpost.Entry]
+	Text    string // of a message; it may hold anything but invalid UTF-8
 
 	Name     string // of a document
 	Size     string
@@ -75,6 +76,14 @@ func (item Item) Fingerprint() *words.Phrase {
 		return words.New("Receipt: the newsroom's copy has this SHA-256 fingerprint, the same as the sealed copy that left here. Your own file's is different.")
 	}
 	return words.New("Receipt: the newsroom's copy has this SHA-256 fingerprint, the same as yours.")
+}
+
+// When gives the item's local day and time, or the date alone if the newsroom has kept no more.
+func (i Item) When(l *words.Language) string {
+	if i.DayOnly {
+		return i.Time.UTC().Format(time.DateOnly)
+	}
+	return l.Moment(i.Time)
 }
 
 // UnderWay counts what the newsroom has yet to save.
@@ -180,7 +189,7 @@ func connection(l *words.Language, status wick.Status, err error) Connection {
 
 func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
 	l := c.Language()
-	item := Item{Key: fmt.Sprint(entryPrefix, e.Position), Mine: e.Kind != lanternpost.FromEditor, Time: e.Time, Text: strings.ToValidUTF8(string(e.Text), "\uFFFD")}
+	item := Item{Key: fmt.Sprint(entryPrefix, e.Position), Mine: e.Kind != lanternpost.FromEditor, Time: e.Time, DayOnly: e.DayOnly, Text: strings.ToValidUTF8(string(e.Text), "\uFFFD")}
 	switch {
 	case !item.Mine:
 	case e.Delivery == wick.DeliverySaved:

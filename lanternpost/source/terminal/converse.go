@@ -62,7 +62,7 @@ func (t *terminal) update(s *shown, view *source.View) {
 	for _, item := range view.Items {
 		state, seen := s.states[item.Key]
 		s.states[item.Key] = item.State
-		when := t.Moment(item.Time)
+		when := item.When(t.Language)
 		switch {
 		case seen || item.Name != "":
 		case !item.Mine:
