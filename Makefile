@@ -12,6 +12,8 @@ BROWSERTEST := lanternpost/browsertest
 
 # The race detector needs gcc, the models spin, and the pages a browser.
 TOOLS := age gcc spin chromium node npm curl
+# The alerts need promtool, and the guide's machines need ip.
+TOOLS += promtool ip
 
 # Every step builds alike, and so do the tests that build programs. So etcd is compiled only
 # twice: with the race detector and without.
@@ -103,7 +105,7 @@ plants:
 	$(GO) run ./check plants
 
 tools:
-	@missing=$$(for tool in $(TOOLS); do command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/'); \
+	@missing=$$(for tool in $(TOOLS); do PATH=$$PATH:/usr/sbin command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/; s/^promtool$$/prometheus/; s/^ip$$/iproute2/'); \
 	[ -n "$$missing" ] || exit 0; \
 	command -v apt-get >/dev/null || { echo "The tests need these; install them and try again:" $$missing; exit 1; }; \
 	root=$$([ "$$(id -u)" = 0 ] || echo sudo); \

@@ -25,11 +25,9 @@ func (c mastheadCmd) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Masthead, err)
 	}
-	published := c.Root
 	if c.Nodes == "" {
 		err = intake.SignCard(c.Root, card)
 	} else {
-		published = c.Nodes
 		err = intake.SignCard(c.Root, card, c.Nodes)
 	}
 	if err != nil {
@@ -40,7 +38,11 @@ func (c mastheadCmd) Run() error {
 	} else {
 		fmt.Println("Signed. Documents will NOT be sealed: whoever takes a server can read them.")
 	}
-	fmt.Printf("Sources see it once a node has started with the new %s. Restart the nodes one at a time.\n", published)
+	if c.Nodes == "" {
+		fmt.Println("It goes to the nodes with the next `wick network init --root`, or `wick key certify`. If they run on the root key itself, restart them.")
+	} else {
+		fmt.Printf("Sources see it once a node has started with the new %s. Restart the nodes one at a time.\n", c.Nodes)
+	}
 	return nil
 }
 

@@ -1,4 +1,5 @@
 # Prometheus rules for one network and one newsroom. They expect the job "wick".
+# Scrape only your own machines, whichever roles they have: no rule needs anyone else's.
 # "page" means that sources are being turned away or kept waiting now.
 groups:
   - name: wick-network
@@ -10,17 +11,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it; it needs nothing else."
       - alert: WickAuthoritiesHaveNoMajority
-        expr: (count(wick_authority_loss) or vector(0)) < 2
+        expr: max(wick_authorities_majority) == 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Fewer than two authorities are up, so dead relays stay in use. Start them."
+          summary: "None of your nodes hears most of the authorities, so dead relays stay in use. Run wick network status, and tell their operators."
+      - alert: WickAuthorityUnheard
+        expr: min(wick_authorities_unheard) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "None of your nodes hears {{ $value }} of the authorities. Run wick network status, and tell its operator."
+      - alert: WickAuthorityRefusesFile
+        expr: wick_authority_file_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has refused its changed {{ $labels.file }} file, and may not start with it. Its log says why."
       - alert: WickNodesOutOfTheView
         expr: min(sum by (instance) (wick_authority_nodes{status!="working"})) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} nodes of the roster carry no traffic. The authorities' logs name them, in lines that say verdict."
+          summary: "{{ $value }} nodes of the roster carry no traffic. Run wick network status, which says why."
       - alert: WickClockWrong
         expr: abs(wick_clock_error_seconds) > 5
         for: 10m
@@ -55,7 +68,8 @@ groups:
   - name: wick-newsroom
     rules:
       - alert: WickShardsUnserved
-        expr: (sum(wick_intake_shards) or vector(0)) < 60
+        # The second sum stands in, as zero, for a cell whose nodes have all gone.
+        expr: (sum by (cell) (wick_intake_shards) or 0 * sum by (cell) (last_over_time(wick_intake_shards[1d]))) < 60
         for: 1m
         labels: {severity: page}
         annotations:
@@ -73,7 +87,7 @@ groups:
         annotations:
           summary: "New sources are being refused. Delete spam, which frees its sessions, or raise admit."
       - alert: WickNewsroomNearlyFull
-        expr: sum(wick_intake_sessions) > 0.85 * max(wick_intake_sessions_limit)
+        expr: sum by (cell) (wick_intake_sessions) > 0.85 * max by (cell) (wick_intake_sessions_limit)
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -96,6 +110,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot use the bucket, so documents get no receipts. Its log says why."
+      - alert: LanternpostRemindersFailing
+        expr: lanternpost_reminder_failing == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Editors are not getting their reminders by {{ $labels.channel }}. Run lanternpost-desk check."
       - alert: WickUploadsStandStill
         expr: wick_intake_uploads_still_seconds > 120
         labels: {severity: page}
@@ -125,3 +145,41 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Many replies wait for reply blocks. Look for lost relays or gateways."
+
+  - name: wick-secrets
+    rules:
+      - alert: WickCertificateEndsSoon
+        expr: min(wick_intake_certificate_seconds_left) < 30 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A desk's certificate ends in {{ $value | humanizeDuration }}. Run wick network init --root, or wick key certify, and install the result."
+      - alert: WickCertificateEnding
+        expr: min(wick_intake_certificate_seconds_left) < 7 * 86400
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "In {{ $value | humanizeDuration }} sources will send a desk nothing. Run wick network init --root, or wick key certify, and install the result."
+      - alert: WickRootOnAServer
+        expr: wick_intake_holds_root == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} holds the root key, so its theft could not be undone. Give it a file from wick key certify."
+      - alert: WickDeletedDataLingers
+        expr: wick_store_scrub_lag_seconds > 1800
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not overwriting what has been deleted. Its log says why."
+      - alert: WickDeletedDataNotOverwritten
+        expr: increase(wick_store_not_overwritten_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} dropped a file without overwriting it. See its log."
+      - alert: WickOldSpoolKept
+        expr: wick_store_set_aside_folders > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps an old spool, with any tips deleted since. Once the cluster is well, rename it to end in .erase."

@@ -96,6 +96,19 @@ func (f *Follower) SignedView() *View {
 	return f.tally.view
 }
 
+// Said returns each authority's own verdicts, by seat, or nil where it has none. They are shared.
+func (f *Follower) Said() [][]Entry {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	said := make([][]Entry, len(f.opinions))
+	for seat, o := range f.opinions {
+		if o != nil {
+			said[seat] = o.entries
+		}
+	}
+	return said
+}
+
 // Current reports whether a majority has stood by the View of late. If not, the
 // authorities are down or every Stream is withholding their word.
 func (f *Follower) Current(now time.Time) bool {

@@ -229,8 +229,7 @@ func (k *keeper) publish(now time.Time, t *turn) {
 			due = earliest
 		}
 	}
-	replaced := k.edition != nil && len(k.edition.replacements) < len(k.network.Replacements)
-	if now.Before(due) && !replaced {
+	if now.Before(due) && !k.seatsChanged() {
 		t.wakeBy(due)
 		return
 	}
@@ -240,6 +239,19 @@ func (k *keeper) publish(now time.Time, t *turn) {
 	k.beaconAt = now.Add(beaconEvery - rand.N(beaconEvery/5))
 	t.edition = k.edition
 	t.wakeBy(k.beaconAt)
+}
+
+// seatsChanged reports whether an authority has been replaced since the last edition, or has given its first opinion.
+func (k *keeper) seatsChanged() bool {
+	if k.edition == nil {
+		return false
+	}
+	for seat, o := range k.follower.opinions {
+		if o != nil && k.edition.opinions[seat] == nil {
+			return true
+		}
+	}
+	return len(k.edition.replacements) < len(k.network.Replacements)
 }
 
 // urgent reports whether sources lose packets until they go from v to next: a

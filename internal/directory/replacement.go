@@ -19,7 +19,7 @@ import (
 const (
 	// replacementMark begins a replacement in an update, where an opinion begins with its authority.
 	replacementMark = 0xfe
-	// maxReplacements is one a month for twenty years, and keeps them all under 200 KB.
+	// maxReplacements is one a month for twenty years, and keeps them all within a quarter of an update.
 	maxReplacements = 250
 
 	replacementLabel = "wick replacement 1\x00"
@@ -106,17 +106,17 @@ func (n *Network) approved(r Replacement) []byte {
 	return r.appendChange(append([]byte(replacementLabel), history[:]...))
 }
 
-// Approvers returns the authorities whose approval of r counts, and how many of them must give it.
+// Approvers returns the authorities whose approval of r counts. It takes as many as a majority of all the seats.
 //
 // The one that leaves has no say. More than half of all the seats must then have signed, and none of
 // those signs twice, so the retired key can never find a majority for another replacement of that
 // number. Only a network of one or two authorities has too few others, and needs the leaver's.
-func (n *Network) Approvers(r Replacement) (approvers []Peer, needed int) {
-	approvers = slices.Clone(n.Authorities)
+func (n *Network) Approvers(r Replacement) []Peer {
+	approvers := slices.Clone(n.Authorities)
 	if len(approvers) > n.majority() {
 		approvers = slices.DeleteFunc(approvers, func(p Peer) bool { return p.Identity == r.Retired })
 	}
-	return approvers, n.majority()
+	return approvers
 }
 
 // Approve returns an authority's approval of r as n's next replacement.
@@ -141,25 +141,36 @@ func (n *Network) CheckNext(r Replacement) error {
 	return checkPeers([]Peer{r.Successor})
 }
 
-// replaced returns the network after r, which must be its next replacement, and approved.
-func (n *Network) replaced(r Replacement) (*Network, error) {
-	if err := n.CheckNext(r); err != nil {
-		return nil, err
-	}
-	approvers, needed := n.Approvers(r)
+func (n *Network) validApprovals(r Replacement) (valid []Approval) {
 	message := n.approved(r)
-	// Only the approvals that count are kept, so that nobody can pad a replacement on its way.
-	var valid []Approval
-	for _, approver := range approvers {
+	for _, approver := range n.Approvers(r) {
 		at := slices.IndexFunc(r.Approvals, func(a Approval) bool { return a.By == approver.Identity })
 		if at >= 0 && approver.Identity.Verify(message, r.Approvals[at].Signature[:]) {
 			valid = append(valid, r.Approvals[at])
 		}
 	}
-	if len(valid) < needed {
-		return nil, fmt.Errorf("replacement %d has %d of the %d approvals that it needs; use a network file that the authorities have signed", r.Number, len(valid), needed)
+	return valid
+}
+
+// Lacks returns the authorities that could yet approve r, and how many more of them must.
+func (n *Network) Lacks(r Replacement) (missing []Peer, needed int) {
+	valid := n.validApprovals(r)
+	missing = slices.DeleteFunc(n.Approvers(r), func(p Peer) bool {
+		return slices.ContainsFunc(valid, func(a Approval) bool { return a.By == p.Identity })
+	})
+	return missing, max(0, n.majority()-len(valid))
+}
+
+// replaced returns the network after r, which must be its next replacement, and approved.
+func (n *Network) replaced(r Replacement) (*Network, error) {
+	if err := n.CheckNext(r); err != nil {
+		return nil, err
 	}
-	r.Approvals = valid
+	// Only the approvals that count are kept, so that nobody can pad a replacement on its way.
+	r.Approvals = n.validApprovals(r)
+	if len(r.Approvals) < n.majority() {
+		return nil, fmt.Errorf("replacement %d has %d of the %d approvals that it needs; use a network file that the authorities have signed", r.Number, len(r.Approvals), n.majority())
+	}
 
 	next := *n
 	next.Authorities = slices.Clone(n.Authorities)

@@ -64,6 +64,10 @@ func (s Subscription) Run(ctx context.Context) {
 		} else if s.Failed != nil {
 			s.Failed()
 		}
+		if s.peer() != peer {
+			warned = false
+			continue // to its successor
+		}
 		if !warned && ctx.Err() == nil {
 			s.Log.Warn("no link to an authority; will keep trying", "address", peer.Address, "error", err)
 			warned = true
@@ -89,7 +93,7 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer Peer, wa
 			return err
 		}
 		if s.peer() != peer {
-			return errors.New("directory: the authority has been replaced")
+			return nil
 		}
 		*warned = false
 		switch kind {

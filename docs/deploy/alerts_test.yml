@@ -1,0 +1,236 @@
+# promtool test rules alerts_test.yml
+#
+# Each alert is given two good hours, in which it must be quiet, and two bad ones, in which it must fire.
+# The test of the guide also runs the rules over what real nodes export.
+rule_files: [alerts.yml]
+evaluation_interval: 5m
+tests:
+  - name: an operator with one relay, and no authority or desk
+    interval: 1m
+    input_series:
+      - {series: 'up{job="wick", instance="relay"}', values: 1x240}
+      - {series: 'wick_authorities_majority{instance="relay"}', values: 1x240}
+      - {series: 'wick_authorities_unheard{instance="relay"}', values: 0x240}
+    promql_expr_test:
+      - {eval_time: 4h, expr: ALERTS}
+
+  - name: every desk of one cell has gone
+    interval: 1m
+    input_series:
+      - {series: 'wick_intake_shards{cell="0"}', values: 60x240}
+      - {series: 'wick_intake_shards{cell="1"}', values: 60x120 stale}
+    promql_expr_test:
+      - {eval_time: 2h, expr: 'count(ALERTS{alertname="WickShardsUnserved", alertstate="firing"})'}
+      - {eval_time: 4h, expr: 'count(ALERTS{alertname="WickShardsUnserved", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="wick"}', values: 1+0x119 0+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNodeDown", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNodeDown", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_authorities_majority', values: 1+0x119 0+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickAuthoritiesHaveNoMajority", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickAuthoritiesHaveNoMajority", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_authorities_unheard', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickAuthorityUnheard", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickAuthorityUnheard", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_authority_file_refused{file="roster"}', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickAuthorityRefusesFile", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickAuthorityRefusesFile", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_authority_nodes{status="absent"}', values: 0+0x119 1+0x119}
+      - {series: 'wick_authority_nodes{status="working"}', values: 11+0x119 10+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNodesOutOfTheView", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNodesOutOfTheView", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_clock_error_seconds', values: 0+0x119 -60+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickClockWrong", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickClockWrong", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_authority_loss', values: 0.3+0x119 0.5+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickLossHigh", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickLossHigh", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_packets_dropped_total{reason="overload"}', values: 0+0x119 0+10x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNodeOverloaded", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNodeOverloaded", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_loops_total', values: 0+10x119 1200+10x119}
+      - {series: 'wick_loops_returned_total', values: 0+7x119 840+0x119}
+      - {series: 'wick_packets_sent_total', values: 1+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickLoopsAreNotReturning", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickLoopsAreNotReturning", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_packets_dropped_total{reason="tampered"}', values: 0+1x119 120+600x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickPacketsTamperedWith", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickPacketsTamperedWith", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_shards', values: 60+0x119 40+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickShardsUnserved", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickShardsUnserved", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_replies_at_risk', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickIntakeCannotReply", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickIntakeCannotReply", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_refusals_total', values: 0+0x119 0+5x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNewsroomFull", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNewsroomFull", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_sessions', values: 40000+0x119 55000+0x119}
+      - {series: 'wick_intake_sessions_limit', values: 60000+0x119 60000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNewsroomNearlyFull", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNewsroomNearlyFull", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_spool_bytes', values: 100+0x119 900+0x119}
+      - {series: 'wick_store_spool_cap_bytes', values: 1000+0x119 1000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickSpoolNearlyFull", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickSpoolNearlyFull", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_unsaved_seconds', values: 0+0x119 60+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNodeCannotWrite", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNodeCannotWrite", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'lanternpost_archive_failing', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="LanternpostArchiveFailing", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="LanternpostArchiveFailing", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'lanternpost_reminder_failing{channel="mail"}', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="LanternpostRemindersFailing", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="LanternpostRemindersFailing", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_uploads_still_seconds', values: 5+0x119 300+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickUploadsStandStill", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickUploadsStandStill", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_kept_memory_bytes', values: 100+0x119 800+0x119}
+      - {series: 'wick_intake_memory_limit_bytes', values: 1000+0x119 1000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickIndexNearlyFull", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickIndexNearlyFull", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_disk_free_bytes', values: 8000000000+0x119 1000000000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickDiskNearlyFull", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickDiskNearlyFull", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_commit_seconds_bucket{le="0.05"}', values: 0+100x119 12000+0x119}
+      - {series: 'wick_store_commit_seconds_bucket{le="0.5"}', values: 0+100x119 12000+100x119}
+      - {series: 'wick_store_commit_seconds_bucket{le="+Inf"}', values: 0+100x119 12000+100x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickCommitsSlow", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickCommitsSlow", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_sessions_starved', values: 5+0x119 200+0x119}
+      - {series: 'wick_intake_sessions', values: 1000+0x119 1000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickRepliesStarved", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickRepliesStarved", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_certificate_seconds_left', values: 7000000+0x119 2000000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickCertificateEndsSoon", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickCertificateEndsSoon", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_certificate_seconds_left', values: 2000000+0x119 500000+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickCertificateEnding", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickCertificateEnding", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_holds_root', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickRootOnAServer", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickRootOnAServer", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_scrub_lag_seconds', values: 600+0x119 3600+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickDeletedDataLingers", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickDeletedDataLingers", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_not_overwritten_total', values: 0+0x119 0+1x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickDeletedDataNotOverwritten", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickDeletedDataNotOverwritten", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_store_set_aside_folders', values: 1x1500}
+    promql_expr_test:
+      - {eval_time: 23h, expr: 'count(ALERTS{alertname="WickOldSpoolKept", alertstate="firing"})'}
+      - {eval_time: 25h, expr: 'count(ALERTS{alertname="WickOldSpoolKept", alertstate="firing"})', exp_samples: [{value: 1}]}

@@ -1,0 +1,123 @@
+#!/bin/sh
+# Sets up one machine, as root, from the folder that install.sh has sent. It checks the new files before
+# it touches the old ones, and restarts the node only if something has changed that needs it.
+#
+#   sh setup.sh HOST FOUNDER      FOUNDER is yes for a desk that is to lay out a new cluster's spool
+set -eu
+host=$1
+founder=$2
+new=$(cd "$(dirname "$0")" && pwd)
+cd "$new"
+trap 'rm -rf "$new"' EXIT
+role=$(cat role)
+# This file outlasts a run that fails, so that the next one still restarts the node.
+stale=/etc/wick/restart-needed
+
+fail() {
+	echo "$host: $*" >&2
+	exit 1
+}
+
+# put FILE TARGET OWNER MODE replaces TARGET in one step, and sets changed if it was any different.
+put() {
+	changed=no
+	cmp -s "$1" "$2" && return
+	install -o "$3" -m "$4" "$1" "$2.new"
+	mv -f "$2.new" "$2"
+	changed=yes
+}
+
+# put_for_restart is put for a file that the node reads only when it starts.
+put_for_restart() {
+	put "$@"
+	[ $changed = no ] || touch $stale
+}
+
+# await_cluster keeps two desks from being down at once, which would cost the cluster its majority.
+await_cluster() {
+	deadline=$(($(date +%s) + 120))
+	while [ "$role" = desk ] && ! findings=$(/usr/local/bin/wick cluster status /etc/wick/intake.toml 2>&1); do
+		[ "$(date +%s)" -lt $deadline ] ||
+			fail "the cluster is not whole; mend it, or stop $unit here if a restart is the cure: $findings"
+		sleep 1
+	done
+}
+
+# Certificates belong to the machine, and renew without a restart.
+for file in desk.crt desk.key web.crt web.key; do
+	[ -e etc/$file ] || [ ! -e /etc/wick/$file ] || cp /etc/wick/$file etc/
+done
+certbot=/etc/letsencrypt/live/$host
+if [ -e web ] && [ -d "$certbot" ]; then
+	cp "$certbot/fullchain.pem" etc/web.crt
+	cp "$certbot/privkey.pem" etc/web.key
+	mkdir -p /etc/letsencrypt/renewal-hooks/deploy
+	cat >/etc/letsencrypt/renewal-hooks/deploy/wick <<-END
+		#!/bin/sh
+		install -o wick -m 600 $certbot/fullchain.pem /etc/wick/web.crt
+		install -o wick -m 600 $certbot/privkey.pem /etc/wick/web.key
+	END
+	chmod 755 /etc/letsencrypt/renewal-hooks/deploy/wick
+fi
+[ ! -e web ] || [ -e etc/web.crt ] ||
+	fail "it has no certificate; run certbot there as docs/deploy.md shows, or put one in /etc/wick/web.crt and web.key"
+
+# A node adds replacements of authorities to its network file, and an older file must not take them away.
+replacements() { grep -c '^\[\[replacement\]\]' "$1" || true; }
+network=/etc/wick/public/network.toml
+if [ -e $network ] && [ "$(replacements $network)" -gt "$(replacements etc/public/network.toml)" ]; then
+	echo "$host: keeps its network file, which is newer than yours; copy its $network into your folder"
+	cp $network etc/public/
+fi
+
+if [ "$role" = desk ]; then
+	programs="wick lanternpost-desk"
+	unit=lanternpost-desk
+	[ -e etc/desk.crt ] || ./lanternpost-desk certificate etc/desk.toml
+	findings=$(./lanternpost-desk check etc/desk.toml 2>&1) || fail "$findings"
+else
+	programs=wick-node
+	unit=wick@$role
+	findings=$(./wick-node check "$role" "etc/$role.toml" 2>&1) || fail "$findings"
+fi
+
+id wick >/dev/null 2>&1 || useradd --system --user-group --no-create-home --shell /usr/sbin/nologin wick
+install -d -m 750 -g wick /etc/wick
+install -d -m 755 -o wick /etc/wick/public
+for file in $programs; do
+	put_for_restart "$file" "/usr/local/bin/$file" root 755
+done
+for file in *.service; do
+	put_for_restart "$file" "/etc/systemd/system/$file" root 644
+done
+put etc/public/network.toml $network wick 644
+for file in etc/*; do
+	case $file in
+	etc/public) ;;
+	etc/roster.toml | etc/web.crt | etc/web.key) put "$file" "/etc/wick/${file#etc/}" wick 600 ;;
+	*) put_for_restart "$file" "/etc/wick/${file#etc/}" wick 600 ;;
+	esac
+done
+
+if [ "$role" = desk ]; then
+	install -d -m 700 -o wick /var/lib/wick
+	if [ "$founder" = yes ] && [ ! -e /var/lib/wick/spool ]; then
+		runuser -u wick -- /usr/local/bin/wick cluster create /etc/wick/intake.toml >/dev/null
+	fi
+fi
+
+systemctl daemon-reload
+systemctl enable --quiet "$unit"
+if ! systemctl is-active --quiet "$unit"; then
+	systemctl start "$unit"
+	rm -f $stale
+	echo "$host: started $unit"
+elif [ -e $stale ]; then
+	await_cluster
+	systemctl restart "$unit"
+	rm $stale
+	echo "$host: restarted $unit"
+	await_cluster
+else
+	echo "$host: $unit needs no restart"
+fi
