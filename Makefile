@@ -1,5 +1,6 @@
 # make build   every program, in bin/
 # make demo    a whole tip line on this machine, until Ctrl-C
+# make page    NETWORK=network.toml: the page for browsers, in out/page
 # make test    every check and test; on Debian it first installs what they need
 # make check   the promises, tested from the outside under 60 seeds of faults; needs root
 # make plants  shows that the check catches a bug planted for each promise
@@ -10,8 +11,8 @@ GO          ?= go
 STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
 BROWSERTEST := lanternpost/browsertest
 
-# The race detector needs gcc, the models spin, and the pages a browser.
-TOOLS := age gcc spin chromium node npm curl
+# The race detector needs gcc, the models spin, and the pages two browsers and a certificate.
+TOOLS := age gcc spin chromium firefox-esr openssl node npm curl
 # The alerts need promtool, and the guide's machines need ip.
 TOOLS += promtool ip
 
@@ -41,10 +42,26 @@ MAKEFLAGS += --no-print-directory
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: rush check plants build demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist clean
+.PHONY: rush check plants build wasm page same-wasm demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist clean
 
-build:
+build: wasm
 	$(GO) build -o bin/ ./cmd/...
+
+# The program for browsers. Its bytes depend on the source and on Go's version, and on nothing else.
+wasm:
+	GOOS=js GOARCH=wasm GOWASM= GOEXPERIMENT= GOFLAGS=-trimpath \
+		$(GO) build -buildvcs=false -ldflags='-s -w -buildid=' -o bin/lanternpost.wasm ./cmd/lanternpost-wasm
+	install -m 644 "$$($(GO) env GOROOT)/lib/wasm/wasm_exec.js" bin/
+
+page: build
+	rm -rf out/page
+	bin/lanternpost-page $(NETWORK) out/page
+
+# Builds it again in another folder. With FRESH=1 the two builds share no cache either.
+same-wasm: wasm
+	copy=$$(mktemp -d) && trap 'rm -rf "$$copy"' EXIT && \
+	tar -c --exclude=./bin --exclude=./dist --exclude=./out --exclude=./.git --exclude=node_modules . | tar -x -C "$$copy" && \
+	$(if $(FRESH),GOCACHE="$$copy/.cache") $(MAKE) -C "$$copy" wasm && cmp bin/lanternpost.wasm "$$copy/bin/lanternpost.wasm"
 
 demo: build
 	$(GO) build -o bin/ ./internal/demo
@@ -66,10 +83,12 @@ in-the-gaps:
 	CGO_ENABLED=1 nice -n 19 $(GO) build $(RACEFLAGS) ./...
 	nice -n 19 $(MAKE) lint
 	nice -n 19 $(MAKE) test-pure
+	nice -n 19 $(MAKE) same-wasm
 
 lint:
 	@untidy=$$(gofmt -l .); [ -z "$$untidy" ] || { echo "Run gofmt -w on:" $$untidy; exit 1; }
 	$(GO) vet ./...
+	GOOS=js GOARCH=wasm $(GO) vet ./cmd/lanternpost-wasm
 	$(GO) run $(STATICCHECK) ./...
 
 # Simulations share nothing between goroutines, and are many times slower under the race
@@ -117,10 +136,12 @@ tools:
 cross = for p in $(1); do \
 	GOOS=$${p%/*} GOARCH=$${p\#*/} $(GO) build -ldflags=-s -o dist/$${p%/*}-$${p\#*/}/ $(2) || exit; done
 
-dist:
+dist: wasm
 	rm -rf dist
 	$(call cross,$(SERVERS),./cmd/wick ./cmd/wick-node ./cmd/lanternpost ./cmd/lanternpost-desk)
 	$(call cross,$(SOURCES),./cmd/lanternpost)
+	$(call cross,$(SERVERS),./cmd/lanternpost-page)
+	for p in $(SERVERS); do cp bin/lanternpost.wasm bin/wasm_exec.js dist/$${p%/*}-$${p#*/}/; done
 	cd dist && sha256sum */* >SHA256SUMS
 
 clean:

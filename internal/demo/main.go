@@ -63,7 +63,7 @@ func run(ctx context.Context) (err error) {
 	defer d.fail(nil)
 
 	fmt.Println("Starting 12 relays, 2 gateways and 3 authorities. Each relay and gateway drops one packet in ten.")
-	address, err := d.start(`wick1[a-z2-7]+`, "wick-lab", "up", "--dir", d.dir, "--relays", "4", "--loss", "0.1")
+	address, err := d.start(`wick1[a-z2-7]+`, "wick-lab", "up", "--dir", d.dir, "--relays", "4", "--loss", "0.1", "--web")
 	if err != nil {
 		return err
 	}
@@ -81,10 +81,18 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	link, err := d.hostPage(address)
+	if err != nil {
+		return err
+	}
 	fmt.Printf(`
 Open these side by side. Ctrl-C stops everything and erases it.
 
-  The source   %s
+  The link     %s
+               (all that a source needs: the client runs in the browser)
+
+  The program  %s
+               (the same screens, from the program that a source can run instead)
 
   Documents    are sealed at the source. To open one that you download from the desk:
                age --decrypt -i %s -o NAME NAME.age
@@ -93,7 +101,7 @@ Open these side by side. Ctrl-C stops everything and erases it.
   The desk     %s
                name        %s
                passphrase  %s
-`, source, d.path(documentsKey), desk, editor, passphrase)
+`, link, source, d.path(documentsKey), desk, editor, passphrase)
 	return d.showCodes(secret)
 }
 

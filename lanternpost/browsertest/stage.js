@@ -15,11 +15,12 @@ import { chromium } from "playwright-core";
 const bin = fileURLToPath(new URL("../../bin/", import.meta.url));
 
 // Only a hang should reach this: the network is lossy, and the machine may be slow.
-const patience = 150_000;
+export const patience = 150_000;
 
 export class Stage {
   dir = mkdtempSync(path.join(tmpdir(), "lanternpost-"));
   children = [];
+  browsers = [];
   complaints = []; // what no page should ever do
 
   // start runs a program until its output matches ready.
@@ -40,10 +41,10 @@ export class Stage {
     return child;
   }
 
-  // open calls prepare before the desk starts, for more lines of its file.
-  async open({ loss = "0.10", prepare = () => "" } = {}) {
-    const network = ["--dir=net", "--relays=3", `--loss=${loss}`, "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"];
-    this.lab = await this.start("wick-lab", ["up", ...network], /address +(wick1\w+)\n/);
+  // openNewsroom starts a network with the given flags, and a desk on it.
+  // It calls prepare before the desk starts, for more lines of its file.
+  async openNewsroom(network, prepare = () => "") {
+    this.lab = await this.start("wick-lab", ["up", "--dir=net", ...network], /address +(wick1\w+)\n/);
     this.address = this.lab.match[1];
 
     const more = await prepare();
@@ -52,16 +53,21 @@ export class Stage {
     writeFileSync(path.join(this.dir, "desk.toml"), `intake = "net/intake-0.toml"\nlisten = "127.0.0.1:${probe.address().port}"\n${more}`);
     await once(probe.close(), "close");
     await this.start("lanternpost-desk", ["run", "desk.toml"], /the desk is open/);
+  }
+
+  async open({ loss = "0.10", prepare } = {}) {
+    await this.openNewsroom(["--relays=3", `--loss=${loss}`, "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"], prepare);
 
     const executablePath = process.env.CHROMIUM ?? process.env.PATH.split(path.delimiter).map((dir) => path.join(dir, "chromium")).find(existsSync);
     assert(executablePath, "install chromium, or name a browser in CHROMIUM");
     this.browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+    this.browsers.push(this.browser);
   }
 
   async close() {
-    await this.browser?.close();
+    for (const browser of this.browsers) await browser.close();
     for (const child of this.children.reverse()) await stop(child, "SIGTERM");
-    rmSync(this.dir, { recursive: true });
+    rmSync(this.dir, { recursive: true, maxRetries: 10 }); // a browser that was killed may still be going
   }
 
   run(program, ...args) {

@@ -1,0 +1,143 @@
+// Lanternpost-wasm is the source's program for a browser. It runs in a worker, which
+// lanternpost/source/site/static/worker.js starts, and gives a global object, host:
+//
+//	network, link, servedBy, languages   the network file, and what the page knows of itself
+//	mount()                              readies the disk, and tells whether it keeps nothing
+//	stretchApart(codename, salt)         runs this program again in another worker, with
+//	stretch                              in place of all the rest
+package main
+
+import (
+	"context"
+	"log"
+	"net/url"
+	"syscall/js"
+
+	"example.org/wick"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/promise"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/source/screens"
+	"example.org/wick/lanternpost/words"
+)
+
+// folder is where the conversation is, in the file system that disk.js provides.
+const folder = "/lanternpost"
+
+func main() {
+	host := js.Global().Get("host")
+	if job := host.Get("stretch"); job.Truthy() {
+		stretch(job)
+		return
+	}
+	s, err := start(host)
+	if err != nil {
+		log.Fatal(err)
+	}
+	p := &page{screens: s}
+	p.turn()
+	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, args []js.Value) any {
+		p.receive(args[0].Get("data"))
+		return nil
+	}))
+	post(map[string]any{"ready": true})
+	select {}
+}
+
+func post(message map[string]any) { js.Global().Call("postMessage", message) }
+
+func stretch(job js.Value) {
+	secret := lanternpost.Codename(job.Get("codename").String()).Secret(job.Get("salt").String())
+	bytes := js.Global().Get("Uint8Array").New(len(secret))
+	js.CopyBytesToJS(bytes, secret[:])
+	post(map[string]any{"secret": bytes})
+}
+
+func start(host js.Value) (*screens.Screens, error) {
+	network, err := directory.ParseNetwork([]byte(host.Get("network").String()))
+	if err != nil {
+		return nil, err
+	}
+	keepsNothing, err := promise.Await(host.Call("mount"))
+	if err != nil {
+		return nil, err
+	}
+	// A browser does not tell a page whether its window is private, or how long it will keep things.
+	keeps := screens.MayKeep
+	if keepsNothing.Bool() {
+		keeps = screens.KeepsNothing
+	}
+	var languages []string
+	for _, language := range elements(host.Get("languages")) {
+		languages = append(languages, language.String())
+	}
+	client := source.New(folder, network)
+	client.Proxy = wick.NoProxy // the browser applies its own
+	client.SetLanguage(words.Match(languages...))
+	return screens.New(client, screens.Host{Link: host.Get("link").String(), ServedBy: host.Get("servedBy").String(), Keeps: keeps}), nil
+}
+
+func elements(array js.Value) []js.Value {
+	all := make([]js.Value, array.Length())
+	for i := range all {
+		all[i] = array.Index(i)
+	}
+	return all
+}
+
+// A page answers page.js. Each request has an id, a call and an argument, and gets one string back.
+type page struct {
+	screens *screens.Screens
+
+	// showing ends when another screen is asked for, and with it the waits of the last.
+	showing context.Context
+	leave   context.CancelFunc
+}
+
+func (p *page) turn() { p.showing, p.leave = context.WithCancel(context.Background()) }
+
+// receive is called by JavaScript, and so must not block.
+func (p *page) receive(request js.Value) {
+	if request.Get("call").String() == "page" {
+		p.leave()
+		p.turn()
+	}
+	showing := p.showing
+	go func() { post(map[string]any{"id": request.Get("id"), "answer": p.answer(showing, request)}) }()
+}
+
+func (p *page) answer(showing context.Context, request js.Value) string {
+	argument := request.Get("argument").String()
+	switch request.Get("call").String() {
+	case "page":
+		return p.screens.Page(context.Background(), argument)
+	case "do":
+		return p.screens.Do(context.Background(), argument, readForm(request.Get("fields")))
+	case "thread":
+		return p.screens.Thread(showing, argument)
+	case "wait":
+		p.screens.Wait(showing, argument)
+	}
+	return ""
+}
+
+// readForm takes pairs of a name and either a string or a File.
+func readForm(fields js.Value) screens.Form {
+	form := screens.Form{Values: url.Values{}}
+	for _, field := range elements(fields) {
+		name := field.Index(0).String()
+		value := field.Index(1)
+		if value.Type() == js.TypeString {
+			form.Add(name, value.String())
+			continue
+		}
+		document, err := openDocument(value)
+		if err != nil {
+			form.Err = err
+			continue
+		}
+		form.Documents = append(form.Documents, document)
+	}
+	return form
+}

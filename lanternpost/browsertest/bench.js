@@ -1,0 +1,157 @@
+// Measures the page in a slowed Chromium, through a network with newsday's delays and 10% loss a hop.
+//
+//     node bench.js [--slow 4] [--openings 5] [--replies 200] [--megabytes 100]
+//
+// DevTools' own throttle does not reach workers, as the first lines show. So the whole
+// browser is stopped and started again, 125 times a second.
+import { randomBytes } from "node:crypto";
+import { appendFileSync, readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
+import { Worker } from "node:worker_threads";
+import { Browser } from "./visitor.js";
+import { WebStage, until } from "./web.js";
+
+const defaults = { slow: "4", openings: "5", replies: "200", megabytes: "100" };
+const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
+const [slow, openings, replies, megabytes] = Object.keys(defaults).map((name) => Number(values[name]));
+
+const secondsSince = (then) => ((Date.now() - then) / 1000).toFixed(1);
+
+// slowDown lets a browser run for one part in slow of every 8 ms, until the function that it returns is called.
+function slowDown(browser) {
+  if (slow === 1) return async () => {};
+  const code = `
+    const { group, runs, period } = require("node:worker_threads").workerData;
+    const pause = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+    for (;;) {
+      const began = performance.now();
+      process.kill(group, "SIGCONT");
+      pause(runs);
+      process.kill(group, "SIGSTOP");
+      pause((performance.now() - began) * (period / runs - 1));
+    }`;
+  const workerData = { group: -browser.driver.process().pid, runs: 8 / slow, period: 8 };
+  const worker = new Worker(code, { eval: true, workerData, execArgv: [] });
+  return async () => {
+    await worker.terminate();
+    browser.signal("SIGCONT");
+  };
+}
+
+// spin times a fixed piece of work, in milliseconds.
+function spin() {
+  const began = performance.now();
+  let x = 1;
+  for (let i = 0; i < 2e8; i++) x = (x * 31 + i) | 0;
+  return performance.now() - began + x * 0;
+}
+
+async function checkSlowing(stage, site) {
+  const browser = await Browser.launch(stage, "chromium", { profile: "check" });
+  const tab = await browser.open(site.link);
+  await tab.see("Begin a conversation");
+  const [worker] = tab.page.workers();
+  const best = async (where) => Math.min(await where.evaluate(spin), await where.evaluate(spin), await where.evaluate(spin));
+  const [page, own] = [await best(tab.page), await best(worker)];
+  const ratios = async () => `page ${((await best(tab.page)) / page).toFixed(1)} times slower, worker ${((await best(worker)) / own).toFixed(1)}`;
+  await tab.page.emulateCPUThrottling(slow);
+  console.log(`DevTools' throttle: ${await ratios()}`);
+  await tab.page.emulateCPUThrottling(null);
+  const restore = slowDown(browser);
+  console.log(`stopping and starting: ${await ratios()}`);
+  await restore();
+  await browser.close();
+}
+
+// open goes from a new profile to an open conversation, with no pause for reading.
+async function open(stage, site, number) {
+  const browser = await Browser.launch(stage, "chromium", { profile: `visit-${number}` });
+  const restore = slowDown(browser);
+  const began = Date.now();
+  const tab = await browser.open(site.link);
+  let welcomed;
+  await tab.begin(() => (welcomed = secondsSince(began)));
+  console.log(`opening ${number}: welcome after ${welcomed} s, conversation open after ${secondsSince(began)} s`);
+  return { browser, tab, restore };
+}
+
+// A reply's wait is from the editor's request to its being in the page. They come 2 s apart on average.
+async function timeReplies(stage, tab) {
+  await tab.write("Hello");
+  const id = await stage.editor.find("Hello");
+  await tab.page.evaluate(() => {
+    globalThis.seen = [];
+    const note = () => {
+      while (seen.length < document.querySelectorAll(".message:not(.mine)").length) seen.push(Date.now());
+    };
+    new MutationObserver(note).observe(document.body, { childList: true, subtree: true });
+  });
+  const sent = [];
+  for (let i = 0; i < replies; i++) {
+    await sleep(-2000 * Math.log(1 - Math.random()));
+    sent.push(Date.now());
+    await stage.editor.reply(id, `Reply ${i}. ${"Some words of an editor's. ".repeat(8)}`);
+  }
+  await tab.see(`Reply ${replies - 1}.`);
+  const waits = (await tab.page.evaluate(() => seen)).map((at, i) => (at - sent[i]) / 1000).sort((a, b) => a - b);
+  const quantile = (q) => waits[Math.ceil(q * waits.length) - 1].toFixed(2);
+  console.log(`${waits.length} replies: p50 ${quantile(0.5)} s, p90 ${quantile(0.9)}, p99 ${quantile(0.99)}, most ${quantile(1)}`);
+}
+
+// rendererMemory is what the browser's largest tab has to itself, in MiB. Its workers are threads of it.
+function rendererMemory(browser) {
+  const renderers = browser.processes().filter(({ command }) => command.includes("--type=renderer"));
+  return Math.max(...renderers.map(({ pid }) => readFileSync(`/proc/${pid}/status`, "utf8").match(/RssAnon:\s+(\d+)/)[1] / 1024));
+}
+
+async function timeUpload(stage, browser, tab) {
+  const file = stage.file("document.bin");
+  for (let i = 0; i < megabytes; i++) appendFileSync(file, randomBytes(1e6));
+  await tab.page.evaluate(() => {
+    let last = performance.now();
+    globalThis.longestStall = 0;
+    setInterval(() => {
+      longestStall = Math.max(longestStall, performance.now() - last);
+      last = performance.now();
+    }, 20);
+  });
+  const before = rendererMemory(browser);
+  let most = before;
+  const watch = setInterval(() => (most = Math.max(most, rendererMemory(browser))), 500);
+
+  const chosen = Date.now();
+  await tab.choose(file);
+  console.log(`${megabytes} MB searched in ${secondsSince(chosen)} s`);
+  const began = Date.now();
+  await tab.press("Send it as it is");
+  await tab.field(".document");
+  console.log(`copied into storage in ${secondsSince(began)} s`);
+  await until("the receipt", () => sleep(500).then(() => tab.page.$(".document details")), 3600_000);
+  await tab.see("Received in full");
+  clearInterval(watch);
+  const speed = (megabytes * 1e6) / 1024 / ((Date.now() - began) / 1000);
+  console.log(`receipt after ${secondsSince(began)} s, the copying included: ${speed.toFixed(0)} KiB/s`);
+  console.log(`the tab's memory went from ${before.toFixed(0)} MiB to at most ${most.toFixed(0)}`);
+  console.log(`the page's longest stall was ${(await tab.page.evaluate(() => longestStall)).toFixed(0)} ms`);
+}
+
+const stage = new WebStage();
+let visit;
+try {
+  await stage.open(["--relays=4", "--loss=0.10", "--duplicate=0.02", "--mix-delay=450ms", "--link-delay=20ms", "--link-jitter=20ms"]);
+  const site = await stage.publish("page");
+  await checkSlowing(stage, site);
+  console.log(`download: ${(site.bytes / 1e6).toFixed(2)} MB`);
+  for (let number = 1; number <= openings; number++) {
+    await visit?.restore();
+    await visit?.browser.close();
+    visit = await open(stage, site, number);
+  }
+  if (replies) await timeReplies(stage, visit.tab);
+  if (megabytes) await timeUpload(stage, visit.browser, visit.tab);
+  if (stage.complaints.length) console.log(stage.complaints);
+} finally {
+  await visit?.restore();
+  await stage.close();
+}

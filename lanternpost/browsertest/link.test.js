@@ -1,0 +1,164 @@
+// Two sources have nothing but a link: one a phone with Chromium, the other Firefox. They go to a
+// receipt through a network that loses a third of its packets each way, and all that can go wrong does.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import test from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Browser } from "./visitor.js";
+import { WebStage, Wire, until } from "./web.js";
+
+const reply = "Thank you. Can you send the original? <img src=x onerror=alert(1)>";
+
+// toReceipt is what both browsers must do. The reload and the crash come while the document is on its way.
+async function toReceipt(stage, site, kind, relay) {
+  const browser = await Browser.launch(stage, kind);
+  const tab = await browser.open(site.link);
+  await tab.see("Begin a conversation");
+  await tab.see(`This page was served by`);
+  await tab.see(site.host);
+  await tab.see("A private window keeps nothing");
+  assert.deepEqual((await tab.stored()).names, [], "a visit alone leaves nothing");
+  assert(site.bytes < 5_000_000, `the download is ${site.bytes} bytes`);
+  const codename = await tab.begin((screen) => tab.audit(screen));
+
+  const tip = `The river readings were changed, says a source with ${kind}.`;
+  await tab.write(tip);
+  const id = await stage.editor.find(tip);
+  await stage.editor.reply(id, reply);
+  await tab.see(reply);
+
+  const line = "a line that must not be kept in the clear\n";
+  const pdf = Buffer.concat([Buffer.from(`%PDF-1.4\n<</Author (Dana Example)>>\n${line}`), randomBytes(1_500_000)]);
+  writeFileSync(stage.file(`${kind}.pdf`), pdf);
+  await tab.choose(stage.file(`${kind}.pdf`));
+  await tab.see("Dana Example");
+  await tab.press("Send it as it is");
+  await tab.field(".document");
+  stage.crash(relay);
+  await tab.page.reload();
+  writeFileSync(stage.file(`${kind}.pdf`), "the original is no longer needed");
+
+  await tab.see("Welcome back");
+  const { contents } = await tab.stored();
+  assert(contents.includes("wick folder"), "the test should be able to read what is not encrypted");
+  for (const secret of [tip, reply, line.trim(), codename, stage.address, "Dana Example", `${kind}.pdf`]) assert(!contents.includes(secret), `"${secret}" is kept in the clear`);
+
+  await tab.unlock(codename);
+  await tab.see("Received in full");
+  assert(pdf.equals(await stage.editor.download(id)), "the editor's copy differs");
+  assert.deepEqual(await tab.all(".message > p.text"), [tip, reply]);
+  await tab.audit("receipt");
+  return { browser, tab, codename, id, said: [tip, reply] };
+}
+
+async function erase(tab) {
+  await tab.press("Erase from this browser");
+  await until("the conversation to go", async () => (await tab.all("form[action=erase]")).length === 0);
+  assert.deepEqual(await tab.stored(), { names: [], contents: "" });
+}
+
+async function withChromium(stage) {
+  const wire = new Wire();
+  const site = await stage.publish("plain-host", { wire });
+  const { browser, tab, codename, id, said } = await toReceipt(stage, site, "chromium", "relay-1-0");
+
+  // The phone sleeps, and wakes on another network.
+  browser.signal("SIGSTOP");
+  wire.changeNetwork();
+  said.push("This was written while you slept.");
+  await stage.editor.reply(id, said.at(-1));
+  await sleep(2000);
+  browser.signal("SIGCONT");
+  await tab.see(said.at(-1));
+
+  // What has been acknowledged is never sent again, so it must outlive the browser.
+  await until("the acknowledgement", async () => (await stage.editor.entries(id)).at(-1).delivery === "saved");
+  await browser.close();
+  const again = await (await Browser.launch(stage, "chromium")).open(site.link);
+  await again.unlock(codename);
+  assert.deepEqual(await again.all(".message > p.text"), said);
+  await erase(again);
+  assertOnlyFilesWereAsked(site);
+}
+
+async function withFirefox(stage) {
+  const site = await stage.publish("strict-host", { strict: true });
+  const { browser, tab, codename, id, said } = await toReceipt(stage, site, "firefox", "relay-3-1");
+
+  const second = await browser.open(site.link);
+  await second.see("Lanternpost is open in another tab");
+  await second.audit("second-tab");
+  await second.press("Use it here");
+  await tab.see("Lanternpost is open in another tab");
+  said.push("This is for whichever tab you use.");
+  await stage.editor.reply(id, said.at(-1));
+  await second.unlock(codename);
+  await second.see(said.at(-1));
+  assert.deepEqual(await second.all(".message > p.text"), said);
+  await erase(second);
+  await checkFence(second);
+  await browser.close();
+
+  // A browser that keeps nothing says so, and the codename brings the conversation back.
+  const bare = await (await Browser.launch(stage, "chromium", { profile: "bare", refuseStorage: true })).open(site.link);
+  await bare.see("This browser keeps nothing");
+  await bare.press("I already have a codename");
+  await bare.fill("#codename", codename);
+  await bare.press("Bring it back");
+  await bare.see(said.at(-1));
+  assert.deepEqual(await bare.all(".message > p.text"), said);
+  await bare.press("العربية");
+  await bare.field("html[dir=rtl] #items");
+  await bare.audit("keeps-nothing-rtl");
+  assertOnlyFilesWereAsked(site);
+}
+
+// A tab that was frozen when it lost its place does not know that it has. The store itself must stop it.
+async function checkFence(tab) {
+  const folder = await tab.page.evaluate(() => document.querySelector("script[data-network]").src);
+  for (const name of ["store.js", "disk.js"]) await tab.page.addScriptTag({ url: new URL(name, folder).href });
+  const outcomes = await tab.page.evaluate(async () => {
+    const mount = async () => {
+      const disk = new Disk();
+      await disk.mount();
+      return disk;
+    };
+    const save = async (disk, byte) => {
+      const handle = await disk.open("/log", flags.O_CREAT);
+      await disk.write(handle, Uint8Array.of(byte), 0, 1, 0);
+      return disk.fsync(handle).then(() => "saved", () => "refused");
+    };
+    const load = async (disk) => {
+      const byte = new Uint8Array(1);
+      await disk.read(await disk.open("/log", 0), byte, 0, 1, 0);
+      return byte[0];
+    };
+    const outcomes = {};
+    const frozen = await mount();
+    outcomes.first = await save(frozen, 1);
+    await mount();
+    outcomes.stale = await save(frozen, 2);
+    const last = await mount();
+    outcomes.kept = await load(last);
+    await outcome(indexedDB.deleteDatabase(databaseName));
+    outcomes.cleared = await save(last, 3);
+    return outcomes;
+  });
+  assert.deepEqual(outcomes, { first: "saved", stale: "refused", kept: 1, cleared: "refused" });
+}
+
+function assertOnlyFilesWereAsked(site) {
+  for (const request of site.asked) assert.match(request, /^GET \/tips\/([0-9a-f]{16}\/[a-z_]+\.[a-z]+)?$/);
+}
+
+test("a source needs only a link", { timeout: 600_000, concurrency: true }, async (t) => {
+  const stage = new WebStage();
+  t.after(() => stage.close());
+  await stage.open(["--relays=3", "--loss=0.10", "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"]);
+  await Promise.all([
+    t.test("in Chromium, on a phone", () => withChromium(stage)),
+    t.test("in Firefox", () => withFirefox(stage)),
+  ]);
+  assert.deepEqual(stage.complaints, []);
+});

@@ -1,0 +1,187 @@
+// A source with a browser. Puppeteer drives it, because Playwright needs a Firefox of its own.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { existsSync, mkdirSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import path from "node:path";
+import axe from "axe-core";
+import puppeteer from "puppeteer-core";
+import { patience } from "./stage.js";
+import { until } from "./web.js";
+
+function installed(variable, ...names) {
+  const places = process.env.PATH.split(path.delimiter).flatMap((dir) => names.map((name) => path.join(dir, name)));
+  const program = process.env[variable] ?? places.find(existsSync);
+  assert(program, `install ${names[0]}, or name a browser in ${variable}`);
+  return program;
+}
+
+const kinds = {
+  chromium: () => ({
+    executablePath: installed("CHROMIUM", "chromium"),
+    args: ["--no-sandbox", "--disable-quic", "--ignore-certificate-errors"],
+    // A tab that is out of sight is to be slowed as it would be for anyone.
+    ignoreDefaultArgs: ["--disable-background-timer-throttling", "--disable-backgrounding-occluded-windows", "--disable-renderer-backgrounding"],
+    defaultViewport: { width: 360, height: 740, deviceScaleFactor: 2, isMobile: true, hasTouch: true },
+  }),
+  firefox: () => ({
+    browser: "firefox",
+    executablePath: installed("FIREFOX", "firefox-esr", "firefox"),
+    acceptInsecureCerts: true,
+    defaultViewport: { width: 1280, height: 800 },
+  }),
+};
+
+export class Browser {
+  // launch starts a browser on a profile, which lasts as long as the stage.
+  static async launch(stage, kind, { profile = kind, refuseStorage = false } = {}) {
+    const userDataDir = stage.file(`${profile}-profile`);
+    mkdirSync(path.join(userDataDir, "Default"), { recursive: true });
+    if (refuseStorage) {
+      const blockAllSiteData = { profile: { default_content_setting_values: { cookies: 2 } } };
+      writeFileSync(path.join(userDataDir, "Default", "Preferences"), JSON.stringify(blockAllSiteData));
+    }
+    const driver = await puppeteer.launch({ ...kinds[kind](), userDataDir, timeout: patience, protocolTimeout: patience });
+    const browser = Object.assign(new Browser(), { stage, kind, driver });
+    stage.browsers.push(browser);
+    return browser;
+  }
+
+  async open(link) {
+    const page = await this.driver.newPage();
+    page.setDefaultTimeout(patience);
+    page.on("pageerror", (error) => this.stage.complaints.push(`${this.kind}: ${error.message}`));
+    page.on("console", (line) => line.type() === "error" && this.stage.complaints.push(`${this.kind}: ${line.text()}`));
+    await page.goto(link);
+    return new Tab(this, page);
+  }
+
+  // processes returns the browser's, each with its command line.
+  processes(pid = this.driver.process().pid) {
+    try {
+      const children = readdirSync(`/proc/${pid}/task`).flatMap((task) => childrenOf(pid, task));
+      return [{ pid, command: readFileSync(`/proc/${pid}/cmdline`, "utf8") }, ...children.flatMap((child) => this.processes(child))];
+    } catch {
+      return []; // it has just ended
+    }
+  }
+
+  // signal reaches all of its processes, which Puppeteer puts in one group.
+  signal(name) {
+    process.kill(-this.driver.process().pid, name);
+  }
+
+  // close gives it no time to save anything.
+  async close() {
+    const child = this.driver.process();
+    if (child.exitCode !== null || child.signalCode !== null) return;
+    const ended = once(child, "exit");
+    this.signal("SIGKILL");
+    await ended;
+  }
+}
+
+function childrenOf(pid, task) {
+  try {
+    return (readFileSync(`/proc/${pid}/task/${task}/children`, "utf8").match(/\d+/g) ?? []).map(Number);
+  } catch {
+    return []; // the thread has just ended
+  }
+}
+
+class Tab {
+  constructor(browser, page) {
+    Object.assign(this, { browser, page });
+  }
+
+  text() {
+    return this.page.evaluate(() => document.body.innerText);
+  }
+
+  see(wanted, limit) {
+    return until(async () => `"${wanted}" in:\n${await this.text()}`, async () => (await this.text()).includes(wanted), limit);
+  }
+
+  // all returns the text of every element that a selector matches.
+  all(selector) {
+    return this.page.evaluate((selector) => [...document.querySelectorAll(selector)].map((element) => element.innerText), selector);
+  }
+
+  async press(label) {
+    const find = (label) => [...document.querySelectorAll("button, a")].find((control) => control.innerText === label && control.checkVisibility());
+    const control = await until(async () => `the button "${label}" in:\n${await this.text()}`, async () => (await this.page.evaluateHandle(find, label)).asElement());
+    await control.click();
+  }
+
+  async field(selector) {
+    return until(async () => `${selector} in:\n${await this.text()}`, () => this.page.$(selector));
+  }
+
+  async fill(selector, text) {
+    await (await this.field(selector)).evaluate((field, text) => (field.value = text), text);
+  }
+
+  // begin goes from the first screen to an open conversation, and returns the codename.
+  async begin(look = async () => {}) {
+    await this.see("Begin a conversation");
+    await look("welcome");
+    await this.press("Begin a conversation");
+    await this.see("This is your codename");
+    const codename = (await this.all(".words li")).join(" ");
+    await this.press("I have noted it");
+    await this.fill("#codename", codename);
+    await this.press("Continue");
+    await this.see("What would you like them to know?");
+    return codename;
+  }
+
+  async unlock(codename) {
+    await this.see("Welcome back");
+    await this.fill("#codename", codename);
+    await this.press("Open the conversation");
+    await this.field("#items");
+  }
+
+  async write(text) {
+    await this.fill("#text", text);
+    await this.press("Send");
+    await until(`"${text}" to be in the thread`, async () => (await this.all(".message .text")).includes(text));
+  }
+
+  async choose(file) {
+    await (await this.field("#file")).uploadFile(file);
+    await this.press("Send");
+    await this.see("Check this document before it goes");
+  }
+
+  // stored returns all that the site keeps in the browser: the names of its stores, and their contents as text.
+  stored() {
+    return this.page.evaluate(async () => {
+      const outcome = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const names = [...Object.keys(localStorage), ...Object.keys(sessionStorage), ...(await caches.keys()), document.cookie].filter(Boolean);
+      let contents = "";
+      for (const { name } of await indexedDB.databases()) {
+        names.push(name);
+        const database = await outcome(indexedDB.open(name));
+        for (const table of database.objectStoreNames) {
+          for (const value of await outcome(database.transaction(table).objectStore(table).getAll())) {
+            contents += value instanceof Uint8Array ? new TextDecoder("latin1").decode(value).replace(/[^ -~]+/g, ".") : JSON.stringify(value);
+          }
+        }
+        database.close();
+      }
+      return { names, contents };
+    });
+  }
+
+  // audit checks the screen against all of axe's rules. If SCREENSHOTS names a folder, it leaves a picture there.
+  async audit(screen) {
+    const name = `link-${this.browser.kind}-${screen}`;
+    const { complaints } = this.browser.stage;
+    if (process.env.SCREENSHOTS) await this.page.screenshot({ path: path.join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+    if (await this.page.evaluate(() => document.documentElement.scrollWidth > innerWidth)) complaints.push(`${name}: it scrolls sideways`);
+    if (this.browser.kind !== "chromium") return; // axe would find the same in both
+    await this.page.evaluate(axe.source);
+    const { violations } = await this.page.evaluate(() => axe.run({ preload: false }));
+    for (const v of violations) complaints.push(`${name}: ${v.help}: ${v.nodes[0].html}`);
+  }
+}

@@ -1,0 +1,205 @@
+// The page's own script. It fetches the program, starts it in a worker, shows the screens that
+// the program writes, and passes on what is pressed. It decides nothing else. It needs live.js.
+"use strict";
+
+const script = document.currentScript;
+const beside = (name) => new URL(name, script.src);
+const lockName = "lanternpost";
+
+// The body for while the program is not running, in the browser's language if there is one for it.
+function findStandby() {
+  const templates = [...document.querySelectorAll("template[lang]")];
+  const wanted = navigator.languages.map((tag) => tag.toLowerCase().split("-")[0]);
+  return [...wanted, "en"].map((tag) => templates.find((template) => template.lang === tag)).find(Boolean);
+}
+const standby = findStandby();
+
+function install({ lang, dir }, nodes) {
+  Object.assign(document.documentElement, { lang, dir });
+  document.body.replaceChildren(...nodes);
+  scrollTo(0, 0);
+}
+
+// standBy shows one part of that body, and so takes any conversation off the screen.
+function standBy(part) {
+  install(standby, [standby.content.cloneNode(true)]);
+  document.getElementById("served-by").textContent = location.host;
+  document.getElementById("loading").hidden = true;
+  document.getElementById(part).hidden = false;
+}
+
+// The program is unpacked here, so that it is small from any host, whether or not that compresses.
+async function download() {
+  const response = await fetch(beside("program.bin"), { credentials: "omit" });
+  if (!response.ok) throw new Error(`the host answered ${response.status}`);
+  let received = 0;
+  const counter = new TransformStream({
+    transform(chunk, next) {
+      received += chunk.length;
+      document.getElementById("download")?.setAttribute("value", received / script.dataset.size);
+      next.enqueue(chunk);
+    },
+  });
+  const unpacked = response.body.pipeThrough(counter).pipeThrough(new DecompressionStream("gzip"));
+  return WebAssembly.compile(await new Response(unpacked).arrayBuffer());
+}
+
+// hold takes the lock that says which tab is in use, and calls lost if another tab takes it away.
+// The lock is only manners: it is store.js that keeps a tab that has lost it from writing.
+function hold(options, lost) {
+  return new Promise((resolve) => {
+    let held = false;
+    const keep = () => {
+      held = true;
+      resolve(true);
+      return new Promise(() => {});
+    };
+    navigator.locks.request(lockName, options, keep).catch((error) => {
+      if (held) lost();
+      else resolve(error.name === "SecurityError"); // then there is no storage to share either
+    });
+  });
+}
+
+async function takeOverWhenAsked(lost) {
+  standBy("other-tab");
+  await new Promise((resolve) => document.getElementById("use-here").addEventListener("click", resolve));
+  standBy("loading");
+  await hold({ steal: true }, lost);
+}
+
+// A Visit is one run of the program, and what it has on the screen.
+class Visit {
+  #worker = new Worker(beside("worker.js"));
+  #ended = new AbortController();
+  #awaited = new Map(); // how to resolve each request, by its id
+  #requests = 0;
+  #screens = 0; // asked for so far
+  #busy = new Set(); // actions
+
+  constructor(program) {
+    this.#worker.onmessage = ({ data }) => this.#receive(data);
+    this.#worker.onerror = () => this.#receive({ stopped: true });
+    const { network } = script.dataset;
+    this.#worker.postMessage({ program, network, link: location.hash.slice(1), servedBy: location.host, languages: [...navigator.languages] });
+    const { signal } = this.#ended;
+    addEventListener("submit", (event) => this.#submit(event), { signal });
+    addEventListener("click", (event) => this.#follow(event), { signal });
+  }
+
+  // end is a crash, as far as the program can tell.
+  end() {
+    this.#ended.abort();
+    this.#worker.onmessage = null;
+    this.#worker.terminate();
+  }
+
+  #receive({ ready, stopped, id, answer }) {
+    if (ready) return this.#show("");
+    if (stopped) {
+      this.end();
+      return standBy("stopped");
+    }
+    this.#awaited.get(id)(answer);
+    this.#awaited.delete(id);
+  }
+
+  #ask(call, argument, fields) {
+    const id = this.#requests++;
+    this.#worker.postMessage({ id, call, argument, fields });
+    return new Promise((resolve) => this.#awaited.set(id, resolve));
+  }
+
+  async #show(name) {
+    const screen = ++this.#screens;
+    const isShowing = () => screen === this.#screens;
+    const html = await this.#ask("page", name);
+    if (!isShowing()) return;
+    const fresh = new DOMParser().parseFromString(html, "text/html");
+    install(fresh.documentElement, [...fresh.body.childNodes]);
+    focusFirst();
+    followThread(async (version) => {
+      const thread = await this.#ask("thread", version);
+      return isShowing() ? thread : null;
+    });
+
+    const waiting = document.querySelector("[data-wait]");
+    if (!waiting) return;
+    await this.#ask("wait", waiting.dataset.wait);
+    if (isShowing()) this.#show("");
+  }
+
+  async #submit(event) {
+    event.preventDefault();
+    const { target: form, submitter } = event;
+    const action = submitter?.getAttribute("formaction") ?? form.getAttribute("action");
+    if (this.#busy.has(action)) return;
+    this.#busy.add(action);
+    // A file is passed as a handle, and not read. A field with none chosen gives one with no name.
+    const isWanted = ([, value]) => typeof value === "string" || (action === "send" && value.name !== "");
+    const fields = [...new FormData(form, submitter)].filter(isWanted);
+    showWork(form, submitter);
+    const next = await this.#ask("do", action, fields);
+    this.#busy.delete(action);
+    this.#show(next);
+  }
+
+  // A link names a screen. To let the browser follow one would end the program.
+  #follow(event) {
+    const link = event.target.closest?.("a[href]");
+    if (!link) return;
+    event.preventDefault();
+    this.#show(link.getAttribute("href"));
+  }
+}
+
+// No page has loaded, so a screen reader would not otherwise know that the screen is new.
+function focusFirst() {
+  const field = document.querySelector("[autofocus]");
+  if (field) return field.focus();
+  const heading = document.querySelector("h1");
+  heading?.setAttribute("tabindex", "-1");
+  heading?.focus({ preventScroll: true });
+}
+
+// Unlocking, or searching a large document, takes a phone many seconds.
+function showWork(form, submitter) {
+  const progress = document.createElement("progress");
+  progress.setAttribute("aria-label", submitter?.textContent ?? document.title);
+  for (const field of form.querySelectorAll("textarea")) field.readOnly = true;
+  setTimeout(() => form.append(progress), 300);
+}
+
+async function main() {
+  if (top !== self) return standBy("framed");
+  const needs = ["WebAssembly", "Worker", "DecompressionStream"];
+  if (!needs.every((name) => name in self) || !navigator.locks) return standBy("unsupported");
+  standBy("loading");
+  let program;
+  try {
+    program = await download();
+  } catch (error) {
+    console.error(error);
+    return standBy(error instanceof WebAssembly.CompileError ? "unsupported" : "load-failed");
+  }
+
+  let visit;
+  const lost = async () => {
+    visit?.end();
+    await takeOverWhenAsked(lost);
+    visit = new Visit(program);
+  };
+  // After a reload, the page before this one may hold the lock for a moment longer.
+  if (await hold({ signal: AbortSignal.timeout(2000) }, lost)) visit = new Visit(program);
+  else lost();
+
+  // Going back to this page must ask for the codename, and another link may be another newsroom's.
+  addEventListener("pagehide", () => {
+    visit?.end();
+    standBy("stopped");
+  });
+  addEventListener("pageshow", (event) => event.persisted && location.reload());
+  addEventListener("hashchange", () => location.reload());
+}
+
+main();
