@@ -21,6 +21,7 @@ var shipped = []struct {
 }{
 	{"wick-node", []string{"linux"}, []string{"internal/lab", "internal/store", "intake", "lanternpost"}},
 	{"lanternpost", []string{"linux", "darwin", "windows"}, []string{"internal/lab", "internal/store", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
+	{"lanternpost-wasm", []string{"js"}, []string{"internal/lab", "internal/store", "internal/node", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
 	{"wick", []string{"linux"}, []string{"internal/lab", "lanternpost"}},
 	{"lanternpost-desk", []string{"linux"}, []string{"internal/lab"}},
 }
@@ -30,6 +31,9 @@ func linked(t *testing.T, program, system, format string) []string {
 	t.Helper()
 	list := exec.Command("go", "list", "-deps", "-f", format, "./"+program)
 	list.Env = append(os.Environ(), "GOOS="+system, "CGO_ENABLED=0")
+	if system == "js" {
+		list.Env = append(list.Env, "GOARCH=wasm")
+	}
 	list.Stderr = t.Output()
 	output, err := list.Output()
 	if err != nil {
@@ -64,7 +68,7 @@ func TestProgramsLinkOnlyListedModules(t *testing.T) {
 
 func TestProgramsLinkNoOtherRole(t *testing.T) {
 	for _, program := range shipped {
-		for _, pkg := range linked(t, program.name, "linux", "{{.ImportPath}}") {
+		for _, pkg := range linked(t, program.name, program.systems[0], "{{.ImportPath}}") {
 			for _, banned := range program.without {
 				if strings.HasPrefix(pkg+"/", module+"/"+banned+"/") {
 					t.Errorf("%s links %s, which its user should not have to trust", program.name, pkg)

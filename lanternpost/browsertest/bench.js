@@ -1,6 +1,6 @@
 // Measures the page in a slowed Chromium, through a network with newsday's delays and 10% loss a hop.
 //
-//     node bench.js [--slow 4] [--openings 5] [--replies 200] [--megabytes 100]
+//     node bench.js [--slow 4] [--openings 5] [--noting 0] [--replies 200] [--megabytes 100]
 //
 // DevTools' own throttle does not reach workers, as the first lines show. So the whole
 // browser is stopped and started again, 125 times a second.
@@ -12,9 +12,9 @@ import { Worker } from "node:worker_threads";
 import { Browser } from "./visitor.js";
 import { WebStage, until } from "./web.js";
 
-const defaults = { slow: "4", openings: "5", replies: "200", megabytes: "100" };
+const defaults = { slow: "4", openings: "5", noting: "0", replies: "200", megabytes: "100" };
 const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-const [slow, openings, replies, megabytes] = Object.keys(defaults).map((name) => Number(values[name]));
+const [slow, openings, noting, replies, megabytes] = Object.keys(defaults).map((name) => Number(values[name]));
 
 const secondsSince = (then) => ((Date.now() - then) / 1000).toFixed(1);
 
@@ -64,15 +64,15 @@ async function checkSlowing(stage, site) {
   await browser.close();
 }
 
-// open goes from a new profile to an open conversation, with no pause for reading.
+// open goes from a new profile to an open conversation. By default it does not pause, as a person would.
 async function open(stage, site, number) {
   const browser = await Browser.launch(stage, "chromium", { profile: `visit-${number}` });
   const restore = slowDown(browser);
   const began = Date.now();
   const tab = await browser.open(site.link);
   let welcomed;
-  await tab.begin(() => (welcomed = secondsSince(began)));
-  console.log(`opening ${number}: welcome after ${welcomed} s, conversation open after ${secondsSince(began)} s`);
+  await tab.begin((screen) => (screen === "welcome" ? (welcomed = secondsSince(began)) : sleep(1000 * noting)));
+  console.log(`opening ${number}: welcome after ${welcomed} s, conversation open after ${secondsSince(began)} s, of which ${noting} noting the codename`);
   return { browser, tab, restore };
 }
 

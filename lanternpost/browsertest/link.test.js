@@ -15,7 +15,8 @@ async function toReceipt(stage, site, kind, relay) {
   const browser = await Browser.launch(stage, kind);
   const tab = await browser.open(site.link);
   await tab.see("Begin a conversation");
-  await tab.see(`This page was served by`);
+  await tab.see("The Example Courier");
+  await tab.see("This page was served by");
   await tab.see(site.host);
   await tab.see("A private window keeps nothing");
   assert.deepEqual((await tab.stored()).names, [], "a visit alone leaves nothing");
@@ -46,7 +47,7 @@ async function toReceipt(stage, site, kind, relay) {
 
   await tab.unlock(codename);
   await tab.see("Received in full");
-  assert(pdf.equals(await stage.editor.download(id)), "the editor's copy differs");
+  assert(pdf.equals(stage.unseal(await stage.editor.download(id))), "the editor's copy differs");
   assert.deepEqual(await tab.all(".message > p.text"), [tip, reply]);
   await tab.audit("receipt");
   return { browser, tab, codename, id, said: [tip, reply] };

@@ -120,13 +120,14 @@ class Tab {
     await (await this.field(selector)).evaluate((field, text) => (field.value = text), text);
   }
 
-  // begin goes from the first screen to an open conversation, and returns the codename.
-  async begin(look = async () => {}) {
+  // begin goes from the first screen to an open conversation, and returns the codename. It calls look at each screen that takes reading.
+  async begin(look) {
     await this.see("Begin a conversation");
     await look("welcome");
     await this.press("Begin a conversation");
     await this.see("This is your codename");
     const codename = (await this.all(".words li")).join(" ");
+    await look("codename");
     await this.press("I have noted it");
     await this.fill("#codename", codename);
     await this.press("Continue");

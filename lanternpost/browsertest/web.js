@@ -31,8 +31,20 @@ export class WebStage extends Stage {
   async open(network) {
     const certificate = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout key.pem -out certificate.pem";
     execFileSync("openssl", certificate.split(" "), { cwd: this.dir, stdio: "pipe" });
-    await this.openNewsroom([...network, "--web", "--web-certificate=certificate.pem", "--web-key=key.pem"]);
+    await this.openNewsroom([...network, "--web", "--web-certificate=certificate.pem", "--web-key=key.pem"], () => this.signMasthead());
     this.editor = await Editor.join(this.run("lanternpost-desk", "invite", "desk.toml", "robin", "--admin"));
+  }
+
+  signMasthead() {
+    execFileSync("age-keygen", ["-o", this.file("documents.key")], { stdio: "pipe" });
+    const [recipient] = readFileSync(this.file("documents.key"), "utf8").match(/age1\w+/);
+    writeFileSync(this.file("masthead.toml"), `name = "The Example Courier"\nrecipients = ["${recipient}"]\n`);
+    this.run("lanternpost-desk", "masthead", "masthead.toml", "net/service.key");
+    return "";
+  }
+
+  unseal(document) {
+    return execFileSync("age", ["--decrypt", "-i", this.file("documents.key")], { input: document, maxBuffer: Infinity });
   }
 
   // publish writes the page as the network's operators would, and hosts it. Its gateways are reached

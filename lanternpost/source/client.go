@@ -51,10 +51,11 @@ type Client struct {
 	turn  sync.Mutex     // held while the conversation is being opened, replaced or erased
 	begun lanternpost.ID // of the last conversation that Enter may have begun; under turn
 
-	mu      sync.Mutex
-	open    *opened // nil when locked
-	speeds  map[int]speedometer
-	trouble error // what is holding up the last session dialled
+	mu       sync.Mutex
+	open     *opened      // nil when locked
+	prepared *preparation // the latest, until a conversation is opened, locked or erased
+	speeds   map[int]speedometer
+	trouble  error // what is holding up the last session dialled
 }
 
 // opened is what the codename has unlocked. It is replaced, never changed.
@@ -94,6 +95,7 @@ func (c *Client) replace(o *opened) {
 	c.mu.Lock()
 	old := c.open
 	c.open, c.speeds = o, map[int]speedometer{}
+	c.prepared = nil
 	c.mu.Unlock()
 	if old != nil {
 		old.conversation.Close()
@@ -119,12 +121,9 @@ func (c *Client) Enter(ctx context.Context, e Entrance) error {
 	if c.Stored() {
 		return ErrOccupied
 	}
-	secret := stretch(e.Codename, e.Address.String())
-	o := opened{
-		settings: settings{Address: e.Address, Secret: secret, Constant: e.Constant},
-		key:      sync.OnceValue(func() settingsKey { return newSettingsKey(e.Codename) }),
-	}
-	go o.key() // a phone takes seconds, which it can spend while the session opens
+	prepared := c.prepare(e)
+	secret := prepared.awaitSecret()
+	o := opened{settings: settings{Address: e.Address, Secret: secret, Constant: e.Constant}, key: prepared.awaitKey}
 	var choose func(*opened) error
 	if e.NoHistory {
 		choose = func(o *opened) error { return o.conversation.WithholdHistory(ctx) }

@@ -54,7 +54,10 @@ func (s *Screens) Thread(ctx context.Context, after string) string {
 		case <-ctx.Done():
 		case <-time.After(time.Second):
 		}
-		time.Sleep(minWait)
+		// At other times a reply is shown at once.
+		if slices.ContainsFunc(view.Items, func(item source.Item) bool { return item.Progress != "" }) {
+			time.Sleep(minWait)
+		}
 	}
 }
 

@@ -90,6 +90,7 @@ func (s *Screens) begin(_ context.Context, f Form) (string, error) {
 		return "", err
 	}
 	e.Codename = lanternpost.NewCodename()
+	s.client.Prepare(e)
 	s.change(func(st *state) {
 		st.Entrance = &e
 		st.Noted = false
