@@ -31,7 +31,5 @@ func (s *source) followCell(now time.Time) {
 	s.port.SetCell(s.cell)
 	cell := s.view.Cell(s.address, s.cell)
 	s.machine.SetService(now, cell.Working)
-	if cell.Oldest != nil {
-		s.machine.SetServiceKey(cell.Oldest.Handshake)
-	}
+	s.machine.SetServiceKey(now, s.view.Charter(s.address).Revocations, cell.Handshake())
 }

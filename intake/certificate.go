@@ -69,9 +69,9 @@ func (c *credentials) ownCells(v *directory.View) (cells []directory.Cell) {
 // openHello tries the key that the view has sources use, and then this node's own, which they use next.
 func (n *Node) openHello(message []byte) (*session.Hello, error) {
 	c := &n.credentials
-	oldest := n.port.View().Cell(n.address, uint8(n.cfg.Cell)).Oldest
-	if oldest != nil && oldest.Handshake != c.certificate.Handshake && c.handshakes[oldest.Handshake] != nil {
-		hello, err := session.ParseHello(c.handshakes[oldest.Handshake], message)
+	inUse := n.port.View().Cell(n.address, uint8(n.cfg.Cell)).Handshake()
+	if inUse != nil && *inUse != c.certificate.Handshake && c.handshakes[*inUse] != nil {
+		hello, err := session.ParseHello(c.handshakes[*inUse], message)
 		if err == nil {
 			return hello, nil
 		}

@@ -131,7 +131,8 @@ func (c Config) Store() (store.Config, error) {
 
 func (c Config) storeUnder(keys *keyfile.Keys) store.Config {
 	return store.Config{
-		Dir: c.Dir, Key: keys.Derive(storePurpose(c.Cell)), Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
+		Dir: c.Dir, Key: keys.Derive(storePurpose(c.Cell)), RevokedKeys: keys.Revoked(storePurpose(c.Cell)),
+		Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
 		Dial: c.Hooks.Dial, Listen: c.Hooks.Listen,
 	}
 }

@@ -162,6 +162,7 @@ func newNode(cfg Config) (*Node, error) {
 		cfg: cfg, address: keys.Charter.Address, credentials: credentials{keys: keys},
 		protocol: session.IntakeConfig{
 			Capacity: cmp.Or(cfg.Capacity, defaultCapacity), BlocksPerReply: cfg.BlocksPerReply, Trace: cfg.Trace != nil,
+			Revocations: keys.Charter.Revocations,
 		},
 		door:    door{key: keys.Derive("challenge"), patience: max(minAbandoned, int64(limit/abandonedShare)), least: cfg.WorkBits},
 		seats:   seats{limit: limit, wake: make(chan struct{}, 1), waiting: map[*shard][]opening{}},

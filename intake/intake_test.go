@@ -279,7 +279,7 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	defer client.Close()
 	testnet.Eventually(t, "a mailbox", func() bool { return len(client.Mailboxes()) > 0 && len(client.View().Intakes(s.Address)) > 0 })
 	machine := must.Get(session.NewSource(time.Now(), session.SourceConfig{}))(t)
-	machine.SetServiceKey(client.View().Cell(s.Address, 0).Oldest.Handshake)
+	machine.SetServiceKey(time.Now(), 0, client.View().Cell(s.Address, 0).Handshake())
 	machine.SetNetwork(time.Now(), client.View(), []supply.Mailbox{{Gateway: client.Mailboxes()[0].Gateway}})
 	testnet.Eventually(t, "an opening", func() bool {
 		if hello := machine.Slot(time.Now()); hello != nil {

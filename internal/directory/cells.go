@@ -99,9 +99,17 @@ type Cell struct {
 	Admission Admission
 	Working   []sphinx.Ref // each with the key to use now
 	Roster    []Entry      // working or not
-	// Oldest is the earliest certificate among the working nodes, or nil. While a new key file goes
-	// round, its handshake key is the one that all of them have.
-	Oldest *charter.Certificate
+
+	oldest *charter.Certificate // among the working nodes
+}
+
+// Handshake returns the key that hellos are to be sealed to, or nil if no node is working. It is the
+// earliest that a working node shows: while a new key file goes round, that is the one that all have.
+func (c Cell) Handshake() *[32]byte {
+	if c.oldest == nil {
+		return nil
+	}
+	return &c.oldest.Handshake
 }
 
 // Cells returns all of a service's cells that the roster has, in the order of their numbers.
@@ -146,8 +154,8 @@ func (v *View) indexCells() {
 		ref, usable := v.Ref(e.ID)
 		if usable && e.Status == Working {
 			cells[at].Working = append(cells[at].Working, ref)
-			if cells[at].Oldest == nil || m.certificate.Issue < cells[at].Oldest.Issue {
-				cells[at].Oldest = m.certificate
+			if cells[at].oldest == nil || m.certificate.Issue < cells[at].oldest.Issue {
+				cells[at].oldest = m.certificate
 			}
 		}
 	}

@@ -25,6 +25,7 @@ type end struct {
 
 	id   ID
 	keys keys
+	bond key // from the handshake, for life; it goes into every later change of keys
 	life life
 
 	cause     Cause

@@ -2,11 +2,13 @@ package session
 
 import (
 	"crypto/ecdh"
+	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/version"
@@ -15,7 +17,7 @@ import (
 
 // The handshake is two HPKE (RFC 9180) encapsulations, in the pattern of Noise NK with KEMs:
 //
-//	hello    to the service's X25519 key: a secret, a one-time X-Wing key, and blocks
+//	hello    to the X25519 key that the service's root has certified: a secret, a one-time X-Wing key, and blocks
 //	welcome  to that X-Wing key (ML-KEM-768 and X25519), with the secret as its context
 //
 // Only the service can read the secret, which authenticates it. The session's keys are exported
@@ -29,7 +31,9 @@ const (
 	offerSize      = 1216
 	welcomeEncSize = 1120
 	// helloRoom is what a hello has left for its supply.
-	helloRoom = bodyRoom - helloEncSize - len(key{}) - offerSize - 64
+	helloRoom = bodyRoom - helloEncSize - len(key{}) - offerSize - ed25519.PublicKeySize - 64
+	// knockRoom is the same for a knock, which has a signature.
+	knockRoom = helloRoom - ed25519.SignatureSize
 	// verdictCopies is how many of a hello's blocks are used to turn it away.
 	verdictCopies = 4
 	// MaxWork bounds the leading zero bits that a service may demand: about a minute of one core.
@@ -50,10 +54,12 @@ type keys struct{ forward, reply key }
 
 func exportKeys(context interface {
 	Export(string, int) ([]byte, error)
-}) (k keys, err error) {
-	secret, err := context.Export("keys", 2*len(key{}))
-	k.parse(wire.NewReader(secret))
-	return k, err
+}) (k keys, bond key, err error) {
+	secret, err := context.Export("keys", 3*len(key{}))
+	r := wire.NewReader(secret)
+	k.parse(r)
+	r.Fill(bond[:])
+	return k, bond, err
 }
 
 func (k *keys) append(b []byte) []byte { return append(append(b, k.forward[:]...), k.reply[:]...) }
@@ -64,14 +70,14 @@ func (k *keys) parse(r *wire.Reader) {
 }
 
 // check tells two sets of keys apart, and gives away nothing of them.
-func (k *keys) check() []byte {
+func (k *keys) check() [16]byte {
 	sum := sha256.Sum256(k.append([]byte("wick 1 check")))
-	return sum[:16]
+	return [16]byte(sum[:])
 }
 
 // nameOf returns the ID of the session that an offer opens in a cell. Nobody can choose another's.
-func nameOf(secret *key, offer []byte, cell uint8) ID {
-	sum := sha256.Sum256(append(append([]byte("wick 1 session"), secret[:]...), offer...))
+func nameOf(secret *key, offer, signer []byte, cell uint8) ID {
+	sum := sha256.Sum256(slices.Concat([]byte("wick 1 session"), secret[:], offer, signer))
 	return ID(sum[:]).inCell(cell)
 }
 
@@ -92,7 +98,8 @@ func (p *Puzzle) Work(nonce uint64) int {
 	return bits.LeadingZeros64(binary.BigEndian.Uint64(sum[:]))
 }
 
-// A Hello asks for a new session, or, as a knock, whether the service still has an old one.
+// A Hello asks for a new session, or, as a knock, whether the service still has an old one,
+// and perhaps for new keys.
 type Hello struct {
 	ID ID
 	// Knock says that the source already has the session's keys.
@@ -106,16 +113,31 @@ type Hello struct {
 
 	version int // of the protocol
 	secret  key
-	offer   []byte // the one-time public key; in a knock, the keys' check
+	offer   []byte // the one-time public key
 	life    life
 	supply  supply.Supply
+
+	signer [ed25519.PublicKeySize]byte // not in a knock: the key that is to sign the session's knocks
+
+	// Only in a knock: see rekey.go.
+	check     [16]byte // of the keys that the source has
+	rekey     bool     // it wants new ones, even if the intake has the same
+	serial    uint32   // of the offer
+	signature []byte
 }
 
 func (h *Hello) plaintext() []byte {
 	plain := wire.AppendUints(nil, uint64(h.version))
-	plain = append(wire.AppendFlags(plain, h.Knock, h.Returning, h.Pinned), h.secret[:]...)
+	plain = append(wire.AppendFlags(plain, h.Knock, h.Returning, h.Pinned, h.rekey), h.secret[:]...)
 	plain = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(plain, h.Challenge), h.Nonce)
-	return h.supply.Append(wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life)))
+	plain = wire.AppendUints(wire.AppendBlob(plain, h.offer), uint64(h.life))
+	if h.Knock {
+		plain = wire.AppendUints(append(plain, h.check[:]...), uint64(h.serial))
+		plain = wire.AppendBlob(plain, h.signature)
+	} else {
+		plain = append(plain, h.signer[:]...)
+	}
+	return h.supply.Append(plain)
 }
 
 func (h *Hello) seal(service *ecdh.PublicKey) ([]byte, error) {
@@ -146,13 +168,20 @@ func parseHello(id ID, plain []byte) (*Hello, error) {
 	var work [16]byte
 	h, r := &Hello{ID: id}, wire.NewReader(plain)
 	h.version = r.Int(math.MaxUint8)
-	r.Flags(&h.Knock, &h.Returning, &h.Pinned)
+	r.Flags(&h.Knock, &h.Returning, &h.Pinned, &h.rekey)
 	r.Fill(h.secret[:])
 	r.Fill(work[:])
 	h.Challenge, h.Nonce = binary.BigEndian.Uint64(work[:]), binary.BigEndian.Uint64(work[8:])
 	h.offer, h.life = r.Blob(), life(r.Uint32())
+	if h.Knock {
+		r.Fill(h.check[:])
+		h.serial = r.Uint32()
+		h.signature = r.Blob()
+	} else {
+		r.Fill(h.signer[:])
+	}
 	h.supply.Parse(r)
-	if r.Err() != nil || !h.Knock && nameOf(&h.secret, h.offer, id.Cell()) != id {
+	if r.Err() != nil || !h.Knock && nameOf(&h.secret, h.offer, h.signer[:], id.Cell()) != id {
 		return nil, ErrForged
 	}
 	return h, nil
@@ -191,7 +220,7 @@ func parseVerdict(secret *key, id ID, sealed []byte) (Cause, Puzzle, error) {
 	r := secret.open(kindVerdict, sealed)
 	r.Fill(challenge[:])
 	cause := Cause(r.Int(int(Refused)))
-	r.Require(cause == Running || cause >= Unknown)
+	r.Require(cause == Running || cause >= Superseded)
 	puzzle := Puzzle{id, binary.BigEndian.Uint64(challenge[:]), r.Int(MaxWork)}
 	oldest := r.Int(math.MaxUint8)
 	newest := r.Int(math.MaxUint8)
@@ -215,25 +244,32 @@ func answer(id ID, l life, s *supply.Supply, message func() []byte) (replies []R
 	return replies
 }
 
-// welcome makes the session's keys, and returns what the source needs to make them too.
-func (h *Hello) welcome() (enc []byte, k keys, err error) {
-	offer, err := hpke.MLKEM768X25519().NewPublicKey(h.offer)
-	if err != nil || h.Knock {
-		return nil, k, ErrForged
-	}
-	enc, sender, err := hpke.NewSender(offer, hpke.HKDFSHA256(), hpke.ExportOnly(), append([]byte(welcomeContext), h.secret[:]...))
+func welcomeInfo(secret *key) []byte { return append([]byte(welcomeContext), secret[:]...) }
+
+// encapsulate makes a session's keys, and returns what the holder of offer needs to make them too.
+func encapsulate(offer, info []byte) (k keys, bond key, enc []byte, err error) {
+	to, err := hpke.MLKEM768X25519().NewPublicKey(offer)
 	if err != nil {
-		return nil, k, ErrForged
+		return k, bond, nil, ErrForged
 	}
-	k, err = exportKeys(sender)
-	return enc, k, err
+	enc, sender, err := hpke.NewSender(to, hpke.HKDFSHA256(), hpke.ExportOnly(), info)
+	if err != nil {
+		return k, bond, nil, ErrForged
+	}
+	k, bond, err = exportKeys(sender)
+	return k, bond, enc, err
 }
 
-// welcomed is the source's half of welcome.
-func welcomed(offer hpke.PrivateKey, secret *key, enc []byte) (keys, error) {
-	recipient, err := hpke.NewRecipient(enc, offer, hpke.HKDFSHA256(), hpke.ExportOnly(), append([]byte(welcomeContext), secret[:]...))
+// decapsulate is the source's half of encapsulate.
+func decapsulate(offer hpke.PrivateKey, enc, info []byte) (k keys, bond key, err error) {
+	recipient, err := hpke.NewRecipient(enc, offer, hpke.HKDFSHA256(), hpke.ExportOnly(), info)
 	if err != nil {
-		return keys{}, ErrForged
+		return k, bond, ErrForged
 	}
 	return exportKeys(recipient)
+}
+
+func handshakeKey(public [32]byte) *ecdh.PublicKey {
+	key, _ := ecdh.X25519().NewPublicKey(public[:]) // fails only on a key of the wrong size
+	return key
 }

@@ -44,6 +44,8 @@ type IntakeConfig struct {
 	Capacity int
 	// BlocksPerReply, if not zero, replaces the redundancy that follows the loss and the stock.
 	BlocksPerReply int
+	// Revocations is how often the service's root has revoked its keys. A session's keys from before the last are dropped.
+	Revocations uint32
 	// Trace asks for Events.
 	Trace bool
 	// NetworkTime returns the network's time of day, given this machine's. Nil takes them to be the same.
@@ -67,6 +69,7 @@ type Intake struct {
 	end
 	config  *IntakeConfig
 	stock   *supply.Stock
+	rekey   intakeKeys
 	welcome []byte        // until the source has shown that it has the keys
 	since   time.Time     // when it was accepted or taken over; once it is over, when it ended
 	hold    time.Duration // the network's, from the first Flush on
@@ -103,10 +106,15 @@ func newIntake(now time.Time, config *IntakeConfig, id ID) *Intake {
 // but is of no concern to the application until it is Confirmed.
 func Accept(now time.Time, net supply.Network, config *IntakeConfig, hello *Hello) (*Intake, error) {
 	s := newIntake(now, config, hello.ID)
+	if hello.Knock {
+		return nil, ErrForged
+	}
 	var err error
-	if s.welcome, s.keys, err = hello.welcome(); err != nil {
+	s.keys, s.bond, s.welcome, err = encapsulate(hello.offer, welcomeInfo(&hello.secret))
+	if err != nil {
 		return nil, err
 	}
+	s.rekey = intakeKeys{signer: hello.signer, revocations: config.Revocations}
 	s.life = hello.life
 	s.accepted = time.UnixMilli(config.networkTime(now).UnixMilli()) // as it is saved
 	s.saveSecrets()
@@ -119,6 +127,8 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	s := newIntake(now, config, id)
 	secrets := wire.NewReader(lookup(entries, keySecrets))
 	s.keys.parse(secrets)
+	secrets.Fill(s.bond[:])
+	s.rekey.parse(now, secrets)
 	s.accepted = time.UnixMilli(int64(secrets.Uint()))
 	if secrets.More() {
 		s.welcome = bytes.Clone(secrets.Bytes(welcomeEncSize))
@@ -136,11 +146,15 @@ func RestoreIntake(now time.Time, config *IntakeConfig, id ID, entries []Change)
 	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
 	}
+	if s.rekey.revocations < config.Revocations {
+		s.revoke()
+	}
 	return s, nil
 }
 
 func (s *Intake) saveSecrets() {
-	secrets := wire.AppendUints(s.keys.append(nil), uint64(s.accepted.UnixMilli()))
+	secrets := s.rekey.append(append(s.keys.append(nil), s.bond[:]...))
+	secrets = wire.AppendUints(secrets, uint64(s.accepted.UnixMilli()))
 	s.changes = append(s.changes, Change{Key: keySecrets, Value: append(secrets, s.welcome...)})
 	s.dirty = true
 }
@@ -182,9 +196,11 @@ func (s *Intake) finishAt() time.Time {
 // Hello takes another hello for this session: a copy of the first with other blocks, or a knock.
 func (s *Intake) Hello(now time.Time, net supply.Network, hello *Hello) {
 	switch {
-	case hello.Knock && !s.Confirmed() && !bytes.Equal(hello.offer, s.keys.check()):
+	case hello.Knock && s.Confirmed():
+		s.knocked(now, hello)
+	case hello.Knock && hello.check != s.keys.check():
 		// The source has the keys of an earlier welcome, which was given up on.
-		s.replies, s.dirty = append(s.replies, hello.Disown()...), true
+		s.answerKnock(hello.Disown())
 	case !hello.Knock && !s.Confirmed():
 		s.review(now, net)
 		s.take(now, net, &hello.supply)
@@ -197,7 +213,7 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	if !ok || kind != kindForward {
 		return ErrForged
 	}
-	p, err := parseBody(s.keys.forward.open(kind, sealed), false)
+	p, err := s.openForward(now, sealed)
 	if err != nil {
 		return err
 	}
@@ -335,6 +351,10 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 	if s.cause != Running && (wasRunning || s.farewell.IsZero()) {
 		s.since = now
 	}
+	if when.Due(s.rekey.previous.until, now) {
+		s.rekey.previous.erase()
+		s.saveSecrets()
+	}
 	if when.Due(s.shedAt, now) {
 		s.shedAt = time.Time{}
 		s.Streams.Shed()
@@ -412,7 +432,7 @@ func (s *Intake) Deadline(now time.Time, net supply.Network) time.Time {
 	if s.Streams.Advancing() {
 		return now
 	}
-	next := when.Earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net))
+	next := when.Earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net), s.rekey.previous.until)
 	if s.cause == Running {
 		next = when.Earliest(next, s.Streams.Retry(s.policy(now, net)))
 	}

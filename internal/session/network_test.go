@@ -113,6 +113,8 @@ func (w *world) tellSource() {
 	}
 	w.source.SetNetwork(w.now, w.view, mailboxes)
 	w.source.SetService(w.now, []sphinx.Ref{w.view.service})
+	handshake, _ := handshakeAfter(w.revocations)
+	w.source.SetServiceKey(w.now, w.revocations, handshake)
 	if w.reconnecting && len(mailboxes) > 0 {
 		w.reconnecting = false
 		w.source.Reconnected(w.now)

@@ -23,6 +23,7 @@ const (
 	kindWelcome            // intake to source: the rest of the handshake, and a reply
 	kindReply              // intake to source, under the session's key
 	kindVerdict            // intake to source, for a session that it does not hold
+	kindRekey              // intake to source: new keys, in answer to a knock
 )
 
 const (

@@ -3,7 +3,7 @@
 //
 //	source.go  takes replies        slot.go   sends, in the slots that pacer.go draws
 //	intake.go  takes packets        reply.go  spends blocks, as policy.go advises
-//	cell.go    chooses where to open
+//	cell.go    chooses where to open  rekey.go  changes the keys, hourly and after a theft
 //	end.go     is what both share   packet.go and handshake.go are the formats
 //
 // For bulk, gauge.go measures the network, congestion.go and uplink.go set an upload's ceiling, and

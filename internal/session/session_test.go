@@ -283,6 +283,7 @@ func TestProofOfWork(t *testing.T) {
 func (w *world) backup(side stream.Side) (restore func()) {
 	disk, ledgers := maps.Clone(w.ends[side].disk), map[stream.ID]ledger{}
 	dropPages(disk)
+	backedUp := w.source.keys
 	for id, l := range w.ends[side].streams {
 		ledgers[id] = *l
 	}
@@ -291,6 +292,9 @@ func (w *world) backup(side stream.Side) (restore func()) {
 			w.crashSource(time.Second)
 		} else {
 			w.restartIntake(time.Second)
+		}
+		if w.source != nil && w.source.keys != backedUp {
+			w.loseKeys()
 		}
 		w.ends[side] = party{disk, map[stream.ID]*ledger{}}
 		for id, l := range ledgers {

@@ -41,7 +41,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 	}
 
 	s.planErrand(now, jammed)
-	if s.cause == Running && s.offer == nil {
+	if s.cause == Running && s.hasKeys() {
 		s.followView(s.net)
 		a.streams = s.Streams.Plan(now, policy)
 		a.need = s.supplier.Need(now, conditions)
@@ -123,13 +123,16 @@ func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
 	return quiet
 }
 
-// planErrand starts a round of hellos, confirmations or farewells, if one is due.
+// planErrand starts a round of hellos, confirmations, farewells or knocks for new keys, if one is due.
 func (s *Source) planErrand(now time.Time, jammed bool) {
 	opening := s.cause == Running && !s.confirmed && s.puzzle == nil
 	ending := s.cause != Running && !s.peerEnded
+	revoked := s.rekey.revoked && !s.peerEnded
 	switch {
-	case !opening && !ending:
+	case !opening && !ending && !revoked:
 		s.errand = 0
+	case revoked && !opening && !ending && s.Streams.Idle() && now.Before(s.rekey.dueAt):
+		s.wakeAt = s.rekey.dueAt
 	case s.errand > 0:
 	case now.Before(s.errandAt):
 		s.wakeAt = s.errandAt
@@ -141,7 +144,12 @@ func (s *Source) planErrand(now time.Time, jammed bool) {
 }
 
 // connected reports whether a packet could get anywhere.
-func (s *Source) connected() bool { return supply.Passable(s.net) && len(s.mailboxes) > 0 }
+func (s *Source) connected() bool {
+	return supply.Passable(s.net) && len(s.mailboxes) > 0 && !s.rekey.rolledBack
+}
+
+// hasKeys reports whether the session has keys that it may use.
+func (s *Source) hasKeys() bool { return s.Welcomed() && !s.rekey.revoked }
 
 // Slot uses the slot that is due. It returns the message to send in it, or nil for cover. Flush
 // afterwards, for the events.
@@ -155,13 +163,16 @@ func (s *Source) Slot(now time.Time) []byte {
 		s.errand--
 		roundTrip := s.expected(s.net)
 		s.errandAt = now.Add(min(max(roundTrip*5/4+slack, s.Silence(now)/2), sourcePatience*roundTrip))
-		if s.offer != nil || s.knockDue(now) {
+		if !s.hasKeys() || s.knockDue(now) {
 			return s.hello(now)
 		}
 		return s.forward(now, a, true)
 	}
+	if !s.hasKeys() {
+		return nil
+	}
 	if a != (agenda{}) || s.receipts > 0 {
-		if s.knockDue(now) {
+		if s.knockDue(now) || a.streams.Want == 0 && s.rekeyDue(now, rekeyGrace) {
 			return s.hello(now)
 		}
 		return s.forward(now, a, false)
@@ -182,6 +193,11 @@ func (s *Source) keepVigil(now time.Time) []byte {
 		return s.forward(now, agenda{need: s.supplier.Probe()}, false)
 	case s.vigil.probes >= knockEvery:
 		s.vigil.probes = 0
+		return s.hello(now)
+	case s.vigil.knocks > 0 && s.vigil.lookIns == 0:
+		s.vigil.knocks--
+		return s.hello(now)
+	case s.rekeyDue(now, 0):
 		return s.hello(now)
 	}
 	return nil
@@ -226,17 +242,18 @@ func (s *Source) hello(now time.Time) []byte {
 	h.Pinned = s.choice.pinned
 	var fresh *supply.Supply
 	if h.Knock {
-		h.offer = s.keys.check()
-		fresh = s.issue(now, verdictCopies, helloRoom, supply.Probe)
+		s.signKnock(now, &h)
+		fresh = s.issue(now, verdictCopies, knockRoom, supply.Probe)
 	} else {
 		h.offer = s.offer.PublicKey().Bytes()
+		copy(h.signer[:], s.signerKey())
 		fresh = s.issue(now, helloBlocks, helloRoom, supply.Prompt)
 	}
 	if fresh == nil {
 		return nil
 	}
 	h.supply = *fresh
-	if !h.Knock { // a service that has the session does not answer a knock
+	if !s.hasKeys() { // a service that has the session does not answer a knock
 		s.asked(now)
 	}
 	message, err := h.seal(s.service)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"crypto/ecdh"
+	"crypto/ed25519"
 	"crypto/hpke"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
@@ -62,7 +63,8 @@ type Source struct {
 
 	choice    choice
 	returning bool
-	secret    key
+	secret    key // of its hellos, and of their answers
+	rekey     sourceKeys
 	offer     hpke.PrivateKey // until the welcome
 	confirmed bool            // the intake has said that it has heard us use the keys
 	puzzle    *Puzzle         // to be solved before the next hello
@@ -125,12 +127,20 @@ func NewSource(now time.Time, config SourceConfig) (*Source, error) {
 
 func (s *Source) startHandshake() (err error) {
 	cryptorand.Read(s.secret[:])
-	if s.offer, err = hpke.MLKEM768X25519().GenerateKey(); err == nil {
-		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes(), s.choice.cell)
+	cryptorand.Read(s.rekey.signer[:])
+	s.rekey.revoked = false
+	s.offer, err = hpke.MLKEM768X25519().GenerateKey()
+	if err == nil {
+		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes(), s.signerKey(), s.choice.cell)
 	}
 	s.newest, s.errand, s.errandAt, s.puzzle = 0, 0, time.Time{}, nil
 	s.Streams.Restart()
 	return err
+}
+
+// signerKey returns the public half of the key that signs knocks.
+func (s *Source) signerKey() []byte {
+	return ed25519.NewKeyFromSeed(s.rekey.signer[:]).Public().(ed25519.PublicKey)
 }
 
 // RestoreSource resumes a session from its saved entries, given in the order of their keys. It
@@ -138,9 +148,7 @@ func (s *Source) startHandshake() (err error) {
 func RestoreSource(now time.Time, config SourceConfig, entries []Change) (*Source, error) {
 	s := newSource(now, config)
 	secrets := wire.NewReader(lookup(entries, keySecrets))
-	secrets.Fill(s.id[:])
-	secrets.Fill(s.secret[:])
-	s.keys.parse(secrets)
+	s.restoreSecrets(now, secrets)
 	r, err := s.restore(entries)
 	if err != nil {
 		return nil, err
@@ -215,11 +223,6 @@ func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []suppl
 // Stubs returns what a gateway needs to deliver the replies on blocks from before its restart.
 func (s *Source) Stubs(gateway sphinx.NodeID) []mixnet.Stub { return s.supplier.Stubs(gateway) }
 
-// SetServiceKey takes the handshake key that the service's root has certified for the session's cell.
-func (s *Source) SetServiceKey(handshake [32]byte) {
-	s.service, _ = ecdh.X25519().NewPublicKey(handshake[:]) // fails only on a key of the wrong size
-}
-
 // excuseSilence allows for a new view, which may show a cause of the intake's silence that has now gone.
 func (s *Source) excuseSilence(now time.Time, net supply.Network) {
 	switch {
@@ -286,10 +289,12 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 		return s.verdict(sealed)
 	case kind == kindWelcome && len(sealed) >= welcomeEncSize:
 		return s.welcomed(now, sealed[:welcomeEncSize], sealed[welcomeEncSize:])
+	case kind == kindRekey && len(sealed) >= welcomeEncSize && s.Welcomed():
+		return s.rekeyed(now, sealed[:welcomeEncSize], sealed[welcomeEncSize:])
 	case kind != kindReply || s.offer != nil:
 		return ErrForged
 	}
-	p, err := parseBody(s.keys.reply.open(kind, sealed), true)
+	p, err := s.openReply(now, sealed)
 	if err != nil {
 		return err
 	}
@@ -307,6 +312,8 @@ func (s *Source) verdict(sealed []byte) error {
 		s.mismatch = err
 	case err != nil:
 		return ErrForged
+	case cause == Superseded && !opening:
+		s.fail(Superseded)
 	case cause == Unknown && s.confirmed:
 		s.finish(Unknown, true)
 	case cause == Unknown && !opening:
@@ -326,8 +333,10 @@ func (s *Source) verdict(sealed []byte) error {
 
 func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 	k := s.keys
+	var bond key
 	if s.offer != nil {
-		if k, err = welcomed(s.offer, &s.secret, enc); err != nil {
+		k, bond, err = decapsulate(s.offer, enc, welcomeInfo(&s.secret))
+		if err != nil {
 			return err
 		}
 	}
@@ -336,9 +345,12 @@ func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 		return err
 	}
 	if s.offer != nil {
-		s.keys, s.offer, s.puzzle, s.errand, s.errandAt = k, nil, nil, 0, time.Time{}
-		secrets := k.append(append(s.id[:], s.secret[:]...))
-		s.changes, s.dirty = append(s.changes, Change{Key: keySecrets, Value: secrets}), true
+		s.offer = nil
+		s.puzzle = nil
+		s.errand = 0
+		s.errandAt = time.Time{}
+		s.bond = bond
+		s.useKeys(now, k)
 	}
 	s.reply(now, p)
 	return nil
@@ -395,6 +407,7 @@ func (s *Source) copies() int { return sure(s.net.Loss(), missNote) }
 // Flush returns what is to be saved, and adjusts the pace to what there is to send.
 func (s *Source) Flush(now time.Time) *Batch {
 	s.leaveSilentCell(now)
+	s.rekey.eraseLapsed(now)
 	s.settle()
 	s.plan(now)
 	if s.Streams.Advancing() {

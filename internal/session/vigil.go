@@ -28,6 +28,7 @@ type vigil struct {
 	listed   []sphinx.Ref                 // in the last view
 	lookInAt time.Time                    // zero unless lookIns wait
 	lookIns  int                          // probes that are to go at the talking rate
+	knocks   int                          // that are to follow them, since a backup may have earlier keys and be unable to read a probe
 }
 
 // sent notes any packet of the session's, which does a probe's job.
@@ -54,6 +55,7 @@ func (v *vigil) probeDue(now time.Time) bool { return v.lookingIn(now) || !now.B
 func (v *vigil) heard() {
 	v.probes = 0
 	v.lookIns = 0
+	v.knocks = 0
 	v.lookInAt = time.Time{}
 }
 
@@ -94,5 +96,6 @@ func (s *Source) SetService(now time.Time, nodes []sphinx.Ref) {
 	if restarted {
 		s.vigil.lookInAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(restartSpread))))
 		s.vigil.lookIns = sure(s.net.Loss(), missUrgent)
+		s.vigil.knocks = s.copies()
 	}
 }

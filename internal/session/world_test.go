@@ -38,16 +38,19 @@ type world struct {
 	cutOff       bool // the source has no gateway
 	reconnecting bool // it is to be told of that once it has one again
 
-	source      *Source
-	intake      *Intake
-	intakeDown  bool
-	serviceRuns uint8 // how often all of the service's nodes have restarted
-	tight       bool
-	oldDisk     bool      // an end has been restored from a backup, so acknowledged bytes may be gone
-	ends        [2]party  // by stream.Side
-	landing     time.Time // when all the packets that are in flight will have arrived
-	commitAt    time.Time
-	savingAt    time.Time // when the intake last flushed something to save
+	source         *Source
+	intake         *Intake
+	intakeDown     bool
+	serviceRuns    uint8 // how often all of the service's nodes have restarted
+	tight          bool
+	oldDisk        bool      // an end has been restored from a backup, so acknowledged bytes may be gone
+	revocations    uint32    // as the view has it
+	lostKeys       []keys    // that an old disk never had, or that are revoked
+	keepsReplyKeys bool      // checks that the source opens every reply that is not under those
+	ends           [2]party  // by stream.Side
+	landing        time.Time // when all the packets that are in flight will have arrived
+	commitAt       time.Time
+	savingAt       time.Time // when the intake last flushed something to save
 
 	slotAt, sourceAt, intakeAt time.Time // the timers that are set
 
@@ -395,14 +398,18 @@ func (w *world) reachIntake(message []byte, duplicate bool) {
 		w.helloAtIntake(message, known, duplicate)
 	case known:
 		w.intake.Streams.SetRoom(roomWhen(w.tight))
-		w.require(w.intake.Receive(w.now, w.view, message) == nil || !w.intake.Confirmed(), "a packet was taken for a forgery")
+		w.require(w.intake.Receive(w.now, w.view, message) == nil || !w.intake.Confirmed() || w.underLostKeys(message), "a packet was taken for a forgery")
 		w.stateless(&w.intake.replies, duplicate)
 	}
 	w.flushIntake()
 }
 
 func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
-	hello, err := ParseHello(serviceKEM, message)
+	_, handshake := handshakeAfter(w.config.Revocations)
+	hello, err := ParseHello(handshake, message)
+	if err != nil && w.config.Revocations > 0 {
+		return // it is for a key that has been revoked
+	}
 	w.require(err == nil, "hello: %v", err)
 	var replies []Reply
 	switch {
@@ -425,14 +432,19 @@ func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
 }
 
 // stateless sends the replies whose blocks were in no stock. Only the replay filters, which a
-// world leaves out, keep those from being used twice.
+// world leaves out, keep those from being used twice. New keys are left to wait for their save.
 func (w *world) stateless(replies *[]Reply, duplicate bool) {
+	var waiting []Reply
 	for _, reply := range *replies {
-		if !duplicate && !w.used[binary.BigEndian.Uint32(reply.Block[4:])] {
+		switch {
+		case duplicate || w.used[binary.BigEndian.Uint32(reply.Block[4:])]:
+		case reply.Message[0] == kindRekey:
+			waiting = append(waiting, reply)
+		default:
 			w.send(reply)
 		}
 	}
-	*replies = nil
+	*replies = waiting
 }
 
 func (w *world) crashIntake(outage time.Duration) {
@@ -527,6 +539,10 @@ func (w *world) checkBequest(id ID) {
 	}
 }
 
+func (w *world) specOf(reply Reply) sphinx.BlockSpec {
+	return w.mint.specs[binary.BigEndian.Uint32(reply.Block[4:])]
+}
+
 func (w *world) send(reply Reply) {
 	index := binary.BigEndian.Uint32(reply.Block[4:])
 	w.require(!w.used[index], "a block was spent twice")
@@ -538,7 +554,10 @@ func (w *world) send(reply Reply) {
 	}
 	deliver := func() {
 		if w.source != nil && !w.cutOff {
-			_ = w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...)) // observe judges it
+			err := w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...)) // observe judges its block
+			if w.keepsReplyKeys && err == ErrForged && reply.Message[0] == kindReply {
+				w.require(w.underLostKeys(reply.Message), "a reply was taken for a forgery")
+			}
 			w.flushSource()
 		}
 	}

@@ -30,7 +30,7 @@ func decrypt(keyFile string, configs []wick.Config, messages [][]byte) ([]transc
 	read := make([]transcript, len(configs))
 	for i, cfg := range configs {
 		saved, err := folder.Read(cfg.Dir, cfg.Key)
-		const keysAt = len(session.ID{}) + 32 // after the hello's secret
+		const keysAt = len(session.ID{}) + 32 // after the key that signs its knocks
 		secrets := saved["s/"+secretsEntry]
 		if err != nil || len(secrets) < keysAt {
 			return nil, errors.Join(errFormat, err)

@@ -50,7 +50,7 @@ func readDisk(cfg Config) (report, error) {
 	switch {
 	case err == nil:
 	case err == errOtherKey:
-		return r, fmt.Errorf("the data in %s was %w: give this node its cluster's key, and check that the disk is from this node's cell", cfg.Dir, err)
+		return r, fmt.Errorf("the data in %s was %w: give this node its cluster's latest key file, and check that the disk is from this node's cell", cfg.Dir, err)
 	case errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fileutil.ErrLocked):
 		return r, fmt.Errorf("%s is in use: stop the node that is running on it", cfg.Dir)
 	case errors.Is(err, errDanglingLink) || fromSystem && !errors.Is(err, os.ErrNotExist):
@@ -79,7 +79,7 @@ func checkKey(cfg Config) error {
 		return err
 	case len(check) == 0:
 		return errors.New("its files are empty")
-	case !bytes.Equal(check, cfg.derive(keyCheckFile)):
+	case !bytes.Equal(check, cfg.derive(keyCheckFile)) && !cfg.isRevoked(check):
 		return errOtherKey
 	}
 	return nil

@@ -44,8 +44,12 @@ type Entry struct {
 // newAEAD has nonces long enough to draw at random for ever. A counter would
 // repeat after a rollback.
 func newAEAD(cfg Config, purpose string) cipher.AEAD {
-	aead, _ := chacha20poly1305.NewX(cfg.derive(purpose)) // fails only for a key of another size
-	return aead
+	var ring keyring
+	ring.AEAD, _ = chacha20poly1305.NewX(cfg.derive(purpose)) // fails only for a key of another size
+	for _, key := range cfg.RevokedKeys {
+		ring.revoked = append(ring.revoked, newAEAD(Config{Key: key}, purpose))
+	}
+	return ring
 }
 
 func seal(aead cipher.AEAD, plain, context []byte) []byte {

@@ -82,6 +82,9 @@ type Config struct {
 	// Key is the cluster's secret, the same on every node. It encrypts the
 	// spool and authenticates the nodes, so keep it off Dir's disk.
 	Key [32]byte
+	// RevokedKeys are those that Key has replaced. They open what was saved under them, backups
+	// included. Nothing new is sealed with them, and they are no way into the cluster.
+	RevokedKeys [][32]byte
 	// KeyFile is where Key came from, if known. Its owner tells Create and Restore,
 	// when root runs them in a folder of root's, which user runs the node.
 	KeyFile string
@@ -209,6 +212,9 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 func (s *Replica) open(ctx context.Context) error {
 	disk, err := readDisk(s.cfg)
 	if err != nil {
+		return err
+	}
+	if err := retireRevokedKeys(s.cfg); err != nil {
 		return err
 	}
 	s.standing.Store(&disk)

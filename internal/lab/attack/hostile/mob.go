@@ -186,9 +186,7 @@ func (in *intruder) hello(o *opening) (sent bool) {
 	}
 	o.sent = time.Now()
 	o.machine.SetNetwork(o.sent, in.follower.View(), []supply.Mailbox{{Gateway: in.gateway, Mailbox: in.line.Mailbox()}})
-	if oldest := in.follower.View().Cell(in.address, 0).Oldest; oldest != nil {
-		o.machine.SetServiceKey(oldest.Handshake)
-	}
+	o.machine.SetServiceKey(o.sent, 0, in.follower.View().Cell(in.address, 0).Handshake())
 	message := o.machine.Slot(o.sent)
 	for _, e := range o.machine.Flush(o.sent).Events {
 		if e.Kind == session.Issued {

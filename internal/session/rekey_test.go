@@ -1,0 +1,281 @@
+package session
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/stream"
+)
+
+// handshakeAfter returns the service's handshake key after so many revocations.
+func handshakeAfter(revocations uint32) (public *[32]byte, private hpke.PrivateKey) {
+	key, _ := ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{7 + 8*byte(revocations)}, 32))
+	private, _ = hpke.NewDHKEMPrivateKey(key)
+	return (*[32]byte)(key.PublicKey().Bytes()), private
+}
+
+// revoke restarts the service with new keys. The source hears of it with the view, after a lag.
+func (w *world) revoke(outage, lag time.Duration) {
+	stolen := w.steal()
+	w.lostKeys = append(w.lostKeys, stolen.keys)
+	if next := stolen.rekey.next; next != nil {
+		w.lostKeys = append(w.lostKeys, next.keys)
+	}
+	w.config.Revocations++
+	w.restartIntake(outage)
+	w.after(outage+lag, func() {
+		w.revocations = w.config.Revocations
+		w.publish()
+	})
+}
+
+// loseKeys excuses the intake for being unable to open what is under the source's present keys.
+func (w *world) loseKeys() {
+	if w.source != nil {
+		w.lostKeys = append(w.lostKeys, w.source.keys)
+	}
+}
+
+func (w *world) underLostKeys(message []byte) bool {
+	kind, _, sealed, _ := unwrap(message)
+	return slices.ContainsFunc(w.lostKeys, func(k keys) bool {
+		return k.forward.open(kind, sealed).Err() == nil || k.reply.open(kind, sealed).Err() == nil
+	})
+}
+
+// holds reports whether either end has one of these keys, on its disk or in its memory.
+func (w *world) holds(k keys) bool {
+	inMemory := []*key{&w.source.keys.forward, &w.source.keys.reply, &w.intake.keys.forward, &w.intake.keys.reply, w.intake.rekey.previous.key}
+	for _, previous := range w.source.rekey.previous {
+		inMemory = append(inMemory, previous.key)
+	}
+	for _, half := range []key{k.forward, k.reply} {
+		for _, p := range w.ends {
+			if bytes.Contains(p.disk[keySecrets], half[:]) {
+				return true
+			}
+		}
+		if slices.ContainsFunc(inMemory, func(held *key) bool { return held != nil && *held == half }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) converse(id stream.ID) {
+	for side := range stream.Side(2) {
+		w.require(w.until(eventually, w.say(side, id, 100)), "what end %d said never arrived", side)
+	}
+}
+
+func TestALongSessionChangesItsKeysAndErasesTheOldOnes(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	w.keepsReplyKeys = true
+	id := w.chat(false)
+	for range 4 {
+		old := w.source.keys
+		w.require(w.until(rekeyEvery+5*time.Minute, func() bool { return w.intake.keys != old }), "the keys never changed")
+		w.converse(id)
+		w.run(2 * longestWay)
+		w.require(!w.holds(old), "an old key is still there")
+	}
+}
+
+func TestAnUploadThatLeavesNoSlotFreeStillChangesItsKeys(t *testing.T) {
+	c := lossy()
+	c.constant = true
+	w := newWorld(t, 1, c).open()
+	done := w.upload(w.chat(true), 20<<20)
+	old := w.source.keys
+	w.source.rekey.dueAt = w.now.Add(time.Minute)
+	w.require(w.until(rekeyGrace+5*time.Minute, func() bool { return w.intake.keys != old }), "the keys never changed")
+	w.require(!done(), "the upload was over by then")
+}
+
+func TestAChangeOfKeysTakesOnlySlotsThatWouldBeCover(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy()).open()
+		w.run(5 * time.Minute)
+		old := w.source.keys
+		w.source.rekey.dueAt = w.now
+		spent := w.tally.spent
+		changed := w.until(10*time.Minute, func() bool {
+			w.require(w.source.pacer.level == quiet, "the source's pace changed")
+			return w.intake.keys != old
+		})
+		w.require(changed && w.tally.spent == spent, "changed: %v; the stock's spending went from %v to %v", changed, spent, w.tally.spent)
+	}
+}
+
+// TestChangingKeysInAStorm is TestSimulation with changes of keys as often as they can safely come,
+// and in every other run with revocations.
+func TestChangingKeysInAStorm(t *testing.T) {
+	const groups = 4
+	for group := range uint64(groups) {
+		t.Run(fmt.Sprint(group), func(t *testing.T) {
+			t.Parallel()
+			for seed := 1 + group; seed <= *seeds/10; seed += groups {
+				stormOfKeys(t, seed)
+			}
+		})
+	}
+}
+
+func stormOfKeys(t *testing.T, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 2))
+	w := newWorld(t, seed, conditions{
+		relays: oneOf(r, 1, 3, 10), gateways: oneOf(r, 2, 3),
+		hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), keyLifetime: time.Hour,
+		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0,
+		config: IntakeConfig{Capacity: oneOf(r, 4, 16, 64)},
+	}.losing(oneOf(r, 0, 0.1, 0.25))).open()
+	w.keepsReplyKeys = true
+
+	const rounds, round, burst = 3, 3 * longestWay, 20 * time.Second
+	seen := map[keys]bool{}
+	for range rounds {
+		w.require(w.until(eventually, func() bool { return w.source != nil && w.source.hasKeys() }), "the source has no keys")
+		before := w.source.keys
+		seen[before] = true
+		w.source.rekey.dueAt = w.now
+		w.source.rekey.madeAt = w.now.Add(-rekeyEvery)
+		w.source.saveSecrets()
+		w.flushSource()
+		for range r.IntN(12) {
+			w.after(w.uniform(0, burst), w.act)
+		}
+		for range r.IntN(5) {
+			w.after(w.uniform(0, burst), w.misfortune)
+		}
+		w.after(w.uniform(0, burst), func() { w.crashIntake(time.Second) })
+		w.run(burst)
+		if seed%2 == 0 && r.IntN(2) == 0 {
+			w.until(eventually, func() bool { return w.source != nil && !w.intakeDown })
+			w.lostKeys = append(w.lostKeys, before)
+			w.revoke(w.uniform(0, 5*time.Second), w.uniform(0, 5*time.Second))
+			w.after(w.uniform(0, burst), w.misfortune)
+		}
+		w.until(time.Hour, func() bool { return w.source != nil && !seen[w.source.keys] && w.source.hasKeys() })
+		w.run(round)
+	}
+	w.require(len(seen) == rounds, "the keys changed only %d times", len(seen)-1)
+
+	w.loss = 0
+	w.dawdle = 0
+	w.require(w.until(time.Hour, w.idle), "bytes were never delivered")
+	w.checkComplete()
+	w.require(w.until(time.Hour, w.closeStreams), "streams never finished")
+	w.converse(w.chat(false))
+}
+
+func TestABackupWithEarlierKeysCarriesOn(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, lossy()).open()
+		id := w.chat(false)
+		restore := w.backup(stream.Intake)
+		old := w.source.keys
+		w.run(3 * rekeyEvery)
+		w.require(!w.holds(old), "the keys never changed")
+		restore()
+		w.require(w.until(5*time.Minute, w.say(stream.Intake, id, 100)), "the reply stalled")
+	}
+}
+
+func TestAnOldFolderWithEarlierKeysIsSuperseded(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	restore := w.backup(stream.Source)
+	w.loseKeys()
+	for range 2 {
+		w.crashSource(time.Second)
+		w.run(rekeyEvery)
+	}
+	restore()
+	w.require(w.until(2*time.Minute, w.source.Finished) && w.source.Cause() == Superseded, "the old folder ended as %v", w.source.Cause())
+	w.require(w.intake.Cause() == Running, "it took the session with it")
+}
+
+// steal returns the session as a thief has it, who has copied the intake's disk.
+func (w *world) steal() *Intake {
+	config := w.config
+	thief, err := RestoreIntake(w.now, &config, w.intake.ID(), w.ends[stream.Intake].entries())
+	w.require(err == nil, "stealing: %v", err)
+	return thief
+}
+
+func TestAfterARevocationAThiefCannotPoseAsTheService(t *testing.T) {
+	for _, revoked := range []bool{false, true} {
+		w := newWorld(t, 1, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.run(time.Minute)
+		thief := w.steal()
+		w.crashIntake(time.Hour) // so the source is told by the view alone, and gets no new keys
+		if revoked {
+			w.revocations++
+			w.publish()
+		}
+		thief.Streams.Stream(id).Write([]byte("meet me"))
+		replies := thief.Flush(w.now, w.view).Replies
+		w.require(len(replies) > 0, "the thief sent nothing")
+		for _, reply := range replies {
+			spec := w.specOf(reply)
+			w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...))
+		}
+		heard := w.source.Streams.Stream(id).Status().Received > 0
+		w.require(heard != revoked, "revoked: %v; the source heard the thief: %v", revoked, heard)
+	}
+}
+
+func TestASourceNeverGoesBackOnARevocation(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	stolen := w.source.keys
+	w.crashIntake(time.Hour)
+	w.revocations++
+	w.publish()
+
+	w.revocations--
+	w.crashSource(time.Second)
+	w.onPacket = func([]byte) { w.require(false, "the source sent something by a view that has gone back") }
+	w.run(2 * time.Second)
+	w.say(stream.Source, id, 100)
+	w.run(5 * time.Minute)
+	w.require(w.source.keys != stolen, "the stolen keys came back")
+}
+
+func TestAfterARevocationAThiefCannotPoseAsTheSource(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	thief := w.steal()
+	// Before the revocation it can, and claims a life that the source will never reach.
+	const lastLife = 1<<32 - 1
+	forged := thief.keys.forward.seal(kindForward, thief.id, nil, (&body{life: lastLife, number: 1}).appendHeader(nil, false))
+	w.isolate(30 * time.Second)
+	w.run(10 * time.Second)
+	w.require(w.intake.Receive(w.now, w.view, forged) == nil && w.intake.life == lastLife, "the control failed")
+	w.flushIntake()
+	w.run(time.Second)
+
+	w.revoke(time.Second, 0)
+	w.run(2 * time.Second)
+	w.require(w.intake.Receive(w.now, w.view, forged) != nil, "the stolen keys still work")
+
+	// The thief has all that the intake had, and so all but the source's signing key.
+	impostor := newWorld(t, 2, lossy()).open().source
+	impostor.id = thief.id
+	impostor.bond = thief.bond
+	impostor.rekey.revocations = 1
+	knock, err := ParseHello(serviceKEM, impostor.hello(w.now))
+	w.require(err == nil, "knocking: %v", err)
+	w.intake.Hello(w.now, w.view, knock)
+	w.require(len(w.intake.replies) == 0 && w.intake.rekey.next == nil, "the thief was given new keys")
+
+	w.converse(id)
+	w.require(!w.holds(thief.keys), "the stolen keys are still there")
+}

@@ -1,0 +1,58 @@
+package replica
+
+// This file is how a spool outlives a change of the cluster's key. Nothing is encrypted again: a
+// thief who has the old key had the old values too.
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// A keyring seals with the present key, and opens with that or a revoked one.
+type keyring struct {
+	cipher.AEAD
+	revoked []cipher.AEAD
+}
+
+// Open must not be asked to work in place, since a try that fails wipes its output.
+func (k keyring) Open(dst, nonce, sealed, context []byte) ([]byte, error) {
+	plain, err := k.AEAD.Open(dst, nonce, sealed, context)
+	for _, revoked := range k.revoked {
+		if err != nil {
+			plain, err = revoked.Open(dst, nonce, sealed, context)
+		}
+	}
+	return plain, err
+}
+
+// isRevoked reports whether a disk's key check is that of a revoked key.
+func (c Config) isRevoked(check []byte) bool {
+	return slices.ContainsFunc(c.RevokedKeys, func(key [32]byte) bool {
+		return bytes.Equal(check, Config{Key: key}.derive(keyCheckFile))
+	})
+}
+
+// retireRevokedKeys marks the disk as needing the present key, before anything is saved under that.
+// A node that was started with the old key would otherwise take the new values for damage.
+func retireRevokedKeys(cfg Config) error {
+	member := datadir.ToMemberDir(cfg.Dir)
+	path := filepath.Join(member, keyCheckFile)
+	check, err := os.ReadFile(path)
+	if err != nil || !cfg.isRevoked(check) {
+		return nil // readDisk has judged a disk that has no check
+	}
+	partial := path + ".new"
+	if err := errors.Join(os.WriteFile(partial, cfg.derive(keyCheckFile), 0o600), syncPath(partial)); err != nil {
+		return err
+	}
+	if err := os.Rename(partial, path); err != nil {
+		return err
+	}
+	return syncPath(member)
+}
