@@ -18,6 +18,9 @@ import (
 // MaxCard is the most bytes that a [Card] can have.
 const MaxCard = charter.MaxCard
 
+// MaxRevocations is the most that [Status.Revocations] can be.
+const MaxRevocations = charter.MaxRevocations
+
 // A Card is what a service tells every source. Its root key signs it, so whoever seizes its servers
 // cannot change it. It comes with the network's directory, so all sources see the same one, and
 // nobody learns who reads it.

@@ -149,13 +149,14 @@ func (s *source) connect(cfg Config) {
 
 func (s *source) Condition(now time.Time) driver.Condition {
 	return driver.Condition{
-		Opening:  !s.machine.Established(),
-		Early:    s.early && s.machine.Welcomed(),
-		Parting:  s.machine.Cause() == session.Closed && !s.machine.Agreed(),
-		Away:     s.machine.Cause() == session.Running && s.machine.Silence(now) > s.machine.Stretch(awayAfter),
-		Gateways: s.mailboxes,
-		Stale:    s.stale,
-		Trouble:  s.trouble.lasting,
+		Opening:     !s.machine.Established(),
+		Early:       s.early && s.machine.Welcomed(),
+		Parting:     s.machine.Cause() == session.Closed && !s.machine.Agreed(),
+		Away:        s.machine.Cause() == session.Running && s.machine.Silence(now) > s.machine.Stretch(awayAfter),
+		Gateways:    s.mailboxes,
+		Revocations: int(s.machine.Revocations()),
+		Stale:       s.stale,
+		Trouble:     s.trouble.lasting,
 	}
 }
 

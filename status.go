@@ -92,6 +92,9 @@ type Status struct {
 	// SpoolFull reports, at the intake and to a session with a bulk stream, that the spool is at its
 	// cap. Uploads wait for room, so release what can be released, however little.
 	SpoolFull bool
+	// Revocations is how often the service has revoked its keys, as far as this end knows. A thief
+	// may have seen whatever the source sent under a lower count, such as a password.
+	Revocations int
 	// Streams lists the streams that are not finished, in the order of their IDs.
 	Streams []StreamStatus
 }

@@ -51,6 +51,8 @@ func (s *source) diagnose() error {
 	switch mismatch := s.machine.Mismatch(); {
 	case trouble != nil:
 		return trouble
+	case s.view != nil && s.view.Charter(s.address).Revocations < s.machine.Revocations():
+		return ErrServiceDown // the nodes that this view has are revoked, though it does not say so
 	case errors.Is(mismatch, version.ErrNewer):
 		return ErrOutdated
 	case mismatch != nil:

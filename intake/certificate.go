@@ -1,15 +1,20 @@
 package intake
 
 import (
+	"context"
 	"crypto/hpke"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/cells"
 	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/keyfile"
+	"example.org/wick/internal/node"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/session"
 )
 
@@ -19,20 +24,19 @@ const (
 	// remindEvery is how often the log says so.
 	remindEvery = 24 * time.Hour
 
+	holdsRoot  = "this node holds the service's root key and certifies itself, so a theft of it could not be undone; `wick key certify` makes a file without the root"
 	howToRenew = "where the root is, run `wick key certify`; then copy the file that it writes to each node, and restart them one at a time"
 )
 
 // credentials are a node's keys, and its proof that it belongs to the service. They never change.
 type credentials struct {
 	keys        *keyfile.Keys
-	identity    Identity
 	certificate *charter.Certificate
 	signed      string                       // the certificate, as it is published
 	handshakes  map[[32]byte]hpke.PrivateKey // by their public halves
 }
 
 func (c *credentials) load(identity Identity) (err error) {
-	c.identity = identity
 	c.signed, c.certificate, err = c.keys.Certificate(identity)
 	if err != nil {
 		return err
@@ -102,8 +106,8 @@ func (n *Node) refusal() string {
 	return ""
 }
 
-// KeyAdvice says what the operator should do about this node's keys, or is empty. It never waits.
-func (n *Node) KeyAdvice() string {
+// keyAdvice says what the operator should do about this node's keys, or is empty. It never waits.
+func (n *Node) keyAdvice() string {
 	if refusal := n.refusal(); refusal != "" {
 		return refusal
 	}
@@ -114,15 +118,61 @@ func (n *Node) KeyAdvice() string {
 	return ""
 }
 
+// announceRevocation publishes any revocation while the node waits for its cluster, which after a theft can be long.
+func (n *Node) announceRevocation() (stop func()) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	var announcing sync.WaitGroup
+	if n.credentials.certificate.Revocations > 0 {
+		announcing.Go(func() { n.port.Announce(ctx) })
+	}
+	return func() {
+		cancel()
+		announcing.Wait()
+	}
+}
+
+// keyState answers `wick cluster status`.
+func (n *Node) keyState(context.Context, peer.None) (cells.KeyState, error) {
+	c := &n.credentials
+	return cells.KeyState{HoldsRoot: c.keys.HoldsRoot(), Until: c.certificate.Until, Advice: n.keyAdvice()}, nil
+}
+
+// CheckKey fails if a node could not start with the key file that it names, or would be sent nothing by
+// this machine's clock. Otherwise it says how the node is certified.
+func CheckKey(cfg Config) (string, error) {
+	identity, err := node.LoadIdentity(cfg.Identity)
+	if err != nil {
+		return "", err
+	}
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return "", err
+	}
+	_, certificate, err := keys.Certificate(identity.Key())
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", cfg.Key, err)
+	}
+	day := certificate.Until.UTC().Format(time.DateOnly)
+	switch left := time.Until(certificate.Until); {
+	case keys.HoldsRoot():
+		return holdsRoot, nil
+	case left < 0:
+		return "", fmt.Errorf("%s: this node's certificate ran out on %s: %s", cfg.Key, day, howToRenew)
+	case left < RenewWithin:
+		return fmt.Sprintf("this node's certificate runs out on %s: %s", day, howToRenew), nil
+	}
+	return "this node is certified until " + day, nil
+}
+
 // watchCertificate logs the advice when it changes, and then daily, until the node stops.
 func (n *Node) watchCertificate() {
 	if n.credentials.keys.HoldsRoot() {
-		n.log.Info("this node holds the service's root key and certifies itself, so a theft of it could not be undone; `wick key certify` makes a file without the root")
+		n.log.Info(holdsRoot)
 	}
 	var said string
 	var saidAt time.Time
 	for {
-		advice := n.KeyAdvice()
+		advice := n.keyAdvice()
 		if advice != "" && (advice != said || time.Since(saidAt) > remindEvery) {
 			n.log.Warn("this node needs new keys", "why", advice)
 			said = advice

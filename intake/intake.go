@@ -206,7 +206,10 @@ func (n *Node) start(host *node.Node) error {
 	n.door.hold = n.port.Hold()
 	settings.Log = n.log
 	settings.Methods = &n.methods
-	if n.store, err = store.Open(n.ctx, settings); err != nil {
+	stopAnnouncing := n.announceRevocation()
+	n.store, err = store.Open(n.ctx, settings)
+	stopAnnouncing()
+	if err != nil {
 		return err
 	}
 	n.seats.store = n.store

@@ -129,9 +129,10 @@ func (r *resident) Condition(now time.Time) driver.Condition {
 		return driver.Condition{Unsaid: r.tomb.unsaid}
 	}
 	return driver.Condition{
-		Opening: !r.machine.Confirmed(),
-		Away:    r.machine.Cause() == session.Running && r.away(now),
-		Starved: r.machine.Starved(),
+		Opening:     !r.machine.Confirmed(),
+		Away:        r.machine.Cause() == session.Running && r.away(now),
+		Starved:     r.machine.Starved(),
+		Revocations: int(r.shard.node.protocol.Revocations),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/sethvargo/go-diceware/diceware"
 	"golang.org/x/crypto/argon2"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -88,9 +89,13 @@ func (c Codename) Secret(address string) Secret {
 }
 
 // ID returns the name that the newsroom knows the secret's conversation by.
-func (s Secret) ID() ID { return s.proof().ID() }
+func (s Secret) ID() ID { return s.proof(0).ID() }
 
-func (s Secret) proof() format.Proof { return s.derive("proof") }
+// proof returns what the source shows after so many revocations.
+func (s Secret) proof(revocations int) format.Proof {
+	last := format.Proof(s.derive("proof"))
+	return last.Earlier(wick.MaxRevocations - revocations)
+}
 
 func (s Secret) folderKey() [32]byte { return s.derive("folder") }
 

@@ -86,7 +86,9 @@ func (s *step) hello() (err error) {
 		return err
 	}
 	s.dirty = true
-	_, err = s.tx.Write(s.Chat, format.Encode(format.Hello{Return: s.c.cfg.Return, Proof: s.c.cfg.Secret.proof()}))
+	revocations := s.tx.Status().Revocations
+	hello := format.Hello{Return: s.c.cfg.Return, Proof: s.c.cfg.Secret.proof(revocations), Revocations: uint16(revocations)}
+	_, err = s.tx.Write(s.Chat, format.Encode(hello))
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"example.org/wick/intake"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/remind"
 )
@@ -30,6 +31,7 @@ func (c checkCmd) Run(ctx context.Context) error {
 	}
 	list := checklist{ctx: ctx, out: os.Stdout}
 	list.try("file", func(context.Context) (string, error) { return "it and the intake's can be read", nil })
+	list.try("keys", func(context.Context) (string, error) { return intake.CheckKey(cfg.node) })
 	list.tryAll(cfg, c.Send)
 	if list.failed {
 		return errCheck

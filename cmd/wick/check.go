@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"example.org/wick/intake"
 	"example.org/wick/internal/cli"
 )
@@ -19,8 +21,13 @@ func (c *checkCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if _, err := intake.KeyAddress(cfg.Key); err != nil {
+	certified, err := intake.CheckKey(cfg)
+	if err != nil {
 		return err
 	}
-	return cli.CheckNode(c.Role, c.Config, cfg.Config)
+	if err := cli.CheckNode(c.Role, c.Config, cfg.Config); err != nil {
+		return err
+	}
+	fmt.Println(certified)
+	return nil
 }

@@ -14,7 +14,7 @@ func init() {
 
 type keygenCmd struct {
 	File    string `arg:"" help:"Where to keep the secret key."`
-	Service bool   `help:"Make a service's key instead, for all its intake nodes to share, and print its address."`
+	Service bool   `help:"Make a service's root key instead, and print its address. Give it to the intake nodes, or see 'wick key certify'."`
 }
 
 func (c *keygenCmd) Run() error {

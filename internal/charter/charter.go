@@ -22,6 +22,8 @@ import (
 const (
 	// MaxCard bounds a card, which every source on the network is sent.
 	MaxCard = 4096
+	// MaxRevocations is one a month for eighty years. Each leaves a key that nodes must keep.
+	MaxRevocations = 1000
 	// MaxSize bounds a signed Charter.
 	MaxSize = MaxCard + 256
 
@@ -104,7 +106,7 @@ func Parse(signed string) (*Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Revocations = r.Uint32()
+	c.Revocations = uint32(r.Max(MaxRevocations))
 	c.Serial = r.Uint()
 	c.Card = r.Blob()
 	r.Require(len(c.Card) <= MaxCard && !r.More())

@@ -137,6 +137,22 @@ func (a *Agent) Run(ctx context.Context) {
 	}
 }
 
+// Announce gives the authorities the service's charter until ctx ends, and nothing else. It is for
+// before Run, which may have to wait for the node's cluster: a revocation must not.
+func (a *Agent) Announce(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for i := range a.conns {
+		wg.Go(func() {
+			Subscription{
+				Network: a.Network, Authority: i, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: a.keeper.clock,
+				Opened: func(c *link.Conn) { c.Send(KindCharter, []byte(a.cfg.Charter.Signed)) },
+				Heard:  func(*Book) {},
+			}.Run(ctx)
+		})
+	}
+}
+
 func (a *Agent) act(t turn) (next time.Time) {
 	if t.keys != nil && a.cfg.OnKeys != nil {
 		a.cfg.OnKeys(t.keys)

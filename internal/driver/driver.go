@@ -57,6 +57,8 @@ type Machine interface {
 
 // A Condition is what only one end can tell of a session.
 type Condition struct {
+	Revocations int
+
 	Opening  bool  // the application is not to see the session yet
 	Early    bool  // but its handler may: see wick.Config.HandleEarly
 	Parting  bool  // the source has closed the session, and must stay until the service knows

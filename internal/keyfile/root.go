@@ -64,6 +64,9 @@ func (k *Keys) Revoke() error {
 	if !k.HoldsRoot() {
 		return errNoRoot
 	}
+	if k.Charter.Revocations == charter.MaxRevocations {
+		return fmt.Errorf("a root can revoke only %d times: start a new service", charter.MaxRevocations)
+	}
 	k.Charter = k.signer().Charter(k.Charter.Revocations+1, k.Charter.Serial, k.Charter.Card)
 	k.deriveAll()
 	return nil

@@ -120,6 +120,9 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 	return m, nil
 }
 
+// Announce is [directory.Agent.Announce].
+func (m *Mixer) Announce(ctx context.Context) { m.agent.Announce(ctx) }
+
 // unfit takes a node with no room for replay tags out of the view. That ends its generation, and
 // it comes back with new keys. No probe would do this for an intake node.
 func (m *Mixer) unfit() bool {

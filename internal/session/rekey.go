@@ -232,6 +232,9 @@ func (s *Source) SetServiceKey(now time.Time, revocations uint32, handshake *[32
 	s.service = handshakeKey(*handshake)
 }
 
+// Revocations returns the most that any view has shown.
+func (s *Source) Revocations() uint32 { return s.rekey.revocations }
+
 // revoke drops every key that a thief may have. It does not wait for new ones: a thief could keep those from coming.
 func (s *Source) revoke(now time.Time) {
 	s.service = nil

@@ -35,7 +35,8 @@ const (
 
 var validName = regexp.MustCompile(`^[a-z][a-z0-9._-]{1,31}$`)
 
-// A Key signs invitations. Whoever has it can make an administrator.
+// A Key signs invitations. Whoever has it can make an administrator. It also names the accounts, so
+// a new one voids them all, and every login.
 type Key [32]byte
 
 func (k Key) sign(purpose string, b []byte) []byte {
@@ -107,7 +108,8 @@ func (d *Desk) accounts(ctx context.Context) ([]account, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !a.Removed {
+		// An account from before a revocation is filed under another key. It is void, since a thief has its secrets.
+		if !a.Removed && e.Key == d.accountKey(a.Name) {
 			all = append(all, a)
 		}
 	}

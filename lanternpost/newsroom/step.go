@@ -230,11 +230,12 @@ func (s *step) greet() error {
 			return err
 		}
 		hello, ok := frame.(format.Hello)
-		if !ok {
+		// A proof from before a revocation may be a thief's copy.
+		if !ok || int(hello.Revocations) != s.status.Revocations {
 			return format.ErrMalformed
 		}
 		now := s.n.now()
-		s.head = head{Summary: Summary{ID: hello.Proof.ID(), Opened: now, Active: now}, Stage: joining, Return: hello.Return, Chat: st.ID}
+		s.head = head{Summary: Summary{ID: hello.ID(), Opened: now, Active: now}, Stage: joining, Return: hello.Return, Chat: st.ID}
 		s.Sharp = DayOf(now)
 		s.dirty = true
 		return s.tx.Release(st.ID, n)

@@ -90,6 +90,9 @@ func NewServer(n *node.Node, cfg ServerConfig) (*Server, error) {
 // Run listens, and reports to the authorities as working, until ctx ends.
 func (s *Server) Run(ctx context.Context) error { return s.mixer.Run(ctx) }
 
+// Announce publishes the Charter until ctx ends, for a node that cannot Run yet.
+func (s *Server) Announce(ctx context.Context) { s.mixer.Announce(ctx) }
+
 // View returns the newest view, or nil before the first.
 func (s *Server) View() *directory.View { return s.mixer.View() }
 

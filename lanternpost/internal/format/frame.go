@@ -76,7 +76,12 @@ type Hello struct {
 	Version uint8 // zero is sent as this release's
 	Return  bool  // take up the conversation, rather than begin it
 	Proof   Proof
+	// Revocations is the count that the proof is for.
+	Revocations uint16
 }
+
+// ID returns the name of the conversation that the hello proves.
+func (h Hello) ID() ID { return h.Proof.Earlier(int(h.Revocations)).ID() }
 
 // Text is one message on the chat stream, in either direction. It has no time
 // on it: a source's clock would tell on its owner.
@@ -161,7 +166,8 @@ func (o Offer) kind() byte {
 }
 
 func (h Hello) appendBody(b []byte) []byte {
-	return append(append(b, cmp.Or(h.Version, uint8(chatFormat.Newest)), bit(h.Return)), h.Proof[:]...)
+	b = append(b, cmp.Or(h.Version, uint8(chatFormat.Newest)), bit(h.Return))
+	return binary.BigEndian.AppendUint16(append(b, h.Proof[:]...), h.Revocations)
 }
 
 func (t Text) appendBody(b []byte) []byte      { return append(b, t...) }
@@ -234,8 +240,8 @@ func Decode(b []byte) (Frame, int, error) {
 
 func decodeBody(kind byte, b []byte) Frame {
 	switch {
-	case kind == kindHello && len(b) == 2+len(Proof{}) && b[0] >= 1 && b[1] <= 1:
-		return Hello{b[0], b[1] == 1, Proof(b[2:])}
+	case kind == kindHello && len(b) == 2+len(Proof{})+2 && b[0] >= 1 && b[1] <= 1:
+		return Hello{b[0], b[1] == 1, Proof(b[2:]), binary.BigEndian.Uint16(b[2+len(Proof{}):])}
 	case kind == kindText && len(b) > 0 && len(b) <= MaxText:
 		return Text(b)
 	case kind == kindReceipt && len(b) == 1 && Verdict(b[0]) >= Verified && Verdict(b[0]) <= Declined:

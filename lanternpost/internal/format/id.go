@@ -8,9 +8,20 @@ import (
 
 // A Proof is what a source shows to open its conversation or take it up again.
 // It travels only inside the session's encryption, and is not kept.
+//
+// A thief who runs a node sees it all the same. So there is another proof for each count of the
+// newsroom's revocations, and each is the hash of the next: it leads to earlier ones, and not to later.
 type Proof [32]byte
 
-// ID returns the name of the proof's conversation.
+// Earlier returns the proof that was in use so many revocations before p.
+func (p Proof) Earlier(revocations int) Proof {
+	for range revocations {
+		p = sha256.Sum256(append([]byte("lanternpost 1 earlier "), p[:]...))
+	}
+	return p
+}
+
+// ID returns the name of a conversation, given its proof from before any revocation.
 func (p Proof) ID() ID {
 	sum := sha256.Sum256(append([]byte("lanternpost 1 id "), p[:]...))
 	return ID(sum[:len(ID{})])
