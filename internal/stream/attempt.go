@@ -11,7 +11,7 @@ type Policy interface {
 	// Packets says how many packets are to carry something of which need must arrive: must of
 	// them now, and want in all unless it is acknowledged first.
 	Packets(stake Stake, need int) (must, want float64)
-	// Retry says when to try again for something that was first sent at first, last sent at last,
+	// Retry says when to try again for something that was first sent at first (or since a Restart), last sent at last,
 	// and so far carried in that many packets for each one needed.
 	Retry(first, last time.Time, copies float64) time.Time
 	// RepairSpan says how many bulk symbols get across in the time that one repair takes.
@@ -35,6 +35,7 @@ type attempt struct {
 	carried     float64   // in this round
 	need        int       // in this round; zero before the first
 	first, last time.Time // of the packets that have carried it in any round
+	hopeful     time.Time // of the first since a round was given up, or else first
 	repair      bool      // this is not the first round
 }
 
@@ -51,7 +52,7 @@ func (a *attempt) retry(p Policy) time.Time {
 	if a.need == 0 || a.owes(a.must) > 0 {
 		return time.Time{}
 	}
-	return p.Retry(a.first, a.last, a.carried/float64(a.need))
+	return p.Retry(a.hopeful, a.last, a.carried/float64(a.need))
 }
 
 // plan starts a round if one is due.
@@ -66,12 +67,18 @@ func (a *attempt) plan(now time.Time, p Policy, stake Stake, need int) {
 	}
 }
 
-// giveUp has the next plan start another round.
-func (a *attempt) giveUp() { a.need = 0 }
+// giveUp has the next plan start another round. The silence so far is explained, so it is no reason to back off.
+func (a *attempt) giveUp() {
+	a.need = 0
+	a.hopeful = time.Time{}
+}
 
 func (a *attempt) carry(now time.Time, worth float64) {
 	if a.first.IsZero() {
 		a.first = now
+	}
+	if a.hopeful.IsZero() {
+		a.hopeful = now
 	}
 	a.last = now
 	a.carried += worth
