@@ -78,6 +78,8 @@ type Client struct {
 	waiting  chan []byte // messages, for a padded Client's clock
 	cell     atomic.Uint32
 
+	redialling chan struct{} // holds a token for the link that has its head start
+
 	mu      sync.Mutex
 	sample  []*guard // in order of preference
 	unsaved bool     // the sample has changed since it was reported
@@ -99,6 +101,7 @@ type Client struct {
 func NewClient(cfg ClientConfig) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{cfg: cfg, follower: directory.NewFollower(cfg.Network), reported: cfg.Network, ctx: ctx, cancel: cancel}
+	c.redialling = make(chan struct{}, 1)
 	c.SetCell(cfg.Cell)
 	rand.Read(c.secret[:])
 	c.shift = uint8(mixnet.Rand.IntN(mixnet.Shifts))

@@ -24,6 +24,12 @@ const (
 	promptFor  = time.Minute
 	slowRedial = 4 * time.Second
 
+	// When all gateways restart, their handshakes take seconds, and one link is nearly as good as two.
+	// So a link that is dialled again has a head start on the other, of so many times as long as it
+	// took to connect. Most sources then have their first link before the second links crowd in.
+	headStartFactor  = 8
+	longestHeadStart = 3 * time.Second
+
 	// A gateway that has been quiet for quietLimit is pinged along with the next
 	// packet, and has pingPatience to answer. TCP would not notice a frozen one.
 	quietLimit   = 15 * time.Second
@@ -124,9 +130,11 @@ func (g *guard) stop() {
 func (g *guard) run(ctx context.Context) {
 	pause := minRedial
 	lost := time.Now()
+	connect := g.connect
 	for {
 		g.c.report()
-		line := g.connect(ctx)
+		line := connect(ctx)
+		connect = g.reconnect
 		began := time.Now()
 		if line != nil {
 			g.serve(ctx, line)
@@ -149,6 +157,29 @@ func (g *guard) run(ctx context.Context) {
 			pause = slowRedial
 		}
 	}
+}
+
+// reconnect is connect, once the source's other link has had its head start.
+func (g *guard) reconnect(ctx context.Context) *attachment {
+	select {
+	case g.c.redialling <- struct{}{}:
+	case <-ctx.Done():
+		return nil
+	}
+	began := time.Now()
+	timer := time.AfterFunc(longestHeadStart, func() { <-g.c.redialling })
+	line := g.connect(ctx)
+
+	var headStart time.Duration // a failure earns none
+	took := time.Since(began)
+	if line != nil {
+		headStart = min(headStartFactor*took, longestHeadStart)
+	}
+	running := timer.Stop()
+	if running {
+		timer.Reset(headStart - took)
+	}
+	return line
 }
 
 // connect dials the gateway: where it last was, and then wherever the view or the network file puts

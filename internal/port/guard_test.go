@@ -23,6 +23,7 @@ type town struct {
 	network  *directory.Network
 	gateways map[string]*fakeGateway
 	offline  atomic.Bool // the source's dials hang
+	slow     atomic.Bool // those that succeed take half a second
 	client   *Client
 	choices  atomic.Int64  // changes to the sample's gateways
 	saved    ClientConfig  // what the source has been told to save
@@ -144,6 +145,9 @@ func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	g := w.gateways[address]
 	if g == nil || g.stopped.Load() {
 		return nil, syscall.ECONNREFUSED
+	}
+	if w.slow.Load() {
+		time.Sleep(time.Second / 2)
 	}
 	near, far := net.Pipe()
 	g.pipes <- far

@@ -82,6 +82,20 @@ func TestRestartingEveryGatewayNeedsNoStandby(t *testing.T) {
 	})
 }
 
+func TestALinkThatComesBackSlowlyHasAHeadStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.after(time.Minute)
+		w.slow.Store(true)
+		w.stop("a:1", "b:1")
+		w.restart("a:1", "b:1")
+		if got := w.after(2 * time.Second); len(got) != 1 {
+			t.Errorf("at first the source uses gateways %v", got)
+		}
+		w.uses(t, "after the head start", w.after(2*time.Second), 0, 1)
+	})
+}
+
 func TestRelievedStandbyStaysUntilItsBlocksExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newTown(t)
