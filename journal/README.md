@@ -64,6 +64,9 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [tip-line-core](tip-line-core.md): each end is one function inside that write, with no recovery code.
 - [one-newsroom](one-newsroom.md): over many cells there is no directory, twins are parted afterwards, and accounts merge; a page of a million takes 14 ms.
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
+- [restricting](restricting.md): the conversation's owner checks who asks, the index files a restricted row under its editors, and the audit log names only what its reader may see.
+- [reminders](reminders.md): constant words at fixed times, and cells that take turns by the clock, so that one goes out whichever node dies.
+- [stems](stems.md): nothing says a tip's language, so a word gets the stem of each; what that costs, and what it finds by mistake.
 - [message-path](message-path.md): the audit line rides in the message's commit, a sign-in is a lease of a second, and a queue goes as one batch.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
 - [metadata](metadata.md): a search was shown as an all-clear; now it says what it cannot see, and one budget pays for all its work.
