@@ -4,7 +4,9 @@
 //	root ─┬─▶ a Certificate for each intake node: its identity, and the key that hellos are sealed to
 //	      └─▶ the Charter: how often the root has revoked all its certificates, and the service's card
 //
-// Both travel in the authorities' view. docs/keys.md gives the formats and the reasons.
+// Both travel in the authorities' view. They grow only at their ends, which a reader ignores: every
+// source reads every service's, and one service's upgrade must not strand the others' sources.
+// docs/keys.md gives the formats and the reasons.
 package charter
 
 import (
@@ -109,7 +111,7 @@ func Parse(signed string) (*Charter, error) {
 	c.Revocations = uint32(r.Max(MaxRevocations))
 	c.Serial = r.Uint()
 	c.Card = r.Blob()
-	r.Require(len(c.Card) <= MaxCard && !r.More())
+	r.Require(len(c.Card) <= MaxCard)
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
@@ -158,7 +160,6 @@ func ParseCertificate(address, identity [32]byte, signed string) (*Certificate, 
 	c.Issue = r.Uint32()
 	c.Until = time.Unix(int64(r.Max(lastSecond)), 0)
 	r.Fill(c.Handshake[:])
-	r.Require(!r.More())
 	if r.Err() != nil {
 		return nil, r.Err()
 	}

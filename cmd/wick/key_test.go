@@ -1,0 +1,138 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// An offline is a service whose root is on none of its nodes.
+type offline struct {
+	*testservice.Service
+	t           *testing.T
+	root, nodes string
+}
+
+func newOffline(t *testing.T, options testnet.Options, lifetime time.Duration) offline {
+	s := testservice.New(t, options, intake.Config{Handle: testservice.Echo, Answer: keepNote})
+	o := offline{s, t, s.Configs[0].Key, filepath.Join(t.TempDir(), "service.key")}
+	order := intake.Order{Lifetime: lifetime}
+	for i, nd := range s.Net.Tiers[directory.IntakeTier] {
+		order.Add = append(order.Add, nd.Identity)
+		s.Configs[i].Key = o.nodes
+	}
+	must.Succeed(t, intake.Certify(o.root, o.nodes, order))
+	return o
+}
+
+func (o offline) restart(nodes ...int) {
+	for _, i := range nodes {
+		o.Stop(i)
+	}
+	o.Start()
+}
+
+// echo has a word go to the service and back.
+func (o offline) echo(session *wick.Session) {
+	o.t.Helper()
+	stream := must.Get(session.OpenStream(o.t.Context(), wick.Interactive))(o.t)
+	stream.SetDeadline(time.Now().Add(testservice.Patience))
+	must.Get(stream.Write([]byte("word")))(o.t)
+	must.Get(io.ReadFull(stream, make([]byte, len("word"))))(o.t)
+}
+
+func TestCertificatesAreRenewedOneNodeAtATime(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{Intakes: 3}, 10*24*time.Hour)
+	o.Start()
+	file := fileOf(t, o.Configs[0])
+	statusSays(t, file, true, "needs new keys, since its certificate runs out on")
+	first := must.Get(o.Dial(o.Source()))(t)
+	old := *o.Net.Await(t, func(*directory.View) bool { return true }).Cell(o.Address, 0).Handshake()
+
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{}))
+	must.Succeed(t, intake.SignCard(o.root, []byte("a card"), o.nodes))
+	for i := range o.Nodes {
+		o.restart(i)
+		o.echo(must.Get(o.Dial(o.Source()))(t))
+	}
+	o.echo(first)
+	statusSays(t, file, true, "The nodes are certified until")
+	o.Net.Await(t, func(v *directory.View) bool {
+		key := v.Cell(o.Address, 0).Handshake()
+		return key != nil && *key != old
+	})
+	testnet.Eventually(t, "the card", func() bool { return string(first.Card().Text) == "a card" })
+}
+
+func TestACertificateThatHasRunOutLosesNothing(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{}, 0)
+	o.Start()
+	session := must.Get(o.Dial(o.Source()))(t)
+
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
+	wantError(t, (&checkCmd{"intake", fileOf(t, o.Configs[0]).Config}).Run(), "ran out on")
+	o.Stop(0)
+	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
+	testnet.Eventually(t, "the source to be told", func() bool { return errors.Is(session.Status().Trouble, wick.ErrServiceDown) })
+	if len(o.Nodes[0].Troubles()) == 0 {
+		t.Error("the node reports no trouble")
+	}
+	stream := must.Get(session.OpenStream(t.Context(), wick.Interactive))(t)
+	must.Get(stream.Write([]byte("meanwhile")))(t)
+
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{}))
+	o.restart(0)
+	stream.SetDeadline(time.Now().Add(testservice.Patience))
+	must.Get(io.ReadFull(stream, make([]byte, len("meanwhile"))))(t)
+}
+
+func TestARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	o := newOffline(t, testnet.Options{Cells: 2}, 0)
+	o.Start()
+	var sessions []*wick.Session
+	for cell := range wick.Cell(2) {
+		session := must.Get(dialCell(o.Service, cell))(t)
+		must.Get(o.Nodes[0].Call(ctx, session.ID(), []byte("before")))(t)
+		sessions = append(sessions, session)
+	}
+	backup, stolen := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "stolen.key")
+	must.Succeed(t, (&clusterBackup{fileOf(t, o.Configs[0]), backup}).Run(ctx))
+	must.Succeed(t, os.WriteFile(stolen, must.Get(os.ReadFile(o.nodes))(t), 0o600))
+
+	// Cell 0 keeps its disk, and cell 1 has only the backup.
+	o.Stop(0)
+	o.Stop(1)
+	must.Succeed(t, os.RemoveAll(o.Configs[1].Dir))
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Revoke: true}))
+	wantError(t, (&clusterRestore{fileOf(t, o.Configs[1]), backup}).Run(ctx), "cell 0 is not restored")
+	o.Start()
+	for i, session := range sessions {
+		o.echo(session)
+		if note := must.Get(o.Nodes[1-i].Record(ctx, session.ID(), "note/"))(t); string(note) != "before" {
+			t.Errorf("cell %d has %q", i, note)
+		}
+		if count := session.Status().Revocations; count != 1 {
+			t.Errorf("the source knows of %d revocations", count)
+		}
+	}
+
+	o.Stop(0)
+	mistaken := o.Configs[0]
+	mistaken.Key = stolen
+	_, err := intake.Listen(ctx, mistaken)
+	wantError(t, err, "latest key file")
+}
