@@ -1,0 +1,9 @@
+// Package upgrade has only tests. They hold each release to docs/upgrades.md, with real builds of two
+// releases: this one and the one before, and this one and a rehearsal of the next.
+//
+//	builds_test.go   makes the builds
+//	service_test.go  runs a newsroom of two cells, and part of its network, from them
+//	load_test.go     keeps sources and editors talking, and checks every message
+//	upgrade_test.go  the upgrade itself
+//	samples_test.go  reads the golden samples of every format
+package upgrade
