@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
+	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -17,12 +19,18 @@ const (
 	checkSize = 3
 )
 
+// laterAddress matches an address whose digit, its version, is above addressPrefix's.
+var laterAddress = regexp.MustCompile(`^wick[2-9][a-z2-7]{56}`)
+
 var addressEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
 // ParseAddress reads an address as [Address.String] writes it. It ignores case and surrounding space.
 func ParseAddress(s string) (Address, error) {
 	var a Address
 	text, ok := strings.CutPrefix(strings.ToLower(strings.TrimSpace(s)), addressPrefix)
+	if !ok && laterAddress.MatchString(text) {
+		return a, fmt.Errorf("the address: %w", ErrNewer)
+	}
 	if !ok {
 		return a, errors.New("an address starts with " + addressPrefix + ": copy it again from where the service publishes it")
 	}

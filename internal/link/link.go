@@ -38,6 +38,9 @@ const (
 	acceptPause = 50 * time.Millisecond
 )
 
+// Format is the number in protocol. It stands for all that links carry: frames, views and packets.
+var Format = version.Format{Name: "link", Newest: 1}
+
 // ErrWrongPeer means that the other end has another identity than the one asked for.
 var ErrWrongPeer = errors.New("not the node expected")
 

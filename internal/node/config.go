@@ -18,6 +18,7 @@ import (
 
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/settings"
+	"example.org/wick/internal/version"
 )
 
 // Config is a relay's or a gateway's whole file. Other nodes embed it in theirs.
@@ -83,6 +84,9 @@ func readTOML(path string, v any) error {
 	return nil
 }
 
+// identityFormat's first version is the seed alone, in hexadecimal. A later one begins with its line.
+var identityFormat = version.Format{Name: "identity", Newest: 1}
+
 // SaveIdentity writes id to a new file that only its owner can read.
 func SaveIdentity(path string, id *link.Identity) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -104,6 +108,9 @@ func LoadIdentity(path string) (*link.Identity, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if _, err := identityFormat.CheckLine(text); version.Foreign(err) {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	seed, err := hex.DecodeString(strings.TrimSpace(string(text)))
 	if err != nil || len(seed) != 32 {

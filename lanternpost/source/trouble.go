@@ -58,6 +58,14 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 		title:  words.New("The newsroom's computers are not running"),
 		advice: justWait,
 	},
+	wick.ErrOutdated: {
+		title:  words.New("This copy of Lanternpost is too old"),
+		advice: words.New("Get a newer one from where you got this one. Your conversation will be there as you left it."),
+	},
+	wick.ErrServiceOutdated: {
+		title:  words.New("This copy of Lanternpost is too new for the newsroom"),
+		advice: words.New("Use the one that this newsroom hands out, or try later."),
+	},
 	wick.ErrBusy: {
 		title:  words.New("The newsroom's line is busy"),
 		advice: words.New("It lets newcomers in only after their computer has done some work, which this one is doing. Leave it running, or try later."),

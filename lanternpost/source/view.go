@@ -106,6 +106,9 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 	v := &View{Address: o.settings.Address, Changed: session.Changed(), Constant: o.settings.Constant}
 	history, err := o.conversation.History(ctx)
 	v.Connection = connection(c.Language(), session.Status(), session.Err())
+	if o.conversation.Outdated() && !v.Connection.Over {
+		v.Connection = troubled(c.Language(), wick.ErrOutdated)
+	}
 	if err != nil && !v.Connection.Over {
 		return nil, err
 	}

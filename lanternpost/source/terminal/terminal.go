@@ -79,8 +79,9 @@ func (t *terminal) insist(ctx context.Context, prompt string, accept func(string
 		if err != nil {
 			return err
 		}
-		if err = accept(answer); err == nil {
-			return nil
+		err = accept(answer)
+		if err == nil || errors.Is(err, wick.ErrNewer) { // no other answer would do better
+			return err
 		}
 		t.complain(err)
 	}

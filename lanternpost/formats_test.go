@@ -1,0 +1,56 @@
+package lanternpost
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/golden"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/version"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// folderFormat is the "source's folder" of package source, which holds these records.
+var folderFormat = version.Format{Name: "source's folder", Newest: 1}
+
+func TestGoldenRecords(t *testing.T) {
+	golden.Record[head](t, "head", folderFormat)
+	golden.Record[Entry](t, "entry", folderFormat)
+}
+
+func TestGoldenMasthead(t *testing.T) {
+	m := Masthead{Name: "The Courier", Words: map[string]string{"en": "Write to us."}}
+	for _, sample := range golden.Samples(t, "masthead", mastheadFormat, func() []byte { return must.Get(m.Marshal())(t) }) {
+		if got := must.Get(ParseMasthead(sample))(t); got.Name != m.Name || !maps.Equal(got.Words, m.Words) {
+			t.Errorf("the masthead is %+v", got)
+		}
+	}
+}
+
+func TestAFrameFromALaterReleaseEndsNothing(t *testing.T) {
+	t.Parallel()
+	const laterKind = 200
+	later := slices.Concat(format.Encode(format.Text("before")), []byte{laterKind, 0, 0}, format.Encode(format.Text("after")))
+	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {
+		streams := tx.Status().Streams
+		if len(streams) == 0 || streams[0].Written > 0 {
+			return nil
+		}
+		_, err := tx.Write(streams[0].ID, later)
+		return err
+	}})
+	ctx := testservice.Context(t)
+	c := must.Get(Open(ctx, service.Address, Config{Wick: service.Source()}))(t)
+	defer c.Close()
+	testnet.Eventually(t, "the source to be told", c.Outdated)
+	must.Get(c.Send(ctx, "", []byte("this still goes")))(t)
+	must.Succeed(t, c.WaitSent(ctx))
+	if history := must.Get(c.History(ctx))(t); len(history) != 2 || string(history[0].Text) != "before" {
+		t.Errorf("the history is %+v", history)
+	}
+}

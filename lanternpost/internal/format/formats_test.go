@@ -1,0 +1,41 @@
+package format
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/golden"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/version"
+)
+
+func TestGoldenFrames(t *testing.T) {
+	frames := []Frame{
+		Hello{Version: 1, Return: true, Proof: Proof{1}}, Text("hello"), Offer{Seq: 7, Size: 9, Name: "a.pdf", Sealed: true}, Offer{Name: "b.pdf"}, Receipt{Verified},
+		Past{Editor: true, Time: time.Unix(1800000000, 0), Text: Text("earlier")}, Welcome{Known: true}, Elsewhere{Cell: 7}, Void,
+	}
+	for _, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
+		for _, f := range frames {
+			b = append(b, Encode(f)...)
+		}
+		return b
+	}) {
+		for _, want := range frames {
+			got, n, err := Decode(sample)
+			if !reflect.DeepEqual(got, want) {
+				t.Fatalf("%+v is read as %+v, %v", want, got, err)
+			}
+			sample = sample[n:]
+		}
+	}
+}
+
+func TestGoldenPart(t *testing.T) {
+	key := DocumentKey{1}
+	for _, sample := range golden.Samples(t, "part", version.Format{Newest: 1}, func() []byte { return key.Seal(3, []byte("a part")) }) {
+		if part := must.Get(key.Open(3, sample))(t); string(part) != "a part" {
+			t.Errorf("the part is %q", part)
+		}
+	}
+}

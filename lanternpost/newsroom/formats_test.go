@@ -1,0 +1,43 @@
+package newsroom
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/golden"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/peer"
+	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/version"
+	"example.org/wick/lanternpost"
+)
+
+func TestGoldenRecords(t *testing.T) {
+	golden.Record[head](t, "head", replica.SpoolFormat)
+	golden.Record[record](t, "entry", replica.SpoolFormat)
+	golden.Record[run](t, "run", replica.SpoolFormat)
+	golden.Record[request](t, "request", replica.SpoolFormat)
+	golden.Record[response](t, "response", replica.SpoolFormat)
+	golden.Record[claim](t, "claim", replica.SpoolFormat)
+	golden.Record[yielding](t, "yielding", replica.SpoolFormat)
+}
+
+func TestGoldenSubmission(t *testing.T) {
+	sub := submission{
+		id: lanternpost.ID{1}, editor: "ana", with: intake.Entry{Key: "audit", Value: []byte("line")},
+		messages: []Message{{ID: "1", Author: "ana", Text: []byte("thanks")}, {ID: "2", Text: []byte("a note"), Note: true}},
+	}
+	for _, sample := range golden.Samples(t, "submission", version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, sub))(t) }) {
+		if got := must.Get(peer.Parse[submission](sample))(t); !reflect.DeepEqual(got, sub) {
+			t.Errorf("the submission is %+v", got)
+		}
+	}
+	refused, _ := refusalOf(ErrIDTaken)
+	for _, sample := range golden.Samples(t, "receipt", version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, receipt{refused, []int{300}}))(t) }) {
+		if got := must.Get(peer.Parse[receipt](sample))(t); outcome(got.refusal, nil) != ErrIDTaken || !slices.Equal(got.positions, []int{300}) {
+			t.Errorf("the receipt is %+v", got)
+		}
+	}
+}
