@@ -58,6 +58,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [room](room.md): hold a source back before its bytes are acknowledged, and refuse nothing after; saved bytes need no memory.
 - [keeping-your-place](keeping-your-place.md): the application's records are saved in the session's own write.
 - [restarts-and-returns](restarts-and-returns.md): a half-read stream, a killed forwarder, a late job and a restored newsroom each passed for something else.
+- [one-call](one-call.md): etcd in a package of its own, and one typed call between nodes; a reply's 26 frames become 20, at about the same cost.
+- [upgrades](upgrades.md): one level for the whole spool keeps an old node out, so no record needs to survive one; a source's "too old" is proved, and ends nothing.
 
 ## The tip line
 

@@ -5,5 +5,5 @@
 //	service_test.go  runs a newsroom of two cells, and part of its network, from them
 //	load_test.go     keeps sources and editors talking, and checks every message
 //	upgrade_test.go  the upgrade itself
-//	samples_test.go  reads the golden samples of every format
+//	formats_test.go  every format is in the document's table, and has golden samples
 package upgrade
