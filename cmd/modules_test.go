@@ -100,3 +100,14 @@ func TestOnlyTheReplicaKnowsEtcd(t *testing.T) {
 		}
 	}
 }
+
+// Package upgrade runs the flag. The page's WebAssembly has no command line.
+func TestEveryProgramCanSayItsRelease(t *testing.T) {
+	mains, _ := filepath.Glob("*/main.go")
+	for _, main := range mains {
+		program := filepath.Dir(main)
+		if program != "lanternpost-wasm" && !slices.Contains(linked(t, program, "linux", "{{.ImportPath}}"), module+"/internal/cli/versionflag") {
+			t.Errorf("%s has no --version: give it the option of package versionflag", program)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.org/wick/internal/cli/versionflag"
 	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/source/site"
 )
@@ -58,6 +59,7 @@ func main() {
 	program, _ := os.Executable() // if it is unknown, the working directory stands in
 	command := kong.Parse(new(cli),
 		kong.Name("lanternpost-page"),
+		versionflag.For("lanternpost-page"),
 		kong.Description("Write the page with which sources use a network from a browser."),
 		kong.Vars{"beside": filepath.Dir(program)},
 	)

@@ -25,6 +25,8 @@ const releaseFile = "testdata/release"
 
 var root, _ = filepath.Abs("../..")
 
+var programs = []string{"wick", "wick-node", "lanternpost", "lanternpost-desk"}
+
 // A build is one release's programs.
 type build struct{ release, dir string }
 
@@ -41,7 +43,15 @@ func output(t *testing.T, dir, program string, args ...string) string {
 func compile(t *testing.T, release, source string, flags ...string) build {
 	b := build{release, t.TempDir()}
 	args := append([]string{"build", "-buildvcs=false", "-o", b.dir + "/", "-ldflags", "-s -X example.org/wick/internal/version.release=" + release}, flags...)
-	output(t, source, "go", append(args, "./cmd/wick", "./cmd/wick-node", "./cmd/lanternpost", "./cmd/lanternpost-desk")...)
+	for _, name := range programs {
+		args = append(args, "./cmd/"+name)
+	}
+	output(t, source, "go", args...)
+	for _, name := range programs {
+		if said := output(t, source, b.program(name), "--version"); said != name+" "+release+"\n" {
+			t.Errorf("%s --version says %q", name, said)
+		}
+	}
 	return b
 }
 
