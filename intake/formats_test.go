@@ -3,7 +3,6 @@ package intake
 import (
 	"testing"
 
-	"example.org/wick"
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/golden"
 	"example.org/wick/internal/store/replica"
@@ -11,7 +10,6 @@ import (
 
 func TestGoldenRecords(t *testing.T) {
 	golden.Record[shortage](t, "shortage", replica.SpoolFormat)
-	golden.Record[wick.Status](t, "status", replica.SpoolFormat)
 	golden.Record[pageRequest](t, "page-request", replica.SpoolFormat)
 	golden.Record[remotePage](t, "page", replica.SpoolFormat)
 	golden.Record[cells.List](t, "cells", replica.SpoolFormat)

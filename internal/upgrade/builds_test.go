@@ -102,6 +102,14 @@ func buildNext(t *testing.T) build {
 	return compile(t, "next", root, "-overlay", o.write())
 }
 
+// buildRetiring builds a release that no longer speaks any session protocol that this one does.
+func buildRetiring(t *testing.T) build {
+	const file = "internal/session/handshake.go"
+	o := overlay{t: t, files: map[string]string{}}
+	o.replace(file, "var protocolFormat = ", "var protocolFormat = version.Format{Oldest: 200, Newest: 200}\nvar _ = ")
+	return compile(t, "retiring", root, "-overlay", o.write())
+}
+
 // An overlay is changes to the source that only one build sees.
 type overlay struct {
 	t     *testing.T

@@ -4,6 +4,7 @@
 //	builds_test.go   makes the builds
 //	service_test.go  runs a newsroom of two cells, and part of its network, from them
 //	load_test.go     keeps sources and editors talking, and checks every message
+//	visitor_test.go  a source who uses the real program
 //	upgrade_test.go  the upgrade itself
 //	formats_test.go  every format is in the document's table, and has golden samples
 package upgrade

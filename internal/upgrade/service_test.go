@@ -24,12 +24,8 @@ import (
 	"example.org/wick/internal/testnet"
 )
 
-const (
-	cells        = 2
-	nodesPerCell = 3
-	// patience bounds every wait, only so that a hang is reported as one.
-	patience = 2 * time.Minute
-)
+// patience bounds every wait, only so that a hang is reported as one.
+const patience = 2 * time.Minute
 
 func eventually(t *testing.T, what string, ok func() error) {
 	t.Helper()
@@ -76,6 +72,15 @@ func (p *process) stop() {
 	p.cmd = nil
 }
 
+func (p *process) kill() {
+	p.cmd.Process.Kill()
+	p.cmd.Wait()
+	if p.cmd.ProcessState.Exited() {
+		p.t.Errorf("%s %s, of release %s, had stopped by itself", p.program, p.args, p.build.release)
+	}
+	p.cmd = nil
+}
+
 // A desk is an intake node, with the editors' API.
 type desk struct {
 	*process
@@ -91,7 +96,7 @@ type service struct {
 	dir     string
 	net     *testnet.Net
 	address wick.Address
-	desks   []*desk // in the order of their cells
+	desks   []*desk    // in the order of their cells
 	hops    []*process // relays and a gateway
 }
 
@@ -124,7 +129,7 @@ func (s *service) newProcess(program string, args ...string) *process {
 }
 
 // startService has one build make the service's key and its spools, and run it.
-func startService(t *testing.T, b build) *service {
+func startService(t *testing.T, b build, cells, nodesPerCell int) *service {
 	s := &service{t: t, dir: t.TempDir()}
 	key := filepath.Join(s.dir, "service.key")
 	said := must.Get(s.run(b, "wick", "keygen", "--service", key))(t)
@@ -156,8 +161,8 @@ func (s *service) layDesk(i int, key string) *desk {
 	host, _, _ := net.SplitHostPort(nd.Address) // the network's own, so its ports are free
 	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
 	cfg := intake.Config{Config: nd.Config, Key: key, Dir: filepath.Join(s.dir, fmt.Sprint("spool-", i)), Cluster: cluster(i), Cell: wick.Cell(nd.Cell)}
-	for j := range cells * nodesPerCell {
-		if j != i && j/nodesPerCell == i/nodesPerCell {
+	for j, other := range s.net.Tiers[directory.IntakeTier] {
+		if j != i && other.Cell == nd.Cell {
 			cfg.Peers = append(cfg.Peers, cluster(j))
 		}
 	}

@@ -4,21 +4,21 @@ package upgrade
 
 import (
 	"bufio"
-	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.org/wick/internal/must"
-	"example.org/wick/lanternpost"
+)
+
+const (
+	cells        = 2
+	nodesPerCell = 3
 )
 
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
@@ -34,28 +34,48 @@ func TestUpgradeToTheNextRelease(t *testing.T) {
 	}
 }
 
+// A later release may retire what a source speaks. The source must be told, and lose nothing by it.
+func TestARetiredSourceIsToldPlainly(t *testing.T) {
+	t.Parallel()
+	this := buildThis(t)
+	s := startService(t, buildRetiring(t), 1, 1)
+	v := &visitor{load: &load{service: s}, folder: filepath.Join(t.TempDir(), "folder")}
+	v.begin(this, func(screen *bufio.Scanner) {
+		awaitLine(t, screen, "This copy of Lanternpost is too old")
+		s.swap(this, 0) // the newsroom goes back, and the same run of the program gets through
+	})
+	v.signIn(this)
+	v.check()
+}
+
 // newer says which formats the later of two releases turned out to write in a later version.
 type newer struct{ spool, folder bool }
 
 // upgrade goes forward one node at a time, back, and forward again, and then finishes, all under load.
 func upgrade(t *testing.T, old, new build) (raised newer) {
-	s := startService(t, old)
+	s := startService(t, old, cells, nodesPerCell)
 	l := startLoad(s, old)
 	oldSource := l.newVisitor(old)
 	newSource := l.newVisitor(new) // before its newsroom has upgraded
 	l.awaitProgress()
 
 	const last = nodesPerCell - 1
-	roll := func(b build, nodes int) {
-		s.swapHops(b)
+	forward := func(nodes int) {
+		s.swapHops(new)
 		for i := range nodes {
-			s.swap(b, i, nodesPerCell+i)
+			s.swap(new, i, nodesPerCell+i)
 			l.awaitProgress()
 		}
 	}
-	roll(new, nodesPerCell)
-	roll(old, nodesPerCell)
-	roll(new, last)
+	forward(nodesPerCell)
+	s.swapHops(old)
+	for i := range nodesPerCell { // going back, as from a release that crashes
+		s.desks[i].kill()
+		s.desks[nodesPerCell+i].kill()
+		s.swap(old, i, nodesPerCell+i)
+		l.awaitProgress()
+	}
+	forward(last)
 	s.swap(new, last) // one cell is done, and the other has one node to go
 	_, tooEarly := s.cluster(new, "finish-upgrade")
 	s.swap(old, last)
@@ -129,73 +149,4 @@ func fingerprint(t *testing.T, dir string) map[string][32]byte {
 		return err
 	}))
 	return hashes
-}
-
-// A visitor is a source who uses the real program, in a terminal.
-type visitor struct {
-	*load
-	folder   string
-	codename lanternpost.Codename
-	said     []string
-}
-
-func (v *visitor) chat(ctx context.Context, b build) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, b.program("lanternpost"), "--dir", v.folder, "chat", "--network", v.net.NetworkFile, "--proxy", "none", v.address.String())
-	cmd.Env = []string{"LANG=en"}
-	return cmd
-}
-
-// newVisitor begins a conversation. The program ends with its input, once the newsroom has all that it was given.
-func (l *load) newVisitor(b build) *visitor {
-	v := &visitor{load: l, folder: filepath.Join(l.t.TempDir(), "folder"), said: []string{"a first tip"}}
-	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
-	defer cancel()
-	cmd := v.chat(ctx, b)
-	cmd.Stderr = l.t.Output()
-	keyboard := must.Get(cmd.StdinPipe())(l.t)
-	screen := must.Get(cmd.StdoutPipe())(l.t)
-	must.Succeed(l.t, cmd.Start())
-	fmt.Fprintln(keyboard)
-	for lines := bufio.NewScanner(screen); v.codename == "" && lines.Scan(); {
-		v.codename, _ = lanternpost.ParseCodename(lines.Text()) // most lines are not one
-	}
-	fmt.Fprintf(keyboard, "\n%s\n%s\n", v.codename, v.said[0])
-	keyboard.Close()
-	io.Copy(io.Discard, screen)
-	must.Succeed(l.t, cmd.Wait())
-	return v
-}
-
-func (v *visitor) say(b build, text string) error {
-	ctx, cancel := context.WithTimeout(v.t.Context(), patience)
-	defer cancel()
-	cmd := v.chat(ctx, b)
-	cmd.Stdin = strings.NewReader(fmt.Sprintf("%s\n%s\n", v.codename, text))
-	shown, err := cmd.CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("%w: %s", err, shown)
-	}
-	v.said = append(v.said, text)
-	return nil
-}
-
-// tryOld opens a later release's folder with an earlier one, which must either work, or refuse and change nothing.
-func (v *visitor) tryOld(old build) (refused bool) {
-	before := fingerprint(v.t, v.folder)
-	err := v.say(old, "an old program can read this folder")
-	if err == nil {
-		return false
-	}
-	expectRefusal(v.t, "a source's old program", err.Error(), err)
-	if !maps.Equal(before, fingerprint(v.t, v.folder)) {
-		v.t.Error("the old program changed the folder")
-	}
-	return true
-}
-
-func (v *visitor) check() {
-	got := v.history(v.codename.Secret(v.address.String()).ID())["source"]
-	if !slices.Equal(got, v.said) {
-		v.t.Errorf("a source said %q, and the newsroom has %q", v.said, got)
-	}
 }

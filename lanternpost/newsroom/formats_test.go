@@ -19,7 +19,6 @@ func TestGoldenRecords(t *testing.T) {
 	golden.Record[record](t, "entry", replica.SpoolFormat)
 	golden.Record[run](t, "run", replica.SpoolFormat)
 	golden.Record[request](t, "request", replica.SpoolFormat)
-	golden.Record[response](t, "response", replica.SpoolFormat)
 	golden.Record[claim](t, "claim", replica.SpoolFormat)
 	golden.Record[yielding](t, "yielding", replica.SpoolFormat)
 }
