@@ -68,11 +68,12 @@ func TestGoldenSession(t *testing.T) {
 	for _, g := range golden.Values(t, "session", both, func() goldenSession { return makeGoldenSession(t) }) {
 		source, intake, sourceErr, intakeErr := g.restore()
 		must.Succeed(t, errors.Join(sourceErr, intakeErr))
-		if hello := must.Get(ParseHello(serviceKEM, g.Hello))(t); hello.ID != g.ID || !hello.Spoken() {
+		hello := must.Get(ParseHello(serviceKEM, g.Hello))(t)
+		if hello.ID != g.ID || !hello.Spoken() {
 			t.Errorf("the hello is %+v", hello)
 		}
 		_, _, sealed, _ := unwrap(g.Verdict)
-		if cause, _, err := parseVerdict(&source.secret, g.ID, sealed); cause != Refused || err != nil {
+		if cause, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
 			t.Errorf("the verdict is %v, %v", cause, err)
 		}
 		if intake.Stock() == 0 {
