@@ -29,6 +29,7 @@ var cli struct {
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
 	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that documents are sealed to. Run it where the root key is."`
+	Link        linkCmd        `cmd:"" help:"Print the link for sources, and write its QR code or a landing page."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
 	Purge       purgeCmd       `cmd:"" help:"Delete those of one stretch of time, after an attack."`
 	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"example.org/wick"
-	"example.org/wick/internal/version"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/words"
 )
@@ -88,7 +87,7 @@ var explanations = []struct {
 	{wick.ErrRefused, words.New("The newsroom is full just now, and has kept nothing of yours. Try again in a while.")},
 	{wick.ErrFailed, sessionEnded},
 	{wick.ErrEnded, sessionEnded},
-	{version.ErrNewer, words.New("This needs a newer version of Lanternpost. Get it, and try again. Nothing has been changed.")},
+	{wick.ErrNewer, getNewer},
 	{wick.ErrDamaged, errDamaged},
 	{lanternpost.ErrEmpty, words.New("The message is empty. Write something first.")},
 	{lanternpost.ErrTooLong, words.New("The message is too long. Send it in parts.")},

@@ -10,6 +10,7 @@ import (
 var (
 	nothingElse = words.New("Nothing is sent any other way. Check that the proxy is running and connected.")
 	tryTor      = words.New("To go through Tor, start Lanternpost with --proxy. If it is the same everywhere, get the latest network file.")
+	getNewer    = words.New("Get the latest Lanternpost in the way that you got this one, or reload its page. Nothing is lost, so do not erase the conversation.")
 	justWait    = words.New("There is nothing to put right here. Wait, or try later.")
 )
 
@@ -60,11 +61,11 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 	},
 	wick.ErrOutdated: {
 		title:  words.New("This copy of Lanternpost is too old"),
-		advice: words.New("Get a newer one from where you got this one. Your conversation will be there as you left it."),
+		advice: getNewer,
 	},
 	wick.ErrServiceOutdated: {
-		title:  words.New("This copy of Lanternpost is too new for the newsroom"),
-		advice: words.New("Use the one that this newsroom hands out, or try later."),
+		title:  words.New("The newsroom's software is too old for this copy of Lanternpost"),
+		advice: justWait,
 	},
 	wick.ErrBusy: {
 		title:  words.New("The newsroom's line is busy"),

@@ -1,9 +1,13 @@
 package source
 
 import (
+	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -12,11 +16,25 @@ func TestEachKindOfTroubleHasItsOwnWords(t *testing.T) {
 	for _, trouble := range []error{
 		wick.ErrProxy, wick.ErrProxyBlocked, wick.ErrUnreachable, wick.ErrPortRefused, wick.ErrNetworkFile,
 		wick.ErrClock, wick.ErrNetworkDown, wick.ErrUnknownService, wick.ErrServiceDown, wick.ErrBusy,
+		wick.ErrOutdated, wick.ErrServiceOutdated,
 	} {
 		c := connection(words.English, wick.Status{Trouble: trouble}, nil)
 		if titles[c.Title] || troubles[trouble].advice == nil {
 			t.Errorf("%q is told as %+v", trouble, c)
 		}
 		titles[c.Title] = true
+	}
+}
+
+// An error that is added below, and not here, would reach a source as English details.
+func TestEveryErrorThatASourceCanMeetHasWords(t *testing.T) {
+	read := func(path string) string { return string(must.Get(os.ReadFile(path))(t)) }
+	declared := regexp.MustCompile(`(?m)^\t(Err\w+) +=`)
+	for below, here := range map[string]string{"../../trouble.go": "trouble.go", "../entry.go": "explain.go"} {
+		for _, match := range declared.FindAllStringSubmatch(read(below), -1) {
+			if !strings.Contains(read(here), "."+match[1]) {
+				t.Errorf("%s has no words for %s", here, match[1])
+			}
+		}
 	}
 }

@@ -79,11 +79,11 @@ func (item Item) Fingerprint() *words.Phrase {
 }
 
 // When gives the item's local day and time, or the date alone if the newsroom has kept no more.
-func (i Item) When(l *words.Language) string {
-	if i.DayOnly {
-		return i.Time.UTC().Format(time.DateOnly)
+func (item Item) When(l *words.Language) string {
+	if item.DayOnly {
+		return l.Day(item.Time.UTC())
 	}
-	return l.Moment(i.Time)
+	return l.Moment(item.Time)
 }
 
 // UnderWay counts what the newsroom has yet to save.

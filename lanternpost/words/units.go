@@ -35,8 +35,12 @@ var months = [...]*Phrase{
 	New("Jul"), New("Aug"), New("Sep"), New("Oct"), New("Nov"), New("Dec"),
 }
 
+// Day gives a time's day: "2 Jan".
+func (l *Language) Day(t time.Time) string { return day(t).In(l) }
+
+func day(t time.Time) *Phrase { return New("{day} {month}", t.Day(), months[t.Month()-1]) }
+
 // Moment gives the local day and time: "2 Jan, 15:04".
 func (l *Language) Moment(t time.Time) string {
-	t = t.Local()
-	return l.Say("{day} {month}, {time}", t.Day(), months[t.Month()-1], t.Format("15:04"))
+	return l.Say("{date}, {time}", day(t.Local()), t.Local().Format("15:04"))
 }

@@ -54,8 +54,8 @@ func Make(page string, a wick.Address) (string, error) {
 	return u.String() + "#" + strings.Join(Parts(a), "-"), nil
 }
 
-// errPage is for a newsroom's administrator, so it is not translated.
-var errPage = errors.New("the page's address must start with https:// and hold no ? or #: take it from the network's operators")
+// errPage is for a newsroom's administrator.
+var errPage = errors.New("the page's address must start with https:// and hold no ? or #: take it from the network's operators") // not translated
 
 // Read finds the address in a link, or in an address alone, as a person may have retyped it.
 // Case, spaces, punctuation and characters that look alike do not matter. Its errors are
