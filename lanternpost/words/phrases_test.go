@@ -62,7 +62,9 @@ func (s *survey) read(folders []string) {
 func (s *survey) readFile(path, text string) {
 	switch filepath.Ext(path) {
 	case ".go":
-		s.readGo(path, text)
+		if filepath.Base(filepath.Dir(path)) != "site" { // which speaks to the operators who build the page
+			s.readGo(path, text)
+		}
 	case ".html":
 		s.readTemplate(path, text)
 	case ".js":
@@ -180,13 +182,16 @@ func (s *survey) readTemplate(path, text string) {
 	}
 }
 
-var scriptString = regexp.MustCompile("\"[^\"]*\"|`[^`]*`|// .*")
+var (
+	scriptString = regexp.MustCompile("\"[^\"]*\"|`[^`]*`|// .*")
+	sentence     = regexp.MustCompile(`^.\p{Lu}\p{Ll}* `)
+)
 
 // readScript looks only for whole sentences, since a script has many names that look like words.
 func (s *survey) readScript(path, text string) {
 	for line := range strings.Lines(text) {
 		for _, literal := range scriptString.FindAllString(line, -1) {
-			if literal[0] != '/' && strings.Count(literal, " ") > 1 && !strings.Contains(line, exempt) {
+			if sentence.MatchString(literal) && !strings.Contains(line, exempt) {
 				s.checkProse(path, literal)
 			}
 		}
