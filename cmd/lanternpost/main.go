@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +129,7 @@ func (eraseCmd) Run(cli *cli, l *words.Language) error {
 func chosenLanguage(args []string) *words.Language {
 	_, after, _ := strings.Cut(" "+strings.Join(args, " "), " --lang")
 	flag, _, _ := strings.Cut(strings.TrimLeft(after, "= "), " ")
-	return words.Match(flag, os.Getenv("LC_ALL"), os.Getenv("LC_MESSAGES"), os.Getenv("LANG"))
+	return words.Match(flag, cmp.Or(os.Getenv("LC_ALL"), os.Getenv("LC_MESSAGES"), os.Getenv("LANG")))
 }
 
 func translateHelp(k *kong.Kong, l *words.Language) error {

@@ -25,7 +25,7 @@ export class Stage {
 
   // start runs a program until its output matches ready.
   async start(program, args, ready) {
-    const child = spawn(path.join(bin, program), args, { cwd: this.dir });
+    const child = spawn(path.join(bin, program), args, { cwd: this.dir, env: { ...process.env, LC_ALL: "C" } });
     this.children.push(child);
     child.output = "";
     child.match = await new Promise((resolve, reject) => {
@@ -55,8 +55,8 @@ export class Stage {
     await this.start("lanternpost-desk", ["run", "desk.toml"], /the desk is open/);
   }
 
-  async open({ loss = "0.10", prepare } = {}) {
-    await this.openNewsroom(["--relays=3", `--loss=${loss}`, "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"], prepare);
+  async open({ loss = "0.10", flags = [], prepare } = {}) {
+    await this.openNewsroom(["--relays=3", `--loss=${loss}`, "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms", ...flags], prepare);
 
     const executablePath = process.env.CHROMIUM ?? process.env.PATH.split(path.delimiter).map((dir) => path.join(dir, "chromium")).find(existsSync);
     assert(executablePath, "install chromium, or name a browser in CHROMIUM");
@@ -75,8 +75,8 @@ export class Stage {
   }
 
   // source starts the source's program on one of its "computers", and shows its page.
-  async source(computer, page) {
-    const child = await this.start("lanternpost", ["--dir", computer, "--network", "net/network.toml"], /http:\S+\n/);
+  async source(computer, page, ...link) {
+    const child = await this.start("lanternpost", ["--dir", computer, "--network", "net/network.toml", ...link], /http:\S+\n/);
     await page.goto(child.match[0].trim());
     return child;
   }

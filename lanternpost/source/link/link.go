@@ -67,12 +67,16 @@ func Read(typed string) (wick.Address, error) {
 		return wick.Address{}, words.New("This has no address in it. Copy the whole link, with the part that starts with wick1.")
 	}
 	text = text[len(start):]
-	if a, found := withLookAlikes(text); found {
+	if a, found := withLookAlikes(text, fewGuesses); found {
 		return a, nil
 	}
 	if part, found := mistakenPart(text); found {
 		return wick.Address{}, words.New("The address has a typing mistake. Check part {n} after wick1, where you have “{typed}”.",
 			part+1, text[min(part*partSize, len(text)):min((part+1)*partSize, len(text))])
+	}
+	// This comes last, because so many guesses would now and then take a slip for look-alikes.
+	if a, found := withLookAlikes(text, manyGuesses); found {
+		return a, nil
 	}
 	if len(text) != length {
 		return wick.Address{}, words.New("After wick1, an address has 56 letters and digits, and this has {n}. Copy all of it again.", len(text))

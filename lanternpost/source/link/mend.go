@@ -26,8 +26,9 @@ var lookAlikes = map[byte]string{
 }
 
 const (
-	maxSwaps    = 3  // of look-alikes in one address
-	maxReadings = 64 // of its stand-ins
+	fewGuesses  = 256  // enough for one look-alike
+	manyGuesses = 8192 // enough for three; a wrong address then passes once in 2,000
+	maxReadings = 64   // of the stand-ins in one address
 )
 
 // readings returns what text could be once its stand-ins are replaced.
@@ -49,35 +50,38 @@ func readings(text string) []string {
 	return all
 }
 
-// withLookAlikes returns the address that text is, or looks like. It tries the fewest swaps first.
-func withLookAlikes(text string) (wick.Address, bool) {
+// withLookAlikes returns the address that text is, or looks like, if about so many guesses find it.
+func withLookAlikes(text string, maxGuesses int) (wick.Address, bool) {
 	if len(text) != length {
 		return wick.Address{}, false
 	}
-	candidates := readings(text)
-	for swaps := range maxSwaps + 1 {
-		for _, reading := range candidates {
-			if a, found := swap(reading, 0, swaps); found {
-				return a, true
+	guesses := readings(text)
+	seen := map[string]bool{}
+	// Each guess that fails adds those one swap further on, so the fewest swaps are tried first.
+	for i := 0; i < len(guesses); i++ {
+		if a, right := parse(guesses[i]); right {
+			return a, true
+		}
+		if len(guesses) >= maxGuesses {
+			continue
+		}
+		for _, next := range oneSwapFrom(guesses[i]) {
+			if !seen[next] {
+				seen[next] = true
+				guesses = append(guesses, next)
 			}
 		}
 	}
 	return wick.Address{}, false
 }
 
-// swap tries every way to exchange so many characters, from a position on, for their look-alikes.
-func swap(text string, from, swaps int) (wick.Address, bool) {
-	if swaps == 0 {
-		return parse(text)
-	}
-	for i := from; i < len(text); i++ {
+func oneSwapFrom(text string) (others []string) {
+	for i := range len(text) {
 		for _, other := range lookAlikes[text[i]] {
-			if a, found := swap(text[:i]+string(other)+text[i+1:], i+1, swaps-1); found {
-				return a, true
-			}
+			others = append(others, text[:i]+string(other)+text[i+1:])
 		}
 	}
-	return wick.Address{}, false
+	return others
 }
 
 // mistakenPart finds the part, counted from 0, in which one slip would explain text. The slip is

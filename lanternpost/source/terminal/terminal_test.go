@@ -17,6 +17,7 @@ import (
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
 )
 
 // A visit is one run of the program, through pipes.
@@ -28,6 +29,10 @@ type visit struct {
 }
 
 func begin(t *testing.T, r *rig.Rig, dir string) *visit {
+	return beginWith(t, source.New(dir, r.Network), r.Address.String())
+}
+
+func beginWith(t *testing.T, client *source.Client, link string) *visit {
 	keyboard, in, err := os.Pipe()
 	must.Succeed(t, err)
 	out, display, err := os.Pipe()
@@ -36,7 +41,7 @@ func begin(t *testing.T, r *rig.Rig, dir string) *visit {
 	go func() {
 		defer close(v.done)
 		defer display.Close()
-		v.done <- Run(t.Context(), source.New(dir, r.Network), keyboard, display, Options{Address: r.Address.String()})
+		v.done <- Run(t.Context(), client, keyboard, display, Options{Address: link})
 	}()
 	t.Cleanup(func() { v.end() })
 	return v
@@ -128,6 +133,40 @@ func TestTroubleIsToldWhileConnecting(t *testing.T) {
 	nobody := &rig.Rig{Network: r.Network, Address: wick.Address{9}}
 	v := begin(t, nobody, t.TempDir())
 	v.expect("Assume that they can tell which newsroom")
-	v.say(string(lanternpost.NewCodename()))
 	v.expect("This network has no newsroom at that address")
+}
+
+func TestSeveralFilesAndWhatCanBeTakenBackInSpanish(t *testing.T) {
+	t.Parallel()
+	r, files := rig.Start(t, 1, 0, newsroom.Config{}), t.TempDir()
+	r.Seal()
+	small, large := filepath.Join(files, "a note.txt"), filepath.Join(files, "large")
+	must.Succeed(t, os.WriteFile(small, []byte("a note"), 0o600))
+	must.Succeed(t, os.WriteFile(large, []byte(strings.Repeat("large ", 100_000)), 0o600))
+	dir := filepath.Join(t.TempDir(), "folder")
+	client := source.New(dir, r.Network)
+	client.SetLanguage(words.Match("es"))
+
+	v := beginWith(t, client, "https://tips.example/#"+r.Address.String())
+	v.expect("Ningún hablante nativo")
+	v.expect("│ The Daily Example")
+	v.expect("Los documentos se sellan")
+	v.say("")
+	v.say("", strings.TrimSpace(v.expect("    ")), "/nohistory", "sí")
+	v.expect("Su nombre en clave no recupera el historial")
+
+	r.Stop(0) // so that nothing arrives before it can be cancelled
+	v.say(`/send "`+small+`" '`+large+`'`, "sí", "sí", "/cancel large")
+	if line := v.expect("Cancelado"); !strings.HasSuffix(line, ": large") {
+		t.Errorf("the wrong one: %s", line)
+	}
+	r.Restart(0)
+	v.expect("Recibido completo por la redacción: a note.txt")
+
+	v.say("/void", "sí")
+	v.expect("Su nombre en clave está anulado")
+	must.Succeed(t, v.end())
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder is still there")
+	}
 }

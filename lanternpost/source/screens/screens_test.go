@@ -1,0 +1,149 @@
+package screens
+
+import (
+	"html"
+	"net/url"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
+)
+
+// How the screens look, and the script that keeps them live, are tested in lanternpost/browsertest.
+
+// A visitor presses buttons.
+type visitor struct {
+	*Screens
+	t *testing.T
+}
+
+func visit(t *testing.T, r *rig.Rig, dir, link string) visitor {
+	client := source.New(dir, r.Network)
+	v := visitor{New(client, Host{Link: link}), t}
+	t.Cleanup(client.Lock)
+	t.Cleanup(v.Forget)
+	return v
+}
+
+// press returns the screen that an action leads to, once it waits for nothing. fields are names and values.
+func (v visitor) press(action string, fields ...string) string {
+	f := Form{Values: url.Values{}}
+	for i := 0; i < len(fields); i += 2 {
+		f.Set(fields[i], fields[i+1])
+	}
+	return v.settle(v.Do(v.t.Context(), action, f))
+}
+
+func (v visitor) settle(name string) (page string) {
+	testnet.Eventually(v.t, "the screen stops waiting", func() bool {
+		page = v.Page(v.t.Context(), name)
+		return !strings.Contains(page, "data-wait")
+	})
+	return page
+}
+
+func (v visitor) want(page string, inOrder ...string) {
+	v.t.Helper()
+	rest := html.UnescapeString(page)
+	for _, text := range inOrder {
+		_, after, found := strings.Cut(rest, text)
+		if !found {
+			v.t.Fatalf("no %q in its place:\n%s", text, page)
+		}
+		rest = after
+	}
+}
+
+// choose sends the message form with some files, each of which holds its own name.
+func (v visitor) choose(text string, names ...string) string {
+	f := Form{Values: url.Values{"text": {text}}}
+	for _, name := range names {
+		f.Documents = append(f.Documents, must.Get(v.client.Stage(name, strings.NewReader(name)))(v.t))
+	}
+	return v.settle(v.Do(v.t.Context(), "send", f))
+}
+
+func documentOn(page string) string {
+	return regexp.MustCompile(`name="document" value="(\w+)"`).FindStringSubmatch(page)[1]
+}
+
+func TestFromTheLinkToTheNewsroom(t *testing.T) {
+	t.Parallel()
+	r, dir := rig.Start(t, 1, 0, newsroom.Config{}), t.TempDir()
+	r.Seal()
+	v := visit(t, r, dir, "https://tips.example/#"+strings.ToUpper(r.Address.String()))
+	v.want(v.settle(""), "The Daily Example", "Before you begin", "Documents are sealed", "Begin a conversation")
+	v.press("begin", "address", r.Address.String())
+	codename := v.now().Entrance.Codename
+	v.want(v.press("check", "codename", string(codename)), "The Daily Example", "Your message")
+
+	// The language is no part of what is sent, not even of a proposed name.
+	v.want(v.press("show", "language", "ar"), `dir="rtl"`)
+	first := v.choose("with both", "a.txt", "b.txt")
+	v.want(first, `value="document-1.txt"`)
+	v.press("document", "document", documentOn(first), "name", "one")
+	second := v.press("document", "document", documentOn(first), "name", "pressed twice")
+	v.want(second, "b.txt")
+	v.press("document", "document", documentOn(second), "name", "two")
+	v.press("show", "language", "en")
+
+	// A message may speak of a document that was held back, so it is held back too.
+	next := v.press("discard", "document", documentOn(v.choose("about c", "c.txt", "d.txt")))
+	v.want(next, "Document 2 of 2", "The document was not sent", "d.txt")
+	v.want(v.press("document", "document", documentOn(next), "name", "three"), "about c</textarea>")
+
+	var got []string
+	for _, item := range must.Get(v.client.View(t.Context()))(t).Items {
+		got = append(got, item.Name+item.Text)
+	}
+	if want := "one, two, with both, three"; strings.Join(got, ", ") != want {
+		t.Errorf("sent %q, want %s", got, want)
+	}
+
+	// The same folder, reached by another newsroom's link.
+	locked := v.press("lock")
+	if strings.Contains(locked, "Daily") || strings.Contains(locked, "about c") {
+		t.Errorf("the locked screen gives something away:\n%s", locked)
+	}
+	v = visit(t, r, dir, wick.Address{9}.String())
+	v.want(v.press("unlock", "codename", string(codename)), "not with the newsroom of the link")
+
+	// A choice that the newsroom has not saved is not shown as made.
+	r.Stop(0)
+	v.Do(t.Context(), "void", Form{})
+	v.want(v.press("stop"), "has not confirmed your choice")
+}
+
+func TestWhatOthersWriteIsEscaped(t *testing.T) {
+	const hostile = `"><script>x</script>`
+	masthead := lanternpost.Masthead{Name: hostile, Words: map[string]string{hostile: hostile}}
+	c := content{
+		Host:  Host{ServedBy: hostile},
+		state: state{Address: hostile, Masthead: &masthead, Problem: words.New("{a}", hostile)},
+		View:  &source.View{Masthead: masthead, Items: []source.Item{{Text: hostile}, {Name: hostile, Cancellable: true, Progress: "1"}}},
+	}
+	for _, c.Language = range words.All() {
+		for _, name := range []string{"address", "welcome", "conversation", "thread"} {
+			if page := render(name, c); strings.Contains(page, "<script") || !strings.Contains(page, "&lt;script") {
+				t.Errorf("%s in %s:\n%s", name, c.Tag, page)
+			}
+		}
+	}
+}
+
+// So a link's site cannot be fetched from here, and the WebAssembly page stays small.
+func TestThereIsNoHTTP(t *testing.T) {
+	packages := must.Get(exec.CommandContext(t.Context(), "env", "GOOS=js", "GOARCH=wasm", "go", "list", "-deps").Output())(t)
+	if strings.Contains(string(packages), "\nnet/http\n") {
+		t.Error("the screens link net/http")
+	}
+}
