@@ -86,9 +86,10 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
 
     const { pixels, side } = await page.locator("img").evaluate(async (image) => {
       await image.decode();
-      const canvas = new OffscreenCanvas(image.width, image.width).getContext("2d"); // as small as it is shown
-      canvas.drawImage(image, 0, 0, image.width, image.width);
-      return { pixels: [...canvas.getImageData(0, 0, image.width, image.width).data], side: image.width };
+      const side = image.naturalWidth / 3;
+      const canvas = new OffscreenCanvas(side, side).getContext("2d");
+      canvas.drawImage(image, 0, 0, side, side);
+      return { pixels: [...canvas.getImageData(0, 0, side, side).data], side };
     });
     assert.equal(jsQR(Uint8ClampedArray.from(pixels), side, side).data, link);
     assert(readFileSync(file("qr.png")).equals(readFileSync(file("site", "qr.png"))));
@@ -212,6 +213,16 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await codenameField.fill(codename);
     await press(page, "Bring it back");
     await see(page, "The newsroom has no conversation");
+  });
+
+  await scene("the link works with no JavaScript", async () => {
+    const plain = await stage.page({ locale: "ar", javaScriptEnabled: false });
+    await stage.source("plain", plain, link);
+    await plain.getByRole("heading", { name: "The Example Courier" }).waitFor();
+    await plain.getByRole("button", { name: "Español" }).click();
+    await plain.getByRole("button", { name: "Empezar una conversación" }).click();
+    await plain.getByText("Este es su nombre en clave").waitFor();
+    await plain.close();
   });
 
   await scene("a link to nobody is explained, and the link's site was never asked for anything", async () => {
