@@ -13,6 +13,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [uploads](uploads.md): 830 KiB/s up and 120 down through a third lost, and what each gain costs.
 - [congestion](congestion.md): the source chose the holds, so it can take them out, and read the queue from one packet.
 - [handshake](handshake.md): two HPKE encapsulations give forward secrecy and a post-quantum exchange in one round trip.
+- [rekeying](rekeying.md): one signed knock changes a session's keys hourly, after a theft and after a restore, and costs the reply wait nothing.
 - [stream-checksums](stream-checksums.md): offsets cannot show that an end has an old disk; a running CRC can.
 - [long-tail](long-tail.md): replies retry on news and not on timers, a crowd gives first aid, and a collapse of our own making.
 - [racing](racing.md): at 12 packets a second a source is heard in 2.3 s, and opens in two round trips.
@@ -41,6 +42,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## The intake
 
+- [root-key](root-key.md): keys that last days earn nothing beside the key that signs them; a revocation is a count, and must not wait for the cluster.
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms committed in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
 - [inheriting](inheriting.md): each block is saved once, a successor inherits them all, and only a burst's trickle runs on a lease.

@@ -29,5 +29,5 @@ covers a welcome that the intake gave up on before the source confirmed it.
 it, and with the first 40 s of its life 11 packets with content, 21 of cover and 130 blocks. That makes
 the warm-up the busiest time of `newsday`.
 
-Keys are not ratcheted within a session. Someone who seizes either disk can read that session's
-recorded packets, if they also have the Sphinx layers' keys, which are never saved.
+The address has since become a [root key](root-key.md), and sessions [change their keys](rekeying.md) hourly. Before that, someone who seizes either disk could read that session's
+recorded packets, if they also had the Sphinx layers' keys, which are never saved.
