@@ -212,6 +212,7 @@ func (n *Node) start(host *node.Node) error {
 	if err != nil {
 		return err
 	}
+	n.protocol.Rushed = n.store.Rushed
 	n.seats.store = n.store
 	if err := n.seats.read(n.ctx); err != nil {
 		return err

@@ -216,7 +216,7 @@ inline forget(n) {
 #define fence(n) (n == owner)
 #endif
 
-/* A crash between the save and the send is no different from losing the reply. */
+/* A crash between the save and the send is no different from losing the reply. leasing is the set of blocks to lease. */
 inline commit(n, leasing) {
 	if
 	:: fence(n) ->
@@ -224,7 +224,7 @@ inline commit(n, leasing) {
 		:: picked[n] != 0 -> node[n].sent++; send(n)
 		:: else
 		fi;
-		node[n].lease = (leasing -> lowest(node[n].held) : 0);
+		node[n].lease = leasing;
 		disk.life = node[n].life;
 		disk.sent = node[n].sent;
 		disk.closed = node[n].closed;
@@ -307,7 +307,8 @@ active proctype world() {
 	:: atomic { nSupplies > firstSupply -> i = firstSupply; below(nSupplies); d_step { receive(owner, i); i = 0 } }
 	:: d_step { canPick(owner) -> pick(owner) }
 	:: d_step { dirty[owner] || restocked[owner] -> commit(owner, 0) }
-	:: d_step { dirty[owner] -> commit(owner, 1) }
+	:: d_step { dirty[owner] -> commit(owner, lowest(node[owner].held)) }
+	:: d_step { dirty[owner] -> commit(owner, node[owner].held & ~disk.held) } /* in a rush, no new block is saved */
 	:: d_step { canUseLease(owner) -> useLease(owner) }
 	:: d_step { canUseLease(1 - owner) -> useLease(1 - owner) }
 	:: d_step { restocked[owner] && gap < node[owner].closed -> node[owner].closed = node[owner].closed | gap }

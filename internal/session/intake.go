@@ -34,6 +34,9 @@ const (
 	// leaseFor is how long after a save its lease may be used. An owner that was paused and replaced
 	// must not send on blocks that its successor has long since told the source are gone.
 	leaseFor = 2 * time.Second
+	// pagesWait is the least time for which a rush puts off a session's pages, and half of the most.
+	// By then a surge is over, and most of the blocks that it brought have been spent unsaved.
+	pagesWait = 15 * time.Second
 	// shedAfter is how long pieces that are out of order are kept for a source that has gone silent.
 	shedAfter = time.Minute
 )
@@ -50,6 +53,8 @@ type IntakeConfig struct {
 	Trace bool
 	// NetworkTime returns the network's time of day, given this machine's. Nil takes them to be the same.
 	NetworkTime func(now time.Time) time.Time
+	// Rushed, if set, reports whether the store has more to save than it can keep up with.
+	Rushed func() bool
 }
 
 func (c *IntakeConfig) networkTime(now time.Time) time.Time {
@@ -84,6 +89,7 @@ type Intake struct {
 
 	savedAt   time.Time // when the stock was last flushed
 	restocked bool      // the stock has gained or lost blocks since the last save, other than by spending
+	pagesAt   time.Time // when the pages that a rush has put off are saved anyway; zero if there are none
 	spokeAt   time.Time // when the source last sent more than a probe
 
 	receiptAt   time.Time // when a reply is owed, with or without data
@@ -372,7 +378,7 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 	}
 	s.followView(net)
 	lease := s.reply(now, net)
-	saving := s.mustSave()
+	saving := s.mustSave() || when.Due(s.pagesAt, now)
 	if saving {
 		s.saveStock(now, lease)
 	}
@@ -394,12 +400,36 @@ func (s *Intake) mustSave() bool {
 // saveStock adds the stock's pages to the next batch, and leases so many blocks.
 func (s *Intake) saveStock(now time.Time, lease int) {
 	s.stock.Lease(lease)
-	for _, p := range s.stock.TurnPages() {
-		s.changes = append(s.changes, Change{Key: pageKey(p.Number), Value: p.Blocks})
+	if s.pagesCanWait(now) {
+		s.putOffPages(now)
+	} else {
+		s.savePages()
 	}
 	s.savedAt = now
 	s.restocked = false
 	s.dirty = true
+}
+
+// pagesCanWait reports whether this save is to leave new blocks out. They are most of what a surge
+// would write, and the source can make more. If this owner dies too, its successor has to ask for them.
+func (s *Intake) pagesCanWait(now time.Time) bool {
+	rushed := s.config.Rushed != nil && s.config.Rushed()
+	return rushed && !when.Due(s.pagesAt, now)
+}
+
+func (s *Intake) putOffPages(now time.Time) {
+	s.stock.LeaseUnsaved()
+	if s.pagesAt.IsZero() {
+		spread := time.Duration(s.life.salt() * float64(pagesWait))
+		s.pagesAt = now.Add(pagesWait + spread)
+	}
+}
+
+func (s *Intake) savePages() {
+	for _, p := range s.stock.TurnPages() {
+		s.changes = append(s.changes, Change{Key: pageKey(p.Number), Value: p.Blocks})
+	}
+	s.pagesAt = time.Time{}
 }
 
 func pageKey(number uint32) string { return PagePrefix + strconv.FormatUint(uint64(number), 36) }
@@ -432,7 +462,7 @@ func (s *Intake) Deadline(now time.Time, net supply.Network) time.Time {
 	if s.Streams.Advancing() {
 		return now
 	}
-	next := when.Earliest(s.receiptAt, s.trickleAt, s.shedAt, s.farewellAt(net), s.rekey.previous.until)
+	next := when.Earliest(s.receiptAt, s.trickleAt, s.shedAt, s.pagesAt, s.farewellAt(net), s.rekey.previous.until)
 	if s.cause == Running {
 		next = when.Earliest(next, s.Streams.Retry(s.policy(now, net)))
 	}

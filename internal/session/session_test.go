@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -516,4 +517,30 @@ func TestAnOpeningThatWaitedForItsServiceIsInNoJam(t *testing.T) {
 	w.tellSource()
 	w.require(!w.source.jam.holds(w.now), "the outage passed for a jam")
 	w.require(w.until(8*time.Second, w.source.Established), "the opening waited for its timer")
+}
+
+func TestARushPutsOffPagesButNotForLong(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	inheritance := func() int {
+		successor, err := RestoreIntake(w.now, &w.config, w.source.ID(), w.ends[stream.Intake].entries())
+		w.require(err == nil, "restoring the intake: %v", err)
+		return successor.Stock()
+	}
+	before := maps.Clone(w.ends[stream.Intake].disk)
+
+	w.config.Rushed = func() bool { return true }
+	for range 12 {
+		w.say(stream.Intake, id, 100)
+		w.run(200 * time.Millisecond)
+	}
+	w.run(pagesWait - 3*time.Second)
+	for key := range w.ends[stream.Intake].disk {
+		w.require(!strings.HasPrefix(key, PagePrefix) || before[key] != nil, "the page %s was written in the rush", key)
+	}
+	w.require(inheritance() < w.intake.Stock(), "no fresh block has come")
+
+	w.run(pagesWait + 4*time.Second)
+	w.require(inheritance() == w.intake.Stock(), "a successor would have %d blocks of %d", inheritance(), w.intake.Stock())
 }

@@ -37,6 +37,16 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// The store is in a rush for 20 s of every 30, or with every other seed for ever.
+func TestSimulationInARush(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 8 {
+		simulateWith(t, seed, func(w *world) {
+			w.config.Rushed = func() bool { return seed/2%2 == 0 || w.now.Unix()%30 < 20 }
+		})
+	}
+}
+
 func TestSimulationReplays(t *testing.T) {
 	for seed := range uint64(20) {
 		first, second := simulate(t, seed), simulate(t, seed)
@@ -51,7 +61,10 @@ func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choi
 // eventually bounds the waits that no promise puts a figure on.
 const eventually = 6 * time.Minute
 
-func simulate(t *testing.T, seed uint64) *world {
+func simulate(t *testing.T, seed uint64) *world { return simulateWith(t, seed, func(*world) {}) }
+
+// simulateWith lets prepare change the world before anything has happened in it.
+func simulateWith(t *testing.T, seed uint64, prepare func(*world)) *world {
 	r := rand.New(rand.NewPCG(seed, 1))
 	w := newWorld(t, seed, conditions{
 		relays: oneOf(r, 1, 3, 10), gateways: oneOf(r, 2, 3),
@@ -59,6 +72,7 @@ func simulate(t *testing.T, seed uint64) *world {
 		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0, early: seed%2 == 0,
 		config: IntakeConfig{Capacity: oneOf(r, 4, 16, 64, 300), BlocksPerReply: oneOf(r, 0, 0, 2)},
 	}.losing(oneOf(r, 0, 0.1, 0.25)))
+	prepare(w)
 
 	const storm = time.Minute
 	for range r.IntN(40) {

@@ -38,6 +38,7 @@ type tenure struct {
 	saved     atomic.Int64              // counts groups
 	pulse     atomic.Pointer[time.Time] // when the last of them was begun
 	condition atomic.Uint32             // what the fence is to say of this node
+	gauge     queueGauge
 	wake      chan struct{}
 
 	mu    sync.Mutex
@@ -139,6 +140,7 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 		if err = t.save(ctx, group); err != nil {
 			break
 		}
+		t.measure(began, group)
 		t.saved.Add(1)
 		t.pulse.Store(&began)
 		saved <- group
@@ -159,6 +161,16 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 	return err
 }
 
+// measure tells the gauge of a group that has just been saved.
+func (t *tenure) measure(began time.Time, group []commit) {
+	now := time.Now()
+	var waited time.Duration
+	if len(group) > 0 {
+		waited = now.Sub(group[0].asked)
+	}
+	t.gauge.note(now, now.Sub(began), waited)
+}
+
 func (t *tenure) nextGroup() (group []commit, backlog bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -171,7 +183,11 @@ func (t *tenure) nextGroup() (group []commit, backlog bool) {
 }
 
 func (t *tenure) save(ctx context.Context, group []commit) error {
-	ops := []replica.Op{putOp(t.fence(), []byte{byte(t.condition.Load())})}
+	says := condition(t.condition.Load())
+	if t.gauge.queueing(time.Now()) {
+		says |= queueing
+	}
+	ops := []replica.Op{putOp(t.fence(), []byte{byte(says)})}
 	for _, c := range group {
 		ops = append(ops, c.ops...)
 	}

@@ -62,6 +62,7 @@ type Spool interface {
 	Full() bool
 	Overfull() bool
 	Brimming() bool
+	Rushed() bool
 	Keys() int64
 	LogMemory() int64
 }

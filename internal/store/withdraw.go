@@ -31,12 +31,15 @@ type Trouble struct {
 	Why   string
 }
 
-// A condition is what a node says of itself, as the value of its fence: its grade, and this flag.
+// A condition is what a node says of itself, as the value of its fence: its grade, and these flags.
 type condition byte
 
-const withdrawn condition = 0x80
+const (
+	withdrawn condition = 0x80
+	queueing  condition = 0x40 // see rush.go
+)
 
-func (c condition) grade() Grade { return Grade(c &^ withdrawn) }
+func (c condition) grade() Grade { return Grade(c &^ (withdrawn | queueing)) }
 
 func parseCondition(fence []byte) condition {
 	if len(fence) == 0 {

@@ -50,6 +50,16 @@ func (s *Stock) Lease(count int) {
 	}
 }
 
+// LeaseUnsaved adds to the lease every block that is in no page. It stands in for TurnPages, in a
+// save that is to write none.
+func (s *Stock) LeaseUnsaved() {
+	for i := range s.blocks {
+		if s.blocks[i].page == 0 {
+			s.blocks[i].leased = true
+		}
+	}
+}
+
 // TurnPages returns the pages to write and to delete. They must be saved together with what
 // AppendState then returns.
 func (s *Stock) TurnPages() (changes []Page) {

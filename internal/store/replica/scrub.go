@@ -213,7 +213,7 @@ func (s *Replica) overwrite(file *os.File) error {
 	}
 	for offset := int64(0); offset < info.Size(); offset += overwritePiece {
 		_, err := file.WriteAt(zeros[:min(info.Size()-offset, overwritePiece)], offset)
-		err = errors.Join(err, fileutil.Fdatasync(file), s.sleep(s.ctx, overwritePause))
+		err = errors.Join(err, fileutil.Fdatasync(file), s.sleep(s.ctx, s.upkeepPause(overwritePause)))
 		if err != nil {
 			return fmt.Errorf("overwriting %s: %w", file.Name(), err)
 		}

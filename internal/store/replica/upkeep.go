@@ -131,8 +131,12 @@ type compactor struct {
 }
 
 func (c *compactor) worthwhile(s *Replica) bool {
+	return s.used.Load() > c.least*3/2 || s.roomIsShort() || time.Since(c.done) > compactWithin
+}
+
+func (s *Replica) roomIsShort() bool {
 	counted, limit := s.Counted()
-	return s.used.Load() > c.least*3/2 || counted > limit/2 || s.Full() || time.Since(c.done) > compactWithin
+	return counted > limit/2 || s.Full()
 }
 
 func (c *compactor) step(s *Replica) {
