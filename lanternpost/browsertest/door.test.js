@@ -151,7 +151,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await page.locator("#file").setInputFiles([
       chosen("report.pdf", Buffer.from("%PDF-1.4\n<</Author (Dana Example)>>")),
       chosen("notes.txt", Buffer.from("what I saw")),
-      chosen("video.mp4", randomBytes(40_000_000)), // far more than can go before it is cancelled
+      chosen("video.mp4", randomBytes(20_000_000)), // far more than can go before it is cancelled
     ]);
     await draft.fill("هذه هي الملفات، ومعها report.pdf.");
     await press(page, "Send");

@@ -25,8 +25,9 @@ const pdfHash = createHash("sha256").update(pdf).digest("hex");
 // The hash is behind "Details", which a frame with no script closes whenever it has news.
 async function seeReceipt(page) {
   const details = message(page, "Received in full").locator("details");
-  await details.getByText("Details").click();
-  assert.match(await details.textContent(), new RegExp(pdfHash));
+  await details.getByText(pdfHash).waitFor({ state: "attached" });
+  do await details.getByText("Details").click();
+  while (!(await details.getByText(pdfHash).isVisible()));
 }
 
 test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) => {

@@ -47,7 +47,7 @@ func Sealing(m lanternpost.Masthead) *words.Phrase {
 var (
 	Withholding = words.New("Your codename can be made to bring back none of the conversation, only replies that you have not had yet. Whoever has it could still write as you, and open the copy on this device until you erase it. The newsroom keeps its copy. This cannot be undone.")
 	Withheld    = words.New("Your codename brings back no history. It still opens the copy on this device, until you erase it.")
-	Voiding     = words.New("Your codename will stop working, for you and for anyone who has it, and the conversation will be erased from this device. The newsroom keeps what you have sent, and can no longer answer you. This cannot be undone.")
+	Voiding     = words.New("Your codename will stop working, for you and for anyone who has it, and the conversation will be erased from this device. The newsroom keeps what you have sent, and can no longer answer you. Documents that are still on their way are cancelled. This cannot be undone.")
 	Voided      = words.New("Your codename is void, and the conversation is erased from this device.")
 )
 
