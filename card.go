@@ -3,7 +3,6 @@ package wick
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -46,10 +45,11 @@ func (s *Session) Card() (card Card) {
 // them to send the directory, and sends the service nothing. Only cfg.Network is needed. With Key and
 // Dir it uses the gateways that [Dial] would. OnTrouble, Proxy, Web and DialContext work as they do there.
 func ReadCard(ctx context.Context, address Address, cfg Config) (Card, error) {
-	if cfg.Network == nil {
-		return Card{}, errors.New("set Config.Network: LoadNetwork reads it from the network's file")
+	network, err := cfg.Network.checked()
+	if err != nil {
+		return Card{}, err
 	}
-	if err := cfg.chooseRoute(); err != nil {
+	if err := cfg.chooseRoute(network); err != nil {
 		return Card{}, err
 	}
 	var saved map[string][]byte
@@ -59,7 +59,7 @@ func ReadCard(ctx context.Context, address Address, cfg Config) (Card, error) {
 		saved, _ = folder.Read(cfg.Dir, cfg.Key) // there may be no session yet
 	}
 	viewed := make(chan struct{}, 1)
-	config := port.ClientConfig{Network: cfg.Network, Service: address, Dial: cfg.DialContext, Web: cfg.Web}
+	config := port.ClientConfig{Network: network, Service: address, Dial: cfg.DialContext, Web: cfg.Web}
 	config.OnView = func(*directory.View) {
 		select {
 		case viewed <- struct{}{}:

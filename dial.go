@@ -15,12 +15,6 @@ import (
 	"example.org/wick/internal/proxy"
 )
 
-// A Network is a mix network's public description: its authorities, and gateways to start from.
-type Network = directory.Network
-
-// LoadNetwork reads a network file, as the network's operators publish it.
-func LoadNetwork(path string) (*Network, error) { return directory.LoadNetwork(path) }
-
 // Pacing is the rule for when a source sends. A slot with nothing to carry is a cover packet.
 type Pacing uint8
 
@@ -39,7 +33,7 @@ const NoProxy = proxy.None
 
 // Config is what a source needs to open or resume a session.
 type Config struct {
-	// Network is what [LoadNetwork] returns.
+	// Network is usually what [LoadNetwork] returns.
 	Network *Network
 	// Dir is the folder that holds the session, and is made if need be. One folder holds one
 	// session. A second Dial takes it over, and the first then fails with [ErrNotSaved].
@@ -96,18 +90,20 @@ type Config struct {
 // once, even offline, and even if the session has ended or failed, so that its records can be
 // read: see [Session.Status]. The context bounds Dial alone, not the session.
 func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
+	network, err := cfg.Network.checked()
+	if err != nil {
+		return nil, err
+	}
 	switch {
-	case cfg.Network == nil:
-		return nil, errors.New("set Config.Network: LoadNetwork reads it from the network's file")
 	case cfg.Dir == "":
 		return nil, errors.New("set Config.Dir to a folder for the session")
 	case cfg.Key == [32]byte{}:
 		return nil, errors.New("set Config.Key to 32 secret bytes, which encrypt the folder")
 	}
-	if err := cfg.chooseRoute(); err != nil {
+	if err := cfg.chooseRoute(network); err != nil {
 		return nil, err
 	}
-	s, err := startSource(address, cfg)
+	s, err := startSource(address, network, cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -133,14 +129,14 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 }
 
 // chooseRoute sets DialContext and Web to what the proxy calls for.
-func (cfg *Config) chooseRoute() error {
+func (cfg *Config) chooseRoute(network *directory.Network) error {
 	route, err := proxy.Choose(cfg.Proxy)
 	if err != nil {
 		return err
 	}
 	cfg.DialContext = route.Dialer(cfg.DialContext)
 	cfg.Web = cfg.Web || route.NeedsWeb()
-	if cfg.Web && len(cfg.Network.Web) == 0 {
+	if cfg.Web && len(network.Web) == 0 {
 		return port.ErrNoWeb
 	}
 	return nil

@@ -70,7 +70,7 @@ func TestEveryAuthorityIsReplaced(t *testing.T) {
 	s.Net.Await(t, func(v *directory.View) bool { return len(v.Nodes(0)) == 2 && len(v.Nodes(directory.GatewayTier)) == 2 })
 	for _, path := range oldFiles {
 		testnet.Eventually(t, "a node to save the replacements", func() bool {
-			return len(must.Get(wick.LoadNetwork(path))(t).Replacements) == 3
+			return len(must.Get(directory.LoadNetwork(path))(t).Replacements) == 3
 		})
 	}
 

@@ -71,7 +71,7 @@ type slot struct {
 	number  uint64
 }
 
-func startSource(address Address, cfg Config) (*Session, error) {
+func startSource(address Address, network *directory.Network, cfg Config) (*Session, error) {
 	f, err := folder.Open(cfg.Dir, cfg.Key)
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func startSource(address Address, cfg Config) (*Session, error) {
 	// The port's callbacks start passes, which must find the port in place.
 	s.driver.Try(func(*driver.Tx) error {
 		if !s.machine.Finished() {
-			s.connect(cfg)
+			s.connect(network, cfg)
 		}
 		return nil
 	})
@@ -119,13 +119,13 @@ func (s *source) load(cfg Config) (err error) {
 	return err
 }
 
-func (s *source) connect(cfg Config) {
+func (s *source) connect(network *directory.Network, cfg Config) {
 	moved := func() {
 		s.moved.Store(true)
 		s.driver.Kick()
 	}
 	config := port.ClientConfig{
-		Network: cfg.Network, Service: s.address, Cell: s.machine.Cell(),
+		Network: network, Service: s.address, Cell: s.machine.Cell(),
 		Padded: cfg.Pacing == Constant, Dial: cfg.DialContext, Web: cfg.Web,
 		OnReply: func(label sphinx.Label, payload []byte) {
 			payload = bytes.Clone(payload)

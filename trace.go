@@ -7,7 +7,7 @@ import (
 )
 
 // A BlockID names a reply block within its session, for ever, and is the same at both ends.
-type BlockID = session.BlockID
+type BlockID uint64
 
 // A Trace is told what happens to blocks and packets, for measurement. Any hook may be nil. Hooks
 // are called in order for one session and concurrently for different ones. They must be quick,
@@ -80,11 +80,11 @@ func (s *source) report(events []session.Event) {
 		case e.Kind == session.Issued && t.Issued != nil:
 			t.Issued(s.id, issuedBlock(e))
 		case e.Kind == session.Opened && t.Arrived != nil:
-			t.Arrived(s.id, Arrival{Label: e.Label, Opened: true, ID: e.Blocks[0]})
+			t.Arrived(s.id, Arrival{Label: e.Label, Opened: true, ID: BlockID(e.Blocks[0])})
 		case e.Kind == session.Unopened && t.Arrived != nil:
 			t.Arrived(s.id, Arrival{Label: e.Label})
 		case e.Kind == session.Gone && t.Gone != nil:
-			t.Gone(s.id, e.Blocks)
+			t.Gone(s.id, session.BlocksAs[BlockID](e.Blocks))
 		}
 	}
 	if c := &s.credentials; c.now > c.peak && t.Credentials != nil {
@@ -95,7 +95,7 @@ func (s *source) report(events []session.Event) {
 
 func issuedBlock(e session.Event) IssuedBlock {
 	spec := e.Issued.Spec
-	block := IssuedBlock{ID: e.Blocks[0], Label: spec.Label, Expiry: e.Issued.Expiry}
+	block := IssuedBlock{ID: BlockID(e.Blocks[0]), Label: spec.Label, Expiry: e.Issued.Expiry}
 	for i, hop := range spec.Path {
 		block.Route[i] = uint16(hop.Ref.Node)
 	}

@@ -15,16 +15,18 @@ import (
 )
 
 // An Admission says whether a cell takes new sessions.
-type Admission = directory.Admission
+type Admission uint8
 
 const (
 	// CellOpen takes them.
-	CellOpen = directory.Open
+	CellOpen = Admission(directory.Open)
 	// CellFull has no room now, and opens again by itself.
-	CellFull = directory.Full
+	CellFull = Admission(directory.Full)
 	// CellClosed was closed by its operator. It takes only sources that ask for it by [wick.Config.Cell].
-	CellClosed = directory.Closed
+	CellClosed = Admission(directory.Closed)
 )
+
+func (a Admission) String() string { return directory.Admission(a).String() }
 
 const (
 	// admissionEvery is how often a node reads what its operator has ordered, and how full its cell is.
@@ -44,7 +46,7 @@ type admission struct {
 	seated  atomic.Int64
 }
 
-func (a *admission) order() Admission { return Admission(a.ordered.Load()) }
+func (a *admission) order() directory.Admission { return directory.Admission(a.ordered.Load()) }
 
 // readLedger returns the ledger, and its revision.
 func (n *Node) readLedger(ctx context.Context) (l ledger, revision int64, err error) {
@@ -105,7 +107,7 @@ func (n *Node) cellState(ctx context.Context, _ peer.None) (cells.State, error) 
 }
 
 // changeAdmission carries out an operator's order to open, close or retire this cell.
-func (n *Node) changeAdmission(ctx context.Context, order Admission) (peer.None, error) {
+func (n *Node) changeAdmission(ctx context.Context, order directory.Admission) (peer.None, error) {
 	err := n.tryOrder(ctx, order)
 	for errors.Is(err, store.ErrConflict) {
 		err = n.tryOrder(ctx, order)
@@ -134,7 +136,7 @@ func (n *Node) awaitRetiredInView(ctx context.Context) error {
 	}
 }
 
-func (n *Node) tryOrder(ctx context.Context, order Admission) error {
+func (n *Node) tryOrder(ctx context.Context, order directory.Admission) error {
 	l, revision, err := n.readLedger(ctx)
 	switch {
 	case err != nil || l.order() == order:

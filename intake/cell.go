@@ -90,7 +90,7 @@ func (n *Node) Cells() []CellInfo {
 	var infos []CellInfo
 	for _, c := range n.neighbours.cells() {
 		if c.Admission != directory.Retired {
-			infos = append(infos, CellInfo{Cell: wick.Cell(c.Number), Working: c.Working(), Admission: c.Admission})
+			infos = append(infos, CellInfo{Cell: wick.Cell(c.Number), Working: c.Working(), Admission: Admission(c.Admission)})
 		}
 	}
 	return infos
@@ -175,7 +175,7 @@ func (n *Node) remote(cell wick.Cell) (*peer.Remote, error) {
 	if remote := nb.remotes[cell]; remote != nil {
 		return remote, nil
 	}
-	client, err := replica.NewClient(store.Config{Key: nb.keys.Derive(storePurpose(cell)), Dial: n.cfg.Hooks.Dial})
+	client, err := replica.NewClient(store.Config{Key: nb.keys.Derive(keyfile.StorePurpose(uint8(cell))), Dial: n.cfg.DialContext})
 	if err != nil {
 		return nil, err
 	}

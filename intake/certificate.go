@@ -13,6 +13,7 @@ import (
 	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/keyfile"
+	"example.org/wick/internal/link"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/peer"
 	"example.org/wick/internal/session"
@@ -36,7 +37,7 @@ type credentials struct {
 	handshakes  map[[32]byte]hpke.PrivateKey // by their public halves
 }
 
-func (c *credentials) load(identity Identity) (err error) {
+func (c *credentials) load(identity link.Key) (err error) {
 	c.signed, c.certificate, err = c.keys.Certificate(identity)
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 
 	"example.org/wick"
 	"example.org/wick/internal/keyfile"
@@ -23,9 +25,16 @@ const (
 
 // Config is an intake node's settings. The fields with a TOML key are its file: see [LoadConfig].
 type Config struct {
-	// Config is what every node of the mix network has. Its fields are Identity and Network, the
-	// paths of those files; Listen, the host and port for relays; Metrics; and Log.
-	node.Config
+	// Identity is the path of this node's own key, which `wick keygen` writes.
+	Identity string `toml:"identity"`
+	// Network is the path of the mix network's file.
+	Network string `toml:"network"`
+	// Listen is the host and port at which the last layer of relays reaches this node.
+	Listen string `toml:"listen"`
+	// Metrics, if set, is the host and port at which Prometheus metrics are served. ":port" is loopback.
+	Metrics string `toml:"metrics,omitempty"`
+	// Log is the least level of what the node writes to standard error.
+	Log slog.Level `toml:"log,omitempty"`
 
 	// Key is the path of the service's keys, which all its nodes share: the file that [Certify] writes,
 	// or the root's own, from [NewKey]. It encrypts the spool, so keep it off the disk that holds Dir.
@@ -72,24 +81,35 @@ type Config struct {
 	BeforeRetire func(context.Context) error `toml:"-"`
 	// Trace, if set, is told what happens to blocks.
 	Trace *wick.Trace `toml:"-"`
-	// Hooks is for Wick's own lab. Its Dial and Listen open the cluster's sockets too.
-	Hooks node.Hooks `toml:"-"`
+	// DialContext, if set, makes the node's connections: to relays, authorities and the other nodes.
+	// Those that it returns must implement [syscall.Conn], as a [net.TCPConn] does.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error) `toml:"-"`
 }
 
 // LoadConfig reads a node's TOML file. Relative paths in it are taken from the file's own folder.
 func LoadConfig(path string) (Config, error) {
 	var cfg Config
-	if err := node.Load(path, &cfg); err != nil {
+	if err := node.ReadFile(path, &cfg); err != nil {
 		return cfg, err
 	}
 	if err := cfg.check(); err != nil {
 		return cfg, fmt.Errorf("%s: %w", path, err)
 	}
-	cfg.Key, cfg.Dir = node.Beside(path, cfg.Key), node.Beside(path, cfg.Dir)
+	for _, file := range []*string{&cfg.Identity, &cfg.Network, &cfg.Key, &cfg.Dir} {
+		*file = node.Beside(path, *file)
+	}
 	return cfg, nil
 }
 
+// common returns the settings that every node of the mix network has.
+func (c Config) common() node.Config {
+	return node.Config{Identity: c.Identity, Network: c.Network, Listen: c.Listen, Metrics: c.Metrics, Log: c.Log}
+}
+
 func (c Config) check() error {
+	if err := c.common().Check(); err != nil {
+		return err
+	}
 	capacity := cmp.Or(c.Capacity, defaultCapacity)
 	switch {
 	case c.Key == "":
@@ -113,26 +133,17 @@ func (c Config) check() error {
 // Create makes this node's empty spool. Run it once on each node of a new cluster, before the
 // first start, and never again: a node that has lost its disk gets its data back from the others.
 func Create(cfg Config) error {
-	spool, err := cfg.Store()
+	keys, err := keyfile.Load(cfg.Key)
 	if err != nil {
 		return err
 	}
-	return replica.Create(spool)
-}
-
-// Store returns the settings of the node's spool, for Wick's own commands. It reads the key.
-func (c Config) Store() (store.Config, error) {
-	keys, err := keyfile.Load(c.Key)
-	if err != nil {
-		return store.Config{}, err
-	}
-	return c.storeUnder(keys), nil
+	return replica.Create(cfg.storeUnder(keys))
 }
 
 func (c Config) storeUnder(keys *keyfile.Keys) store.Config {
+	purpose := keyfile.StorePurpose(uint8(c.Cell))
 	return store.Config{
-		Dir: c.Dir, Key: keys.Derive(storePurpose(c.Cell)), RevokedKeys: keys.Revoked(storePurpose(c.Cell)),
-		Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20,
-		Dial: c.Hooks.Dial, Listen: c.Hooks.Listen,
+		Dir: c.Dir, Key: keys.Derive(purpose), RevokedKeys: keys.Revoked(purpose),
+		Address: c.Cluster, Peers: c.Peers, Cap: c.SpoolMiB << 20, Dial: c.DialContext,
 	}
 }

@@ -118,14 +118,16 @@ var _ net.Listener = (*Node)(nil)
 // Listen starts a node, and returns once it has caught up with its cluster and has a view of the
 // mix network. Its log says what it waits for. The node runs until ctx ends or Close is called.
 //
-// Once the heap passes 576 MiB, the node has the process collect garbage sooner, unless GOGC or
-// GOMEMLIMIT is set.
+// The node changes no setting of the process. Most of a busy node's heap lives for hours, and Go
+// lets as much garbage again pile up, so set GOMEMLIMIT where memory is short.
 func Listen(ctx context.Context, cfg Config) (*Node, error) {
 	n, err := newNode(cfg)
 	if err != nil {
 		return nil, err
 	}
-	host, err := node.Open(cfg.Config, cfg.Hooks)
+	hooks := node.HooksOf(ctx)
+	hooks.Dial = cfg.DialContext
+	host, err := node.Open(cfg.common(), hooks)
 	if err != nil {
 		return nil, err
 	}
@@ -204,6 +206,7 @@ func (n *Node) start(host *node.Node) error {
 	}
 	n.protocol.NetworkTime = n.port.Clock().At
 	n.door.hold = n.port.Hold()
+	settings.Listen = host.Hooks.Listen
 	settings.Log = n.log
 	settings.Methods = &n.methods
 	stopAnnouncing := n.announceRevocation()
@@ -245,7 +248,6 @@ func (n *Node) start(host *node.Node) error {
 	n.wg.Go(func() { n.seats.run(n.ctx) })
 	n.wg.Go(func() { n.makeWay(n.ctx) })
 	n.wg.Go(func() { n.survey(n.ctx) })
-	n.wg.Go(func() { n.boundGarbage(n.ctx) })
 	n.wg.Go(func() { n.watchStrain(n.ctx) })
 	for range (runtime.GOMAXPROCS(0) + 1) / 2 {
 		n.wg.Go(func() { n.attend(n.hellos, (*shard).hello) })
@@ -279,6 +281,10 @@ func (n *Node) Now() time.Time { return n.port.Clock().At(time.Now()) }
 func (n *Node) ClockError() (ahead time.Duration, known bool) {
 	return n.port.Clock().Error(time.Now())
 }
+
+// LogMemory returns how many bytes of the heap hold the spool's recent log. Uploads swell it, and it
+// is outside [Config.MemoryMiB].
+func (n *Node) LogMemory() int64 { return n.store.LogMemory() }
 
 // stretch fits a timeout that stands for some round trips to the network's hold.
 func (n *Node) stretch(timeout time.Duration) time.Duration {

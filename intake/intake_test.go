@@ -21,6 +21,7 @@ import (
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
+	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store/replica"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/testnet"
@@ -228,7 +229,7 @@ func TestAfterARestore(t *testing.T) {
 		roundTrip(stream, "before")
 		streams = append(streams, stream)
 	}
-	spool := must.Get(s.Configs[0].Store())(t)
+	spool := must.Get(spoolconfig.Of(s.Configs[0]))(t)
 	var backup bytes.Buffer
 	must.Succeed(t, must.Get(replica.NewAdmin(spool))(t).Backup(ctx, &backup))
 	quiet, talker := streams[0], streams[1]

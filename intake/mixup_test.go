@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store/replica"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -49,7 +50,7 @@ func TestCellsCannotBeMixedUp(t *testing.T) {
 	})
 
 	t.Run("another cell's node in peers, and an invitation from it", func(t *testing.T) {
-		admin := must.Get(replica.NewAdmin(must.Get(s.Configs[0].Store())(t)))(t)
+		admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(s.Configs[0]))(t)))(t)
 		defer admin.Close()
 		must.Succeed(t, admin.Add(t.Context(), s.Configs[1].Cluster))
 		cfg := s.Configs[1]
@@ -62,7 +63,7 @@ func TestCellsCannotBeMixedUp(t *testing.T) {
 			_, err := intake.Listen(ctx, cfg)
 			stopped <- err
 		}()
-		own := must.Get(replica.NewAdmin(must.Get(cfg.Store())(t)))(t)
+		own := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
 		defer own.Close()
 		testnet.Eventually(t, "the node to get no answer from its peer", func() bool {
 			for _, n := range own.Status(ctx) {

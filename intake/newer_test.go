@@ -9,6 +9,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store/replica"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -17,7 +18,7 @@ import (
 // rewriteState changes the version of a session's saved state, on a node that is stopped.
 func rewriteState(t *testing.T, cfg intake.Config, by int) {
 	ctx := testservice.Context(t)
-	spool := must.Get(replica.Open(ctx, must.Get(cfg.Store())(t)))(t)
+	spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(cfg))(t)))(t)
 	defer spool.Close()
 	entries, _, err := spool.Range(ctx, "s/", "", 0)
 	must.Succeed(t, err)

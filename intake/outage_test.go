@@ -15,7 +15,7 @@ import (
 func TestANodeRestartsWithNoAuthorityAndDialsNoGateway(t *testing.T) {
 	t.Parallel()
 	s := testservice.New(t, testnet.Options{}, intake.Config{})
-	s.Configs[0].Hooks.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+	s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		for _, gateway := range s.Net.Tiers[directory.GatewayTier] {
 			if address == gateway.Address {
 				t.Error("the node dialled a gateway")

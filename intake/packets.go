@@ -81,7 +81,7 @@ func (sh *shard) stray(id wick.SessionID, message []byte) {
 func (n *Node) send(replies []session.Reply) {
 	for i := range replies {
 		if r, t := &replies[i], n.cfg.Trace; r.Loose != 0 && t != nil && t.Spent != nil {
-			t.Spent(wick.SessionID(r.Session), r.Loose, wick.ForVerdict)
+			t.Spent(wick.SessionID(r.Session), wick.BlockID(r.Loose), wick.ForVerdict)
 		}
 		n.port.Reply(&replies[i].Block, replies[i].Message)
 	}

@@ -45,20 +45,20 @@ type resident struct {
 	entries []store.Change // shared ones that steps have put since the last flush; the driver's lock guards this
 
 	// The rest belongs to the pass.
-	flushed     []store.Change // the entries that it is to save
-	reloadPause time.Duration  // that its last refused save cost, until one succeeds
-	quota       Quota          // nil if it has none
-	since       time.Time      // when it was loaded, or for a tomb when it was last used
-	owedSince   time.Time      // when it began to wait for an acknowledgement; zero if it does not
-	work        int            // the bits that its opening cost
-	unconfirmed bool           // its part of door.unconfirmed
-	abandoned   bool           // its part of door.abandoned
-	seated      bool           // it counts against the cluster's limit
-	ended       bool           // as of the last flush
-	handled     bool           // the handler has seen that the session is over, and takes no more of it
-	retiring    bool           // this pass is to be its last
-	outdated    []store.Change // deletions of pages from before a restore, for the next save
-	traced      []wick.BlockID // the stock, as the trace knows it
+	flushed     []store.Change    // the entries that it is to save
+	reloadPause time.Duration     // that its last refused save cost, until one succeeds
+	quota       Quota             // nil if it has none
+	since       time.Time         // when it was loaded, or for a tomb when it was last used
+	owedSince   time.Time         // when it began to wait for an acknowledgement; zero if it does not
+	work        int               // the bits that its opening cost
+	unconfirmed bool              // its part of door.unconfirmed
+	abandoned   bool              // its part of door.abandoned
+	seated      bool              // it counts against the cluster's limit
+	ended       bool              // as of the last flush
+	handled     bool              // the handler has seen that the session is over, and takes no more of it
+	retiring    bool              // this pass is to be its last
+	outdated    []store.Change    // deletions of pages from before a restore, for the next save
+	traced      []session.BlockID // the stock, as the trace knows it
 }
 
 func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *resident {

@@ -39,9 +39,9 @@ type ledger [orderAt + 1]byte
 
 const orderAt = 4 * store.Shards
 
-func (l *ledger) order() Admission { return Admission(l[orderAt]) }
+func (l *ledger) order() directory.Admission { return directory.Admission(l[orderAt]) }
 
-func (l *ledger) setOrder(order Admission) { l[orderAt] = byte(order) }
+func (l *ledger) setOrder(order directory.Admission) { l[orderAt] = byte(order) }
 
 func (l *ledger) set(shard, count int) { binary.BigEndian.PutUint32(l[4*shard:], uint32(count)) }
 

@@ -20,7 +20,7 @@ import (
 const DefaultLifetime = 90 * 24 * time.Hour
 
 // An Identity is a node's public key, as `wick keygen` prints it.
-type Identity = link.Key
+type Identity = wick.Identity
 
 // NewKey writes a new service's root key to path, and returns its address. A node that is given this
 // file certifies itself. To keep the root off the nodes, see [Certify].
@@ -83,9 +83,9 @@ func Certify(rootFile, nodesFile string, order Order) error {
 }
 
 // apply returns the nodes that are to be certified.
-func (o Order) apply(nodes []Identity) ([]Identity, error) {
+func (o Order) apply(nodes []link.Key) ([]link.Key, error) {
 	for _, identity := range o.Remove {
-		at := slices.Index(nodes, identity)
+		at := slices.Index(nodes, link.Key(identity))
 		if at < 0 {
 			return nil, fmt.Errorf("the root has not certified %v: `wick key show` lists the nodes that it has", identity)
 		}
@@ -95,8 +95,8 @@ func (o Order) apply(nodes []Identity) ([]Identity, error) {
 		if slices.Contains(o.Remove, identity) {
 			return nil, fmt.Errorf("%v is both removed and added: give the node a new identity with `wick keygen`", identity)
 		}
-		if !slices.Contains(nodes, identity) {
-			nodes = append(nodes, identity)
+		if !slices.Contains(nodes, link.Key(identity)) {
+			nodes = append(nodes, link.Key(identity))
 		}
 	}
 	if len(nodes) == 0 {
@@ -162,7 +162,3 @@ func saveBoth(keys *keyfile.Keys, rootFile string, nodesFiles ...string) error {
 	}
 	return nil
 }
-
-// storePurpose is different for each cell. So a node cannot speak to another cell's as a peer, start on
-// its disk or restore its backup, whatever its file says.
-func storePurpose(cell wick.Cell) string { return fmt.Sprint("store of cell ", cell) }

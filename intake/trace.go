@@ -14,15 +14,15 @@ func (r *resident) report(events []session.Event) {
 		if e.Kind == session.Stocked {
 			r.traced = append(r.traced, e.Blocks...)
 		} else {
-			r.traced = slices.DeleteFunc(r.traced, func(b wick.BlockID) bool { return slices.Contains(e.Blocks, b) })
+			r.traced = slices.DeleteFunc(r.traced, func(b session.BlockID) bool { return slices.Contains(e.Blocks, b) })
 		}
 		switch {
 		case e.Kind == session.Stocked && t.Stocked != nil:
-			t.Stocked(r.id, e.Blocks)
+			t.Stocked(r.id, session.BlocksAs[wick.BlockID](e.Blocks))
 		case e.Kind == session.Discarded && t.Discarded != nil:
-			t.Discarded(r.id, e.Blocks)
+			t.Discarded(r.id, session.BlocksAs[wick.BlockID](e.Blocks))
 		case e.Kind == session.Spent && t.Spent != nil:
-			t.Spent(r.id, e.Blocks[0], wick.Purpose(e.Purpose))
+			t.Spent(r.id, wick.BlockID(e.Blocks[0]), wick.Purpose(e.Purpose))
 		case e.Kind == session.Starved && t.Starved != nil:
 			t.Starved(r.id, wick.StreamID(e.Stream), int64(e.End))
 		}

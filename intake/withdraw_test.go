@@ -19,7 +19,7 @@ func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
 	t.Parallel()
 	s := testservice.New(t, testnet.Options{Intakes: 3}, intake.Config{})
 	var healed atomic.Bool
-	s.Configs[0].Hooks.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+	s.Configs[0].DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		for _, relay := range s.Net.Tiers[0] {
 			if address == relay.Address && !healed.Load() {
 				return nil, errors.New("a firewall is in the way")

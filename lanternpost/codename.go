@@ -103,7 +103,3 @@ func (s Secret) derive(purpose string) [32]byte {
 	key, _ := hkdf.Expand(sha256.New, s[:], "lanternpost 1 "+purpose, 32) // fails only on a length over 8 KB
 	return [32]byte(key)
 }
-
-// An ID names a conversation. It is a hash of what the source proves, so it
-// can be shown and logged without letting anyone take the conversation over.
-type ID = format.ID

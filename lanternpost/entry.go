@@ -92,18 +92,19 @@ type Document struct {
 	Deleted bool `json:",omitempty"`
 }
 
-// A Hash is a document's SHA-256.
-type Hash = format.Hash
-
 // A Verdict is the newsroom's receipt for a document.
-type Verdict = format.Verdict
+type Verdict uint8
+
+func (v Verdict) String() string {
+	return [...]string{"unfinished", "verified", "damaged", "declined"}[min(v, Declined)]
+}
 
 // The verdicts.
 const (
-	Unfinished = format.Unfinished // there is no receipt yet
-	Verified   = format.Verified   // all of it is safe, and has its hash
-	Damaged    = format.Damaged    // it was cut short, or has another hash
-	Declined   = format.Declined   // the newsroom takes no more documents in this conversation
+	Unfinished = Verdict(format.Unfinished) // there is no receipt yet
+	Verified   = Verdict(format.Verified)   // all of it is safe, and has its hash
+	Damaged    = Verdict(format.Damaged)    // it was cut short, or has another hash
+	Declined   = Verdict(format.Declined)   // the newsroom takes no more documents in this conversation
 )
 
 // CheckText returns an error unless text can be sent as one message.

@@ -213,7 +213,7 @@ func (s *step) filePast(p format.Past) (err error) {
 	case o != nil:
 		// Documents may have reached the newsroom out of order, so each keeps its number.
 		e := Entry{Position: s.Entries, Kind: Upload, Seq: int(o.Seq), Time: p.Time, DayOnly: dayOnly(p.Time),
-			Document: &Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Sealed: o.Sealed, Verdict: p.Verdict, Deleted: p.Deleted}}
+			Document: &Document{Name: o.Name, Size: o.Size, Hash: o.Hash, Sealed: o.Sealed, Verdict: Verdict(p.Verdict), Deleted: p.Deleted}}
 		s.Entries++
 		s.Count[Upload] = max(s.Count[Upload], e.Seq+1)
 		ledger.Put(s.tx, ledger.Key(e.Position), e)

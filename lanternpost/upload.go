@@ -134,7 +134,7 @@ func (s *step) upload() error {
 		}
 		frame, n, err := format.Decode(s.tx.Peek(u.Stream))
 		if receipt, ok := frame.(format.Receipt); ok {
-			if err := s.finish(*u, receipt.Verdict, n); err != nil {
+			if err := s.finish(*u, Verdict(receipt.Verdict), n); err != nil {
 				return err
 			}
 			s.Uploads = slices.Delete(s.Uploads, i, i+1)

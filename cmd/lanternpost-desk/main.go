@@ -19,6 +19,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/cli/versionflag"
+	"example.org/wick/internal/garbage"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -80,6 +81,7 @@ func (c runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go garbage.Bound(ctx, room.Node().LogMemory)
 	d := desk.New(room, desk.Config{Key: cfg.key, Hosts: cfg.hosts(), Keep: time.Duration(cfg.KeepDays) * 24 * time.Hour, Reminders: reminders, Log: log})
 	log.Info("the desk is open", "url", cfg.url(), "address", room.Node().Address())
 	if masthead, err := room.Masthead(); !masthead.Seals() {

@@ -14,7 +14,6 @@ import (
 	"syscall/js"
 
 	"example.org/wick"
-	"example.org/wick/internal/directory"
 	"example.org/wick/internal/promise"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
@@ -55,7 +54,7 @@ func stretch(job js.Value) {
 }
 
 func start(host js.Value) (*screens.Screens, error) {
-	network, err := directory.ParseNetwork([]byte(host.Get("network").String()))
+	network, err := wick.ParseNetwork([]byte(host.Get("network").String()))
 	if err != nil {
 		return nil, err
 	}

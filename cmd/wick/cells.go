@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/peer"
+	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/store/replica"
 )
@@ -106,7 +107,7 @@ func (s *service) spool(cell cells.Cell) (store.Config, error) {
 		}
 		cfg = intake.Config{Key: s.cfg.Key, Cell: wick.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]}
 	}
-	spool, err := cfg.Store()
+	spool, err := spoolconfig.Of(cfg)
 	spool.KeyFile = cfg.Key
 	return spool, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/cli"
+	"example.org/wick/internal/node"
 )
 
 func init() {
@@ -25,7 +26,8 @@ func (c *checkCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := cli.CheckNode(c.Role, c.Config, cfg.Config); err != nil {
+	common := node.Config{Identity: cfg.Identity, Network: cfg.Network, Listen: cfg.Listen}
+	if err := cli.CheckNode(c.Role, c.Config, common); err != nil {
 		return err
 	}
 	fmt.Println(certified)

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/store/replica"
 )
@@ -41,7 +42,7 @@ func (f intakeFile) load() (store.Config, error) {
 	if err != nil {
 		return store.Config{}, err
 	}
-	spool, err := cfg.Store()
+	spool, err := spoolconfig.Of(cfg)
 	spool.KeyFile = cfg.Key
 	return spool, err
 }

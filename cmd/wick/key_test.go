@@ -28,7 +28,7 @@ func newOffline(t *testing.T, options testnet.Options, lifetime time.Duration) o
 	o := offline{s, t, s.Configs[0].Key, filepath.Join(t.TempDir(), "service.key")}
 	order := intake.Order{Lifetime: lifetime}
 	for i, nd := range s.Net.Tiers[directory.IntakeTier] {
-		order.Add = append(order.Add, nd.Identity)
+		order.Add = append(order.Add, intake.Identity(nd.Identity))
 		s.Configs[i].Key = o.nodes
 	}
 	must.Succeed(t, intake.Certify(o.root, o.nodes, order))

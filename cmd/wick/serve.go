@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/garbage"
 )
 
 func init() {
@@ -38,6 +39,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go garbage.Bound(ctx, node.LogMemory)
 	fmt.Printf("Serving %s at %s\n", c.To, node.Address())
 	for {
 		conn, err := node.Accept()

@@ -87,11 +87,11 @@ func (f *folder) signDesks(root string, desks []*machine) error {
 		if slices.Contains(former, desk.Identity) && !slices.Contains(certified, desk.Identity) {
 			return fmt.Errorf("%s does not certify the key that %s has; if that key was revoked, delete %s to make a new one, or else name the right root", root, desk.host, f.keyPath(desk))
 		}
-		order.Add = append(order.Add, desk.Identity)
+		order.Add = append(order.Add, intake.Identity(desk.Identity))
 	}
 	for _, identity := range former {
-		if slices.Contains(certified, identity) && !slices.Contains(order.Add, identity) {
-			order.Remove = append(order.Remove, identity)
+		if slices.Contains(certified, identity) && !slices.Contains(order.Add, intake.Identity(identity)) {
+			order.Remove = append(order.Remove, intake.Identity(identity))
 		}
 	}
 	return intake.Certify(root, f.path(serviceFile), order)

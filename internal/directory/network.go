@@ -100,42 +100,48 @@ func ParseNetwork(text []byte) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{Hold: file.Hold.Duration, KeyLifetime: file.KeyLifetime.Duration, Authorities: file.Authorities, Rates: file.Rates, Replacements: file.Replacements}
-	if err := n.readGateways(file.Gateways); err != nil {
+	n.readGateways(file.Gateways)
+	if err := n.Check(); err != nil {
 		return nil, err
+	}
+	return n, nil
+}
+
+// Check returns an error if n is not a network that a file could describe.
+func (n *Network) Check() error {
+	for _, address := range n.Web {
+		if _, err := link.ParseWebAddress(address); err != nil {
+			return err
+		}
 	}
 	err := n.Rates.OrDefault().Check()
 	if err != nil {
-		return nil, fmt.Errorf("rates: %w", err)
+		return fmt.Errorf("rates: %w", err)
 	}
 	switch {
 	case n.Hold < 0 || n.Hold > sphinx.MaxHold:
-		return nil, fmt.Errorf("set hold to the mean hold at a relay, such as \"450ms\", and at most %v", sphinx.MaxHold)
+		return fmt.Errorf("set hold to the mean hold at a relay, such as \"450ms\", and at most %v", sphinx.MaxHold)
 	case n.KeyLifetime < time.Second || n.KeyLifetime > keysAhead:
-		return nil, fmt.Errorf("set key_lifetime to between 1s and %v, or leave it out", keysAhead)
+		return fmt.Errorf("set key_lifetime to between 1s and %v, or leave it out", keysAhead)
 	case len(n.Authorities) == 0 || len(n.Authorities) > maxAuthorities:
-		return nil, fmt.Errorf("list between 1 and %d [[authority]] tables; three is usual", maxAuthorities)
+		return fmt.Errorf("list between 1 and %d [[authority]] tables; three is usual", maxAuthorities)
 	case len(n.Gateways) == 0:
-		return nil, errors.New("list at least one [[gateway]] for sources to start from")
+		return errors.New("list at least one [[gateway]] for sources to start from")
 	}
 	if err := checkPeers(slices.Concat(n.Authorities, n.Gateways)); err != nil {
-		return nil, err
+		return err
 	}
-	return n, n.checkReplacements()
+	return n.checkReplacements()
 }
 
-func (n *Network) readGateways(lines []gatewayLine) error {
+func (n *Network) readGateways(lines []gatewayLine) {
 	n.Web = make(map[link.Key]string)
 	for _, line := range lines {
 		n.Gateways = append(n.Gateways, line.Peer)
-		if line.Web == "" {
-			continue
+		if line.Web != "" {
+			n.Web[line.Identity] = line.Web
 		}
-		if _, err := link.ParseWebAddress(line.Web); err != nil {
-			return err
-		}
-		n.Web[line.Identity] = line.Web
 	}
-	return nil
 }
 
 func (n *Network) gatewayLines() (lines []gatewayLine) {

@@ -107,3 +107,7 @@ func (k *Keys) Revoked(purpose string) (keys [][32]byte) {
 	}
 	return keys
 }
+
+// StorePurpose is what the key of a cell's store is derived for. It is different for each cell. So a node
+// cannot speak to another cell's as a peer, start on its disk or restore its backup, whatever its file says.
+func StorePurpose(cell uint8) string { return fmt.Sprint("store of cell ", cell) }

@@ -251,8 +251,10 @@ func (l *Layout) nodeConfig(p Process) node.Config {
 
 func (l *Layout) intakeConfig(p Process, disk string) intake.Config {
 	s := l.Scenario.Sessions
+	common := l.nodeConfig(p)
 	cfg := intake.Config{
-		Config: l.nodeConfig(p), Key: l.path(serviceFile), Dir: disk, Cell: p.Cell,
+		Identity: common.Identity, Network: common.Network, Listen: common.Listen,
+		Key: l.path(serviceFile), Dir: disk, Cell: p.Cell,
 		Capacity: s.Capacity, BlocksPerReply: s.BlocksPerReply, Admit: l.admit(p.Cell),
 	}
 	for _, other := range l.cells()[p.Cell] {

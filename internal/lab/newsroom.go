@@ -8,9 +8,11 @@ import (
 	"net/http"
 
 	"example.org/wick"
+	"example.org/wick/internal/garbage"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/node"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -19,23 +21,27 @@ import (
 // stay in the spool, so that all that is acknowledged is on the disks that the faults attack.
 func (p *process) runIntake(ctx context.Context) error {
 	cfg := newsroom.Config{Intake: p.layout.intakeConfig(p.self, p.Disk)}
+	var hooks node.Hooks
 	if !p.ReadBack {
 		w := p.witnessIntake()
-		cfg.Intake.Hooks, cfg.Intake.Trace, cfg.Events = p.hooks(ctx), w.trace(), w.events()
-		cfg.Intake.Hooks.Dial = w.dial(cfg.Intake.Hooks.Dial)
+		hooks = p.hooks(ctx)
+		cfg.Intake.DialContext = w.dial(hooks.Dial)
+		cfg.Intake.Trace = w.trace()
+		cfg.Events = w.events()
 	}
-	cfg.Intake.Hooks.Listen = p.rebind(cfg.Intake.Hooks.Listen)
+	hooks.Listen = p.rebind(hooks.Listen)
 	// As in production, the port is open while the node is still joining its cluster.
 	listener, err := p.listenForEditors()
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	room, err := newsroom.Open(ctx, cfg)
+	room, err := newsroom.Open(node.WithHooks(ctx, hooks), cfg)
 	if err != nil {
 		return err
 	}
 	defer room.Close()
+	go garbage.Bound(ctx, room.Node().LogMemory)
 
 	mux := http.NewServeMux()
 	if p.ReadBack {

@@ -21,7 +21,7 @@ import (
 	"example.org/wick/internal/version"
 )
 
-// Config is a relay's or a gateway's whole file. Other nodes embed it in theirs.
+// Config is a relay's or a gateway's whole file. An authority embeds it in its own.
 type Config struct {
 	Identity string     `toml:"identity"`          // the file that `wick-node keygen` wrote
 	Network  string     `toml:"network"`           // the public network file
@@ -34,21 +34,12 @@ type Config struct {
 // Load reads the node's file at path into cfg, which is a *Config or embeds one.
 // Relative paths in it are taken from the file's own folder.
 func Load(path string, cfg interface{ common() *Config }) error {
-	if err := readTOML(path, cfg); err != nil {
+	if err := ReadFile(path, cfg); err != nil {
 		return err
 	}
 	c := cfg.common()
-	switch {
-	case c.Identity == "":
-		return fmt.Errorf("%s: set identity to the file that `wick-node keygen` wrote", path)
-	case c.Network == "":
-		return fmt.Errorf("%s: set network to the path of the network file", path)
-	}
-	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
-		return fmt.Errorf("%s: set listen to a host and port, such as \"0.0.0.0:4700\"", path)
-	}
-	if _, _, err := net.SplitHostPort(c.Metrics); err != nil && c.Metrics != "" {
-		return fmt.Errorf("%s: set metrics to a port, such as \":9470\", or leave it out", path)
+	if err := c.Check(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	if c.Web != nil {
 		if err := c.Web.resolve(path); err != nil {
@@ -56,6 +47,23 @@ func Load(path string, cfg interface{ common() *Config }) error {
 		}
 	}
 	c.Identity, c.Network = Beside(path, c.Identity), Beside(path, c.Network)
+	return nil
+}
+
+// Check returns an error that says which setting is missing or malformed, if any.
+func (c Config) Check() error {
+	switch {
+	case c.Identity == "":
+		return errors.New("set identity to the file that `wick-node keygen` wrote")
+	case c.Network == "":
+		return errors.New("set network to the path of the network file")
+	}
+	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+		return errors.New(`set listen to a host and port, such as "0.0.0.0:4700"`)
+	}
+	if _, _, err := net.SplitHostPort(c.Metrics); err != nil && c.Metrics != "" {
+		return errors.New(`set metrics to a port, such as ":9470", or leave it out`)
+	}
 	return nil
 }
 
@@ -69,7 +77,8 @@ func Beside(file, path string) string {
 	return filepath.Join(filepath.Dir(file), path)
 }
 
-func readTOML(path string, v any) error {
+// ReadFile decodes a node's file into v, and checks nothing but its keys and their types.
+func ReadFile(path string, v any) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err

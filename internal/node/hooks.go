@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"example.org/wick/internal/directory"
@@ -57,6 +58,20 @@ type Hooks struct {
 
 	// Counters receives the node's counts, in place of a set of its own.
 	Counters *Counters
+}
+
+type hooksKey struct{}
+
+// WithHooks returns a context that gives hooks to an intake node which is started with it. They
+// travel so because its Config is public, and they are not.
+func WithHooks(ctx context.Context, hooks Hooks) context.Context {
+	return context.WithValue(ctx, hooksKey{}, hooks)
+}
+
+// HooksOf returns what WithHooks put in ctx, or none.
+func HooksOf(ctx context.Context) Hooks {
+	hooks, _ := ctx.Value(hooksKey{}).(Hooks)
+	return hooks
 }
 
 // Inbound returns next behind the In hook.

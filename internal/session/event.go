@@ -9,6 +9,15 @@ import (
 // A BlockID names a block within its session, for ever.
 type BlockID uint64
 
+// BlocksAs returns a copy of ids in the public API's own type for them.
+func BlocksAs[Public ~uint64](ids []BlockID) []Public {
+	public := make([]Public, len(ids))
+	for i, id := range ids {
+		public[i] = Public(id)
+	}
+	return public
+}
+
 // An Event is something that happened to blocks, for measurement. They are made only on request.
 type Event struct {
 	Kind   EventKind

@@ -16,6 +16,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
 )
 
@@ -32,7 +33,9 @@ func Context(t testnet.T) context.Context {
 // A Service is a network, and the intake nodes of one service on it.
 type Service struct {
 	Net     *testnet.Net
+	Network *wick.Network // as it first was
 	Address wick.Address
+	Hooks   node.Hooks // for the nodes that Start starts
 	Configs []intake.Config
 	Nodes   []*intake.Node // nil for one that is not running
 
@@ -49,7 +52,7 @@ func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 	address := must.Get(intake.NewKey(common.Key))(t)
 	options.Service, options.Intakes = address, max(options.Intakes, 1)
 	s := &Service{Net: testnet.Start(t, options), Address: address, t: t}
-
+	s.Network = must.Get(wick.LoadNetwork(s.Net.NetworkFile))(t)
 	s.common = common
 	s.create(s.Net.Tiers[directory.IntakeTier])
 	t.Cleanup(func() {
@@ -68,7 +71,10 @@ func (s *Service) create(nodes []*testnet.Node) {
 	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+first+i) }
 	for i, nd := range nodes {
 		cfg := s.common
-		cfg.Config = nd.Config
+		cfg.Identity = nd.Config.Identity
+		cfg.Network = nd.Config.Network
+		cfg.Listen = nd.Config.Listen
+		cfg.Log = nd.Config.Log
 		cfg.Dir = filepath.Join(filepath.Dir(cfg.Key), fmt.Sprint("spool-", first+i))
 		cfg.Cluster = cluster(i)
 		cfg.Cell = wick.Cell(nd.Cell)
@@ -100,11 +106,12 @@ func Start(t testnet.T, options testnet.Options, common intake.Config) *Service 
 // Start starts, side by side, all the nodes that are not running, and waits until sources know of them.
 func (s *Service) Start() {
 	s.t.Helper()
+	ctx := node.WithHooks(context.Background(), s.Hooks)
 	var wg sync.WaitGroup
 	errs := make([]error, len(s.Nodes))
 	for i, n := range s.Nodes {
 		if n == nil {
-			wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(context.Background(), s.Configs[i]) })
+			wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(ctx, s.Configs[i]) })
 		}
 	}
 	wg.Wait()
@@ -125,7 +132,7 @@ func (s *Service) Stop(i int) {
 // Source returns the settings for a new source.
 func (s *Service) Source() wick.Config {
 	dir := filepath.Join(s.t.TempDir(), "source")
-	return wick.Config{Network: s.Net.Network, Proxy: wick.NoProxy, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
+	return wick.Config{Network: s.Network, Proxy: wick.NoProxy, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
 }
 
 // Dial opens or resumes a session, which is closed when the test ends.

@@ -71,7 +71,8 @@ func startLoad(s *service, b build) *load {
 
 func (l *load) begin(cell wick.Cell) *talk {
 	k := new(talk)
-	cfg := lanternpost.Config{Wick: wick.Config{Network: l.net.Network, Proxy: wick.NoProxy, Dir: l.t.TempDir(), Cell: &cell}}
+	network := must.Get(wick.LoadNetwork(l.net.NetworkFile))(l.t)
+	cfg := lanternpost.Config{Wick: wick.Config{Network: network, Proxy: wick.NoProxy, Dir: l.t.TempDir(), Cell: &cell}}
 	cryptorand.Read(cfg.Secret[:])
 	cfg.Events.Saved = func(int) { k.saved.Add(1) }
 	cfg.Events.Received = func(lanternpost.Entry) { k.received.Add(1) }

@@ -160,7 +160,10 @@ func (s *service) layDesk(i int, key string) *desk {
 	nd := s.net.Tiers[directory.IntakeTier][i]
 	host, _, _ := net.SplitHostPort(nd.Address) // the network's own, so its ports are free
 	cluster := func(i int) string { return fmt.Sprintf("%s:%d", host, 15000+i) }
-	cfg := intake.Config{Config: nd.Config, Key: key, Dir: filepath.Join(s.dir, fmt.Sprint("spool-", i)), Cluster: cluster(i), Cell: wick.Cell(nd.Cell)}
+	cfg := intake.Config{
+		Identity: nd.Config.Identity, Network: nd.Config.Network, Listen: nd.Config.Listen, Log: nd.Config.Log,
+		Key: key, Dir: filepath.Join(s.dir, fmt.Sprint("spool-", i)), Cluster: cluster(i), Cell: wick.Cell(nd.Cell),
+	}
 	for j, other := range s.net.Tiers[directory.IntakeTier] {
 		if j != i && other.Cell == nd.Cell {
 			cfg.Peers = append(cfg.Peers, cluster(j))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 )
 
 const (

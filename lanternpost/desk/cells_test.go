@@ -20,7 +20,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -63,7 +63,7 @@ func openCells(t *testing.T, cells, nodes int) *campus {
 	t.Parallel()
 	c := &campus{}
 	var cfg newsroom.Config
-	cfg.Intake.Hooks.Dial = c.dial
+	cfg.Intake.DialContext = c.dial
 	c.office = &office{Rig: rig.StartCells(t, cells, nodes, cfg), t: t}
 	c.clock.Store(time.Now().UnixNano())
 	c.all = make([]*Desk, len(c.Rooms))
@@ -101,8 +101,8 @@ func (c *campus) program(name string, admin bool) *client {
 	return editor
 }
 
-func (c *campus) order(cell wick.Cell, admission intake.Admission) error {
-	_, err := intake.Method[intake.Admission, fanout.None](cells.MethodAdmit).Ask(c.t.Context(), c.Rooms[0].Node(), cell, admission)
+func (c *campus) order(cell wick.Cell, admission directory.Admission) error {
+	_, err := intake.Method[directory.Admission, fanout.None](cells.MethodAdmit).Ask(c.t.Context(), c.Rooms[0].Node(), cell, admission)
 	return err
 }
 
@@ -238,7 +238,7 @@ func TestARetiredCellLeavesItsAuditLogAndAccounts(t *testing.T) {
 	s := c.BeginIn(1)
 	ada.want(200, "POST", "/api/conversations/"+s.ID.String()+"/messages", map[string]string{"id": "1", "text": "hello"})
 	must.Succeed(t, s.End(t.Context()))
-	must.Succeed(t, c.order(1, intake.CellClosed))
+	must.Succeed(t, c.order(1, directory.Closed))
 	testnet.Eventually(t, "the cell knows that it is closed", c.all[1].closing)
 	if c.order(1, directory.Retired) == nil {
 		t.Fatal("a cell with a conversation was retired")

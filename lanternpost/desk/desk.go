@@ -42,7 +42,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/newsroom"
 )

@@ -20,7 +20,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 )
 
 const (

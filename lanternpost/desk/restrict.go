@@ -13,7 +13,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 

@@ -19,7 +19,7 @@ import (
 	"sync"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 )
 
 const (

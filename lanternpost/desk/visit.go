@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 

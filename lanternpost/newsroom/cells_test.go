@@ -17,7 +17,7 @@ import (
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/fanout"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"

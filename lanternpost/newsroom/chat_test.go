@@ -308,7 +308,7 @@ func TestWhatASecondBeginningWroteIsKept(t *testing.T) {
 		}
 	}
 	entries, err := room.History(t.Context(), apart)
-	if notes := texts(t, lanternpost.Note, entries, err); len(notes) != 1 || !strings.Contains(notes[0], proof.ID().String()) {
+	if notes := texts(t, lanternpost.Note, entries, err); len(notes) != 1 || !strings.Contains(notes[0], lanternpost.ID(proof.ID()).String()) {
 		t.Errorf("editors are not told where to answer: %q", notes)
 	}
 	must.Succeed(t, errors.Join(first.Err(), room.Delete(t.Context(), apart), room.Delete(t.Context(), proof.ID())))

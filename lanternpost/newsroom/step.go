@@ -377,7 +377,7 @@ func (s *step) encode(e lanternpost.Entry) []byte {
 	case s.Owed && e.Kind == lanternpost.Upload:
 		d := e.Document
 		offer := format.Offer{Seq: uint32(e.Seq), Size: d.Size, Hash: d.Hash, Name: d.Name, Sealed: d.Sealed}
-		return format.Encode(format.Past{Time: e.Time, Document: &offer, Verdict: d.Verdict, Deleted: d.Deleted})
+		return format.Encode(format.Past{Time: e.Time, Document: &offer, Verdict: format.Verdict(d.Verdict), Deleted: d.Deleted})
 	case s.Owed && e.Kind != lanternpost.Note:
 		return format.Encode(format.Past{Time: e.Time, Editor: editor, Text: e.Text})
 	case editor:

@@ -195,7 +195,7 @@ func (s *step) receipt(stream wick.StreamID, verdict lanternpost.Verdict) error 
 		return nil
 	}
 	// Wick has room for so short an answer even when the spool is full.
-	if _, err := s.tx.Write(stream, format.Encode(format.Receipt{Verdict: verdict})); err != nil {
+	if _, err := s.tx.Write(stream, format.Encode(format.Receipt{Verdict: format.Verdict(verdict)})); err != nil {
 		return err
 	}
 	return s.tx.CloseWrite(stream)

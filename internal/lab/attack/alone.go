@@ -79,7 +79,7 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 	s.mailboxes, s.routes = map[sphinx.Mailbox]bool{}, map[issue][layers + 1]uint16{}
 	service := testservice.New(t, testnet.Options{Gateways: 4, Hooks: s.watchGateway}, intake.Config{})
 	own := service.Configs[0]
-	searched := suspect{own.Config, own.Key, own.Dir, t.TempDir(), s.careless}
+	searched := suspect{service.Net.Tiers[directory.IntakeTier][0].Config, own.Key, own.Dir, t.TempDir(), s.careless}
 	stop, err := searched.start(ctx)
 	if err != nil {
 		t.Fatal(err)

@@ -16,6 +16,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/lab/attack/hostile"
 	"example.org/wick/internal/node"
+	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -89,9 +90,11 @@ func (s suspect) serve() error {
 		}
 	}
 	read := func(message []byte) { messages = append(messages, message[:sphinx.PayloadSize]...) }
-	s.Node.Log = slog.LevelDebug
-	cfg := intake.Config{Config: s.Node, Key: s.Key, Dir: s.Spool, Handle: s.handle, Hooks: node.Hooks{In: record, Out: record, Read: read}}
-	n, err := intake.Listen(context.Background(), cfg)
+	cfg := intake.Config{
+		Identity: s.Node.Identity, Network: s.Node.Network, Listen: s.Node.Listen, Metrics: s.Node.Metrics, Log: slog.LevelDebug,
+		Key: s.Key, Dir: s.Spool, Handle: s.handle,
+	}
+	n, err := intake.Listen(node.WithHooks(context.Background(), node.Hooks{In: record, Out: record, Read: read}), cfg)
 	if err != nil {
 		return err
 	}
@@ -114,7 +117,7 @@ func (s suspect) serve() error {
 // readSpool returns the values in a stopped node's spool. On the disk they are encrypted, so a
 // search of its files finds only their keys.
 func readSpool(cfg intake.Config) (values []byte, err error) {
-	settings, err := cfg.Store()
+	settings, err := spoolconfig.Of(cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -81,7 +81,7 @@ type Hello struct {
 }
 
 // ID returns the name of the conversation that the hello proves.
-func (h Hello) ID() ID { return h.Proof.Earlier(int(h.Revocations)).ID() }
+func (h Hello) ID() [16]byte { return h.Proof.Earlier(int(h.Revocations)).ID() }
 
 // Text is one message on the chat stream, in either direction. It has no time
 // on it: a source's clock would tell on its owner.
@@ -91,7 +91,7 @@ type Text []byte
 type Offer struct {
 	Seq  uint32
 	Size int64
-	Hash Hash
+	Hash [32]byte // SHA-256
 	Name string
 	// Sealed says that the bytes are in the age format. Size and Hash are then those of the sealed bytes.
 	Sealed bool
@@ -110,10 +110,6 @@ const (
 	Damaged            // it was cut short, or has another hash
 	Declined           // the newsroom takes no more in this conversation
 )
-
-func (v Verdict) String() string {
-	return [...]string{"unfinished", "verified", "damaged", "declined"}[min(v, Declined)]
-}
 
 // Past is one entry of the history that a returning source is sent.
 type Past struct {
@@ -268,7 +264,7 @@ func decodeOffer(b []byte, sealed bool) Frame {
 	if size > MaxSealed || size > MaxDocument && !sealed {
 		return nil
 	}
-	return Offer{Seq: binary.BigEndian.Uint32(b), Size: size, Hash: Hash(b[8:]), Name: string(b[offerFixed:]), Sealed: sealed}
+	return Offer{Seq: binary.BigEndian.Uint32(b), Size: size, Hash: [32]byte(b[8:]), Name: string(b[offerFixed:]), Sealed: sealed}
 }
 
 func decodePast(b []byte) Frame {

@@ -22,34 +22,13 @@ func (p Proof) Earlier(revocations int) Proof {
 }
 
 // ID returns the name of a conversation, given its proof from before any revocation.
-func (p Proof) ID() ID {
+func (p Proof) ID() [16]byte {
 	sum := sha256.Sum256(append([]byte("lanternpost 1 id "), p[:]...))
-	return ID(sum[:len(ID{})])
+	return [16]byte(sum[:])
 }
 
-// An ID names a conversation. As text it is 32 hexadecimal digits.
-type ID [16]byte
-
-func (id ID) String() string { return hex.EncodeToString(id[:]) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
-
-// A Hash is the SHA-256 of a document. As text it is what sha256sum prints.
-type Hash [sha256.Size]byte
-
-func (h Hash) String() string { return hex.EncodeToString(h[:]) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Hash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
-
-func unhex(dst, text []byte) error {
+// Unhex fills dst from exactly as many hexadecimal digits as it takes.
+func Unhex(dst, text []byte) error {
 	b, err := hex.AppendDecode(nil, text)
 	if err != nil || len(b) != len(dst) {
 		return fmt.Errorf("want %d hexadecimal digits", 2*len(dst))

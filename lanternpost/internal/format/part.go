@@ -30,7 +30,7 @@ type DocumentKey [32]byte
 func (k DocumentKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (k *DocumentKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+func (k *DocumentKey) UnmarshalText(text []byte) error { return Unhex(k[:], text) }
 
 // NewDocumentKey draws a fresh key.
 func NewDocumentKey() (k DocumentKey) {

@@ -46,7 +46,7 @@ func StartCells(t testing.TB, cells, nodes int, cfg newsroom.Config) *Rig {
 func start(t testing.TB, options testnet.Options, cfg newsroom.Config) *Rig {
 	t.Helper()
 	service := testservice.New(t, options, cfg.Intake)
-	r := &Rig{Address: service.Address, Network: service.Net.Network, Rooms: make([]*newsroom.Newsroom, len(service.Configs)), t: t}
+	r := &Rig{Address: service.Address, Network: service.Network, Rooms: make([]*newsroom.Newsroom, len(service.Configs)), t: t}
 	cfg.Log = slog.New(slog.DiscardHandler)
 	for _, node := range service.Configs {
 		cfg.Intake = node

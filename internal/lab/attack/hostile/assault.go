@@ -54,6 +54,7 @@ type assault struct {
 type raid struct {
 	*assault
 	*mob
+	file   *wick.Network // for the sessions that the library opens
 	uplink *rate.Limiter // in bytes
 	sent   atomic.Int64
 }
@@ -63,6 +64,7 @@ func (a *assault) mount(t testnet.T) {
 	network := must.Get(directory.LoadNetwork(a.Network))(t)
 	r := &raid{assault: a, uplink: rate.NewLimiter(rate.Limit(a.Bits/8), 16*wireSize)}
 	r.mob = newMob(t, network, a.Address, float64(rate.Inf)) // its cores are the limit
+	r.file = must.Get(wick.LoadNetwork(a.Network))(t)
 	r.dial = dialFromAnywhere
 	for range max(int(a.Bits/8/wireSize/linkRate)+1, leastLinks) {
 		r.send(time.Millisecond, r.forge)

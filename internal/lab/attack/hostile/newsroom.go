@@ -20,6 +20,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/garbage"
 	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
@@ -56,6 +57,7 @@ func (s *deskSettings) serve() error {
 	if err != nil {
 		return err
 	}
+	go garbage.Bound(context.Background(), room.Node().LogMemory)
 	return desk.New(room, desk.Config{Key: s.Key}).Serve(context.Background(), listener)
 }
 

@@ -104,14 +104,15 @@ type siege struct {
 func (cfg Siege) Mount(t testnet.T) Withstood {
 	s := &siege{Siege: cfg, t: t}
 	cfg.Intake.Handle, cfg.Intake.Answer = s.serve, tell
-	cfg.Intake.Hooks.In = wrap(func(p *node.Packet, next node.Sink) {
+	slow := wrap(func(p *node.Packet, next node.Sink) {
 		if s.serial.Load() {
 			time.Sleep(saveTakes)
 		}
 		next(p)
 	})
-	cfg.Intake.Hooks.Out = cfg.Intake.Hooks.In
-	s.service = startService(t, cfg.Network, cfg.Intake)
+	s.service = newService(t, cfg.Network, cfg.Intake)
+	s.service.Hooks = node.Hooks{In: slow, Out: slow}
+	s.service.Start()
 	s.mob = newMob(t, s.service.Net.Network, s.service.Address, s.Hashes)
 	editors := newTroupe(t)
 	s.open()

@@ -1,4 +1,6 @@
-package intake
+// Package garbage bounds the memory of a program that runs an intake node, by steering Go's collector.
+// That is a setting of the whole process, so only programs use this package, and never the library.
+package garbage
 
 import (
 	"context"
@@ -23,8 +25,8 @@ func gcPercent(live, log int64) int {
 	return int(min(max(100*garbage/max(live, 1), leastGCPercent), 100))
 }
 
-// boundGarbage steers the process's collector until ctx ends, unless the operator does.
-func (n *Node) boundGarbage(ctx context.Context) {
+// Bound steers the collector until ctx ends, unless the operator does. logMemory is the node's LogMemory.
+func Bound(ctx context.Context, logMemory func() int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -36,7 +38,7 @@ func (n *Node) boundGarbage(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		runtimemetrics.Read(live)
-		want := gcPercent(int64(live[0].Value.Uint64()), n.store.LogMemory())
+		want := gcPercent(int64(live[0].Value.Uint64()), logMemory())
 		if ctx.Err() != nil {
 			want = 100
 		}

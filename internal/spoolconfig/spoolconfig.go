@@ -1,0 +1,21 @@
+// Package spoolconfig lets Wick's own commands reach an intake node's store without running the node.
+package spoolconfig
+
+import (
+	"example.org/wick/intake"
+	"example.org/wick/internal/keyfile"
+	"example.org/wick/internal/store"
+)
+
+// Of returns the settings with which a node opens its store. It reads the key.
+func Of(cfg intake.Config) (store.Config, error) {
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return store.Config{}, err
+	}
+	purpose := keyfile.StorePurpose(uint8(cfg.Cell))
+	return store.Config{
+		Dir: cfg.Dir, Key: keys.Derive(purpose), RevokedKeys: keys.Revoked(purpose),
+		Address: cfg.Cluster, Peers: cfg.Peers, Cap: cfg.SpoolMiB << 20,
+	}, nil
+}

@@ -1,0 +1,102 @@
+package wick
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+)
+
+// A Network is a mix network's public description, and the root of a source's trust. It is usually
+// read from the file that the network's operators publish. A program may instead carry it as a
+// literal, with the values of the network's first file: a source learns of later changes by itself.
+//
+// The authorities' signatures cover Hold, KeyLifetime and Rates, so a source with other values
+// than theirs believes nothing that they say.
+type Network struct {
+	// Hold is the mean time for which each relay keeps a packet.
+	Hold time.Duration
+	// KeyLifetime is how often relays change their keys.
+	KeyLifetime time.Duration
+	// Rates are the packets a second at which sources may send. Nil means the default ones.
+	Rates []float64
+	// Authorities sign the list of the network's nodes. Their order matters.
+	Authorities []Peer
+	// Gateways are those among which a new source chooses.
+	Gateways []Peer
+
+	replacements []directory.Replacement // that led from the first authorities to these
+}
+
+// A Peer is an authority or a gateway.
+type Peer struct {
+	// Address is a host and a port.
+	Address  string
+	Identity Identity
+	// Web is a gateway's WebSocket address, if it has one: see [Config.Web].
+	Web string
+}
+
+// An Identity is a node's public key. As text it is what `wick keygen` prints.
+type Identity [32]byte
+
+func (id Identity) String() string { return link.Key(id).String() }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (id Identity) MarshalText() ([]byte, error) { return link.Key(id).MarshalText() }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (id *Identity) UnmarshalText(text []byte) error { return (*link.Key)(id).UnmarshalText(text) }
+
+// LoadNetwork reads a network file.
+func LoadNetwork(path string) (*Network, error) {
+	file, err := directory.LoadNetwork(path)
+	if err != nil {
+		return nil, err
+	}
+	return networkOf(file), nil
+}
+
+// ParseNetwork reads the text of a network file, such as one that is embedded in the program.
+func ParseNetwork(text []byte) (*Network, error) {
+	file, err := directory.ParseNetwork(text)
+	if err != nil {
+		return nil, err
+	}
+	return networkOf(file), nil
+}
+
+func networkOf(file *directory.Network) *Network {
+	n := &Network{Hold: file.Hold, KeyLifetime: file.KeyLifetime, Rates: file.Rates, replacements: file.Replacements}
+	for _, p := range file.Authorities {
+		n.Authorities = append(n.Authorities, Peer{Address: p.Address, Identity: Identity(p.Identity)})
+	}
+	for _, p := range file.Gateways {
+		n.Gateways = append(n.Gateways, Peer{Address: p.Address, Identity: Identity(p.Identity), Web: file.Web[p.Identity]})
+	}
+	return n
+}
+
+// checked returns a copy of n in the directory's form. It holds a literal to the same rules as a file.
+func (n *Network) checked() (*directory.Network, error) {
+	if n == nil {
+		return nil, errors.New("set Config.Network: LoadNetwork reads it from the network's file")
+	}
+	file := &directory.Network{Hold: n.Hold, KeyLifetime: n.KeyLifetime, Rates: n.Rates, Replacements: n.replacements}
+	file.Web = make(map[link.Key]string)
+	for _, p := range n.Authorities {
+		file.Authorities = append(file.Authorities, directory.Peer{Address: p.Address, Identity: link.Key(p.Identity)})
+	}
+	for _, p := range n.Gateways {
+		file.Gateways = append(file.Gateways, directory.Peer{Address: p.Address, Identity: link.Key(p.Identity)})
+		if p.Web != "" {
+			file.Web[link.Key(p.Identity)] = p.Web
+		}
+	}
+	if err := file.Check(); err != nil {
+		return nil, fmt.Errorf("in Config.Network: %w", err)
+	}
+	return file, nil
+}
