@@ -49,6 +49,8 @@ func TestATheft(t *testing.T) {
 	mara.await("/api/conversations/"+conversation, `"delivery":"(saved)"`)
 	source.stop()
 
+	// To check a sign-in, a node must catch up. So its disk has all of the above.
+	editor{desk: ours[2], token: mara.token}.await("/api/conversations/"+conversation, `(thank you)`)
 	ours[2].stop()
 	must.Succeed(t, os.WriteFile(w.path("stolen.key"), must.Get(os.ReadFile(w.path("service.key")))(t), 0o600))
 	w.run("wick", "cluster", "salvage", ours[2].intakeFile, "stolen.backup", "--accept-loss")
