@@ -84,7 +84,7 @@ func TestATheft(t *testing.T) {
 	// Nothing that the thief has opens the cluster or the desk.
 	intruder := w.desk(4, "stolen.key", 0, 1, 3)
 	w.mustFail("wick", "cluster", "backup", intruder.intakeFile, "later.backup")
-	w.mustFail("wick", "cluster", "add", intruder.intakeFile, intruder.cluster)
+	joining := w.launch("wick", "cluster", "add", intruder.intakeFile, intruder.cluster) // it is slow to give up
 	w.run("wick", "cluster", "backup", early.intakeFile, "later.backup")
 	w.mustFail("wick", "cluster", "restore", intruder.intakeFile, "later.backup")
 	mara.desk = early
@@ -114,6 +114,7 @@ func TestATheft(t *testing.T) {
 	elsewhere.expect("we are still here")
 	elsewhere.say("the third tip")
 	mara.await("/api/conversations/"+conversation, `(the third tip)`)
+	joining.expect("wick: ")
 }
 
 // A newsroom is the programs, a folder for all their files, and a network with room for five intake nodes.
