@@ -224,8 +224,9 @@ func (s *service) swapHops(b build) {
 // expectRefusal fails the test unless a command failed, said to upgrade, and called nothing damaged.
 func expectRefusal(t *testing.T, what, said string, err error) {
 	t.Helper()
-	plain := strings.Contains(said, "newer") && !strings.Contains(said, "damaged") && !strings.Contains(said, "erase")
-	if err == nil || !plain {
+	toUpgrade := strings.Contains(said, "newer release") || strings.Contains(said, "Get the latest")
+	alarming := regexp.MustCompile(`(?i)damaged|erase`).MatchString(strings.ReplaceAll(said, "do not erase", ""))
+	if err == nil || !toUpgrade || alarming {
 		t.Errorf("%s should have been refused plainly: %v, %s", what, err, said)
 	}
 	t.Logf("%s: %s", what, said)

@@ -104,39 +104,38 @@ func (a *Admin) Remove(ctx context.Context, address string) error {
 }
 
 func (a *Admin) change(ctx context.Context, method peer.Method[string, peer.None], address string) error {
-	via, err := a.awaitWorking(ctx, address)
+	nodes, err := a.awaitWorking(ctx, address)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	_, err = method.Ask(ctx, a.peers.Apart(via), address)
+	_, err = method.Ask(ctx, a.peers.Apart(nodes[0]), address)
 	return err
 }
 
 // FinishUpgrade raises the spool's level, which cannot be undone. It fails unless every member's release knows that level.
 func (a *Admin) FinishUpgrade(ctx context.Context, level int) error {
-	via, err := a.awaitWorking(ctx, "")
+	nodes, err := a.awaitWorking(ctx, "")
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	_, err = finishMethod.Ask(ctx, a.peers.Apart(via), level)
+	_, err = finishMethod.Ask(ctx, a.peers.Apart(nodes[0]), level)
 	return err
 }
 
-// awaitWorking returns any working node but one, and sits out an election if need be.
-func (a *Admin) awaitWorking(ctx context.Context, except string) (string, error) {
+// awaitWorking returns every working node but one. If there is none it sits out an election, or a stall.
+func (a *Admin) awaitWorking(ctx context.Context, except string) ([]string, error) {
 	deadline := time.Now().Add(electionPatience)
 	for {
-		for _, address := range a.working(ctx) {
-			if address != except {
-				return address, nil
-			}
+		addresses := slices.DeleteFunc(a.working(ctx), func(address string) bool { return address == except })
+		if len(addresses) > 0 {
+			return addresses, nil
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
-			return "", ErrNobodyServes
+			return nil, ErrNobodyServes
 		}
 		time.Sleep(electionPatience / 30)
 	}
@@ -158,9 +157,9 @@ func (a *Admin) working(ctx context.Context) (addresses []string) {
 // key. It succeeds only if every value opens, and what it wrote reads back whole.
 // If one node's copy is damaged, it takes another's.
 func (a *Admin) Backup(ctx context.Context, w io.Writer) error {
-	nodes := a.working(ctx)
-	if len(nodes) == 0 {
-		return ErrNobodyServes
+	nodes, err := a.awaitWorking(ctx, "")
+	if err != nil {
+		return err
 	}
 	var refusals error
 	for _, via := range nodes {

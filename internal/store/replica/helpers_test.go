@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"strings"
 	"sync"
 	"testing"
 
@@ -48,14 +47,6 @@ func lone(t testing.TB) Config {
 	cfg := Config{Dir: t.TempDir(), Key: testKey}
 	must.Succeed(t, Create(cfg))
 	return cfg
-}
-
-func keys(entries []Entry) string {
-	var names []string
-	for _, e := range entries {
-		names = append(names, e.Key)
-	}
-	return strings.Join(names, " ")
 }
 
 // A testNode runs in the test's own process.
