@@ -3,9 +3,11 @@ package wick_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"example.org/wick"
@@ -104,5 +106,44 @@ func TestAllAuthoritiesAreReplacedAtOnce(t *testing.T) {
 	added.Start()
 	net.Await(t, func(v *directory.View) bool {
 		return len(v.Nodes(0)) == 2 && len(v.Nodes(1)) == 1 && len(v.Nodes(2)) == 1 && len(v.Nodes(directory.GatewayTier)) == 2
+	})
+}
+
+// A thief has the retired key of a lone authority, and so a whole majority of the first network file.
+func TestARestartDoesNotForgetAReplacement(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Authorities: 1, Relays: 1}, intake.Config{})
+	nodes := slices.Concat(s.Net.Tiers[:directory.IntakeTier]...)
+	retired := s.Net.Authorities[0]
+	firstFile := must.Get(os.ReadFile(s.Net.NetworkFile))(t)
+	cfg := s.Source()
+	session := must.Get(s.Dial(cfg))(t)
+
+	s.Net.ReplaceAuthority(t, 0)
+	gateway := s.Net.Tiers[directory.GatewayTier][0]
+	must.Succeed(t, gateway.Stop())
+	gateway.Start()
+	testnet.Eventually(t, "the source to save the replacement", func() bool {
+		saved, _ := folder.Read(cfg.Dir, cfg.Key)
+		return saved["replacements"] != nil
+	})
+	must.Succeed(t, session.Close())
+
+	s.Stop(0)
+	must.Succeed(t, s.Net.Close())
+	must.Succeed(t, os.WriteFile(s.Net.NetworkFile, firstFile, 0o644))
+	s.Net.Authorities[0] = retired
+	for _, nd := range append(nodes, retired) {
+		nd.Start()
+	}
+	s.Start() // a source that has heard nothing believes the thief
+
+	session = must.Get(s.Dial(cfg))(t)
+	testnet.Eventually(t, "the source to find no network that it believes", func() bool {
+		status := session.Status()
+		if status.Gateways > 0 {
+			t.Fatal("the source uses the retired authority's network")
+		}
+		return errors.Is(status.Trouble, wick.ErrNetworkDown)
 	})
 }

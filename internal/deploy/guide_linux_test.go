@@ -75,7 +75,9 @@ func TestTheGuide(t *testing.T) {
 	checkout := t.TempDir()
 	dist := filepath.Join(checkout, "dist", "linux-"+runtime.GOARCH)
 	shell(t, "../..", fmt.Sprintf(`
-		go build -o %[2]s/ ./cmd/wick ./cmd/wick-node ./cmd/lanternpost-desk
+		go build -o %[2]s/ ./cmd/wick ./cmd/wick-node ./cmd/lanternpost-desk ./cmd/lanternpost-page
+		GOOS=js GOARCH=wasm GOFLAGS=-trimpath go build -o %[2]s/lanternpost.wasm ./cmd/lanternpost-wasm
+		cp "$(go env GOROOT)/lib/wasm/wasm_exec.js" %[2]s/
 		[ -e %[1]s/dist/linux-amd64 ] || ln -s %[2]s %[1]s/dist/linux-amd64
 		mkdir %[1]s/docs
 		cp -r docs/deploy %[1]s/docs/`, checkout, dist))
@@ -152,7 +154,7 @@ func followGuide(t *testing.T, checkout string) {
 	shell(t, folder, ": >/run/machines/started")
 	t.Log(shell(t, folder, "set -x\n"+rest))
 	started := strings.ReplaceAll(shell(t, folder, "xargs </run/machines/started"), "."+testnet.WebDomain, "")
-	if want := "auth4 relay2c auth1 desk1 desk2 desk3\n"; started != want {
+	if want := "auth4 relay2c auth1 desk1 desk2 desk3 desk1 desk2 desk3\n"; started != want {
 		t.Errorf("the later commands started %s, and should have started only %s", started, want)
 	}
 	// Nobody has sent the guest's relay the second replacement.
@@ -160,8 +162,25 @@ func followGuide(t *testing.T, checkout string) {
 		file := shell(t, folder, "ssh root@relay2c."+testnet.WebDomain+" cat /etc/wick/public/network.toml")
 		return strings.Count(file, "[[replacement]]") == 2
 	})
+	reinstallDesk(t, folder)
 	sendDocument(t, first)
 	checkBadSettingsChangeNothing(t, folder)
+}
+
+// reinstallDesk wipes a desk. Installed again, it must be filled by its peers, and found no cluster of its own.
+func reinstallDesk(t *testing.T, folder string) {
+	desk := "desk3." + testnet.WebDomain
+	shell(t, folder, `
+		ssh root@`+desk+` 'systemctl stop lanternpost-desk && rm -r /var/lib/wick /etc/wick'
+		test ! -e founders/`+desk+`
+		sh install.sh `+desk)
+	awaitCluster(t, desk)
+}
+
+func awaitCluster(t *testing.T, desk string) {
+	testnet.Eventually(t, "the desks to serve", func() bool {
+		return exec.Command("ssh", "root@"+desk, "wick cluster status /etc/wick/intake.toml").Run() == nil
+	})
 }
 
 // sendDocument is a source that has only the first network file, most of whose authorities are gone.
@@ -207,7 +226,7 @@ func scrape(t *testing.T, folder string) map[string]string {
 	pages := make(map[string]string)
 	for host := range strings.FieldsSeq(shell(t, folder, "cat machines/order")) {
 		if strings.HasPrefix(host, "desk") {
-			shell(t, folder, "until ssh root@"+host+" wick cluster status /etc/wick/intake.toml; do sleep 0.2; done")
+			awaitCluster(t, host)
 		}
 		pages[host] = shell(t, folder, "ssh root@"+host+" curl -sSf http://127.0.0.1:9470/metrics")
 	}

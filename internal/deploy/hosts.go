@@ -120,7 +120,7 @@ func openFolder(hostsPath string) (*folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &folder{dir: filepath.Dir(hostsPath), hostsPath: hostsPath}
+	f := &folder{dir: filepath.Dir(hostsPath), hostsPath: hostsPath, hosts: hostsFile{Web: true}}
 	if err := settings.DecodeVersioned(text, hostsFormat, &f.hosts); err != nil {
 		return nil, fmt.Errorf("%s: %w", hostsPath, err)
 	}

@@ -40,6 +40,8 @@ func (s *survey) judgeNode(now time.Time, n directory.Node) (state, reason strin
 	e := v.Entry(n.ID)
 	lacking := s.authoritiesLacking(n)
 	switch {
+	case s.roster != nil && !slices.Contains(s.roster, n) && e.Status != directory.Working:
+		return "removed", "it is not in the roster.toml here, but an authority listed it when the gateways last heard"
 	case e.Node != n:
 		return "unlisted", "it is not on the roster of " + lacking + ": give every authority the same roster.toml"
 	case e.Status == directory.Working:

@@ -80,10 +80,12 @@ func (s *survey) report(out io.Writer) error {
 	rows := s.rows(time.Now())
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tROLE\tSTATE\tWHY")
-	unwell := 0
+	var working, unwell int
 	for _, r := range rows {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", r.address, r.role, r.state, r.reason)
-		if r.state != "working" {
+		if r.state == "working" {
+			working++
+		} else if r.state != "removed" {
 			unwell++
 		}
 	}
@@ -94,7 +96,7 @@ func (s *survey) report(out io.Writer) error {
 	if unwell > 0 {
 		return fmt.Errorf("%d of %d nodes need attention", unwell, len(rows))
 	}
-	fmt.Fprintf(out, "All %d nodes work.\n", len(rows))
+	fmt.Fprintf(out, "All %d nodes work.\n", working)
 	return nil
 }
 
