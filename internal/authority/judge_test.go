@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
 	"example.org/wick/internal/node"
 	"example.org/wick/sphinx"
 )
@@ -328,6 +329,33 @@ func TestRestartsDoNotDisturbTheView(t *testing.T) {
 		}
 		if w.changes != before {
 			t.Errorf("the view changed %d times", w.changes-before)
+		}
+		w.onlyDeparted(silent, dead)
+	})
+}
+
+func TestANewRosterDisturbsNoBystander(t *testing.T) {
+	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
+		silent, dead := w.tiers[0][0], w.tiers[1][0]
+		silent.silent = true
+		w.kill(dead)
+		w.untilOut(silenceLimit, silent, dead)
+
+		// The dead node's place goes to a newcomer, on one authority's roster after another's.
+		newcomer := &simNode{identity: link.NewIdentity(), loss: 0.1}
+		newcomer.Node = directory.Node{ID: dead.ID, Tier: dead.Tier, Identity: newcomer.identity.Key()}
+		w.roster.Nodes[dead.ID] = newcomer.Node
+		for _, a := range w.authorities {
+			a.reload(w.now, &w.roster)
+			w.run(2 * time.Second)
+		}
+		w.nodes[dead.ID] = newcomer
+		w.start(newcomer)
+		w.beat(newcomer)
+		w.run(10 * time.Second)
+
+		if w.working([]*simNode{newcomer}) != 1 || w.working([]*simNode{silent}) != 0 {
+			t.Errorf("the newcomer is %v, and the silent node %v", w.view.Entry(newcomer.ID).Status, w.view.Entry(silent.ID).Status)
 		}
 		w.onlyDeparted(silent, dead)
 	})

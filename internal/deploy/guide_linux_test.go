@@ -149,7 +149,7 @@ func followGuide(t *testing.T, checkout string) {
 	const folder = home + "/tipline"
 	t.Log(shell(t, checkout, "set -x\n"+steps))
 	first := must.Get(wick.LoadNetwork(folder + "/network.toml"))(t)
-	checkMonitoring(t, scrape(t, folder))
+	checkMonitoring(t, func() map[string]string { return scrape(t, folder) })
 
 	shell(t, folder, ": >/run/machines/started")
 	t.Log(shell(t, folder, "set -x\n"+rest))

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
 )
 
 const shipped = "../../docs/deploy"
@@ -75,10 +76,10 @@ func TestUnits(t *testing.T) {
 }
 
 // checkMonitoring holds the alerts and the dashboard to the metrics of a healthy network, by host.
-func checkMonitoring(t *testing.T, pages map[string]string) {
+func checkMonitoring(t *testing.T, scrape func() map[string]string) {
 	needPromtool(t)
 	var all string
-	for _, page := range pages {
+	for _, page := range scrape() {
 		all += page
 	}
 	// This one appears only after the day's first reminder.
@@ -89,13 +90,15 @@ func checkMonitoring(t *testing.T, pages map[string]string) {
 		}
 	}
 	// The alerts must be quiet for a newsroom and for the operator of each kind of node.
-	for _, own := range []string{"desk", "relay", "gate", "auth1"} {
-		checkQuiet(t, pages, own)
-	}
+	// A network that has just started may still be sharing out its shards, so it is asked until it has settled.
+	testnet.Eventually(t, "the alerts to be quiet", func() bool {
+		pages := scrape()
+		return quiet(t, pages, "desk") && quiet(t, pages, "relay") && quiet(t, pages, "gate") && quiet(t, pages, "auth1")
+	})
 }
 
-// checkQuiet runs the alerts over the metrics of the hosts whose names begin with own, held for two hours.
-func checkQuiet(t *testing.T, pages map[string]string, own string) {
+// quiet runs the alerts over the metrics of the hosts whose names begin with own, held for two hours.
+func quiet(t *testing.T, pages map[string]string, own string) bool {
 	sample := regexp.MustCompile(`(?m)^((?:wick|lanternpost)_\w+)(?:\{(.*)\})? (\S+)$`)
 	test := fmt.Sprintf("rule_files: [%s]\nevaluation_interval: 5m\ntests:\n- interval: 5m\n  promql_expr_test: [{eval_time: 2h, expr: ALERTS}]\n  input_series:\n",
 		must.Get(filepath.Abs(filepath.Join(shipped, "alerts.yml")))(t))
@@ -109,5 +112,9 @@ func checkQuiet(t *testing.T, pages map[string]string, own string) {
 	}
 	dir := t.TempDir()
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "quiet.yml"), []byte(test), 0o644))
-	shell(t, dir, "promtool test rules quiet.yml")
+	out, err := exec.Command("promtool", "test", "rules", filepath.Join(dir, "quiet.yml")).CombinedOutput()
+	if err != nil {
+		t.Logf("%s", out)
+	}
+	return err == nil
 }
