@@ -12,7 +12,7 @@ are for gateways' certificates, and grow with the gateways. None grows with the 
 
 - **Keys are made on the administrator's computer,** not on each machine. Making them in place keeps them off one more disk, but needs a round of collecting before any file can be
   written, which was most of the 156. Whoever has ssh as root has them anyway. The line that matters is between organisations, and there only a public stanza crosses.
-- **Two shell scripts, not Ansible and not ssh from Go.** They are 150 lines that an administrator can read, and use the ssh configuration that is already there.
+- **Two shell scripts, not Ansible and not ssh from Go.** They are 166 lines that an administrator can read, and use the ssh configuration that is already there.
 - **`init` never changes an authority.** It could tell from the list that one has changed, but so does a slip in a name, and a replacement is for ever. It refuses, and names `replace`.
 - **Creating the spool takes no flag.** A desk that has lost its disk must not lay out an empty one. A flag such as `--first` would come back from the shell's history on just that day.
   The first desks each get a file that the first install uses up.

@@ -152,7 +152,9 @@ func followGuide(t *testing.T, checkout string) {
 	checkMonitoring(t, func() map[string]string { return scrape(t, folder) })
 
 	shell(t, folder, ": >/run/machines/started")
-	t.Log(shell(t, folder, "set -x\n"+rest))
+	// The stolen desk gives way to a clean machine, which must be filled by its peers and found no cluster of its own.
+	wipe := "ssh root@desk2." + testnet.WebDomain + " 'systemctl stop lanternpost-desk && rm -r /var/lib/wick /etc/wick'\n"
+	t.Log(shell(t, folder, "set -x\n"+strings.Replace(rest, "stolen=", wipe+"stolen=", 1)))
 	started := strings.ReplaceAll(shell(t, folder, "xargs </run/machines/started"), "."+testnet.WebDomain, "")
 	if want := "auth4 relay2c auth1 desk1 desk2 desk3 desk1 desk2 desk3\n"; started != want {
 		t.Errorf("the later commands started %s, and should have started only %s", started, want)
@@ -162,19 +164,9 @@ func followGuide(t *testing.T, checkout string) {
 		file := shell(t, folder, "ssh root@relay2c."+testnet.WebDomain+" cat /etc/wick/public/network.toml")
 		return strings.Count(file, "[[replacement]]") == 2
 	})
-	reinstallDesk(t, folder)
+	awaitCluster(t, "desk2."+testnet.WebDomain)
 	sendDocument(t, first)
 	checkBadSettingsChangeNothing(t, folder)
-}
-
-// reinstallDesk wipes a desk. Installed again, it must be filled by its peers, and found no cluster of its own.
-func reinstallDesk(t *testing.T, folder string) {
-	desk := "desk3." + testnet.WebDomain
-	shell(t, folder, `
-		ssh root@`+desk+` 'systemctl stop lanternpost-desk && rm -r /var/lib/wick /etc/wick'
-		test ! -e founders/`+desk+`
-		sh install.sh `+desk)
-	awaitCluster(t, desk)
 }
 
 func awaitCluster(t *testing.T, desk string) {
