@@ -67,6 +67,7 @@ func launch(t testing.TB, cfg Config) (wait func() *testNode) {
 		n.Replica = s
 		opened <- err
 		if err != nil {
+			t.Log(cfg.Address, "did not open:", err) // the test may be waiting for another node
 			return
 		}
 		select {

@@ -4,9 +4,8 @@ package storetest
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
-	"sync"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,16 +34,16 @@ func Patient(t testing.TB) context.Context {
 	return ctx
 }
 
-var portsGiven sync.Map
+var portsGiven atomic.Int32
 
-// FreeAddress picks a port below those that the kernel hands out, so that it
-// stays free while its node is down.
+// FreeAddress returns an address that stays free while its node is down. Its host is a loopback address
+// of this process's own, since the tests of several packages run side by side.
 func FreeAddress() string {
+	pid := os.Getpid()
+	host := net.IPv4(127, byte(1+pid>>16), byte(pid>>8), byte(pid))
 	for {
-		address := fmt.Sprint("127.0.0.1:", 2000+rand.N(8000))
-		if _, given := portsGiven.LoadOrStore(address, true); given {
-			continue
-		}
+		address := fmt.Sprint(host, ":", 2000+portsGiven.Add(1))
+		// Something may listen on that port of every address.
 		if l, err := net.Listen("tcp", address); err == nil {
 			l.Close()
 			return address
