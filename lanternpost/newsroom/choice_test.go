@@ -30,7 +30,7 @@ func TestCancellingOneDocumentLeavesTheOthers(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
 	r := rig.Start(t, 1, 0.1, newsroom.Config{Archive: newsroom.Folder(folder)})
-	room, s, ctx := r.Rooms[0], r.Begin(), t.Context()
+	s, ctx := r.Begin(), t.Context()
 	upload(t, s, 40<<20)
 	testnet.Eventually(t, "a part is in the archive", func() bool { return len(files(folder)) > 0 })
 	for range format.MaxUploads {
@@ -42,7 +42,7 @@ func TestCancellingOneDocumentLeavesTheOthers(t *testing.T) {
 	}
 	s.Resume()
 	r.Restart(0)
-	room = r.Rooms[0]
+	room := r.Rooms[0]
 	must.Succeed(t, s.Cancel(ctx, 0))
 	must.Succeed(t, s.WaitSent(ctx))
 
