@@ -20,8 +20,8 @@ gzipped WebAssembly. Only X25519 recipients are taken, since that age has no oth
 one, to know when a lost document has been sent again. A name could go inside an archive, but then `age` alone would not give editors the file. So it
 stays readable, like chat, and the page proposes a blank one. The size stays exact: age has no padding.
 
-**A trap.** age reads with `io.ReadFull`, and takes `io.ErrUnexpectedEOF` for a short last chunk. An upload from a browser that is cut off gives
-that very error, and would have been sealed and given a receipt as a whole document. It is now turned into another error first.
+**A wrong guess.** It seemed that age would take a reader's `io.ErrUnexpectedEOF` for a short last chunk, and seal a file that was cut off as a whole one.
+Only its decryption reads that way. The guard against it was removed, and its test stays.
 
 **Cancelling** is a reset of the stream. A frame on the chat could also have recalled a document that had arrived, but then so could whoever took
 the codename. A cancelled upload keeps its turn until the reset is acknowledged, or the next offer could overtake it and be a fifth.

@@ -29,8 +29,6 @@ var (
 	ErrReturning = errors.New("the conversation is still being brought back: wait a moment, then try again")
 	// ErrTooLate means that there is nothing left to cancel.
 	ErrTooLate = errors.New("this document is no longer on its way, so it cannot be cancelled: ask the editors to delete it")
-
-	errCutOff = errors.New("the document was cut off: choose it again")
 )
 
 // A Kind says what an entry is.

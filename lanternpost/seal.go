@@ -48,7 +48,7 @@ func (c *Conversation) Upload(ctx context.Context, id, name string, r io.Reader)
 	})
 }
 
-// A boundedReader fails once a document turns out to be too large, or to have been cut off.
+// A boundedReader fails once a document turns out to be too large.
 type boundedReader struct {
 	r    io.Reader
 	left int64
@@ -59,9 +59,6 @@ func (b *boundedReader) Read(p []byte) (int, error) {
 	b.left -= int64(n)
 	if b.left < 0 {
 		return n, ErrTooLarge
-	}
-	if err == io.ErrUnexpectedEOF {
-		return n, errCutOff // whoever reads in chunks would take that error for a short last one
 	}
 	return n, err
 }
