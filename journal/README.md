@@ -34,7 +34,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [replay-tags](replay-tags.md): 5 to 11 bytes a tag, never saved, and a full table refuses.
 - [directory](directory.md): one signature over a chain of hashes vouches for a day of keys, and a source joins on 15 KB.
 - [replacing-authorities](replacing-authorities.md): seats stay and keys change, by a signed chain that opens every link; the leaver has no vote, so a retired key cannot fork it.
-- [setting-up](setting-up.md): one list of hosts takes the guide from 156 commands to 18, and a test runs the guide itself.
+- [setting-up](setting-up.md): one list of hosts takes the guide from 156 commands to 19, and a test runs the guide itself.
 - [clocks](clocks.md): nodes take the time from a majority of the authorities, so one wrong clock neither deletes nor stalls anything.
 - [no-majority](no-majority.md): most gateways vouch for a restarted node's fresh keys, and `no-quorum` resumes in 7 to 10 s where it took 91.
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.

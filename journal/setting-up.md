@@ -7,7 +7,7 @@ the authorities that Prometheus could scrape, and so paged for ever on the very 
 
 ## What was chosen
 
-`wick network init` turns a list of hosts into a folder for each machine, and `install.sh` takes those there over ssh (712f0ab). The guide has 18 commands. Two of them
+`wick network init` turns a list of hosts into a folder for each machine, and `install.sh` takes those there over ssh (712f0ab). The guide has 19 commands. Two of them
 are for gateways' certificates, and grow with the gateways. None grows with the rest.
 
 - **Keys are made on the administrator's computer,** not on each machine. Making them in place keeps them off one more disk, but needs a round of collecting before any file can be
