@@ -11,7 +11,10 @@
 //	fmt.Println(node.Address()) // what sources dial
 //	err = http.Serve(node, handler)
 //
-// A large one sets [Config.Handle], so that a quiet session costs no goroutine. It keeps its own
+// Give http.Serve a handler of your own, and never nil: etcd's packages put pages on the default one,
+// which show the process's command line and memory.
+//
+// A large service sets [Config.Handle], so that a quiet session costs no goroutine. It keeps its own
 // state in the sessions' records ([Node.Records], [Node.Watch]) and in shared entries ([Node.Swap]),
 // and reaches any session from any node with [Node.Call].
 //

@@ -74,6 +74,7 @@ type Net struct {
 	First       *directory.View // as Start left it, with every relay and gateway
 
 	options Options
+	loss    atomic.Pointer[float64]
 	plan    netplan.Plan
 	dir     string
 	host    string // a loopback address of the Net's own, so that its ports are always free
@@ -109,20 +110,37 @@ type T interface {
 // gateways are in a source's view, and in one another's.
 func Start(t T, options Options) *Net {
 	t.Helper()
+	n := StartWithoutGateways(t, options)
+	n.StartGateways(t)
+	return n
+}
+
+// StartWithoutGateways is the first half of Start. A gateway tells sources of the nodes that it finds
+// at once, and of later ones only after most of a second. So a test saves that by starting it last.
+func StartWithoutGateways(t T, options Options) *Net {
+	t.Helper()
 	n := must.Get(New(t.TempDir(), options))(t)
 	t.Cleanup(func() {
 		if err := n.Close(); err != nil {
 			t.Error(err)
 		}
 	})
-	for _, nd := range n.own() {
+	for _, nd := range slices.Concat(n.Authorities, slices.Concat(n.Tiers[:directory.GatewayTier]...)) {
+		nd.Start()
+	}
+	return n
+}
+
+// StartGateways is the second half of Start.
+func (n *Net) StartGateways(t T) {
+	t.Helper()
+	for _, nd := range n.Tiers[directory.GatewayTier] {
 		nd.Start()
 	}
 	for _, nd := range slices.Concat(n.Tiers[:directory.IntakeTier]...) {
 		nd.Await(t, n.complete)
 	}
 	n.First = n.Await(t, n.complete)
-	return n
 }
 
 func (n *Net) complete(v *directory.View) bool {
@@ -137,6 +155,7 @@ func (n *Net) complete(v *directory.View) bool {
 // New writes a network's files in dir, and starts nothing.
 func New(dir string, o Options) (*Net, error) {
 	n := &Net{NetworkFile: filepath.Join(dir, netplan.NetworkFile), options: o, dir: dir}
+	n.SetLoss(o.Loss)
 	n.plan.Network = directory.Network{Hold: cmp.Or(o.Hold, 5*time.Millisecond), KeyLifetime: cmp.Or(o.KeyLifetime, time.Hour)}
 	n.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 
@@ -259,6 +278,9 @@ func (n *Net) enrol(nd *Node, tier int) {
 	n.Tiers[tier] = append(n.Tiers[tier], nd)
 }
 
+// SetLoss changes Options.Loss while the network runs.
+func (n *Net) SetLoss(share float64) { n.loss.Store(&share) }
+
 // hooks adds the Net's own loss and counters to the test's hooks.
 func (n *Net) hooks(nd *Node) node.Hooks {
 	var theirs node.Hooks
@@ -270,7 +292,7 @@ func (n *Net) hooks(nd *Node) node.Hooks {
 	hooks.In = func(next node.Sink) node.Sink {
 		next = theirs.Inbound(next)
 		return func(p *node.Packet) {
-			if rand.Float64() >= n.options.Loss {
+			if rand.Float64() >= *n.loss.Load() {
 				next(p)
 			}
 		}

@@ -47,11 +47,18 @@ type Service struct {
 // options.Cells. Every node has the settings in common. It starts none of them.
 func New(t testnet.T, options testnet.Options, common intake.Config) *Service {
 	t.Helper()
+	s := newWithoutGateways(t, options, common)
+	s.Net.StartGateways(t)
+	return s
+}
+
+func newWithoutGateways(t testnet.T, options testnet.Options, common intake.Config) *Service {
+	t.Helper()
 	dir := t.TempDir()
 	common.Key = filepath.Join(dir, "service.key")
 	address := must.Get(intake.NewKey(common.Key))(t)
 	options.Service, options.Intakes = address, max(options.Intakes, 1)
-	s := &Service{Net: testnet.Start(t, options), Address: address, t: t}
+	s := &Service{Net: testnet.StartWithoutGateways(t, options), Address: address, t: t}
 	s.Network = must.Get(wick.LoadNetwork(s.Net.NetworkFile))(t)
 	s.common = common
 	s.create(s.Net.Tiers[directory.IntakeTier])
@@ -77,6 +84,7 @@ func (s *Service) create(nodes []*testnet.Node) {
 		cfg.Log = nd.Config.Log
 		cfg.Dir = filepath.Join(filepath.Dir(cfg.Key), fmt.Sprint("spool-", first+i))
 		cfg.Cluster = cluster(i)
+		cfg.Peers = nil
 		cfg.Cell = wick.Cell(nd.Cell)
 		for j, peer := range nodes {
 			if j != i && peer.Cell == nd.Cell {
@@ -103,20 +111,49 @@ func Start(t testnet.T, options testnet.Options, common intake.Config) *Service 
 	return s
 }
 
+// StartQuickly is Start for a network with no real authorities. Their probes would need the gateways.
+func StartQuickly(t testnet.T, options testnet.Options, common intake.Config) *Service {
+	t.Helper()
+	s := newWithoutGateways(t, options, common)
+	s.StartNodes(s.stopped())
+	s.Net.StartGateways(t)
+	s.awaitAll()
+	return s
+}
+
 // Start starts, side by side, all the nodes that are not running, and waits until sources know of them.
 func (s *Service) Start() {
 	s.t.Helper()
-	ctx := node.WithHooks(context.Background(), s.Hooks)
-	var wg sync.WaitGroup
-	errs := make([]error, len(s.Nodes))
+	s.StartNodes(s.stopped())
+	s.awaitAll()
+}
+
+func (s *Service) stopped() (which []int) {
 	for i, n := range s.Nodes {
 		if n == nil {
-			wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(ctx, s.Configs[i]) })
+			which = append(which, i)
 		}
+	}
+	return which
+}
+
+func (s *Service) awaitAll() {
+	s.t.Helper()
+	s.Net.Await(s.t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == len(s.Nodes) })
+}
+
+// StartNodes starts some nodes side by side, and waits until they serve.
+func (s *Service) StartNodes(which []int) {
+	s.t.Helper()
+	ctx, giveUp := context.WithCancel(node.WithHooks(context.Background(), s.Hooks))
+	defer time.AfterFunc(Patience, giveUp).Stop()
+	var wg sync.WaitGroup
+	errs := make([]error, len(s.Nodes))
+	for _, i := range which {
+		wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(ctx, s.Configs[i]) })
 	}
 	wg.Wait()
 	must.Succeed(s.t, errors.Join(errs...))
-	s.Net.Await(s.t, func(v *directory.View) bool { return len(v.Intakes(s.Address)) == len(s.Nodes) })
 }
 
 // Stop stops a node, which saves nothing on its way out.

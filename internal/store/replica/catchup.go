@@ -128,6 +128,22 @@ func (s *Replica) mayCatchUpFrom(r report) bool {
 
 func (s *Replica) coldStart() bool { return s.bar != bar{} }
 
+// electAlone has a cluster's only member stand at once, where raft would wait up to a second to hear from
+// a leader. It asks for no more than raft's own timer does, so it need not succeed.
+func (s *Replica) electAlone(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, electionTicks*tickEvery)
+	defer cancel()
+	// Raft does not stand until it has read its members from the log, so the first try may be too soon.
+	for len(s.members()) <= 1 && !s.voter.behind() && s.voter.Status().Lead == raft.None {
+		if len(s.members()) == 1 {
+			s.voter.Campaign(ctx)
+		}
+		if s.sleep(ctx, retryEvery) != nil {
+			return
+		}
+	}
+}
+
 // awaitReady returns once a write of etcd's own has come back through the log.
 func (s *Replica) awaitReady(ctx context.Context) error {
 	for {
@@ -150,6 +166,7 @@ func (s *Replica) catchUp(ctx context.Context) error {
 	if err := s.awaitLog(ctx); err != nil {
 		return err
 	}
+	s.electAlone(ctx)
 	if err := s.awaitReady(ctx); err != nil {
 		return err
 	}
