@@ -1,11 +1,11 @@
 # make build   every program, in bin/
 # make demo    a whole tip line on this machine, until Ctrl-C
 # make page    NETWORK=network.toml: the page for browsers, in out/page
-# make test    every check and test; on Debian it first installs what they need
+# make test    every check and test; on Debian it first says what they lack, and installs it (INSTALL=no stops there)
 # make check   the promises, tested from the outside under 60 seeds of faults; needs root
 # make plants  shows that the check catches a bug planted for each promise
 # make rush    8,000 sources upload 1 MB each at once; needs 32 cores and 64 GB
-# make dist    static builds, in dist/
+# make dist    the files of a release with their checksums, in dist/; same-dist shows that they can be reproduced
 
 GO          ?= go
 STATICCHECK := honnef.co/go/tools/cmd/staticcheck@v0.8.2
@@ -42,10 +42,14 @@ MAKEFLAGS += --no-print-directory
 SERVERS := linux/amd64 linux/arm64
 SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 
-.PHONY: rush check plants build wasm page same-wasm demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist clean
+# What --version says: the changelog's first heading, if that is a number. So any copy of the source agrees.
+RELEASE := $(shell sed -n '/^\#\# /{s/^\#\# \([0-9][^ ]*\).*/\1/p;q;}' CHANGELOG.md)
+NAMED   := $(if $(RELEASE),-X example.org/wick/internal/version.release=$(RELEASE))
+
+.PHONY: rush check plants build wasm page same-wasm demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist same-dist clean
 
 build: wasm
-	$(GO) build -o bin/ ./cmd/...
+	$(GO) build -ldflags='$(NAMED)' -o bin/ ./cmd/...
 
 # The program for browsers. Its bytes depend on the source and on Go's version, and on nothing else.
 wasm:
@@ -57,11 +61,13 @@ page: build
 	rm -rf out/page
 	bin/lanternpost-page $(NETWORK) out/page
 
-# Builds it again in another folder. With FRESH=1 the two builds share no cache either.
-same-wasm: wasm
-	copy=$$(mktemp -d) && trap 'rm -rf "$$copy"' EXIT && \
+# $(call again,TARGET,FILE) makes it again in another folder, and compares. With FRESH=1 the two builds share no cache either.
+again = copy=$$(mktemp -d) && trap 'rm -rf "$$copy"' EXIT && \
 	tar -c --exclude=./bin --exclude=./dist --exclude=./out --exclude=./.git --exclude=node_modules . | tar -x -C "$$copy" && \
-	$(if $(FRESH),GOCACHE="$$copy/.cache") $(MAKE) -C "$$copy" wasm && cmp bin/lanternpost.wasm "$$copy/bin/lanternpost.wasm"
+	$(if $(FRESH),GOCACHE="$$copy/.cache") $(MAKE) -C "$$copy" $(1) && cmp $(2) "$$copy/$(2)"
+
+same-wasm: wasm
+	+$(call again,wasm,bin/lanternpost.wasm)
 
 demo: build
 	$(GO) build -o bin/ ./internal/demo
@@ -76,6 +82,7 @@ rush: build
 # tables, which take an eighth of the compiler's time.
 test: GOFLAGS += -gcflags=all=-dwarf=false
 test: tools
+	@echo "Go fetches the modules in go.mod, and $(STATICCHECK), into its own cache."
 	$(MAKE) build $(BROWSERTEST)/node_modules
 	$(MAKE) -j$(JOBS) in-the-gaps test-heavy test-browser test-race
 
@@ -114,6 +121,7 @@ test-browser: $(BROWSERTEST)/node_modules
 	cd $(BROWSERTEST) && node --test
 
 $(BROWSERTEST)/node_modules: $(BROWSERTEST)/package-lock.json
+	@echo "About to install the packages in $(BROWSERTEST)/package-lock.json, into $@ alone."
 	cd $(BROWSERTEST) && npm ci --no-audit --no-fund
 	@touch $@
 
@@ -126,23 +134,45 @@ plants:
 tools:
 	@missing=$$(for tool in $(TOOLS); do PATH=$$PATH:/usr/sbin command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/; s/^promtool$$/prometheus/; s/^ip$$/iproute2/'); \
 	[ -n "$$missing" ] || exit 0; \
-	command -v apt-get >/dev/null || { echo "The tests need these; install them and try again:" $$missing; exit 1; }; \
+	[ "$(INSTALL)" != no ] && command -v apt-get >/dev/null || { echo "The tests need these; install them and try again:" $$missing; exit 1; }; \
 	root=$$([ "$$(id -u)" = 0 ] || echo sudo); \
-	echo "Installing" $$missing; \
+	echo "About to install on this machine, with" $$root "apt-get, these and what they depend on:" $$missing libc6-dev; \
+	case $$missing in *prometheus*) echo "Only promtool is needed of prometheus, but Debian also starts its server.";; esac; \
+	echo "To be told what is missing and install nothing, run: make test INSTALL=no"; \
 	$$root apt-get update -qq && \
 	$$root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $$missing libc6-dev
 
-# $(call cross,PLATFORMS,PACKAGES)
-cross = for p in $(1); do \
-	GOOS=$${p%/*} GOARCH=$${p\#*/} $(GO) build -ldflags=-s -o dist/$${p%/*}-$${p\#*/}/ $(2) || exit; done
+# $(call cross,PLATFORMS,PROGRAMS) builds each as dist/PROGRAM-SYSTEM-PROCESSOR.
+cross = for p in $(1); do for program in $(2); do \
+	GOOS=$${p%/*} GOARCH=$${p\#*/} $(GO) build -buildvcs=false -ldflags='-s -w -buildid= $(NAMED)' \
+		-o dist/$$program-$${p%/*}-$${p\#*/}$$(GOOS=$${p%/*} $(GO) env GOEXE) ./cmd/$$program || exit; done; done
 
+ON_SERVERS := wick wick-node lanternpost lanternpost-desk lanternpost-page
+
+# The bytes depend on the source alone: not on the folder, the checkout, or the builder's own settings.
+dist: export GOTOOLCHAIN  := go$(shell sed -n 's/^go //p' go.mod)
+dist: export GOFLAGS      := -trimpath
+dist: export GOWORK       := off
+dist: export GOAMD64      := v1
+dist: export GOARM64      := v8.0
+dist: export GOFIPS140    := off
+dist: export GOEXPERIMENT :=
+
+# The files in dist/ itself are for downloading, so no two have one name, and SHA256SUMS names no folder.
+# Each kind of server also gets a folder of the same files, under the names by which they are run.
 dist: wasm
 	rm -rf dist
-	$(call cross,$(SERVERS),./cmd/wick ./cmd/wick-node ./cmd/lanternpost ./cmd/lanternpost-desk)
-	$(call cross,$(SOURCES),./cmd/lanternpost)
-	$(call cross,$(SERVERS),./cmd/lanternpost-page)
-	for p in $(SERVERS); do cp bin/lanternpost.wasm bin/wasm_exec.js dist/$${p%/*}-$${p#*/}/; done
-	cd dist && sha256sum */* >SHA256SUMS
+	$(call cross,$(SERVERS),$(ON_SERVERS))
+	$(call cross,$(SOURCES),lanternpost)
+	cp bin/lanternpost.wasm bin/wasm_exec.js dist/
+	cd dist && export LC_ALL=C && sha256sum * >SHA256SUMS
+	cd dist && for p in $(subst /,-,$(SERVERS)); do \
+		mkdir $$p && ln lanternpost.wasm wasm_exec.js $$p/ || exit; \
+		for program in $(ON_SERVERS); do ln $$program-$$p $$p/$$program || exit; done; \
+		(cd $$p && export LC_ALL=C && sha256sum * >SHA256SUMS) || exit; done
+
+same-dist: dist
+	+$(call again,dist,dist/SHA256SUMS)
 
 clean:
 	rm -rf bin dist $(BROWSERTEST)/node_modules

@@ -14,14 +14,7 @@ import (
 	"example.org/wick/internal/testservice"
 )
 
-// startService is testservice.Start, with every node's metrics on.
-func startService(t testnet.T, options testnet.Options, common intake.Config) *testservice.Service {
-	s := newService(t, options, common)
-	s.Start()
-	return s
-}
-
-// newService is testservice.New, likewise.
+// newService is testservice.New, with every node's metrics on.
 func newService(t testnet.T, options testnet.Options, common intake.Config) *testservice.Service {
 	s := testservice.New(t, options, common)
 	for i := range s.Configs {
