@@ -30,6 +30,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## The network
 
+- [tcp-and-tls](tcp-and-tls.md): sources need TCP whatever the nodes use; argued and never compared, with what it has cost since.
 - [relay-loop](relay-loop.md): waking costs more than unwrapping, so a relay runs on a tick, at a third of the CPU.
 - [replay-tags](replay-tags.md): 5 to 11 bytes a tag, never saved, and a full table refuses.
 - [directory](directory.md): one signature over a chain of hashes vouches for a day of keys, and a source joins on 15 KB.
@@ -44,6 +45,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 ## The intake
 
+- [why-etcd](why-etcd.md): on prototypes its conditional writes were exact and NATS's were not; quicker engines save half a core, and reopen old disks.
 - [root-key](root-key.md): keys that last days earn nothing beside the key that signs them; a revocation is a count, and must not wait for the cluster.
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms committed in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
@@ -84,6 +86,11 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [retyped-link](retyped-link.md): guessing against the checksum mends look-alikes and points at one slip, but not at two.
 - [catalogues](catalogues.md): gettext, with the English as the key; the choice of language stays on the source's device.
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
+
+## For developers and packagers
+
+- [library](library.md): no internal type shows, the collector is the program's, and a test's network starts in half a second once three timers are understood.
+- [releases](releases.md): the same source gives the same bytes, under names that a checksum can find after a download.
 
 ## Attacking and checking
 
