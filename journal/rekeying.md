@@ -40,6 +40,10 @@ That is about two more commits and nine blocks for each of 599 changes. Half wer
 
 Quiet sources wait up to 30 s on purpose: 40,000 of them hear of a revocation in the same second.
 
+With real processes, `extra/takeovers` at a twentieth (2,000 sessions; nodes frozen, killed, cut off and all restarted) kept every promise in a build whose keys were due after 30 s.
+That was 6,012 changes in the run that counted them. The p99 of reply wait was 4.4 and 4.9 s, and 6.8 s in one run with hourly keys. The machine was badly overloaded, so that shows only
+that no harm was seen. And 300 sessions echoed through two revocations at 10% loss a hop, with a node stopped 1.5 s after each. All 7,916 echoes were right, and the slowest took 9.6 s.
+
 ## What the simulation found
 
 It requires that no honest packet is ever taken for a forgery, through loss, copies, paused relays and crashes in mid-commit.
