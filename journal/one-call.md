@@ -40,11 +40,16 @@ four more, but a third of the messages would then take a second path that nothin
 
 | | CPU, µs a message | p50, ms | p99, ms |
 | --- | --- | --- | --- |
-| before | 1,144; 1,192; 1,254; 1,168 | 60.2 to 60.3 | 66, 68, 69, 68 |
-| after | 1,015; 1,202; 1,164; 1,053 | 60.2 to 60.4 | 69, 67, 74, 103 |
+| before, nine runs | 1,170 on average; 1,051 to 1,254 | 60.2 to 61.5 | 66, 68, 68, 68, 69, 69, 73, 136, 308 |
+| after, nine runs | 1,099 on average; 1,015 to 1,202 | 60.2 to 60.5 | 67, 69, 69, 71, 72, 74, 76, 103, 107 |
 
-I had expected a clear gain in CPU. It is 7% on average, and within the spread of the runs. The wait is two of the store's groups
-either way. The machine's load was twice its cores, so these p99s say little.
+I had expected a clear gain in CPU. It is 6% on average, and within the spread of the runs. The wait is two of the store's groups
+either way. The machine's load was two to three times its cores, so these p99s say little.
+
+## What failed
+
+Splitting the package split its tests, which then ran side by side and drew ports from one range. Three times a test hung,
+waiting for a node that never answered. The logs did not say why, but 12 of 12 passed once each process had a loopback address of its own.
 
 ## Not done
 

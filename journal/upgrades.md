@@ -48,6 +48,10 @@ frame that the source does not know used to abort the session. It now stays on t
 With no second release yet, the second build is this one under an overlay, in which every value changes its form at the new level.
 A build tag would have left a rehearsal in the product.
 
+It checks 5,700 to 10,300 messages a run, and two controls make it fail. If the rehearsal writes its new form before the finish, the
+old nodes do not come to serve on the way back. If the gates are taken out, the old node starts, and sources are told that
+"the service no longer has this session", which is the fault that this began with.
+
 The previous release is found as the last commit that changed one file. A hash in that file would not survive a rebase, and a
 release cannot contain its own.
 
