@@ -45,5 +45,5 @@ The first version took 1.9 to 3.2 s to start (four runs). We suspected the disk,
 
 `go test -run xxx -bench . -benchtime 10x ./wicktest` repeats that. Each network takes its own address in 127.0.0.0/8, so it runs on Linux alone.
 
-The proof from outside is a test that makes a new module, runs the README's commands in it, and then the README's test and wicktest's own. A second `go.mod` in the
+The proof from outside is a test that makes a new module, runs the README's commands in it, and then the README's test and some of wicktest's own. A second `go.mod` in the
 repository would have gone stale with each new dependency, and would not have tested the README.

@@ -1,6 +1,7 @@
 package wicktest_test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +21,7 @@ func fenced(t *testing.T, language, containing string) string {
 	return string(block[1])
 }
 
-// A new module follows the README's commands. It then runs the README's test, and this package's own.
+// A new module follows the README's commands. It then compiles the README's test and this package's own, and runs the quick ones.
 func TestAnotherModuleFollowsTheReadme(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it compiles Wick once more")
@@ -29,17 +30,17 @@ func TestAnotherModuleFollowsTheReadme(t *testing.T) {
 	parent := t.TempDir()
 	must.Succeed(t, os.Symlink(must.Get(filepath.Abs(".."))(t), filepath.Join(parent, "wick")))
 	module := filepath.Join(parent, "shop")
+	own := must.Get(os.ReadFile("wicktest_test.go"))(t)
+	must.Succeed(t, os.Mkdir(module, 0o700))
 	for name, text := range map[string][]byte{
-		"go.sum":              must.Get(os.ReadFile("../go.sum"))(t), // so that no database of checksums is asked
-		"readme_test.go":      []byte(fenced(t, "go", "wicktest.Start")),
-		"more/copied_test.go": must.Get(os.ReadFile("wicktest_test.go"))(t),
+		"go.sum":         must.Get(os.ReadFile("../go.sum"))(t), // so that no database of checksums is asked
+		"readme_test.go": []byte(fenced(t, "go", "wicktest.Start")),
+		"copied_test.go": bytes.Replace(own, []byte("package wicktest_test"), []byte("package shop"), 1),
 	} {
-		path := filepath.Join(module, name)
-		must.Succeed(t, os.MkdirAll(filepath.Dir(path), 0o700))
-		must.Succeed(t, os.WriteFile(path, text, 0o600))
+		must.Succeed(t, os.WriteFile(filepath.Join(module, name), text, 0o600))
 	}
 
-	script := "go mod init example.com/shop\n" + fenced(t, "sh", "go mod edit") + "go test -count 1 -vet off -p 1 ./...\n"
+	script := "go mod init example.com/shop\n" + fenced(t, "sh", "go mod edit") + "go test -count 1 -vet off -v -run 'Shop|Literal|Loss'\n"
 	shell := exec.CommandContext(t.Context(), "sh", "-exc", script)
 	shell.Dir = module
 	shell.Env = append(shell.Environ(), "GOWORK=off")

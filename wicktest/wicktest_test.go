@@ -1,6 +1,6 @@
 package wicktest_test
 
-// This file is also run from another module, by outside_test.go. So it may import nothing internal.
+// This file is also compiled in another module, by outside_test.go. So it may import nothing internal.
 
 import (
 	"context"
