@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ const (
 	// So a link that is dialled again has a head start on the other, of so many times as long as it
 	// took to connect. Most sources then have their first link before the second links crowd in.
 	headStartFactor  = 8
-	longestHeadStart = 3 * time.Second
+	longestHeadStart = shortOutage
+	// longestAttempt is how long it holds the other up if it has not connected yet.
+	longestAttempt = 4 * time.Second
 
 	// A gateway that has been quiet for quietLimit is pinged along with the next
 	// packet, and has pingPatience to answer. TCP would not notice a frozen one.
@@ -56,6 +59,8 @@ type guard struct {
 	upSince     time.Time // when it last began to serve
 	hasServed   bool      // since the Client started
 	hasFailed   bool      // a dial or a link, since the Client started
+	refusing    bool      // the last attempt did not get as far as a handshake
+	backAt      time.Time // when one next did
 	downSince   time.Time // zero unless it is known to be down
 	blocksUntil time.Time // by when all the blocks made for it will have expired
 }
@@ -167,7 +172,7 @@ func (g *guard) reconnect(ctx context.Context) *attachment {
 		return nil
 	}
 	began := time.Now()
-	timer := time.AfterFunc(longestHeadStart, func() { <-g.c.redialling })
+	timer := time.AfterFunc(longestAttempt, func() { <-g.c.redialling })
 	line := g.connect(ctx)
 
 	var headStart time.Duration // a failure earns none
@@ -189,7 +194,7 @@ func (g *guard) connect(ctx context.Context) *attachment {
 	known := g.gateway
 	g.c.mu.Unlock()
 	if g.c.cfg.Web {
-		return g.c.attach(ctx, known) // only the network file has web addresses
+		return g.c.attach(ctx, known, g.openSocket) // only the network file has web addresses
 	}
 	peers := []directory.Peer{known}
 	if v := g.c.View(); v != nil {
@@ -201,12 +206,28 @@ func (g *guard) connect(ctx context.Context) *attachment {
 		if peer.Identity != known.Identity || slices.Contains(peers[:i], peer) {
 			continue
 		}
-		line := g.c.attach(ctx, peer)
+		line := g.c.attach(ctx, peer, g.openSocket)
 		if line != nil {
 			return line
 		}
 	}
 	return nil
+}
+
+// openSocket is the Client's way of dialling. It notes when a gateway that was away takes connections again.
+func (g *guard) openSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := g.c.cfg.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	socket, err := dial(ctx, network, address)
+	g.c.mu.Lock()
+	defer g.c.mu.Unlock()
+	if g.refusing && err == nil {
+		g.backAt = time.Now()
+	}
+	g.refusing = err != nil
+	return socket, err
 }
 
 // hello gives each gateway a mailbox of its own, so that two cannot match theirs up.
@@ -215,15 +236,15 @@ func (c *Client) hello(gateway directory.Peer) mixnet.Hello {
 	return mixnet.Hello{Secret: secret, Padded: c.cfg.Padded, Shift: c.shift}
 }
 
-func (c *Client) dial(ctx context.Context, gateway directory.Peer) (*Line, error) {
+func (c *Client) dial(ctx context.Context, gateway directory.Peer, dial link.DialFunc) (*Line, error) {
 	if !c.cfg.Web {
-		return dialLine(ctx, link.Endpoint{Dialer: c.cfg.Dial}, gateway, c.hello(gateway))
+		return dialLine(ctx, link.Endpoint{Dialer: dial}, gateway, c.hello(gateway))
 	}
 	if c.outOfReach(gateway) { // it was drawn when the source came another way
 		return nil, ErrNoWeb
 	}
 	gateway.Address = c.cfg.Network.Web[gateway.Identity]
-	return dialLine(ctx, link.Endpoint{Dialer: link.WebDialer(c.cfg.Dial)}, gateway, c.hello(gateway))
+	return dialLine(ctx, link.Endpoint{Dialer: link.WebDialer(dial)}, gateway, c.hello(gateway))
 }
 
 // handshakes returns how many round trips a dial takes.
@@ -235,11 +256,11 @@ func (c *Client) handshakes() time.Duration {
 }
 
 // attach returns nil unless gateway answers with a directory that is not far behind.
-func (c *Client) attach(ctx context.Context, gateway directory.Peer) *attachment {
+func (c *Client) attach(ctx context.Context, gateway directory.Peer, dial link.DialFunc) *attachment {
 	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
 	began := time.Now()
-	line, err := c.dial(ctx, gateway)
+	line, err := c.dial(ctx, gateway, dial)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { line.Close() })()
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}

@@ -22,8 +22,8 @@ import (
 type town struct {
 	network  *directory.Network
 	gateways map[string]*fakeGateway
-	offline  atomic.Bool // the source's dials hang
-	slow     atomic.Bool // those that succeed take half a second
+	offline  atomic.Bool  // the source's dials hang
+	slow     atomic.Int64 // nanoseconds before a gateway turns to a new connection
 	client   *Client
 	choices  atomic.Int64  // changes to the sample's gateways
 	saved    ClientConfig  // what the source has been told to save
@@ -146,11 +146,12 @@ func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	if g == nil || g.stopped.Load() {
 		return nil, syscall.ECONNREFUSED
 	}
-	if w.slow.Load() {
-		time.Sleep(time.Second / 2)
-	}
 	near, far := net.Pipe()
-	g.pipes <- far
+	if delay := time.Duration(w.slow.Load()); delay > 0 {
+		time.AfterFunc(delay, func() { g.pipes <- far })
+	} else {
+		g.pipes <- far
+	}
 	return near, nil
 }
 

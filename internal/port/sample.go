@@ -159,15 +159,20 @@ func (c *Client) collecting(now time.Time) []*guard {
 
 func (c *Client) standbyNeeded(now time.Time, inUse int) bool {
 	for _, g := range c.sample[:min(firstChoices, len(c.sample))] {
-		patience := outage
-		if inUse == 0 || !g.hasServed {
-			patience = shortOutage
-		}
-		if g.downFor(now) > patience {
+		urgent := inUse == 0 || !g.hasServed
+		if g.downFor(now) > outage || urgent && g.downFor(now) > shortOutage && !c.gatewayRestarting(now) {
 			return true
 		}
 	}
 	return false
+}
+
+// gatewayRestarting reports that a first choice has just begun to take connections again. It then
+// has thousands of handshakes to get through, as has the standby if that restarted too.
+func (c *Client) gatewayRestarting(now time.Time) bool {
+	return slices.ContainsFunc(c.sample[:min(firstChoices, len(c.sample))], func(g *guard) bool {
+		return g.hasServed && now.Sub(g.backAt) < dialPatience
+	})
 }
 
 // countAbsences replaces a gateway that has been down for days. The newcomer is the standby.

@@ -86,13 +86,28 @@ func TestALinkThatComesBackSlowlyHasAHeadStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newTown(t)
 		w.after(time.Minute)
-		w.slow.Store(true)
+		w.slow.Store(int64(time.Second / 2))
 		w.stop("a:1", "b:1")
 		w.restart("a:1", "b:1")
 		if got := w.after(2 * time.Second); len(got) != 1 {
 			t.Errorf("at first the source uses gateways %v", got)
 		}
-		w.uses(t, "after the head start", w.after(2*time.Second), 0, 1)
+		w.uses(t, "after the head start", w.after(3*time.Second), 0, 1)
+	})
+}
+
+func TestGatewaysThatAreBusyAfterARestartNeedNoStandby(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t)
+		w.after(time.Minute)
+		w.stop("a:1", "b:1")
+		w.after(4 * time.Second)
+		w.slow.Store(int64(6 * time.Second))
+		w.restart("a:1", "b:1")
+		w.uses(t, "after the handshakes", w.after(30*time.Second), 0, 1)
+		if w.gateways["c:1"].links.Load() > 0 {
+			t.Error("it dialled its standby")
+		}
 	})
 }
 
