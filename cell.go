@@ -30,6 +30,6 @@ func (s *source) followCell(now time.Time) {
 	s.cell = s.machine.Cell()
 	s.port.SetCell(s.cell)
 	cell := s.view.Cell(s.address, s.cell)
-	s.machine.SetService(now, cell.Working)
+	s.machine.SetService(now, cell.Working, cell.Era)
 	s.machine.SetServiceKey(now, s.view.Charter(s.address).Revocations, cell.Handshake())
 }

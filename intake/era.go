@@ -2,6 +2,7 @@ package intake
 
 // The store's era changes when it is restored from a backup. The blocks in a backup may have been
 // spent since, so their pages are filed under the era, and those of another era are never used.
+// The view shows the era, so that sources know when to bring new blocks.
 
 import (
 	"strconv"

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"example.org/wick/internal/charter"
@@ -36,6 +38,8 @@ type Report struct {
 	Contact string
 	// Certificate is the root's word for the node, which everyone checks: see service.go.
 	Certificate string
+	// Era names the history in the node's spool, and changes at a restore. Zero means that it is not known.
+	Era uint32
 }
 
 // Marshal returns the body of a heartbeat. It is empty for a node with nothing to report.
@@ -68,14 +72,15 @@ func (r Report) append(b []byte) []byte {
 		b = append(b, byte(len(field)))
 		b = append(b, field...)
 	}
-	return b
+	return binary.BigEndian.AppendUint32(b, r.Era)
 }
 
 func (r *reader) report() Report {
 	admission := Admission(r.byte(int(Retired)))
 	contact := r.bytes(int(r.byte(maxField)))
 	certificate := r.bytes(int(r.byte(maxField)))
-	return Report{Admission: admission, Contact: string(contact), Certificate: string(certificate)}
+	era := uint32(r.number(4, math.MaxUint32))
+	return Report{Admission: admission, Contact: string(contact), Certificate: string(certificate), Era: era}
 }
 
 // electReport returns what a majority has heard from one node.
@@ -90,6 +95,10 @@ func electReport(n *Network, votes []Entry) Report {
 	if same != nil {
 		report.Certificate = same[0].Report.Certificate
 	}
+	same = agreeing(n, votes, func(e Entry) uint32 { return e.Report.Era })
+	if same != nil {
+		report.Era = same[0].Report.Era
+	}
 	return report
 }
 
@@ -97,6 +106,7 @@ func electReport(n *Network, votes []Entry) Report {
 type Cell struct {
 	Number    uint8
 	Admission Admission
+	Era       uint32       // that all its working nodes report, or zero
 	Working   []sphinx.Ref // each with the key to use now
 	Roster    []Entry      // working or not
 
@@ -162,8 +172,20 @@ func (v *View) indexCells() {
 	for _, cells := range v.cells {
 		for i := range cells {
 			cells[i].Admission = v.admissionOf(cells[i])
+			cells[i].Era = v.eraOf(cells[i])
 		}
 	}
+}
+
+func (v *View) eraOf(cell Cell) (era uint32) {
+	for i, ref := range cell.Working {
+		reported := v.Entry(ref.Node).Report.Era
+		if i > 0 && reported != era {
+			return 0
+		}
+		era = reported
+	}
+	return era
 }
 
 // admissionOf returns the strictest admission that at least half of a cell's working nodes report.

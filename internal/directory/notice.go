@@ -123,6 +123,7 @@ func (v *View) amended(notices []*notice) *View {
 			e.Generation = n.Generation
 			e.key = n.key(v.epoch)
 			e.Status = Working
+			e.Report.Era = 0 // it may have been restored since the authorities last heard it
 			if e.key == (keyBytes{}) {
 				e.Status = Absent // it has stopped giving notice
 			}

@@ -63,7 +63,7 @@ func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters C
 		all = appendEntry(all, e, hasNode|hasVerdict|hasKey|hasReport)
 		if e.Status == Working {
 			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasVerdict|hasKey)
-			working = Report{Admission: e.Report.Admission, Certificate: e.Report.Certificate}.append(working)
+			working = Report{Admission: e.Report.Admission, Certificate: e.Report.Certificate, Era: e.Report.Era}.append(working)
 		}
 	}
 	id := sha256.Sum256(all)

@@ -23,6 +23,7 @@ const (
 type view struct {
 	nodes   [tiers][]sphinx.Ref
 	service sphinx.Ref // stands for all its nodes
+	era     uint32     // the service's
 	epoch   int
 	began   time.Time
 	expiry  time.Time
@@ -83,6 +84,7 @@ func (w *world) node(ref sphinx.Ref) *node { return &w.nodes[ref.Node>>8][ref.No
 func (w *world) publish() {
 	epoch := w.now.Sub(genesis) / w.keyLifetime
 	v := &view{epoch: int(epoch), began: genesis.Add(epoch * w.keyLifetime), expiry: genesis.Add((epoch + 2) * w.keyLifetime), loss: w.listedLoss, hold: w.hold}
+	v.era = 1 + w.restores
 	v.service = sphinx.Ref{Node: tiers << 8, Key: sphinx.KeyID(w.serviceRuns)}
 	for tier, nodes := range w.nodes {
 		for i, n := range nodes {
@@ -112,7 +114,7 @@ func (w *world) tellSource() {
 		}
 	}
 	w.source.SetNetwork(w.now, w.view, mailboxes)
-	w.source.SetService(w.now, []sphinx.Ref{w.view.service})
+	w.source.SetService(w.now, []sphinx.Ref{w.view.service}, w.view.era)
 	handshake, _ := handshakeAfter(w.revocations)
 	w.source.SetServiceKey(w.now, w.revocations, handshake)
 	if w.reconnecting && len(mailboxes) > 0 {

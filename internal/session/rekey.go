@@ -245,8 +245,8 @@ func (s *Source) revoke(now time.Time) {
 	s.keys = randomKeys()
 	s.rekey.revoked = true
 	s.rekey.previous = nil
-	s.rekey.dueAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(restartSpread)))) // all sources hear at once
-	s.newest = 0                                                                      // a thief could have set it beyond reach
+	s.rekey.dueAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(lookInSpread)))) // all sources hear at once
+	s.newest = 0                                                                     // a thief could have set it beyond reach
 	s.receipts = 0
 	s.errand = 0
 	s.askedAt = time.Time{}

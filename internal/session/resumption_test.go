@@ -116,8 +116,7 @@ var stalls = map[string]stall{
 		write()
 	}},
 	"the intake comes back with no blocks": {false, func(w *world, outage time.Duration, write func()) {
-		w.restartIntake(outage)
-		dropPages(w.ends[stream.Intake].disk)
+		w.restoreIntake(outage)
 		w.run(outage)
 		write()
 	}},

@@ -292,7 +292,7 @@ func (w *world) backup(side stream.Side) (restore func()) {
 		if side == stream.Source {
 			w.crashSource(time.Second)
 		} else {
-			w.restartIntake(time.Second)
+			w.restoreIntake(time.Second)
 		}
 		if w.source != nil && w.source.keys != backedUp {
 			w.loseKeys()
@@ -494,8 +494,8 @@ func TestFirstAidIsRepeatedWhenAnIntakeNodeIsLost(t *testing.T) {
 	w.require(w.source.plan(w.now).need.Urgency == supply.Whenever, "the first aid is not over")
 
 	lost := sphinx.Ref{Node: w.view.service.Node, Key: 99} // no view accepts it
-	w.source.SetService(w.now, []sphinx.Ref{lost, w.view.service})
-	w.source.SetService(w.now, []sphinx.Ref{w.view.service})
+	w.source.SetService(w.now, []sphinx.Ref{lost, w.view.service}, w.view.era)
+	w.source.SetService(w.now, []sphinx.Ref{w.view.service}, w.view.era)
 	w.require(w.source.plan(w.now).need.Urgency == supply.Soon, "the first aid is not sent again")
 }
 
@@ -511,7 +511,7 @@ func TestASourceThatIsOwedAnAnswerStillGivesFirstAid(t *testing.T) {
 func TestAnOpeningThatWaitedForItsServiceIsInNoJam(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0))
 	w.intakeDown = true
-	w.source.SetService(w.now, nil)
+	w.source.SetService(w.now, nil, w.view.era)
 	w.run(12 * time.Second)
 	w.intakeDown = false
 	w.tellSource()

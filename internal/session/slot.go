@@ -162,7 +162,9 @@ func (s *Source) Slot(now time.Time) []byte {
 	if s.errand > 0 {
 		s.errand--
 		roundTrip := s.expected(s.net)
-		s.errandAt = now.Add(min(max(roundTrip*5/4+slack, s.Silence(now)/2), sourcePatience*roundTrip))
+		// A jam's round trip is itself made of the silence, which must not count twice.
+		backOff := min(s.Silence(now)/2, sourcePatience*unloaded(s.net))
+		s.errandAt = now.Add(max(roundTrip*5/4+slack, backOff))
 		if !s.hasKeys() || s.knockDue(now) {
 			return s.hello(now)
 		}

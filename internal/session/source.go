@@ -237,10 +237,14 @@ func (s *Source) excuseSilence(now time.Time, net supply.Network) {
 // Reconnected says that the source was cut off from all its gateways, and so has missed replies.
 // It must not be called for the loss of one: the renewal would tell the intake whose it was.
 func (s *Source) Reconnected(now time.Time) {
-	if s.missedNothing(now) {
-		s.supplier.AwaitStragglers(now)
-	} else {
+	switch {
+	case !s.gatewaysRestarted(now):
 		s.supplier.Renew()
+	case s.talking(s.cutOff.at): // the intake may have spent its last blocks just as they went down
+		s.vigil.lookIn(now, s.pacer.rand, sure(s.net.Loss(), missUrgent))
+		s.supplier.AwaitStragglers(now)
+	default:
+		s.supplier.AwaitStragglers(now)
 	}
 	s.cutOff = cutOff{}
 	s.Streams.Restart()
@@ -254,13 +258,10 @@ type cutOff struct {
 	net supply.Network
 }
 
-// missedNothing reports that a quiet source was cut off only because all gateways restarted. The intake
-// saw that too, and kept its blocks. This spares the network a new stock from every source at once.
-func (s *Source) missedNothing(now time.Time) bool {
-	if now.Sub(s.cutOff.at) > longestRestart || s.talking(s.cutOff.at) {
-		return false
-	}
-	return supply.AllGatewaysRestarted(s.cutOff.net, s.net)
+// gatewaysRestarted reports that the source was cut off only because they all did. The intake saw
+// that too, and kept its blocks. This spares the network a new stock from every source at once.
+func (s *Source) gatewaysRestarted(now time.Time) bool {
+	return now.Sub(s.cutOff.at) <= longestRestart && supply.AllGatewaysRestarted(s.cutOff.net, s.net)
 }
 
 func (s *Source) talking(now time.Time) bool { return now.Sub(s.talkedAt) < s.Stretch(talkingFor) }

@@ -79,9 +79,10 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) {
 	case "lose":
 		s.lose(t, d)
 	case "restart":
-		s.w.restartIntake(time.Second)
 		if d.HasArg("restored") {
-			dropPages(s.w.ends[stream.Intake].disk)
+			s.w.restoreIntake(time.Second)
+		} else {
+			s.w.restartIntake(time.Second)
 		}
 	case "run":
 		s.w.until(durationArg(t, d, "for", 0), s.noteRate)

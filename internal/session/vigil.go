@@ -13,8 +13,8 @@ const (
 	ProbeEvery = 45 * time.Second
 	// knockEvery is how many probes go by between a quiet source's knocks.
 	knockEvery = 5
-	// restartSpread is the time over which quiet sources look in on a service that has restarted.
-	restartSpread = 30 * time.Second
+	// lookInSpread is the time over which quiet sources look in on a service that may have lost their blocks.
+	lookInSpread = 30 * time.Second
 )
 
 // A vigil is how a source with nothing to say looks after a service that cannot call for help.
@@ -23,7 +23,8 @@ type vigil struct {
 	probeAt time.Time
 	probes  int // since the last knock
 
-	// A service whose nodes have all restarted may have been restored from a backup, with no blocks.
+	// A service that has been restored from a backup has no blocks.
+	era      uint32                       // the last that a view showed
 	nodes    map[sphinx.NodeID]sphinx.Ref // the service's, as each was last listed
 	listed   []sphinx.Ref                 // in the last view
 	lookInAt time.Time                    // zero unless lookIns wait
@@ -45,6 +46,12 @@ func (v *vigil) probed(now time.Time) {
 	if v.lookIns == 0 {
 		v.lookInAt = time.Time{}
 	}
+}
+
+// lookIn has so many probes go out together, at a random time.
+func (v *vigil) lookIn(now time.Time, random *rand.Rand, probes int) {
+	v.lookInAt = now.Add(time.Duration(random.Int64N(int64(lookInSpread))))
+	v.lookIns = probes
 }
 
 func (v *vigil) lookingIn(now time.Time) bool { return v.lookIns > 0 && !now.Before(v.lookInAt) }
@@ -79,8 +86,18 @@ func (v *vigil) follow(net supply.Network, listed []sphinx.Ref) (lost, restarted
 	return lost, restarted
 }
 
-// SetService takes the service's nodes in the view that SetNetwork was last given.
-func (s *Source) SetService(now time.Time, nodes []sphinx.Ref) {
+// restored takes the service's era in a new view, and reports whether it may be back from a backup.
+func (v *vigil) restored(era uint32, restarted bool) bool {
+	if era == 0 {
+		return restarted // the view does not say
+	}
+	changed := v.era != 0 && v.era != era
+	v.era = era
+	return changed
+}
+
+// SetService takes the service's nodes in the view that SetNetwork was last given, and their era.
+func (s *Source) SetService(now time.Time, nodes []sphinx.Ref, era uint32) {
 	returned := len(s.vigil.listed) == 0 && len(nodes) > 0
 	lost, restarted := s.vigil.follow(s.net, nodes)
 	if lost {
@@ -93,9 +110,9 @@ func (s *Source) SetService(now time.Time, nodes []sphinx.Ref) {
 		s.askedAt = time.Time{}
 		s.jam.until = now
 	}
-	if restarted {
-		s.vigil.lookInAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(restartSpread))))
-		s.vigil.lookIns = sure(s.net.Loss(), missUrgent)
+	restored := s.vigil.restored(era, restarted)
+	if restored {
+		s.vigil.lookIn(now, s.pacer.rand, sure(s.net.Loss(), missUrgent))
 		s.vigil.knocks = s.copies()
 	}
 }

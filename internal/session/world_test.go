@@ -41,7 +41,8 @@ type world struct {
 	source         *Source
 	intake         *Intake
 	intakeDown     bool
-	serviceRuns    uint8 // how often all of the service's nodes have restarted
+	serviceRuns    uint8  // how often all of the service's nodes have restarted
+	restores       uint32 // and how often from a backup
 	tight          bool
 	oldDisk        bool      // an end has been restored from a backup, so acknowledged bytes may be gone
 	revocations    uint32    // as the view has it
@@ -477,6 +478,13 @@ func (w *world) restartIntake(outage time.Duration) {
 		w.serviceRuns++
 		w.publish()
 	})
+}
+
+// restoreIntake is restartIntake from a backup that lacks nothing but the blocks.
+func (w *world) restoreIntake(outage time.Duration) {
+	w.after(outage, func() { w.restores++ })
+	w.restartIntake(outage)
+	dropPages(w.ends[stream.Intake].disk)
 }
 
 // dropPages takes the saved blocks out of an intake's disk, as a restore from a backup does.
