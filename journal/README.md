@@ -109,4 +109,6 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [checker](checker.md): every process draws the same plan; a session's next owner tells its history again, so no missing line needs an excuse.
 - [less-cpu](less-cpu.md): the surge is bounded by etcd's one thread on the slowest node; the network takes 0.91 of its old cores with IFMA and 1.03 without, which misses 0.85.
+- [rush](rush.md): after a death in the surge, messages queued behind blocks and compaction; now those wait, and the desk's p99 is 0.3 to 0.5 s, not 4.
+- [registers](registers.md): a missing instruction in a library tripled a hop's cryptography on Intel; and what more threads give a relay.
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.

@@ -78,4 +78,4 @@ Later, with the jam mended, a kill left the desk's p99 at 0.4 to 1.5 s, and a re
 | editors' messages saved | 2,242 | 2,641 | 3,000 | 2,427 | 1,402 | 915 | 1,051 | 1,433 | 1,984 | 1,581 | 2,927 |
 
 Both survivors slowed together, on three of their eight cores, which points to etcd's one thread. A gateway had lost power too, so each of the surge's 2,000 sources was then due to replace
-its 64 blocks, and all of those are saved. A compaction would look the same. **Neither guess has been tested.** If it is the blocks, the cure may be to hold new pages in memory while commits are slow.
+its 64 blocks, and all of those are saved. A compaction would look the same. Both guesses turned out right: see [rush](rush.md).
