@@ -17,7 +17,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/garbage"
 )
 
 // editors is how many requests one node has under way at once.
@@ -67,7 +66,6 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 	if c.node, err = intake.Listen(ctx, cfg); err != nil {
 		return err
 	}
-	go garbage.Bound(ctx, c.node.LogMemory)
 	if p.Work == ledgerWork {
 		go c.watchSessions(ctx)
 		for range editors {
