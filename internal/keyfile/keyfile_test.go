@@ -83,3 +83,23 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+// The nodes' file comes back from a server, where an intruder may have edited it.
+func TestTheRootTakesUpOnlyWhatItHasSigned(t *testing.T) {
+	intruder := link.Key{2}
+	edits := map[string]func(*Keys){
+		"another node": func(k *Keys) { k.nodes = append(k.nodes, certified{intruder, k.nodes[0].Certificate}) },
+		"later issue":  func(k *Keys) { k.issue++ },
+		"no node":      func(k *Keys) { k.nodes = nil },
+	}
+	for name, edit := range edits {
+		root := New()
+		stale := *root
+		file := nodesFile(t, root)
+		edit(file)
+		if stale.CatchUp(file) == nil {
+			t.Errorf("%s: the root would now certify %v, as issue %d", name, stale.Nodes(), stale.issue+1)
+		}
+		must.Succeed(t, stale.CatchUp(nodesFile(t, root)))
+	}
+}

@@ -94,6 +94,9 @@ func (k *Keys) CatchUp(other *Keys) error {
 	case other.Charter.Address != k.Charter.Address:
 		return errors.New("it holds another service's keys: name another file")
 	}
+	if other.issue > k.issue && !other.listIsSigned() {
+		return errors.New("its list of nodes is not one that the root signed, so someone has edited it: use the file of another node, or the latest copy of the root's")
+	}
 	if charter.Compare(other.Charter, k.Charter) > 0 {
 		k.Charter = other.Charter
 	}
@@ -103,6 +106,18 @@ func (k *Keys) CatchUp(other *Keys) error {
 	}
 	k.deriveAll()
 	return nil
+}
+
+// listIsSigned reports whether the root vouches for the file's issue and for each of its nodes. The
+// file may have come from a server, and the root is about to certify whoever it lists.
+func (k *Keys) listIsSigned() bool {
+	for _, n := range k.nodes {
+		c, err := charter.ParseCertificate(k.Charter.Address, n.Identity, string(n.Certificate))
+		if err != nil || c.Issue != k.issue {
+			return false
+		}
+	}
+	return len(k.nodes) > 0
 }
 
 // ForNodes returns the keys without the root.
