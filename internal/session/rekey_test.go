@@ -49,6 +49,18 @@ func (w *world) underLostKeys(message []byte) bool {
 	})
 }
 
+// underRevokedKey reports whether a hello is a true one, for a handshake key that has been revoked.
+func (w *world) underRevokedKey(message []byte) bool {
+	for revocations := range w.config.Revocations {
+		_, handshake := handshakeAfter(revocations)
+		_, err := ParseHello(handshake, message)
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // holds reports whether either end has one of these keys, on its disk or in its memory.
 func (w *world) holds(k keys) bool {
 	inMemory := []*key{&w.source.keys.forward, &w.source.keys.reply, &w.intake.keys.forward, &w.intake.keys.reply, w.intake.rekey.previous.key}
@@ -125,6 +137,13 @@ func TestChangingKeysInAStorm(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In this storm the intake hears nothing between two changes, and a paused relay holds a reply
+// under the key from before both.
+func TestAReplyOutlivesTwoChangesOfKeys(t *testing.T) {
+	t.Parallel()
+	stormOfKeys(t, 1012)
 }
 
 func stormOfKeys(t *testing.T, seed uint64) {

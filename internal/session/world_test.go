@@ -408,8 +408,8 @@ func (w *world) reachIntake(message []byte, duplicate bool) {
 func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
 	_, handshake := handshakeAfter(w.config.Revocations)
 	hello, err := ParseHello(handshake, message)
-	if err != nil && w.config.Revocations > 0 {
-		return // it is for a key that has been revoked
+	if err != nil && w.underRevokedKey(message) {
+		return
 	}
 	w.require(err == nil, "hello: %v", err)
 	var replies []Reply

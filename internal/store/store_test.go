@@ -73,6 +73,28 @@ func TestCommitsSurviveARestart(t *testing.T) {
 	}
 }
 
+// Package replica tests where the limits are. This shows that a shard's commits are held to them.
+func TestAShardGoesOnAfterACommitIsRefused(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	cfg.Cap = 4 << 20
+	sh := start(t, cfg)[0].anyShard(t)
+	err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)})
+	if err != ErrTooLarge {
+		t.Errorf("an oversized commit: %v", err)
+	}
+
+	const piece = 128 << 10
+	for uploaded := int64(0); uploaded < 2*cfg.Cap && err != ErrFull; uploaded += piece {
+		err = save(sh, Change{Key: fmt.Sprint("upload/", uploaded), Value: make([]byte, piece)})
+	}
+	eventually(t, "an upload to be refused", func() bool {
+		return save(sh, Change{Key: "upload/last", Value: make([]byte, piece)}) == ErrFull
+	})
+	must.Succeed(t, save(sh))
+	must.Succeed(t, save(sh, Change{Key: "upload/", Delete: true, Prefix: true}))
+}
+
 func TestAnyNodeReachesAnyShard(t *testing.T) {
 	t.Parallel()
 	nodes := start(t, create(t, 3)...)
