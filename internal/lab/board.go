@@ -131,7 +131,8 @@ func (b *board) callRoll(s *scenario.Scenario) roll {
 	defer b.mu.Unlock()
 	a := scenario.Attendance{Late: map[int]time.Duration{}}
 	if last := b.roll.Attendance; last != nil {
-		a.Refused, a.Late = last.Refused, maps.Clone(last.Late)
+		a.Refused = last.Refused
+		a.Late = maps.Clone(last.Late)
 	} else {
 		for i := range s.District.Part(s.Sessions.Count) {
 			session := s.District.Number(i)
@@ -149,7 +150,8 @@ func (b *board) callRoll(s *scenario.Scenario) roll {
 		}
 		awaited = awaited || !b.hasOpened(session) && !b.refused[session]
 	}
-	if b.roll = (roll{&a, b.roll.Until + rollEvery}); !awaited || b.roll.Until >= s.Duration {
+	b.roll = (roll{&a, b.roll.Until + rollEvery})
+	if !awaited || b.roll.Until >= s.Duration {
 		b.roll.Until = scenario.Never
 	}
 	return b.roll

@@ -62,9 +62,12 @@ func (c *child) start(extra ...string) error {
 	defer log.Close()
 	cmd := exec.Command(program, slices.Concat(c.args, extra)...)
 	cmd.Env = slices.Concat(c.env, os.Environ()) // the operator's settings win
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = childAttributes()
 
-	l, started := &life{ended: make(chan struct{})}, make(chan error)
+	l := &life{ended: make(chan struct{})}
+	started := make(chan error)
 	go func() {
 		// The kernel ends a child with the thread that started it.
 		runtime.LockOSThread()
@@ -78,7 +81,8 @@ func (c *child) start(extra ...string) error {
 	if err := <-started; err != nil {
 		return err
 	}
-	l.process, c.life = cmd.Process, l
+	l.process = cmd.Process
+	c.life = l
 	if c.niceness > 0 {
 		syscall.Setpriority(syscall.PRIO_PGRP, l.process.Pid, c.niceness) // the group, so as to reach every thread; best effort
 	}

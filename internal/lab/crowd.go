@@ -46,12 +46,14 @@ func (p *process) runSources(ctx context.Context) (err error) {
 	if p.ReadBack {
 		return c.readBack()
 	}
-	if c.network, err = wick.LoadNetwork(p.layout.path(networkFile)); err != nil {
+	c.network, err = wick.LoadNetwork(p.layout.path(networkFile))
+	if err != nil {
 		return err
 	}
 
 	c.timetable = newTimetable(p.scenario)
-	for c.launch(ctx); sleep(ctx, boardPoll); {
+	c.launch(ctx)
+	for sleep(ctx, boardPoll) {
 		var r roll
 		// After an error, it is asked again at the next tally.
 		if c.post(ctx) > c.timetable.latest.Load().Until && c.layout.askBoard(ctx, c.self.District, "/roll", struct{}{}, &r) == nil {
@@ -147,9 +149,11 @@ func entryEvent(ev, session string, entry lanternpost.Entry) record.Event {
 	case ev == record.Acked:
 	case m.Upload:
 		// The newsroom has hashed what it received, and found it to be this.
-		e.Bytes, e.SHA = int(entry.Document.Size), hex.EncodeToString(entry.Document.Hash[:8])
+		e.Bytes = int(entry.Document.Size)
+		e.SHA = hex.EncodeToString(entry.Document.Hash[:8])
 	default:
-		e.Bytes, e.SHA = len(entry.Text), record.SHA(entry.Text)
+		e.Bytes = len(entry.Text)
+		e.SHA = record.SHA(entry.Text)
 	}
 	return e
 }

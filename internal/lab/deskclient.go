@@ -81,7 +81,8 @@ func newDeskClient(l *Layout, nodes *pool, accounts *[staff]account) (*deskClien
 // call makes one request of one node: a GET if there is no body, and otherwise a POST of a form or
 // of JSON. It fails only where another node might do better.
 func (c *deskClient) call(ctx context.Context, node Process, path, token string, body any) (reply, error) {
-	method, kind := http.MethodPost, "application/json"
+	method := http.MethodPost
+	kind := "application/json"
 	var content []byte
 	switch body := body.(type) {
 	case nil:

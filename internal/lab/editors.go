@@ -251,7 +251,8 @@ func (e *editors) collect(session int) []letter {
 		delete(e.outboxes, session)
 		return nil
 	}
-	count, size := 1, len(waiting[0].Content)
+	count := 1
+	size := len(waiting[0].Content)
 	for count < min(len(waiting), newsroom.MaxBatch) && size+len(waiting[count].Content) <= maxBatchBytes {
 		size += len(waiting[count].Content)
 		count++

@@ -78,7 +78,8 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	if h.writer, err = record.Create(partsOf(cfg.Records, cfg.Start), name); err != nil {
+	h.writer, err = record.Create(partsOf(cfg.Records, cfg.Start), name)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.writer.Close()) }()
@@ -171,7 +172,8 @@ func partsOf(records string, start time.Time) string {
 
 // supervise runs one process through its faults, until ctx ends.
 func (h *host) supervise(ctx context.Context, p Process) {
-	c, zero := h.children[p], h.layout.zero(h.Start)
+	c := h.children[p]
+	zero := h.layout.zero(h.Start)
 	strikes := strikesOn(p.Name, h.layout.Strikes)
 	h.check(c.start())
 	var watcher sync.WaitGroup
@@ -271,11 +273,17 @@ func (h *host) printProgress(c counts) {
 	if time.Now().Before(h.Start) {
 		return
 	}
-	stage, at, length := "run", time.Since(h.layout.zero(h.Start)), sc.Duration
+	stage := "run"
+	at := time.Since(h.layout.zero(h.Start))
+	length := sc.Duration
 	if at < 0 {
-		stage, at, length = "warm-up", at+sc.Warmup, sc.Warmup
+		stage = "warm-up"
+		at += sc.Warmup
+		length = sc.Warmup
 	} else if at > sc.Duration {
-		stage, at, length = "drain", at-sc.Duration, sc.Drain
+		stage = "drain"
+		at -= sc.Duration
+		length = sc.Drain
 	}
 	fmt.Fprintf(h.Console, "%-7s %4.0f of %.0f s   sessions: %d open, %d refused, %d failed   messages: %d delivered, %d to go\n",
 		stage, at.Seconds(), length.Seconds(), c.Open, c.Refused, c.Failed, c.Delivered, c.Owed)

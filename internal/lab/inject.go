@@ -33,7 +33,8 @@ type weather struct {
 func (j *injector) weatherAt(t time.Time) weather {
 	w := weather{linkDelay: j.network.LinkDelay}
 	if j.role == scenario.Relay || j.role == scenario.Gateway {
-		w.loss, w.duplicate = j.network.Loss, j.network.Duplicate
+		w.loss = j.network.Loss
+		w.duplicate = j.network.Duplicate
 	}
 	for i := range j.strikes {
 		s := &j.strikes[i]
@@ -120,7 +121,8 @@ func (j *injector) hooks(ctx context.Context) node.Hooks {
 		return h
 	}
 	p := new(partition)
-	h.Dial, h.Listen = p.dial, p.listen
+	h.Dial = p.dial
+	h.Listen = p.listen
 	go follow(ctx, j.zero, isolations, func(_ *scenario.Strike, on bool) { p.cut.Store(on) })
 	return h
 }

@@ -28,7 +28,8 @@ func pass(j *injector, at time.Duration, final bool) (leaves []time.Duration) {
 	arrived := j.zero.Add(at)
 	out := j.out(func(p *node.Packet) { leaves = append(leaves, p.Due.Sub(arrived)) })
 	j.in(func(p *node.Packet) {
-		p.Due, p.Final = p.Arrived.Add(time.Second), final
+		p.Due = p.Arrived.Add(time.Second)
+		p.Final = final
 		out(p)
 	})(&node.Packet{Arrived: arrived})
 	return leaves
@@ -36,8 +37,11 @@ func pass(j *injector, at time.Duration, final bool) (leaves []time.Duration) {
 
 func TestInjectorFollowsItsStrikes(t *testing.T) {
 	const s, ms = time.Second, time.Millisecond
-	replay, degrade := strike(scenario.Replay, 30*s, 10*s), strike(scenario.Degrade, 50*s, 10*s)
-	replay.After, degrade.LinkDelay, degrade.Duplicate = 5*s, new(300*ms), new(1.0)
+	replay := strike(scenario.Replay, 30*s, 10*s)
+	degrade := strike(scenario.Degrade, 50*s, 10*s)
+	replay.After = 5 * s
+	degrade.LinkDelay = new(300 * ms)
+	degrade.Duplicate = new(1.0)
 	j := &injector{
 		network: scenario.Network{LinkDelay: 20 * ms}, role: scenario.Gateway, zero: time.Now(), meter: new(record.Meter),
 		strikes: []scenario.Strike{strike(scenario.Blackhole, 10*s, 10*s), replay, degrade, strike(scenario.Isolate, 70*s, 0)},

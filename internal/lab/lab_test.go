@@ -144,7 +144,8 @@ func testSeveralCells(t *testing.T) {
 	if output := expect(t, 0, "merge", path("plan"), path("records"), "--out", path("judged")); strings.Contains(output, "no records") {
 		t.Error(output)
 	}
-	whole, judged := readFigures(t, path("whole")), readFigures(t, path("judged"))
+	whole := readFigures(t, path("whole"))
+	judged := readFigures(t, path("judged"))
 	if !reflect.DeepEqual(whole, judged) {
 		t.Errorf("from the whole record: %v\nfrom the judgements: %v", whole, judged)
 	}

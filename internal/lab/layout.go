@@ -117,7 +117,8 @@ func LoadLayout(dir string) (*Layout, error) {
 
 // place gives each process to the least loaded host that takes its role.
 func (l *Layout) place() error {
-	load, port := make([]int, len(l.Hosts)), firstPort
+	load := make([]int, len(l.Hosts))
+	port := firstPort
 	for _, role := range roles {
 		hosts, err := hostsFor(l.Hosts, role)
 		if err != nil {
@@ -130,7 +131,8 @@ func (l *Layout) place() error {
 			if role == scenario.Source || role == scenario.Editor {
 				p.District = i % l.districts()
 			}
-			l.Processes, port = append(l.Processes, p), port+p.ports()
+			l.Processes = append(l.Processes, p)
+			port += p.ports()
 		}
 	}
 	if port > lastPort {
@@ -165,7 +167,8 @@ func (l *Layout) district(index int) *scenario.Scenario { return l.Scenario.Dist
 
 // writeKeys makes every identity, and the two files that list them.
 func (l *Layout) writeKeys() (err error) {
-	if l.Service, err = intake.NewKey(l.path(serviceFile)); err != nil {
+	l.Service, err = intake.NewKey(l.path(serviceFile))
+	if err != nil {
 		return err
 	}
 	plan := netplan.Plan{Network: directory.Network{Hold: l.Scenario.Network.MixDelay, KeyLifetime: l.Scenario.Network.KeyLifetime}}

@@ -39,7 +39,9 @@ func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
 	if want := map[string]int{"d": 9, "e": 8}; !maps.Equal(load, want) {
 		t.Errorf("hosts with several processes: %v, want %v", load, want)
 	}
-	if got, want := len(l.owners()), len(l.Processes)+3*sc.Network.Intake; got != want {
+	got := len(l.owners())
+	want := len(l.Processes) + 3*sc.Network.Intake
+	if got != want {
 		t.Errorf("%d addresses, want %d", got, want)
 	}
 	if again, err := LoadLayout(dir); err != nil || !reflect.DeepEqual(again.Processes, l.Processes) || again.Service != l.Service {

@@ -99,7 +99,8 @@ func (w *intakeWitness) dial(next link.DialFunc) link.DialFunc {
 
 func (w *intakeWitness) events() newsroom.Events {
 	write := func(e record.Event, again bool) {
-		e.Node, e.Again = w.Name, again
+		e.Node = w.Name
+		e.Again = again
 		w.writer.Write(e)
 	}
 	return newsroom.Events{

@@ -56,7 +56,8 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 		return fmt.Errorf("the plan has no process %q", cfg.Name)
 	}
 	p := &process{ProcessConfig: cfg, layout: l, scenario: l.district(l.Processes[i].District), self: l.Processes[i], zero: l.zero(cfg.Start)}
-	if p.writer, err = record.Create(partsOf(cfg.Records, cfg.Start), cfg.Name); err != nil {
+	p.writer, err = record.Create(partsOf(cfg.Records, cfg.Start), cfg.Name)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -168,7 +168,8 @@ func (s *source) converse(ctx context.Context) error {
 	resumed := locked(s, func() bool { return s.opened })
 	if resumed {
 		var err error
-		if saved, err = s.catchUp(); err != nil {
+		saved, err = s.catchUp()
+		if err != nil {
 			return err
 		}
 	}
@@ -281,7 +282,8 @@ func (s *source) leave(ctx context.Context, c *lanternpost.Conversation) error {
 	err := await(ctx, c, due)
 	session := s.timetable.latest.Load().plan.Session(s.number)
 	for err == nil && locked(s, s.delivered) < len(session.Messages) {
-		if err = c.Session().Err(); !sleep(ctx, boardPoll) {
+		err = c.Session().Err()
+		if !sleep(ctx, boardPoll) {
 			return ctx.Err()
 		}
 	}

@@ -17,7 +17,8 @@ func TestLateSessionsJoinARunningTimetable(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		b, table := newBoard(), newTimetable(s)
+		b := newBoard()
+		table := newTimetable(s)
 		var followed []scenario.Message
 		go func() {
 			for m := range firm(t.Context(), table, func(p *scenario.Plan) []scenario.Message { return p.Messages }, messageTime) {
@@ -39,7 +40,8 @@ func TestLateSessionsJoinARunningTimetable(t *testing.T) {
 			t.Error("the timetable strayed from the final plan")
 		}
 		for session := range 99 {
-			own, opened := plan.Sessions[session].Messages, time.Duration(session/10)*rollEvery
+			own := plan.Sessions[session].Messages
+			opened := time.Duration(session/10) * rollEvery
 			if r.Attendance.Late[session] != opened || len(own) > 0 && own[0].At < opened {
 				t.Errorf("session %d opened at %v, and has traffic from %v: %v", session, opened, r.Attendance.Late[session], own)
 			}

@@ -30,7 +30,8 @@ func Up(ctx context.Context, network scenario.Network, web *Web, dir string, con
 	}
 	l, err := LoadLayout(dir)
 	if err != nil {
-		if l, err = planUp(dir, network); err != nil {
+		l, err = planUp(dir, network)
+		if err != nil {
 			return err
 		}
 	} else if l.Scenario.Network != network || l.Scenario.Duration > 0 {

@@ -58,7 +58,8 @@ func (w *sourceWitness) issued(id wick.SessionID, b wick.IssuedBlock) {
 		w.id = id
 		w.writer.Write(namedEvent(w.name, id))
 	}
-	w.labels[labelKey(b.Label)], w.live[b.ID] = b.ID, b.Expiry.UnixMicro()
+	w.labels[labelKey(b.Label)] = b.ID
+	w.live[b.ID] = b.Expiry.UnixMicro()
 	if len(w.labels) > w.pruneAt {
 		now := record.Now()
 		maps.DeleteFunc(w.live, func(_ wick.BlockID, until int64) bool { return until < now })
@@ -127,7 +128,10 @@ func (w *intakeWitness) trace() *wick.Trace {
 }
 
 func (w *intakeWitness) written(id wick.SessionID, seq int, end int64) {
-	w.fly(id, func(f *flight) { f.seq, f.end = seq, end })
+	w.fly(id, func(f *flight) {
+		f.seq = seq
+		f.end = end
+	})
 }
 
 // fly changes a flight. A message can be reported written before it is reported starved, or after.
@@ -154,7 +158,8 @@ func (w *intakeWitness) saved(id wick.SessionID, seq int) {
 func (w *intakeWitness) count(id wick.SessionID, change int) {
 	w.mu.Lock()
 	held := w.held[id] + change
-	if w.held[id] = held; held <= 0 {
+	w.held[id] = held
+	if held <= 0 {
 		delete(w.held, id)
 	}
 	w.mu.Unlock()

@@ -35,7 +35,8 @@ func TestWitnessKnowsWhichKeysWereLive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dropped []string
 		for _, e := range recorded(t, record.Unopened, func(p *process) {
-			trace, id := p.witnessSource("s0"), wick.SessionID{}
+			trace := p.witnessSource("s0")
+			id := wick.SessionID{}
 			for block := range byte(5) {
 				b := wick.IssuedBlock{ID: wick.BlockID(block), Label: [16]byte{block}, Expiry: time.Now().Add(time.Hour)}
 				if block == expired {
@@ -63,7 +64,8 @@ func TestWitnessKnowsWhichKeysWereLive(t *testing.T) {
 func TestWitnessKnowsWhichMessagesStarved(t *testing.T) {
 	var starved []int
 	for _, e := range recorded(t, record.Starved, func(p *process) {
-		w, id := p.witnessIntake(), wick.SessionID{}
+		w := p.witnessIntake()
+		id := wick.SessionID{}
 		starve := w.trace().Starved
 		w.written(id, 0, 100)
 		w.written(id, 1, 200)

@@ -76,7 +76,8 @@ func runAlone(ctx context.Context, s Setting) (findings []Finding, err error) {
 }
 
 func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
-	s.mailboxes, s.routes = map[sphinx.Mailbox]bool{}, map[issue][layers + 1]uint16{}
+	s.mailboxes = map[sphinx.Mailbox]bool{}
+	s.routes = map[issue][layers + 1]uint16{}
 	service := testservice.New(t, testnet.Options{Gateways: 4, Hooks: s.watchGateway}, intake.Config{})
 	own := service.Configs[0]
 	searched := suspect{service.Net.Tiers[directory.IntakeTier][0].Config, own.Key, own.Dir, t.TempDir(), s.careless}
@@ -100,10 +101,13 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 func (s *search) converse(ctx context.Context, t testnet.T, service *testservice.Service, conversations int) []wick.Config {
 	configs := make([]wick.Config, conversations)
 	for i := range configs {
-		if configs[i] = service.Source(); i%2 == 0 {
-			configs[i].Key[1], configs[i].DialContext = byte(i), s.newAddress()
+		configs[i] = service.Source()
+		if i%2 == 0 {
+			configs[i].Key[1] = byte(i)
+			configs[i].DialContext = s.newAddress()
 		} else {
-			configs[i].Key, configs[i].DialContext = configs[i-1].Key, configs[i-1].DialContext
+			configs[i].Key = configs[i-1].Key
+			configs[i].DialContext = configs[i-1].DialContext
 		}
 		configs[i].Trace = &wick.Trace{Issued: s.issued}
 	}
@@ -147,7 +151,8 @@ func (s *search) ransack(t testnet.T, searched suspect, configs []wick.Config) l
 		t.Fatal("the gateways showed only ", len(s.mailboxes), " mailboxes to search for")
 	}
 	found := loot{secrets: map[string]float64{}, linked: pairUp(read)}
-	if found.gateway, err = s.guessGateways(read); err != nil {
+	found.gateway, err = s.guessGateways(read)
+	if err != nil {
 		t.Fatal(err)
 	}
 	for i, text := range [][]byte{traffic, evidence(searched.file("memory")), evidence(searched.Spool), evidence(searched.file("spool")), evidence(searched.file("log"))} {
@@ -208,7 +213,8 @@ func (s *search) issued(id wick.SessionID, block wick.IssuedBlock) {
 
 // talk sends messages and reads their echoes, until the service is well stocked.
 func (s *search) talk(ctx context.Context, address wick.Address, cfg wick.Config, n int) error {
-	message, key := make([]byte, 256), cfg.Key
+	message := make([]byte, 256)
+	key := cfg.Key
 	if !s.careless { // or the source says the same in both of its conversations
 		key[2] = byte(n + 1)
 	}

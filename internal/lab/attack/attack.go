@@ -71,7 +71,8 @@ type Control struct {
 
 // within returns the finding as a promise, with its control.
 func (f Finding) within(limit float64, without string, control float64) Finding {
-	f.Limit, f.Control = &limit, &Control{without, control}
+	f.Limit = &limit
+	f.Control = &Control{without, control}
 	return f
 }
 

@@ -54,7 +54,8 @@ func (l *liar) lie() {
 // They keep the source in conversation, in which it supplies fastest.
 func chatter(n uint64) []byte {
 	const dataFrame, streamID, need, checksum = 0, 1, 32, 0
-	piece, index := n/(need-1), n%(need-1)
+	piece := n / (need - 1)
+	index := n % (need - 1)
 	return append(wire.AppendUints(nil, dataFrame, streamID, 1+piece*need, need, need, checksum, index), 0)
 }
 
@@ -113,8 +114,10 @@ func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 		return nil, e
 	}
 	usual := slices.MaxFunc(honest, func(a, b haul) int { return cmp.Compare(a.long, b.long) })
-	stepped, constant := best(terms{}, long), best(terms{constant: true}, long)
-	hasty, hastyConstant := best(terms{haste: haste}, long), best(terms{constant: true, haste: haste}, minute)
+	stepped := best(terms{}, long)
+	constant := best(terms{constant: true}, long)
+	hasty := best(terms{haste: haste}, long)
+	hastyConstant := best(terms{constant: true, haste: haste}, minute)
 
 	const without = "the clock that the limits run on"
 	return []Finding{

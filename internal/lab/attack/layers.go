@@ -51,9 +51,11 @@ func runLayers(ctx context.Context, s Setting) (findings []Finding, err error) {
 		return tr
 	}
 	var spent []trip
-	crowds, mostNamed := []int{400, 40000}, 0.05
+	crowds := []int{400, 40000}
+	mostNamed := 0.05
 	if s.Short {
-		crowds, mostNamed = []int{400}, 0.75
+		crowds = []int{400}
+		mostNamed = 0.75
 	}
 	for _, sessions := range crowds {
 		add := func(what string, bits, named float64) {
@@ -97,7 +99,8 @@ func noHolds(path *sphinx.Path) {
 
 // favourSome is a source that is tempted by fast paths and by familiar relays.
 func favourSome(path *sphinx.Path) {
-	path[0].Hold, path[1].Ref = min(path[0].Hold, path[1].Hold), ref(1, place(path[1].Ref)&^1)
+	path[0].Hold = min(path[0].Hold, path[1].Hold)
+	path[1].Ref = ref(1, place(path[1].Ref)&^1)
 }
 
 // recordTraffic runs a crowd that chats as newsday's does, and adds the relays' loops.
@@ -115,7 +118,8 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 	shares, err := crowd(ctx, s.Seed, sessions, t, func(rank int, w *world) share {
 		bursts := burstsPerSession * float64(sessions) * weight(rank) / total
 		w.converse(stream.Source, bursts, end)
-		written, own := w.converse(stream.Intake, bursts, end), share{volleys: map[float64][]int{}}
+		written := w.converse(stream.Intake, bursts, end)
+		own := share{volleys: map[float64][]int{}}
 		w.onTrip = func(t trip) {
 			if t.reply && w.now > followFrom && w.now < end-followTail && slices.Contains(written, w.now) {
 				own.volleys[w.now] = append(own.volleys[w.now], len(own.trips))
@@ -125,7 +129,8 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 		w.runUntil(end)
 		return own
 	})
-	tr, rng := new(traffic), rand.New(rand.NewPCG(s.Seed, 0))
+	tr := new(traffic)
+	rng := rand.New(rand.NewPCG(s.Seed, 0))
 	for source, own := range shares {
 		for _, volley := range own.volleys {
 			for i := range volley {
@@ -138,7 +143,8 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 			if t.reply && t.arrives {
 				to = source
 			}
-			tr.trips, tr.to = append(tr.trips, t), append(tr.to, to)
+			tr.trips = append(tr.trips, t)
+			tr.to = append(tr.to, to)
 		}
 	}
 	slices.SortFunc(tr.volleys, slices.Compare)
@@ -151,7 +157,10 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 // addLoops tops the middle layer up to relayCrowd, with packets that cross every layer.
 func (tr *traffic) addLoops(w *world, end float64) {
 	rate := layerWidth*relayCrowd/meanHold/math.Pow(1-hopLoss, 2) - float64(len(tr.trips))/(end-settled)
-	w.onTrip = func(t trip) { tr.trips, tr.to = append(tr.trips, t), append(tr.to, nobody) }
+	w.onTrip = func(t trip) {
+		tr.trips = append(tr.trips, t)
+		tr.to = append(tr.to, nobody)
+	}
 	for ; rate > 0 && w.now < end; w.now += w.rand.ExpFloat64() / rate {
 		w.carry(w.drawPath(), false)
 	}
@@ -179,7 +188,8 @@ func (tr *traffic) index() {
 				if events[i].leaving == 0 {
 					held++
 				} else {
-					events[i].leaving, held = held, held-1
+					events[i].leaving = held
+					held--
 				}
 			}
 		}

@@ -18,7 +18,8 @@ func match(all []watched, score func(session, link int) float64) (area, named fl
 			scores[j] = score(i, j)
 		}
 		own := auc(scores[i:i+1], slices.Concat(scores[:i], scores[i+1:]))
-		area, named = area+own, named+float64(count(own == 1))
+		area += own
+		named += float64(count(own == 1))
 	}
 	return area / float64(len(all)), named / float64(len(all))
 }
@@ -51,10 +52,12 @@ func byTiming(all []watched, frames func(*watched) (up, down []float64)) func(se
 		}
 		return ratios
 	}
-	sent, received := make([][]float64, len(all)), make([][]float64, len(all))
+	sent := make([][]float64, len(all))
+	received := make([][]float64, len(all))
 	for j := range all {
 		up, down := frames(&all[j])
-		sent[j], received[j] = evidence(up, 1, stray), evidence(down, -1, wholeView.Loss())
+		sent[j] = evidence(up, 1, stray)
+		received[j] = evidence(down, -1, wholeView.Loss())
 	}
 	return func(i, j int) (score float64) {
 		for _, s := range all[i].heard {
@@ -86,14 +89,16 @@ func byPhase(all []watched) func(session, link int) float64 {
 // phaseLikelihood runs a hidden Markov model over packets in the order of their numbers. Its state
 // is how many slots have gone to cover so far, which the service cannot see.
 func phaseLikelihood(packets []sighting, phase, interval float64) (sum float64) {
-	first, last := packets[0], packets[len(packets)-1]
+	first := packets[0]
+	last := packets[len(packets)-1]
 	cover := min(max(1-float64(last.number-first.number)*interval/(last.at-first.at), 0.002), 0.9)
 	states := make([]float64, int(2*longestTransit/interval))
 	var low, number int // the state that states[0] stands for, and the last packet's number
 	for n, p := range packets {
 		ceiling := int(math.Floor((p.at-phase)/interval)) - p.number // more cover, and it left after it arrived
 		if n == 0 {
-			low, number = ceiling-len(states)/2, p.number
+			low = ceiling - len(states)/2
+			number = p.number
 		}
 		if shift := min(ceiling+1-len(states)-low, len(states)); shift > 0 {
 			clear(states[copy(states, states[shift:]):])

@@ -87,7 +87,8 @@ func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stu
 			m.bias(&spec.Path)
 		}
 		m.routes = append(m.routes, route{path: spec.Path, label: spec.Label})
-		if m.name(&blocks[i], len(m.routes)-1); m.onBlock != nil {
+		m.name(&blocks[i], len(m.routes)-1)
+		if m.onBlock != nil {
 			m.onBlock()
 		}
 	}

@@ -35,7 +35,8 @@ func runOutage(ctx context.Context, s Setting) (findings []Finding, err error) {
 		samples, e := crowd(ctx, s.Seed, n, terms{}, func(i int, w *world) sample {
 			return o.strike(w, i%2 == 0, activity)
 		})
-		if err = cmp.Or(err, e); err != nil {
+		err = cmp.Or(err, e)
+		if err != nil {
 			return math.NaN()
 		}
 		return learnAndGuess(samples)
@@ -70,7 +71,8 @@ func (o outage) strike(w *world, used bool, activity func(*world) func() []int) 
 		victim = ref(gatewayTier, w.rand.IntN(gatewayCount))
 	}
 	w.at(outageAt, func() {
-		own.dead, own.unlinked = used, used && o.unlinks
+		own.dead = used
+		own.unlinked = used && o.unlinks
 		w.tellSource(w.view)
 	})
 	w.at(outageAt+o.noticed, func() {
@@ -104,16 +106,21 @@ func outageFeatures(heard []sighting, viewAt float64) (features []int) {
 			var before, after struct{ packet, block int } // the highest numbers seen
 			for _, s := range heard {
 				if s.at < from+window[1] {
-					after.packet, after.block = max(after.packet, s.number), max(after.block, s.first+s.blocks)
+					after.packet = max(after.packet, s.number)
+					after.block = max(after.block, s.first+s.blocks)
 				}
 				if s.at < from+window[0] {
 					before = after
 				} else if s.at < from+window[1] {
-					packets, blocks, asks = packets+1, blocks+s.blocks, asks+count(s.ask)
-					probes, alarms = probes+count(s.probe), alarms+count(s.knock || s.dead)
+					packets++
+					blocks += s.blocks
+					asks += count(s.ask)
+					probes += count(s.probe)
+					alarms += count(s.knock || s.dead)
 				}
 			}
-			sent, issued := after.packet-before.packet, after.block-before.block
+			sent := after.packet - before.packet
+			issued := after.block - before.block
 			features = append(features, packets, sent, sent-packets, 100*packets/max(sent, 1), blocks/2, issued/2, (issued-blocks)/2, asks, probes, alarms)
 		}
 	}

@@ -57,7 +57,8 @@ func (w *world) timeClock(seconds float64) timed {
 // the estimate's usual error from the first half of the sessions, which stand for sources of its own.
 func matchPhases(all []timed, estimate func(timed) float64) float64 {
 	angle := func(session, link timed) float64 { return 2 * math.Pi * (estimate(session) - link.seen) / padInterval }
-	own, sought := all[:len(all)/2], all[len(all)/2:]
+	own := all[:len(all)/2]
+	sought := all[len(all)/2:]
 	var sin, cos float64
 	for _, c := range own {
 		sin += math.Sin(angle(c, c))

@@ -71,10 +71,13 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 		return nil, errFormat
 	}
 	plain, err := k.forward.Open(nil, message[envelopeSize:nonceEnd], message[nonceEnd:], []byte{kindForward})
-	h, r := &heard{plain: plain}, wire.NewReader(plain)
+	h := &heard{plain: plain}
+	r := wire.NewReader(plain)
 	var supplied bool
 	r.Flags(&h.ask, &supplied)
-	_, k.life, h.number = r.Uint(), r.Uint(), r.Uint()
+	_ = r.Uint()
+	k.life = r.Uint()
+	h.number = r.Uint()
 	if supplied {
 		h.supply.Parse(r)
 	}

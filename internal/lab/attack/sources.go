@@ -64,14 +64,17 @@ func siegeFor(s Setting) hostile.Siege {
 		Intake:  intake.Config{Capacity: 64, Admit: 10_000, MemoryMiB: 16, SpoolMiB: 256},
 		Honest:  4000, Messages: 100, Hostile: 1000, Every: 200 * time.Millisecond, Hashes: coreHashes,
 	}
-	siege.Lengths[hostile.Calm], siege.Lengths[hostile.Besieged], siege.Lengths[hostile.Serial] = 30*time.Second, 45*time.Second, 10*time.Second
+	siege.Lengths[hostile.Calm] = 30 * time.Second
+	siege.Lengths[hostile.Besieged] = 45 * time.Second
+	siege.Lengths[hostile.Serial] = 10 * time.Second
 	if s.Short {
 		siege = hostile.Siege{
 			Network: testnet.Options{Intakes: 1, Hold: 30 * time.Millisecond},
 			Intake:  intake.Config{Capacity: 64, MemoryMiB: 2, SpoolMiB: 12},
 			Honest:  20, Messages: 10, Hostile: 10, Every: 25 * time.Millisecond, Hashes: coreHashes / 100,
 		}
-		siege.Lengths[hostile.Calm], siege.Lengths[hostile.Besieged] = time.Second, 5*time.Second
+		siege.Lengths[hostile.Calm] = time.Second
+		siege.Lengths[hostile.Besieged] = 5 * time.Second
 	}
 	return siege
 }
@@ -91,8 +94,12 @@ func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 		Stock:    float64(siege.Intake.Capacity),
 	}
 	open := siege
-	open.Intake.Capacity, open.Intake.MemoryMiB, open.Intake.SpoolMiB = supply.MaxCapacity, boundless, boundless
-	open.Honest, open.Enough, open.Lengths = 0, limit, [len(open.Lengths)]time.Duration{}
+	open.Intake.Capacity = supply.MaxCapacity
+	open.Intake.MemoryMiB = boundless
+	open.Intake.SpoolMiB = boundless
+	open.Honest = 0
+	open.Enough = limit
+	open.Lengths = [len(open.Lengths)]time.Duration{}
 
 	// One after the other, since they would share a heap and the cores.
 	var with, without hostile.Withstood

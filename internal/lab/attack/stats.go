@@ -108,13 +108,17 @@ func (b *booster) grow(taught, all []int, depth int) {
 			bins[f][value] = bins[f][value].plus(s)
 		}
 	}
-	best, feature, bound := total.gain()+leastGain, -1, 0
+	best := total.gain() + leastGain
+	feature := -1
+	bound := 0
 	for f := 0; f < len(bins) && depth > 0; f++ {
 		var low slope
 		for value, s := range bins[f] {
 			low = low.plus(s)
 			if gain := low.gain() + (slope{total.first - low.first, total.second - low.second}).gain(); gain > best {
-				best, feature, bound = gain, f, value
+				best = gain
+				feature = f
+				bound = value
 			}
 		}
 	}

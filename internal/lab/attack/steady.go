@@ -79,7 +79,8 @@ func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float
 	configs := make([]wick.Config, s.size(4, 24))
 	for i := range configs {
 		configs[i] = service.Source()
-		configs[i].Pacing, configs[i].DialContext = tr.pacing, taps[i%2].dial
+		configs[i].Pacing = tr.pacing
+		configs[i].DialContext = taps[i%2].dial
 	}
 	sessions := dialAll(t, service, configs)
 	for i := 0; i < len(sessions); i += 2 {
@@ -101,7 +102,8 @@ func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float
 		t.Fatal(ctx.Err())
 	}
 	for direction := range 2 {
-		a, b := float64(taps[0].bytes[direction].Load()), float64(taps[1].bytes[direction].Load())
+		a := float64(taps[0].bytes[direction].Load())
+		b := float64(taps[1].bytes[direction].Load())
 		if a+b == 0 {
 			t.Fatal("the taps counted nothing")
 		}
@@ -116,7 +118,8 @@ func (tr trial) run(ctx context.Context, t testnet.T, s Setting) (contrast float
 }
 
 func dialAll(t testnet.T, service *testservice.Service, configs []wick.Config) []*wick.Session {
-	sessions, errs := make([]*wick.Session, len(configs)), make([]error, len(configs))
+	sessions := make([]*wick.Session, len(configs))
+	errs := make([]error, len(configs))
 	var dials sync.WaitGroup
 	for i, cfg := range configs {
 		dials.Go(func() { sessions[i], errs[i] = service.Dial(cfg) })

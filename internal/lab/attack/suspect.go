@@ -70,7 +70,8 @@ func (s suspect) start(ctx context.Context) (stop func() error, err error) {
 	defer log.Close()
 	settings, _ := json.Marshal(s) // strings and numbers always marshal
 	cmd := exec.CommandContext(ctx, program, os.Args[1:]...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), suspectVariable+"="+string(settings)), log
+	cmd.Env = append(os.Environ(), suspectVariable+"="+string(settings))
+	cmd.Stderr = log
 	lifeline, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -18,7 +18,8 @@ const mostFollowed = 600
 // given that it is one. Holds have no memory, so a packet that leaves a relay is equally likely to be
 // any of those inside. This watcher is even told which packets a relay drops.
 func (tr *traffic) trace(reply int) map[int32]float64 {
-	chances, from := map[int32]float64{int32(reply): 1}, tr.trips[reply].in[0]
+	chances := map[int32]float64{int32(reply): 1}
+	from := tr.trips[reply].in[0]
 	for layer := range layers {
 		next := map[int32]float64{}
 		for _, events := range tr.events[layer] {
@@ -58,14 +59,18 @@ func (tr *traffic) followOne() (bits, named float64) {
 		if source == nobody || len(hits) == mostFollowed {
 			continue
 		}
-		guess, entropy, best := map[int]float64{}, 0.0, 0.0
+		guess := map[int]float64{}
+		entropy := 0.0
+		best := 0.0
 		for i, chance := range tr.trace(volley[0]) {
 			guess[tr.to[i]] += chance
 		}
 		for _, p := range guess {
-			entropy, best = entropy-p*math.Log2(p), max(best, p)
+			entropy -= p * math.Log2(p)
+			best = max(best, p)
 		}
-		entropies, hits = append(entropies, entropy), append(hits, float64(count(guess[source] == best)))
+		entropies = append(entropies, entropy)
+		hits = append(hits, float64(count(guess[source] == best)))
 	}
 	return mean(entropies), mean(hits)
 }
@@ -94,7 +99,8 @@ func (tr *traffic) followCopies(copies int) (bits, named float64) {
 			continue
 		}
 		if n%2 == 0 {
-			unknown, sizes = append(unknown, suspects...), append(sizes, len(suspects))
+			unknown = append(unknown, suspects...)
+			sizes = append(sizes, len(suspects))
 			continue
 		}
 		for _, s := range suspects {
@@ -109,12 +115,17 @@ func (tr *traffic) followCopies(copies int) (bits, named float64) {
 	var surprises, hits []float64
 	scores := learn(taught, unknown)
 	for _, size := range sizes {
-		truth, odds, ties := scores[slices.IndexFunc(unknown, func(s sample) bool { return s.sought })], 0.0, 0.0
+		truth := scores[slices.IndexFunc(unknown, func(s sample) bool { return s.sought })]
+		odds := 0.0
+		ties := 0.0
 		for _, score := range scores[:size] {
-			odds, ties = odds+math.Exp(score-truth), ties+float64(count(score == truth))
+			odds += math.Exp(score - truth)
+			ties += float64(count(score == truth))
 		}
-		surprises, hits = append(surprises, math.Log2(odds)), append(hits, float64(count(truth == slices.Max(scores[:size])))/ties)
-		scores, unknown = scores[size:], unknown[size:]
+		surprises = append(surprises, math.Log2(odds))
+		hits = append(hits, float64(count(truth == slices.Max(scores[:size])))/ties)
+		scores = scores[size:]
+		unknown = unknown[size:]
 	}
 	return mean(surprises), mean(hits)
 }
@@ -127,12 +138,14 @@ func (tr *traffic) suspects(volley []int) (suspects []sample) {
 		byPacket map[int32]float64
 	}
 	var sent float64
-	bySource, truth := map[int]evidence{}, nobody
+	bySource := map[int]evidence{}
+	truth := nobody
 	for c, reply := range volley {
 		if tr.trips[reply].hops == 0 {
 			continue
 		}
-		sent, truth = tr.trips[reply].in[0], max(truth, tr.to[reply])
+		sent = tr.trips[reply].in[0]
+		truth = max(truth, tr.to[reply])
 		for i, chance := range tr.trace(reply) {
 			if _, ok := bySource[tr.to[i]]; !ok {
 				bySource[tr.to[i]] = evidence{make([]float64, len(volley)), map[int32]float64{}}
@@ -143,7 +156,8 @@ func (tr *traffic) suspects(volley []int) (suspects []sample) {
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(bySource)) {
-		e, s := bySource[source], sample{sought: source == truth}
+		e := bySource[source]
+		s := sample{sought: source == truth}
 		packets := append(slices.Collect(maps.Values(e.byPacket)), make([]float64, len(volley)+1)...)
 		slices.Sort(packets)
 		for _, chance := range slices.Concat([]float64{mean(e.byCopy)}, slices.Sorted(slices.Values(e.byCopy)), packets[len(packets)-len(volley)-1:]) {

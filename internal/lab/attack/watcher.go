@@ -80,7 +80,8 @@ func runWatcher(ctx context.Context, s Setting) ([]Finding, error) {
 
 func (v *vigil) watch(ctx context.Context, t terms, sessions int, play script) []watched {
 	seen, err := crowd(ctx, v.Seed, sessions, t, func(_ int, w *world) watched { return w.watch(play, settled+v.seconds) })
-	if v.err = cmp.Or(v.err, err); v.err != nil {
+	v.err = cmp.Or(v.err, err)
+	if v.err != nil {
 		return nil
 	}
 	return seen
@@ -89,7 +90,8 @@ func (v *vigil) watch(ctx context.Context, t terms, sessions int, play script) [
 func (v *vigil) matchByTiming(ctx context.Context, name string, play script) []Finding {
 	links := func(l *watched) (up, down []float64) { return l.up, l.down }
 	gateways := func(l *watched) (up, down []float64) { return nil, l.delivered }
-	stepped, constant := v.watch(ctx, terms{}, v.size(20, v.sessions), play), v.watch(ctx, terms{constant: true}, v.sessions, play)
+	stepped := v.watch(ctx, terms{}, v.size(20, v.sessions), play)
+	constant := v.watch(ctx, terms{constant: true}, v.sessions, play)
 	open, named := match(stepped, byTiming(stepped, links))
 	hidden, _ := match(constant, byTiming(constant, links))
 	betrayed, _ := match(constant, byTiming(constant, gateways))
@@ -102,7 +104,8 @@ func (v *vigil) matchByTiming(ctx context.Context, name string, play script) []F
 }
 
 func (v *vigil) matchUploads(ctx context.Context) []Finding {
-	steady, eager := v.watch(ctx, terms{constant: true}, v.sessions, sending), v.watch(ctx, terms{constant: true, eager: true, unshifted: true}, v.sessions/2, sending)
+	steady := v.watch(ctx, terms{constant: true}, v.sessions, sending)
+	eager := v.watch(ctx, terms{constant: true, eager: true, unshifted: true}, v.sessions/2, sending)
 	hidden, _ := match(steady, byPhase(steady))
 	open, _ := match(eager, byPhase(eager))
 	var speeds []float64
@@ -125,7 +128,8 @@ func (v *vigil) nameGateway(ctx context.Context, with string, hoarding float64) 
 func (v *vigil) cost(ctx context.Context, pacing string, t terms) []Finding {
 	var waits, up []float64
 	for _, l := range v.watch(ctx, t, 2000, chatting) {
-		waits, up = append(waits, l.waits...), append(up, float64(len(l.up))/v.seconds)
+		waits = append(waits, l.waits...)
+		up = append(up, float64(len(l.up))/v.seconds)
 	}
 	of := "cost of " + pacing + " pacing: "
 	return []Finding{
@@ -138,16 +142,23 @@ func (v *vigil) cost(ctx context.Context, pacing string, t terms) []Finding {
 // watch runs a script until end. A constant source's padding is the model's own, and even by
 // construction: it is the attack steady that tests a real gateway's.
 func (w *world) watch(play script, end float64) (seen watched) {
-	written, read := play(w, end), 0
+	written := play(w, end)
+	read := 0
 	w.onRead = func(to stream.Side, bytes int) {
 		seen.uploaded += bytes * count(to == stream.Intake && w.now <= end)
-		for read += bytes * count(to == stream.Source); len(written) > 0 && read >= messageSize; read -= messageSize {
-			seen.waits, written = append(seen.waits, w.now-written[0]), written[1:]
+		read += bytes * count(to == stream.Source)
+		for ; len(written) > 0 && read >= messageSize; read -= messageSize {
+			seen.waits = append(seen.waits, w.now-written[0])
+			written = written[1:]
 		}
 	}
 	w.heard = nil
 	w.runUntil(end)
-	seen.heard, seen.replied, seen.up, seen.down, seen.delivered = w.heard, w.replied, w.up, w.down, w.delivered
+	seen.heard = w.heard
+	seen.replied = w.replied
+	seen.up = w.up
+	seen.down = w.down
+	seen.delivered = w.delivered
 	for _, g := range w.gateways {
 		for at := settled + math.Mod(g.tick, padInterval); w.constant && at < end; at += padInterval {
 			seen.down = append(seen.down, at)
@@ -175,7 +186,8 @@ func (w *world) fireAtRelay(hoarding float64) float64 {
 		blocks = stock
 	}
 	var scores [gatewayCount]float64
-	firedAt, expected := w.now, float64(blocks)/layerWidth/2*math.Pow(1-hopLoss, layers)
+	firedAt := w.now
+	expected := float64(blocks) / layerWidth / 2 * math.Pow(1-hopLoss, layers)
 	see := func(gateway int, at float64) {
 		scores[gateway] += math.Log1p(expected * transitDensity(at-firedAt) / others)
 	}

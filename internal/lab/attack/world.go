@@ -134,7 +134,8 @@ func openWorld(rng *rand.Rand, t terms) *world {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], rng.Uint64())
 	config := session.SourceConfig{Service: serviceKey.PublicKey(), Constant: t.constant, Mint: &w.mint, Rand: rand.NewChaCha8(seed)}
-	if w.source, w.err = session.NewSource(w.clock(), config); w.err != nil {
+	w.source, w.err = session.NewSource(w.clock(), config)
+	if w.err != nil {
 		return w
 	}
 	w.tellSource(w.view)
@@ -146,8 +147,13 @@ func openWorld(rng *rand.Rand, t terms) *world {
 	}
 	s, err := w.source.Streams.Open(false)
 	w.flushSource()
-	if w.runUntil(settled); err == nil && w.intake.Streams.Stream(s.ID()) != nil {
-		w.chat, w.up, w.down, w.replied, w.delivered = s.ID(), nil, nil, nil, nil
+	w.runUntil(settled)
+	if err == nil && w.intake.Streams.Stream(s.ID()) != nil {
+		w.chat = s.ID()
+		w.up = nil
+		w.down = nil
+		w.replied = nil
+		w.delivered = nil
 	}
 	return w
 }
@@ -161,7 +167,8 @@ func (w *world) at(at float64, do func()) {
 func (w *world) runUntil(end float64) {
 	for len(w.agenda) > 0 && w.agenda[len(w.agenda)-1].at <= end {
 		next := w.agenda[len(w.agenda)-1]
-		w.agenda, w.now = w.agenda[:len(w.agenda)-1], next.at
+		w.agenda = w.agenda[:len(w.agenda)-1]
+		w.now = next.at
 		next.do()
 	}
 	w.now = end
@@ -169,7 +176,8 @@ func (w *world) runUntil(end float64) {
 
 // timer moves one of the drivers' timers.
 func (w *world) timer(set *float64, at float64, do func()) {
-	if at += 1e-6; at != *set { // so that rounding never makes it early
+	at += 1e-6
+	if at != *set { // so that rounding never makes it early
 		*set = at
 		w.at(at, func() {
 			if *set == at {
@@ -214,7 +222,8 @@ func (w *world) tellSource(v *view) {
 func (w *world) read(side stream.Side, m *stream.Mux) {
 	for _, s := range m.Streams() {
 		if n := len(s.Peek()); n > 0 {
-			if s.Release(n); w.onRead != nil {
+			s.Release(n)
+			if w.onRead != nil {
 				w.onRead(side, n)
 			}
 		}
@@ -277,12 +286,14 @@ func (w *world) link() float64 { return linkDelay * (1 + w.rand.Float64()) }
 // carry takes a packet through the layers, and returns when it reaches the far end.
 func (w *world) carry(path sphinx.Path, reply bool) (at float64, ok bool) {
 	t := trip{path: path, reply: reply}
-	for at = w.now + w.link(); t.hops < layers && w.rand.Float64() >= hopLoss; t.hops++ {
+	at = w.now + w.link()
+	for ; t.hops < layers && w.rand.Float64() >= hopLoss; t.hops++ {
 		t.in[t.hops] = at + w.link()
 		at = t.in[t.hops] + path[t.hops].Hold.Seconds()
 		t.out[t.hops] = at
 	}
-	if t.arrives = t.hops == layers && (!reply || w.rand.Float64() >= hopLoss); w.onTrip != nil {
+	t.arrives = t.hops == layers && (!reply || w.rand.Float64() >= hopLoss)
+	if w.onTrip != nil {
 		w.onTrip(t)
 	}
 	return at + w.link(), t.arrives
@@ -290,12 +301,14 @@ func (w *world) carry(path sphinx.Path, reply bool) (at float64, ok bool) {
 
 func (w *world) reachIntake(message []byte) {
 	id, isHello, message, err := session.Route(message)
-	now, known := genesis.Add(duration(w.now)), w.intake != nil && w.intake.ID() == id
+	now := genesis.Add(duration(w.now))
+	known := w.intake != nil && w.intake.ID() == id
 	switch {
 	case err != nil:
 	case isHello:
 		var hello *session.Hello
-		if hello, err = session.ParseHello(serviceKEM, message); err == nil && known {
+		hello, err = session.ParseHello(serviceKEM, message)
+		if err == nil && known {
 			w.heard = append(w.heard, sighting{at: w.now, knock: true})
 			w.intake.Hello(now, w.view, hello)
 		} else if err == nil && !hello.Knock {
@@ -303,7 +316,8 @@ func (w *world) reachIntake(message []byte) {
 		}
 	case known:
 		var h *heard
-		if h, err = w.keys.read(message); err != nil {
+		h, err = w.keys.read(message)
+		if err != nil {
 			break
 		}
 		w.heard = append(w.heard, h.sighting(w.now))
@@ -347,7 +361,8 @@ func (w *world) fire(block *sphinx.Block, message []byte) {
 	if g.ref != r.path[gatewayTier].Ref {
 		g = &w.gateways[1]
 	}
-	fired, spent := w.now, *block
+	fired := w.now
+	spent := *block
 	if at, ok := w.carry(r.path, true); ok {
 		w.at(at, func() { w.deliver(g, w.mint.route(&spent), fired, message) })
 	}
@@ -382,9 +397,11 @@ func (w *world) deliver(g *gatewayModel, r *route, fired float64, message []byte
 // write has an application write size bytes at that time.
 func (w *world) write(side stream.Side, at float64, size int) {
 	w.at(at, func() {
-		mux, flush := w.source.Streams, w.flushSource
+		mux := w.source.Streams
+		flush := w.flushSource
 		if side == stream.Intake {
-			mux, flush = w.intake.Streams, w.flushIntake
+			mux = w.intake.Streams
+			flush = w.flushIntake
 		}
 		w.err = errors.Join(w.err, mux.Stream(w.chat).Write(make([]byte, size)))
 		flush()
@@ -405,9 +422,11 @@ func (w *world) upload(size int) {
 // It returns when each message is written.
 func (w *world) converse(side stream.Side, perSecond, end float64) (written []float64) {
 	for at := w.now + w.rand.ExpFloat64()/perSecond; at < end; at += w.rand.ExpFloat64() / perSecond {
-		for next, more := at, true; more; next, more = next+0.7*w.rand.ExpFloat64(), w.rand.Float64() < 0.6 {
+		next := at
+		for more := true; more; more = w.rand.Float64() < 0.6 {
 			w.write(side, next, messageSize)
 			written = append(written, next)
+			next += 0.7 * w.rand.ExpFloat64()
 		}
 	}
 	slices.Sort(written)

@@ -50,7 +50,8 @@ type rig struct {
 
 func newRig(ctx context.Context, dir, program string) (_ *rig, err error) {
 	r := new(rig)
-	if r.net, err = testnet.New(dir, testnet.Options{Relays: 1, Hold: networkHold}); err != nil {
+	r.net, err = testnet.New(dir, testnet.Options{Relays: 1, Hold: networkHold})
+	if err != nil {
 		return nil, err
 	}
 	ctx, r.cancel = context.WithCancel(ctx)
@@ -59,7 +60,9 @@ func newRig(ctx context.Context, dir, program string) (_ *rig, err error) {
 			r.close()
 		}
 	}()
-	first, middle, last := r.net.Tiers[0][0], r.net.Tiers[1][0], r.net.Tiers[2][0]
+	first := r.net.Tiers[0][0]
+	middle := r.net.Tiers[1][0]
+	last := r.net.Tiers[2][0]
 	r.net.Authorities[0].Start()
 	if err := r.sink(ctx, last); err != nil {
 		return nil, err
@@ -74,7 +77,8 @@ func newRig(ctx context.Context, dir, program string) (_ *rig, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.feed, err = (link.Endpoint{Identity: id}).Dial(ctx, middle.Address, middle.Identity); err != nil {
+	r.feed, err = (link.Endpoint{Identity: id}).Dial(ctx, middle.Address, middle.Identity)
+	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { r.feed.Close() })
@@ -116,7 +120,8 @@ func (r *rig) startRelay(ctx context.Context, file, program string, nd *testnet.
 		return err
 	}
 	r.relay = exec.CommandContext(ctx, program, "relay", file)
-	r.relay.Env, r.relay.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
+	r.relay.Env = append(os.Environ(), "GOMAXPROCS=1")
+	r.relay.Stderr = os.Stderr
 	if err := r.relay.Start(); err != nil {
 		return err
 	}

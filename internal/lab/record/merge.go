@@ -161,7 +161,8 @@ func (m *merger) copy(line []byte) error {
 			break // its writer was given what it already had, which is a second delivery
 		}
 		found, ok := m.found[e.fact()]
-		if delete(m.found, e.fact()); ok && found.T < e.T {
+		delete(m.found, e.fact())
+		if ok && found.T < e.T {
 			return m.writeEvent(found) // its first writer was paused, and woke after the takeover
 		}
 	}
@@ -314,7 +315,8 @@ func decode(r io.Reader, each func(*Event)) error {
 	}
 	lines := wholeLines(r)
 	for lines.Scan() {
-		if batch = append(batch, lines.Bytes()...); len(batch) >= batchBytes {
+		batch = append(batch, lines.Bytes()...)
+		if len(batch) >= batchBytes {
 			flush()
 		}
 	}

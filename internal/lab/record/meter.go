@@ -58,8 +58,11 @@ func (m *Meter) Add(s Sample) {
 func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	last, lastCPU, rss := Now(), int64(0), int64(0)
-	for n, done := 0, false; !done; n++ {
+	last := Now()
+	lastCPU := int64(0)
+	rss := int64(0)
+	done := false
+	for n := 0; !done; n++ {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
@@ -73,9 +76,13 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 		if n%rssEvery == 0 || done {
 			rss = peakRSS()
 		}
-		now, cpu := Now(), cpuTime()
-		s.Span, s.CPU, s.PeakRSS = now-last, cpu-lastCPU, rss
-		last, lastCPU = now, cpu
+		now := Now()
+		cpu := cpuTime()
+		s.Span = now - last
+		s.CPU = cpu - lastCPU
+		s.PeakRSS = rss
+		last = now
+		lastCPU = cpu
 		w.Write(Event{Ev: Sampled, T: now, Node: process, Sample: &s})
 	}
 }

@@ -24,7 +24,8 @@ func create(t *testing.T, dir, process string) *Writer {
 
 // The writers are not closed, as if they had been killed, and one has died in mid-line.
 func TestMergeKeepsEveryWholeLine(t *testing.T) {
-	parts, dir := t.TempDir(), t.TempDir()
+	parts := t.TempDir()
+	dir := t.TempDir()
 	w := create(t, filepath.Join(parts, "host-1"), "source-1")
 	w.Write(Event{Ev: Acked, T: 5, Session: "s17", Stream: "chat", From: "editor"}, Event{Ev: Starved})
 	w.file.WriteString(`{"ev":"recv","t":`)
@@ -43,7 +44,8 @@ func TestMergeKeepsEveryWholeLine(t *testing.T) {
 	if got, _ := io.ReadAll(z); string(got) != want {
 		t.Errorf("the history is %s", got)
 	}
-	all, own := 0, 0
+	all := 0
+	own := 0
 	if err := Read(dir, func(*Event) { all++ }); err != nil || all != 4 {
 		t.Errorf("read %d events: %v", all, err)
 	}

@@ -63,7 +63,8 @@ func (w *Writer) Write(events ...Event) {
 	now := Now()
 	for _, e := range events {
 		e.T = cmp.Or(e.T, now)
-		if w.err = e.encode(w.enc); w.err != nil {
+		w.err = e.encode(w.enc)
+		if w.err != nil {
 			return
 		}
 	}

@@ -166,7 +166,8 @@ func (l *ledger) addToMessage(e *record.Event, t moment) {
 	case record.Send:
 		// A sender that comes back from a crash may say it again.
 		if m.send == nil || t < m.send.t {
-			m.send, m.upload = &s, e.Kind == "upload"
+			m.send = &s
+			m.upload = e.Kind == "upload"
 		}
 	case record.Recv:
 		m.recv = append(m.recv, s)
@@ -229,7 +230,8 @@ func (l *ledger) addToBlock(e *record.Event, t moment) {
 		b.spent = min(b.spent, t)
 	case record.Opened:
 		l.checkOpen(e, t, b)
-		b.opened, b.arrived = min(b.opened, t), min(b.arrived, t)
+		b.opened = min(b.opened, t)
+		b.arrived = min(b.arrived, t)
 	case record.Unopened:
 		if e.Live {
 			l.liveKeysDropped++
@@ -272,7 +274,8 @@ func (l *ledger) addPlanned() {
 	for _, p := range l.Plan.Messages {
 		m := l.message(messageID{streamID{scenario.SessionName(p.Session), p.Stream(), p.From}, p.Seq()})
 		if m.send == nil {
-			m.send, m.upload = &sighting{t: after(p.At), bytes: p.Bytes}, p.Upload
+			m.send = &sighting{t: after(p.At), bytes: p.Bytes}
+			m.upload = p.Upload
 		}
 	}
 }

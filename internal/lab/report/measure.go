@@ -167,8 +167,10 @@ func (l *ledger) measureStocks(j *Judgement, t timeline) {
 		j.Stocks = append(j.Stocks, map[int]int{})
 	}
 	for name := range l.stocks {
-		s, levels := l.session(name), l.stockLevels(name)
-		last, held := t.index(min(s.close, s.failed, l.end)-t.step), 0
+		s := l.session(name)
+		levels := l.stockLevels(name)
+		last := t.index(min(s.close, s.failed, l.end) - t.step)
+		held := 0
 		for i := t.index(min(s.open, l.end)) + 1; i <= last; i++ {
 			lowest := held
 			for ; len(levels) > 0 && t.index(levels[0].t) <= i; levels = levels[1:] {

@@ -123,7 +123,8 @@ func (s *strike) when() string {
 func quantileLine(name string, steps [][]float64, q float64) line {
 	values := make([]float64, len(steps))
 	for i, step := range steps {
-		if values[i] = float64(quantile(step, q)); len(step) == 0 {
+		values[i] = float64(quantile(step, q))
+		if len(step) == 0 {
 			values[i] = math.NaN()
 		}
 	}
@@ -199,7 +200,8 @@ func (c *chart) layOut(t timeline) {
 		var path strings.Builder
 		joined := false
 		for i, v := range c.Lines[n].values {
-			x, y := t.x(t.start+moment(i)*t.step+t.step/2), 100-100*v/(rows*every)
+			x := t.x(t.start + moment(i)*t.step + t.step/2)
+			y := 100 - 100*v/(rows*every)
 			switch {
 			case math.IsInf(v, 1):
 				c.Infinite = append(c.Infinite, x)

@@ -53,7 +53,8 @@ func (f findings) add(b breach, format string, args ...any) {
 		v = &Violation{Promise: b.promise, What: b.what}
 		f[b] = v
 	}
-	if v.Count++; len(v.Evidence) < maxEvidence {
+	v.Count++
+	if len(v.Evidence) < maxEvidence {
 		v.Evidence = append(v.Evidence, fmt.Sprintf(format, args...))
 	}
 }
@@ -264,7 +265,8 @@ func (l *ledger) checkResumption(cell int, standstills []span) {
 			if i < 0 || l.session(stream[0].session).cell != cell {
 				continue
 			}
-			m, s := stream[i], l.session(stream[i].session)
+			m := stream[i]
+			s := l.session(stream[i].session)
 			away := slices.ContainsFunc(l.faults.byNode[m.session], func(s strike) bool { return s.overlaps(allowed) })
 			if m.from == scenario.Editor && m.since < stop.end && m.until > allowed.end && s.failed > allowed.end && !away && !s.turnedAway() {
 				l.findings.add(stalled, "%v was waiting when the network came back at %v, and still at %v", m, stop.end, allowed.end)

@@ -237,7 +237,8 @@ func (r *Report) expect(limits []scenario.Limit) error {
 		for key := range strings.SplitSeq(limit.Key, ".") {
 			table, _ := at.(map[string]any)
 			var ok bool
-			if at, ok = table[key]; !ok {
+			at, ok = table[key]
+			if !ok {
 				return fmt.Errorf("[expect] names %q, which the report does not have", limit.Key)
 			}
 		}

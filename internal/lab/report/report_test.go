@@ -33,7 +33,8 @@ func load(t testing.TB, name string, scale float64, sets ...string) *scenario.Sc
 type story []record.Event
 
 func (s *story) add(ev string, t float64, e record.Event) {
-	e.Ev, e.T = ev, at(t)
+	e.Ev = ev
+	e.T = at(t)
 	if e.Session == "" {
 		e.Session = "s0"
 	}
@@ -144,8 +145,11 @@ func TestPlantedBreaksAreCaught(t *testing.T) {
 			s.chat(record.Kept, 999, "source", 1)
 			s.deliver("source", 2, 20, 21)
 		}},
-		"overtaken on another node": {disordered, func(s *story) { s.line(record.Recv, 1).T, s.line(record.Recv, 1).Node = at(9), "intake-1" }},
-		"acknowledged and lost":     {ackedNotKept, func(s *story) { s.drop(2, record.Kept) }},
+		"overtaken on another node": {disordered, func(s *story) {
+			s.line(record.Recv, 1).T = at(9)
+			s.line(record.Recv, 1).Node = "intake-1"
+		}},
+		"acknowledged and lost": {ackedNotKept, func(s *story) { s.drop(2, record.Kept) }},
 		"lost by a session that then failed": {ackedNotKept, func(s *story) {
 			s.drop(2, record.Recv, record.Kept)
 			s.add(record.Failed, 9, record.Event{})
@@ -296,17 +300,21 @@ func enact(t testing.TB, s *scenario.Scenario, plan *scenario.Plan, messages []s
 	last := map[streamID]int64{}
 	for n, m := range messages {
 		e := record.Event{Session: scenario.SessionName(m.Session), Stream: m.Stream(), From: m.From, Seq: m.Seq(), Kind: m.Kind(), Bytes: m.Bytes, SHA: fmt.Sprint(n)}
-		id, sent := streamID{e.Session, e.Stream, e.From}, m.At.Seconds()
+		id := streamID{e.Session, e.Stream, e.From}
+		sent := m.At.Seconds()
 		last[id] = max(last[id], at(sent+0.5+rng.ExpFloat64()/3))
 		var lines []record.Event
 		for ev, t := range map[string]int64{record.Send: at(sent), record.Recv: last[id], record.Acked: last[id] + 1e6, record.Kept: at(9999)} {
-			e.Ev, e.T = ev, t
+			e.Ev = ev
+			e.T = t
 			lines = append(lines, e)
 		}
 		for copy := range 5 {
 			e := record.Event{Ev: record.Spent, T: at(sent), Session: e.Session, Block: fmt.Sprint(n, ".", copy)}
 			lines = append(lines, e)
-			if e.Ev, e.T = record.Opened, at(sent+1.5); rng.Float64() > 0.34 {
+			e.Ev = record.Opened
+			e.T = at(sent + 1.5)
+			if rng.Float64() > 0.34 {
 				lines = append(lines, e)
 			}
 		}
@@ -393,7 +401,9 @@ func TestOpeningsAreTimedFromTheDial(t *testing.T) {
 	s.add(record.Open, 4, record.Event{Session: "s1"})
 	s.add(record.Dial, 2, record.Event{Session: "s2"})
 	s.add(record.Refused, 9, record.Event{Session: "s2"})
-	if got, want := s.judge(t).Open, (Spread{P50: 3, P99: 3, Max: 3, Count: 1}); got != want {
+	got := s.judge(t).Open
+	want := (Spread{P50: 3, P99: 3, Max: 3, Count: 1})
+	if got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	s.add(record.Dial, 3, record.Event{Session: "s3"})

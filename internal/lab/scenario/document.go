@@ -71,7 +71,8 @@ func (d *document) findLines(text []byte) {
 		return path
 	}
 	header := ""
-	for p.Reset(text); p.NextExpression(); {
+	p.Reset(text)
+	for p.NextExpression() {
 		if n := p.Expression(); n.Kind == unstable.KeyValue {
 			walk(header, n)
 		} else {
@@ -134,7 +135,8 @@ func (d *document) locate(path string) (where string, line int) {
 		if set, ok := d.sets[path]; ok {
 			return "--set " + set, 0
 		}
-		if line = d.lines[path]; line > 0 {
+		line = d.lines[path]
+		if line > 0 {
 			break
 		}
 	}
@@ -187,7 +189,8 @@ func (d *document) open(path string, values map[string]any) *table {
 func (t *table) fail(key, format string, args ...any) {
 	p := problem{path: join(t.path, key), what: fmt.Sprintf(format, args...)}
 	if t.values[key] == nil {
-		p.what, p.missing = "is missing; it "+p.what, true
+		p.what = "is missing; it " + p.what
+		p.missing = true
 	}
 	t.doc.problems = append(t.doc.problems, p)
 }
@@ -257,7 +260,8 @@ func (t *table) integer(key string, least, most int) int {
 func (t *table) number(key string, least, most float64) float64 {
 	x, ok := t.value(key).(float64)
 	if n, whole := t.value(key).(int64); whole {
-		x, ok = float64(n), true
+		x = float64(n)
+		ok = true
 	}
 	if !ok || !(x >= least && x <= most) {
 		t.fail(key, "must be a number from %.13g to %.13g", least, most)

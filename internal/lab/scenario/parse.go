@@ -271,7 +271,8 @@ func readLimits(t *table, prefix string) []Limit {
 }
 
 func readLimit(parent *table, key, name string) Limit {
-	t, limit := parent.table(key), Limit{Key: name}
+	t := parent.table(key)
+	limit := Limit{Key: name}
 	if t.has("min") {
 		limit.Min = new(t.number("min", -maxFigure, maxFigure))
 	}

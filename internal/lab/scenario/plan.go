@@ -244,7 +244,8 @@ func (d *drawer) open(at time.Duration) int {
 
 func (d *drawer) openSessions(a *Attendance) {
 	district := d.s.District
-	count, warmup := d.s.Sessions.Count, d.s.Warmup
+	count := d.s.Sessions.Count
+	warmup := d.s.Warmup
 	for i := range district.Part(count) {
 		d.open(seconds(warmup.Seconds()*2/3*float64(district.Number(i))/float64(count)) - warmup)
 	}
@@ -264,7 +265,8 @@ func (d *drawer) arrive(rng *rand.Rand, a Arrivals, do func(at time.Duration, se
 	if len(d.ranks) == 0 || perS == 0 {
 		return
 	}
-	weights, total := make([]float64, len(d.ranks)), 0.0
+	weights := make([]float64, len(d.ranks))
+	total := 0.0
 	for r := range weights {
 		total += d.s.District.weight(r, a.Zipf)
 		weights[r] = total
@@ -350,7 +352,8 @@ func (d *drawer) replace(rng *rand.Rand, at time.Duration) {
 			continue
 		}
 		d.plan.Session(seat.session).Close = at
-		seat.session, seat.ready = d.open(at), at+settleTrips*d.trip
+		seat.session = d.open(at)
+		seat.ready = at + settleTrips*d.trip
 		return
 	}
 }

@@ -115,7 +115,9 @@ func TestNewsdayIsAsHardAsItSays(t *testing.T) {
 	if got := len(plan.Sessions); got != 40000+1800 {
 		t.Errorf("%d sessions", got)
 	}
-	if first, last := plan.Sessions[0].Open, plan.Sessions[39999].Open; first != -90*time.Second || last.Round(time.Second) != -30*time.Second {
+	first := plan.Sessions[0].Open
+	last := plan.Sessions[39999].Open
+	if first != -90*time.Second || last.Round(time.Second) != -30*time.Second {
 		t.Errorf("sessions open from %v to %v", first, last)
 	}
 	var replies int
@@ -131,7 +133,8 @@ func TestNewsdayIsAsHardAsItSays(t *testing.T) {
 		}
 	}
 	slices.Sort(sizes)
-	median, p99 := sizes[len(sizes)/2], sizes[len(sizes)*99/100]
+	median := sizes[len(sizes)/2]
+	p99 := sizes[len(sizes)*99/100]
 	if replies < 68000 || replies > 76000 || median < 140 || median > 160 || p99 < 2200 || p99 > 2800 {
 		t.Errorf("%d replies; sources' messages have median %d and p99 %d", replies, median, p99)
 	}
@@ -174,11 +177,14 @@ func TestRefusedSessionsGetNothing(t *testing.T) {
 func TestLateSessionsGetTheirShareOnceOpen(t *testing.T) {
 	const opening = 265 * time.Second // between two faults
 	s := load(t, "bad-disks", 0.1)
-	never, late := &Attendance{Late: map[int]time.Duration{}}, &Attendance{Late: map[int]time.Duration{}}
+	never := &Attendance{Late: map[int]time.Duration{}}
+	late := &Attendance{Late: map[int]time.Duration{}}
 	for i := range s.Sessions.Count / 2 {
-		never.Late[i], late.Late[i] = Never, opening
+		never.Late[i] = Never
+		late.Late[i] = opening
 	}
-	before, after := s.Draw(never), s.Draw(late)
+	before := s.Draw(never)
+	after := s.Draw(late)
 	var all, toLate int
 	for i, m := range after.Messages {
 		if m.At < opening && (m != before.Messages[i] || late.Late[m.Session] > 0) {

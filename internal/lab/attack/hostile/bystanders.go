@@ -157,14 +157,16 @@ func (s *trial) everyUntil(end time.Time, fn func()) {
 
 // newcomer leaves a tip, which an editor labels. It then sends a document, or goes away.
 func (s *trial) newcomer() {
-	start, secret := time.Now(), newSecret()
+	start := time.Now()
+	secret := newSecret()
 	c, err := s.leaveTip(lanternpost.Config{Secret: secret})
 	if err != nil {
 		s.complain("a new source did not get in", err)
 		return
 	}
 	s.note(&s.result.Newcomers, start)
-	for err = newsroom.ErrNotFound; err == newsroom.ErrNotFound && time.Since(start) < givesUpAfter; time.Sleep(time.Second / 4) {
+	err = newsroom.ErrNotFound
+	for ; err == newsroom.ErrNotFound && time.Since(start) < givesUpAfter; time.Sleep(time.Second / 4) {
 		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+secret.ID().String(), map[string]string{"label": "real"}, nil)
 	}
 	s.complain("an editor could not label a new tip", err)
@@ -212,7 +214,8 @@ func (s *trial) comeBack() {
 func (s *trial) doChores(end time.Time) {
 	for turn := 0; time.Now().Before(end); turn++ {
 		time.Sleep(s.Every)
-		start, e := time.Now(), s.staff[turn%len(s.staff)]
+		start := time.Now()
+		e := s.staff[turn%len(s.staff)]
 		err := e.signIn(s.ctx)
 		if err == nil || err == errNoCode {
 			err = s.deleteOne(e)

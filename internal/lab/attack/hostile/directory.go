@@ -27,7 +27,9 @@ type lie func(to link.Key, entries []directory.Entry, keys map[link.Key]*directo
 // lying starts a network in which some of the three authorities say what tell was last given.
 func lying(t testnet.T, options testnet.Options, liars int) (net *testnet.Net, tell func(lie)) {
 	var present atomic.Pointer[lie]
-	options.Authorities, options.Liars, options.Hold = 3, liars, shortHold
+	options.Authorities = 3
+	options.Liars = liars
+	options.Hold = shortHold
 	options.Lie = func(to link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor) {
 		if l := present.Load(); l != nil {
 			(*l)(to, entries, keys)
@@ -45,7 +47,8 @@ func entryOf(entries []directory.Entry, nd *testnet.Node) *directory.Entry {
 // then begin at their relay, which is one of three, and that use one of their keys.
 func Lie(t testnet.T, liars int) (steered, forged float64) {
 	net, tell := lying(t, testnet.Options{Relays: 3}, liars)
-	source, key := follow(t, port.ClientConfig{Network: net.Network}), sphinx.GenerateKey()
+	source := follow(t, port.ClientConfig{Network: net.Network})
+	key := sphinx.GenerateKey()
 	forgery := describe(net.Network, link.NewIdentity(), 0, key)
 	tell(func(_ link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor) {
 		for _, nd := range net.Tiers[0][1:] {
@@ -53,7 +56,8 @@ func Lie(t testnet.T, liars int) (steered, forged float64) {
 		}
 		for _, nd := range net.Tiers[1] {
 			d := *forgery
-			d.Identity, d.Generation = nd.Identity, entryOf(entries, nd).Generation
+			d.Identity = nd.Identity
+			d.Generation = entryOf(entries, nd).Generation
 			keys[nd.Identity] = &d
 		}
 	})
@@ -79,7 +83,9 @@ func Lie(t testnet.T, liars int) (steered, forged float64) {
 // two groups use different keys, and for which only one group uses the relay at all.
 func TwoFaced(t testnet.T, liars int) (differ, split float64) {
 	net, tell := lying(t, testnet.Options{Gateways: 4}, liars)
-	nd, r, gateways := net.Tiers[0][0], new(rogue), net.Network.Gateways
+	nd := net.Tiers[0][0]
+	r := new(rogue)
+	gateways := net.Network.Gateways
 	groups := [2]*port.Client{}
 	for i := range groups {
 		groups[i] = follow(t, port.ClientConfig{Network: net.Network, Gateways: gateways[2*i:][:2]})
@@ -90,7 +96,9 @@ func TwoFaced(t testnet.T, liars int) (differ, split float64) {
 	faces := []*directory.Descriptor{r.invent(generation), r.invent(generation)}
 	tell(func(to link.Key, entries []directory.Entry, keys map[link.Key]*directory.Descriptor) {
 		e := entryOf(entries, nd)
-		e.Generation, e.Status, keys[nd.Identity] = generation, directory.Working, faces[1]
+		e.Generation = generation
+		e.Status = directory.Working
+		keys[nd.Identity] = faces[1]
 		if to == gateways[0].Identity || to == gateways[1].Identity {
 			keys[nd.Identity] = faces[0]
 		}

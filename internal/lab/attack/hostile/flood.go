@@ -56,7 +56,8 @@ func (f Flood) Mount(t testnet.T) (result Flooded) {
 		})
 		time.Sleep(time.Second)
 		g := scrape(t, s.Service)
-		result.Seats, result.Bits = g.sum["sessions"], max(result.Bits, g.most["work_bits"])
+		result.Seats = g.sum["sessions"]
+		result.Bits = max(result.Bits, g.most["work_bits"])
 	}
 	sources.Wait()
 	return result

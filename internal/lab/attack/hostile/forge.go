@@ -105,7 +105,8 @@ func oversupply(in *intruder, tick func() bool) {
 
 // noiseBlocks returns a packet's worth of blocks that are noise but for their first hop.
 func (f *forger) noiseBlocks() []sphinx.Block {
-	blocks, relays := make([]sphinx.Block, session.BlocksPerPacket), f.follower.View().Nodes(0)
+	blocks := make([]sphinx.Block, session.BlocksPerPacket)
+	relays := f.follower.View().Nodes(0)
 	for i := 0; i < len(blocks) && len(relays) > 0; i++ {
 		first := relays[i%len(relays)]
 		rand.Read(blocks[i][:])
@@ -117,7 +118,8 @@ func (f *forger) noiseBlocks() []sphinx.Block {
 // neverFinish fills every stream's window but for its first byte.
 func neverFinish(in *intruder, tick func() bool) {
 	content := noise(pieceSize)
-	for f, n := in.enter(tick), 0; tick(); n++ {
+	f := in.enter(tick)
+	for n := 0; tick(); n++ {
 		f.write(nil, piece(nthStream(n), 1+n/(2*stream.MaxStreams)*pieceSize, content))
 	}
 }
@@ -125,7 +127,8 @@ func neverFinish(in *intruder, tick func() bool) {
 // neverRead asks for answer after answer and supplies good blocks for them, but acknowledges
 // nothing, and leaves its link unread.
 func neverRead(in *intruder, tick func() bool) {
-	for f, n := in.enter(tick), 0; tick(); n++ {
+	f := in.enter(tick)
+	for n := 0; tick(); n++ {
 		var blocks []sphinx.Block
 		v := f.follower.View()
 		if path, err := mixnet.DrawPath(v, 0, f.gateway); err == nil {
@@ -141,7 +144,8 @@ func neverRead(in *intruder, tick func() bool) {
 // babble sends noise at every depth: as a packet, as a message, as a hello, as its own session's
 // packet, and as the frames of an authentic one.
 func babble(in *intruder, tick func() bool) {
-	for f, n := in.enter(tick), 0; tick(); n++ {
+	f := in.enter(tick)
+	for n := 0; tick(); n++ {
 		f.babble(n % babbleKinds)
 	}
 }

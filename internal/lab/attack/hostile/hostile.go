@@ -97,7 +97,8 @@ func share(stretch time.Duration, ok func() bool) float64 {
 	const samples = 100
 	hits := 0
 	for range samples {
-		if time.Sleep(stretch / samples); ok() {
+		time.Sleep(stretch / samples)
+		if ok() {
 			hits++
 		}
 	}

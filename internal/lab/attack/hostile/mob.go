@@ -60,7 +60,8 @@ func (m *mob) solve(hashes *rate.Limiter) {
 		case <-m.ctx.Done():
 			return
 		}
-		for o.nonce = 0; o.puzzle.Work(o.nonce) < o.puzzle.Bits; o.nonce++ {
+		o.nonce = 0
+		for ; o.puzzle.Work(o.nonce) < o.puzzle.Bits; o.nonce++ {
 			if o.nonce%hashBatch != 0 {
 				continue
 			}
@@ -108,7 +109,8 @@ func (m *mob) send(every time.Duration, act func(in *intruder, tick func() bool)
 		in := &intruder{mob: m, replies: make(chan reply, 256), solved: make(chan *opening, 64), openings: map[sphinx.Label]*opening{}}
 		next := time.Now()
 		act(in, func() bool {
-			if next = next.Add(mixnet.DrawHold(every)); time.Since(next) > time.Second {
+			next = next.Add(mixnet.DrawHold(every))
+			if time.Since(next) > time.Second {
 				next = time.Now()
 			}
 			time.Sleep(time.Until(next))
@@ -205,7 +207,8 @@ func (in *intruder) attend() (secrets [][]byte) {
 		select {
 		case o := <-in.solved:
 			o.machine.Solved(o.puzzle, o.nonce)
-			for o.puzzle = nil; in.hello(o); { // work is worth all its copies
+			o.puzzle = nil
+			for in.hello(o) { // work is worth all its copies
 			}
 		case r := <-in.replies:
 			o := in.openings[r.label]

@@ -62,12 +62,14 @@ func Replay(t testnet.T, packets int, tags bool) float64 {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, times := range seen {
-			repeated, copies = repeated+min(times-1, 1), copies+times-1
+			repeated += min(times-1, 1)
+			copies = copies + times - 1
 		}
 		return len(seen), repeated, copies
 	}
 	refused := &net.Tiers[1][0].Counters.Dropped[node.DropReplay]
-	c, before := newCourier(t, net), refused.Load()
+	c := newCourier(t, net)
+	before := refused.Load()
 	for range packets {
 		c.fire(c.block(v))
 	}
@@ -94,7 +96,8 @@ func Tag(t testnet.T, packets, offset int, sealed bool) float64 {
 		if nd.Tier == 0 {
 			h.Out = flip
 		} else if nd.Tier < directory.Layers && !sealed {
-			h.In, h.Out = flip, flip
+			h.In = flip
+			h.Out = flip
 		}
 		return h
 	}})
@@ -114,7 +117,8 @@ func Tag(t testnet.T, packets, offset int, sealed bool) float64 {
 	v, _, _ := service.join(t, nd)
 
 	refused := &net.Tiers[1][0].Counters.Dropped[node.DropTampered]
-	c, before := newCourier(t, net), refused.Load()
+	c := newCourier(t, net)
+	before := refused.Load()
 	for range packets {
 		path := must.Get(mixnet.DrawPath(v, 0, v.Intakes(nd.Service)[0]))(t)
 		c.send(path[0].Ref, must.Get(sphinx.NewPacket(path, name))(t))
@@ -187,7 +191,8 @@ func Evict(t testnet.T, blocks int, lasting bool) float64 {
 		options.Authorities = 3
 	}
 	net := testnet.Start(t, options)
-	nd, c := net.Tiers[2][0], newCourier(t, net)
+	nd := net.Tiers[2][0]
+	c := newCourier(t, net)
 
 	const mark = sphinx.MaxHold // no probe or loop has this hold, so the lab can tell which were blocks
 	var read atomic.Int64

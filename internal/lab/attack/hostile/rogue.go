@@ -38,7 +38,9 @@ func (r *rogue) usurp(t testnet.T, net *testnet.Net, nd *testnet.Node) {
 	if err := nd.Stop(); err != nil {
 		t.Fatal(err)
 	}
-	r.troupe, r.net, r.next = newTroupe(t), net, map[sphinx.NodeID]*link.Conn{}
+	r.troupe = newTroupe(t)
+	r.net = net
+	r.next = map[sphinx.NodeID]*link.Conn{}
 	if nd.Tier == directory.IntakeTier {
 		r.report = nd.Report().Marshal()
 	}

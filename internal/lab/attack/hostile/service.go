@@ -36,7 +36,8 @@ func scrape(t testnet.T, s *testservice.Service) gauges {
 			if line, ok := strings.CutPrefix(lines.Text(), "wick_intake_"); ok {
 				name, text, _ := strings.Cut(line, " ")
 				value := must.Get(strconv.ParseFloat(text, 64))(t)
-				g.sum[name], g.most[name] = g.sum[name]+value, max(g.most[name], value)
+				g.sum[name] = g.sum[name] + value
+				g.most[name] = max(g.most[name], value)
 			}
 		}
 		response.Body.Close()

@@ -103,7 +103,8 @@ type siege struct {
 // Mount runs the siege. It is an error if an honest source is kept out, or a message is lost.
 func (cfg Siege) Mount(t testnet.T) Withstood {
 	s := &siege{Siege: cfg, t: t}
-	cfg.Intake.Handle, cfg.Intake.Answer = s.serve, tell
+	cfg.Intake.Handle = s.serve
+	cfg.Intake.Answer = tell
 	slow := wrap(func(p *node.Packet, next node.Sink) {
 		if s.serial.Load() {
 			time.Sleep(saveTakes)
@@ -171,7 +172,8 @@ func (s *siege) open() {
 		time.Sleep(settleFor * s.Network.Hold)
 		// Redundancy follows the loss, so a calm with the first guess at it would flatter the siege.
 		for start := time.Now(); s.Network.Authorities > 0 && s.mob.follower.View().Loss() == directory.UnknownLoss; {
-			if time.Sleep(time.Second); time.Since(start) > lossKnownBy {
+			time.Sleep(time.Second)
+			if time.Since(start) > lossKnownBy {
 				s.t.Fatal("the authorities have not measured the loss")
 			}
 		}
@@ -186,7 +188,8 @@ func (s *siege) unleash() {
 	for i := range s.Hostile {
 		kind := kinds[i%len(kinds)]
 		if i%shoutShare == len(kinds)-1 { // in place of one that babbles
-			kind.every, kind.act = shoutEvery, shout
+			kind.every = shoutEvery
+			kind.act = shout
 		}
 		s.mob.send(kind.every, kind.act)
 	}
@@ -194,12 +197,14 @@ func (s *siege) unleash() {
 
 // converse has editors write for a while, on a clock that waits for nobody, and watches the intake.
 func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
-	start, taken := time.Now(), s.taken()
+	start := time.Now()
+	taken := s.taken()
 	end := start.Add(length)
 	editors.Go(func() {
 		for at := start; s.Honest > 0 && at.Before(end); at = at.Add(mixnet.DrawHold(time.Second / time.Duration(s.Messages))) {
 			time.Sleep(time.Until(at))
-			id, desk := s.sessions[mixnet.Rand.IntN(s.Honest)].ID(), s.service.Nodes[mixnet.Rand.IntN(len(s.service.Nodes))]
+			id := s.sessions[mixnet.Rand.IntN(s.Honest)].ID()
+			desk := s.service.Nodes[mixnet.Rand.IntN(len(s.service.Nodes))]
 			s.owed.Add(1)
 			editors.Go(func() {
 				if _, err := desk.Call(editors.ctx, id, stamp(phase, at)); err != nil && editors.ctx.Err() == nil {
@@ -210,7 +215,8 @@ func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
 	})
 	for time.Now().Before(end) {
 		time.Sleep(time.Second / 2)
-		g, stock := scrape(s.t, s.service), 0
+		g := scrape(s.t, s.service)
+		stock := 0
 		if id := s.mob.supplier.Load(); id != nil {
 			status, _ := s.service.Nodes[0].Status(editors.ctx, wick.SessionID(*id)) // it may not be open yet
 			stock = status.Stock
@@ -221,7 +227,8 @@ func (s *siege) converse(editors *troupe, phase byte, length time.Duration) {
 		r.Peak.Held = max(r.Peak.Held, g.sum["buffered_bytes"])
 		r.Peak.Buffered = max(r.Peak.Buffered, g.sum["buffered_memory_bytes"])
 		r.Peak.Spool = max(r.Peak.Spool, g.most["spool_bytes"])
-		r.Bits, r.Packets[phase] = max(r.Bits, g.most["work_bits"]), float64(s.taken()-taken)/time.Since(start).Seconds()
+		r.Bits = max(r.Bits, g.most["work_bits"])
+		r.Packets[phase] = float64(s.taken()-taken) / time.Since(start).Seconds()
 		s.mu.Unlock()
 	}
 }
@@ -250,7 +257,8 @@ func (s *siege) take(tx *wick.Tx, id wick.StreamID, waits *[phases][]float64, ea
 	arrived := tx.Peek(id)
 	arrived = arrived[:len(arrived)/messageSize*messageSize]
 	for message := range slices.Chunk(arrived, messageSize) {
-		phase, sent := message[0], time.Unix(0, int64(binary.BigEndian.Uint64(message[1:])))
+		phase := message[0]
+		sent := time.Unix(0, int64(binary.BigEndian.Uint64(message[1:])))
 		each(phase)
 		tx.OnSaved(func() {
 			s.mu.Lock()
@@ -302,7 +310,8 @@ func (s *siege) serve(tx *wick.Tx) error {
 		case st.Local:
 			err = s.take(tx, st.ID, &s.result.Answers, func(byte) { tx.OnSaved(func() { s.owed.Add(-1) }) })
 		case requests > 0 && st.Room >= AnswerSize && status.State == wick.Open:
-			if _, err = tx.Write(st.ID, answerText); err == nil {
+			_, err = tx.Write(st.ID, answerText)
+			if err == nil {
 				err = tx.Release(st.ID, requests)
 			}
 		}

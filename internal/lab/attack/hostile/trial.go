@@ -139,7 +139,8 @@ func (s *trial) observe() gauges {
 // report writes a line of progress. The attacker is nil once it has gone.
 func (s *trial) report(after string, attacker *child) {
 	const mib = 1 << 20
-	g, left := s.observe(), s.survey()
+	g := s.observe()
+	left := s.survey()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &s.result

@@ -184,14 +184,16 @@ func (r *raid) impose(t testnet.T) {
 		if held != nil {
 			held.Close()
 		}
-		held, upload = next, nil
+		held = next
+		upload = nil
 		chat, err = held.OpenStream(ctx, wick.Interactive)
 		if err == nil {
 			chat.Write(tipHello(returning, proof))
 			chat.WaitSaved(ctx)
 		}
 	}
-	text, unsaid := tipText(noise(lanternpost.MaxText)), []byte(nil)
+	text := tipText(noise(lanternpost.MaxText))
+	unsaid := []byte(nil)
 	for r.ctx.Err() == nil {
 		switch trick := r.trick(); {
 		case chat == nil:
