@@ -76,7 +76,8 @@ func BenchmarkUnwrapAll(b *testing.B) {
 	p := must(NewPacket(path, nil))
 	for _, n := range []int{1, 2, 4, 32} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
-			jobs, held := make([]Job, n), make([]Job, n)
+			jobs := make([]Job, n)
+			held := make([]Job, n)
 			for i := range n {
 				jobs[i] = Job{Key: keys[0], Packet: new(Packet)}
 				held[i] = Job{Key: keys[0], Packet: new(Packet)}

@@ -47,7 +47,8 @@ func NewBlocksWithStubs(specs []BlockSpec) ([]Block, []Stub, error) {
 	blocks := make([]Block, len(specs))
 	stubs := make([]Stub, len(specs))
 	for i, d := range drafts {
-		s, b := &specs[i], &blocks[i]
+		s := &specs[i]
+		b := &blocks[i]
 		s.Path[0].Ref.append(b[:0])
 		stubs[i] = d.wrap(b.header(), KindReply, s.To[:], s.Label[:])
 		*b.inner() = d.inner

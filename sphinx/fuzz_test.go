@@ -31,7 +31,8 @@ func FuzzRoute(f *testing.F) {
 	f.Add([]byte{byte(KindForward), 5: 0xff})
 	_, keys := testPath()
 	// With the generator as the point, the shared secret is the public key.
-	point, shared := [pointSize]byte{9}, keys[0].Public().Bytes()
+	point := [pointSize]byte{9}
+	shared := keys[0].Public().Bytes()
 	var s hopSecrets
 	s.derive(&point, &shared)
 	f.Fuzz(func(t *testing.T, route []byte) {
@@ -105,7 +106,8 @@ func FuzzRoundTrip(f *testing.F) {
 		path[1].Hold = min(time.Duration(hold)*time.Millisecond, MaxHold)
 		path[2].Ref = Ref{NodeID(next), KeyID(next >> 16)}
 		message = message[:min(len(message), PayloadSize)]
-		seed, want := namedSeed(string(message)), padded(string(message))
+		seed := namedSeed(string(message))
+		want := padded(string(message))
 		block := must(NewBlock(path, seed, Mailbox{}, Label{}))
 		forward := travel(t, path, keys, must(envelope(path, seed).Seal(message))).Payload
 		back := must(Open(seed, travel(t, path, keys, must(block.Reply(message))).Payload))

@@ -36,7 +36,10 @@ type draft struct {
 	hops  [hops]hopSecrets
 }
 
-func (d *draft) init(path *Path, seed *Seed) { d.path, d.seedSecrets = path, seed.secrets() }
+func (d *draft) init(path *Path, seed *Seed) {
+	d.path = path
+	d.seedSecrets = seed.secrets()
+}
 
 // exchange works out the drafts' secrets. Each hop's exchange depends on the one
 // before, so it is across drafts that the curve arithmetic is batched.
@@ -51,7 +54,8 @@ func exchange(drafts []*draft) {
 		}
 		x25519.ExchangeAll(exchanges)
 		for j := range drafts {
-			d, e := drafts[j], &exchanges[j]
+			d := drafts[j]
+			e := &exchanges[j]
 			if i == 0 {
 				d.point = e.Public
 			}
@@ -66,7 +70,9 @@ func exchange(drafts []*draft) {
 // returns the stub of the header as the last hop will see it.
 func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) Stub {
 	*out.point() = d.point
-	route, mac, last := out.route(), out.mac(), d.padding
+	route := out.route()
+	mac := out.mac()
+	last := d.padding
 	field := append(last[:0], byte(kind))
 	for _, p := range parts {
 		field = append(field, p...)
@@ -77,7 +83,8 @@ func (d *draft) wrap(out *header, kind Kind, parts ...[]byte) Stub {
 	filler := route[lastFieldSize:]
 	clear(filler)
 	for i := range relays {
-		n, stream := (i+1)*relayFieldSize, d.hops[i].stream[:]
+		n := (i + 1) * relayFieldSize
+		stream := d.hops[i].stream[:]
 		subtle.XORBytes(filler[:n], filler[:n], stream[len(stream)-n:])
 	}
 	subtle.XORBytes(route, last[:], d.hops[relays].stream[:])

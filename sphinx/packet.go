@@ -20,13 +20,15 @@ func NewEnvelopes(paths []Path) ([]Envelope, error) {
 }
 
 func newEnvelopes(paths []Path, seeds []Seed) ([]Envelope, error) {
-	envelopes, drafts := make([]Envelope, len(paths)), make([]*draft, len(paths))
+	envelopes := make([]Envelope, len(paths))
+	drafts := make([]*draft, len(paths))
 	for i := range envelopes {
 		e := &envelopes[i]
 		if err := paths[i].check(); err != nil {
 			return nil, err
 		}
-		e.path, drafts[i] = paths[i], &e.draft
+		e.path = paths[i]
+		drafts[i] = &e.draft
 		e.draft.init(&e.path, &seeds[i])
 	}
 	exchange(drafts)
@@ -64,7 +66,8 @@ func (e *Envelope) use(fill func(*Packet, *draft)) (*Packet, error) {
 	}
 	p := new(Packet)
 	fill(p, &e.draft)
-	e.draft, e.used = draft{}, true
+	e.draft = draft{}
+	e.used = true
 	return p, nil
 }
 

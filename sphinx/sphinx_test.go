@@ -23,7 +23,8 @@ func travel(t testing.TB, path Path, keys [hops]*PrivateKey, p *Packet) (r Resul
 	t.Helper()
 	for i, key := range keys {
 		var err error
-		if r, err = Unwrap(key, p); err != nil {
+		r, err = Unwrap(key, p)
+		if err != nil {
 			t.Fatalf("hop %d: %v", i, err)
 		}
 		if i < relays && (r.Kind != KindForward || r.Next != path[i+1].Ref || r.Hold != path[i].Hold) {
@@ -86,7 +87,8 @@ func TestSizes(t *testing.T) {
 
 func TestRefusedArguments(t *testing.T) {
 	path, _ := testPath()
-	block, long := must(NewBlock(path, randomSeed(), Mailbox{}, Label{})), make([]byte, PayloadSize+1)
+	block := must(NewBlock(path, randomSeed(), Mailbox{}, Label{}))
+	long := make([]byte, PayloadSize+1)
 	if _, err := NewPacket(path, long); err != ErrTooLong {
 		t.Errorf("a long message: %v", err)
 	}
@@ -147,7 +149,8 @@ func TestTagFollowsTheHeader(t *testing.T) {
 // block and what the gateway learns, nor twice in one packet, as zeros would.
 func TestNothingLinksTwoHops(t *testing.T) {
 	path, keys := testPath()
-	mailbox, label := Mailbox(namedSeed("mailbox")[:]), Label(namedSeed("label")[:])
+	mailbox := Mailbox(namedSeed("mailbox")[:])
+	label := Label(namedSeed("label")[:])
 	block := must(NewBlock(path, randomSeed(), mailbox, label))
 	for _, p := range []*Packet{must(block.Reply(nil)), must(NewPacket(path, nil)), must(NewCover(path))} {
 		seen := map[string]string{}
@@ -205,7 +208,8 @@ func TestMixedBatch(t *testing.T) {
 		w.Result, w.Err = Unwrap(w.Key, w.Packet)
 	}
 	// The first half leaves while the second arrives.
-	leaving, half := make([]Leaving, len(jobs)), len(jobs)/2
+	leaving := make([]Leaving, len(jobs))
+	half := len(jobs) / 2
 	for i := range jobs {
 		leaving[i] = Leaving{jobs[i].Packet, &jobs[i].Blinding}
 	}

@@ -68,7 +68,8 @@ func UnwrapAll(jobs []Job, leaving []Leaving) {
 	products := make([]x25519.Product, len(jobs), len(jobs)+len(leaving))
 	for i := range jobs {
 		j := &jobs[i]
-		j.Result, j.Err = Result{}, nil
+		j.Result = Result{}
+		j.Err = nil
 		if !j.Key.copyTo(&products[i].Scalar) {
 			j.Err = ErrErased
 		}
@@ -90,7 +91,8 @@ func UnwrapAll(jobs []Job, leaving []Leaving) {
 	blinded := products[len(jobs):]
 	for _, l := range leaving {
 		if l.Blinding.owed {
-			*l.Packet.header().point(), blinded = blinded[0].Point, blinded[1:]
+			*l.Packet.header().point() = blinded[0].Point
+			blinded = blinded[1:]
 			*l.Blinding = Blinding{}
 		}
 	}
@@ -112,7 +114,8 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 	subtle.XORBytes(plain[:], plain[:], h.route())
 	rest := plain[:]
 	take := func(n int) (b []byte) {
-		b, rest = rest[:n], rest[n:]
+		b = rest[:n]
+		rest = rest[n:]
 		return b
 	}
 
@@ -131,7 +134,8 @@ func (p *Packet) peel(shared *[pointSize]byte) (Result, error) {
 		clear(h.point()[:])
 	case KindMessage:
 		var err error
-		if r.Payload, err = (*layerKey)(take(layerKeySize)).open(p.payload()); err != nil {
+		r.Payload, err = (*layerKey)(take(layerKeySize)).open(p.payload())
+		if err != nil {
 			return Result{}, err
 		}
 	case KindReply:

@@ -96,7 +96,8 @@ func namedSeed(name string) *Seed {
 }
 
 func journeys(t *testing.T) []journey {
-	short, full := []byte("Meet me by the lantern."), bytes.Repeat([]byte{0xa5}, PayloadSize)
+	short := []byte("Meet me by the lantern.")
+	full := bytes.Repeat([]byte{0xa5}, PayloadSize)
 	all := []journey{
 		{Name: "a short message", Kind: "message", Message: short},
 		{Name: "an empty message", Kind: "message"},
@@ -109,7 +110,8 @@ func journeys(t *testing.T) []journey {
 		j := &all[i]
 		path, keys := testPath()
 		if len(j.Message) == PayloadSize {
-			path[0].Hold, path[1].Hold = 0, MaxHold
+			path[0].Hold = 0
+			path[1].Hold = MaxHold
 		}
 		path[relays].Hold = 0
 		seed := namedSeed(j.Name)
@@ -121,12 +123,16 @@ func journeys(t *testing.T) []journey {
 		case "cover":
 			p = must(envelope(path, seed).Cover())
 		case "reply":
-			j.Mailbox, j.Label = namedSeed("mailbox")[:16], namedSeed("label")[:16]
+			j.Mailbox = namedSeed("mailbox")[:16]
+			j.Label = namedSeed("label")[:16]
 			block := must(NewBlock(path, seed, Mailbox(j.Mailbox), Label(j.Label)))
-			j.Block, p = block[:], must(block.Reply(j.Message))
+			j.Block = block[:]
+			p = must(block.Reply(j.Message))
 		}
 		for k, hop := range path {
-			header, sum, public := *p.header(), sha256.Sum256(p.payload()), hop.Key.Bytes()
+			header := *p.header()
+			sum := sha256.Sum256(p.payload())
+			public := hop.Key.Bytes()
 			r, err := Unwrap(keys[k], p)
 			if err != nil {
 				t.Fatalf("%s, hop %d: %v", j.Name, k, err)

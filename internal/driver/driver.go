@@ -195,7 +195,8 @@ func (s *Session) pass(letters letters) error {
 		return s.stopped
 	}
 
-	changed, confirm := len(batch.Changes)+len(s.unsaved) > 0, s.confirm || len(s.onSaved) > 0
+	changed := len(batch.Changes)+len(s.unsaved) > 0
+	confirm := s.confirm || len(s.onSaved) > 0
 	if err := s.save(batch, confirm); err != nil {
 		s.stop(err)
 		return s.stopped
@@ -224,8 +225,13 @@ func (s *Session) pass(letters letters) error {
 
 // save unlocks the session while the disk works. Steps taken meanwhile belong to the next pass.
 func (s *Session) save(batch *session.Batch, confirm bool) error {
-	saving, onSaved := s.unsaved, s.onSaved
-	s.saving, s.unsaved, s.unsavedSize, s.onSaved, s.confirm = saving, nil, 0, nil, false
+	saving := s.unsaved
+	onSaved := s.onSaved
+	s.saving = saving
+	s.unsaved = nil
+	s.unsavedSize = 0
+	s.onSaved = nil
+	s.confirm = false
 	s.flushed++
 
 	s.mu.Unlock()
@@ -240,7 +246,8 @@ func (s *Session) save(batch *session.Batch, confirm bool) error {
 	if err == nil {
 		batch.Saved()
 		s.lastRead.follow(saving)
-		s.saving, s.saved = nil, s.flushed
+		s.saving = nil
+		s.saved = s.flushed
 	}
 	return err
 }

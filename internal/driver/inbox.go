@@ -36,7 +36,8 @@ func (ls letters) release() {
 
 func (in *inbox) put(l letter) (taken bool) {
 	in.mu.Lock()
-	if taken = len(in.letters) < maxInbox && !in.closed; taken {
+	taken = len(in.letters) < maxInbox && !in.closed
+	if taken {
 		in.letters = append(in.letters, l)
 	}
 	in.mu.Unlock()
@@ -51,7 +52,8 @@ func (in *inbox) claim() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	idle := !in.running
-	in.due, in.running = true, true
+	in.due = true
+	in.running = true
 	return idle
 }
 
@@ -59,10 +61,13 @@ func (in *inbox) claim() bool {
 func (in *inbox) take() (taken letters, due bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.running = in.due; !in.due {
+	in.running = in.due
+	if !in.due {
 		return nil, false
 	}
-	taken, in.letters, in.due = in.letters, nil, false
+	taken = in.letters
+	in.letters = nil
+	in.due = false
 	return taken, true
 }
 
@@ -70,7 +75,8 @@ func (in *inbox) take() (taken letters, due bool) {
 func (in *inbox) shut() {
 	in.mu.Lock()
 	dropped := in.letters
-	in.letters, in.closed = nil, true
+	in.letters = nil
+	in.closed = true
 	in.mu.Unlock()
 	dropped.release()
 }

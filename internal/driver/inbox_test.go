@@ -17,7 +17,8 @@ func TestEachLetterIsReleasedOnce(t *testing.T) {
 		t.Errorf("a full inbox holds %d letters, and %d count", maxInbox, held)
 	}
 	in.shut()
-	if put(); held != 0 {
+	put()
+	if held != 0 {
 		t.Errorf("%d letters count after the inbox was shut", held)
 	}
 }

@@ -23,7 +23,8 @@ func (s *Session) digest(now time.Time) digest {
 		p := st.Status()
 		flags := uint64(st.ID())
 		for _, flag := range [...]bool{p.Closed, p.Refused, p.EOF, p.Stopped, p.Reset} {
-			if flags <<= 1; flag {
+			flags <<= 1
+			if flag {
 				flags++
 			}
 		}

@@ -23,7 +23,8 @@ type Status struct {
 
 // Status returns the session's status.
 func (tx *Tx) Status() Status {
-	s, m := tx.s, tx.s.machine
+	s := tx.s
+	m := tx.s.machine
 	status := Status{
 		Condition: tx.condition(), Cause: tx.cause(),
 		Closing: m.Closing(), Agreed: m.Agreed(), Heard: m.Heard(), Stock: m.Stock(),
@@ -94,7 +95,8 @@ func (tx *Tx) End() {
 // Abort fails the session.
 func (tx *Tx) Abort(reason string) {
 	if tx.cause() == session.Running {
-		tx.aborted, tx.reason = true, reason
+		tx.aborted = true
+		tx.reason = reason
 		tx.ops = append(tx.ops, tx.s.machine.Abort, func() { tx.s.reason = reason })
 	}
 }

@@ -16,7 +16,8 @@ func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
 	work, err := tx.run(fn)
 	if tx.seen.Tight && !s.announced.Tight {
 		// The caller knows what no pass has seen, and may now wait for it to change.
-		s.announced.Tight, work = true, true
+		s.announced.Tight = true
+		work = true
 	}
 	if s.unsavedSize != size {
 		s.handled = digest{} // the records are news too

@@ -63,7 +63,8 @@ func (tx *Tx) Fault() error { return tx.err }
 // condition asks the End once, so that all of a step rests on one answer.
 func (tx *Tx) condition() Condition {
 	if !tx.looked {
-		tx.seen, tx.looked = tx.s.condition(time.Now()), true
+		tx.seen = tx.s.condition(time.Now())
+		tx.looked = true
 	}
 	return tx.seen
 }
@@ -181,7 +182,8 @@ func (tx *Tx) CloseWrite(id stream.ID) error {
 	if !ok {
 		return ErrNoStream
 	}
-	status.Closed, status.Room = true, 0
+	status.Closed = true
+	status.Room = 0
 	tx.change(id, status, (*stream.Stream).CloseWrite)
 	return nil
 }
@@ -197,10 +199,14 @@ func (tx *Tx) close(id stream.ID, reset bool) error {
 	if !ok {
 		return ErrNoStream
 	}
-	status.Closed, status.Room, status.Stopped, status.Released = true, 0, true, status.Received
+	status.Closed = true
+	status.Room = 0
+	status.Stopped = true
+	status.Released = status.Received
 	op := (*stream.Stream).Close
 	if reset {
-		status.Reset, op = true, (*stream.Stream).Reset
+		status.Reset = true
+		op = (*stream.Stream).Reset
 	}
 	tx.change(id, status, op)
 	return nil

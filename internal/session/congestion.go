@@ -238,7 +238,8 @@ type jam struct {
 // observe takes how long an answer took, or has been awaited, beside how long it should.
 func (j *jam) observe(now time.Time, took, unloaded time.Duration) {
 	if now.Before(j.watchUntil) && took > unloaded+unloaded/4+slack {
-		j.roundTrip, j.until = max(j.roundTrip, took), now.Add(jamFor)
+		j.roundTrip = max(j.roundTrip, took)
+		j.until = now.Add(jamFor)
 	}
 }
 

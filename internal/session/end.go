@@ -60,18 +60,23 @@ func (e *end) Agreed() bool { return e.peerEnded }
 func (e *end) Heard() time.Time { return e.heard }
 
 // Close ends the session in good order, once the other end has saved all that was written.
-func (e *end) Close() { e.closing, e.dirty = true, true }
+func (e *end) Close() {
+	e.closing = true
+	e.dirty = true
+}
 
 // Abort ends the session at once.
 func (e *end) Abort() { e.finish(Aborted, false) }
 
 func (e *end) finish(cause Cause, agreed bool) {
 	if e.cause == Running {
-		e.cause, e.dirty = cause, true
+		e.cause = cause
+		e.dirty = true
 		e.Streams.Shed()
 	}
 	if agreed && !e.peerEnded {
-		e.peerEnded, e.dirty = true, true
+		e.peerEnded = true
+		e.dirty = true
 	}
 }
 
@@ -84,7 +89,8 @@ func (e *end) receive(now time.Time, net supply.Network, p *body, newest bool, a
 	wasRunning := e.cause == Running
 	if wasRunning {
 		var err error
-		if news, err = e.Streams.Receive(&p.frames, newest); err != nil {
+		news, err = e.Streams.Receive(&p.frames, newest)
+		if err != nil {
 			e.finish(LostState, false)
 		}
 		e.measure(now, net, news.Sent)
@@ -171,7 +177,9 @@ func (e *end) batch(appendOwn func([]byte) []byte) *Batch {
 		state = e.Streams.AppendState(wire.AppendFlags(state, e.closing, e.peerEnded))
 		b.Changes = append(b.Changes, Change{Key: keyState, Value: appendOwn(state)})
 	}
-	e.dirty, e.changes, e.events = false, nil, nil
+	e.dirty = false
+	e.changes = nil
+	e.events = nil
 	return b
 }
 
@@ -183,7 +191,8 @@ func (e *end) restore(entries []Change) (*wire.Reader, error) {
 	}
 	r := wire.NewReader(state)
 	r.Require(err == nil)
-	e.life, e.cause = life(r.Uint32()), Cause(r.Int(int(Refused)))
+	e.life = life(r.Uint32())
+	e.cause = Cause(r.Int(int(Refused)))
 	r.Flags(&e.closing, &e.peerEnded)
 	e.Streams.Restore(r, entries)
 	return r, nil

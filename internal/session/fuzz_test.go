@@ -32,7 +32,8 @@ func benches(f *testing.F) func(testing.TB) *bench {
 	c := lossy().losing(0)
 	c.config.Capacity = 8
 	w := newWorld(f, 1, c).open()
-	chat, bulk := w.chat(false), w.chat(true)
+	chat := w.chat(false)
+	bulk := w.chat(true)
 	w.say(stream.Source, bulk, 5000)
 	w.say(stream.Source, chat, 30)
 	w.say(stream.Intake, chat, 5000)
@@ -56,7 +57,8 @@ func (b *bench) require(ok bool, problem string) {
 
 func (b *bench) restartSource() (err error) {
 	config := SourceConfig{Service: serviceKey.PublicKey(), Mint: &b.mint, Rand: rand.NewChaCha8([32]byte{})}
-	if b.source, err = RestoreSource(b.now, config, b.disks[stream.Source].entries()); err == nil {
+	b.source, err = RestoreSource(b.now, config, b.disks[stream.Source].entries())
+	if err == nil {
 		b.source.SetNetwork(b.now, b.view, []supply.Mailbox{{Gateway: b.view.nodes[gatewayTier][0]}})
 	}
 	return err
@@ -70,7 +72,8 @@ func (b *bench) restartIntake() (err error) {
 func (b *bench) save(side stream.Side, batch *Batch, deadline time.Time) {
 	b.require(deadline.IsZero() || deadline.After(b.now), "a deadline that has passed, which would spin")
 	for _, c := range batch.Changes {
-		if b.disks[side].disk[c.Key] = bytes.Clone(c.Value); c.Value == nil {
+		b.disks[side].disk[c.Key] = bytes.Clone(c.Value)
+		if c.Value == nil {
 			delete(b.disks[side].disk, c.Key)
 		}
 	}
@@ -146,7 +149,8 @@ func honest(b *bench) (forward, replies [][]byte) {
 			b.toSource(out[0].Message)
 		}
 		if i%3 == 1 {
-			forward, replies = append(forward, bytes.Clone(said)), append(replies, bytes.Clone(answered))
+			forward = append(forward, bytes.Clone(said))
+			replies = append(replies, bytes.Clone(answered))
 		}
 	}
 	return forward, replies
@@ -161,7 +165,8 @@ func FuzzHostileSource(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script []byte) {
 		b := fresh(t)
 		for r := wire.NewReader(script); r.More(); {
-			action, plain := r.Bytes(1)[0], r.Blob()
+			action := r.Bytes(1)[0]
+			plain := r.Blob()
 			b.intake.Streams.SetRoom(roomWhen(action&7 == 6))
 			_ = b.intake.Receive(b.now, b.view, b.intake.keys.forward.seal(kindForward, b.id, nil, plain[:min(len(plain), bodyRoom)]))
 			restart := b.act(&b.intake.end, action)
@@ -182,7 +187,8 @@ func FuzzHostileIntake(f *testing.F) {
 		b := fresh(t)
 		b.slot()
 		for r := wire.NewReader(script); r.More(); {
-			action, plain := r.Bytes(1)[0], r.Blob()
+			action := r.Bytes(1)[0]
+			plain := r.Blob()
 			b.toSource(b.source.keys.reply.seal(kindReply, b.id, nil, plain[:min(len(plain), bodyRoom)]))
 			restart := b.act(&b.source.end, action)
 			b.slot()
@@ -203,7 +209,8 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, source bool, key string, value []byte) {
 		b := fresh(t)
 		side := map[bool]stream.Side{true: stream.Source, false: stream.Intake}[source]
-		if b.disks[side].disk[key] = value; b.restartSource() == nil && b.restartIntake() == nil {
+		b.disks[side].disk[key] = value
+		if b.restartSource() == nil && b.restartIntake() == nil {
 			honest(b)
 		}
 	})
@@ -234,7 +241,8 @@ func FuzzHello(f *testing.F) {
 		}
 		b := &bench{tb: t, now: w.now, view: w.view, config: w.config}
 		b.disks[stream.Intake].disk = map[string][]byte{}
-		if b.intake, err = Accept(b.now, b.view, &b.config, h); err == nil {
+		b.intake, err = Accept(b.now, b.view, &b.config, h)
+		if err == nil {
 			b.replies()
 			b.require(b.restartIntake() == nil, "the hello has spoilt the saved state")
 		}

@@ -166,13 +166,16 @@ func ParseHello(service hpke.PrivateKey, message []byte) (*Hello, error) {
 
 func parseHello(id ID, plain []byte) (*Hello, error) {
 	var work [16]byte
-	h, r := &Hello{ID: id}, wire.NewReader(plain)
+	h := &Hello{ID: id}
+	r := wire.NewReader(plain)
 	h.version = r.Int(math.MaxUint8)
 	r.Flags(&h.Knock, &h.Returning, &h.Pinned, &h.rekey)
 	r.Fill(h.secret[:])
 	r.Fill(work[:])
-	h.Challenge, h.Nonce = binary.BigEndian.Uint64(work[:]), binary.BigEndian.Uint64(work[8:])
-	h.offer, h.life = r.Blob(), life(r.Uint32())
+	h.Challenge = binary.BigEndian.Uint64(work[:])
+	h.Nonce = binary.BigEndian.Uint64(work[8:])
+	h.offer = r.Blob()
+	h.life = life(r.Uint32())
 	if h.Knock {
 		r.Fill(h.check[:])
 		h.serial = r.Uint32()

@@ -83,7 +83,8 @@ func TestIncidentUploadEvictsLiveKeys(t *testing.T) {
 	c := lossy()
 	c.dawdle = 0.02
 	w := newWorld(t, 6, c).open()
-	chat, done := w.chat(false), w.upload(w.chat(true), 8<<20)
+	chat := w.chat(false)
+	done := w.upload(w.chat(true), 8<<20)
 	for !done() {
 		w.require(w.until(time.Minute, w.say(stream.Intake, chat, 100)), "the upload starved the chat")
 		w.require(w.until(time.Minute, w.say(stream.Source, chat, 100)), "the upload held up the chat")

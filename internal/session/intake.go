@@ -307,7 +307,8 @@ func (s *Intake) supersede(p *body) {
 	}
 	plain := (&body{life: s.life}).appendHeader(nil, true)
 	seal := func() []byte { return s.keys.reply.seal(kindReply, s.id, nil, plain) }
-	s.replies, s.dirty = append(s.replies, answer(s.id, p.life, p.supply, seal)...), true
+	s.replies = append(s.replies, answer(s.id, p.life, p.supply, seal)...)
+	s.dirty = true
 }
 
 // owe has a reply go out by at, or as soon after as receipts may follow each other.
@@ -384,7 +385,8 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 	}
 	s.seal(saving)
 	b := s.batch(s.appendState)
-	b.Replies, s.replies = s.replies, nil
+	b.Replies = s.replies
+	s.replies = nil
 	return b
 }
 

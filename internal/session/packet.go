@@ -138,8 +138,11 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 	var supplied bool
 	p := new(body)
 	r.Flags(&p.ask, &supplied)
-	p.cause, p.life, p.number = Cause(r.Int(int(LostState))), life(r.Uint32()), r.Max(2*maxPacketNumber-1)
-	if r.Require(!supplied || !reply); supplied {
+	p.cause = Cause(r.Int(int(LostState)))
+	p.life = life(r.Uint32())
+	p.number = r.Max(2*maxPacketNumber - 1)
+	r.Require(!supplied || !reply)
+	if supplied {
 		p.supply = new(supply.Supply)
 		p.supply.Parse(r)
 	}
@@ -147,7 +150,8 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 		p.count = count{r.Uint(), r.Uint(), r.Max(maxPacketNumber)}
 		p.snapshot.Parse(r)
 	}
-	if p.frames.Parse(r); r.Err() != nil {
+	p.frames.Parse(r)
+	if r.Err() != nil {
 		return nil, ErrForged
 	}
 	return p, nil

@@ -44,9 +44,13 @@ func packets(need int, loss, miss float64) float64 {
 	loss = min(loss, maxLoss)
 	// short is the chance that fewer than need of n arrive; next, that the need-th is number n+1.
 	all := math.Pow(1-loss, float64(need))
-	n, short, next, before := need, 1-all, float64(need)*loss*all, 1.0
+	n := need
+	short := 1 - all
+	next := float64(need) * loss * all
+	before := 1.0
 	for ; short > miss; n++ {
-		before, short = short, short-next
+		before = short
+		short -= next
 		next *= float64(n+1) / float64(n+2-need) * loss
 	}
 	if n == need {
@@ -174,4 +178,7 @@ func (c *cadence) rapid(now time.Time, hold time.Duration) bool {
 	return gap > 0 && gap < hold
 }
 
-func (c *cadence) note(now time.Time, hold time.Duration) { c.last, c.gap = now, c.next(now, hold) }
+func (c *cadence) note(now time.Time, hold time.Duration) {
+	c.gap = c.next(now, hold)
+	c.last = now
+}

@@ -80,7 +80,8 @@ type stall struct {
 
 var stalls = map[string]stall{
 	"a layer dies, and one relay returns": {true, func(w *world, outage time.Duration, write func()) {
-		layer, all := w.rand.IntN(gatewayTier), w.rand.Perm(w.relays)
+		layer := w.rand.IntN(gatewayTier)
+		all := w.rand.Perm(w.relays)
 		noticed := w.uniform(0, 12*time.Second)
 		w.crash(layer, all[1:], noticed, 24*time.Hour)
 		w.crash(layer, all[:1], noticed, noticed+outage)
@@ -128,7 +129,8 @@ func (s stall) stalled(t *testing.T, seed uint64, c conditions, busy bool) (w *w
 	id := w.chat(false)
 	w.run(w.uniform(0, 2*time.Minute))
 	s.cause(w, w.uniform(time.Second, oneOf(w.rand, 20*time.Second, 20*time.Minute)), func() {
-		if arrived = w.say(stream.Intake, id, 1+w.rand.IntN(3000)); busy {
+		arrived = w.say(stream.Intake, id, 1+w.rand.IntN(3000))
+		if busy {
 			w.say(stream.Source, id, 100_000)
 		}
 	})
@@ -140,7 +142,8 @@ func TestResumesWithinTheHardBound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds / 20 {
-				c, busy := lossy(), seed%3 == 0
+				c := lossy()
+				busy := seed%3 == 0
 				c.loss = 0 // though the view may still say otherwise
 				c.listedLoss = []float64{0, c.listedLoss}[seed/3%2]
 				c.config.Capacity = []int{4, 16, 64, 192}[seed/6%4]

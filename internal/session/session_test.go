@@ -23,7 +23,8 @@ func (w *world) upload(id stream.ID, size int) (done func() bool) {
 		s := w.source.Streams.Stream(id)
 		n := min(left, s.Status().Room)
 		w.write(stream.Source, s, n)
-		if left -= n; left > 0 {
+		left -= n
+		if left > 0 {
 			w.after(100*time.Millisecond, feed)
 		}
 	}
@@ -271,7 +272,8 @@ func TestProofOfWork(t *testing.T) {
 		return h.Demand(42, 10)
 	}
 	w.require(w.until(time.Minute, func() bool { return w.source.Puzzle() != nil }), "no work was demanded")
-	puzzle, nonce := w.source.Puzzle(), uint64(0)
+	puzzle := w.source.Puzzle()
+	nonce := uint64(0)
 	for puzzle.Work(nonce) < puzzle.Bits {
 		nonce++
 	}
@@ -282,7 +284,8 @@ func TestProofOfWork(t *testing.T) {
 
 // backup returns a function that crashes one end, and puts its disk back as it is now.
 func (w *world) backup(side stream.Side) (restore func()) {
-	disk, ledgers := maps.Clone(w.ends[side].disk), map[stream.ID]ledger{}
+	disk := maps.Clone(w.ends[side].disk)
+	ledgers := map[stream.ID]ledger{}
 	dropPages(disk)
 	backedUp := w.source.keys
 	for id, l := range w.ends[side].streams {
@@ -339,7 +342,9 @@ func TestOldDiskFailsOpenly(t *testing.T) {
 // but only with every byte in its place.
 func TestOldDiskAmongLateCopiesFailsOrIsRight(t *testing.T) {
 	for seed := range uint64(200) {
-		restored, lost, then := stream.Side(seed&1), stream.Side(seed>>1&1), stream.Side(seed>>2&1)
+		restored := stream.Side(seed & 1)
+		lost := stream.Side(seed >> 1 & 1)
+		then := stream.Side(seed >> 2 & 1)
 		w := newWorld(t, seed, lossy()).open()
 		id := w.chat(false)
 		restore := w.backup(restored)
@@ -448,13 +453,15 @@ func TestKeyChangeRenewsInQuietSlots(t *testing.T) {
 	const sources, lifetimes = 100, 4
 	c := lossy()
 	c.keyLifetime = 3 * time.Minute
-	slots, stock := 0, 0
+	slots := 0
+	stock := 0
 	for seed := range uint64(sources) {
 		w := newWorld(t, seed, c).open()
 		w.run(genesis.Add(c.keyLifetime).Sub(w.now))
 		w.tally = tally{}
 		w.run(lifetimes*c.keyLifetime + time.Second) // to just after a lot of blocks have expired
-		slots, stock = slots+w.tally.slots, stock+w.source.Stock()
+		slots += w.tally.slots
+		stock += w.source.Stock()
 	}
 	if rate := float64(slots) / sources / (lifetimes * c.keyLifetime).Seconds(); rate > 1.3*pace.Default[quiet] || stock/sources < 56 {
 		t.Errorf("quiet sources sent %.3f packets a second, and kept %d blocks in stock", rate, stock/sources)
@@ -471,7 +478,8 @@ func TestOpeningInAJamIsFrugal(t *testing.T) {
 			c.queue = queue
 			w := newWorld(t, seed, c)
 			w.run(time.Minute)
-			total.slots, total.issued = total.slots+w.tally.slots, total.issued+w.tally.issued
+			total.slots += w.tally.slots
+			total.issued += w.tally.issued
 			w.queue = 0
 			w.open().run(5 * time.Minute)
 			w.require(w.intake.Stock() >= 44, "the stock stayed at %d", w.intake.Stock())

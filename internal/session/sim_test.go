@@ -49,7 +49,8 @@ func TestSimulationInARush(t *testing.T) {
 
 func TestSimulationReplays(t *testing.T) {
 	for seed := range uint64(20) {
-		first, second := simulate(t, seed), simulate(t, seed)
+		first := simulate(t, seed)
+		second := simulate(t, seed)
 		if first.tally != second.tally || !first.now.Equal(second.now) {
 			t.Errorf("seed %d gave two runs: %+v and %+v", seed, first.tally, second.tally)
 		}
@@ -84,12 +85,14 @@ func simulateWith(t *testing.T, seed uint64, prepare func(*world)) *world {
 	w.run(storm + 30*time.Second)
 
 	// Promise 5: all is well again, and a reply gets through.
-	w.loss, w.dawdle = 0, 0
+	w.loss = 0
+	w.dawdle = 0
 	w.require(w.until(eventually, func() bool { return w.mux(stream.Intake) != nil }), "the session never opened")
 	s, err := w.intake.Streams.Open(false)
 	w.require(err == nil, "opening a stream: %v", err)
 	w.carrying = map[BlockID]bool{}
-	arrived, deadline := w.say(stream.Intake, s.ID(), 100), w.now.Add(eventually)
+	arrived := w.say(stream.Intake, s.ID(), 100)
+	deadline := w.now.Add(eventually)
 	w.require(w.within(untold, w.resumed(arrived)), "the reverse streams did not resume within the bound")
 	w.require(w.until(deadline.Sub(w.now), arrived), "the reverse stream stalled")
 	w.require(w.until(time.Hour, w.idle), "bytes were never delivered")
@@ -181,7 +184,8 @@ func (w *world) checkComplete() {
 	for side := range stream.Side(2) {
 		for _, s := range w.mux(side).Streams() {
 			if status := s.Status(); !status.Reset && !status.Refused {
-				written, got := len(w.ends[side].ledger(s.ID()).written), w.ends[1-side].ledger(s.ID()).saved.received
+				written := len(w.ends[side].ledger(s.ID()).written)
+				got := w.ends[1-side].ledger(s.ID()).saved.received
 				w.require(uint64(written) == got, "stream %d delivered %d of %d bytes", s.ID(), got, written)
 			}
 		}

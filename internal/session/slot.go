@@ -267,7 +267,8 @@ func (s *Source) hello(now time.Time) []byte {
 
 // forward returns a packet under the session's keys.
 func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
-	s.sent, s.knocked = s.sent+1, false
+	s.sent++
+	s.knocked = false
 	p := body{ask: ask, cause: s.cause, life: s.life, number: s.sent}
 	if a.need.Most > 0 {
 		a.need.Blocks = min(a.need.Blocks, a.need.Most)

@@ -133,7 +133,10 @@ func (s *Source) startHandshake() (err error) {
 	if err == nil {
 		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes(), s.signerKey(), s.choice.cell)
 	}
-	s.newest, s.errand, s.errandAt, s.puzzle = 0, 0, time.Time{}, nil
+	s.newest = 0
+	s.errand = 0
+	s.errandAt = time.Time{}
+	s.puzzle = nil
 	s.Streams.Restart()
 	return err
 }
@@ -153,7 +156,8 @@ func RestoreSource(now time.Time, config SourceConfig, entries []Change) (*Sourc
 	if err != nil {
 		return nil, err
 	}
-	if r.Flags(&s.confirmed); r.Err() != nil || secrets.Err() != nil {
+	r.Flags(&s.confirmed)
+	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
 	}
 	s.choice.cell = s.id.Cell()
@@ -202,8 +206,10 @@ func (s *Source) Mismatch() error { return s.mismatch }
 // Solved takes the answer to what Puzzle returned.
 func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
 	if puzzle == s.puzzle {
-		s.work.challenge, s.work.nonce = puzzle.Challenge, nonce
-		s.puzzle, s.errandAt = nil, time.Time{}
+		s.work.challenge = puzzle.Challenge
+		s.work.nonce = nonce
+		s.puzzle = nil
+		s.errandAt = time.Time{}
 	}
 }
 
@@ -300,7 +306,10 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 		return err
 	}
 	if !s.confirmed {
-		s.confirmed, s.dirty, s.errand, s.errandAt = true, true, 0, time.Time{}
+		s.confirmed = true
+		s.dirty = true
+		s.errand = 0
+		s.errandAt = time.Time{}
 	}
 	s.reply(now, p)
 	return nil
@@ -389,7 +398,8 @@ func (s *Source) reply(now time.Time, p *body) {
 		s.talkedAt = now
 	}
 	if owed {
-		s.receipts, s.ackedAt = s.copies(), now
+		s.receipts = s.copies()
+		s.ackedAt = now
 	}
 }
 

@@ -24,7 +24,8 @@ func TestEveryCapacityCarriesBulkAndThenRests(t *testing.T) {
 // Replies that are full of a download must still have room to acknowledge.
 func TestDownloadDoesNotCrowdOutReceipts(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
-	chat, bulk := w.chat(false), w.chat(true)
+	chat := w.chat(false)
+	bulk := w.chat(true)
 	w.say(stream.Intake, bulk, stream.BulkWindow)
 	w.run(2 * time.Second)
 	for range 5 {
@@ -39,12 +40,14 @@ func TestKnocksLeaveEveryOtherSlot(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	w.run(time.Minute)
 	w.source.Reconnected(w.now)
-	knocked, knocks := false, 0
+	knocked := false
+	knocks := 0
 	for now := w.now; now.Sub(w.now) < 10*time.Minute; now = now.Add(20 * time.Second) {
 		w.source.Flush(now)
 		if message := w.source.Slot(now); message != nil {
 			w.require(!knocked || message[0] != kindHello, "two knocks in a row")
-			if knocked = message[0] == kindHello; knocked {
+			knocked = message[0] == kindHello
+			if knocked {
 				knocks++
 			}
 		}

@@ -63,7 +63,8 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) {
 			s.shown[arg.Key] = true
 		}
 	case "drop":
-		replies, packets := d.HasArg("replies"), d.HasArg("packets")
+		replies := d.HasArg("replies")
+		packets := d.HasArg("packets")
 		s.w.filter = func(reply bool) bool { return reply && !replies || !reply && !packets }
 	case "write":
 		s.write(t, d)

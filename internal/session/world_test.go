@@ -95,7 +95,8 @@ func lossy() conditions {
 }
 
 func (c conditions) losing(loss float64) conditions {
-	c.loss, c.listedLoss = loss, 1-math.Pow(1-loss, 4)
+	c.loss = loss
+	c.listedLoss = 1 - math.Pow(1-loss, 4)
 	return c
 }
 
@@ -136,7 +137,8 @@ func (p *party) entries() (entries []Change) {
 // crash forgets all that was not saved.
 func (p *party) crash() {
 	for _, l := range p.streams {
-		l.written, l.read = l.written[:l.saved.written], l.saved.read
+		l.written = l.written[:l.saved.written]
+		l.read = l.saved.read
 	}
 }
 
@@ -199,7 +201,8 @@ func (t *timeline) Len() int      { return len(t.steps) }
 func (t *timeline) Swap(i, j int) { t.steps[i], t.steps[j] = t.steps[j], t.steps[i] }
 func (t *timeline) Push(s any)    { t.steps = append(t.steps, s.(step)) }
 func (t *timeline) Less(i, j int) bool {
-	a, b := t.steps[i], t.steps[j]
+	a := t.steps[i]
+	b := t.steps[j]
 	return a.at.Before(b.at) || a.at.Equal(b.at) && a.order < b.order
 }
 
@@ -219,7 +222,8 @@ func (w *world) timer(set *time.Time, at time.Time, do func()) {
 	if at.Equal(*set) {
 		return
 	}
-	if *set = at; !at.IsZero() {
+	*set = at
+	if !at.IsZero() {
 		w.after(at.Sub(w.now), func() {
 			if set.Equal(at) {
 				*set = time.Time{}
@@ -294,8 +298,10 @@ func (w *world) write(side stream.Side, s *stream.Stream, size int) uint64 {
 // read has an application take all that has arrived. This is promise 3.
 func (w *world) read(side stream.Side, m *stream.Mux) {
 	for _, s := range m.Streams() {
-		status, got := s.Status(), s.Peek()
-		mine, theirs := w.ends[side].ledger(s.ID()), w.ends[1-side].ledger(s.ID())
+		status := s.Status()
+		got := s.Peek()
+		mine := w.ends[side].ledger(s.ID())
+		theirs := w.ends[1-side].ledger(s.ID())
 		if len(got) == 0 {
 			continue
 		}
@@ -312,21 +318,25 @@ func (w *world) saver(side stream.Side, streams []*stream.Stream, b *Batch) func
 	p := &w.ends[side]
 	saved := make([]ledger, len(streams))
 	for i, s := range streams {
-		saved[i].saved.written, saved[i].saved.received, saved[i].saved.read = s.Status().Written, s.Status().Received, p.ledger(s.ID()).read
+		saved[i].saved.written = s.Status().Written
+		saved[i].saved.received = s.Status().Received
+		saved[i].saved.read = p.ledger(s.ID()).read
 	}
 	return func() {
 		if len(b.Changes) == 0 {
 			return
 		}
 		for _, c := range b.Changes {
-			if p.disk[c.Key] = bytes.Clone(c.Value); c.Value == nil {
+			p.disk[c.Key] = bytes.Clone(c.Value)
+			if c.Value == nil {
 				delete(p.disk, c.Key)
 			}
 		}
 		for i, s := range streams {
 			l := p.ledger(s.ID())
 			delivered := saved[i].saved.read > l.saved.read
-			if l.saved = saved[i].saved; delivered && w.onDelivered != nil {
+			l.saved = saved[i].saved
+			if delivered && w.onDelivered != nil {
 				w.onDelivered(side, s.ID(), l.saved.read)
 			}
 		}
@@ -345,13 +355,16 @@ func (w *world) startSource() {
 	}
 	w.require(err == nil, "starting the source: %v", err)
 	w.links = [2]gatewayLink{}
-	w.live, w.labels = map[sphinx.Label]time.Time{}, map[BlockID]sphinx.Label{}
+	w.live = map[sphinx.Label]time.Time{}
+	w.labels = map[BlockID]sphinx.Label{}
 	w.tellSource()
 }
 
 func (w *world) crashSource(outage time.Duration) {
 	if w.source != nil {
-		w.source, w.slotAt, w.sourceAt = nil, time.Time{}, time.Time{}
+		w.source = nil
+		w.slotAt = time.Time{}
+		w.sourceAt = time.Time{}
 		w.ends[stream.Source].crash()
 		w.after(outage, w.startSource)
 	}
@@ -390,7 +403,8 @@ func (w *world) reachIntake(message []byte, duplicate bool) {
 		return
 	}
 	if w.intake != nil && w.intake.Finished(w.now) {
-		w.intake, w.stocked = nil, map[BlockID]bool{}
+		w.intake = nil
+		w.stocked = map[BlockID]bool{}
 		clear(w.ends[stream.Intake].disk)
 	}
 	known := w.intake != nil && w.intake.ID() == id
@@ -456,10 +470,14 @@ func (w *world) crashIntake(outage time.Duration) {
 	if w.intake != nil {
 		id = w.intake.ID()
 	}
-	w.intake, w.intakeDown, w.intakeAt, w.stocked = nil, true, time.Time{}, map[BlockID]bool{}
+	w.intake = nil
+	w.intakeDown = true
+	w.intakeAt = time.Time{}
+	w.stocked = map[BlockID]bool{}
 	w.ends[stream.Intake].crash()
 	w.after(outage, func() {
-		if w.intakeDown = false; len(w.ends[stream.Intake].disk) > 0 {
+		w.intakeDown = false
+		if len(w.ends[stream.Intake].disk) > 0 {
 			var err error
 			w.intake, err = RestoreIntake(w.now, &w.config, id, w.ends[stream.Intake].entries())
 			w.require(err == nil, "restoring the intake: %v", err)
@@ -604,7 +622,8 @@ func (w *world) observe(events []Event) {
 				delete(w.stocked, id)
 			case Issued:
 				w.tally.issued++
-				w.labels[id], w.live[e.Issued.Spec.Label] = e.Issued.Spec.Label, e.Issued.Expiry
+				w.labels[id] = e.Issued.Spec.Label
+				w.live[e.Issued.Spec.Label] = e.Issued.Expiry
 			case Gone:
 				if until, ok := w.live[w.labels[id]]; ok {
 					w.live[w.labels[id]] = when.Earliest(until, w.now.Add(time.Minute))
@@ -630,7 +649,8 @@ func (w *world) check() {
 	for side := range stream.Side(2) {
 		if m := w.mux(side); m != nil && !w.oldDisk {
 			for _, s := range m.Streams() {
-				acked, saved := s.Status().Acked, w.ends[1-side].ledger(s.ID()).saved.received
+				acked := s.Status().Acked
+				saved := w.ends[1-side].ledger(s.ID()).saved.received
 				w.require(acked <= saved, "stream %d is acknowledged to %d, but saved only to %d", s.ID(), acked, saved)
 			}
 		}
@@ -639,7 +659,8 @@ func (w *world) check() {
 
 // idle reports whether both ends are up, and have had all that they wrote acknowledged.
 func (w *world) idle() bool {
-	source, intake := w.mux(stream.Source), w.mux(stream.Intake)
+	source := w.mux(stream.Source)
+	intake := w.mux(stream.Intake)
 	return source != nil && intake != nil && source.Idle() && intake.Idle()
 }
 

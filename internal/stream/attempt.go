@@ -63,7 +63,8 @@ func (a *attempt) plan(now time.Time, p Policy, stake Stake, need int) {
 			stake = Again
 		}
 		a.must, a.want = p.Packets(stake, need)
-		a.need, a.carried = need, 0
+		a.need = need
+		a.carried = 0
 	}
 }
 

@@ -44,19 +44,23 @@ func (m *Mux) Restart() {
 func (m *Mux) Backlog() Backlog {
 	var alone, shared Backlog // a coded piece needs packets to itself; the others share theirs
 	for s, p := range m.wanting {
-		must, want := p.attempt.owes(p.attempt.must), p.attempt.owes(p.attempt.want)
+		must := p.attempt.owes(p.attempt.must)
+		want := p.attempt.owes(p.attempt.want)
 		switch {
 		case s.id.Bulk():
 			alone.Bulk += want
 		case p.need > 1:
-			alone.Must, alone.Want = alone.Must+must, alone.Want+want
+			alone.Must += must
+			alone.Want += want
 		default:
-			shared.Must, shared.Want = max(shared.Must, must), max(shared.Want, want)
+			shared.Must = max(shared.Must, must)
+			shared.Want = max(shared.Want, want)
 		}
 	}
 	for _, s := range m.streams {
 		owed := s.note.owes(s.note.must)
-		shared.Must, shared.Want = max(shared.Must, owed), max(shared.Want, owed)
+		shared.Must = max(shared.Must, owed)
+		shared.Want = max(shared.Want, owed)
 	}
 	return Backlog{alone.Must + shared.Must, alone.Want + shared.Want, alone.Bulk}
 }
@@ -120,7 +124,8 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 		s := m.streams[(m.turn+i)%len(m.streams)]
 		p := s.report()
 		if with := p.append(b); len(with) <= order.Room {
-			b, s.in.told = with, p.received+p.window
+			b = with
+			s.in.told = p.received + p.window
 			load.Ask = load.Ask || s.note.owes(s.note.must) > 0
 			s.note.carry(now, order.Worth)
 		}
@@ -156,7 +161,9 @@ func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
 			claim = wanted
 		}
 		if claim > best {
-			best, stream, lead = claim, s, p
+			best = claim
+			stream = s
+			lead = p
 		}
 	}
 	return stream, lead

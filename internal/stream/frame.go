@@ -41,10 +41,14 @@ func (d *data) append(b []byte) []byte {
 }
 
 func (d *data) parse(r *wire.Reader) {
-	d.id, d.from = ID(r.Uint32()), r.Uint()
+	d.id = ID(r.Uint32())
+	d.from = r.Uint()
 	d.to = d.from + r.Max(InteractiveWindow)
-	d.need, d.sum, d.index = r.Int(MaxNeed), r.Uint32(), r.Int(symbols-1)
-	if r.Require(d.need > 0 && d.need <= d.length()); r.Err() == nil {
+	d.need = r.Int(MaxNeed)
+	d.sum = r.Uint32()
+	d.index = r.Int(symbols - 1)
+	r.Require(d.need > 0 && d.need <= d.length())
+	if r.Err() == nil {
 		d.bytes = r.Bytes(symbolSize(d.length(), d.need))
 	}
 }
@@ -87,7 +91,11 @@ func (p *report) append(b []byte) []byte {
 func (p *report) parse(r *wire.Reader) {
 	p.id = ID(r.Uint32())
 	r.Flags(&p.closed, &p.closeSeen, &p.stopped, &p.reset, &p.settled)
-	p.acked, p.final, p.received, p.sum, p.window = r.Uint(), r.Uint(), r.Uint(), r.Uint32(), r.Max(BulkWindow)
+	p.acked = r.Uint()
+	p.final = r.Uint()
+	p.received = r.Uint()
+	p.sum = r.Uint32()
+	p.window = r.Max(BulkWindow)
 	for range r.Int(maxTallies) {
 		to := p.received + r.Max(BulkWindow)
 		p.tallies = append(p.tallies, tally{span{to - r.Max(to), to}, r.Int(MaxNeed)})

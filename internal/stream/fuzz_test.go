@@ -68,8 +68,10 @@ func FuzzHostilePeer(f *testing.F) {
 			action := r.Bytes(1)[0]
 			_ = b.take(r.Blob(), action&0x40 == 0, action&0x80 != 0)
 			b.exercise(action)
-			state, live := b.AppendState(nil), b.Mux
-			if b.must(b.restart()); !bytes.Equal(b.AppendState(nil), state) {
+			state := b.AppendState(nil)
+			live := b.Mux
+			b.must(b.restart())
+			if !bytes.Equal(b.AppendState(nil), state) {
 				t.Fatal("the state changed on its way through the disk")
 			}
 			if action&7 != 7 {
@@ -86,7 +88,8 @@ func FuzzRestore(f *testing.F) {
 	f.Add(New(Source, room).AppendState(nil), "", []byte{}, byte(0))
 	f.Fuzz(func(t *testing.T, state []byte, key string, chunk []byte, action byte) {
 		a, b, _ := busy(t)
-		a.disk[key], a.disk["state"] = chunk, state
+		a.disk[key] = chunk
+		a.disk["state"] = state
 		if a.restart() != nil {
 			return
 		}

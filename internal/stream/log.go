@@ -75,7 +75,8 @@ func (l *log) flush(changes []Change) []Change {
 	for from < l.end() {
 		to := min(from+maxChunk, l.end())
 		changes = append(changes, Change{chunkKey(l.direction, l.id, to), l.slice(from, to)})
-		l.chunks, from = append(l.chunks, to), to
+		l.chunks = append(l.chunks, to)
+		from = to
 	}
 	return changes
 }

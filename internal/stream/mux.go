@@ -99,7 +99,8 @@ func (m *Mux) sweep() {
 	for _, s := range m.streams {
 		if s.finished() {
 			m.streams = slices.DeleteFunc(slices.Clone(m.streams), func(t *Stream) bool { return t == s })
-			m.swept, m.dirty = append(m.swept, s), true
+			m.swept = append(m.swept, s)
+			m.dirty = true
 		}
 	}
 }

@@ -52,7 +52,8 @@ func (p *peer) open(bulk bool, content []byte) *Stream {
 func (p *peer) save() {
 	changes, mark := p.Flush(nil)
 	for _, c := range append(changes, Change{"state", p.AppendState(nil)}) {
-		if p.disk[c.Key] = bytes.Clone(c.Value); c.Value == nil {
+		p.disk[c.Key] = bytes.Clone(c.Value)
+		if c.Value == nil {
 			delete(p.disk, c.Key)
 		}
 	}
@@ -85,7 +86,8 @@ func (p *peer) packet() []byte {
 func (p *peer) owed() (packets [][]byte) {
 	p.now = p.now.Add(time.Second)
 	for p.Plan(p.now, once{}) != (Backlog{}) {
-		if packets = append(packets, p.packet()); len(packets) > 100_000 {
+		packets = append(packets, p.packet())
+		if len(packets) > 100_000 {
 			p.t.Fatal("no end of packets")
 		}
 	}
@@ -95,7 +97,8 @@ func (p *peer) owed() (packets [][]byte) {
 func (p *peer) take(packet []byte, newest, tight bool) error {
 	var f Frames
 	r := wire.NewReader(packet)
-	if f.Parse(r); r.Err() != nil {
+	f.Parse(r)
+	if r.Err() != nil {
 		return r.Err()
 	}
 	if tight {

@@ -39,7 +39,8 @@ func (m *Mux) Receive(f *Frames, newest bool) (News, error) {
 			if !s.settled() || !s.in.complete() && !s.in.stopped && !s.reset {
 				return news, ErrLostState
 			}
-			s.peerSettled, m.dirty = true, true
+			s.peerSettled = true
+			m.dirty = true
 		}
 	}
 	m.dirty = m.dirty || news.Changed
@@ -81,7 +82,8 @@ func (m *Mux) Behind(f *Frames) bool {
 // mentioned returns the stream that a frame names, opening it and those before it if they are
 // new. It returns nil for a finished stream, and for one that must wait for room.
 func (m *Mux) mentioned(id ID, news *News) (*Stream, error) {
-	kind, number := id%kinds, uint32(id/kinds)
+	kind := id % kinds
+	number := uint32(id / kinds)
 	if number >= m.opened[kind] {
 		if id.Opener() == m.side {
 			return nil, ErrLostState
@@ -164,14 +166,19 @@ func (s *Stream) apply(p *report, newest bool, news *News) error {
 	}
 	s.out.doubtFirst()
 	if p.closed && !s.in.closed {
-		s.in.closed, s.in.final, news.Changed = true, p.final, true
+		s.in.closed = true
+		s.in.final = p.final
+		news.Changed = true
 	}
 	if (p.stopped || p.reset) && !s.out.refused {
-		s.out.refused, news.Changed = true, true
+		s.out.refused = true
+		news.Changed = true
 		s.out.abandon()
 	}
 	if p.reset && !s.peerReset {
-		s.reset, s.peerReset, news.Changed = true, true, true
+		s.reset = true
+		s.peerReset = true
+		news.Changed = true
 		s.in.shed()
 	}
 	s.mux.dirty = s.mux.dirty || s.durable() != before

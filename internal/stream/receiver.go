@@ -43,7 +43,10 @@ func (r *receiver) stop() {
 	r.shed()
 }
 
-func (r *receiver) shed() { r.partials, r.pending = nil, 0 }
+func (r *receiver) shed() {
+	r.partials = nil
+	r.pending = 0
+}
 
 // shedBeyond drops the partials that end after limit.
 func (r *receiver) shedBeyond(limit uint64) {

@@ -135,7 +135,8 @@ func (s *Stream) receivesBulk() bool { return s.id.Bulk() && !s.in.stopped && !s
 
 // wanted returns how many more bytes could be granted to the stream.
 func (s *Stream) wanted() int {
-	admission, received := s.mux.room.Bulk, s.in.log.end()
+	admission := s.mux.room.Bulk
+	received := s.in.log.end()
 	if !s.receivesBulk() || admission == NoBulk || admission == Begun && received == 0 {
 		return 0
 	}
@@ -188,7 +189,8 @@ func (m *Mux) Unblocked() bool {
 }
 
 func (s *Stream) widened() bool {
-	limit, told := s.limit(), s.in.told
+	limit := s.limit()
+	told := s.in.told
 	switch {
 	case s.in.stopped || limit <= told:
 		return false

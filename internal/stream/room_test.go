@@ -40,7 +40,9 @@ func TestASenderWaitsForItsGrantAndLosesNothingOfIt(t *testing.T) {
 		}
 		a.hear(b.packet())
 		exchange(a, b)
-		if got, want := s.Status().Acked, min(before+grant, size); got != want {
+		got := s.Status().Acked
+		want := min(before+grant, size)
+		if got != want {
 			t.Fatalf("%d bytes are acknowledged, and not %d", got, want)
 		}
 	}

@@ -93,9 +93,12 @@ func (m *Mux) Restore(r *wire.Reader, entries []Change) {
 		r.Require(m.Stream(id) == nil && uint32(id/kinds) < m.opened[id%kinds])
 		s := m.add(id)
 		r.Flags(s.flags()...)
-		s.out.acked, s.out.sum, s.out.limit = r.Uint(), r.Uint32(), r.Uint()
+		s.out.acked = r.Uint()
+		s.out.sum = r.Uint32()
+		s.out.limit = r.Uint()
 		s.out.log.restore(r, entries)
-		s.in.sum, s.in.final = r.Uint32(), r.Uint()
+		s.in.sum = r.Uint32()
+		s.in.final = r.Uint()
 		s.in.log.restore(r, entries)
 		s.in.told = s.limit()
 		r.Require(s.out.acked <= s.out.log.start)
@@ -104,7 +107,8 @@ func (m *Mux) Restore(r *wire.Reader, entries []Change) {
 }
 
 func (l *log) restore(r *wire.Reader, entries []Change) {
-	l.start, l.saved = r.Uint(), r.Uint()
+	l.start = r.Uint()
+	l.saved = r.Uint()
 	for _, e := range entries {
 		if len(e.Key) == 0 || e.Key[0] != l.direction {
 			continue
@@ -114,7 +118,8 @@ func (l *log) restore(r *wire.Reader, entries []Change) {
 			continue
 		}
 		end := binary.BigEndian.Uint64(key[4:])
-		if r.Require(end > l.end() && end-l.end() <= uint64(len(e.Value))); r.Err() != nil {
+		r.Require(end > l.end() && end-l.end() <= uint64(len(e.Value)))
+		if r.Err() != nil {
 			return
 		}
 		l.append(e.Value[uint64(len(e.Value))-(end-l.end()):])

@@ -110,7 +110,8 @@ func (s *sender) acknowledge(received uint64, sum uint32) (sent time.Time, err e
 		return sent, ErrLostState
 	}
 	s.log.trim(received)
-	s.acked, s.sum = received, sum
+	s.acked = received
+	s.sum = sum
 	for len(s.pieces) > 0 && s.pieces[0].to <= received {
 		if s.pieces[0].need == 1 {
 			sent = s.pieces[0].attempt.first

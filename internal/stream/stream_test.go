@@ -75,7 +75,8 @@ func TestWindowHoldsTheSenderUntilRelease(t *testing.T) {
 	if b.Buffered() != InteractiveWindow || b.Widened() {
 		t.Fatalf("the receiver holds %d bytes", b.Buffered())
 	}
-	if b.Stream(s.ID()).Release(InteractiveWindow); !b.Widened() {
+	b.Stream(s.ID()).Release(InteractiveWindow)
+	if !b.Widened() {
 		t.Error("the open window is not to be reported")
 	}
 	settle(a, b) // with no word from the receiver until it is asked
@@ -125,7 +126,8 @@ func TestStreamsAreCapped(t *testing.T) {
 
 func TestTightTakesChatButNoBulk(t *testing.T) {
 	a, b := newPair(t)
-	chat, bulk := a.open(false, noise(100)), a.open(true, noise(100))
+	chat := a.open(false, noise(100))
+	bulk := a.open(true, noise(100))
 	for _, packet := range a.owed() {
 		b.must(b.take(packet, true, true))
 	}
@@ -150,7 +152,8 @@ func TestMissingChunkFailsTheRestore(t *testing.T) {
 		a := newPeer(t, Source)
 		id := a.open(true, noise(3*maxChunk)).ID()
 		a.save()
-		if delete(a.disk, chunkKey(outbound, id, end)); a.restart() == nil {
+		delete(a.disk, chunkKey(outbound, id, end))
+		if a.restart() == nil {
 			t.Errorf("restored without the chunk that ends at %d", end)
 		}
 	}
@@ -169,7 +172,8 @@ func TestStaleTallyDoesNotStallTheStream(t *testing.T) {
 	b.must(b.restart())
 	b.hear(a.owed()...)
 	a.must(a.take(b.packet(), false, false))
-	if settle(a, b); s.Status().Acked != 1000 {
+	settle(a, b)
+	if s.Status().Acked != 1000 {
 		t.Errorf("stalled at %+v", s.Status())
 	}
 }
@@ -211,8 +215,9 @@ func TestResetAloneRefusesWrites(t *testing.T) {
 // The code is part of the protocol, so it must stay as docs/sessions.md has it, whatever the library does.
 func TestParityIsAsDocumented(t *testing.T) {
 	times := func(a, b byte) (product byte) {
-		for ; b > 0; a, b = a<<1^a>>7*0x1d, b>>1 {
+		for ; b > 0; b >>= 1 {
 			product ^= a * (b & 1)
+			a = a<<1 ^ a>>7*0x1d
 		}
 		return product
 	}
@@ -254,7 +259,8 @@ func TestOneByteDoesNotPinAWindow(t *testing.T) {
 	var l log
 	l.append(noise(BulkWindow))
 	last := &l.bytes[BulkWindow-1]
-	if l.trim(BulkWindow - 1); len(l.bytes) != 1 || l.bytes[0] != *last || &l.bytes[0] == last {
+	l.trim(BulkWindow - 1)
+	if len(l.bytes) != 1 || l.bytes[0] != *last || &l.bytes[0] == last {
 		t.Error("the last byte is wrong, or is still in the window's array")
 	}
 }

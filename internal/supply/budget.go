@@ -30,7 +30,8 @@ type budget struct {
 
 func (b *budget) left(now time.Time) int {
 	if now.After(b.at) {
-		b.used, b.at = max(0, b.used-b.rate*now.Sub(b.at).Seconds()), now
+		b.used = max(0, b.used-b.rate*now.Sub(b.at).Seconds())
+		b.at = now
 	}
 	return int(b.burst - b.used)
 }

@@ -142,7 +142,9 @@ func (c *credentials) retire(now time.Time, latest *Snapshot, past time.Time) {
 		dead++
 	}
 	low := c.low + Number(64*dead)
-	c.secret, c.low, c.live = c.secretAt(low), low, slices.Clone(c.live[dead:])
+	c.secret = c.secretAt(low)
+	c.low = low
+	c.live = slices.Clone(c.live[dead:])
 }
 
 // size returns the bytes held.

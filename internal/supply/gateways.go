@@ -113,7 +113,8 @@ func (s *Supplier) stranded() bool {
 		return s.counts(r) && !collected
 	}
 	for i := 1; i < len(s.routes); i++ {
-		first, second := s.routes[i-1], s.routes[i]
+		first := s.routes[i-1]
+		second := s.routes[i]
 		if first.number/2 == second.number/2 && lost(first) && lost(second) {
 			return true
 		}

@@ -28,7 +28,8 @@ func (s *Set) add(from, to Number) {
 	i := sort.Search(len(runs), func(i int) bool { return runs[i].to >= from })
 	j := i
 	for ; j < len(runs) && runs[j].from <= to; j++ {
-		from, to = min(from, runs[j].from), max(to, runs[j].to)
+		from = min(from, runs[j].from)
+		to = max(to, runs[j].to)
 	}
 	*s = slices.Replace(runs, i, j, run{from, to})
 }
@@ -55,7 +56,8 @@ func (s *Set) parse(r *wire.Reader, maxRuns int) {
 	for range r.Int(maxRuns) {
 		from := end + uint64(r.Uint32())
 		end = from + uint64(r.Uint32())
-		if r.Require(end < 1<<32); r.Err() == nil {
+		r.Require(end < 1<<32)
+		if r.Err() == nil {
 			s.add(Number(from), Number(end))
 		}
 	}

@@ -147,7 +147,8 @@ func (s *Supplier) Confirms(snapshot *Snapshot) time.Time {
 func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, sent time.Time) {
 	if s.snapshot != nil {
 		spent := min(snapshot.Spent-s.snapshot.Spent, maxTarget)
-		s.demand, s.demandAt = s.recentDemand(now)+float64(spent), now
+		s.demand = s.recentDemand(now) + float64(spent)
+		s.demandAt = now
 	}
 	s.snapshot = snapshot
 	s.patientUntil = time.Time{}
@@ -231,7 +232,8 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind) (*Supply, []
 	}
 	supply := &Supply{First: s.credentials.next, Expiry: s.net.Expiry(), Kind: kind, Stale: s.stale, Dead: s.dead(), Digest: s.net.Digest()}
 	room -= maxSupplyHeader + len(supply.Dead.append(nil))
-	if count = min(count, room/sphinx.BlockSize, s.allowance(now)); count <= 0 {
+	count = min(count, room/sphinx.BlockSize, s.allowance(now))
+	if count <= 0 {
 		return nil, nil
 	}
 	if count > 3*mintBatch {
@@ -239,7 +241,8 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind) (*Supply, []
 	}
 
 	s.roomForRoutes(count)
-	specs, issued := make([]sphinx.BlockSpec, count), make([]Issued, count)
+	specs := make([]sphinx.BlockSpec, count)
+	issued := make([]Issued, count)
 	for i := range specs {
 		n := supply.First + Number(i)
 		to := s.mailboxFor(n)
@@ -295,7 +298,8 @@ func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
 			ref = nodes[s.rand.IntN(len(nodes))]
 		}
 		hold := min(time.Duration(s.rand.ExpFloat64()*float64(s.net.Hold())), sphinx.MaxHold)
-		r.relays[layer], path[layer] = ref, sphinx.Hop{Ref: ref, Key: s.net.PublicKey(ref), Hold: hold}
+		r.relays[layer] = ref
+		path[layer] = sphinx.Hop{Ref: ref, Key: s.net.PublicKey(ref), Hold: hold}
 	}
 	path[gateways] = sphinx.Hop{Ref: gateway, Key: s.net.PublicKey(gateway)}
 	s.routes = append(s.routes, r)

@@ -139,7 +139,8 @@ func (s *Snapshot) Append(b []byte) []byte {
 
 // Parse reads what Append wrote.
 func (s *Snapshot) Parse(r *wire.Reader) {
-	s.Capacity, s.Spent = r.Int(MaxCapacity), r.Uint32()
+	s.Capacity = r.Int(MaxCapacity)
+	s.Spent = r.Uint32()
 	s.Held.parse(r, maxHeldRuns)
 	s.Closed.parse(r, maxClosedRuns)
 }

@@ -96,7 +96,8 @@ func (p *pair) take(supply *Supply) (stocked []Number) {
 
 // report carries a snapshot to the source, by way of its encoding.
 func (p *pair) report() {
-	sent, got := p.stock.Snapshot(), new(Snapshot)
+	sent := p.stock.Snapshot()
+	got := new(Snapshot)
 	got.Parse(wire.NewReader(sent.Append(nil)))
 	p.Observe(p.now, got)
 }
@@ -148,7 +149,8 @@ func TestSetAgreesWithAMap(t *testing.T) {
 		var set Set
 		var want [70]bool
 		for range 12 {
-			from, length := r.IntN(64), r.IntN(5)
+			from := r.IntN(64)
+			length := r.IntN(5)
 			set.add(Number(from), Number(from+length))
 			copy(want[from:], slices.Repeat([]bool{true}, length))
 		}
@@ -188,7 +190,8 @@ func TestNewestPushOutTheOldest(t *testing.T) {
 	if discarded, _ := p.stock.Take(p.issue(4), p.net); !slices.Equal(discarded, []Number{0, 1}) {
 		t.Errorf("discarded %v", discarded)
 	}
-	if p.take(p.issue(17)); p.stock.Len() != 8 || p.stock.Pick().Number != 10 {
+	p.take(p.issue(17))
+	if p.stock.Len() != 8 || p.stock.Pick().Number != 10 {
 		t.Errorf("an oversized supply left %v", p.stock.Snapshot().Held)
 	}
 }
@@ -204,7 +207,8 @@ func TestLateSupplyIsTakenButOnlyOnce(t *testing.T) {
 
 func TestASuccessorInheritsAllButWhatWasSpentOrLeased(t *testing.T) {
 	p := newPair(64)
-	first, second := p.issue(10), p.issue(10)
+	first := p.issue(10)
+	second := p.issue(10)
 	p.take(first)
 	p.take(second)
 	p.save(0)
@@ -214,7 +218,10 @@ func TestASuccessorInheritsAllButWhatWasSpentOrLeased(t *testing.T) {
 	if written := p.save(2); written > 0 {
 		t.Errorf("%d bytes of blocks were saved again", written)
 	}
-	if a, b, c := p.stock.Pick(), p.stock.Pick(), p.stock.Pick(); !a.Leased || !b.Leased || c.Leased {
+	a := p.stock.Pick()
+	b := p.stock.Pick()
+	c := p.stock.Pick()
+	if !a.Leased || !b.Leased || c.Leased {
 		t.Error("the lease is not the next two blocks")
 	}
 	stocked := p.takeOver(t)
@@ -248,7 +255,9 @@ func TestBlockOpensOnceAndSurvivesForgery(t *testing.T) {
 	p.issue(1)
 	_, _, forged := p.Open(p.specs[0].Label, []byte("forged"))
 	_, _, unknown := p.Open(sphinx.Label{}, nil)
-	if first, second := p.open(0), p.open(0); forged == nil || unknown != ErrNoCredential || first != nil || second != ErrNoCredential {
+	first := p.open(0)
+	second := p.open(0)
+	if forged == nil || unknown != ErrNoCredential || first != nil || second != ErrNoCredential {
 		t.Errorf("forged: %v; unknown: %v; first: %v; second: %v", forged, unknown, first, second)
 	}
 }
@@ -259,7 +268,8 @@ func TestDeadBlocksAreRevoked(t *testing.T) {
 	p.report()
 	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{5}}, p.mailboxes)
 	working := p.Stock()
-	if p.take(p.issue(1)); working == 16 || p.stock.Len() != working+1 {
+	p.take(p.issue(1))
+	if working == 16 || p.stock.Len() != working+1 {
 		t.Fatalf("%d blocks work, and %d are held", working+1, p.stock.Len())
 	}
 	for p.stock.Len() > 0 {
@@ -371,10 +381,12 @@ func TestCredentialOutlivesTheSlowestPath(t *testing.T) {
 		p.stock.Pick()
 		p.stock.Pick()
 		p.report()
-		if p.wait(layers * sphinx.MaxHold); p.open(0) != nil {
+		p.wait(layers * sphinx.MaxHold)
+		if p.open(0) != nil {
 			t.Fatalf("a block spent after %d s lost its credential while its reply was held", phase)
 		}
-		if p.wait(3 * linger); p.open(1) == nil || p.open(2) != nil {
+		p.wait(3 * linger)
+		if p.open(1) == nil || p.open(2) != nil {
 			t.Fatal("a lost block's credential was kept, or a held one's dropped")
 		}
 	}
@@ -388,7 +400,8 @@ func TestOneOldBlockDoesNotStopTheSupply(t *testing.T) {
 		"a block that is never picked": func(p *pair) { p.take(p.issue(1)); p.stock.blocks[0].relays = 0.5 },
 	} {
 		p := newPair(64)
-		for prepare(p); p.credentials.next < 2*maxSpan; p.now = p.now.Add(time.Second) {
+		prepare(p)
+		for ; p.credentials.next < 2*maxSpan; p.now = p.now.Add(time.Second) {
 			supply := p.issue(16)
 			if supply == nil || len(supply.Blocks) < 16 {
 				t.Fatalf("%s: the supply stopped at block %d", name, p.credentials.next)
@@ -423,7 +436,8 @@ func FuzzStock(f *testing.F) {
 	first := append(p.issue(2).Append(nil), 1)
 	f.Add(slices.Concat(first, p.issue(1).Append(nil), []byte{2}, first))
 	f.Fuzz(func(t *testing.T, script []byte) {
-		p, spent := newPair(3), map[Number]bool{}
+		p := newPair(3)
+		spent := map[Number]bool{}
 		for r := wire.NewReader(script); ; {
 			var supply Supply
 			supply.Parse(r)
@@ -460,7 +474,8 @@ func FuzzSupplier(f *testing.F) {
 		p.issue(17)
 		for r := wire.NewReader(script); ; p.now = p.now.Add(linger / 3) {
 			snapshot := new(Snapshot)
-			if snapshot.Parse(r); r.Err() != nil {
+			snapshot.Parse(r)
+			if r.Err() != nil {
 				return
 			}
 			p.Observe(p.now, snapshot)
@@ -500,7 +515,10 @@ func TestBlocksThatTheSourceHasWrittenOffGoLast(t *testing.T) {
 	p.take(p.issue(2))
 	p.save(0)
 	p.takeOver(t)
-	if first, second, third := p.stock.Pick(), p.stock.Pick(), p.stock.Pick(); first.Number != 8 || second.Number != 9 || third.Worth == 1 {
+	first := p.stock.Pick()
+	second := p.stock.Pick()
+	third := p.stock.Pick()
+	if first.Number != 8 || second.Number != 9 || third.Worth == 1 {
 		t.Errorf("picked %d and %d, and then a block worth %v", first.Number, second.Number, third.Worth)
 	}
 }
