@@ -67,7 +67,8 @@ func (e *CodenameError) Error() string {
 }
 
 var wordList = sync.OnceValue(func() map[string]bool {
-	list, words := diceware.WordListEffLarge(), make(map[string]bool)
+	list := diceware.WordListEffLarge()
+	words := make(map[string]bool)
 	for roll := 11111; roll <= 66666; roll++ {
 		if w := list.WordAt(roll); w != "" {
 			words[w] = true

@@ -197,7 +197,8 @@ func (c *Conversation) wait(ctx context.Context, check func(*step) (bool, error)
 
 func (c *Conversation) waitIn(ctx context.Context, session *wick.Session, check func(*step) (bool, error)) error {
 	for {
-		changed, over := session.Changed(), session.Err()
+		changed := session.Changed()
+		over := session.Err()
 		var done bool
 		look := func(s *step) (err error) {
 			done, err = check(s)

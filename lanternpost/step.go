@@ -69,7 +69,8 @@ func (c *Conversation) step(tx *wick.Tx, fn func(*step) error) error {
 		return err
 	}
 	if s.Stage == elsewhere {
-		session, home := tx.Session(), s.Home
+		session := tx.Session()
+		home := s.Home
 		tx.OnSaved(func() { c.startMove(session, home) })
 	}
 	if s.dirty {
@@ -82,7 +83,8 @@ func (s *step) hello() (err error) {
 	if s.c.cfg.Return {
 		s.Stage = returning
 	}
-	if s.Chat, err = s.tx.Open(wick.Interactive); err != nil {
+	s.Chat, err = s.tx.Open(wick.Interactive)
+	if err != nil {
 		return err
 	}
 	s.dirty = true
@@ -116,7 +118,9 @@ func (s *step) admit(e *Entry) (bool, error) {
 }
 
 func (s *step) append(e *Entry, at time.Time) {
-	e.Position, e.Seq, e.Time = s.Entries, s.Count[e.Kind], at
+	e.Position = s.Entries
+	e.Seq = s.Count[e.Kind]
+	e.Time = at
 	s.Entries++
 	s.Count[e.Kind]++
 	if e.Kind != Upload {
@@ -133,7 +137,8 @@ const maxFiled = 1024
 
 // receive files the whole frames that have arrived on the chat stream.
 func (s *step) receive() error {
-	arrived, used := s.tx.Peek(s.Chat), 0
+	arrived := s.tx.Peek(s.Chat)
+	used := 0
 	for filed := 0; ; filed++ {
 		frame, n, err := format.Decode(arrived[used:])
 		if err == format.ErrUnknownKind {
@@ -142,7 +147,8 @@ func (s *step) receive() error {
 			err = nil
 		}
 		if frame != nil && filed < maxFiled {
-			if err = s.file(frame); err == nil {
+			err = s.file(frame)
+			if err == nil {
 				used += n
 				continue
 			}
@@ -173,7 +179,8 @@ func (s *step) file(frame format.Frame) error {
 		}
 	case format.Welcome:
 		if s.Stage == returning {
-			s.Stage, s.dirty = ready, true
+			s.Stage = ready
+			s.dirty = true
 			if f.NoHistory {
 				s.noteChoice(format.NoHistory, 0)
 			}
@@ -222,7 +229,8 @@ func (s *step) filePast(p format.Past) (err error) {
 	default:
 		err = s.fileText(FromSource, p.Text, p.Time)
 	}
-	s.Out, s.dirty = ledger.Outbox{Next: s.Entries, Saved: s.Count[FromSource]}, true
+	s.Out = ledger.Outbox{Next: s.Entries, Saved: s.Count[FromSource]}
+	s.dirty = true
 	return err
 }
 
@@ -233,7 +241,8 @@ func (s *step) send() error {
 		return nil
 	}
 	if s.Stage == beginning && chat.Saved >= helloSize {
-		s.Stage, s.dirty = ready, true
+		s.Stage = ready
+		s.dirty = true
 	}
 	s.landChoices(chat.Saved)
 	from, to := s.Out.Land(chat.Saved)

@@ -74,10 +74,13 @@ func (c *Conversation) stash(ctx context.Context, u upload, r io.Reader) (doc Do
 		return doc, err
 	}
 	defer f.Close()
-	hash, part := sha256.New(), make([]byte, format.PartSize)
-	for n, last := 0, false; !last; n++ {
+	hash := sha256.New()
+	part := make([]byte, format.PartSize)
+	last := false
+	for n := 0; !last; n++ {
 		size, err := fill(r, part)
-		if last = err == io.EOF; !last && err != nil {
+		last = err == io.EOF
+		if !last && err != nil {
 			return doc, err
 		}
 		doc.Size += int64(size)
@@ -173,7 +176,8 @@ func (s *step) finish(u upload, verdict Verdict, frameSize int) error {
 	if err := ledger.Entry(s.tx, u.Position, &e); err != nil {
 		return err
 	}
-	e.Document.Verdict, s.dirty = verdict, true
+	e.Document.Verdict = verdict
+	s.dirty = true
 	ledger.Put(s.tx, ledger.Key(u.Position), e)
 	s.progress(&e, wick.Status{})
 	s.tx.OnSaved(func() {
@@ -193,7 +197,8 @@ func (s *step) finish(u upload, verdict Verdict, frameSize int) error {
 // progress fills in how far a document has got.
 func (h *head) progress(e *Entry, status wick.Status) {
 	if e.Document.Verdict == Verified {
-		e.Delivery, e.Document.Saved = wick.DeliverySaved, e.Document.Size
+		e.Delivery = wick.DeliverySaved
+		e.Document.Saved = e.Document.Size
 		return
 	}
 	i := slices.IndexFunc(h.Uploads, func(u upload) bool { return u.Position == e.Position })
@@ -203,7 +208,8 @@ func (h *head) progress(e *Entry, status wick.Status) {
 	}
 	for _, st := range status.Streams {
 		if u := h.Uploads[i]; u.Start > 0 && st.ID == u.Stream {
-			e.Delivery, e.Document.Saved = wick.DeliverySent, max(st.Saved-u.Start, 0)
+			e.Delivery = wick.DeliverySent
+			e.Document.Saved = max(st.Saved-u.Start, 0)
 		}
 	}
 	if status.Away {
@@ -248,7 +254,8 @@ func (c *Conversation) startFeeder(session *wick.Session) {
 func (c *Conversation) stillHungry() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.feeding, c.hungry = c.hungry && !c.closed, false
+	c.feeding = c.hungry && !c.closed
+	c.hungry = false
 	return c.feeding
 }
 
@@ -309,7 +316,8 @@ func (c *Conversation) readPart(u upload, offset int64) []byte {
 		return nil
 	}
 	defer f.Close()
-	n, sealed := offset/format.PartSize, make([]byte, format.SealedPartSize)
+	n := offset / format.PartSize
+	sealed := make([]byte, format.SealedPartSize)
 	size, _ := f.ReadAt(sealed, n*format.SealedPartSize) // the last part is short; Open notices any other shortfall
 	part, err := u.Key.Open(int(n), sealed[:size])
 	if err != nil {

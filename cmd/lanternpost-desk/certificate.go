@@ -38,7 +38,8 @@ func (c certificateCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	now, host := time.Now(), cfg.host()
+	now := time.Now()
+	host := cfg.host()
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: host}, NotBefore: now.Add(-time.Hour), NotAfter: now.Add(certificateLifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},

@@ -59,7 +59,8 @@ func loadConfig(path string) (c config, err error) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}
 	}
-	if c.node, err = intake.LoadConfig(c.Intake); err != nil {
+	c.node, err = intake.LoadConfig(c.Intake)
+	if err != nil {
 		return c, err
 	}
 	if c.Documents != "" && len(c.node.Peers) > 0 {

@@ -12,7 +12,8 @@ func TestNeitherEtcdNorTheLabIsLinked(t *testing.T) {
 	unwanted := regexp.MustCompile(`(?m)^(go\.etcd\.io/|example\.org/wick/(intake|internal/(store|lab|test))).*`)
 	for _, system := range []string{"linux", "darwin", "windows"} {
 		list := exec.CommandContext(t.Context(), "go", "list", "-deps")
-		list.Env, list.Stderr = append(os.Environ(), "GOOS="+system), t.Output()
+		list.Env = append(os.Environ(), "GOOS="+system)
+		list.Stderr = t.Output()
 		packages, err := list.Output()
 		if err != nil {
 			t.Fatal(err)

@@ -66,7 +66,8 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Authorities: 3}, intake.Config{Answer: keepNote})
 	file := fileOf(t, s.Configs[0])
-	closeCell, retire := &clusterClose{cellOrder{file, 0}}, &clusterRetire{cellOrder{file, 0}}
+	closeCell := &clusterClose{cellOrder{file, 0}}
+	retire := &clusterRetire{cellOrder{file, 0}}
 	old := must.Get(s.Dial(s.Source()))(t)
 	wantError(t, retire.Run(ctx), "only cell")
 	wantError(t, (&clusterClose{cellOrder{file, 1}}).Run(ctx), "no cell 1")
@@ -84,7 +85,8 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 	wantError(t, retire.Run(ctx), "close it first")
 
 	file = fileOf(t, s.Configs[1])
-	closeCell, retire = &clusterClose{cellOrder{file, 0}}, &clusterRetire{cellOrder{file, 0}}
+	closeCell = &clusterClose{cellOrder{file, 0}}
+	retire = &clusterRetire{cellOrder{file, 0}}
 	must.Succeed(t, closeCell.Run(ctx))
 	for range 4 { // without waiting for the view to say so
 		id := must.Get(s.Dial(s.Source()))(t).ID()
@@ -140,8 +142,10 @@ func TestOneCommandBacksUpAndRestoresEveryCell(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 3, Intakes: 3}, intake.Config{Answer: keepNote})
-	file, path := fileOf(t, s.Configs[0]), filepath.Join(t.TempDir(), "backup")
-	backup, restore := &clusterBackup{file, path}, &clusterRestore{file, path}
+	file := fileOf(t, s.Configs[0])
+	path := filepath.Join(t.TempDir(), "backup")
+	backup := &clusterBackup{file, path}
+	restore := &clusterRestore{file, path}
 	note := func(ids []wick.SessionID, text string) {
 		for _, id := range ids {
 			must.Get(s.Nodes[0].Call(ctx, id, []byte(text)))(t)
@@ -192,8 +196,10 @@ func TestABackupIsRestoredOnlyIntoItsOwnCell(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Answer: keepNote})
-	zero, one := fileOf(t, s.Configs[0]), fileOf(t, s.Configs[1])
-	all, salvaged := filepath.Join(t.TempDir(), "all"), filepath.Join(t.TempDir(), "salvaged")
+	zero := fileOf(t, s.Configs[0])
+	one := fileOf(t, s.Configs[1])
+	all := filepath.Join(t.TempDir(), "all")
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
 	id := must.Get(dialCell(s, 1))(t).ID()
 	must.Get(s.Nodes[0].Call(ctx, id, []byte("kept")))(t)
 	must.Succeed(t, (&clusterBackup{zero, all}).Run(ctx))

@@ -17,9 +17,11 @@ import (
 // The runbook's commands, in the order of a bad week.
 func TestClusterCommands(t *testing.T) {
 	t.Parallel()
-	ctx, dir := t.Context(), t.TempDir()
+	ctx := t.Context()
+	dir := t.TempDir()
 	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
-	file, backup := intakeFile{filepath.Join(dir, "intake.toml")}, filepath.Join(dir, "backup")
+	file := intakeFile{filepath.Join(dir, "intake.toml")}
+	backup := filepath.Join(dir, "backup")
 	expect := func(err error, want string) {
 		t.Helper()
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {

@@ -45,7 +45,8 @@ func (c *connectCmd) Run(ctx context.Context) error {
 	cfg := wick.Config{Network: network, Proxy: c.Proxy, Web: c.Web}
 	cfg.OnTrouble = printTrouble
 	rand.Read(cfg.Key[:])
-	if cfg.Dir, err = os.MkdirTemp("", "wick-"); err != nil {
+	cfg.Dir, err = os.MkdirTemp("", "wick-")
+	if err != nil {
 		return err
 	}
 	defer wick.Erase(cfg.Dir)

@@ -27,7 +27,8 @@ func TestCurlFetchesAFileThroughLoss(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("curl is not installed")
 	}
-	dir, file := t.TempDir(), make([]byte, 200_000)
+	dir := t.TempDir()
+	file := make([]byte, 200_000)
 	rand.Read(file)
 	web := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	defer web.Close()

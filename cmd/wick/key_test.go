@@ -109,7 +109,8 @@ func TestARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
 		must.Get(o.Nodes[0].Call(ctx, session.ID(), []byte("before")))(t)
 		sessions = append(sessions, session)
 	}
-	backup, stolen := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "stolen.key")
+	backup := filepath.Join(t.TempDir(), "backup")
+	stolen := filepath.Join(t.TempDir(), "stolen.key")
 	must.Succeed(t, (&clusterBackup{fileOf(t, o.Configs[0]), backup}).Run(ctx))
 	must.Succeed(t, os.WriteFile(stolen, must.Get(os.ReadFile(o.nodes))(t), 0o600))
 

@@ -86,13 +86,15 @@ func (c *pingCmd) Run(ctx context.Context) error {
 	timeout := 20*v.Hold() + 2*time.Second
 	ticker := time.NewTicker(c.Interval)
 	defer ticker.Stop()
-	sent, count := 0, int(c.Count)
+	sent := 0
+	count := int(c.Count)
 	for ctx.Err() == nil {
 		if count == 0 || sent < count {
 			if err := p.send(sent); err != nil && !c.Quiet {
 				fmt.Printf("seq=%d not sent: %v\n", sent, err)
 			}
-			if sent++; sent == count {
+			sent++
+			if sent == count {
 				ticker.Reset(minPingInterval) // to end as soon as the last is back
 			}
 		}
@@ -171,7 +173,8 @@ func (p *pinger) expire(timeout time.Duration) int {
 func (p *pinger) summarise(sent int) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n, underWay := len(p.trips), len(p.pending)
+	n := len(p.trips)
+	underWay := len(p.pending)
 	fmt.Printf("--- %d sent, %d received, %d under way, %.1f%% loss\n",
 		sent, n, underWay, 100*float64(sent-underWay-n)/float64(max(sent-underWay, 1)))
 	if n == 0 {

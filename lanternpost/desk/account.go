@@ -61,7 +61,8 @@ func (k Key) Invite(name string, admin bool, now time.Time) (string, error) {
 		return "", badInput("A name is 2 to 32 lower-case letters, digits, dots or dashes, and starts with a letter.")
 	}
 	b := binary.BigEndian.AppendUint64(nil, uint64(now.UnixMicro()))
-	if b = append(b, 0); admin {
+	b = append(b, 0)
+	if admin {
 		b[8] = 1
 	}
 	b = append(b, name...)
@@ -153,14 +154,16 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	}
 	a.noteOrigin(v.origin())
 	var err error
-	if a.Hash, err = d.stretch(v.ctx, passphrase, a.Salt, true); err != nil {
+	a.Hash, err = d.stretch(v.ctx, passphrase, a.Salt, true)
+	if err != nil {
 		return nil, err
 	}
 	v.editor = a
 	if err := d.record(v, "set up an account", ""); err != nil {
 		return nil, err
 	}
-	if err = d.publish(v.ctx, e, a); errors.Is(err, intake.ErrConflict) {
+	err = d.publish(v.ctx, e, a)
+	if errors.Is(err, intake.ErrConflict) {
 		err = errInvitation
 	}
 	if e.Value != nil { // it has replaced an account, whose logins are now void

@@ -90,7 +90,8 @@ func (d *Desk) bulkForm(v *visit) error {
 	if len(ids) == 0 {
 		return badInput("Nothing was selected. Go back, and tick some conversations first.")
 	}
-	name, argument := form.Get("do"), form.Get("argument")
+	name := form.Get("do")
+	argument := form.Get("argument")
 	if name == "delete" && v.editor.Admin && !form.Has("sure") {
 		return d.render(v, "delete", page{Title: "Delete", Data: struct {
 			query

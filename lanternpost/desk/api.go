@@ -140,9 +140,11 @@ func (d *Desk) apiConversation(v *visit) error {
 	if err != nil {
 		return err
 	}
-	form, from := v.r.URL.Query(), 0
+	form := v.r.URL.Query()
+	from := 0
 	if form.Has("from") {
-		if from, err = strconv.Atoi(form.Get("from")); err != nil || from < 0 {
+		from, err = strconv.Atoi(form.Get("from"))
+		if err != nil || from < 0 {
 			return badInput("Set from to an entry's position: 0 or more.")
 		}
 	}

@@ -59,7 +59,8 @@ func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) er
 // recordReading is record for reading a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
 func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
-	key, now := reading{v.editor.Name, id}, d.now()
+	key := reading{v.editor.Name, id}
+	now := d.now()
 	if last, ok := d.readings.Load(key); ok && now.Sub(last.(time.Time)) < readingLasts {
 		return nil
 	}

@@ -38,7 +38,8 @@ func BenchmarkInboxOfAMillion(b *testing.B) {
 			request.ParseForm()
 			var took []time.Duration
 			for b.Loop() {
-				began, page := time.Now(), httptest.NewRecorder()
+				began := time.Now()
+				page := httptest.NewRecorder()
 				if err := d.inboxPage(&visit{page, request, b.Context(), ada}); err != nil {
 					b.Fatal(err)
 				}

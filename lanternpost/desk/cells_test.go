@@ -158,7 +158,8 @@ func TestOneNewsroomFromEveryCell(t *testing.T) {
 
 func TestARemovalReachesACellThatWasDown(t *testing.T) {
 	c := openCells(t, 2, 1)
-	ada, bo := c.program("ada", true), c.program("bo", false)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
 	c.at(1)
 	bo.want(200, "GET", "/api/conversations", nil)
 
@@ -267,7 +268,8 @@ func TestMergedPagesSkipNothing(t *testing.T) {
 		held[i*i%7%3] = append(held[i*i%7%3], s)
 	}
 	var got []string
-	for cursor, first := "", true; first || cursor != ""; first = false {
+	cursor := ""
+	for first := true; first || cursor != ""; first = false {
 		after := must.Get(parsePlace(cursor))(t)
 		var pages []listing
 		for cell, all := range held {

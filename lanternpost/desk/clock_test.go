@@ -10,7 +10,9 @@ import (
 func TestOneClockDeletesNothing(t *testing.T) {
 	const year = 366 * 24 * time.Hour
 	o := open(t)
-	c, s, d := o.editor("ada", true), o.Begin(), o.desks[0]
+	c := o.editor("ada", true)
+	s := o.Begin()
+	d := o.desks[0]
 	s.Say("a tip")
 	c.await("/", "a tip", true)
 	o.pass(2 * year)

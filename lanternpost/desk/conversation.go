@@ -40,17 +40,20 @@ type thread struct {
 
 // thread reads a page of entries from a position, or the last page if that is negative.
 func (d *Desk) thread(v *visit, id lanternpost.ID, from int) (t thread, err error) {
-	if t.View, err = d.room.Look(v.ctx, id); err != nil {
+	t.View, err = d.room.Look(v.ctx, id)
+	if err != nil {
 		return t, err
 	}
-	if t.From = from; from < 0 {
+	t.From = from
+	if from < 0 {
 		t.From = max(t.Entries-threadSize, 0)
 	}
 	for e, err := range d.room.Entries(v.ctx, t.View, t.From) {
 		if err != nil {
 			return t, err
 		}
-		if t.Items = append(t.Items, e); len(t.Items) == threadSize {
+		t.Items = append(t.Items, e)
+		if len(t.Items) == threadSize {
 			break
 		}
 	}
@@ -111,10 +114,12 @@ func (d *Desk) conversationPage(v *visit) error {
 		from = -1
 	}
 	p := conversationPage{Known: d.index.labels(v.editor.Name), MessageID: rand.Text(), Seals: d.seals()}
-	if p.thread, err = d.thread(v, id, from); err != nil {
+	p.thread, err = d.thread(v, id, from)
+	if err != nil {
 		return err
 	}
-	if p.Staff, err = d.accounts(v.ctx); err != nil {
+	p.Staff, err = d.accounts(v.ctx)
+	if err != nil {
 		return err
 	}
 	if d.cfg.Keep > 0 {

@@ -202,7 +202,8 @@ func (d *Desk) Run(ctx context.Context) error {
 // load decodes a shared entry into v, if it exists.
 func (d *Desk) load(ctx context.Context, key string, v any) (intake.Entry, error) {
 	e, err := d.node.Get(ctx, key)
-	if e.Key = key; err == nil && e.Value != nil {
+	e.Key = key
+	if err == nil && e.Value != nil {
 		err = json.Unmarshal(e.Value, v)
 	}
 	return e, err

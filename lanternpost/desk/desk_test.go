@@ -48,7 +48,8 @@ func open(t *testing.T) *office {
 		go d.Run(t.Context())
 		server := httptest.NewServer(d)
 		t.Cleanup(server.Close)
-		o.desks[i], o.urls[i] = d, server.URL
+		o.desks[i] = d
+		o.urls[i] = server.URL
 	}
 	return o
 }
@@ -93,7 +94,8 @@ func (c *client) do(method, path string, body any) (int, string) {
 	c.turn++
 	req, err := http.NewRequest(method, c.urls[c.turn%2]+path, bytes.NewReader(b))
 	must.Succeed(c.t, err)
-	if req.Header.Set("Authorization", "Bearer "+c.token); isForm {
+	req.Header.Set("Authorization", "Bearer "+c.token)
+	if isForm {
 		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	}
 	resp, err := c.http.Do(req)
@@ -178,7 +180,8 @@ func TestSigningIn(t *testing.T) {
 
 func TestNothingWithoutALogin(t *testing.T) {
 	o := open(t)
-	id, c := o.Begin().ID.String(), o.stranger()
+	id := o.Begin().ID.String()
+	c := o.stranger()
 	for _, path := range []string{"/", "/c/" + id, "/c/" + id + "/documents/0", "/people", "/audit"} {
 		c.want(200, "GET", path, nil, "<h1>Sign in")
 	}
@@ -201,8 +204,10 @@ func TestNothingWithoutALogin(t *testing.T) {
 
 func TestAConversation(t *testing.T) {
 	o := open(t)
-	c, s := o.editor("ada", true), o.Begin()
-	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	c := o.editor("ada", true)
+	s := o.Begin()
+	page := "/c/" + s.ID.String()
+	api := "/api/conversations/" + s.ID.String()
 	const content = "<script>alert(1)</script>"
 	s.Say("The <b>harbour</b> contract\u202e\x1b[2J\xff")
 	must.Succeed(t, s.WaitSent(t.Context()))

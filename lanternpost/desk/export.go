@@ -128,7 +128,8 @@ func transcript(id lanternpost.ID, entries []entryJSON) string {
 	indent := strings.NewReplacer("\n", "\n    ", "\u2028", "\n    ", "\u2029", "\n    ")
 	fmt.Fprintf(&b, "%s (%s)\n", nickname(id), id)
 	for _, e := range entries {
-		who, text := "Source", e.Text
+		who := "Source"
+		text := e.Text
 		switch {
 		case e.Kind == lanternpost.Note.String():
 			who = "Note by " + e.Author + ", not sent"

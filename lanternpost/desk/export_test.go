@@ -26,7 +26,8 @@ func upload(t *testing.T, s *rig.Source, name, content string) {
 
 func TestAnExportIsSealedAndWhole(t *testing.T) {
 	c := openCells(t, 2, 1)
-	ada, bo := c.program("ada", true), c.program("bo", false)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
 	early := c.BeginIn(1)
 	ada.want(409, "GET", "/api/conversations/"+early.ID.String()+"/export", nil, "masthead")
 	ada.want(200, "GET", "/", nil, "Documents are not sealed")
@@ -76,7 +77,8 @@ func TestAnExportThatLacksADocumentFails(t *testing.T) {
 	c.openDesk(0)
 	c.at(0)
 	testnet.Eventually(t, "the desk has the masthead", c.all[0].seals)
-	ada, s := c.program("ada", true), c.Begin()
+	ada := c.program("ada", true)
+	s := c.Begin()
 	upload(t, s, "ledger.csv", strings.Repeat("a line\n", 10_000))
 	must.Succeed(t, os.RemoveAll(folder))
 

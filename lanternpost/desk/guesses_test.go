@@ -75,7 +75,8 @@ func TestTheDeskAnswersOnlyToItsOwnNames(t *testing.T) {
 		"desk.example:8443": 200, "DESK.example.": 200, "localhost:1": 200, "10.0.0.5:8443": 200, "[::1]": 200,
 		"rebound.example:8443": 421, "desk.example.rebound.example": 421, "127.0.0.1.rebound.example": 421, "": 421,
 	} {
-		request, response := httptest.NewRequest("GET", "/login", nil), httptest.NewRecorder()
+		request := httptest.NewRequest("GET", "/login", nil)
+		response := httptest.NewRecorder()
 		request.Host = host
 		d.ServeHTTP(response, request)
 		if response.Code != want {

@@ -39,7 +39,8 @@ func TestTheIndexKnowsItsSize(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	before, x := liveHeap(), newIndex()
+	before := liveHeap()
+	x := newIndex()
 	for i := range 20_000 {
 		x.addSample(i)
 	}

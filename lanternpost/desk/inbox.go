@@ -91,7 +91,8 @@ func parsePlace(cursor string) (p place, err error) {
 		return top, nil
 	}
 	active, id, _ := strings.Cut(cursor, ".")
-	if p.active, err = strconv.ParseInt(active, 10, 64); err != nil || p.id.UnmarshalText([]byte(id)) != nil {
+	p.active, err = strconv.ParseInt(active, 10, 64)
+	if err != nil || p.id.UnmarshalText([]byte(id)) != nil {
 		return p, badInput("That page's address is cut short. Start again from the first page.")
 	}
 	return p, nil

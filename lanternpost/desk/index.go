@@ -185,7 +185,8 @@ func (x *index) remove(r *row) {
 	delete(x.rows, r.ID)
 	x.countReaders(r, -1)
 	for _, l := range r.shelves() {
-		if x.lists[l].Delete(placed{place: r.place()}); x.lists[l].Len() == 0 {
+		x.lists[l].Delete(placed{place: r.place()})
+		if x.lists[l].Len() == 0 {
 			delete(x.lists, l)
 		}
 	}

@@ -32,7 +32,8 @@ func TestPagesStayPutWhileTipsArrive(t *testing.T) {
 	for i := range total {
 		d.index.addSample(i)
 	}
-	seen, q := make(map[lanternpost.ID]bool), query{View: views[0]}
+	seen := make(map[lanternpost.ID]bool)
+	q := query{View: views[0]}
 	for page := 0; page == 0 || q.After != ""; page++ {
 		rows, next, err := d.find(t.Context(), "ada", q, pageSize)
 		if err != nil {
@@ -53,18 +54,23 @@ func TestPagesStayPutWhileTipsArrive(t *testing.T) {
 }
 
 func TestAReturnKeepsOneRow(t *testing.T) {
-	x, id, old, later := newIndex(), lanternpost.ID{1}, wick.SessionID{1}, wick.SessionID{2}
+	x := newIndex()
+	id := lanternpost.ID{1}
+	old := wick.SessionID{1}
+	later := wick.SessionID{2}
 	x.setSummary(later, &newsroom.Summary{ID: id, Returns: 1})
 	x.setSummary(old, &newsroom.Summary{ID: id})
 	x.setSummary(old, nil)
 	if r := x.rows[id]; r == nil || r.Returns != 1 {
 		t.Fatalf("the row is %+v", r)
 	}
-	if x.setSummary(later, nil); len(x.rows)+len(x.lists)+len(x.sessions) > 0 {
+	x.setSummary(later, nil)
+	if len(x.rows)+len(x.lists)+len(x.sessions) > 0 {
 		t.Error("a deleted conversation is remembered")
 	}
 	x.setEntry(later, &lanternpost.Entry{Text: []byte("its last words, told late")})
-	if x.setEntry(later, nil); len(x.sessions) > 0 {
+	x.setEntry(later, nil)
+	if len(x.sessions) > 0 {
 		t.Error("a deleted conversation's words are remembered")
 	}
 }
@@ -91,7 +97,8 @@ func TestListsFollowTheFiling(t *testing.T) {
 
 // Whatever a search finds may be marked as spam, or deleted, unseen.
 func TestASearchTakesNoBystanders(t *testing.T) {
-	d, id := &Desk{index: newIndex()}, lanternpost.ID{0x20, 0x27}
+	d := &Desk{index: newIndex()}
+	id := lanternpost.ID{0x20, 0x27}
 	d.index.setSummary(wick.SessionID{}, &newsroom.Summary{ID: id, Entries: 1, Active: time.Unix(1, 0)})
 	for search, want := range map[string]int{
 		"$$$": 0, "amber": 0, "2027": 0, "amber avocet 2028": 0,

@@ -109,7 +109,8 @@ func (d *Desk) signIn(v *visit, a *account) (token string, expires time.Time, er
 	if err := d.record(v, "signed in", ""); err != nil {
 		return "", expires, err
 	}
-	token, expires = rand.Text(), d.now().Add(loginLifetime)
+	token = rand.Text()
+	expires = d.now().Add(loginLifetime)
 	return token, expires, d.publish(v.ctx, intake.Entry{Key: loginKey(token)}, login{Name: a.Name, Account: a.Changed, Expires: expires})
 }
 

@@ -86,14 +86,16 @@ func (d *Desk) peopleForm(v *visit) error {
 	if err := d.record(v, action, p.Name); err != nil {
 		return d.renderPeople(v, p, err)
 	}
-	if p.Link = "https://" + v.r.Host + path; v.r.TLS == nil {
+	p.Link = "https://" + v.r.Host + path
+	if v.r.TLS == nil {
 		p.Link = "http://" + v.r.Host + path
 	}
 	return d.renderPeople(v, p, nil)
 }
 
 func (d *Desk) renderPeople(v *visit, p peoplePage, cause error) (err error) {
-	if p.Accounts, err = d.accounts(v.ctx); err != nil {
+	p.Accounts, err = d.accounts(v.ctx)
+	if err != nil {
 		return err
 	}
 	p.SourceAddress = d.node.Address().String()

@@ -16,7 +16,8 @@ import (
 
 func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 	o := open(t)
-	ctx, room := t.Context(), o.Rooms[0]
+	ctx := t.Context()
+	room := o.Rooms[0]
 	o.clock.Store(time.Now().UnixNano())
 	tip := func(changes ...newsroom.Change) *rig.Source {
 		s := o.Begin()
@@ -31,7 +32,9 @@ func TestAPurgeTakesOnlyWhatNoEditorHasTouched(t *testing.T) {
 	window := Window{Since: time.Now(), Until: time.Now().Add(time.Hour)}
 	idle := must.Get(wick.Dial(ctx, o.Address, wick.Config{Network: o.Network, Dir: t.TempDir(), Key: [32]byte{1}}))(t)
 	defer idle.Close()
-	empty, unread, spam := o.Begin(), tip(), tip(newsroom.Change{Spam: new(true)})
+	empty := o.Begin()
+	unread := tip()
+	spam := tip(newsroom.Change{Spam: new(true)})
 	labelled := tip(newsroom.Change{Label: "city"})
 	putBack := tip(newsroom.Change{Read: new(1)}, newsroom.Change{Read: new(0)})
 
@@ -86,7 +89,8 @@ func TestTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
 // A node that wakes from a pause goes on with its purge before its index has caught up.
 func TestAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
 	o := open(t)
-	ctx, room := t.Context(), o.Rooms[0]
+	ctx := t.Context()
+	room := o.Rooms[0]
 	purge := Purge{Window: Window{Until: time.Now().Add(time.Hour)}, Unread: true}
 	for name, changes := range map[string]struct{ before, after newsroom.Change }{
 		"labelled":       {after: newsroom.Change{Label: "city"}},

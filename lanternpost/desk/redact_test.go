@@ -12,8 +12,10 @@ import (
 
 func TestTheAuditLogForgetsWhatConversationsHave(t *testing.T) {
 	c := openCells(t, 2, 1)
-	ada, ctx := c.program("ada", true), t.Context()
-	kept, gone := c.BeginIn(1), c.BeginIn(1)
+	ada := c.program("ada", true)
+	ctx := t.Context()
+	kept := c.BeginIn(1)
+	gone := c.BeginIn(1)
 	for _, id := range []string{kept.ID.String(), gone.ID.String()} {
 		ada.want(200, "POST", "/api/conversations/"+id+"/messages", map[string]string{"id": "1", "text": "hello"})
 		ada.want(200, "GET", "/api/conversations/"+id, nil)

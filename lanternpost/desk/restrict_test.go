@@ -28,12 +28,16 @@ func (c *client) lack(path string, secrets ...string) {
 
 func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 	c := openCells(t, 2, 1)
-	ada, bo, cy := c.program("ada", true), c.program("bo", false), c.program("cy", true)
-	s, other := c.BeginIn(1), c.BeginIn(1)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	cy := c.program("cy", true)
+	s := c.BeginIn(1)
+	other := c.BeginIn(1)
 	other.Say("nothing much")
 	s.Say("the minister's harbour")
 	must.Succeed(t, s.WaitSent(t.Context()))
-	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	page := "/c/" + s.ID.String()
+	api := "/api/conversations/" + s.ID.String()
 	ada.want(200, "GET", page, nil, "harbour")
 
 	bo.want(400, "PATCH", api, map[string]any{"editors": []string{"cy"}}, "yourself")
@@ -99,7 +103,8 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 
 func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 	c := openCells(t, 2, 1)
-	ada, cy := c.program("ada", true), c.program("cy", true)
+	ada := c.program("ada", true)
+	cy := c.program("cy", true)
 	s := c.BeginIn(1)
 	s.Say("the minister's harbour")
 	api := "/api/conversations/" + s.ID.String()
@@ -126,7 +131,8 @@ func TestTheAuditLogKeepsARestrictedConversationsSecrets(t *testing.T) {
 
 func TestOnlyAnAdministratorDeletes(t *testing.T) {
 	o := open(t)
-	bo, s := o.program("bo", false), o.Begin()
+	bo := o.program("bo", false)
+	s := o.Begin()
 	s.Say("a tip")
 	bo.await("/", "a tip", true)
 	bo.want(403, "DELETE", "/api/conversations/"+s.ID.String(), nil, "administrators")
@@ -138,13 +144,15 @@ func TestOnlyAnAdministratorDeletes(t *testing.T) {
 
 func TestUnreadIsEachEditorsOwnAndAnsweringIsShared(t *testing.T) {
 	c := openCells(t, 2, 1)
-	ada, bo := c.program("ada", true), c.program("bo", false)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
 	s := c.BeginIn(1)
 	say := func(s *rig.Source) {
 		s.Say("a tip")
 		must.Succeed(t, s.WaitSent(t.Context()))
 	}
-	page, api := "/c/"+s.ID.String(), "/api/conversations/"+s.ID.String()
+	page := "/c/" + s.ID.String()
+	api := "/api/conversations/" + s.ID.String()
 	say(s)
 	ada.await("/news", `"unread":1`, true)
 	ada.want(200, "GET", page, nil)

@@ -37,7 +37,8 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 		last = r
 		match := len(terms) == 0 || named(r.ID)
 		if !match {
-			if match, err = d.mentions(ctx, r, terms); err != nil {
+			match, err = d.mentions(ctx, r, terms)
+			if err != nil {
 				return nil, "", err
 			}
 		}

@@ -33,7 +33,8 @@ func batch(messages ...string) map[string]any {
 
 func TestABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
 	o := open(t)
-	c, s := o.program("ada", false), o.Begin()
+	c := o.program("ada", false)
+	s := o.Begin()
 	path := "/api/conversations/" + s.ID.String() + "/batch"
 	c.want(200, "POST", path, batch("a:one", "b:two"), "[0,1]")
 	c.want(200, "POST", path, batch("b:two", "c:three", "c:three"), "[1,2,2]")
@@ -54,7 +55,8 @@ func TestABatchIsTakenInOrderAndEachMessageOnce(t *testing.T) {
 
 func TestEveryAttemptToWriteIsAuditedOnceAndOutlivesItsConversation(t *testing.T) {
 	o := open(t)
-	c, s := o.program("ada", false), o.Begin()
+	c := o.program("ada", false)
+	s := o.Begin()
 	api := "/api/conversations/" + s.ID.String()
 	write := func(status int, path string, body any) {
 		t.Helper()
@@ -92,7 +94,8 @@ func TestAVoidedLoginIsRefusedEverywhereOnceThatIsConfirmed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := open(t)
-			admin, bo := o.editor("ada", true), o.program("bo", false)
+			admin := o.editor("ada", true)
+			bo := o.program("bo", false)
 			for range o.desks {
 				bo.want(200, "GET", "/api/conversations", nil)
 			}

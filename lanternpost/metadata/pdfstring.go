@@ -31,7 +31,8 @@ func (i *inspector) pdfString(b []byte) (text string, ok bool) {
 // pdfLiteral reads up to the bracket that closes a string. Brackets within it come in pairs, or are escaped.
 func pdfLiteral(b []byte) (raw []byte) {
 	for open := 1; len(b) > 0; {
-		c, size := b[0], 1
+		c := b[0]
+		size := 1
 		switch c {
 		case '(':
 			open++
@@ -51,8 +52,10 @@ func pdfLiteral(b []byte) (raw []byte) {
 
 // pdfEscape reads a backslash, and then up to three octal digits or one other character.
 func pdfEscape(b []byte) (c byte, size int) {
-	for size = 1; size < min(len(b), 4) && '0' <= b[size] && b[size] <= '7'; size++ {
+	size = 1
+	for size < min(len(b), 4) && '0' <= b[size] && b[size] <= '7' {
 		c = c<<3 | (b[size] - '0')
+		size++
 	}
 	if size > 1 || len(b) == 1 {
 		return c, size

@@ -43,7 +43,8 @@ func (f Folder) Put(_ context.Context, document string, n int, part []byte) erro
 		return err
 	}
 	_, err = tmp.Write(part)
-	if err = errors.Join(err, tmp.Sync(), tmp.Close()); err == nil {
+	err = errors.Join(err, tmp.Sync(), tmp.Close())
+	if err == nil {
 		err = os.Rename(tmp.Name(), filepath.Join(dir, strconv.Itoa(n)))
 	}
 	if err != nil {

@@ -226,7 +226,8 @@ func (n *Newsroom) reachHere(ctx context.Context, id lanternpost.ID, try attempt
 		err := try(session)
 		switch {
 		case cached && outdated(err):
-			cached, err = false, nil
+			cached = false
+			err = nil
 		case err == errAbsent: // the line ends in a session that is gone, or was set apart
 			err = n.leave(ctx, id, session)
 		case err == errMoved:
@@ -304,7 +305,8 @@ func (s *step) serve(req request, r *response) (err error) {
 	case opBlur:
 		r.After, err = s.blur(req.Before)
 	case opTidied:
-		s.Tidy, s.dirty = wick.SessionID{}, true
+		s.Tidy = wick.SessionID{}
+		s.dirty = true
 	case opPurge:
 		r.After, err = s.purge(req.After)
 	case opEvict:
@@ -352,7 +354,8 @@ func (s *step) serveEditor(req request, r *response) error {
 	}
 	switch req.Op {
 	case opLook:
-		r.Head, r.Status = &s.head, s.status
+		r.Head = &s.head
+		r.Status = s.status
 		r.Answering = s.n.drafts.others(s.ID, req.Editor)
 	case opAnswering:
 		s.n.drafts.note(s.ID, req.Editor)

@@ -102,7 +102,8 @@ func TestASilentCellStallsOnlyItsOwnConversations(t *testing.T) {
 	t.Parallel()
 	r := rig.StartCells(t, 3, 1, newsroom.Config{})
 	ctx := t.Context()
-	stalled, well := r.BeginIn(2), r.BeginIn(1)
+	stalled := r.BeginIn(2)
+	well := r.BeginIn(1)
 	for _, s := range []*rig.Source{stalled, well} {
 		s.Say("tip")
 		must.Succeed(t, s.WaitSent(ctx))
@@ -150,8 +151,10 @@ func TestTwoCellsWithOneCodename(t *testing.T) {
 	rand.Read(twice[:])
 	rand.Read(abandoned[:])
 	rand.Read(unseen[:])
-	first, second := begin(1, twice, "first"), begin(0, twice, "second")
-	orphan, real := begin(0, abandoned, ""), begin(1, abandoned, "real")
+	first := begin(1, twice, "first")
+	second := begin(0, twice, "second")
+	orphan := begin(0, abandoned, "")
+	real := begin(1, abandoned, "real")
 	reply(t, r.Rooms[0], second.ID, "to the second")
 
 	// Nothing is watching yet, so the return meets the orphan before anyone has dealt with it.

@@ -68,7 +68,8 @@ func TestChatSurvivesCrashesAtBothEnds(t *testing.T) {
 	s := r.Begin()
 	var source, editor []string
 	for i := range 30 {
-		source, editor = append(source, fmt.Sprint("tip ", i)), append(editor, fmt.Sprint("reply ", i, strings.Repeat(".", 200*i)))
+		source = append(source, fmt.Sprint("tip ", i))
+		editor = append(editor, fmt.Sprint("reply ", i, strings.Repeat(".", 200*i)))
 		for range 2 { // each is retried, once across a crash
 			_, err := s.Send(t.Context(), source[i], []byte(source[i]))
 			must.Succeed(t, err)
@@ -104,7 +105,8 @@ func TestRetriesAcrossFailoversAreDeliveredOnce(t *testing.T) {
 	var source, editor []string
 	for down := range 3 { // so the owner is among them
 		text := fmt.Sprint("reply ", down)
-		source, editor = append(source, fmt.Sprint("tip ", down)), append(editor, text)
+		source = append(source, fmt.Sprint("tip ", down))
+		editor = append(editor, text)
 		s.Say(source[down])
 		var wg sync.WaitGroup
 		for _, room := range r.Rooms {
@@ -187,7 +189,8 @@ func failsOpenly(t *testing.T, session *wick.Session) {
 func TestReturnByCodename(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, old := r.Rooms[0], r.Begin()
+	room := r.Rooms[0]
+	old := r.Begin()
 	old.Say("first")
 	content := upload(t, old, 1000)
 	reply(t, room, old.ID, "seen")
@@ -241,7 +244,8 @@ func nothingLeft(t *testing.T, room *newsroom.Newsroom, sessions ...wick.Session
 func TestReturnsAtOnceTakeTurns(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, first := r.Rooms[0], r.Begin()
+	room := r.Rooms[0]
+	first := r.Begin()
 	var editor []string
 	for i := range 300 { // more than one batch of records, and more than one page of them
 		editor = append(editor, fmt.Sprint("reply ", i))
@@ -281,7 +285,8 @@ func TestBeginningUnderATakenSecretChangesNothing(t *testing.T) {
 func TestWhatASecondBeginningWroteIsKept(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, proof := r.Rooms[0], format.Proof{1}
+	room := r.Rooms[0]
+	proof := format.Proof{1}
 	begin := func(text string) *wick.Session { // in one packet, so that the text is saved before any refusal
 		return raw(t, r, [][]byte{append(format.Encode(format.Hello{Proof: proof}), format.Encode(format.Text(text))...)}, nil)
 	}
@@ -320,7 +325,8 @@ func TestReturnsKeepAtMostTwoCopies(t *testing.T) {
 	t.Parallel()
 	const returns = 6
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, proof := r.Rooms[0], format.Proof{1}
+	room := r.Rooms[0]
+	proof := format.Proof{1}
 	var copies, most, made atomic.Int64
 	go room.WatchEntries(t.Context(), func(_ wick.SessionID, e *lanternpost.Entry) { // the history is one entry
 		if e == nil {
@@ -374,7 +380,9 @@ func TestHostileSourceFailsOnlyItself(t *testing.T) {
 func TestASessionWithNoConversationIsEvicted(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, loiterer, s := r.Rooms[0], raw(t, r, nil, nil), r.Begin()
+	room := r.Rooms[0]
+	loiterer := raw(t, r, nil, nil)
+	s := r.Begin()
 	go room.Watch(t.Context(), func(wick.SessionID, *newsroom.Summary) {})
 	testnet.Eventually(t, "it is evicted, and forgotten", func() bool {
 		must.Succeed(t, room.Evict(t.Context(), time.Now()))
@@ -408,7 +416,8 @@ func TestReturnsDuringFailoversUnderLoad(t *testing.T) {
 	t.Parallel()
 	const conversations = 10
 	r := rig.Start(t, 3, 0.05, newsroom.Config{})
-	sources, editor := make([]*rig.Source, conversations), make([][]string, conversations)
+	sources := make([]*rig.Source, conversations)
+	editor := make([][]string, conversations)
 	each := func(fn func(i int)) *sync.WaitGroup {
 		wg := new(sync.WaitGroup)
 		for i := range conversations {
@@ -419,7 +428,8 @@ func TestReturnsDuringFailoversUnderLoad(t *testing.T) {
 	each(func(i int) { sources[i] = r.Begin() }).Wait()
 	var source []string
 	for down := range 3 {
-		rooms, tip := slices.Clone(r.Rooms), fmt.Sprint("tip ", down)
+		rooms := slices.Clone(r.Rooms)
+		tip := fmt.Sprint("tip ", down)
 		source = append(source, tip)
 		returned := make(chan struct{}, conversations)
 		ids := make([]lanternpost.ID, conversations)

@@ -30,7 +30,8 @@ func TestCancellingOneDocumentLeavesTheOthers(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
 	r := rig.Start(t, 1, 0.1, newsroom.Config{Archive: newsroom.Folder(folder)})
-	s, ctx := r.Begin(), t.Context()
+	s := r.Begin()
+	ctx := t.Context()
 	upload(t, s, 40<<20)
 	testnet.Eventually(t, "a part is in the archive", func() bool { return len(files(folder)) > 0 })
 	for range format.MaxUploads {
@@ -68,12 +69,15 @@ func TestADocumentIsDeletedAlone(t *testing.T) {
 	for _, name := range []string{"spool", "archive"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			folder, cfg := t.TempDir(), newsroom.Config{}
+			folder := t.TempDir()
+			cfg := newsroom.Config{}
 			if name == "archive" {
 				cfg.Archive = newsroom.Folder(folder)
 			}
 			r := rig.Start(t, 1, 0, cfg)
-			room, first, ctx := r.Rooms[0], r.Begin(), t.Context()
+			room := r.Rooms[0]
+			first := r.Begin()
+			ctx := t.Context()
 			upload(t, first, format.PartSize+1)
 			kept := upload(t, first, 5000)
 			must.Succeed(t, first.WaitSent(ctx))
@@ -116,7 +120,8 @@ func TestADocumentIsDeletedAlone(t *testing.T) {
 func TestAVoidCodenameIsLikeOneNeverUsed(t *testing.T) {
 	t.Parallel()
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
-	ctx, seen := t.Context(), watch(t, r.Rooms[1])
+	ctx := t.Context()
+	seen := watch(t, r.Rooms[1])
 	s := r.BeginIn(1)
 	s.Say("tip")
 	must.Succeed(t, s.Void(ctx))
@@ -153,7 +158,9 @@ func TestAVoidCodenameIsLikeOneNeverUsed(t *testing.T) {
 func TestAReturnCanBringBackNoHistory(t *testing.T) {
 	t.Parallel()
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
-	room, s, ctx := r.Rooms[0], r.BeginIn(1), t.Context()
+	room := r.Rooms[0]
+	s := r.BeginIn(1)
+	ctx := t.Context()
 	s.Say("tip")
 	upload(t, s, 100)
 	reply(t, room, s.ID, "read")
@@ -188,7 +195,9 @@ func TestAReturnCanBringBackNoHistory(t *testing.T) {
 func TestOldEntriesKeepOnlyTheirDay(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, s, ctx := r.Rooms[0], r.Begin(), t.Context()
+	room := r.Rooms[0]
+	s := r.Begin()
+	ctx := t.Context()
 	watch(t, room)
 	var said []string
 	for range 300 { // several runs
@@ -229,7 +238,8 @@ func TestOldEntriesKeepOnlyTheirDay(t *testing.T) {
 func TestChoicesHoldThroughFailovers(t *testing.T) {
 	t.Parallel()
 	const conversations = 12
-	r, ctx := rig.Start(t, 3, 0.05, newsroom.Config{Archive: newsroom.Folder(t.TempDir())}), t.Context()
+	r := rig.Start(t, 3, 0.05, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	ctx := t.Context()
 	room := r.Rooms[1]
 	var ready, done sync.WaitGroup
 	var held atomic.Int32
@@ -246,7 +256,8 @@ func TestChoicesHoldThroughFailovers(t *testing.T) {
 			ready.Done()
 			ready.Wait()
 			headStart := time.Duration(i-conversations/3) * 300 * time.Millisecond // the source's, so that either may be first
-			choose, voids := s.WithholdHistory, i%2 == 0
+			choose := s.WithholdHistory
+			voids := i%2 == 0
 			if voids {
 				choose = s.Void
 			}

@@ -67,7 +67,8 @@ func (n *Newsroom) watchChores() {
 			if r.Value == nil {
 				return
 			}
-			session, document := r.Session, strings.TrimPrefix(r.Key, choreKey(""))
+			session := r.Session
+			document := strings.TrimPrefix(r.Key, choreKey(""))
 			n.start(job{session: session, document: document}, n.moving, func(ctx context.Context) error {
 				return n.doChores(ctx, session, document)
 			})

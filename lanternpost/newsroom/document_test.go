@@ -111,7 +111,8 @@ func TestDocumentsResumeAfterCrashes(t *testing.T) {
 			testnet.Eventually(t, "the outbox is empty", func() bool { return len(files(filepath.Join(s.Config.Wick.Dir, "outbox"))) == 0 })
 
 			must.Succeed(t, r.Rooms[0].Delete(t.Context(), s.ID))
-			if nothingLeft(t, r.Rooms[0], s.Session().ID()); c.parts() > 0 {
+			nothingLeft(t, r.Rooms[0], s.Session().ID())
+			if c.parts() > 0 {
 				t.Errorf("%d parts are left", c.parts())
 			}
 		})
@@ -239,7 +240,8 @@ func TestAPartThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
 func TestBadDocuments(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, proof := r.Rooms[0], format.Proof{1}
+	room := r.Rooms[0]
+	proof := format.Proof{1}
 	raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{append(format.Encode(format.Offer{Size: 3, Name: "liar"}), "abc"...)})
 	testnet.Eventually(t, "a wrong hash is noticed", func() bool {
 		e := document(t, room, proof.ID(), 0)

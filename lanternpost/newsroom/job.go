@@ -44,7 +44,8 @@ func (n *Newsroom) start(j job, slots chan struct{}, fn func(context.Context) er
 		case <-n.ctx.Done():
 			return
 		}
-		for n.persist(slots, fn); n.again(j); {
+		n.persist(slots, fn)
+		for n.again(j) {
 			n.persist(slots, fn)
 		}
 	})

@@ -85,7 +85,8 @@ func gatherLoads(tx *wick.Tx) (loads []*load, err error) {
 	if _, err := ledger.Get(tx, ledger.Head, &h); err != nil {
 		return nil, err
 	}
-	spoolFull, total := tx.Status().SpoolFull, int64(0)
+	spoolFull := tx.Status().SpoolFull
+	total := int64(0)
 	for _, u := range h.Uploads {
 		st, _ := tx.Stream(u.Stream)
 		size := u.movable(st.Received-st.Released, spoolFull)

@@ -172,7 +172,8 @@ func Open(ctx context.Context, cfg Config) (*Newsroom, error) {
 	cfg.Intake.Handle = func(tx *wick.Tx) error { return n.step(tx, nil) }
 	cfg.Intake.BeforeRetire = n.beforeRetire
 	var err error
-	if n.node, err = intake.Listen(ctx, cfg.Intake); err != nil {
+	n.node, err = intake.Listen(ctx, cfg.Intake)
+	if err != nil {
 		n.stop()
 		return nil, err
 	}
@@ -330,10 +331,12 @@ func (n *Newsroom) Entries(ctx context.Context, v *View, from int) iter.Seq2[lan
 				if e.Position != next || next == v.Entries {
 					continue
 				}
-				if e.Delivery = wick.DeliverySaved; e.Kind == lanternpost.FromEditor {
+				e.Delivery = wick.DeliverySaved
+				if e.Kind == lanternpost.FromEditor {
 					e.Delivery = v.Delivery(e.Seq)
 				}
-				if next++; !yield(e, nil) {
+				next++
+				if !yield(e, nil) {
 					return
 				}
 			}
@@ -476,7 +479,8 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 			n.startSettling(r.Session, &h)
 		}
 		n.mu.Lock()
-		if delete(n.loiterers, r.Session); h.loitering() || h.outside() {
+		delete(n.loiterers, r.Session)
+		if h.loitering() || h.outside() {
 			n.loiterers[r.Session] = h.Opened
 		}
 		n.mu.Unlock()

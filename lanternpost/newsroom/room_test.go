@@ -83,7 +83,8 @@ func records(t *testing.T, room *newsroom.Newsroom, session wick.SessionID, pref
 func TestAFullSpoolStillGivesReceiptsAndDeletes(t *testing.T) {
 	t.Parallel()
 	r, archive := startWithArchive(t)
-	room, s := r.Rooms[0], r.Begin()
+	room := r.Rooms[0]
+	s := r.Begin()
 	archive.down.Store(true)
 	content := upload(t, s, 10_000)
 	awaitAcknowledged(t, s, len(content))
@@ -104,7 +105,8 @@ func TestAnUnfinishedPartLeavesAFullSpool(t *testing.T) {
 	t.Parallel()
 	const first = 30_000
 	r, archive := startWithArchive(t)
-	room, proof := r.Rooms[0], format.Proof{1}
+	room := r.Rooms[0]
+	proof := format.Proof{1}
 	content := []byte(strings.Repeat("0123456789", 30_000))
 	offer := format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content), Name: "slow"}
 	session := raw(t, r, [][]byte{format.Encode(format.Hello{Proof: proof})}, [][]byte{append(format.Encode(offer), content[:first]...)})
@@ -194,7 +196,8 @@ func TestAPartThatLandsAfterAReturnDeletesNothing(t *testing.T) {
 	t.Parallel()
 	archive := &lateArchive{Folder: newsroom.Folder(t.TempDir()), late: make(chan struct{})}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
-	room, s := r.Rooms[0], r.Begin()
+	room := r.Rooms[0]
+	s := r.Begin()
 	old := s.Session().ID()
 	content := upload(t, s, 1000)
 	testnet.Eventually(t, "the mover's Put", archive.begun.Load)
@@ -212,7 +215,8 @@ func TestAPartThatLandsAfterAReturnDeletesNothing(t *testing.T) {
 func TestDeletingDoesNotWaitForTheArchive(t *testing.T) {
 	t.Parallel()
 	r, archive := startWithArchive(t)
-	room, s := r.Rooms[0], r.Begin()
+	room := r.Rooms[0]
+	s := r.Begin()
 	upload(t, s, 1000)
 	must.Succeed(t, s.WaitSent(t.Context()))
 	archive.down.Store(true)
@@ -229,7 +233,8 @@ func TestDeletingDoesNotWaitForTheArchive(t *testing.T) {
 func TestALongHistoryIsDeletedInBatches(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
-	room, s := r.Rooms[0], r.Begin()
+	room := r.Rooms[0]
+	s := r.Begin()
 	notes := slices.Repeat([]newsroom.Message{{Text: []byte("a note"), Note: true}}, 1100) // more than one batch of each table
 	must.Get(room.SendAll(t.Context(), s.ID, notes))(t)
 	must.Succeed(t, room.Delete(t.Context(), s.ID))

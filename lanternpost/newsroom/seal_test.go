@@ -41,7 +41,8 @@ func TestASealedDocumentOpensWithAge(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
 	key := r.Seal()
-	s, ctx := r.Begin(), t.Context()
+	s := r.Begin()
+	ctx := t.Context()
 	contents := [][]byte{upload(t, s, 2*format.PartSize), upload(t, s, 0)}
 	testnet.Eventually(t, "the first part has moved", func() bool {
 		e := document(t, r.Rooms[0], s.ID, 0)

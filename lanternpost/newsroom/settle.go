@@ -44,7 +44,8 @@ const (
 // startSettling has a session settled. Each stage is a job of its own, which
 // ends only once the stage is past, so asking again meanwhile asks nothing.
 func (n *Newsroom) startSettling(session wick.SessionID, h *head) {
-	id, begins := h.ID, h.Stage == joining && !h.Return
+	id := h.ID
+	begins := h.Stage == joining && !h.Return
 	n.start(job{session: session, stage: h.Stage, voiding: h.Voiding}, n.settling, func(ctx context.Context) error {
 		if begins { // nearly always, and it need read nothing
 			if err := n.setLine(ctx, line{intake.Entry{Key: lineKey(id)}, []wick.SessionID{session}}); err == nil {
@@ -64,7 +65,8 @@ func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
 	switch {
 	case err != nil:
 	case r.Head.Tidy != wick.SessionID{}:
-		if err = n.purge(ctx, r.Head.ID, r.Head.Tidy); err == nil { // its documents are now this session's
+		err = n.purge(ctx, r.Head.ID, r.Head.Tidy)
+		if err == nil { // its documents are now this session's
 			_, err = n.call(ctx, session, request{Op: opTidied})
 		}
 		if err == nil && (r.Head.Stage == deleting || r.Head.Voiding) {
@@ -75,7 +77,8 @@ func (n *Newsroom) settle(ctx context.Context, session wick.SessionID) error {
 	case r.Head.Voiding && r.Head.Stage == live:
 		err = n.void(ctx, session, r.Head.ID)
 	case r.Head.unsettled(): // deleting, or over without ever having had a conversation
-		if err = n.deleteDocuments(ctx, session); err == nil {
+		err = n.deleteDocuments(ctx, session)
+		if err == nil {
 			err = n.purge(ctx, r.Head.ID, session)
 		}
 	}
@@ -121,7 +124,8 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	req := request{Op: opJoin}
 	if place > 0 {
 		req.From = l.sessions[place-1]
-		if req.Head, err = n.copyFrom(ctx, h.ID, req.From, session); err != nil {
+		req.Head, err = n.copyFrom(ctx, h.ID, req.From, session)
+		if err != nil {
 			return err
 		}
 	}
@@ -177,10 +181,12 @@ func (n *Newsroom) copyFrom(ctx context.Context, id lanternpost.ID, from, to wic
 	} else if err != nil {
 		return nil, err
 	}
-	batch, size := make(map[string][]byte), 0
+	batch := make(map[string][]byte)
+	size := 0
 	flush := func() error {
 		_, err := n.call(ctx, to, request{Op: opAdopt, Records: batch})
-		batch, size = make(map[string][]byte), 0
+		batch = make(map[string][]byte)
+		size = 0
 		return err
 	}
 	for _, table := range []string{ledger.Log, ledger.IDs} {
@@ -189,7 +195,8 @@ func (n *Newsroom) copyFrom(ctx context.Context, id lanternpost.ID, from, to wic
 				return nil, err
 			}
 			batch[r.Key] = r.Value
-			if size += len(r.Value); size >= batchBytes || len(batch) == batchRecords {
+			size += len(r.Value)
+			if size >= batchBytes || len(batch) == batchRecords {
 				if err := flush(); err != nil {
 					return nil, err
 				}
@@ -271,7 +278,8 @@ func (s *step) setApart() error {
 		return err
 	}
 	note := fmt.Appendf(nil, noteApart, s.ID)
-	s.ID, s.Stage = apartID(s.tx.Session().ID()), deleting
+	s.ID = apartID(s.tx.Session().ID())
+	s.Stage = deleting
 	s.Voiding = false // it has left the codename anyway
 	if s.Entries > 0 {
 		s.Stage = live

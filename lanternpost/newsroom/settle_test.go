@@ -70,7 +70,8 @@ func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	n, service := startWithHandlerPutOff(t)
 	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
 	defer session.Close()
-	chat, hello := must.Get(session.OpenStream(ctx, wick.Interactive))(t), format.Encode(format.Hello{})
+	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	hello := format.Encode(format.Hello{})
 	must.Get(chat.Write(append(hello, hello...)))(t)
 	must.Succeed(t, chat.WaitSaved(ctx))
 
@@ -138,7 +139,8 @@ func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 	n.cfg.Archive = Folder(t.TempDir())
 	must.Succeed(t, n.put(ctx, "minutes", 0, []byte("a part")))
 
-	forgotten, successor := wick.SessionID{1}, wick.SessionID{2}
+	forgotten := wick.SessionID{1}
+	successor := wick.SessionID{2}
 	must.Succeed(t, n.deleteParts(ctx, ctx, successor, &parts{Name: "minutes", Archived: true, Spool: forgotten}))
 	if _, err := n.cfg.Archive.Get(ctx, "minutes", 0); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the part is still in the archive: %v", err)

@@ -162,18 +162,22 @@ func (s *step) reportResumed() error {
 	}
 	for i := range history {
 		e := &history[i]
-		if e.Delivery = wick.DeliverySaved; e.Kind == lanternpost.FromEditor {
+		e.Delivery = wick.DeliverySaved
+		if e.Kind == lanternpost.FromEditor {
 			e.Delivery = s.Out.Delivery(s.status, s.Chat, e.Seq)
 		}
 	}
-	ref, state := s.ref(), s.status.State
+	ref := s.ref()
+	state := s.status.State
 	s.tx.OnSaved(func() { resumed(ref, state, history) })
 	return nil
 }
 
 func (s *step) advance() error {
 	if s.Stage == absent && !ledger.Over(s.status) {
-		s.Stage, s.Opened, s.dirty = mute, s.n.now(), true
+		s.Stage = mute
+		s.Opened = s.n.now()
+		s.dirty = true
 	}
 	// Even if the session is over: Wick may have put off every step until then.
 	if s.Stage == absent || s.Stage == mute {
@@ -199,9 +203,11 @@ func (s *step) end() {
 	if s.Over {
 		return
 	}
-	s.Over, s.dirty = true, true
+	s.Over = true
+	s.dirty = true
 	if over := s.n.cfg.Events.Over; over != nil && s.Stage != mute {
-		ref, state := s.ref(), s.status.State
+		ref := s.ref()
+		state := s.status.State
 		s.tx.OnSaved(func() { over(ref, state) })
 	}
 }
@@ -299,7 +305,8 @@ func (s *step) append(r *record) {
 
 // count gives an entry its place in the history. A document keeps the number that its source gave it.
 func (s *step) count(r *lanternpost.Entry) {
-	r.Position, r.Time = s.Entries, s.stamp()
+	r.Position = s.Entries
+	r.Time = s.stamp()
 	preview := r.Text
 	if r.Kind == lanternpost.Upload {
 		preview = []byte(r.Document.Name)
@@ -350,7 +357,8 @@ func (s *step) send() error {
 			if _, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: true, NoHistory: s.NoHistory})); err != nil {
 				return nil // no room yet
 			}
-			s.Owed, s.dirty = false, true
+			s.Owed = false
+			s.dirty = true
 		}
 		if !s.Owed && s.Out.Saved+len(s.Out.Flight) == s.Count[lanternpost.FromEditor] {
 			s.Out.Next = s.Entries // nothing waits, so nothing need be read
@@ -404,7 +412,8 @@ func (s *step) write(entries []lanternpost.Entry) bool {
 	if e.Kind == lanternpost.FromEditor && e.Seq >= s.Out.Saved {
 		s.Out.Flight = append(s.Out.Flight, end)
 		if written := s.n.cfg.Events.Written; written != nil {
-			ref, chat := s.ref(), s.Chat
+			ref := s.ref()
+			chat := s.Chat
 			s.tx.OnSaved(func() { written(ref, e.Seq, chat, end) })
 		}
 	}

@@ -56,7 +56,9 @@ func (h *head) quota(now func() time.Time) intake.Quota {
 	if h.Answered() {
 		return nil
 	}
-	filed, opened, received := h.Filed, h.Opened, h.Stored
+	filed := h.Filed
+	opened := h.Opened
+	received := h.Stored
 	for _, u := range h.Uploads {
 		received -= u.Left
 	}

@@ -105,7 +105,8 @@ func (s *step) takeUpload(st wick.StreamStatus) error {
 	if i < 0 {
 		return nil
 	}
-	u, held := s.Uploads[i], s.held(st.ID)
+	u := s.Uploads[i]
+	held := s.held(st.ID)
 	switch {
 	case st.EOF && held < u.Left:
 		return s.giveUp(i)

@@ -24,7 +24,8 @@ func failSession(t *testing.T, c *Client) {
 
 func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 	t.Parallel()
-	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
 	key := r.Seal()
 	c := New(t.TempDir(), r.Network)
 	t.Cleanup(c.Lock)
@@ -42,7 +43,8 @@ func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 	must.Succeed(t, c.Reconnect(ctx))
 	must.Succeed(t, c.current().conversation.WaitSent(ctx))
 
-	view, id := must.Get(c.View(ctx))(t), c.current().settings.Secret.ID()
+	view := must.Get(c.View(ctx))(t)
+	id := c.current().settings.Secret.ID()
 	if last := view.Items[len(view.Items)-1]; last.Receipt == "" || !last.Sealed || last.Name != "right" || !view.Masthead.Seals() {
 		t.Errorf("the source sees %+v", view)
 	}
@@ -66,8 +68,10 @@ func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 
 func TestReconnectKeepsAWithheldHistoryHere(t *testing.T) {
 	t.Parallel()
-	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
-	c, e := New(t.TempDir(), r.Network), Entrance{Address: r.Address, Codename: lanternpost.NewCodename(), NoHistory: true}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	c := New(t.TempDir(), r.Network)
+	e := Entrance{Address: r.Address, Codename: lanternpost.NewCodename(), NoHistory: true}
 	t.Cleanup(c.Lock)
 	must.Succeed(t, c.Enter(ctx, e))
 	must.Succeed(t, c.Send(ctx, "", "the tip"))

@@ -94,7 +94,8 @@ func (c *Client) current() *opened {
 func (c *Client) replace(o *opened) {
 	c.mu.Lock()
 	old := c.open
-	c.open, c.speeds = o, map[int]speedometer{}
+	c.open = o
+	c.speeds = map[int]speedometer{}
 	c.prepared = nil
 	c.mu.Unlock()
 	if old != nil {
@@ -212,7 +213,8 @@ func (c *Client) Unlock(ctx context.Context, codename lanternpost.Codename) erro
 func (c *Client) resume(ctx context.Context, o opened) (err error) {
 	c.replace(nil)
 	// If the session has gone from the folder, the newsroom still has the conversation.
-	if o.conversation, err = c.dial(ctx, o, true); err == nil {
+	o.conversation, err = c.dial(ctx, o, true)
+	if err == nil {
 		c.replace(&o)
 	}
 	return err

@@ -15,8 +15,10 @@ import (
 
 func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
-	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
-	c, e := New(t.TempDir(), r.Network), Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	c := New(t.TempDir(), r.Network)
+	e := Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}
 	t.Cleanup(c.Lock)
 
 	// The first try begins the conversation, and leaves no folder, as if it were given up at the last moment.
@@ -32,7 +34,8 @@ func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 	if v, err := r.Rooms[0].Look(ctx, secret.ID()); err != nil || v.Session != session.ID() {
 		t.Fatalf("the second try did not take the conversation up: %v", err)
 	}
-	if must.Succeed(t, c.Reconnect(ctx)); c.current().conversation.Session() != session {
+	must.Succeed(t, c.Reconnect(ctx))
+	if c.current().conversation.Session() != session {
 		t.Fatal("a sound session was replaced")
 	}
 
@@ -54,7 +57,8 @@ func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 		}
 	}
 	must.Succeed(t, c.current().conversation.WaitSent(ctx))
-	if view, err = c.View(ctx); err != nil || len(view.Items) != 2 || view.Items[0].Text == view.Items[1].Text ||
+	view, err = c.View(ctx)
+	if err != nil || len(view.Items) != 2 || view.Items[0].Text == view.Items[1].Text ||
 		slices.ContainsFunc(view.Items, func(item Item) bool { return item.Tone != Good }) {
 		t.Errorf("want each saved, once: %+v, %v", view, err)
 	}
@@ -63,11 +67,13 @@ func TestSecondTriesLoseAndRepeatNothing(t *testing.T) {
 // The newsroom loses a conversation, as it would if it were restored from an older backup.
 func TestReconnectKeepsWhatTheNewsroomHasLost(t *testing.T) {
 	t.Parallel()
-	r, ctx := rig.Start(t, 1, 0, newsroom.Config{}), t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
 	c := New(t.TempDir(), r.Network)
 	t.Cleanup(c.Lock)
 	must.Succeed(t, c.Enter(ctx, Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
-	old, id := c.current().conversation, c.current().settings.Secret.ID()
+	old := c.current().conversation
+	id := c.current().settings.Secret.ID()
 	must.Succeed(t, c.Send(ctx, "", "the tip"))
 	must.Succeed(t, old.WaitSent(ctx))
 	testnet.Eventually(t, "an editor can answer", func() bool {

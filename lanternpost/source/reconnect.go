@@ -123,7 +123,8 @@ func notResent(lost, history []lanternpost.Entry) []lanternpost.Entry {
 // failed to deliver. Each gets a fresh ID, under which it can be sent again, and
 // as its Seq the first that it could turn up under.
 func leftBehind(unsent, history []lanternpost.Entry) []lanternpost.Entry {
-	left, saved := missing(unsent, history), 0
+	left := missing(unsent, history)
+	saved := 0
 	for _, e := range history {
 		if e.Document != nil && (e.Document.Cancelled || e.Document.Deleted) {
 			continue
@@ -135,7 +136,8 @@ func leftBehind(unsent, history []lanternpost.Entry) []lanternpost.Entry {
 		}
 	}
 	for i := range left {
-		left[i].ID, left[i].Seq = rand.Text(), saved
+		left[i].ID = rand.Text()
+		left[i].Seq = saved
 	}
 	return left
 }

@@ -17,7 +17,8 @@ import (
 )
 
 func TestSettingsNeedTheCodename(t *testing.T) {
-	dir, codename := t.TempDir(), lanternpost.NewCodename()
+	dir := t.TempDir()
+	codename := lanternpost.NewCodename()
 	want := settings{Address: wick.Address{1, 2, 3}, Constant: true, Folder: "conversation-A"}
 	if err := want.save(dir, newSettingsKey(codename)); err != nil {
 		t.Fatal(err)
@@ -46,7 +47,8 @@ func TestStagedDocumentIsEncryptedAndReadsBackAnywhere(t *testing.T) {
 	}
 	rng := rand.New(rand.NewPCG(1, 1))
 	for range 100 {
-		from, got := rng.IntN(len(content)), make([]byte, rng.IntN(5000))
+		from := rng.IntN(len(content))
+		got := make([]byte, rng.IntN(5000))
 		n, err := d.content.ReadAt(got, int64(from))
 		if want := content[from:min(from+len(got), len(content))]; err != nil && err != io.EOF || !bytes.Equal(got[:n], want) {
 			t.Fatalf("at %d: %v", from, err)
@@ -95,7 +97,8 @@ func TestOnlyWhatNeverArrivedIsOfferedAgain(t *testing.T) {
 	want("with one of two that are alike sent again", unsent[1])
 
 	unsent = leftBehind(unsent, history)
-	if history = history[:3]; len(missing(unsent, history)) != 2 {
+	history = history[:3]
+	if len(missing(unsent, history)) != 2 {
 		t.Errorf("after another failure, both should be offered: %+v", missing(unsent, history))
 	}
 }

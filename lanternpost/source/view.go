@@ -128,7 +128,8 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 	for _, e := range missing(o.settings.Unsent, history) {
 		e.Delivery = wick.DeliveryFailed
 		item := c.item(e, time.Now())
-		item.Key, item.Unsent = unsentKey(e), true
+		item.Key = unsentKey(e)
+		item.Unsent = true
 		item.State = c.Language().Say("Not delivered")
 		v.Items = append(v.Items, item)
 	}
@@ -196,13 +197,17 @@ func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
 	switch {
 	case !item.Mine:
 	case e.Delivery == wick.DeliverySaved:
-		item.Tone, item.State = Good, l.Say("Saved by the newsroom")
+		item.Tone = Good
+		item.State = l.Say("Saved by the newsroom")
 	case e.Delivery == wick.DeliveryFailed:
-		item.Tone, item.State = Bad, l.Say("May not have arrived")
+		item.Tone = Bad
+		item.State = l.Say("May not have arrived")
 	case e.Delivery == wick.DeliveryAway:
-		item.Tone, item.State = Waiting, l.Say("Waiting for the connection")
+		item.Tone = Waiting
+		item.State = l.Say("Waiting for the connection")
 	default:
-		item.Tone, item.State = Waiting, l.Say("On its way")
+		item.Tone = Waiting
+		item.State = l.Say("On its way")
 	}
 	d := e.Document
 	if d == nil {
@@ -225,13 +230,15 @@ func (c *Client) item(e lanternpost.Entry, now time.Time) Item {
 	case d.Deleted:
 		item.State = l.Say("No longer on the newsroom's servers")
 	case d.Verdict == lanternpost.Verified:
-		item.State, item.Receipt = l.Say("Received in full by the newsroom"), d.Hash.String()
+		item.State = l.Say("Received in full by the newsroom")
+		item.Receipt = d.Hash.String()
 	case d.Verdict == lanternpost.Declined:
 		item.State = l.Say("Not taken: the newsroom takes no more documents in this conversation")
 	case item.Tone == Bad:
 		item.State = l.Say("Did not arrive whole: send it again")
 	case d.Saved >= d.Size:
-		item.Percent, item.Progress = 100, l.Say("All sent; waiting for the receipt")
+		item.Percent = 100
+		item.Progress = l.Say("All sent; waiting for the receipt")
 	default:
 		item.Percent = int(100 * d.Saved / d.Size)
 		item.Progress = l.Say("{saved} of {size}", l.Size(d.Saved), item.Size)

@@ -150,7 +150,9 @@ func rewrite(t *testing.T, old string, phrases []phrase, forms int) string {
 }
 
 func TestSaying(t *testing.T) {
-	es, fr, ar := Match("es"), Match("fr"), Match("ar")
+	es := Match("es")
+	fr := Match("fr")
+	ar := Match("ar")
 	for _, c := range []struct{ got, want string }{
 		{English.Size(1), "1 byte"},
 		{English.Size(999_499), "999 kB"},

@@ -71,7 +71,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestPartsAreBoundToTheirPlace(t *testing.T) {
-	key, other := NewDocumentKey(), NewDocumentKey()
+	key := NewDocumentKey()
+	other := NewDocumentKey()
 	sealed := key.Seal(3, make([]byte, PartSize))
 	if _, err := key.Open(3, sealed); err != nil || len(sealed) != SealedPartSize {
 		t.Fatal(len(sealed), err)

@@ -100,7 +100,8 @@ func (r *Rig) Stop(node int) {
 func (r *Rig) Restart(node int) {
 	r.Stop(node)
 	var err error
-	if r.Rooms[node], err = newsroom.Open(r.t.Context(), r.configs[node]); err != nil {
+	r.Rooms[node], err = newsroom.Open(r.t.Context(), r.configs[node])
+	if err != nil {
 		r.t.Error(err)
 	}
 }

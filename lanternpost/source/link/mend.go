@@ -101,7 +101,8 @@ func mistakenPart(text string) (part int, found bool) {
 
 // undoSlip returns what text may have been before one slip at position i.
 func undoSlip(text string, i int) (guesses []string) {
-	before, rest := text[:i], text[i:]
+	before := text[:i]
+	rest := text[i:]
 	switch len(text) {
 	case length - 1: // a character was left out
 		for c := range strings.SplitSeq(alphabet, "") {

@@ -31,7 +31,8 @@ func TestOnlyTheSourceCanDriveThePage(t *testing.T) {
 		{"another site, in an old browser", "POST", s.URL() + "erase", "Origin", "http://site.example", http.StatusForbidden},
 		{"a link", "GET", s.URL() + "erase", "", "", http.StatusMethodNotAllowed},
 	} {
-		r, w := httptest.NewRequest(c.method, c.url, nil), httptest.NewRecorder()
+		r := httptest.NewRequest(c.method, c.url, nil)
+		w := httptest.NewRecorder()
 		r.Header.Set(c.header, c.value)
 		s.handler().ServeHTTP(w, r)
 		if w.Code != c.want {

@@ -78,7 +78,8 @@ func documentOn(page string) string {
 
 func TestFromTheLinkToTheNewsroom(t *testing.T) {
 	t.Parallel()
-	r, dir := rig.Start(t, 1, 0, newsroom.Config{}), t.TempDir()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := t.TempDir()
 	r.Seal()
 	v := visit(t, r, dir, "https://tips.example/#"+strings.ToUpper(r.Address.String()))
 	v.want(v.settle(""), "The Daily Example", "Before you begin", "Documents are sealed", "Begin a conversation")

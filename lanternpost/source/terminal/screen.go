@@ -88,7 +88,8 @@ func (s *screen) wrap(margin, text string) string {
 			}
 			next := end + 1
 			if end == 0 {
-				end, next = room, room
+				end = room
+				next = room
 			}
 			b.WriteString(margin + string(rest[:end]) + "\n")
 			rest = rest[next:]
@@ -145,8 +146,11 @@ func (s *screen) next() <-chan line {
 		var l line
 		if s.console != nil {
 			l.text, l.err = s.console.ReadLine()
-		} else if l.text, l.err = s.lines.ReadString('\n'); l.text != "" {
-			l.err = nil
+		} else {
+			l.text, l.err = s.lines.ReadString('\n')
+			if l.text != "" {
+				l.err = nil
+			}
 		}
 		l.text = strings.TrimSpace(l.text)
 		read <- l

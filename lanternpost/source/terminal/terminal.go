@@ -188,7 +188,8 @@ func (t *terminal) chooseCodename(ctx context.Context, e *source.Entrance) error
 	defer t.clear()
 	t.say(t.Say("If you have a codename, type it to bring your conversation back. To begin a new one, press Enter."))
 	err := t.insist(ctx, t.codenamePrompt(), func(typed string) (err error) {
-		if e.Return = typed != ""; e.Return {
+		e.Return = typed != ""
+		if e.Return {
 			e.Codename, err = lanternpost.ParseCodename(typed)
 		}
 		return err
@@ -207,7 +208,8 @@ func (t *terminal) chooseCodename(ctx context.Context, e *source.Entrance) error
 		t.clear()
 		t.say(t.Say("Now type it, so that you know it will work. To see it again, press Enter."))
 		err = t.insist(ctx, t.codenamePrompt(), func(typed string) error {
-			if noted = typed != ""; noted {
+			noted = typed != ""
+			if noted {
 				return source.CheckNoted(e.Codename, typed)
 			}
 			return nil

@@ -77,7 +77,8 @@ func (v *visit) noteCodename() lanternpost.Codename {
 
 func TestConversation(t *testing.T) {
 	t.Parallel()
-	r, dir := rig.Start(t, 1, 0, newsroom.Config{}), filepath.Join(t.TempDir(), "folder")
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := filepath.Join(t.TempDir(), "folder")
 	document := filepath.Join(t.TempDir(), "a report.pdf")
 	must.Succeed(t, os.WriteFile(document, []byte("%PDF-1.4 /Author(Ada)"), 0o600))
 
@@ -115,7 +116,8 @@ func TestConversation(t *testing.T) {
 
 func TestFullNewsroomLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
-	r, dir := rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{Admit: 1}}), filepath.Join(t.TempDir(), "folder")
+	r := rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{Admit: 1}})
+	dir := filepath.Join(t.TempDir(), "folder")
 	r.Begin()
 	v := begin(t, r, dir)
 	v.noteCodename()
@@ -138,9 +140,11 @@ func TestTroubleIsToldWhileConnecting(t *testing.T) {
 
 func TestSeveralFilesAndWhatCanBeTakenBackInSpanish(t *testing.T) {
 	t.Parallel()
-	r, files := rig.Start(t, 1, 0, newsroom.Config{}), t.TempDir()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	files := t.TempDir()
 	r.Seal()
-	small, large := filepath.Join(files, "a note.txt"), filepath.Join(files, "large")
+	small := filepath.Join(files, "a note.txt")
+	large := filepath.Join(files, "large")
 	must.Succeed(t, os.WriteFile(small, []byte("a note"), 0o600))
 	must.Succeed(t, os.WriteFile(large, []byte(strings.Repeat("large ", 100_000)), 0o600))
 	dir := filepath.Join(t.TempDir(), "folder")
