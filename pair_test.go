@@ -52,10 +52,12 @@ func pair(t *testing.T, handle wick.Handler) (source, service *bare) {
 		if stream.Side(side) == stream.Intake && handle != nil {
 			h = func(tx *driver.Tx) error { return handle((*wick.Tx)(tx)) }
 		}
-		b.driver, ends[side] = driver.New(b, b.streams, b, h), b
+		b.driver = driver.New(b, b.streams, b, h)
+		ends[side] = b
 		t.Cleanup(func() { <-b.driver.Stop(wick.ErrClosed) })
 	}
-	ends[0].peer, ends[1].peer = ends[1], ends[0]
+	ends[0].peer = ends[1]
+	ends[1].peer = ends[0]
 	return ends[0], ends[1]
 }
 
@@ -110,7 +112,8 @@ func (b *bare) Flush(now time.Time) (*session.Batch, time.Time) {
 		if load.Ask {
 			packet[0] = 1
 		}
-		b.packets, b.receipt = append(b.packets, packet), false
+		b.packets = append(b.packets, packet)
+		b.receipt = false
 	}
 	batch := new(session.Batch)
 	if b.streams.Dirty() || b.mark != nil {
@@ -127,7 +130,8 @@ func (b *bare) Save(_ *session.Batch, records []session.Change, _ bool) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range records {
-		if b.records[c.Key] = c.Value; c.Value == nil {
+		b.records[c.Key] = c.Value
+		if c.Value == nil {
 			delete(b.records, c.Key)
 		}
 	}
@@ -139,7 +143,8 @@ func (b *bare) Save(_ *session.Batch, records []session.Change, _ bool) error {
 			b.peer.receipt = b.peer.receipt || packet[0] == 1 || news.Changed
 		}, nil)
 	}
-	if b.packets = nil; b.mark != nil {
+	b.packets = nil
+	if b.mark != nil {
 		b.driver.Kick() // so that Begin makes the bytes readable
 	}
 	return nil
@@ -162,7 +167,8 @@ func TestUpdateIsAllOrNothing(t *testing.T) {
 		source, service := pair(t, nil)
 		step := func(outcome error, value []byte) error {
 			return source.session().Update(t.Context(), func(tx *wick.Tx) error {
-				first, second := must.Get(tx.Open(wick.Interactive))(t), must.Get(tx.Open(wick.Interactive))(t)
+				first := must.Get(tx.Open(wick.Interactive))(t)
+				second := must.Get(tx.Open(wick.Interactive))(t)
 				must.Get(tx.Write(second, []byte("ab")))(t)
 				if end := must.Get(tx.Write(second, []byte("c")))(t); end != 3 || first == second {
 					t.Errorf("streams %d and %d, end %d", first, second, end)
@@ -274,7 +280,8 @@ func TestAQuietSessionNoticesThatRoomIsBack(t *testing.T) {
 
 func TestHandlerIsRetriedAndThenLeftAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		calls, failures := 0, 0
+		calls := 0
+		failures := 0
 		source, service := pair(t, func(tx *wick.Tx) error {
 			calls++
 			for _, st := range tx.Status().Streams {

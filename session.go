@@ -30,7 +30,8 @@ func (s *Session) ID() SessionID { return SessionID(s.driver().ID()) }
 func (s *Session) OpenStream(ctx context.Context, class Class) (*Stream, error) {
 	var id stream.ID
 	err := s.driver().Await(ctx, func(tx *driver.Tx) (err error) {
-		if id, err = tx.Open(class == Bulk); err == ErrNoRoom {
+		id, err = tx.Open(class == Bulk)
+		if err == ErrNoRoom {
 			return driver.ErrWait
 		}
 		return err
@@ -108,7 +109,9 @@ func (s *Session) End(ctx context.Context) error {
 	s.look((*driver.Tx).End)
 	var step driver.Step
 	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
-		switch status, stopped := tx.Status(), tx.Stopped(); {
+		status := tx.Status()
+		stopped := tx.Stopped()
+		switch {
 		case status.Cause != session.Closed:
 			return cmp.Or(tx.Err(), driver.ErrWait)
 		case status.Reason != "":

@@ -178,7 +178,8 @@ func (*source) Tight() bool { return false }
 // Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
 func (s *source) Begin(now time.Time) {
 	if s.port == nil {
-		s.mailboxes, s.stale = 0, false
+		s.mailboxes = 0
+		s.stale = false
 		s.trouble.note(now, nil)
 		return
 	}
@@ -226,7 +227,8 @@ func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 	if s.port != nil && s.view != nil && s.machine.Cell() != s.cell {
 		s.followCell(now)
 	}
-	s.id, s.finished = SessionID(s.machine.ID()), s.machine.Finished()
+	s.id = SessionID(s.machine.ID())
+	s.finished = s.machine.Finished()
 	if s.trace != nil {
 		s.credentials.now = s.machine.CredentialBytes()
 	}

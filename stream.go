@@ -89,7 +89,8 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 			if len(part) == 0 && len(p) > 0 {
 				return driver.ErrWait
 			}
-			n, step = n+len(part), tx.Step()
+			n += len(part)
+			step = tx.Step()
 			return nil
 		})
 	}

@@ -56,7 +56,8 @@ func TestEchoThroughLoss(t *testing.T) {
 	session := must.Get(s.Dial(s.Source()))(t)
 
 	for _, class := range []wick.Class{wick.Interactive, wick.Bulk} {
-		stream, want := must.Get(session.OpenStream(ctx, class))(t), random(20_000)
+		stream := must.Get(session.OpenStream(ctx, class))(t)
+		want := random(20_000)
 		must.Get(stream.Write(want))(t)
 		must.Succeed(t, stream.CloseWrite())
 		must.Succeed(t, stream.WaitSaved(ctx))
@@ -190,7 +191,8 @@ func TestConstantPacing(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
 	cfg := s.Source()
 	var echoed, cover atomic.Int64
-	cfg.Pacing, cfg.Handle = wick.Constant, testservice.Exchange(10, 10, func(n int) { echoed.Store(int64(n)) })
+	cfg.Pacing = wick.Constant
+	cfg.Handle = testservice.Exchange(10, 10, func(n int) { echoed.Store(int64(n)) })
 	cfg.Trace = &wick.Trace{Sent: func(_ wick.SessionID, isCover bool) {
 		if isCover {
 			cover.Add(1)

@@ -92,7 +92,8 @@ func build(bin string, patches ...string) error {
 	if err != nil {
 		return err
 	}
-	if bin, err = filepath.Abs(bin); err != nil {
+	bin, err = filepath.Abs(bin)
+	if err != nil {
 		return err
 	}
 	err = os.MkdirAll(bin, 0o755)
@@ -140,7 +141,8 @@ type plantsCmd struct {
 
 func (c *plantsCmd) Run(ctx context.Context) (err error) {
 	if len(c.Names) == 0 {
-		if c.Names, err = plants(); err != nil {
+		c.Names, err = plants()
+		if err != nil {
 			return err
 		}
 	}
@@ -159,7 +161,8 @@ func (c *plantsCmd) Run(ctx context.Context) (err error) {
 }
 
 func (c *plantsCmd) catch(ctx context.Context, name string) error {
-	file, bin := filepath.Join("plants", name+".toml"), filepath.Join(c.Out, name+".bin")
+	file := filepath.Join("plants", name+".toml")
+	bin := filepath.Join(c.Out, name+".bin")
 	p, err := loadPatch(file)
 	if err != nil {
 		return err

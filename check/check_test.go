@@ -26,7 +26,8 @@ func TestOneSeed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if v.print(t.Output()); len(v.broken) > 0 {
+	v.print(t.Output())
+	if len(v.broken) > 0 {
 		t.Fail()
 	}
 }

@@ -57,7 +57,8 @@ func (c *editorCmd) Run(ctx context.Context) (err error) {
 	if err := c.connect(); err != nil {
 		return err
 	}
-	if c.record, err = newRecorder(c.Records, process{Name: c.Name, End: serviceEnd, Work: c.plan.Work}, 0); err != nil {
+	c.record, err = newRecorder(c.Records, process{Name: c.Name, End: serviceEnd, Work: c.plan.Work}, 0)
+	if err != nil {
 		return err
 	}
 	if c.plan.Bucket != "" {
@@ -118,14 +119,17 @@ func (c *editorCmd) try(ctx context.Context, desk, path, token string, body any)
 	if desk == anyDesk {
 		desk = c.plan.Desks[mrand.IntN(len(c.plan.Desks))]
 	}
-	method, kind, b := http.MethodPost, "application/json", []byte(nil)
+	method := http.MethodPost
+	kind := "application/json"
+	b := []byte(nil)
 	switch body := body.(type) {
 	case nil:
 		method = http.MethodGet
 	case deletion:
 		method = http.MethodDelete
 	case url.Values:
-		kind, b = "application/x-www-form-urlencoded", []byte(body.Encode())
+		kind = "application/x-www-form-urlencoded"
+		b = []byte(body.Encode())
 	default:
 		b, _ = json.Marshal(body)
 	}
@@ -142,7 +146,8 @@ func (c *editorCmd) try(ctx context.Context, desk, path, token string, body any)
 		return 0, []byte(err.Error())
 	}
 	defer response.Body.Close()
-	if answer, err = io.ReadAll(response.Body); err != nil {
+	answer, err = io.ReadAll(response.Body)
+	if err != nil {
 		return 0, []byte(err.Error())
 	}
 	return response.StatusCode, answer
@@ -219,7 +224,8 @@ func (c *editorCmd) view(ctx context.Context, desk, view string) (ids []string) 
 		for _, conversation := range page.Conversations {
 			ids = append(ids, conversation.ID)
 		}
-		if after = page.Next; after == "" {
+		after = page.Next
+		if after == "" {
 			return ids
 		}
 	}
@@ -242,7 +248,8 @@ func (c *editorCmd) entries(ctx context.Context, desk, id string, from int) (all
 			Entries []deskEntry
 		}
 		c.ask(ctx, desk, fmt.Sprintf("/api/conversations/%s?from=%d", id, from+len(all)), nil, &page)
-		if all = append(all, page.Entries...); len(page.Entries) == 0 || from+len(all) >= page.Length {
+		all = append(all, page.Entries...)
+		if len(page.Entries) == 0 || from+len(all) >= page.Length {
 			return all
 		}
 	}
@@ -329,7 +336,8 @@ func (c *editorCmd) audit(ctx context.Context, desk string) {
 			if d.Document.Verdict == "verified" {
 				e.Sum = c.download(ctx, desk, id, d)
 			} else if e.Kind == lanternpost.Upload {
-				e.Sum, e.Unverified = d.Document.SHA256, true
+				e.Sum = d.Document.SHA256
+				e.Unverified = true
 			}
 			l.Entries = append(l.Entries, e)
 		}

@@ -77,7 +77,8 @@ func (w *world) deal(dice *rand.Rand) (blows []blow) {
 		k := draw(dice, deck)
 		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(w.Load.Longest))), faultKind: k}
 		b.targets = w.find(draw(dice, strings.Fields(k.whom)))
-		if dice.Shuffle(len(b.targets), func(i, j int) { b.targets[i], b.targets[j] = b.targets[j], b.targets[i] }); !k.all {
+		dice.Shuffle(len(b.targets), func(i, j int) { b.targets[i], b.targets[j] = b.targets[j], b.targets[i] })
+		if !k.all {
 			b.targets = b.targets[:1]
 		}
 		switch k.name {
@@ -240,7 +241,9 @@ func forget(rollBack bool) func(*world, blow, *machine, func()) {
 // rest are killed, and one of those returns with an old disk while the others stay down.
 func (w *world) loseAWrite(b blow, wait func()) {
 	minority := len(b.targets) / 2
-	behind, forgets, keep := b.targets[:minority], b.targets[minority], b.targets[minority+1:]
+	behind := b.targets[:minority]
+	forgets := b.targets[minority]
+	keep := b.targets[minority+1:]
 	may := w.mayForget()
 	if may {
 		w.copyDisk(forgets, forgets.disk+".old")

@@ -53,7 +53,8 @@ func (c *judgeCmd) Run() error {
 		return err
 	}
 	v := judge(lines)
-	if v.print(os.Stdout); len(v.broken) > 0 {
+	v.print(os.Stdout)
+	if len(v.broken) > 0 {
 		return errors.New("a promise was broken")
 	}
 	return nil
@@ -115,7 +116,8 @@ func judge(lines []line) *verdict {
 		}
 		switch l.Kind {
 		case born:
-			limit, work = max(limit, l.N), cmp.Or(work, l.Who.Work)
+			limit = max(limit, l.N)
+			work = cmp.Or(work, l.Who.Work)
 			if was, ok := newest[l.Who.Name]; l.Who.End != "" && (!ok || l.Who.Life > was.Who.Life) {
 				newest[l.Who.Name] = l
 			}
@@ -255,7 +257,8 @@ func (h *history) judgeStock(limit int) {
 		step  int
 		over  bool
 	}
-	holders, held := map[*process]*holder{}, map[int]int{}
+	holders := map[*process]*holder{}
+	held := map[int]int{}
 	for _, l := range h.lines {
 		if l.Who.End != serviceEnd {
 			continue

@@ -24,7 +24,8 @@ func (h *history) judgeSteps() {
 		era string
 		n   int
 	}
-	by, highest := map[step]string{}, map[end]int{}
+	by := map[step]string{}
+	highest := map[end]int{}
 	for _, l := range h.lines {
 		if l.Kind != saved {
 			continue
@@ -33,7 +34,8 @@ func (h *history) judgeSteps() {
 		if first, again := by[s]; again {
 			h.breaks(durable, "step %d was saved by %s, forgotten, and saved by %s", s.n, first, l.Who.Name)
 		}
-		by[s], highest[s.end] = l.Who.Name, max(highest[s.end], s.n)
+		by[s] = l.Who.Name
+		highest[s.end] = max(highest[s.end], s.n)
 	}
 	for e, n := range highest {
 		switch l := h.last[e]; {
@@ -66,7 +68,9 @@ func (h *history) judgeBytes() {
 		stream wick.StreamID
 		n      int
 	}
-	attempts, written, taken := map[place][]tally{}, map[place]tally{}, map[place]tally{}
+	attempts := map[place][]tally{}
+	written := map[place]tally{}
+	taken := map[place]tally{}
 	for _, l := range h.lines {
 		if l.Kind == tried {
 			p := place{l.Who.End, l.Stream, l.Tally.N}
@@ -136,7 +140,9 @@ func (h *history) judgeEnding() {
 // endedBefore reports whether another copy had begun to end a session, and it was over at the service,
 // before the source's disk of one era was first used. Neither alone shows that.
 func endedBefore(lines []line, era string) bool {
-	back, over, leaving := int64(math.MaxInt64), int64(math.MaxInt64), false
+	back := int64(math.MaxInt64)
+	over := int64(math.MaxInt64)
+	leaving := false
 	for _, l := range lines {
 		switch {
 		case l.Who.End == sourceEnd && l.Who.Era == era:
@@ -180,7 +186,8 @@ func (h *history) judgeResuming(calmAt int64) {
 	}
 	h.count["stalled"]++
 	wait := time.Duration(resumed-calmAt) * time.Microsecond
-	if h.slowest = max(h.slowest, wait); wait > resumeLimit {
+	h.slowest = max(h.slowest, wait)
+	if wait > resumeLimit {
 		h.breaks(resumes, "%d bytes were waiting when the network recovered, and none came within %v", written-seen, resumeLimit)
 	}
 }

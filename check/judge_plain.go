@@ -18,7 +18,9 @@ func (h *history) judgeSpans() {
 		era string
 	}
 	ending := h.last[sourceEnd]
-	writes, reads, owed := map[writer][]span{}, map[half][]span{}, map[half]line{}
+	writes := map[writer][]span{}
+	reads := map[half][]span{}
+	owed := map[half]line{}
 	for _, l := range h.lines {
 		own := half{l.Who.End, l.Stream}
 		switch l.Kind {

@@ -20,7 +20,8 @@ func TestAnEmptyRecordDoesNotPass(t *testing.T) {
 
 // An old copy of a folder ends in good order with one message written, and the service has two.
 func TestOnlyASessionThatWasOverExcusesAnOldCopy(t *testing.T) {
-	first, second := &process{End: sourceEnd, Life: 1, Era: "first"}, &process{End: sourceEnd, Life: 2, Era: "second"}
+	first := &process{End: sourceEnd, Life: 1, Era: "first"}
+	second := &process{End: sourceEnd, Life: 2, Era: "second"}
 	service := &process{End: serviceEnd}
 	const putBackAt = 10
 	for _, c := range []struct {
@@ -49,10 +50,14 @@ func TestOnlyASessionThatWasOverExcusesAnOldCopy(t *testing.T) {
 
 // The plants show most verdicts at work. These are the tip line's, each on a record that breaks it alone.
 func TestTheTipLinesVerdicts(t *testing.T) {
-	source, editor := &process{Name: "source", End: sourceEnd, Era: "first"}, &process{Name: "editor", End: serviceEnd}
-	one, two := entry{Kind: lanternpost.FromSource, Sum: "one"}, entry{Kind: lanternpost.FromSource, Sum: "two"}
-	paper, reply := entry{Kind: lanternpost.Upload, Sum: "paper"}, entry{Kind: lanternpost.FromEditor, Sum: "reply", Place: 3}
-	aside, unfinished := entry{Kind: lanternpost.Note, Sum: "note"}, paper
+	source := &process{Name: "source", End: sourceEnd, Era: "first"}
+	editor := &process{Name: "editor", End: serviceEnd}
+	one := entry{Kind: lanternpost.FromSource, Sum: "one"}
+	two := entry{Kind: lanternpost.FromSource, Sum: "two"}
+	paper := entry{Kind: lanternpost.Upload, Sum: "paper"}
+	reply := entry{Kind: lanternpost.FromEditor, Sum: "reply", Place: 3}
+	aside := entry{Kind: lanternpost.Note, Sum: "note"}
+	unfinished := paper
 	unfinished.Unverified = true
 	for name, c := range map[string]struct {
 		has    []entry

@@ -21,7 +21,8 @@ type conversation struct {
 
 // judgeTips holds the tip line to what docs/lanternpost.md and docs/desk.md promise.
 func (v *verdict) judgeTips(lines []line, newest map[string]line) {
-	all, firstEra := map[string]*conversation{}, map[string]string{}
+	all := map[string]*conversation{}
+	firstEra := map[string]string{}
 	lines = slices.Clone(lines)
 	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.Who.Life, b.Who.Life) })
 	for _, l := range lines {
@@ -36,7 +37,8 @@ func (v *verdict) judgeTips(lines []line, newest map[string]line) {
 		}
 		c.lines = append(c.lines, l)
 		if l.Who.End == sourceEnd {
-			c.firstEra, c.lastEra = firstEra[l.Who.Name], newest[l.Who.Name].Who.Era
+			c.firstEra = firstEra[l.Who.Name]
+			c.lastEra = newest[l.Who.Name].Who.Era
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
@@ -93,7 +95,9 @@ func (c *conversation) judgeLists() bool {
 	}
 	for _, l := range lists[sourceEnd] {
 		for _, kind := range []lanternpost.Kind{lanternpost.FromSource, lanternpost.FromEditor} {
-			if own, theirs := sums(l.Entries, kind), sums(c.desk, kind); !slices.Equal(own, theirs) {
+			own := sums(l.Entries, kind)
+			theirs := sums(c.desk, kind)
+			if !slices.Equal(own, theirs) {
 				c.breaks(tipsOnce, "the source's %d entries of kind %q are not the desk's %d", len(own), kind, len(theirs))
 			}
 		}
@@ -116,7 +120,8 @@ func (c *conversation) judgeDesk() {
 		if first, again := c.place[e.Sum]; again {
 			c.breaks(promiseFor(e), "%v is at positions %d and %d", e, first, i)
 		}
-		if c.place[e.Sum] = i; e.Kind != lanternpost.Upload {
+		c.place[e.Sum] = i
+		if e.Kind != lanternpost.Upload {
 			c.count["messages"]++
 		} else if !e.Unverified {
 			c.count["documents"]++
@@ -133,7 +138,8 @@ func (c *conversation) judgeArrival() {
 			doomed[l.Session] = true
 		}
 		if l.Kind == failed {
-			if doomed[l.Session] = true; l.Who.Era == c.firstEra {
+			doomed[l.Session] = true
+			if l.Who.Era == c.firstEra {
 				c.breaks(onlyTime, "session %s failed, and no folder had been put back: %s", l.Session, l.Text)
 			}
 		}

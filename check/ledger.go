@@ -116,10 +116,12 @@ func (c clerk) step(tx *wick.Tx, act func(*ledger)) error {
 	if tx.Err() != nil { // the ledger could not be read, which is not the same as its being empty
 		return tx.Err()
 	}
-	l, session := before, tx.Session().ID().String()
+	l := before
+	session := tx.Session().ID().String()
 	l.Flows = maps.Clone(before.Flows)
 	status := tx.Status()
-	l.State, l.Reason = status.State, status.Reason
+	l.State = status.State
+	l.Reason = status.Reason
 	if l.State == wick.Open {
 		act(&l)
 	}
@@ -129,7 +131,8 @@ func (c clerk) step(tx *wick.Tx, act func(*ledger)) error {
 	changed := ledger{Step: l.Step + 1, State: l.State, Reason: l.Reason, Flows: map[wick.StreamID]flow{}}
 	for id, f := range l.Flows {
 		if _, ok := tx.Stream(id); !ok && l.State == wick.Open {
-			f.Done, f.Acked = true, f.Out.Bytes
+			f.Done = true
+			f.Acked = f.Out.Bytes
 			l.Flows[id] = f
 		}
 		if f != before.Flows[id] {
@@ -161,16 +164,21 @@ func (c clerk) advance(tx *wick.Tx, session string, state wick.State, f flow, s 
 	case s.Reset || s.Refused:
 		return tear("it was reset or refused, and neither end asked for that: %+v", s)
 	}
-	f.Bulk, f.Seen, f.Acked = s.Class == wick.Bulk, s.Received, max(f.Acked, s.Saved)
+	f.Bulk = s.Class == wick.Bulk
+	f.Seen = s.Received
+	f.Acked = max(f.Acked, s.Saved)
 
 	// Bulk bytes are often left where they are, so that Wick must keep them across crashes too.
 	if !f.Bulk || s.EOF || state != wick.Open || rand.IntN(4) == 0 {
-		in, owed, size := f.In, f.Owed, 0
+		in := f.In
+		owed := f.Owed
+		size := 0
 		for ; len(unread) >= headerSize; unread = unread[size:] {
 			if !bytes.HasPrefix(unread, []byte(canary)) {
 				return tear("no message starts at byte %d", in.Bytes)
 			}
-			if size = headerSize + int(binary.BigEndian.Uint32(unread[len(canary):])); size > len(unread) {
+			size = headerSize + int(binary.BigEndian.Uint32(unread[len(canary):]))
+			if size > len(unread) {
 				break
 			}
 			in = in.plus(unread[:size])
@@ -179,11 +187,13 @@ func (c clerk) advance(tx *wick.Tx, session string, state wick.State, f flow, s 
 			}
 		}
 		if in == f.In || tx.Release(s.ID, int(in.Bytes-f.In.Bytes)) == nil {
-			f.In, f.Owed = in, owed
+			f.In = in
+			f.Owed = owed
 		}
 	}
 	if s.EOF && f.In.Bytes == s.Received {
-		f.EOF, f.Last = true, true
+		f.EOF = true
+		f.Last = true
 	}
 
 	for ; f.Owed > 0 && state == wick.Open; f.Owed-- {

@@ -55,7 +55,8 @@ type machine struct {
 
 // connect gives the machine its namespace, and a link to the router, which is process 1's.
 func (m *machine) connect(n int) (err error) {
-	m.ip, m.inside = fmt.Sprintf("10.201.%d.2", n), make(chan func())
+	m.ip = fmt.Sprintf("10.201.%d.2", n)
+	m.inside = make(chan func())
 	router := fmt.Sprintf("10.201.%d.1", n)
 	go func() {
 		runtime.LockOSThread()
@@ -64,7 +65,8 @@ func (m *machine) connect(n int) (err error) {
 		}
 	}()
 	m.do(func() {
-		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+		err = unix.Unshare(unix.CLONE_NEWNET)
+		if err == nil {
 			err = shell(`ip link set lo up; ip link add name eth0 type veth peer name $1 netns 1
 				ip address add $2/24 dev eth0; ip link set eth0 up; ip route add default via $3`, m.name, m.ip, router)
 		}
@@ -72,7 +74,8 @@ func (m *machine) connect(n int) (err error) {
 	if err != nil {
 		return err
 	}
-	if m.knobs, err = os.Create(filepath.Join(m.w.scratch, m.name+".knobs")); err != nil {
+	m.knobs, err = os.Create(filepath.Join(m.w.scratch, m.name+".knobs"))
+	if err != nil {
 		return err
 	}
 	return errors.Join(m.knobs.Truncate(knobsSize), shell(`ip address add $2/24 dev $1; ip link set $1 up`, m.name, router))
@@ -113,7 +116,8 @@ func (m *machine) failDisk() {
 	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its harshest mode
 	m.ail()
 	dir, err := os.Open(m.disk)
-	if m.w.must(err); err == nil {
+	m.w.must(err)
+	if err == nil {
 		m.w.must(errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, noLogFlush), dir.Close()))
 	}
 }
@@ -134,7 +138,8 @@ func (m *machine) ail() {
 func (m *machine) start() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.wanted, m.ailing = true, false
+	m.wanted = true
+	m.ailing = false
 	m.launch()
 }
 
@@ -143,19 +148,23 @@ func (m *machine) launch() {
 		return
 	}
 	log, err := os.OpenFile(filepath.Join(m.w.Out, "logs", m.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if m.w.must(err); err != nil {
+	m.w.must(err)
+	if err != nil {
 		return
 	}
 	defer log.Close()
 	fmt.Fprintln(log, "--- started at", time.Now().Format("15:04:05.000"))
 	cmd := exec.Command(m.program[0], m.program[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout = log
+	cmd.Stderr = log
 	cmd.Env = append(os.Environ(), "CHECK_KNOBS="+m.knobs.Name(), "GOMAXPROCS=2")
 	m.do(func() { err = cmd.Start() })
-	if m.w.must(err); err != nil {
+	m.w.must(err)
+	if err != nil {
 		return
 	}
-	m.process, m.exited = cmd.Process, make(chan struct{})
+	m.process = cmd.Process
+	m.exited = make(chan struct{})
 	go func() {
 		err := cmd.Wait()
 		m.mu.Lock()

@@ -56,7 +56,8 @@ func (p pump) script(from end) (text []byte, piece int) {
 }
 
 func (p pump) note(l line) {
-	l.Session, l.Stream = p.stream.Session().ID().String(), p.stream.ID()
+	l.Session = p.stream.Session().ID().String()
+	l.Stream = p.stream.ID()
 	p.write(l)
 }
 
@@ -96,7 +97,8 @@ func (p pump) say(ctx context.Context) error {
 // hear reads the rest of the other end's script.
 func (p pump) hear() error {
 	text, _ := p.script(p.end.other())
-	at, b := int(p.start.Released), make([]byte, readSize)
+	at := int(p.start.Released)
+	b := make([]byte, readSize)
 	p.note(line{Kind: read, Span: span{at, at}})
 	for {
 		n, err := p.stream.Read(b)
@@ -108,7 +110,8 @@ func (p pump) hear() error {
 		if n > 0 {
 			p.note(line{Kind: read, Span: span{at, at + n}})
 		}
-		if at += n; err == io.EOF {
+		at += n
+		if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
@@ -149,7 +152,8 @@ func (c *sourceCmd) plainSession(ctx context.Context, cfg wick.Config, i int) er
 		case c.clerk.told(drainFile), s.Status().State == wick.Ending, leaving && i%3 == 2:
 			err = s.End(ctx)
 		case leaving && i%3 == 1:
-			if err = c.lastWords(ctx, s); err == nil {
+			err = c.lastWords(ctx, s)
+			if err == nil {
 				s.Close()
 				return erase(cfg.Dir, wick.Erase)
 			}

@@ -158,7 +158,8 @@ func (c *planCmd) intakeKeys(name string, self int) string {
 	var own string
 	var peers []string
 	for i, address := range c.Intake {
-		if address = strconv.Quote(above(address, clusterPort)); i == self {
+		address = strconv.Quote(above(address, clusterPort))
+		if i == self {
 			own = address
 		} else if c.Founders == 0 || i < c.Founders {
 			peers = append(peers, address)
@@ -195,7 +196,8 @@ func (c *markCmd) Run(ctx context.Context) error {
 // await waits until every intake node serves, and a packet gets through the network and back.
 func (c *markCmd) await(ctx context.Context) (err error) {
 	await(ctx, recovery, func() bool {
-		if err = c.serving(); err == nil {
+		err = c.serving()
+		if err == nil {
 			err = command(c.Wick, "ping", "--count=3", "--interval=100ms", filepath.Join(c.Plan, "network.toml"))
 		}
 		return err == nil

@@ -216,7 +216,8 @@ func readRecords(dir string) (lines []line, err error) {
 			if who == nil && l.Kind == born {
 				who = l.Who
 			}
-			if l.Who = who; !l.whole() {
+			l.Who = who
+			if !l.whole() {
 				return fmt.Errorf("%s is not a record of the check: move it away", path)
 			}
 			lines = append(lines, l)

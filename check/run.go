@@ -64,7 +64,8 @@ func (c *runCmd) Run(ctx context.Context) error {
 			} else {
 				v.print(report)
 			}
-			if fmt.Print(report); err != nil || len(v.broken) > 0 {
+			fmt.Print(report)
+			if err != nil || len(v.broken) > 0 {
 				failures.Add(1)
 			}
 			return nil
@@ -175,7 +176,8 @@ func (c *seedCmd) Run(ctx context.Context) error {
 func (w *world) create(capacity int) (err error) {
 	w.mark = markCmd{Plan: filepath.Join(w.Out, "plan"), Records: filepath.Join(w.Out, "records"), Wick: filepath.Join(w.Bin, "wick"), Node: "intake-0.toml"}
 	w.whole.Store(true)
-	if w.recorder, err = newRecorder(w.mark.Records, process{Name: "world"}, 0); err != nil {
+	w.recorder, err = newRecorder(w.mark.Records, process{Name: "world"}, 0)
+	if err != nil {
 		return err
 	}
 	err = shell(`mount -t proc proc /proc; mkdir $1; mount -t tmpfs scratch $1
@@ -220,7 +222,8 @@ func (w *world) create(capacity int) (err error) {
 
 // equip gives a machine its program, and a disk if that needs one.
 func (w *world) equip(m *machine) (err error) {
-	check, file := filepath.Join(w.Bin, "check"), m.file()
+	check := filepath.Join(w.Bin, "check")
+	file := m.file()
 	switch m.kind {
 	case "intake":
 		err = m.format()
@@ -319,7 +322,9 @@ func (w *world) audit(ctx context.Context) (err error) {
 		search.Source = append(search.Source, m.ip)
 	}
 	for _, m := range w.find("intake") {
-		if search.Pid, search.Dir = m.signal(syscall.SIGSTOP), m.disk; search.Pid != 0 {
+		search.Pid = m.signal(syscall.SIGSTOP)
+		search.Dir = m.disk
+		if search.Pid != 0 {
 			err = errors.Join(err, search.Run())
 		}
 	}

@@ -33,7 +33,8 @@ func (c *searchCmd) Run() error {
 			return err
 		}
 		for _, ip := range ips {
-			needles[ip.String()+":"], needles[string(ip.To16())] = "the address "+ip.String(), "the bytes of "+ip.String()
+			needles[ip.String()+":"] = "the address " + ip.String()
+			needles[string(ip.To16())] = "the bytes of " + ip.String()
 		}
 	}
 	look := func(where string, in io.ReaderAt, from, to int64) {

@@ -47,14 +47,16 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.clerk, c.open = clerk{r, serviceEnd}, map[wick.SessionID]bool{}
+	c.clerk = clerk{r, serviceEnd}
+	c.open = map[wick.SessionID]bool{}
 	blocks := func(kind string) func(wick.SessionID, []wick.BlockID) {
 		return func(s wick.SessionID, ids []wick.BlockID) {
 			r.write(line{Kind: kind, Session: s.String(), Blocks: ids})
 		}
 	}
 	if p.Work == ledgerWork {
-		cfg.Handle, cfg.Answer = c.clerk.handle, c.answer
+		cfg.Handle = c.clerk.handle
+		cfg.Answer = c.answer
 	}
 	cfg.ResumeStreams = true // the plain service keeps its place
 	cfg.Trace = &wick.Trace{
@@ -63,7 +65,8 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 		Spent:     func(s wick.SessionID, id wick.BlockID, _ wick.Purpose) { blocks(spent)(s, []wick.BlockID{id}) },
 	}
 	go c.watchPeers(ctx)
-	if c.node, err = intake.Listen(ctx, cfg); err != nil {
+	c.node, err = intake.Listen(ctx, cfg)
+	if err != nil {
 		return err
 	}
 	if p.Work == ledgerWork {
@@ -107,7 +110,8 @@ func (c *serviceCmd) edit(ctx context.Context) {
 		if len(open) == 0 {
 			continue
 		}
-		id, request := open[mrand.IntN(len(open))], "asked/"+rand.Text()
+		id := open[mrand.IntN(len(open))]
+		request := "asked/" + rand.Text()
 		if _, err := c.node.Call(ctx, id, []byte(request)); err != nil {
 			log.Print("call: ", err)
 			continue

@@ -42,10 +42,12 @@ type sourceCmd struct {
 }
 
 func (c *sourceCmd) Run(ctx context.Context) (err error) {
-	if c.plan, err = loadPlan(c.Plan); err != nil {
+	c.plan, err = loadPlan(c.Plan)
+	if err != nil {
 		return err
 	}
-	if c.network, err = wick.LoadNetwork(filepath.Join(c.Plan, "network.toml")); err != nil {
+	c.network, err = wick.LoadNetwork(filepath.Join(c.Plan, "network.toml"))
+	if err != nil {
 		return err
 	}
 	era, err := loadEra(c.Dir)
@@ -158,7 +160,9 @@ func (c *sourceCmd) ledgerSession(ctx context.Context, cfg wick.Config, i int) e
 // act waits a while, and does one thing. A third of the sources only listen, a third talk for the
 // whole run, and a third keep ending their sessions: some in good order, some in mid-sentence.
 func (c *sourceCmd) act(ctx context.Context, s *wick.Session, i int) error {
-	quiet, brief, draining := i%3 == 0, i%3 == 2, c.clerk.told(drainFile)
+	quiet := i%3 == 0
+	brief := i%3 == 2
+	draining := c.clerk.told(drainFile)
 	wait := rand.N(2 * c.Pace)
 	if draining {
 		wait = 300 * time.Millisecond
@@ -216,7 +220,8 @@ func (c *sourceCmd) trace() *wick.Trace {
 		session      wick.SessionID
 		expiry, gone time.Time
 	}
-	byLabel, byID := map[[16]byte]*block{}, map[wick.BlockID]*block{}
+	byLabel := map[[16]byte]*block{}
+	byID := map[wick.BlockID]*block{}
 	return &wick.Trace{
 		Issued: func(s wick.SessionID, b wick.IssuedBlock) {
 			// The expiry is turned into a span, which a clock that jumps later does not change.

@@ -87,7 +87,8 @@ func (c *sourceCmd) sendTips(ctx context.Context) error {
 		living.Go(func() { t.live(ctx) })
 	}
 	c.receiveVisitors(ctx, &living)
-	if sending.Wait(); ctx.Err() != nil {
+	sending.Wait()
+	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	err := c.clerk.answer(drained)
@@ -115,7 +116,8 @@ func (t *tipster) live(ctx context.Context) {
 }
 
 func (t *tipster) note(c *lanternpost.Conversation, l line) {
-	l.Conversation, l.Session = t.secret.ID().String(), c.Session().ID().String()
+	l.Conversation = t.secret.ID().String()
+	l.Session = c.Session().ID().String()
 	t.clerk.write(l)
 }
 
@@ -133,7 +135,8 @@ func (t *tipster) converse(ctx context.Context, cfg lanternpost.Config) error {
 		t.note(c, line{Kind: ready})
 	}
 	for err == nil && !t.clerk.told(auditFile) {
-		if err = t.act(ctx, c); err == nil {
+		err = t.act(ctx, c)
+		if err == nil {
 			err = t.look(ctx, c)
 		}
 	}
@@ -170,8 +173,11 @@ func (t *tipster) chat(ctx context.Context, c *lanternpost.Conversation) error {
 	if !sleep(ctx, rand.N(2*t.Pace)) {
 		return ctx.Err()
 	}
-	quiet, brief := t.i%3 == 0, t.i%3 == 2
-	switch dice, draining := rand.IntN(100), t.clerk.told(drainFile); {
+	quiet := t.i%3 == 0
+	brief := t.i%3 == 2
+	dice := rand.IntN(100)
+	draining := t.clerk.told(drainFile)
+	switch {
 	case c.Session().Err() != nil:
 		return c.Session().Err()
 	case c.Session().Status().State == wick.Ending, !draining && brief && dice < 12:

@@ -52,7 +52,8 @@ func TestSourcesSpreadOverCellsAndAnyNodeReachesThem(t *testing.T) {
 		t.Fatalf("the sessions are in cells %v", counts)
 	}
 	for i, session := range sessions[:9] {
-		node, id := s.Nodes[i%3], session.ID()
+		node := s.Nodes[i%3]
+		id := session.ID()
 		converse(t, node, session, "hello")
 		if status := must.Get(node.Status(ctx, id))(t); status.State != wick.Open {
 			t.Errorf("the session is %v", status.State)

@@ -16,7 +16,8 @@ import (
 func BenchmarkQuietSessions(b *testing.B) {
 	const count = 1000
 	s := testservice.Start(b, testnet.Options{}, intake.Config{Handle: testservice.Echo})
-	node, idle := s.Nodes[0], runtime.NumGoroutine()
+	node := s.Nodes[0]
+	idle := runtime.NumGoroutine()
 	var wg sync.WaitGroup
 	for _, cfg := range sources(s, count) {
 		wg.Go(func() {

@@ -82,7 +82,8 @@ func (d *door) check(now time.Time, hello *session.Hello) (work int, paid bool) 
 	if d.spent[hello.ID] && proved >= d.work {
 		return d.work, true
 	}
-	if work, paid = d.admit(now, proved); paid {
+	work, paid = d.admit(now, proved)
+	if paid {
 		d.spent[hello.ID] = true
 	}
 	return work, paid
@@ -99,13 +100,15 @@ func (d *door) proved(now time.Time, hello *session.Hello) int {
 // admit is check, with the door locked, for a new opening that proves so many bits.
 func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 	d.adjust(now)
-	if work = d.work; proved < work {
+	work = d.work
+	if proved < work {
 		return work, false
 	}
 	if now.Sub(d.passedAt) >= time.Second {
 		d.recount(now)
 	}
-	if d.passed++; d.passed >= freeOpenings {
+	d.passed++
+	if d.passed >= freeOpenings {
 		d.raise(now, max(leastWork, d.work+1))
 		d.recount(now)
 	}
@@ -115,7 +118,9 @@ func (d *door) admit(now time.Time, proved int) (work int, paid bool) {
 // adjust lowers the work for the calm that has passed, and raises it for abandoned openings.
 func (d *door) adjust(now time.Time) {
 	if calm := int(now.Sub(d.workAt) / when.Stretch(calmEvery, d.hold)); calm > 0 {
-		if d.work, d.workAt = d.work-calm, now; d.work < leastWork {
+		d.work -= calm
+		d.workAt = now
+		if d.work < leastWork {
 			d.work = 0
 		}
 	}
@@ -123,7 +128,8 @@ func (d *door) adjust(now time.Time) {
 	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
 	// the attacker's means, whatever the price was then.
 	if d.abandoned.Load() >= d.patience {
-		wasted, affordable := d.wasted.Load(), tolerated*d.patience
+		wasted := d.wasted.Load()
+		affordable := tolerated * d.patience
 		if d.overrun(now) {
 			wasted *= tolerated // they ran out of seats to buy, so their means are greater
 			if d.abandoned.Load() >= affordable {
@@ -135,7 +141,9 @@ func (d *door) adjust(now time.Time) {
 }
 
 func (d *door) recount(now time.Time) {
-	d.passed, d.passedAt, d.spent = 0, now, map[session.ID]bool{}
+	d.passed = 0
+	d.passedAt = now
+	d.spent = map[session.ID]bool{}
 }
 
 // abandon counts so many more openings, or fewer, that each cost that much work.
@@ -145,8 +153,10 @@ func (d *door) abandon(count int64, work int) {
 }
 
 func (d *door) raise(now time.Time, work int) {
-	if work = min(work, session.MaxWork); work >= d.work {
-		d.work, d.workAt = work, now
+	work = min(work, session.MaxWork)
+	if work >= d.work {
+		d.work = work
+		d.workAt = now
 	}
 }
 

@@ -20,7 +20,9 @@ func TestHonestCrowdsDoNoWork(t *testing.T) {
 		hellos int
 		over   time.Duration
 	}{{40_000, time.Minute}, {2_000 + 4*1_000, 20 * time.Second}} {
-		d, now, rng := door{patience: minAbandoned}, epoch, rand.New(rand.NewPCG(1, 1))
+		d := door{patience: minAbandoned}
+		now := epoch
+		rng := rand.New(rand.NewPCG(1, 1))
 		for range crowd.hellos {
 			now = now.Add(time.Duration(rng.ExpFloat64() * float64(crowd.over) / float64(crowd.hellos)))
 			if work, paid := d.admit(now, 0); !paid {
@@ -36,7 +38,8 @@ func TestHonestCrowdsDoNoWork(t *testing.T) {
 func flood(d *door, hashRate float64) (work, seats int, end time.Time) {
 	const tick, ticks, seatTicks, abandonedTicks = 100 * time.Millisecond, 6000, 450, 150
 	var opened [ticks][]int // the work that each cost
-	hashes, held := 0.0, 0
+	hashes := 0.0
+	held := 0
 	for i := range ticks {
 		end = epoch.Add(time.Duration(i) * tick)
 		hashes += hashRate * tick.Seconds()
@@ -47,7 +50,8 @@ func flood(d *door, hashRate float64) (work, seats int, end time.Time) {
 				break
 			}
 			d.admit(end, bits)
-			hashes, opened[i] = hashes-cost, append(opened[i], bits)
+			hashes -= cost
+			opened[i] = append(opened[i], bits)
 		}
 		hashes = min(hashes, math.Exp2(session.MaxWork))
 		held += len(opened[i])
@@ -63,7 +67,8 @@ func flood(d *door, hashRate float64) (work, seats int, end time.Time) {
 			}
 		}
 		if i > 2*seatTicks {
-			work, seats = max(work, d.work), max(seats, held)
+			work = max(work, d.work)
+			seats = max(seats, held)
 		}
 	}
 	return work, seats, end
@@ -80,7 +85,8 @@ func TestWorkGrowsWithAFloodAndEndsAfterIt(t *testing.T) {
 			t.Errorf("%.0f cores: %d bits after %d, and %d seats held", cores, work, last, seats)
 		}
 		last = work
-		if d.abandoned.Store(0); d.price(end.Add(3*time.Minute)) > 0 {
+		d.abandoned.Store(0)
+		if d.price(end.Add(3*time.Minute)) > 0 {
 			t.Error("work is still asked for")
 		}
 	}
@@ -90,7 +96,8 @@ func TestAFloodThatTookEverySeatForNothingCannotBuyThemAgain(t *testing.T) {
 	const seats = 1000
 	d := door{patience: minAbandoned}
 	d.shortAt.Store(epoch.UnixNano())
-	if d.abandon(minAbandoned, 0); d.price(epoch) != leastWork {
+	d.abandon(minAbandoned, 0)
+	if d.price(epoch) != leastWork {
 		t.Errorf("a full house with a few slow sources costs %d bits", d.price(epoch))
 	}
 	d.abandon(seats-minAbandoned, 0)
@@ -100,7 +107,8 @@ func TestAFloodThatTookEverySeatForNothingCannotBuyThemAgain(t *testing.T) {
 }
 
 func TestOneProofSentOverAndOverRaisesNoPrice(t *testing.T) {
-	d, hello := door{patience: minAbandoned}, new(session.Hello)
+	d := door{patience: minAbandoned}
+	hello := new(session.Hello)
 	for range 3 * freeOpenings {
 		d.check(epoch, hello)
 	}
@@ -116,7 +124,8 @@ func TestOneProofSentOverAndOverRaisesNoPrice(t *testing.T) {
 }
 
 func TestChallengesExpire(t *testing.T) {
-	d, other := door{key: [32]byte{1}}, door{key: [32]byte{2}}
+	d := door{key: [32]byte{1}}
+	other := door{key: [32]byte{2}}
 	c := d.challenge(epoch)
 	if !d.issued(epoch.Add(2*challengePeriod), c) || d.issued(epoch.Add(3*challengePeriod), c) ||
 		d.issued(epoch.Add(-challengePeriod), c) || other.issued(epoch, c) {

@@ -23,7 +23,8 @@ func TestAnEntryIsSavedWithItsStepOrNotAtAll(t *testing.T) {
 		return nil, nil
 	}
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: answer})
-	node, id := s.Nodes[0], must.Get(s.Dial(s.Source()))(t).ID()
+	node := s.Nodes[0]
+	id := must.Get(s.Dial(s.Source()))(t).ID()
 	for _, key := range []string{"fails", "succeeds"} {
 		_, err := node.Call(ctx, id, []byte(key))
 		entry := must.Get(node.Get(ctx, key))(t)
@@ -50,7 +51,8 @@ func TestAStepReadsWhatTheLastOneSaved(t *testing.T) {
 		return old, nil
 	}
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: replace})
-	node, id := s.Nodes[0], must.Get(s.Dial(s.Source()))(t).ID()
+	node := s.Nodes[0]
+	id := must.Get(s.Dial(s.Source()))(t).ID()
 	last := ""
 	for _, next := range []string{"a", "b", "c", strings.Repeat("too long to copy", 100), "d", "e", "", "f", "g"} {
 		if got := must.Get(node.Call(ctx, id, []byte(next)))(t); string(got) != last {

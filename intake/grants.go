@@ -104,7 +104,8 @@ func (g *grants) need(b *borrower) int64 {
 func (g *grants) serve(present *borrower) {
 	for g.waiting.Len() > 0 {
 		b := g.waiting.Front().Value.(*borrower)
-		need, free := g.need(b), g.pool-g.drawn
+		need := g.need(b)
+		free := g.pool - g.drawn
 		if free < min(need, leastPortion) {
 			break
 		}

@@ -71,7 +71,8 @@ func (sh *shard) confirm(replies []session.Reply) {
 		return
 	}
 	sh.Commit(nil, func(err error) {
-		if release(); err == nil {
+		release()
+		if err == nil {
 			go sh.node.send(replies)
 		}
 	})
@@ -79,7 +80,8 @@ func (sh *shard) confirm(replies []session.Reply) {
 
 // queue has a new session's hello wait for a seat, if it gets past the door.
 func (sh *shard) queue(hello *session.Hello) {
-	n, id := sh.node, wick.SessionID(hello.ID)
+	n := sh.node
+	id := wick.SessionID(hello.ID)
 	now := time.Now()
 	work, paid := n.door.check(now, hello)
 	if n.strain.overloaded.Load() {
@@ -102,7 +104,8 @@ func (sh *shard) queue(hello *session.Hello) {
 
 // decide takes the ledger's answer to a hello. A seat is counted before decide returns.
 func (sh *shard) decide(hello opening, admit bool) {
-	n, id := sh.node, wick.SessionID(hello.ID)
+	n := sh.node
+	id := wick.SessionID(hello.ID)
 	now := time.Now()
 	if admit {
 		sh.setSeat(id, true)
@@ -140,7 +143,8 @@ func (n *Node) demand(hello opening, work int) {
 }
 
 func (sh *shard) open(hello opening) {
-	n, id := sh.node, wick.SessionID(hello.ID)
+	n := sh.node
+	id := wick.SessionID(hello.ID)
 	machine, err := session.Accept(time.Now(), n.port.View(), &n.protocol, hello.Hello)
 	if err != nil {
 		sh.setSeat(id, false)

@@ -48,7 +48,9 @@ func (r *resident) Begin(time.Time) {
 // drawGrants opens the session's bulk windows as far as the node allows. It returns when it wants
 // another pass, or zero.
 func (r *resident) drawGrants(now time.Time) time.Time {
-	n, h, streams := r.shard.node, &r.holding, r.machine.Streams
+	n := r.shard.node
+	h := &r.holding
+	streams := r.machine.Streams
 	demand := streams.Demand()
 	n.countTaken(demand.Taken - h.taken)
 	h.taken = demand.Taken
@@ -123,7 +125,8 @@ func (r *resident) setHeldBack(heldBack bool) {
 // freeMemory parks the session's saved bytes if memory is short, and frees all that it can if the
 // source is absent. It returns when it wants another pass, or zero.
 func (r *resident) freeMemory(now time.Time) time.Time {
-	h, streams := &r.holding, r.machine.Streams
+	h := &r.holding
+	streams := r.machine.Streams
 	if h.memory == 0 {
 		h.since = now
 	}
@@ -168,7 +171,8 @@ func (r *resident) account() {
 }
 
 func (r *resident) setUsage(buffered, memory int64) {
-	h, total := &r.holding, &r.shard.node.usage
+	h := &r.holding
+	total := &r.shard.node.usage
 	before := h.buffered.Swap(buffered)
 	total.buffered.Add(buffered - before)
 	total.memory.Add(memory - h.memory)

@@ -134,7 +134,8 @@ func Listen(ctx context.Context, cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.log, n.counters = host.Log, host.Counters
+	n.log = host.Log
+	n.counters = host.Counters
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	err = n.start(host)
 	go func() {

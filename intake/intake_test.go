@@ -35,7 +35,8 @@ func dialAll(t *testing.T, s *testservice.Service, configs ...wick.Config) []*wi
 	for i, cfg := range configs {
 		wg.Go(func() {
 			var err error
-			if sessions[i], err = s.Dial(cfg); errors.Is(err, wick.ErrRefused) {
+			sessions[i], err = s.Dial(cfg)
+			if errors.Is(err, wick.ErrRefused) {
 				if _, err := os.Stat(cfg.Dir); err == nil {
 					t.Error("a refusal left a folder behind")
 				}
@@ -116,7 +117,8 @@ func TestTheTraceHearsOfVerdicts(t *testing.T) {
 		},
 	}})
 	must.Get(s.Dial(s.Source()))(t)
-	cfg, opened := s.Source(), make(chan block, 1000)
+	cfg := s.Source()
+	opened := make(chan block, 1000)
 	cfg.Trace = &wick.Trace{Arrived: func(session wick.SessionID, a wick.Arrival) { opened <- block{session, a.ID} }}
 	if _, err := s.Dial(cfg); !errors.Is(err, wick.ErrRefused) {
 		t.Fatal(err)
@@ -142,7 +144,8 @@ func TestFailoverUnderLoad(t *testing.T) {
 		}
 	}}
 	s := testservice.Start(t, testnet.Options{Intakes: 3, Loss: 0.05}, intake.Config{Handle: testservice.Echo, Answer: tell, Trace: trace})
-	configs, echoed := sources(s, talkers), make([]atomic.Int64, talkers)
+	configs := sources(s, talkers)
+	echoed := make([]atomic.Int64, talkers)
 	for i := range configs {
 		configs[i].Handle = testservice.Exchange(total, 3000, func(n int) { echoed[i].Store(int64(n)) })
 	}
@@ -232,7 +235,8 @@ func TestAfterARestore(t *testing.T) {
 	spool := must.Get(spoolconfig.Of(s.Configs[0]))(t)
 	var backup bytes.Buffer
 	must.Succeed(t, must.Get(replica.NewAdmin(spool))(t).Backup(ctx, &backup))
-	quiet, talker := streams[0], streams[1]
+	quiet := streams[0]
+	talker := streams[1]
 	roundTrip(talker, "lost")
 	late := must.Get(must.Get(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
 
@@ -301,10 +305,12 @@ func TestPastTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	const budget, size = 1 << 20, 100_000
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
-	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 2)...)
+	node := s.Nodes[0]
+	sessions := dialAll(t, s, sources(s, 2)...)
 	node.Crowd(budget * 3 / 2)
 
-	upload, chat := must.Get(sessions[1].OpenStream(ctx, wick.Bulk))(t), must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t)
+	upload := must.Get(sessions[1].OpenStream(ctx, wick.Bulk))(t)
+	chat := must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t)
 	must.Get(upload.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the upload's start", func() bool {
 		return sessions[1].Status().Delivery(upload.ID(), size) == wick.DeliverySent
@@ -331,9 +337,11 @@ func TestAtTheSpoolsCapBulkWaitsAndChatGoesOn(t *testing.T) {
 	const size = 100_000
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 4})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	fillSpool(t, node)
-	upload, chat := must.Get(session.OpenStream(ctx, wick.Bulk))(t), must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	upload := must.Get(session.OpenStream(ctx, wick.Bulk))(t)
+	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
 	must.Get(upload.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the upload's start", func() bool {
 		return session.Status().Delivery(upload.ID(), size) == wick.DeliverySent
@@ -360,7 +368,8 @@ func TestABulkStreamWaitsInTheStepThatOpensIt(t *testing.T) {
 		}
 		return nil, err
 	}})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	fillSpool(t, node)
 	if _, err := node.Call(ctx, session.ID(), []byte{byte(wick.Bulk)}); err == nil || err.Error() != wick.ErrNoRoom.Error() {
 		t.Errorf("a bulk write at the cap: %v", err)
@@ -372,7 +381,8 @@ func TestTheBacklogLetsGoOfSessionsThatHaveStopped(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	stream := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
 	must.Get(stream.Write([]byte("hello")))(t)
 	testnet.Eventually(t, "a stream to accept", func() bool { return node.Backlog() == 1 })
@@ -389,10 +399,12 @@ func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 	const budget, size = 1 << 20, 30_000
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
-	node, sessions := s.Nodes[0], dialAll(t, s, sources(s, 3)...)
+	node := s.Nodes[0]
+	sessions := dialAll(t, s, sources(s, 3)...)
 	node.Crowd(2 * budget)
 
-	long, short := must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t), must.Get(sessions[2].OpenStream(ctx, wick.Interactive))(t)
+	long := must.Get(sessions[1].OpenStream(ctx, wick.Interactive))(t)
+	short := must.Get(sessions[2].OpenStream(ctx, wick.Interactive))(t)
 	must.Get(long.Write(make([]byte, size)))(t)
 	testnet.Eventually(t, "the long message's start", func() bool {
 		return sessions[1].Status().Delivery(long.ID(), size) >= wick.DeliverySent
@@ -422,7 +434,8 @@ func TestRecordsOutliveTheirSession(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	id := session.ID()
 	call := func(request, want string) {
 		t.Helper()
@@ -487,7 +500,8 @@ func TestAnEndedSessionWaitsForItsHandler(t *testing.T) {
 		tx.Put("got", slices.Concat(tx.Get("got"), tx.Peek(id)[:1]))
 		return tx.Release(id, 1)
 	}})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	must.Get(must.Get(session.OpenStream(ctx, wick.Interactive))(t).Write([]byte(text)))(t)
 	must.Succeed(t, session.End(ctx))
 	testnet.Eventually(t, "the session's retirement", func() bool { return node.Residents() == 0 })

@@ -39,7 +39,8 @@ func recordKey(id wick.SessionID, key string) string {
 func parseRecord(e store.Entry) (r Record, err error) {
 	table, rest, _ := strings.Cut(strings.TrimPrefix(e.Key, recordSpace), "/")
 	id := rest[:min(idDigits, len(rest))]
-	r.Key, r.Value = table+rest[len(id):], e.Value
+	r.Key = table + rest[len(id):]
+	r.Value = e.Value
 	r.Session, err = wick.ParseSessionID(id)
 	return r, err
 }
@@ -57,7 +58,9 @@ const (
 // scan yields the entries that start with prefix and sort later than after, in order.
 func (page pager) scan(prefix, after string) iter.Seq2[store.Entry, error] {
 	return func(yield func(store.Entry, error) bool) {
-		for after, limit := after, firstPage; ; {
+		after := after // each use of the iterator starts afresh
+		limit := firstPage
+		for {
 			entries, err := page(prefix, after, limit)
 			if err != nil {
 				yield(store.Entry{}, err)
@@ -68,7 +71,8 @@ func (page pager) scan(prefix, after string) iter.Seq2[store.Entry, error] {
 				if !yield(e, nil) {
 					return
 				}
-				after, size = e.Key, size+len(e.Value)
+				after = e.Key
+				size += len(e.Value)
 			}
 			if len(entries) < limit {
 				return

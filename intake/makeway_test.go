@@ -77,7 +77,8 @@ func TestTheWeakestClaimMakesWay(t *testing.T) {
 func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
 	t.Parallel()
 	h := newHouse(t, 3, 2)
-	known, stranger := h.seat(intake.Known, 0), h.seat(intake.Stranger, 0)
+	known := h.seat(intake.Known, 0)
+	stranger := h.seat(intake.Stranger, 0)
 	cfg := h.Source()
 	cfg.Returning = true
 	must.Get(h.Dial(cfg))(t)
@@ -92,7 +93,8 @@ func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
 func TestAnOverloadedNodeTakesOnlySourcesThatReturn(t *testing.T) {
 	t.Parallel()
 	h := newHouse(t, 1, 10)
-	node, inside := h.Nodes[0], h.seat(intake.Stranger, 0)
+	node := h.Nodes[0]
+	inside := h.seat(intake.Stranger, 0)
 	node.SetDebt(time.Hour)
 	if _, err := h.Dial(h.Source()); !errors.Is(err, wick.ErrRefused) || !node.AtCapacity() {
 		t.Errorf("a newcomer gets %v", err)

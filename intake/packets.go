@@ -41,7 +41,8 @@ func (n *Node) deliver(owned *store.Shard, message []byte) {
 	if sh == nil || err != nil || store.ShardOf(name[:]) != sh.Index {
 		return
 	}
-	id, lobby := wick.SessionID(name), n.hellos
+	id := wick.SessionID(name)
+	lobby := n.hellos
 	if !hello {
 		r, counted := sh.find(id)
 		if r != nil {
@@ -80,7 +81,9 @@ func (sh *shard) stray(id wick.SessionID, message []byte) {
 // send spends blocks. A reply that cannot be sent is lost like any other.
 func (n *Node) send(replies []session.Reply) {
 	for i := range replies {
-		if r, t := &replies[i], n.cfg.Trace; r.Loose != 0 && t != nil && t.Spent != nil {
+		r := &replies[i]
+		t := n.cfg.Trace
+		if r.Loose != 0 && t != nil && t.Spent != nil {
 			t.Spent(wick.SessionID(r.Session), wick.BlockID(r.Loose), wick.ForVerdict)
 		}
 		n.port.Reply(&replies[i].Block, replies[i].Message)

@@ -54,7 +54,8 @@ func (s *script) Range(_ context.Context, _, after string, limit int) (entries [
 
 func (s *script) Watch(_ context.Context, _ string, after int64) iter.Seq2[store.Entry, error] {
 	return func(yield func(store.Entry, error) bool) {
-		if s.watches++; s.watches == 1 {
+		s.watches++
+		if s.watches == 1 {
 			yield(store.Entry{}, store.ErrCompacted)
 			return
 		}

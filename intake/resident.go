@@ -173,7 +173,8 @@ func (r *resident) handle(tx *driver.Tx) error {
 		r.offerStreams(tx)
 		return nil
 	}
-	over, before := tx.Status().Cause != session.Running, tx.Unreleased()
+	over := tx.Status().Cause != session.Running
+	before := tx.Unreleased()
 	err := cmp.Or(n.cfg.Handle((*wick.Tx)(tx)), tx.Fault())
 	if err != nil && !r.shard.lost() {
 		n.log.Warn("the handler failed, and will be called again", "session", r.id, "why", err)
@@ -228,7 +229,8 @@ func (r *resident) deadline(now time.Time) time.Time {
 // considerRetiring lets a session go once both the protocol and the application are done with it,
 // or if it is an abandoned opening whose seat is wanted.
 func (r *resident) considerRetiring(now time.Time) {
-	n, m := r.shard.node, r.machine
+	n := r.shard.node
+	m := r.machine
 	putOut := r.abandoned && n.door.overrun(now)
 	if putOut && !r.retiring {
 		n.door.remember(r.work)
@@ -248,7 +250,8 @@ func (r *resident) setOpening(unconfirmed, abandoned bool) {
 	if abandoned != r.abandoned {
 		d.abandon(sign(abandoned), r.work)
 	}
-	r.unconfirmed, r.abandoned = unconfirmed, abandoned
+	r.unconfirmed = unconfirmed
+	r.abandoned = abandoned
 }
 
 func sign(more bool) int64 {
@@ -268,7 +271,8 @@ func (r *resident) Save(batch *session.Batch, records []session.Change, confirm 
 			r.reloadPause = 0
 		}
 		if used && r.machine == nil {
-			r.since, r.retiring = time.Now(), false
+			r.since = time.Now()
+			r.retiring = false
 		}
 	}
 	if n.cfg.Trace != nil {

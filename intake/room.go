@@ -91,7 +91,8 @@ func (n *Node) room() stream.Room {
 }
 
 func (n *Node) roomForBulk() stream.Admission {
-	memory, budget := n.usage.memory.Load(), n.streamsBudget()
+	memory := n.usage.memory.Load()
+	budget := n.streamsBudget()
 	switch {
 	case n.store.Overfull():
 		return stream.NoBulk
@@ -106,7 +107,8 @@ func (n *Node) roomForBulk() stream.Admission {
 }
 
 func (n *Node) roomForChat() int {
-	memory, budget := n.usage.memory.Load(), n.streamsBudget()
+	memory := n.usage.memory.Load()
+	budget := n.streamsBudget()
 	if memory < budget && !n.store.Full() {
 		return stream.AnyChat
 	}

@@ -60,7 +60,8 @@ func TestAnAbsentSessionHoldsNoMemoryAndNoGrant(t *testing.T) {
 	t.Parallel()
 	const size = 600_000
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	node, cfg := s.Nodes[0], s.Source()
+	node := s.Nodes[0]
+	cfg := s.Source()
 	session := must.Get(s.Dial(cfg))(t)
 	_, content := startUpload(t, session, size)
 	stream := must.Get(node.Accept())(t)
@@ -116,7 +117,8 @@ func TestAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 1, Answer: edit})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	for i := range 48 {
 		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
 	}
@@ -146,7 +148,8 @@ func TestBlocksAloneDoNotFillTheSpool(t *testing.T) {
 func TestTheServicesIndexCountsAgainstTheBudget(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 8})
-	node, session := s.Nodes[0], must.Get(s.Dial(s.Source()))(t)
+	node := s.Nodes[0]
+	session := must.Get(s.Dial(s.Source()))(t)
 	node.SetMemory(8 << 20)
 	chat := wantChatToWait(t, session)
 	if !troubled(node, "memory budget") {

@@ -116,7 +116,9 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 
 	var before ledger
 	copy(before[:], entry.Value)
-	after, seated, granted := before, map[*shard]int{}, map[*shard]int{}
+	after := before
+	seated := map[*shard]int{}
+	granted := map[*shard]int{}
 	for sh := range turn {
 		seated[sh] = sh.count()
 		after.set(sh.Index, seated[sh])

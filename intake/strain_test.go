@@ -31,7 +31,9 @@ func calmStrain() *strain {
 func TestLastingStrainClosesTheLineAndCalmOpensIt(t *testing.T) {
 	s := calmStrain()
 	s.endure(slowProbe, 10*time.Second)
-	if first, second := s.takesHello(), s.takesHello(); !first || second {
+	first := s.takesHello()
+	second := s.takesHello()
+	if !first || second {
 		t.Error("hellos are not held to their rate")
 	}
 	if pool := s.pool(slowProbe.wholePool); pool != leastPool {

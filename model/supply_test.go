@@ -100,7 +100,8 @@ func check(t *testing.T, file, optimise string, defines ...string) (out string) 
 		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
 		cmd.Dir = dir
 		printed, err := cmd.CombinedOutput()
-		if out = string(printed); err != nil {
+		out = string(printed)
+		if err != nil {
 			t.Fatalf("%v: %v\n%s", args, err, out)
 		}
 	}

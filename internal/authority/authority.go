@@ -223,7 +223,8 @@ func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory
 		}
 		var d *directory.Descriptor
 		if kind == directory.KindDescriptor {
-			if d, err = directory.ParseDescriptor(body); err != nil {
+			d, err = directory.ParseDescriptor(body)
+			if err != nil {
 				return err
 			}
 			if d.Identity != c.Peer() || !d.Verify(network) {
@@ -283,11 +284,13 @@ func (a *authority) step() error {
 	if err != nil {
 		return err
 	}
-	now, before := time.Now(), a.core.said
+	now := time.Now()
+	before := a.core.said
 	a.core.clock.Hear(now, seat, now)
 	book, probes := a.core.step(now)
 	if book != nil {
-		a.book, a.edition = book, a.edition.Next(a.network, book)
+		a.book = book
+		a.edition = a.edition.Next(a.network, book)
 		a.report(before)
 	}
 	for _, s := range a.subscribers {

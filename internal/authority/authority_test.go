@@ -30,7 +30,8 @@ func TestVerdictsOnRealLinks(t *testing.T) {
 			}
 		}}
 	}})
-	crashed, dropper := net.Tiers[0][0], net.Tiers[1][0]
+	crashed := net.Tiers[0][0]
+	dropper := net.Tiers[1][0]
 
 	net.Authorities[0].Stop()
 	crashed.Stop()
@@ -42,7 +43,8 @@ func TestVerdictsOnRealLinks(t *testing.T) {
 	silent.Store(nil)
 	last := net.Await(t, func(v *directory.View) bool { return has(v, crashed) && has(v, dropper) })
 	for _, n := range slices.Concat(net.Tiers[:]...) {
-		before, after := net.First.Entry(n.ID), last.Entry(n.ID)
+		before := net.First.Entry(n.ID)
+		after := last.Entry(n.ID)
 		if renewed := before.Generation != after.Generation; renewed != (n == crashed || n == dropper) || (after.Strikes > 0) != (n == dropper) {
 			t.Errorf("node %d went from %+v to %+v", n.ID, before, after)
 		}

@@ -10,7 +10,8 @@ import (
 
 func TestARevocationOutlivesTheAuthoritiesRestartsAndAThiefsReplays(t *testing.T) {
 	root := charter.NewRoot([32]byte{1})
-	stolen, revocation := root.Charter(0, 7, nil), root.Charter(1, 1, nil)
+	stolen := root.Charter(0, 7, nil)
+	revocation := root.Charter(1, 1, nil)
 	w := newWorld(t, 1, 3, 2)
 	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
 	published := func(want *charter.Charter) func() bool {

@@ -89,7 +89,10 @@ func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 		now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch && network == c.network {
 		return nil, probes
 	}
-	c.said, c.descriptors, c.loss, c.signed = entries, descriptors, loss, now
+	c.said = entries
+	c.descriptors = descriptors
+	c.loss = loss
+	c.signed = now
 	c.network = network
 	c.published = charters
 	c.epoch = c.network.Epoch(at)

@@ -135,7 +135,11 @@ func newInquest(hold time.Duration, seed [32]byte) *inquest {
 }
 
 // pardon forgets the evidence, both for and against.
-func (r *record) pardon(now time.Time) { r.since, r.losses, r.passes = now, nil, 0 }
+func (r *record) pardon(now time.Time) {
+	r.since = now
+	r.losses = nil
+	r.passes = 0
+}
 
 // behaved reports whether the node has been passing probes for a whole term.
 func (r *record) behaved(term time.Duration) bool {
@@ -145,18 +149,23 @@ func (r *record) behaved(term time.Duration) bool {
 // see takes the majority's View, which says whom the hop before will send to.
 func (q *inquest) see(v *directory.View) {
 	old := q.view
-	q.view, q.working, q.eligible = v, [tiers][]*record{}, [tiers][]*record{}
+	q.view = v
+	q.working = [tiers][]*record{}
+	q.eligible = [tiers][]*record{}
 	for _, r := range q.records {
 		e := v.Entry(r.ID)
 		if old == nil || old.Entry(r.ID).Generation != e.Generation {
-			r.newcomer, r.key = true, nil
+			r.newcomer = true
+			r.key = nil
 		}
 		// While the authorities are split over a node, its key may lack a
 		// majority. The last one serves for the probes that will settle the matter.
 		if ref, ok := v.Ref(r.ID); ok {
-			r.ref, r.key = ref, v.PublicKey(ref)
+			r.ref = ref
+			r.key = v.PublicKey(ref)
 		}
-		if r.status = e.Status; r.key == nil || e.Node != r.Node {
+		r.status = e.Status
+		if r.key == nil || e.Node != r.Node {
 			r.status = directory.Absent
 		}
 		switch r.status {
@@ -194,7 +203,8 @@ func (q *inquest) back(now time.Time, p *probe) {
 			r.losses = slices.DeleteFunc(r.losses, func(l *probe) bool { return !l.reaches[i].After(at) })
 		}
 		if at.After(r.since) {
-			if r.passes++; r.passes == 1 {
+			r.passes++
+			if r.passes == 1 {
 				r.firstPass = at
 			}
 			r.newcomer = r.newcomer && r.ref != p.path[i].Ref
@@ -240,7 +250,8 @@ func (p *probe) fair() bool {
 // silent reports whether the evidence convicts a node.
 func (q *inquest) silent(r *record) bool {
 	needed := int(math.Ceil(certainty / -math.Log1p(-tolerable*min(q.loss.recent, maxSurvival))))
-	if r.enough = false; len(r.losses) < needed {
+	r.enough = false
+	if len(r.losses) < needed {
 		return false
 	}
 	slots := make(map[time.Time]bool)
@@ -271,7 +282,8 @@ func (q *inquest) step(now time.Time) []*probe {
 	sent := len(q.flight)
 
 	widest := max(len(q.working[0]), len(q.working[1]), len(q.working[2]))
-	for q.survey += max(surveyRate*float64(widest), minSurvey) * elapsed; q.survey >= 1; q.survey-- {
+	q.survey += max(surveyRate*float64(widest), minSurvey) * elapsed
+	for ; q.survey >= 1; q.survey-- {
 		if p := q.launch(now, q.eligible, nil); p != nil {
 			p.sample = !slices.ContainsFunc(p.nodes[:], func(r *record) bool { return r.status != directory.Working || r.newcomer })
 		}
@@ -314,7 +326,8 @@ func (q *inquest) expire(now time.Time, p *probe) bool {
 		}
 	}
 	if !p.weighed && now.Sub(p.due) > weighAfter {
-		if p.weighed = true; p.fair() {
+		p.weighed = true
+		if p.fair() {
 			q.loss.note(p.state == returned)
 		}
 	}
@@ -354,7 +367,8 @@ func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) *
 		if target != nil && target.Tier == tier {
 			r = target
 		}
-		p.nodes[tier], p.reaches[tier] = r, now
+		p.nodes[tier] = r
+		p.reaches[tier] = now
 		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: r.key}
 		if tier < directory.Layers {
 			p.path[tier].Hold = min(time.Duration(q.rand.ExpFloat64()*float64(q.hold)), sphinx.MaxHold)
@@ -365,7 +379,8 @@ func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) *
 	if q.budget < 1 || gateway.budget < 1 {
 		return nil
 	}
-	q.budget, gateway.budget = q.budget-1, gateway.budget-1
+	q.budget--
+	gateway.budget--
 	for _, r := range p.nodes {
 		r.inFlight++
 	}

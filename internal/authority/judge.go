@@ -148,7 +148,10 @@ func (j *judge) heartbeat(now time.Time, node link.Key) {
 	if now.Sub(s.heard) > pauseAfter {
 		s.record.pardon(now) // a node that is not running is not silent
 	}
-	s.alive, s.heard, s.due, s.hungUp = true, now, now.Add(pauseAfter), false
+	s.alive = true
+	s.heard = now
+	s.due = now.Add(pauseAfter)
+	s.hungUp = false
 }
 
 // takeReport notes what an intake node says of itself. A change that comes too soon is left for a later heartbeat.
@@ -165,7 +168,8 @@ func (j *judge) takeReport(now time.Time, node link.Key, report directory.Report
 // hangUp notes that a node's link has broken.
 func (j *judge) hangUp(now time.Time, node link.Key) {
 	s := j.byKey[node]
-	if s.hungUp = true; now.Add(crashAfter).Before(s.due) {
+	s.hungUp = true
+	if now.Add(crashAfter).Before(s.due) {
 		s.due = now.Add(crashAfter)
 	}
 }
@@ -214,7 +218,8 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		// A strike counts once the generation has left. Taken sooner, it would
 		// wipe out the evidence, and a liar could uphold charges to just that end.
 		stays := e.Status == directory.Working && s.seen.Status == e.Status && s.seen.Generation == e.Generation
-		if s.upheld = stays && e.Strikes > s.seen.Strikes; s.upheld {
+		s.upheld = stays && e.Strikes > s.seen.Strikes
+		if s.upheld {
 			e.Strikes = s.seen.Strikes
 		}
 		if e.Strikes > s.seen.Strikes {
@@ -257,13 +262,16 @@ func (s *subject) accuse(now time.Time) {
 	if s.charge == 0 {
 		s.charged = now
 	}
-	s.charge, s.pressed = max(s.strikes, s.seen.Strikes)+1, now
+	s.charge = max(s.strikes, s.seen.Strikes) + 1
+	s.pressed = now
 }
 
 func (s *subject) strike(now time.Time, strikes uint8) {
 	// Intake nodes are not probed, and so could never serve a probation.
 	if strikes > s.strikes && s.Tier != directory.IntakeTier {
-		s.strikes, s.serving, s.standing = min(strikes, maxStrikes), true, now
+		s.strikes = min(strikes, maxStrikes)
+		s.serving = true
+		s.standing = now
 		s.record.pardon(now)
 	}
 }
@@ -303,7 +311,8 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 			overdue = j.heard.After(s.due.Add(grace.hungUp))
 		}
 		if s.alive && overdue && now.After(j.calmUntil) {
-			s.alive, s.against = false, now.Add(standFor)
+			s.alive = false
+			s.against = now.Add(standFor)
 		}
 		if s.alive && now.Before(s.due) {
 			j.weigh(now, s)
@@ -360,12 +369,14 @@ func (j *judge) weigh(now time.Time, s *subject) {
 		// With nothing to lose, one probe is enough.
 		needed := len(j.inquest.working[s.Tier]) == 0
 		if needed && s.record.passes > 0 || s.record.behaved(s.term()) {
-			s.serving, s.standing = false, now
+			s.serving = false
+			s.standing = now
 		}
 	case s.charge > 0 && now.Sub(s.pressed) > standFor:
 		s.charge = 0 // the others did not agree, and a probe has come through
 	case s.strikes > 0 && now.Sub(s.standing) > forgiveAfter:
-		s.strikes, s.standing = s.strikes-1, now
+		s.strikes--
+		s.standing = now
 	}
 }
 

@@ -26,7 +26,8 @@ const (
 
 func TestCrashAndReturn(t *testing.T) {
 	eachSeed(t, 20, 4, func(t *testing.T, w *world) {
-		victims, before := w.tiers[1][:10], w.changes
+		victims := w.tiers[1][:10]
+		before := w.changes
 		w.kill(victims...)
 		t.Log("out:", w.untilOut(crashLimit, victims...))
 		if w.changes-before != 1 {
@@ -72,7 +73,8 @@ func TestEndedGenerationStaysEnded(t *testing.T) {
 		n.stopped = true
 		for range 40 {
 			w.each(func(a *simAuthority) { a.publish(w.now, w.describe(n, first, simKey)) })
-			if w.run(250 * time.Millisecond); w.view.Forwards(old) {
+			w.run(250 * time.Millisecond)
+			if w.view.Forwards(old) {
 				t.Fatal("packets are forwarded to a generation that had ended")
 			}
 		}
@@ -81,11 +83,13 @@ func TestEndedGenerationStaysEnded(t *testing.T) {
 
 func TestSilentRelays(t *testing.T) {
 	eachSeed(t, 50, 12, func(t *testing.T, w *world) {
-		silent, dead := w.tiers[1][:5], w.tiers[1][5:10]
+		silent := w.tiers[1][:5]
+		dead := w.tiers[1][5:10]
 		silence(silent, true)
 		w.kill(dead...)
 		t.Log("out:", w.untilOut(silenceLimit, silent...))
-		if w.run(10 * time.Second); w.working(silent) > 0 {
+		w.run(10 * time.Second)
+		if w.working(silent) > 0 {
 			t.Error("a silent relay is back")
 		}
 		silence(silent, false)
@@ -126,7 +130,9 @@ func TestAllButOneOfALayerSilent(t *testing.T) {
 func TestLastRelay(t *testing.T) {
 	eachSeed(t, 50, 12, func(t *testing.T, w *world) {
 		dead := slices.Concat(w.tiers[0][11:], w.tiers[1][1:], w.tiers[2][11:])
-		silent, paused, last := w.tiers[0][1:11], w.tiers[2][1:11], w.tiers[1][0]
+		silent := w.tiers[0][1:11]
+		paused := w.tiers[2][1:11]
+		last := w.tiers[1][0]
 		w.kill(dead...)
 		silence(silent, true)
 		pause(paused, true)
@@ -222,7 +228,8 @@ func TestRestartingDoesNotDodgeProbes(t *testing.T) {
 			w.run(3 * time.Second)
 			w.start(n)
 		}
-		if w.run(2 * time.Second); w.working([]*simNode{n}) > 0 {
+		w.run(2 * time.Second)
+		if w.working([]*simNode{n}) > 0 {
 			t.Error("a silent relay stays in by restarting")
 		}
 	})
@@ -276,7 +283,8 @@ func TestOverloadEvictsNobody(t *testing.T) {
 // A third of the nodes share a machine whose stalls grow longer. A node that really dies still leaves.
 func TestALastingOverloadEvictsOnlyTheDead(t *testing.T) {
 	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
-		busy, dead := w.nodes[:11], w.nodes[20]
+		busy := w.nodes[:11]
+		dead := w.nodes[20]
 		for _, seconds := range []float64{1.4, 3, 6, 3, 8, 4} {
 			pause(busy, true)
 			w.run(time.Duration(seconds * float64(time.Second)))
@@ -312,7 +320,8 @@ func TestAuthoritiesWakeWithoutEvicting(t *testing.T) {
 
 func TestRestartsDoNotDisturbTheView(t *testing.T) {
 	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
-		silent, dead := w.tiers[0][0], w.tiers[1][0]
+		silent := w.tiers[0][0]
+		dead := w.tiers[1][0]
 		silent.silent = true
 		w.kill(dead)
 		w.untilOut(silenceLimit, silent, dead)
@@ -336,7 +345,8 @@ func TestRestartsDoNotDisturbTheView(t *testing.T) {
 
 func TestANewRosterDisturbsNoBystander(t *testing.T) {
 	eachSeed(t, 10, 4, func(t *testing.T, w *world) {
-		silent, dead := w.tiers[0][0], w.tiers[1][0]
+		silent := w.tiers[0][0]
+		dead := w.tiers[1][0]
 		silent.silent = true
 		w.kill(dead)
 		w.untilOut(silenceLimit, silent, dead)
@@ -365,7 +375,8 @@ func TestOneAuthorityDownOrLying(t *testing.T) {
 	all := func(e directory.Entry) func([]directory.Entry) {
 		return func(entries []directory.Entry) {
 			for i := range entries {
-				entries[i].Status, entries[i].Strikes = e.Status, e.Strikes
+				entries[i].Status = e.Status
+				entries[i].Strikes = e.Strikes
 			}
 		}
 	}
@@ -376,9 +387,11 @@ func TestOneAuthorityDownOrLying(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 5, 2, func(t *testing.T, w *world) {
-				w.authorities[1].away, w.authorities[1].lie = lie == nil, lie
+				w.authorities[1].away = lie == nil
+				w.authorities[1].lie = lie
 				w.run(time.Minute) // into the next epoch
-				silent, dead := w.tiers[0][0], w.tiers[1][0]
+				silent := w.tiers[0][0]
+				dead := w.tiers[1][0]
 				silent.silent = true
 				w.kill(dead)
 				took := w.untilOut(crashLimit, dead)
@@ -406,7 +419,8 @@ func TestTwoFacedRelay(t *testing.T) {
 			w.authorities[0].publish(w.now, n.descriptor)
 			w.authorities[1].publish(w.now, w.describe(n, g+step, sphinx.GenerateKey().Public().Bytes()))
 			w.run(400 * time.Millisecond)
-			a, b := w.authorities[0].byKey[n.Identity], w.authorities[1].byKey[n.Identity]
+			a := w.authorities[0].byKey[n.Identity]
+			b := w.authorities[1].byKey[n.Identity]
 			if !a.over() && !b.over() && !a.descriptor.Agrees(b.descriptor) {
 				t.Error("two honest authorities vouch for different keys")
 			}
@@ -464,18 +478,22 @@ func TestLiarWhoUpholdsEveryCharge(t *testing.T) {
 	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
 		w.authorities[0].lie = func(entries []directory.Entry) {
 			for i := range entries {
-				entries[i].Status, entries[i].Strikes = directory.Working, 255
+				entries[i].Status = directory.Working
+				entries[i].Strikes = 255
 			}
 		}
 		w.run(signEvery)
-		honest, silent := w.tiers[0][0], w.tiers[1][0]
+		honest := w.tiers[0][0]
+		silent := w.tiers[1][0]
 		mistaken := w.authorities[1].byKey[honest.Identity]
 		mistaken.accuse(w.now)
 		w.run(10 * time.Second)
 		silent.silent = true
 		t.Log("out:", w.untilOut(silenceLimit, silent))
 		w.run(time.Second)
-		if h, s := w.view.Entry(honest.ID).Strikes, w.view.Entry(silent.ID).Strikes; h != 0 || s != 1 {
+		h := w.view.Entry(honest.ID).Strikes
+		s := w.view.Entry(silent.ID).Strikes
+		if h != 0 || s != 1 {
 			t.Errorf("the honest relay has %d strikes, and the silent one %d", h, s)
 		}
 		w.onlyDeparted(silent)
@@ -487,7 +505,8 @@ func TestChargeThatNobodyUpholds(t *testing.T) {
 	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
 		for i, status := range []directory.Status{directory.Absent, directory.Working} {
 			w.authorities[i].lie = func(entries []directory.Entry) {
-				entries[0].Status, entries[0].Strikes = status, 0
+				entries[0].Status = status
+				entries[0].Strikes = 0
 			}
 		}
 		w.run(signEvery)
@@ -506,7 +525,8 @@ func TestWithdrawingKeysCannotKeepSourcesAwake(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, 2, func(t *testing.T, w *world) {
-				n, before := w.tiers[1][0], w.changes
+				n := w.tiers[1][0]
+				before := w.changes
 				for i := range 40 {
 					d := w.describe(n, n.descriptor.Generation, simKey)
 					if i%2 == 0 {
@@ -584,7 +604,8 @@ func TestAFlappingCellCannotKeepSourcesAwake(t *testing.T) {
 		w.run(directory.HeartbeatEvery)
 		return w.view.Entry(n.ID).Report.Admission
 	}
-	changes, seen := 0, directory.Open
+	changes := 0
+	seen := directory.Open
 	for range churnWindow / directory.HeartbeatEvery {
 		next := report(directory.Full - seen)
 		if next != seen {

@@ -70,6 +70,7 @@ func (m *lossMeter) add(now time.Time, survived bool) {
 	// too high a one only packets, so it goes up more readily than down.
 	noise := 0.5 / math.Sqrt(m.samples) // the standard error, at most
 	if loss > m.published+lossStep/2+2*noise || loss < m.published-lossStep/2-4*noise {
-		m.published, m.changed = math.Round(loss/lossStep)*lossStep, now
+		m.published = math.Round(loss/lossStep) * lossStep
+		m.changed = now
 	}
 }

@@ -116,7 +116,8 @@ func (p *prober) send(probes []*probe) {
 			spec := sphinx.BlockSpec{Path: probe.path, To: line.Mailbox()}
 			rand.Read(spec.Seed[:])
 			rand.Read(spec.Label[:])
-			specs, lines = append(specs, spec), append(lines, line)
+			specs = append(specs, spec)
+			lines = append(lines, line)
 			p.pending[spec.Label] = pending{probe, spec.Seed}
 		}
 	}

@@ -73,7 +73,9 @@ func newWorld(t testing.TB, seed uint64, relays, gateways int) *world {
 		for range count {
 			n := &simNode{identity: link.IdentityFromSeed([32]byte{byte(len(w.nodes))}), loss: 0.1}
 			n.Node = directory.Node{ID: sphinx.NodeID(len(w.nodes)), Tier: tier, Identity: n.identity.Key()}
-			w.nodes, w.tiers[tier], w.roster.Nodes = append(w.nodes, n), append(w.tiers[tier], n), append(w.roster.Nodes, n.Node)
+			w.nodes = append(w.nodes, n)
+			w.tiers[tier] = append(w.tiers[tier], n)
+			w.roster.Nodes = append(w.roster.Nodes, n.Node)
 		}
 	}
 	w.observer = directory.NewFollower(w.network)
@@ -135,7 +137,8 @@ func (w *world) start(n *simNode) {
 	if n.descriptor != nil {
 		g = n.descriptor.Generation + 1
 	}
-	n.stopped, n.descriptor = false, w.describe(n, g, simKey)
+	n.stopped = false
+	n.descriptor = w.describe(n, g, simKey)
 	w.each(func(a *simAuthority) { a.publish(w.now, n.descriptor) })
 }
 
@@ -213,7 +216,8 @@ func (w *world) step(a *simAuthority) {
 func (w *world) observe(v *directory.View) {
 	if old := w.view; old != nil {
 		for _, n := range w.nodes {
-			was, is := old.Entry(n.ID), v.Entry(n.ID)
+			was := old.Entry(n.ID)
+			is := v.Entry(n.ID)
 			if was.Status == directory.Working && (is.Status != was.Status || is.Generation != was.Generation) {
 				w.departures[n]++
 			}

@@ -54,7 +54,8 @@ type demo struct {
 
 func run(ctx context.Context) (err error) {
 	var d demo
-	if d.dir, err = os.MkdirTemp("", "lanternpost-demo-"); err != nil {
+	d.dir, err = os.MkdirTemp("", "lanternpost-demo-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(d.dir)
@@ -116,19 +117,24 @@ func program(name string) string {
 // start runs a program until the demo ends, and returns the first of its output that matches a pattern.
 func (d *demo) start(pattern, name string, args ...string) (string, error) {
 	cmd := exec.CommandContext(d.ctx, program(name), args...)
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopLimit
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = stopLimit
 	output, err := cmd.StdoutPipe()
-	if cmd.Stderr = cmd.Stdout; err == nil {
+	cmd.Stderr = cmd.Stdout
+	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: run `make demo`, which builds it", err)
 	}
-	found, want := make(chan string, 1), regexp.MustCompile(pattern)
+	found := make(chan string, 1)
+	want := regexp.MustCompile(pattern)
 	d.programs.Go(func() {
-		lines, last := bufio.NewScanner(output), ""
+		lines := bufio.NewScanner(output)
+		last := ""
 		for lines.Scan() {
-			if last = lines.Text(); want != nil && want.MatchString(last) {
+			last = lines.Text()
+			if want != nil && want.MatchString(last) {
 				found <- want.FindString(last)
 				want = nil
 			}

@@ -56,7 +56,10 @@ func TestStatusSaysWhy(t *testing.T) {
 		}
 		return node.Hooks{Dial: dial, In: in}
 	}})
-	stopped, usurped, deaf, dropper := network.Tiers[0][0], network.Tiers[directory.GatewayTier][0], network.Tiers[2][0], network.Tiers[2][1]
+	stopped := network.Tiers[0][0]
+	usurped := network.Tiers[directory.GatewayTier][0]
+	deaf := network.Tiers[2][0]
+	dropper := network.Tiers[2][1]
 	authority := network.Authorities[0]
 
 	silent.Store(dropper)

@@ -227,7 +227,8 @@ func (a *Agent) beat(ctx context.Context) {
 			unfit := a.cfg.Unfit != nil && a.cfg.Unfit()
 			a.mu.Lock()
 			recovered := a.silent && !unfit
-			if a.silent = unfit; recovered {
+			a.silent = unfit
+			if recovered {
 				a.sendAll(KindDescriptor, a.descriptor)
 			}
 			a.sendAll(KindHeartbeat, a.report())

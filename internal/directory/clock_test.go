@@ -22,7 +22,8 @@ func TestOneClockDoesNotMoveTheNetworksTime(t *testing.T) {
 		"one is behind, and one is down": {0, [3]time.Duration{0, silent, -year}},
 		"only the one that is ahead":     {0, [3]time.Duration{year, silent, silent}},
 	} {
-		clock, now := NewClock(&Network{Authorities: make([]Peer, 3)}), right.Add(c.own)
+		clock := NewClock(&Network{Authorities: make([]Peer, 3)})
+		now := right.Add(c.own)
 		for i, ahead := range c.authorities {
 			if ahead != silent {
 				clock.Hear(now, i, right.Add(ahead))
@@ -39,7 +40,8 @@ func TestOneClockDoesNotMoveTheNetworksTime(t *testing.T) {
 func TestANodeWithAWrongClockKeepsItsKeysAndItsView(t *testing.T) {
 	for _, ahead := range []time.Duration{3 * time.Hour, -3 * time.Hour, year, -year} {
 		b := newBench(t, 1, time.Hour)
-		n, generation := b.gateway, b.gateway.Generation
+		n := b.gateway
+		generation := b.gateway.Generation
 		for range 3 {
 			for i := range b.authorities {
 				n.clock.Hear(b.now.Add(ahead), i, b.now)

@@ -43,7 +43,8 @@ func newBench(t testing.TB, relays int, lifetime time.Duration) *bench {
 	}
 	for i := range 3 {
 		id := link.IdentityFromSeed([32]byte{0xff, byte(i)})
-		b.authorities, b.network.Authorities = append(b.authorities, id), append(b.network.Authorities, Peer{Identity: id.Key()})
+		b.authorities = append(b.authorities, id)
+		b.network.Authorities = append(b.network.Authorities, Peer{Identity: id.Key()})
 	}
 	for tier, count := range []int{relays, relays, relays, 1 + relays/5, 1} {
 		for range count {
@@ -56,7 +57,8 @@ func newBench(t testing.TB, relays int, lifetime time.Duration) *bench {
 				n.Report.Certificate = benchRoot.Certify(n.Identity, charter.Certificate{Until: charter.Never})
 			}
 			n.turn(b.now)
-			if b.nodes = append(b.nodes, n); tier == GatewayTier {
+			b.nodes = append(b.nodes, n)
+			if tier == GatewayTier {
 				b.gateway = n
 			}
 		}
@@ -74,7 +76,8 @@ func (n *benchNode) turn(now time.Time) {
 		n.keys = t.keys
 	}
 	if t.descriptor != nil {
-		n.descriptor, n.Generation = t.descriptor, t.descriptor.Generation
+		n.descriptor = t.descriptor
+		n.Generation = t.descriptor.Generation
 	}
 	if t.edition != nil {
 		n.editions++
@@ -88,7 +91,8 @@ func (b *bench) book(authority int) *Book {
 	var entries []Entry
 	descriptors := make(map[link.Key]*Descriptor)
 	for _, n := range b.nodes {
-		entries, descriptors[n.Identity] = append(entries, n.Entry), n.descriptor
+		entries = append(entries, n.Entry)
+		descriptors[n.Identity] = n.descriptor
 	}
 	return Sign(b.network, b.authorities[authority], b.now, b.loss, entries, descriptors)
 }
@@ -103,7 +107,8 @@ func (b *bench) say(authorities ...int) {
 
 func (b *bench) wait(d time.Duration) {
 	for end := b.now.Add(d); b.now.Before(end); b.gateway.turn(b.now) {
-		if b.now = b.gateway.next; b.now.After(end) {
+		b.now = b.gateway.next
+		if b.now.After(end) {
 			b.now = end
 		}
 	}
@@ -124,7 +129,8 @@ func (b *bench) source() (*Follower, *benchLink, *benchLink) {
 func (b *bench) send(l *benchLink) int {
 	b.t.Helper()
 	update := b.gateway.edition.Since(l.last)
-	if l.last = b.gateway.edition; len(update) > 0 {
+	l.last = b.gateway.edition
+	if len(update) > 0 {
 		if _, err := l.Apply(b.now, update); err != nil {
 			b.t.Fatal(err)
 		}
@@ -163,7 +169,8 @@ func TestUpdatesAreFewAndSmall(t *testing.T) {
 		before := b.gateway.editions
 		change()
 		n := b.send(l)
-		if t.Logf("%s: %d bytes", what, n); n > limit || b.gateway.editions-before != editions {
+		t.Logf("%s: %d bytes", what, n)
+		if n > limit || b.gateway.editions-before != editions {
 			t.Errorf("%s took %d editions and %d bytes", what, b.gateway.editions-before, n)
 		}
 	}
@@ -210,15 +217,18 @@ func TestReturnToAnEmptyLayerIsUrgent(t *testing.T) {
 	b.wait(5 * time.Second)
 	b.nodes[1].Status = Working
 	b.say(0, 1, 2)
-	if b.wait(settleUrgent); len(b.gateway.published.Nodes(1)) == 0 {
+	b.wait(settleUrgent)
+	if len(b.gateway.published.Nodes(1)) == 0 {
 		t.Error("sources were kept waiting")
 	}
 }
 
 func TestKeySchedule(t *testing.T) {
 	b := newBench(t, 1, time.Hour)
-	n, first := b.nodes[0], b.gateway.view
-	ref, key := first.Nodes(0)[0], n.keys[0].Private
+	n := b.nodes[0]
+	first := b.gateway.view
+	ref := first.Nodes(0)[0]
+	key := n.keys[0].Private
 	for hour := range 60 {
 		b.say(0, 1, 2)
 		v := b.gateway.view
@@ -234,13 +244,15 @@ func TestKeySchedule(t *testing.T) {
 		b.now = b.now.Add(time.Hour)
 		for _, n := range b.nodes {
 			old := n.descriptor
-			if n.turn(b.now); !n.descriptor.Follows(old) || !n.descriptor.Verify(b.network) {
+			n.turn(b.now)
+			if !n.descriptor.Follows(old) || !n.descriptor.Verify(b.network) {
 				t.Fatalf("hour %d: the new descriptor does not follow the last", hour)
 			}
 		}
 	}
 	live := slices.Clone(n.keys)
-	if n.turn(b.now.Add(-5 * time.Hour)); !slices.Equal(live, n.keys) {
+	n.turn(b.now.Add(-5 * time.Hour))
+	if !slices.Equal(live, n.keys) {
 		t.Error("a clock that went back changed the keys")
 	}
 }
@@ -257,7 +269,8 @@ func TestAuthoritiesDownForADay(t *testing.T) {
 			relay.turn(b.now)
 
 			joiner, first, second := b.source()
-			if b.send(first); joiner.View() != nil {
+			b.send(first)
+			if joiner.View() != nil {
 				t.Fatal("a joining source took an old view on one gateway's word")
 			}
 			b.send(second)
@@ -277,7 +290,8 @@ func TestOneLiarChangesNothing(t *testing.T) {
 	for name, lie := range map[string]func(*bench){
 		"evicts everyone": func(b *bench) {
 			for _, n := range b.nodes {
-				n.Status, n.Strikes = Ended, 9
+				n.Status = Ended
+				n.Strikes = 9
 			}
 		},
 		"forges keys": func(b *bench) {
@@ -310,7 +324,8 @@ func TestOneLiarChangesNothing(t *testing.T) {
 				l.Apply(b.now, whole(fast, slow, b.book(2)))
 				for _, e := range want.entries {
 					got := f.View().Entry(e.ID)
-					if got.key = e.key; got != e || len(f.View().Roster()) != len(want.entries) {
+					got.key = e.key
+					if got != e || len(f.View().Roster()) != len(want.entries) {
 						t.Fatalf("node %d is now %+v", e.ID, got)
 					}
 					if key := f.View().Entry(e.ID).key; key != (keyBytes{}) && key != e.key && key != fast.opinion.entries[e.ID].key {
@@ -343,7 +358,8 @@ func TestOldOpinionsDoNotCount(t *testing.T) {
 	b.nodes[0].Status = Working
 	b.say(2)
 	b.wait(beaconEvery)
-	if b.send(honest); f.View().Accepts(ref) || !f.Current(b.now) {
+	b.send(honest)
+	if f.View().Accepts(ref) || !f.Current(b.now) {
 		t.Error("a liar and an old opinion made a majority")
 	}
 	if honest.Behind() || !hostile.Behind() {
@@ -351,10 +367,12 @@ func TestOldOpinionsDoNotCount(t *testing.T) {
 	}
 
 	joiner, first, second := b.source()
-	if first.Apply(b.now, whole(old...)); joiner.View() != nil {
+	first.Apply(b.now, whole(old...))
+	if joiner.View() != nil {
 		t.Error("a joining source took a replayed view")
 	}
-	if b.send(second); joiner.View() != f.View() {
+	b.send(second)
+	if joiner.View() != f.View() {
 		t.Error("the honest gateway did not prevail")
 	}
 }
@@ -407,7 +425,8 @@ func TestLeavingTheViewEndsTheGeneration(t *testing.T) {
 	if tell(Absent, 0, 1) || tell(Ended, 2) {
 		t.Error("a liar was not made to wait")
 	}
-	if b.now = n.next; !tell(Absent) {
+	b.now = n.next
+	if !tell(Absent) {
 		t.Error("the node stays out, refused by one of the two authorities that are up")
 	}
 }
@@ -427,7 +446,8 @@ func TestOpinionsFromTheFutureGiveWay(t *testing.T) {
 		}
 		b.now = right.Add(time.Second)
 		b.nodes[0].Status = Absent
-		if b.say(0, 1, 2); b.gateway.view.Listed(0) || b.gateway.view.epoch != b.network.Epoch(b.now) {
+		b.say(0, 1, 2)
+		if b.gateway.view.Listed(0) || b.gateway.view.epoch != b.network.Epoch(b.now) {
 			t.Errorf("the view stayed as it was; the gateway's clock had been ahead too: %v", gatewayToo)
 		}
 	}
@@ -436,7 +456,8 @@ func TestOpinionsFromTheFutureGiveWay(t *testing.T) {
 // A gateway passes each opinion on to thousands of sources.
 func TestALiarCannotBloatUpdates(t *testing.T) {
 	b := newBench(t, 10, time.Hour)
-	honest, roster := len(b.gateway.edition.whole), b.nodes
+	honest := len(b.gateway.edition.whole)
+	roster := b.nodes
 	for id := len(roster); id < maxNodes; id++ {
 		b.nodes = append(b.nodes, &benchNode{Entry: Entry{Node: Node{ID: sphinx.NodeID(id), Address: strings.Repeat("x", maxAddress)}}})
 	}
@@ -485,7 +506,8 @@ func FuzzUpdate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, update []byte) {
 		follower, l, _ := b.source()
 		l.Apply(b.now, first)
-		if l.Apply(b.now, update); len(follower.View().Roster()) != len(b.nodes) {
+		l.Apply(b.now, update)
+		if len(follower.View().Roster()) != len(b.nodes) {
 			t.Error("the roster changed")
 		}
 	})

@@ -159,7 +159,8 @@ func (k *keeper) rotate(now time.Time, epoch Epoch, t *turn) {
 	}
 	k.epoch = epoch
 	expired, grown := k.ring.advance(epoch, k.network.span())
-	t.keys, t.erase = k.ring.live(epoch), append(t.erase, expired...)
+	t.keys = k.ring.live(epoch)
+	t.erase = append(t.erase, expired...)
 	if grown {
 		t.descriptor = k.ring.descriptor(k.stamp())
 		t.descriptor.Sign(k.network, k.identity)
@@ -234,7 +235,9 @@ func (k *keeper) publish(now time.Time, t *turn) {
 		return
 	}
 	k.edition = k.edition.next(k.network, k.follower.opinions, k.follower.notices...)
-	k.published, k.publishedAt, k.differsFrom = k.view, now, time.Time{}
+	k.published = k.view
+	k.publishedAt = now
+	k.differsFrom = time.Time{}
 	// The jitter keeps the gateways' beacons apart.
 	k.beaconAt = now.Add(beaconEvery - rand.N(beaconEvery/5))
 	t.edition = k.edition

@@ -165,7 +165,9 @@ func newKeyring(now time.Time, first Epoch) *keyring {
 func (k *keyring) advance(e Epoch, span int) (expired []*sphinx.PrivateKey, grown bool) {
 	if old := e - 1 - k.first; old > 0 {
 		n := min(int(old), len(k.keys))
-		expired, k.keys, k.first = k.keys[:n], k.keys[n:], e-1
+		expired = k.keys[:n]
+		k.keys = k.keys[n:]
+		k.first = e - 1
 	}
 	// One key more than an opinion covers, so that the next epoch's opinion is
 	// whole even before the next descriptor arrives.

@@ -258,7 +258,8 @@ func ParseRoster(text []byte) (*Roster, error) {
 	if len(file.Nodes) == 0 || len(file.Nodes) > maxNodes {
 		return nil, fmt.Errorf("list between 1 and %d [[node]] tables", maxNodes)
 	}
-	r, taken := new(Roster), make(map[sphinx.NodeID]bool)
+	r := new(Roster)
+	taken := make(map[sphinx.NodeID]bool)
 	var peers []Peer
 	for _, line := range file.Nodes {
 		node := Node{ID: line.ID, Tier: slices.Index(roles, line.Role), Address: line.Address, Identity: line.Identity, Cell: line.Cell}
@@ -277,7 +278,8 @@ func ParseRoster(text []byte) (*Roster, error) {
 		}
 		copy(node.Service[:], service)
 		taken[node.ID] = true
-		r.Nodes, peers = append(r.Nodes, node), append(peers, line.Peer)
+		r.Nodes = append(r.Nodes, node)
+		peers = append(peers, line.Peer)
 	}
 	return r, checkPeers(peers)
 }

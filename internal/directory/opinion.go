@@ -130,13 +130,16 @@ func (b *Book) Descriptors() map[link.Key]*Descriptor { return b.descriptors }
 func (b *Book) turn(n *Network, to Epoch) *opinion {
 	o := *b.opinion
 	first := o.epoch - Epoch(len(o.earlier))
-	o.epoch, o.earlier, o.later = to, nil, hash{}
+	o.epoch = to
+	o.earlier = nil
+	o.later = hash{}
 	o.entries = append([]Entry(nil), o.entries...)
 	var listed []*Descriptor
 	for i := range o.entries {
 		if e := &o.entries[i]; e.Status.Listed() {
 			d := b.descriptors[e.Identity]
-			e.key, listed = d.key(to), append(listed, d)
+			e.key = d.key(to)
+			listed = append(listed, d)
 		}
 	}
 	var keys []byte
@@ -166,7 +169,8 @@ func (b *Book) at(n *Network, e Epoch) *Book {
 	if e == o.epoch || e-first >= Epoch(n.span()) || len(b.descriptors) == 0 {
 		return b
 	}
-	if o = b.turn(n, e); !o.verify(n) {
+	o = b.turn(n, e)
+	if !o.verify(n) {
 		return &Book{opinion: b.opinion, replacements: b.replacements} // and do not try again
 	}
 	return &Book{o, b.descriptors, b.replacements}

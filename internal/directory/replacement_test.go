@@ -67,7 +67,8 @@ func TestSourcesFollowReplacements(t *testing.T) {
 
 func TestOnlyThoseWhoStayCanReplace(t *testing.T) {
 	b := newBench(t, 1, defaultKeyLifetime)
-	n, a := b.network, b.authorities
+	n := b.network
+	a := b.authorities
 	thief := link.NewIdentity()
 	other := *n
 	other.Hold++

@@ -58,7 +58,9 @@ func (b *bench) viewOf(t *testing.T, charters ...*charter.Charter) *View {
 
 func TestOneAuthorityNeitherHoldsACharterBackNorBringsItForward(t *testing.T) {
 	b := newBench(t, 2, time.Hour)
-	old, card, revocation := benchRoot.Charter(0, 1, nil), benchRoot.Charter(0, 2, nil), benchRoot.Charter(1, 1, nil)
+	old := benchRoot.Charter(0, 1, nil)
+	card := benchRoot.Charter(0, 2, nil)
+	revocation := benchRoot.Charter(1, 1, nil)
 	for _, c := range []struct {
 		held []*charter.Charter
 		want *charter.Charter

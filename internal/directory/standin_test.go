@@ -251,10 +251,12 @@ func TestGatewaysRefuseWhatTheAuthoritiesWould(t *testing.T) {
 func TestARelayAndAGatewayCannotGiveSourcesDifferentKeys(t *testing.T) {
 	for shown := range 6 {
 		o := newOutage(t)
-		liar, honest := o.gateways[0], o.gateways[1:]
+		liar := o.gateways[0]
+		honest := o.gateways[1:]
 		o.nodes = slices.DeleteFunc(o.nodes, func(n *benchNode) bool { return n == liar || n == o.relay })
 		o.gateways = honest
-		first, second := o.forge(o.unused(1)), o.forge(o.unused(2))
+		first := o.forge(o.unused(1))
+		second := o.forge(o.unused(2))
 		o.tell(&bulletin{notices: []*notice{first}}, honest[:shown]...)
 		o.tell(&bulletin{notices: []*notice{second}}, honest[shown:]...)
 		var private []*notice

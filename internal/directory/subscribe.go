@@ -108,7 +108,8 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer Peer, wa
 			if err != nil {
 				return err
 			}
-			if descriptors[d.Identity] = d; len(descriptors) > 2*maxNodes {
+			descriptors[d.Identity] = d
+			if len(descriptors) > 2*maxNodes {
 				return errors.New("directory: too many descriptors")
 			}
 		case KindUpdate:
@@ -129,7 +130,8 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer Peer, wa
 					book.descriptors[e.Identity] = d
 				}
 			}
-			last[s.Authority], descriptors = book.opinion, maps.Clone(book.descriptors)
+			last[s.Authority] = book.opinion
+			descriptors = maps.Clone(book.descriptors)
 			s.Heard(book)
 		}
 	}

@@ -88,7 +88,8 @@ func elect(n *Network, votes []Entry) Entry {
 	}
 	e.Generation = same[0].Generation
 	e.Status = Status(granted(n, same, func(e Entry) int64 { return int64(e.Status) }))
-	if same = agreeing(n, same, func(e Entry) keyBytes { return e.key }); same != nil {
+	same = agreeing(n, same, func(e Entry) keyBytes { return e.key })
+	if same != nil {
 		e.key = same[0].key
 	}
 	return e

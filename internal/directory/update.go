@@ -94,7 +94,8 @@ func encodeUpdate(opinions, last []*opinion) []byte {
 				best = b
 			}
 		}
-		update, previous = append(update, best...), o
+		update = append(update, best...)
+		previous = o
 	}
 	return update
 }
@@ -131,11 +132,13 @@ func (o *opinion) encode(from byte, base *opinion) []byte {
 			parts |= hasReport
 		}
 		if parts != 0 {
-			changes, count = appendEntry(changes, &e, parts), count+1
+			changes = appendEntry(changes, &e, parts)
+			count++
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(old)) {
-		changes, count = appendEntry(changes, &Entry{Node: Node{ID: id}}, 0), count+1
+		changes = appendEntry(changes, &Entry{Node: Node{ID: id}}, 0)
+		count++
 	}
 	b = append(binary.BigEndian.AppendUint16(b, count), changes...)
 	return appendCharters(b, o.charters, base.charters)
@@ -235,7 +238,8 @@ func (r *reader) opinions(n *Network, last []*opinion) ([]*opinion, error) {
 		if base == nil || previous != nil && previous.authority >= o.authority {
 			return nil, errMalformed
 		}
-		if o.entries = r.entries(base.entries); r.bad || len(o.entries) > maxNodes {
+		o.entries = r.entries(base.entries)
+		if r.bad || len(o.entries) > maxNodes {
 			return nil, errMalformed
 		}
 		var err error
@@ -246,7 +250,8 @@ func (r *reader) opinions(n *Network, last []*opinion) ([]*opinion, error) {
 		if !o.verify(n) {
 			return nil, ErrForged
 		}
-		opinions, previous = append(opinions, o), o
+		opinions = append(opinions, o)
+		previous = o
 	}
 	return opinions, nil
 }
@@ -269,7 +274,8 @@ func (r *reader) entries(base []Entry) []Entry {
 		}
 		if parts&hasVerdict != 0 {
 			e.Generation = Generation(r.count(generations - 1))
-			e.Status, e.Strikes = Status(r.byte(int(Working))), r.byte(math.MaxUint8)
+			e.Status = Status(r.byte(int(Working)))
+			e.Strikes = r.byte(math.MaxUint8)
 		}
 		if parts&hasKey != 0 {
 			e.key = r.hash()
@@ -280,7 +286,8 @@ func (r *reader) entries(base []Entry) []Entry {
 		if !e.Status.Listed() {
 			e.key = keyBytes{} // no signature covers it
 		}
-		if entries[id] = e; parts == 0 {
+		entries[id] = e
+		if parts == 0 {
 			delete(entries, id)
 		}
 	}
@@ -295,7 +302,8 @@ type reader struct {
 
 func (r *reader) bytes(n int) []byte {
 	if n > len(r.rest) {
-		r.rest, r.bad = nil, true
+		r.rest = nil
+		r.bad = true
 		return make([]byte, n)
 	}
 	b := r.rest[:n]

@@ -92,7 +92,9 @@ func (v *View) index() {
 		for len(v.members) <= int(e.ID) {
 			v.members = append(v.members, nobody)
 		}
-		v.members[e.ID], v.identities[e.Identity], v.roster = m, m, append(v.roster, e.Node)
+		v.members[e.ID] = m
+		v.identities[e.Identity] = m
+		v.roster = append(v.roster, e.Node)
 		if e.Tier == GatewayTier {
 			v.gateways++
 		}

@@ -72,7 +72,8 @@ func Open(dir string, key [32]byte) (*Folder, error) {
 		return nil, err
 	}
 	defer unlock()
-	if f.values, err = Read(dir, key); err != nil {
+	f.values, err = Read(dir, key)
+	if err != nil {
 		return nil, err
 	}
 	for k, v := range f.values {
@@ -127,7 +128,8 @@ func (f *Folder) Commit(changes []Change) error {
 	if f.err != nil {
 		return f.err
 	}
-	if f.err = f.write(changes); f.err != nil {
+	f.err = f.write(changes)
+	if f.err != nil {
 		return f.err
 	}
 	f.mu.Lock()
@@ -190,7 +192,8 @@ func (f *Folder) rewrite(values map[string][]byte) error {
 		return err
 	}
 	log, err := startLog(file, f.key, changes)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		os.Remove(temp) // give a full disk its room back
 		return err
 	}
@@ -212,7 +215,8 @@ func Erase(dir string) error {
 	}
 	err = errors.Join(shred(filepath.Join(dir, logName)), shred(filepath.Join(dir, tempName)))
 	unlock()
-	if err = errors.Join(err, os.Remove(filepath.Join(dir, lockName)), syncDir(dir)); err != nil {
+	err = errors.Join(err, os.Remove(filepath.Join(dir, lockName)), syncDir(dir))
+	if err != nil {
 		return err
 	}
 	if others, err := os.ReadDir(dir); err != nil || len(others) > 0 {

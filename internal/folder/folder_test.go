@@ -52,7 +52,8 @@ func TestCommitsSurviveAndTheLogStaysSmall(t *testing.T) {
 	if file := contents(t, dir); len(file) > 2*slack || bytes.Contains(file, []byte("secret")) {
 		t.Errorf("the log has %d bytes, or is not encrypted", len(file))
 	}
-	if f = open(t, dir); f.Get("empty") == nil || len(f.Keys("k")) != len(want)-1 {
+	f = open(t, dir)
+	if f.Get("empty") == nil || len(f.Keys("k")) != len(want)-1 {
 		t.Errorf("reopened with keys %q", f.Keys(""))
 	}
 }
@@ -100,7 +101,8 @@ func TestDamageIsReported(t *testing.T) {
 
 func TestLaterOpenerFencesOutTheEarlier(t *testing.T) {
 	dir := t.TempDir()
-	first, rival := open(t, dir), open(t, dir)
+	first := open(t, dir)
+	rival := open(t, dir)
 	commit(t, first, Change{"a", []byte("1")})
 	second := open(t, dir)
 	for _, f := range []*Folder{first, rival} {

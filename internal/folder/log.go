@@ -93,7 +93,8 @@ func (l *log) open(file []byte, at int) (plain []byte, next int) {
 	if len(file)-at < lengthSize {
 		return nil, 0
 	}
-	sealed, rest := uint64(binary.BigEndian.Uint32(file[at:])), file[at+lengthSize:]
+	sealed := uint64(binary.BigEndian.Uint32(file[at:]))
+	rest := file[at+lengthSize:]
 	if sealed < nonceSize || sealed > uint64(len(rest)) {
 		return nil, 0
 	}
@@ -133,8 +134,8 @@ func parseLog(file []byte, key [32]byte) (map[string][]byte, error) {
 	if at == headerSize {
 		return nil, ErrDamaged
 	}
-	for at++; at < len(file); at++ {
-		if _, next := l.open(file, at); next != 0 {
+	for later := at + 1; later < len(file); later++ {
+		if _, next := l.open(file, later); next != 0 {
 			return nil, ErrDamaged
 		}
 	}
@@ -169,7 +170,8 @@ func replay(values map[string][]byte, b []byte) bool {
 		}
 		b = b[n:]
 		if length > 0 {
-			c.Value, b = bytes.Clone(b[:length-1]), b[length-1:]
+			c.Value = bytes.Clone(b[:length-1])
+			b = b[length-1:]
 		}
 		apply(values, c)
 	}

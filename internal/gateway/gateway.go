@@ -90,7 +90,10 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 func (g *gateway) unwrapped(p *node.Packet, r *sphinx.Result) {
 	switch r.Kind {
 	case sphinx.KindReply:
-		p.Final, p.Mailbox, p.Label, p.Due = true, r.Mailbox, r.Label, p.Arrived
+		p.Final = true
+		p.Mailbox = r.Mailbox
+		p.Label = r.Label
+		p.Due = p.Arrived
 		copy(p.Data[:], r.Payload)
 		g.mixer.Send(p)
 	case sphinx.KindMessage:
@@ -108,7 +111,9 @@ func (g *gateway) echo(p *node.Packet, message []byte) {
 		g.counters.Drop(node.DropMalformed)
 		return
 	}
-	p.To, p.Due, p.Data = block.FirstHop(), p.Arrived, *reply
+	p.To = block.FirstHop()
+	p.Due = p.Arrived
+	p.Data = *reply
 	g.mixer.Send(p)
 }
 
@@ -186,7 +191,8 @@ func (g *gateway) tick(now time.Time) {
 func (g *gateway) sweep() {
 	e := g.edition.Load()
 	if len(g.unswept) == 0 && e != g.swept {
-		g.swept, g.unswept = e, slices.Collect(maps.Values(g.mailboxes))
+		g.swept = e
+		g.unswept = slices.Collect(maps.Values(g.mailboxes))
 	}
 	batch := g.unswept[:min(len(g.unswept), sweepBatch)]
 	for _, s := range batch {

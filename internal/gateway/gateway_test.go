@@ -134,10 +134,12 @@ func TestUncollectedRepliesExpire(t *testing.T) {
 
 func TestRateLimit(t *testing.T) {
 	r := newRig(t)
-	honest, flooder := mixnet.Hello{Secret: [32]byte{1}}, r.greet(mixnet.Hello{})
+	honest := mixnet.Hello{Secret: [32]byte{1}}
+	flooder := r.greet(mixnet.Hello{})
 	honests := r.greet(honest)
 	began := time.Now()
-	first, sent := r.view.Nodes(0)[0], int64(0)
+	first := r.view.Nodes(0)[0]
+	sent := int64(0)
 	for r.dropped(node.DropRate) <= 2000 {
 		for range 100 {
 			if mixnet.QueuePacket(flooder, first, new(sphinx.Packet)) == nil {
@@ -150,14 +152,17 @@ func TestRateLimit(t *testing.T) {
 	r.hungUp(flooder)
 	// Besides the flood, the gateway has seen loops and two packets for each post.
 	seconds := time.Since(began).Seconds()
-	if got, most := r.gateway.Counters.Received.Load(), int64(mixnet.MaxSourceRate(new(directory.Network))*(2+seconds))+sent/50+int64(60*(seconds+2)); got > most {
+	got := r.gateway.Counters.Received.Load()
+	most := int64(mixnet.MaxSourceRate(new(directory.Network))*(2+seconds)) + sent/50 + int64(60*(seconds+2))
+	if got > most {
 		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
 	}
 }
 
 func TestMisbehavingSources(t *testing.T) {
 	r := newRig(t)
-	rude, oversized := r.dial(), r.greet(mixnet.Hello{})
+	rude := r.dial()
+	oversized := r.greet(mixnet.Hello{})
 	rude.Send(mixnet.FramePacket, make([]byte, mixnet.PacketFrameSize))
 	r.hungUp(rude)
 	oversized.Send(mixnet.FramePacket, make([]byte, mixnet.PacketFrameSize+1))
@@ -171,7 +176,9 @@ func TestMisbehavingSources(t *testing.T) {
 	c.Send(mixnet.FramePacket, []byte("short"))
 	c.Send(mixnet.FramePing)
 	r.next(c, mixnet.FramePing)
-	if malformed, route := r.dropped(node.DropMalformed), r.dropped(node.DropRoute); malformed != 3 || route < 3 {
+	malformed := r.dropped(node.DropMalformed)
+	route := r.dropped(node.DropRoute)
+	if malformed != 3 || route < 3 {
 		t.Errorf("counted %d malformed and %d misrouted, want 3 of each", malformed, route)
 	}
 }

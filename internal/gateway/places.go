@@ -31,12 +31,14 @@ func (p *places) take(s *source, from netip.Addr) (loser *source) {
 	if len(p.links) <= p.limit {
 		return nil
 	}
-	loser, seen := s, 0
+	loser = s
+	seen := 0
 	for other, theirs := range p.links {
 		if p.held[theirs] > p.held[p.links[loser]] {
 			loser = other
 		}
-		if seen++; seen == sampleSize {
+		seen++
+		if seen == sampleSize {
 			break
 		}
 	}
@@ -51,7 +53,8 @@ func (p *places) free(s *source) {
 		return
 	}
 	delete(p.links, s)
-	if p.held[origin]--; p.held[origin] == 0 {
+	p.held[origin]--
+	if p.held[origin] == 0 {
 		delete(p.held, origin)
 	}
 }

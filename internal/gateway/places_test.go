@@ -9,7 +9,8 @@ import (
 func TestOneAddressCannotKeepOthersOut(t *testing.T) {
 	const limit = 1000
 	for _, pattern := range []string{"192.0.2.1%.0s", "2001:db8:0:1::%s"} {
-		p, greedy := newPlaces(limit), map[*source]bool{}
+		p := newPlaces(limit)
+		greedy := map[*source]bool{}
 		press := func() {
 			for i := range limit {
 				s := new(source)

@@ -23,7 +23,8 @@ func (t *timetable) due(now time.Time) iter.Seq[*source] {
 	return func(yield func(*source) bool) {
 		for len(*t) > 0 && !(*t)[0].at.After(now) {
 			e := (*t)[0]
-			(*t)[0], *t = entry{}, (*t)[1:]
+			(*t)[0] = entry{}
+			*t = (*t)[1:]
 			if e.source.conn != nil && !yield(e.source) {
 				return
 			}

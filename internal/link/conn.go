@@ -51,7 +51,10 @@ func (c *Conn) Gossip() bool { return c.tls.ConnectionState().NegotiatedProtocol
 func (c *Conn) Remote() netip.Addr { return remote(c.socket.Conn) }
 
 // SetLimits must be called before the link is used, if at all.
-func (c *Conn) SetLimits(l Limits) { c.reader.limit, c.backlog = l.Frame, l.Backlog }
+func (c *Conn) SetLimits(l Limits) {
+	c.reader.limit = l.Frame
+	c.backlog = l.Backlog
+}
 
 // Send sends one frame made of parts, which it does not keep. It never blocks.
 func (c *Conn) Send(kind Kind, parts ...[]byte) error {
@@ -79,11 +82,14 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 	for _, p := range parts {
 		*b = append(*b, p...)
 	}
-	frame, n := *b, len(*b)-headerSize
+	frame := *b
+	n := len(*b) - headerSize
 	if n >= 1<<24 {
 		return ErrOversized
 	}
-	frame[1], frame[2], frame[3] = byte(n>>16), byte(n>>8), byte(n)
+	frame[1] = byte(n >> 16)
+	frame[2] = byte(n >> 8)
+	frame[3] = byte(n)
 	c.socket.queuing.Add(1)
 	defer c.socket.queuing.Add(-1)
 	_, err := c.tls.Write(frame)
@@ -112,7 +118,8 @@ func (r *reader) next(stream io.Reader) (Kind, []byte, error) {
 	}
 	if r.have < headerSize {
 		n, err := io.ReadFull(stream, r.header[r.have:])
-		if r.have += n; err != nil {
+		r.have += n
+		if err != nil {
 			return 0, nil, err
 		}
 	}
@@ -125,7 +132,8 @@ func (r *reader) next(stream io.Reader) (Kind, []byte, error) {
 		*r.body = slices.Grow(*r.body, size)[:size]
 	}
 	n, err := io.ReadFull(stream, (*r.body)[r.have-headerSize:])
-	if r.have += n; err != nil {
+	r.have += n
+	if err != nil {
 		return 0, nil, err
 	}
 	r.have = 0

@@ -146,7 +146,8 @@ func TestAskingForAKeyUpdateEndsTheLink(t *testing.T) {
 	nonce, _ := hkdf.Expand(sha256.New, secret, "\x00\x0c\x08tls13 iv\x00", 12)
 	block, _ := aes.NewCipher(key)
 	aead, _ := cipher.NewGCM(block)
-	header, request := []byte{23, 3, 3, 0, 22}, []byte{24, 0, 0, 1, 1, 22}
+	header := []byte{23, 3, 3, 0, 22}
+	request := []byte{24, 0, 0, 1, 1, 22}
 	near.NetConn().Write(aead.Seal(bytes.Clone(header), nonce, request, header))
 
 	far.SetReadDeadline(time.Now().Add(10 * time.Second))
@@ -198,7 +199,8 @@ func TestPeerThatStopsReading(t *testing.T) {
 				}
 			})
 		}
-		body, sent := make([]byte, 4000), 0
+		body := make([]byte, 4000)
+		sent := 0
 		for ; ; sent++ {
 			if err := near.Send(Kind(sent), body); errors.Is(err, ErrFull) {
 				break

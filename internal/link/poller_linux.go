@@ -84,7 +84,8 @@ func NewPoller() (*Poller, error) {
 // Add hands c, on which nothing has been sent, over to the Poller, which closes
 // it on failure. Add may be called from any goroutine; r is called from Poll.
 func (p *Poller) Add(c *Conn, r Receiver) error {
-	fd, err := -1, errors.New("link: the socket has no descriptor to poll")
+	fd := -1
+	err := errors.New("link: the socket has no descriptor to poll")
 	control(c.socket.Conn, func(old int) { fd, err = unix.FcntlInt(uintptr(old), unix.F_DUPFD_CLOEXEC, 0) })
 	c.socket.Conn.Close()
 	if err != nil {
@@ -254,9 +255,11 @@ func (l *polled) write() {
 	switch {
 	case !blocked:
 		release(s.pending)
-		s.pending, l.written = nil, 0
+		s.pending = nil
+		l.written = 0
 	case l.written > len(b)/2:
-		*s.pending, l.written = b[:copy(b, b[l.written:])], 0
+		*s.pending = b[:copy(b, b[l.written:])]
+		l.written = 0
 	}
 	if blocked != l.blocked {
 		l.blocked = blocked

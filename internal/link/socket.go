@@ -106,7 +106,8 @@ func (s *socket) drain(b []byte) {
 		s.mu.Lock()
 		b = nil
 		if s.pending != nil {
-			b, s.pending = *s.pending, nil
+			b = *s.pending
+			s.pending = nil
 		}
 		s.draining = len(b)
 		s.mu.Unlock()
@@ -119,6 +120,7 @@ func (s *socket) Close() error {
 	if s.polled != nil && s.err == nil {
 		s.polled.hangUp()
 	}
-	s.err, s.pending = net.ErrClosed, nil
+	s.err = net.ErrClosed
+	s.pending = nil
 	return s.Conn.Close()
 }

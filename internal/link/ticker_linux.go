@@ -24,8 +24,10 @@ func NewTicker(period time.Duration) (*Ticker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("timerfd: %w", err)
 	}
-	t, every := &Ticker{file: os.NewFile(uintptr(fd), "ticker")}, unix.NsecToTimespec(int64(period))
-	if err = unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil); err == nil {
+	t := &Ticker{file: os.NewFile(uintptr(fd), "ticker")}
+	every := unix.NsecToTimespec(int64(period))
+	err = unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil)
+	if err == nil {
 		t.conn, err = t.file.SyscallConn()
 	}
 	if err != nil {

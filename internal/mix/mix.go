@@ -102,7 +102,8 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 		inlinks:   make(map[link.Key]*link.Conn),
 		outlinks:  make(map[sphinx.NodeID]*outlink),
 	}
-	m.in, m.out = n.Hooks.Inbound(m.route), n.Hooks.Outbound(m.Hold)
+	m.in = n.Hooks.Inbound(m.route)
+	m.out = n.Hooks.Outbound(m.Hold)
 	m.agent = directory.NewAgent(directory.AgentConfig{
 		Network:   network,
 		Endpoint:  n.Endpoint,
@@ -154,7 +155,8 @@ func (m *Mixer) Self() directory.Node { return m.self }
 
 // Run serves until ctx ends. Packets still held are then lost, as on any crash.
 func (m *Mixer) Run(ctx context.Context) (err error) {
-	if m.poller, err = link.NewPoller(); err != nil {
+	m.poller, err = link.NewPoller()
+	if err != nil {
 		return err
 	}
 	defer m.poller.Close()
@@ -227,7 +229,8 @@ func (m *Mixer) follow(ctx context.Context) error {
 	if !slices.Contains(m.role.Tiers, self.Tier) {
 		return fmt.Errorf("the roster does not list this identity as a %s; check which key the file names", m.role.Name)
 	}
-	m.view, m.self = v, self
+	m.view = v
+	m.self = self
 	m.connect(ctx)
 	if shown := m.node.Hooks.View; shown != nil {
 		shown(v)
@@ -239,7 +242,8 @@ func (m *Mixer) follow(ctx context.Context) error {
 // and leaves at the tick nearest to its time, so neither rounding biases holds.
 func (m *Mixer) step(now time.Time) (more bool) {
 	elapsed := now.Sub(m.now)
-	m.now, m.arrived = now, now.Add(-elapsed/2)
+	m.now = now
+	m.arrived = now.Add(-elapsed / 2)
 	more = m.poller.Poll()
 	by := now.Add(min(elapsed, m.tick) / 2)
 	m.turn(by)
@@ -293,7 +297,9 @@ func (m *Mixer) Forward(p *node.Packet, r *sphinx.Result) {
 	case r.Hold > mixnet.MaxHold(m.view.Hold()):
 		m.node.Counters.Drop(node.DropHold)
 	default:
-		p.To, p.Due, p.Blinding = r.Next, p.Arrived.Add(r.Hold), r.Blinding
+		p.To = r.Next
+		p.Due = p.Arrived.Add(r.Hold)
+		p.Blinding = r.Blinding
 		m.out(p)
 	}
 }

@@ -49,7 +49,8 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 	const pass node.Drop = -1
 	expect := func(what string, p *node.Packet, want node.Drop) {
 		t.Helper()
-		passed, *u.counters = false, node.Counters{}
+		passed = false
+		*u.counters = node.Counters{}
 		u.add(p)
 		u.flush()
 		if passed != (want == pass) || !passed && u.counters.Dropped[want].Load() != 1 {
@@ -60,7 +61,8 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 		}
 	}
 	key := func(id sphinx.KeyID) directory.MixKey { return directory.MixKey{ID: id, Private: sphinx.GenerateKey()} }
-	old, next := key(1), key(2)
+	old := key(1)
+	next := key(2)
 	p := packetFor(t, old, 0)
 
 	u.setKeys([]directory.MixKey{old})
@@ -85,7 +87,8 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 
 func TestHoldQueueIsBounded(t *testing.T) {
 	m := Mixer{node: &node.Node{Counters: new(node.Counters)}}
-	soon, late := time.Unix(1, 0), time.Unix(9, 0)
+	soon := time.Unix(1, 0)
+	late := time.Unix(9, 0)
 	for range maxHeld + 2 {
 		m.Hold(&node.Packet{Due: late})
 	}
@@ -106,7 +109,8 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 		t.Skip(err)
 	}
 	defer poller.Close()
-	random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(0, 0)
+	random := rand.New(rand.NewPCG(1, 2))
+	start := time.Unix(0, 0)
 	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}, tick: tick, poller: poller, now: start}
 
 	var sent, left int
@@ -122,7 +126,9 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 	}
 	m.role.Deliver = func(p *node.Packet) {
 		late := m.now.Sub(p.Arrived)
-		left, total, worst = left+1, total+late, max(worst, late.Abs())
+		left++
+		total += late
+		worst = max(worst, late.Abs())
 	}
 	for left < count {
 		m.step(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
@@ -134,14 +140,16 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 
 // viewOf returns a view with width working nodes in each layer, and as many gateways.
 func viewOf(width int, hold time.Duration) *directory.View {
-	now, authority := time.Now(), link.NewIdentity()
+	now := time.Now()
+	authority := link.NewIdentity()
 	network := &directory.Network{Hold: hold, KeyLifetime: time.Hour, Authorities: []directory.Peer{{Identity: authority.Key()}}}
 	keys := &directory.Descriptor{First: network.Epoch(now), Keys: [][sphinx.KeySize]byte{sphinx.GenerateKey().Public().Bytes()}}
 	var entries []directory.Entry
 	descriptors := make(map[link.Key]*directory.Descriptor)
 	for i := range 4 * width {
 		n := directory.Node{ID: sphinx.NodeID(i), Tier: i / width, Identity: link.Key{byte(i)}}
-		entries, descriptors[n.Identity] = append(entries, directory.Entry{Node: n, Status: directory.Working}), keys
+		entries = append(entries, directory.Entry{Node: n, Status: directory.Working})
+		descriptors[n.Identity] = keys
 	}
 	follower := directory.NewFollower(network)
 	follower.Add(now, directory.Sign(network, authority, now, 0, entries, descriptors))
@@ -161,7 +169,8 @@ func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
 		for _, hop := range path[:3] {
 			picked[hop.Ref.Node]++
 		}
-		if sum += path[0].Hold.Seconds(); path[0].Hold > 2*mean {
+		sum += path[0].Hold.Seconds()
+		if path[0].Hold > 2*mean {
 			long++
 		}
 	}

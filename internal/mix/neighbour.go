@@ -149,7 +149,8 @@ func (m *Mixer) forward(p *node.Packet) {
 
 func (m *Mixer) flush() {
 	for _, o := range m.unflushed {
-		if o.queued = false; o.conn != nil {
+		o.queued = false
+		if o.conn != nil {
 			o.conn.Flush()
 		}
 	}
@@ -214,11 +215,13 @@ func (in *inlink) Opened(c *link.Conn) {
 	if old := in.m.inlinks[c.Peer()]; old != nil {
 		old.Close()
 	}
-	in.conn, in.m.inlinks[c.Peer()] = c, c
+	in.conn = c
+	in.m.inlinks[c.Peer()] = c
 }
 
 func (in *inlink) Receive(kind link.Kind, body []byte) error {
-	m, counters := in.m, in.m.node.Counters
+	m := in.m
+	counters := in.m.node.Counters
 	switch behind := in.conn.Behind(); {
 	case kind != mixnet.FramePacket || !ParsePacket(&m.scratch, body):
 		counters.Drop(node.DropMalformed)

@@ -55,6 +55,7 @@ func (q *queue) Push(p any)        { *q = append(*q, p.(*node.Packet)) }
 func (q *queue) Pop() any {
 	last := len(*q) - 1
 	p := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
+	(*q)[last] = nil
+	*q = (*q)[:last]
 	return p
 }

@@ -46,7 +46,8 @@ func (u *unwrapper) setKeys(keys []directory.MixKey) {
 	u.flush()
 	u.full.Store(false)
 	old := u.keys
-	u.keys, u.tagRoom = make(map[sphinx.KeyID]*mixKey, len(keys)), maxTags
+	u.keys = make(map[sphinx.KeyID]*mixKey, len(keys))
+	u.tagRoom = maxTags
 	for _, k := range keys {
 		key := old[k.ID]
 		if key == nil || key.private != k.Private {
@@ -93,7 +94,9 @@ func (u *unwrapper) flush(due ...*node.Packet) {
 	}
 	clear(u.jobs) // they hold the blindings' secrets
 	clear(u.leaving)
-	u.batch, u.jobs, u.leaving = u.batch[:0], u.jobs[:0], u.leaving[:0]
+	u.batch = u.batch[:0]
+	u.jobs = u.jobs[:0]
+	u.leaving = u.leaving[:0]
 }
 
 func (u *unwrapper) admit(key *mixKey, job *sphinx.Job) (why node.Drop, ok bool) {

@@ -46,7 +46,8 @@ func Load(path string, cfg interface{ common() *Config }) error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	c.Identity, c.Network = Beside(path, c.Identity), Beside(path, c.Network)
+	c.Identity = Beside(path, c.Identity)
+	c.Network = Beside(path, c.Network)
 	return nil
 }
 

@@ -69,7 +69,8 @@ func Open(cfg Config, hooks Hooks) (*Node, error) {
 	n.Registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Registry, promhttp.HandlerOpts{}))
-	n.metrics.Handler, n.metrics.ReadTimeout = mux, scrapeTimeout
+	n.metrics.Handler = mux
+	n.metrics.ReadTimeout = scrapeTimeout
 	go n.metrics.Serve(ln)
 	return n, nil
 }

@@ -50,7 +50,8 @@ func TestLoad(t *testing.T) {
 }
 
 func TestIdentityIsNeverOverwritten(t *testing.T) {
-	path, id := filepath.Join(t.TempDir(), "identity.key"), link.NewIdentity()
+	path := filepath.Join(t.TempDir(), "identity.key")
+	id := link.NewIdentity()
 	if err := SaveIdentity(path, id); err != nil {
 		t.Fatal(err)
 	}

@@ -243,9 +243,11 @@ func (c *Client) toService(v *directory.View) (_ *envelope, err error) {
 	if c.ready.view != v || len(c.ready.envelopes) == 0 {
 		count := envelopeBatch
 		if c.ready.view != v { // views change in flurries, and a quiet source would waste the rest
-			c.ready.view, count = v, 1
+			c.ready.view = v
+			count = 1
 		}
-		if c.ready.envelopes, err = address(v, cell.Working, count); err != nil {
+		c.ready.envelopes, err = address(v, cell.Working, count)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -261,7 +263,8 @@ func address(v *directory.View, lastHops []sphinx.Ref, count int) (_ []envelope,
 	}
 	paths := make([]sphinx.Path, count)
 	for i := range paths {
-		if paths[i], err = mixnet.DrawPath(v, 0, lastHops[mixnet.Rand.IntN(len(lastHops))]); err != nil {
+		paths[i], err = mixnet.DrawPath(v, 0, lastHops[mixnet.Rand.IntN(len(lastHops))])
+		if err != nil {
 			return nil, err
 		}
 	}

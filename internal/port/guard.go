@@ -266,7 +266,8 @@ func (c *Client) attach(ctx context.Context, gateway directory.Peer, dial link.D
 		a := &attachment{Line: line, gateway: gateway, stream: c.follower.NewStream(gateway.Identity)}
 		a.echoes.quickest = time.Since(began) / c.handshakes()
 		var kind link.Kind
-		if kind, err = c.receive(a); err == nil && a.stream.Behind() {
+		kind, err = c.receive(a)
+		if err == nil && a.stream.Behind() {
 			err = errWithholds
 		} else if err == nil && kind == mixnet.FrameDirectory {
 			return a
@@ -331,7 +332,8 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 	if err != nil {
 		return kind, err
 	}
-	now, changed := time.Now(), false
+	now := time.Now()
+	changed := false
 	c.mu.Lock()
 	line.heard = now
 	if line.pinged {

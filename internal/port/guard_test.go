@@ -72,7 +72,8 @@ func emptyTown(t *testing.T) *town {
 	t.Cleanup(wg.Wait)
 	descriptors := make(map[link.Key]*directory.Descriptor)
 	for i, address := range []string{"a:1", "b:1", "c:1", "d:1", "e:1"} {
-		id, g := link.NewIdentity(), &fakeGateway{pipes: make(chan net.Conn), done: t.Context().Done()}
+		id := link.NewIdentity()
+		g := &fakeGateway{pipes: make(chan net.Conn), done: t.Context().Done()}
 		w.gateways[address] = g
 		w.network.Gateways = append(w.network.Gateways, directory.Peer{Address: address, Identity: id.Key()})
 		n := directory.Node{ID: sphinx.NodeID(i), Tier: directory.GatewayTier, Address: address, Identity: id.Key()}
@@ -220,7 +221,8 @@ func TestWithholdingGatewayIsHungUpOn(t *testing.T) {
 		if got := w.after(time.Minute); !slices.Equal(got, []sphinx.NodeID{1}) || !w.client.Current(time.Now()) {
 			t.Errorf("with one gateway withholding, the source has %v", got)
 		}
-		if w.after(12 * time.Minute); w.client.Current(time.Now()) {
+		w.after(12 * time.Minute)
+		if w.client.Current(time.Now()) {
 			t.Error("with both withholding, the view passes for current")
 		}
 	})
@@ -252,7 +254,8 @@ func TestOneGatewayCannotConfirmItsOwnOldView(t *testing.T) {
 		w.after(time.Second)
 		hostile := w.gateways["a:1"]
 		hostile.latest.Load().Close()
-		if w.after(2 * time.Second); hostile.links.Load() != 2 || w.client.View() != nil {
+		w.after(2 * time.Second)
+		if hostile.links.Load() != 2 || w.client.View() != nil {
 			t.Errorf("after %d links to one gateway, the source has a view: %v", hostile.links.Load(), w.client.View() != nil)
 		}
 	})
@@ -260,8 +263,14 @@ func TestOneGatewayCannotConfirmItsOwnOldView(t *testing.T) {
 
 func TestSourceFollowsAGatewayThatHasMoved(t *testing.T) {
 	for name, move := range map[string]func(w *town, saved []directory.Peer){
-		"the network file knows where": func(_ *town, saved []directory.Peer) { saved[0].Address, saved[1].Address = "x:1", "y:1" },
-		"only the view does":           func(w *town, saved []directory.Peer) { saved[0].Address, w.network.Gateways[0].Address = "x:1", "x:1" },
+		"the network file knows where": func(_ *town, saved []directory.Peer) {
+			saved[0].Address = "x:1"
+			saved[1].Address = "y:1"
+		},
+		"only the view does": func(w *town, saved []directory.Peer) {
+			saved[0].Address = "x:1"
+			w.network.Gateways[0].Address = "x:1"
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := emptyTown(t)
@@ -284,7 +293,8 @@ func TestEachRunAsksBothGatewaysForOneNewShift(t *testing.T) {
 			w.arrive(t, w.network.Gateways[:sampleSize])
 			w.after(time.Second)
 			w.client.Close()
-			a, b := w.gateways["a:1"].hello.Load(), w.gateways["b:1"].hello.Load()
+			a := w.gateways["a:1"].hello.Load()
+			b := w.gateways["b:1"].hello.Load()
 			if a.Shift != b.Shift {
 				t.Errorf("the gateways were asked for %d and %d", a.Shift, b.Shift)
 			}

@@ -32,11 +32,14 @@ func newRig(t *testing.T, options testnet.Options) *rig {
 	t.Parallel()
 	// The rig's own packets ask for no hold. A short mean would only have every relay make loops and
 	// tick as fast as it may, which overloads a busy machine, and an overloaded relay drops packets.
-	options.Intakes, options.Gateways, options.Hold = 1, 1, cmp.Or(options.Hold, 450*time.Millisecond)
+	options.Intakes = 1
+	options.Gateways = 1
+	options.Hold = cmp.Or(options.Hold, 450*time.Millisecond)
 	r := &rig{T: t, net: testnet.Start(t, options)}
 	r.relay = r.net.Tiers[0][0]
 	var err error
-	if r.line, err = port.Dial(t.Context(), nil, r.net.Network.Gateways[0]); err != nil {
+	r.line, err = port.Dial(t.Context(), nil, r.net.Network.Gateways[0])
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { r.line.Close() })
@@ -197,7 +200,8 @@ func TestKeysRotateWithAnOverlap(t *testing.T) {
 	const lifetime = 4 * time.Second
 	r := newRig(t, testnet.Options{Relays: 1, KeyLifetime: lifetime})
 	old := r.net.Await(t, func(v *directory.View) bool { return time.Until(v.Expiry()) > lifetime+lifetime/2 })
-	inOverlap, tooLate := r.reply(r.path(old)), r.reply(r.path(old))
+	inOverlap := r.reply(r.path(old))
+	tooLate := r.reply(r.path(old))
 
 	r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry()) })
 	r.passes(inOverlap)
@@ -262,7 +266,8 @@ func TestSheddingOneLinkSparesTheOthers(t *testing.T) {
 		}}
 	}})
 	v := r.net.First
-	shed, first := &r.relay.Counters.Dropped[node.DropOverload], v.Nodes(0)[0]
+	shed := &r.relay.Counters.Dropped[node.DropOverload]
+	first := v.Nodes(0)[0]
 	testnet.Eventually(t, "the flood to be shed", func() bool {
 		for mixnet.QueuePacket(r.feed, first, new(sphinx.Packet)) == nil && shed.Load() == 0 {
 		}
@@ -296,7 +301,8 @@ func TestALaggingRelayShedsAndRecovers(t *testing.T) {
 		mixnet.QueuePacket(r.feed, junk.to, &junk.data)
 	}
 	r.feed.Flush()
-	shed, read := &r.relay.Counters.Dropped[node.DropOverload], &r.relay.Counters.Dropped[node.DropTampered]
+	shed := &r.relay.Counters.Dropped[node.DropOverload]
+	read := &r.relay.Counters.Dropped[node.DropTampered]
 	testnet.Eventually(t, "every packet to be counted", func() bool { return shed.Load()+read.Load() == burst })
 	if shed.Load() == 0 {
 		t.Error("nothing was shed")
@@ -311,7 +317,9 @@ func TestLoopsComeHome(t *testing.T) {
 	r := newRig(t, testnet.Options{Relays: 1, Hold: 5 * time.Millisecond})
 	counters := &r.relay.Counters
 	testnet.Eventually(t, "loops to come home", func() bool { return counters.LoopsBack.Load() >= 3 })
-	if back, sent := counters.LoopsBack.Load(), counters.Loops.Load(); back > sent {
+	back := counters.LoopsBack.Load()
+	sent := counters.Loops.Load()
+	if back > sent {
 		t.Errorf("%d loops came back, of %d", back, sent)
 	}
 }

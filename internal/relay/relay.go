@@ -103,7 +103,8 @@ func (r *relay) loopsDue(now time.Time, hold time.Duration) (n int) {
 // loop sends cover round the tiers and back to this relay. It is first held here
 // like any other packet.
 func (r *relay) loop(now time.Time) {
-	v, self := r.mixer.View(), r.mixer.Self()
+	v := r.mixer.View()
+	self := r.mixer.Self()
 	ref, listed := v.Ref(self.ID)
 	if !listed {
 		return

@@ -100,10 +100,12 @@ func startCrowd(p *programs, o orders) (c *crowd, err error) {
 	// Real sources have machines of their own, so these must not take the processor from the nodes.
 	cmd.Args = []string{"nice", "-n", "10", cmd.Path, crowdCommand}
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "GOGC=50")
-	if cmd.Path, err = exec.LookPath("nice"); err != nil {
+	cmd.Path, err = exec.LookPath("nice")
+	if err != nil {
 		return nil, err
 	}
-	if c.input, err = cmd.StdinPipe(); err != nil {
+	c.input, err = cmd.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
 	err = p.start(cmd, func(line string) {

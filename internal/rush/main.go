@@ -92,7 +92,9 @@ func run(ctx context.Context) error {
 // follow reports on the sources and the nodes until done says so, or nothing moves.
 func follow(ctx context.Context, room *newsroom, crowds []*crowd, done func(tally) bool) error {
 	var last tally
-	began, moved, reported := time.Now(), time.Now(), time.Now()
+	began := time.Now()
+	moved := time.Now()
+	reported := time.Now()
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-tick:

@@ -38,10 +38,12 @@ func BenchmarkCommits(b *testing.B) {
 	}
 	wg.Wait()
 
-	small, large := make([]byte, 150), make([]byte, 4000)
+	small := make([]byte, 150)
+	large := make([]byte, 4000)
 	waits := make([]time.Duration, b.N)
 	b.ResetTimer()
-	began, cpu := time.Now(), cpuTime()
+	began := time.Now()
+	cpu := cpuTime()
 	for i := range b.N {
 		due := began.Add(time.Duration(i) * time.Second / perSecond)
 		if i%(perSecond/200) == 0 {
@@ -56,7 +58,8 @@ func BenchmarkCommits(b *testing.B) {
 		wg.Add(1)
 		sent := time.Now()
 		shards[session%Shards].Commit(changes, func(err error) {
-			if waits[i] = time.Since(sent); err != nil {
+			waits[i] = time.Since(sent)
+			if err != nil {
 				b.Error(err)
 			}
 			wg.Done()
@@ -89,9 +92,11 @@ func BenchmarkTakeover(b *testing.B) {
 					b.StopTimer()
 					r.leaderFirst()
 					p := r.nodes[victim]
-					stop, back := p.kill, p.start
+					stop := p.kill
+					back := p.start
 					if fault == "paused" {
-						stop, back = p.pause, p.resume
+						stop = p.pause
+						back = p.resume
 					}
 					b.StartTimer()
 					began := time.Now()
@@ -102,7 +107,9 @@ func BenchmarkTakeover(b *testing.B) {
 					time.Sleep(deadAfter) // or a pause would pass for lateness, and make the others more patient
 					back()
 					eventually(b, "its return", func() bool {
-						a, b, c := r.report(r.nodes[0]).Shards, r.report(r.nodes[1]).Shards, r.report(r.nodes[2]).Shards
+						a := r.report(r.nodes[0]).Shards
+						b := r.report(r.nodes[1]).Shards
+						c := r.report(r.nodes[2]).Shards
 						return a+b+c == Shards && min(a, b, c) > 2
 					})
 					r.served(r.nodes...)

@@ -96,7 +96,8 @@ func (t *tenure) enqueue(sh *Shard, c commit) error {
 	if t.ended || sh != nil && sh.ctx.Err() != nil {
 		return ErrLost
 	}
-	c.shard, c.asked = sh, time.Now()
+	c.shard = sh
+	c.asked = time.Now()
 	t.queue = append(t.queue, c)
 	signal(t.wake)
 	return nil
@@ -137,7 +138,8 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 		began := time.Now()
 		next := began.Add(replica.GroupEvery)
 		group, backlog = t.nextGroup()
-		if err = t.save(ctx, group); err != nil {
+		err = t.save(ctx, group)
+		if err != nil {
 			break
 		}
 		t.measure(began, group)
@@ -151,7 +153,9 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 
 	lost()
 	t.mu.Lock()
-	group, t.queue, t.ended = append(group, t.queue...), nil, true
+	group = append(group, t.queue...)
+	t.queue = nil
+	t.ended = true
 	t.mu.Unlock()
 	close(saved)
 	reporter.Wait()
@@ -178,7 +182,8 @@ func (t *tenure) nextGroup() (group []commit, backlog bool) {
 	for size := 0; n < len(t.queue) && size < replica.MaxGroup; n++ {
 		size += t.queue[n].size
 	}
-	group, t.queue = t.queue[:n:n], append([]commit(nil), t.queue[n:]...)
+	group = t.queue[:n:n]
+	t.queue = append([]commit(nil), t.queue[n:]...)
 	return group, len(t.queue) > 0
 }
 

@@ -216,10 +216,14 @@ func TestTheOnlyCopyIsWaitedFor(t *testing.T) {
 		for _, how := range []string{"paused", "killed"} {
 			t.Run(name+", the one behind "+how, func(t *testing.T) {
 				r := newRig(t, 3)
-				behind, forgetful, keeper := r.nodes[0], r.nodes[1], r.nodes[2]
-				stop, back := behind.kill, behind.start
+				behind := r.nodes[0]
+				forgetful := r.nodes[1]
+				keeper := r.nodes[2]
+				stop := behind.kill
+				back := behind.start
 				if how == "paused" {
-					stop, back = behind.pause, behind.resume
+					stop = behind.pause
+					back = behind.resume
 				}
 				stop()
 				r.served(forgetful, keeper)
@@ -314,9 +318,11 @@ func TestRandomFaults(t *testing.T) {
 				var returns []func()
 				spoiled := 0
 				for _, i := range rng.Perm(n)[:1+rng.IntN(n)] {
-					p, fault := r.nodes[i], []string{"pause", "kill", "wiped", "rolled back"}[rng.IntN(4)]
+					p := r.nodes[i]
+					fault := []string{"pause", "kill", "wiped", "rolled back"}[rng.IntN(4)]
 					if badDisks[fault] != nil {
-						if spoiled++; spoiled > n/2 {
+						spoiled++
+						if spoiled > n/2 {
 							fault = "kill"
 						}
 					}

@@ -126,7 +126,8 @@ func (l *ledger) count(shard int, ask func() ([]byte, error)) bool {
 	if n <= before || l.given[[2]int{shard, n}] {
 		l.t.Errorf("shard %d answered %d, which is a repeat or not above the %d that was already saved", shard, n, before)
 	}
-	l.given[[2]int{shard, n}], l.highest[shard] = true, max(l.highest[shard], n)
+	l.given[[2]int{shard, n}] = true
+	l.highest[shard] = max(l.highest[shard], n)
 	return true
 }
 
@@ -148,7 +149,8 @@ func launch(t testing.TB, cfg Config) (wait func() *testNode) {
 	running.Go(func() {
 		s, err := Open(opening, cfg)
 		n.Store = s
-		if opened <- err; err == nil {
+		opened <- err
+		if err == nil {
 			n.served <- n.Serve(ctx, n.handler(s))
 			n.Close()
 		}

@@ -48,7 +48,8 @@ func (s *Store) publish(r *routes) {
 	old := s.routes.Load()
 	for i := range Shards {
 		if old != nil && old.local[i] == r.local[i] && old.remote[i] == r.remote[i] {
-			r.tenancy[i], r.end[i] = old.tenancy[i], old.end[i]
+			r.tenancy[i] = old.tenancy[i]
+			r.end[i] = old.end[i]
 			continue
 		}
 		r.tenancy[i], r.end[i] = context.WithCancel(s.ctx)

@@ -192,7 +192,8 @@ func (k *keeper) watch(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if tick = false; acted {
+		tick = false
+		if acted {
 			continue
 		}
 		select {
@@ -265,7 +266,8 @@ func (k *keeper) observe(tab *table, tick bool) {
 	moved := false
 	if tick {
 		saved := k.tenure.saved.Load()
-		moved, k.saved = saved != k.saved, saved
+		moved = saved != k.saved
+		k.saved = saved
 	}
 	fences := make(map[string]*fence, len(tab.fences))
 	for name, revision := range tab.fences {

@@ -139,10 +139,12 @@ func TestAnyNodeReachesAnyShard(t *testing.T) {
 	must.Succeed(t, save(nodes[1].anyShard(t), Change{Key: "shared", Delete: true}))
 	steps := 0
 	for e, err := range nodes[2].Watch(ctx, "shared", from) {
-		if must.Succeed(t, err); e.Value == nil {
+		must.Succeed(t, err)
+		if e.Value == nil {
 			break
 		}
-		if steps++; string(e.Value) != strconv.Itoa(steps) {
+		steps++
+		if string(e.Value) != strconv.Itoa(steps) {
 			t.Errorf("step %d is %q", steps, e.Value)
 		}
 	}
@@ -256,7 +258,8 @@ func TestReplacingANode(t *testing.T) {
 	nodes[2].halt()
 
 	fresh := configs[2]
-	fresh.Dir, fresh.Address = t.TempDir(), freeAddress()
+	fresh.Dir = t.TempDir()
+	fresh.Address = freeAddress()
 	invited := make(chan error, 1)
 	go func() {
 		watch, _ := replica.NewAdmin(fresh)

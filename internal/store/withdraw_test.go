@@ -7,7 +7,8 @@ import (
 
 func TestOnlyANodeThatIsWorseOffWithdraws(t *testing.T) {
 	tab := &table{fences: map[string]int64{"a": 1, "b": 1}, conditions: map[string]condition{}}
-	k, now := new(keeper), time.Now()
+	k := new(keeper)
+	now := time.Now()
 	for _, step := range []struct {
 		what       string
 		after      time.Duration

@@ -30,7 +30,8 @@ type clerk struct {
 }
 
 func (c *clerk) run(ctx context.Context, address string) error {
-	c.descriptors, c.sent = make(map[link.Key]*directory.Descriptor), make(map[*link.Conn]*directory.Edition)
+	c.descriptors = make(map[link.Key]*directory.Descriptor)
+	c.sent = make(map[*link.Conn]*directory.Edition)
 	c.reports = make(map[link.Key]directory.Report)
 	c.charters = make(directory.Charters)
 	endpoint := link.Endpoint{Identity: c.identity}
@@ -49,7 +50,8 @@ func (c *clerk) run(ctx context.Context, address string) error {
 		time.Sleep(clerkTick)
 		c.mu.Lock()
 		if now := time.Now(); c.changed || now.Sub(signed) > directory.KeepaliveEvery {
-			signed, c.changed = now, false
+			signed = now
+			c.changed = false
 			c.publish(now)
 		}
 		c.mu.Unlock()
@@ -77,7 +79,10 @@ func (c *clerk) follow(ctx context.Context, conn *link.Conn) {
 		}
 		if d, err := directory.ParseDescriptor(body); kind == directory.KindDescriptor && err == nil {
 			c.mu.Lock()
-			mine, c.descriptors[conn.Peer()], c.sent[conn], c.changed = d, d, nil, true
+			mine = d
+			c.descriptors[conn.Peer()] = d
+			c.sent[conn] = nil
+			c.changed = true
 			c.mu.Unlock()
 		}
 	}
@@ -115,7 +120,8 @@ func (c *clerk) sign(now time.Time, to link.Key) *directory.Book {
 	for i, n := range c.roster.Nodes {
 		entries[i] = directory.Entry{Node: n, Status: directory.Absent, Report: c.reports[n.Identity]}
 		if d := c.descriptors[n.Identity]; d != nil {
-			entries[i].Generation, entries[i].Status = d.Generation, directory.Working
+			entries[i].Generation = d.Generation
+			entries[i].Status = directory.Working
 		}
 	}
 	keys := maps.Clone(c.descriptors)

@@ -288,7 +288,8 @@ func (n *Net) hooks(nd *Node) node.Hooks {
 		theirs = n.options.Hooks(nd)
 	}
 	hooks := theirs
-	hooks.Counters, hooks.View = &nd.Counters, nd.view.Store
+	hooks.Counters = &nd.Counters
+	hooks.View = nd.view.Store
 	hooks.In = func(next node.Sink) node.Sink {
 		next = theirs.Inbound(next)
 		return func(p *node.Packet) {
@@ -374,7 +375,8 @@ func (nd *Node) Start() {
 // Stop ends the node, which loses all but its identity, as in a crash.
 func (nd *Node) Stop() error {
 	stop := nd.stop
-	if nd.stop = nil; stop == nil {
+	nd.stop = nil
+	if stop == nil {
 		return nil
 	}
 	return stop()

@@ -14,9 +14,11 @@ import (
 func Echo(tx *wick.Tx) error {
 	for _, st := range tx.Status().Streams {
 		got := tx.Peek(st.ID)
-		if got = got[:min(len(got), st.Room)]; len(got) > 0 && tx.Status().State == wick.Open {
+		got = got[:min(len(got), st.Room)]
+		if len(got) > 0 && tx.Status().State == wick.Open {
 			_, err := tx.Write(st.ID, got)
-			if err = errors.Join(err, tx.Release(st.ID, len(got))); err != nil {
+			err = errors.Join(err, tx.Release(st.ID, len(got)))
+			if err != nil {
 				return err
 			}
 		}
@@ -47,7 +49,9 @@ func Exchange(total, ahead int, progress func(int)) wick.Handler {
 			}
 			tx.Put("stream", fmt.Append(nil, id))
 		}
-		id, sent, back := wick.StreamID(number("stream")), number("sent"), tx.Get("back")
+		id := wick.StreamID(number("stream"))
+		sent := number("sent")
+		back := tx.Get("back")
 		if got := tx.Peek(id); len(got) > 0 {
 			back = append(bytes.Clone(back), got...)
 			tx.Put("back", back)

@@ -57,7 +57,8 @@ func newWithoutGateways(t testnet.T, options testnet.Options, common intake.Conf
 	dir := t.TempDir()
 	common.Key = filepath.Join(dir, "service.key")
 	address := must.Get(intake.NewKey(common.Key))(t)
-	options.Service, options.Intakes = address, max(options.Intakes, 1)
+	options.Service = address
+	options.Intakes = max(options.Intakes, 1)
 	s := &Service{Net: testnet.StartWithoutGateways(t, options), Address: address, t: t}
 	s.Network = must.Get(wick.LoadNetwork(s.Net.NetworkFile))(t)
 	s.common = common

@@ -48,7 +48,8 @@ func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 // Require fails the Reader unless ok.
 func (r *Reader) Require(ok bool) {
 	if !ok {
-		r.rest, r.failed = nil, true
+		r.rest = nil
+		r.failed = true
 	}
 }
 
@@ -69,7 +70,8 @@ func (r *Reader) Rest() []byte { return r.Bytes(len(r.rest)) }
 // Max takes a varint of at most limit.
 func (r *Reader) Max(limit uint64) uint64 {
 	v, n := binary.Uvarint(r.rest)
-	if r.Require(n > 0 && v <= limit); r.failed {
+	r.Require(n > 0 && v <= limit)
+	if r.failed {
 		return 0
 	}
 	r.rest = r.rest[n:]
@@ -95,7 +97,8 @@ func (r *Reader) Flags(flags ...*bool) {
 
 // Bytes takes n bytes.
 func (r *Reader) Bytes(n int) []byte {
-	if r.Require(0 <= n && n <= len(r.rest)); r.failed {
+	r.Require(0 <= n && n <= len(r.rest))
+	if r.failed {
 		return nil
 	}
 	p := r.rest[:n:n]

@@ -11,7 +11,9 @@ func TestRoundTrip(t *testing.T) {
 	r := NewReader(append(b, "fillrest"...))
 	var flags [3]bool
 	var fill [4]byte
-	small, middling, large := r.Int(7), r.Uint32(), r.Uint()
+	small := r.Int(7)
+	middling := r.Uint32()
+	large := r.Uint()
 	r.Flags(&flags[0], &flags[1], &flags[2])
 	blob := r.Blob()
 	r.Fill(fill[:])
@@ -39,7 +41,8 @@ func TestMalformed(t *testing.T) {
 		"a blob a byte long": {[]byte{2, 0}, func(r *Reader) { r.Blob() }},
 	} {
 		r := NewReader(c.input)
-		if c.read(r); r.Err() != ErrMalformed || r.More() || r.Uint() != 0 {
+		c.read(r)
+		if r.Err() != ErrMalformed || r.More() || r.Uint() != 0 {
 			t.Errorf("%s: the reader goes on, with %v", name, r.Err())
 		}
 	}
@@ -49,7 +52,8 @@ func TestMalformed(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3 + 4<<2}, []byte{1, 1, 2, 'a', 'b', 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, script, input []byte) {
-		r, taken := NewReader(input), 0
+		r := NewReader(input)
+		taken := 0
 		for _, step := range script {
 			failed := r.Err() != nil
 			switch n := int(step >> 2); step & 3 {

@@ -57,11 +57,15 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func ExchangeAll(exchanges []Exchange) {
 	w := workspaces.Get().(*workspace)
 	for batch := range slices.Chunk(exchanges, maxShared/2) {
-		ms, us := w.multiples[:2*len(batch)], w.results[:2*len(batch)]
+		ms := w.multiples[:2*len(batch)]
+		us := w.results[:2*len(batch)]
 		for i := range batch {
-			public, shared := &ms[2*i], &ms[2*i+1]
+			public := &ms[2*i]
+			shared := &ms[2*i+1]
 			public.digits.set(&batch[i].eighth)
-			public.base, shared.base, shared.digits = generator, batch[i].Peer, public.digits
+			public.base = generator
+			shared.base = batch[i].Peer
+			shared.digits = public.digits
 		}
 		combAll(us, ms)
 

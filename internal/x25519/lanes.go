@@ -63,7 +63,8 @@ func getLane(e *elements, lane int) (v field.Element) {
 	for range 2 {
 		var carry uint64
 		for i, limb := range limbs {
-			limbs[i], carry = (limb+carry)&limbMask, (limb+carry)>>limbBits
+			limbs[i] = (limb + carry) & limbMask
+			carry = (limb + carry) >> limbBits
 		}
 		limbs[0] += 19 * carry
 	}
@@ -116,16 +117,19 @@ func (e *engine) ladder(us []fraction, products []Product) {
 	l := s.ladder
 	for lane := range products {
 		setLane(&l[x1], lane, &products[lane].Point)
-		l[x2][0][lane], l[z3][0][lane] = 1, 1
+		l[x2][0][lane] = 1
+		l[z3][0][lane] = 1
 		k := products[lane].Scalar
-		k[0], k[31] = k[0]&248, k[31]&127|64
+		k[0] = k[0] & 248
+		k[31] = k[31]&127 | 64
 
 		// A step swaps where a bit of the scalar differs from the one above. The
 		// lowest bit is zero, so there is no swap to undo at the end.
 		var above uint64
 		for i := len(s.swaps) - 1; i >= 0; i-- {
 			word := binary.LittleEndian.Uint64(k[8*i:])
-			s.swaps[i][lane], above = word^(word>>1|above<<63), word
+			s.swaps[i][lane] = word ^ (word>>1 | above<<63)
+			above = word
 		}
 		clear(k[:])
 	}
@@ -139,7 +143,8 @@ func (e *engine) ladder(us []fraction, products []Product) {
 	var zero, one field.Element
 	one.One()
 	for lane := range products {
-		x, z := getLane(&l[x2], lane), getLane(&l[z2], lane)
+		x := getLane(&l[x2], lane)
+		z := getLane(&l[z2], lane)
 		low := z.Equal(&zero)
 		us[lane].above.Select(&zero, &x, low)
 		us[lane].below.Select(&one, &z, low)
@@ -172,7 +177,8 @@ func (e *engine) comb(us []fraction, multiples []multiple) {
 	s := scratches.Get().(*scratch)
 	for lane := range e.lanes {
 		m := &multiples[min(lane, len(multiples)-1)] // an idle lane needs a table too
-		s.sum[pointY][0][lane], s.sum[pointZ][0][lane] = 1, 1
+		s.sum[pointY][0][lane] = 1
+		s.sum[pointZ][0][lane] = 1
 		t := m.base.laneTable()
 		for row := range rows {
 			s.rows[row][lane] = &t[row]

@@ -64,7 +64,8 @@ func TestGetLaneAtExtremes(t *testing.T) {
 		}
 		got := getLane(&v, 0)
 		b := got.Bytes()
-		if slices.Reverse(b); new(big.Int).SetBytes(b).Cmp(want.Mod(want, p)) != 0 {
+		slices.Reverse(b)
+		if new(big.Int).SetBytes(b).Cmp(want.Mod(want, p)) != 0 {
 			t.Fatalf("got %x, want %x", b, want)
 		}
 	})
@@ -84,16 +85,23 @@ func TestStepAtExtremes(t *testing.T) {
 		for lane := range swaps {
 			swaps[lane] = r.Uint64()
 		}
-		after, bit := before, uint64(1)<<r.IntN(64)
+		after := before
+		bit := uint64(1) << r.IntN(64)
 		e.step(&after, &swaps, bit)
 
 		for lane := range e.lanes { // RFC 7748, section 5
 			get := func(i int) *field.Element { return new(getLane(&before[i], lane)) }
-			a, b, c, d := add(get(x2), get(z2)), sub(get(x2), get(z2)), add(get(x3), get(z3)), sub(get(x3), get(z3))
+			a := add(get(x2), get(z2))
+			b := sub(get(x2), get(z2))
+			c := add(get(x3), get(z3))
+			d := sub(get(x3), get(z3))
 			if swaps[lane]&bit != 0 {
 				a, b, c, d = c, d, a, b
 			}
-			aa, bb, plus, minus := mul(a, a), mul(b, b), add(mul(d, a), mul(c, b)), sub(mul(d, a), mul(c, b))
+			aa := mul(a, a)
+			bb := mul(b, b)
+			plus := add(mul(d, a), mul(c, b))
+			minus := sub(mul(d, a), mul(c, b))
 			checkLane(t, "x3", &after[x3], lane, mul(plus, plus))
 			checkLane(t, "z3", &after[z3], lane, mul(get(x1), mul(minus, minus)))
 			checkLane(t, "x2", &after[x2], lane, mul(aa, bb))
@@ -111,12 +119,14 @@ func TestCombAtExtremes(t *testing.T) {
 		var rows [maxLanes]*laneRow
 		var digits [maxLanes]uint8
 		for lane := range e.lanes {
-			rows[lane], digits[lane] = new(laneRow), uint8(r.IntN(2*entries))
+			rows[lane] = new(laneRow)
+			digits[lane] = uint8(r.IntN(2 * entries))
 			for i := range rows[lane] {
 				fill(&rows[lane][i], limbMask)
 			}
 		}
-		added, doubled := before, before
+		added := before
+		doubled := before
 		e.add(&added, &rows, &digits)
 		e.double(&doubled)
 

@@ -122,11 +122,13 @@ func TestBatchSizes(t *testing.T) {
 // RFC 7748, section 5.2. It is done twice over, since a lone product may bypass the lanes.
 func TestIterated(t *testing.T) {
 	eachPath(t, func(t *testing.T) {
-		k, u := [32]byte{9}, [32]byte{9}
+		k := [32]byte{9}
+		u := [32]byte{9}
 		for range 1000 {
 			p := []Product{{k, u}, {k, u}}
 			MultiplyAll(p)
-			k, u = p[0].Point, k
+			u = k
+			k = p[0].Point
 		}
 		if k != unhex("684cf59ba83309552800ef566f2f4d3c1c3887c49360e3875f2eb94d99532c51") {
 			t.Fatalf("got %x", k)
@@ -152,7 +154,8 @@ func checkChain(t *testing.T, n int, peer *Base, first, second [32]byte) {
 	t.Helper()
 	want := make([]Exchange, n)
 	for i := range want {
-		e, start := &want[i], first
+		e := &want[i]
+		start := first
 		start[1] += byte(i)
 		e.Peer = peer
 		e.Start(&start)
@@ -190,10 +193,12 @@ func TestExchange(t *testing.T) {
 func TestExchangeWithManyPeers(t *testing.T) {
 	r := rand.NewChaCha8([32]byte{})
 	eachPath(t, func(t *testing.T) {
-		exchanges, secrets := make([]Exchange, maxShared+3), make([][32]byte, maxShared+3)
+		exchanges := make([]Exchange, maxShared+3)
+		secrets := make([][32]byte, maxShared+3)
 		for i := range exchanges {
 			peer := random(r)
-			exchanges[i].Peer, secrets[i] = PublicBase(&peer), random(r)
+			exchanges[i].Peer = PublicBase(&peer)
+			secrets[i] = random(r)
 			exchanges[i].Start(&secrets[i])
 		}
 		ExchangeAll(exchanges)
@@ -225,7 +230,9 @@ func FuzzExchange(f *testing.F) {
 }
 
 func TestNewBaseRefuses(t *testing.T) {
-	twist, unreduced, topBit := [32]byte{2}, nearP("f6"), [32]byte{0: 9, 31: 128}
+	twist := [32]byte{2}
+	unreduced := nearP("f6")
+	topBit := [32]byte{0: 9, 31: 128}
 	for _, u := range append([][32]byte{twist, unreduced, topBit}, lowOrder...) {
 		if _, err := NewBase(u); err == nil {
 			t.Errorf("accepted %x", u)

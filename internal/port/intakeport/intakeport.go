@@ -155,7 +155,8 @@ func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
 	if s.read != nil {
 		s.read(r.Payload)
 	}
-	p.Final, p.Due = true, p.Arrived
+	p.Final = true
+	p.Due = p.Arrived
 	copy(p.Data[:], r.Payload)
 	s.mixer.Hold(p)
 }

@@ -49,7 +49,8 @@ func startFaulty(t *testing.T, configs []Config) []*faultyNode {
 		}
 	}
 	for i, opened := range start(t, configs...) {
-		n, etcd := nodes[i], *opened.raft.Load()
+		n := nodes[i]
+		etcd := *opened.raft.Load()
 		n.testNode = opened
 		n.raft.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if victim := n.starved.Load(); victim != nil && victim.etcd.MemberID().String() == r.Header.Get("X-Server-From") {
@@ -75,7 +76,9 @@ func TestAnOldDiskHasNoVoteUntilItHasCaughtUp(t *testing.T) {
 	old := configs[2]
 	old.Dir = copyOf(t, old.Dir)
 	nodes := startFaulty(t, configs)
-	lost, third, victim := nodes[0], nodes[1], nodes[2].testNode
+	lost := nodes[0]
+	third := nodes[1]
+	victim := nodes[2].testNode
 	saveTip(t, victim)
 	victim.halt()
 
@@ -114,10 +117,12 @@ func TestADiskFromBeforeTheClusterGrew(t *testing.T) {
 	var joiners []Config
 	for range 2 {
 		cfg := first
-		cfg.Dir, cfg.Address = t.TempDir(), freeAddress()
+		cfg.Dir = t.TempDir()
+		cfg.Address = freeAddress()
 		_, err := founder.add(patient(t), cfg.Address)
 		must.Succeed(t, err)
-		joiners, old.Peers = append(joiners, cfg), append(old.Peers, cfg.Address)
+		joiners = append(joiners, cfg)
+		old.Peers = append(old.Peers, cfg.Address)
 	}
 	others := startFaulty(t, joiners)
 	must.Succeed(t, founder.Swap(patient(t), Change{Key: "k", Value: []byte("saved")}, 0))

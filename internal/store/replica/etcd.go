@@ -158,7 +158,9 @@ type redirect struct{ via *http.Transport }
 
 func (r redirect) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
-	req.URL.Scheme, req.URL.Host, req.URL.User = "https", req.URL.User.Username(), nil
+	req.URL.Scheme = "https"
+	req.URL.Host = req.URL.User.Username()
+	req.URL.User = nil
 	return r.via.RoundTrip(req)
 }
 

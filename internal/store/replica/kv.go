@@ -136,7 +136,8 @@ func (s *Replica) read(ctx context.Context, req *pb.RangeRequest) ([]Entry, int6
 	}
 	entries := make([]Entry, len(kvs))
 	for i, kv := range kvs {
-		if entries[i], err = s.decode(kv); err != nil {
+		entries[i], err = s.decode(kv)
+		if err != nil {
 			return nil, 0, err
 		}
 	}

@@ -58,7 +58,8 @@ func readLog(dir string) (log *raftLog, err error) {
 	keep := func(_ *wal.WAL, l *raftLog) error { log = l; return nil }
 	// A child that was forked while etcd last ran here may still have the lock.
 	for deadline := time.Now().Add(lockPatience); ; time.Sleep(retryEvery) {
-		if err = withLog(dir, keep); !errors.Is(err, fileutil.ErrLocked) || time.Now().After(deadline) {
+		err = withLog(dir, keep)
+		if !errors.Is(err, fileutil.ErrLocked) || time.Now().After(deadline) {
 			break
 		}
 	}
@@ -131,7 +132,8 @@ func withLog(dir string, use func(*wal.WAL, *raftLog) error) error {
 		return err
 	}
 	var metadata []byte
-	if metadata, log.state, log.entries, err = w.ReadAll(); err == nil {
+	metadata, log.state, log.entries, err = w.ReadAll()
+	if err == nil {
 		err = proto.Unmarshal(metadata, &log.metadata)
 	}
 	if err == nil {

@@ -16,7 +16,8 @@ func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
 	}
 	n.trimLog(limit)
 	log := n.raftLog()
-	first, snapshot := must.Get(log.FirstIndex())(t), must.Get(log.Snapshot())(t)
+	first := must.Get(log.FirstIndex())(t)
+	snapshot := must.Get(log.Snapshot())(t)
 	last := snapshot.GetMetadata().GetIndex()
 	if kept := last + 1 - first; last < 100 || kept == 0 || kept > 20 {
 		t.Errorf("entries %d to %d are kept", first, last)

@@ -200,7 +200,8 @@ func Open(ctx context.Context, cfg Config) (*Replica, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err = s.open(ctx); err == nil {
+		err = s.open(ctx)
+		if err == nil {
 			return s, nil
 		}
 		s.Close()

@@ -63,7 +63,8 @@ func churn(t *testing.T, n *testNode, commits int) map[string]string {
 	for w := range writers {
 		all.Go(func() {
 			for i := range commits / writers {
-				key, value := fmt.Sprint("kept/", w, "/", i%4), string(bytes.Repeat([]byte(rand.Text()), 1+i%20))
+				key := fmt.Sprint("kept/", w, "/", i%4)
+				value := string(bytes.Repeat([]byte(rand.Text()), 1+i%20))
 				if err := n.save(t, Change{Key: key, Value: []byte(value)}); err != nil {
 					t.Error(err)
 				}
@@ -190,7 +191,8 @@ func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
 	defer s.Close()
 	s.diskFree.Store(4 * DiskReserve)
 	backup := filepath.Join(t.TempDir(), "backup")
-	kept, marked := filepath.Join(s.cfg.Dir, asidePrefix+"1"), filepath.Join(s.cfg.Dir, asidePrefix+"2"+eraseSuffix)
+	kept := filepath.Join(s.cfg.Dir, asidePrefix+"1")
+	marked := filepath.Join(s.cfg.Dir, asidePrefix+"2"+eraseSuffix)
 	for _, dir := range []string{kept, marked} {
 		must.Succeed(t, errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "db"), []byte("tip"), 0o600)))
 	}

@@ -70,13 +70,17 @@ func (s *Replica) groupSwaps() {
 // gatherSwaps returns first with those that wait, up to one that does not fit.
 func (s *Replica) gatherSwaps(first *swap) (group []*swap, left *swap) {
 	group = []*swap{first}
-	for keys, size := map[string]bool{first.key: true}, first.size; ; {
+	keys := map[string]bool{first.key: true}
+	size := first.size
+	for {
 		select {
 		case w := <-s.swaps:
-			if size += w.size; keys[w.key] || size > MaxGroup {
+			size += w.size
+			if keys[w.key] || size > MaxGroup {
 				return group, w
 			}
-			group, keys[w.key] = append(group, w), true
+			group = append(group, w)
+			keys[w.key] = true
 		default:
 			return group, nil
 		}

@@ -17,7 +17,8 @@ func TestSwapsTogether(t *testing.T) {
 	var wg sync.WaitGroup
 	for i := range keys * rivals {
 		wg.Go(func() {
-			key, value := fmt.Sprint(i%keys), fmt.Sprint(i)
+			key := fmt.Sprint(i % keys)
+			value := fmt.Sprint(i)
 			err := n.Swap(ctx, Change{Key: key, Value: []byte(value)}, 0)
 			if err == ErrConflict || err == ErrUnknown {
 				return

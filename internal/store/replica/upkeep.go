@@ -140,7 +140,8 @@ func (s *Replica) roomIsShort() bool {
 }
 
 func (c *compactor) step(s *Replica) {
-	if c.least = min(c.least, s.used.Load()); time.Since(c.last) < compactEvery {
+	c.least = min(c.least, s.used.Load())
+	if time.Since(c.last) < compactEvery {
 		return
 	}
 	c.last = time.Now()
@@ -156,7 +157,8 @@ func (c *compactor) step(s *Replica) {
 	if before == 0 || held || !s.leading() || !c.worthwhile(s) || s.compacting() {
 		return
 	}
-	c.done, c.least = time.Now(), s.used.Load()
+	c.done = time.Now()
+	c.least = s.used.Load()
 	s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: before}) // if this fails, the next covers it
 }
 
