@@ -26,6 +26,9 @@ type patch struct {
 	Edit   []struct{ Package, File, Old, New string }
 }
 
+// knobs are the patches of every build that runs seeds.
+var knobs = []string{"knobs.toml", "rekey.toml"}
+
 // folders remembers what go list has said, because it takes a moment.
 var folders sync.Map
 
@@ -117,7 +120,7 @@ type buildCmd struct {
 	Bin string `arg:"" help:"The folder to put them in."`
 }
 
-func (c *buildCmd) Run() error { return build(c.Bin, "knobs.toml") }
+func (c *buildCmd) Run() error { return build(c.Bin, knobs...) }
 
 // plants returns the names of the planted bugs.
 func plants() (names []string, err error) {
@@ -167,7 +170,7 @@ func (c *plantsCmd) catch(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := build(bin, "knobs.toml", file); err != nil {
+	if err := build(bin, append(slices.Clone(knobs), file)...); err != nil {
 		return err
 	}
 	defer os.RemoveAll(bin)

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"filippo.io/age"
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick/lanternpost"
@@ -236,8 +237,8 @@ type deskEntry struct {
 	Position             int
 	Kind, Text, Delivery string
 	Document             struct {
-		SHA256, Verdict string
-		Saved           int64
+		Name, SHA256, Verdict string
+		Saved                 int64
 	}
 }
 
@@ -336,7 +337,7 @@ func (c *editorCmd) audit(ctx context.Context, desk string) {
 			if d.Document.Verdict == "verified" {
 				e.Sum = c.download(ctx, desk, id, d)
 			} else if e.Kind == lanternpost.Upload {
-				e.Sum = d.Document.SHA256
+				e.Sum = c.listedSum(d)
 				e.Unverified = true
 			}
 			l.Entries = append(l.Entries, e)
@@ -351,13 +352,44 @@ func (c *editorCmd) download(ctx context.Context, desk, id string, d deskEntry) 
 	defer cancel()
 	path := fmt.Sprintf("/api/conversations/%s/documents/%d", id, d.Position)
 	if c.unreadable[path] {
-		return d.Document.SHA256
+		return c.listedSum(d)
 	}
 	var document []byte
 	if c.ask(ctx, desk, path, nil, &document) {
-		return sum(document)
+		return c.open(d, document)
 	}
 	c.unreadable[path] = true
 	c.record.write(line{Kind: lost, Text: fmt.Sprintf("%s is verified, and %s could not serve it within %v", path, desk, stallLimit)})
+	return c.listedSum(d)
+}
+
+// listedSum returns what a document's sum is by the desk's list alone.
+func (c *editorCmd) listedSum(d deskEntry) string {
+	if c.plan.Opener != "" {
+		return d.Document.Name
+	}
 	return d.Document.SHA256
+}
+
+// open returns the sum of what a download holds, or else what is wrong with it, which is the sum of nothing that was sent.
+func (c *editorCmd) open(d deskEntry, download []byte) string {
+	if c.plan.Opener == "" {
+		return sum(download)
+	}
+	if sum(download) != d.Document.SHA256 {
+		return "wrong hash"
+	}
+	identity, err := age.ParseX25519Identity(c.plan.Opener)
+	if err != nil {
+		log.Fatal(err)
+	}
+	opened, err := age.Decrypt(bytes.NewReader(download), identity)
+	if err != nil {
+		return "not sealed"
+	}
+	document, err := io.ReadAll(opened)
+	if err != nil {
+		return "damaged"
+	}
+	return sum(document)
 }

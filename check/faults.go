@@ -20,6 +20,7 @@ type blow struct {
 	targets   []*machine
 	others    []*machine // for a cut, the far side
 	size      int64      // of a jump or a delay
+	until     func()     // if set, the blow lasts while this runs
 }
 
 // A faultKind says whom a fault can hit, and what it does. do breaks, calls wait, and mends.
@@ -37,6 +38,7 @@ const (
 	disks  = "intake intake source"
 	// Only one of the sources' machines loses its data, so that the others have no excuse.
 	forgetful = "intake intake source-0"
+	oneCell   = "cell"
 )
 
 var faultKinds = []faultKind{
@@ -50,13 +52,21 @@ var faultKinds = []faultKind{
 	{name: "power cut", weight: 1, whom: "intake source", all: true, do: powerCut},
 	{name: "wipe", weight: 2, whom: forgetful, do: forget(false)},
 	{name: "roll back", weight: 3, whom: forgetful, do: forget(true)},
-	{name: "lose a write", weight: 1, whom: "intake", all: true},
+	{name: "lose a write", weight: 1, whom: oneCell, all: true},
 	{name: "full disk", weight: 2, whom: disks, do: fillDisk},
 	{name: "failed disk", weight: 1, whom: disks, do: failDisk},
 	{name: "slow disk", weight: 2, whom: disks, shared: true, do: turn(syncKnob)},
 	{name: "clock jump", weight: 3, whom: anyone, shared: true, do: turn(clockKnob)},
 	{name: "outage", weight: 1, whom: "authority", all: true, do: kill},
 	{name: "outage", weight: 1, whom: "gateway relay1 relay2 relay3", all: true, do: kill},
+}
+
+// cellFaults are dealt too, where there are several cells. Each hits all the nodes of one.
+var cellFaults = []faultKind{
+	{name: "outage", weight: 2, whom: oneCell, all: true, do: kill},
+	{name: "pause", weight: 2, whom: oneCell, all: true, do: pause},
+	{name: "power cut", weight: 1, whom: oneCell, all: true, do: powerCut},
+	{name: "cut from the other cells", weight: 2, whom: oneCell, all: true, shared: true, do: cut(true, true)},
 }
 
 // storm deals blows for a time, and returns when all are mended.
@@ -70,13 +80,20 @@ func (w *world) storm(ctx context.Context, dice *rand.Rand) {
 
 func (w *world) deal(dice *rand.Rand) (blows []blow) {
 	var deck []faultKind
-	for _, k := range faultKinds {
+	kinds := faultKinds
+	if w.cells > 1 {
+		kinds = slices.Concat(faultKinds, cellFaults)
+	}
+	for _, k := range kinds {
 		deck = append(deck, slices.Repeat([]faultKind{k}, k.weight)...)
 	}
 	for at := time.Duration(0); at < w.Load.Storm; at += time.Duration(dice.ExpFloat64() * float64(w.Load.Gap)) {
 		k := draw(dice, deck)
 		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(w.Load.Longest))), faultKind: k}
 		b.targets = w.find(draw(dice, strings.Fields(k.whom)))
+		if k.whom == oneCell {
+			b.targets = w.drawCell(dice)
+		}
 		dice.Shuffle(len(b.targets), func(i, j int) { b.targets[i], b.targets[j] = b.targets[j], b.targets[i] })
 		if !k.all {
 			b.targets = b.targets[:1]
@@ -85,6 +102,8 @@ func (w *world) deal(dice *rand.Rand) (blows []blow) {
 		case "cut", "mute", "deafen": // from everyone, or from a random half
 			whole := dice.IntN(2) == 0
 			b.others = slices.DeleteFunc(w.find(""), func(m *machine) bool { return dice.IntN(2) == 0 && !whole || m == b.targets[0] })
+		case "cut from the other cells":
+			b.others = without(w.find("intake"), b.targets...)
 		case "slow disk":
 			b.size = int64(draw(dice, []time.Duration{20, 200, 2000}) * time.Millisecond)
 		case "clock jump":
@@ -111,6 +130,9 @@ func (w *world) strike(ctx context.Context, b blow) {
 	}
 	w.write(line{Kind: fault, Text: fmt.Sprintf("%s %v for %v, size %d, from %d", b.name, names, b.lasts.Round(time.Millisecond), b.size, len(b.others))})
 	wait := func() { sleep(ctx, b.lasts) }
+	if b.until != nil {
+		wait = sync.OnceFunc(b.until)
+	}
 	if b.do == nil {
 		w.loseAWrite(b, wait)
 		return

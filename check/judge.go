@@ -135,6 +135,8 @@ func judge(lines []line) *verdict {
 			v.breaks(exactly, "%s: stream %d at %s: %s", cmp.Or(l.Conversation, l.Session), l.Stream, l.Who.Name, l.Text)
 		case keyless:
 			v.breaks(keys, "%s: %s could not open the reply on live block %d", l.Session, l.Who.Name, l.Blocks)
+		case replayed:
+			v.breaks(oneReply, "%s: a gateway gave %s a second reply with the label %s", l.Session, l.Who.Name, l.Text)
 		case memory:
 			v.breaks(keys, "%s: %s held %d bytes of credentials", l.Session, l.Who.Name, l.N)
 		case resident:

@@ -6,6 +6,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -65,11 +66,21 @@ type lane struct {
 	*progress
 	name      string
 	machine   string // the source's
+	cell      string // that it waits on, by its name; or everyCell, or none if any will do
 	documents bool
 	waiting   map[string]bool
 	done      map[string]bool // two programs' lines about one thing may come in either order
 	since     int64           // when it last moved, or began to wait
 	closed    bool            // nothing can move at present, and the client knows why
+}
+
+const everyCell = "every cell"
+
+func cellName(c wick.Cell) string { return fmt.Sprint("cell ", int(c)) }
+
+func cellOfSession(session string) string {
+	id, _ := wick.ParseSessionID(session)
+	return cellName(id.Cell())
 }
 
 func (p *progress) newLane(name, machine string) *lane {
@@ -120,6 +131,9 @@ func (l *lane) move(at int64) {
 		if l.documents && !owed.Documents || owed.Except != "" && owed.Except == l.machine {
 			continue
 		}
+		if owed.Down != "" && (l.cell == owed.Down || l.cell == everyCell) {
+			continue
+		}
 		start := max(from, owed.from)
 		still := time.Duration(min(at, owed.to)-start) * time.Microsecond
 		l.stillest = max(l.stillest, still)
@@ -153,6 +167,7 @@ func (p *progress) judgeSessions(lines []line, excluded map[string]bool) {
 		out := sessions[l.Session][l.Who.End]
 		in := sessions[l.Session][l.Who.End.other()]
 		for _, d := range []*direction{out, in} {
+			d.cell = cellOfSession(l.Session)
 			if l.Who.End == sourceEnd {
 				d.machine = l.Who.Name
 			}
@@ -187,6 +202,7 @@ func (p *progress) judgeSessions(lines []line, excluded map[string]bool) {
 type lanes struct {
 	opening, messages, requests, replies *lane
 	documents                            []string // those of its present session
+	firstSession                         string
 }
 
 // judgeConversations follows each conversation's lanes, and one lane for the documents of all.
@@ -207,6 +223,9 @@ func (p *progress) judgeConversations(lines []line) {
 				requests: p.newLane(name+"an editor's request", ""),
 				replies:  p.newLane(name+"the editors' chat", ""),
 			}
+			if roleOf(l.Conversation) == regular { // which first tries to return
+				c.opening.cell = everyCell
+			}
 			all[l.Conversation] = c
 		}
 		if l.Who.End == serviceEnd {
@@ -222,6 +241,17 @@ func (p *progress) judgeConversations(lines []line) {
 		}
 	}
 	documents.move(p.end)
+}
+
+// settle notes the cell that has the conversation. Until that has been used, a return waits for every cell.
+func (c *lanes) settle(session string) {
+	for _, l := range []*lane{c.opening, c.messages, c.requests, c.replies} {
+		l.cell = cellOfSession(session)
+	}
+	c.firstSession = cmp.Or(c.firstSession, session)
+	if session == c.firstSession {
+		c.opening.cell = everyCell
+	}
 }
 
 func (c *lanes) followEditor(l line) {
@@ -256,6 +286,7 @@ func (c *lanes) followSource(l line, documents *lane) {
 	case l.Kind == ready:
 		c.opening.drop(l.At)
 		c.replies.setClosed(false, l.At)
+		c.settle(l.Session)
 	case l.Kind == ending: // from now on replies wait for the next session
 		c.replies.setClosed(true, l.At)
 	case l.Kind == moved:

@@ -13,15 +13,18 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/wick"
 )
 
 // The places of the knobs in a machine's file of them: see knobs.toml.
 const (
-	clockKnob = 0  // seconds added to the time of day
-	syncKnob  = 8  // nanoseconds added to each fsync
-	lossKnob  = 16 // the percentage of its packets that it loses
-	hurryKnob = 24 // if not zero, chores that come round every five minutes or more come thirty times as often
-	knobsSize = 32
+	clockKnob  = 0  // seconds added to the time of day
+	syncKnob   = 8  // nanoseconds added to each fsync
+	lossKnob   = 16 // the percentage of its packets that it loses
+	hurryKnob  = 24 // if not zero, chores that come round every five minutes or more come thirty times as often
+	replayKnob = 32 // the percentage of its packets that it follows with an old one
+	knobsSize  = 40
 )
 
 // diskSize is enough for an intake node not to push back.
@@ -38,8 +41,9 @@ type machine struct {
 	kind    string
 	ip      string
 	program []string
-	disk    string // where it is mounted, or empty
-	spare   bool   // an intake machine that is not a member at present
+	disk    string    // where it is mounted, or empty
+	cell    wick.Cell // of an intake machine
+	spare   bool      // an intake machine that is not a member at present
 	knobs   *os.File
 	inside  chan func() // run on a thread in the namespace
 

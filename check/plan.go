@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"filippo.io/age"
+
 	"example.org/wick"
 	"example.org/wick/intake"
 )
@@ -44,7 +46,10 @@ type planCmd struct {
 	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
 	Work        workload      `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
 	Bucket      string        `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
-	Founders    int           `help:"How many of the intake nodes found the cluster. The default is all."`
+	Cells       int           `default:"1" help:"Into how many cells of one size the intake nodes are divided, in their order."`
+	LateCell    bool          `help:"Leave the last cell off roster.toml. It is on whole-roster.toml."`
+	Sealed      bool          `help:"For tips, sign a masthead, so that documents are sealed."`
+	Founders    int           `help:"How many of the intake nodes found the cluster, if there is one cell. The default is all."`
 	Settings    string        `help:"More lines for each intake node's file."`
 	Terse       bool          `help:"For tips, keep the regular sources' and the editors' messages short."`
 	Capacity    int           `default:"64"`
@@ -60,6 +65,7 @@ type plan struct {
 	Desks    []string
 	Bucket   string
 	Terse    bool
+	Opener   string // the age identity to which documents are sealed, if they are
 }
 
 func loadPlan(dir string) (p plan, err error) {
@@ -72,6 +78,9 @@ func loadPlan(dir string) (p plan, err error) {
 
 // Run writes the files as docs/deploy.md describes them: KIND-N.toml for each node.
 func (c *planCmd) Run() error {
+	if c.Cells < 1 || len(c.Intake)%c.Cells != 0 {
+		return fmt.Errorf("%d intake nodes cannot make %d cells of one size", len(c.Intake), c.Cells)
+	}
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return err
 	}
@@ -107,17 +116,27 @@ func (c *planCmd) Run() error {
 			case "gateway":
 				files["network.toml"] += fmt.Sprintf("\n[[%s]]\n%s", tier.kind, entry)
 			case "intake":
-				entry += fmt.Sprintf("service = %q\n", hex.EncodeToString(service[:]))
+				entry += fmt.Sprintf("service = %q\ncell = %d\n", hex.EncodeToString(service[:]), c.cellOf(i))
 				file += c.intakeKeys(name, i)
 			}
 			if tier.role != "" {
 				id++
-				files["roster.toml"] += fmt.Sprintf("[[node]]\nid = %d\nrole = %q\n%s\n", id, tier.role, entry)
+				entry = fmt.Sprintf("[[node]]\nid = %d\nrole = %q\n%s\n", id, tier.role, entry)
+				files["whole-roster.toml"] += entry
+				if tier.kind != "intake" || !c.isLate(i) {
+					files["roster.toml"] += entry
+				}
 			}
 			files[name+".toml"] = file
 		}
 	}
 	p := plan{Work: c.Work, Address: service, Gateways: c.Gateway, Bucket: c.Bucket, Terse: c.Terse}
+	if c.Sealed {
+		p.Opener, err = c.signMasthead()
+		if err != nil {
+			return err
+		}
+	}
 	if c.Work.atDesk() {
 		files["bucket.key"] = "access\nsecret\n"
 		for i, address := range c.Intake {
@@ -134,6 +153,25 @@ func (c *planCmd) Run() error {
 		err = errors.Join(err, command(deskBeside(c.Wick), "certificate", filepath.Join(c.Dir, fmt.Sprint("desk-", i, ".toml"))))
 	}
 	return err
+}
+
+// cellOf returns the cell of the intake node with that number.
+func (c *planCmd) cellOf(i int) wick.Cell { return wick.Cell(i * c.Cells / len(c.Intake)) }
+
+func (c *planCmd) isLate(i int) bool { return c.LateCell && int(c.cellOf(i)) == c.Cells-1 }
+
+// signMasthead has documents sealed to a new key, and returns that.
+func (c *planCmd) signMasthead() (opener string, err error) {
+	identity, err := age.GenerateX25519Identity()
+	if err != nil {
+		return "", err
+	}
+	masthead := filepath.Join(c.Dir, "masthead.toml")
+	err = os.WriteFile(masthead, fmt.Appendf(nil, "name = \"The Check\"\nrecipients = [%q]\n", identity.Recipient()), 0o600)
+	if err != nil {
+		return "", err
+	}
+	return identity.String(), command(deskBeside(c.Wick), "masthead", masthead, filepath.Join(c.Dir, "service.key"))
 }
 
 // nodeBeside returns the program of the network's nodes, which is wherever wick is.
@@ -161,12 +199,12 @@ func (c *planCmd) intakeKeys(name string, self int) string {
 		address = strconv.Quote(above(address, clusterPort))
 		if i == self {
 			own = address
-		} else if c.Founders == 0 || i < c.Founders {
+		} else if c.cellOf(i) == c.cellOf(self) && (c.Founders == 0 || i < c.Founders*c.Cells) {
 			peers = append(peers, address)
 		}
 	}
-	return fmt.Sprintf("key = \"service.key\"\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\n",
-		filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity) + c.Settings
+	return fmt.Sprintf("key = \"service.key\"\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\ncell = %d\n",
+		filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity, c.cellOf(self)) + c.Settings
 }
 
 // recovery is how long the network and the cluster may take to work again once every fault is undone.

@@ -29,6 +29,7 @@ const (
 	spent     = "spent"     // a reply is leaving on a block
 	opened    = "opened"    // a reply has been opened
 	keyless   = "keyless"   // a reply on a live block could not be opened
+	replayed  = "replayed"  // a second reply on one block has reached its source
 	memory    = "memory"    // N bytes are held for opening replies
 	address   = "address"   // Text is one of a source's own addresses
 	dialled   = "dialled"   // a source has dialled Text, which is not a gateway of the roster

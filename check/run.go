@@ -20,6 +20,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// replayShare is the percentage of its packets that a relay that replays follows with an old one.
+const replayShare = 20
+
 // draining is how long the sources may take to deliver everything and end their sessions.
 const draining = 4 * time.Minute
 
@@ -32,7 +35,7 @@ type load struct {
 }
 
 type runCmd struct {
-	Seeds []string `arg:"" default:"31-60,1-30" help:"Numbers, or ranges such as 31-60."`
+	Seeds []string `arg:"" default:"1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
 	Bin   string   `help:"A folder that 'check build' made. With it, neither Go nor the repository is needed."`
 	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
@@ -47,7 +50,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	bin := c.Bin
 	if bin == "" {
 		bin = filepath.Join(c.Out, "bin")
-		if err := build(bin, "knobs.toml"); err != nil {
+		if err := build(bin, knobs...); err != nil {
 			return err
 		}
 	}
@@ -198,11 +201,13 @@ func (w *world) create(capacity int) (err error) {
 	p := planCmd{
 		Dir: w.mark.Plan, Wick: w.mark.Wick, Spool: w.scratch, Work: w.work, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: time.Minute,
 		Authority: add("authority", 3), Layer1: add("relay1", 2), Layer2: add("relay2", 2), Layer3: add("relay3", 2),
-		Gateway: add("gateway", 3), Intake: add("intake", max(w.nodes, w.trial.machines)),
+		Gateway: add("gateway", 3), Intake: add("intake", max(w.cells*w.nodes, w.trial.machines)),
 		Founders: w.nodes, Settings: w.trial.settings, Terse: w.trial.light,
+		Cells: w.cells, LateCell: w.trial.lateCell, Sealed: w.full && w.work == tipsWork,
 	}
-	for _, m := range w.find("intake")[w.nodes:] {
-		m.spare = true
+	for i, m := range w.find("intake") {
+		m.cell = p.cellOf(i)
+		m.spare = i >= w.cells*w.nodes || p.isLate(i)
 	}
 	add("source", 3)
 	if w.work.atDesk() || w.work == forwardWork {
@@ -234,6 +239,9 @@ func (w *world) equip(m *machine) (err error) {
 		}
 	case "source":
 		err = m.format()
+		if w.full {
+			m.turn(hurryKnob, 1)
+		}
 		m.program = []string{check, "source", m.name, "--plan", w.mark.Plan, "--dir", m.data(), "--records", w.dir, "--count", fmt.Sprint(w.Load.Sources)}
 	case "editor":
 		m.program = []string{check, "editor", m.name, "--plan", w.mark.Plan, "--records", w.dir, "--wick", w.mark.Wick}
@@ -244,6 +252,9 @@ func (w *world) equip(m *machine) (err error) {
 		m.program = []string{nodeBeside(w.mark.Wick), m.kind, file}
 		if m.kind != "authority" {
 			m.turn(lossKnob, w.loss)
+		}
+		if m.kind == "relay" && w.full {
+			m.turn(replayKnob, replayShare)
 		}
 	}
 	return err

@@ -72,7 +72,11 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 	if p.Work == ledgerWork {
 		go c.watchSessions(ctx)
 		for range editors {
-			go c.edit(ctx)
+			go c.edit(ctx, func() []wick.SessionID { return c.sessions(false) })
+		}
+		listSessions.Serve(c.node, func(context.Context, bool) ([]wick.SessionID, error) { return c.sessions(false), nil })
+		for range editors / 2 {
+			go c.edit(ctx, func() []wick.SessionID { return c.sessionsElsewhere(ctx) })
 		}
 	} else {
 		go c.acceptStreams(ctx)
@@ -100,10 +104,25 @@ func (c *serviceCmd) sessions(all bool) []wick.SessionID {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(c.open)), func(id wick.SessionID) bool { return !all && !c.open[id] })
 }
 
-// edit writes to random sessions, whichever node owns them.
-func (c *serviceCmd) edit(ctx context.Context) {
+var listSessions = intake.Method[bool, []wick.SessionID]("check.sessions/1")
+
+// sessionsElsewhere returns the sessions that can be written to in the other cells that answer.
+func (c *serviceCmd) sessionsElsewhere(ctx context.Context) (all []wick.SessionID) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, other := range c.node.Cells() {
+		if other.Cell != c.node.Cell() {
+			ids, _ := listSessions.Ask(ctx, c.node, other.Cell, true)
+			all = append(all, ids...)
+		}
+	}
+	return all
+}
+
+// edit writes to random sessions of a list, whichever node owns them.
+func (c *serviceCmd) edit(ctx context.Context, list func() []wick.SessionID) {
 	for !c.clerk.told(drainFile) {
-		open := c.sessions(false)
+		open := list()
 		if !sleep(ctx, mrand.N(min(2*c.Pace*editors/time.Duration(len(open)+1), c.Pace))) {
 			return
 		}

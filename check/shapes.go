@@ -12,7 +12,9 @@ import (
 // A shape is what a seed runs, and on what.
 type shape struct {
 	work   workload
-	nodes  int   // the intake nodes that found the cluster
+	nodes  int   // the intake nodes that found the cluster, or each cell
+	cells  int   // zero is taken for one
+	full   bool  // keys change every 20 s, relays replay packets, and documents are sealed
 	loss   int64 // the percentage of packets that each relay and gateway loses
 	bucket bool
 	trial  trial // without one, the seed has a storm of short faults
@@ -23,6 +25,7 @@ type trial struct {
 	name     string
 	machines int    // for intake nodes, if more are to join than the founders
 	settings string // lines for each intake node's file
+	lateCell bool   // the last cell is not on the roster until the trial puts it there
 	light    bool   // the sources and editors say little, so that the trial decides how full the spool is
 	run      func(w *world, ctx context.Context, dice *rand.Rand) error
 }
@@ -82,10 +85,44 @@ var trials = []shape{
 	{work: clientWork, nodes: 3, trial: goingBack}, // 60
 }
 
-func shapeOf(seed uint64) shape { return shapes[(seed-1)%uint64(len(shapes))] }
+// firstFull is the first of the seeds that have fullShapes. Those too come round again.
+const firstFull = 1001
+
+var fullShapes = []shape{
+	{work: ledgerWork, cells: 2, nodes: 3}, // 1001
+	{work: ledgerWork, cells: 3, nodes: 1},
+	{work: ledgerWork, cells: 2, nodes: 3, loss: 10},
+	{work: plainWork, cells: 2, nodes: 3},
+	{work: tipsWork, cells: 2, nodes: 3, bucket: true},
+	{work: tipsWork, cells: 3, nodes: 1, bucket: true},
+	{work: tipsWork, cells: 3, nodes: 3, bucket: true, loss: 10},
+
+	{work: ledgerWork, cells: 2, nodes: 3, trial: cellsGoDown}, // 1008
+	{work: tipsWork, cells: 2, nodes: 3, bucket: true, trial: cellsGoDown},
+	{work: tipsWork, cells: 3, nodes: 1, bucket: true, trial: cellsGoDown},
+	{work: tipsWork, cells: 2, nodes: 3, bucket: true, trial: cellIsAdded},
+	{work: tipsWork, cells: 3, nodes: 1, bucket: true, trial: arrivalsAroundOutages},
+
+	{work: ledgerWork, nodes: 3, trial: gatewaysRestart}, // 1013
+	{work: ledgerWork, nodes: 3, trial: takeoversInARush},
+	{work: tipsWork, cells: 2, nodes: 3, bucket: true, trial: takeoversInARush},
+}
+
+func shapeOf(seed uint64) shape {
+	s := shapes[(seed-1)%uint64(len(shapes))]
+	if seed >= firstFull {
+		s = fullShapes[(seed-firstFull)%uint64(len(fullShapes))]
+		s.full = true
+	}
+	s.cells = max(s.cells, 1)
+	return s
+}
 
 func (s shape) String() string {
 	text := fmt.Sprintf("%s on %d, %d%% loss", s.work, s.nodes, s.loss)
+	if s.cells > 1 {
+		text += fmt.Sprintf(", %d cells", s.cells)
+	}
 	if s.trial.name != "" {
 		text += ", " + s.trial.name
 	}

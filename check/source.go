@@ -222,6 +222,7 @@ func (c *sourceCmd) trace() *wick.Trace {
 	}
 	byLabel := map[[16]byte]*block{}
 	byID := map[wick.BlockID]*block{}
+	arrived := map[[16]byte]bool{}
 	return &wick.Trace{
 		Issued: func(s wick.SessionID, b wick.IssuedBlock) {
 			// The expiry is turned into a span, which a clock that jumps later does not change.
@@ -236,6 +237,10 @@ func (c *sourceCmd) trace() *wick.Trace {
 			}
 		},
 		Arrived: func(s wick.SessionID, a wick.Arrival) {
+			if arrived[a.Label] {
+				c.clerk.write(line{Kind: replayed, Session: s.String(), Text: fmt.Sprintf("%x", a.Label)})
+			}
+			arrived[a.Label] = true
 			b := byLabel[a.Label]
 			delete(byLabel, a.Label)
 			if a.Opened {

@@ -52,10 +52,15 @@ func newText(terse bool) string {
 }
 
 func fromHistory(e lanternpost.Entry) entry {
-	if d := e.Document; d != nil {
-		return entry{Kind: e.Kind, Sum: fmt.Sprintf("%x", d.Hash[:]), Unverified: d.Verdict != lanternpost.Verified}
+	d := e.Document
+	if d == nil {
+		return entry{Kind: e.Kind, Sum: sum(e.Text), Place: e.Seq}
 	}
-	return entry{Kind: e.Kind, Sum: sum(e.Text), Place: e.Seq}
+	document := entry{Kind: e.Kind, Sum: fmt.Sprintf("%x", d.Hash[:]), Unverified: d.Verdict != lanternpost.Verified}
+	if d.Sealed {
+		document.Sum = d.Name
+	}
+	return document
 }
 
 // A tipster is one source of the tip line. It has one codename, in however many sessions.
@@ -226,8 +231,12 @@ func (t *tipster) say(ctx context.Context, c *lanternpost.Conversation) error {
 func (t *tipster) upload(ctx context.Context, c *lanternpost.Conversation, size int) error {
 	document := make([]byte, size)
 	crand.Read(document[copy(document, canary):])
+	name := "papers"
+	if t.plan.Opener != "" {
+		name = sum(document) // its hash will be that of the sealed bytes, which are new each time
+	}
 	return t.send(c, entry{Kind: lanternpost.Upload, Sum: sum(document)}, func(id string) (lanternpost.Entry, error) {
-		return c.Upload(ctx, id, "papers", bytes.NewReader(document))
+		return c.Upload(ctx, id, name, bytes.NewReader(document))
 	})
 }
 

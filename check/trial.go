@@ -19,6 +19,7 @@ const maxMemory = 2 << 20
 type debt struct {
 	Documents bool   `json:",omitzero"`
 	Except    string `json:",omitzero"` // a sources' machine to which nothing is owed
+	Down      string `json:",omitzero"` // a cell that is down, by its name: nothing is owed to its sessions
 }
 
 var everything = debt{Documents: true}
