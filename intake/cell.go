@@ -111,7 +111,13 @@ func (n *Node) followCells(v *directory.View, identity link.Key) error {
 			self.Cell, n.cfg.Cell)
 	}
 	nb := &n.neighbours
-	next := nb.cells().Next(n.credentials.ownCells(v), nb.key)
+	before := nb.cells()
+	next := before.Next(n.credentials.ownCells(v), nb.key)
+	next = next.Keep(before, func(cell uint8, identity link.Key) bool {
+		other, onRoster := v.Lookup(identity)
+		sameCell := other.Service == n.credentials.keys.Charter.Address && other.Cell == cell
+		return onRoster && sameCell && v.Refusal(other.ID) != directory.ErrRevoked
+	})
 	nb.list.Store(&next)
 	signal(nb.changed)
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
@@ -136,4 +137,28 @@ func TestARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
 	mistaken.Key = stolen
 	_, err := intake.Listen(ctx, mistaken)
 	wantError(t, err, "latest key file")
+}
+
+// A cell that was added later is not in the first cell's key file, and authorities that restart forget its certificate.
+func TestACellThatIsDownIsNotForgotten(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{Cells: 2}, 0)
+	later := o.Net.Tiers[directory.IntakeTier][1]
+	o.Configs[0].Key = filepath.Join(t.TempDir(), "earlier.key")
+	must.Succeed(t, intake.Certify(o.root, o.Configs[0].Key, intake.Order{Remove: []intake.Identity{intake.Identity(later.Identity)}}))
+	o.Start()
+	session := must.Get(dialCell(o.Service, 1))(t)
+	must.Get(o.Nodes[0].Call(t.Context(), session.ID(), []byte("word")))(t)
+	testnet.Eventually(t, "the list of cells to be saved", func() bool { return len(cells.Load(o.Configs[0].Dir)) == 2 })
+
+	o.Stop(1)
+	o.Stop(0)
+	must.Succeed(t, o.Net.Authorities[0].Stop())
+	o.Net.Authorities[0].Start()
+	first := must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
+	o.Nodes[0] = first
+	testnet.Eventually(t, "the first cell to be in the view", func() bool { return !first.CellDown(0) })
+	if got := first.Cells(); len(got) != 2 || !first.CellDown(1) {
+		t.Errorf("the cells are %+v", got)
+	}
 }

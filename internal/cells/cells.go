@@ -8,6 +8,7 @@
 package cells
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
@@ -98,6 +99,34 @@ func (l List) Next(viewed []directory.Cell, key ContactKey) (next List) {
 	return next
 }
 
+// Keep returns l with those nodes of before that it lacks and that still belong, as nodes that are down.
+// A view has a node only by its certificate, which authorities that restart forget if the node is down.
+// A cell that went missing so would be taken never to have existed, and its conversations with it.
+func (l List) Keep(before List, belongs func(cell uint8, node link.Key) bool) List {
+	kept := slices.Clone(l)
+	for _, old := range before {
+		for _, n := range old.Nodes {
+			cell, listed := kept.Find(old.Number)
+			if cell.has(n.Identity) || !belongs(old.Number, n.Identity) {
+				continue
+			}
+			if !listed {
+				cell = Cell{Number: old.Number, Admission: old.Admission}
+			}
+			n.Working = false
+			cell.Nodes = slices.Concat(cell.Nodes, []Node{n})
+			kept = slices.DeleteFunc(kept, func(c Cell) bool { return c.Number == cell.Number })
+			kept = append(kept, cell)
+		}
+	}
+	slices.SortFunc(kept, func(a, b Cell) int { return cmp.Compare(a.Number, b.Number) })
+	return kept
+}
+
+func (c Cell) has(identity link.Key) bool {
+	return slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Identity == identity })
+}
+
 func (c Cell) addressOf(identity link.Key) string {
 	for _, n := range c.Nodes {
 		if n.Identity == identity {
@@ -136,7 +165,7 @@ func (k ContactKey) open(cell uint8, contact string) string {
 }
 
 // listFile, in a node's folder, is the last List that it had, if that has several cells. It lets
-// the operator find the other cells while this one is down. Nothing is lost with it.
+// the operator find the other cells while this one is down, and the node know of cells that its key file lacks.
 const listFile = "cells.json"
 
 // Load returns the List that Save left in dir, or nil.
