@@ -36,7 +36,7 @@ func cardOf(c *charter.Charter) Card { return Card{Serial: c.Serial, Text: slice
 // too, and never goes back to an earlier one. At the intake it is empty: ask the node.
 func (s *Session) Card() (card Card) {
 	if source, ok := s.driver().End().(*source); ok {
-		s.look(func(*driver.Tx) { card = cardOf(source.card.latest) })
+		s.locked(func(*driver.Tx) { card = cardOf(source.card.latest) })
 	}
 	return card
 }

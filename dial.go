@@ -107,16 +107,16 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	var step driver.Step
+	var pass driver.Pass
 	err = s.driver().Await(ctx, func(tx *driver.Tx) error {
 		if tx.Status().Opening {
 			return cmp.Or(tx.Err(), driver.ErrWait)
 		}
-		step = tx.Step()
+		pass = tx.Pass()
 		return nil
 	})
 	if err == nil {
-		err = s.driver().Await(ctx, step.Saved)
+		err = s.driver().Await(ctx, pass.Saved)
 	}
 	if err != nil {
 		if ctx.Err() != nil {

@@ -75,7 +75,7 @@ func (*bare) Stopped(error)          {}
 func (b *bare) Begin(time.Time)      { b.mark.Saved() }
 
 func (b *bare) Condition(time.Time) driver.Condition { return driver.Condition{} }
-func (b *bare) Tight() bool                          { return b.tight.Load() }
+func (b *bare) SpoolFull() bool                      { return b.tight.Load() }
 
 func (*bare) Packets(_ stream.Stake, need int) (float64, float64) {
 	return float64(need), float64(need)

@@ -16,7 +16,7 @@ type Session driver.Session
 
 func (s *Session) driver() *driver.Session { return (*driver.Session)(s) }
 
-func (s *Session) look(fn func(*driver.Tx)) {
+func (s *Session) locked(fn func(*driver.Tx)) {
 	s.driver().Try(func(tx *driver.Tx) error {
 		fn(tx)
 		return nil
@@ -65,7 +65,7 @@ func (s *Session) AcceptStream(ctx context.Context) (*Stream, error) {
 // Stream returns the stream with that ID, or [ErrNoStream].
 func (s *Session) Stream(id StreamID) (*Stream, error) {
 	found := &Stream{session: s.driver()}
-	s.look(func(tx *driver.Tx) { found.state = tx.State(stream.ID(id)) })
+	s.locked(func(tx *driver.Tx) { found.state = tx.State(stream.ID(id)) })
 	if found.state == nil {
 		return nil, ErrNoStream
 	}
@@ -86,7 +86,7 @@ func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
 // Status returns the session's state and its streams' progress.
 func (s *Session) Status() Status {
 	var status Status
-	s.look(func(tx *driver.Tx) { status = (*Tx)(tx).Status() })
+	s.locked(func(tx *driver.Tx) { status = (*Tx)(tx).Status() })
 	return status
 }
 
@@ -106,8 +106,8 @@ func (s *Session) Err() error {
 // done first, the ending goes on, after a crash too. A source should keep its folder until the
 // state is [Ended], or the service keeps its seat.
 func (s *Session) End(ctx context.Context) error {
-	s.look((*driver.Tx).End)
-	var step driver.Step
+	s.locked((*driver.Tx).End)
+	var pass driver.Pass
 	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
 		status := tx.Status()
 		stopped := tx.Stopped()
@@ -119,14 +119,14 @@ func (s *Session) End(ctx context.Context) error {
 		case !status.Agreed && stopped != driver.ErrRetired:
 			return cmp.Or(stopped, driver.ErrWait)
 		case stopped == nil:
-			step = tx.Step()
+			pass = tx.Pass()
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return s.driver().Await(ctx, step.Saved)
+	return s.driver().Await(ctx, pass.Saved)
 }
 
 // Close lets go of a source's session: its memory, its connections and its folder. It sends

@@ -173,7 +173,7 @@ func (s *source) Keys(prefix, after string) iter.Seq2[string, error] {
 	}
 }
 
-func (*source) Tight() bool { return false }
+func (*source) SpoolFull() bool { return false }
 
 // Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
 func (s *source) Begin(now time.Time) {

@@ -22,7 +22,7 @@ type Stream struct {
 	state   *stream.Stream // guarded by the session's lock; it outlasts the stream
 
 	resumed   bool
-	handedOut driver.Step // saves the fact that the stream was accepted; nothing is read before it
+	handedOut driver.Pass // saves the fact that the stream was accepted; nothing is read before it
 
 	writing                     sync.Mutex // keeps one Write's bytes together
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
@@ -75,7 +75,7 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 func (s *Stream) Write(p []byte) (n int, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	var step driver.Step
+	var pass driver.Pass
 	for more := true; more && err == nil; more = n < len(p) {
 		err = s.await(&s.writeDeadline, func(tx *driver.Tx) error {
 			if err := cmp.Or(driver.Writable(s.state.Status()), tx.Crowded()); err != nil {
@@ -90,14 +90,14 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 				return driver.ErrWait
 			}
 			n += len(part)
-			step = tx.Step()
+			pass = tx.Pass()
 			return nil
 		})
 	}
 	if err != nil {
 		return n, err
 	}
-	return n, s.await(&s.writeDeadline, step.Saved)
+	return n, s.await(&s.writeDeadline, pass.Saved)
 }
 
 // await is [driver.Session.Await] under a deadline that may move meanwhile.
@@ -155,19 +155,19 @@ func (s *Stream) Reset() error { return s.close((*driver.Tx).Reset) }
 
 // close, like Write, returns once the step is on this end's disk.
 func (s *Stream) close(how func(*driver.Tx, stream.ID) error) error {
-	var step driver.Step
+	var pass driver.Pass
 	_, err := s.session.Try(func(tx *driver.Tx) error {
 		if tx.State(s.state.ID()) == nil || tx.Stopped() != nil && tx.Status().Cause != session.Running {
 			return nil // the stream or the whole session has finished
 		}
-		step = tx.Step()
+		pass = tx.Pass()
 		return how(tx, s.state.ID())
 	})
 	if err != nil {
 		return err
 	}
 	s.session.Wake() // a Read or Write that waits need not wait for the disk too
-	return s.session.Await(context.Background(), step.Saved)
+	return s.session.Await(context.Background(), pass.Saved)
 }
 
 // streamAddr is all the address that a stream has.

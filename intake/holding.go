@@ -34,8 +34,8 @@ func (r *resident) patience() time.Duration {
 	return when.Stretch(awayAfter, r.shard.node.port.View().Hold())
 }
 
-// Tight reports whether the service's writes to bulk streams must wait.
-func (r *resident) Tight() bool { return r.shard.node.store.Full() }
+// SpoolFull reports whether the service's writes to bulk streams must wait.
+func (r *resident) SpoolFull() bool { return r.shard.node.store.Full() }
 
 // Begin tells the streams what they may take of this pass's packets.
 func (r *resident) Begin(time.Time) {

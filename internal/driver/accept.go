@@ -28,9 +28,9 @@ func (tx *Tx) unclaimed(st *stream.Stream) bool {
 }
 
 // Accept notes that a stream has been given to the application, and returns the step that saves the fact.
-func (tx *Tx) Accept(st *stream.Stream) Step {
+func (tx *Tx) Accept(st *stream.Stream) Pass {
 	tx.ops = append(tx.ops, st.Accept, func() { tx.s.accepted[class(st.ID().Bulk())] = st.ID() + 1 })
-	return tx.Step()
+	return tx.Pass()
 }
 
 // ResetOrphans resets the streams that an earlier run accepted and left unfinished, so that the

@@ -38,9 +38,9 @@ const (
 	// succeed soon costs next to nothing, and one that can is late by no more than it has failed for.
 	firstPause   = time.Second
 	longestPause = 5 * time.Minute
-	// tightEvery is how often a session whose bulk streams wait for room looks again. Room comes
+	// roomCheckEvery is how often a session whose bulk streams wait for room looks again. Room comes
 	// back through other sessions, so nothing else would tell it.
-	tightEvery = time.Second
+	roomCheckEvery = time.Second
 )
 
 // A Machine is what [session.Source] and [session.Intake] have in common.
@@ -59,24 +59,24 @@ type Machine interface {
 type Condition struct {
 	Revocations int
 
-	Opening  bool  // the application is not to see the session yet
-	Early    bool  // but its handler may: see wick.Config.HandleEarly
-	Parting  bool  // the source has closed the session, and must stay until the service knows
-	Away     bool  // the other end has been silent for longer than loss explains
-	Starved  bool  // the intake has too few blocks for what it has to send
-	Tight    bool  // it has bulk streams, and they must wait; the driver sets this
-	Unsaid   bool  // the streams are forgotten, and not all that was written had been delivered
-	Gateways int   // that a source is connected to
-	Stale    bool  // the source's view of the network is old
-	Trouble  error // why the source cannot reach the service, if it knows
+	Opening   bool  // the application is not to see the session yet
+	Early     bool  // but its handler may: see wick.Config.HandleEarly
+	Parting   bool  // the source has closed the session, and must stay until the service knows
+	Away      bool  // the other end has been silent for longer than loss explains
+	Starved   bool  // the intake has too few blocks for what it has to send
+	SpoolFull bool  // it has bulk streams, and they must wait; the driver sets this
+	Unsaid    bool  // the streams are forgotten, and not all that was written had been delivered
+	Gateways  int   // that a source is connected to
+	Stale     bool  // the source's view of the network is old
+	Trouble   error // why the source cannot reach the service, if it knows
 }
 
 // An End is what differs between a source and the intake. All but Save and Stopped are called
 // with the session locked.
 type End interface {
 	Condition(now time.Time) Condition
-	// Tight reports whether the disk is so full that bulk writes must wait.
-	Tight() bool
+	// SpoolFull reports whether the disk is so full that bulk writes must wait.
+	SpoolFull() bool
 	// Record and Keys read the application's saved records. Keys yields those that start with prefix,
 	// in order, from the first that sorts later than after.
 	Record(key string) ([]byte, error)
@@ -115,8 +115,8 @@ type Session struct {
 
 	saving   records // flushed, and not yet on disk
 	lastRead copyOfRecord
-	flushed  Step // the last pass to have flushed
-	saved    Step
+	flushed  Pass // the last pass to have flushed
+	saved    Pass
 
 	changed   chan struct{} // nil while nobody waits
 	news      chan struct{} // likewise, but a pass that only confirms a step leaves it open
@@ -209,8 +209,8 @@ func (s *Session) pass(letters letters) error {
 	} else if confirm {
 		closeAndForget(&s.changed)
 	}
-	if present.Tight {
-		next = when.Earliest(next, now.Add(tightEvery))
+	if present.SpoolFull {
+		next = when.Earliest(next, now.Add(roomCheckEvery))
 	}
 	if s.unhandled(present) {
 		if now.Before(s.handleAt) {

@@ -36,10 +36,10 @@ func (s *Session) digest(now time.Time) digest {
 	return digest{s.condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
 }
 
-// condition leaves Tight unset if there is no bulk stream, or every quiet session would keep looking for room.
+// condition leaves SpoolFull unset if there is no bulk stream, or every quiet session would keep looking for room.
 func (s *Session) condition(now time.Time) Condition {
 	c := s.end.Condition(now)
-	c.Tight = s.end.Tight() && slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() })
+	c.SpoolFull = s.end.SpoolFull() && slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() })
 	return c
 }
 

@@ -14,9 +14,9 @@ func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
 	size := s.unsavedSize
 	tx := &Tx{s: s}
 	work, err := tx.run(fn)
-	if tx.seen.Tight && !s.announced.Tight {
+	if tx.seen.SpoolFull && !s.announced.SpoolFull {
 		// The caller knows what no pass has seen, and may now wait for it to change.
-		s.announced.Tight = true
+		s.announced.SpoolFull = true
 		work = true
 	}
 	if s.unsavedSize != size {
@@ -51,26 +51,26 @@ func (s *Session) Await(ctx context.Context, fn func(*Tx) error) error {
 
 // Update runs fn once, and waits until its step is saved.
 func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
-	var step Step
+	var pass Pass
 	err := s.Await(ctx, func(tx *Tx) error {
 		if err := cmp.Or(ctx.Err(), tx.Stopped(), tx.Crowded()); err != nil {
 			return err
 		}
-		step = tx.Step()
+		pass = tx.Pass()
 		return fn(tx)
 	})
 	if err != nil {
 		return err
 	}
-	return s.Await(ctx, step.Saved)
+	return s.Await(ctx, pass.Saved)
 }
 
-// A Step numbers the passes.
-type Step uint64
+// A Pass numbers the passes.
+type Pass uint64
 
 // Saved returns nil once the step is on disk, and until then [ErrWait].
-func (step Step) Saved(tx *Tx) error {
-	if tx.s.saved >= step {
+func (pass Pass) Saved(tx *Tx) error {
+	if tx.s.saved >= pass {
 		return nil
 	}
 	return cmp.Or(tx.s.stopped, ErrWait)

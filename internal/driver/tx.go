@@ -51,8 +51,8 @@ func (tx *Tx) Attach(size int, fn func()) {
 // First reports that the handler has yet to complete a step.
 func (tx *Tx) First() bool { return !tx.s.greeted }
 
-// Step returns the pass that will save this step, and has it confirmed even if it changes nothing.
-func (tx *Tx) Step() Step {
+// Pass returns the pass that will save this step, and has it confirmed even if it changes nothing.
+func (tx *Tx) Pass() Pass {
 	tx.confirm = true
 	return tx.s.flushed + 1
 }
@@ -90,7 +90,7 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 		return status, false
 	}
 	status.Room = min(status.Room, max(0, maxStep-tx.size))
-	if id.Bulk() && status.Room > 0 && tx.condition().Tight {
+	if id.Bulk() && status.Room > 0 && tx.condition().SpoolFull {
 		status.Room = min(status.Room, tx.answerRoom(id, status))
 	}
 	return status, true
@@ -132,8 +132,8 @@ func (tx *Tx) Open(bulk bool) (stream.ID, error) {
 	}
 	id += stream.ID(4 * *opened)
 	*opened++
-	if bulk && !tx.condition().Tight {
-		tx.seen.Tight = tx.s.end.Tight() // the session may have had no bulk stream until now
+	if bulk && !tx.condition().SpoolFull {
+		tx.seen.SpoolFull = tx.s.end.SpoolFull() // the session may have had no bulk stream until now
 	}
 	tx.ops = append(tx.ops, func() { tx.s.streams.Open(bulk) })
 	tx.change(id, stream.Status{Room: window}, func(*stream.Stream) {})
