@@ -77,7 +77,7 @@ func (b *bare) Begin(time.Time)      { b.mark.Saved() }
 func (b *bare) Condition(time.Time) driver.Condition { return driver.Condition{} }
 func (b *bare) SpoolFull() bool                      { return b.tight.Load() }
 
-func (*bare) Packets(_ stream.Stake, need int) (float64, float64) {
+func (*bare) Packets(_ stream.Importance, need int) (float64, float64) {
 	return float64(need), float64(need)
 }
 

@@ -65,8 +65,8 @@ func packets(need int, loss, miss float64) float64 {
 // doing, so beyond crowdLoss it is not made up for: more packets would only add to it.
 func sure(loss, miss float64) int { return int(math.Ceil(packets(1, min(loss, crowdLoss), miss))) }
 
-func missFor(stake stream.Stake, urgent float64) float64 {
-	return [...]float64{stream.Urgent: urgent, stream.Again: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[stake]
+func missFor(importance stream.Importance, urgent float64) float64 {
+	return [...]float64{stream.Urgent: urgent, stream.Again: urgent, stream.Last: missLast, stream.Steady: missSteady, stream.Note: missNote}[importance]
 }
 
 // patience decides when to try again. It is the part of a [stream.Policy] that both ends share.
@@ -98,13 +98,13 @@ type sourcePolicy struct {
 
 func (p sourcePolicy) RepairSpan() float64 { return p.repairSpan }
 
-func (p sourcePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
+func (p sourcePolicy) Packets(importance stream.Importance, need int) (must, want float64) {
 	loss := p.loss
-	miss := missFor(stake, missSourceUrgent)
-	if stake == stream.Last {
+	miss := missFor(importance, missSourceUrgent)
+	if importance == stream.Last {
 		miss = missUpload
 	}
-	if stake == stream.Last || stake == stream.Steady {
+	if importance == stream.Last || importance == stream.Steady {
 		loss = p.bulkLoss
 	}
 	n := packets(need, loss, miss)
@@ -135,13 +135,13 @@ type intakePolicy struct {
 // RepairSpan is one piece, since blocks are too scarce to protect more than the last.
 func (intakePolicy) RepairSpan() float64 { return stream.MaxNeed }
 
-func (p intakePolicy) Packets(stake stream.Stake, need int) (must, want float64) {
+func (p intakePolicy) Packets(importance stream.Importance, need int) (must, want float64) {
 	if p.fixed > 0 {
 		return float64(p.fixed * need), float64(p.fixed * need)
 	}
-	copies := packets(need, p.loss, missFor(stake, missUrgent))
+	copies := packets(need, p.loss, missFor(importance, missUrgent))
 	switch {
-	case stake == stream.Again: // no repair is weaker than the round before it
+	case importance == stream.Again: // no repair is weaker than the round before it
 		return copies, copies
 	case p.stock == 0: // it has to wait for a supply, and is then late enough
 		return copies, copies

@@ -10,7 +10,7 @@ import (
 type Policy interface {
 	// Packets says how many packets are to carry something of which need must arrive: must of
 	// them now, and want in all unless it is acknowledged first.
-	Packets(stake Stake, need int) (must, want float64)
+	Packets(importance Importance, need int) (must, want float64)
 	// Retry says when to try again for something that was first sent at first (or since a Restart), last sent at last,
 	// and so far carried in that many packets for each one needed.
 	Retry(first, last time.Time, copies float64) time.Time
@@ -18,15 +18,15 @@ type Policy interface {
 	RepairSpan() float64
 }
 
-// A Stake tells a Policy what a loss would cost.
-type Stake uint8
+// An Importance tells a Policy what a loss would cost.
+type Importance uint8
 
 const (
-	Urgent Stake = iota // interactive bytes
-	Again               // interactive bytes whose last round seems to have been lost
-	Last                // bulk bytes with few behind them, so that a repair costs a whole round trip
-	Steady              // bulk bytes with enough behind them to send while they are repaired
-	Note                // no bytes: an opening, a closing, or a question about the window
+	Urgent Importance = iota // interactive bytes
+	Again                    // interactive bytes whose last round seems to have been lost
+	Last                     // bulk bytes with few behind them, so that a repair costs a whole round trip
+	Steady                   // bulk bytes with enough behind them to send while they are repaired
+	Note                     // no bytes: an opening, a closing, or a question about the window
 )
 
 // An attempt is the effort to get one thing across, in rounds.
@@ -56,13 +56,13 @@ func (a *attempt) retry(p Policy) time.Time {
 }
 
 // plan starts a round if one is due.
-func (a *attempt) plan(now time.Time, p Policy, stake Stake, need int) {
+func (a *attempt) plan(now time.Time, p Policy, importance Importance, need int) {
 	if a.need == 0 || when.Due(a.retry(p), now) {
 		a.repair = !a.first.IsZero()
-		if a.repair && stake == Urgent {
-			stake = Again
+		if a.repair && importance == Urgent {
+			importance = Again
 		}
-		a.must, a.want = p.Packets(stake, need)
+		a.must, a.want = p.Packets(importance, need)
 		a.need = need
 		a.carried = 0
 	}

@@ -134,7 +134,7 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 		b = wire.AppendUints(b, frameForgotten, uint64(m.forgotten[0]))
 		m.forgotten = m.forgotten[1:]
 	}
-	for _, r := range m.riders(lead) {
+	for _, r := range m.piggybacks(lead) {
 		put(r.stream, r.piece)
 	}
 	m.turn = (m.turn + 1) % (kinds * MaxStreams)
@@ -169,21 +169,21 @@ func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
 	return stream, lead
 }
 
-type rider struct {
+type piggyback struct {
 	stream *Stream
 	piece  *piece
 }
 
-// riders returns the short pieces but for lead: interactive ones first, then those carried least.
-func (m *Mux) riders(lead *piece) []rider {
-	var riders []rider
+// piggybacks returns the short pieces but for lead: interactive ones first, then those carried least.
+func (m *Mux) piggybacks(lead *piece) []piggyback {
+	var piggybacks []piggyback
 	for s, p := range m.wanting {
 		if p != lead && p.need == 1 {
-			riders = append(riders, rider{s, p})
+			piggybacks = append(piggybacks, piggyback{s, p})
 		}
 	}
-	slices.SortStableFunc(riders, func(a, b rider) int {
+	slices.SortStableFunc(piggybacks, func(a, b piggyback) int {
 		return cmp.Or(cmp.Compare(a.stream.id&bulkBit, b.stream.id&bulkBit), cmp.Compare(a.piece.attempt.carried, b.piece.attempt.carried))
 	})
-	return riders
+	return piggybacks
 }

@@ -62,14 +62,14 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 		if p.missing() == 0 {
 			continue
 		}
-		stake := Urgent
+		importance := Urgent
 		behind := float64(s.log.end()-p.to) / float64(symbol)
 		if bulk && behind >= policy.RepairSpan() && p.attempt.need == 0 {
-			stake = Steady
+			importance = Steady
 		} else if bulk {
-			stake = Last
+			importance = Last
 		}
-		p.attempt.plan(now, policy, stake, p.missing())
+		p.attempt.plan(now, policy, importance, p.missing())
 		owed += p.attempt.owes(p.attempt.want)
 	}
 }
