@@ -109,7 +109,7 @@ func (s *Source) moveToOneOf(cells []uint8) bool {
 	}
 	s.choice.cell = next
 	s.askedAt = time.Time{}
-	s.vigil = vigil{}
+	s.keepalive = keepalive{}
 	s.jam = jam{watchUntil: s.jam.watchUntil} // the last cell's silence says nothing of the network
 	return s.startHandshake() == nil
 }

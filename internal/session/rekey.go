@@ -175,8 +175,8 @@ func (s *Source) rekeyed(now time.Time, enc, sealed []byte) error {
 		s.supplier.Renew()
 		s.Streams.Restart()
 		s.askedAt = time.Time{}
-		s.errand = 0
-		s.errandAt = time.Time{}
+		s.controlLeft = 0
+		s.controlAt = time.Time{}
 	}
 	return nil
 }
@@ -227,7 +227,7 @@ func (s *Source) SetServiceKey(now time.Time, revocations uint32, handshake *[32
 		return
 	}
 	if s.service == nil {
-		s.errandAt = time.Time{} // the hellos so far could not be sent
+		s.controlAt = time.Time{} // the hellos so far could not be sent
 	}
 	s.service = handshakeKey(*handshake)
 }
@@ -245,10 +245,10 @@ func (s *Source) revoke(now time.Time) {
 	s.keys = randomKeys()
 	s.rekey.revoked = true
 	s.rekey.previous = nil
-	s.rekey.dueAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(lookInSpread)))) // all sources hear at once
+	s.rekey.dueAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(refillSpread)))) // all sources hear at once
 	s.newest = 0                                                                     // a thief could have set it beyond reach
 	s.receipts = 0
-	s.errand = 0
+	s.controlLeft = 0
 	s.askedAt = time.Time{}
 	s.drawOffer()
 	s.saveSecrets()

@@ -40,15 +40,15 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		Sure: sure(s.net.Loss(), missAid), Download: s.download(now),
 	}
 
-	s.planErrand(now, jammed)
+	s.planControl(now, jammed)
 	if s.cause == Running && s.hasKeys() {
 		s.followView(s.net)
 		a.streams = s.Streams.Plan(now, policy)
 		a.need = s.supplier.Need(now, conditions)
 		a.resupply = s.resupply.left > 0
 		s.wakeAt = when.Earliest(s.wakeAt, s.Streams.Retry(policy), s.supplier.Changes(conditions))
-		if s.vigil.lookInAt.After(now) {
-			s.wakeAt = when.Earliest(s.wakeAt, s.vigil.lookInAt)
+		if s.keepalive.refillAt.After(now) {
+			s.wakeAt = when.Earliest(s.wakeAt, s.keepalive.refillAt)
 		}
 		if s.receipts == 0 && s.Streams.Widened() {
 			s.receipts = s.copies()
@@ -110,36 +110,36 @@ func unansweredCeiling(a agenda) pace.Level {
 
 // leastLevel returns the lowest level that will do for an agenda.
 func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
-	opening := s.cause == Running && s.errand >= s.copies() // the first few race, and the rest are for safety
-	lookingIn := s.cause == Running && s.confirmed && s.vigil.lookingIn(now)
+	opening := s.cause == Running && s.controlLeft >= s.copies() // the first few race, and the rest are for safety
+	refilling := s.cause == Running && s.confirmed && s.keepalive.refilling(now)
 	switch {
 	case a.streams.Bulk > 0:
 		return uploading
 	case a.streams.Want > 0, opening && !jammed, a.need.Urgency == supply.AtOnce, a.resupply:
 		return racing
-	case s.errand > 0, s.receipts > 0, a.need.Urgency == supply.Soon, lookingIn:
+	case s.controlLeft > 0, s.receipts > 0, a.need.Urgency == supply.Soon, refilling:
 		return talking
 	}
 	return quiet
 }
 
-// planErrand starts a round of hellos, confirmations, farewells or knocks for new keys, if one is due.
-func (s *Source) planErrand(now time.Time, jammed bool) {
+// planControl starts a round of hellos, confirmations, farewells or knocks for new keys, if one is due.
+func (s *Source) planControl(now time.Time, jammed bool) {
 	opening := s.cause == Running && !s.confirmed && s.puzzle == nil
 	ending := s.cause != Running && !s.peerEnded
 	revoked := s.rekey.revoked && !s.peerEnded
 	switch {
 	case !opening && !ending && !revoked:
-		s.errand = 0
+		s.controlLeft = 0
 	case revoked && !opening && !ending && s.Streams.Idle() && now.Before(s.rekey.dueAt):
 		s.wakeAt = s.rekey.dueAt
-	case s.errand > 0:
-	case now.Before(s.errandAt):
-		s.wakeAt = s.errandAt
+	case s.controlLeft > 0:
+	case now.Before(s.controlAt):
+		s.wakeAt = s.controlAt
 	case opening && !jammed:
-		s.errand = sure(s.net.Loss(), missUrgent)
+		s.controlLeft = sure(s.net.Loss(), missUrgent)
 	default:
-		s.errand = s.copies()
+		s.controlLeft = s.copies()
 	}
 }
 
@@ -159,12 +159,12 @@ func (s *Source) Slot(now time.Time) []byte {
 		return nil
 	}
 	a := s.plan(now)
-	if s.errand > 0 {
-		s.errand--
+	if s.controlLeft > 0 {
+		s.controlLeft--
 		roundTrip := s.expected(s.net)
 		// A jam's round trip is itself made of the silence, which must not count twice.
 		backOff := min(s.Silence(now)/2, sourcePatience*unloaded(s.net))
-		s.errandAt = now.Add(max(roundTrip*5/4+slack, backOff))
+		s.controlAt = now.Add(max(roundTrip*5/4+slack, backOff))
 		if !s.hasKeys() || s.knockDue(now) {
 			return s.hello(now)
 		}
@@ -182,22 +182,22 @@ func (s *Source) Slot(now time.Time) []byte {
 	if s.cause != Running || !s.confirmed {
 		return nil
 	}
-	return s.keepVigil(now)
+	return s.keepAlive(now)
 }
 
-// keepVigil uses a slot of a source that has nothing to say.
-func (s *Source) keepVigil(now time.Time) []byte {
+// keepAlive uses a slot of a source that has nothing to say.
+func (s *Source) keepAlive(now time.Time) []byte {
 	switch {
-	case s.vigil.probeDue(now) && s.knockDue(now):
+	case s.keepalive.probeDue(now) && s.knockDue(now):
 		return s.hello(now)
-	case s.vigil.probeDue(now):
-		s.vigil.probed(now)
+	case s.keepalive.probeDue(now):
+		s.keepalive.probed(now)
 		return s.forward(now, agenda{need: s.supplier.Probe()}, false)
-	case s.vigil.probes >= knockEvery:
-		s.vigil.probes = 0
+	case s.keepalive.probes >= knockEvery:
+		s.keepalive.probes = 0
 		return s.hello(now)
-	case s.vigil.knocks > 0 && s.vigil.lookIns == 0:
-		s.vigil.knocks--
+	case s.keepalive.knocks > 0 && s.keepalive.refillProbes == 0:
+		s.keepalive.knocks--
 		return s.hello(now)
 	case s.rekeyDue(now, 0):
 		return s.hello(now)
@@ -301,6 +301,6 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 		s.asked(now)
 	}
 	s.receipts = max(s.receipts-1, 0)
-	s.vigil.sent(now, s.pacer.rand)
+	s.keepalive.sent(now, s.pacer.rand)
 	return s.keys.forward.seal(kindForward, s.id, nil, append(p.appendHeader(make([]byte, 0, bodyRoom), false), frames...))
 }

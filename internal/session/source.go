@@ -75,19 +75,19 @@ type Source struct {
 	departed uint64 // the last of them that the gauge has been told of
 	newest   uint64 // the greatest number on a reply
 
-	// errand is the packets still owed to whatever the session as a whole has to say: a hello, its
-	// confirmation, or the end. errandAt is when to say it again.
-	errand   int
-	errandAt time.Time
-	receipts int // packets still owed to an acknowledgement
-	ackedAt  time.Time
-	talkedAt time.Time
-	askedAt  time.Time // of the first packet since the intake was heard that it must answer
-	knockAt  time.Time // no knock goes before this
-	knocked  bool      // the last packet was a knock
-	vigil    vigil
-	resupply resupply
-	wakeAt   time.Time // see Deadline
+	// controlLeft is the packets still owed to whatever the session as a whole has to say: a hello, its
+	// confirmation, or the end. controlAt is when to say it again.
+	controlLeft int
+	controlAt   time.Time
+	receipts    int // packets still owed to an acknowledgement
+	ackedAt     time.Time
+	talkedAt    time.Time
+	askedAt     time.Time // of the first packet since the intake was heard that it must answer
+	knockAt     time.Time // no knock goes before this
+	knocked     bool      // the last packet was a knock
+	keepalive   keepalive
+	resupply    resupply
+	wakeAt      time.Time // see Deadline
 }
 
 func newSource(now time.Time, config SourceConfig) *Source {
@@ -134,8 +134,8 @@ func (s *Source) startHandshake() (err error) {
 		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes(), s.signerKey(), s.choice.cell)
 	}
 	s.newest = 0
-	s.errand = 0
-	s.errandAt = time.Time{}
+	s.controlLeft = 0
+	s.controlAt = time.Time{}
 	s.puzzle = nil
 	s.Streams.Restart()
 	return err
@@ -209,7 +209,7 @@ func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
 		s.work.challenge = puzzle.Challenge
 		s.work.nonce = nonce
 		s.puzzle = nil
-		s.errandAt = time.Time{}
+		s.controlAt = time.Time{}
 	}
 }
 
@@ -247,7 +247,7 @@ func (s *Source) Reconnected(now time.Time) {
 	case !s.gatewaysRestarted(now):
 		s.supplier.Renew()
 	case s.talking(s.cutOff.at): // the intake may have spent its last blocks just as they went down
-		s.vigil.lookIn(now, s.pacer.rand, sure(s.net.Loss(), missUrgent))
+		s.keepalive.planRefill(now, s.pacer.rand, sure(s.net.Loss(), missUrgent))
 		s.supplier.AwaitStragglers(now)
 	default:
 		s.supplier.AwaitStragglers(now)
@@ -255,7 +255,7 @@ func (s *Source) Reconnected(now time.Time) {
 	s.cutOff = cutOff{}
 	s.Streams.Restart()
 	s.askedAt = time.Time{}
-	s.errandAt = time.Time{}
+	s.controlAt = time.Time{}
 }
 
 // A cutOff is when a source last lost all its gateways, and the view that it then had.
@@ -308,8 +308,8 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 	if !s.confirmed {
 		s.confirmed = true
 		s.dirty = true
-		s.errand = 0
-		s.errandAt = time.Time{}
+		s.controlLeft = 0
+		s.controlAt = time.Time{}
 	}
 	s.reply(now, p)
 	return nil
@@ -357,8 +357,8 @@ func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 	if s.offer != nil {
 		s.offer = nil
 		s.puzzle = nil
-		s.errand = 0
-		s.errandAt = time.Time{}
+		s.controlLeft = 0
+		s.controlAt = time.Time{}
 		s.bond = bond
 		s.useKeys(now, k)
 	}
@@ -379,7 +379,7 @@ func (s *Source) reply(now time.Time, p *body) {
 	newest := p.number > s.newest
 	if newest {
 		s.newest = p.number
-		s.vigil.heard()
+		s.keepalive.heard()
 		if sent := s.supplier.Confirms(&p.snapshot); !sent.IsZero() {
 			s.jam.observe(now, now.Sub(sent), unloaded(s.net))
 		}

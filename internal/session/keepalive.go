@@ -13,62 +13,64 @@ const (
 	ProbeEvery = 45 * time.Second
 	// knockEvery is how many probes go by between a quiet source's knocks.
 	knockEvery = 5
-	// lookInSpread is the time over which quiet sources look in on a service that may have lost their blocks.
-	lookInSpread = 30 * time.Second
+	// refillSpread is the time over which quiet sources look in on a service that may have lost their blocks.
+	refillSpread = 30 * time.Second
 )
 
-// A vigil is how a source with nothing to say looks after a service that cannot call for help.
+// A keepalive is how a source with nothing to say looks after a service that cannot call for help.
 // Its probes refill an intake that has run dry. Its knocks find out that the session is forgotten.
-type vigil struct {
+type keepalive struct {
 	probeAt time.Time
 	probes  int // since the last knock
 
 	// A service that has been restored from a backup has no blocks.
-	era      uint32                       // the last that a view showed
-	nodes    map[sphinx.NodeID]sphinx.Ref // the service's, as each was last listed
-	listed   []sphinx.Ref                 // in the last view
-	lookInAt time.Time                    // zero unless lookIns wait
-	lookIns  int                          // probes that are to go at the talking rate
-	knocks   int                          // that are to follow them, since a backup may have earlier keys and be unable to read a probe
+	era          uint32                       // the last that a view showed
+	nodes        map[sphinx.NodeID]sphinx.Ref // the service's, as each was last listed
+	listed       []sphinx.Ref                 // in the last view
+	refillAt     time.Time                    // zero unless refillProbes wait
+	refillProbes int                          // probes that are to go at the talking rate
+	knocks       int                          // that are to follow them, since a backup may have earlier keys and be unable to read a probe
 }
 
 // sent notes any packet of the session's, which does a probe's job.
-func (v *vigil) sent(now time.Time, random *rand.Rand) {
+func (v *keepalive) sent(now time.Time, random *rand.Rand) {
 	v.probeAt = now.Add(ProbeEvery/3 + time.Duration(random.Int64N(int64(ProbeEvery*2/3))))
 }
 
 // probed notes a probe.
-func (v *vigil) probed(now time.Time) {
+func (v *keepalive) probed(now time.Time) {
 	v.probes++
-	if v.lookingIn(now) {
-		v.lookIns--
+	if v.refilling(now) {
+		v.refillProbes--
 	}
-	if v.lookIns == 0 {
-		v.lookInAt = time.Time{}
+	if v.refillProbes == 0 {
+		v.refillAt = time.Time{}
 	}
 }
 
-// lookIn has so many probes go out together, at a random time.
-func (v *vigil) lookIn(now time.Time, random *rand.Rand, probes int) {
-	v.lookInAt = now.Add(time.Duration(random.Int64N(int64(lookInSpread))))
-	v.lookIns = probes
+// planRefill has so many probes go out together, at a random time.
+func (v *keepalive) planRefill(now time.Time, random *rand.Rand, probes int) {
+	v.refillAt = now.Add(time.Duration(random.Int64N(int64(refillSpread))))
+	v.refillProbes = probes
 }
 
-func (v *vigil) lookingIn(now time.Time) bool { return v.lookIns > 0 && !now.Before(v.lookInAt) }
+func (v *keepalive) refilling(now time.Time) bool {
+	return v.refillProbes > 0 && !now.Before(v.refillAt)
+}
 
-func (v *vigil) probeDue(now time.Time) bool { return v.lookingIn(now) || !now.Before(v.probeAt) }
+func (v *keepalive) probeDue(now time.Time) bool { return v.refilling(now) || !now.Before(v.probeAt) }
 
 // heard notes a snapshot, which shows that the service has the session and says what stock it has.
-func (v *vigil) heard() {
+func (v *keepalive) heard() {
 	v.probes = 0
-	v.lookIns = 0
+	v.refillProbes = 0
 	v.knocks = 0
-	v.lookInAt = time.Time{}
+	v.refillAt = time.Time{}
 }
 
 // follow takes the service's nodes in a new view. It reports whether any has gone, and whether all
 // that there are have restarted.
-func (v *vigil) follow(net supply.Network, listed []sphinx.Ref) (lost, restarted bool) {
+func (v *keepalive) follow(net supply.Network, listed []sphinx.Ref) (lost, restarted bool) {
 	for _, ref := range v.listed {
 		lost = lost || !net.Accepts(ref)
 	}
@@ -87,7 +89,7 @@ func (v *vigil) follow(net supply.Network, listed []sphinx.Ref) (lost, restarted
 }
 
 // restored takes the service's era in a new view, and reports whether it may be back from a backup.
-func (v *vigil) restored(era uint32, restarted bool) bool {
+func (v *keepalive) restored(era uint32, restarted bool) bool {
 	if era == 0 {
 		return restarted // the view does not say
 	}
@@ -98,21 +100,21 @@ func (v *vigil) restored(era uint32, restarted bool) bool {
 
 // SetService takes the service's nodes in the view that SetNetwork was last given, and their era.
 func (s *Source) SetService(now time.Time, nodes []sphinx.Ref, era uint32) {
-	returned := len(s.vigil.listed) == 0 && len(nodes) > 0
-	lost, restarted := s.vigil.follow(s.net, nodes)
+	returned := len(s.keepalive.listed) == 0 && len(nodes) > 0
+	lost, restarted := s.keepalive.follow(s.net, nodes)
 	if lost {
 		s.supplier.Resend()
 	}
 	if returned || restarted {
 		s.Streams.Restart()
-		s.errandAt = time.Time{}
+		s.controlAt = time.Time{}
 		// An opening must not take the outage for a jam.
 		s.askedAt = time.Time{}
 		s.jam.until = now
 	}
-	restored := s.vigil.restored(era, restarted)
+	restored := s.keepalive.restored(era, restarted)
 	if restored {
-		s.vigil.lookIn(now, s.pacer.rand, sure(s.net.Loss(), missUrgent))
-		s.vigil.knocks = s.copies()
+		s.keepalive.planRefill(now, s.pacer.rand, sure(s.net.Loss(), missUrgent))
+		s.keepalive.knocks = s.copies()
 	}
 }
