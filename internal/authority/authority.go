@@ -1,18 +1,18 @@
 // Package authority runs a directory authority: it hears the nodes' heartbeats,
 // probes the network, and signs its opinion of which nodes work.
 //
-//	heartbeats, descriptors ──▶ judge ◀── inquest ◀──▶ loop probes
+//	heartbeats, descriptors ──▶ judge ◀── detector ◀──▶ loop probes
 //	the others' opinions ─────▶   │
 //	                              ▼
 //	                   its own opinion, to every node
 //
-// The judge and the inquest are pure state machines; this file and prober.go
+// The judge and the detector are pure state machines; this file and prober.go
 // are their clock and sockets.
 //
 // It promises to vote against a crashed or paused node within three seconds,
 // and against a silent one only on the word of paths that work; to evict nobody
 // for its own deafness; and never to list again a generation that has left the
-// view. It keeps no verdict on disk, so it has no old state to come back with: it
+// view. It keeps no ruling on disk, so it has no old state to come back with: it
 // catches up from the nodes and the other authorities before it votes.
 package authority
 
@@ -37,8 +37,8 @@ import (
 
 const (
 	// The steps come at random, so that no relay can tell probes by their phase.
-	meanStep = 50 * time.Millisecond
-	maxStep  = 3 * meanStep
+	meanPause = 50 * time.Millisecond
+	maxPause  = 3 * meanPause
 
 	// idleAfter frees the link of a node that has long been given up.
 	idleAfter = 30 * time.Second
@@ -125,7 +125,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	a := &authority{
 		Node:        n,
 		network:     network,
-		states:      metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "wick_authority_nodes", Help: "Nodes by this authority's verdict."}, []string{"status"}),
+		states:      metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "wick_authority_nodes", Help: "Nodes by this authority's ruling."}, []string{"status"}),
 		loss:        metrics.NewGauge(prometheus.GaugeOpts{Name: "wick_authority_loss", Help: "The one-way loss that this authority signs."}),
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
 		subscribers: make(map[link.Key]*subscriber),
@@ -150,8 +150,8 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	}
 	for {
 		select {
-		case <-time.After(min(mixnet.DrawHold(meanStep), maxStep)):
-			if err := a.step(); err != nil {
+		case <-time.After(min(mixnet.DrawHold(meanPause), maxPause)):
+			if err := a.advance(); err != nil {
 				return fmt.Errorf("the network %w", err)
 			}
 		case <-ctx.Done():
@@ -268,11 +268,11 @@ func (a *authority) hear(b *directory.Book) {
 func (a *authority) back(p *probe) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.core.inquest.back(time.Now(), p)
+	a.core.detector.back(time.Now(), p)
 }
 
-// step fails only if this authority has been replaced.
-func (a *authority) step() error {
+// advance fails only if this authority has been replaced.
+func (a *authority) advance() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if latest := a.core.follower.Network(); latest != a.network {
@@ -287,7 +287,7 @@ func (a *authority) step() error {
 	now := time.Now()
 	before := a.core.said
 	a.core.clock.Hear(now, seat, now)
-	book, probes := a.core.step(now)
+	book, probes := a.core.advance(now)
 	if book != nil {
 		a.book = book
 		a.edition = a.edition.Next(a.network, book)
@@ -298,7 +298,7 @@ func (a *authority) step() error {
 			s.conn.Close()
 		}
 	}
-	a.prober.submit(a.core.inquest.view, probes)
+	a.prober.submit(a.core.detector.view, probes)
 	return nil
 }
 
@@ -330,7 +330,7 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 	return s.conn.Send(directory.KindUpdate, update)
 }
 
-// report counts the verdicts that have just been signed, and logs those that are new.
+// report counts the rulings that have just been signed, and logs those that are new.
 func (a *authority) report(before []directory.Entry) {
 	var counts [directory.Working + 1]float64
 	last := make(map[directory.Node]directory.Entry)

@@ -35,7 +35,7 @@ const (
 
 func newCore(n *directory.Network, roster *directory.Roster, identity *link.Identity, seed [32]byte) *core {
 	return &core{
-		judge: newJudge(n, roster, newInquest(n.Hold, seed)), identity: identity, clock: directory.NewClock(n),
+		judge: newJudge(n, roster, newDetector(n.Hold, seed)), identity: identity, clock: directory.NewClock(n),
 		follower: directory.NewFollower(n), charters: make(map[[32]byte]*charterFile),
 	}
 }
@@ -68,10 +68,10 @@ func (c *core) reload(now time.Time, roster *directory.Roster) {
 	}
 }
 
-// step returns a new opinion if one is due, and the probes to send.
-func (c *core) step(now time.Time) (*directory.Book, []*probe) {
-	probes := c.inquest.step(now)
-	entries := c.verdicts(now)
+// advance returns a new opinion if one is due, and the probes to send.
+func (c *core) advance(now time.Time) (*directory.Book, []*probe) {
+	probes := c.detector.advance(now)
+	entries := c.rulings(now)
 	if entries == nil || now.Sub(c.signed) < signGap {
 		return nil, probes
 	}
@@ -82,7 +82,7 @@ func (c *core) step(now time.Time) (*directory.Book, []*probe) {
 		}
 	}
 	network := c.follower.Network()
-	loss := c.inquest.loss.published
+	loss := c.detector.loss.published
 	at := c.clock.At(now)
 	charters := c.publishCharters(now)
 	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && slices.Equal(charters, c.published) && loss == c.loss &&

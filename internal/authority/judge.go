@@ -65,7 +65,7 @@ type judge struct {
 	network  *directory.Network
 	subjects []*subject // sorted by ID
 	byKey    map[link.Key]*subject
-	inquest  *inquest
+	detector *detector
 
 	started   time.Time // when the first node was heard
 	heard     time.Time // when any node last was
@@ -102,8 +102,8 @@ type subject struct {
 	standing time.Time // since when strikes is unchanged
 }
 
-func newJudge(n *directory.Network, roster *directory.Roster, q *inquest) *judge {
-	j := &judge{network: n, inquest: q}
+func newJudge(n *directory.Network, roster *directory.Roster, d *detector) *judge {
+	j := &judge{network: n, detector: d}
 	j.setRoster(roster)
 	return j
 }
@@ -114,7 +114,7 @@ func (j *judge) setRoster(roster *directory.Roster) {
 	old := j.byKey
 	j.subjects = nil
 	j.byKey = make(map[link.Key]*subject)
-	j.inquest.records = nil
+	j.detector.records = nil
 	for _, node := range roster.Nodes {
 		s := old[node.Identity]
 		// Intake nodes are judged in another way than the rest, so nothing carries over between the two.
@@ -126,7 +126,7 @@ func (j *judge) setRoster(roster *directory.Roster) {
 			s.record = &record{Node: node, newcomer: true}
 		}
 		if node.Tier < tiers {
-			j.inquest.records = append(j.inquest.records, s.record)
+			j.detector.records = append(j.detector.records, s.record)
 		}
 		j.subjects = append(j.subjects, s)
 		j.byKey[node.Identity] = s
@@ -230,7 +230,7 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		}
 		s.seen = e
 	}
-	j.inquest.see(v)
+	j.detector.see(v)
 }
 
 // end bars a generation for as long as blocks that name it could work.
@@ -290,9 +290,9 @@ func (s *subject) over() bool {
 	return over
 }
 
-// verdicts returns what the authority would sign now, or nil if it is in no
+// rulings returns what the authority would sign now, or nil if it is in no
 // position to say.
-func (j *judge) verdicts(now time.Time) []directory.Entry {
+func (j *judge) rulings(now time.Time) []directory.Entry {
 	if now.Sub(j.heard) > deafAfter || !j.caughtUp(now) {
 		return nil
 	}
@@ -300,7 +300,7 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 		j.crowded = j.heard
 	}
 	strained := j.strained(now)
-	j.inquest.loss.strained = strained
+	j.detector.loss.strained = strained
 	grace := j.grace(strained)
 	entries := make([]directory.Entry, len(j.subjects))
 	for i, s := range j.subjects {
@@ -322,7 +322,7 @@ func (j *judge) verdicts(now time.Time) []directory.Entry {
 		if s.charge > 0 && (s.upheld || s.pressed.Sub(s.charged) > aloneAfter) && !now.Before(s.against) {
 			s.against = now.Add(standFor)
 		}
-		entries[i] = s.verdict(now)
+		entries[i] = s.ruling(now)
 	}
 	return entries
 }
@@ -360,14 +360,14 @@ func (j *judge) weigh(now time.Time, s *subject) {
 		s.record.pardon(now) // it has restarted, and the probes are for keys that it no longer has
 		return
 	}
-	switch silent := j.inquest.silent(s.record); {
+	switch silent := j.detector.silent(s.record); {
 	case silent && s.serving:
 		s.record.pardon(now) // the probation starts again
 	case silent:
 		s.accuse(now)
 	case s.serving:
 		// With nothing to lose, one probe is enough.
-		needed := len(j.inquest.working[s.Tier]) == 0
+		needed := len(j.detector.working[s.Tier]) == 0
 		if needed && s.record.passes > 0 || s.record.behaved(s.term()) {
 			s.serving = false
 			s.standing = now
@@ -380,7 +380,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	}
 }
 
-func (s *subject) verdict(now time.Time) directory.Entry {
+func (s *subject) ruling(now time.Time) directory.Entry {
 	e := directory.Entry{Node: s.Node, Status: directory.Absent, Strikes: max(s.strikes, s.charge), Report: s.report}
 	if s.descriptor == nil {
 		return e

@@ -15,7 +15,7 @@ import (
 const (
 	// redialAfter is well within the time that a new gateway is given.
 	redialAfter = 250 * time.Millisecond
-	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows verdicts
+	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows rulings
 	// but makes none: it befalls all nodes alike.
 	maxRounds = 64
 )
@@ -41,7 +41,7 @@ type stay struct {
 	directory.Generation
 }
 
-// A round is one step's probes.
+// A round is the probes that are made together.
 type round struct {
 	view   *directory.View
 	probes []*probe

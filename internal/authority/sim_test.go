@@ -81,7 +81,7 @@ func newWorld(t testing.TB, seed uint64, relays, gateways int) *world {
 	w.observer = directory.NewFollower(w.network)
 	for _, a := range w.authorities {
 		w.boot(a)
-		w.step(a)
+		w.advance(a)
 	}
 	for _, n := range w.nodes {
 		n.stopped = true
@@ -178,12 +178,12 @@ func pause(nodes []*simNode, on bool) {
 	}
 }
 
-func (w *world) step(a *simAuthority) {
-	w.after(min(time.Duration(w.rand.ExpFloat64()*float64(meanStep)), maxStep), func() { w.step(a) })
+func (w *world) advance(a *simAuthority) {
+	w.after(min(time.Duration(w.rand.ExpFloat64()*float64(meanPause)), maxPause), func() { w.advance(a) })
 	if a.away {
 		return
 	}
-	book, probes := a.step(w.now)
+	book, probes := a.advance(w.now)
 	for _, p := range probes {
 		w.probes++
 		w.travel(a.core, p, 0)
@@ -239,7 +239,7 @@ func (w *world) travel(c *core, p *probe, link int) {
 		if link == tiers+1 {
 			w.each(func(a *simAuthority) {
 				if a.core == c {
-					c.inquest.back(w.now, p)
+					c.detector.back(w.now, p)
 				}
 			})
 			return

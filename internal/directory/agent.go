@@ -87,7 +87,7 @@ func (a *Agent) Clock() *Clock { return a.keeper.clock }
 func (a *Agent) Run(ctx context.Context) {
 	k := a.keeper
 	a.majorityAt = time.Now()
-	next := a.act(k.step(time.Now()))
+	next := a.act(k.advance(time.Now()))
 	defer func() { a.act(turn{erase: k.ring.keys}) }()
 
 	var wg sync.WaitGroup
@@ -131,7 +131,7 @@ func (a *Agent) Run(ctx context.Context) {
 		}
 		now := time.Now()
 		a.noteOutage(now)
-		next = a.act(k.step(now))
+		next = a.act(k.advance(now))
 		a.gossip.post(k.bulletin())
 		a.gossip.keepLinks(ctx, &wg, a.gossipPeers())
 	}

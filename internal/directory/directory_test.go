@@ -68,7 +68,7 @@ func newBench(t testing.TB, relays int, lifetime time.Duration) *bench {
 }
 
 func (n *benchNode) turn(now time.Time) {
-	t := n.step(now)
+	t := n.advance(now)
 	for _, key := range t.erase {
 		key.Erase()
 	}

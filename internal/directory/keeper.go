@@ -35,7 +35,7 @@ type keeper struct {
 	clock    *Clock
 	follower *Follower
 	books    []*Book
-	now      time.Time // of the present step
+	now      time.Time // of the present advance
 	standIn
 
 	ring  *keyring
@@ -50,7 +50,7 @@ type keeper struct {
 	differsFrom time.Time // when view first differed from published
 }
 
-// A turn is what a keeper has to tell after a step. Each part may be nil.
+// A turn is what a keeper has to tell after it has advanced. Each part may be nil.
 type turn struct {
 	keys       []MixKey
 	erase      []*sphinx.PrivateKey // once keys are in force
@@ -58,7 +58,7 @@ type turn struct {
 	network    *Network // if an authority has been replaced
 	view       *View
 	edition    *Edition
-	next       time.Time // of the next step, unless a Book comes first
+	next       time.Time // of the next advance, unless a Book comes first
 }
 
 func newKeeper(n *Network, identity *link.Identity) *keeper {
@@ -76,7 +76,7 @@ func (k *keeper) hear(b *Book) {
 	}
 }
 
-func (k *keeper) step(now time.Time) turn {
+func (k *keeper) advance(now time.Time) turn {
 	k.now = now
 	networkTime := k.clock.At(now)
 	epoch := k.network.Epoch(networkTime)

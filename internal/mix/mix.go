@@ -206,7 +206,7 @@ func (m *Mixer) Run(ctx context.Context) (err error) {
 		if err := m.follow(ctx); err != nil {
 			return err
 		}
-		if more := m.step(time.Now()); !more {
+		if more := m.runTick(time.Now()); !more {
 			ticker.Wait()
 		}
 	}
@@ -238,9 +238,9 @@ func (m *Mixer) follow(ctx context.Context) error {
 	return nil
 }
 
-// step is one tick. A packet is taken to have come midway since the last tick,
+// runTick does the work of one tick. A packet is taken to have come midway since the last tick,
 // and leaves at the tick nearest to its time, so neither rounding biases holds.
-func (m *Mixer) step(now time.Time) (more bool) {
+func (m *Mixer) runTick(now time.Time) (more bool) {
 	elapsed := now.Sub(m.now)
 	m.now = now
 	m.arrived = now.Add(-elapsed / 2)

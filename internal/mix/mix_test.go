@@ -131,7 +131,7 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 		worst = max(worst, late.Abs())
 	}
 	for left < count {
-		m.step(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
+		m.runTick(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
 	}
 	if bias := total / count; bias.Abs() > mean/500 || worst > tick+time.Millisecond {
 		t.Errorf("holds are off by %v on average, and %v at worst", bias, worst)

@@ -18,10 +18,10 @@ type tagSet struct {
 	shards [1 << shardBits]shard
 }
 
-// A shard is an open-addressed table, in which zero marks a free slot.
+// A shard is an open-addressed table, in which zero marks a free bucket.
 type shard struct {
-	slots []uint32
-	used  int
+	buckets []uint32
+	used    int
 }
 
 func newTagSet() *tagSet { return &tagSet{seed: maphash.MakeSeed()} }
@@ -30,7 +30,7 @@ func newTagSet() *tagSet { return &tagSet{seed: maphash.MakeSeed()} }
 func (t *tagSet) add(tag sphinx.Tag) bool {
 	h := maphash.Comparable(t.seed, tag)
 	s := &t.shards[h>>(64-shardBits)]
-	if 4*s.used >= 3*len(s.slots) {
+	if 4*s.used >= 3*len(s.buckets) {
 		s.grow()
 	}
 	if !s.insert(max(uint32(h), 1)) {
@@ -41,10 +41,10 @@ func (t *tagSet) add(tag sphinx.Tag) bool {
 }
 
 func (s *shard) insert(v uint32) bool {
-	mask := uint32(len(s.slots) - 1)
-	for i := v & mask; s.slots[i] != v; i = (i + 1) & mask {
-		if s.slots[i] == 0 {
-			s.slots[i] = v
+	mask := uint32(len(s.buckets) - 1)
+	for i := v & mask; s.buckets[i] != v; i = (i + 1) & mask {
+		if s.buckets[i] == 0 {
+			s.buckets[i] = v
 			s.used++
 			return true
 		}
@@ -53,8 +53,8 @@ func (s *shard) insert(v uint32) bool {
 }
 
 func (s *shard) grow() {
-	old := s.slots
-	*s = shard{slots: make([]uint32, max(2*len(old), 8))}
+	old := s.buckets
+	*s = shard{buckets: make([]uint32, max(2*len(old), 8))}
 	for _, v := range old {
 		if v != 0 {
 			s.insert(v)

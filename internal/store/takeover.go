@@ -8,7 +8,7 @@ import (
 	"example.org/wick/internal/store/replica"
 )
 
-// noteGone brings the roll call's verdicts into what is known of each tenure.
+// noteGone brings the roll call's findings into what is known of each tenure.
 func (k *keeper) noteGone(isGone func(address string) bool) {
 	for name, f := range k.fences {
 		gone := isGone(addressOf(name))

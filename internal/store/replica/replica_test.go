@@ -69,7 +69,7 @@ func TestTheCap(t *testing.T) {
 	var c compactor
 	eventually(t, "room", func() bool {
 		c.last = time.Time{}
-		c.step(n.Replica)
+		c.advance(n.Replica)
 		return !n.Full()
 	})
 	for _, err := range n.Watch(patient(t), "", 1) {
@@ -143,7 +143,7 @@ func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
 	var c compactor
 	for range 2 {
 		c.last = time.Time{}
-		c.step(s)
+		c.advance(s)
 	}
 	if c.done.IsZero() {
 		t.Fatal("nothing was compacted")

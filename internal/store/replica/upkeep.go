@@ -114,7 +114,7 @@ func (s *Replica) keepMeasuring() {
 func (s *Replica) keepCompacting() {
 	var c compactor
 	for s.sleep(s.ctx, measureEvery) == nil {
-		c.step(s)
+		c.advance(s)
 	}
 }
 
@@ -139,7 +139,7 @@ func (s *Replica) roomIsShort() bool {
 	return counted > limit/2 || s.Full()
 }
 
-func (c *compactor) step(s *Replica) {
+func (c *compactor) advance(s *Replica) {
 	c.least = min(c.least, s.used.Load())
 	if time.Since(c.last) < compactEvery {
 		return

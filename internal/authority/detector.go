@@ -39,19 +39,19 @@ const (
 	// maxSurvival keeps a network that loses nothing from convicting on a handful.
 	maxSurvival = 0.6
 
-	// The run must also touch this many slots of time, so that no stall shorter
+	// The run must also touch this many spells of time, so that no stall shorter
 	// than a pause convicts. A newcomer gets more, for its links to come up.
-	slot          = 500 * time.Millisecond
-	minSlots      = 6
-	newcomerSlots = 12
+	spell          = 500 * time.Millisecond
+	minSpells      = 6
+	newcomerSpells = 12
 
 	// A node that has passed no probe for an outage may have been silent, and is
-	// no control for that time. It is too short to hold minSlots.
-	outage = (minSlots - 1) * slot
+	// no control for that time. It is too short to hold minSpells.
+	outage = (minSpells - 1) * spell
 
 	// A probe that comes back within lateness of its time still counts.
 	lateness = 6 * time.Second
-	// weighAfter its time, a probe's fate goes into what a verdict expects.
+	// weighAfter its time, a probe's fate goes into what a ruling expects.
 	weighAfter = time.Second
 	// maxLosses is the longest run remembered. It convicts even at 90% loss.
 	maxLosses = 256
@@ -65,13 +65,13 @@ const (
 // tiers is the length of a probe's path: it enters and leaves by one gateway.
 const tiers = directory.Layers + 1
 
-// An inquest finds out with loop probes which nodes drop packets, and how many
+// A detector finds out with loop probes which nodes drop packets, and how many
 // are lost on the way through the rest. It has no clock and does no I/O.
 //
 // A lost probe counts against a node only if each other node on its path has
-// passed some probe since. So there is no verdict without a path that works,
+// passed some probe since. So there is no ruling without a path that works,
 // and no node answers for its neighbours, however many of them are silent.
-type inquest struct {
+type detector struct {
 	hold    time.Duration
 	rand    *rand.Rand
 	records []*record
@@ -98,7 +98,7 @@ type record struct {
 	passed   time.Time // when it last took in a probe that came back
 	resumed  time.Time // the first such time after its last outage
 	losses   []*probe  // that should have reached it after passed
-	enough   bool      // they are as many as a verdict needs
+	enough   bool      // they are as many as a ruling needs
 	inFlight int
 	budget   float64 // of a gateway
 
@@ -130,8 +130,8 @@ const (
 	returned
 )
 
-func newInquest(hold time.Duration, seed [32]byte) *inquest {
-	return &inquest{hold: hold, rand: rand.New(rand.NewChaCha8(seed)), transit: 300 * time.Millisecond, loss: newLossMeter()}
+func newDetector(hold time.Duration, seed [32]byte) *detector {
+	return &detector{hold: hold, rand: rand.New(rand.NewChaCha8(seed)), transit: 300 * time.Millisecond, loss: newLossMeter()}
 }
 
 // pardon forgets the evidence, both for and against.
@@ -147,12 +147,12 @@ func (r *record) behaved(term time.Duration) bool {
 }
 
 // see takes the majority's View, which says whom the hop before will send to.
-func (q *inquest) see(v *directory.View) {
-	old := q.view
-	q.view = v
-	q.working = [tiers][]*record{}
-	q.eligible = [tiers][]*record{}
-	for _, r := range q.records {
+func (d *detector) see(v *directory.View) {
+	old := d.view
+	d.view = v
+	d.working = [tiers][]*record{}
+	d.eligible = [tiers][]*record{}
+	for _, r := range d.records {
 		e := v.Entry(r.ID)
 		if old == nil || old.Entry(r.ID).Generation != e.Generation {
 			r.newcomer = true
@@ -170,26 +170,26 @@ func (q *inquest) see(v *directory.View) {
 		}
 		switch r.status {
 		case directory.Working:
-			q.working[r.Tier] = append(q.working[r.Tier], r)
+			d.working[r.Tier] = append(d.working[r.Tier], r)
 		case directory.Probation:
-			q.eligible[r.Tier] = append(q.eligible[r.Tier], r)
+			d.eligible[r.Tier] = append(d.eligible[r.Tier], r)
 		}
 	}
-	for tier, working := range q.working {
+	for tier, working := range d.working {
 		if len(working) > 0 {
-			q.eligible[tier] = working
+			d.eligible[tier] = working
 		}
 	}
-	q.loss.adopt(v.Loss())
+	d.loss.adopt(v.Loss())
 }
 
 // back notes that a probe has returned intact.
-func (q *inquest) back(now time.Time, p *probe) {
+func (d *detector) back(now time.Time, p *probe) {
 	if p.state == returned {
 		return
 	}
 	p.land(returned)
-	q.transit += (now.Sub(p.reaches[tiers-1]) - q.transit) / 16
+	d.transit += (now.Sub(p.reaches[tiers-1]) - d.transit) / 16
 	for i, r := range p.nodes {
 		at := p.reaches[i]
 		if at.After(r.passed) {
@@ -248,58 +248,58 @@ func (p *probe) fair() bool {
 }
 
 // silent reports whether the evidence convicts a node.
-func (q *inquest) silent(r *record) bool {
-	needed := int(math.Ceil(certainty / -math.Log1p(-tolerable*min(q.loss.recent, maxSurvival))))
+func (d *detector) silent(r *record) bool {
+	needed := int(math.Ceil(certainty / -math.Log1p(-tolerable*min(d.loss.recent, maxSurvival))))
 	r.enough = false
 	if len(r.losses) < needed {
 		return false
 	}
-	slots := make(map[time.Time]bool)
+	spells := make(map[time.Time]bool)
 	for _, p := range r.losses {
 		if p.blames(r.Tier) {
 			needed--
-			slots[p.reaches[r.Tier].Truncate(slot)] = true
+			spells[p.reaches[r.Tier].Truncate(spell)] = true
 		}
 	}
 	r.enough = needed <= 0
-	return r.enough && (len(slots) >= newcomerSlots || len(slots) >= minSlots && !r.newcomer)
+	return r.enough && (len(spells) >= newcomerSpells || len(spells) >= minSpells && !r.newcomer)
 }
 
-// step gives up on overdue probes, and returns those to send now.
-func (q *inquest) step(now time.Time) []*probe {
-	q.flight = slices.DeleteFunc(q.flight, func(p *probe) bool { return q.expire(now, p) })
+// advance gives up on overdue probes, and returns those to send now.
+func (d *detector) advance(now time.Time) []*probe {
+	d.flight = slices.DeleteFunc(d.flight, func(p *probe) bool { return d.expire(now, p) })
 
 	// What a stall has left unsent is not made up for.
-	elapsed := min(now.Sub(q.last), 200*time.Millisecond).Seconds()
-	q.last = now
-	if slices.ContainsFunc(q.eligible[:], func(tier []*record) bool { return len(tier) == 0 }) {
+	elapsed := min(now.Sub(d.last), 200*time.Millisecond).Seconds()
+	d.last = now
+	if slices.ContainsFunc(d.eligible[:], func(tier []*record) bool { return len(tier) == 0 }) {
 		return nil
 	}
-	q.budget = min(q.budget+maxRate*elapsed, maxRate/4)
-	for _, r := range q.records {
+	d.budget = min(d.budget+maxRate*elapsed, maxRate/4)
+	for _, r := range d.records {
 		r.budget = min(r.budget+maxGatewayRate*elapsed, maxGatewayRate/4)
 	}
-	sent := len(q.flight)
+	sent := len(d.flight)
 
-	widest := max(len(q.working[0]), len(q.working[1]), len(q.working[2]))
-	q.survey += max(surveyRate*float64(widest), minSurvey) * elapsed
-	for ; q.survey >= 1; q.survey-- {
-		if p := q.launch(now, q.eligible, nil); p != nil {
+	widest := max(len(d.working[0]), len(d.working[1]), len(d.working[2]))
+	d.survey += max(surveyRate*float64(widest), minSurvey) * elapsed
+	for ; d.survey >= 1; d.survey-- {
+		if p := d.launch(now, d.eligible, nil); p != nil {
 			p.sample = !slices.ContainsFunc(p.nodes[:], func(r *record) bool { return r.status != directory.Working || r.newcomer })
 		}
 	}
-	controls := q.controls(now)
-	for _, i := range q.rand.Perm(len(q.records)) {
-		r := q.records[i]
+	controls := d.controls(now)
+	for _, i := range d.rand.Perm(len(d.records)) {
+		r := d.records[i]
 		suspect := r.status == directory.Working && r.inFlight < r.wanted()
-		if suspect || r.status == directory.Probation && q.rand.Float64() < probationRate*elapsed {
-			q.launch(now, controls, r)
-			if suspect && q.rand.Float64() < controlShare {
-				q.launch(now, controls, nil)
+		if suspect || r.status == directory.Probation && d.rand.Float64() < probationRate*elapsed {
+			d.launch(now, controls, r)
+			if suspect && d.rand.Float64() < controlShare {
+				d.launch(now, controls, nil)
 			}
 		}
 	}
-	return slices.Clone(q.flight[sent:])
+	return slices.Clone(d.flight[sent:])
 }
 
 // wanted is the number of probes to have in flight through a working node.
@@ -308,14 +308,14 @@ func (r *record) wanted() int {
 	case run < suspectAt:
 		return 0
 	case r.enough:
-		return minSlots
+		return minSpells
 	default:
 		return min(1<<min(run-1, 30), maxInFlight)
 	}
 }
 
 // expire reports whether nothing more is to be learned from p.
-func (q *inquest) expire(now time.Time, p *probe) bool {
+func (d *detector) expire(now time.Time, p *probe) bool {
 	if p.state == flying && now.After(p.due) {
 		p.land(lost)
 		for i, r := range p.nodes {
@@ -328,24 +328,24 @@ func (q *inquest) expire(now time.Time, p *probe) bool {
 	if !p.weighed && now.Sub(p.due) > weighAfter {
 		p.weighed = true
 		if p.fair() {
-			q.loss.note(p.state == returned)
+			d.loss.note(p.state == returned)
 		}
 	}
 	if now.Sub(p.due) < lateness {
 		return false
 	}
 	if p.sample && p.fair() {
-		q.loss.add(now, p.state == returned)
+		d.loss.add(now, p.state == returned)
 	}
 	return true
 }
 
 // controls returns for each tier the nodes that are best known to work, or all
 // of them if none is.
-func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
-	for tier, all := range q.eligible {
+func (d *detector) controls(now time.Time) (proven [tiers][]*record) {
+	for tier, all := range d.eligible {
 		latest := slices.MaxFunc(all, func(a, b *record) int { return a.passed.Compare(b.passed) }).passed
-		if now.Sub(latest) > outage+directory.Layers*q.hold {
+		if now.Sub(latest) > outage+directory.Layers*d.hold {
 			proven[tier] = all
 			continue
 		}
@@ -360,10 +360,10 @@ func (q *inquest) controls(now time.Time) (proven [tiers][]*record) {
 
 // launch adds a probe through target, if there is one, and nodes drawn from the
 // other tiers of from. It returns nil if that would be one too many.
-func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) *probe {
+func (d *detector) launch(now time.Time, from [tiers][]*record, target *record) *probe {
 	p := new(probe)
 	for tier, nodes := range from {
-		r := nodes[q.rand.IntN(len(nodes))]
+		r := nodes[d.rand.IntN(len(nodes))]
 		if target != nil && target.Tier == tier {
 			r = target
 		}
@@ -371,20 +371,20 @@ func (q *inquest) launch(now time.Time, from [tiers][]*record, target *record) *
 		p.reaches[tier] = now
 		p.path[tier] = sphinx.Hop{Ref: r.ref, Key: r.key}
 		if tier < directory.Layers {
-			p.path[tier].Hold = min(time.Duration(q.rand.ExpFloat64()*float64(q.hold)), sphinx.MaxHold)
+			p.path[tier].Hold = min(time.Duration(d.rand.ExpFloat64()*float64(d.hold)), sphinx.MaxHold)
 			now = now.Add(p.path[tier].Hold)
 		}
 	}
 	gateway := p.nodes[directory.GatewayTier]
-	if q.budget < 1 || gateway.budget < 1 {
+	if d.budget < 1 || gateway.budget < 1 {
 		return nil
 	}
-	q.budget--
+	d.budget--
 	gateway.budget--
 	for _, r := range p.nodes {
 		r.inFlight++
 	}
-	p.due = now.Add(q.transit*3/2 + 50*time.Millisecond)
-	q.flight = append(q.flight, p)
+	p.due = now.Add(d.transit*3/2 + 50*time.Millisecond)
+	d.flight = append(d.flight, p)
 	return p
 }
