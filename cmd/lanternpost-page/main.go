@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.org/wick/internal/cli/versionflag"
-	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/source/site"
+	"example.org/wick/lanternpost/style"
 )
 
 type cli struct {
@@ -51,7 +51,7 @@ If the host can set headers, send this with every file:
 
 For WEBCAT, that is default_csp, and this goes in the list wasm:
     %s
-`, c.Dir, look.Size(page.Size()), page.Hash(), page.Policy, base64.RawURLEncoding.EncodeToString(digest[:]))
+`, c.Dir, style.Size(page.Size()), page.Hash(), page.Policy, base64.RawURLEncoding.EncodeToString(digest[:]))
 	return nil
 }
 

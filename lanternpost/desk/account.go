@@ -203,12 +203,12 @@ const (
 	strangersWait = 2 * time.Second
 )
 
-// stretch hashes a passphrase. There is one slot for trusted visitors and one for all others, which
+// stretch hashes a passphrase. There is one permit for trusted visitors and one for all others, which
 // bounds the memory and the time that guessers can take, and keeps them out of editors' way.
 func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trusted bool) ([]byte, error) {
-	slot := d.trustedSlot
+	permit := d.trustedPermit
 	if !trusted {
-		slot = d.strangersSlot
+		permit = d.strangersPermit
 		impatient, cancel := context.WithTimeout(ctx, strangersWait)
 		defer cancel()
 		if d.strangersPace.Wait(impatient) != nil {
@@ -216,8 +216,8 @@ func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trus
 		}
 	}
 	select {
-	case slot <- struct{}{}:
-		defer func() { <-slot }()
+	case permit <- struct{}{}:
+		defer func() { <-permit }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

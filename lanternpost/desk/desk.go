@@ -43,8 +43,8 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/fanout"
-	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/style"
 )
 
 const (
@@ -83,15 +83,15 @@ type Desk struct {
 	now        func() time.Time // the network's
 	clockError func() (ahead time.Duration, known bool)
 
-	dispatches    dispatches
-	rounds        rounds
-	checks        sync.Map // the latest *check of each login in use, by its key
-	guessers      guessers
-	strangers     *rate.Limiter // audited guesses that no lock-out counts
-	trustedSlot   chan struct{} // for stretching a passphrase
-	strangersSlot chan struct{} // likewise
-	strangersPace *rate.Limiter
-	readings      sync.Map // when each reading was last audited
+	dispatches      dispatches
+	rounds          rounds
+	checks          sync.Map // the latest *check of each login in use, by its key
+	guessers        guessers
+	strangers       *rate.Limiter // audited guesses that no lock-out counts
+	trustedPermit   chan struct{} // for stretching a passphrase
+	strangersPermit chan struct{} // likewise
+	strangersPace   *rate.Limiter
+	readings        sync.Map // when each reading was last audited
 }
 
 // New returns the desk of a newsroom node.
@@ -100,14 +100,14 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	d := &Desk{
 		cfg: cfg, room: room, node: room.Node(), cells: room.Cells(), index: newIndex(), now: room.Node().Now, clockError: room.Node().ClockError,
 		guessers: guessers{limits: map[guesser]*rate.Limiter{}}, strangers: rate.NewLimiter(rate.Every(time.Minute), 1),
-		trustedSlot: make(chan struct{}, 1), strangersSlot: make(chan struct{}, 1),
+		trustedPermit: make(chan struct{}, 1), strangersPermit: make(chan struct{}, 1),
 		strangersPace: rate.NewLimiter(strangersPerSecond, strangersBurst),
 	}
 	d.serveCells()
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()
-	mux.Handle("GET /look.css", http.FileServerFS(look.Files))
-	mux.Handle("GET /lantern.svg", http.FileServerFS(look.Files))
+	mux.Handle("GET /look.css", http.FileServerFS(style.Files))
+	mux.Handle("GET /lantern.svg", http.FileServerFS(style.Files))
 	mux.Handle("GET /desk.css", http.FileServerFS(static))
 	mux.Handle("GET /desk.js", http.FileServerFS(static))
 	route := func(who access, pattern string, fn func(*visit) error) { mux.Handle(pattern, d.serve(who, fn)) }

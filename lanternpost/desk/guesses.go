@@ -5,7 +5,7 @@ package desk
 //
 //   - A name with no account costs one read, and is counted nowhere.
 //   - Each address has its own few guesses at each account.
-//   - Passphrases from an address that the account has signed in from are stretched in a slot of their own.
+//   - Passphrases from an address that the account has signed in from are stretched under a permit of their own.
 //   - An account is locked only by someone who has one of its two factors.
 //
 // Every failure gets the same words after the same time, so none of this gives a name away.

@@ -44,7 +44,7 @@ func TestAFloodOfGuessesLocksNoEditorOut(t *testing.T) {
 			})
 		}
 		if flood.editor != "127.0.0.1" {
-			guesses.Wait() // a new address shares a slot with the guesser's first few
+			guesses.Wait() // a new address shares a permit with the guesser's first few
 		}
 		if status := o.signInFrom(flood.editor, "ada", passphrase, o.code()); status != http.StatusOK {
 			t.Errorf("guesses %s, and she gets %d", flood.what, status)

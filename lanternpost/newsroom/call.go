@@ -88,7 +88,7 @@ const (
 const (
 	opStage  op = "stage"  // give the head, at any stage
 	opQueue  op = "queue"  // confirm that the session is still to join its line
-	opSeal   op = "seal"   // freeze, for a successor
+	opFreeze op = "seal"   // freeze, for a successor
 	opAdopt  op = "adopt"  // take some of the predecessor's records
 	opJoin   op = "join"   // go live
 	opRefuse op = "refuse" // do not take up the conversation
@@ -293,9 +293,9 @@ func (s *step) serve(req request, r *response) (err error) {
 		r.Accepted = intake.Accepted(s.tx)
 	case opQueue:
 		err = s.queue()
-	case opSeal:
+	case opFreeze:
 		r.Head = &s.head
-		err = s.seal(req.ID)
+		err = s.freeze(req.ID)
 	case opAdopt, opJoin, opRefuse:
 		err = s.join(req)
 	case opYield:
@@ -311,7 +311,7 @@ func (s *step) serve(req request, r *response) (err error) {
 		r.After, err = s.purge(req.After)
 	case opEvict:
 		if s.outside() {
-			s.Stage = stranger
+			s.Stage = turnedAway
 			s.dirty = true
 		}
 		if s.loitering() {
@@ -334,9 +334,9 @@ func (s *step) checkEditor(id lanternpost.ID, editor string) error {
 	switch {
 	case s.Stage == absent, s.ID != id: // or it has been set apart
 		return errAbsent
-	case s.Stage != sealed && editor != "" && !s.Admits(editor): // a sealed session's list may be out of date
+	case s.Stage != frozen && editor != "" && !s.Admits(editor): // a frozen session's list may be out of date
 		return errRestricted
-	case s.Stage == deleting, s.Stage == stranger:
+	case s.Stage == deleting, s.Stage == turnedAway:
 		return ErrNotFound
 	case s.Stage != live:
 		return errMoved

@@ -85,7 +85,7 @@ func (n *Newsroom) claimHere(ctx context.Context, id lanternpost.ID) (*claim, er
 			if err != nil && err != errAbsent {
 				return nil, err
 			}
-			if err == nil && r.Head.ID == id && (r.Head.filing() || r.Head.Stage == sealed) {
+			if err == nil && r.Head.ID == id && (r.Head.filing() || r.Head.Stage == frozen) {
 				return &claim{Session: session, Opened: r.Head.Opened, Accepted: r.Accepted, Used: r.Head.used()}, nil
 			}
 		}

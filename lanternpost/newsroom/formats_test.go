@@ -34,8 +34,8 @@ func TestGoldenSubmission(t *testing.T) {
 		}
 	}
 	refused, _ := refusalOf(ErrIDTaken)
-	for _, sample := range golden.Samples(t, "receipt", version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, receipt{refused, []int{300}}))(t) }) {
-		if got := must.Get(peer.Parse[receipt](sample))(t); outcome(got.refusal, nil) != ErrIDTaken || !slices.Equal(got.positions, []int{300}) {
+	for _, sample := range golden.Samples(t, "receipt", version.Format{Newest: 1}, func() []byte { return must.Get(peer.Append(nil, submitted{refused, []int{300}}))(t) }) {
+		if got := must.Get(peer.Parse[submitted](sample))(t); outcome(got.refusal, nil) != ErrIDTaken || !slices.Equal(got.positions, []int{300}) {
 			t.Errorf("the receipt is %+v", got)
 		}
 	}

@@ -28,9 +28,9 @@ type job struct {
 	mover    *wick.Session // each time a node takes a session over is another value
 }
 
-// start has fn run until it succeeds, holding one of the slots while it does. A
+// start has fn run until it succeeds, holding one of the permits while it does. A
 // mover or a chore that is already running runs once more, since new work may have come.
-func (n *Newsroom) start(j job, slots chan struct{}, fn func(context.Context) error) {
+func (n *Newsroom) start(j job, permits chan struct{}, fn func(context.Context) error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if _, running := n.jobs[j]; running || n.ctx.Err() != nil {
@@ -44,22 +44,22 @@ func (n *Newsroom) start(j job, slots chan struct{}, fn func(context.Context) er
 		case <-n.ctx.Done():
 			return
 		}
-		n.persist(slots, fn)
+		n.persist(permits, fn)
 		for n.again(j) {
-			n.persist(slots, fn)
+			n.persist(permits, fn)
 		}
 	})
 }
 
-func (n *Newsroom) persist(slots chan struct{}, fn func(context.Context) error) {
+func (n *Newsroom) persist(permits chan struct{}, fn func(context.Context) error) {
 	for pause := minRetry; ; pause = min(2*pause, maxRetry) {
 		select {
-		case slots <- struct{}{}:
+		case permits <- struct{}{}:
 		case <-n.ctx.Done():
 			return
 		}
 		err := fn(n.ctx)
-		<-slots
+		<-permits
 		if err == nil || sleep(n.ctx, pause/2+rand.N(pause/2)) != nil {
 			return
 		}

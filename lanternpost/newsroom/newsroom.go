@@ -143,7 +143,7 @@ type Newsroom struct {
 	handOver atomic.Pointer[func(context.Context) error]
 
 	working          sync.WaitGroup
-	settling, moving chan struct{} // the jobs' slots
+	settling, moving chan struct{} // the jobs' permits
 	complaints       rate.Sometimes
 	health           archiveHealth
 	drafts           drafts
@@ -491,7 +491,7 @@ func (n *Newsroom) Watch(ctx context.Context, fn func(wick.SessionID, *Summary))
 		}
 		switch h.Stage {
 		case mute, joining:
-		case live, sealed:
+		case live, frozen:
 			fn(r.Session, &h.Summary)
 		default:
 			fn(r.Session, nil)

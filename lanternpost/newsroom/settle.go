@@ -5,9 +5,9 @@ package newsroom
 // survives any crash and may even run on two nodes at once.
 //
 // One shared entry for each conversation holds its line: the sessions that have
-// proved its secret, oldest first. A returning session joins the end, seals the
+// proved its secret, oldest first. A returning session joins the end, freezes the
 // one before it, copies that one's records, goes live, and removes the old copy.
-// Only a live session can be sealed, so two that return at once take turns.
+// Only a live session can be frozen, so two that return at once take turns.
 //
 // A node can be paused between any two steps, and wake when its job has long been
 // done by another. So no step may rest on what the job read earlier: each is
@@ -98,7 +98,7 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	if place < 0 {
 		place = len(l.sessions)
 	}
-	// Once a job has set out to queue the session behind another, that one may be sealed for it.
+	// Once a job has set out to queue the session behind another, that one may be frozen for it.
 	undecided := place == 0 || h.Queued == 0
 	if h.Return && undecided && n.cells.Several() {
 		sent, err := n.sendHome(ctx, session, h)
@@ -136,7 +136,7 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 
 // enqueue adds a session to the end of a line that was read without it.
 //
-// The session may be missing because it has come and gone. Added again, it would seal its own
+// The session may be missing because it has come and gone. Added again, it would freeze its own
 // successor. So it is asked, after the line was read, whether it is still joining; and the line is
 // written only if it has not changed since that reading.
 func (n *Newsroom) enqueue(ctx context.Context, session wick.SessionID, l line) error {
@@ -173,9 +173,9 @@ func apartID(session wick.SessionID) lanternpost.ID {
 	return lanternpost.ID(sum[:])
 }
 
-// copyFrom seals a session, copies its history to another, and returns its head.
+// copyFrom freezes a session, copies its history to another, and returns its head.
 func (n *Newsroom) copyFrom(ctx context.Context, id lanternpost.ID, from, to wick.SessionID) (*head, error) {
-	old, err := n.call(ctx, from, request{Op: opSeal, ID: id})
+	old, err := n.call(ctx, from, request{Op: opFreeze, ID: id})
 	if err == errAbsent {
 		return nil, errors.Join(errMoved, n.leave(ctx, id, from))
 	} else if err != nil {
@@ -228,14 +228,14 @@ func (n *Newsroom) repeat(ctx context.Context, session wick.SessionID, req reque
 	}
 }
 
-// seal freezes a live session and fails it, so that its source knows.
-func (s *step) seal(id lanternpost.ID) error {
+// freeze keeps a live session from changing, so that a successor can copy it. It also fails it, so that its source knows.
+func (s *step) freeze(id lanternpost.ID) error {
 	switch {
 	case s.ID != id: // it was set apart, and a late job put it in this line
 		return errAbsent
-	case s.Stage == sealed:
+	case s.Stage == frozen:
 		return nil
-	case s.Stage == stranger:
+	case s.Stage == turnedAway:
 		return errAbsent
 	case s.Stage != live || s.unsettled():
 		return errMoved
@@ -256,7 +256,7 @@ func (s *step) seal(id lanternpost.ID) error {
 	if len(s.Uploads) > 0 {
 		return errMoved // their verdicts take a few more steps, and must be in the copy
 	}
-	s.Stage = sealed
+	s.Stage = frozen
 	return nil
 }
 
@@ -311,9 +311,9 @@ func (s *step) join(req request) error {
 		}
 		return nil
 	case req.Op == opRefuse && req.Queued != s.Queued:
-		return errMoved // another job has read the line since, and may have sealed a session for this one
+		return errMoved // another job has read the line since, and may have frozen a session for this one
 	case req.Op == opRefuse && req.Busy:
-		s.Stage = stranger
+		s.Stage = turnedAway
 		s.abort(reasonBusy)
 	case req.Op == opRefuse && req.Home != nil:
 		s.turnAway(format.Elsewhere{Cell: uint8(*req.Home)})
@@ -344,7 +344,7 @@ func (s *step) join(req request) error {
 
 // turnAway tells a returning source that this cell has no conversation for it.
 func (s *step) turnAway(answer format.Frame) {
-	s.Stage = stranger
+	s.Stage = turnedAway
 	_, err := s.tx.Write(s.Chat, format.Encode(answer))
 	if err != nil {
 		s.abort(reasonUnknown)

@@ -41,7 +41,7 @@ func TestSealingFilesWhatWasAcknowledged(t *testing.T) {
 
 	must.Get(c.Send(ctx, "", []byte("last words")))(t)
 	must.Succeed(t, c.WaitSent(ctx))
-	if r := must.Get(n.call(ctx, session, request{Op: opSeal, ID: lanternpost.Secret{}.ID()}))(t); r.Head.Entries != 1 {
+	if r := must.Get(n.call(ctx, session, request{Op: opFreeze, ID: lanternpost.Secret{}.ID()}))(t); r.Head.Entries != 1 {
 		t.Errorf("the successor would copy %d entries", r.Head.Entries)
 	}
 }
@@ -76,7 +76,7 @@ func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	must.Succeed(t, chat.WaitSaved(ctx))
 
 	n.call(ctx, session.ID(), request{Op: opStage})
-	for _, op := range []op{opJoin, opSeal, opPurge} {
+	for _, op := range []op{opJoin, opFreeze, opPurge} {
 		must.Get(n.call(ctx, session.ID(), request{Op: op, ID: format.Hello{}.Proof.ID()}))(t)
 	}
 	if r, err := n.call(ctx, session.ID(), request{Op: opStage}); err != errAbsent {

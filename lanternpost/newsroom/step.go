@@ -28,21 +28,21 @@ const (
 
 // A stage is where a session stands with its conversation.
 //
-//	absent → mute → joining → live → sealed → absent    a later session took over
+//	absent → mute → joining → live → frozen → absent    a later session took over
 //	                   ↓        ↓
-//	               stranger  deleting → absent
+//	             turnedAway  deleting → absent
 //
 // One that began under a secret that is taken goes live under another ID, or if it is empty, to deleting.
 type stage uint8
 
 const (
-	absent   stage = iota // there is no head
-	mute                  // the source has not said hello
-	joining               // taking its place in the conversation's line
-	live                  // it carries the conversation
-	sealed                // frozen, for its successor to copy
-	deleting              // its records and documents are being removed
-	stranger              // it tried to return to a conversation that there is not
+	absent     stage = iota // there is no head
+	mute                    // the source has not said hello
+	joining                 // taking its place in the conversation's line
+	live                    // it carries the conversation
+	frozen                  // frozen, for its successor to copy
+	deleting                // its records and documents are being removed
+	turnedAway              // it tried to return to a conversation that there is not
 )
 
 // The head is the one record that says where a session's conversation stands.
@@ -76,7 +76,7 @@ type head struct {
 }
 
 // loitering reports that the session holds a seat, and no conversation that an editor could delete.
-func (h *head) loitering() bool { return h.Stage == mute || h.Stage == stranger }
+func (h *head) loitering() bool { return h.Stage == mute || h.Stage == turnedAway }
 
 // outside reports that the session is returning, and has yet to be given a place in the line.
 func (h *head) outside() bool { return h.Stage == joining && h.Return && h.Queued == 0 }

@@ -50,7 +50,7 @@ func (s *Summary) HeldBack() bool {
 
 // quota returns the session's quota as the head stands, or nil if it has none.
 func (h *head) quota(now func() time.Time) intake.Quota {
-	if h.Stage == stranger {
+	if h.Stage == turnedAway {
 		return func(float64) intake.Allowance { return intake.Allowance{Chat: -1} } // nothing of it would be read
 	}
 	if h.Answered() {

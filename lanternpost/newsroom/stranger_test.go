@@ -30,7 +30,7 @@ func TestStandingsAndQuotasFollowTheConversation(t *testing.T) {
 		chat, bulk bool
 	}{
 		"no hello":            {head{Stage: mute}, 0, intake.Idle, true, true},
-		"a return to nothing": {head{Stage: stranger}, 0, intake.Idle, false, false},
+		"a return to nothing": {head{Stage: turnedAway}, 0, intake.Idle, false, false},
 		"a first tip":         {head{Stage: live}, 1.9, intake.Stranger, true, true},
 		"a long tip":          {head{Stage: live, Summary: Summary{Filed: 1 << 20}}, 0.75, intake.Stranger, true, true},
 		"the same, when full": {head{Stage: live, Summary: Summary{Filed: 1 << 20}}, 1, intake.Stranger, false, true},

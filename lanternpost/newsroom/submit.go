@@ -13,7 +13,7 @@ import (
 	"example.org/wick/lanternpost"
 )
 
-const submitMethod intake.SessionMethod[submission, receipt] = "newsroom.submit/1"
+const submitMethod intake.SessionMethod[submission, submitted] = "newsroom.submit/1"
 
 // A submission is messages for one conversation, and a shared entry to save with them.
 type submission struct {
@@ -23,8 +23,8 @@ type submission struct {
 	messages []Message
 }
 
-// A receipt has the positions of a submission's messages, or else why one was refused.
-type receipt struct {
+// submitted is the answer to a submission. It has the positions of its messages, or else why one was refused.
+type submitted struct {
 	refusal   refusal
 	positions []int
 }
@@ -52,7 +52,7 @@ func (n *Newsroom) Submit(ctx context.Context, id lanternpost.ID, messages []Mes
 }
 
 // takeSubmission files the messages, in the step that also puts them on the chat stream.
-func (n *Newsroom) takeSubmission(tx *wick.Tx, sub submission) (r receipt, err error) {
+func (n *Newsroom) takeSubmission(tx *wick.Tx, sub submission) (r submitted, err error) {
 	err = n.step(tx, func(s *step) error {
 		positions, err := s.submit(sub)
 		r.positions = positions
@@ -112,19 +112,19 @@ func (sub *submission) UnmarshalBinary(b []byte) error {
 	return r.Err()
 }
 
-func (rc *receipt) AppendBinary(b []byte) ([]byte, error) {
-	b = wire.AppendUints(b, uint64(rc.refusal))
-	for _, position := range rc.positions {
+func (a *submitted) AppendBinary(b []byte) ([]byte, error) {
+	b = wire.AppendUints(b, uint64(a.refusal))
+	for _, position := range a.positions {
 		b = wire.AppendUints(b, uint64(position))
 	}
 	return b, nil
 }
 
-func (rc *receipt) UnmarshalBinary(b []byte) error {
+func (a *submitted) UnmarshalBinary(b []byte) error {
 	r := wire.NewReader(b)
-	rc.refusal = refusal(r.Uint32())
+	a.refusal = refusal(r.Uint32())
 	for r.More() {
-		rc.positions = append(rc.positions, int(r.Uint32()))
+		a.positions = append(a.positions, int(r.Uint32()))
 	}
 	return r.Err()
 }

@@ -55,7 +55,7 @@ func newCensus() *census {
 func (c *census) note(session wick.SessionID, h *head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	holds := h.Stage == live || h.Stage == sealed
+	holds := h.Stage == live || h.Stage == frozen
 	before, held := c.sessions[session]
 	if held && holds && before == h.ID {
 		return

@@ -24,9 +24,9 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick/lanternpost/look"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/screens"
+	"example.org/wick/lanternpost/style"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -99,8 +99,8 @@ const proofHeader = "Lanternpost-Proof"
 
 func (s *Server) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /look.css", http.FileServerFS(look.Files))
-	mux.Handle("GET /lantern.svg", http.FileServerFS(look.Files))
+	mux.Handle("GET /look.css", http.FileServerFS(style.Files))
+	mux.Handle("GET /lantern.svg", http.FileServerFS(style.Files))
 	mux.Handle("GET /page.css", http.FileServerFS(screens.Files))
 	mux.Handle("GET /live.js", http.FileServerFS(screens.Files))
 	mux.Handle("GET /guard.js", http.FileServerFS(files))
