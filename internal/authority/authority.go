@@ -12,7 +12,7 @@
 // It promises to vote against a crashed or paused node within three seconds,
 // and against a silent one only on the word of paths that work; to evict nobody
 // for its own deafness; and never to list again a generation that has left the
-// view. It keeps no ruling on disk, so it has no old state to come back with: it
+// view. It keeps no assessment on disk, so it has no old state to come back with: it
 // catches up from the nodes and the other authorities before it votes.
 package authority
 
@@ -125,7 +125,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	a := &authority{
 		Node:        n,
 		network:     network,
-		states:      metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "wick_authority_nodes", Help: "Nodes by this authority's ruling."}, []string{"status"}),
+		states:      metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "wick_authority_nodes", Help: "Nodes by this authority's assessment."}, []string{"status"}),
 		loss:        metrics.NewGauge(prometheus.GaugeOpts{Name: "wick_authority_loss", Help: "The one-way loss that this authority signs."}),
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
 		subscribers: make(map[link.Key]*subscriber),
@@ -330,7 +330,7 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 	return s.conn.Send(directory.KindUpdate, update)
 }
 
-// report counts the rulings that have just been signed, and logs those that are new.
+// report counts the assessments that have just been signed, and logs those that are new.
 func (a *authority) report(before []directory.Entry) {
 	var counts [directory.Working + 1]float64
 	last := make(map[directory.Node]directory.Entry)

@@ -16,7 +16,7 @@ func has(v *directory.View, n *testnet.Node) bool {
 	return slices.ContainsFunc(v.Nodes(n.Tier), func(r sphinx.Ref) bool { return r.Node == n.ID })
 }
 
-// The simulations judge how fast rulings come. This shows that the real parts,
+// The simulations judge how fast assessments come. This shows that the real parts,
 // on real sockets, reach the same ones.
 func TestVerdictsOnRealLinks(t *testing.T) {
 	t.Parallel()

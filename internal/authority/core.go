@@ -71,7 +71,7 @@ func (c *core) reload(now time.Time, roster *directory.Roster) {
 // advance returns a new opinion if one is due, and the probes to send.
 func (c *core) advance(now time.Time) (*directory.Book, []*probe) {
 	probes := c.detector.advance(now)
-	entries := c.rulings(now)
+	entries := c.assessments(now)
 	if entries == nil || now.Sub(c.signed) < signGap {
 		return nil, probes
 	}

@@ -51,7 +51,7 @@ const (
 
 	// A probe that comes back within lateness of its time still counts.
 	lateness = 6 * time.Second
-	// weighAfter its time, a probe's fate goes into what a ruling expects.
+	// weighAfter its time, a probe's fate goes into what an assessment expects.
 	weighAfter = time.Second
 	// maxLosses is the longest run remembered. It convicts even at 90% loss.
 	maxLosses = 256
@@ -69,7 +69,7 @@ const tiers = directory.Layers + 1
 // are lost on the way through the rest. It has no clock and does no I/O.
 //
 // A lost probe counts against a node only if each other node on its path has
-// passed some probe since. So there is no ruling without a path that works,
+// passed some probe since. So there is no assessment without a path that works,
 // and no node answers for its neighbours, however many of them are silent.
 type detector struct {
 	hold    time.Duration
@@ -98,7 +98,7 @@ type record struct {
 	passed   time.Time // when it last took in a probe that came back
 	resumed  time.Time // the first such time after its last outage
 	losses   []*probe  // that should have reached it after passed
-	enough   bool      // they are as many as a ruling needs
+	enough   bool      // they are as many as an assessment needs
 	inFlight int
 	budget   float64 // of a gateway
 

@@ -290,9 +290,9 @@ func (s *subject) over() bool {
 	return over
 }
 
-// rulings returns what the authority would sign now, or nil if it is in no
+// assessments returns what the authority would sign now, or nil if it is in no
 // position to say.
-func (j *judge) rulings(now time.Time) []directory.Entry {
+func (j *judge) assessments(now time.Time) []directory.Entry {
 	if now.Sub(j.heard) > deafAfter || !j.caughtUp(now) {
 		return nil
 	}
@@ -322,7 +322,7 @@ func (j *judge) rulings(now time.Time) []directory.Entry {
 		if s.charge > 0 && (s.upheld || s.pressed.Sub(s.charged) > aloneAfter) && !now.Before(s.against) {
 			s.against = now.Add(standFor)
 		}
-		entries[i] = s.ruling(now)
+		entries[i] = s.assessment(now)
 	}
 	return entries
 }
@@ -380,7 +380,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 	}
 }
 
-func (s *subject) ruling(now time.Time) directory.Entry {
+func (s *subject) assessment(now time.Time) directory.Entry {
 	e := directory.Entry{Node: s.Node, Status: directory.Absent, Strikes: max(s.strikes, s.charge), Report: s.report}
 	if s.descriptor == nil {
 		return e

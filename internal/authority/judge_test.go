@@ -575,7 +575,7 @@ func TestFirstVerdictsAreLogged(t *testing.T) {
 	a.report(nil)
 	a.report(a.core.said)
 	if got := strings.Count(log.String(), "verdict"); got != len(w.nodes) {
-		t.Errorf("%d rulings on %d nodes", got, len(w.nodes))
+		t.Errorf("%d assessments on %d nodes", got, len(w.nodes))
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	lossSamples = 6000
 	// Fewer than minSamples say too little to be worth a move.
 	minSamples = 1000
-	// recentSamples is few, so that rulings soon allow for a worse network.
+	// recentSamples is few, so that assessments soon allow for a worse network.
 	recentSamples = 100
 )
 

@@ -15,7 +15,7 @@ import (
 const (
 	// redialAfter is well within the time that a new gateway is given.
 	redialAfter = 250 * time.Millisecond
-	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows rulings
+	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows assessments
 	// but makes none: it befalls all nodes alike.
 	maxRounds = 64
 )

@@ -46,7 +46,7 @@ type row struct {
 }
 
 // Status names every node of the network in the file at path, with its state and the reason. It takes
-// the authorities' rulings from the gateways, as a source does, and knocks at each node to tell why.
+// the authorities' assessments from the gateways, as a source does, and knocks at each node to tell why.
 // It fails unless all is well, or comes to be within the time to wait.
 func Status(ctx context.Context, path string, wait time.Duration, out io.Writer) error {
 	if !exists(path) {

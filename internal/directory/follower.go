@@ -96,7 +96,7 @@ func (f *Follower) SignedView() *View {
 	return f.tally.view
 }
 
-// Said returns each authority's own rulings, by seat, or nil where it has none. They are shared.
+// Said returns each authority's own assessments, by seat, or nil where it has none. They are shared.
 func (f *Follower) Said() [][]Entry {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -9,7 +9,7 @@ import (
 	"example.org/wick/internal/link"
 )
 
-// A Status is an authority's ruling on one generation of one node.
+// A Status is an authority's assessment on one generation of one node.
 type Status uint8
 
 // The order matters: a node has a status if a majority gives it that or better.
@@ -80,7 +80,7 @@ func (o *opinion) message(n *Network) []byte {
 	b = append(b, root[:]...)
 	b = appendCharters(b, o.charters, nil)
 	for i := range o.entries {
-		b = appendEntry(b, &o.entries[i], hasNode|hasRuling|hasReport)
+		b = appendEntry(b, &o.entries[i], hasNode|hasAssessment|hasReport)
 	}
 	digest := sha256.Sum256(b)
 	o.id = sha256.Sum256(binary.BigEndian.AppendUint64(digest[:], uint64(o.epoch)))

@@ -73,7 +73,7 @@ const (
 // These say which parts of an entry follow. None means that it is removed.
 const (
 	hasNode = 1 << iota
-	hasRuling
+	hasAssessment
 	hasKey
 	hasReport
 )
@@ -123,7 +123,7 @@ func (o *opinion) encode(from byte, base *opinion) []byte {
 			parts |= hasNode
 		}
 		if e.Generation != was.Generation || e.Status != was.Status || e.Strikes != was.Strikes {
-			parts |= hasRuling
+			parts |= hasAssessment
 		}
 		if e.Status.Listed() && e.key != was.key {
 			parts |= hasKey
@@ -175,7 +175,7 @@ func appendEntry(b []byte, e *Entry, parts byte) []byte {
 			b = append(b, e.Cell)
 		}
 	}
-	if parts&hasRuling != 0 {
+	if parts&hasAssessment != 0 {
 		b = binary.BigEndian.AppendUint16(b, uint16(e.Generation))
 		b = append(b, byte(e.Status), e.Strikes)
 	}
@@ -261,7 +261,7 @@ func (r *reader) entries(base []Entry) []Entry {
 	for n := r.count(2 * maxNodes); n > 0 && !r.bad; n-- {
 		id := sphinx.NodeID(r.count(math.MaxUint16))
 		e, known := entries[id]
-		parts := r.byte(hasNode | hasRuling | hasKey | hasReport)
+		parts := r.byte(hasNode | hasAssessment | hasKey | hasReport)
 		if parts&hasNode != 0 {
 			e.Node = Node{ID: id, Identity: link.Key(r.hash()), Tier: int(r.byte(IntakeTier))}
 			e.Address = string(r.bytes(int(r.byte(maxAddress))))
@@ -272,7 +272,7 @@ func (r *reader) entries(base []Entry) []Entry {
 		} else if !known {
 			r.bad = true
 		}
-		if parts&hasRuling != 0 {
+		if parts&hasAssessment != 0 {
 			e.Generation = Generation(r.count(generations - 1))
 			e.Status = Status(r.byte(int(Working)))
 			e.Strikes = r.byte(math.MaxUint8)

@@ -60,9 +60,9 @@ func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters C
 	all := append(slices.Clone(working), loss)
 	for i := range entries {
 		e := &entries[i]
-		all = appendEntry(all, e, hasNode|hasRuling|hasKey|hasReport)
+		all = appendEntry(all, e, hasNode|hasAssessment|hasKey|hasReport)
 		if e.Status == Working {
-			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasRuling|hasKey)
+			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasAssessment|hasKey)
 			working = Report{Admission: e.Report.Admission, Certificate: e.Report.Certificate, Era: e.Report.Era}.append(working)
 		}
 	}
@@ -180,7 +180,7 @@ func (v *View) Lookup(identity link.Key) (Node, bool) {
 	return Node{}, false
 }
 
-// Entry returns the majority's ruling on a node.
+// Entry returns the majority's assessment on a node.
 func (v *View) Entry(id sphinx.NodeID) Entry { return v.member(id).Entry }
 
 // Expiry returns the time at which blocks made from this View stop working: a

@@ -20,11 +20,11 @@ import (
 const (
 	// judgedDir, in the records of an editors' host, has a file for each district that was judged there.
 	judgedDir    = "judged"
-	rulingSuffix = ".judgement"
+	rulingSuffix = ".ruling"
 )
 
-// A judgement is what a district's judge found, as it is fetched.
-type judgement struct {
+// A ruling is a district's judgement as it is fetched.
+type ruling struct {
 	Token     string
 	District  int
 	Missing   []int // hosts that handed nothing in
@@ -101,9 +101,9 @@ func (j *judge) hasAll() bool {
 	return len(j.have) == len(j.layout.Hosts)
 }
 
-// run waits for the lines, judges them, and leaves a judgement among the host's records.
+// run waits for the lines, judges them, and leaves a ruling among the host's records.
 func (j *judge) run(ctx context.Context, o outcome) (err error) {
-	r := judgement{Token: o.Token, District: o.District, Missing: j.awaitHosts(ctx)}
+	r := ruling{Token: o.Token, District: o.District, Missing: j.awaitHosts(ctx)}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -125,7 +125,7 @@ func (j *judge) run(ctx context.Context, o outcome) (err error) {
 	return os.WriteFile(filepath.Join(dir, j.Name+rulingSuffix), encoded.Bytes(), 0o644)
 }
 
-func readJudgement(path string) (r judgement, err error) {
+func readRuling(path string) (r ruling, err error) {
 	encoded, err := os.ReadFile(path)
 	if err != nil {
 		return r, err

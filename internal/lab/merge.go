@@ -53,8 +53,8 @@ func Merge(l *Layout, records, out string, console io.Writer) (*report.Report, e
 	}
 	hasOutcomes := len(found.outcomes) == l.districts()
 	hasAllParts := hasOutcomes && len(found.missing(l)) == 0
-	if !hasAllParts && len(found.judgements) == l.districts() {
-		return l.mergeJudgements(found.judgements, out, console)
+	if !hasAllParts && len(found.rulings) == l.districts() {
+		return l.mergeRulings(found.rulings, out, console)
 	}
 	if !hasOutcomes {
 		return nil, fmt.Errorf("%s holds no finished run of this plan; fetch the records of every editors' host too", records)
@@ -70,12 +70,12 @@ func Merge(l *Layout, records, out string, console io.Writer) (*report.Report, e
 	return report.Write(out, runs...)
 }
 
-func (l *Layout) mergeJudgements(judgements map[int]judgement, out string, console io.Writer) (*report.Report, error) {
+func (l *Layout) mergeRulings(rulings map[int]ruling, out string, console io.Writer) (*report.Report, error) {
 	var judgements []*report.Judgement
 	var missing []int
 	for district := range l.districts() {
-		judgements = append(judgements, judgements[district].Judgement)
-		missing = append(missing, judgements[district].Missing...)
+		judgements = append(judgements, rulings[district].Judgement)
+		missing = append(missing, rulings[district].Missing...)
 	}
 	slices.Sort(missing)
 	l.warnOfMissing(slices.Compact(missing), console)
@@ -84,15 +84,15 @@ func (l *Layout) mergeJudgements(judgements map[int]judgement, out string, conso
 
 // An inventory is what a folder of records holds of one layout.
 type inventory struct {
-	outcomes   map[int]outcome   // by district
-	judgements map[int]judgement // likewise
-	writers    map[string]bool   // the hosts and processes that have parts there
-	starts     map[string]bool   // as partsOf names them
+	outcomes map[int]outcome // by district
+	rulings  map[int]ruling  // likewise
+	writers  map[string]bool // the hosts and processes that have parts there
+	starts   map[string]bool // as partsOf names them
 }
 
 // survey also makes sure that records holds no more than one run.
 func survey(l *Layout, records string) (inventory, error) {
-	found := inventory{outcomes: map[int]outcome{}, judgements: map[int]judgement{}, writers: map[string]bool{}, starts: map[string]bool{}}
+	found := inventory{outcomes: map[int]outcome{}, rulings: map[int]ruling{}, writers: map[string]bool{}, starts: map[string]bool{}}
 	err := filepath.WalkDir(records, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -118,12 +118,12 @@ func (found inventory) add(l *Layout, path string) error {
 			found.outcomes[o.District] = o
 		}
 	case strings.HasSuffix(path, rulingSuffix):
-		r, err := readJudgement(path)
+		r, err := readRuling(path)
 		if err != nil {
 			return err
 		}
 		if r.Token == l.Token {
-			found.judgements[r.District] = r
+			found.rulings[r.District] = r
 			start := r.Judgement.Start.Add(-l.Scenario.Warmup)
 			found.starts[filepath.Base(partsOf("", start))] = true
 		}
