@@ -46,6 +46,10 @@ type Config struct {
 	// are down, since an attacker may have taken them down to move it to one of its own. A number
 	// that is neither zero nor the one last given has it draw three afresh.
 	GatewayDraw uint64
+	// Earlier, if set, is the folder of an earlier session with this service, under the same Key. A new
+	// session starts from what that one had learned: its gateways, the authorities' replacements, the
+	// card and the revocations. Without it, a service that ends a session has the source forget them.
+	Earlier string
 	// Returning says that this session takes up an earlier one. A service that is full may then
 	// make room for it, for a second or so of work.
 	Returning bool

@@ -1,10 +1,15 @@
 package wick
 
 import (
+	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 
 	"example.org/wick/internal/directory"
@@ -20,6 +25,31 @@ const (
 	drawKey         = "draw"
 	replacementsKey = "replacements"
 )
+
+// readLearned returns what a folder holds that is not of one session alone.
+func readLearned(dir string, key [32]byte, address Address) (map[string][]byte, error) {
+	saved, err := folder.Read(dir, key)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return nil, nil // or no session could ever follow it
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(saved[addressKey], address[:]) {
+		return nil, fmt.Errorf("%s holds no session with this service: name another as the earlier folder", dir)
+	}
+	kept := []string{gatewaysKey, absencesKey, drawKey, replacementsKey, charterKey}
+	maps.DeleteFunc(saved, func(key string, _ []byte) bool { return !slices.Contains(kept, key) })
+	return saved, nil
+}
+
+// learned returns one of those values: the folder's own, or else the earlier session's.
+func (s *source) learned(key string) []byte {
+	if value := s.folder.Get(key); value != nil {
+		return value
+	}
+	return s.inherited[key]
+}
 
 // A savedSample carries news of the sample of gateways from the port's goroutines to the next save.
 type savedSample struct {
@@ -49,7 +79,7 @@ func (s *savedSample) take() (changes []folder.Change) {
 
 // keepSample has the port start from the folder's sample of gateways, and save any change to it.
 func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
-	draw := restoreSample(s.folder.Get, s.address, cfg, config)
+	draw := restoreSample(s.learned, s.address, cfg, config)
 	config.OnAbsences = func(absences map[link.Key]port.Absence) { s.sample.set(absencesKey, absences) }
 	config.OnGateways = func(gateways []directory.Peer) {
 		s.sample.set(gatewaysKey, gateways)
@@ -90,7 +120,7 @@ func restoreNetwork(saved func(key string) []byte, config *port.ClientConfig) {
 
 // keepNetwork has the port start from the replacements that this source has heard of, and save any more.
 func (s *source) keepNetwork(config *port.ClientConfig) {
-	restoreNetwork(s.folder.Get, config)
+	restoreNetwork(s.learned, config)
 	config.OnNetwork = func(n *directory.Network) {
 		s.sample.set(replacementsKey, n.Replacements)
 		s.driver.Kick()

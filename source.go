@@ -40,6 +40,8 @@ type source struct {
 	early   bool
 	trace   *Trace
 
+	inherited map[string][]byte // from [Config.Earlier]
+
 	// Set by the port's goroutines.
 	moved  atomic.Bool // the view or the mailboxes may have changed
 	links  atomic.Int32
@@ -81,7 +83,13 @@ func startSource(address Address, network *directory.Network, cfg Config) (*Sess
 	}
 	s := &source{folder: f, address: address, pacing: cfg.Pacing, early: cfg.HandleEarly, trace: cfg.Trace}
 	s.trouble.tell = cfg.OnTrouble
-	s.card = cardWatch{tell: cfg.OnCard, latest: savedCharter(f.Get(charterKey), address)}
+	if f.Get(addressKey) == nil && cfg.Earlier != "" {
+		s.inherited, err = readLearned(cfg.Earlier, cfg.Key, address)
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.card = cardWatch{tell: cfg.OnCard, latest: savedCharter(s.learned(charterKey), address)}
 	if err := s.load(cfg); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
@@ -110,6 +118,9 @@ func (s *source) load(cfg Config) (err error) {
 	}
 	if entries == nil {
 		s.machine, err = session.NewSource(time.Now(), config)
+		if err == nil {
+			s.machine.SetServiceKey(time.Now(), s.card.latest.Revocations, nil)
+		}
 		return err
 	}
 	s.machine, err = session.RestoreSource(time.Now(), config, entries)
@@ -288,6 +299,9 @@ func (s *source) changes(batch *session.Batch, records []session.Change) (change
 			return nil // until the service has answered nothing is written, so a refusal leaves no trace
 		}
 		changes = append(changes, folder.Change{Key: addressKey, Value: s.address[:]})
+		for key, value := range s.inherited {
+			changes = append(changes, folder.Change{Key: key, Value: value})
+		}
 	}
 	changes = append(changes, s.card.take()...)
 	return append(changes, s.sample.take()...)

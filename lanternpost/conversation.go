@@ -19,7 +19,7 @@ import (
 // Config is what a source needs to open a conversation.
 type Config struct {
 	// Wick is the session's configuration. Its Dir holds the whole conversation.
-	// Open sets Key, Returning and Handle.
+	// Open sets Key, Returning and Handle. Earlier is a conversation's folder too.
 	Wick   wick.Config
 	Secret Secret
 	// Return asks for the conversation that the newsroom already has under the

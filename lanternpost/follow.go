@@ -18,6 +18,9 @@ const farewell = 10 * time.Second
 func (c *Conversation) dial(ctx context.Context) error {
 	wc := c.cfg.Wick
 	wc.Dir = sessionDir(c.cfg.Wick.Dir)
+	if wc.Earlier != "" {
+		wc.Earlier = sessionDir(wc.Earlier)
+	}
 	wc.Key = c.cfg.Secret.folderKey()
 	wc.Returning = c.cfg.Return
 	wc.Handle = func(tx *wick.Tx) error { return c.step(tx, nil) }

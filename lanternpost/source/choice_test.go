@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -62,6 +63,28 @@ func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 	for _, item := range must.Get(c.View(ctx))(t).Items {
 		if item.Unsent {
 			t.Errorf("the source is asked to send %+v", item)
+		}
+	}
+}
+
+// A seized server can end a session whenever it likes, and must gain nothing by the new one.
+func TestReconnectNeverGoesBackToAnEarlierMasthead(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	unsealed := must.Get(os.ReadFile(r.KeyFile()))(t)
+	r.Seal()
+	c := New(t.TempDir(), r.Network)
+	t.Cleanup(c.Lock)
+	codename := lanternpost.NewCodename()
+	must.Succeed(t, c.Enter(ctx, Entrance{Address: r.Address, Codename: codename}))
+
+	r.RollBack(unsealed)
+	for range 2 { // the second session passes on what it was given
+		failSession(t, c)
+		must.Succeed(t, c.Reconnect(ctx))
+		if view := must.Get(c.View(ctx))(t); !view.Masthead.Seals() {
+			t.Fatalf("the masthead is now %+v", view.Masthead)
 		}
 	}
 }

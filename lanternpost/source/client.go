@@ -188,6 +188,9 @@ func (c *Client) config() wick.Config {
 func (c *Client) dial(ctx context.Context, o opened, returning bool) (*lanternpost.Conversation, error) {
 	cfg := c.config()
 	cfg.Dir = filepath.Join(c.dir, o.settings.Folder)
+	if earlier := c.current(); earlier != nil { // this session is to replace it
+		cfg.Earlier = filepath.Join(c.dir, earlier.settings.Folder)
+	}
 	c.noteTrouble(nil)
 	if o.settings.Constant {
 		cfg.Pacing = wick.Constant

@@ -3,8 +3,11 @@
 package rig
 
 import (
+	"context"
 	"crypto/rand"
 	"log/slog"
+	"net"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +16,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
@@ -29,6 +33,7 @@ type Rig struct {
 
 	t       testing.TB
 	configs []newsroom.Config
+	net     *testnet.Net
 }
 
 // Start runs a network that loses a share of packets at each hop, and a newsroom of some nodes.
@@ -47,6 +52,7 @@ func start(t testing.TB, options testnet.Options, cfg newsroom.Config) *Rig {
 	t.Helper()
 	service := testservice.New(t, options, cfg.Intake)
 	r := &Rig{Address: service.Address, Network: service.Network, Rooms: make([]*newsroom.Newsroom, len(service.Configs)), t: t}
+	r.net = service.Net
 	cfg.Log = slog.New(slog.DiscardHandler)
 	for _, node := range service.Configs {
 		cfg.Intake = node
@@ -81,11 +87,35 @@ func (r *Rig) Seal() *age.X25519Identity {
 	card := must.Get(lanternpost.Masthead{Name: "The Daily Example", Recipients: []string{key.Recipient().String()}}.Marshal())(r.t)
 	must.Succeed(r.t, intake.SignCard(r.KeyFile(), card))
 	r.Restart(0)
-	testnet.Eventually(r.t, "the masthead is published", func() bool {
-		seen, _ := wick.ReadCard(r.t.Context(), r.Address, wick.Config{Network: r.Network, Proxy: wick.NoProxy})
-		return slices.Equal(seen.Text, card)
-	})
+	for _, gateway := range r.net.Tiers[directory.GatewayTier] {
+		cfg := wick.Config{Network: r.Network, Proxy: wick.NoProxy, DialContext: dialOnly(gateway.Address)}
+		testnet.Eventually(r.t, "each gateway hands out the masthead", func() bool {
+			seen, _ := wick.ReadCard(r.t.Context(), r.Address, cfg)
+			return slices.Equal(seen.Text, card)
+		})
+	}
 	return key
+}
+
+func dialOnly(allowed string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != allowed {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+}
+
+// RollBack has the whole network forget the newsroom's charter, and the nodes start on an earlier key file.
+func (r *Rig) RollBack(keyFile []byte) {
+	r.t.Helper()
+	r.each(r.Stop)
+	must.Succeed(r.t, r.net.Close())
+	must.Succeed(r.t, os.WriteFile(r.KeyFile(), keyFile, 0o600))
+	for _, node := range slices.Concat(r.net.Authorities, slices.Concat(r.net.Tiers[:directory.IntakeTier]...)) {
+		node.Start()
+	}
+	r.each(r.Restart)
 }
 
 // Stop stops a node, which loses all that it had in memory.
