@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 
@@ -110,5 +111,31 @@ func TestReconnectKeepsAWithheldHistoryHere(t *testing.T) {
 	e.Return = true
 	if err := c.Enter(ctx, e); !errors.Is(err, lanternpost.ErrUnknown) || c.Stored() {
 		t.Errorf("after voiding: %v", err)
+	}
+}
+
+// The newsroom sends again the replies whose acknowledgements it never got, and numbers them afresh.
+func TestAWithheldReturnShowsNoReplyTwice(t *testing.T) {
+	start := time.Now()
+	replies := func(at time.Time, texts ...string) (entries []lanternpost.Entry) {
+		for _, text := range texts {
+			entries = append(entries, lanternpost.Entry{Kind: lanternpost.FromEditor, Text: []byte(text), Time: at})
+		}
+		return entries
+	}
+	tip := lanternpost.Entry{Kind: lanternpost.FromSource, Text: []byte("tip")}
+	history := append(replies(start, "a", "b", "c"), tip)
+	for want, returned := range map[string][]lanternpost.Entry{
+		"a tip":     replies(start, "b", "c", "d"),
+		"a b tip":   replies(start, "c"),
+		"a b c tip": replies(start.Add(time.Hour), "c"), // the same words, written later
+	} {
+		var kept []string
+		for _, e := range withoutRepeatedReplies(history, returned) {
+			kept = append(kept, string(e.Text))
+		}
+		if got := strings.Join(kept, " "); got != want {
+			t.Errorf("kept %q, not %q", got, want)
+		}
 	}
 }

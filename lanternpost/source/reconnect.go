@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -45,13 +46,13 @@ func (c *Client) Reconnect(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := successor.keep(ctx, history, returned); err != nil {
+			return err
+		}
 		if withheld { // a newsroom that was restored may have forgotten the choice
 			if err := successor.conversation.WithholdHistory(ctx); err != nil {
 				return err
 			}
-		}
-		if err := successor.keep(ctx, history, returned); err != nil {
-			return err
 		}
 		return o.conversation.HandOver(ctx, successor.conversation)
 	}
@@ -70,12 +71,43 @@ func (o *opened) keep(ctx context.Context, history, returned []lanternpost.Entry
 		return err
 	}
 	// Nothing says whether the newsroom still has these. The counts start again, too.
-	o.settings.Earlier = slices.Concat(o.settings.Earlier, forgotten(nil, history, returned))
+	onlyHere := forgotten(nil, withoutRepeatedReplies(history, returned), slices.DeleteFunc(slices.Clone(returned), isReply))
+	o.settings.Earlier = slices.Concat(o.settings.Earlier, onlyHere)
 	o.settings.Lost = notResent(o.settings.Lost, history)
 	for i := range o.settings.Unsent {
 		o.settings.Unsent[i].Seq = 0
 	}
 	return err
+}
+
+// clocksDiffer is how far this computer's clock may be behind the newsroom's, before a reply is shown twice.
+const clocksDiffer = time.Minute
+
+func isReply(e lanternpost.Entry) bool { return e.Kind == lanternpost.FromEditor }
+
+// withoutRepeatedReplies leaves out of a history its last replies, if a return begins with them: they
+// were saved here, but the newsroom had not heard. A withheld history does not say how many replies
+// came before, so they are known by their words, and by having been written before they arrived here.
+func withoutRepeatedReplies(history, returned []lanternpost.Entry) []lanternpost.Entry {
+	var places []int // of the replies in history
+	for i, e := range history {
+		if isReply(e) {
+			places = append(places, i)
+		}
+	}
+	again := slices.DeleteFunc(slices.Clone(returned), func(e lanternpost.Entry) bool { return !isReply(e) })
+	same := func(place int, e lanternpost.Entry) bool {
+		return bytes.Equal(history[place].Text, e.Text) && e.Time.Before(history[place].Time.Add(clocksDiffer))
+	}
+	repeated := min(len(places), len(again))
+	for !slices.EqualFunc(places[len(places)-repeated:], again[:repeated], same) {
+		repeated--
+	}
+	history = slices.Clone(history)
+	for _, place := range slices.Backward(places[len(places)-repeated:]) {
+		history = slices.Delete(history, place, place+1)
+	}
+	return history
 }
 
 // forgotten returns what the newsroom once had, and has not brought back: it was restored from a

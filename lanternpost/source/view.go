@@ -130,7 +130,9 @@ func (c *Client) View(ctx context.Context) (*View, error) {
 		item := c.item(e, time.Now())
 		item.Key = unsentKey(e)
 		item.Unsent = true
-		item.State = c.Language().Say("Not delivered")
+		if !v.NoHistory { // or else nothing has said whether it arrived
+			item.State = c.Language().Say("Not delivered")
+		}
 		v.Items = append(v.Items, item)
 	}
 	return v, nil
