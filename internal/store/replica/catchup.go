@@ -136,11 +136,20 @@ func (s *Replica) electAlone(ctx context.Context) {
 	// Raft does not stand until it has read its members from the log, so the first try may be too soon.
 	for len(s.members()) <= 1 && !s.voter.behind() && s.voter.Status().Lead == raft.None {
 		if len(s.members()) == 1 {
-			s.voter.Campaign(ctx)
+			s.voter.standNow(ctx)
 		}
 		if s.sleep(ctx, retryEvery) != nil {
 			return
 		}
+	}
+}
+
+// standNow stands for election, unless the log is still being applied. etcd may have dropped those entries
+// before raft hears that they are applied, and a candidate would look for them, and panic.
+func (a abstainer) standNow(ctx context.Context) {
+	status := a.Status()
+	if status.Applied >= status.GetCommit() {
+		a.Campaign(ctx)
 	}
 }
 
