@@ -74,7 +74,7 @@ func (s *Source) SetCells(vacancies []Vacancy) {
 	}
 }
 
-func (s *Source) mayMove() bool { return s.cause == Running && !s.confirmed && !s.choice.pinned }
+func (s *Source) mayMove() bool { return s.cause == Running && !s.Established() && !s.choice.pinned }
 
 // leaveRefusingCell reports whether there was another cell to try.
 func (s *Source) leaveRefusingCell() bool {
@@ -86,7 +86,7 @@ func (s *Source) leaveRefusingCell() bool {
 // leaveSilentCell is for a cell that is down and still in the view, as when the authorities are down too.
 func (s *Source) leaveSilentCell(now time.Time) {
 	c := &s.choice
-	if !s.mayMove() || s.puzzle != nil || s.Silence(now) < s.Stretch(firstCellPatience)<<c.silences {
+	if !s.mayMove() || s.phase == phaseSolving || s.Silence(now) < s.Stretch(firstCellPatience)<<c.silences {
 		return
 	}
 	if s.moveToOneOf(c.otherOpenCells()) {

@@ -74,7 +74,6 @@ type sourceKeys struct {
 	signer      [ed25519.SeedSize]byte
 	revocations uint32    // the most that any view has shown
 	madeAt      time.Time // of the present keys
-	revoked     bool      // nothing but knocks may be sent until there are new keys
 
 	// These are not saved.
 	offer      [32]byte // the seed of the one-time key that knocks carry, until it is answered
@@ -89,28 +88,30 @@ type sourceKeys struct {
 func (s *Source) saveSecrets() {
 	k := &s.rekey
 	secrets := s.keys.append(slices.Concat(s.id[:], k.signer[:]))
-	secrets = wire.AppendFlags(append(secrets, s.bond[:]...), k.revoked)
+	secrets = wire.AppendFlags(append(secrets, s.bond[:]...), s.phase.revoked())
 	secrets = wire.AppendUints(secrets, uint64(k.revocations), uint64(max(k.madeAt.Unix(), 0)))
 	s.changes = append(s.changes, Change{Key: keySecrets, Value: secrets})
 	s.dirty = true
 }
 
-func (s *Source) restoreSecrets(now time.Time, r *wire.Reader) {
+// restoreSecrets reads what saveSecrets saved, and reports whether the keys had been revoked.
+func (s *Source) restoreSecrets(now time.Time, r *wire.Reader) (revoked bool) {
 	k := &s.rekey
 	r.Fill(s.id[:])
 	r.Fill(k.signer[:])
 	s.keys.parse(r)
 	r.Fill(s.bond[:])
-	r.Flags(&k.revoked)
+	r.Flags(&revoked)
 	k.revocations = r.Uint32()
 	k.madeAt = time.Unix(int64(r.Max(maxPacketNumber)), 0)
 	s.drawOffer()
 	// A clock that has been set either way only brings the change forward.
 	age := min(now.Sub(k.madeAt).Abs(), rekeyEvery)
 	k.dueAt = now.Add(rekeyEvery - age)
-	if k.revoked {
+	if revoked {
 		k.dueAt = now
 	}
+	return revoked
 }
 
 // drawOffer replaces what knocks carry, so that no answer to an earlier one can be opened.
@@ -128,7 +129,6 @@ func (k *sourceKeys) offerKey() hpke.PrivateKey {
 // useKeys takes the keys of a welcome, or of a change.
 func (s *Source) useKeys(now time.Time, fresh keys) {
 	s.keys = fresh
-	s.rekey.revoked = false
 	s.rekey.madeAt = now
 	s.rekey.dueAt = now.Add(rekeyEvery)
 	s.drawOffer()
@@ -151,7 +151,10 @@ func (s *Source) signKnock(now time.Time, h *Hello) {
 // rekeyDue reports whether to knock for new keys, which have been due for at least so long.
 func (s *Source) rekeyDue(now time.Time, overdue time.Duration) bool {
 	k := &s.rekey
-	return s.cause == Running && s.confirmed && now.Sub(k.dueAt) >= overdue && !now.Before(k.retryAt)
+	if s.cause != Running || !s.Established() {
+		return false
+	}
+	return now.Sub(k.dueAt) >= overdue && !now.Before(k.retryAt)
 }
 
 // rekeyed takes the answer to a knock.
@@ -169,6 +172,7 @@ func (s *Source) rekeyed(now time.Time, enc, sealed []byte) error {
 	s.rekey.letLapse(now) // the intake has seen the knock, and so uses no earlier key than that did
 	old := s.keys.reply
 	s.rekey.previous = append(s.rekey.previous, lapsingKey{key: &old})
+	s.advance(onNewKeys)
 	s.useKeys(now, fresh)
 	if differed {
 		// The intake could read nothing of late, and has no blocks.
@@ -242,11 +246,12 @@ func (s *Source) revoke(now time.Time) {
 		s.startHandshake()
 		return
 	}
+	s.advance(onRevocation)
 	s.keys = randomKeys()
-	s.rekey.revoked = true
 	s.rekey.previous = nil
-	s.rekey.dueAt = now.Add(time.Duration(s.pacer.rand.Int64N(int64(refillSpread)))) // all sources hear at once
-	s.newest = 0                                                                     // a thief could have set it beyond reach
+	spread := time.Duration(s.pacer.rand.Int64N(int64(refillSpread))) // all sources hear at once
+	s.rekey.dueAt = now.Add(spread)
+	s.newest = 0 // a thief could have set it beyond reach
 	s.receipts = 0
 	s.controlLeft = 0
 	s.askedAt = time.Time{}

@@ -5,6 +5,7 @@
 //	intake.go  takes packets        reply.go  spends blocks, as policy.go advises
 //	cell.go    chooses where to open  rekey.go  changes the keys, hourly and after a theft
 //	end.go     is what both share   packet.go and handshake.go are the formats
+//	phase.go   is the states of a source's handshake
 //
 // For bulk, gauge.go measures the network, congestion.go and uplink.go set an upload's ceiling, and
 // download.go supplies the blocks for the other way.

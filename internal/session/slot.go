@@ -28,7 +28,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		s.pacer.pace(now, quiet, 0, s.pacer.rates.Top())
 		return a
 	}
-	if !s.confirmed {
+	if !s.Established() {
 		s.jam.observe(now, s.Silence(now), unloaded(s.net))
 	}
 	jammed := s.jam.holds(now)
@@ -111,7 +111,7 @@ func unansweredCeiling(a agenda) pace.Level {
 // leastLevel returns the lowest level that will do for an agenda.
 func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
 	opening := s.cause == Running && s.controlLeft >= s.copies() // the first few race, and the rest are for safety
-	refilling := s.cause == Running && s.confirmed && s.keepalive.refilling(now)
+	refilling := s.cause == Running && s.Established() && s.keepalive.refilling(now)
 	switch {
 	case a.streams.Bulk > 0:
 		return uploading
@@ -125,9 +125,9 @@ func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
 
 // planControl starts a round of hellos, confirmations, farewells or knocks for new keys, if one is due.
 func (s *Source) planControl(now time.Time, jammed bool) {
-	opening := s.cause == Running && !s.confirmed && s.puzzle == nil
+	opening := s.cause == Running && !s.Established() && s.phase != phaseSolving
 	ending := s.cause != Running && !s.peerEnded
-	revoked := s.rekey.revoked && !s.peerEnded
+	revoked := s.phase.revoked() && !s.peerEnded
 	switch {
 	case !opening && !ending && !revoked:
 		s.controlLeft = 0
@@ -147,9 +147,6 @@ func (s *Source) planControl(now time.Time, jammed bool) {
 func (s *Source) connected() bool {
 	return supply.Passable(s.net) && len(s.mailboxes) > 0 && !s.rekey.rolledBack
 }
-
-// hasKeys reports whether the session has keys that it may use.
-func (s *Source) hasKeys() bool { return s.Welcomed() && !s.rekey.revoked }
 
 // Slot uses the slot that is due. It returns the message to send in it, or nil for cover. Flush
 // afterwards, for the events.
@@ -179,7 +176,7 @@ func (s *Source) Slot(now time.Time) []byte {
 		}
 		return s.forward(now, a, false)
 	}
-	if s.cause != Running || !s.confirmed {
+	if s.cause != Running || !s.Established() {
 		return nil
 	}
 	return s.keepAlive(now)
@@ -239,7 +236,7 @@ func (s *Source) hello(now time.Time) []byte {
 		s.asked(now) // as if it were lost: the service is not in the view
 		return nil
 	}
-	h := Hello{ID: s.id, Knock: s.offer == nil, Returning: s.returning, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
+	h := Hello{ID: s.id, Knock: s.Welcomed(), Returning: s.returning, Challenge: s.work.challenge, Nonce: s.work.nonce, secret: s.secret, life: s.life}
 	h.version = sourceVersion
 	h.Pinned = s.choice.pinned
 	var fresh *supply.Supply

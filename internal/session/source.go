@@ -61,13 +61,13 @@ type Source struct {
 	mailboxes []supply.Mailbox
 	cutOff    cutOff
 
+	phase     phase // of the handshake; only advance changes it
 	choice    choice
 	returning bool
 	secret    key // of its hellos, and of their answers
 	rekey     sourceKeys
 	offer     hpke.PrivateKey // until the welcome
-	confirmed bool            // the intake has said that it has heard us use the keys
-	puzzle    *Puzzle         // to be solved before the next hello
+	puzzle    *Puzzle         // in phaseSolving
 	mismatch  error           // see Mismatch
 	work      struct{ challenge, nonce uint64 }
 
@@ -125,20 +125,22 @@ func NewSource(now time.Time, config SourceConfig) (*Source, error) {
 	return s, s.startHandshake()
 }
 
-func (s *Source) startHandshake() (err error) {
+// startHandshake begins the opening, or begins it again under another ID.
+func (s *Source) startHandshake() error {
 	cryptorand.Read(s.secret[:])
 	cryptorand.Read(s.rekey.signer[:])
-	s.rekey.revoked = false
-	s.offer, err = hpke.MLKEM768X25519().GenerateKey()
-	if err == nil {
-		s.id = nameOf(&s.secret, s.offer.PublicKey().Bytes(), s.signerKey(), s.choice.cell)
+	offer, err := hpke.MLKEM768X25519().GenerateKey()
+	if err != nil {
+		return err
 	}
+	s.advance(onRestart)
+	s.offer = offer
+	s.id = nameOf(&s.secret, offer.PublicKey().Bytes(), s.signerKey(), s.choice.cell)
 	s.newest = 0
 	s.controlLeft = 0
 	s.controlAt = time.Time{}
-	s.puzzle = nil
 	s.Streams.Restart()
-	return err
+	return nil
 }
 
 // signerKey returns the public half of the key that signs knocks.
@@ -151,15 +153,17 @@ func (s *Source) signerKey() []byte {
 func RestoreSource(now time.Time, config SourceConfig, entries []Change) (*Source, error) {
 	s := newSource(now, config)
 	secrets := wire.NewReader(lookup(entries, keySecrets))
-	s.restoreSecrets(now, secrets)
+	revoked := s.restoreSecrets(now, secrets)
 	r, err := s.restore(entries)
 	if err != nil {
 		return nil, err
 	}
-	r.Flags(&s.confirmed)
+	var confirmed bool
+	r.Flags(&confirmed)
 	if r.Err() != nil || secrets.Err() != nil {
 		return nil, ErrDamaged
 	}
+	s.phase = savedPhase(confirmed, revoked)
 	s.choice.cell = s.id.Cell()
 	s.choice.drawn = true
 	s.nextLife()
@@ -172,12 +176,12 @@ func (s *Source) nextLife() {
 }
 
 // Established reports whether both ends have the session. Until then its ID may change.
-func (s *Source) Established() bool { return s.confirmed }
+func (s *Source) Established() bool { return s.phase.confirmed() }
 
 // Welcomed reports whether the service has answered, and the session has its keys. Bytes written
 // from now on ride with the packets that confirm it. But until it is Established the service may
 // forget it, and they are then sent again in a session with another ID.
-func (s *Source) Welcomed() bool { return s.offer == nil }
+func (s *Source) Welcomed() bool { return s.phase.welcomed() }
 
 // Finished reports whether the session is over, and has nothing left to say.
 func (s *Source) Finished() bool { return s.cause != Running && s.peerEnded && s.receipts == 0 }
@@ -208,7 +212,7 @@ func (s *Source) Solved(puzzle *Puzzle, nonce uint64) {
 	if puzzle == s.puzzle {
 		s.work.challenge = puzzle.Challenge
 		s.work.nonce = nonce
-		s.puzzle = nil
+		s.advance(onSolution)
 		s.controlAt = time.Time{}
 	}
 }
@@ -298,15 +302,15 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 		return s.welcomed(now, sealed[:welcomeEncSize], sealed[welcomeEncSize:])
 	case kind == kindRekey && len(sealed) >= welcomeEncSize && s.Welcomed():
 		return s.rekeyed(now, sealed[:welcomeEncSize], sealed[welcomeEncSize:])
-	case kind != kindReply || s.offer != nil:
+	case kind != kindReply || !s.Welcomed():
 		return ErrForged
 	}
 	p, err := s.openReply(now, sealed)
 	if err != nil {
 		return err
 	}
-	if !s.confirmed {
-		s.confirmed = true
+	if s.phase == phaseConfirming {
+		s.advance(onReply)
 		s.dirty = true
 		s.controlLeft = 0
 		s.controlAt = time.Time{}
@@ -317,14 +321,15 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 
 func (s *Source) verdict(sealed []byte) error {
 	cause, puzzle, err := parseVerdict(&s.secret, s.id, sealed)
-	switch opening := s.offer != nil; {
+	opening := !s.Welcomed()
+	switch {
 	case version.Foreign(err):
 		s.mismatch = err
 	case err != nil:
 		return ErrForged
 	case cause == Superseded && !opening:
 		s.fail(Superseded)
-	case cause == Unknown && s.confirmed:
+	case cause == Unknown && s.Established():
 		s.finish(Unknown, true)
 	case cause == Unknown && !opening:
 		return s.startHandshake()
@@ -333,8 +338,11 @@ func (s *Source) verdict(sealed []byte) error {
 		if !moved {
 			s.finish(Refused, true)
 		}
-	case cause == Running && opening && s.puzzle == nil:
-		if puzzle.Challenge != s.work.challenge || puzzle.Work(s.work.nonce) < puzzle.Bits {
+	case cause == Running && s.phase == phaseOffering:
+		// A demand may answer a hello from before the work was done.
+		solved := puzzle.Challenge == s.work.challenge && puzzle.Work(s.work.nonce) >= puzzle.Bits
+		if !solved {
+			s.advance(onPuzzle)
 			s.puzzle = &puzzle
 		}
 	}
@@ -344,7 +352,8 @@ func (s *Source) verdict(sealed []byte) error {
 func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 	k := s.keys
 	var bond key
-	if s.offer != nil {
+	first := !s.Welcomed() // its later copies open under the keys that it gave
+	if first {
 		k, bond, err = decapsulate(s.offer, enc, welcomeInfo(&s.secret))
 		if err != nil {
 			return err
@@ -354,9 +363,8 @@ func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 	if err != nil || s.cause != Running {
 		return err
 	}
-	if s.offer != nil {
-		s.offer = nil
-		s.puzzle = nil
+	if first {
+		s.advance(onWelcome)
 		s.controlLeft = 0
 		s.controlAt = time.Time{}
 		s.bond = bond
@@ -424,10 +432,10 @@ func (s *Source) Flush(now time.Time) *Batch {
 	if s.Streams.Advancing() {
 		s.wakeAt = now
 	}
-	if s.offer != nil {
+	if !s.Welcomed() {
 		s.dirty = false // there is nothing to resume yet
 	}
-	return s.batch(func(b []byte) []byte { return wire.AppendFlags(b, s.confirmed) })
+	return s.batch(func(b []byte) []byte { return wire.AppendFlags(b, s.phase.confirmed()) })
 }
 
 // Deadline returns when Flush should next be called, if nothing happens before, or zero.
