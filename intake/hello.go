@@ -48,7 +48,7 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 	}
 	r, err := sh.load(id)
 	switch {
-	case err == nil && r.machine != nil:
+	case err == nil && !r.isTomb():
 		r.post(len(message), func(now time.Time) { r.machine.Hello(now, n.port.View(), hello) })
 	case err != nil && !errors.Is(err, ErrNoSession):
 		// The store cannot say, so neither can we.

@@ -39,7 +39,7 @@ func (r *resident) SpoolFull() bool { return r.shard.node.store.Full() }
 
 // Begin tells the streams what they may take of this pass's packets.
 func (r *resident) Begin(time.Time) {
-	if r.machine != nil {
+	if !r.isTomb() {
 		room, _ := r.room()
 		r.machine.Streams.SetRoom(room)
 	}

@@ -35,7 +35,7 @@ type resident struct {
 	shard   *shard
 	id      wick.SessionID
 	driver  *driver.Session
-	machine *session.Intake // nil if only records are left
+	machine *session.Intake // nil in a tomb
 	tomb    tomb            // how it ended, once it is retiring
 	starved atomic.Bool
 	claim   atomic.Pointer[claim] // nil until it is given a standing
@@ -45,24 +45,26 @@ type resident struct {
 	entries []store.Change // shared ones that steps have put since the last flush; the driver's lock guards this
 
 	// The rest belongs to the pass.
+	phase    phase // see phase.go
+	seat     seatState
+	handled  bool // the handler has seen that the session is over, and takes no more of it
+	retiring bool // this pass is to be its last; each pass decides afresh
+
 	flushed     []store.Change    // the entries that it is to save
 	reloadPause time.Duration     // that its last refused save cost, until one succeeds
 	quota       Quota             // nil if it has none
 	since       time.Time         // when it was loaded, or for a tomb when it was last used
 	owedSince   time.Time         // when it began to wait for an acknowledgement; zero if it does not
 	work        int               // the bits that its opening cost
-	unconfirmed bool              // its part of door.unconfirmed
-	abandoned   bool              // its part of door.abandoned
-	seated      bool              // it counts against the cluster's limit
-	ended       bool              // as of the last flush
-	handled     bool              // the handler has seen that the session is over, and takes no more of it
-	retiring    bool              // this pass is to be its last
 	outdated    []store.Change    // deletions of pages from before a restore, for the next save
 	traced      []session.BlockID // the stock, as the trace knows it
 }
 
 func newResident(sh *shard, id wick.SessionID, machine *session.Intake) *resident {
-	r := &resident{shard: sh, id: id, machine: machine, since: time.Now(), seated: machine.Cause() == session.Running}
+	r := &resident{shard: sh, id: id, machine: machine, since: time.Now()}
+	if machine.Cause() == session.Running {
+		r.seat = seatHeld
+	}
 	r.driver = driver.New(machine, machine.Streams, r, r.handle)
 	r.holding.borrower.wake = r.driver.Kick
 	if sh.node.cfg.ResumeStreams {
@@ -103,7 +105,7 @@ func (sh *shard) restore(id wick.SessionID) (*resident, error) {
 }
 
 func (r *resident) receive(message []byte) {
-	if r.machine == nil {
+	if r.isTomb() {
 		return
 	}
 	n := r.shard.node
@@ -125,7 +127,7 @@ func (r *resident) post(size int, fn func(time.Time)) {
 }
 
 func (r *resident) Condition(now time.Time) driver.Condition {
-	if r.machine == nil {
+	if r.isTomb() {
 		return driver.Condition{Unsaid: r.tomb.unsaid}
 	}
 	return driver.Condition{
@@ -187,90 +189,53 @@ func (r *resident) handle(tx *driver.Tx) error {
 func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	r.flushed = r.entries
 	r.entries = nil
-	m := r.machine
-	if m == nil {
+	if r.isTomb() {
 		leaveAt := r.since.Add(tombStays)
 		r.retiring = !now.Before(leaveAt)
 		return new(session.Batch), leaveAt
 	}
+	m := r.machine
 	view := r.shard.node.port.View()
 	grantsDue := r.drawGrants(now)
 	batch := m.Flush(now, view)
 	memoryDue := r.freeMemory(now)
 
 	r.starved.Store(m.Starved())
-	r.setOpening(!m.Confirmed(), !m.Confirmed() && now.Sub(r.since) >= r.shard.node.stretch(abandonedAfter))
 	if m.Streams.Idle() {
 		r.owedSince = time.Time{}
 	} else if r.owedSince.IsZero() {
 		r.owedSince = now
 	}
-	r.ended = m.Cause() != session.Running
-	if r.ended {
-		r.setStanding(now, Firm) // it has no seat to give up
-	}
-	r.considerRetiring(now)
+	r.advance(now)
 	return batch, when.Earliest(m.Deadline(now, view), r.deadline(now), grantsDue, memoryDue)
 }
 
 // deadline returns when the resident wants a pass for reasons of its own, or zero.
 func (r *resident) deadline(now time.Time) time.Time {
-	switch {
-	case r.abandoned:
+	switch r.phase {
+	case phaseOpening:
+		return r.abandonedAt()
+	case phaseAbandoned:
 		return now.Add(wantedEvery)
-	case r.unconfirmed:
-		return r.since.Add(r.shard.node.stretch(abandonedAfter))
-	case !r.owedSince.IsZero() && !r.ended && !r.away(now):
-		return now.Add(r.shard.node.stretch(awayAfter)) // so that the handler hears of an absence
+	case phaseRunning:
+		if !r.owedSince.IsZero() && !r.away(now) {
+			return now.Add(r.shard.node.stretch(awayAfter)) // so that the handler hears of an absence
+		}
 	}
 	return time.Time{}
 }
 
-// considerRetiring lets a session go once both the protocol and the application are done with it,
-// or if it is an abandoned opening whose seat is wanted.
-func (r *resident) considerRetiring(now time.Time) {
-	n := r.shard.node
-	m := r.machine
-	putOut := r.abandoned && n.door.overrun(now)
-	if putOut && !r.retiring {
-		n.door.remember(r.work)
-	}
-	r.retiring = putOut || m.Finished(now) && (r.unconfirmed || r.handled || n.cfg.Handle == nil && !r.hasUnread())
-	if r.retiring {
-		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams)}
-	}
-}
-
-// setOpening keeps the door's counts in step with the session.
-func (r *resident) setOpening(unconfirmed, abandoned bool) {
-	d := &r.shard.node.door
-	if unconfirmed != r.unconfirmed {
-		d.unconfirmed.Add(sign(unconfirmed))
-	}
-	if abandoned != r.abandoned {
-		d.abandon(sign(abandoned), r.work)
-	}
-	r.unconfirmed = unconfirmed
-	r.abandoned = abandoned
-}
-
-func sign(more bool) int64 {
-	if more {
-		return 1
-	}
-	return -1
-}
-
 func (r *resident) Save(batch *session.Batch, records []session.Change, confirm bool) error {
 	n := r.shard.node
-	if used := confirm || len(records) > 0; used || len(batch.Changes) > 0 {
+	used := confirm || len(records) > 0
+	if used || len(batch.Changes) > 0 {
 		if err := r.shard.commit(context.Background(), r.changes(batch, records)); err != nil {
 			return err
 		}
 		if len(batch.Changes)+len(records) > 0 {
 			r.reloadPause = 0
 		}
-		if used && r.machine == nil {
+		if used && r.isTomb() {
 			r.since = time.Now()
 			r.retiring = false
 		}
@@ -279,10 +244,7 @@ func (r *resident) Save(batch *session.Batch, records []session.Change, confirm 
 		r.report(batch.Events)
 	}
 	n.send(batch.Replies)
-	if r.seated && r.ended {
-		r.seated = false
-		r.shard.setSeat(r.id, false)
-	}
+	r.leaveSeat()
 	switch {
 	case r.retiring && confirm:
 		r.driver.Kick() // someone waits to hear that this pass went well
@@ -308,7 +270,7 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 func (r *resident) Stopped(why error) {
 	r.stopBorrowing()
 	r.setUsage(0, 0)
-	r.setOpening(false, false)
+	r.enter(phaseStopped)
 	r.setStanding(time.Now(), Firm)
 	r.reportStopped()
 	r.shard.node.backlog.remove(r)

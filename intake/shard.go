@@ -185,7 +185,7 @@ func (sh *shard) load(id wick.SessionID) (*resident, error) {
 
 // house puts a session in the table and starts it. The caller holds sh.loading.
 func (sh *shard) house(r *resident) {
-	sh.setSeat(r.id, r.seated)
+	sh.setSeat(r.id, r.seat == seatHeld)
 	sh.mu.Lock()
 	sh.residents[r.id] = r
 	r.reloadPause = sh.pauses[r.id]

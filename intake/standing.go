@@ -30,7 +30,7 @@ const (
 // takes effect at once, even if the step then fails.
 func SetStanding(tx *wick.Tx, standing Standing) {
 	r := residentOf(tx)
-	if r.machine != nil && r.machine.Cause() == session.Running && (*driver.Tx)(tx).Stopped() == nil {
+	if !r.isTomb() && r.machine.Cause() == session.Running && (*driver.Tx)(tx).Stopped() == nil {
 		r.setStanding(time.Now(), min(standing, Known))
 	}
 }

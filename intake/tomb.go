@@ -44,6 +44,9 @@ func newTomb(sh *shard, id wick.SessionID, saved []byte) *resident {
 	return r
 }
 
+// isTomb reports whether only the session's records are left. That never changes, so it needs no lock.
+func (r *resident) isTomb() bool { return r.machine == nil }
+
 // retire deletes the session's state, keys included. A tomb stays for as long as there are records.
 func (r *resident) retire() error {
 	bare := true
@@ -52,10 +55,10 @@ func (r *resident) retire() error {
 		break
 	}
 	var changes []store.Change
-	if r.machine != nil {
+	if !r.isTomb() {
 		changes = append(changes, store.Change{Key: statePrefix(r.id), Delete: true, Prefix: true})
 	}
-	if r.machine != nil || bare {
+	if !r.isTomb() || bare {
 		changes = append(changes, store.Change{Key: tombKey(r.id), Value: r.tomb.marshal(), Delete: bare})
 	}
 	if changes != nil {
