@@ -3,8 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -17,6 +15,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
+
+	"example.org/wick/internal/child"
 )
 
 // A patch changes the code for one build, and leaves the files as they are.
@@ -95,25 +95,8 @@ func build(bin string, patches ...string) error {
 	if err != nil {
 		return err
 	}
-	bin, err = filepath.Abs(bin)
-	if err != nil {
-		return err
-	}
-	err = os.MkdirAll(bin, 0o755)
-	replace := map[string]string{}
-	for path, text := range texts {
-		replace[path] = filepath.Join(bin, fmt.Sprint(len(replace), ".patched"))
-		err = errors.Join(err, os.WriteFile(replace[path], []byte(text), 0o644))
-	}
-	overlay := filepath.Join(bin, "overlay.json")
-	b, _ := json.Marshal(map[string]any{"Replace": replace})
-	if err := errors.Join(err, os.WriteFile(overlay, b, 0o644)); err != nil {
-		return err
-	}
-	cmd := exec.Command("go", "build", "-overlay", overlay, "-o", bin+"/",
+	return child.Build(".", bin, texts,
 		"example.org/wick/cmd/wick", "example.org/wick/cmd/wick-node", "example.org/wick/cmd/lanternpost-desk", "example.org/wick/check")
-	cmd.Stderr = os.Stderr
-	return cmd.Run()
 }
 
 type buildCmd struct {

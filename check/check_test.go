@@ -44,10 +44,24 @@ func TestPatchesStillFit(t *testing.T) {
 	}
 }
 
+// The one exception is package child, which starts processes, and which no judge may use.
 func TestOnlyThePublicAPIIsImported(t *testing.T) {
-	out, err := exec.Command("go", "list", "-f", "{{.Imports}}").Output()
-	if err != nil || strings.Contains(string(out), "internal/") {
-		t.Fatalf("%s %v", out, err)
+	const starter = "example.org/wick/internal/child"
+	out, err := exec.Command("go", "list", "-f", `{{join .Imports "\n"}}`, ".", starter).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, imported := range strings.Fields(string(out)) {
+		if strings.Contains(imported, "internal/") && imported != starter {
+			t.Errorf("it imports %s", imported)
+		}
+	}
+	judges, _ := filepath.Glob("judge*.go")
+	for _, judge := range judges {
+		text, err := os.ReadFile(judge)
+		if err != nil || bytes.Contains(text, []byte(starter)) {
+			t.Errorf("%s shares code with the lab, or cannot be read: %v", judge, err)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/wick"
+	"example.org/wick/internal/child"
 )
 
 // The places of the knobs in a machine's file of them: see knobs.toml.
@@ -41,6 +41,7 @@ type machine struct {
 	kind    string
 	ip      string
 	program []string
+	process child.Process
 	disk    string    // where it is mounted, or empty
 	cell    wick.Cell // of an intake machine
 	spare   bool      // an intake machine that is not a member at present
@@ -50,11 +51,9 @@ type machine struct {
 	// busy is held by a fault that stops the program or touches the disk.
 	busy sync.Mutex
 
-	mu      sync.Mutex
-	process *os.Process
-	exited  chan struct{}
-	wanted  bool // to be running
-	ailing  bool // it has cause to stop: since the program started, its disk has been full or failing, or it was removed
+	mu     sync.Mutex
+	wanted bool // to be running
+	ailing bool // it has cause to stop: since the program started, its disk has been full or failing, or it was removed
 }
 
 // connect gives the machine its namespace, and a link to the router, which is process 1's.
@@ -147,72 +146,55 @@ func (m *machine) start() {
 	m.launch()
 }
 
-func (m *machine) launch() {
-	if !m.wanted || m.process != nil {
-		return
+// install prepares the machine to run its program.
+func (m *machine) install() error {
+	log, err := os.Create(filepath.Join(m.w.Out, "logs", m.name+".log"))
+	m.process = child.Process{
+		Path: m.program[0], Args: m.program[1:], Env: []string{"CHECK_KNOBS=" + m.knobs.Name(), "GOMAXPROCS=2"},
+		Output: log, Grace: 30 * time.Second, Thread: m.do, Ended: m.ended,
 	}
-	log, err := os.OpenFile(filepath.Join(m.w.Out, "logs", m.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	m.w.must(err)
-	if err != nil {
-		return
-	}
-	defer log.Close()
-	fmt.Fprintln(log, "--- started at", time.Now().Format("15:04:05.000"))
-	cmd := exec.Command(m.program[0], m.program[1:]...)
-	cmd.Stdout = log
-	cmd.Stderr = log
-	cmd.Env = append(os.Environ(), "CHECK_KNOBS="+m.knobs.Name(), "GOMAXPROCS=2")
-	m.do(func() { err = cmd.Start() })
-	m.w.must(err)
-	if err != nil {
-		return
-	}
-	m.process = cmd.Process
-	m.exited = make(chan struct{})
-	go func() {
-		err := cmd.Wait()
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.process = nil
-		close(m.exited)
-		if !m.wanted || err == nil && m.kind == "source" { // which exits when it has finished
-			return
-		}
-		if !m.ailing {
-			m.w.write(line{Kind: crashed, Text: fmt.Sprintf("%s (%v): see its log", m.name, err)})
-		}
-		time.AfterFunc(time.Second, func() {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.launch()
-		})
-	}()
+	return err
 }
 
-// stop ends the program with a signal, and waits for it.
+func (m *machine) launch() {
+	if m.wanted && m.process.Pid() == 0 {
+		fmt.Fprintln(m.process.Output, "--- started at", time.Now().Format("15:04:05.000"))
+		m.w.must(m.process.Start())
+	}
+}
+
+func (m *machine) ended(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.wanted || err == nil && m.kind == "source" { // which exits when it has finished
+		return
+	}
+	if !m.ailing {
+		m.w.write(line{Kind: crashed, Text: fmt.Sprintf("%s (%v): see its log", m.name, err)})
+	}
+	time.AfterFunc(time.Second, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.launch()
+	})
+}
+
+// stop ends the program with SIGKILL or SIGTERM, and waits for it.
 func (m *machine) stop(sig syscall.Signal) {
 	m.mu.Lock()
 	m.wanted = false
-	exited := m.exited
 	m.mu.Unlock()
-	if exited == nil { // it has never run
-		return
-	}
-	m.signal(sig)
-	select {
-	case <-exited:
-	case <-time.After(30 * time.Second):
-		m.signal(syscall.SIGKILL)
-		<-exited
+	if sig == syscall.SIGKILL {
+		m.process.Kill()
+	} else {
+		m.process.Stop()
 	}
 }
 
 // signal returns the program's process ID, or zero if it is not running.
 func (m *machine) signal(sig syscall.Signal) int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.process == nil || m.process.Signal(sig) != nil {
+	if m.process.Signal(sig) != nil {
 		return 0
 	}
-	return m.process.Pid
+	return m.process.Pid()
 }

@@ -1,6 +1,7 @@
 // Check tests Wick's promises from the outside. It has its own source and service, written on the
 // public API; its own record of what they sent and got back; and its own judge of that record.
-// It imports nothing under internal/, and shares nothing with the lab. README.md says how to run it.
+// Under internal/ it imports only package child, which starts processes, and it shares nothing else
+// with the lab. README.md says how to run it.
 //
 //	source.go    the sources' program          service.go  the intake nodes' program
 //	record.go    the lines that they write     judge.go    the promises, held against those lines

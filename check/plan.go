@@ -19,6 +19,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/child"
 )
 
 // How far above an intake node's port the other nodes reach it, and editors its desk.
@@ -257,8 +258,6 @@ func (c *markCmd) status() string {
 func command(name string, args ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	if out, err := exec.CommandContext(ctx, name, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %s: %w\n%s", filepath.Base(name), strings.Join(args, " "), err, out)
-	}
-	return nil
+	_, err := child.Run(ctx, name, args...)
+	return err
 }

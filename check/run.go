@@ -222,6 +222,9 @@ func (w *world) create(capacity int) (err error) {
 	for _, m := range w.find("intake") {
 		err = errors.Join(err, command(p.Wick, "cluster", "create", m.file()))
 	}
+	for _, m := range w.machines {
+		err = errors.Join(err, m.install())
+	}
 	return err
 }
 

@@ -19,12 +19,14 @@ var shipped = []struct {
 	systems []string
 	without []string // packages of our own, with all below them
 }{
-	{"wick-node", []string{"linux"}, []string{"internal/lab", "internal/store", "intake", "lanternpost"}},
-	{"lanternpost", []string{"linux", "darwin", "windows"}, []string{"internal/lab", "internal/store", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
-	{"lanternpost-wasm", []string{"js"}, []string{"internal/lab", "internal/store", "internal/node", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
-	{"wick", []string{"linux"}, []string{"internal/lab", "lanternpost"}},
-	{"lanternpost-desk", []string{"linux"}, []string{"internal/lab"}},
+	{"wick-node", []string{"linux"}, []string{"internal/store", "intake", "lanternpost"}},
+	{"lanternpost", []string{"linux", "darwin", "windows"}, []string{"internal/store", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
+	{"lanternpost-wasm", []string{"js"}, []string{"internal/store", "internal/node", "intake", "lanternpost/newsroom", "lanternpost/desk"}},
+	{"wick", []string{"linux"}, []string{"lanternpost"}},
+	{"lanternpost-desk", []string{"linux"}, nil},
 }
+
+var neverShipped = []string{"internal/lab", "internal/child"}
 
 // linked prints format for each package of a program, and returns the distinct results.
 func linked(t *testing.T, program, system, format string) []string {
@@ -69,7 +71,7 @@ func TestProgramsLinkOnlyListedModules(t *testing.T) {
 func TestProgramsLinkNoOtherRole(t *testing.T) {
 	for _, program := range shipped {
 		for _, pkg := range linked(t, program.name, program.systems[0], "{{.ImportPath}}") {
-			for _, banned := range program.without {
+			for _, banned := range slices.Concat(program.without, neverShipped) {
 				if strings.HasPrefix(pkg+"/", module+"/"+banned+"/") {
 					t.Errorf("%s links %s, which its user should not have to trust", program.name, pkg)
 				}

@@ -2,7 +2,6 @@ package cmd
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,6 +21,7 @@ import (
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick"
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
@@ -127,9 +127,7 @@ type newsroom struct {
 
 func newNewsroom(t *testing.T) *newsroom {
 	w := &newsroom{t: t, bin: t.TempDir(), dir: t.TempDir()}
-	build := exec.CommandContext(t.Context(), "go", "build", "-o", w.bin, "./wick", "./lanternpost", "./lanternpost-desk")
-	build.Stderr = t.Output()
-	must.Succeed(t, build.Run())
+	must.Succeed(t, child.Build(".", w.bin, nil, "./wick", "./lanternpost", "./lanternpost-desk"))
 	w.address = must.Get(wick.ParseAddress(w.run("wick", "keygen", "--service", "root.key")))(t)
 	w.net = testnet.Start(t, testnet.Options{Authorities: 3, Intakes: 5, Service: w.address, Hold: 20 * time.Millisecond})
 	return w
@@ -138,15 +136,17 @@ func newNewsroom(t *testing.T) *newsroom {
 func (w *newsroom) path(name string) string  { return filepath.Join(w.dir, name) }
 func (w *newsroom) node(i int) *testnet.Node { return w.net.Tiers[directory.IntakeTier][i] }
 
-func (w *newsroom) command(ctx context.Context, program string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, filepath.Join(w.bin, program), args...)
+var environment = []string{"ALL_PROXY=", "all_proxy=", "LC_ALL=C"}
+
+func (w *newsroom) command(program string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(w.t.Context(), filepath.Join(w.bin, program), args...)
 	cmd.Dir = w.dir
-	cmd.Env = append(os.Environ(), "ALL_PROXY=", "all_proxy=", "LC_ALL=C")
+	cmd.Env = append(os.Environ(), environment...)
 	return cmd
 }
 
 func (w *newsroom) try(program string, args ...string) error {
-	return w.command(w.t.Context(), program, args...).Run()
+	return w.command(program, args...).Run()
 }
 
 func (w *newsroom) mustFail(program string, args ...string) {
@@ -158,7 +158,7 @@ func (w *newsroom) mustFail(program string, args ...string) {
 
 func (w *newsroom) run(program string, args ...string) string {
 	w.t.Helper()
-	cmd := w.command(w.t.Context(), program, args...)
+	cmd := w.command(program, args...)
 	cmd.Stderr = w.t.Output()
 	return strings.TrimSpace(string(must.Get(cmd.Output())(w.t)))
 }
@@ -178,24 +178,16 @@ func (w *newsroom) awaitWorking(nodes ...int) {
 // A process is a program that runs until it is stopped, or the test ends.
 type process struct {
 	t     *testing.T
-	input io.Writer
-	stop  func()
+	child *child.Process
 
 	mu      sync.Mutex
 	written bytes.Buffer
 }
 
 func (w *newsroom) launch(program string, args ...string) *process {
-	ctx, cancel := context.WithCancel(w.t.Context())
-	cmd := w.command(ctx, program, args...)
-	p := &process{t: w.t, input: must.Get(cmd.StdinPipe())(w.t)}
-	cmd.Stdout = p
-	cmd.Stderr = p
-	must.Succeed(w.t, cmd.Start())
-	p.stop = sync.OnceFunc(func() {
-		cancel()
-		cmd.Wait()
-	})
+	p := &process{t: w.t}
+	p.child = &child.Process{Path: filepath.Join(w.bin, program), Args: args, Env: environment, Dir: w.dir, Output: p}
+	must.Succeed(w.t, p.child.Start())
 	w.t.Cleanup(func() {
 		p.stop()
 		if w.t.Failed() {
@@ -217,7 +209,8 @@ func (p *process) output() string {
 	return p.written.String()
 }
 
-func (p *process) say(line string)       { fmt.Fprintln(p.input, line) }
+func (p *process) stop()                 { p.child.Kill() }
+func (p *process) say(line string)       { fmt.Fprintln(p.child, line) }
 func (p *process) said(text string) bool { return strings.Contains(p.output(), text) }
 
 func (p *process) expect(text string) {

@@ -4,7 +4,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,21 +18,19 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"filippo.io/age"
 	"github.com/pquerna/otp/totp"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/lanternpost"
 )
 
 const (
 	editor       = "editor"
 	documentsKey = "documents.key"
-	// stopLimit is how long a program has to stop before it is killed.
-	stopLimit = 10 * time.Second
 )
 
 func main() {
@@ -46,10 +43,8 @@ func main() {
 }
 
 type demo struct {
-	ctx      context.Context
-	fail     context.CancelCauseFunc
-	dir      string
-	programs sync.WaitGroup
+	*child.Group
+	dir string
 }
 
 func run(ctx context.Context) (err error) {
@@ -59,9 +54,8 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer os.RemoveAll(d.dir)
-	defer d.programs.Wait()
-	d.ctx, d.fail = context.WithCancelCause(ctx)
-	defer d.fail(nil)
+	d.Group = child.NewGroup(ctx)
+	defer d.Stop()
 
 	fmt.Println("Starting 12 relays, 2 gateways and 3 authorities. Each relay and gateway drops one packet in ten.")
 	address, err := d.start(`wick1[a-z2-7]+`, "wick-lab", "up", "--dir", d.dir, "--relays", "4", "--loss", "0.1", "--web")
@@ -108,44 +102,24 @@ Open these side by side. Ctrl-C stops everything and erases it.
 
 func (d *demo) path(name string) string { return filepath.Join(d.dir, name) }
 
-// program finds one of the programs beside this one.
-func program(name string) string {
-	self, _ := os.Executable()
-	return filepath.Join(filepath.Dir(self), name)
-}
-
 // start runs a program until the demo ends, and returns the first of its output that matches a pattern.
 func (d *demo) start(pattern, name string, args ...string) (string, error) {
-	cmd := exec.CommandContext(d.ctx, program(name), args...)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = stopLimit
-	output, err := cmd.StdoutPipe()
-	cmd.Stderr = cmd.Stdout
-	if err == nil {
-		err = cmd.Start()
-	}
+	found := make(chan string, 1)
+	want := regexp.MustCompile(pattern)
+	err := d.Start(&child.Process{Path: child.Beside(name), Args: args}, func(line string) {
+		if want != nil && want.MatchString(line) {
+			found <- want.FindString(line)
+			want = nil
+		}
+	})
 	if err != nil {
 		return "", fmt.Errorf("%w: run `make demo`, which builds it", err)
 	}
-	found := make(chan string, 1)
-	want := regexp.MustCompile(pattern)
-	d.programs.Go(func() {
-		lines := bufio.NewScanner(output)
-		last := ""
-		for lines.Scan() {
-			last = lines.Text()
-			if want != nil && want.MatchString(last) {
-				found <- want.FindString(last)
-				want = nil
-			}
-		}
-		d.fail(errors.Join(fmt.Errorf("%s has stopped: %s", name, last), cmd.Wait()))
-	})
 	select {
 	case match := <-found:
 		return match, nil
-	case <-d.ctx.Done():
-		return "", context.Cause(d.ctx)
+	case <-d.Done():
+		return "", context.Cause(d)
 	}
 }
 
@@ -163,11 +137,8 @@ func (d *demo) signMasthead() error {
 	if err != nil {
 		return err
 	}
-	output, err := exec.Command(program("lanternpost-desk"), "masthead", d.path("masthead.toml"), d.path("service.key")).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("signing the masthead: %w: %s", err, output)
-	}
-	return nil
+	_, err = child.Run(d, child.Beside("lanternpost-desk"), "masthead", d.path("masthead.toml"), d.path("service.key"))
+	return err
 }
 
 // startDesk starts the desk, and sets up an account on it as an invited editor would.
@@ -185,7 +156,7 @@ func (d *demo) startDesk(passphrase, secret string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	link, err := exec.Command(program("lanternpost-desk"), "invite", d.path("desk.toml"), editor, "--admin").Output()
+	link, err := exec.Command(child.Beside("lanternpost-desk"), "invite", d.path("desk.toml"), editor, "--admin").Output()
 	if err != nil {
 		return "", err
 	}
@@ -216,8 +187,8 @@ func (d *demo) showCodes(secret string) error {
 		}
 		select {
 		case <-time.After(time.Second):
-		case <-d.ctx.Done():
-			return context.Cause(d.ctx)
+		case <-d.Done():
+			return context.Cause(d)
 		}
 	}
 }

@@ -2,12 +2,11 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/http"
-	"os/exec"
 
 	"example.org/wick"
+	"example.org/wick/internal/child"
 	"example.org/wick/lanternpost/source/link"
 )
 
@@ -17,15 +16,15 @@ func (d *demo) hostPage(address string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	output, err := exec.Command(program("lanternpost-page"), d.path("network.toml"), d.path("page")).CombinedOutput()
+	_, err = child.Run(d, child.Beside("lanternpost-page"), d.path("network.toml"), d.path("page"))
 	if err != nil {
-		return "", fmt.Errorf("the page could not be written (%w): %s", err, output)
+		return "", err
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}
-	context.AfterFunc(d.ctx, func() { listener.Close() })
+	context.AfterFunc(d, func() { listener.Close() })
 	go http.Serve(listener, http.FileServer(http.Dir(d.path("page"))))
 	return link.Make("http://"+listener.Addr().String(), newsroom)
 }

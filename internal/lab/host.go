@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 )
@@ -52,11 +53,27 @@ type HostConfig struct {
 	Console io.Writer
 }
 
+// A member is one of a host's processes.
+type member struct {
+	child.Process
+	crashes chan error // told, if it has room, when the process fails by itself
+}
+
+func (m *member) noteEnd(err error) {
+	if err == nil {
+		return
+	}
+	select {
+	case m.crashes <- err:
+	default:
+	}
+}
+
 // A host runs its processes, and does to them what only their parent can.
 type host struct {
 	HostConfig
 	layout   *Layout
-	children map[Process]*child
+	children map[Process]*member
 	writer   *record.Writer
 	abort    context.CancelCauseFunc
 }
@@ -115,24 +132,24 @@ func RunHost(ctx context.Context, l *Layout, cfg HostConfig) (err error) {
 
 // newHost prepares the host's processes that have one of the given roles.
 func newHost(l *Layout, cfg HostConfig, abort context.CancelCauseFunc, only []string) (*host, error) {
-	h := &host{HostConfig: cfg, layout: l, children: map[Process]*child{}, abort: abort}
+	h := &host{HostConfig: cfg, layout: l, children: map[Process]*member{}, abort: abort}
 	for _, p := range l.Processes {
 		if p.Host != cfg.Index || !slices.Contains(only, p.Role()) {
 			continue
 		}
-		c := &child{
-			args:    []string{"process", l.dir, p.Name, "--start", cfg.Start.Format(time.RFC3339Nano), "--disk", h.disk(p), "--out", cfg.Records},
-			logPath: filepath.Join(cfg.Records, logsDir, p.Name+".log"),
-			crashes: make(chan error, 1),
-		}
+		c := &member{crashes: make(chan error, 1)}
+		c.Path = child.Self()
+		c.Args = []string{"process", l.dir, p.Name, "--start", cfg.Start.Format(time.RFC3339Nano), "--disk", h.disk(p), "--out", cfg.Records}
+		c.Log = filepath.Join(cfg.Records, logsDir, p.Name+".log")
+		c.Ended = c.noteEnd
 		if slices.Contains(cfg.Profile, p.Name) || slices.Contains(cfg.Profile, p.Role()) {
-			c.args = append(c.args, "--profile")
+			c.Args = append(c.Args, "--profile")
 		}
-		if n := h.threads(p.Role()); n > 0 {
-			c.env = []string{"GOMAXPROCS=" + strconv.Itoa(n)}
+		if n := h.threads(p.Role()); n > 0 && os.Getenv("GOMAXPROCS") == "" { // the operator's setting wins
+			c.Env = []string{"GOMAXPROCS=" + strconv.Itoa(n)}
 		}
 		if p.Role() == scenario.Source {
-			c.niceness = sourceNiceness
+			c.Niceness = sourceNiceness
 		}
 		h.children[p] = c
 	}
@@ -175,7 +192,7 @@ func (h *host) supervise(ctx context.Context, p Process) {
 	c := h.children[p]
 	zero := h.layout.zero(h.Start)
 	strikes := strikesOn(p.Name, h.layout.Strikes)
-	h.check(c.start())
+	h.check(c.Start())
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() { h.revive(ctx, p, strikes) })
@@ -183,27 +200,27 @@ func (h *host) supervise(ctx context.Context, p Process) {
 	old := h.disk(p) + ".old"
 	rollsBack := slices.ContainsFunc(strikes, func(s scenario.Strike) bool { return s.Do == scenario.Rollback })
 	if rollsBack && time.Now().Before(zero) && sleepUntil(ctx, zero.Add(-copyLead)) {
-		c.signal(syscall.SIGSTOP)
+		c.Pause()
 		h.check(copyDisk(old, h.disk(p)))
-		c.signal(syscall.SIGCONT)
+		c.Resume()
 	}
 	follow(ctx, zero, strikes, func(s *scenario.Strike, on bool) {
 		switch {
 		case s.Do == scenario.Pause && on:
-			c.signal(syscall.SIGSTOP)
+			c.Signal(syscall.SIGSTOP)
 		case s.Do == scenario.Pause:
-			c.signal(syscall.SIGCONT)
+			c.Resume()
 		case !scenario.Kills(s.Do):
 			// The process does the other faults to itself.
 		case on:
-			c.end(syscall.SIGKILL)
+			c.Kill()
 			if s.Do == scenario.Wipe {
 				h.check(os.RemoveAll(h.disk(p))) // its identity and settings are in the plan's folder
 			} else if s.Do == scenario.Rollback {
 				h.check(copyDisk(h.disk(p), old))
 			}
 		default:
-			h.check(c.start())
+			h.check(c.Start())
 		}
 	})
 }
@@ -229,7 +246,7 @@ func (h *host) revive(ctx context.Context, p Process, strikes []scenario.Strike)
 		}
 		at := time.Since(h.layout.zero(h.Start))
 		if !slices.ContainsFunc(strikes, func(s scenario.Strike) bool { return scenario.Kills(s.Do) && inForce(&s, at) }) {
-			h.check(c.start())
+			h.check(c.Start())
 		}
 	}
 }
@@ -301,15 +318,15 @@ func (h *host) readBack(ctx context.Context, name string) {
 	for p, c := range h.children {
 		switch p.Role() {
 		case scenario.Source, scenario.Intake:
-			h.check(c.start("--read-back"))
+			h.check(c.Start("--read-back"))
 		case scenario.Authority:
-			c.signal(syscall.SIGCONT) // its fault may never have been undone
-			h.check(c.start())
+			c.Resume() // its fault may never have been undone
+			h.check(c.Start())
 		}
 	}
 	for p, c := range h.children {
 		if p.Role() == scenario.Source {
-			h.check(c.await(ctx))
+			h.check(c.Wait(ctx))
 		}
 	}
 	if h.count(scenario.Intake, scenario.Authority, scenario.Editor) > 0 && !h.watch(ctx, name, finished) {
@@ -324,12 +341,12 @@ func (h *host) readBack(ctx context.Context, name string) {
 func (h *host) end(roles ...string) {
 	var all sync.WaitGroup
 	for p, c := range h.children {
-		signal := syscall.SIGTERM
+		end := c.Stop
 		if p.Role() == scenario.Source || p.Role() == scenario.Intake {
-			signal = syscall.SIGKILL
+			end = c.Kill
 		}
 		if slices.Contains(roles, p.Role()) {
-			all.Go(func() { c.end(signal) })
+			all.Go(func() { end() })
 		}
 	}
 	all.Wait()

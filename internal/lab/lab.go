@@ -11,7 +11,7 @@
 // and editors. The few facts that cannot be planned are on a board that a district's editors keep.
 //
 //	layout.go, hosts.go, cells.go    who runs where, with which keys
-//	host.go, disks.go, child.go      a host, and the faults that come from outside a process
+//	host.go, disks.go                a host, and the faults that come from outside a process
 //	process.go                       the inside of a process, which is one of these:
 //	  editors.go, board.go             a district's editors, and its board
 //	  overview.go                      the sum of the boards

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/record"
 )
 
@@ -32,8 +33,8 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	program = filepath.Join(dir, "wick-lab")
-	if output, err := exec.Command("go", "build", "-o", program, "../../cmd/wick-lab").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, output))
+	if err := child.Build("../..", dir, nil, "./cmd/wick-lab"); err != nil {
+		panic(err)
 	}
 	m.Run()
 }

@@ -54,7 +54,7 @@ func Up(ctx context.Context, network scenario.Network, web *Web, dir string, con
 	}
 	var ready atomic.Bool
 	for p, c := range h.children {
-		h.check(c.start())
+		h.check(c.Start())
 		go func() {
 			select {
 			case <-live.Done():

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/child"
 	"example.org/wick/lanternpost"
 )
 
@@ -79,7 +79,7 @@ func total(crowds []*crowd) (sum tally) {
 	return sum
 }
 
-func startCrowds(p *programs, room *newsroom, dir string) (crowds []*crowd, err error) {
+func startCrowds(p *child.Group, room *newsroom, dir string) (crowds []*crowd, err error) {
 	processes := (*sources + crowdSize - 1) / crowdSize
 	for first := 0; first < *sources; first += crowdSize {
 		c, err := startCrowd(p, orders{
@@ -94,23 +94,16 @@ func startCrowds(p *programs, room *newsroom, dir string) (crowds []*crowd, err 
 	return crowds, nil
 }
 
-func startCrowd(p *programs, o orders) (c *crowd, err error) {
+func startCrowd(p *child.Group, o orders) (c *crowd, err error) {
 	c = new(crowd)
-	cmd := p.command(filepath.Base(os.Args[0]), crowdCommand)
+	cmd := program(filepath.Base(os.Args[0]), crowdCommand)
 	// Real sources have machines of their own, so these must not take the processor from the nodes.
-	cmd.Args = []string{"nice", "-n", "10", cmd.Path, crowdCommand}
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "GOGC=50")
-	cmd.Path, err = exec.LookPath("nice")
-	if err != nil {
-		return nil, err
-	}
-	c.input, err = cmd.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	err = p.start(cmd, func(line string) {
+	cmd.Niceness = 10
+	cmd.Env = []string{"GOMAXPROCS=2", "GOGC=50"}
+	c.input = cmd
+	err = p.Start(cmd, func(line string) {
 		c.change(func(t *tally) {
-			if json.Unmarshal([]byte(line), t) != nil && p.ctx.Err() == nil {
+			if json.Unmarshal([]byte(line), t) != nil && p.Err() == nil {
 				fmt.Println("        " + line)
 			}
 		})

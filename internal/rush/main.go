@@ -16,6 +16,8 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"example.org/wick/internal/child"
 )
 
 const (
@@ -63,8 +65,8 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(folders)
-	p := newPrograms(ctx)
-	defer p.stop()
+	p := child.NewGroup(ctx)
+	defer p.Stop()
 
 	room, err := startNewsroom(p, dir)
 	if err != nil {
@@ -76,14 +78,14 @@ func run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Opening %d conversations.\n", *sources)
-	if err := follow(p.ctx, room, crowds, func(t tally) bool { return t.Ready+t.Failed == *sources }); err != nil {
+	if err := follow(p, room, crowds, func(t tally) bool { return t.Ready+t.Failed == *sources }); err != nil {
 		return err
 	}
 	fmt.Printf("Each uploads %d bytes, and one in %d leaves half way.\n", *size, *leaveEvery)
 	for _, c := range crowds {
 		c.release()
 	}
-	if err := follow(p.ctx, room, crowds, func(t tally) bool { return t.Receipts+t.Left+t.Failed == *sources }); err != nil {
+	if err := follow(p, room, crowds, func(t tally) bool { return t.Receipts+t.Left+t.Failed == *sources }); err != nil {
 		return err
 	}
 	return judge(room, total(crowds))
@@ -127,7 +129,7 @@ func judge(room *newsroom, t tally) (err error) {
 		err = errors.Join(err, fmt.Errorf("only %d sources left half way: the rest were too quick, so use a larger document", t.Left))
 	}
 	for i, d := range room.desks {
-		peak := d.peakMemory()
+		peak := int64(child.PeakMemory(d.pid))
 		fmt.Printf("Node %d took at most %d MiB.\n", i, peak>>20)
 		if peak == 0 || peak > memoryLimit {
 			err = errors.Join(err, fmt.Errorf("node %d is not known to have stayed within %d MiB", i, memoryLimit>>20))

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -10,68 +9,24 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"example.org/wick/internal/child"
 )
 
 // stopLimit is how long a program has to stop before it is killed.
 const stopLimit = 20 * time.Second
 
-// programs are the processes of a run. If one of them ends, so does the run.
-type programs struct {
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	running sync.WaitGroup
-}
-
-func newPrograms(ctx context.Context) *programs {
-	p := new(programs)
-	p.ctx, p.fail = context.WithCancelCause(ctx)
-	return p
-}
-
-func (p *programs) stop() {
-	p.fail(nil)
-	p.running.Wait()
-}
-
-// command prepares one of the programs beside this one.
-func (p *programs) command(name string, args ...string) *exec.Cmd {
-	self, _ := os.Executable()
-	cmd := exec.CommandContext(p.ctx, filepath.Join(filepath.Dir(self), name), args...)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = stopLimit
-	return cmd
-}
-
-// start runs a command, and gives each line of its output to a function.
-func (p *programs) start(cmd *exec.Cmd, each func(line string)) error {
-	output, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	cmd.Stderr = cmd.Stdout
-	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("%w: run `make rush`, which builds it", err)
-	}
-	p.running.Go(func() {
-		last := ""
-		for lines := bufio.NewScanner(output); lines.Scan(); {
-			last = lines.Text()
-			each(last)
-		}
-		p.fail(errors.Join(fmt.Errorf("%s has stopped: %s", filepath.Base(cmd.Path), last), cmd.Wait()))
-	})
-	return nil
+// program prepares one of the programs beside this one, which `make rush` builds.
+func program(name string, args ...string) *child.Process {
+	return &child.Process{Path: child.Beside(name), Args: args, Grace: stopLimit}
 }
 
 // A newsroom is a mix network, and a cluster of desks with a bucket.
@@ -87,12 +42,12 @@ type desk struct {
 	metrics string
 }
 
-func startNewsroom(p *programs, dir string) (*newsroom, error) {
+func startNewsroom(p *child.Group, dir string) (*newsroom, error) {
 	room := &newsroom{network: filepath.Join(dir, "network.toml")}
 	found := make(chan string, 1)
-	lab := p.command("wick-lab", "up", "--dir", dir, "--gateways", "6",
+	lab := program("wick-lab", "up", "--dir", dir, "--gateways", "6",
 		"--relays", fmt.Sprint(*relays), "--intake", fmt.Sprint(*nodes), "--loss", fmt.Sprint(*loss))
-	err := p.start(lab, func(line string) {
+	err := p.Start(lab, func(line string) {
 		if words := strings.Fields(line); len(words) == 2 && words[0] == "address" {
 			found <- words[1]
 		}
@@ -102,8 +57,8 @@ func startNewsroom(p *programs, dir string) (*newsroom, error) {
 	}
 	select {
 	case room.address = <-found:
-	case <-p.ctx.Done():
-		return nil, context.Cause(p.ctx)
+	case <-p.Done():
+		return nil, context.Cause(p)
 	}
 
 	objects := s3mem.New()
@@ -116,7 +71,7 @@ func startNewsroom(p *programs, dir string) (*newsroom, error) {
 }
 
 // startDesk starts a node. It adds an address for metrics to the lab's file, and changes no limit.
-func (room *newsroom) startDesk(p *programs, dir string, i int) error {
+func (room *newsroom) startDesk(p *child.Group, dir string, i int) error {
 	nodeFile := filepath.Join(dir, fmt.Sprintf("intake-%d.toml", i))
 	deskFile := filepath.Join(dir, fmt.Sprintf("desk-%d.toml", i))
 	node, readErr := os.ReadFile(nodeFile)
@@ -132,15 +87,15 @@ func (room *newsroom) startDesk(p *programs, dir string, i int) error {
 	if err := errors.Join(os.WriteFile(nodeFile, node, 0o600), os.WriteFile(deskFile, settings, 0o600)); err != nil {
 		return err
 	}
-	cmd := p.command("lanternpost-desk", "run", deskFile)
-	err := p.start(cmd, func(line string) {
+	cmd := program("lanternpost-desk", "run", deskFile)
+	err := p.Start(cmd, func(line string) {
 		routine := strings.Contains(line, `"level":"INFO"`) || strings.Contains(line, "not serving yet")
-		if !routine && p.ctx.Err() == nil {
+		if !routine && p.Err() == nil {
 			fmt.Printf("        node %d: %s\n", i, line)
 		}
 	})
 	if err == nil {
-		room.desks = append(room.desks, desk{cmd.Process.Pid, metrics})
+		room.desks = append(room.desks, desk{cmd.Pid(), metrics})
 	}
 	return err
 }
@@ -151,12 +106,6 @@ func freeAddress() (string, error) {
 		return "", err
 	}
 	return l.Addr().String(), l.Close()
-}
-
-// peakMemory returns the most that the process has ever had resident, mapped files included, or zero.
-func (d desk) peakMemory() int64 {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", d.pid))
-	return int64(number(string(status), "VmHWM:")) << 10
 }
 
 // number returns the number that follows a name at the start of a line, or zero.
@@ -186,7 +135,7 @@ func (room *newsroom) String() string {
 	var peak, memory, granted, spool, waiting float64
 	for _, d := range room.desks {
 		metrics := d.scrape()
-		peak = max(peak, float64(d.peakMemory()))
+		peak = max(peak, child.PeakMemory(d.pid))
 		memory = max(memory, number(metrics, "wick_intake_buffered_memory_bytes"))
 		granted = max(granted, number(metrics, "wick_intake_granted_bytes"))
 		spool = max(spool, number(metrics, "wick_intake_spool_bytes"))

@@ -12,11 +12,11 @@ import (
 func TestAFailedDiskAcknowledgesNothing(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.nodes[0]
-	must.Succeed(t, unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	must.Succeed(t, unix.Prlimit(p.Pid(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	if r.ask(patient(t), p, 0) {
 		t.Error("a write that failed was acknowledged")
 	}
-	if p.cmd.Wait() == nil {
+	if p.Wait(t.Context()) == nil {
 		t.Error("the node did not report a failure")
 	}
 	p.start()

@@ -4,13 +4,11 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store/replica"
@@ -33,22 +32,15 @@ type settings struct {
 }
 
 func TestMain(m *testing.M) {
-	if text := os.Getenv(nodeVariable); text != "" {
-		go func() { // die with the test, however that ends
-			io.Copy(io.Discard, os.Stdin)
-			os.Exit(1)
-		}()
-		fmt.Fprintln(os.Stderr, runNode(text))
-		os.Exit(1)
-	}
+	child.PlayIfAsked(nodeVariable, runNode)
 	m.Run()
 }
 
-func runNode(text string) error {
-	var set settings
-	if err := json.Unmarshal([]byte(text), &set); err != nil {
-		return err
-	}
+func runNode(set settings) error {
+	go func() { // die with the test, on systems other than Linux too
+		io.Copy(io.Discard, os.Stdin)
+		os.Exit(1)
+	}()
 	s, err := Open(context.Background(), Config{Dir: set.Dir, Key: testKey, Address: set.Address, Peers: set.Peers})
 	if err != nil {
 		return err
@@ -59,42 +51,23 @@ func runNode(text string) error {
 type process struct {
 	t testing.TB
 	settings
-	cmd  *exec.Cmd
+	*child.Process
 	copy string
 }
 
-func (p *process) start() {
-	text, err := json.Marshal(p.settings)
-	must.Succeed(p.t, err)
-	p.cmd = exec.Command(os.Args[0])
-	p.cmd.Env = append(os.Environ(), nodeVariable+"="+string(text))
-	p.cmd.Stderr = p.t.Output()
-	_, err = p.cmd.StdinPipe()
-	must.Succeed(p.t, err)
-	must.Succeed(p.t, p.cmd.Start())
-}
+func (p *process) start() { must.Succeed(p.t, p.Start()) }
 
 func (p *process) kill() {
-	if p.cmd == nil {
-		return
+	if err := p.Kill(); err != nil {
+		p.t.Error(p.Address, err)
 	}
-	p.cmd.Process.Kill()
-	p.cmd.Wait()
-	if p.cmd.ProcessState.Exited() {
-		p.t.Errorf("%s had stopped by itself", p.Address)
-	}
-	p.cmd = nil
 }
 
-func (p *process) pause() {
-	must.Succeed(p.t, p.cmd.Process.Signal(syscall.SIGSTOP))
-	_, err := syscall.Wait4(p.cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
-	must.Succeed(p.t, err)
-}
+func (p *process) pause() { must.Succeed(p.t, p.Pause()) }
 
-func (p *process) resume() { must.Succeed(p.t, p.cmd.Process.Signal(syscall.SIGCONT)) }
+func (p *process) resume() { must.Succeed(p.t, p.Resume()) }
 
-func (p *process) wipe() { must.Succeed(p.t, os.RemoveAll(p.Dir)) }
+func (p *process) wipe() { must.Succeed(p.t, os.RemoveAll(p.settings.Dir)) }
 
 // remember copies the disk, for rollBack.
 func (p *process) remember() {
@@ -102,12 +75,12 @@ func (p *process) remember() {
 	p.copy = p.t.TempDir()
 	p.pause()
 	defer p.resume()
-	must.Succeed(p.t, os.CopyFS(p.copy, os.DirFS(p.Dir)))
+	must.Succeed(p.t, os.CopyFS(p.copy, os.DirFS(p.settings.Dir)))
 }
 
 func (p *process) rollBack() {
 	p.wipe()
-	must.Succeed(p.t, os.CopyFS(p.Dir, os.DirFS(p.copy)))
+	must.Succeed(p.t, os.CopyFS(p.settings.Dir, os.DirFS(p.copy)))
 }
 
 // A rig is a cluster of processes under load, with every answer checked.
@@ -127,6 +100,8 @@ func startRig(t testing.TB, n int) *rig {
 	configs := create(t, n)
 	for _, cfg := range configs {
 		p := &process{t: t, settings: settings{cfg.Dir, cfg.Address, cfg.Peers}}
+		p.Process = child.Again(nodeVariable, p.settings)
+		p.Output = t.Output()
 		t.Cleanup(p.kill)
 		p.start()
 		r.nodes = append(r.nodes, p)
@@ -257,7 +232,7 @@ func TestAllKilledAtOnce(t *testing.T) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			r := newRig(t, n)
 			for _, p := range r.nodes {
-				p.cmd.Process.Kill()
+				p.Signal(syscall.SIGKILL)
 			}
 			for _, p := range r.nodes {
 				p.kill()

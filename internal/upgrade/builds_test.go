@@ -3,8 +3,6 @@
 package upgrade
 
 import (
-	"bytes"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -15,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/must"
 )
 
@@ -40,13 +39,13 @@ func output(t *testing.T, dir, program string, args ...string) string {
 	return string(must.Get(cmd.Output())(t))
 }
 
-func compile(t *testing.T, release, source string, flags ...string) build {
+func compile(t *testing.T, release, source string, changed map[string]string) build {
 	b := build{release, t.TempDir()}
-	args := append([]string{"build", "-buildvcs=false", "-o", b.dir + "/", "-ldflags", "-s -X example.org/wick/internal/version.release=" + release}, flags...)
+	args := []string{"-buildvcs=false", "-ldflags", "-s -X example.org/wick/internal/version.release=" + release}
 	for _, name := range programs {
 		args = append(args, "./cmd/"+name)
 	}
-	output(t, source, "go", args...)
+	must.Succeed(t, child.Build(source, b.dir, changed, args...))
 	for _, name := range programs {
 		if said := output(t, source, b.program(name), "--version"); said != name+" "+release+"\n" {
 			t.Errorf("%s --version says %q", name, said)
@@ -55,7 +54,7 @@ func compile(t *testing.T, release, source string, flags ...string) build {
 	return b
 }
 
-func buildThis(t *testing.T) build { return compile(t, "this", root) }
+func buildThis(t *testing.T) build { return compile(t, "this", root, nil) }
 
 // buildPrevious builds the latest release before this commit, or skips the test if there is none.
 func buildPrevious(t *testing.T) build {
@@ -67,7 +66,7 @@ func buildPrevious(t *testing.T) build {
 	archive := filepath.Join(t.TempDir(), "source.tar")
 	output(t, root, "git", "archive", "-o", archive, commit)
 	output(t, source, "tar", "-xf", archive)
-	return compile(t, "previous", source)
+	return compile(t, "previous", source, nil)
 }
 
 func previousRelease(t *testing.T) (commit string) {
@@ -99,7 +98,7 @@ func buildNext(t *testing.T) build {
 	o.raise("internal/session/handshake.go", "session protocol")
 	o.raise("lanternpost/internal/format/frame.go", "tip line")
 	o.raise("lanternpost/source/settings.go", "source's folder")
-	return compile(t, "next", root, "-overlay", o.write())
+	return compile(t, "next", root, o.files)
 }
 
 // buildRetiring builds a release that no longer speaks any session protocol that this one does.
@@ -107,17 +106,17 @@ func buildRetiring(t *testing.T) build {
 	const file = "internal/session/handshake.go"
 	o := overlay{t: t, files: map[string]string{}}
 	o.replace(file, "var protocolFormat = ", "var protocolFormat = version.Format{Oldest: 200, Newest: 200}\nvar _ = ")
-	return compile(t, "retiring", root, "-overlay", o.write())
+	return compile(t, "retiring", root, o.files)
 }
 
 // An overlay is changes to the source that only one build sees.
 type overlay struct {
 	t     *testing.T
-	files map[string]string // their texts, by their paths from the root
+	files map[string]string // their texts, by their absolute paths
 }
 
 func (o overlay) text(path string) string {
-	if text, changed := o.files[path]; changed {
+	if text, changed := o.files[filepath.Join(root, path)]; changed {
 		return text
 	}
 	return string(must.Get(os.ReadFile(filepath.Join(root, path)))(o.t))
@@ -128,7 +127,7 @@ func (o overlay) replace(path, old, new string) {
 	if strings.Count(text, old) != 1 {
 		o.t.Fatalf("the rehearsal no longer fits: %s must have %q exactly once", path, old)
 	}
-	o.files[path] = strings.Replace(text, old, new, 1)
+	o.files[filepath.Join(root, path)] = strings.Replace(text, old, new, 1)
 }
 
 // raise adds one to a format's newest version.
@@ -143,21 +142,5 @@ func (o overlay) raise(path, format string) {
 
 // add puts one of the files of testdata/next in a package.
 func (o overlay) add(pkg, file string) {
-	o.files[filepath.Join(pkg, "rehearsal.go")] = string(must.Get(os.ReadFile(filepath.Join("testdata", "next", file)))(o.t))
-}
-
-// write returns the file for go build's -overlay.
-func (o overlay) write() string {
-	dir := o.t.TempDir()
-	replace := map[string]string{}
-	for path, text := range o.files {
-		changed := filepath.Join(dir, strings.ReplaceAll(path, "/", "-"))
-		must.Succeed(o.t, os.WriteFile(changed, []byte(text), 0o600))
-		replace[filepath.Join(root, path)] = changed
-	}
-	var list bytes.Buffer
-	must.Succeed(o.t, json.NewEncoder(&list).Encode(map[string]any{"Replace": replace}))
-	path := filepath.Join(dir, "overlay.json")
-	must.Succeed(o.t, os.WriteFile(path, list.Bytes(), 0o600))
-	return path
+	o.files[filepath.Join(root, pkg, "rehearsal.go")] = string(must.Get(os.ReadFile(filepath.Join("testdata", "next", file)))(o.t))
 }

@@ -225,7 +225,7 @@ func (l *load) signIn(b build) {
 		secret := (cryptorand.Text() + cryptorand.Text())[:32]
 		code := must.Get(totp.GenerateCode(secret, time.Now()))(l.t)
 		nextCode := must.Get(totp.GenerateCode(secret, time.Now().Add(30*time.Second)))(l.t)
-		invitation := strings.TrimSpace(output(l.t, l.dir, b.program(first.program), "invite", first.args[1], name))
+		invitation := strings.TrimSpace(output(l.t, l.dir, b.program(first.program), "invite", first.Args[1], name))
 		response, err := web.PostForm(invitation, url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {code}})
 		if err != nil {
 			return err

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +17,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
@@ -42,43 +41,27 @@ func eventually(t *testing.T, what string, ok func() error) {
 
 // A process is one node, which may run as either build.
 type process struct {
+	child.Process
 	t       *testing.T
 	program string
-	args    []string
 	build   build
-	cmd     *exec.Cmd
 }
 
 func (p *process) start(b build) {
 	p.build = b
-	p.cmd = exec.Command(b.program(p.program), p.args...)
-	p.cmd.Stderr = p.t.Output()
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must.Succeed(p.t, p.cmd.Start())
+	p.Path = b.program(p.program)
+	must.Succeed(p.t, p.Start())
 }
 
 // stop does as the runbook says, and fails the test if the node had stopped by itself.
-func (p *process) stop() {
-	if p.cmd == nil {
-		return
-	}
-	running := p.cmd.Process
-	running.Signal(syscall.SIGTERM)
-	hang := time.AfterFunc(patience, func() { running.Kill() })
-	defer hang.Stop()
-	if err := p.cmd.Wait(); err != nil {
-		p.t.Errorf("%s %s, of release %s: %v", p.program, p.args, p.build.release, err)
-	}
-	p.cmd = nil
-}
+func (p *process) stop() { p.report(p.Stop()) }
 
-func (p *process) kill() {
-	p.cmd.Process.Kill()
-	p.cmd.Wait()
-	if p.cmd.ProcessState.Exited() {
-		p.t.Errorf("%s %s, of release %s, had stopped by itself", p.program, p.args, p.build.release)
+func (p *process) kill() { p.report(p.Kill()) }
+
+func (p *process) report(err error) {
+	if err != nil {
+		p.t.Errorf("%s %s, of release %s: %v", p.program, p.Args, p.build.release, err)
 	}
-	p.cmd = nil
 }
 
 // A desk is an intake node, with the editors' API.
@@ -104,11 +87,7 @@ type service struct {
 func (s *service) run(b build, program string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
-	said, err := exec.CommandContext(ctx, b.program(program), args...).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, said)
-	}
-	return string(said), err
+	return child.Run(ctx, b.program(program), args...)
 }
 
 // cluster runs one of an operator's commands, with the first node's file.
@@ -123,7 +102,7 @@ func (s *service) writeTOML(name string, value any) string {
 }
 
 func (s *service) newProcess(program string, args ...string) *process {
-	p := &process{t: s.t, program: program, args: args}
+	p := &process{t: s.t, program: program, Process: child.Process{Args: args, Output: s.t.Output(), Grace: patience}}
 	s.t.Cleanup(p.stop)
 	return p
 }

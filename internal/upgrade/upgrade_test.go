@@ -114,7 +114,7 @@ func (s *service) expectShutOut(old, new build) {
 	d := s.desks[1]
 	d.stop()
 	before := fingerprint(s.t, d.intake.Dir)
-	said, err := s.run(old, d.program, d.args...)
+	said, err := s.run(old, d.program, d.Args...)
 	expectRefusal(s.t, "an old node", said, err)
 	said, err = s.run(old, "wick", "cluster", "salvage", "--accept-loss", d.intakeFile, filepath.Join(s.dir, "salvaged"))
 	expectRefusal(s.t, "an old salvage", said, err)
@@ -126,7 +126,7 @@ func (s *service) expectShutOut(old, new build) {
 	must.Get(s.run(new, "wick", "cluster", "salvage", "--accept-loss", d.intakeFile, backup))(s.t)
 	kept := d.intake.Dir + "-kept"
 	must.Succeed(s.t, os.Rename(d.intake.Dir, kept))
-	said, err = s.run(old, d.program, d.args...)
+	said, err = s.run(old, d.program, d.Args...)
 	expectRefusal(s.t, "an old node with an empty disk", said, err)
 	said, err = s.run(old, "wick", "cluster", "restore", d.intakeFile, backup)
 	expectRefusal(s.t, "an old restore", said, err)

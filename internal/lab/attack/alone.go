@@ -15,6 +15,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
@@ -81,16 +82,16 @@ func (s *search) run(ctx context.Context, t testnet.T, conversations int) loot {
 	service := testservice.New(t, testnet.Options{Gateways: 4, Hooks: s.watchGateway}, intake.Config{})
 	own := service.Configs[0]
 	searched := suspect{service.Net.Tiers[directory.IntakeTier][0].Config, own.Key, own.Dir, t.TempDir(), s.careless}
-	stop, err := searched.start(ctx)
-	if err != nil {
+	process := child.Again(suspectVariable, searched)
+	process.Log = searched.file("log")
+	if err := process.Start(); err != nil {
 		t.Fatal(err)
 	}
-	stop = sync.OnceValue(stop)
-	t.Cleanup(func() { stop() })
+	t.Cleanup(func() { process.Kill() })
 	service.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(service.Address)) > 0 })
 
 	configs := s.converse(ctx, t, service, conversations)
-	if err := stop(); err != nil {
+	if err := process.HangUp(ctx); err != nil {
 		logged, _ := os.ReadFile(searched.file("log"))
 		t.Fatal(err, ", and the service logged: ", string(logged))
 	}

@@ -2,18 +2,17 @@ package attack
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/attack/hostile"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/spoolconfig"
@@ -41,47 +40,12 @@ type suspect struct {
 // with the same arguments. Call it before any attack is mounted.
 func ServeIfAsked() {
 	hostile.PlayIfAsked(func(dir string, play func(testnet.T)) error { return Setting{Dir: dir}.stage(play) })
-	settings, asked := os.LookupEnv(suspectVariable)
-	if !asked {
-		return
-	}
-	var s suspect
-	err := json.Unmarshal([]byte(settings), &s)
-	if err == nil {
-		err = s.serve()
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	os.Exit(0)
-}
-
-// start starts the process. It leaves its evidence when it is stopped.
-func (s suspect) start(ctx context.Context) (stop func() error, err error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	log, err := os.Create(s.file("log"))
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
-	settings, _ := json.Marshal(s) // strings and numbers always marshal
-	cmd := exec.CommandContext(ctx, program, os.Args[1:]...)
-	cmd.Env = append(os.Environ(), suspectVariable+"="+string(settings))
-	cmd.Stderr = log
-	lifeline, err := cmd.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	return func() error { return errors.Join(lifeline.Close(), cmd.Wait()) }, cmd.Start()
+	child.PlayIfAsked(suspectVariable, suspect.serve)
 }
 
 func (s suspect) file(name string) string { return filepath.Join(s.Evidence, name) }
 
-// serve runs the node until its standard input ends.
+// serve runs the node until its standard input ends, and then leaves its evidence.
 func (s suspect) serve() error {
 	var packets, messages []byte
 	record := func(next node.Sink) node.Sink {

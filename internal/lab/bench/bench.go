@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/session"
 	"example.org/wick/sphinx"
@@ -83,14 +84,14 @@ func median(samples []float64) float64 {
 // spent returns the microseconds of processor time that process pid uses while
 // work runs, divided by n.
 func spent(pid, n int, work func() error) (float64, error) {
-	before, err := cpuTime(pid)
+	before, err := child.ProcessorTime(pid)
 	if err != nil {
 		return 0, err
 	}
 	if err := work(); err != nil {
 		return 0, err
 	}
-	after, err := cpuTime(pid)
+	after, err := child.ProcessorTime(pid)
 	return float64(after-before) / float64(time.Microsecond) / float64(n), err
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/mixnet"
@@ -38,7 +38,7 @@ const (
 // before it, the relay after it and the authority.
 type rig struct {
 	net    *testnet.Net
-	relay  *exec.Cmd
+	relay  child.Process
 	cancel context.CancelFunc
 	done   sync.WaitGroup
 
@@ -67,7 +67,7 @@ func newRig(ctx context.Context, dir, program string) (_ *rig, err error) {
 	if err := r.sink(ctx, last); err != nil {
 		return nil, err
 	}
-	if err := r.startRelay(ctx, filepath.Join(dir, "relay.toml"), program, middle); err != nil {
+	if err := r.startRelay(filepath.Join(dir, "relay.toml"), program, middle); err != nil {
 		return nil, err
 	}
 	if err := await(ctx, func() bool { v := r.agent.View(); return r.linked.Load() && v != nil && v.Listed(middle.ID) }); err != nil {
@@ -111,7 +111,7 @@ func (r *rig) sink(ctx context.Context, nd *testnet.Node) error {
 	return nil
 }
 
-func (r *rig) startRelay(ctx context.Context, file, program string, nd *testnet.Node) error {
+func (r *rig) startRelay(file, program string, nd *testnet.Node) error {
 	text, err := toml.Marshal(nd.Config)
 	if err != nil {
 		return err
@@ -119,14 +119,8 @@ func (r *rig) startRelay(ctx context.Context, file, program string, nd *testnet.
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		return err
 	}
-	r.relay = exec.CommandContext(ctx, program, "relay", file)
-	r.relay.Env = append(os.Environ(), "GOMAXPROCS=1")
-	r.relay.Stderr = os.Stderr
-	if err := r.relay.Start(); err != nil {
-		return err
-	}
-	r.done.Go(func() { r.relay.Wait() })
-	return nil
+	r.relay = child.Process{Path: program, Args: []string{"relay", file}, Env: []string{"GOMAXPROCS=1"}, Output: os.Stderr}
+	return r.relay.Start()
 }
 
 // round returns the relay's microseconds for each packet of one burst.
@@ -145,7 +139,7 @@ func (r *rig) round(ctx context.Context) (float64, error) {
 		}
 	}
 	want := r.received.Load() + packetsPerRound
-	return spent(r.relay.Process.Pid, packetsPerRound, func() error {
+	return spent(r.relay.Pid(), packetsPerRound, func() error {
 		if err := r.feed.Flush(); err != nil {
 			return err
 		}
@@ -166,6 +160,7 @@ func await(ctx context.Context, ok func() bool) error {
 }
 
 func (r *rig) close() {
+	r.relay.Kill()
 	r.cancel()
 	r.done.Wait()
 	r.net.Close()

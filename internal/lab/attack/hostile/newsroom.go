@@ -19,6 +19,7 @@ import (
 	"github.com/pquerna/otp/hotp"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/garbage"
 	"example.org/wick/internal/mixnet"
@@ -65,7 +66,7 @@ func (s *deskSettings) serve() error {
 type tipLine struct {
 	*testservice.Service
 	t     testnet.T
-	desks []*child
+	desks []*child.Process
 	urls  []string
 	key   desk.Key
 	http  *http.Client

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost/desk"
@@ -85,8 +87,8 @@ func (cfg Trial) Mount(t testnet.T) Tried {
 	s.uploaders.Wait()
 	s.checkTips()
 	for _, d := range s.desks {
-		if strings.Contains(d.said(), "the handler failed") {
-			t.Error("a step failed at a desk: ", d.said())
+		if strings.Contains(logOf(d), "the handler failed") {
+			t.Error("a step failed at a desk: ", logOf(d))
 		}
 	}
 	s.mu.Lock()
@@ -117,7 +119,7 @@ func (s *trial) besiege() {
 		}
 	}
 	s.report(string(trickAll), attacker)
-	must.Succeed(s.t, attacker.stop())
+	must.Succeed(s.t, attacker.HangUp(context.Background()))
 }
 
 // observe notes the peaks so far, and returns the desks' metrics.
@@ -129,15 +131,15 @@ func (s *trial) observe() gauges {
 	r.Sessions = max(r.Sessions, g.sum["sessions"])
 	r.Bits = max(r.Bits, g.most["work_bits"])
 	r.Spool = max(r.Spool, g.most["spool_bytes"])
-	r.Others = peakMemory(os.Getpid())
+	r.Others = child.PeakMemory(os.Getpid())
 	for _, d := range s.desks {
-		r.Memory = max(r.Memory, peakMemory(d.pid))
+		r.Memory = max(r.Memory, child.PeakMemory(d.Pid()))
 	}
 	return g
 }
 
 // report writes a line of progress. The attacker is nil once it has gone.
-func (s *trial) report(after string, attacker *child) {
+func (s *trial) report(after string, attacker *child.Process) {
 	const mib = 1 << 20
 	g := s.observe()
 	left := s.survey()
@@ -145,7 +147,7 @@ func (s *trial) report(after string, attacker *child) {
 	defer s.mu.Unlock()
 	r := &s.result
 	if attacker != nil {
-		said := attacker.said()
+		said := logOf(attacker)
 		fmt.Sscanf(said[max(strings.LastIndex(said, sentLine), 0):], sentLine+"%g", &r.Sent)
 	}
 	if s.Progress == nil {
@@ -158,7 +160,8 @@ func (s *trial) report(after string, attacker *child) {
 
 func (s *trial) desksTime() (sum time.Duration) {
 	for _, d := range s.desks {
-		sum += processorTime(d.pid)
+		used, _ := child.ProcessorTime(d.Pid()) // zero where it cannot be read
+		sum += used
 	}
 	return sum
 }
