@@ -58,6 +58,7 @@ func ReadCard(ctx context.Context, address Address, cfg Config) (Card, error) {
 	} else if cfg.Dir != "" {
 		saved, _ = folder.Read(cfg.Dir, cfg.Key) // there may be no session yet
 	}
+	// Connect to gateways as a source would, with no session.
 	viewed := make(chan struct{}, 1)
 	config := port.ClientConfig{Network: network, Service: address, Dial: cfg.DialContext, Web: cfg.Web}
 	config.OnView = func(*directory.View) {
@@ -72,6 +73,7 @@ func ReadCard(ctx context.Context, address Address, cfg Config) (Card, error) {
 	client := port.NewClient(config)
 	defer client.Close()
 
+	// Wait for the first view that has the service's charter.
 	card := cardWatch{latest: savedCharter(saved[charterKey], address)}
 	trouble := troubleWatch{tell: cfg.OnTrouble}
 	for {

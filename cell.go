@@ -14,7 +14,8 @@ type Cell uint8
 // Cell returns the cell that holds the session.
 func (id SessionID) Cell() Cell { return Cell(session.ID(id).Cell()) }
 
-// vacancies returns the cells that a new session could go to.
+// vacancies returns the cells that a new session could go to: those that have a working node, and are not
+// retired.
 func vacancies(cells []directory.Cell) (up []session.Vacancy) {
 	for _, c := range cells {
 		if len(c.Working) > 0 && c.Admission != directory.Retired {

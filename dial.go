@@ -111,6 +111,7 @@ func Dial(ctx context.Context, address Address, cfg Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Wait until the session is open, and then until that is saved. A resumed session is open already.
 	var pass driver.Pass
 	err = s.driver().Await(ctx, func(tx *driver.Tx) error {
 		if tx.Status().Opening {

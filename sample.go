@@ -20,6 +20,8 @@ import (
 
 // The folder's keys for the sample of gateways, and for the replacements of authorities. The values are JSON.
 const (
+	// The folder's keys for the sample, which is the three gateways that a source keeps to, and for the
+	// replacements of authorities. The values are JSON.
 	gatewaysKey     = "gateways"
 	absencesKey     = "absences"
 	drawKey         = "draw"
@@ -83,7 +85,7 @@ func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
 	config.OnAbsences = func(absences map[link.Key]port.Absence) { s.sample.set(absencesKey, absences) }
 	config.OnGateways = func(gateways []directory.Peer) {
 		s.sample.set(gatewaysKey, gateways)
-		s.sample.set(drawKey, draw) // after them, so that a crash cannot use up the consent
+		s.sample.set(drawKey, draw) // after them, or a crash could record a new draw and keep the old gateways
 		s.driver.Kick()
 	}
 }

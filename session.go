@@ -16,6 +16,7 @@ type Session driver.Session
 
 func (s *Session) driver() *driver.Session { return (*driver.Session)(s) }
 
+// locked runs fn as a step, with the session locked, and does not wait for a save.
 func (s *Session) locked(fn func(*driver.Tx)) {
 	s.driver().Try(func(tx *driver.Tx) error {
 		fn(tx)
@@ -107,6 +108,7 @@ func (s *Session) Err() error {
 // state is [Ended], or the service keeps its seat.
 func (s *Session) End(ctx context.Context) error {
 	s.locked((*driver.Tx).End)
+	// Wait until the other end agrees, and then until that is on this end's disk.
 	var pass driver.Pass
 	err := s.driver().Await(ctx, func(tx *driver.Tx) error {
 		status := tx.Status()

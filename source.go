@@ -21,6 +21,7 @@ import (
 
 // The folder's keys.
 const (
+	// The keys in the folder.
 	stateSpace  = "s/"
 	recordSpace = "r/"
 	addressKey  = "address"
@@ -30,7 +31,11 @@ const (
 // awayAfter is some ten round trips: far more silence than loss explains.
 const awayAfter = 30 * time.Second
 
-// A source is the source's [driver.End]: a state machine, a folder, and two gateways.
+// A source joins the source's state machine to its disk and to the network. It is the [driver.End] that the
+// driver calls in each pass: Begin, Flush and Save, in that order.
+//
+// The folder is the encrypted key-value store in Config.Dir. The port is the connections to the gateways: it
+// wraps packets for their paths, and follows the view.
 type source struct {
 	machine *session.Source
 	driver  *driver.Session
@@ -67,12 +72,14 @@ type source struct {
 	credentials struct{ now, peak int } // their bytes, for the trace
 }
 
-// A slot is a packet that is to leave.
+// A slot is one turn to send, with what the state machine has put in it.
 type slot struct {
 	message []byte // nil for cover
 	number  uint64
 }
 
+// startSource opens the folder, resumes or makes the session, and starts to connect. It does not wait for the
+// network.
 func startSource(address Address, network *directory.Network, cfg Config) (*Session, error) {
 	f, err := folder.Open(cfg.Dir, cfg.Key)
 	if err != nil {
@@ -130,6 +137,8 @@ func (s *source) load(cfg Config) (err error) {
 	return err
 }
 
+// connect starts the port. Its callbacks run on goroutines of its own, so they only leave word for the next
+// pass.
 func (s *source) connect(network *directory.Network, cfg Config) {
 	moved := func() {
 		s.moved.Store(true)
@@ -184,9 +193,11 @@ func (s *source) Keys(prefix, after string) iter.Seq2[string, error] {
 	}
 }
 
+// SpoolFull is never so at a source, which has no spool.
 func (*source) SpoolFull() bool { return false }
 
-// Begin fills the slots that are due. They come first in a pass, because only saved state may be sent.
+// Begin brings the state machine up to date with the network, and fills the slots that are due. That comes
+// first in a pass because the state is then all saved, and nothing else may be sent.
 func (s *source) Begin(now time.Time) {
 	if s.port == nil {
 		s.mailboxes = 0
@@ -199,6 +210,7 @@ func (s *source) Begin(now time.Time) {
 	}
 	s.stale = s.mailboxes > 0 && !s.port.Current(now)
 	s.trouble.note(now, s.diagnose())
+	// The holds of the packets last sent tell when each should arrive, and so whether it met a queue.
 	for _, d := range s.departed {
 		s.machine.Departed(d)
 	}
@@ -233,8 +245,10 @@ func (s *source) follow(now time.Time) {
 	}
 }
 
+// Flush returns what is to be saved, and when the next pass is due.
 func (s *source) Flush(now time.Time) (*session.Batch, time.Time) {
 	batch := s.machine.Flush(now)
+	// An opening may have given up on one cell for another.
 	if s.port != nil && s.view != nil && s.machine.Cell() != s.cell {
 		s.followCell(now)
 	}
@@ -269,6 +283,7 @@ func (s *source) solve(puzzle *session.Puzzle) {
 	}
 }
 
+// Save sends the packets that Begin made, and then commits the pass's changes to the folder.
 func (s *source) Save(batch *session.Batch, records []session.Change, _ bool) error {
 	s.send() // these rest on the last save, so they need not wait for this one
 	if changes := s.changes(batch, records); changes != nil {

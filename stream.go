@@ -59,7 +59,7 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 			n = copy(p, tx.Peek(s.state.ID(), min(len(p), readable)))
 			return tx.Release(s.state.ID(), n)
 		case status.Received > status.Released:
-			return driver.ErrWait
+			return driver.ErrWait // bytes have come, and may be read once they are saved
 		case status.EOF:
 			return io.EOF
 		case tx.Err() != nil || len(p) == 0:
@@ -75,6 +75,7 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 func (s *Stream) Write(p []byte) (n int, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	// Hand p over in as many steps as the window requires, and then wait for the last to be saved.
 	var pass driver.Pass
 	for more := true; more && err == nil; more = n < len(p) {
 		err = s.await(&s.writeDeadline, func(tx *driver.Tx) error {

@@ -52,7 +52,7 @@ func (s *source) diagnose() error {
 	case trouble != nil:
 		return trouble
 	case s.view != nil && s.view.Charter(s.address).Revocations < s.machine.Revocations():
-		return ErrServiceDown // the nodes that this view has are revoked, though it does not say so
+		return ErrServiceDown // the view is from before a revocation that this source has seen, so its nodes are void
 	case errors.Is(mismatch, version.ErrNewer):
 		return ErrOutdated
 	case mismatch != nil:
@@ -73,7 +73,7 @@ func (s *source) nextDiagnosis(now time.Time) time.Time {
 	return now.Add(time.Second)
 }
 
-// A troubleWatch holds back trouble that passes by itself.
+// A troubleWatch reports trouble only once it has lasted, since most passes by itself.
 type troubleWatch struct {
 	tell    func(error) // Config.OnTrouble
 	since   time.Time   // when the trouble began, or zero if there is none

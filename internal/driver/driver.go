@@ -5,9 +5,10 @@
 //	timer ──────────┼─▶ Begin ▶ packets ▶ handler ▶ Flush ─▶ Save ▶ OnSaved ▶ wake the waiters
 //	application ─ Try ┘  └───────── locked ─────────────┘
 //
-// Each such pass saves the protocol's state and the application's records in one write. A session
-// has one pass at a time, so whatever happens during a save shares the next. Between passes it
-// has no goroutine.
+// One run of that line is a pass. A step is one transaction of the application's, taken by its handler
+// or through Try. A pass saves the protocol's state, and all the steps since the last, in one write.
+// A session has one pass at a time, so whatever happens during a save shares the next. Between
+// passes it has no goroutine.
 //
 // It promises that nothing is reported or sent before the write that it rests on, and that after
 // a failed write the session does nothing more.
@@ -34,8 +35,9 @@ import (
 const (
 	// maxUnsaved is how many of the application's bytes may wait for a pass before it must wait too.
 	maxUnsaved = 1 << 20
-	// The pause after a handler's error doubles between these, so that a step which can never
-	// succeed soon costs next to nothing, and one that can is late by no more than it has failed for.
+	// After a handler's error it is not called for a while. The pause doubles between these, so a step that
+	// always fails soon costs next to nothing, and one that recovers waits no longer than it has already
+	// failed for.
 	firstPause   = time.Second
 	longestPause = 5 * time.Minute
 	// roomCheckEvery is how often a session whose bulk streams wait for room looks again. Room comes
@@ -107,7 +109,7 @@ type Session struct {
 	stopped error
 	timer   *time.Timer
 
-	// What the steps since the last flush have left for the next.
+	// What the steps since the last flush have left for the next pass to save.
 	unsaved     records
 	unsavedSize int
 	onSaved     []func()
@@ -176,7 +178,8 @@ func (s *Session) run() {
 	}
 }
 
-// pass returns an error once the session has stopped.
+// pass takes in the packets that wait, lets the handler act, and saves and sends the result. It returns an
+// error once the session has stopped.
 func (s *Session) pass(letters letters) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -202,6 +205,7 @@ func (s *Session) pass(letters letters) error {
 		return s.stopped
 	}
 
+	// Wake the application if there is news for it. If not, wake only those who waited for this save.
 	present := s.digest(now)
 	if changed || present != s.announced {
 		s.announced = present
@@ -209,6 +213,7 @@ func (s *Session) pass(letters letters) error {
 	} else if confirm {
 		closeAndForget(&s.changed)
 	}
+	// Decide when the next pass is due. The handler may have more to see, since its own step can be news.
 	if present.SpoolFull {
 		next = when.Earliest(next, now.Add(roomCheckEvery))
 	}
@@ -257,6 +262,7 @@ func (s *Session) unhandled(present digest) bool {
 	return s.handle != nil && present != s.handled && (!present.Opening || present.Early)
 }
 
+// callHandler gives the application's handler a step, if there is news that it has not seen.
 func (s *Session) callHandler(now time.Time) {
 	if s.handle == nil || s.unsavedSize > maxUnsaved || now.Before(s.handleAt) {
 		return
@@ -277,6 +283,7 @@ func (s *Session) callHandler(now time.Time) {
 	s.greeted = true
 }
 
+// schedule sets the timer for the next pass, or stops it if next is zero.
 func (s *Session) schedule(next time.Time) {
 	switch {
 	case next.IsZero() || s.stopped != nil:

@@ -18,7 +18,7 @@ type inbox struct {
 	closed  bool
 }
 
-// A letter is what [Session.Post] was given.
+// A letter is work for the next pass, usually one packet: what [Session.Post] was given.
 type letter struct {
 	fn      func(now time.Time)
 	release func()

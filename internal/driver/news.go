@@ -8,7 +8,7 @@ import (
 	"example.org/wick/internal/stream"
 )
 
-// A digest changes whenever there is news for the application.
+// A digest sums up all that the application can see of a session. Comparing two tells whether there is news.
 type digest struct {
 	Condition
 	cause           session.Cause
@@ -36,7 +36,8 @@ func (s *Session) digest(now time.Time) digest {
 	return digest{s.condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
 }
 
-// condition leaves SpoolFull unset if there is no bulk stream, or every quiet session would keep looking for room.
+// condition sets SpoolFull only for a session with a bulk stream. Such a session checks for room every second,
+// which would be wasted on thousands of quiet ones.
 func (s *Session) condition(now time.Time) Condition {
 	c := s.end.Condition(now)
 	c.SpoolFull = s.end.SpoolFull() && slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() })

@@ -33,6 +33,7 @@ func (r records) changes() (changes []session.Change) {
 
 // Get returns a record, or nil.
 func (tx *Tx) Get(key string) []byte {
+	// The newest value wins: this step's, an earlier step's that is not yet on disk, or else the disk's.
 	for _, newer := range []records{tx.records, tx.s.unsaved, tx.s.saving} {
 		if value, ok := newer[key]; ok {
 			return value
@@ -74,6 +75,7 @@ func (c *copyOfRecord) follow(saved records) {
 // Keys returns the keys of the records that start with prefix and sort later than after, in order.
 // It returns at most limit of them, and reads no further.
 func (tx *Tx) Keys(prefix, after string, limit int) []string {
+	// Merge the disk's keys with the changes that have not reached it, oldest changes first.
 	changed := map[string]bool{} // whether each is present
 	for _, newer := range []records{tx.s.saving, tx.s.unsaved, tx.records} {
 		for key, value := range newer {

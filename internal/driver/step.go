@@ -15,7 +15,8 @@ func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
 	tx := &Tx{s: s}
 	work, err := tx.run(fn)
 	if tx.seen.SpoolFull && !s.announced.SpoolFull {
-		// The caller knows what no pass has seen, and may now wait for it to change.
+		// The step found the spool full before any pass did, and may now wait for room. Only a pass
+		// that knows this keeps checking, and wakes it when there is some.
 		s.announced.SpoolFull = true
 		work = true
 	}
@@ -65,10 +66,10 @@ func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
 	return s.Await(ctx, pass.Saved)
 }
 
-// A Pass numbers the passes.
+// A Pass is the number of a pass. A step notes which one will save it, and can then wait for that.
 type Pass uint64
 
-// Saved returns nil once the step is on disk, and until then [ErrWait].
+// Saved returns nil once the pass is on disk, and until then [ErrWait].
 func (pass Pass) Saved(tx *Tx) error {
 	if tx.s.saved >= pass {
 		return nil
@@ -91,6 +92,7 @@ func (tx *Tx) run(fn func(*Tx) error) (work bool, err error) {
 	return true, nil
 }
 
+// commit applies the step to the session in memory. The next pass saves it.
 func (tx *Tx) commit() {
 	for _, op := range tx.ops {
 		op()

@@ -51,7 +51,8 @@ func (tx *Tx) Attach(size int, fn func()) {
 // First reports that the handler has yet to complete a step.
 func (tx *Tx) First() bool { return !tx.s.greeted }
 
-// Pass returns the pass that will save this step, and has it confirmed even if it changes nothing.
+// Pass returns the pass that will save this step. Even if the step changes nothing, that pass then checks that
+// this end still has the session, so that what the step has read is known to be current.
 func (tx *Tx) Pass() Pass {
 	tx.confirm = true
 	return tx.s.flushed + 1
@@ -96,8 +97,9 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	return status, true
 }
 
-// answerRoom returns what a bulk stream may be given while the disk is full. The other end's
-// stream always has room for a short answer, which may be just what lets its bytes go.
+// answerRoom returns what may be written to a bulk stream while the spool is full. One that the other end
+// opened always has room for a short answer, such as the receipt that finishes an upload and so frees its
+// bytes.
 func (tx *Tx) answerRoom(id stream.ID, status stream.Status) int {
 	if tx.Local(id) {
 		return 0
@@ -130,6 +132,8 @@ func (tx *Tx) Open(bulk bool) (stream.ID, error) {
 	if room <= *opened {
 		return 0, ErrNoRoom
 	}
+	// No stream is really opened before the step commits, so skip the IDs that it has already handed out.
+	// Those of one kind go up in fours.
 	id += stream.ID(4 * *opened)
 	*opened++
 	if bulk && !tx.condition().SpoolFull {

@@ -46,6 +46,7 @@ type tenure struct {
 	ended bool
 }
 
+// A commit is one caller's changes. Those that wait at one time are saved together, as a group.
 type commit struct {
 	shard *Shard // nil for the tenure's own
 	ops   []replica.Op
@@ -115,6 +116,7 @@ func (t *tenure) do(ops ...replica.Op) error {
 // run saves groups, one at a time, until one fails. It then calls lost, and
 // fails every commit that is left.
 func (t *tenure) run(ctx context.Context, lost func()) (err error) {
+	// Callers are told on another goroutine, so that the next group need not wait for them.
 	saved := make(chan []commit, maxUnreported)
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
@@ -151,6 +153,7 @@ func (t *tenure) run(ctx context.Context, lost func()) (err error) {
 		}
 	}
 
+	// The tenure is over. Report the groups that were saved before failing the rest, to keep the order.
 	lost()
 	t.mu.Lock()
 	group = append(group, t.queue...)
@@ -175,6 +178,7 @@ func (t *tenure) measure(began time.Time, group []commit) {
 	t.gauge.note(now, now.Sub(began), waited)
 }
 
+// nextGroup takes commits off the queue until they fill a group, and reports whether any are left.
 func (t *tenure) nextGroup() (group []commit, backlog bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -187,6 +191,7 @@ func (t *tenure) nextGroup() (group []commit, backlog bool) {
 	return group, len(t.queue) > 0
 }
 
+// save writes a group, provided that the fence still stands and is at the version that this tenure last wrote.
 func (t *tenure) save(ctx context.Context, group []commit) error {
 	says := condition(t.condition.Load())
 	if t.gauge.queueing(time.Now()) {
@@ -206,7 +211,8 @@ func (t *tenure) save(ctx context.Context, group []commit) error {
 	if err != nil {
 		return err
 	}
-	// The fence has moved by one if this copy of the group was saved, or an earlier one.
+	// The write may have been tried several times. If any one try was saved, the fence has moved on by exactly
+	// one. Otherwise the others have deleted it.
 	t.version++
 	if fence.Writes != t.version {
 		return errFenced

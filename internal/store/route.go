@@ -38,7 +38,7 @@ type routes struct {
 	handler Handler
 	local   [Shards]*Shard
 	remote  [Shards]string // the owner's address
-	// Each tenancy ends when its shard's route is replaced by another.
+	// A shard's tenancy ends when it gets another owner, so that calls to the old one can give up.
 	tenancy [Shards]context.Context
 	end     [Shards]context.CancelFunc
 }

@@ -11,8 +11,9 @@ import "time"
 // longer is strain, which package intake answers by holding back newcomers and documents.
 
 const (
-	// Commits queue if they wait so much longer than twice the quickest group, which is what distance
-	// and disks cost. A commit usually waits for up to [replica.GroupEvery] before its group starts.
+	// Commits count as queueing if they wait for longer than twice the quickest group, and this much more. The
+	// quickest group is what distance and disks cost with no load. Even then a commit waits for up to
+	// [replica.GroupEvery] before its group starts.
 	queueingAfter = 100 * time.Millisecond
 	// waitMemory is about how many groups are averaged, so that one slow sync is not a rush.
 	waitMemory = 4

@@ -16,10 +16,10 @@ const (
 	// Shards divides evenly among any number of nodes up to six.
 	Shards = 60
 
-	// A node that is gone loses its shards at once: see replica/rollcall.go. One that still
-	// gives signs of life loses them once its fence has stood still for deadAfter,
-	// and for deadRounds rounds in which ours moved. The first rides out a slow
-	// disk. The second gives it time to recover from an outage that we shared.
+	// A node that most of the others cannot hear loses its shards at once: see replica/rollcall.go. One that
+	// is heard, but saves nothing, loses them once its fence has stood still for deadAfter, and also for
+	// deadRounds rounds in which this node's own fence moved. The first condition rides out a slow disk. The
+	// second keeps an outage that all nodes shared from counting against it.
 	deadAfter  = replica.DeadAfter
 	deadRounds = 4
 	roundEvery = beatEvery
@@ -136,6 +136,7 @@ type keeper struct {
 	disk         Grade     // of the room on its disk
 }
 
+// A fence is what a keeper has seen of one tenure's fence, to tell whether that node still saves anything.
 type fence struct {
 	revision int64
 	since    time.Time // when we first saw that revision
@@ -222,6 +223,7 @@ func (k *keeper) round(ctx context.Context, tick bool) (acted bool, err error) {
 	if silent := k.silent(); len(silent) > 0 {
 		return true, k.takeOver(ctx, tab, silent)
 	}
+	// Of the changes that are due, make the most urgent. The next round finds the rest.
 	ops := k.endEarlierTenures()
 	if ops == nil {
 		ops = k.withdraw(tab)
@@ -262,6 +264,7 @@ func addressOf(tenure string) string {
 	return address
 }
 
+// observe notes which fences have moved since the last round, and counts the rounds for those that have not.
 func (k *keeper) observe(tab *table, tick bool) {
 	moved := false
 	if tick {
@@ -312,7 +315,8 @@ func (k *keeper) follow(ctx context.Context, tab *table) {
 	}
 }
 
-// claims takes our part of the free shards. Every node deals them out alike.
+// claims takes this node's part of the free shards. Every node works out the same division, and takes only its
+// own.
 func (k *keeper) claims(tab *table) (ops []replica.Op) {
 	load := tab.load()
 	if len(load) == 0 || len(tab.fences) < k.tenure.store.replica.Nodes() && time.Now().Before(k.gatherUntil) {
@@ -338,6 +342,7 @@ func (k *keeper) handOver(tab *table) []replica.Op {
 	if load[k.tenure.name] == 0 || slices.Contains(tab.owners[:], "") || time.Now().Before(k.nextHandOver) {
 		return nil
 	}
+	// Moving a shard helps only if the two differ by two or more, and the heir is saving.
 	heir := lightest(load)
 	if load[k.tenure.name] < load[heir]+2 || k.fences[heir].rounds > 1 {
 		return nil
@@ -366,6 +371,7 @@ func (tab *table) load() map[string]int {
 	return load
 }
 
+// lightest returns the tenure with the fewest shards. Ties go by name, so that all nodes agree.
 func lightest(load map[string]int) (least string) {
 	for name, n := range load {
 		if least == "" || n < load[least] || n == load[least] && name < least {

@@ -2,13 +2,15 @@
 // itself, with etcd and its guard, is package replica.
 //
 // It promises that a commit succeeds only once a majority has synced it, and only if this node still
-// owned the shard at that point in the log.
+// owned the shard at that point in the log. What ensures the second is a fencing token, here called the
+// fence: a key that every commit checks, and that the other nodes delete when they take over.
 //
 //	shards.go    take, keep and hand over shards
 //	takeover.go  take them from a node that is silent
 //	withdraw.go  give them up when this node would serve them badly
 //	commit.go    save their changes in groups, behind the fence
 //	route.go     carry packets and calls to a shard's owner
+//	rush.go      notice that commits are queueing
 package store
 
 import (

@@ -109,7 +109,8 @@ func (k *keeper) diskTrouble(free int64) Trouble {
 	return Trouble{k.disk, "its disk is nearly full: make room on it"}
 }
 
-// judge returns this node's condition.
+// judge returns what this node is to say of itself: its grade, and whether it withdraws. It does so once
+// another node has been better off for withdrawAfter.
 func (k *keeper) judge(now time.Time, tab *table, grade Grade) condition {
 	if !tab.anyBetter(grade) {
 		k.worseSince = time.Time{}

@@ -8,11 +8,11 @@ import (
 
 // A Policy says how hard to try. The two ends have different means, so each has its own.
 type Policy interface {
-	// Packets says how many packets are to carry something of which need must arrive: must of
-	// them now, and want in all unless it is acknowledged first.
+	// Packets says how many packets to send in one round, so that need of them arrive. must is how many go at
+	// once, and want how many in all, unless an acknowledgement comes first.
 	Packets(importance Importance, need int) (must, want float64)
-	// Retry says when to try again for something that was first sent at first (or since a Restart), last sent at last,
-	// and so far carried in that many packets for each one needed.
+	// Retry says when the next round is due. first and last are when the first packet (or the first since a
+	// Restart) and the latest were sent, and copies is how many this round has had for each one needed.
 	Retry(first, last time.Time, copies float64) time.Time
 	// RepairSpan says how many bulk symbols get across in the time that one repair takes.
 	RepairSpan() float64
@@ -29,17 +29,19 @@ const (
 	Note                     // no bytes: an opening, a closing, or a question about the window
 )
 
-// An attempt is the effort to get one thing across, in rounds.
+// An attempt is the effort to get one piece or note across. It goes in rounds: some packets, a wait for the
+// acknowledgement, and if none comes another round, which is a repair.
 type attempt struct {
-	must, want  float64   // of this round
-	carried     float64   // in this round
-	need        int       // in this round; zero before the first
+	must, want  float64   // packets for this round: see [Policy]
+	carried     float64   // packets sent in this round, each counted at its block's worth
+	need        int       // packets that must arrive; zero if no round is under way
 	first, last time.Time // of the packets that have carried it in any round
-	hopeful     time.Time // of the first since a round was given up, or else first
+	hopeful     time.Time // what the back-off counts from: first, or the first packet since giveUp
 	repair      bool      // this is not the first round
 }
 
-// owes rounds to the nearest packet, because a block of doubtful health counts for less than one.
+// owes returns how many more packets it takes to reach goal. Less than half of one is none: a doubtful block
+// counts for less than 1, and the fraction left over is not worth another.
 func (a *attempt) owes(goal float64) float64 {
 	if goal-a.carried < 0.5 {
 		return 0
@@ -68,12 +70,14 @@ func (a *attempt) plan(now time.Time, p Policy, importance Importance, need int)
 	}
 }
 
-// giveUp has the next plan start another round. The silence so far is explained, so it is no reason to back off.
+// giveUp has the next plan start another round, because this one is known to be lost. That explains the
+// silence so far, so the back-off starts again.
 func (a *attempt) giveUp() {
 	a.need = 0
 	a.hopeful = time.Time{}
 }
 
+// carry notes that a packet has carried it.
 func (a *attempt) carry(now time.Time, worth float64) {
 	if a.first.IsZero() {
 		a.first = now

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// MaxNeed bounds the symbols that a piece is cut into. At 64, luck evens out to about a fourteenth,
-	// and decoding is still cheap.
+	// MaxNeed bounds the symbols that a piece is cut into. A longer piece needs a smaller margin, because the
+	// share that is lost varies less: by about a fourteenth at 64. Decoding is then still cheap.
 	MaxNeed = 64
 	// symbols is how many different ones a piece has. Any need of them rebuild it.
 	symbols = 256

@@ -9,7 +9,7 @@ import (
 	"example.org/wick/internal/wire"
 )
 
-// A Backlog says how many packets the streams are owed.
+// A Backlog says how many more packets the streams need, to finish the rounds that are under way.
 type Backlog struct {
 	Must float64 // now, by interactive streams and by notes
 	Want float64 // the same, counting those that could wait or be left out
@@ -102,9 +102,9 @@ type Load struct {
 	Repair bool // and not in its first round
 }
 
-// Fill returns one packet's frames: the piece that is owed most, then reports, and in the
-// room that is left the short pieces that have been carried least. That last step is the tail
-// code: a later packet mends an earlier one without waiting a round trip.
+// Fill returns one packet's frames: the piece that most needs a packet, then reports, and in the room that is
+// left the short pieces that have been carried least. Those piggybacks are free, and let a lost message arrive
+// with the next one, without waiting a round trip for a repair.
 func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 	put := func(s *Stream, p *piece) bool {
 		if len(b)+maxDataHeader+symbolSize(p.length(), p.need) > order.Room {
@@ -120,6 +120,7 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 	if lead != nil && put(s, lead) {
 		load = Load{Ask: true, Data: true, Repair: lead.attempt.repair}
 	}
+	// Every stream's report goes in, as far as there is room. The streams take turns at being first.
 	for i := range m.streams {
 		s := m.streams[(m.turn+i)%len(m.streams)]
 		p := s.report()
@@ -141,7 +142,8 @@ func (m *Mux) Fill(now time.Time, order Order) (b []byte, load Load) {
 	return b, load
 }
 
-// lead returns the piece with the best claim to a packet, or nil if none is owed one.
+// lead returns the piece that the next packet is for, or nil if none needs one. Interactive pieces that must
+// go now come first, then those that could wait, and then bulk.
 func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
 	const (
 		none = iota
@@ -169,12 +171,14 @@ func (m *Mux) lead(bulk bool) (stream *Stream, lead *piece) {
 	return stream, lead
 }
 
+// A piggyback is a short piece that may go in the spare room of a packet that is sent anyway.
 type piggyback struct {
 	stream *Stream
 	piece  *piece
 }
 
-// piggybacks returns the short pieces but for lead: interactive ones first, then those carried least.
+// piggybacks returns the unacknowledged pieces of one symbol, but for lead: interactive ones first, then those
+// carried least.
 func (m *Mux) piggybacks(lead *piece) []piggyback {
 	var piggybacks []piggyback
 	for s, p := range m.wanting {

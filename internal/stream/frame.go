@@ -60,7 +60,8 @@ type tally struct {
 	have int
 }
 
-// A report is all that one end knows of one stream. It is absolute, so any one of them is enough.
+// A report is an acknowledgement: all that one end knows of one stream. It gives totals and never differences,
+// so any one report makes up for all that were lost before it.
 type report struct {
 	id ID
 

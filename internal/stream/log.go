@@ -46,8 +46,9 @@ func (l *log) slice(from, to uint64) []byte {
 
 func (l *log) append(p []byte) { l.bytes = append(l.bytes, p...) }
 
-// trim drops the bytes before to. It moves the rest once they are the lesser part, or a peer that
-// leaves one byte could keep a whole window in memory, and be charged for the byte.
+// trim drops the bytes before to. Slicing alone would keep the whole array alive, so once most of that is
+// dropped, the rest is copied. Otherwise a peer that left one byte could keep a whole window in memory, and be
+// charged for the byte.
 func (l *log) trim(to uint64) {
 	fromDisk := min(to-l.start, l.parked)
 	fromMemory := to - l.start - fromDisk
@@ -64,6 +65,7 @@ func (l *log) trim(to uint64) {
 // flush appends the changes that bring the disk up to date. Bytes that came and went between two
 // flushes are never written.
 func (l *log) flush(changes []Change) []Change {
+	// Delete the chunks that have been trimmed away, and write what has been added as new ones.
 	for len(l.chunks) > 0 && l.chunks[0] <= l.start {
 		changes = append(changes, Change{Key: chunkKey(l.direction, l.id, l.chunks[0])})
 		l.chunks = l.chunks[1:]

@@ -34,6 +34,8 @@ func (m *Mux) Receive(f *Frames, newest bool) (News, error) {
 			return news, err
 		}
 	}
+	// The other end may forget a stream only when both are done with it. If this end is not, one of them has
+	// lost its state.
 	for _, id := range f.forgotten {
 		if s := m.Stream(id); s != nil {
 			if !s.settled() || !s.in.complete() && !s.in.stopped && !s.reset {
@@ -48,7 +50,8 @@ func (m *Mux) Receive(f *Frames, newest bool) (News, error) {
 	return news, nil
 }
 
-// Advancing reports whether whole pieces wait for a Flush, after which Advance is to be called.
+// Advancing reports that more bytes are ready to come into order than one save may take (see maxAdvance). Call
+// Advance after the next Flush.
 func (m *Mux) Advancing() bool { return m.advancing }
 
 // Advance takes in more of those pieces. After an error the session must fail.
@@ -85,6 +88,7 @@ func (m *Mux) mentioned(id ID, news *News) (*Stream, error) {
 	kind := id % kinds
 	number := uint32(id / kinds)
 	if number >= m.opened[kind] {
+		// Only an old disk would make this end forget a stream that it had opened itself.
 		if id.Opener() == m.side {
 			return nil, ErrLostState
 		}

@@ -43,6 +43,7 @@ func (r *receiver) stop() {
 	r.shed()
 }
 
+// shed drops all the partials. They were never acknowledged, so the sender will repeat them.
 func (r *receiver) shed() {
 	r.partials = nil
 	r.pending = 0
@@ -77,13 +78,15 @@ func (r *receiver) take(d *data, limit uint64) (bool, error) {
 	if r.closed && d.to > r.final {
 		return false, ErrLostState
 	}
-	// Only a restarted or hostile sender overlaps its pieces. The next bytes in order always get in.
+	// An honest sender's pieces fit the window, unless it has restarted and cut them anew. So beyond this
+	// bound further pieces are dropped, but for the one that is next in order: the others make way for that.
 	if r.pending > int(limit-r.log.end())+InteractiveWindow || len(r.partials) > 2*maxPieces {
 		if d.from > r.log.end() {
 			return false, nil
 		}
 		r.shed()
 	}
+	// File the symbol with the others of its piece.
 	at := slices.IndexFunc(r.partials, func(p partial) bool { return p.shape == d.shape })
 	if at < 0 {
 		at, _ = slices.BinarySearchFunc(r.partials, d.from, func(p partial, from uint64) int { return cmp.Compare(p.from, from) })
@@ -115,6 +118,8 @@ func (r *receiver) advance() error {
 		if err != nil {
 			return err
 		}
+		// A piece may overlap what has been received. The checksum covers the whole stream so far, so it also
+		// shows whether both ends agree on the earlier bytes.
 		fresh := whole[r.log.end()-p.from:]
 		if extend(r.sum, fresh) != p.sum {
 			return ErrLostState

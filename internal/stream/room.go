@@ -188,6 +188,7 @@ func (m *Mux) Unblocked() bool {
 	return false
 }
 
+// widened reports that the window has grown by enough to be worth a packet.
 func (s *Stream) widened() bool {
 	limit := s.limit()
 	told := s.in.told

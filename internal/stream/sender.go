@@ -54,6 +54,7 @@ func (s *sender) blocked() bool {
 // plan cuts new pieces, and starts the rounds that are due.
 func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 	owed := 0.0
+	// Go through the pieces, and cut more at the end until the bytes run out, or enough bulk is ready.
 	for i := 0; ; i++ {
 		if i == len(s.pieces) && (bulk && owed >= bulkAhead || !s.cutPiece(symbol)) {
 			return
@@ -62,6 +63,7 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 		if p.missing() == 0 {
 			continue
 		}
+		// A bulk piece can afford to be lost if there is enough after it to send while it is repaired.
 		importance := Urgent
 		behind := float64(s.log.end()-p.to) / float64(symbol)
 		if bulk && behind >= policy.RepairSpan() && p.attempt.need == 0 {
@@ -103,6 +105,7 @@ func (s *sender) frame(id ID, p *piece) data {
 // acknowledge drops the bytes before received. It returns when the newest short piece among them
 // was first sent, which measures the round trip, or zero.
 func (s *sender) acknowledge(received uint64, sum uint32) (sent time.Time, err error) {
+	// There is nothing to learn from an old report, or once the rest of the stream has been abandoned.
 	if received < s.acked || s.acked < s.log.start {
 		return sent, nil
 	}
@@ -148,8 +151,9 @@ func (s *sender) count(tallies []tally) {
 	}
 }
 
-// doubtFirst disbelieves a tally that has the first piece whole, since the receiver would then have
-// acknowledged it. It must have shed it, and the report that said so may never count as the newest.
+// doubtFirst disbelieves a tally that has the first piece whole: a receiver that had all of it would have
+// acknowledged it. It must have dropped it since. Believing the tally could stall the stream for ever, because
+// the report that corrects it may never count as the newest.
 func (s *sender) doubtFirst() {
 	if len(s.pieces) > 0 && s.pieces[0].missing() == 0 {
 		s.pieces[0].have = 0

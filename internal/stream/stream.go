@@ -5,10 +5,13 @@
 //	         ↑ trimmed by reports                                          │
 //	         └────────────────────────── Fill ← … ←────────────────────────┘
 //
-// A piece that fits a packet travels as it is, and rides again in the spare room of later packets
-// until it is acknowledged. A longer one is erasure coded. How many packets a piece deserves is
-// the caller's [Policy]. An end with many sessions bounds its memory by granting windows (room.go),
-// and by keeping saved bytes on its disk alone (park.go).
+// Written bytes are cut into pieces. A piece that fits a packet travels as it is, and is repeated in
+// the spare room of later packets until it is acknowledged. A longer one is erasure coded: each packet
+// carries a different symbol of it, and any symbols will rebuild it once there are enough. A report is
+// an acknowledgement. How many packets a piece gets in each round is the caller's [Policy].
+//
+// An end with many sessions bounds its memory by granting windows (room.go), and by keeping saved
+// bytes on its disk alone (park.go).
 //
 // It promises that bytes are delivered once and in order, or [ErrLostState] is returned: every
 // piece and every acknowledgement carries a checksum of the whole stream so far, so an end that
@@ -25,8 +28,8 @@ const (
 	MaxStreams = 32
 	// InteractiveWindow bounds the bytes of an interactive stream that wait at either end.
 	InteractiveWindow = 256 << 10
-	// BulkWindow is ten seconds at the fastest pace. It takes six or seven for bytes to be acknowledged,
-	// and for those written in their place to be granted room.
+	// BulkWindow is ten seconds of an upload at the fastest pace. It must cover the six or seven that pass
+	// from sending bytes until they are acknowledged and the next are granted room.
 	BulkWindow = 12 << 20
 )
 
@@ -95,7 +98,8 @@ type Stream struct {
 	note        note
 }
 
-// A note is the effort to tell the other end something that no piece is carrying.
+// A note is the effort to tell the other end of a change that comes with no bytes, such as a close. The
+// stream's report carries it, and the note sees that enough packets are sent.
 type note struct {
 	attempt
 	topics topics
@@ -213,12 +217,13 @@ func (s *Stream) settled() bool {
 	return s.peerReset || s.out.refused || s.out.closeSeen && s.out.acked == s.out.log.end()
 }
 
-// finished reports whether the stream can be forgotten. Waiting until both ends are settled is
-// what lets "I have forgotten it" be told from "you have lost something".
+// finished reports whether the stream can be forgotten. It waits until both ends are settled. So if the other
+// end says that it has forgotten a stream any sooner, it must have lost its state.
 func (s *Stream) finished() bool {
 	return s.out.closed && s.settled() && s.peerSettled && s.in.log.length() == 0
 }
 
+// topics returns what the other end has yet to be told, or asked.
 func (s *Stream) topics() topics {
 	return topics{
 		open:    !s.known && s.out.log.end() == 0,

@@ -15,8 +15,9 @@ const (
 	// maxSpan bounds the numbers from the oldest live block to the newest, and so the memory for
 	// credentials: 4 KiB. At the bound no block is issued. None is ever evicted.
 	maxSpan = 32768
-	// eraSize is how many blocks share one step of the ratchet.
-	eraSize = 256
+	// blocksPerSecret is how many blocks have their keys from one secret. The next secret is its hash, and
+	// an old one is erased once its blocks are done with, so a stolen one opens no earlier reply.
+	blocksPerSecret = 256
 	// linger is how long a credential outlives the news that its block has gone: the longest holds
 	// on a path, and some time for its links. That also covers a relay that was paused.
 	linger = layers*sphinx.MaxHold + 5*time.Second
@@ -26,7 +27,7 @@ const (
 // each is one bit: whether it can still be opened. They live in memory only.
 type credentials struct {
 	labels cipher.Block
-	secret [32]byte // of the era that low is in; earlier ones are erased
+	secret [32]byte // of block low; earlier ones are erased
 	low    Number   // a multiple of 64
 	live   []uint64 // a bit for each number from low
 	next   Number
@@ -58,9 +59,10 @@ func derive(secret *[32]byte, purpose byte, n Number) [32]byte {
 	return sha256.Sum256(in[:])
 }
 
+// secretAt returns the secret that block n's keys are derived from.
 func (c *credentials) secretAt(n Number) [32]byte {
 	secret := c.secret
-	for range n/eraSize - c.low/eraSize {
+	for range n/blocksPerSecret - c.low/blocksPerSecret {
 		secret = derive(&secret, 'e', 0)
 	}
 	return secret
@@ -80,6 +82,7 @@ func (c *credentials) label(n Number) (label sphinx.Label) {
 
 // lookup returns the live block that has this label.
 func (c *credentials) lookup(label sphinx.Label) (Number, bool) {
+	// A true label decrypts to a number and twelve zeros, which a forged one will not.
 	c.labels.Decrypt(label[:], label[:])
 	n := Number(binary.BigEndian.Uint32(label[:]))
 	return n, [12]byte(label[4:]) == [12]byte{} && c.isLive(n)
@@ -125,6 +128,8 @@ func (c *credentials) retire(now time.Time, latest *Snapshot, past time.Time) {
 	if now.Before(c.retireAt) {
 		return
 	}
+	// Retiring takes two turns, linger apart. This turn drops what the last one found to be gone or expired,
+	// by when any reply on those blocks has arrived. It then notes what the next is to drop.
 	for n := c.low; n < c.next; n++ {
 		if n < c.expiring || c.retiring != nil && c.retiring.gone(n) {
 			c.kill(n)
@@ -137,6 +142,7 @@ func (c *credentials) retire(now time.Time, latest *Snapshot, past time.Time) {
 		c.expiries = c.expiries[1:]
 	}
 
+	// Slide the window past the words in which no block is live, and hash the secret forward to match.
 	dead := 0
 	for dead < int(c.next-c.low)/64 && c.live[dead] == 0 {
 		dead++

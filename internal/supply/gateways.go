@@ -5,7 +5,7 @@ package supply
 // before. So both ends count a gateway as absent, and not as dead.
 //
 // Naming the blocks of an absent gateway would tell the intake whose gateway it was. So every source
-// does the same, whichever gateways it uses, unless its whole stock is at stake.
+// does the same, whichever gateways it uses, unless it would otherwise have no working block.
 
 import (
 	"cmp"
@@ -35,7 +35,8 @@ type absence struct {
 
 type absences []absence
 
-// follow takes a change of view. next is above every block so far, and none below first matters any more.
+// follow adds the gateways that have left between two views, and drops those that are back. Only the blocks
+// numbered from first up to next matter.
 func (a *absences) follow(then, now Network, first, next Number) {
 	for _, ref := range then.Nodes(gateways) {
 		if !present(now, ref.Node) {
@@ -93,20 +94,20 @@ func (s *Supplier) planRenewal(now time.Time) {
 	}
 	chance := s.absent.chance(s.stale, s.net)
 	switch {
-	case chance < hopeless || s.stranded():
+	case chance < hopeless || s.stranded(): // most likely nothing works: replace it all now
 		s.renewal = renewal{s.credentials.next, earliest}
-	case chance > 1-gatewaysLost:
+	case chance > 1-gatewaysLost: // too few are absent to matter
 		s.renewal = renewal{}
-	case s.renewal.at.IsZero():
+	case s.renewal.at.IsZero(): // every source sees the same, so each draws its own time
 		s.renewal = renewal{s.absent.doubted(), s.within(earliest, gatewaySpread)}
 	default:
 		s.renewal.below = max(s.renewal.below, s.absent.doubted())
 	}
 }
 
-// stranded reports that the source collects at neither gateway of some pair of blocks that still
-// count. It made them while it had only one, or has replaced both since. Round after round would be
-// spent on them, so the intake could tell whose gateways they were even if the source kept quiet.
+// stranded reports that some pair of blocks ends only at gateways that the source no longer uses. It made them
+// while it had only one, or has replaced both since. Renewing for that shows the intake which gateways were
+// its own. But so would keeping quiet, since every reply on those blocks would go unanswered.
 func (s *Supplier) stranded() bool {
 	lost := func(r route) bool {
 		collected := slices.ContainsFunc(s.mailboxes, func(m Mailbox) bool { return m.Gateway.Node == r.gateway.Node })

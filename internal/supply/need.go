@@ -1,5 +1,9 @@
 package supply
 
+// This file is how a source decides how many blocks to make, and how soon. The aim is a full stock at
+// the intake. What makes it hard is that the last snapshot is seconds old, that a third of all supplies
+// are lost, and that silence may mean either that nothing is wanted or that the stock is empty.
+
 import (
 	"math"
 	"slices"
@@ -74,19 +78,22 @@ func (s *Supplier) stockFrom(first Number) (n int) {
 	return n
 }
 
+// counts reports whether the source still expects a block to work.
 func (s *Supplier) counts(r route) bool { return !r.dead && r.number >= s.stale }
 
+// recentDemand returns the blocks that the intake has spent lately. Older spending fades exponentially.
 func (s *Supplier) recentDemand(now time.Time) float64 {
 	return s.demand * math.Exp(-max(0, now.Sub(s.demandAt).Seconds())/demandMemory.Seconds())
 }
 
-// lapse is how long a supply counts with no snapshot to confirm it. It grows with the silence, so
-// that a dead intake is probed ever more gently, but only so far: promise 5 rests on the bound.
+// lapse is how long a supply counts as on its way with no snapshot to confirm it. It is then replaced. The
+// time grows with the silence, so that a dead intake is sent ever less, but only so far: promise 5 rests on
+// the bound.
 func (c Conditions) lapse() time.Duration {
 	return min(max(2*c.RoundTrip, c.Silence/4), 6*c.RoundTrip)
 }
 
-// Need works out what to issue.
+// Need works out how many blocks to issue now, and how urgent they are.
 func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	s.age(now, c)
 	if !Passable(s.net) {
@@ -94,6 +101,8 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	}
 	need := s.shortfall(now, c)
 	underWay := s.underWay()
+	// Blocks hurry only if a conversation is about to run out. Otherwise they go in slots that would have been
+	// cover.
 	dry := s.Stock() < s.frugalTarget(c)/4
 	draining := s.begun() && need.Blocks > s.target()/2
 	switch {
@@ -109,8 +118,9 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 		need.Urgency = Soon
 	}
 
-	// An empty intake cannot say so, so silence calls the last snapshot into doubt. After a long
-	// one, more blocks are no use until some packet gets through, and each costs a credential.
+	// An empty intake cannot say so, so after some silence the source keeps enough blocks on their way for a
+	// few answers, whatever the last snapshot said. After a long silence it sends only those, in small
+	// packets: more are no use until some packet gets through, and each costs a credential.
 	inDoubt := 3*answerSize - underWay.blocks
 	switch {
 	case c.Silence > 4*c.RoundTrip:
@@ -129,7 +139,7 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 // unanswered reports that supplies have had ample time to be confirmed, and have not been.
 func (s *Supplier) unanswered(c Conditions) bool { return s.impatient || c.Silence > 4*c.RoundTrip }
 
-// begun reports that the intake has spent more than an opening takes.
+// begun reports that the session is really in use: the intake has spent more blocks than an opening takes.
 func (s *Supplier) begun() bool { return s.snapshot != nil && s.snapshot.Spent > openingCost }
 
 // frugalTarget is the target, or in a jam only enough for a conversation to begin.
@@ -153,6 +163,7 @@ func (s *Supplier) shortfall(now time.Time, c Conditions) Need {
 		lasting = s.stockFrom(s.ageing.below) // the others' keys are on their way out
 	}
 	want := target - float64(lasting) - arriving*float64(underWay.blocks)
+	// A new supply takes about a round trip to show, so add what the conversation will spend meanwhile.
 	if c.Talking && s.begun() {
 		want += min(target, s.recentDemand(now)*c.RoundTrip.Seconds()/demandMemory.Seconds())
 	}
@@ -161,16 +172,18 @@ func (s *Supplier) shortfall(now time.Time, c Conditions) Need {
 		ahead := min(c.Download, maxRoutes-maxTarget)
 		want = max(want, target+float64(ahead-lasting-underWay.blocks))
 	}
-	// A small shortfall is overlooked, or each supply's confirmation would call for the next.
+	// A small shortfall is overlooked. The snapshot that confirms a supply itself costs blocks, so otherwise
+	// each supply would call for the next.
 	if want <= max(target/8, answerCost) && s.Stock()+underWay.blocks >= answerCost {
 		return Need{}
 	}
 	return Need{Blocks: int(want) + answerCost}
 }
 
-// firstAid is what a quiet source does when its stock has died. A message may be waiting for it, or
-// be written at any moment, but most likely not. What matters is that some packet arrives soon, so
-// it sends many small ones. The rest of the stock can follow whenever there is a slot.
+// firstAid is what a quiet source does when its stock has died, as when a layer of relays restarts. An
+// editor's message may be waiting for blocks, but most likely none is. So it needs a few blocks soon and
+// surely, which takes many small packets, since any one may be lost. The rest of the stock can follow in
+// ordinary slots.
 func (s *Supplier) firstAid(now time.Time, c Conditions, rest Need, underWay consignment) Need {
 	if underWay.packets >= c.Sure {
 		rest.Kind = Patient
@@ -193,6 +206,7 @@ func (s *Supplier) age(now time.Time, c Conditions) {
 		s.stale = max(s.stale, s.ageing.below)
 		s.ageing.until = time.Time{}
 	}
+	// A conversation cannot wait to see whether an absent gateway comes back.
 	if c.Talking {
 		s.stale = max(s.stale, s.absent.doubted())
 	}
@@ -202,6 +216,7 @@ func (s *Supplier) age(now time.Time, c Conditions) {
 	if s.impatient || c.Talking || c.Silence > 0 {
 		s.patientUntil = time.Time{}
 	}
+	// Patient supplies have a deadline of their own. All others lapse by their age.
 	if s.patientUntil.IsZero() {
 		s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool { return now.Sub(p.sent) >= c.lapse() })
 	}
@@ -213,6 +228,8 @@ type consignment struct {
 	packets int // supplies that have enough of them for an answer
 }
 
+// underWay counts what is on its way to the intake. Shipments and routes are both in the order of their
+// numbers.
 func (s *Supplier) underWay() (all consignment) {
 	routes := s.routes
 	for _, p := range s.shipments {

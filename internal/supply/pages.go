@@ -63,13 +63,15 @@ func (s *Stock) LeaseUnsaved() {
 // TurnPages returns the pages to write and to delete. They must be saved together with what
 // AppendState then returns.
 func (s *Stock) TurnPages() (changes []Page) {
+	// A page stays until its last block is spent, so a hostile source could keep a whole page alive with each
+	// block. If the pages have grown to twice the capacity, write the blocks out afresh.
 	saved := 0
 	for _, p := range s.pages {
 		if s.uses(p) {
 			saved += p.blocks
 		}
 	}
-	if saved > 2*max(s.capacity, pageSize) { // or a source could keep a whole page for each block
+	if saved > 2*max(s.capacity, pageSize) {
 		for i := range s.blocks {
 			s.blocks[i].page = 0
 		}
@@ -116,6 +118,7 @@ func (s *Stock) newPages() (written []Page) {
 
 // AppendState appends what must be saved before any picked block is used, unless that was leased.
 func (s *Stock) AppendState(b []byte) []byte {
+	// The bequest is the blocks that the next owner may use. Leased ones are saved as if already spent.
 	var bequest Set
 	spent := s.spent
 	for i := range s.blocks {
@@ -139,6 +142,7 @@ func (s *Stock) Restore(state *wire.Reader, pages []Page) (stocked []Number) {
 	s.closed.parse(state, maxClosedRuns)
 	bequest.parse(state, MaxCapacity)
 
+	// Pages still hold blocks that have been spent, so take only those in the bequest.
 	found := make([]held, 0, min(len(pages)*pageSize, s.capacity))
 	blocks := make([]held, 0, pageSize)
 	var seen Set // in case damage has put one number in two pages

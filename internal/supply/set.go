@@ -24,6 +24,7 @@ func (s *Set) add(from, to Number) {
 	if from >= to {
 		return
 	}
+	// Merge it with every run that it touches or overlaps.
 	runs := *s
 	i := sort.Search(len(runs), func(i int) bool { return runs[i].to >= from })
 	j := i

@@ -20,7 +20,8 @@ const (
 	// shortBelow is the share of a full stock under which a probe is taken. Above it, a quiet
 	// session costs the intake no write.
 	shortBelow = 0.7
-	// crossing is how many mean holds a block must have left to live: its three seldom take more.
+	// crossing is how many mean holds a block must have left before it expires, to be worth using. A path's
+	// three holds seldom add up to more.
 	crossing = 10
 	// maxBehind is how far a number may fall behind the newest supply before the stock gives up on
 	// it, held or awaited. The source cannot issue more than maxSpan past a block that may be held.
@@ -35,20 +36,20 @@ type held struct {
 	number Number
 	page   uint32  // that it is saved in; zero if none
 	expiry int64   // Unix seconds
-	relays float32 // the chance that those unseen have lasted from when it was made to Stock.basis
+	relays float32 // the chance that its second and third relays were still working in Stock.basis
 }
 
 // A Stock is the blocks that the intake holds for one life of one source.
 type Stock struct {
 	capacity int
 	blocks   []held // by number
-	closed   Set
+	closed   Set    // the numbers that it will never take, having had them or given up on them
 	spent    uint32
 	stale    Number // the source has written off the blocks below this
 
 	basis    Network  // the view at the last supply
 	reviewed Network  // the view at the last Review
-	since    float32  // the share of the unseen relays that has lasted from the one to the other
+	since    float32  // the share of the second and third layers that has lasted from basis to reviewed
 	absent   absences // as of reviewed
 
 	pages    []page
@@ -106,10 +107,12 @@ func (s *Stock) Overflows(supply *Supply) bool {
 	return len(s.blocks)+len(supply.Blocks) > s.capacity && !s.closed.Has(supply.First)
 }
 
-// Revoke discards the blocks that a supply names as dead, and doubts those that it writes off.
+// Revoke discards the blocks that a supply names as dead, and lowers the worth of those that it says are
+// stale.
 func (s *Stock) Revoke(supply *Supply, net Network) (discarded []Number) {
 	s.stale = max(s.stale, supply.Stale)
 	discarded = s.discard(func(b *held) bool { return supply.Dead.Has(b.number) })
+	// If the source has the same view, its list of dead blocks is complete, so the rest have working relays.
 	if supply.Digest == net.Digest() {
 		s.vouch(net)
 	}
@@ -120,10 +123,13 @@ func (s *Stock) Revoke(supply *Supply, net Network) (discarded []Number) {
 // way for them, and so go first.
 func (s *Stock) Take(supply *Supply, net Network) (discarded, stocked []Number) {
 	s.rebase(net)
+	// Give up on numbers that have fallen far behind, and on blocks whose relays have most likely gone.
 	behind := supply.First - min(supply.First, maxBehind)
 	s.closed.add(0, behind)
 	discarded = s.discard(func(b *held) bool { return b.number < behind || s.relayChance(b) < hopeless })
 
+	// A number is taken only while it is not closed, and is closed at once. So a copy of a supply adds
+	// nothing, and a spent block cannot come back.
 	var fresh []held
 	for i := range supply.Blocks {
 		block := &supply.Blocks[i]

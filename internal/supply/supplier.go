@@ -25,7 +25,8 @@ const (
 	maxTimed = 16
 	// demandMemory is how long a burst of replies goes on counting as demand.
 	demandMemory = 5 * time.Second
-	// lastCall is how long before they expire old blocks stop counting: time for a supply or two.
+	// lastCall is how long before they expire old blocks stop counting. It leaves time for a supply or two to
+	// replace them.
 	lastCall = 20 * time.Second
 )
 
@@ -71,7 +72,7 @@ type shipment struct {
 	sent time.Time
 }
 
-// A Supplier is the source's end of the supply, for one life of the source.
+// A Supplier is the source's end of the supply, for one life (one run of the source's program).
 type Supplier struct {
 	mint        Mint
 	rand        *rand.Rand
@@ -153,6 +154,8 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 	s.snapshot = snapshot
 	s.patientUntil = time.Time{}
 	s.impatient = false
+	// Forget the paths of blocks that are spent or discarded. Their credentials stay, since a reply may still
+	// be on its way.
 	s.routes = slices.DeleteFunc(s.routes, func(r route) bool {
 		if snapshot.gone(r.number) {
 			gone = append(gone, r.number)
@@ -162,6 +165,7 @@ func (s *Supplier) Observe(now time.Time, snapshot *Snapshot) (gone []Number, se
 	for i := range s.routes {
 		s.routes[i].held = snapshot.Held.Has(s.routes[i].number)
 	}
+	// A supply is no longer on its way once the intake has closed its numbers.
 	s.shipments = slices.DeleteFunc(s.shipments, func(p shipment) bool {
 		if sent.IsZero() && snapshot.Held.Has(p.to-1) {
 			sent = p.sent
@@ -180,6 +184,8 @@ func (s *Supplier) SetNetwork(now time.Time, net Network, mailboxes []Mailbox) {
 	s.planRenewal(now)
 }
 
+// followView marks the blocks whose relays have left, and plans for gateways that have gone and keys that
+// will.
 func (s *Supplier) followView(now time.Time, net Network) {
 	old := s.net
 	s.net = net
@@ -194,8 +200,9 @@ func (s *Supplier) followView(now time.Time, net Network) {
 		s.beginOutage()
 	}
 	if net.Expiry().After(old.Expiry()) {
-		// The new epoch has just begun. Going by the source's time of day instead would
-		// renew too late if that is behind, and show the service by how much it is wrong.
+		// A new epoch has just begun, so blocks made so far have one epoch left. Each source starts to replace
+		// them at a random time, to spread the load. The time left is worked out from the views: the source's
+		// own time of day may be wrong, which would renew too late and show the service by how much.
 		left := old.Expiry().Sub(net.Began())
 		s.ageing.below = s.credentials.next
 		s.ageing.from = s.within(now, left/4)
@@ -207,12 +214,13 @@ func (s *Supplier) followView(now time.Time, net Network) {
 // Resend says that the supplies which await their snapshot may have gone with an intake node.
 func (s *Supplier) Resend() { s.patientUntil = time.Time{} }
 
-// beginOutage forgets the last outage's first aid. That it goes unanswered says nothing of the next's.
+// beginOutage lets first aid be given again, even if it went unanswered in an earlier outage.
 func (s *Supplier) beginOutage() {
 	s.patientUntil = time.Time{}
 	s.impatient = false
 }
 
+// within returns a random time in the spread after now.
 func (s *Supplier) within(now time.Time, spread time.Duration) time.Time {
 	return now.Add(time.Duration(s.rand.Float64() * float64(max(spread, 0))))
 }
@@ -240,6 +248,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind) (*Supply, []
 		count -= count % mintBatch
 	}
 
+	// Draw each block's path. Its keys and label come from its number, so they need not be stored.
 	s.roomForRoutes(count)
 	specs := make([]sphinx.BlockSpec, count)
 	issued := make([]Issued, count)
@@ -261,6 +270,7 @@ func (s *Supplier) Issue(now time.Time, count, room int, kind Kind) (*Supply, []
 	for i, stub := range stubs {
 		s.routes[len(s.routes)-count+i].stub = stub
 	}
+	// The intake may ignore a probe, so that is not counted as on its way.
 	if kind != Probe {
 		s.shipments = append(s.shipments, shipment{run{supply.First, s.credentials.next}, now})
 		s.sent = append(s.sent[max(0, len(s.sent)-maxTimed+1):], s.shipments[len(s.shipments)-1])
@@ -292,6 +302,7 @@ func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
 	r := route{number: n, gateway: gateway}
 	for layer := range layers {
 		nodes := s.net.Nodes(layer)
+		// Avoid at most half of a layer, so that the drawing below soon ends.
 		recent := s.routes[max(0, len(s.routes)-min(len(nodes)/2, runLength-1)):]
 		ref := nodes[s.rand.IntN(len(nodes))]
 		for slices.ContainsFunc(recent, func(r route) bool { return r.relays[layer].Node == ref.Node }) {

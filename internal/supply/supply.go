@@ -1,4 +1,4 @@
-// Package supply keeps the intake stocked with reply blocks. It is two pure state machines: the
+// Package supply keeps the intake stocked with reply blocks (SURBs). It is two pure state machines: the
 // source's [Supplier], which makes blocks and opens their replies, and the intake's [Stock].
 //
 //	Supplier ── Supply: numbered blocks, and the numbers of dead ones ──▶ Stock
@@ -6,9 +6,17 @@
 //
 // A Stock never holds more than its capacity (promise 1), because the newest blocks push the
 // oldest out, and takes a number at most once. A Supplier opens each block at most once (promise
-// 2), and keeps every live credential in a fixed amount of memory (promise 6). It never counts
-// sent minus received: it believes the last snapshot, and forgets a supply that no snapshot
-// confirms, so that an intake that has run dry and cannot say so is refilled (promise 5).
+// 2), and keeps every live credential in a fixed amount of memory (promise 6). It keeps no
+// running count of blocks sent less replies received, which every lost reply would leave too high.
+// It goes by the last snapshot, and stops counting a supply that no snapshot confirms. So an intake
+// that has run dry, and has no block to say so on, is still refilled (promise 5).
+//
+//	at the source                              at the intake
+//	need.go         how many blocks to make    stock.go  takes and spends them
+//	supplier.go     makes them, opens replies  worth.go  how likely each is to work
+//	credentials.go  the keys that open those   pages.go  saves them for the next owner
+//	budget.go       the most that it may make
+//	gateways.go     when a gateway is lost
 package supply
 
 import (
@@ -117,7 +125,7 @@ func parseTime(r *wire.Reader) time.Time { return time.Unix(int64(r.Max(1<<40)),
 // A Snapshot is the whole state of a Stock. A later one replaces all before it.
 type Snapshot struct {
 	Capacity int
-	Spent    uint32 // in all; its growth is the demand
+	Spent    uint32 // blocks, ever; from how fast it grows the source judges the demand
 	Held     Set
 	Closed   Set // the numbers that the stock will never take, having taken them or given up on them
 }
@@ -126,7 +134,8 @@ const (
 	// maxHeldRuns keeps a snapshot short. Beyond it a snapshot claims blocks that are gone, which
 	// only keeps their credentials for longer.
 	maxHeldRuns = 32
-	// maxClosedRuns is how many lost or late supplies a stock waits for, plus one.
+	// maxClosedRuns bounds the closed set. Each gap between two runs is a supply that may yet arrive, so a
+	// stock waits for one fewer than this.
 	maxClosedRuns = 8
 	// MaxSnapshot bounds the encoded snapshot of an honest source's blocks.
 	MaxSnapshot = 3 + 5 + 2*(1+5) + maxHeldRuns*4 + maxClosedRuns*6

@@ -1,8 +1,9 @@
 package supply
 
-// A block's worth is its chance of arriving, beside that of a fresh one. The intake sees only a
-// block's first hop. But it has the same view as the source, so it knows what share of the other
-// nodes has gone since the block was made.
+// A block's worth is its chance of still working, where a fresh one's is 1. The intake sees only a
+// block's first hop: the second and third relays and the gateway are hidden from it. But it has the
+// same view as the source, so it knows what share of those has gone since the block was made. It
+// spends the best blocks first, and sends more copies of a reply on doubtful ones.
 
 const (
 	// gatewayDoubt is the most that a block is worth while any gateway is absent. The source never
@@ -25,7 +26,7 @@ func Survival(then, now Network) float64 {
 // AllGatewaysRestarted reports whether all but a few have gone or restarted between two views.
 func AllGatewaysRestarted(then, now Network) bool { return surviving(then, now, gateways) < hopeless }
 
-// unseenRelaysSurviving is for the layers that a block does not show.
+// unseenRelaysSurviving returns the chance that a path's second and third relays have both lasted.
 func unseenRelaysSurviving(then, now Network) float64 {
 	return surviving(then, now, 1) * surviving(then, now, 2)
 }
@@ -45,7 +46,8 @@ func surviving(then, now Network, tier int) float64 {
 	return float64(alive) / float64(len(nodes))
 }
 
-// appraise has worth go by a new view.
+// appraise takes a new view, and works out what has been lost since the last supply. That is one figure for
+// the whole stock, so no block need be touched.
 func (s *Stock) appraise(net Network) {
 	if s.basis == nil {
 		s.basis = net
@@ -59,8 +61,7 @@ func (s *Stock) appraise(net Network) {
 	s.since = float32(unseenRelaysSurviving(s.basis, net))
 }
 
-// rebase writes what has happened since the last supply into each block, so that the blocks of
-// the next can join them.
+// rebase multiplies that figure into each block, and starts it again from 1. Fresh blocks can then join them.
 func (s *Stock) rebase(net Network) {
 	if net == s.basis && net == s.reviewed {
 		return
