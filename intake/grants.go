@@ -84,7 +84,8 @@ func (g *grants) dequeue(b *borrower) {
 // portion returns the most that one session may be given now.
 func (g *grants) portion() int64 {
 	equal := g.pool / max(g.borrowers, mostPortionShare)
-	return min(max(equal, leastPortion), g.pool)
+	useful := max(equal, leastPortion)
+	return min(useful, g.pool)
 }
 
 // need returns how much a borrower should be given next.

@@ -56,12 +56,20 @@ func (sh *shard) hello(id wick.SessionID, message []byte) {
 		sh.confirm(hello.Disown())
 	case err == nil:
 		// A late copy of the hello of a session that is over.
-	case n.brimming() || n.closedTo(hello) || n.strain.overloaded.Load() && !hello.Returning:
+	case n.refuses(hello):
 		n.metrics.refusals.Add(1)
 		sh.confirm(hello.Refuse())
 	default:
 		sh.queue(hello)
 	}
+}
+
+// refuses reports whether a hello for a new session is turned away before it reaches the door.
+func (n *Node) refuses(hello *session.Hello) bool {
+	if n.brimming() || n.closedTo(hello) {
+		return true
+	}
+	return n.strain.overloaded.Load() && !hello.Returning
 }
 
 // confirm sends replies that save nothing, once the fence shows that this node may speak for the shard.

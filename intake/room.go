@@ -113,8 +113,9 @@ func (n *Node) roomForChat() int {
 		return stream.AnyChat
 	}
 	spool, spoolCap := n.store.Counted()
-	eighthsOver := max(memory*rationSteps/budget, spool*rationSteps/spoolCap) - rationSteps
-	halvings := min(max(eighthsOver, 0), maxHalvings)
+	eighthsUsed := max(memory*rationSteps/budget, spool*rationSteps/spoolCap) // of whichever is fuller
+	eighthsOver := max(eighthsUsed-rationSteps, 0)
+	halvings := min(eighthsOver, maxHalvings)
 	return stream.InteractiveWindow >> halvings
 }
 

@@ -198,7 +198,8 @@ func (sh *shard) house(r *resident) {
 // again as the store has it.
 func (sh *shard) evict(r *resident, why error) {
 	refused := errors.Is(why, wick.ErrNotSaved)
-	pause := min(max(2*r.reloadPause, reloadAfter), longestReload)
+	doubled := max(2*r.reloadPause, reloadAfter)
+	pause := min(doubled, longestReload)
 	sh.mu.Lock()
 	delete(sh.residents, r.id)
 	if refused {

@@ -73,7 +73,8 @@ type strain struct {
 func (s *strain) note(p probe) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	elapsed := min(max(p.wait, probeEvery), longestProbe)
+	sinceLastProbe := max(p.wait, probeEvery)
+	elapsed := min(sinceLastProbe, longestProbe)
 	s.slow <<= 1
 	if p.wait > slowCommit+2*s.quickestAfter(p.wait, elapsed) {
 		s.slow |= 1
@@ -121,7 +122,8 @@ func (s *strain) quickestAfter(wait, elapsed time.Duration) time.Duration {
 
 // pool returns how much of the whole pool of grants may be used now.
 func (s *strain) pool(whole int64) int64 {
-	return max(whole-s.withheld.Load(), min(whole, leastPool))
+	least := min(whole, leastPool) // strain slows uploads, and never stops them
+	return max(whole-s.withheld.Load(), least)
 }
 
 // takesHello reports whether a hello for a session that is not in memory is to be opened.

@@ -259,7 +259,8 @@ func (s *Session) save(batch *session.Batch, confirm bool) error {
 
 // unhandled reports whether there is a handler, and news that it has not seen.
 func (s *Session) unhandled(present digest) bool {
-	return s.handle != nil && present != s.handled && (!present.Opening || present.Early)
+	visible := !present.Opening || present.Early
+	return s.handle != nil && visible && present != s.handled
 }
 
 // callHandler gives the application's handler a step, if there is news that it has not seen.
@@ -274,7 +275,8 @@ func (s *Session) callHandler(now time.Time) {
 	tx := &Tx{s: s, seen: present.Condition, looked: true}
 	_, err := tx.run(s.handle)
 	if err != nil {
-		s.pause = min(max(2*s.pause, firstPause), longestPause)
+		doubled := max(2*s.pause, firstPause)
+		s.pause = min(doubled, longestPause)
 		s.handleAt = now.Add(s.pause)
 		return
 	}

@@ -90,7 +90,8 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	} else {
 		return status, false
 	}
-	status.Room = min(status.Room, max(0, maxStep-tx.size))
+	leftOfStep := max(0, maxStep-tx.size)
+	status.Room = min(status.Room, leftOfStep)
 	if id.Bulk() && status.Room > 0 && tx.condition().SpoolFull {
 		status.Room = min(status.Room, tx.answerRoom(id, status))
 	}

@@ -98,8 +98,10 @@ func (e *end) receive(now time.Time, net supply.Network, p *body, newest bool, a
 	if p.cause != Running {
 		e.finish(p.cause, true)
 	}
+	justEnded := wasRunning && e.cause != Running
 	// The copies of one message arrive over a round trip or so, and one receipt answers them all.
-	asked := p.ask && (wasRunning && e.cause != Running || now.Sub(answered) > e.expected(net))
+	answeredLately := now.Sub(answered) <= e.expected(net)
+	asked := p.ask && (justEnded || !answeredLately)
 	return news.Data, news.Data || news.Changed || asked
 }
 
@@ -148,7 +150,9 @@ func (e *end) settle() {
 // imply. Copies race, so measuring alone would flatter it, and an outage would do the opposite.
 func (e *end) expected(net supply.Network) time.Duration {
 	least := unloaded(net)
-	return min(max(e.roundTrip, e.jam.roundTrip, least), 2*least+10*time.Second)
+	most := 2*least + 10*time.Second
+	measured := max(e.roundTrip, e.jam.roundTrip, least)
+	return min(measured, most)
 }
 
 // unloaded returns the mean round trip of a network with no queues.

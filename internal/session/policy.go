@@ -86,7 +86,8 @@ func (p patience) Retry(first, last time.Time, copies float64) time.Time {
 		wait = p.roundTrip*3/2 + slack
 	}
 	silence := last.Sub(latest(first, p.heard))
-	return last.Add(max(wait, min(silence, p.longest)))
+	backOff := min(silence, p.longest)
+	return last.Add(max(wait, backOff))
 }
 
 // sourcePolicy spends slots, which are cheap: most would be cover otherwise.
@@ -150,7 +151,8 @@ func (p intakePolicy) Packets(importance stream.Importance, need int) (must, wan
 	}
 	affordable := p.stock / stockShare            // a burst must not empty the stock
 	least := min(copies, float64(minCopies*need)) // but nothing travels alone
-	return max(min(copies, affordable), least), copies
+	atOnce := min(copies, affordable)
+	return max(atOnce, least), copies
 }
 
 // A cadence follows the gaps between a session's messages. While they are shorter than a hold, one

@@ -69,12 +69,16 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 		spare := usable > floor
 		trickle := owed.Want > 0 && sent < trickled
 		lone := 0 < sent && sent < minCopies
-		reason := owed.Must > 0 || spare && (trickle || owed.Bulk > 0) || sent < receipts || lone
-		if !reason {
+		needed := owed.Must > 0 || sent < receipts || lone
+		wanted := trickle || owed.Bulk > 0 // these get only the blocks above the floor
+		worthABlock := needed || spare && wanted
+		if !worthABlock {
 			break
 		}
 		load := s.draft(now, net, spare)
-		fresh = fresh || load.Data && !load.Repair && owed.Must > 0
+		if load.Data && !load.Repair && owed.Must > 0 {
+			fresh = true
+		}
 		if s.cause == Running {
 			owed = s.Streams.Backlog()
 		}
@@ -123,7 +127,8 @@ func (s *Intake) receiptCopies(net supply.Network) int {
 		return minCopies
 	}
 	overlooked := s.stock.Full() / floorShare
-	return max(min(copies, overlooked), minCopies)
+	affordable := min(copies, overlooked)
+	return max(affordable, minCopies) // but nothing travels alone
 }
 
 // A draft is a reply that lacks only its snapshot.

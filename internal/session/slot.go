@@ -128,10 +128,12 @@ func (s *Source) planControl(now time.Time, jammed bool) {
 	opening := s.cause == Running && !s.Established() && s.phase != phaseSolving
 	ending := s.cause != Running && !s.peerEnded
 	revoked := s.phase.revoked() && !s.peerEnded
+	// A source with nothing under way waits for its turn to knock, since all hear of a revocation at once.
+	waitsItsTurn := revoked && s.Streams.Idle() && now.Before(s.rekey.dueAt)
 	switch {
 	case !opening && !ending && !revoked:
 		s.controlLeft = 0
-	case revoked && !opening && !ending && s.Streams.Idle() && now.Before(s.rekey.dueAt):
+	case !opening && !ending && waitsItsTurn:
 		s.wakeAt = s.rekey.dueAt
 	case s.controlLeft > 0:
 	case now.Before(s.controlAt):
@@ -210,7 +212,8 @@ func (s *Source) knockDue(now time.Time) bool {
 		return false
 	}
 	s.knocked = true
-	s.knockAt = now.Add(min(max(s.expected(s.net), s.Silence(now)/4), 2*ProbeEvery))
+	gap := max(s.expected(s.net), s.Silence(now)/4) // the longer the silence, the rarer the knocks
+	s.knockAt = now.Add(min(gap, 2*ProbeEvery))
 	return true
 }
 

@@ -374,7 +374,8 @@ func (tab *table) load() map[string]int {
 // lightest returns the tenure with the fewest shards. Ties go by name, so that all nodes agree.
 func lightest(load map[string]int) (least string) {
 	for name, n := range load {
-		if least == "" || n < load[least] || n == load[least] && name < least {
+		winsTie := n == load[least] && name < least // so that the answer does not depend on the map's order
+		if least == "" || n < load[least] || winsTie {
 			least = name
 		}
 	}

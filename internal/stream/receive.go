@@ -38,7 +38,9 @@ func (m *Mux) Receive(f *Frames, newest bool) (News, error) {
 	// lost its state.
 	for _, id := range f.forgotten {
 		if s := m.Stream(id); s != nil {
-			if !s.settled() || !s.in.complete() && !s.in.stopped && !s.reset {
+			// The other end forgets a stream only when neither direction has anything left to say.
+			inboundOver := s.in.complete() || s.in.stopped || s.reset
+			if !s.settled() || !inboundOver {
 				return news, ErrLostState
 			}
 			s.peerSettled = true
@@ -137,11 +139,15 @@ func (s *Stream) report() report {
 // contradicts reports whether p could not have been sent if both ends remembered all that they saved.
 func (s *Stream) contradicts(p *report) bool {
 	received := s.in.log.end()
+	endMoved := s.in.closed && p.final != s.in.final
+	allArrived := p.closed && p.final == received
+	cutShort := s.in.stopped || p.reset
 	switch {
 	case p.acked > received: // we acknowledged bytes that we no longer have
 	case p.closeSeen && !s.out.closed: // it saw a close that we have forgotten
-	case p.closed && (p.final < received || s.in.closed && p.final != s.in.final): // its end has moved
-	case p.settled && !s.in.stopped && !p.reset && !(p.closed && p.final == received): // it is done too soon
+	case p.closed && p.final < received: // it ends before bytes that it has sent
+	case p.closed && endMoved: // it once gave another end
+	case p.settled && !allArrived && !cutShort: // it is done too soon
 	default:
 		return false
 	}

@@ -62,7 +62,8 @@ func (s *Stream) limit() uint64 {
 	if admission == Spare {
 		free += SpareWindow
 	}
-	return min(max(free, s.in.granted), s.windowEnd())
+	allowed := max(free, s.in.granted)
+	return min(allowed, s.windowEnd())
 }
 
 // windowEnd bounds what is received and not released.
@@ -137,7 +138,8 @@ func (s *Stream) receivesBulk() bool { return s.id.Bulk() && !s.in.stopped && !s
 func (s *Stream) wanted() int {
 	admission := s.mux.room.Bulk
 	received := s.in.log.end()
-	if !s.receivesBulk() || admission == NoBulk || admission == Begun && received == 0 {
+	tooLateToBegin := admission == Begun && received == 0
+	if !s.receivesBulk() || admission == NoBulk || tooLateToBegin {
 		return 0
 	}
 	from := max(s.in.granted, received)

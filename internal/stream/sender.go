@@ -56,8 +56,14 @@ func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
 	owed := 0.0
 	// Go through the pieces, and cut more at the end until the bytes run out, or enough bulk is ready.
 	for i := 0; ; i++ {
-		if i == len(s.pieces) && (bulk && owed >= bulkAhead || !s.cutPiece(symbol)) {
-			return
+		if i == len(s.pieces) {
+			if bulk && owed >= bulkAhead {
+				return
+			}
+			cut := s.cutPiece(symbol)
+			if !cut {
+				return
+			}
 		}
 		p := &s.pieces[i]
 		if p.missing() == 0 {

@@ -214,7 +214,8 @@ func (s *Stream) changed() {
 
 // settled reports whether this end needs nothing more from the other. Once true, it stays true.
 func (s *Stream) settled() bool {
-	return s.peerReset || s.out.refused || s.out.closeSeen && s.out.acked == s.out.log.end()
+	delivered := s.out.closeSeen && s.out.acked == s.out.log.end()
+	return delivered || s.peerReset || s.out.refused
 }
 
 // finished reports whether the stream can be forgotten. It waits until both ends are settled. So if the other
@@ -225,12 +226,13 @@ func (s *Stream) finished() bool {
 
 // topics returns what the other end has yet to be told, or asked.
 func (s *Stream) topics() topics {
+	inboundOver := s.in.complete() || s.peerReset
 	return topics{
 		open:    !s.known && s.out.log.end() == 0,
 		close:   s.out.closed && !s.out.closeSeen && !s.settled(),
 		stop:    s.in.stopped && !s.peerSettled,
 		reset:   s.reset && !s.peerReset,
 		blocked: s.out.blocked(),
-		finish:  s.settled() && (s.in.complete() || s.peerReset) && !s.peerSettled,
+		finish:  s.settled() && inboundOver && !s.peerSettled,
 	}
 }

@@ -90,7 +90,10 @@ func (s *Supplier) recentDemand(now time.Time) float64 {
 // time grows with the silence, so that a dead intake is sent ever less, but only so far: promise 5 rests on
 // the bound.
 func (c Conditions) lapse() time.Duration {
-	return min(max(2*c.RoundTrip, c.Silence/4), 6*c.RoundTrip)
+	least := 2 * c.RoundTrip
+	most := 6 * c.RoundTrip
+	grown := max(c.Silence/4, least)
+	return min(grown, most)
 }
 
 // Need works out how many blocks to issue now, and how urgent they are.
@@ -105,10 +108,13 @@ func (s *Supplier) Need(now time.Time, c Conditions) Need {
 	// cover.
 	dry := s.Stock() < s.frugalTarget(c)/4
 	draining := s.begun() && need.Blocks > s.target()/2
+	pressing := dry || draining
+	halfEmpty := s.Stock() < s.target()/2
+	worthFilling := dry || s.begun() || halfEmpty
 	switch {
-	case c.Talking && !c.Jammed && (dry || draining):
+	case c.Talking && !c.Jammed && pressing:
 		need.Urgency = AtOnce
-	case c.Talking && (dry || s.begun() || s.Stock() < s.target()/2):
+	case c.Talking && worthFilling:
 		need.Urgency = Soon
 	case dry && s.unanswered(c):
 		// The network may be congested, and if so most quiet sources are in this case. None of them hurries.

@@ -152,7 +152,8 @@ func (s *Stock) Take(supply *Supply, net Network) (discarded, stocked []Number) 
 func (s *Stock) add(fresh []held) {
 	size := len(s.blocks) + len(fresh)
 	if size > cap(s.blocks) { // append would overshoot the capacity
-		s.blocks = append(make([]held, 0, min(max(2*size, 64), s.capacity)), s.blocks...)
+		grown := max(2*size, 64)
+		s.blocks = append(make([]held, 0, min(grown, s.capacity)), s.blocks...)
 	}
 	s.blocks = append(s.blocks, fresh...)
 	slices.SortFunc(s.blocks, func(a, b held) int { return cmp.Compare(a.number, b.number) })

@@ -303,7 +303,8 @@ func (s *Supplier) path(n Number, gateway sphinx.Ref) (path sphinx.Path) {
 	for layer := range layers {
 		nodes := s.net.Nodes(layer)
 		// Avoid at most half of a layer, so that the drawing below soon ends.
-		recent := s.routes[max(0, len(s.routes)-min(len(nodes)/2, runLength-1)):]
+		avoided := min(len(nodes)/2, runLength-1)
+		recent := s.routes[max(0, len(s.routes)-avoided):]
 		ref := nodes[s.rand.IntN(len(nodes))]
 		for slices.ContainsFunc(recent, func(r route) bool { return r.relays[layer].Node == ref.Node }) {
 			ref = nodes[s.rand.IntN(len(nodes))]
@@ -331,6 +332,7 @@ func (s *Supplier) roomForRoutes(count int) {
 	s.routes = slices.Delete(s.routes, 0, max(excess, 0)) // the intake claims more than it can have
 
 	if size := len(s.routes) + count; size > cap(s.routes) { // append would overshoot maxRoutes
-		s.routes = append(make([]route, 0, min(max(3*size/2, 96), maxRoutes)), s.routes...)
+		grown := max(3*size/2, 96)
+		s.routes = append(make([]route, 0, min(grown, maxRoutes)), s.routes...)
 	}
 }

@@ -103,7 +103,8 @@ func listenFor(cluster uint64, reports map[string]report) time.Duration {
 	if !doubt && idle < staleAfter {
 		return listenBriefly
 	}
-	return min(max(idle, listenBriefly), listenAtMost)
+	delay := max(idle, listenBriefly)
+	return min(delay, listenAtMost)
 }
 
 func stampPath(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), stampFile) }

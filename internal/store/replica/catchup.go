@@ -123,7 +123,11 @@ func (s *Replica) awaitLog(ctx context.Context) error {
 
 // mayCatchUpFrom reports whether a node leads, or could with this node's vote.
 func (s *Replica) mayCatchUpFrom(r report) bool {
-	return r.Leader || s.coldStart() && r.Damage == "" && !r.Last.before(s.bar.Log)
+	if r.Leader {
+		return true
+	}
+	fitToLead := r.Damage == "" && !r.Last.before(s.bar.Log)
+	return s.coldStart() && fitToLead
 }
 
 func (s *Replica) coldStart() bool { return s.bar != bar{} }

@@ -220,8 +220,13 @@ func mapPages(tx *bbolt.Tx) (pageMap, error) {
 	file := field(tx.DB(), "file")
 	freed := field(tx.DB(), "freelist", "shared", "cache")
 	pending := field(tx.DB(), "freelist", "shared", "pending")
-	if !file.IsValid() || file.Type() != reflect.TypeFor[*os.File]() || freed.Kind() != reflect.Map || pending.Kind() != reflect.Map ||
-		freed.Type().Key().Kind() != reflect.Uint64 || freed.Type().Elem() != reflect.TypeFor[struct{}]() {
+	isFile := file.IsValid() && file.Type() == reflect.TypeFor[*os.File]()
+	areMaps := freed.Kind() == reflect.Map && pending.Kind() == reflect.Map
+	if !isFile || !areMaps {
+		return pageMap{}, errOtherEtcd
+	}
+	isSetOfPages := freed.Type().Key().Kind() == reflect.Uint64 && freed.Type().Elem() == reflect.TypeFor[struct{}]()
+	if !isSetOfPages {
 		return pageMap{}, errOtherEtcd
 	}
 	p := pageMap{

@@ -83,7 +83,8 @@ func (c *rollCall) tick() {
 
 func (c *rollCall) patience() int {
 	stretched := gapMargin * slices.Max(c.longestGap[:])
-	return min(max(leastPatience, stretched), mostPatience)
+	patience := max(stretched, leastPatience)
+	return min(patience, mostPatience)
 }
 
 // missed returns the nodes that this one has not heard for too long, in order.

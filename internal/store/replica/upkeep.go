@@ -154,7 +154,11 @@ func (c *compactor) advance(s *Replica) {
 	before := c.revision
 	c.revision = turn.Header.Revision
 	held := found(turn).GetModRevision() > before
-	if before == 0 || held || !s.leading() || !c.worthwhile(s) || s.compacting() {
+	firstTurn := before == 0
+	if firstTurn || held || !s.leading() {
+		return
+	}
+	if !c.worthwhile(s) || s.compacting() {
 		return
 	}
 	c.done = time.Now()
