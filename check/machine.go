@@ -116,7 +116,10 @@ func (m *machine) data() string { return filepath.Join(m.disk, "spool") }
 
 // failDisk stops the file system dead, without writing what has not been synced.
 func (m *machine) failDisk() {
-	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, and its harshest mode
+	const (
+		shutdown   = 0x8004587d // EXT4_IOC_SHUTDOWN
+		noLogFlush = 2          // its harshest mode
+	)
 	m.ail()
 	dir, err := os.Open(m.disk)
 	m.w.must(err)

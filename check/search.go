@@ -38,7 +38,10 @@ func (c *searchCmd) Run() error {
 		}
 	}
 	look := func(where string, in io.ReaderAt, from, to int64) {
-		const piece, overlap = 1 << 20, 64
+		const (
+			piece   = 1 << 20
+			overlap = 64
+		)
 		b := make([]byte, piece+overlap)
 		for ; from < to; from += piece {
 			n, _ := in.ReadAt(b[:min(int64(len(b)), to-from)], from) // memory may be unmapped meanwhile

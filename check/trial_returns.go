@@ -57,7 +57,11 @@ func (w *world) drawOutage(dice *rand.Rand) blow {
 
 // returnDuring has the returns start before a blow, and last long enough for several to follow a takeover.
 func (w *world) returnDuring(ctx context.Context, b blow) {
-	const before, during, rest = 3 * time.Second, 11 * time.Second, 3 * time.Second
+	const (
+		before = 3 * time.Second
+		during = 11 * time.Second
+		rest   = 3 * time.Second
+	)
 	w.order(returnFile, "")
 	stop := time.AfterFunc(before+during, func() { w.withdraw(returnFile) })
 	defer stop.Stop()

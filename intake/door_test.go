@@ -36,7 +36,12 @@ func TestHonestCrowdsDoNoWork(t *testing.T) {
 // follows up no opening. It returns the most work asked for and the most seats held once it has
 // been noticed.
 func flood(d *door, hashRate float64) (work, seats int, end time.Time) {
-	const tick, ticks, seatTicks, abandonedTicks = 100 * time.Millisecond, 6000, 450, 150
+	const (
+		tick           = 100 * time.Millisecond
+		ticks          = 6000
+		seatTicks      = 450
+		abandonedTicks = 150
+	)
 	var opened [ticks][]int // the work that each cost
 	hashes := 0.0
 	held := 0
@@ -75,7 +80,10 @@ func flood(d *door, hashRate float64) (work, seats int, end time.Time) {
 }
 
 func TestWorkGrowsWithAFloodAndEndsAfterIt(t *testing.T) {
-	const limit, core = 5000, 10e6
+	const (
+		limit = 5000
+		core  = 10e6
+	)
 	last := 0
 	for _, cores := range []float64{1, 10, 100} {
 		d := door{patience: limit / abandonedShare}
@@ -150,7 +158,10 @@ func FuzzRecordKey(f *testing.F) {
 // buySeats plays an attacker who completes every handshake, as fast as 100 Mbit/s and its cores allow.
 // It returns how many sessions it opened, and the last price.
 func buySeats(hashRate float64, length time.Duration, keep bool) (opened, work int) {
-	const tick, hellosPerTick = 100 * time.Millisecond, 150
+	const (
+		tick          = 100 * time.Millisecond
+		hellosPerTick = 150
+	)
 	d := door{patience: defaultAdmit / abandonedShare, crowd: crowd{free: freeCrowd}}
 	hashes := 0.0
 	for now := epoch; now.Before(epoch.Add(length)); now = now.Add(tick) {

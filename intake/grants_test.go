@@ -7,7 +7,11 @@ import (
 
 // Sessions with much to send use their grants at random moments, and some leave.
 func TestGrantsStayWithinThePoolAndReachEveryone(t *testing.T) {
-	const pool, sessions, size = 4 << 20, 50, 3 << 20
+	const (
+		pool     = 4 << 20
+		sessions = 50
+		size     = 3 << 20
+	)
 	type uploader struct {
 		borrower   borrower
 		held, left int64

@@ -130,7 +130,10 @@ func TestTheTraceHearsOfVerdicts(t *testing.T) {
 
 func TestFailoverUnderLoad(t *testing.T) {
 	t.Parallel()
-	const talkers, total = 8, 24_000
+	const (
+		talkers = 8
+		total   = 24_000
+	)
 	ctx := testservice.Context(t)
 	var mu sync.Mutex
 	spent := map[string]bool{}
@@ -302,7 +305,10 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 
 func TestPastTheBudgetBulkWaitsAndChatGoesOn(t *testing.T) {
 	t.Parallel()
-	const budget, size = 1 << 20, 100_000
+	const (
+		budget = 1 << 20
+		size   = 100_000
+	)
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node := s.Nodes[0]
@@ -396,7 +402,10 @@ func TestTheBacklogLetsGoOfSessionsThatHaveStopped(t *testing.T) {
 
 func TestFarPastTheBudgetOnlyShortMessagesGoOn(t *testing.T) {
 	t.Parallel()
-	const budget, size = 1 << 20, 30_000
+	const (
+		budget = 1 << 20
+		size   = 30_000
+	)
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node := s.Nodes[0]
@@ -483,7 +492,10 @@ func TestRecordsOutliveTheirSession(t *testing.T) {
 // The bytes were acknowledged, so the session must stay for as long as its handler is at work on them.
 func TestAnEndedSessionWaitsForItsHandler(t *testing.T) {
 	t.Parallel()
-	const text, outage = "all of it", 17 * time.Second // longer than the protocol keeps an ended session
+	const (
+		text   = "all of it"
+		outage = 17 * time.Second // longer than the protocol keeps an ended session
+	)
 	ctx := testservice.Context(t)
 	var endedAt time.Time
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(tx *wick.Tx) error {

@@ -32,7 +32,10 @@ func startUpload(t *testing.T, session *wick.Session, size int) (*wick.Stream, [
 // Nobody reads until all have arrived, so nothing is ever released to make room.
 func TestUploadsThatOutgrowTheBudgetAllFinish(t *testing.T) {
 	t.Parallel()
-	const budget, size = 1 << 20, 300_000
+	const (
+		budget = 1 << 20
+		size   = 300_000
+	)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1})
 	node := s.Nodes[0]
 	contents := map[wick.SessionID][]byte{}

@@ -75,7 +75,12 @@ func (w *wiretap) pass(to, from net.Conn) {
 
 // inTheClear returns the TLS records of a stream that are not encrypted. Anything else fails the test.
 func inTheClear(t *testing.T, stream []byte) (plain []byte) {
-	const header, changeCipher, handshake, encrypted = 5, 20, 22, 23
+	const (
+		header       = 5
+		changeCipher = 20
+		handshake    = 22
+		encrypted    = 23
+	)
 	for len(stream) >= header {
 		end := min(header+int(binary.BigEndian.Uint16(stream[3:])), len(stream))
 		switch stream[0] {

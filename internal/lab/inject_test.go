@@ -36,7 +36,10 @@ func pass(j *injector, at time.Duration, final bool) (leaves []time.Duration) {
 }
 
 func TestInjectorFollowsItsStrikes(t *testing.T) {
-	const s, ms = time.Second, time.Millisecond
+	const (
+		s  = time.Second
+		ms = time.Millisecond
+	)
 	replay := strike(scenario.Replay, 30*s, 10*s)
 	degrade := strike(scenario.Degrade, 50*s, 10*s)
 	replay.After = 5 * s

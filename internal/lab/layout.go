@@ -34,7 +34,8 @@ const (
 const (
 	// Ports stay well below those that the kernel hands to outgoing connections.
 	// No two processes share one, so hosts may share a machine.
-	firstPort, lastPort = 10000, 16383
+	firstPort = 10000
+	lastPort  = 16383
 
 	// sourcesPerProcess leaves each source its two gateways and its folder's
 	// files, twice over, under a limit of 20,000 open files.

@@ -31,7 +31,13 @@ func recorded(t *testing.T, ev string, fn func(*process)) (events []record.Event
 }
 
 func TestWitnessKnowsWhichKeysWereLive(t *testing.T) {
-	const held, opened, expired, longGone, justGone = 0, 1, 2, 3, 4
+	const (
+		held     = 0
+		opened   = 1
+		expired  = 2
+		longGone = 3
+		justGone = 4
+	)
 	synctest.Test(t, func(t *testing.T) {
 		var dropped []string
 		for _, e := range recorded(t, record.Unopened, func(p *process) {

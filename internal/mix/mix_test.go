@@ -103,7 +103,11 @@ func TestHoldQueueIsBounded(t *testing.T) {
 
 // The loop runs on a made-up clock here, with ticks that come a little late.
 func TestTicksDoNotBiasHolds(t *testing.T) {
-	const mean, tick, count = 450 * time.Millisecond, 450 * time.Millisecond / ticksPerHold, 50_000
+	const (
+		mean  = 450 * time.Millisecond
+		tick  = 450 * time.Millisecond / ticksPerHold
+		count = 50_000
+	)
 	poller, err := link.NewPoller()
 	if err != nil {
 		t.Skip(err)
@@ -157,7 +161,11 @@ func viewOf(width int, hold time.Duration) *directory.View {
 }
 
 func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
-	const mean, width, draws = 450 * time.Millisecond, 5, 40_000
+	const (
+		mean  = 450 * time.Millisecond
+		width = 5
+		draws = 40_000
+	)
 	v := viewOf(width, mean)
 	var picked [4 * width]float64
 	var sum, long float64

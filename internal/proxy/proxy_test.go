@@ -14,7 +14,10 @@ import (
 )
 
 func TestChoose(t *testing.T) {
-	const direct, refused = "directly", "refused"
+	const (
+		direct  = "directly"
+		refused = "refused"
+	)
 	for _, c := range []struct{ setting, variable, value, want string }{
 		{"", "NO_PROXY", "*", direct},
 		{"socks5://a:1", "NO_PROXY", "*", "a:1"},

@@ -7,7 +7,11 @@ import (
 )
 
 func TestLoopsMakeUpTheCrowd(t *testing.T) {
-	const hold, tick, seconds = 450 * time.Millisecond, 20 * time.Millisecond, 20_000
+	const (
+		hold    = 450 * time.Millisecond
+		tick    = 20 * time.Millisecond
+		seconds = 20_000
+	)
 	for _, others := range []float64{0, 2, 50} { // packets a second
 		now := time.Unix(0, 0)
 		r := &relay{last: now}

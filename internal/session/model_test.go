@@ -129,7 +129,10 @@ func TestASecondOutageGetsFirstAidToo(t *testing.T) {
 		t.Skip("this is a short run")
 	}
 	t.Parallel()
-	const outage, resumption = 26, 18 // seconds
+	const (
+		outage     = 26 // seconds
+		resumption = 18 // seconds
+	)
 	if slowest := models()["last-relay"].run(t, 3<<32)["max"]; slowest > outage+resumption {
 		t.Errorf("a reply took %.0f s", slowest)
 	}

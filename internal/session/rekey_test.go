@@ -156,7 +156,11 @@ func stormOfKeys(t *testing.T, seed uint64) {
 	}.losing(oneOf(r, 0, 0.1, 0.25))).open()
 	w.keepsReplyKeys = true
 
-	const rounds, round, burst = 3, 3 * longestWay, 20 * time.Second
+	const (
+		rounds = 3
+		round  = 3 * longestWay
+		burst  = 20 * time.Second
+	)
 	seen := map[keys]bool{}
 	for range rounds {
 		w.require(w.until(eventually, func() bool { return w.source != nil && w.source.hasKeys() }), "the source has no keys")

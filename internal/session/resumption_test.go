@@ -163,7 +163,10 @@ func TestResumesWithinTheHardBound(t *testing.T) {
 
 // TestResumesWithinTheQuantile loses a tenth of all packets at each hop. With -v it prints the waits.
 func TestResumesWithinTheQuantile(t *testing.T) {
-	const attempts, miss = 6, 0.01
+	const (
+		attempts = 6
+		miss     = 0.01
+	)
 	for name, s := range stalls {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -450,7 +450,10 @@ func TestManyBlocksPerReplyComeToRest(t *testing.T) {
 
 // Every source's keys change at the same instant, so renewing at the talking rate is a stampede.
 func TestKeyChangeRenewsInQuietSlots(t *testing.T) {
-	const sources, lifetimes = 100, 4
+	const (
+		sources   = 100
+		lifetimes = 4
+	)
 	c := lossy()
 	c.keyLifetime = 3 * time.Minute
 	slots := 0

@@ -16,7 +16,10 @@ import (
 // each second, 3,000 small updates of two keys and 1,000 of 4 KB that also
 // delete an earlier one. Run it with -benchtime 160000x, to span compactions.
 func BenchmarkCommits(b *testing.B) {
-	const perSecond, sessions = 4000, 40000
+	const (
+		perSecond = 4000
+		sessions  = 40000
+	)
 	var shards []*Shard
 	nodes := start(b, create(b, 3)...)
 	eventually(b, "an even spread", func() bool {

@@ -20,7 +20,10 @@ func exchange(a, b *peer) (packets int) {
 }
 
 func TestASenderWaitsForItsGrantAndLosesNothingOfIt(t *testing.T) {
-	const size, grant = 2 * SpareWindow, 100_000
+	const (
+		size  = 2 * SpareWindow
+		grant = 100_000
+	)
 	a, b := newPair(t)
 	b.SetRoom(Room{Bulk: Granted, Chat: AnyChat})
 	s := a.open(true, noise(size))

@@ -166,7 +166,10 @@ func TestSetAgreesWithAMap(t *testing.T) {
 
 // The service reads a block's first hop, so that must say nothing of its gateway.
 func TestFirstHopIsIndependentOfTheGateway(t *testing.T) {
-	const sources, blocks = 2000, 8
+	const (
+		sources = 2000
+		blocks  = 8
+	)
 	r := rand.New(rand.NewPCG(1, 1))
 	var seen [4][4]float64 // by gateway and first hop
 	for i := range sources {

@@ -32,7 +32,10 @@ func (e *Exchange) Blind(scalar *[32]byte) {
 	e.eighth.Multiply(&e.eighth, &s)
 }
 
-var oneHalf, oneEighth = inverse(2), inverse(8)
+var (
+	oneHalf   = inverse(2)
+	oneEighth = inverse(8)
+)
 
 func inverse(n byte) *edwards25519.Scalar {
 	s, _ := new(edwards25519.Scalar).SetCanonicalBytes((&[32]byte{n})[:])

@@ -26,9 +26,11 @@ import (
 const (
 	minPassphrase = 15 // characters, as NIST SP 800-63B asks of a passphrase alone
 	// Argon2id's costs are RFC 9106's second recommendation.
-	hashPasses, hashKiB, hashLanes = 3, 64 << 10, 4
-	codePeriod                     = 30 // seconds
-	inviteLifetime                 = 24 * time.Hour
+	hashPasses     = 3
+	hashKiB        = 64 << 10
+	hashLanes      = 4
+	codePeriod     = 30 // seconds
+	inviteLifetime = 24 * time.Hour
 	// inviteEarly is how far ahead the clock of the machine that makes an invitation may be.
 	inviteEarly = time.Minute
 )
@@ -198,7 +200,8 @@ var errBusy = errors.New("too many passphrases are waiting")
 
 const (
 	// Passphrases from unfamiliar addresses are stretched at this rate at most, which takes about a third of a core.
-	strangersPerSecond, strangersBurst = 2, 10
+	strangersPerSecond = 2
+	strangersBurst     = 10
 	// strangersWait is how long one of them waits for its turn.
 	strangersWait = 2 * time.Second
 )

@@ -16,7 +16,10 @@ import (
 // nodes and their sockets are real, and all in this process. The conversations are only in the
 // indexes, and the cells are otherwise idle.
 func BenchmarkInboxOfAMillion(b *testing.B) {
-	const cells, each = 25, 40_000
+	const (
+		cells = 25
+		each  = 40_000
+	)
 	r := rig.StartCells(b, cells, 1, newsroom.Config{})
 	var d *Desk
 	for cell, room := range r.Rooms {

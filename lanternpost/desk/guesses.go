@@ -38,8 +38,9 @@ const (
 	failureTakes = 500 * time.Millisecond
 
 	// With one factor right, a name has freeAttempts on the whole cluster. Then it waits, twice as long each time.
-	freeAttempts           = 5
-	firstWait, longestWait = 30 * time.Second, 15 * time.Minute
+	freeAttempts = 5
+	firstWait    = 30 * time.Second
+	longestWait  = 15 * time.Minute
 )
 
 // origin returns the address that a visit is counted under. One subscriber may have a whole /48 of IPv6.

@@ -21,7 +21,10 @@ import (
 )
 
 // Words outside these lengths, in bytes, have no endings to speak of.
-const shortestStemmed, longestStemmed = 4, 40
+const (
+	shortestStemmed = 4
+	longestStemmed  = 40
+)
 
 type stemmer func(*snowballstem.Env) bool
 

@@ -53,7 +53,12 @@ func (l *liar) lie() {
 // chatter returns the nth of a run of data frames that are each news, and never add up to a piece.
 // They keep the source in conversation, in which it supplies fastest.
 func chatter(n uint64) []byte {
-	const dataFrame, streamID, need, checksum = 0, 1, 32, 0
+	const (
+		dataFrame = 0
+		streamID  = 1
+		need      = 32
+		checksum  = 0
+	)
 	piece := n / (need - 1)
 	index := n % (need - 1)
 	return append(wire.AppendUints(nil, dataFrame, streamID, 1+piece*need, need, need, checksum, index), 0)
@@ -81,9 +86,10 @@ func densest(times []float64, window float64) (most float64) {
 
 func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 	const (
-		minute, tenSeconds = 60.0, 10.0
-		topRate            = 80 // packets a second: far below the rates for uploads, which a service cannot bring about
-		haste              = 39
+		minute     = 60.0
+		tenSeconds = 10.0
+		topRate    = 80 // packets a second: far below the rates for uploads, which a service cannot bring about
+		haste      = 39
 	)
 	long := float64(s.size(120, 3600))
 	type haul struct{ minute, long, rate float64 }

@@ -27,7 +27,10 @@ func match(all []watched, score func(session, link int) float64) (area, named fl
 // byTiming scores a pairing by how much likelier the service's packets are to have come from that
 // link's, and gone to them, than from a link that sends evenly.
 func byTiming(all []watched, frames func(*watched) (up, down []float64)) func(session, link int) float64 {
-	const grain, stray = 0.05, 0.1
+	const (
+		grain = 0.05
+		stray = 0.1
+	)
 	last := settled
 	for _, l := range all {
 		last = max(last, slices.Max(l.up))

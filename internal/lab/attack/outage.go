@@ -169,7 +169,10 @@ func answeredLater(w *world) func() []int {
 // probing has the service fire blocks from before the outage one by one, each asking for an answer.
 // Blocks with odd numbers end at one gateway, and even ones at the other.
 func probing(w *world) func() []int {
-	const probes, every = 16, 5.0
+	const (
+		probes = 16
+		every  = 5.0
+	)
 	var answered [2]int
 	w.at(outageAt, func() {
 		fired := 0

@@ -56,7 +56,10 @@ func learnAndGuess(samples []sample) float64 {
 
 // learn estimates the log odds that each of the unknown samples is sought, with boosted trees.
 func learn(taught, unknown []sample) []float64 {
-	const rounds, depth = 60, 3
+	const (
+		rounds = 60
+		depth  = 3
+	)
 	all := make([]int, len(taught)+len(unknown))
 	for i := range all {
 		all[i] = i

@@ -93,7 +93,10 @@ func (s *Scenario) Content(m *Message) io.Reader {
 type textReader struct{ random io.Reader }
 
 func (r textReader) Read(b []byte) (int, error) {
-	const first, last = '!', '~'
+	const (
+		first = '!'
+		last  = '~'
+	)
 	n, err := r.random.Read(b)
 	for i := range b[:n] {
 		b[i] = first + b[i]%(last-first+1)

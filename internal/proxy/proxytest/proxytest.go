@@ -51,9 +51,12 @@ func (p *Proxy) Asked() []string {
 }
 
 const (
-	version, noPassword = 5, 0
-	byIPv4, byName      = 1, 3
-	granted, refused    = 0, 5
+	version    = 5
+	noPassword = 0
+	byIPv4     = 1
+	byName     = 3
+	granted    = 0
+	refused    = 5
 )
 
 func (p *Proxy) serve(client net.Conn) {

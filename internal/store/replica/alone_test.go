@@ -11,7 +11,8 @@ import (
 
 // etcd drops the start of a log that it has applied before it tells raft that it has.
 func TestALoneNodeDoesNotStandWhileItsLogIsApplied(t *testing.T) {
-	first, second := uint64(1), uint64(2)
+	first := uint64(1)
+	second := uint64(2)
 	log := raft.NewMemoryStorage()
 	must.Succeed(t, log.Append([]*raftpb.Entry{{Term: &first, Index: &first}, {Term: &first, Index: &second}}))
 	must.Succeed(t, log.SetHardState(&raftpb.HardState{Term: &first, Commit: &second}))

@@ -9,7 +9,10 @@ import (
 
 func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
 	t.Parallel()
-	const size, limit = 10_000, 50_000
+	const (
+		size  = 10_000
+		limit = 50_000
+	)
 	n := start(t, lone(t))[0]
 	for i := range 250 {
 		must.Succeed(t, n.write(patient(t), putOp(fmt.Append(nil, TableSpace, "ballast/", i), make([]byte, size))))

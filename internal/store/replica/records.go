@@ -122,7 +122,11 @@ func (b *recordBatch) open(values cipher.AEAD) (err error) {
 // viewRecord sets kv's key, value and revision, which point into text. proto.Unmarshal would copy
 // them, and copies of a whole spool keep the collector busy for longer than all the rest takes.
 func viewRecord(text []byte, kv *mvccpb.KeyValue) error {
-	const keyField, revisionField, valueField = 1, 3, 5
+	const (
+		keyField      = 1
+		revisionField = 3
+		valueField    = 5
+	)
 	kv.Reset()
 	for len(text) > 0 {
 		number, kind, size := protowire.ConsumeField(text)

@@ -10,7 +10,10 @@ import (
 // Swaps that are made together share a group, but each key has one winner.
 func TestSwapsTogether(t *testing.T) {
 	t.Parallel()
-	const keys, rivals = 20, 8
+	const (
+		keys   = 20
+		rivals = 8
+	)
 	n := start(t, create(t, 1)...)[0]
 	ctx := patient(t)
 	var winners [keys]atomic.Int32

@@ -70,8 +70,12 @@ type avx2Columns [2 * limbs]column
 // then finds what was rounded off, exactly. That is low, within ±2^50; adding
 // lowAnchor puts it between 2^52 and 2^53, where floats are 1 apart.
 func (c *avx2Columns) multiply(k int, a, b value) {
-	const highAnchor, lowAnchor = 0x1p103, 0x3p51
-	high, low := inRegister(float(highAnchor)), build.YMM()
+	const (
+		highAnchor = 0x1p103
+		lowAnchor  = 0x3p51
+	)
+	high := inRegister(float(highAnchor))
+	low := build.YMM()
 	build.VFMADD231PD(a, b, high)
 	build.VSUBPD(float(highAnchor+lowAnchor), high, low)
 	build.VFMSUB231PD(a, b, low)
@@ -81,7 +85,8 @@ func (c *avx2Columns) multiply(k int, a, b value) {
 
 // fold adds 19 times a finished column to the fifth below, and frees its register.
 func (c *avx2Columns) fold(k int) {
-	v, times19 := c[k].sum, build.YMM()
+	v := c[k].sum
+	times19 := build.YMM()
 	build.VPSLLQ(operand.U8(4), v, times19)
 	build.VPADDQ(v, times19, times19)
 	build.VPADDQ(v, v, v)
@@ -145,12 +150,15 @@ func blend(mask, ifSet, ifClear value) value {
 
 func (avx2) where(words, bit value) chooser {
 	bit = inRegister(bit)
-	set, saved := build.YMM(), build.AllocLocal(32) // a product leaves no register to keep it in
+	set := build.YMM()
+	saved := build.AllocLocal(32) // a product leaves no register to keep it in
 	build.VPAND(words, bit, set)
 	build.VPCMPEQQ(bit, set, set)
 	build.VMOVDQU(set, saved)
 	return func(ifSet, ifClear int) (c tight) {
-		mask, a, b := inRegister(saved), stored[tight](ifSet), stored[tight](ifClear)
+		mask := inRegister(saved)
+		a := stored[tight](ifSet)
+		b := stored[tight](ifClear)
 		for i := range limbs {
 			c[i] = blend(mask, a[i], b[i])
 		}
@@ -171,10 +179,12 @@ func (avx2) lookup(at int, rows reg.Register, digits value) {
 	var row [4]reg.Register
 	var byBit2 [4]value
 	for lane := range row {
-		row[lane], byBit2[lane] = build.GP64(), mask(2, lane, lane, lane, lane)
+		row[lane] = build.GP64()
+		byBit2[lane] = mask(2, lane, lane, lane, lane)
 		build.MOVQ(operand.Mem{Base: rows, Disp: 8 * lane}, row[lane])
 	}
-	byBit1, byBit0 := [2]value{mask(1, 0, 0, 2, 2), mask(1, 1, 1, 3, 3)}, mask(0, 0, 1, 2, 3)
+	byBit1 := [2]value{mask(1, 0, 0, 2, 2), mask(1, 1, 1, 3, 3)}
+	byBit0 := mask(0, 0, 1, 2, 3)
 
 	for e := range 3 {
 		for i := range limbs {
@@ -183,12 +193,18 @@ func (avx2) lookup(at int, rows reg.Register, digits value) {
 				return blend(byBit2[lane], entries.Offset(32), entries)
 			}
 			two := func(lane int) value { // of this lane, and of the second after it
-				a, b, first, last := four(lane), four(lane+2), build.YMM(), build.YMM()
+				a := four(lane)
+				b := four(lane + 2)
+				first := build.YMM()
+				last := build.YMM()
 				build.VPERM2F128(operand.U8(0x20), b, a, first)
 				build.VPERM2F128(operand.U8(0x31), b, a, last)
 				return blend(byBit1[lane], last, first)
 			}
-			a, b, first, last := two(0), two(1), build.YMM(), build.YMM()
+			a := two(0)
+			b := two(1)
+			first := build.YMM()
+			last := build.YMM()
 			build.VUNPCKLPD(b, a, first)
 			build.VUNPCKHPD(b, a, last)
 			build.VMOVDQU(blend(byBit0, last, first), address(state, at+e, i))

@@ -127,7 +127,8 @@ func limbOfP(i int) uint64 {
 func (a loose) carry() (c tight) {
 	var below value
 	for i := range limbs {
-		limb, excess := inRegister(a[i]), isa.register()
+		limb := inRegister(a[i])
+		excess := isa.register()
 		c[i] = isa.register()
 		build.VPSRLQ(operand.U8(limbBits), limb, excess)
 		isa.and(constant(limbMask), limb, c[i])

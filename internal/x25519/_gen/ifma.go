@@ -58,7 +58,8 @@ func inRegisters(vs []value) (rs []value) {
 }
 
 func (ifma) product(x tight, y []value) loose {
-	a, b := inRegisters(x[:]), inRegisters(y)
+	a := inRegisters(x[:])
+	b := inRegisters(y)
 	var c ifmaColumns
 	for i := range a {
 		for j := range b {
@@ -101,7 +102,8 @@ func (ifma) where(words, bit value) chooser {
 	set := build.K()
 	build.VPTESTMQ(words, inRegister(bit), set)
 	return func(ifSet, ifClear int) (c tight) {
-		a, b := stored[tight](ifSet), stored[tight](ifClear)
+		a := stored[tight](ifSet)
+		b := stored[tight](ifClear)
 		for i := range limbs {
 			// A masked load might skip the memory, so both are in registers.
 			c[i] = inRegister(b[i])
@@ -116,7 +118,9 @@ func (ifma) where(words, bit value) chooser {
 func (ifma) lookup(at int, rows reg.Register, digits value) {
 	var addend [3]tight
 	for lane := range 8 {
-		row, bit, only := build.GP64(), build.GP32(), build.K()
+		row := build.GP64()
+		bit := build.GP32()
+		only := build.K()
 		build.MOVQ(operand.Mem{Base: rows, Disp: 8 * lane}, row)
 		build.MOVL(operand.U32(1<<lane), bit)
 		build.KMOVW(bit, only)

@@ -22,7 +22,8 @@ var isaName = flag.String("isa", "", "the instruction set: IFMA or AVX2")
 
 func main() {
 	flag.Parse()
-	if isa = map[string]instructionSet{"IFMA": ifma{}, "AVX2": avx2{}}[*isaName]; isa == nil {
+	isa = map[string]instructionSet{"IFMA": ifma{}, "AVX2": avx2{}}[*isaName]
+	if isa == nil {
 		log.Fatal("give -isa IFMA or -isa AVX2")
 	}
 	build.ConstraintExpr("!purego")
@@ -72,10 +73,12 @@ func step() {
 
 	// The letters are those of RFC 7748, section 5. The sum of the two points
 	// is the same in either order, so only the one to be doubled is selected.
-	x, z := stored[loose](x2), stored[loose](z2)
+	x := stored[loose](x2)
+	z := stored[loose](z2)
 	store(t0, add(x, z).carry()) // A
 	store(t1, sub(x, z).carry()) // B
-	x, z = stored[loose](x3), stored[loose](z3)
+	x = stored[loose](x3)
+	z = stored[loose](z3)
 	store(t2, add(x, z).carry()) // C
 	store(t3, sub(x, z).carry()) // D
 
@@ -84,10 +87,12 @@ func step() {
 	store(x2, square(swapped(t2, t0)))                   // AA
 	store(z2, square(swapped(t3, t1)))                   // BB
 
-	x, z = stored[loose](x3), stored[loose](z3)
+	x = stored[loose](x3)
+	z = stored[loose](z3)
 	store(t0, sub(x, z).carry()) // DA - CB
 	store(t1, add(x, z).carry()) // DA + CB
-	x, z = stored[loose](x2), stored[loose](z2)
+	x = stored[loose](x2)
+	z = stored[loose](z2)
 	store(t2, sub(x, z).carry()) // E
 
 	store(t0, square(stored[tight](t0)).carry())
@@ -128,21 +133,25 @@ func combAdd() {
 	negative := isa.where(digits, constant(8))
 
 	// To negate the addend is to exchange yPlusX with yMinusX, and F with G.
-	x, y := stored[loose](pointX), stored[loose](pointY)
+	x := stored[loose](pointX)
+	y := stored[loose](pointY)
 	store(tempA, sub(y, x).carry())
 	store(tempB, add(y, x).carry())
 	store(tempC, mul(stored[loose](pointT).carry(), stored[tight](xy2d)))
 	store(tempA, mul(negative(yPlusX, yMinusX), stored[tight](tempA)))
 	store(tempB, mul(negative(yMinusX, yPlusX), stored[tight](tempB)))
 
-	z, c := stored[loose](pointZ), stored[loose](tempC)
+	z := stored[loose](pointZ)
+	c := stored[loose](tempC)
 	d := add(z, z)
 	store(tempF, sub(d, c).carry())
 	store(tempG, add(d, c).carry())
-	f, g := negative(tempG, tempF), negative(tempF, tempG)
+	f := negative(tempG, tempF)
+	g := negative(tempF, tempG)
 	store(tempF, f)
 	store(tempG, g)
-	a, b := stored[loose](tempA), stored[loose](tempB)
+	a := stored[loose](tempA)
+	b := stored[loose](tempB)
 	store(tempE, sub(b, a).carry())
 	store(tempH, add(b, a).carry())
 	setPoint()
@@ -159,7 +168,8 @@ func combDouble() {
 	h := add(stored[loose](tempA), stored[loose](tempB))
 	store(tempH, h.carry())
 	store(tempE, sub(h, stored[loose](tempE)).carry())
-	g, c := sub(stored[loose](tempA), stored[loose](tempB)), stored[loose](tempC)
+	g := sub(stored[loose](tempA), stored[loose](tempB))
+	c := stored[loose](tempC)
 	store(tempG, g.carry())
 	store(tempF, add(add(c, c), g).carry())
 	setPoint()

@@ -30,7 +30,10 @@ const (
 	pingPatience = 5 * time.Second
 )
 
-var floodAddress, honestAddress = net.IPv4(127, 0, 0, 66), net.IPv4(127, 0, 0, 7)
+var (
+	floodAddress  = net.IPv4(127, 0, 0, 66)
+	honestAddress = net.IPv4(127, 0, 0, 7)
+)
 
 // Swamped is what a flood did to a gateway.
 type Swamped struct {
