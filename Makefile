@@ -94,6 +94,7 @@ in-the-gaps:
 
 lint:
 	@untidy=$$(gofmt -l .); [ -z "$$untidy" ] || { echo "Run gofmt -w on:" $$untidy; exit 1; }
+	$(GO) run ./internal/style .
 	$(GO) vet ./...
 	GOOS=js GOARCH=wasm $(GO) vet ./cmd/lanternpost-wasm
 	$(GO) run $(STATICCHECK) ./...
