@@ -3,7 +3,7 @@
 //     node bench.js [--slow 4] [--openings 5] [--noting 0] [--replies 200] [--megabytes 100]
 //
 // DevTools' own throttle does not reach workers, as the first lines show. So the whole
-// browser is stopped and started again, 125 times a second.
+// browser is stopped and started again, 60 times a second.
 import { randomBytes } from "node:crypto";
 import { appendFileSync, readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -18,7 +18,9 @@ const [slow, openings, noting, replies, megabytes] = Object.keys(defaults).map((
 
 const secondsSince = (then) => ((Date.now() - then) / 1000).toFixed(1);
 
-// slowDown lets a browser run for one part in slow of every 8 ms, until the function that it returns is called.
+let share = 1 / slow; // of the time that the browser runs; checkSlowing corrects it
+
+// slowDown lets a browser run for its share of every 16 ms, until the function that it returns is called.
 function slowDown(browser) {
   if (slow === 1) return async () => {};
   const code = `
@@ -31,7 +33,7 @@ function slowDown(browser) {
       process.kill(group, "SIGSTOP");
       pause((performance.now() - began) * (period / runs - 1));
     }`;
-  const workerData = { group: -browser.driver.process().pid, runs: 8 / slow, period: 8 };
+  const workerData = { group: -browser.driver.process().pid, runs: 16 * share, period: 16 };
   const worker = new Worker(code, { eval: true, workerData, execArgv: [] });
   return async () => {
     await worker.terminate();
@@ -43,7 +45,7 @@ function slowDown(browser) {
 function spin() {
   const began = performance.now();
   let x = 1;
-  for (let i = 0; i < 2e8; i++) x = (x * 31 + i) | 0;
+  for (let i = 0; i < 1e8; i++) x = (x * 31 + i) | 0;
   return performance.now() - began + x * 0;
 }
 
@@ -58,8 +60,14 @@ async function checkSlowing(stage, site) {
   await tab.page.emulateCPUThrottling(slow);
   console.log(`DevTools' throttle: ${await ratios()}`);
   await tab.page.emulateCPUThrottling(null);
+  // Waking takes time too, so the share that gives the slowing is found by trying.
+  for (let i = 0; i < 2; i++) {
+    const restore = slowDown(browser);
+    share *= (await best(worker)) / own / slow;
+    await restore();
+  }
   const restore = slowDown(browser);
-  console.log(`stopping and starting: ${await ratios()}`);
+  console.log(`running ${(100 * share).toFixed(0)}% of the time: ${await ratios()}`);
   await restore();
   await browser.close();
 }

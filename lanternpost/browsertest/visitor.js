@@ -67,14 +67,18 @@ export class Browser {
 
   // signal reaches all of its processes, which Puppeteer puts in one group.
   signal(name) {
-    process.kill(-this.driver.process().pid, name);
+    if (this.isRunning) process.kill(-this.driver.process().pid, name);
+  }
+
+  get isRunning() {
+    const { exitCode, signalCode } = this.driver.process();
+    return exitCode === null && signalCode === null;
   }
 
   // close gives it no time to save anything.
   async close() {
-    const child = this.driver.process();
-    if (child.exitCode !== null || child.signalCode !== null) return;
-    const ended = once(child, "exit");
+    if (!this.isRunning) return;
+    const ended = once(this.driver.process(), "exit");
     this.signal("SIGKILL");
     await ended;
   }

@@ -41,12 +41,20 @@ func (c *Client) prepare(e Entrance) *preparation {
 	c.prepared = p
 	go func() {
 		if last != nil {
-			last.awaitKey() // a phone has memory for one stretch at a time
+			last.awaitSecret() // each stretch takes 256 MiB, so they must not pile up
+			last.awaitKey()
 		}
+		go p.makeKey()
 		p.secret = stretch(e.Codename, e.Address.String())
 		close(p.hasSecret)
-		p.key = newSettingsKey(e.Codename)
-		close(p.hasKey)
 	}()
 	return p
+}
+
+func (p *preparation) makeKey() {
+	if !stretchSideBySide() {
+		p.awaitSecret() // the session needs that first
+	}
+	p.key = newSettingsKey(p.codename)
+	close(p.hasKey)
 }
