@@ -46,10 +46,11 @@ func (c *cli) Run() error {
 Publish its hash, which is that of SHA256SUMS:
     %x
 
-If the host can set headers, send this with every file:
+If the host can set headers, send these with every file:
     Content-Security-Policy: %s; frame-ancestors 'none'
+    Cross-Origin-Opener-Policy: same-origin
 
-For WEBCAT, that is default_csp, and this goes in the list wasm:
+For WEBCAT, that policy is default_csp, and this goes in the list wasm:
     %s
 `, c.Dir, style.Size(page.Size()), page.Hash(), page.Policy, base64.RawURLEncoding.EncodeToString(digest[:]))
 	return nil

@@ -64,7 +64,7 @@ export class WebStage extends Stage {
       try {
         const content = readFileSync(this.file(name, file));
         site.bytes += content.length;
-        if (strict) response.setHeader("Content-Security-Policy", policy);
+        if (strict) response.setHeader("Content-Security-Policy", policy).setHeader("Cross-Origin-Opener-Policy", "same-origin");
         response.setHeader("Content-Type", types[path.extname(file)] ?? "application/octet-stream").end(content);
       } catch {
         response.writeHead(404).end();
@@ -79,11 +79,13 @@ export class WebStage extends Stage {
 // A Wire is a phone's way to the gateways.
 export class Wire {
   #sockets = [];
+  packets = []; // when each write that could hold one went up
 
   to(gateway) {
     const [host, port] = gateway.split(":");
     const forwarder = net.createServer({ noDelay: true }, (near) => {
       const far = net.connect({ host, port, noDelay: true });
+      near.on("data", (data) => data.length > 4096 && this.packets.push(performance.now()));
       for (const [from, to] of [[near, far], [far, near]]) {
         this.#sockets.push(from);
         from.unref().on("error", () => {}).pipe(to);
