@@ -56,23 +56,21 @@ class Entry {
 }
 
 class Disk {
-  #store; // null if the browser keeps nothing; every page then stays unsaved
+  #store = null; // stays null if the browser keeps nothing; every page then stays unsaved
   #entries = new Map([["/", new Entry({ path: "/", isDirectory: true })]]);
   #handles = new Map();
   #nextHandle = 3; // after standard input, output and error
 
   // mount takes the store over from any other tab.
   async mount() {
-    this.#store = new Store();
-    try {
-      for (const saved of await this.#store.claim()) {
-        const entry = new Entry(saved);
-        entry.inStore = true;
-        this.#entries.set(entry.path, entry);
-      }
-    } catch (error) {
-      if (error.name === "VersionError") throw error; // a newer page made it
-      this.#store = null;
+    const store = new Store();
+    const saved = await store.claim();
+    if (!saved) return;
+    this.#store = store;
+    for (const record of saved) {
+      const entry = new Entry(record);
+      entry.inStore = true;
+      this.#entries.set(entry.path, entry);
     }
   }
 

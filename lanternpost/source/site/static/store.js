@@ -20,13 +20,14 @@ class Store {
   #exists = false;
   #connection = null; // null until it is needed, and after the browser has closed it
 
-  // claim makes this tab the owner, and returns the saved entries.
+  // claim makes this tab the owner, and returns the saved entries, or null if the browser refuses storage.
   async claim() {
     try {
       await this.#connect({ create: false });
     } catch (error) {
       if (error.name === "AbortError") return []; // there is no database
-      throw error;
+      if (error.name === "VersionError") throw error; // a newer page made it
+      return null;
     }
     this.#exists = true;
     let entries;
