@@ -76,9 +76,22 @@ async function withChromium(stage) {
   // What has been acknowledged is never sent again, so it must outlive the browser.
   await until("the acknowledgement", async () => (await stage.editor.entries(id)).at(-1).delivery === "saved");
   await browser.close();
-  const again = await (await Browser.launch(stage, "chromium")).open(site.link);
+  const again = await (await Browser.launch(stage, "chromium")).open("about:blank");
+  const devtools = await again.page.createCDPSession();
+  const origin = `https://${site.host}`;
+  const { usage } = await devtools.send("Storage.getUsageAndQuota", { origin });
+  await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage + 8e6 });
+  await again.page.goto(site.link);
   await again.unlock(codename);
   assert.deepEqual(await again.all(".message > p.text"), said);
+
+  // A document that does not fit must not leave the storage full.
+  writeFileSync(stage.file("large.bin"), randomBytes(25e6));
+  await again.choose(stage.file("large.bin"));
+  await again.press("Send it as it is");
+  await again.see("cannot save here");
+  await until("the room to come back", async () => (await devtools.send("Storage.getUsageAndQuota", { origin })).usage < usage + 4e6);
+  await again.press("Do not send it");
   await erase(again);
   assertOnlyFilesWereAsked(site);
 }

@@ -5,9 +5,14 @@
 // Renaming and removing are atomic, and durable at once. It needs store.js.
 "use strict";
 
-const pageSize = 32 << 10; // larger values take a slower way through Chromium's storage
-const maxUnsavedPages = 32; // of one file; then they are saved unasked, so no document is held in memory
-const maxCachedPages = 16; // of one file: a commit reads its log's first page, and changes its last
+// A file is kept in pages. Chromium puts small values in a log, which is quick, but gives back their room
+// only much later: a document that was too large for it would leave it full. Large values get files of
+// their own. So documents, which are the only files that Go creates with O_EXCL, have large pages.
+const smallPage = 32 << 10;
+const largePage = 512 << 10;
+
+const maxUnsaved = 1 << 20; // bytes of one file; then they are saved unasked, so no document is held in memory
+const maxCachedPages = 4; // of one file: a commit reads its log's first page, and changes its last
 
 const flags = { O_WRONLY: 1, O_RDWR: 2, O_CREAT: 64, O_EXCL: 128, O_TRUNC: 512, O_APPEND: 1024, O_DIRECTORY: 65536 };
 const modes = { file: 0o100600, directory: 0o40700 };
@@ -22,12 +27,12 @@ class Entry {
   inStore = false;
   removed = false;
 
-  constructor({ path, isDirectory, id = crypto.randomUUID(), size = 0 }) {
-    Object.assign(this, { path, isDirectory, id, size });
+  constructor({ path, isDirectory, id = crypto.randomUUID(), size = 0, pageSize = smallPage }) {
+    Object.assign(this, { path, isDirectory, id, size, pageSize });
   }
 
   saveTo(entries, pages, path = this.path) {
-    entries.put({ path, isDirectory: this.isDirectory, id: this.id, size: this.size });
+    entries.put({ path, isDirectory: this.isDirectory, id: this.id, size: this.size, pageSize: this.pageSize });
     for (const [number, page] of this.unsaved) pages.put(page, [this.id, number]);
   }
 
@@ -50,7 +55,7 @@ class Entry {
 
   stat() {
     const mode = this.isDirectory ? modes.directory : modes.file;
-    const unused = { dev: 0, ino: 0, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: pageSize, blocks: 0, atimeMs: 0, mtimeMs: 0, ctimeMs: 0 };
+    const unused = { dev: 0, ino: 0, nlink: 1, uid: 0, gid: 0, rdev: 0, blksize: 0, blocks: 0, atimeMs: 0, mtimeMs: 0, ctimeMs: 0 };
     return { ...unused, mode, size: this.size, isDirectory: () => this.isDirectory };
   }
 }
@@ -88,7 +93,7 @@ class Disk {
     }
     if (!entry) {
       this.#find(parentOf(path));
-      entry = new Entry({ path, isDirectory: false });
+      entry = new Entry({ path, isDirectory: false, pageSize: how & flags.O_EXCL ? largePage : smallPage });
       this.#entries.set(path, entry);
     }
     const handle = this.#nextHandle++;
@@ -105,7 +110,7 @@ class Disk {
     const file = this.#opened(handle);
     const from = position ?? file.position;
     const length = Math.max(Math.min(buffer.length, file.entry.size - from), 0);
-    for (const { number, start, done, size } of spans(from, length)) {
+    for (const { number, start, done, size } of spans(file.entry, from, length)) {
       const page = await this.#page(file.entry, number);
       buffer.set(page.subarray(start, start + size), done);
     }
@@ -117,7 +122,7 @@ class Disk {
     const file = this.#opened(handle);
     const { entry } = file;
     const from = position ?? file.position;
-    for (const { number, start, done, size } of spans(from, buffer.length)) {
+    for (const { number, start, done, size } of spans(entry, from, buffer.length)) {
       const old = await this.#page(entry, number);
       const page = new Uint8Array(Math.max(old.length, start + size));
       page.set(old);
@@ -126,7 +131,7 @@ class Disk {
       entry.size = Math.max(entry.size, from + done + size);
     }
     if (position === null) file.position += buffer.length;
-    if (entry.unsaved.size > maxUnsavedPages) await this.#save(entry);
+    if (entry.unsaved.size * entry.pageSize > maxUnsaved) await this.#save(entry);
     return buffer.length;
   }
 
@@ -207,7 +212,7 @@ class Disk {
 
   async #page(entry, number) {
     if (entry.unsaved.has(number)) return entry.unsaved.get(number);
-    if (number * pageSize >= entry.size) return new Uint8Array(0);
+    if (number * entry.pageSize >= entry.size) return new Uint8Array(0);
     const page = entry.cached.get(number) ?? (await this.#store.readPage([entry.id, number]));
     if (!page) throw failure("EIO");
     entry.cache(number, page);
@@ -228,7 +233,7 @@ class Disk {
 }
 
 // spans cuts a range of a file into the parts that lie in each page.
-function* spans(from, length) {
+function* spans({ pageSize }, from, length) {
   for (let done = 0; done < length; ) {
     const start = (from + done) % pageSize;
     const size = Math.min(pageSize - start, length - done);
