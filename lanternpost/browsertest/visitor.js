@@ -49,8 +49,13 @@ export class Browser {
   async open(link) {
     const page = await this.driver.newPage();
     page.setDefaultTimeout(patience);
-    page.on("pageerror", (error) => this.stage.complaints.push(`${this.kind}: ${error.message}`));
-    page.on("console", (line) => line.type() === "error" && this.stage.complaints.push(`${this.kind}: ${line.text()}`));
+    // A browser reports every link to a gateway that breaks, which is no fault.
+    const complain = (text) => {
+      const isBrokenLink = text.includes("wss://") && !/Content.Security.Policy/.test(text);
+      if (!isBrokenLink) this.stage.complaints.push(`${this.kind}: ${text}`);
+    };
+    page.on("pageerror", (error) => complain(error.message));
+    page.on("console", (line) => line.type() === "error" && complain(line.text()));
     await page.goto(link);
     return new Tab(this, page);
   }
@@ -110,10 +115,14 @@ class Tab {
     return this.page.evaluate((selector) => [...document.querySelectorAll(selector)].map((element) => element.innerText), selector);
   }
 
-  async press(label) {
-    const find = (label) => [...document.querySelectorAll("button, a")].find((control) => control.innerText === label && control.checkVisibility());
-    const control = await until(async () => `the button "${label}" in:\n${await this.text()}`, async () => (await this.page.evaluateHandle(find, label)).asElement());
-    await control.click();
+  // press finds and clicks in one step, since a reply that arrives can move a button from under a pointer.
+  press(label) {
+    const click = (label) => {
+      const control = [...document.querySelectorAll("button, a")].find((control) => control.innerText === label && control.checkVisibility());
+      control?.click();
+      return Boolean(control);
+    };
+    return until(async () => `the button "${label}" in:\n${await this.text()}`, () => this.page.evaluate(click, label));
   }
 
   async field(selector) {
@@ -149,6 +158,7 @@ class Tab {
   async write(text) {
     await this.fill("#text", text);
     await this.press("Send");
+    await until("the form to be empty again", () => this.page.evaluate(() => document.querySelector("#text").value === ""));
     await until(`"${text}" to be in the thread`, async () => (await this.all(".message .text")).includes(text));
   }
 

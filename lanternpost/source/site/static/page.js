@@ -49,10 +49,10 @@ async function download() {
 function hold(options, lost) {
   return new Promise((resolve) => {
     let held = false;
-    const keep = () => {
-      held = true;
-      resolve(true);
-      return new Promise(() => {});
+    const keep = (lock) => {
+      held = lock !== null;
+      resolve(held);
+      if (held) return new Promise((release) => addEventListener("pagehide", release));
     };
     navigator.locks.request(lockName, options, keep).catch((error) => {
       if (held) lost();
@@ -190,7 +190,8 @@ async function main() {
     visit = new Visit(program);
   };
   // After a reload, the page before this one may hold the lock for a moment longer.
-  if (await hold({ signal: AbortSignal.timeout(2000) }, lost)) visit = new Visit(program);
+  const isFree = (await hold({ signal: AbortSignal.timeout(2000) }, lost)) || (await hold({ ifAvailable: true }, lost));
+  if (isFree) visit = new Visit(program);
   else lost();
 
   // Going back to this page must ask for the codename, and another link may be another newsroom's.
