@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/browser"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/folder"
-	"example.org/wick/internal/link"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/supply"
@@ -276,9 +276,8 @@ func (s *source) solve(puzzle *session.Puzzle) {
 			s.driver.Post(func(time.Time) { s.machine.Solved(puzzle, nonce) }, nil)
 			return
 		}
-		// A browser has one thread, and hears nothing from its sockets until that is idle.
-		if link.InBrowser && nonce%noncesAtATime == 0 {
-			time.Sleep(2 * time.Millisecond)
+		if nonce%noncesAtATime == 0 {
+			browser.Yield()
 		}
 	}
 }
@@ -286,6 +285,8 @@ func (s *source) solve(puzzle *session.Puzzle) {
 // Save sends the packets that Begin made, and then commits the pass's changes to the folder.
 func (s *source) Save(batch *session.Batch, records []session.Change, _ bool) error {
 	s.send() // these rest on the last save, so they need not wait for this one
+	// A source that is too slow for its slots would otherwise go from pass to pass, and never hear an answer.
+	browser.Yield()
 	if changes := s.changes(batch, records); changes != nil {
 		if err := s.folder.Commit(changes); err != nil {
 			return fmt.Errorf("%w: %w", ErrNotSaved, err)

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"syscall/js"
 
-	"example.org/wick/internal/promise"
+	"example.org/wick/internal/browser"
 	"example.org/wick/lanternpost/source"
 )
 
@@ -54,7 +54,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 // fetch fails if the file has been changed or removed since it was chosen.
 func (f *file) fetch(start int64) error {
 	size := int(min(windowSize, f.size-start))
-	buffer, err := promise.Await(f.blob.Call("slice", start, start+int64(size)).Call("arrayBuffer"))
+	buffer, err := browser.Await(f.blob.Call("slice", start, start+int64(size)).Call("arrayBuffer"))
 	if err == nil && buffer.Get("byteLength").Int() != size {
 		err = io.ErrUnexpectedEOF
 	}

@@ -11,10 +11,11 @@ import (
 	"context"
 	"log"
 	"net/url"
+	"runtime/debug"
 	"syscall/js"
 
 	"example.org/wick"
-	"example.org/wick/internal/promise"
+	"example.org/wick/internal/browser"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/screens"
@@ -30,6 +31,7 @@ func main() {
 		stretch(job)
 		return
 	}
+	debug.SetGCPercent(25) // a phone is shorter of memory than of time, and WebAssembly gives none back
 	s, err := start(host)
 	if err != nil {
 		log.Fatal(err)
@@ -58,7 +60,7 @@ func start(host js.Value) (*screens.Screens, error) {
 	if err != nil {
 		return nil, err
 	}
-	keepsNothing, err := promise.Await(host.Call("mount"))
+	keepsNothing, err := browser.Await(host.Call("mount"))
 	if err != nil {
 		return nil, err
 	}

@@ -3,16 +3,14 @@ package source
 import (
 	"syscall/js"
 
-	"example.org/wick/internal/promise"
+	"example.org/wick/internal/browser"
 	"example.org/wick/lanternpost"
 )
 
-// stretch has another worker do it: site/static/worker.js says why.
+// stretch has another worker do it: site/static/page.js says why.
 func stretch(codename lanternpost.Codename, salt string) (secret lanternpost.Secret) {
-	result, err := promise.Await(js.Global().Get("host").Call("stretchApart", string(codename), salt))
-	if err != nil {
-		panic(err) // out of memory, which ends the program too
-	}
+	answer := js.Global().Get("host").Call("stretchApart", string(codename), salt)
+	result, _ := browser.Await(answer) // if that worker fails, the page ends this one
 	js.CopyBytesToGo(secret[:], result)
 	return secret
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/wick/internal/browser"
 	"example.org/wick/lanternpost/source"
 )
 
@@ -54,6 +55,7 @@ func (s *Screens) Thread(ctx context.Context, after string) string {
 		case <-ctx.Done():
 		case <-time.After(time.Second):
 		}
+		browser.Yield()
 		// At other times a reply is shown at once.
 		if slices.ContainsFunc(view.Items, func(item source.Item) bool { return item.Progress != "" }) {
 			time.Sleep(minWait)

@@ -70,7 +70,9 @@ async function takeOverWhenAsked(lost) {
 
 // A Visit is one run of the program, and what it has on the screen.
 class Visit {
-  #worker = new Worker(beside("worker.js"));
+  #program;
+  #worker;
+  #workers = new Set(); // that one, and any that are stretching
   #ended = new AbortController();
   #awaited = new Map(); // how to resolve each request, by its id
   #requests = 0;
@@ -78,10 +80,10 @@ class Visit {
   #busy = new Set(); // actions
 
   constructor(program) {
-    this.#worker.onmessage = ({ data }) => this.#receive(data);
-    this.#worker.onerror = () => this.#receive({ stopped: true });
+    this.#program = program;
     const { network } = script.dataset;
-    this.#worker.postMessage({ program, network, link: location.hash.slice(1), servedBy: location.host, languages: [...navigator.languages] });
+    const host = { network, link: location.hash.slice(1), servedBy: location.host, languages: [...navigator.languages] };
+    this.#worker = this.#startWorker(host, (data) => this.#receive(data));
     const { signal } = this.#ended;
     addEventListener("submit", (event) => this.#submit(event), { signal });
     addEventListener("click", (event) => this.#follow(event), { signal });
@@ -90,16 +92,41 @@ class Visit {
   // end is a crash, as far as the program can tell.
   end() {
     this.#ended.abort();
-    this.#worker.onmessage = null;
-    this.#worker.terminate();
+    for (const worker of this.#workers) this.#stopWorker(worker);
   }
 
-  #receive({ ready, stopped, id, answer }) {
-    if (ready) return this.#show("");
-    if (stopped) {
+  #startWorker(host, receive) {
+    const worker = new Worker(beside("worker.js"));
+    const fail = () => {
       this.end();
-      return standBy("stopped");
-    }
+      standBy("stopped");
+    };
+    worker.onmessage = ({ data }) => (data.stopped ? fail() : receive(data));
+    worker.onerror = fail;
+    worker.postMessage({ ...host, program: this.#program });
+    this.#workers.add(worker);
+    return worker;
+  }
+
+  #stopWorker(worker) {
+    worker.onmessage = null;
+    worker.onerror = null;
+    worker.terminate();
+    this.#workers.delete(worker);
+  }
+
+  // Stretching a codename takes seconds and 256 MiB. In a worker of its own it holds up no packet,
+  // and the memory is given back, which a WebAssembly program that goes on running cannot do.
+  #stretch(stretch, answerTo) {
+    const worker = this.#startWorker({ stretch }, ({ secret }) => {
+      this.#stopWorker(worker);
+      answerTo.postMessage(secret);
+    });
+  }
+
+  #receive({ ready, stretch, answerTo, id, answer }) {
+    if (ready) return this.#show("");
+    if (stretch) return this.#stretch(stretch, answerTo);
     this.#awaited.get(id)(answer);
     this.#awaited.delete(id);
   }

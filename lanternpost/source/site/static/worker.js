@@ -4,11 +4,14 @@
 
 importScripts("wasm_exec.js", "store.js", "disk.js");
 
+// A crash in Go while it is being told of a promise's outcome would not otherwise reach the page.
+onunhandledrejection = () => postMessage({ stopped: true });
+
 // host is what the program is given. cmd/lanternpost-wasm says what it does with each part.
 onmessage = async ({ data }) => {
   onmessage = null;
   try {
-    globalThis.host = data.stretch ? data : await equip(data);
+    globalThis.host = data.stretch ? data : equip(data);
     const go = new Go();
     await go.run(await WebAssembly.instantiate(data.program, go.importObject));
   } catch (error) {
@@ -17,24 +20,20 @@ onmessage = async ({ data }) => {
   postMessage({ stopped: true });
 };
 
-async function equip(given) {
+function equip(given) {
   const disk = new Disk();
   lend(disk, fs);
   return {
     ...given,
     mount: () => disk.mount().then(() => disk.keepsNothing),
-    stretchApart: (codename, salt) => stretchApart(given.program, codename, salt),
+    stretchApart,
   };
 }
 
-// Stretching a codename takes seconds and 256 MiB. In a worker of its own it holds up no packet,
-// and the memory is given back, which a WebAssembly program that goes on running cannot do.
-function stretchApart(program, codename, salt) {
-  const worker = new Worker("worker.js");
-  worker.postMessage({ program, stretch: { codename, salt } });
-  const secret = new Promise((resolve, reject) => {
-    worker.onmessage = ({ data }) => (data.secret ? resolve(data.secret) : reject(new Error("stretching failed")));
-    worker.onerror = reject;
-  });
-  return secret.finally(() => worker.terminate());
+// stretchApart has page.js start another worker. If this one did so itself, Firefox would sometimes hang.
+function stretchApart(codename, salt) {
+  const { port1: ours, port2: answerTo } = new MessageChannel();
+  postMessage({ stretch: { codename, salt }, answerTo }, [answerTo]);
+  const secret = new Promise((resolve) => (ours.onmessage = ({ data }) => resolve(data)));
+  return secret.finally(() => ours.close());
 }

@@ -1,10 +1,21 @@
-// Package promise lets a goroutine in a browser wait for JavaScript.
-package promise
+package browser
 
 import (
 	"errors"
 	"syscall/js"
 )
+
+// Yield returns once the browser has had a turn to deliver its events.
+func Yield() {
+	back := make(chan struct{})
+	resume := js.FuncOf(func(js.Value, []js.Value) any {
+		close(back)
+		return nil
+	})
+	defer resume.Release()
+	js.Global().Call("setTimeout", resume, 0)
+	<-back
+}
 
 // Await returns what a promise is fulfilled with. It must not be called from a callback of JavaScript's.
 func Await(promise js.Value) (value js.Value, err error) {

@@ -1,0 +1,6 @@
+//go:build !js
+
+package browser
+
+// Yield does nothing outside a browser.
+func Yield() {}
