@@ -2,7 +2,8 @@
 // receipt through a network that loses a third of its packets each way, and all that can go wrong does.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { readdirSync, statSync, writeFileSync } from "node:fs";
+import path from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Browser } from "./visitor.js";
@@ -76,22 +77,9 @@ async function withChromium(stage) {
   // What has been acknowledged is never sent again, so it must outlive the browser.
   await until("the acknowledgement", async () => (await stage.editor.entries(id)).at(-1).delivery === "saved");
   await browser.close();
-  const again = await (await Browser.launch(stage, "chromium")).open("about:blank");
-  const devtools = await again.page.createCDPSession();
-  const origin = `https://${site.host}`;
-  const { usage } = await devtools.send("Storage.getUsageAndQuota", { origin });
-  await devtools.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: usage + 8e6 });
-  await again.page.goto(site.link);
+  const again = await (await Browser.launch(stage, "chromium")).open(site.link);
   await again.unlock(codename);
   assert.deepEqual(await again.all(".message > p.text"), said);
-
-  // A document that does not fit must not leave the storage full.
-  writeFileSync(stage.file("large.bin"), randomBytes(25e6));
-  await again.choose(stage.file("large.bin"));
-  await again.press("Send it as it is");
-  await again.see("cannot save here");
-  await until("the room to come back", async () => (await devtools.send("Storage.getUsageAndQuota", { origin })).usage < usage + 4e6);
-  await again.press("Do not send it");
   await erase(again);
   assertOnlyFilesWereAsked(site);
 }
@@ -126,6 +114,26 @@ async function withFirefox(stage) {
   await bare.field("html[dir=rtl] #items");
   await bare.audit("keeps-nothing-rtl");
   assertOnlyFilesWereAsked(site);
+}
+
+// A document that does not fit must not leave the storage full.
+async function withLittleRoom(stage) {
+  const site = await stage.publish("third-host");
+  const tab = await (await Browser.launch(stage, "chromium", { profile: "cramped" })).open("about:blank");
+  const devtools = await tab.page.createCDPSession();
+  await devtools.send("Storage.overrideQuotaForOrigin", { origin: `https://${site.host}`, quotaSize: 8e6 });
+  await tab.page.goto(site.link);
+  await tab.begin(() => {});
+  writeFileSync(stage.file("large.bin"), randomBytes(25e6));
+  await tab.choose(stage.file("large.bin"));
+  await tab.press("Send it as it is");
+  await tab.see("cannot save here");
+  await until("the room to come back", () => bytesIn(stage.file("cramped-profile", "Default", "IndexedDB")) < 2e6);
+}
+
+function bytesIn(dir) {
+  const sizes = readdirSync(dir, { recursive: true }).map((name) => statSync(path.join(dir, name), { throwIfNoEntry: false })?.size ?? 0);
+  return sizes.reduce((sum, size) => sum + size, 0);
 }
 
 // A tab that was frozen when it lost its place does not know that it has. The store itself must stop it.
@@ -172,7 +180,7 @@ test("a source needs only a link", { timeout: 600_000, concurrency: true }, asyn
   await stage.open(["--relays=3", "--loss=0.10", "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"]);
   await Promise.all([
     t.test("in Chromium, on a phone", () => withChromium(stage)),
-    t.test("in Firefox", () => withFirefox(stage)),
+    t.test("in Firefox", () => withFirefox(stage)).then(() => t.test("with little room", () => withLittleRoom(stage))),
   ]);
   assert.deepEqual(stage.complaints, []);
 });
