@@ -6,23 +6,24 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
 
 // A crowd is worlds whose uploads all pass one bottleneck, just before the intake.
 type crowd struct {
 	worlds     []*world
-	bottleneck *link
+	bottleneck *sim.Link
 	queues     []time.Duration // at each second
 }
 
 // newCrowd starts so many endless uploads, with room for each to send share packets a second.
 func newCrowd(tb testing.TB, count int, share float64, depth time.Duration) *crowd {
-	c := &crowd{bottleneck: &link{rate: float64(count) * share * (1 - lossy().listedLoss), depth: depth}}
+	c := &crowd{bottleneck: &sim.Link{Rate: float64(count) * share * (1 - lossy().ListedLoss), Depth: depth}}
 	for seed := range uint64(count) {
 		w := newWorld(tb, seed, lossy())
 		w.run(time.Minute)
-		w.bottleneck = c.bottleneck
+		w.Bottleneck = c.bottleneck
 		s, err := w.source.Streams.Open(true)
 		w.require(err == nil, "opening a stream: %v", err)
 		w.upload(s.ID(), 1<<30)
@@ -37,11 +38,11 @@ func (c *crowd) run(seconds int) {
 	first := c.worlds[0]
 	for range seconds {
 		for range steps {
-			for _, i := range first.rand.Perm(len(c.worlds)) {
+			for _, i := range first.Rand.Perm(len(c.worlds)) {
 				c.worlds[i].run(time.Second / steps)
 			}
 		}
-		c.queues = append(c.queues, max(c.bottleneck.free.Sub(first.now), 0))
+		c.queues = append(c.queues, c.bottleneck.Backlog(first.Now))
 	}
 }
 
@@ -53,7 +54,7 @@ func (c *crowd) outcome() (used, fairness float64, queue time.Duration) {
 		sum += got
 		squares += got * got
 	}
-	capacity := c.bottleneck.rate * float64(len(c.queues)*bodyRoom)
+	capacity := c.bottleneck.Rate * float64(len(c.queues)*bodyRoom)
 	queues := slices.Sorted(slices.Values(c.queues))
 	return sum / capacity, sum * sum / squares / float64(len(c.worlds)), queues[len(queues)/2]
 }
@@ -79,9 +80,9 @@ func TestNoCommitHoldsAWholeWindow(t *testing.T) {
 	id := w.chat(true)
 	done := w.upload(id, 7<<20)
 	w.run(5 * time.Second)
-	w.filter = func(reply bool) bool { return reply }
+	w.Filter = func(reply bool) bool { return reply }
 	w.run(100 * time.Millisecond)
-	w.filter = nil
+	w.Filter = nil
 
 	var received uint64
 	w.require(w.until(time.Minute, func() bool {
@@ -110,11 +111,11 @@ func BenchmarkDocuments(b *testing.B) {
 			for seed := uint64(0); b.Loop(); seed++ {
 				w := newWorld(b, seed, lossy().losing(c.loss)).open()
 				if c.uplink > 0 {
-					w.uplink = &link{rate: c.uplink, depth: time.Minute}
+					w.Uplink = &sim.Link{Rate: c.uplink, Depth: time.Minute}
 				}
-				began := w.now
+				began := w.Now
 				w.require(w.until(time.Hour, w.document(c.from, c.size)), "the document never arrived")
-				speeds = append(speeds, float64(c.size)/1024/w.now.Sub(began).Seconds())
+				speeds = append(speeds, float64(c.size)/1024/w.Now.Sub(began).Seconds())
 			}
 			slices.Sort(speeds)
 			b.ReportMetric(speeds[0], "least-KiB/s")

@@ -9,7 +9,7 @@ import (
 
 func (w *world) setCells(vacancies ...Vacancy) {
 	w.source.SetCells(vacancies)
-	w.flushSource()
+	w.FlushSource()
 }
 
 // forgetSession has the world's one intake stand for another cell, which has never heard of the source.
@@ -73,7 +73,7 @@ func TestAnOpeningGoesToAnotherCell(t *testing.T) {
 	for seed := range uint64(60) {
 		w := newWorld(t, seed, lossy())
 		w.setCells(Vacancy{Cell: 1})
-		w.until(w.uniform(0, 5*time.Second), w.source.Established)
+		w.until(w.Uniform(0, 5*time.Second), w.source.Established)
 		if w.source.Established() {
 			continue
 		}
@@ -107,7 +107,7 @@ func TestAnOpeningLeavesACellThatIsListedAndSilent(t *testing.T) {
 		return nil
 	}
 	w.require(w.until(2*firstCellPatience, w.source.Established), "it never opened")
-	w.require(!w.source.jam.holds(w.now), "it took the first cell's silence for a jam")
+	w.require(!w.source.jam.holds(w.Now), "it took the first cell's silence for a jam")
 }
 
 func TestARefusalIsFinalOnceEveryOpenCellHasRefused(t *testing.T) {

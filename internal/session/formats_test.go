@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/internal/golden"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/version"
 	"example.org/wick/internal/wire"
@@ -28,18 +29,18 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 	w := newWorld(t, 1, lossy().losing(0))
 	w.onPacket = func(message []byte) { g.Hello = bytes.Clone(message) }
 	w.until(time.Minute, func() bool { return g.Hello != nil })
-	g.Verdict = must.Get(ParseHello(serviceKEM, g.Hello))(t).Refuse()[0].Message
+	g.Verdict = must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t).Refuse()[0].Message
 	w.onPacket = nil
 	w.open()
 
-	w.filter = func(bool) bool { return false }
+	w.Filter = func(bool) bool { return false }
 	w.onPacket = func(message []byte) { g.Forward = bytes.Clone(message) }
 	w.onFlight = func(b *Batch) { g.Reply = bytes.Clone(b.Replies[0].Message) }
 	w.write(stream.Source, must.Get(w.source.Streams.Open(false))(t), sampleSize)
 	w.write(stream.Intake, must.Get(w.intake.Streams.Open(false))(t), sampleSize)
 	w.until(time.Minute, func() bool { return g.Forward != nil && g.Reply != nil })
 	w.run(100 * time.Millisecond) // for the intake's commit
-	g.At = w.now
+	g.At = w.Now
 	g.ID = w.source.ID()
 	g.Source = w.ends[stream.Source].disk
 	g.Intake = w.ends[stream.Intake].disk
@@ -47,7 +48,7 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 }
 
 func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
-	source, sourceErr = RestoreSource(g.At, SourceConfig{Service: serviceKey.PublicKey()}, (&party{disk: g.Source}).entries())
+	source, sourceErr = RestoreSource(g.At, SourceConfig{Service: sim.ServiceKey}, (&party{disk: g.Source}).entries())
 	intake, intakeErr = RestoreIntake(g.At, new(lossy().config), g.ID, (&party{disk: g.Intake}).entries())
 	return source, intake, sourceErr, intakeErr
 }
@@ -68,7 +69,7 @@ func TestGoldenSession(t *testing.T) {
 	for _, g := range golden.Values(t, "session", both, func() goldenSession { return makeGoldenSession(t) }) {
 		source, intake, sourceErr, intakeErr := g.restore()
 		must.Succeed(t, errors.Join(sourceErr, intakeErr))
-		hello := must.Get(ParseHello(serviceKEM, g.Hello))(t)
+		hello := must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t)
 		if hello.ID != g.ID || !hello.Spoken() {
 			t.Errorf("the hello is %+v", hello)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/wire"
@@ -18,11 +19,11 @@ import (
 type bench struct {
 	tb     testing.TB
 	now    time.Time
-	view   *view
+	view   *sim.View
 	config IntakeConfig
 	id     ID
 	disks  [2]party
-	mint   mint
+	mint   sim.Mint
 	source *Source
 	intake *Intake
 }
@@ -39,7 +40,7 @@ func benches(f *testing.F) func(testing.TB) *bench {
 	w.say(stream.Intake, chat, 5000)
 	w.run(25 * time.Millisecond)
 	return func(tb testing.TB) *bench {
-		b := &bench{tb: tb, now: w.now, view: w.view, config: w.config, id: w.source.ID()}
+		b := &bench{tb: tb, now: w.Now, view: w.View, config: w.config, id: w.source.ID()}
 		for side, p := range w.ends {
 			b.disks[side].disk = maps.Clone(p.disk)
 		}
@@ -56,10 +57,10 @@ func (b *bench) require(ok bool, problem string) {
 }
 
 func (b *bench) restartSource() (err error) {
-	config := SourceConfig{Service: serviceKey.PublicKey(), Mint: &b.mint, Rand: rand.NewChaCha8([32]byte{})}
+	config := SourceConfig{Service: sim.ServiceKey, Mint: &b.mint, Rand: rand.NewChaCha8([32]byte{})}
 	b.source, err = RestoreSource(b.now, config, b.disks[stream.Source].entries())
 	if err == nil {
-		b.source.SetNetwork(b.now, b.view, []supply.Mailbox{{Gateway: b.view.nodes[gatewayTier][0]}})
+		b.source.SetNetwork(b.now, b.view, []supply.Mailbox{{Gateway: b.view.Nodes(sim.GatewayTier)[0]}})
 	}
 	return err
 }
@@ -103,10 +104,10 @@ func (b *bench) replies() []Reply {
 
 // toSource delivers a message on the source's newest block.
 func (b *bench) toSource(message []byte) {
-	if last := len(b.mint.specs) - 1; last >= 0 {
-		spec := b.mint.specs[last]
-		b.mint.specs = b.mint.specs[:last]
-		_ = b.source.Receive(b.now, spec.Label, append(spec.Seed[:], message...))
+	if last := len(b.mint.Specs) - 1; last >= 0 {
+		spec := b.mint.Specs[last]
+		b.mint.Specs = b.mint.Specs[:last]
+		_ = b.source.Receive(b.now, spec.Label, sim.Payload(spec, message))
 	}
 }
 
@@ -219,8 +220,8 @@ func FuzzRestore(f *testing.F) {
 // FuzzHello is a stranger's first message: as it comes, and as the plaintext of a hello.
 func FuzzHello(f *testing.F) {
 	w := newWorld(f, 1, lossy())
-	message := w.source.hello(w.now)
-	hello, err := ParseHello(serviceKEM, message)
+	message := w.source.hello(w.Now)
+	hello, err := ParseHello(sim.ServiceKEM, message)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -230,7 +231,7 @@ func FuzzHello(f *testing.F) {
 	f.Add(hello.plaintext())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if _, _, trimmed, err := Route(input); err == nil {
-			_, _ = ParseHello(serviceKEM, trimmed)
+			_, _ = ParseHello(sim.ServiceKEM, trimmed)
 		}
 		h, err := parseHello(hello.ID, input)
 		if err != nil {
@@ -239,7 +240,7 @@ func FuzzHello(f *testing.F) {
 		if len(h.Demand(h.Challenge, h.Work())) > verdictCopies {
 			t.Fatal("too many replies to a stranger")
 		}
-		b := &bench{tb: t, now: w.now, view: w.view, config: w.config}
+		b := &bench{tb: t, now: w.Now, view: w.View, config: w.config}
 		b.disks[stream.Intake].disk = map[string][]byte{}
 		b.intake, err = Accept(b.now, b.view, &b.config, h)
 		if err == nil {
@@ -255,11 +256,11 @@ func FuzzAnswerToHello(f *testing.F) {
 	f.Add(append(envelop(kindWelcome, ID{}, 1200), make([]byte, 1200)...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		w := newWorld(t, 1, lossy())
-		w.source.hello(w.now)
+		w.source.hello(w.Now)
 		message := bytes.Clone(input)
 		copy(message[min(3, len(message)):], w.source.id[:])
 		for i, m := range [][]byte{message, w.source.secret.seal(kindVerdict, w.source.id, nil, input)} {
-			_ = w.source.Receive(w.now, w.mint.specs[i].Label, append(w.mint.specs[i].Seed[:], m...))
+			_ = w.source.Receive(w.Now, w.Mint.Specs[i].Label, sim.Payload(w.Mint.Specs[i], m))
 		}
 		puzzle := w.source.Puzzle()
 		w.require(w.source.offer != nil && (puzzle == nil || puzzle.Bits <= MaxWork), "the source was taken in")

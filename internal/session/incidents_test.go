@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
 
@@ -15,13 +16,13 @@ func TestIncidentNoBlockLeftToAskWith(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	id := w.chat(false)
 	w.run(time.Minute)
-	w.filter = func(reply bool) bool { return !reply }
+	w.Filter = func(reply bool) bool { return !reply }
 	var arrived func() bool
 	for w.intake.Stock() >= minCopies {
 		arrived = w.say(stream.Intake, id, 100)
 	}
 	w.run(time.Second)
-	w.filter = nil
+	w.Filter = nil
 	w.require(w.until(ProbeEvery+2*time.Minute, arrived), "an empty intake was never refilled")
 }
 
@@ -31,7 +32,7 @@ func TestIncidentEstimateDrifts(t *testing.T) {
 	id := w.chat(false)
 	for range 600 {
 		w.say(stream.Intake, id, 100)
-		w.run(w.exponential(2 * time.Second))
+		w.run(w.Exponential(2 * time.Second))
 	}
 	w.require(w.until(time.Minute, w.idle), "the session died")
 	w.run(3 * time.Minute)
@@ -42,10 +43,10 @@ func TestIncidentEstimateDrifts(t *testing.T) {
 // HOPR 8342: blocks through a dead relay look like a full stock, so nothing replaces them.
 func TestIncidentDeadRelayLooksLikeFullStock(t *testing.T) {
 	c := lossy().losing(0)
-	c.relays = 4
+	c.Relays = 4
 	w := newWorld(t, 3, c).open()
 	id := w.chat(false)
-	w.crash(1, []int{0, 1, 2}, 2*time.Second, time.Hour)
+	w.Crash(1, []int{0, 1, 2}, 2*time.Second, time.Hour)
 	w.run(2 * time.Minute)
 	w.tally = tally{}
 	w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "the reply was lost")
@@ -58,7 +59,7 @@ func TestIncidentReplanningWrecksHealthySession(t *testing.T) {
 	id := w.chat(false)
 	w.tally = tally{}
 	for i := range 40 {
-		w.crash(i%gatewayTier, []int{i}, 0, time.Second) // the view never rests
+		w.Crash(i%sim.GatewayTier, []int{i}, 0, time.Second) // the view never rests
 		w.run(2 * time.Second)
 		w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "message %d was held up", i)
 	}
@@ -70,7 +71,7 @@ func TestIncidentReplanningWrecksHealthySession(t *testing.T) {
 func TestIncidentStarvedReplyStallsTheRest(t *testing.T) {
 	w := newWorld(t, 5, lossy().losing(0)).open()
 	id := w.chat(false)
-	w.filter = func(reply bool) bool { return !reply }
+	w.Filter = func(reply bool) bool { return !reply }
 	for !w.intake.Starved() {
 		w.say(stream.Intake, id, 3000)
 	}
@@ -81,7 +82,7 @@ func TestIncidentStarvedReplyStallsTheRest(t *testing.T) {
 // The world fails if a live key is dropped, or if credentials pass 16 KiB.
 func TestIncidentUploadEvictsLiveKeys(t *testing.T) {
 	c := lossy()
-	c.dawdle = 0.02
+	c.Dawdle = 0.02
 	w := newWorld(t, 6, c).open()
 	chat := w.chat(false)
 	done := w.upload(w.chat(true), 8<<20)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
 
@@ -37,30 +38,30 @@ const modelDuration = 3 * time.Minute
 var (
 	// A fifth of the middle layer fails, half of it silently.
 	relaysFail = fault{50 * time.Second, func(w *world) {
-		failing := w.rand.Perm(w.relays)
-		w.crash(1, failing[:5], 2*time.Second, 40*time.Second)
-		w.crash(1, failing[5:10], 10*time.Second, 40*time.Second)
+		failing := w.Rand.Perm(w.Relays)
+		w.Crash(1, failing[:5], 2*time.Second, 40*time.Second)
+		w.Crash(1, failing[5:10], 10*time.Second, 40*time.Second)
 	}}
 	// One intake node of three and one gateway die in the surge.
 	machinesDie = fault{133 * time.Second, func(w *world) {
-		if w.rand.IntN(3) == 0 {
+		if w.Rand.IntN(3) == 0 {
 			w.crashIntake(700 * time.Millisecond)
 		}
-		w.crash(gatewayTier, []int{w.rand.IntN(w.gateways)}, time.Second, 26*time.Second)
+		w.Crash(sim.GatewayTier, []int{w.Rand.IntN(w.Gateways)}, time.Second, 26*time.Second)
 	}}
 	gatewaysRestart = fault{30 * time.Second, func(w *world) {
-		w.crash(gatewayTier, w.rand.Perm(w.gateways), time.Second, 6*time.Second)
-		w.isolate(w.uniform(6*time.Second, 9*time.Second))
+		w.Crash(sim.GatewayTier, w.Rand.Perm(w.Gateways), time.Second, 6*time.Second)
+		w.Isolate(w.Uniform(6*time.Second, 9*time.Second))
 	}}
 	// All but one relay of each layer fail, some silently. Then the middle layer has none for a while.
 	oneRelayLeft = fault{20 * time.Second, func(w *world) {
-		for layer := range gatewayTier {
-			failing := w.rand.Perm(w.relays - 1)
-			w.crash(layer, failing[:10], 4*time.Second, 110*time.Second)
-			w.crash(layer, failing[10:], time.Second, 110*time.Second)
+		for layer := range sim.GatewayTier {
+			failing := w.Rand.Perm(w.Relays - 1)
+			w.Crash(layer, failing[:10], 4*time.Second, 110*time.Second)
+			w.Crash(layer, failing[10:], time.Second, 110*time.Second)
 		}
 	}}
-	noRelayLeft    = fault{60 * time.Second, func(w *world) { w.crash(1, []int{w.relays - 1}, time.Second, 26*time.Second) }}
+	noRelayLeft    = fault{60 * time.Second, func(w *world) { w.Crash(1, []int{w.Relays - 1}, time.Second, 26*time.Second) }}
 	intakesRestart = fault{110 * time.Second, func(w *world) { w.restartIntake(8 * time.Second) }}
 )
 
@@ -223,7 +224,7 @@ func (o *outcome) figures() map[string]float64 {
 }
 
 func (w *world) logNormal(median, p99, most float64) int {
-	return int(min(max(math.Round(median*math.Exp(w.rand.NormFloat64()*math.Log(p99/median)/2.326)), 1), most))
+	return int(min(max(math.Round(median*math.Exp(w.Rand.NormFloat64()*math.Log(p99/median)/2.326)), 1), most))
 }
 
 // greet opens the chat as the tip line does, and returns once the source knows that its first words are saved.
@@ -240,23 +241,23 @@ func (m model) session(tb testing.TB, seed uint64, bursts float64) (o outcome) {
 	m.early = true
 	w := newWorld(tb, seed, m.conditions)
 	talk := newTalk(w, w.greet())
-	o.opens = []float64{w.now.Sub(genesis).Seconds()}
-	w.run(genesis.Add(45 * time.Second).Sub(w.now))
+	o.opens = []float64{w.Now.Sub(sim.Genesis).Seconds()}
+	w.run(sim.Genesis.Add(45 * time.Second).Sub(w.Now))
 	o.opening = w.tally
 	w.tally = tally{}
 
 	between := time.Duration(float64(time.Second) / bursts)
-	for at := w.exponential(between); at < modelDuration; at += w.exponential(between) {
+	for at := w.Exponential(between); at < modelDuration; at += w.Exponential(between) {
 		talk.burst(stream.Intake, at, w.logNormal(2, 12, 30), 700*time.Millisecond, 120, 1500, 8000)
 	}
-	for at := w.exponential(between); at < modelDuration; at += w.exponential(between) {
+	for at := w.Exponential(between); at < modelDuration; at += w.Exponential(between) {
 		talk.burst(stream.Source, at, w.logNormal(1, 6, 12), 3*time.Second, 150, 2500, 20000)
 	}
-	if w.rand.Float64() < m.surged {
-		talk.burst(stream.Intake, w.uniform(130*time.Second, 140*time.Second), 12, 200*time.Millisecond, 300, 1000, 2000)
+	if w.Rand.Float64() < m.surged {
+		talk.burst(stream.Intake, w.Uniform(130*time.Second, 140*time.Second), 12, 200*time.Millisecond, 300, 1000, 2000)
 	}
 	for _, f := range m.faults {
-		w.after(f.at, func() { f.do(w) })
+		w.After(f.at, func() { f.do(w) })
 	}
 	w.run(modelDuration)
 	o.steady = w.tally
@@ -289,7 +290,7 @@ func newTalk(w *world, id stream.ID) *talk {
 	w.onDelivered = func(to stream.Side, _ stream.ID, upTo uint64) {
 		from := 1 - to
 		for len(t.waiting[from]) > 0 && t.waiting[from][0].end <= upTo {
-			t.waits[from] = append(t.waits[from], w.now.Sub(t.waiting[from][0].at).Seconds())
+			t.waits[from] = append(t.waits[from], w.Now.Sub(t.waiting[from][0].at).Seconds())
 			t.waiting[from] = t.waiting[from][1:]
 		}
 	}
@@ -300,12 +301,12 @@ func newTalk(w *world, id stream.ID) *talk {
 func (t *talk) burst(side stream.Side, at time.Duration, count int, gap time.Duration, median, p99, most float64) {
 	const framing = 20
 	for range count {
-		t.w.after(at, func() {
+		t.w.After(at, func() {
 			t.written[side] += uint64(framing + t.w.logNormal(median, p99, most))
-			t.waiting[side] = append(t.waiting[side], message{t.written[side], t.w.now})
+			t.waiting[side] = append(t.waiting[side], message{t.written[side], t.w.Now})
 			t.catchUp(side)
 		})
-		at += t.w.exponential(gap)
+		at += t.w.Exponential(gap)
 	}
 }
 

@@ -2,23 +2,15 @@ package session
 
 import (
 	"bytes"
-	"crypto/ecdh"
-	"crypto/hpke"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
-
-// handshakeAfter returns the service's handshake key after so many revocations.
-func handshakeAfter(revocations uint32) (public *[32]byte, private hpke.PrivateKey) {
-	key, _ := ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{7 + 8*byte(revocations)}, 32))
-	private, _ = hpke.NewDHKEMPrivateKey(key)
-	return (*[32]byte)(key.PublicKey().Bytes()), private
-}
 
 // revoke restarts the service with new keys. The source hears of it with the view, after a lag.
 func (w *world) revoke(outage, lag time.Duration) {
@@ -29,9 +21,9 @@ func (w *world) revoke(outage, lag time.Duration) {
 	}
 	w.config.Revocations++
 	w.restartIntake(outage)
-	w.after(outage+lag, func() {
-		w.revocations = w.config.Revocations
-		w.publish()
+	w.After(outage+lag, func() {
+		w.Revocations = w.config.Revocations
+		w.Publish()
 	})
 }
 
@@ -52,7 +44,7 @@ func (w *world) underLostKeys(message []byte) bool {
 // underRevokedKey reports whether a hello is a true one, for a handshake key that has been revoked.
 func (w *world) underRevokedKey(message []byte) bool {
 	for revocations := range w.config.Revocations {
-		_, handshake := handshakeAfter(revocations)
+		_, handshake := sim.KeyAfter(revocations)
 		_, err := ParseHello(handshake, message)
 		if err == nil {
 			return true
@@ -105,7 +97,7 @@ func TestAnUploadThatLeavesNoSlotFreeStillChangesItsKeys(t *testing.T) {
 	w := newWorld(t, 1, c).open()
 	done := w.upload(w.chat(true), 20<<20)
 	old := w.source.keys
-	w.source.rekey.dueAt = w.now.Add(time.Minute)
+	w.source.rekey.dueAt = w.Now.Add(time.Minute)
 	w.require(w.until(rekeyGrace+5*time.Minute, func() bool { return w.intake.keys != old }), "the keys never changed")
 	w.require(!done(), "the upload was over by then")
 }
@@ -115,7 +107,7 @@ func TestAChangeOfKeysTakesOnlySlotsThatWouldBeCover(t *testing.T) {
 		w := newWorld(t, seed, lossy()).open()
 		w.run(5 * time.Minute)
 		old := w.source.keys
-		w.source.rekey.dueAt = w.now
+		w.source.rekey.dueAt = w.Now
 		spent := w.tally.spent
 		changed := w.until(10*time.Minute, func() bool {
 			w.require(w.source.pacer.level == quiet, "the source's pace changed")
@@ -148,12 +140,14 @@ func TestAReplyOutlivesTwoChangesOfKeys(t *testing.T) {
 
 func stormOfKeys(t *testing.T, seed uint64) {
 	r := rand.New(rand.NewPCG(seed, 2))
-	w := newWorld(t, seed, conditions{
-		relays: oneOf(r, 1, 3, 10), gateways: oneOf(r, 2, 3),
-		hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), keyLifetime: time.Hour,
-		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0,
-		config: IntakeConfig{Capacity: oneOf(r, 4, 16, 64)},
-	}.losing(oneOf(r, 0, 0.1, 0.25))).open()
+	w := newWorld(t, seed, conditions{sim.Conditions{
+		Relays: oneOf(r, 1, 3, 10), Gateways: oneOf(r, 2, 3),
+		Hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), KeyLifetime: time.Hour,
+		Duplicate: oneOf(r, 0, 0.3), Dawdle: oneOf(r, 0, 0.05),
+	}, settings{
+		constant: r.IntN(20) == 0,
+		config:   IntakeConfig{Capacity: oneOf(r, 4, 16, 64)},
+	}}.losing(oneOf(r, 0, 0.1, 0.25))).open()
 	w.keepsReplyKeys = true
 
 	const (
@@ -166,31 +160,31 @@ func stormOfKeys(t *testing.T, seed uint64) {
 		w.require(w.until(eventually, func() bool { return w.source != nil && w.source.hasKeys() }), "the source has no keys")
 		before := w.source.keys
 		seen[before] = true
-		w.source.rekey.dueAt = w.now
-		w.source.rekey.madeAt = w.now.Add(-rekeyEvery)
+		w.source.rekey.dueAt = w.Now
+		w.source.rekey.madeAt = w.Now.Add(-rekeyEvery)
 		w.source.saveSecrets()
-		w.flushSource()
+		w.FlushSource()
 		for range r.IntN(12) {
-			w.after(w.uniform(0, burst), w.act)
+			w.After(w.Uniform(0, burst), w.act)
 		}
 		for range r.IntN(5) {
-			w.after(w.uniform(0, burst), w.misfortune)
+			w.After(w.Uniform(0, burst), w.misfortune)
 		}
-		w.after(w.uniform(0, burst), func() { w.crashIntake(time.Second) })
+		w.After(w.Uniform(0, burst), func() { w.crashIntake(time.Second) })
 		w.run(burst)
 		if seed%2 == 0 && r.IntN(2) == 0 {
 			w.until(eventually, func() bool { return w.source != nil && !w.intakeDown })
 			w.lostKeys = append(w.lostKeys, before)
-			w.revoke(w.uniform(0, 5*time.Second), w.uniform(0, 5*time.Second))
-			w.after(w.uniform(0, burst), w.misfortune)
+			w.revoke(w.Uniform(0, 5*time.Second), w.Uniform(0, 5*time.Second))
+			w.After(w.Uniform(0, burst), w.misfortune)
 		}
 		w.until(time.Hour, func() bool { return w.source != nil && !seen[w.source.keys] && w.source.hasKeys() })
 		w.run(round)
 	}
 	w.require(len(seen) == rounds, "the keys changed only %d times", len(seen)-1)
 
-	w.loss = 0
-	w.dawdle = 0
+	w.Loss = 0
+	w.Dawdle = 0
 	w.require(w.until(time.Hour, w.idle), "bytes were never delivered")
 	w.checkComplete()
 	w.require(w.until(time.Hour, w.closeStreams), "streams never finished")
@@ -226,7 +220,7 @@ func TestAnOldFolderWithEarlierKeysIsSuperseded(t *testing.T) {
 // steal returns the session as a thief has it, who has copied the intake's disk.
 func (w *world) steal() *Intake {
 	config := w.config
-	thief, err := RestoreIntake(w.now, &config, w.intake.ID(), w.ends[stream.Intake].entries())
+	thief, err := RestoreIntake(w.Now, &config, w.intake.ID(), w.ends[stream.Intake].entries())
 	w.require(err == nil, "stealing: %v", err)
 	return thief
 }
@@ -239,15 +233,15 @@ func TestAfterARevocationAThiefCannotPoseAsTheService(t *testing.T) {
 		thief := w.steal()
 		w.crashIntake(time.Hour) // so the source is told by the view alone, and gets no new keys
 		if revoked {
-			w.revocations++
-			w.publish()
+			w.Revocations++
+			w.Publish()
 		}
 		thief.Streams.Stream(id).Write([]byte("meet me"))
-		replies := thief.Flush(w.now, w.view).Replies
+		replies := thief.Flush(w.Now, w.View).Replies
 		w.require(len(replies) > 0, "the thief sent nothing")
 		for _, reply := range replies {
 			spec := w.specOf(reply)
-			w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...))
+			w.source.Receive(w.Now, spec.Label, append(spec.Seed[:], reply.Message...))
 		}
 		heard := w.source.Streams.Stream(id).Status().Received > 0
 		w.require(heard != revoked, "revoked: %v; the source heard the thief: %v", revoked, heard)
@@ -259,10 +253,10 @@ func TestASourceNeverGoesBackOnARevocation(t *testing.T) {
 	id := w.chat(false)
 	stolen := w.source.keys
 	w.crashIntake(time.Hour)
-	w.revocations++
-	w.publish()
+	w.Revocations++
+	w.Publish()
 
-	w.revocations--
+	w.Revocations--
 	w.crashSource(time.Second)
 	w.onPacket = func([]byte) { w.require(false, "the source sent something by a view that has gone back") }
 	w.run(2 * time.Second)
@@ -279,24 +273,24 @@ func TestAfterARevocationAThiefCannotPoseAsTheSource(t *testing.T) {
 	// Before the revocation it can, and claims a life that the source will never reach.
 	const lastLife = 1<<32 - 1
 	forged := thief.keys.forward.seal(kindForward, thief.id, nil, (&body{life: lastLife, number: 1}).appendHeader(nil, false))
-	w.isolate(30 * time.Second)
+	w.Isolate(30 * time.Second)
 	w.run(10 * time.Second)
-	w.require(w.intake.Receive(w.now, w.view, forged) == nil && w.intake.life == lastLife, "the control failed")
+	w.require(w.intake.Receive(w.Now, w.View, forged) == nil && w.intake.life == lastLife, "the control failed")
 	w.flushIntake()
 	w.run(time.Second)
 
 	w.revoke(time.Second, 0)
 	w.run(2 * time.Second)
-	w.require(w.intake.Receive(w.now, w.view, forged) != nil, "the stolen keys still work")
+	w.require(w.intake.Receive(w.Now, w.View, forged) != nil, "the stolen keys still work")
 
 	// The thief has all that the intake had, and so all but the source's signing key.
 	impostor := newWorld(t, 2, lossy()).open().source
 	impostor.id = thief.id
 	impostor.bond = thief.bond
 	impostor.rekey.revocations = 1
-	knock, err := ParseHello(serviceKEM, impostor.hello(w.now))
+	knock, err := ParseHello(sim.ServiceKEM, impostor.hello(w.Now))
 	w.require(err == nil, "knocking: %v", err)
-	w.intake.Hello(w.now, w.view, knock)
+	w.intake.Hello(w.Now, w.View, knock)
 	w.require(len(w.intake.replies) == 0 && w.intake.rekey.next == nil, "the thief was given new keys")
 
 	w.converse(id)

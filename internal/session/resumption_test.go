@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
 
@@ -41,17 +42,17 @@ func slots(n int) stage {
 func receipts(w *world, done func() bool) bool { return slots(w.source.copies())(w, done) }
 
 // crossing waits for the packets that are now in flight.
-func crossing(w *world, done func() bool) bool { return w.until(max(w.landing.Sub(w.now), 0), done) }
+func crossing(w *world, done func() bool) bool { return w.until(max(w.Landing.Sub(w.Now), 0), done) }
 
 // commit waits for the intake's batches that are now on their way to the disk.
 func commit(w *world, done func() bool) bool {
-	return w.until(max(w.commitAt.Sub(w.now), 0)+time.Millisecond, done)
+	return w.until(max(w.commitAt.Sub(w.Now), 0)+time.Millisecond, done)
 }
 
 // timer waits for so many of the round trips that the ends plan with, and a fixed time.
 func timer(roundTrips, fixed time.Duration) stage {
 	return func(w *world, done func() bool) bool {
-		return w.until(roundTrips*max(w.source.expected(w.view), w.intake.expected(w.view))+fixed, done)
+		return w.until(roundTrips*max(w.source.expected(w.View), w.intake.expected(w.View))+fixed, done)
 	}
 }
 
@@ -80,16 +81,16 @@ type stall struct {
 
 var stalls = map[string]stall{
 	"a layer dies, and one relay returns": {true, func(w *world, outage time.Duration, write func()) {
-		layer := w.rand.IntN(gatewayTier)
-		all := w.rand.Perm(w.relays)
-		noticed := w.uniform(0, 12*time.Second)
-		w.crash(layer, all[1:], noticed, 24*time.Hour)
-		w.crash(layer, all[:1], noticed, noticed+outage)
+		layer := w.Rand.IntN(sim.GatewayTier)
+		all := w.Rand.Perm(w.Relays)
+		noticed := w.Uniform(0, 12*time.Second)
+		w.Crash(layer, all[1:], noticed, 24*time.Hour)
+		w.Crash(layer, all[:1], noticed, noticed+outage)
 		write()
 		w.run(noticed + outage)
 	}},
 	"the source is cut off": {true, func(w *world, outage time.Duration, write func()) {
-		w.isolate(outage)
+		w.Isolate(outage)
 		write()
 		w.run(outage)
 	}},
@@ -99,16 +100,16 @@ var stalls = map[string]stall{
 		w.run(outage)
 	}},
 	"replies vanish until the intake has backed off": {false, func(w *world, outage time.Duration, write func()) {
-		w.filter = func(reply bool) bool { return !reply }
+		w.Filter = func(reply bool) bool { return !reply }
 		write()
 		w.run(outage)
-		w.filter = nil
+		w.Filter = nil
 	}},
 	"everything vanishes, both ways": {false, func(w *world, outage time.Duration, write func()) {
-		w.filter = func(bool) bool { return false }
+		w.Filter = func(bool) bool { return false }
 		write()
 		w.run(outage)
-		w.filter = nil
+		w.Filter = nil
 	}},
 	"the intake loses its blocks, and no view shows it": {false, func(w *world, outage time.Duration, write func()) {
 		w.crashIntake(outage)
@@ -127,9 +128,9 @@ var stalls = map[string]stall{
 func (s stall) stalled(t *testing.T, seed uint64, c conditions, busy bool) (w *world, arrived func() bool) {
 	w = newWorld(t, seed, c).open()
 	id := w.chat(false)
-	w.run(w.uniform(0, 2*time.Minute))
-	s.cause(w, w.uniform(time.Second, oneOf(w.rand, 20*time.Second, 20*time.Minute)), func() {
-		arrived = w.say(stream.Intake, id, 1+w.rand.IntN(3000))
+	w.run(w.Uniform(0, 2*time.Minute))
+	s.cause(w, w.Uniform(time.Second, oneOf(w.Rand, 20*time.Second, 20*time.Minute)), func() {
+		arrived = w.say(stream.Intake, id, 1+w.Rand.IntN(3000))
 		if busy {
 			w.say(stream.Source, id, 100_000)
 		}
@@ -144,10 +145,10 @@ func TestResumesWithinTheHardBound(t *testing.T) {
 			for seed := range *seeds / 20 {
 				c := lossy()
 				busy := seed%3 == 0
-				c.loss = 0 // though the view may still say otherwise
-				c.listedLoss = []float64{0, c.listedLoss}[seed/3%2]
+				c.Loss = 0 // though the view may still say otherwise
+				c.ListedLoss = []float64{0, c.ListedLoss}[seed/3%2]
 				c.config.Capacity = []int{4, 16, 64, 192}[seed/6%4]
-				c.hold = []time.Duration{c.hold, 50 * time.Millisecond}[seed/24%2]
+				c.Hold = []time.Duration{c.Hold, 50 * time.Millisecond}[seed/24%2]
 				bound := untold
 				if s.told && busy {
 					bound = toldBusy
@@ -178,12 +179,12 @@ func TestResumesWithinTheQuantile(t *testing.T) {
 			late := 0
 			for seed := range *seeds / 10 {
 				w, arrived := s.stalled(t, seed, lossy(), false)
-				mended := w.now
+				mended := w.Now
 				if !w.within(bound, arrived) {
 					late++
 				}
 				w.require(w.until(time.Hour, arrived), "the message never arrived")
-				waits = append(waits, w.now.Sub(mended).Seconds())
+				waits = append(waits, w.Now.Sub(mended).Seconds())
 			}
 			if float64(late) > miss*float64(len(waits)) {
 				t.Errorf("%d of %d took more than %d attempts", late, len(waits), attempts)

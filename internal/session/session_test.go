@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/pace"
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 	"example.org/wick/sphinx"
@@ -25,7 +26,7 @@ func (w *world) upload(id stream.ID, size int) (done func() bool) {
 		w.write(stream.Source, s, n)
 		left -= n
 		if left > 0 {
-			w.after(100*time.Millisecond, feed)
+			w.After(100*time.Millisecond, feed)
 		}
 	}
 	feed()
@@ -68,23 +69,23 @@ func TestRedundancyFollowsLoss(t *testing.T) {
 func TestLaterPacketsMendEarlierOnes(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	id := w.chat(false)
-	w.filter = func(reply bool) bool { return !reply }
+	w.Filter = func(reply bool) bool { return !reply }
 	first := w.say(stream.Intake, id, 1000)
 	w.run(100 * time.Millisecond)
-	w.filter = nil
+	w.Filter = nil
 	w.require(w.until(time.Minute, w.say(stream.Intake, id, 1000)) && first(), "the messages did not arrive")
 	w.require(w.tally.spent[ForRepair] == 0, "the first message needed a repair")
 }
 
 func TestNeighboursShareNoNode(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
-	specs := w.mint.specs
+	specs := w.Mint.Specs
 	for i := range len(specs) - 8 {
 		for j := i + 1; j < i+8; j++ {
-			for tier := range tiers {
+			for tier := range sim.Tiers {
 				shared := specs[i].Path[tier].Ref.Node == specs[j].Path[tier].Ref.Node
 				paired := i/2 == j/2
-				w.require(!shared || tier == gatewayTier && !paired, "blocks %d and %d share a node of tier %d", i, j, tier)
+				w.require(!shared || tier == sim.GatewayTier && !paired, "blocks %d and %d share a node of tier %d", i, j, tier)
 			}
 		}
 	}
@@ -100,11 +101,11 @@ func TestUploadTellsLossFromCongestion(t *testing.T) {
 
 	// A bottleneck that passes 30 packets a second.
 	var free time.Time
-	w.filter = func(reply bool) bool {
-		if reply || free.Sub(w.now) > time.Second {
+	w.Filter = func(reply bool) bool {
+		if reply || free.Sub(w.Now) > time.Second {
 			return reply
 		}
-		free = latest(free, w.now).Add(time.Second / 30)
+		free = latest(free, w.Now).Add(time.Second / 30)
 		return true
 	}
 	w.run(20 * time.Second)
@@ -112,7 +113,7 @@ func TestUploadTellsLossFromCongestion(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.require(w.tally.slots < 120*55, "%d packets in two minutes of congestion", w.tally.slots)
 
-	w.filter = nil
+	w.Filter = nil
 	w.require(w.until(time.Minute, func() bool { return pace.Default[w.source.pacer.level] >= 80 }), "the rate never recovered")
 	w.require(w.until(10*time.Minute, done), "the upload never finished")
 }
@@ -123,10 +124,10 @@ func TestConstantPacingNeverVaries(t *testing.T) {
 	w := newWorld(t, 1, c).open()
 	done := w.upload(w.chat(true), 100<<10)
 	w.require(w.until(5*time.Minute, func() bool {
-		w.require(w.source.NextSlot().Sub(genesis)%ConstantInterval == 0, "a slot is off the clock")
+		w.require(w.source.NextSlot().Sub(sim.Genesis)%ConstantInterval == 0, "a slot is off the clock")
 		return done()
 	}), "the upload never finished")
-	w.require(w.tally.slots == int(w.now.Sub(genesis)/ConstantInterval), "%d slots", w.tally.slots)
+	w.require(w.tally.slots == int(w.Now.Sub(sim.Genesis)/ConstantInterval), "%d slots", w.tally.slots)
 }
 
 func TestPacketNumbersDoNotCountConstantSlots(t *testing.T) {
@@ -145,7 +146,7 @@ func TestQuietSessionCostsTheIntakeNothing(t *testing.T) {
 	w.chat(false)
 	w.run(3 * time.Minute)
 	disk := maps.Clone(w.ends[stream.Intake].disk)
-	w.require(!w.until(30*time.Minute, func() bool { return !w.intakeAt.IsZero() }), "the intake set a timer")
+	w.require(!w.until(30*time.Minute, func() bool { return !w.IntakeAt.IsZero() }), "the intake set a timer")
 	w.require(maps.EqualFunc(disk, w.ends[stream.Intake].disk, slices.Equal), "the intake wrote to its disk")
 }
 
@@ -164,7 +165,7 @@ func TestTakeoverRepliesAtOnce(t *testing.T) {
 	w.run(time.Minute)
 	w.crashIntake(time.Second)
 	w.run(2 * time.Second)
-	w.filter = func(reply bool) bool { return reply } // the source is not heard from
+	w.Filter = func(reply bool) bool { return reply } // the source is not heard from
 	w.require(w.until(10*time.Second, w.say(stream.Intake, id, 100)), "the inherited stock did not carry a reply")
 }
 
@@ -178,7 +179,7 @@ func TestAnOwnerThatWasPausedSavesBeforeItUsesItsLease(t *testing.T) {
 			w.run(50 * time.Millisecond)
 			w.say(stream.Intake, id, 100)
 		}
-		b := w.intake.Flush(w.now.Add(pause), w.view)
+		b := w.intake.Flush(w.Now.Add(pause), w.View)
 		saves := len(b.Changes) > 0
 		w.require(len(b.Replies) > 0 && saves == wantSave, "after %v: %d replies, and %d changes", pause, len(b.Replies), len(b.Changes))
 	}
@@ -195,9 +196,9 @@ func TestLostGatewaysRenewEveryStockAlike(t *testing.T) {
 			id := w.chat(false)
 			w.run(time.Minute)
 			before := maps.Clone(w.stocked)
-			w.crash(gatewayTier, append(c.alsoLost, gateway), time.Second, time.Hour)
+			w.Crash(sim.GatewayTier, append(c.alsoLost, gateway), time.Second, time.Hour)
 			if c.talks {
-				w.after(time.Minute, func() { w.say(stream.Source, id, 100) })
+				w.After(time.Minute, func() { w.say(stream.Source, id, 100) })
 			}
 			w.run(3 * time.Minute)
 			maps.DeleteFunc(before, func(id BlockID, _ bool) bool { return !w.stocked[id] })
@@ -212,7 +213,7 @@ func TestOneLostGatewayCostsAQuietSourceNothing(t *testing.T) {
 		id := w.chat(false)
 		w.run(time.Minute)
 		w.tally = tally{}
-		w.crash(gatewayTier, []int{gateway}, time.Second, time.Hour)
+		w.Crash(sim.GatewayTier, []int{gateway}, time.Second, time.Hour)
 		hurried := w.until(10*time.Minute, func() bool { return w.source.pacer.level > quiet })
 		w.require(!hurried && w.tally.commits == 0, "gateway %d: the source left the quiet rate, or the intake saved %d times", gateway, w.tally.commits)
 		w.require(w.until(5*time.Second, w.say(stream.Intake, id, 100)), "gateway %d: a reply was held up", gateway)
@@ -231,8 +232,8 @@ func TestRenewalIsConfirmedOnFreshBlocks(t *testing.T) {
 	for seed := range uint64(10) {
 		w := newWorld(t, seed, lossy().losing(0)).open()
 		w.run(time.Minute)
-		before := len(w.mint.specs)
-		w.crash(gatewayTier, []int{0, 6}, 0, time.Hour)
+		before := len(w.Mint.Specs)
+		w.Crash(sim.GatewayTier, []int{0, 6}, 0, time.Hour)
 		clear(w.used)
 		w.run(3 * time.Minute)
 		for block := range w.used {
@@ -246,7 +247,7 @@ func TestHoarderGetsOnlyTheBudget(t *testing.T) {
 	id := w.chat(false)
 	w.tally = tally{}
 	const span = 20 * time.Minute
-	for start := w.now; w.now.Sub(start) < span; w.run(200 * time.Millisecond) {
+	for start := w.Now; w.Now.Sub(start) < span; w.run(200 * time.Millisecond) {
 		for w.intake.Stock() > minCopies { // as if spent, but kept
 			w.intake.emitBlocks(Discarded, []supply.Number{w.intake.stock.Pick().Number})
 		}
@@ -278,7 +279,7 @@ func TestProofOfWork(t *testing.T) {
 		nonce++
 	}
 	w.source.Solved(puzzle, nonce)
-	w.flushSource()
+	w.FlushSource()
 	w.open()
 }
 
@@ -375,12 +376,12 @@ func TestOldFolderThatClosesAtOnceStillFails(t *testing.T) {
 			}
 			w.say(lost, id, 100)
 			w.run(5 * time.Minute)
-			loss := w.loss
-			w.loss = 1
+			loss := w.Loss
+			w.Loss = 1
 			restore()
 			w.source.Close()
-			w.flushSource()
-			w.loss = loss
+			w.FlushSource()
+			w.Loss = loss
 			w.require(w.until(10*time.Minute, w.source.Finished), "it never finished")
 			w.require(w.source.Cause() == want, "it ended as %q, and not %q", w.source.Cause(), want)
 		}
@@ -392,7 +393,7 @@ func TestOldDiskThatLostNothingCarriesOn(t *testing.T) {
 	id := w.chat(false)
 	restore := w.backup(stream.Intake)
 	for range 100 { // much supply and many snapshots, but no bytes
-		w.source.Reconnected(w.now)
+		w.source.Reconnected(w.Now)
 		w.run(time.Minute)
 	}
 	restore()
@@ -455,18 +456,18 @@ func TestKeyChangeRenewsInQuietSlots(t *testing.T) {
 		lifetimes = 4
 	)
 	c := lossy()
-	c.keyLifetime = 3 * time.Minute
+	c.KeyLifetime = 3 * time.Minute
 	slots := 0
 	stock := 0
 	for seed := range uint64(sources) {
 		w := newWorld(t, seed, c).open()
-		w.run(genesis.Add(c.keyLifetime).Sub(w.now))
+		w.run(sim.Genesis.Add(c.KeyLifetime).Sub(w.Now))
 		w.tally = tally{}
-		w.run(lifetimes*c.keyLifetime + time.Second) // to just after a lot of blocks have expired
+		w.run(lifetimes*c.KeyLifetime + time.Second) // to just after a lot of blocks have expired
 		slots += w.tally.slots
 		stock += w.source.Stock()
 	}
-	if rate := float64(slots) / sources / (lifetimes * c.keyLifetime).Seconds(); rate > 1.3*pace.Default[quiet] || stock/sources < 56 {
+	if rate := float64(slots) / sources / (lifetimes * c.KeyLifetime).Seconds(); rate > 1.3*pace.Default[quiet] || stock/sources < 56 {
 		t.Errorf("quiet sources sent %.3f packets a second, and kept %d blocks in stock", rate, stock/sources)
 	}
 }
@@ -478,12 +479,12 @@ func TestOpeningInAJamIsFrugal(t *testing.T) {
 	for seed := range uint64(sources) {
 		for queue, total := range map[time.Duration]*tally{0: &calm, 6 * time.Second: &jammed} {
 			c := lossy()
-			c.queue = queue
+			c.Queue = queue
 			w := newWorld(t, seed, c)
 			w.run(time.Minute)
 			total.slots += w.tally.slots
 			total.issued += w.tally.issued
-			w.queue = 0
+			w.Queue = 0
 			w.open().run(5 * time.Minute)
 			w.require(w.intake.Stock() >= 44, "the stock stayed at %d", w.intake.Stock())
 		}
@@ -498,23 +499,23 @@ func TestOpeningInAJamIsFrugal(t *testing.T) {
 func TestFirstAidIsRepeatedWhenAnIntakeNodeIsLost(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	w.run(time.Minute)
-	w.filter = func(reply bool) bool { return reply }
-	w.source.Reconnected(w.now)
-	w.flushSource()
+	w.Filter = func(reply bool) bool { return reply }
+	w.source.Reconnected(w.Now)
+	w.FlushSource()
 	w.run(20 * time.Second)
-	w.require(w.source.plan(w.now).need.Urgency == supply.Whenever, "the first aid is not over")
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Whenever, "the first aid is not over")
 
-	lost := sphinx.Ref{Node: w.view.service.Node, Key: 99} // no view accepts it
-	w.source.SetService(w.now, []sphinx.Ref{lost, w.view.service}, w.view.era)
-	w.source.SetService(w.now, []sphinx.Ref{w.view.service}, w.view.era)
-	w.require(w.source.plan(w.now).need.Urgency == supply.Soon, "the first aid is not sent again")
+	lost := sphinx.Ref{Node: w.View.Service.Node, Key: 99} // no view accepts it
+	w.source.SetService(w.Now, []sphinx.Ref{lost, w.View.Service}, w.View.Era)
+	w.source.SetService(w.Now, []sphinx.Ref{w.View.Service}, w.View.Era)
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "the first aid is not sent again")
 }
 
 func TestASourceThatIsOwedAnAnswerStillGivesFirstAid(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	w.run(time.Minute)
-	w.source.asked(w.now.Add(-time.Minute))
-	w.crash(1, w.rand.Perm(w.relays), 0, time.Second)
+	w.source.asked(w.Now.Add(-time.Minute))
+	w.Crash(1, w.Rand.Perm(w.Relays), 0, time.Second)
 	w.run(time.Second)
 	w.require(w.source.pacer.level == talking, "the source did not hurry to replace its dead stock")
 }
@@ -522,11 +523,11 @@ func TestASourceThatIsOwedAnAnswerStillGivesFirstAid(t *testing.T) {
 func TestAnOpeningThatWaitedForItsServiceIsInNoJam(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0))
 	w.intakeDown = true
-	w.source.SetService(w.now, nil, w.view.era)
+	w.source.SetService(w.Now, nil, w.View.Era)
 	w.run(12 * time.Second)
 	w.intakeDown = false
-	w.tellSource()
-	w.require(!w.source.jam.holds(w.now), "the outage passed for a jam")
+	w.TellSource()
+	w.require(!w.source.jam.holds(w.Now), "the outage passed for a jam")
 	w.require(w.until(8*time.Second, w.source.Established), "the opening waited for its timer")
 }
 
@@ -535,7 +536,7 @@ func TestARushPutsOffPagesButNotForLong(t *testing.T) {
 	id := w.chat(false)
 	w.run(time.Minute)
 	inheritance := func() int {
-		successor, err := RestoreIntake(w.now, &w.config, w.source.ID(), w.ends[stream.Intake].entries())
+		successor, err := RestoreIntake(w.Now, &w.config, w.source.ID(), w.ends[stream.Intake].entries())
 		w.require(err == nil, "restoring the intake: %v", err)
 		return successor.Stock()
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
 
@@ -42,7 +43,7 @@ func TestSimulationInARush(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds / 8 {
 		simulateWith(t, seed, func(w *world) {
-			w.config.Rushed = func() bool { return seed/2%2 == 0 || w.now.Unix()%30 < 20 }
+			w.config.Rushed = func() bool { return seed/2%2 == 0 || w.Now.Unix()%30 < 20 }
 		})
 	}
 }
@@ -51,7 +52,7 @@ func TestSimulationReplays(t *testing.T) {
 	for seed := range uint64(20) {
 		first := simulate(t, seed)
 		second := simulate(t, seed)
-		if first.tally != second.tally || !first.now.Equal(second.now) {
+		if first.tally != second.tally || !first.Now.Equal(second.Now) {
 			t.Errorf("seed %d gave two runs: %+v and %+v", seed, first.tally, second.tally)
 		}
 	}
@@ -67,34 +68,36 @@ func simulate(t *testing.T, seed uint64) *world { return simulateWith(t, seed, f
 // simulateWith lets prepare change the world before anything has happened in it.
 func simulateWith(t *testing.T, seed uint64, prepare func(*world)) *world {
 	r := rand.New(rand.NewPCG(seed, 1))
-	w := newWorld(t, seed, conditions{
-		relays: oneOf(r, 1, 3, 10), gateways: oneOf(r, 2, 3),
-		hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), keyLifetime: oneOf(r, time.Minute, time.Hour),
-		duplicate: oneOf(r, 0, 0.3), dawdle: oneOf(r, 0, 0.05), constant: r.IntN(20) == 0, early: seed%2 == 0,
+	w := newWorld(t, seed, conditions{sim.Conditions{
+		Relays: oneOf(r, 1, 3, 10), Gateways: oneOf(r, 2, 3),
+		Hold: oneOf(r, 50*time.Millisecond, 450*time.Millisecond), KeyLifetime: oneOf(r, time.Minute, time.Hour),
+		Duplicate: oneOf(r, 0, 0.3), Dawdle: oneOf(r, 0, 0.05),
+	}, settings{
+		constant: r.IntN(20) == 0, early: seed%2 == 0,
 		config: IntakeConfig{Capacity: oneOf(r, 4, 16, 64, 300), BlocksPerReply: oneOf(r, 0, 0, 2)},
-	}.losing(oneOf(r, 0, 0.1, 0.25)))
+	}}.losing(oneOf(r, 0, 0.1, 0.25)))
 	prepare(w)
 
 	const storm = time.Minute
 	for range r.IntN(40) {
-		w.after(w.uniform(0, storm), w.act)
+		w.After(w.Uniform(0, storm), w.act)
 	}
 	for range r.IntN(8) {
-		w.after(w.uniform(0, storm), w.misfortune)
+		w.After(w.Uniform(0, storm), w.misfortune)
 	}
 	w.run(storm + 30*time.Second)
 
 	// Promise 5: all is well again, and a reply gets through.
-	w.loss = 0
-	w.dawdle = 0
+	w.Loss = 0
+	w.Dawdle = 0
 	w.require(w.until(eventually, func() bool { return w.mux(stream.Intake) != nil }), "the session never opened")
 	s, err := w.intake.Streams.Open(false)
 	w.require(err == nil, "opening a stream: %v", err)
 	w.carrying = map[BlockID]bool{}
 	arrived := w.say(stream.Intake, s.ID(), 100)
-	deadline := w.now.Add(eventually)
+	deadline := w.Now.Add(eventually)
 	w.require(w.within(untold, w.resumed(arrived)), "the reverse streams did not resume within the bound")
-	w.require(w.until(deadline.Sub(w.now), arrived), "the reverse stream stalled")
+	w.require(w.until(deadline.Sub(w.Now), arrived), "the reverse stream stalled")
 	w.require(w.until(time.Hour, w.idle), "bytes were never delivered")
 	w.checkComplete()
 
@@ -105,11 +108,11 @@ func simulateWith(t *testing.T, seed uint64, prepare func(*world)) *world {
 	} else {
 		w.intake.Close()
 	}
-	w.flushSource()
+	w.FlushSource()
 	w.flushIntake()
 	w.require(w.until(eventually, w.source.Finished), "the source never finished")
 	w.require(w.source.Cause() == Closed || w.source.Cause() == Unknown, "the source ended as %v", w.source.Cause())
-	w.require(w.until(eventually, func() bool { return w.intake == nil || w.intake.Finished(w.now) }), "the intake never finished")
+	w.require(w.until(eventually, func() bool { return w.intake == nil || w.intake.Finished(w.Now) }), "the intake never finished")
 	for side, p := range w.ends {
 		for key := range p.disk {
 			page := stream.Side(side) == stream.Intake && strings.HasPrefix(key, PagePrefix)
@@ -121,17 +124,17 @@ func simulateWith(t *testing.T, seed uint64, prepare func(*world)) *world {
 
 // act has one of the applications do something.
 func (w *world) act() {
-	side := stream.Side(w.rand.IntN(2))
+	side := stream.Side(w.Rand.IntN(2))
 	m := w.mux(side)
 	if m == nil {
 		return
 	}
-	if len(m.Streams()) == 0 || w.rand.IntN(6) == 0 {
-		if _, err := m.Open(w.rand.IntN(3) == 0); err != nil {
+	if len(m.Streams()) == 0 || w.Rand.IntN(6) == 0 {
+		if _, err := m.Open(w.Rand.IntN(3) == 0); err != nil {
 			return
 		}
 	}
-	switch s := oneOf(w.rand, m.Streams()...); w.rand.IntN(20) {
+	switch s := oneOf(w.Rand, m.Streams()...); w.Rand.IntN(20) {
 	case 0, 1:
 		s.CloseWrite()
 	case 2:
@@ -139,43 +142,32 @@ func (w *world) act() {
 	case 3:
 		s.Reset()
 	default:
-		w.write(side, s, 1+w.rand.IntN(oneOf(w.rand, 10, 300, 300, 3000, 3000, 20_000, 150_000)))
+		w.write(side, s, 1+w.Rand.IntN(oneOf(w.Rand, 10, 300, 300, 3000, 3000, 20_000, 150_000)))
 	}
 	w.flush(side)
-	if w.rand.IntN(10) == 0 {
-		w.after(w.uniform(0, 15*time.Millisecond), func() { w.crashIntake(time.Second) }) // in mid-commit
+	if w.Rand.IntN(10) == 0 {
+		w.After(w.Uniform(0, 15*time.Millisecond), func() { w.crashIntake(time.Second) }) // in mid-commit
 	}
 }
 
 // misfortune breaks something for up to 20 s.
 func (w *world) misfortune() {
-	outage := w.uniform(0, 20*time.Second)
-	switch w.rand.IntN(6) {
+	outage := w.Uniform(0, 20*time.Second)
+	switch w.Rand.IntN(6) {
 	case 0:
 		w.crashSource(outage)
 	case 1:
 		w.crashIntake(outage)
 	case 2:
-		w.isolate(outage)
+		w.Isolate(outage)
 	case 3:
 		w.tight = true
-		w.after(outage, func() { w.tight = false })
+		w.After(outage, func() { w.tight = false })
 	default:
-		tier := w.rand.IntN(tiers)
-		nodes := w.rand.Perm(len(w.nodes[tier]))
-		w.crash(tier, nodes[:1+w.rand.IntN(len(nodes))], w.uniform(0, 12*time.Second), outage)
+		tier := w.Rand.IntN(sim.Tiers)
+		nodes := w.Rand.Perm(w.Width(tier))
+		w.Crash(tier, nodes[:1+w.Rand.IntN(len(nodes))], w.Uniform(0, 12*time.Second), outage)
 	}
-}
-
-// isolate cuts the source off from its gateways.
-func (w *world) isolate(outage time.Duration) {
-	w.cutOff = true
-	w.tellSource()
-	w.after(outage, func() {
-		w.cutOff = false
-		w.reconnecting = w.source != nil
-		w.tellSource()
-	})
 }
 
 // checkComplete checks that nothing was skipped in a stream that neither end gave up on.

@@ -39,10 +39,10 @@ func TestDownloadDoesNotCrowdOutReceipts(t *testing.T) {
 func TestKnocksLeaveEveryOtherSlot(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	w.run(time.Minute)
-	w.source.Reconnected(w.now)
+	w.source.Reconnected(w.Now)
 	knocked := false
 	knocks := 0
-	for now := w.now; now.Sub(w.now) < 10*time.Minute; now = now.Add(20 * time.Second) {
+	for now := w.Now; now.Sub(w.Now) < 10*time.Minute; now = now.Add(20 * time.Second) {
 		w.source.Flush(now)
 		if message := w.source.Slot(now); message != nil {
 			w.require(!knocked || message[0] != kindHello, "two knocks in a row")
@@ -58,6 +58,6 @@ func TestKnocksLeaveEveryOtherSlot(t *testing.T) {
 // A knock's ID is the sender's own choice, where a hello's is a hash.
 func TestKnockOpensNoSession(t *testing.T) {
 	w := newWorld(t, 1, lossy())
-	_, err := Accept(w.now, w.view, &w.config, &Hello{ID: ID{1}, Knock: true, offer: w.source.offer.PublicKey().Bytes()})
+	_, err := Accept(w.Now, w.View, &w.config, &Hello{ID: ID{1}, Knock: true, offer: w.source.offer.PublicKey().Bytes()})
 	w.require(err == ErrForged, "accepting a knock: %v", err)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"example.org/wick/internal/pace"
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 )
@@ -65,7 +66,7 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) {
 	case "drop":
 		replies := d.HasArg("replies")
 		packets := d.HasArg("packets")
-		s.w.filter = func(reply bool) bool { return reply && !replies || !reply && !packets }
+		s.w.Filter = func(reply bool) bool { return reply && !replies || !reply && !packets }
 	case "write":
 		s.write(t, d)
 	case "document":
@@ -114,16 +115,16 @@ func durationArg(t *testing.T, d *datadriven.TestData, key string, otherwise tim
 
 func (s *script) start(t *testing.T, d *datadriven.TestData) {
 	c := lossy()
-	c.loss = 0
+	c.Loss = 0
 	c.config.Capacity = intArg(t, d, "capacity", 64)
-	c.queue = durationArg(t, d, "queue", 0)
+	c.Queue = durationArg(t, d, "queue", 0)
 	s.w = newWorld(t, 1, c)
 	if d.Cmd == "open" {
 		s.chat = s.w.open().chat(false)
 		s.w.run(time.Minute)
 		fmt.Fprintf(&s.printed, "the intake holds %d blocks\n", s.w.intake.Stock())
 	}
-	s.began = s.w.now
+	s.began = s.w.Now
 	s.level = s.w.source.pacer.level
 	s.w.onFlight = s.noteFlight
 	s.w.onPacket = s.notePacket
@@ -162,10 +163,10 @@ func (s *script) document(t *testing.T, d *datadriven.TestData) {
 }
 
 func (s *script) network(t *testing.T, d *datadriven.TestData) {
-	s.w.loss = float64(intArg(t, d, "loss", int(100*s.w.loss))) / 100
-	s.w.queue = durationArg(t, d, "queue", s.w.queue)
+	s.w.Loss = float64(intArg(t, d, "loss", int(100*s.w.Loss))) / 100
+	s.w.Queue = durationArg(t, d, "queue", s.w.Queue)
 	if d.HasArg("uplink") {
-		s.w.uplink = &link{rate: float64(intArg(t, d, "uplink", 0)), depth: time.Minute}
+		s.w.Uplink = &sim.Link{Rate: float64(intArg(t, d, "uplink", 0)), Depth: time.Minute}
 	}
 }
 
@@ -185,16 +186,16 @@ func (s *script) setRates(t *testing.T, d *datadriven.TestData) {
 func (s *script) lose(t *testing.T, d *datadriven.TestData) {
 	var name string
 	d.ScanArgs(t, "tier", &name)
-	tier := map[string]int{"1": 0, "2": 1, "3": 2, "gateways": gatewayTier}[name]
+	tier := map[string]int{"1": 0, "2": 1, "3": 2, "gateways": sim.GatewayTier}[name]
 	var which []int
 	for i := range intArg(t, d, "count", 1) {
-		which = append(which, len(s.w.nodes[tier])-1-i)
+		which = append(which, s.w.Width(tier)-1-i)
 	}
-	s.w.crash(tier, which, 0, durationArg(t, d, "for", time.Hour))
+	s.w.Crash(tier, which, 0, durationArg(t, d, "for", time.Hour))
 }
 
 func (s *script) print(format string, args ...any) {
-	fmt.Fprintf(&s.printed, "%6.2f  %s\n", s.w.now.Sub(s.began).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(&s.printed, "%6.2f  %s\n", s.w.Now.Sub(s.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
 func (s *script) noteRate() bool {
@@ -237,7 +238,7 @@ func (s *script) notePacket(message []byte) {
 	}
 	kind, _, sealed, _ := unwrap(message)
 	if kind == kindHello {
-		hello, _ := ParseHello(serviceKEM, message)
+		hello, _ := ParseHello(sim.ServiceKEM, message)
 		s.print("source: %s, %d blocks", map[bool]string{false: "hello", true: "knock"}[hello.Knock], len(hello.supply.Blocks))
 		return
 	}

@@ -2,66 +2,44 @@ package session
 
 import (
 	"bytes"
-	"container/heap"
-	"crypto/ecdh"
-	"crypto/hpke"
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/when"
 	"example.org/wick/sphinx"
 )
 
-// A world is one session with all around it simulated: the clock, the network, two disks and two
-// applications. It drives the state machines as the package comment asks, and checks the promises
-// after every step. All its chance comes from one seed.
+// A world is one session in a simulated network, with two disks and two applications. It drives the
+// state machines as the package comment asks, and checks the promises after every step.
 type world struct {
-	conditions
-	tb     testing.TB
-	seed   uint64
-	rand   *rand.Rand
-	now    time.Time
-	agenda timeline
-
-	nodes        [tiers][]node
-	view         *view
-	mint         mint
-	links        [2]gatewayLink
-	cutOff       bool // the source has no gateway
-	reconnecting bool // it is to be told of that once it has one again
+	*sim.World
+	tb   testing.TB
+	seed uint64
+	settings
 
 	source         *Source
 	intake         *Intake
 	intakeDown     bool
-	serviceRuns    uint8  // how often all of the service's nodes have restarted
-	restores       uint32 // and how often from a backup
 	tight          bool
-	oldDisk        bool      // an end has been restored from a backup, so acknowledged bytes may be gone
-	revocations    uint32    // as the view has it
-	lostKeys       []keys    // that an old disk never had, or that are revoked
-	keepsReplyKeys bool      // checks that the source opens every reply that is not under those
-	ends           [2]party  // by stream.Side
-	landing        time.Time // when all the packets that are in flight will have arrived
+	oldDisk        bool     // an end has been restored from a backup, so acknowledged bytes may be gone
+	lostKeys       []keys   // that an old disk never had, or that are revoked
+	keepsReplyKeys bool     // checks that the source opens every reply that is not under those
+	ends           [2]party // by stream.Side
 	commitAt       time.Time
 	savingAt       time.Time // when the intake last flushed something to save
 
-	slotAt, sourceAt, intakeAt time.Time // the timers that are set
-
-	uplink, bottleneck *link // before the relays and after them, if there are any
-
-	admit  func(*Hello) []Reply  // turns a hello away, if it returns anything
-	filter func(reply bool) bool // drops a packet, if it returns false
+	admit func(*Hello) []Reply // turns a hello away, if it returns anything
 
 	stocked     map[BlockID]bool
-	used        map[uint32]bool            // blocks that a reply has left on
+	used        map[int]bool               // blocks that a reply has left on
 	live        map[sphinx.Label]time.Time // credentials that must work, and until when
 	labels      map[BlockID]sphinx.Label
 	spent       map[BlockID]bool
@@ -74,29 +52,26 @@ type world struct {
 	onRestored  func()               // the intake is back after a crash
 }
 
-// conditions are the settings of a world.
+// conditions are all that a world is made from, but for its seed.
 type conditions struct {
-	relays, gateways int
-	hold             time.Duration
-	keyLifetime      time.Duration
-	loss             float64 // at each of four hops
-	listedLoss       float64 // what the view says of a whole path
-	duplicate        float64 // of whole paths: more than the replay filters would let through
-	dawdle           float64
-	queue            time.Duration // added to every packet's way
-	config           IntakeConfig
-	constant         bool
-	early            bool // the source writes as soon as it is welcomed
+	sim.Conditions
+	settings
+}
+
+// settings are those of the two ends.
+type settings struct {
+	config   IntakeConfig
+	constant bool
+	early    bool // the source writes as soon as it is welcomed
 }
 
 // lossy is the network that the main scenarios use.
 func lossy() conditions {
-	return conditions{relays: 50, gateways: 12, hold: 450 * time.Millisecond, keyLifetime: time.Hour, config: IntakeConfig{Capacity: 64}}.losing(0.1)
+	return conditions{sim.Newsday(), settings{config: IntakeConfig{Capacity: 64}}}
 }
 
 func (c conditions) losing(loss float64) conditions {
-	c.loss = loss
-	c.listedLoss = 1 - math.Pow(1-loss, 4)
+	c.SetLoss(loss)
 	return c
 }
 
@@ -142,31 +117,17 @@ func (p *party) crash() {
 	}
 }
 
-var (
-	genesis       = time.Unix(1_800_000_000, 0)
-	serviceKey, _ = ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{7}, 32))
-	serviceKEM, _ = hpke.NewDHKEMPrivateKey(serviceKey)
-)
-
 func newWorld(tb testing.TB, seed uint64, c conditions) *world {
 	w := &world{
-		conditions: c, tb: tb, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), now: genesis,
-		stocked: map[BlockID]bool{}, used: map[uint32]bool{}, spent: map[BlockID]bool{}, opened: map[BlockID]bool{},
+		settings: c.settings, tb: tb, seed: seed,
+		stocked: map[BlockID]bool{}, used: map[int]bool{}, spent: map[BlockID]bool{}, opened: map[BlockID]bool{},
 	}
+	w.World = sim.New(c.Conditions, rand.New(rand.NewPCG(seed, 0)), intakeEnd{w})
 	w.config.Trace = true
 	for side := range w.ends {
 		w.ends[side] = party{map[string][]byte{}, map[stream.ID]*ledger{}}
 	}
-	for tier := range gatewayTier {
-		w.nodes[tier] = make([]node, c.relays)
-	}
-	w.nodes[gatewayTier] = make([]node, c.gateways)
-	var rotate func()
-	rotate = func() {
-		w.publish()
-		w.after(w.keyLifetime, rotate)
-	}
-	rotate()
+	w.RotateKeys()
 	w.startSource()
 	return w
 }
@@ -174,80 +135,22 @@ func newWorld(tb testing.TB, seed uint64, c conditions) *world {
 func (w *world) require(ok bool, format string, args ...any) {
 	if !ok {
 		w.tb.Helper()
-		w.tb.Fatalf("seed %d, at %v: %s", w.seed, w.now.Sub(genesis), fmt.Sprintf(format, args...))
-	}
-}
-
-func (w *world) uniform(from, to time.Duration) time.Duration {
-	return from + time.Duration(w.rand.Int64N(int64(to-from)))
-}
-
-func (w *world) exponential(mean time.Duration) time.Duration {
-	return time.Duration(w.rand.ExpFloat64() * float64(mean))
-}
-
-type step struct {
-	at    time.Time
-	order int
-	do    func()
-}
-
-type timeline struct {
-	steps []step
-	count int
-}
-
-func (t *timeline) Len() int      { return len(t.steps) }
-func (t *timeline) Swap(i, j int) { t.steps[i], t.steps[j] = t.steps[j], t.steps[i] }
-func (t *timeline) Push(s any)    { t.steps = append(t.steps, s.(step)) }
-func (t *timeline) Less(i, j int) bool {
-	a := t.steps[i]
-	b := t.steps[j]
-	return a.at.Before(b.at) || a.at.Equal(b.at) && a.order < b.order
-}
-
-func (t *timeline) Pop() any {
-	last := t.steps[len(t.steps)-1]
-	t.steps = t.steps[:len(t.steps)-1]
-	return last
-}
-
-func (w *world) after(d time.Duration, do func()) {
-	w.agenda.count++
-	heap.Push(&w.agenda, step{w.now.Add(max(d, 0)), w.agenda.count, do})
-}
-
-// timer moves one of the drivers' timers.
-func (w *world) timer(set *time.Time, at time.Time, do func()) {
-	if at.Equal(*set) {
-		return
-	}
-	*set = at
-	if !at.IsZero() {
-		w.after(at.Sub(w.now), func() {
-			if set.Equal(at) {
-				*set = time.Time{}
-				do()
-			}
-		})
+		w.tb.Fatalf("seed %d, at %v: %s", w.seed, w.Now.Sub(sim.Genesis), fmt.Sprintf(format, args...))
 	}
 }
 
 // until runs the world until done, or for at most limit, and reports whether done came true.
 func (w *world) until(limit time.Duration, done func() bool) bool {
-	end := w.now.Add(limit)
+	end := w.Now.Add(limit)
 	for spins := 0; !done(); spins++ {
-		if w.agenda.steps[0].at.After(end) {
-			w.now = end
+		before := w.Now
+		if !w.Advance(end) {
 			return false
 		}
-		next := heap.Pop(&w.agenda).(step)
-		if next.at.After(w.now) {
+		if w.Now.After(before) {
 			spins = 0
 		}
 		w.require(spins < 10_000, "time has stopped")
-		w.now = next.at
-		next.do()
 		w.check()
 	}
 	return true
@@ -275,7 +178,7 @@ func (w *world) mux(side stream.Side) *stream.Mux {
 
 func (w *world) flush(side stream.Side) {
 	if side == stream.Source {
-		w.flushSource()
+		w.FlushSource()
 	} else {
 		w.flushIntake()
 	}
@@ -285,7 +188,7 @@ func (w *world) flush(side stream.Side) {
 func (w *world) write(side stream.Side, s *stream.Stream, size int) uint64 {
 	p := make([]byte, size+8)
 	for i := 0; i < size; i += 8 {
-		binary.LittleEndian.PutUint64(p[i:], w.rand.Uint64())
+		binary.LittleEndian.PutUint64(p[i:], w.Rand.Uint64())
 	}
 	l := w.ends[side].ledger(s.ID())
 	if s.Write(p[:size]) == nil {
@@ -344,47 +247,47 @@ func (w *world) saver(side stream.Side, streams []*stream.Stream, b *Batch) func
 }
 
 func (w *world) startSource() {
-	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], w.rand.Uint64())
-	config := SourceConfig{Service: serviceKey.PublicKey(), Constant: w.constant, Trace: true, Mint: &w.mint, Rand: rand.NewChaCha8(seed)}
+	config := SourceConfig{Service: sim.ServiceKey, Constant: w.constant, Trace: true, Mint: &w.Mint, Rand: w.NewRand()}
 	var err error
 	if entries := w.ends[stream.Source].entries(); len(entries) > 0 {
-		w.source, err = RestoreSource(w.now, config, entries)
+		w.source, err = RestoreSource(w.Now, config, entries)
 	} else {
-		w.source, err = NewSource(w.now, config)
+		w.source, err = NewSource(w.Now, config)
 	}
 	w.require(err == nil, "starting the source: %v", err)
-	w.links = [2]gatewayLink{}
 	w.live = map[sphinx.Label]time.Time{}
 	w.labels = map[BlockID]sphinx.Label{}
-	w.tellSource()
+	w.SetSource(sourceEnd{w.source, w})
 }
 
 func (w *world) crashSource(outage time.Duration) {
 	if w.source != nil {
 		w.source = nil
-		w.slotAt = time.Time{}
-		w.sourceAt = time.Time{}
+		w.SetSource(nil)
 		w.ends[stream.Source].crash()
-		w.after(outage, w.startSource)
+		w.After(outage, w.startSource)
 	}
 }
 
-func (w *world) flushSource() {
-	s := w.source
-	streams := s.Streams.Streams()
-	w.read(stream.Source, s.Streams)
-	b := s.Flush(w.now)
-	w.saver(stream.Source, streams, b)()
-	b.Saved()
-	w.observe(b.Events)
-	w.timer(&w.sourceAt, s.Deadline(), w.flushSource)
-	w.timer(&w.slotAt, s.NextSlot(), w.slot)
+// A sourceEnd is the source as the simulated network sees it.
+type sourceEnd struct {
+	*Source
+	w *world
 }
 
-func (w *world) slot() {
+func (s sourceEnd) Save(now time.Time) {
+	streams := s.Streams.Streams()
+	s.w.read(stream.Source, s.Streams)
+	b := s.Flush(now)
+	s.w.saver(stream.Source, streams, b)()
+	b.Saved()
+	s.w.observe(b.Events)
+}
+
+func (s sourceEnd) Slot(now time.Time) []byte {
+	w := s.w
 	w.tally.slots++
-	message := w.source.Slot(w.now)
+	message := s.Source.Slot(now)
 	if message != nil {
 		w.require(len(message) <= sphinx.PayloadSize, "a message of %d bytes", len(message))
 		if w.onPacket != nil {
@@ -392,9 +295,27 @@ func (w *world) slot() {
 		}
 		w.tally.forward++
 	}
-	w.depart(message)
-	w.flushSource()
+	return message
 }
+
+func (s sourceEnd) Left(now time.Time, holds time.Duration) {
+	s.Departed(Departure{Number: s.LastNumber(), At: now, Holds: holds})
+}
+
+func (s sourceEnd) Receive(now time.Time, label sphinx.Label, payload []byte) error {
+	err := s.Source.Receive(now, label, payload) // observe judges its block
+	message := payload[len(sphinx.Seed{}):]
+	if s.w.keepsReplyKeys && err == ErrForged && message[0] == kindReply {
+		s.w.require(s.w.underLostKeys(message), "a reply was taken for a forgery")
+	}
+	return err
+}
+
+// An intakeEnd is the intake as the simulated network sees it.
+type intakeEnd struct{ w *world }
+
+func (e intakeEnd) Reach(message []byte, duplicate bool) { e.w.reachIntake(message, duplicate) }
+func (e intakeEnd) Flush()                               { e.w.flushIntake() }
 
 func (w *world) reachIntake(message []byte, duplicate bool) {
 	id, isHello, message, err := Route(message)
@@ -402,7 +323,7 @@ func (w *world) reachIntake(message []byte, duplicate bool) {
 	if w.intakeDown {
 		return
 	}
-	if w.intake != nil && w.intake.Finished(w.now) {
+	if w.intake != nil && w.intake.Finished(w.Now) {
 		w.intake = nil
 		w.stocked = map[BlockID]bool{}
 		clear(w.ends[stream.Intake].disk)
@@ -413,14 +334,14 @@ func (w *world) reachIntake(message []byte, duplicate bool) {
 		w.helloAtIntake(message, known, duplicate)
 	case known:
 		w.intake.Streams.SetRoom(roomWhen(w.tight))
-		w.require(w.intake.Receive(w.now, w.view, message) == nil || !w.intake.Confirmed() || w.underLostKeys(message), "a packet was taken for a forgery")
+		w.require(w.intake.Receive(w.Now, w.View, message) == nil || !w.intake.Confirmed() || w.underLostKeys(message), "a packet was taken for a forgery")
 		w.stateless(&w.intake.replies, duplicate)
 	}
 	w.flushIntake()
 }
 
 func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
-	_, handshake := handshakeAfter(w.config.Revocations)
+	_, handshake := sim.KeyAfter(w.config.Revocations)
 	hello, err := ParseHello(handshake, message)
 	if err != nil && w.underRevokedKey(message) {
 		return
@@ -429,7 +350,7 @@ func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
 	var replies []Reply
 	switch {
 	case known:
-		w.intake.Hello(w.now, w.view, hello)
+		w.intake.Hello(w.Now, w.View, hello)
 		w.stateless(&w.intake.replies, duplicate)
 	case duplicate || w.intake != nil: // a world holds one session
 	case hello.Knock:
@@ -439,7 +360,7 @@ func (w *world) helloAtIntake(message []byte, known, duplicate bool) {
 			replies = w.admit(hello)
 		}
 		if replies == nil {
-			w.intake, err = Accept(w.now, w.view, &w.config, hello)
+			w.intake, err = Accept(w.Now, w.View, &w.config, hello)
 			w.require(err == nil, "accepting: %v", err)
 		}
 	}
@@ -452,7 +373,7 @@ func (w *world) stateless(replies *[]Reply, duplicate bool) {
 	var waiting []Reply
 	for _, reply := range *replies {
 		switch {
-		case duplicate || w.used[binary.BigEndian.Uint32(reply.Block[4:])]:
+		case duplicate || w.used[sim.Number(&reply.Block)]:
 		case reply.Message[0] == kindRekey:
 			waiting = append(waiting, reply)
 		default:
@@ -472,14 +393,14 @@ func (w *world) crashIntake(outage time.Duration) {
 	}
 	w.intake = nil
 	w.intakeDown = true
-	w.intakeAt = time.Time{}
+	w.WakeIntake(time.Time{})
 	w.stocked = map[BlockID]bool{}
 	w.ends[stream.Intake].crash()
-	w.after(outage, func() {
+	w.After(outage, func() {
 		w.intakeDown = false
 		if len(w.ends[stream.Intake].disk) > 0 {
 			var err error
-			w.intake, err = RestoreIntake(w.now, &w.config, id, w.ends[stream.Intake].entries())
+			w.intake, err = RestoreIntake(w.Now, &w.config, id, w.ends[stream.Intake].entries())
 			w.require(err == nil, "restoring the intake: %v", err)
 			if w.onRestored != nil {
 				w.onRestored()
@@ -492,15 +413,15 @@ func (w *world) crashIntake(outage time.Duration) {
 // restartIntake is crashIntake for all the service's nodes at once, which the view shows.
 func (w *world) restartIntake(outage time.Duration) {
 	w.crashIntake(outage)
-	w.after(outage, func() {
-		w.serviceRuns++
-		w.publish()
+	w.After(outage, func() {
+		w.ServiceRuns++
+		w.Publish()
 	})
 }
 
 // restoreIntake is restartIntake from a backup that lacks nothing but the blocks.
 func (w *world) restoreIntake(outage time.Duration) {
-	w.after(outage, func() { w.restores++ })
+	w.After(outage, func() { w.Restores++ })
 	w.restartIntake(outage)
 	dropPages(w.ends[stream.Intake].disk)
 }
@@ -519,28 +440,28 @@ func (w *world) flushIntake() {
 	}
 	streams := s.Streams.Streams()
 	w.read(stream.Intake, s.Streams)
-	b := s.Flush(w.now, w.view)
-	w.timer(&w.intakeAt, s.Deadline(w.now, w.view), w.flushIntake)
+	b := s.Flush(w.Now, w.View)
+	w.WakeIntake(s.Deadline(w.Now, w.View))
 	if len(b.Changes)+len(b.Events)+len(b.Replies) == 0 {
 		return
 	}
 	if len(b.Changes) > 0 {
 		w.tally.commits++
-		w.savingAt = w.now
+		w.savingAt = w.Now
 	}
 	onLease := len(b.Changes) == 0 && len(b.Replies) > 0
-	w.require(!onLease || w.now.Sub(w.savingAt) <= 2*time.Second, "replies that wait for no save, long after the last")
+	w.require(!onLease || w.Now.Sub(w.savingAt) <= 2*time.Second, "replies that wait for no save, long after the last")
 	if w.onFlight != nil && len(b.Replies) > 0 {
 		w.onFlight(b)
 	}
 	save := w.saver(stream.Intake, streams, b)
-	w.commitAt = latest(w.commitAt, w.now.Add(w.uniform(2*time.Millisecond, 20*time.Millisecond)))
-	w.after(w.commitAt.Sub(w.now), func() {
+	w.commitAt = latest(w.commitAt, w.Now.Add(w.Uniform(2*time.Millisecond, 20*time.Millisecond)))
+	w.After(w.commitAt.Sub(w.Now), func() {
 		if w.intake == s {
 			save()
 		}
 	})
-	w.after(w.commitAt.Sub(w.now)+time.Millisecond, func() {
+	w.After(w.commitAt.Sub(w.Now)+time.Millisecond, func() {
 		if w.intake == s {
 			b.Saved()
 			w.observe(b.Events)
@@ -556,7 +477,7 @@ func (w *world) flushIntake() {
 
 // checkBequest shows that a successor would inherit no spent block, if the intake died now.
 func (w *world) checkBequest(id ID) {
-	successor, err := RestoreIntake(w.now, &w.config, id, w.ends[stream.Intake].entries())
+	successor, err := RestoreIntake(w.Now, &w.config, id, w.ends[stream.Intake].entries())
 	w.require(err == nil, "restoring the intake: %v", err)
 	for _, e := range successor.events {
 		for _, block := range e.Blocks {
@@ -566,35 +487,15 @@ func (w *world) checkBequest(id ID) {
 }
 
 func (w *world) specOf(reply Reply) sphinx.BlockSpec {
-	return w.mint.specs[binary.BigEndian.Uint32(reply.Block[4:])]
+	return w.Mint.Specs[sim.Number(&reply.Block)]
 }
 
 func (w *world) send(reply Reply) {
-	index := binary.BigEndian.Uint32(reply.Block[4:])
+	index := sim.Number(&reply.Block)
 	w.require(!w.used[index], "a block was spent twice")
 	w.require(len(reply.Message) <= sphinx.PayloadSize, "a reply of %d bytes", len(reply.Message))
 	w.used[index] = true
-	spec := w.mint.specs[index]
-	if w.filter != nil && !w.filter(true) {
-		return
-	}
-	deliver := func() {
-		if w.source != nil && !w.cutOff {
-			err := w.source.Receive(w.now, spec.Label, append(spec.Seed[:], reply.Message...)) // observe judges its block
-			if w.keepsReplyKeys && err == ErrForged && reply.Message[0] == kindReply {
-				w.require(w.underLostKeys(reply.Message), "a reply was taken for a forgery")
-			}
-			w.flushSource()
-		}
-	}
-	w.carry(spec.Path, func(bool) {
-		const parkFor = 5 * time.Second // as in package gateway
-		if gateway := spec.Path[gatewayTier].Ref; w.node(gateway).generation == uint8(gateway.Key>>8) {
-			deliver()
-		} else {
-			w.redeem(spec, parkFor, deliver)
-		}
-	})
+	w.Fire(index, reply.Message)
 }
 
 // observe keeps its own account of the blocks, for promises 1, 2 and 6.
@@ -604,7 +505,7 @@ func (w *world) observe(events []Event) {
 		case Starved:
 			w.tally.starved++
 		case Unopened:
-			w.require(!w.now.Before(w.live[e.Label]), "a live key was dropped")
+			w.require(!w.Now.Before(w.live[e.Label]), "a live key was dropped")
 		case Spent:
 			w.tally.spent[e.Purpose]++
 		}
@@ -626,7 +527,7 @@ func (w *world) observe(events []Event) {
 				w.live[e.Issued.Spec.Label] = e.Issued.Expiry
 			case Gone:
 				if until, ok := w.live[w.labels[id]]; ok {
-					w.live[w.labels[id]] = when.Earliest(until, w.now.Add(time.Minute))
+					w.live[w.labels[id]] = when.Earliest(until, w.Now.Add(time.Minute))
 				}
 			case Opened:
 				w.require(!w.opened[id], "block %x opened two replies", id)
@@ -668,7 +569,7 @@ func (w *world) idle() bool {
 func (w *world) chat(bulk bool) stream.ID {
 	s, err := w.source.Streams.Open(bulk)
 	w.require(err == nil, "opening a stream: %v", err)
-	w.flushSource()
+	w.FlushSource()
 	w.require(w.until(2*time.Minute, w.idle), "the stream never opened")
 	return s.ID()
 }

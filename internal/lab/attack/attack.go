@@ -6,7 +6,7 @@
 //
 // There are two kinds of stage. Real nodes run on loopback sockets (stage.go), for alone, steady and
 // the attacks of package hostile. Attacks that need thousands of sessions run the real state machines
-// on a virtual clock (world.go), over a model of the network (network.go).
+// in the simulated world of package sim (world.go).
 package attack
 
 import (

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/wick/internal/session"
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/wire"
 	"example.org/wick/sphinx"
@@ -29,7 +30,7 @@ type liar struct {
 func (w *world) startLying(every float64) *liar {
 	l := &liar{w: w, every: every}
 	w.onHeard = l.hear
-	w.mint.onBlock = func() { l.issued = append(l.issued, w.now) }
+	w.mint.onBlock = func() { l.issued = append(l.issued, w.now()) }
 	return l
 }
 
@@ -46,8 +47,8 @@ func (l *liar) lie() {
 	const firstNumber = 1 << 32 // beyond any that the real intake has used
 	l.lies++
 	snapshot := supply.Snapshot{Capacity: supply.MaxCapacity, Spent: uint32(l.lies) * supply.MaxCapacity, Closed: span(0, l.next)}
-	l.fire(2, l.w.keys.forge(firstNumber+l.lies, &snapshot, chatter(uint64(l.w.now))...))
-	l.w.at(l.w.now+l.every, l.lie)
+	l.fire(2, l.w.keys.forge(firstNumber+l.lies, &snapshot, chatter(uint64(l.w.now()))...))
+	l.w.at(l.w.now()+l.every, l.lie)
 }
 
 // chatter returns the nth of a run of data frames that are each news, and never add up to a piece.
@@ -67,7 +68,7 @@ func chatter(n uint64) []byte {
 // fire spends the newest blocks, whose credentials are surely live.
 func (l *liar) fire(blocks int, message []byte) {
 	for ; blocks > 0 && len(l.hoard) > 0; blocks-- {
-		l.w.fire(&l.hoard[len(l.hoard)-1], message)
+		l.w.fire(sim.Number(&l.hoard[len(l.hoard)-1]), message)
 		l.hoard = l.hoard[:len(l.hoard)-1]
 	}
 }
@@ -98,10 +99,10 @@ func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 		gaps := []float64{0.1, 0.25, 0.5, 1, 2, 4}
 		hauls, e := crowd(ctx, s.Seed, s.size(3, 4*len(gaps)), t, func(i int, w *world) haul {
 			l := w.startLying(gaps[i%len(gaps)])
-			for w.now < settled+200 && !w.takenOver {
-				w.runUntil(w.now + 1)
+			for w.now() < settled+200 && !w.takenOver {
+				w.runUntil(w.now() + 1)
 			}
-			w.runUntil(w.now + seconds)
+			w.runUntil(w.now() + seconds)
 			return haul{densest(l.issued, minute), densest(l.issued, long), densest(w.up, tenSeconds) / tenSeconds}
 		})
 		err = cmp.Or(err, e)
@@ -112,7 +113,7 @@ func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 	}
 	honest, e := crowd(ctx, s.Seed, s.size(3, 24), terms{}, func(_ int, w *world) haul {
 		var issued []float64
-		w.mint.onBlock = func() { issued = append(issued, w.now) }
+		w.mint.onBlock = func() { issued = append(issued, w.now()) }
 		w.runUntil(settled + long)
 		return haul{densest(issued, minute), densest(issued, long), densest(w.up, tenSeconds) / tenSeconds}
 	})

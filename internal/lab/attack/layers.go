@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/sphinx"
 )
@@ -100,7 +101,7 @@ func noHolds(path *sphinx.Path) {
 // favourSome is a source that is tempted by fast paths and by familiar relays.
 func favourSome(path *sphinx.Path) {
 	path[0].Hold = min(path[0].Hold, path[1].Hold)
-	path[1].Ref = ref(1, place(path[1].Ref)&^1)
+	path[1].Ref.Node &^= 1
 }
 
 // recordTraffic runs a crowd that chats as newsday's does, and adds the relays' loops.
@@ -120,12 +121,12 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 		w.converse(stream.Source, bursts, end)
 		written := w.converse(stream.Intake, bursts, end)
 		own := share{volleys: map[float64][]int{}}
-		w.onTrip = func(t trip) {
-			if t.reply && w.now > followFrom && w.now < end-followTail && slices.Contains(written, w.now) {
-				own.volleys[w.now] = append(own.volleys[w.now], len(own.trips))
+		w.watchLayers(func(t trip) {
+			if t.reply && w.now() > followFrom && w.now() < end-followTail && slices.Contains(written, w.now()) {
+				own.volleys[w.now()] = append(own.volleys[w.now()], len(own.trips))
 			}
 			own.trips = append(own.trips, t)
-		}
+		})
 		w.runUntil(end)
 		return own
 	})
@@ -149,20 +150,21 @@ func recordTraffic(ctx context.Context, s Setting, sessions int, t terms) (*traf
 	}
 	slices.SortFunc(tr.volleys, slices.Compare)
 	rng.Shuffle(len(tr.volleys), func(i, j int) { tr.volleys[i], tr.volleys[j] = tr.volleys[j], tr.volleys[i] })
-	tr.addLoops(&world{terms: t, rand: rng, now: settled}, end)
+	loops := sim.New(network, rng, nil)
+	loops.Bias = t.bias
+	tr.addLoops(loops, end)
 	tr.index()
 	return tr, err
 }
 
 // addLoops tops the middle layer up to relayCrowd, with packets that cross every layer.
-func (tr *traffic) addLoops(w *world, end float64) {
+func (tr *traffic) addLoops(w *sim.World, end float64) {
 	rate := layerWidth*relayCrowd/meanHold/math.Pow(1-hopLoss, 2) - float64(len(tr.trips))/(end-settled)
-	w.onTrip = func(t trip) {
-		tr.trips = append(tr.trips, t)
+	for at := settled; rate > 0 && at < end; at += w.Rand.ExpFloat64() / rate {
+		loop := sim.Trip{Path: w.DrawPath()}
+		w.Travel(&loop)
+		tr.trips = append(tr.trips, trace(at, loop))
 		tr.to = append(tr.to, nobody)
-	}
-	for ; rate > 0 && w.now < end; w.now += w.rand.ExpFloat64() / rate {
-		w.carry(w.drawPath(), false)
 	}
 }
 
@@ -173,7 +175,7 @@ func (tr *traffic) index() {
 			tr.arrivals[source] = append(tr.arrivals[source], t.out[layers-1])
 		}
 		for layer := range t.hops {
-			events := &tr.events[layer][place(t.path[layer].Ref)]
+			events := &tr.events[layer][sim.Place(t.path[layer].Ref)]
 			*events = append(*events, passage{t.in[layer], int32(i), 0}, passage{t.out[layer], int32(i), 1})
 		}
 	}
@@ -227,7 +229,7 @@ func holdDistance(trips []trip) (distance float64) {
 func relayDistance(trips []trip) (chiSquare float64) {
 	var uses [layers * layerWidth]float64
 	for i, hop := range spentHops(trips) {
-		uses[i%layers*layerWidth+place(hop.Ref)]++
+		uses[i%layers*layerWidth+sim.Place(hop.Ref)]++
 	}
 	expected := mean(uses[:])
 	for _, n := range uses {

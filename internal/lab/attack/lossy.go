@@ -22,15 +22,15 @@ type lossSurvey struct {
 
 func (w *world) surveyLoss(seconds float64) (s lossSurvey) {
 	w.startLying(1.0 / 7) // fourteen blocks a second
-	w.runUntil(w.now + seconds)
+	w.runUntil(w.now() + seconds)
 	var all []float64
 	var byParity, byGateway [2][]float64
-	for number, r := range w.mint.routes {
+	for number, r := range w.mint.fates {
 		if !r.spent {
 			continue
 		}
 		lost := float64(count(!r.delivered))
-		gateway := count(r.path[gatewayTier].Ref == w.gateways[1].ref)
+		gateway := w.OwnIndex(w.Mint.Specs[number].Path[gatewayTier].Ref)
 		all = append(all, lost)
 		byParity[number%2] = append(byParity[number%2], lost)
 		byGateway[gateway] = append(byGateway[gateway], lost)
@@ -43,7 +43,7 @@ func runLossy(ctx context.Context, s Setting) (findings []Finding, err error) {
 	survey := func(loss, seconds float64) func(score func(lossSurvey) float64) float64 {
 		surveys, e := crowd(ctx, s.Seed, s.size(300, 600), terms{}, func(i int, w *world) lossSurvey {
 			if i%2 == 0 {
-				w.gateways[w.rand.IntN(2)].extraLoss = (loss - hopLoss) / (1 - hopLoss)
+				w.gateways[w.Rand.IntN(2)].extraLoss = (loss - hopLoss) / (1 - hopLoss)
 			}
 			return w.surveyLoss(seconds)
 		})

@@ -60,7 +60,7 @@ func byTiming(all []watched, frames func(*watched) (up, down []float64)) func(se
 	for j := range all {
 		up, down := frames(&all[j])
 		sent[j] = evidence(up, 1, stray)
-		received[j] = evidence(down, -1, wholeView.Loss())
+		received[j] = evidence(down, -1, network.ListedLoss)
 	}
 	return func(i, j int) (score float64) {
 		for _, s := range all[i].heard {

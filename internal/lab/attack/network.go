@@ -1,15 +1,17 @@
 package attack
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/sphinx"
 )
 
-// The simulated network is newsday's. Times on the virtual clock are in seconds.
+// This file is what the attackers know of the simulated network, which is newsday's, and what they
+// can see of it. Times on the virtual clock are in seconds.
+
 const (
 	layers       = 3
 	gatewayTier  = layers
@@ -17,98 +19,96 @@ const (
 	layerWidth   = 50
 	meanHold     = 0.45
 	hopLoss      = 0.1
-	linkDelay    = 0.02 // and up to as much again
+
+	// linkDelay is the mean of each of the five links from end to end.
+	linkDelay = float64(sim.LeastOnLinks+sim.MostOnLinks) / 2 / 5 / float64(time.Second)
 
 	// These two are as in package gateway.
 	padInterval  = 0.25
 	longestQueue = 8
 
 	// pullLag is from a constant source's slot to the answer to its pull: a link, there and back.
-	pullLag = 2 * 1.5 * linkDelay
+	pullLag = 2 * linkDelay
 )
 
-var genesis = time.Unix(1_800_000_000, 0)
+var network = func() sim.Conditions {
+	c := sim.Conditions{Relays: layerWidth, Gateways: gatewayCount, Hold: duration(meanHold), KeyLifetime: time.Hour}
+	c.SetLoss(hopLoss)
+	return c
+}()
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
-// A view is a [supply.Network]. A node's ID is its tier, and then its place in the tier.
-type view struct {
-	nodes [layers + 1][]sphinx.Ref
-	lost  sphinx.NodeID // a gateway that has left, or zero
+// A trip is one packet's way through the layers.
+type trip struct {
+	path    sphinx.Path
+	reply   bool
+	hops    int             // the relays that it entered
+	in, out [layers]float64 // when it entered and left each
+	arrives bool
 }
 
-func ref(tier, place int) sphinx.Ref { return sphinx.Ref{Node: sphinx.NodeID((tier+1)<<8 | place)} }
-
-func place(r sphinx.Ref) int { return int(r.Node & 0xff) }
-
-var wholeView = func() *view {
-	v := new(view)
-	for tier, size := range []int{layerWidth, layerWidth, layerWidth, gatewayCount} {
-		for i := range size {
-			v.nodes[tier] = append(v.nodes[tier], ref(tier, i))
-		}
+// trace returns the times of a packet that sets out at that time.
+func trace(at float64, s sim.Trip) trip {
+	t := trip{path: s.Path, reply: s.Reply, hops: min(s.Passed, layers), arrives: s.Arrives()}
+	link := linkDelay
+	if t.arrives {
+		link = s.OnLinks.Seconds() / 5
 	}
-	return v
-}()
-
-func (v view) without(gateway sphinx.Ref) *view {
-	v.lost = gateway.Node
-	v.nodes[gatewayTier] = slices.DeleteFunc(slices.Clone(v.nodes[gatewayTier]), func(r sphinx.Ref) bool { return r == gateway })
-	return &v
+	at += link
+	for hop := range t.hops {
+		t.in[hop] = at + link
+		at = t.in[hop] + s.Path[hop].Hold.Seconds()
+		t.out[hop] = at
+	}
+	return t
 }
 
-func (v *view) Nodes(tier int) []sphinx.Ref            { return v.nodes[tier] }
-func (v *view) Accepts(r sphinx.Ref) bool              { return r.Node != v.lost }
-func (v *view) PublicKey(sphinx.Ref) *sphinx.PublicKey { return nil }
-func (v *view) Began() time.Time                       { return genesis }
-func (v *view) Expiry() time.Time                      { return genesis.Add(2 * time.Hour) }
-func (v *view) Loss() float64                          { return 1 - math.Pow(1-hopLoss, layers+1) }
-func (v *view) Hold() time.Duration                    { return duration(meanHold) }
-func (v *view) Digest() uint32                         { return 1 }
+// watchLayers shows every packet that gets as far as the layers.
+func (w *world) watchLayers(see func(trip)) {
+	w.OnTrip = func(s sim.Trip) {
+		if !s.Reply && s.Passed == 0 {
+			return
+		}
+		t := trace(w.now(), s)
+		if !s.Reply {
+			t.hops = s.Passed - 1 // the first hop that it passed was its gateway
+		}
+		see(t)
+	}
+}
 
-// A mint is a [supply.Mint] with no cryptography: a block is its first hop, and a place in a list.
+// A mint follows the blocks of a [sim.Mint], by their numbers.
 type mint struct {
-	routes  []route
+	*sim.Mint
+	fates   []fate
 	bias    func(*sphinx.Path) // for controls
 	onBlock func()
 }
 
-type route struct {
-	path      sphinx.Path
-	label     sphinx.Label
-	spent     bool
-	delivered bool
+type fate struct {
+	spent, delivered bool
+	firedAt          float64
 }
 
 func (m *mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error) {
-	blocks := make([]sphinx.Block, len(specs))
-	for i, spec := range specs {
+	specs = slices.Clone(specs)
+	for i := range specs {
 		if m.bias != nil {
-			m.bias(&spec.Path)
+			m.bias(&specs[i].Path)
 		}
-		m.routes = append(m.routes, route{path: spec.Path, label: spec.Label})
-		m.name(&blocks[i], len(m.routes)-1)
+		m.fates = append(m.fates, fate{})
 		if m.onBlock != nil {
 			m.onBlock()
 		}
 	}
-	return blocks, nil, nil
+	return m.Mint.NewBlocks(specs)
 }
-
-// name makes b the block with that place in the list, which is also its number.
-func (m *mint) name(b *sphinx.Block, n int) {
-	binary.BigEndian.PutUint16(b[:], uint16(m.routes[n].path[0].Ref.Node))
-	binary.BigEndian.PutUint32(b[4:], uint32(n))
-}
-
-func (m *mint) Open(_ *sphinx.Seed, payload []byte) ([]byte, error) { return payload, nil }
-
-func (m *mint) route(b *sphinx.Block) *route { return &m.routes[binary.BigEndian.Uint32(b[4:])] }
 
 // transitDensity is the density of the time from one end to the other: three holds and five links.
 func transitDensity(t float64) float64 {
-	const links = 5 * 1.5 * linkDelay
-	x := max(t-links+linkDelay/2, 0) / meanHold
+	const early = linkDelay / 3 // links can be quicker than their mean
+	x := max(t-5*linkDelay+early, 0) / meanHold
 	return x * x * math.Exp(-x) / (2 * meanHold)
 }
 

@@ -5,10 +5,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
-	"example.org/wick/sphinx"
 )
 
 var outageAttack = Attack{
@@ -65,23 +65,21 @@ func runOutage(ctx context.Context, s Setting) (findings []Finding, err error) {
 
 // strike fails a gateway, which is the source's own if used, and returns what the service saw.
 func (o outage) strike(w *world, used bool, activity func(*world) func() []int) sample {
-	own := &w.gateways[w.rand.IntN(2)]
-	victim := own.ref
-	for !used && (victim == w.gateways[0].ref || victim == w.gateways[1].ref) {
-		victim = ref(gatewayTier, w.rand.IntN(gatewayCount))
+	own := &w.Own[w.Rand.IntN(2)]
+	victim := own.Place
+	for !used && (victim == w.Own[0].Place || victim == w.Own[1].Place) {
+		victim = w.Rand.IntN(gatewayCount)
 	}
 	w.at(outageAt, func() {
-		own.dead = used
-		own.unlinked = used && o.unlinks
-		w.tellSource(w.view)
-	})
-	w.at(outageAt+o.noticed, func() {
-		w.view = w.view.without(victim)
-		w.tellSource(w.view)
+		w.Crash(gatewayTier, []int{victim}, duration(o.noticed), time.Hour)
+		own.Unlinked = used && o.unlinks
+		w.TellSource()
 		if used && o.ownAlone {
-			w.source.Reconnected(w.clock()) // which renews its stock
+			w.After(duration(o.noticed), func() {
+				w.source.Reconnected(w.Now) // which renews its stock
+				w.FlushSource()
+			})
 		}
-		w.flushIntake()
 	})
 	more := activity(w)
 	w.runUntil(outageAt + outageSeen)
@@ -176,14 +174,12 @@ func probing(w *world) func() []int {
 	var answered [2]int
 	w.at(outageAt, func() {
 		fired := 0
-		for n := len(w.mint.routes) - 1; n >= 0 && fired < probes; n-- {
-			if !w.received(n) || w.mint.routes[n].spent {
+		for n := len(w.mint.fates) - 1; n >= 0 && fired < probes; n-- {
+			if !w.received(n) || w.mint.fates[n].spent {
 				continue
 			}
-			var block sphinx.Block
-			w.mint.name(&block, n)
-			at := w.now + every*float64(fired)
-			w.at(at, func() { w.fire(&block, w.keys.forge(0, new(supply.Snapshot))) })
+			at := w.now() + every*float64(fired)
+			w.at(at, func() { w.fire(n, w.keys.forge(0, new(supply.Snapshot))) })
 			w.at(at+every+1, func() {
 				answered[n%2] += count(slices.ContainsFunc(w.heard, func(s sighting) bool { return s.at > at+2 && s.blocks == 0 }))
 			})

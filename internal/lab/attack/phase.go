@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
 
@@ -39,17 +40,22 @@ type timed struct{ up, down, seen float64 }
 
 // timeClock has the service send a message every two seconds or so, and the source answer it, for so long.
 func (w *world) timeClock(seconds float64) timed {
-	c := &slotCounter{first: w.fromClock(w.source.NextSlot())}
-	w.onSent = c.sent
+	c := &slotCounter{first: w.source.NextSlot().Sub(sim.Genesis).Seconds()}
+	up, _ := w.hello.Delays()
+	w.OnTrip = func(t sim.Trip) {
+		if !t.Reply && !t.Cover && t.Arrives() {
+			c.sent(w.now(), w.now()+(t.Transit+up).Seconds())
+		}
+	}
 	w.onQueued = c.queued
 	var write func()
 	write = func() {
-		w.write(stream.Intake, w.now, 10)
-		w.write(stream.Source, w.now, 10)
-		w.at(w.now+1+w.rand.ExpFloat64(), write)
+		w.write(stream.Intake, w.now(), 10)
+		w.write(stream.Source, w.now(), 10)
+		w.at(w.now()+1+w.Rand.ExpFloat64(), write)
 	}
 	write()
-	w.runUntil(w.now + seconds)
+	w.runUntil(w.now() + seconds)
 	return timed{up: mean(c.up), down: mean(c.down), seen: w.up[0]}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 )
@@ -39,7 +40,7 @@ func chatting(w *world, end float64) []float64 {
 
 // bursting has the service fire most of a stock at once, at times of its own choosing.
 func bursting(w *world, end float64) []float64 {
-	for at := w.now + 20*w.rand.Float64(); at < end; at += 10 + 20*w.rand.Float64() {
+	for at := w.now() + 20*w.Rand.Float64(); at < end; at += 10 + 20*w.Rand.Float64() {
 		for i := range 8 {
 			w.write(stream.Intake, at+float64(i)/100, 3000)
 		}
@@ -49,7 +50,7 @@ func bursting(w *world, end float64) []float64 {
 
 // sending has the source upload a document, which gives it something for every slot.
 func sending(w *world, end float64) []float64 {
-	w.upload(min(int(end-w.now)*12<<10, 4<<20))
+	w.upload(min(int(end-w.now())*12<<10, 4<<20))
 	return nil
 }
 
@@ -145,10 +146,10 @@ func (w *world) watch(play script, end float64) (seen watched) {
 	written := play(w, end)
 	read := 0
 	w.onRead = func(to stream.Side, bytes int) {
-		seen.uploaded += bytes * count(to == stream.Intake && w.now <= end)
+		seen.uploaded += bytes * count(to == stream.Intake && w.now() <= end)
 		read += bytes * count(to == stream.Source)
 		for ; len(written) > 0 && read >= messageSize; read -= messageSize {
-			seen.waits = append(seen.waits, w.now-written[0])
+			seen.waits = append(seen.waits, w.now()-written[0])
 			written = written[1:]
 		}
 	}
@@ -177,31 +178,31 @@ func (w *world) fireAtRelay(hoarding float64) float64 {
 		stock  = 64
 	)
 	l := w.startLying(0.5)
-	for w.now < settled+400 && len(l.hoard) < stock {
-		w.runUntil(w.now + 0.1)
+	for w.now() < settled+400 && len(l.hoard) < stock {
+		w.runUntil(w.now() + 0.1)
 	}
-	w.runUntil(w.now + hoarding)
+	w.runUntil(w.now() + hoarding)
 	blocks := len(l.hoard)
 	if hoarding == 0 {
 		blocks = stock
 	}
 	var scores [gatewayCount]float64
-	firedAt := w.now
+	firedAt := w.now()
 	expected := float64(blocks) / layerWidth / 2 * math.Pow(1-hopLoss, layers)
 	see := func(gateway int, at float64) {
 		scores[gateway] += math.Log1p(expected * transitDensity(at-firedAt) / others)
 	}
-	w.onTrip = func(t trip) {
-		if t.hops == layers && place(t.path[layers-1].Ref) == 0 {
-			see(place(t.path[gatewayTier].Ref), t.out[layers-1]+1.5*linkDelay)
+	w.watchLayers(func(t trip) {
+		if t.hops == layers && sim.Place(t.path[layers-1].Ref) == 0 {
+			see(sim.Place(t.path[gatewayTier].Ref), t.out[layers-1]+linkDelay)
 		}
-	}
+	})
 	l.fire(blocks, w.keys.forge(0, new(supply.Snapshot)))
 	for gateway := range scores {
-		for at := w.rand.ExpFloat64() / others; at < longestTransit; at += w.rand.ExpFloat64() / others {
+		for at := w.Rand.ExpFloat64() / others; at < longestTransit; at += w.Rand.ExpFloat64() / others {
 			see(gateway, firedAt+at)
 		}
 	}
-	guess := ref(gatewayTier, slices.Index(scores[:], slices.Max(scores[:])))
-	return float64(count(guess == w.gateways[0].ref || guess == w.gateways[1].ref))
+	guess := slices.Index(scores[:], slices.Max(scores[:]))
+	return float64(count(guess == w.Own[0].Place || guess == w.Own[1].Place))
 }
