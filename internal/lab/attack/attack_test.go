@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.org/wick/internal/stream"
 )
 
 func TestMain(m *testing.M) {
@@ -82,5 +84,18 @@ func TestVerdicts(t *testing.T) {
 		if got, _ := c.finding.Verdict(); got != c.want {
 			t.Errorf("%+v is %s, want %s", c.finding, got, c.want)
 		}
+	}
+}
+
+// The long forms outlast a session's first keys, and the short ones do not.
+func TestTheServiceStillReadsAfterAChangeOfKeys(t *testing.T) {
+	const hours = 2.5
+	lastHeard, err := crowd(t.Context(), 1, 4, terms{}, func(_ int, w *world) float64 {
+		w.converse(stream.Source, 1.0/60, hours*3600)
+		w.runUntil(hours * 3600)
+		return w.heard[len(w.heard)-1].at
+	})
+	if err != nil || slices.Min(lastHeard) < 2.1*3600 {
+		t.Errorf("last heard at %v: %v", lastHeard, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -21,24 +22,45 @@ const (
 	kindReply    = 4
 	envelopeSize = 1 + 2 + len(session.ID{})
 	secretsEntry = "k"
+	keySize      = chacha20poly1305.KeySize
 )
 
 var errFormat = errors.New("the session's format has changed: bring service.go and transcript.go in package attack up to date")
 
 type sessionKeys struct {
-	id             session.ID
-	life           uint64 // the source's, from its last packet
-	forward, reply cipher.AEAD
+	id      session.ID
+	life    uint64        // the source's, from its last packet
+	forward []cipher.AEAD // all that it has had or offered, the newest last
+	reply   cipher.AEAD
 }
 
-// learn takes the keys from what the intake saves.
+// use takes a pair of keys from the start of a text.
+func (k *sessionKeys) use(pair []byte) {
+	k.expect(pair)
+	k.reply, _ = chacha20poly1305.NewX(pair[keySize : 2*keySize]) // the size is right
+}
+
+// expect takes a pair of keys that the source may come to use.
+func (k *sessionKeys) expect(pair []byte) {
+	forward, _ := chacha20poly1305.NewX(pair[:keySize]) // the size is right
+	k.forward = append(k.forward, forward)
+}
+
+// learn takes the keys from what the intake saves. A session changes them every hour.
 func (k *sessionKeys) learn(id session.ID, changes []session.Change) {
-	const size = chacha20poly1305.KeySize
 	for _, c := range changes {
-		if c.Key == secretsEntry && len(c.Value) >= 2*size {
-			k.id = id
-			k.forward, _ = chacha20poly1305.NewX(c.Value[:size]) // the sizes are right
-			k.reply, _ = chacha20poly1305.NewX(c.Value[size : 2*size])
+		if c.Key != secretsEntry || len(c.Value) < 4*keySize {
+			continue
+		}
+		k.id = id
+		k.use(c.Value)
+		r := wire.NewReader(c.Value[4*keySize:]) // after the bond, and the key that checks knocks
+		r.Uint()                                 // the revocations
+		r.Uint()                                 // the last offer that was answered
+		var hasNext, hasPrevious bool
+		r.Flags(&hasNext, &hasPrevious)
+		if hasNext {
+			k.expect(r.Bytes(2 * keySize))
 		}
 	}
 }
@@ -67,10 +89,17 @@ func (h *heard) sighting(at float64) sighting {
 
 func (k *sessionKeys) read(message []byte) (*heard, error) {
 	const nonceEnd = envelopeSize + chacha20poly1305.NonceSizeX
-	if k.forward == nil || len(message) < nonceEnd {
+	if len(message) < nonceEnd {
 		return nil, errFormat
 	}
-	plain, err := k.forward.Open(nil, message[envelopeSize:nonceEnd], message[nonceEnd:], []byte{kindForward})
+	var plain []byte
+	err := errFormat
+	for _, key := range slices.Backward(k.forward) {
+		plain, err = key.Open(nil, message[envelopeSize:nonceEnd], message[nonceEnd:], []byte{kindForward})
+		if err == nil {
+			break
+		}
+	}
 	h := &heard{plain: plain}
 	r := wire.NewReader(plain)
 	var supplied bool

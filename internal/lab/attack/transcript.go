@@ -32,11 +32,11 @@ func decrypt(keyFile string, configs []wick.Config, messages [][]byte) ([]transc
 		saved, err := folder.Read(cfg.Dir, cfg.Key)
 		const keysAt = len(session.ID{}) + 32 // after the key that signs its knocks
 		secrets := saved["s/"+secretsEntry]
-		if err != nil || len(secrets) < keysAt {
+		if err != nil || len(secrets) < keysAt+2*keySize {
 			return nil, errors.Join(errFormat, err)
 		}
-		var keys sessionKeys
-		keys.learn(session.ID(secrets), []session.Change{{Key: secretsEntry, Value: secrets[keysAt:]}})
+		keys := sessionKeys{id: session.ID(secrets)}
+		keys.use(secrets[keysAt:])
 		read[i] = transcript{id: wick.SessionID(keys.id), blocks: map[uint32]sphinx.Block{}}
 		for _, message := range messages {
 			if id, hello, message, err := session.Route(message); err == nil && id == keys.id {
