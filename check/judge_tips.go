@@ -43,6 +43,7 @@ func (v *verdict) judgeTips(lines []line, newest map[string]line) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		v.count["conversations"]++
+		all[id].judgeReturns()
 		if c := all[id]; c.judgeLists() {
 			c.judgeDesk()
 			c.judgeArrival()
@@ -70,6 +71,17 @@ func sums(entries []entry, kind lanternpost.Kind) (sums []string) {
 		}
 	}
 	return sums
+}
+
+// judgeReturns checks that a codename is never called unknown once the newsroom has had its conversation.
+func (c *conversation) judgeReturns() {
+	begun := false
+	for _, l := range c.lines {
+		begun = begun || l.Kind == ready
+		if begun && l.Kind == denied {
+			c.breaks(truthful, "at %s session %s was told that the codename is unknown", clockTime(l.At), l.Session)
+		}
+	}
 }
 
 // judgeLists checks that at the end every node has the same conversation, and the source the same

@@ -49,6 +49,7 @@ type planCmd struct {
 	Bucket      string        `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
 	Cells       int           `default:"1" help:"Into how many cells of one size the intake nodes are divided, in their order."`
 	LateCell    bool          `help:"Leave the last cell off roster.toml. It is on whole-roster.toml."`
+	Certified   bool          `help:"Keep the root key off the nodes, and give them certificates."`
 	Sealed      bool          `help:"For tips, sign a masthead, so that documents are sealed."`
 	Founders    int           `help:"How many of the intake nodes found the cluster, if there is one cell. The default is all."`
 	Settings    string        `help:"More lines for each intake node's file."`
@@ -85,12 +86,13 @@ func (c *planCmd) Run() error {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return err
 	}
-	service, err := intake.NewKey(filepath.Join(c.Dir, "service.key"))
+	service, err := intake.NewKey(filepath.Join(c.Dir, rootFile))
 	if err != nil {
 		return err
 	}
 	files := map[string]string{"network.toml": fmt.Sprintf("hold = %q\nkey_lifetime = %q\n", c.Hold, c.KeyLifetime)}
 	id := 0
+	var identities []string // of the intake nodes
 	for _, tier := range []struct {
 		kind, role string
 		addresses  []string
@@ -119,6 +121,7 @@ func (c *planCmd) Run() error {
 			case "intake":
 				entry += fmt.Sprintf("service = %q\ncell = %d\n", hex.EncodeToString(service[:]), c.cellOf(i))
 				file += c.intakeKeys(name, i)
+				identities = append(identities, string(bytes.TrimSpace(key)))
 			}
 			if tier.role != "" {
 				id++
@@ -137,6 +140,10 @@ func (c *planCmd) Run() error {
 		if err != nil {
 			return err
 		}
+	}
+	err = c.certify(identities)
+	if err != nil {
+		return err
 	}
 	if c.Work.atDesk() {
 		files["bucket.key"] = "access\nsecret\n"
@@ -161,6 +168,33 @@ func (c *planCmd) cellOf(i int) wick.Cell { return wick.Cell(i * c.Cells / len(c
 
 func (c *planCmd) isLate(i int) bool { return c.LateCell && int(c.cellOf(i)) == c.Cells-1 }
 
+// rootFile has the service's root key.
+const rootFile = "service.key"
+
+// keyFile names an intake node's. That of the first cells does not know of a late one.
+func (c *planCmd) keyFile(i int) string {
+	switch {
+	case !c.Certified:
+		return rootFile
+	case c.isLate(i):
+		return "later-nodes.key"
+	}
+	return "nodes.key"
+}
+
+func (c *planCmd) certify(identities []string) error {
+	if !c.Certified {
+		return nil
+	}
+	for i, identity := range identities {
+		err := command(c.Wick, "key", "certify", filepath.Join(c.Dir, rootFile), filepath.Join(c.Dir, c.keyFile(i)), "--add", identity)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // signMasthead has documents sealed to a new key, and returns that.
 func (c *planCmd) signMasthead() (opener string, err error) {
 	identity, err := age.GenerateX25519Identity()
@@ -172,7 +206,7 @@ func (c *planCmd) signMasthead() (opener string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return identity.String(), command(deskBeside(c.Wick), "masthead", masthead, filepath.Join(c.Dir, "service.key"))
+	return identity.String(), command(deskBeside(c.Wick), "masthead", masthead, filepath.Join(c.Dir, rootFile))
 }
 
 // nodeBeside returns the program of the network's nodes, which is wherever wick is.
@@ -204,8 +238,8 @@ func (c *planCmd) intakeKeys(name string, self int) string {
 			peers = append(peers, address)
 		}
 	}
-	return fmt.Sprintf("key = \"service.key\"\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\ncell = %d\n",
-		filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity, c.cellOf(self)) + c.Settings
+	return fmt.Sprintf("key = %q\ndir = %q\ncluster = %s\npeers = [%s]\ncapacity = %d\ncell = %d\n",
+		c.keyFile(self), filepath.Join(c.Spool, name, "spool"), own, strings.Join(peers, ", "), c.Capacity, c.cellOf(self)) + c.Settings
 }
 
 // recovery is how long the network and the cluster may take to work again once every fault is undone.

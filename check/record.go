@@ -64,6 +64,7 @@ const (
 	ready    = "ready"    // and the newsroom has its conversation
 	ending   = "ending"   // it has asked for the session to end in good order
 	left     = "left"     // it has given up the session, and what that had not delivered
+	denied   = "denied"   // it was told that its codename is unknown
 	moved    = "moved"    // more of its documents' bytes are acknowledged
 	taken    = "taken"    // every byte of a document is acknowledged
 	vanished = "vanished" // a message that a source had written is no longer on its screen

@@ -203,7 +203,7 @@ func (w *world) create(capacity int) (err error) {
 		Authority: add("authority", 3), Layer1: add("relay1", 2), Layer2: add("relay2", 2), Layer3: add("relay3", 2),
 		Gateway: add("gateway", 3), Intake: add("intake", max(w.cells*w.nodes, w.trial.machines)),
 		Founders: w.nodes, Settings: w.trial.settings, Terse: w.trial.light,
-		Cells: w.cells, LateCell: w.trial.lateCell, Sealed: w.full && w.work == tipsWork,
+		Cells: w.cells, LateCell: w.trial.lateCell, Certified: w.full, Sealed: w.full && w.work == tipsWork,
 	}
 	for i, m := range w.find("intake") {
 		m.cell = p.cellOf(i)

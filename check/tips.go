@@ -150,6 +150,9 @@ func (t *tipster) converse(ctx context.Context, cfg lanternpost.Config) error {
 		t.look(ctx, c)
 		t.note(c, line{Kind: left})
 	}
+	if errors.Is(err, lanternpost.ErrUnknown) {
+		t.note(c, line{Kind: denied})
+	}
 	if errors.Is(err, wick.ErrFailed) && !errors.Is(err, lanternpost.ErrUnknown) {
 		t.note(c, line{Kind: failed, Text: err.Error()})
 	}

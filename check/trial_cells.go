@@ -83,8 +83,12 @@ func (w *world) whileACellIsDown(ctx context.Context, dice *rand.Rand, meanwhile
 	down := cellName(b.targets[0].cell)
 	b.until = func() {
 		w.owe(debt{Down: down}, func() { err = meanwhile() })
-		if w.mark.serving() == nil {
+		// The operator is on no side of a cut, and so finds that cell's cluster sound. Its desks must then tell.
+		if b.name != "cut" && w.mark.serving() == nil {
 			w.write(line{Kind: untrue, Text: down + " is down, and `wick cluster status` finds all well"})
+		}
+		if b.name == "cut" && w.work.atDesk() && len(w.unwellDesks(ctx)) == 0 {
+			w.write(line{Kind: untrue, Text: down + " is cut off, and every /healthz finds all well"})
 		}
 	}
 	w.strike(ctx, b)
@@ -95,6 +99,7 @@ func (w *world) whileACellIsDown(ctx context.Context, dice *rand.Rand, meanwhile
 }
 
 // cellIsAdded follows the runbook: a cell joins the running line, and the first is closed. Its sources must still return to it.
+// Then the new cell is down while the authorities restart, and so forget all that it has told them.
 var cellIsAdded = trial{name: "a cell is added, and one closed", lateCell: true, light: true, run: func(w *world, ctx context.Context, _ *rand.Rand) (err error) {
 	sleep(ctx, 15*time.Second)
 	w.owe(everything, func() {
@@ -104,13 +109,23 @@ var cellIsAdded = trial{name: "a cell is added, and one closed", lateCell: true,
 		}
 		w.announce("cell 0 is closed")
 		err = command(w.mark.Wick, "cluster", "close", w.find("intake")[0].file(), "0")
-		w.invite(visit{Count: 4, Documents: 1, Size: 100_000})
+		w.invite(visit{Count: 4, Regular: true})
+		sleep(ctx, 10*time.Second)
 		w.returnFor(ctx, 30*time.Second)
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(w.awaitVisitors(ctx), w.heal(ctx))
+	w.announce("cell 0 is opened")
+	err = command(w.mark.Wick, "cluster", "open", w.find("intake")[0].file(), "0")
+	if err != nil {
+		return err
+	}
+	w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: w.nodesOf(1), until: func() {
+		w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: w.find("authority"), lasts: 3 * time.Second})
+		w.returnFor(ctx, 40*time.Second)
+	}})
+	return w.heal(ctx)
 }}
 
 func (w *world) addLateCell(ctx context.Context) error {

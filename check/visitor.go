@@ -24,6 +24,7 @@ type visit struct {
 	Size      int  `json:",omitzero"` // of each document
 	Leaving   int  `json:",omitzero"` // so many of them close their laptops part of the way, and never return
 	Flood     bool `json:",omitzero"` // they only chat, as fast as they can, until they are deleted
+	Regular   bool `json:",omitzero"` // they do as the regular sources do, until the run is drained
 }
 
 func visitFile(n int) string { return fmt.Sprint("visit-", n) }
@@ -81,7 +82,9 @@ func (c *sourceCmd) receiveVisitors(ctx context.Context, living *sync.WaitGroup)
 			}
 			waiting.Add(1)
 			t := c.newTipster(i, visitor, waiting.Done)
-			t.act = t.visit(v, k < v.Leaving)
+			if !v.Regular {
+				t.act = t.visit(v, k < v.Leaving)
+			}
 			living.Go(func() { t.live(ctx) })
 		}
 	}
