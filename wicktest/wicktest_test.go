@@ -204,3 +204,26 @@ func BenchmarkAWholeTest(b *testing.B) {
 		})
 	}
 }
+
+// A bulk stream's window is larger than one write to the intake's store.
+func TestAServiceWritesAWholeWindowAtOnce(t *testing.T) {
+	t.Parallel()
+	written := make(chan error, 1)
+	network := wicktest.Start(t, wicktest.Options{Serve: func(node *intake.Node) {
+		conn, err := node.Accept()
+		if err == nil {
+			_, err = conn.Write(make([]byte, 12<<20))
+		}
+		written <- err
+	}})
+	stream, err := network.Dial(network.Source()).OpenStream(t.Context(), wick.Bulk)
+	if err == nil {
+		_, err = stream.Write([]byte("send it"))
+	}
+	if err == nil {
+		err = <-written
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

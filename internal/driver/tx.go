@@ -10,8 +10,8 @@ import (
 )
 
 // maxStep bounds the bytes that one step writes and puts, so that it fits one write to the intake's
-// store. It is enough to move a whole bulk window into records.
-const maxStep = stream.BulkWindow + 1<<20
+// store. That takes 8 MiB, and the same pass may save maxUnsaved of earlier steps, and a MiB that has arrived.
+const maxStep = 5 << 20
 
 // shortAnswer is ample for a receipt, and small beside a session's own state.
 const shortAnswer = 1 << 10
