@@ -151,13 +151,14 @@ func (s *Replica) eraseLeftovers() (err error) {
 			return err
 		}
 	}
-	for i, path := range dropped {
-		if len(dropped)-i > maxBacklog || s.diskFree.Load() < 2*DiskReserve {
+	for _, path := range dropped {
+		if len(named(logs, "*"+droppedSuffix)) > maxBacklog || s.diskFree.Load() < 2*DiskReserve {
 			s.notOverwritten.Add(1)
 			err = errors.Join(err, os.Remove(path))
 			continue
 		}
-		err = errors.Join(err, s.erase(path))
+		// In a rush this takes a minute, and the files that etcd lets go of meanwhile are part of the backlog.
+		err = errors.Join(err, s.erase(path), s.dropLogFiles())
 	}
 	for _, path := range named(s.cfg.Dir, asidePrefix+"*"+eraseSuffix) {
 		err = errors.Join(err, s.erase(path))

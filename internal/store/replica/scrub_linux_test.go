@@ -211,3 +211,23 @@ func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
 		}
 	}
 }
+
+// In a rush one file takes a minute to overwrite. Those that etcd lets go of meanwhile must not fill the disk.
+func TestTheBacklogCountsFilesThatCameMeanwhile(t *testing.T) {
+	s := must.Get(newReplica(Config{Dir: t.TempDir(), Key: testKey}))(t)
+	defer s.stop()
+	s.diskFree.Store(100 * DiskReserve)
+	logs := datadir.ToWALDir(s.cfg.Dir)
+	must.Succeed(t, os.MkdirAll(logs, 0o700))
+	names := []string{"00.wal" + droppedSuffix, "01.wal" + droppedSuffix}
+	for i := range maxBacklog + keptLogFiles {
+		names = append(names, fmt.Sprint(10+i, ".wal"))
+	}
+	for _, name := range names {
+		must.Succeed(t, os.WriteFile(filepath.Join(logs, name), []byte("old"), 0o600))
+	}
+	must.Succeed(t, s.eraseLeftovers())
+	if removed := s.notOverwritten.Load(); removed != 1 {
+		t.Errorf("%d files were only removed, with one too many waiting", removed)
+	}
+}
