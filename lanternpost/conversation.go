@@ -57,8 +57,7 @@ type Conversation struct {
 	mover   sync.WaitGroup
 
 	mu      sync.Mutex
-	feeding bool // the feeder is running
-	hungry  bool // and should look again before it stops
+	feeding feederState
 	closed  bool
 	move    *move // the latest, if there has been one
 	feeder  sync.WaitGroup

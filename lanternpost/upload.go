@@ -232,16 +232,29 @@ func (s *step) appetite(u upload) (offset int64, n int) {
 	return offset, min(rest, st.Room)
 }
 
+// A feederState says whether the feeder runs. startFeeder makes it hungry, and each
+// call of stillHungry takes it one step back: to feeding, and from there to stopped.
+type feederState uint8
+
+const (
+	feederStopped feederState = iota
+	feederFeeding             // it runs, and will stop after this round
+	feederHungry              // it runs, and is to do another round
+)
+
 // startFeeder has the feeder run. Reading the outbox is too slow for a handler,
 // so a goroutine does it, and lives only while some stream has room.
 func (c *Conversation) startFeeder(session *wick.Session) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.hungry = true
-	if c.feeding || c.closed {
+	if c.closed {
 		return
 	}
-	c.feeding = true
+	running := c.feeding != feederStopped
+	c.feeding = feederHungry
+	if running {
+		return
+	}
 	c.feeder.Go(func() {
 		for c.stillHungry() {
 			if c.feed(session) != nil {
@@ -254,9 +267,12 @@ func (c *Conversation) startFeeder(session *wick.Session) {
 func (c *Conversation) stillHungry() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.feeding = c.hungry && !c.closed
-	c.hungry = false
-	return c.feeding
+	if c.feeding == feederHungry && !c.closed {
+		c.feeding = feederFeeding
+		return true
+	}
+	c.feeding = feederStopped
+	return false
 }
 
 func (c *Conversation) stopFeeder() {

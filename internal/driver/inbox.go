@@ -13,10 +13,23 @@ const maxInbox = 2048
 type inbox struct {
 	mu      sync.Mutex
 	letters letters
-	due     bool // another pass is wanted
-	running bool // some goroutine makes the passes, or the last has been made
-	closed  bool
+	state   inboxState
 }
+
+// An inboxState says whether a goroutine is making passes. Only claim, take and shut change it.
+//
+//	       claim          take
+//	idle ────────▶ due ────────▶ passing ────▶ idle, at the next take
+//	                ▲    claim      │
+//	                └───────────────┘
+type inboxState uint8
+
+const (
+	inboxIdle    inboxState = iota // no goroutine makes passes
+	inboxDue                       // one does, and is to begin another
+	inboxPassing                   // one does, and nothing has asked for a pass since this one began
+	inboxShut                      // the last pass has been made
+)
 
 // A letter is work for the next pass, usually one packet: what [Session.Post] was given.
 type letter struct {
@@ -36,7 +49,7 @@ func (ls letters) release() {
 
 func (in *inbox) put(l letter) (taken bool) {
 	in.mu.Lock()
-	taken = len(in.letters) < maxInbox && !in.closed
+	taken = len(in.letters) < maxInbox && in.state != inboxShut
 	if taken {
 		in.letters = append(in.letters, l)
 	}
@@ -51,9 +64,11 @@ func (in *inbox) put(l letter) (taken bool) {
 func (in *inbox) claim() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	idle := !in.running
-	in.due = true
-	in.running = true
+	if in.state == inboxShut {
+		return false
+	}
+	idle := in.state == inboxIdle
+	in.state = inboxDue
 	return idle
 }
 
@@ -61,22 +76,22 @@ func (in *inbox) claim() bool {
 func (in *inbox) take() (taken letters, due bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.running = in.due
-	if !in.due {
+	if in.state == inboxPassing {
+		in.state = inboxIdle
 		return nil, false
 	}
 	taken = in.letters
 	in.letters = nil
-	in.due = false
+	in.state = inboxPassing
 	return taken, true
 }
 
-// shut drops every letter, now and later. The caller's claim never ends, so no pass follows.
+// shut drops every letter, now and later. No claim succeeds after it, so no pass follows.
 func (in *inbox) shut() {
 	in.mu.Lock()
 	dropped := in.letters
 	in.letters = nil
-	in.closed = true
+	in.state = inboxShut
 	in.mu.Unlock()
 	dropped.release()
 }

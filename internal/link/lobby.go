@@ -63,11 +63,20 @@ type visitor struct {
 	turn   chan struct{} // tells a visitor that is waiting that it has a processor
 
 	// The lobby's lock covers these.
-	party   *party // nil once it has left
-	begun   bool   // it has had a turn
-	waiting bool
-	working bool
+	party *party // nil once it has left
+	begun bool   // it has had a turn
+	state visitorState
 }
+
+// A visitorState says whether a visitor has a processor. It goes round: resting, waiting
+// (unless a processor is idle), working, and resting again.
+type visitorState uint8
+
+const (
+	visitorResting visitorState = iota // it waits for its peer
+	visitorWaiting                     // it has read something, and waits for a processor
+	visitorWorking                     // it has one
+)
 
 func newLobby() *lobby {
 	return &lobby{parties: make(map[netip.Prefix]*party), idle: runtime.GOMAXPROCS(0)}
@@ -112,7 +121,7 @@ func (l *lobby) remove(v *visitor) {
 func (l *lobby) next() *visitor {
 	var next *visitor
 	for _, v := range l.visitors {
-		if v.waiting && (next == nil || v.precedes(next)) {
+		if v.state == visitorWaiting && (next == nil || v.precedes(next)) {
 			next = v
 		}
 	}
@@ -128,8 +137,7 @@ func (v *visitor) precedes(other *visitor) bool {
 
 // employ gives v a processor. The first time, that also makes it the last to be put out.
 func (l *lobby) employ(v *visitor) {
-	v.waiting = false
-	v.working = true
+	v.state = visitorWorking
 	if v.begun || v.party == nil {
 		return
 	}
@@ -151,7 +159,7 @@ func (v *visitor) work() error {
 		runtime.Gosched()
 		return nil
 	}
-	v.waiting = true
+	v.state = visitorWaiting
 	l.mu.Unlock()
 	select {
 	case <-v.turn:
@@ -166,11 +174,11 @@ func (v *visitor) rest() {
 	l := v.lobby
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	v.waiting = false
-	if !v.working {
+	hadProcessor := v.state == visitorWorking
+	v.state = visitorResting
+	if !hadProcessor {
 		return
 	}
-	v.working = false
 	next := l.next()
 	if next == nil {
 		l.idle++

@@ -67,7 +67,7 @@ func TestAnOverrunLobbyFinishesWhatItBegins(t *testing.T) {
 	finished := 0
 	for range turns {
 		for range 2 {
-			l.enter(t.Context(), greedy).waiting = true
+			l.enter(t.Context(), greedy).state = visitorWaiting
 		}
 		v := l.next()
 		if slices.Contains(begun, v) {
@@ -78,9 +78,9 @@ func TestAnOverrunLobbyFinishesWhatItBegins(t *testing.T) {
 		l.employ(v)
 		begun = append(begun, v)
 		if len(begun) > 10 {
-			begun[len(begun)-11].waiting = true
+			begun[len(begun)-11].state = visitorWaiting
 		}
-		v.working = false
+		v.state = visitorResting
 	}
 	if finished < turns/2-10 {
 		t.Errorf("%d handshakes were begun, and %d finished", len(begun), finished)
