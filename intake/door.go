@@ -24,15 +24,17 @@ const (
 	abandonedAfter = 15 * time.Second
 	abandonedShare = 50
 	minAbandoned   = 64
-	// In a small house, one Idle session in idleShare seats is many.
+	// Where there are few seats, Idle sessions crowd them once they hold more than one in idleShare.
 	idleShare = 10
-	// If a source then finds no seat, they lose theirs, but still count for as long as they would have.
+	// Abandoned openings lose their seats if a source finds none. Each still counts toward the price for
+	// abandonedFor, which is as long as it would otherwise have stayed.
 	abandonedFor = 30 * time.Second
 	// The work is then set so that whoever abandons them could afford at most tolerated times that
 	// many. Holding them to fewer would cost honest sources more, and the seats are to spare.
 	tolerated = 4
-	// A flood that took every seat for nothing has shown none of its means. It is taken to have one
-	// core, or it would buy them all again before what it pays for them could show.
+	// A flood that took every seat while they were free has not shown how much work it can do. It is assumed
+	// to have one core. At a lower price it could buy all the seats again before its payments showed its
+	// strength.
 	coreHashes = 10_000_000 // a second
 
 	// leastWork takes a few milliseconds. Less would not be worth the round trip that asks for it.
@@ -125,8 +127,9 @@ func (d *door) adjust(now time.Time) {
 		}
 	}
 	d.work = max(d.work, d.least, d.crowd.work(now))
-	// Abandonment shows late, so steering by its count would swing. What was paid for it measures
-	// the attacker's means, whatever the price was then.
+	// An opening is known to be abandoned only after many seconds, so a price that followed their number would
+	// swing up and down. The work that was paid for them does not depend on the price: it measures what the
+	// attacker can afford. So set the price at which that work buys only a tolerable number.
 	if d.abandoned.Load() >= d.patience {
 		wasted := d.wasted.Load()
 		affordable := tolerated * d.patience
@@ -192,6 +195,7 @@ func (d *door) challenge(now time.Time) uint64 {
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
+// issued reports whether a challenge is this period's, or one of the two before.
 func (d *door) issued(now time.Time, challenge uint64) bool {
 	for age := range time.Duration(3) {
 		if challenge == d.challenge(now.Add(-age*when.Stretch(challengePeriod, d.hold))) {

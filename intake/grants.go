@@ -95,7 +95,7 @@ func (g *grants) need(b *borrower) int64 {
 		return b.wanted
 	}
 	if lacking < g.portion()/2 {
-		return 0 // it has enough to go on with, and a turn should not go on a crumb
+		return 0 // it still holds over half a portion, and a small top-up would waste its turn
 	}
 	return lacking
 }

@@ -33,6 +33,7 @@ func (o opening) waits(now time.Time) bool { return now.Sub(o.asked) < seatWait 
 // hello takes a request for a new session, a copy of one, or a knock.
 func (sh *shard) hello(id wick.SessionID, message []byte) {
 	n := sh.node
+	// Opening a hello takes public-key work, so a node under strain opens only so many new ones a second.
 	if r, _ := sh.find(id); r == nil && !n.strain.takesHello() {
 		n.metrics.deferred.Add(1)
 		return
@@ -110,7 +111,8 @@ func (sh *shard) queue(hello *session.Hello) {
 	}
 }
 
-// decide takes the ledger's answer to a hello. A seat is counted before decide returns.
+// decide acts on whether the ledger (seats.go) has a seat for a hello. With none, the hello waits, is asked
+// for more work, or is refused. A seat is counted before decide returns.
 func (sh *shard) decide(hello opening, admit bool) {
 	n := sh.node
 	id := wick.SessionID(hello.ID)
@@ -120,7 +122,8 @@ func (sh *shard) decide(hello opening, admit bool) {
 	} else {
 		n.door.shortAt.Store(now.UnixNano())
 	}
-	// A flood's hellos, which came while seats were free of charge, must not outwait a rise in price.
+	// A hello waits for a seat only while it has paid the present price. Otherwise a flood that came while
+	// seats were free would take each one as it was freed.
 	price := n.door.price(now)
 	if !admit && hello.waits(now) && hello.proved >= price {
 		n.seats.ask(sh, hello) // another session may yet make way
@@ -134,7 +137,7 @@ func (sh *shard) decide(hello opening, admit bool) {
 			n.demand(hello, max(price, returnWork))
 		case hello.proved < price:
 			n.demand(hello, price)
-		case hello.Returning && n.hasStrangers(): // one will make way, once it has had its own half minute
+		case hello.Returning && n.hasStrangers(): // say nothing: a Stranger will soon make way for its next hello
 		case !n.door.crowded(n.seats.limit): // a refusal is final, so in doubt leave it to the next hello
 			n.metrics.refusals.Add(1)
 			n.send(hello.Refuse())
@@ -150,6 +153,7 @@ func (n *Node) demand(hello opening, work int) {
 	n.send(hello.Demand(n.door.challenge(time.Now()), work))
 }
 
+// open makes the session for a hello that has a seat.
 func (sh *shard) open(hello opening) {
 	n := sh.node
 	id := wick.SessionID(hello.ID)

@@ -11,8 +11,8 @@ import (
 	"example.org/wick/internal/when"
 )
 
-// leastUse is what a session must receive in each spell of patience to keep its grant while others
-// wait. It is two packets, where the slowest pacing sends fifty.
+// leastUse is what a session must receive between two reviews to keep its grant while others wait. It is two
+// packets, where the slowest pacing sends fifty.
 const leastUse = 6 << 10
 
 // A holding is what a session has of its node's room. All but buffered belongs to the pass.
@@ -58,6 +58,7 @@ func (r *resident) drawGrants(now time.Time) time.Time {
 		return time.Time{}
 	}
 
+	// Take the grant back from a source that has gone, or that hardly uses it while others wait.
 	absentAt := r.machine.Heard().Add(r.patience())
 	if r.machine.Cause() != session.Running || !now.Before(absentAt) {
 		streams.Revoke()
@@ -69,6 +70,7 @@ func (r *resident) drawGrants(now time.Time) time.Time {
 		n.grants.settle(&h.borrower, 0, 0) // so that it goes to the back of the queue
 		demand = streams.Demand()
 	}
+	// Tell the pool what the session holds and wants, and pass on what it gives.
 	_, withinQuota := r.room()
 	if !withinQuota {
 		demand.Wanted = 0
@@ -78,6 +80,7 @@ func (r *resident) drawGrants(now time.Time) time.Time {
 	room, _ := r.room() // the session may just have made grants scarce
 	streams.SetRoom(room)
 
+	// A session that has a grant is reviewed after a while, to see whether it has used it.
 	granted := demand.Granted > 0 || more > 0
 	h.borrowing = demand.Backlog > 0
 	r.setHeldBack(h.borrowing && !granted && withinQuota)

@@ -67,6 +67,8 @@ func (n *Node) makeWay(ctx context.Context) {
 		if err != nil {
 			continue
 		}
+		// A new revision of the entry means that some node has hellos waiting. If there is none, say how many
+		// wait here.
 		news := seen != unread && entry.Revision != seen
 		seen = entry.Revision
 		var short shortage

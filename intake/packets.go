@@ -9,8 +9,9 @@ import (
 	"example.org/wick/internal/store"
 )
 
-// maxLobby bounds each of the two queues of packets that have no session in memory to go to. It is
-// 16 MiB, and more than a second of all that a node receives.
+// A lobby is a queue of packets whose session is not in memory. There is one for hellos, and one for strays:
+// packets that come while their shard is still being loaded. maxLobby bounds each. It is 16 MiB, and more than
+// a second of all that a node receives.
 const maxLobby = 4096
 
 // route passes a source's message to the owner of its session.
@@ -27,7 +28,7 @@ func (n *Node) route(message []byte) {
 	n.store.Send(store.ShardOf(id[:]), message)
 }
 
-// A visitor is a packet that cannot go straight to its session.
+// A visitor is a packet in a lobby.
 type visitor struct {
 	shard   *shard
 	id      wick.SessionID
@@ -48,6 +49,8 @@ func (n *Node) deliver(owned *store.Shard, message []byte) {
 		if r != nil {
 			r.receive(bytes.Clone(message))
 		}
+		// Once the whole shard is loaded, a session that is not in memory takes no packets. Its source finds
+		// out by knocking.
 		if r != nil || counted {
 			return
 		}
@@ -60,6 +63,7 @@ func (n *Node) deliver(owned *store.Shard, message []byte) {
 	}
 }
 
+// attend serves a lobby until the node stops.
 func (n *Node) attend(lobby <-chan visitor, serve func(*shard, wick.SessionID, []byte)) {
 	for {
 		select {

@@ -30,7 +30,8 @@ const (
 	wantedEvery = time.Second
 )
 
-// A resident is a session in its owner's memory, and the intake's [driver.End].
+// A resident is a session in its owner's memory. It joins the state machine to the store, the port and the
+// service's handler. It is the [driver.End] that the driver calls in each pass: Begin, Flush and Save.
 type resident struct {
 	shard   *shard
 	id      wick.SessionID
@@ -169,6 +170,7 @@ func (r *resident) Keys(prefix, after string) iter.Seq2[string, error] {
 	}
 }
 
+// handle gives the session's news to the service.
 func (r *resident) handle(tx *driver.Tx) error {
 	n := r.shard.node
 	if n.cfg.Handle == nil {
@@ -186,6 +188,8 @@ func (r *resident) handle(tx *driver.Tx) error {
 	return err
 }
 
+// Flush settles the session's share of the node's memory, and returns what is to be saved and when the next
+// pass is due.
 func (r *resident) Flush(now time.Time) (*session.Batch, time.Time) {
 	r.flushed = r.entries
 	r.entries = nil
@@ -225,8 +229,11 @@ func (r *resident) deadline(now time.Time) time.Time {
 	return time.Time{}
 }
 
+// Save commits the pass behind the fence, and only then sends its replies (promises 2 and 4).
 func (r *resident) Save(batch *session.Batch, records []session.Change, confirm bool) error {
 	n := r.shard.node
+	// A pass that someone waits for commits even with no changes, to show that this node still owns the
+	// session. One that only spends leased blocks has nothing to commit.
 	used := confirm || len(records) > 0
 	if used || len(batch.Changes) > 0 {
 		if err := r.shard.commit(context.Background(), r.changes(batch, records)); err != nil {
@@ -247,7 +254,7 @@ func (r *resident) Save(batch *session.Batch, records []session.Change, confirm 
 	r.leaveSeat()
 	switch {
 	case r.retiring && confirm:
-		r.driver.Kick() // someone waits to hear that this pass went well
+		r.driver.Kick() // retiring now would look like a failure to whoever waits for this pass
 	case r.retiring:
 		return r.retire()
 	}
@@ -267,6 +274,7 @@ func (r *resident) changes(batch *session.Batch, records []session.Change) []sto
 	return append(changes, r.flushed...)
 }
 
+// Stopped gives back all that the session had of its node.
 func (r *resident) Stopped(why error) {
 	r.stopBorrowing()
 	r.setUsage(0, 0)

@@ -55,9 +55,9 @@ type usage struct {
 // in an index for example. It counts against [Config.MemoryMiB].
 func (n *Node) SetMemory(bytes int64) { n.usage.service.Store(bytes) }
 
-// noteSeated takes the number of sessions in the whole cluster. Every node has all their blocks in its
-// spool, and admit already bounds those. Were they to count against the spool's cap and the memory
-// budget, a full house that had sent nothing would use both up.
+// noteSeated takes the number of sessions in the whole cluster, and exempts their blocks from the spool's cap
+// and the memory budget. Every node has all those blocks in its spool, and admit already bounds them. If they
+// counted, a service with every seat taken would be out of room before any source had sent a byte.
 func (n *Node) noteSeated(sessions int) {
 	n.door.setSeated(sessions)
 	pages, bytes := supply.SavedSize(n.protocol.Capacity)

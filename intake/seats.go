@@ -18,11 +18,12 @@ import (
 // beside an opening's round trip.
 const seatsEvery = 40 * time.Millisecond
 
-// seats keeps the whole cluster to its limit of sessions, exactly.
+// seats keeps the whole cluster to its limit of sessions, exactly. A seat is one session's place under that
+// limit.
 //
-// One entry in the store, the ledger, has a count for each shard. An owner raises its count before
-// it saves a new session, and lowers it after it has saved a session's end, so the ledger is never
-// too low. A crash in between leaves it too high, until the next owner counts the shard's sessions.
+// One entry in the store, the ledger, has a count for each shard. An owner raises its count before it saves a
+// new session, and lowers it after it has saved a session's end, so the ledger is never too low. A crash in
+// between leaves it too high, until the next owner counts the shard's sessions.
 type seats struct {
 	store *store.Store
 	taken func(seats int) // is told the ledger's total
@@ -64,8 +65,9 @@ func (s *seats) read(ctx context.Context) error {
 	return nil
 }
 
-// ask has the shard's count brought up to date, and each request admitted or refused. A refusal,
-// too, comes only from a proven owner. If the shard is lost first, the source's next hello does.
+// ask has the shard's count brought up to date, and each request admitted or refused. Either answer is given
+// only after the fence has shown that this node owns the shard. If it does not, the requests are dropped, and
+// the sources' next hellos reach the new owner.
 func (s *seats) ask(sh *shard, requests ...opening) {
 	s.mu.Lock()
 	s.waiting[sh] = append(s.waiting[sh], requests...)
@@ -114,6 +116,7 @@ func (s *seats) settle(ctx context.Context, turn map[*shard][]opening) error {
 		return err
 	}
 
+	// Count these shards afresh, and deal out the seats that are then free.
 	var before ledger
 	copy(before[:], entry.Value)
 	after := before

@@ -81,13 +81,14 @@ func (sh *shard) run() {
 	}
 }
 
-// loadAll waits its turn. Only a few shards are loaded at a time, which leaves processors for the
-// sessions that are wanted now.
+// loadAll brings all the shard's sessions into memory. Only a few shards are loaded at a time, which leaves
+// processors for the sessions that are wanted now.
 func (sh *shard) loadAll() error {
 	began := time.Now()
 	sh.node.loaders <- struct{}{}
 	defer func() { <-sh.node.loaders }()
 
+	// Read one key to find the next session, load it, and skip its other keys: "~" sorts after them all.
 	prefix := shardPrefix(sh.Index)
 	for after := ""; ; {
 		sh.GiveWay()

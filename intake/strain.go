@@ -90,6 +90,8 @@ func (s *strain) note(p probe) {
 	}
 	s.withheld.Store(max(p.wholePool-pool, 0))
 
+	// Slowness counts toward refusing newcomers only once the milder cure, holding documents back, has been
+	// tried, and not while a takeover explains it.
 	documentsHeldBack := p.granted <= 2*leastPool
 	switch {
 	case !strained || p.sessions < leastOverload:

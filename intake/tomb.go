@@ -14,7 +14,8 @@ import (
 // tombStays is how long a session that is over stays in memory after its last use.
 const tombStays = 5 * time.Second
 
-// A tomb is the state machine of a session whose state has been deleted.
+// A tomb (tombstone) stands in for the state machine of a session that is over, and whose state has been
+// deleted. It says only how the session ended, so that the service can still read and change its records.
 type tomb struct {
 	id     session.ID
 	cause  session.Cause

@@ -11,6 +11,7 @@ import (
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
+// A stage is how far the conversation has got with the newsroom.
 type stage uint8
 
 const (
@@ -44,8 +45,9 @@ type step struct {
 	dirty bool
 }
 
-// step runs fn, if there is one, and then does all that can be done: it files
-// what has arrived, notes what was saved, and writes what there is room for.
+// step is the conversation's handler, and the frame of every change to it. It runs fn, if there is one, and
+// then does all that can be done: it files what has arrived in the history, notes what the newsroom has saved,
+// and writes what there is room for. Wick saves all that in one write.
 func (c *Conversation) step(tx *wick.Tx, fn func(*step) error) error {
 	status := tx.Status()
 	s := &step{c: c, tx: tx, over: ledger.Over(status)}
@@ -60,6 +62,7 @@ func (c *Conversation) step(tx *wick.Tx, fn func(*step) error) error {
 		return err
 	}
 	err = errors.Join(s.receive(), s.send(), s.upload())
+	// Only the source opens streams. A newsroom that does, or that sends a malformed frame, fails the session.
 	foreign := slices.ContainsFunc(status.Streams, func(st wick.StreamStatus) bool { return !st.Local })
 	if errors.Is(err, format.ErrMalformed) || foreign {
 		if !s.over {
@@ -79,6 +82,7 @@ func (c *Conversation) step(tx *wick.Tx, fn func(*step) error) error {
 	return nil
 }
 
+// hello opens the chat, and proves to the newsroom whose conversation this is.
 func (s *step) hello() (err error) {
 	if s.c.cfg.Return {
 		s.Stage = returning
@@ -160,6 +164,7 @@ func (s *step) receive() error {
 	}
 }
 
+// file acts on one frame from the newsroom. Each kind is allowed only at some stages.
 func (s *step) file(frame format.Frame) error {
 	switch f := frame.(type) {
 	case format.Text:
@@ -252,6 +257,8 @@ func (s *step) send() error {
 			s.tx.OnSaved(func() { saved(seq) })
 		}
 	}
+	// Out.Flight has where on the stream each message ends that is written and not yet saved. The rest wait in
+	// the history.
 	for !s.over && !s.Out.Full() && s.Out.Saved+len(s.Out.Flight) < s.Count[FromSource] {
 		var e Entry
 		if err := ledger.Entry(s.tx, s.Out.Next, &e); err != nil {

@@ -217,8 +217,9 @@ func (h *head) progress(e *Entry, status wick.Status) {
 	}
 }
 
-// appetite returns the offset in the document that u's stream has reached, and
-// how many bytes of that part it should be given now.
+// appetite returns the offset in the document that u's stream has reached, and how many more bytes to write to
+// it now. That is never beyond the end of a part, and is zero if the stream has too little room to be worth a
+// disk write.
 func (s *step) appetite(u upload) (offset int64, n int) {
 	st, ok := s.tx.Stream(u.Stream)
 	if u.Start == 0 || !ok || st.WriteClosed || s.over {
@@ -292,6 +293,8 @@ func (c *Conversation) feed(session *wick.Session) error {
 		offset int64
 		bytes  []byte // nil if the outbox could not be read
 	}
+	// The outbox must not be read with the session locked. So one step finds what each stream wants, the disk
+	// is read, and a second step writes the bytes unless the stream has moved on.
 	var servings []serving
 	err := update(func(s *step) error {
 		for _, u := range s.Uploads {

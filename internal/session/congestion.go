@@ -11,6 +11,10 @@ import (
 
 // This file sets the ceiling on a source's rate, from gauge.go's readings. uplink.go sets another,
 // for the source's own link. journal/congestion.md has the measurements.
+//
+// The ceiling is one of the network's public rates, the levels. It falls when the packets meet a queue,
+// or lose far more than the view predicts. It rises by one level after a trial: a run of packets at
+// the ceiling that met neither.
 
 const (
 	// An upload at the top rate tolerates so long a queue, and so small a share of the arrivals that
@@ -27,8 +31,9 @@ const (
 	// A level is tried for so many holds, by when its first packets have met every queue on the way.
 	trialHolds = 2
 	leastTrial = 500 * time.Millisecond
-	// After congestion a trial is longer by a sample of loss, and by about a second for each regrowth
-	// packets a second. So fast sources regain no more in a second than slow ones.
+	// After congestion a trial is longer. It waits for a whole sample of loss, and on average a second more
+	// for each regrowth packets a second of its rate. So fast sources gain rate no more quickly than slow
+	// ones, and the shares even out.
 	regrowth      = 16
 	longestSample = 7 * time.Second // at the lowest rates a trial does not wait for a whole sample
 	// While more is lost than the top rate tolerates, a higher one is unlikely to help. So a trial is
@@ -143,6 +148,7 @@ func (c *congestion) observe(r reading, listed float64) {
 		return
 	}
 	c.draining = false
+	// A packet that left before the last slowing says nothing of whether that was enough.
 	if r.number <= c.oldNews {
 		return
 	}

@@ -34,7 +34,8 @@ func (s *Source) download(now time.Time) int {
 	return int(float64(symbols) * downloadMargin / (1 - min(s.net.Loss(), maxLoss)))
 }
 
-// supplyFor returns the supply for a packet with so much room, or nil.
+// supplyFor returns the supply for a packet with so much room, or nil. That is a fresh one, unless a
+// download's last supply still has copies to go.
 func (s *Source) supplyFor(now time.Time, need supply.Need, room int) *supply.Supply {
 	again := &s.resupply
 	if again.left > 0 {

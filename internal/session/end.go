@@ -9,8 +9,8 @@ import (
 	"example.org/wick/internal/wire"
 )
 
-// A life is one run of a source, from start to crash. Later ones are greater. Its low bits are
-// random, so that two runs from copies of one folder differ.
+// A life numbers one run of a source's program, from start to crash: its incarnation. Later ones are greater.
+// The low bits are random, so that two runs from copies of one folder differ.
 type life uint32
 
 const lifeSalt = 1 << 10
@@ -68,6 +68,7 @@ func (e *end) Close() {
 // Abort ends the session at once.
 func (e *end) Abort() { e.finish(Aborted, false) }
 
+// finish ends the session, unless it has a cause already. agreed says that the other end knows.
 func (e *end) finish(cause Cause, agreed bool) {
 	if e.cause == Running {
 		e.cause = cause
@@ -146,8 +147,9 @@ func (e *end) settle() {
 	}
 }
 
-// expected returns the round trip to plan with: the measured one, within reach of what the holds
-// imply. Copies race, so measuring alone would flatter it, and an outage would do the opposite.
+// expected returns the round trip to plan with: the measured one, kept within bounds that follow from the
+// holds. Measurements alone would be too low, since only the fastest of several copies is timed, and after an
+// outage far too high.
 func (e *end) expected(net supply.Network) time.Duration {
 	least := unloaded(net)
 	most := 2*least + 10*time.Second
@@ -161,7 +163,7 @@ func unloaded(net supply.Network) time.Duration {
 	return 6*net.Hold() + links
 }
 
-// measure takes the round trip of something sent at that time and answered now.
+// measure takes the round trip of something sent at that time and answered now, into a moving average.
 func (e *end) measure(now time.Time, net supply.Network, sent time.Time) {
 	if !sent.IsZero() {
 		was := e.expected(net)

@@ -211,6 +211,8 @@ func (h *Hello) Demand(challenge uint64, bits int) []Reply {
 	return h.verdict(Running, Puzzle{Challenge: challenge, Bits: min(bits, MaxWork)})
 }
 
+// verdict answers a hello on its own blocks, and keeps no state. It is sealed under the hello's secret, so
+// only the service can have made it.
 func (h *Hello) verdict(cause Cause, puzzle Puzzle) []Reply {
 	plain := wire.AppendUints(binary.BigEndian.AppendUint64(nil, puzzle.Challenge), uint64(cause), uint64(puzzle.Bits))
 	plain = wire.AppendUints(plain, uint64(protocolFormat.Oldest), uint64(protocolFormat.Newest))

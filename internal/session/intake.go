@@ -21,8 +21,8 @@ const (
 	receiptEvery = time.Second
 	// receiptDelay lets the application's own answer, or a second packet, share a receipt.
 	receiptDelay = 100 * time.Millisecond
-	// presentPatience bounds the wait between tries at a source that sends probes and acknowledges
-	// nothing. Its probes bring half as many blocks again as such tries cost.
+	// presentPatience bounds the wait between rounds for a source that sends probes and acknowledges nothing.
+	// At that pace its probes bring half as many blocks again as the rounds spend, so the stock lasts.
 	presentPatience = 45 * time.Second
 	// absentPatience is the same for one that has not been heard for absentAfter. Its return ends the wait.
 	absentPatience = 10 * time.Minute
@@ -34,8 +34,8 @@ const (
 	// leaseFor is how long after a save its lease may be used. An owner that was paused and replaced
 	// must not send on blocks that its successor has long since told the source are gone.
 	leaseFor = 2 * time.Second
-	// pagesWait is the least time for which a rush puts off a session's pages, and half of the most.
-	// By then a surge is over, and most of the blocks that it brought have been spent unsaved.
+	// In a rush, new blocks are not saved for between one and two times pagesWait. By then a surge is over,
+	// and most of the blocks that it brought have been spent without ever being written.
 	pagesWait = 15 * time.Second
 	// shedAfter is how long pieces that are out of order are kept for a source that has gone silent.
 	shedAfter = time.Minute
@@ -95,7 +95,7 @@ type Intake struct {
 	receiptAt   time.Time // when a reply is owed, with or without data
 	receiptMiss float64   // the chance that it may have of being lost
 	repliedAt   time.Time
-	trickleAt   time.Time // when the next of the packets that messages could wait for go out
+	trickleAt   time.Time // when the trickle's next pair is due: see trickleShare
 	cadence     cadence
 	starved     bool
 	shedAt      time.Time
@@ -223,6 +223,7 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	if err != nil {
 		return err
 	}
+	// A life is one run of the source's program. Only the latest is listened to.
 	if p.life < s.life {
 		s.supersede(p)
 		return nil
@@ -233,9 +234,11 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	if !s.Confirmed() {
 		s.confirm(now)
 	}
+	// A probe shows that the source is there, but not that replies reach it, so it does not end the back-off.
 	if p.supply == nil || p.supply.Kind != supply.Probe {
 		s.spokeAt = now
 	}
+	// Count the packet. From these counts the source works out the loss and the queues on its way here.
 	newest := p.number > s.count.highest
 	s.arrived++
 	if newest {
@@ -253,6 +256,7 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	if owed {
 		s.owe(now.Add(receiptDelay))
 	}
+	// Any supply tells which blocks are dead. A probe's own blocks are taken only if they are needed.
 	if p.supply != nil {
 		s.review(now, net)
 		s.discarded(s.stock.Revoke(p.supply, net))
@@ -263,8 +267,9 @@ func (s *Intake) Receive(now time.Time, net supply.Network, message []byte) erro
 	return nil
 }
 
-// wantsProbe reports whether blocks that were sent on the off chance are worth a write. A stock
-// that looks full may all be for a gateway that has gone, so bytes that wait are reason enough then.
+// wantsProbe reports whether a probe's blocks are worth the write that saving them costs. They are if the
+// stock is short. They also are if bytes are waiting and a gateway has gone, since a stock that looks full may
+// then be useless.
 func (s *Intake) wantsProbe() bool {
 	return s.stock.Short() || s.stock.Doubted() && !s.Streams.Idle()
 }
@@ -311,12 +316,13 @@ func (s *Intake) supersede(p *body) {
 	s.dirty = true
 }
 
-// owe has a reply go out by at, or as soon after as receipts may follow each other.
+// owe has a receipt go out by at, but no sooner than receiptEvery after the last reply.
 func (s *Intake) owe(at time.Time) {
 	s.receiptAt = when.Earliest(s.receiptAt, latest(at, s.repliedAt.Add(receiptEvery)))
 }
 
-// take stocks a supply, which is then owed a snapshot. It is saved along with that.
+// take stocks a supply, and decides when to answer it with a snapshot. The blocks are saved along with that
+// answer.
 func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 	switch {
 	case !s.Confirmed():
@@ -328,8 +334,9 @@ func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 		s.owe(now.Add(s.patientWait(net)))
 		s.receiptMiss = min(s.receiptMiss, missNote) // or the source would send a whole stock again
 	case s.stock.Overflows(fresh) && !s.stock.Doubted() && now.Sub(s.repliedAt) >= receiptEvery:
-		// Blocks that are about to be pushed out carry the snapshot, so the stock ends up full.
-		// Not after a gateway's loss, when their fate would show in what the source does next.
+		// The supply is about to push blocks out, so send the snapshot on those. It then costs nothing, and
+		// the stock ends up full. But not while a gateway is absent: whether those replies arrive would show
+		// in what the source does next, and so tell whether the gateway was its own.
 		s.receiptAt = now
 		for usable, _ := s.stock.Usable(); len(s.drafts) < minCopies && usable > 0; usable-- {
 			s.draft(now, net, false)
@@ -343,14 +350,15 @@ func (s *Intake) take(now time.Time, net supply.Network, fresh *supply.Supply) {
 	s.restocked = true
 }
 
-// patientWait spreads the sessions' saves evenly over the time that a patient supply may wait.
+// patientWait returns how long the snapshot for a patient supply waits. After an outage all sources send one
+// at once, so each session takes its own time, and the saves are spread out.
 func (s *Intake) patientWait(net supply.Network) time.Duration {
 	const least = 2 // round trips, in which the rest of the supply arrives
 	roundTrips := least + (supply.Patience-least)*s.life.salt()
 	return time.Duration(roundTrips * float64(unloaded(net)))
 }
 
-// Flush sends what is due, and returns what is to be saved first.
+// Flush makes the replies that are due, and returns them with what must be saved before they leave.
 func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 	s.hold = net.Hold()
 	wasRunning := s.cause == Running
@@ -366,6 +374,7 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 		s.shedAt = time.Time{}
 		s.Streams.Shed()
 	}
+	// Owe a receipt for what the source should hear unasked: a window that has opened, or the session's end.
 	if s.Streams.Unblocked() {
 		s.receiptAt = now
 		s.receiptMiss = missUrgent
@@ -377,6 +386,7 @@ func (s *Intake) Flush(now time.Time, net supply.Network) *Batch {
 		s.farewell = now
 		s.owe(now)
 	}
+	// Spend the blocks first and seal the replies last, so that their snapshot shows the stock as it is saved.
 	s.followView(net)
 	lease := s.reply(now, net)
 	saving := s.mustSave() || when.Due(s.pagesAt, now)

@@ -13,26 +13,30 @@ const (
 	ProbeEvery = 45 * time.Second
 	// knockEvery is how many probes go by between a quiet source's knocks.
 	knockEvery = 5
-	// refillSpread is the time over which quiet sources look in on a service that may have lost their blocks.
+	// refillSpread is the time over which refills are spread, since every source has the same cause for one at
+	// once.
 	refillSpread = 30 * time.Second
 )
 
-// A keepalive is how a source with nothing to say looks after a service that cannot call for help.
-// Its probes refill an intake that has run dry. Its knocks find out that the session is forgotten.
+// A keepalive is what a source sends when it has nothing to say. The service cannot call for help if it has
+// run out of blocks, or has lost the session, so the source checks on both.
+//
+// A probe is a supply that the intake takes only if it is short. A knock asks whether the session still
+// exists. A refill is several probes at once, for when the view gives reason to think that the stock is gone.
 type keepalive struct {
 	probeAt time.Time
 	probes  int // since the last knock
 
-	// A service that has been restored from a backup has no blocks.
+	// A service that has been restored from a backup has no blocks. These tell when that may have happened.
 	era          uint32                       // the last that a view showed
 	nodes        map[sphinx.NodeID]sphinx.Ref // the service's, as each was last listed
 	listed       []sphinx.Ref                 // in the last view
 	refillAt     time.Time                    // zero unless refillProbes wait
 	refillProbes int                          // probes that are to go at the talking rate
-	knocks       int                          // that are to follow them, since a backup may have earlier keys and be unable to read a probe
+	knocks       int                          // that are to follow them: a backup with earlier keys can read no probe
 }
 
-// sent notes any packet of the session's, which does a probe's job.
+// sent puts off the next probe. Any packet of the session's tells the intake as well that the source is there.
 func (v *keepalive) sent(now time.Time, random *rand.Rand) {
 	v.probeAt = now.Add(ProbeEvery/3 + time.Duration(random.Int64N(int64(ProbeEvery*2/3))))
 }
@@ -102,9 +106,11 @@ func (v *keepalive) restored(era uint32, restarted bool) bool {
 func (s *Source) SetService(now time.Time, nodes []sphinx.Ref, era uint32) {
 	returned := len(s.keepalive.listed) == 0 && len(nodes) > 0
 	lost, restarted := s.keepalive.follow(s.net, nodes)
+	// A supply that waited for its snapshot may have been only in that node's memory.
 	if lost {
 		s.supplier.Resend()
 	}
+	// The whole service was away, so all that was sent meanwhile is lost. Send it again now.
 	if returned || restarted {
 		s.Streams.Restart()
 		s.controlAt = time.Time{}

@@ -17,11 +17,12 @@ const (
 )
 
 const (
-	// ConstantInterval is the time between the slots of constant pacing. They are not Poisson: the
-	// service would see a session's packets follow the clumps in one source's link.
+	// ConstantInterval is the time between the slots of constant pacing. They are evenly spaced. Random slots
+	// come in clumps, which a watcher of the link and the service would both see, and could match.
 	ConstantInterval = 250 * time.Millisecond
-	// restShare of those slots go to cover, whatever there is to send. In a run of numbered packets
-	// with no cover between them the service could average the holds away, and read the clock's phase.
+	// restShare of those slots go to cover, whatever there is to send. Otherwise a packet's number would tell
+	// the service which slot it left in. By averaging over many it could then find when the source's clock
+	// ticks, which a watcher of the link also sees.
 	restShare = 1.0 / 3
 	// drainWithin picks the level: the lowest that clears the backlog in this time.
 	drainWithin = 3.0 // seconds
@@ -57,8 +58,8 @@ func (p *pacer) draw(after time.Time) {
 	}
 }
 
-// pass uses up the slot that is due.
-func (p *pacer) pass(now time.Time) { p.draw(latest(p.next, now.Add(-maxCatchUp))) }
+// useSlot uses up the slot that is due, and draws the next.
+func (p *pacer) useSlot(now time.Time) { p.draw(latest(p.next, now.Add(-maxCatchUp))) }
 
 // rests reports whether a slot is to go unused.
 func (p *pacer) rests() bool { return p.constant && p.rand.Float64() < restShare }
@@ -79,6 +80,8 @@ func (p *pacer) pace(now time.Time, least pace.Level, backlog float64, ceiling p
 	if needed > racing && p.level > needed {
 		needed = p.level // a document's end goes as fast as its start
 	}
+	// The level rises at once. It falls only after lingering, and from above the talking rate only as far as
+	// that.
 	switch {
 	case needed >= p.level:
 		p.stepDown = time.Time{}

@@ -7,19 +7,26 @@ import (
 	"example.org/wick/internal/stream"
 )
 
-// The chance that a round leaves something short. journal/redundancy.md has the measurements.
+// This file says how many packets to send for each thing, and when to try again.
+//
+// Each miss is the chance that may be taken of too few of a round's packets arriving. A smaller one
+// costs more packets. journal/redundancy.md has the measurements.
 const (
-	// missUrgent looks needlessly small, but copies also race: the reply waits only for the
-	// fastest that arrives.
+	// missUrgent is for what a person waits for: the intake's interactive bytes, and an opening. It is smaller
+	// than it need be to make repairs rare, because copies also race: the more there are, the sooner the
+	// fastest arrives.
 	missUrgent = 0.0014
 	// missSourceUrgent is smaller because a source's copies leave one after another, and cost no blocks.
 	missSourceUrgent = 0.0005
-	// missAid is smallest: after a general outage, hundreds of messages wait on as many sources' first aid.
-	missAid  = 0.0002
+	// missAid is for first aid, the supply of a source whose stock has died. It is the smallest because after
+	// a general outage hundreds of messages wait, each for its own source's.
+	missAid = 0.0002
+	// missLast is for the end of a download, where a repair would keep the reader waiting.
 	missLast = 0.02
-	// missUpload is for each of the many pieces that are sent within one repair's time of the end.
+	// missUpload is the same for an upload. It is smaller, since a fast one has many pieces near its end.
 	missUpload = 0.002
-	missNote   = 0.03
+	// missNote is for what is small and not urgent, such as a close.
+	missNote = 0.03
 	// missReceipt is large because nobody is kept waiting by a lost receipt, only by a run of them.
 	missReceipt = 0.1
 	// missSteady is large because a repair costs nothing while there is more to send meanwhile.
@@ -32,17 +39,19 @@ const (
 	minCopies = 2
 	// maxLoss keeps the arithmetic finite.
 	maxLoss = 0.85
-	// crowdLoss is 12% at each hop: see sure.
+	// crowdLoss is the most loss that sure makes up for. It is what 12% at each of four hops comes to.
 	crowdLoss = 0.4
 	// slack is what an answer may spend waiting for a slot, or for other answers to join it.
 	slack = time.Second
 )
 
-// packets returns how many to send so that need of them arrive, but for a chance of miss. It is
-// fractional, so that the cost follows the loss smoothly.
+// packets returns how many to send so that need of them arrive, except with a chance of miss. That is a
+// quantile of the negative binomial distribution: the number of trials until need successes. It is fractional,
+// so that the cost follows the loss smoothly.
 func packets(need int, loss, miss float64) float64 {
 	loss = min(loss, maxLoss)
-	// short is the chance that fewer than need of n arrive; next, that the need-th is number n+1.
+	// Raise n until it is enough. short is the chance that fewer than need of n packets arrive, and next the
+	// chance that packet n+1 is just the one that completes them.
 	all := math.Pow(1-loss, float64(need))
 	n := need
 	short := 1 - all
@@ -56,13 +65,14 @@ func packets(need int, loss, miss float64) float64 {
 	if n == need {
 		return float64(max(need, minCopies))
 	}
+	// n is enough and n-1 is not. Interpolate between them, on a logarithmic scale.
 	over := math.Log(miss/max(short, 1e-12)) / math.Log(before/max(short, 1e-12))
 	return max(float64(n)-over, float64(need), minCopies)
 }
 
-// sure returns how many packets it takes for one to arrive, but for a chance of miss. It is for
-// what whole crowds send at once, such as openings and first aid. The loss may be that crowd's own
-// doing, so beyond crowdLoss it is not made up for: more packets would only add to it.
+// sure returns how many packets it takes for one to arrive, except with a chance of miss. It is for what whole
+// crowds send at once, such as openings and first aid. A crowd may itself be the cause of the loss, and more
+// packets would then only add to it. So loss beyond crowdLoss is not made up for.
 func sure(loss, miss float64) int { return int(math.Ceil(packets(1, min(loss, crowdLoss), miss))) }
 
 func missFor(importance stream.Importance, urgent float64) float64 {
@@ -77,9 +87,9 @@ type patience struct {
 	longest   time.Duration
 }
 
-// Retry waits longer for what was well protected, since then a late answer is likelier than a
-// loss. It also waits as long again as the other end has been silent, which doubles the wait each
-// round, and which any word from the other end undoes at once.
+// Retry waits longer after a round of many copies, since a late answer is then likelier than a loss. It also
+// waits for as long as the other end had been silent when the round ended. So the wait doubles with each
+// unanswered round, and any word from the other end undoes that at once.
 func (p patience) Retry(first, last time.Time, copies float64) time.Time {
 	wait := p.roundTrip*5/4 + slack
 	if math.Pow(p.loss, copies) < missLast {
@@ -118,11 +128,12 @@ const (
 	stockShare = 4
 	// floorShare is the part of the capacity that is kept for messages not yet sent at all.
 	floorShare = 8
-	// trickleShare sets the pace of the packets that a message can wait for: a pair for each such
-	// part of a hold.
+	// In a burst of messages, only a pair of each one's copies leaves at once. The rest trickle out, a pair
+	// every 1/trickleShare of a hold, and so can carry later messages too.
 	trickleShare = 3
-	// lateness makes up for their being late.
-	lateness = 1.1
+	// A copy that trickles out leaves late, so it is less likely to win the race. To make up for that,
+	// trickleExtra times as many are sent.
+	trickleExtra = 1.1
 )
 
 // intakePolicy spends blocks, which are scarce.
@@ -144,20 +155,21 @@ func (p intakePolicy) Packets(importance stream.Importance, need int) (must, wan
 	switch {
 	case importance == stream.Again: // no repair is weaker than the round before it
 		return copies, copies
-	case p.stock == 0: // it has to wait for a supply, and is then late enough
+	case p.stock == 0: // it must wait for a supply, so when that comes, hold nothing back
 		return copies, copies
 	case p.rapid && need == 1 && copies > minCopies:
-		return minCopies, copies * lateness
+		return minCopies, copies * trickleExtra
 	}
 	affordable := p.stock / stockShare            // a burst must not empty the stock
-	least := min(copies, float64(minCopies*need)) // but nothing travels alone
+	least := min(copies, float64(minCopies*need)) // but no symbol goes on a single block
 	atOnce := min(copies, affordable)
 	return max(atOnce, least), copies
 }
 
-// A cadence follows the gaps between a session's messages. While they are shorter than a hold, one
-// message's packets arrive in time to mend the last one, so a steady trickle protects them all
-// for about half the blocks of a volley for each.
+// A cadence follows the gaps between a session's messages, to tell when they come in a rapid burst. While the
+// gaps are shorter than a hold, the next message's packets arrive soon enough to stand in for this one's lost
+// copies. A steady trickle of packets then protects all the messages, for about half the blocks that a full
+// set of copies for each would take.
 type cadence struct {
 	last time.Time
 	gap  time.Duration // zero if the last message began a burst

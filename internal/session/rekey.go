@@ -57,8 +57,9 @@ func randomKeys() (k keys) {
 	return k
 }
 
-// signed returns what the source signs of a knock. The bond is in it so that a forger needs more
-// than a quantum computer, and the count of revocations so that no knock outlives one.
+// signed returns what the source signs of a knock. It includes the bond, a secret that only the two ends have,
+// so that a quantum computer which could forge the signature is not enough. It includes the count of
+// revocations, so that a knock from before one is void.
 func (h *Hello) signed(bond *key, revocations uint32) []byte {
 	b := slices.Concat([]byte(knockContext), h.ID[:], bond[:], h.secret[:], h.check[:], h.offer)
 	b = wire.AppendFlags(b, h.rekey)
@@ -314,6 +315,7 @@ func (s *Intake) revoke() {
 // knocked takes a knock on a session that is confirmed.
 func (s *Intake) knocked(now time.Time, h *Hello) {
 	k := &s.rekey
+	// Most knocks only ask whether the session exists, and silence says that it does.
 	if h.check == s.keys.check() && !h.rekey {
 		return
 	}
@@ -323,6 +325,7 @@ func (s *Intake) knocked(now time.Time, h *Hello) {
 	if k.next != nil && h.check == k.next.check() {
 		s.useNextKeys(now)
 	}
+	// Offers are ordered by life and serial, so a replay of an old knock cannot displace the newest keys.
 	differ := h.check != s.keys.check()
 	offer := uint64(h.life)<<32 | uint64(h.serial)
 	switch {

@@ -12,9 +12,11 @@ import (
 
 // This file is how the intake spends its blocks. policy.go says how many a message deserves.
 
-// reply spends blocks on all that is due, and sets the timers for what is not. It returns how many
-// more blocks the messages under way will want in the next moments.
+// reply spends blocks on all that is due, and sets the timers for what is not. It returns how many blocks to
+// lease: those that the trickle will want in the next moments, which then need no save of their own.
 func (s *Intake) reply(now time.Time, net supply.Network) (lease int) {
+	// There are two reasons to send: the streams have bytes, or the source is owed a receipt, which is a reply
+	// that need carry only an acknowledgement and a snapshot.
 	var owed stream.Backlog
 	if s.cause == Running && s.Confirmed() {
 		if !s.Streams.Idle() {
@@ -36,11 +38,12 @@ func (s *Intake) reply(now time.Time, net supply.Network) (lease int) {
 	if supply.Passable(net) {
 		owed = s.spend(now, net, owed, receipts)
 	}
+	// Any reply also serves as the receipt.
 	sent := len(s.drafts) > 0
 	if sent {
 		s.repliedAt = now
 	}
-	if sent || receipts > 0 { // with no blocks to send it on, the next supply brings it back
+	if sent || receipts > 0 { // a receipt that found no block is dropped: the next supply is owed another
 		s.receiptAt = time.Time{}
 		s.receiptMiss = missReceipt
 	}
@@ -64,8 +67,10 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 	floor := s.stock.Full() / floorShare
 	trickled := s.trickled(now, net)
 	fresh := false
+	// Replies leave at least in pairs, so none is begun with only one block left.
 	for usable, _ := s.stock.Usable(); usable >= max(minCopies-len(s.drafts), 1); usable-- {
 		sent := len(s.drafts)
+		// The last blocks are kept for what must go now. The trickle and bulk get only what is spare.
 		spare := usable > floor
 		trickle := owed.Want > 0 && sent < trickled
 		lone := 0 < sent && sent < minCopies
@@ -89,8 +94,8 @@ func (s *Intake) spend(now time.Time, net supply.Network, owed stream.Backlog, r
 	return owed
 }
 
-// trickled returns how many of the packets that messages could wait for are due. A flush that is
-// late, because commits are slow, makes up for the turns that it has missed.
+// trickled returns how many packets of the trickle are due. A flush that is late, because commits are slow,
+// makes up for the turns that it has missed.
 func (s *Intake) trickled(now time.Time, net supply.Network) int {
 	switch {
 	case s.trickleAt.IsZero():
@@ -116,8 +121,9 @@ func (s *Intake) policy(now time.Time, net supply.Network) intakePolicy {
 	}
 }
 
-// receiptCopies returns how many blocks a reply with no data gets. A receipt must cost less than
-// the source will overlook, or each would call for the supply that calls for the next.
+// receiptCopies returns how many blocks a reply with no data gets. A source overlooks a shortfall of an eighth
+// of the stock, and a receipt must cost no more than that. Otherwise it would call for a supply, which is owed
+// a receipt, and so on for ever.
 func (s *Intake) receiptCopies(net supply.Network) int {
 	copies := int(packets(1, net.Loss(), s.receiptMiss))
 	switch {
@@ -141,6 +147,7 @@ type draft struct {
 // draft spends one block on one reply.
 func (s *Intake) draft(now time.Time, net supply.Network, bulk bool) stream.Load {
 	pick := s.stock.Pick()
+	// The reply must wait for a save that gives its block up, unless a recent one has done so already.
 	if !pick.Leased || now.Sub(s.savedAt) > leaseFor {
 		s.dirty = true
 	}

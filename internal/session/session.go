@@ -1,11 +1,15 @@
 // Package session is the protocol between a source and the intake, as two pure state machines:
-// [Source] and [Intake]. They have no clock, goroutine or I/O. docs/sessions.md is the protocol.
+// [Source] and [Intake]. They have no clock, goroutine or I/O. docs/sessions.md is the protocol,
+// and docs/glossary.md has its words.
 //
-//	source.go  takes replies        slot.go   sends, in the slots that pacer.go draws
-//	intake.go  takes packets        reply.go  spends blocks, as policy.go advises
-//	cell.go    chooses where to open  rekey.go  changes the keys, hourly and after a theft
-//	end.go     is what both share   packet.go and handshake.go are the formats
-//	phase.go   is the states of a source's handshake
+//	source.go     the source takes replies
+//	phase.go      the states of its handshake; cell.go chooses where it opens
+//	slot.go       what it sends, in the slots that pacer.go draws
+//	keepalive.go  what it sends when it has nothing to say
+//	intake.go     the intake takes packets
+//	reply.go      it spends blocks, as many as policy.go advises
+//	end.go        what both ends share; rekey.go changes their keys, hourly and after a theft
+//	packet.go     the formats, with handshake.go
 //
 // For bulk, gauge.go measures the network, congestion.go and uplink.go set an upload's ceiling, and
 // download.go supplies the blocks for the other way.
@@ -88,7 +92,8 @@ func (b *Batch) Saved() { b.mark.Saved() }
 type Reply struct {
 	Block   sphinx.Block
 	Message []byte
-	// Loose names the block if it never was in a stock, so that no Event tells of it. Otherwise it is zero.
+	// Loose names the block if it came with a hello or an outdated packet, and is used at once without joining
+	// a stock. No Event tells of such a block. Otherwise Loose is zero.
 	Loose   BlockID
 	Session ID // if Loose
 }

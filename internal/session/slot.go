@@ -9,7 +9,8 @@ import (
 	"example.org/wick/internal/when"
 )
 
-// This file is what a source sends, and when. pacer.go draws the slots.
+// This file is what a source sends, and when. It sends only in slots, which are moments that pacer.go
+// draws at one of a few public rates, the levels. Slot fills one, and plan chooses the level.
 
 // fewPackets of bulk go at the lowest rate for uploads. More go as fast as they may.
 const fewPackets = 16
@@ -40,6 +41,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		Sure: sure(s.net.Loss(), missAid), Download: s.download(now),
 	}
 
+	// What there is to send, and when that will next change by itself.
 	s.planControl(now, jammed)
 	if s.cause == Running && s.hasKeys() {
 		s.followView(s.net)
@@ -55,6 +57,7 @@ func (s *Source) plan(now time.Time) (a agenda) {
 		}
 	}
 
+	// How fast to send it: at least as fast as its urgency asks, but never above the ceiling.
 	least := s.leastLevel(now, a, jammed)
 	if a.streams.Bulk > fewPackets {
 		least = max(least, ceiling)
@@ -110,7 +113,7 @@ func unansweredCeiling(a agenda) pace.Level {
 
 // leastLevel returns the lowest level that will do for an agenda.
 func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
-	opening := s.cause == Running && s.controlLeft >= s.copies() // the first few race, and the rest are for safety
+	opening := s.cause == Running && s.controlLeft >= s.copies() // only the first few of a round need be quick
 	refilling := s.cause == Running && s.Established() && s.keepalive.refilling(now)
 	switch {
 	case a.streams.Bulk > 0:
@@ -123,7 +126,8 @@ func (s *Source) leastLevel(now time.Time, a agenda, jammed bool) pace.Level {
 	return quiet
 }
 
-// planControl starts a round of hellos, confirmations, farewells or knocks for new keys, if one is due.
+// planControl starts a round of control packets, if one is due. Those speak of the session as a whole: a
+// hello, its confirmation, word that it has ended, or a knock for new keys after a revocation.
 func (s *Source) planControl(now time.Time, jammed bool) {
 	opening := s.cause == Running && !s.Established() && s.phase != phaseSolving
 	ending := s.cause != Running && !s.peerEnded
@@ -135,7 +139,7 @@ func (s *Source) planControl(now time.Time, jammed bool) {
 		s.controlLeft = 0
 	case !opening && !ending && waitsItsTurn:
 		s.wakeAt = s.rekey.dueAt
-	case s.controlLeft > 0:
+	case s.controlLeft > 0: // a round is under way
 	case now.Before(s.controlAt):
 		s.wakeAt = s.controlAt
 	case opening && !jammed:
@@ -153,11 +157,14 @@ func (s *Source) connected() bool {
 // Slot uses the slot that is due. It returns the message to send in it, or nil for cover. Flush
 // afterwards, for the events.
 func (s *Source) Slot(now time.Time) []byte {
-	s.pacer.pass(now)
+	s.pacer.useSlot(now)
+	// Nothing may be sent from state that is not yet saved (promise 4).
 	if s.pacer.rests() || s.dirty || s.Streams.Dirty() || !s.connected() {
 		return nil
 	}
 	a := s.plan(now)
+	// Control packets come first, then streams, supplies and acknowledgements, and last the keepalive. Once
+	// the session has been welcomed, s.hello makes a knock.
 	if s.controlLeft > 0 {
 		s.controlLeft--
 		roundTrip := s.expected(s.net)
@@ -204,9 +211,10 @@ func (s *Source) keepAlive(now time.Time) []byte {
 	return nil
 }
 
-// knockDue reports whether to ask if the service still has the session: without its keys, it
-// could neither read our packets nor say so. If it has, a knock does nothing, so two never follow
-// each other: a quiet source's slots could all go on them.
+// knockDue reports whether this slot goes to a knock, and if so notes that. A knock asks whether the service
+// still has the session: one that has lost its keys can neither read the source's packets nor say so. If all
+// is well a knock achieves nothing, so two never follow each other, or they could take all of a quiet source's
+// slots.
 func (s *Source) knockDue(now time.Time) bool {
 	if s.Silence(now) < 3*s.expected(s.net) || now.Before(s.knockAt) || s.knocked {
 		return false
@@ -227,6 +235,7 @@ func (s *Source) issue(now time.Time, count, room int, kind supply.Kind) *supply
 	return fresh
 }
 
+// asked notes a packet that the intake must answer. [Source.Silence] counts from the first of those.
 func (s *Source) asked(now time.Time) {
 	if s.askedAt.IsZero() {
 		s.askedAt = now
@@ -273,12 +282,14 @@ func (s *Source) forward(now time.Time, a agenda, ask bool) []byte {
 	if a.need.Most > 0 {
 		a.need.Blocks = min(a.need.Blocks, a.need.Most)
 	}
+	// Word that the session has ended brings its own blocks for the answer.
 	if ask && s.cause != Running {
 		a.need = supply.Answer()
 	}
 
-	// A message gets the room that it needs, and the supply what is left, but for every third
-	// packet. Bulk comes after both, so an upload never starves its own session's chat.
+	// A message gets the room that it needs, and the supply what is left. In every third packet the supply
+	// goes first, so that a run of messages cannot leave the intake without blocks to acknowledge them on.
+	// Bulk comes after both, so an upload never starves its own session's chat.
 	var frames []byte
 	var load stream.Load
 	room := bodyRoom - maxBodyHeader

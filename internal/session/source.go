@@ -23,8 +23,9 @@ const (
 	talkingFor = 20 * time.Second
 	// sourcePatience bounds the wait between tries at a silent intake, in round trips.
 	sourcePatience = 4
-	// longestRestart is how long a source can be cut off and still take the gateways to have been
-	// away with it. After that, they may have restarted one by one while it was offline.
+	// longestRestart is the longest that a source can be cut off and still assume that the gateways were down
+	// all that time. After longer, they may have restarted one by one while it was itself offline, and the
+	// intake would have spent its blocks in vain.
 	longestRestart = time.Minute
 	// helloBlocks is enough for one welcome, and for another if that is lost.
 	helloBlocks = 8
@@ -75,14 +76,14 @@ type Source struct {
 	departed uint64 // the last of them that the gauge has been told of
 	newest   uint64 // the greatest number on a reply
 
-	// controlLeft is the packets still owed to whatever the session as a whole has to say: a hello, its
-	// confirmation, or the end. controlAt is when to say it again.
+	// controlLeft is how many control packets this round has yet to send, and controlAt is when the next round
+	// is due: see planControl.
 	controlLeft int
 	controlAt   time.Time
-	receipts    int // packets still owed to an acknowledgement
+	receipts    int // how many more packets are to be sent for the sake of an acknowledgement
 	ackedAt     time.Time
 	talkedAt    time.Time
-	askedAt     time.Time // of the first packet since the intake was heard that it must answer
+	askedAt     time.Time // when the oldest packet that still awaits an answer was sent; zero if none does
 	knockAt     time.Time // no knock goes before this
 	knocked     bool      // the last packet was a knock
 	keepalive   keepalive
@@ -233,7 +234,8 @@ func (s *Source) SetNetwork(now time.Time, net supply.Network, mailboxes []suppl
 // Stubs returns what a gateway needs to deliver the replies on blocks from before its restart.
 func (s *Source) Stubs(gateway sphinx.NodeID) []mixnet.Stub { return s.supplier.Stubs(gateway) }
 
-// excuseSilence allows for a new view, which may show a cause of the intake's silence that has now gone.
+// excuseSilence takes a new view. If the network has changed, that may explain why the intake has not
+// answered, so the silence so far is no reason to back off.
 func (s *Source) excuseSilence(now time.Time, net supply.Network) {
 	switch {
 	case s.net == nil || s.askedAt.IsZero():
@@ -286,6 +288,7 @@ func (s *Source) Stretch(timeout time.Duration) time.Duration {
 
 // Receive takes a reply as the gateway delivered it.
 func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) error {
+	// A reply has two layers of encryption: the block's, which opens only once, and inside that the session's.
 	n, message, err := s.supplier.Open(label, payload)
 	if err != nil {
 		s.emit(Event{Kind: Unopened, Label: label})
@@ -319,6 +322,7 @@ func (s *Source) Receive(now time.Time, label sphinx.Label, payload []byte) erro
 	return nil
 }
 
+// verdict takes the answer to a hello or a knock for which the service has kept no session.
 func (s *Source) verdict(sealed []byte) error {
 	cause, puzzle, err := parseVerdict(&s.secret, s.id, sealed)
 	opening := !s.Welcomed()
@@ -332,7 +336,7 @@ func (s *Source) verdict(sealed []byte) error {
 	case cause == Unknown && s.Established():
 		s.finish(Unknown, true)
 	case cause == Unknown && !opening:
-		return s.startHandshake()
+		return s.startHandshake() // the service gave up on an opening that was never confirmed
 	case cause == Refused && opening:
 		moved := s.leaveRefusingCell()
 		if !moved {
@@ -349,6 +353,7 @@ func (s *Source) verdict(sealed []byte) error {
 	return nil
 }
 
+// welcomed takes the service's answer to a hello. The first gives the session its keys.
 func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 	k := s.keys
 	var bond key
@@ -377,6 +382,8 @@ func (s *Source) welcomed(now time.Time, enc, sealed []byte) (err error) {
 // reply takes an authentic reply.
 func (s *Source) reply(now time.Time, p *body) {
 	s.mismatch = nil
+	// The intake has heard from a later run of this source, so this one must be running from an old copy of
+	// the folder.
 	if p.life != s.life {
 		s.fail(Superseded)
 		return
@@ -384,6 +391,7 @@ func (s *Source) reply(now time.Time, p *body) {
 	if s.cause == Closed && s.Streams.Behind(&p.frames) {
 		s.fail(LostState)
 	}
+	// Replies overtake each other. Only the newest says how the stock and the network stand now.
 	newest := p.number > s.newest
 	if newest {
 		s.newest = p.number
@@ -400,6 +408,7 @@ func (s *Source) reply(now time.Time, p *body) {
 			s.congestion.observe(r, s.net.Loss())
 		}
 	}
+	// The streams' part counts in any order.
 	s.askedAt = time.Time{}
 	data, owed := s.receive(now, s.net, p, newest, s.ackedAt)
 	if data {

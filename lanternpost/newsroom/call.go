@@ -45,8 +45,9 @@ var (
 	refusals = []error{errMoved, errAbsent, ErrNotFound, ErrManyLabels, ErrIDTaken, ErrChanged, lanternpost.ErrFull, errRestricted, ErrShutOut, errNoDocument}
 )
 
-// A refusal is one more than an index of refusals, or zero for none. It is an answer like any other,
-// so that the step still runs, and starts whatever job the caller is waiting for.
+// A refusal is one more than an index of refusals, or zero for none. It travels as an answer and not as an
+// error, because an error would undo the step. The step must run, since it may start the very job that the
+// caller is waiting for.
 type refusal int
 
 // refusalOf returns err as a refusal if it is one, and otherwise as it is.
@@ -212,6 +213,7 @@ func (n *Newsroom) reachHere(ctx context.Context, id lanternpost.ID, try attempt
 	session, cached := n.recall(id)
 	cached = cached && session.Cell() == n.node.Cell()
 	for {
+		// The newest session of the codename's line has the conversation, or soon will.
 		if !cached {
 			l, err := n.line(ctx, id)
 			if err != nil {

@@ -1,5 +1,8 @@
 package newsroom
 
+// Settling is the slow work on a conversation: taking its codename, taking over from an
+// older session, and deleting.
+//
 // No transaction spans two sessions, so whatever involves two is a job of small
 // steps. Each step may be repeated, and the head says which comes next, so a job
 // survives any crash and may even run on two nodes at once.
@@ -47,7 +50,7 @@ func (n *Newsroom) startSettling(session wick.SessionID, h *head) {
 	id := h.ID
 	begins := h.Stage == joining && !h.Return
 	n.start(job{session: session, stage: h.Stage, voiding: h.Voiding}, n.settling, func(ctx context.Context) error {
-		if begins { // nearly always, and it need read nothing
+		if begins { // the usual case: try to make the line without reading it, which fails if it exists
 			if err := n.setLine(ctx, line{intake.Entry{Key: lineKey(id)}, []wick.SessionID{session}}); err == nil {
 				n.remember(id, session)
 				if _, err := n.call(ctx, session, request{Op: opJoin}); err == nil {
@@ -98,7 +101,8 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	if place < 0 {
 		place = len(l.sessions)
 	}
-	// Once a job has set out to queue the session behind another, that one may be frozen for it.
+	// A return may belong in another cell. But once a job has set out to queue it behind a session here, that
+	// session may already be frozen for it, so it must go on here.
 	undecided := place == 0 || h.Queued == 0
 	if h.Return && undecided && n.cells.Several() {
 		sent, err := n.sendHome(ctx, session, h)
@@ -109,6 +113,7 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 	if h.Return != (place > 0) { // nothing to return to, or a beginning under a secret that is taken
 		return n.refuse(ctx, session, h)
 	}
+	// Take a place at the end, unless an earlier try has.
 	if place == len(l.sessions) {
 		busy, atLeast, err := n.lineIsBusy(ctx, l)
 		if err != nil {
@@ -121,6 +126,7 @@ func (n *Newsroom) join(ctx context.Context, session wick.SessionID, h *head) er
 			return err
 		}
 	}
+	// A return takes the history from the session before it, and then goes live.
 	req := request{Op: opJoin}
 	if place > 0 {
 		req.From = l.sessions[place-1]

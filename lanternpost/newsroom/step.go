@@ -38,11 +38,11 @@ type stage uint8
 const (
 	absent     stage = iota // there is no head
 	mute                    // the source has not said hello
-	joining                 // taking its place in the conversation's line
+	joining                 // it has, and is joining its codename's line of sessions: see settle.go
 	live                    // it carries the conversation
 	frozen                  // frozen, for its successor to copy
 	deleting                // its records and documents are being removed
-	turnedAway              // it tried to return to a conversation that there is not
+	turnedAway              // it tried to return, and this cell has no conversation for it
 )
 
 // The head is the one record that says where a session's conversation stands.
@@ -52,8 +52,8 @@ type head struct {
 	Return bool `json:",omitempty"`
 	// Voiding says that the source has voided its codename, and the conversation is still in that line.
 	Voiding bool `json:",omitempty"`
-	// Sharp is no later than the oldest time of day that the conversation holds, or zero if it holds none.
-	// The entries before position Blurred have only their day.
+	// Old entries lose their time of day: see blur.go. Those before position Blurred have. Sharp is no later
+	// than the oldest exact time that the conversation still holds, or zero if it holds none.
 	Sharp   time.Time `json:",omitzero"`
 	Blurred int       `json:",omitempty"`
 	// Queued counts the jobs that have set out to put a joining session in its line.
@@ -63,13 +63,14 @@ type head struct {
 	// Tidy is the predecessor whose records have been copied, and are still to be removed.
 	Tidy wick.SessionID `json:",omitzero"`
 	Chat wick.StreamID
-	// Weight is that of each side's messages, and Stored that of the documents.
+	// Weight is the size of each side's messages, as their limit counts it, and Stored that of the documents.
 	Weight [lanternpost.Upload]int64
 	Stored int64 `json:",omitempty"`
 	Out    ledger.Outbox
 	// Recent lists the editors' latest messages: see ids.go.
 	Recent []byte `json:",omitempty"`
-	// Owed says that a returning source is still to be sent the history before position Replay.
+	// Owed says that a returning source has yet to be sent all of the history before position Replay, and the
+	// welcome after it.
 	Owed    bool     `json:",omitempty"`
 	Replay  int      `json:",omitempty"`
 	Uploads []upload `json:",omitempty"`
@@ -81,8 +82,8 @@ func (h *head) loitering() bool { return h.Stage == mute || h.Stage == turnedAwa
 // outside reports that the session is returning, and has yet to be given a place in the line.
 func (h *head) outside() bool { return h.Stage == joining && h.Return && h.Queued == 0 }
 
-// filing reports that what arrives is filed. A new conversation has no history
-// to wait for, so its first words are filed at once.
+// filing reports that what arrives is added to the history. A return must wait until its history has been
+// copied. A new conversation has none, so its first words are filed at once.
 func (h *head) filing() bool { return h.Stage == live || h.Stage == joining && !h.Return }
 
 // unsettled reports that settle has work to do.
@@ -102,8 +103,9 @@ type step struct {
 
 func (s *step) ref() Ref { return Ref{s.ID, s.tx.Session().ID()} }
 
-// step runs fn, if there is one, and then does all that can be done: it files
-// what has arrived, notes what was saved, and writes what there is room for.
+// step is the newsroom's handler, and the frame of every change to a conversation. It runs fn, if there is
+// one, and then does all that can be done: it files what has arrived in the history, notes what the source has
+// saved, and writes what there is room for. Wick saves all that in one commit.
 func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 	s := &step{n: n, tx: tx, status: tx.Status()}
 	if _, err := ledger.Get(tx, ledger.Head, &s.head); err != nil {
@@ -136,6 +138,8 @@ func (n *Newsroom) step(tx *wick.Tx, fn func(*step) error) error {
 	}
 	intake.SetStanding(tx, s.standing())
 	intake.SetQuota(tx, s.quota(n.now))
+	// Whatever involves another session or a shared entry cannot be done in this step, and becomes a job: see
+	// settle.go.
 	if s.unsettled() {
 		n.startSettling(tx.Session().ID(), &s.head)
 	}
@@ -179,7 +183,8 @@ func (s *step) advance() error {
 		s.Opened = s.n.now()
 		s.dirty = true
 	}
-	// Even if the session is over: Wick may have put off every step until then.
+	// Read the hello even if the session is over. Wick may not have called the handler until now, and what the
+	// source sent may have been acknowledged.
 	if s.Stage == absent || s.Stage == mute {
 		if err := s.greet(); err != nil {
 			return err

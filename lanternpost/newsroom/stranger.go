@@ -73,8 +73,9 @@ func (h *head) quota(now func() time.Time) intake.Quota {
 }
 
 // A return copies the whole history for the price of a few packets. So after each, a stranger's
-// conversation rests for as long as its history would take at copyRate. That is over before an
-// honest source could even open its next session, unless it has written hundreds of pages.
+// conversation rests: it takes no other return for as long as its history would take at copyRate.
+// That is over before an honest source could even open its next session, unless it has written
+// hundreds of pages.
 const (
 	copyRate = 8 << 10 // bytes a second
 	// A history of up to lightHistory costs about what the opening does, and needs no rest.

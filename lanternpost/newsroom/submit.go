@@ -66,6 +66,7 @@ func (s *step) submit(sub submission) (positions []int, err error) {
 	if err := s.checkEditor(sub.id, sub.editor); err != nil {
 		return nil, err
 	}
+	// The entry is set even if a message is then refused, so that the attempt is on record.
 	intake.PutEntry(s.tx, sub.with.Key, sub.with.Value)
 	s.n.drafts.end(s.ID, sub.editor)
 	for _, m := range sub.messages {
@@ -73,6 +74,7 @@ func (s *step) submit(sub submission) (positions []int, err error) {
 		if err != nil {
 			return nil, err
 		}
+		// If the ID was taken, e is the earlier message. The same text is a retry, and another is a mistake.
 		if !bytes.Equal(e.Text, m.Text) || (e.Kind == lanternpost.Note) != m.Note {
 			return nil, ErrIDTaken
 		}
