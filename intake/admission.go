@@ -74,7 +74,7 @@ func (n *Node) followAdmission() {
 
 // report returns what the view is to say of this node.
 func (n *Node) report() directory.Report {
-	report := directory.Report{Admission: n.admission.order(), Contact: n.neighbours.contact, Certificate: n.credentials.signed}
+	report := directory.Report{Admission: n.admission.order(), Contact: n.neighbours.contact, Certificate: n.keyring.signed}
 	report.Era = uint32(n.store.Era())
 	// A change wakes every source, which is of no use if they have nowhere else to go.
 	hasOthers := len(n.neighbours.cells()) > 1

@@ -112,10 +112,10 @@ func (n *Node) followCells(v *directory.View, identity link.Key) error {
 	}
 	nb := &n.neighbours
 	before := nb.cells()
-	next := before.Next(n.credentials.ownCells(v), nb.key)
+	next := before.Next(n.keyring.ownCells(v), nb.key)
 	next = next.Keep(before, func(cell uint8, identity link.Key) bool {
 		other, onRoster := v.Lookup(identity)
-		sameCell := other.Service == n.credentials.keys.Charter.Address && other.Cell == cell
+		sameCell := other.Service == n.keyring.keys.Charter.Address && other.Cell == cell
 		return onRoster && sameCell && v.Refusal(other.ID) != directory.ErrRevoked
 	})
 	nb.list.Store(&next)

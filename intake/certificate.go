@@ -29,15 +29,15 @@ const (
 	howToRenew = "where the root is, run `wick key certify`; then copy the file that it writes to each node, and restart them one at a time"
 )
 
-// credentials are a node's keys, and its proof that it belongs to the service. They never change.
-type credentials struct {
+// A keyring is a node's keys, and its proof that it belongs to the service. It never changes.
+type keyring struct {
 	keys        *keyfile.Keys
 	certificate *charter.Certificate
 	signed      string                       // the certificate, as it is published
 	handshakes  map[[32]byte]hpke.PrivateKey // by their public halves
 }
 
-func (c *credentials) load(identity link.Key) (err error) {
+func (c *keyring) load(identity link.Key) (err error) {
 	c.signed, c.certificate, err = c.keys.Certificate(identity)
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (c *credentials) load(identity link.Key) (err error) {
 
 // ownCells returns the service's cells, less the nodes that only the roster gives it. A stranger could
 // otherwise add a cell that is always down. A node that holds the root has no list to go by.
-func (c *credentials) ownCells(v *directory.View) (cells []directory.Cell) {
+func (c *keyring) ownCells(v *directory.View) (cells []directory.Cell) {
 	all := v.Cells(c.keys.Charter.Address)
 	if c.keys.HoldsRoot() {
 		return all
@@ -73,7 +73,7 @@ func (c *credentials) ownCells(v *directory.View) (cells []directory.Cell) {
 
 // openHello tries the key that the view has sources use, and then this node's own, which they use next.
 func (n *Node) openHello(message []byte) (*session.Hello, error) {
-	c := &n.credentials
+	c := &n.keyring
 	inUse := n.port.View().Cell(n.address, uint8(n.cfg.Cell)).Handshake()
 	if inUse != nil && *inUse != c.certificate.Handshake && c.handshakes[*inUse] != nil {
 		hello, err := session.ParseHello(c.handshakes[*inUse], message)
@@ -86,7 +86,7 @@ func (n *Node) openHello(message []byte) (*session.Hello, error) {
 
 // Card returns the card that sources see, or the one in this node's file if that is later.
 func (n *Node) Card() wick.Card {
-	latest := n.credentials.keys.Charter
+	latest := n.keyring.keys.Charter
 	if published := n.port.View().Charter(n.address); charter.Compare(published, latest) > 0 {
 		latest = published
 	}
@@ -99,9 +99,9 @@ func (n *Node) refusal() string {
 	switch {
 	case v == nil:
 		return ""
-	case v.Charter(n.address).Revocations > n.credentials.certificate.Revocations:
+	case v.Charter(n.address).Revocations > n.keyring.certificate.Revocations:
 		return "its keys are revoked: give it the file that `wick key revoke` wrote, and restart it"
-	case !n.credentials.certificate.Until.After(v.Began()):
+	case !n.keyring.certificate.Until.After(v.Began()):
 		return "its certificate has run out, and sessions wait until it is renewed: " + howToRenew
 	}
 	return ""
@@ -112,7 +112,7 @@ func (n *Node) keyAdvice() string {
 	if refusal := n.refusal(); refusal != "" {
 		return refusal
 	}
-	until := n.credentials.certificate.Until
+	until := n.keyring.certificate.Until
 	if until.Sub(n.Now()) < RenewWithin {
 		return fmt.Sprintf("its certificate runs out on %s: %s", until.UTC().Format(time.DateOnly), howToRenew)
 	}
@@ -123,7 +123,7 @@ func (n *Node) keyAdvice() string {
 func (n *Node) announceRevocation() (stop func()) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var announcing sync.WaitGroup
-	if n.credentials.certificate.Revocations > 0 {
+	if n.keyring.certificate.Revocations > 0 {
 		announcing.Go(func() { n.port.Announce(ctx) })
 	}
 	return func() {
@@ -134,7 +134,7 @@ func (n *Node) announceRevocation() (stop func()) {
 
 // keyState answers `wick cluster status`.
 func (n *Node) keyState(context.Context, peer.None) (cells.KeyState, error) {
-	c := &n.credentials
+	c := &n.keyring
 	return cells.KeyState{HoldsRoot: c.keys.HoldsRoot(), Until: c.certificate.Until, Advice: n.keyAdvice()}, nil
 }
 
@@ -167,7 +167,7 @@ func CheckKey(cfg Config) (string, error) {
 
 // watchCertificate logs the advice when it changes, and then daily, until the node stops.
 func (n *Node) watchCertificate() {
-	if n.credentials.keys.HoldsRoot() {
+	if n.keyring.keys.HoldsRoot() {
 		n.log.Info(holdsRoot)
 	}
 	var said string

@@ -101,5 +101,5 @@ func (n *Node) SetDebt(debt time.Duration) {
 	n.strain.mu.Lock()
 	n.strain.debt = debt
 	n.strain.mu.Unlock()
-	n.strain.note(probe{wholePool: n.wholePool()})
+	n.strain.note(timing{wholePool: n.wholePool()})
 }

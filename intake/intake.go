@@ -80,16 +80,16 @@ const strandedAfter = 5 * time.Second
 
 // A Node is one member of a service's intake.
 type Node struct {
-	cfg         Config
-	address     wick.Address
-	credentials credentials
-	protocol    session.IntakeConfig
-	log         *slog.Logger
-	counters    *node.Counters
-	metrics     metrics
-	registry    prometheus.Registerer
-	strain      strain
-	loaders     chan struct{} // holds one token for each shard that is being loaded
+	cfg      Config
+	address  wick.Address
+	keyring  keyring
+	protocol session.IntakeConfig
+	log      *slog.Logger
+	counters *node.Counters
+	metrics  metrics
+	registry prometheus.Registerer
+	strain   strain
+	loaders  chan struct{} // holds one token for each shard that is being loaded
 
 	store   *store.Store
 	port    *intakeport.Server
@@ -165,7 +165,7 @@ func newNode(cfg Config) (*Node, error) {
 	}
 	limit := cfg.sessionLimit()
 	n := &Node{
-		cfg: cfg, address: keys.Charter.Address, credentials: credentials{keys: keys},
+		cfg: cfg, address: keys.Charter.Address, keyring: keyring{keys: keys},
 		protocol: session.IntakeConfig{
 			Capacity: cmp.Or(cfg.Capacity, defaultCapacity), BlocksPerReply: cfg.BlocksPerReply, Trace: cfg.Trace != nil,
 			Revocations: keys.Charter.Revocations,
@@ -190,11 +190,11 @@ func newNode(cfg Config) (*Node, error) {
 // start opens the store before the port, so that sources send nothing to a node that is still
 // waiting for its cluster.
 func (n *Node) start(host *node.Node) error {
-	err := n.credentials.load(host.Endpoint.Identity.Key())
+	err := n.keyring.load(host.Endpoint.Identity.Key())
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.cfg.Key, err)
 	}
-	settings := n.cfg.storeUnder(n.credentials.keys)
+	settings := n.cfg.storeUnder(n.keyring.keys)
 	viewed := make(chan struct{}, 1)
 	onView := func(v *directory.View) {
 		if err := n.followCells(v, host.Endpoint.Identity.Key()); err != nil {
@@ -204,7 +204,7 @@ func (n *Node) start(host *node.Node) error {
 		signal(viewed)
 		n.rouseStarved()
 	}
-	n.port, err = intakeport.NewServer(host, intakeport.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, Charter: n.credentials.keys.Charter, OnView: onView})
+	n.port, err = intakeport.NewServer(host, intakeport.ServerConfig{OnMessage: n.route, Unfit: n.stranded(), Report: n.report, Charter: n.keyring.keys.Charter, OnView: onView})
 	if err != nil {
 		return err
 	}

@@ -46,10 +46,10 @@ func (n *Node) register(r prometheus.Registerer) {
 		return 0
 	})
 	gauge("certificate_seconds_left", "Until this node's certificate runs out, and sources send it nothing.", func() int64 {
-		return n.credentials.certificate.Until.Unix() - n.Now().Unix()
+		return n.keyring.certificate.Until.Unix() - n.Now().Unix()
 	})
 	gauge("holds_root", "1 if this node holds the service's root key, so that its theft could not be undone.", func() int64 {
-		if n.credentials.keys.HoldsRoot() {
+		if n.keyring.keys.HoldsRoot() {
 			return 1
 		}
 		return 0

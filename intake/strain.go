@@ -21,33 +21,33 @@ import (
 )
 
 const (
-	probeEvery = 250 * time.Millisecond
+	timingEvery = 250 * time.Millisecond
 	// A commit is slow if it takes slowCommit more than twice the quickest of late, which is what
 	// distance and disks cost with no load. A reply waits for about two commits, and has a second to spare.
 	slowCommit  = 200 * time.Millisecond
 	quickMemory = 10 * time.Minute
-	// A node is strained while strainedProbes of its last eight were slow.
-	strainedProbes = 4
+	// A node is strained while strainedTimings of its last eight were slow.
+	strainedTimings = 4
 
 	// Time under strain adds to a debt, and time without it pays the debt off. The node is overloaded
 	// from when the debt reaches overloadedAt until it is down to recoveredAt.
 	overloadedAt = 30 * time.Second
 	recoveredAt  = 20 * time.Second
-	// longestProbe is the most that one probe adds. One that takes longer met an outage, and not a queue.
-	longestProbe = 2 * time.Second
+	// longestTiming is the most that one timing adds. One that takes longer met an outage, and not a queue.
+	longestTiming = 2 * time.Second
 	// With fewer sessions than leastOverload, it is not they who make the cluster slow.
 	leastOverload = 1000
 
 	// strainedHellos a second are opened under strain, for about a twentieth of one core. The rest
 	// are dropped unread, and their sources send them again.
 	strainedHellos = 100
-	// Each strained probe takes a quarter off the pool of grants, down to leastPool. Each calm one
+	// Each strained timing takes a quarter off the pool of grants, down to leastPool. Each calm one
 	// gives it a leastPool more.
 	leastPool = 4 * leastPortion
 )
 
-// A probe is one timing, with what the node knew when it ended.
-type probe struct {
+// A timing is how long one empty commit took, with what the node knew when it ended.
+type timing struct {
 	wait      time.Duration // for the commit; zero if there was none
 	settling  bool          // shards are being loaded
 	sessions  int           // in the whole cluster
@@ -63,23 +63,23 @@ type strain struct {
 	hellos     *rate.Limiter
 
 	mu       sync.Mutex
-	slow     uint8            // a bit for each of the last eight probes
+	slow     uint8            // a bit for each of the last eight timings
 	quickest [2]time.Duration // in this quickMemory, and in the one before; zero if there was none
 	age      time.Duration    // of this quickMemory
 	debt     time.Duration
 }
 
-// note takes a probe.
-func (s *strain) note(p probe) {
+// note takes a timing.
+func (s *strain) note(p timing) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sinceLastProbe := max(p.wait, probeEvery)
-	elapsed := min(sinceLastProbe, longestProbe)
+	sinceLastTiming := max(p.wait, timingEvery)
+	elapsed := min(sinceLastTiming, longestTiming)
 	s.slow <<= 1
 	if p.wait > slowCommit+2*s.quickestAfter(p.wait, elapsed) {
 		s.slow |= 1
 	}
-	strained := bits.OnesCount8(s.slow) >= strainedProbes
+	strained := bits.OnesCount8(s.slow) >= strainedTimings
 	s.strained.Store(strained)
 
 	pool := s.pool(p.wholePool)
@@ -131,16 +131,16 @@ func (s *strain) pool(whole int64) int64 {
 // takesHello reports whether a hello for a session that is not in memory is to be opened.
 func (s *strain) takesHello() bool { return !s.strained.Load() || s.hellos.Allow() }
 
-// watchStrain probes until ctx ends.
+// watchStrain times commits until ctx ends.
 func (n *Node) watchStrain(ctx context.Context) {
-	for tick := time.Tick(probeEvery); ; {
+	for tick := time.Tick(timingEvery); ; {
 		select {
 		case <-tick:
 		case <-ctx.Done():
 			return
 		}
 		was := n.strain.overloaded.Load()
-		n.strain.note(n.probe(ctx))
+		n.strain.note(n.timeCommit(ctx))
 		switch is := n.strain.overloaded.Load(); {
 		case is && !was:
 			n.log.Warn("overloaded, so newcomers are told that the line is full", "sessions", n.admission.seated.Load())
@@ -150,8 +150,8 @@ func (n *Node) watchStrain(ctx context.Context) {
 	}
 }
 
-func (n *Node) probe(ctx context.Context) probe {
-	var p probe
+func (n *Node) timeCommit(ctx context.Context) timing {
+	var p timing
 	var some *shard
 	for sh := range n.owned() {
 		some = sh

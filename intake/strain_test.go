@@ -9,13 +9,13 @@ import (
 )
 
 var (
-	calmProbe = probe{wait: 30 * time.Millisecond, sessions: 40_000, wholePool: 256 << 20}
-	slowProbe = probe{wait: 500 * time.Millisecond, sessions: 40_000, wholePool: 256 << 20}
+	calmTiming = timing{wait: 30 * time.Millisecond, sessions: 40_000, wholePool: 256 << 20}
+	slowTiming = timing{wait: 500 * time.Millisecond, sessions: 40_000, wholePool: 256 << 20}
 )
 
-// endure repeats a probe for so long, and reports whether the node was overloaded at any time.
-func (s *strain) endure(p probe, d time.Duration) (overloaded bool) {
-	for ; d > 0; d -= max(p.wait, probeEvery) {
+// endure repeats a timing for so long, and reports whether the node was overloaded at any time.
+func (s *strain) endure(p timing, d time.Duration) (overloaded bool) {
+	for ; d > 0; d -= max(p.wait, timingEvery) {
 		s.note(p)
 		overloaded = overloaded || s.overloaded.Load()
 	}
@@ -24,56 +24,56 @@ func (s *strain) endure(p probe, d time.Duration) (overloaded bool) {
 
 func calmStrain() *strain {
 	s := &strain{hellos: rate.NewLimiter(0, 1)}
-	s.endure(calmProbe, time.Minute)
+	s.endure(calmTiming, time.Minute)
 	return s
 }
 
 func TestLastingStrainClosesTheLineAndCalmOpensIt(t *testing.T) {
 	s := calmStrain()
-	s.endure(slowProbe, 10*time.Second)
+	s.endure(slowTiming, 10*time.Second)
 	first := s.takesHello()
 	second := s.takesHello()
 	if !first || second {
 		t.Error("hellos are not held to their rate")
 	}
-	if pool := s.pool(slowProbe.wholePool); pool != leastPool {
+	if pool := s.pool(slowTiming.wholePool); pool != leastPool {
 		t.Errorf("documents still have %d bytes", pool)
 	}
-	if !s.endure(slowProbe, overloadedAt) {
+	if !s.endure(slowTiming, overloadedAt) {
 		t.Fatal("the line stays open")
 	}
-	s.endure(slowProbe, 5*time.Minute)
-	s.endure(calmProbe, 5*time.Second)
+	s.endure(slowTiming, 5*time.Minute)
+	s.endure(calmTiming, 5*time.Second)
 	if !s.overloaded.Load() {
 		t.Error("a short lull opens the line")
 	}
-	s.endure(calmProbe, 15*time.Second)
-	if s.overloaded.Load() || !s.takesHello() || s.pool(calmProbe.wholePool) != calmProbe.wholePool {
+	s.endure(calmTiming, 15*time.Second)
+	if s.overloaded.Load() || !s.takesHello() || s.pool(calmTiming.wholePool) != calmTiming.wholePool {
 		t.Error("the node has not recovered")
 	}
 }
 
 func TestWhatIsNotOverload(t *testing.T) {
-	with := func(change func(*probe)) probe {
-		p := slowProbe
+	with := func(change func(*timing)) timing {
+		p := slowTiming
 		change(&p)
 		return p
 	}
 	for name, c := range map[string]struct {
-		probe
+		timing
 		lasts time.Duration
 	}{
-		"a surge":                {slowProbe, 25 * time.Second},
-		"an outage":              {with(func(p *probe) { p.wait = 29 * time.Second }), 3 * time.Minute},
-		"loading shards":         {with(func(p *probe) { p.settling = true }), time.Hour},
-		"documents on their way": {with(func(p *probe) { p.granted = 100 << 20 }), time.Hour},
-		"a nearly empty house":   {with(func(p *probe) { p.sessions = 100 }), time.Hour},
+		"a surge":                {slowTiming, 25 * time.Second},
+		"an outage":              {with(func(p *timing) { p.wait = 29 * time.Second }), 3 * time.Minute},
+		"loading shards":         {with(func(p *timing) { p.settling = true }), time.Hour},
+		"documents on their way": {with(func(p *timing) { p.granted = 100 << 20 }), time.Hour},
+		"a nearly empty house":   {with(func(p *timing) { p.sessions = 100 }), time.Hour},
 	} {
-		if calmStrain().endure(c.probe, c.lasts) {
+		if calmStrain().endure(c.timing, c.lasts) {
 			t.Errorf("%s closed the line", name)
 		}
 	}
-	if far := new(strain); far.endure(slowProbe, time.Hour) || far.strained.Load() {
+	if far := new(strain); far.endure(slowTiming, time.Hour) || far.strained.Load() {
 		t.Error("nodes that are far apart count as strained")
 	}
 }
