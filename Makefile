@@ -4,7 +4,7 @@
 # make test    every check and test; on Debian it first says what they lack, and installs it (INSTALL=no stops there)
 # make check   the promises, tested from the outside under 60 seeds of faults; needs root
 # make plants  shows that the check catches a bug planted for each promise
-# make rush    8,000 sources upload 1 MB each at once; needs 32 cores and 64 GB
+# make stampede  8,000 sources upload 1 MB each at once; needs 32 cores and 64 GB
 # make dist    the files of a release with their checksums, in dist/; same-dist shows that they can be reproduced
 
 GO          ?= go
@@ -46,7 +46,7 @@ SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 RELEASE := $(shell sed -n '/^\#\# /{s/^\#\# \([0-9][^ ]*\).*/\1/p;q;}' CHANGELOG.md)
 NAMED   := $(if $(RELEASE),-X example.org/wick/internal/version.release=$(RELEASE))
 
-.PHONY: rush check plants build wasm page same-wasm demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist same-dist clean
+.PHONY: stampede check plants build wasm page same-wasm demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist same-dist clean
 
 build: wasm
 	$(GO) build -ldflags='$(NAMED)' -o bin/ ./cmd/...
@@ -73,9 +73,9 @@ demo: build
 	$(GO) build -o bin/ ./internal/demo
 	@bin/demo
 
-rush: build
-	$(GO) build -o bin/ ./internal/rush
-	bin/rush $(RUSH)
+stampede: build
+	$(GO) build -o bin/ ./internal/stampede
+	bin/stampede $(STAMPEDE)
 
 # Tests that run a network in real time mostly wait, and must have the processor when they
 # want it. What only computes runs beside them, in the gaps. No test needs a debugger's

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxSettling is the most sessions that one node settles at once. Without it,
-	// a rush of sources piles calls on a cluster just when it is slow.
+	// a crowd of sources piles calls on a cluster just when it is slow.
 	maxSettling = 128
 	// maxMoving is the most whose documents it moves at once, each with a load or two in memory.
 	maxMoving = 32

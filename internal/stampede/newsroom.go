@@ -24,7 +24,7 @@ import (
 // stopLimit is how long a program has to stop before it is killed.
 const stopLimit = 20 * time.Second
 
-// program prepares one of the programs beside this one, which `make rush` builds.
+// program prepares one of the programs beside this one, which `make stampede` builds.
 func program(name string, args ...string) *child.Process {
 	return &child.Process{Path: child.Beside(name), Args: args, Grace: stopLimit}
 }

@@ -1,6 +1,6 @@
-// Rush has thousands of sources upload a document at the same moment to a real desk on its default
+// Stampede has thousands of sources upload a document at the same moment to a real desk on its default
 // settings, while some of them leave half way. It exits 0 if all the others get a receipt and no node
-// ever takes more than 2 GiB. It is what `make rush` starts, and it needs Linux.
+// ever takes more than 2 GiB. It is what `make stampede` starts, and it needs Linux.
 //
 //	main.go      the run, and its verdict
 //	newsroom.go  the network, the bucket and the desks
@@ -49,18 +49,18 @@ func main() {
 	}
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "rush:", err)
+		fmt.Fprintln(os.Stderr, "stampede:", err)
 		os.Exit(1)
 	}
 }
 
 func run(ctx context.Context) error {
-	dir, err := os.MkdirTemp(*nodesDir, "rush-")
+	dir, err := os.MkdirTemp(*nodesDir, "stampede-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	folders, err := os.MkdirTemp(*sourcesDir, "rush-sources-")
+	folders, err := os.MkdirTemp(*sourcesDir, "stampede-sources-")
 	if err != nil {
 		return err
 	}
