@@ -1,5 +1,5 @@
-// Package folder owns a source's disk: a small encrypted map from keys to values, changed in
-// atomic commits.
+// Package folder is the store in a source's folder: a small encrypted map from keys to values,
+// changed in atomic commits. It is kept as one log file, which is rewritten when it has grown.
 //
 // It promises that a commit that returned nil survives a crash or a power cut, that any other
 // commit happened in full or not at all, that damage is reported and never read as data, and that
@@ -162,6 +162,7 @@ func (f *Folder) write(changes []Change) error {
 	case err != nil:
 		return err
 	}
+	// Whoever opens a folder rewrites its log under a fresh salt. So another header means a later opener.
 	if f.log == nil || !f.log.heads(file) {
 		return errors.Join(ErrTaken, file.Close())
 	}

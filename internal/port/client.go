@@ -335,7 +335,7 @@ func (c *Client) pickLine(now time.Time) *Line {
 		c.turn = mixnet.Rand.IntN(len(guards))
 	}
 	line := guards[c.turn].line
-	line.probe(now)
+	line.pingIfQuiet(now)
 	if !c.cfg.Padded {
 		line.measure(now)
 	}

@@ -45,7 +45,8 @@ const (
 
 var errWithholds = errors.New("its directory is far behind that of the other gateway")
 
-// A guard is one gateway of a source's sample, and keeps the link to it. The Client's lock covers its fields.
+// A guard is one gateway of a source's sample, as in Tor, and keeps the link to it. The Client's lock covers
+// its fields.
 type guard struct {
 	c       *Client
 	gateway directory.Peer
@@ -363,8 +364,8 @@ func (c *Client) receive(line *attachment) (link.Kind, error) {
 	return kind, err
 }
 
-// probe queues a ping, if one is due, to go in the same write as a packet.
-func (a *attachment) probe(now time.Time) {
+// pingIfQuiet queues a ping, if one is due, to go in the same write as a packet.
+func (a *attachment) pingIfQuiet(now time.Time) {
 	if !a.pinged && now.Sub(a.heard) > quietLimit {
 		a.pinged = true
 		a.conn.Queue(mixnet.FramePing)

@@ -1,5 +1,6 @@
-// Package port owns a source's attachment to the network: a Client, and the
-// bare Line under it.
+// Package port is where a source's packets enter and leave the mix network. (The name is that of a
+// harbour, and not of TCP.) A Client keeps the links to the source's gateways, follows the view, and
+// wraps each message for a path. A Line is one bare link.
 //
 // It promises that every path is drawn uniformly from the shared view, that
 // sending never blocks, and that a source shows itself to as few gateways as it

@@ -133,7 +133,7 @@ func (s *Source) planControl(now time.Time, jammed bool) {
 	ending := s.cause != Running && !s.peerEnded
 	revoked := s.phase.revoked() && !s.peerEnded
 	// A source with nothing under way waits for its turn to knock, since all hear of a revocation at once.
-	waitsItsTurn := revoked && s.Streams.Idle() && now.Before(s.rekey.dueAt)
+	waitsItsTurn := revoked && s.Streams.Idle() && now.Before(s.rekey.dueAt) // all sources hear of a revocation at once
 	switch {
 	case !opening && !ending && !revoked:
 		s.controlLeft = 0

@@ -108,7 +108,7 @@ func (s *Replica) writeBackup(ctx context.Context, w io.Writer, damaged func(key
 func (s *Replica) lineage() ([]*pb.RequestOp, error) {
 	h, err := s.history()
 	if errors.Is(err, errCorrupt) {
-		err = nil // without an ancestor, a disk of that cluster only needs an operator
+		err = nil // all that is lost is that such a cluster's old disks will wait for an operator
 	}
 	h.Ancestors[clusterName(s.Era())] = true
 	var ops []*pb.RequestOp

@@ -86,9 +86,10 @@ func (s *Replica) serveRaft(w http.ResponseWriter, r *http.Request) {
 	(*raft).ServeHTTP(w, r)
 }
 
-// listenFor returns how long to listen for callers before a cold start. Disks that
-// were all in use a moment ago need no delay. If one is in doubt, the delay is as
-// long as the freshest has been idle: the time in which a node could have joined.
+// listenFor returns how long to listen for callers before a cold start. Disks that were all in use a moment
+// ago need hardly any time. If one is empty, copied or long idle, a node may have joined that none of them
+// knows of. The wait is then as long as the freshest disk has been idle, which is the time in which that could
+// have happened.
 func listenFor(cluster uint64, reports map[string]report) time.Duration {
 	idle := staleAfter
 	doubt := false

@@ -19,13 +19,15 @@ const leaderlessFor = 2 * 2 * electionTicks * tickEvery
 
 var errLeaderless = errors.New("the leader was lost before this node had caught up")
 
-// A floor is a place in the log that the others committed after a node came
-// back. Below it, the node is behind. The zero floor holds nothing back.
+// A floor is a place in the log that the others committed after a node came back, and without it. All that the
+// node ever acknowledged lies before that place. So it is behind, and has no vote, until it has reached it.
+// The zero floor holds nothing back.
 type floor struct{ Term, Index uint64 }
 
 func (f floor) above(etcd *etcdserver.EtcdServer) bool { return etcd.CommittedIndex() < f.Index }
 
-// A bar is what a candidate must clear to get the vote of a node that made a cold start.
+// A bar is what a candidate must clear to get the vote of a node that made a cold start, which is a start with
+// no leader: see guard.go.
 type bar struct {
 	Log  position // its log must end no earlier: this was the most advanced of all
 	Term uint64   // its term must be later: up to this one, the disk may have forgotten a vote
@@ -77,7 +79,8 @@ func (a abstainer) Tick() {
 // Step drops the requests to vote or to stand that this node must not grant.
 func (a abstainer) Step(ctx context.Context, m *raftpb.Message) error {
 	belowFloor := a.floor.above(a.etcd)
-	// A leader from before the floor's term counts on what the disk forgot.
+	// A leader from before the floor's term may believe that this node has entries which its disk has
+	// forgotten.
 	if belowFloor && m.GetTerm() < a.floor.Term {
 		return nil
 	}

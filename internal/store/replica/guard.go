@@ -55,7 +55,7 @@ func (s *Replica) guard(ctx context.Context) error {
 	began := time.Now()
 	var complained time.Time
 	for {
-		if err := s.takeRefill(ctx); err != nil {
+		if err := s.takeRestoreJob(ctx); err != nil {
 			return err
 		}
 		waiting, err := s.tryToStart(ctx, time.Since(began))
@@ -108,6 +108,7 @@ func (s *Replica) tryToStart(ctx context.Context, listened time.Duration) (waiti
 	if leader != "" {
 		return s.askAdmission(ctx, reports[leader], self)
 	}
+	// There is no leader, and the rules allow a cold start. But a node that no disk knows of may yet call.
 	if self.Address != "" && listened < listenFor(self.Cluster, reports) {
 		return "any node that joined after these disks were written to call", nil
 	}
@@ -130,6 +131,7 @@ func (s *Replica) askAdmission(ctx context.Context, leader, self report) (waitin
 	if err != nil {
 		return fmt.Sprintf("%s to admit this node: %v", leader.Address, err), nil
 	}
+	// Under its own ID the node keeps its disk. Under a new one it starts empty, and copies the spool.
 	if as.ID == self.ID {
 		s.floor = as.Floor
 		return "", nil

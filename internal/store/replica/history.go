@@ -69,7 +69,8 @@ func (h history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 	return nil
 }
 
-// lacksMarkOf reports whether h went past one of other's cold starts without it.
+// lacksMarkOf reports whether the two histories have forked: other made a cold start at some revision, and h
+// has passed that revision without that mark. Marks so old that h has dropped them do not count.
 func (h history) lacksMarkOf(other history) bool {
 	var forgottenBefore int64
 	if len(h.Marks) >= keptMarks {

@@ -18,10 +18,10 @@ import (
 
 // The parts of etcd's key space, beside historySpace.
 const (
-	dataSpace  = "d"  // the callers' keys
-	TableSpace = "c/" // who is alive, and who owns what
-	holdKey    = "h"  // a backup is reading old revisions
-	probeKey   = "p"  // written to show that a majority works
+	dataSpace    = "d"  // the callers' keys
+	TableSpace   = "c/" // who is alive, and who owns what
+	holdKey      = "h"  // a backup is reading old revisions
+	testWriteKey = "p"  // written to show that a majority works
 )
 
 var errCorrupt = errors.New("a saved value does not decrypt, so this node's copy is damaged: restart the node, which then copies the spool from the others, if there are any")

@@ -36,7 +36,7 @@ func (s *Replica) admit(ctx context.Context, a applicant) (admission, error) {
 	if a.Cluster != s.Era() {
 		return admission{}, errors.New("it asked for another cluster")
 	}
-	if err := s.probe(ctx); err != nil {
+	if err := s.testWrite(ctx); err != nil {
 		return admission{}, err
 	}
 	if m, ok := s.memberAt(a.Address); ok && m.ID == a.ID && !m.Learner {
@@ -45,14 +45,15 @@ func (s *Replica) admit(ctx context.Context, a applicant) (admission, error) {
 	return s.admitLearner(ctx, a.Address)
 }
 
-// admitVoter begins a new term. A leader remembers how far each follower got, and
-// will not believe that one has gone back. Nor can a vote that the disk forgot
-// elect anybody, once a majority has a write that its candidate lacks.
+// admitVoter lets a member come back with its own disk, which may be old. It first has the cluster change
+// leader and commit a write, for two reasons. A leader remembers how far each follower had got, and would not
+// believe that one has gone back. And the disk may have forgotten a vote, and so vote twice in one term; that
+// can elect nobody once a majority has a write from a later term.
 func (s *Replica) admitVoter(ctx context.Context, id uint64) (admission, error) {
 	if err := s.resign(ctx, id); err != nil {
 		return admission{}, err
 	}
-	err := s.probe(ctx)
+	err := s.testWrite(ctx)
 	return admission{s.Era(), id, floor{s.etcd.Term(), s.etcd.CommittedIndex()}}, err
 }
 
@@ -86,15 +87,15 @@ func (s *Replica) invited(address string) bool {
 	return is == invited || is == awaited
 }
 
-// probe commits a write. Once it returns, this node's copy is up to date.
-func (s *Replica) probe(ctx context.Context) error {
-	return s.probeFor(ctx, 2*tryFor)
+// testWrite commits a write. Once it returns, this node's copy is up to date.
+func (s *Replica) testWrite(ctx context.Context) error {
+	return s.testWriteWithin(ctx, 2*tryFor)
 }
 
-func (s *Replica) probeFor(ctx context.Context, patience time.Duration) error {
+func (s *Replica) testWriteWithin(ctx context.Context, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return s.Persist(ctx, func(ctx context.Context) error { return s.write(ctx, putOp([]byte(probeKey), nil)) })
+	return s.Persist(ctx, func(ctx context.Context) error { return s.write(ctx, putOp([]byte(testWriteKey), nil)) })
 }
 
 func (s *Replica) memberAt(address string) (member, bool) {
@@ -132,7 +133,7 @@ func (s *Replica) resign(ctx context.Context, except uint64) error {
 func (s *Replica) add(ctx context.Context, address string) (peer.None, error) {
 	s.admitMu.Lock()
 	defer s.admitMu.Unlock()
-	if err := errors.Join(checkAddress(address), s.probeFor(ctx, electionPatience)); err != nil {
+	if err := errors.Join(checkAddress(address), s.testWriteWithin(ctx, electionPatience)); err != nil {
 		return peer.None{}, err
 	}
 	if _, ok := s.memberAt(address); !ok && len(s.members()) >= maxMembers {
@@ -145,7 +146,7 @@ func (s *Replica) add(ctx context.Context, address string) (peer.None, error) {
 func (s *Replica) remove(ctx context.Context, address string) (peer.None, error) {
 	s.admitMu.Lock()
 	defer s.admitMu.Unlock()
-	if err := s.probeFor(ctx, electionPatience); err != nil {
+	if err := s.testWriteWithin(ctx, electionPatience); err != nil {
 		return peer.None{}, err
 	}
 	m, isMember := s.memberAt(address)
@@ -165,7 +166,7 @@ func (s *Replica) remove(ctx context.Context, address string) (peer.None, error)
 		}
 	}
 	// After this, a majority of those who remain holds all that it acknowledged.
-	return peer.None{}, s.probe(ctx)
+	return peer.None{}, s.testWrite(ctx)
 }
 
 func (s *Replica) checkMajorityWithout(ctx context.Context, gone member) error {

@@ -160,8 +160,8 @@ type Replica struct {
 
 	duties atomic.Pointer[func() Duties]
 
-	swaps   chan *swap
-	refills chan refill
+	swaps       chan *swap
+	restoreJobs chan restoreJob
 
 	used, diskFree atomic.Int64
 	exempt         atomic.Int64
@@ -187,7 +187,7 @@ func newReplica(cfg Config) (*Replica, error) {
 	s.signs = newSigns()
 	s.swept.Store(new(time.Now()))
 	s.scrubComplaints.Interval = scrubEvery
-	s.refills = make(chan refill)
+	s.restoreJobs = make(chan restoreJob)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
 }

@@ -10,6 +10,15 @@ import (
 
 // This file is the guard's reasoning, with no clock, disk or network. The reports,
 // by address, are those of one survey, and include the deciding node's own.
+//
+// The danger is always the same. Raft counts a write as safe once a majority has it, but if some of
+// those disks have since been emptied or put back, a majority that lacks the write could elect a
+// leader and erase the last copy. So a node waits until that is ruled out. The words:
+//
+//	a copy      the report of a node that has a log of the cluster
+//	latest      the copy with the newest list of members
+//	best        the copy with the most advanced log, which is the one that must lead
+//	a cluster   one history; a restore from a backup begins another, which supersedes the old
 
 // decide returns the leader to ask for admission, or else what to wait for.
 // If it returns neither, this node may take part in a cold start.
@@ -23,11 +32,11 @@ func decide(self report, reports map[string]report) (leader, waiting string) {
 	switch {
 	case chief.Address == "":
 		return "", awaitColdStart(self, copies, reports)
-	case self.ID == 0 || chief.supersedes(self):
+	case self.ID == 0 || chief.supersedes(self): // this disk has nothing that could be lost
 		return chief.Address, ""
 	case chief.Cluster != self.Cluster:
 		return "", twoClusters(self, chief)
-	case chief.Revision < self.Revision && self.Damage == "":
+	case chief.Revision < self.Revision && self.Damage == "": // the leader may lack writes that this disk has
 		return "", chief.Address + " to get as far as this node's disk"
 	}
 	return chief.Address, ""
@@ -47,6 +56,8 @@ func forkIn(copies []report) (waiting string) {
 	return ""
 }
 
+// twoClusters tells the operator that two disks belong to different clusters, and which was restored from
+// which.
 func twoClusters(self, other report) (waiting string) {
 	if self.Ancestors[clusterName(other.Cluster)] {
 		return twoClusters(other, self)
@@ -78,12 +89,15 @@ func awaitColdStart(self report, copies []report, reports map[string]report) (wa
 		}
 	}
 	majority := len(voters)/2 + 1
+	// A majority that already runs needs no cold start. Once it has a leader, that admits this node.
 	if voting >= majority {
 		return "the running nodes to elect a leader"
 	}
 	if waiting := awaitEveryone(copies, reports); waiting != "" {
 		return waiting
 	}
+	// Every log has been seen. Start only if the best of them holds all that was committed, and can be
+	// elected.
 	best := bestOf(copies)
 	switch {
 	case len(voters) == 0:
@@ -222,6 +236,8 @@ func electable(r, latest report) bool {
 	return r.Damage == "" && isVoter(r.ID, latest.Members) && isVoter(r.ID, r.Members)
 }
 
+// barOf returns what a candidate must clear in a cold start: the best log, and a term later than any that a
+// copy has seen.
 func barOf(copies []report) bar {
 	b := bar{Log: bestOf(copies).Last}
 	for _, r := range copies {

@@ -118,7 +118,8 @@ func (w *swap) outcome(resp *pb.TxnResponse, tries int) error {
 	case tries == 1:
 		return ErrConflict
 	}
-	// An earlier try may be what changed the key. Its nonce would show.
+	// The comparison failed, but perhaps only because an earlier try succeeded. Each sealed value has a random
+	// nonce, so if the key has these very bytes, it did.
 	if kv := found(resp); kv != nil && bytes.Equal(kv.Value, w.txn.Success[0].GetRequestPut().GetValue()) {
 		return nil
 	}

@@ -22,8 +22,8 @@ const (
 	compactPause = 100 * time.Millisecond
 	// holdPatience is how long a backup waits for a majority.
 	holdPatience = 30 * time.Second
-	// wobble is how far below its cap a full spool must fall to have room again.
-	// Usage counts the pages that a flush has just copied, so it dips by itself.
+	// wobble is how far below its cap a full spool must fall to have room again. The measured size goes up and
+	// down by itself, since it counts the pages that a flush has just copied.
 	wobble = 8 << 20
 	// DiskReserve is left free for etcd's log, which grows by 64 MB at a time.
 	// Should the disk fill even so, etcd ends the process.
@@ -147,7 +147,7 @@ func (c *compactor) advance(s *Replica) {
 	c.last = time.Now()
 	ctx, cancel := context.WithTimeout(s.ctx, maxTryFor)
 	defer cancel()
-	turn, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp([]byte(holdKey)), putOp([]byte(probeKey), nil)}})
+	turn, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp([]byte(holdKey)), putOp([]byte(testWriteKey), nil)}})
 	if err != nil {
 		return
 	}

@@ -21,8 +21,8 @@ var (
 	ErrNobodyAnswers = errors.New("no node answers")
 )
 
-// A refill is a backup that waits for the guard, which alone may change the disk.
-type refill struct {
+// A restoreJob is a backup that waits for the guard, which alone may change the disk.
+type restoreJob struct {
 	backup io.Reader
 	done   chan error
 }
@@ -65,21 +65,21 @@ func (s *Replica) serveRestore(ctx context.Context, _ io.Writer, body io.Reader)
 	if err != nil {
 		return err
 	}
-	job := refill{backup: io.NewSectionReader(file, 0, size), done: make(chan error, 1)}
+	job := restoreJob{backup: io.NewSectionReader(file, 0, size), done: make(chan error, 1)}
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	select {
-	case s.refills <- job:
+	case s.restoreJobs <- job:
 		return <-job.done
 	case <-ctx.Done():
 		return errors.New("this node no longer waits for data")
 	}
 }
 
-// takeRefill restores a backup if one has been sent. Only the guard calls it. It fails only if the node cannot go on.
-func (s *Replica) takeRefill(ctx context.Context) error {
+// takeRestoreJob restores a backup if one has been sent. Only the guard calls it. It fails only if the node cannot go on.
+func (s *Replica) takeRestoreJob(ctx context.Context) error {
 	select {
-	case job := <-s.refills:
+	case job := <-s.restoreJobs:
 		err := s.checkAllEmpty(ctx)
 		if err == nil {
 			err = Restore(ctx, s.cfg, job.backup)
