@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost/desk"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 )
 
 // A moment is a time on the command line: one in RFC 3339, or how long ago.
@@ -55,7 +55,7 @@ func printSurvey(out io.Writer, slices []desk.Leavings) error {
 	fmt.Fprintln(table, "opened from\tidle\tempty\tspam\tunread\ttheir messages\tdocuments\tkept\t")
 	for _, s := range slices {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%d\t%d\t\n",
-			s.Since.UTC().Format(time.RFC3339), s.Idle, s.Empty, s.Spam, s.Unread, style.Size(s.Bytes), s.Documents, s.Kept)
+			s.Since.UTC().Format(time.RFC3339), s.Idle, s.Empty, s.Spam, s.Unread, theme.Size(s.Bytes), s.Documents, s.Kept)
 	}
 	if err := table.Flush(); err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 
 	"example.org/wick/internal/cli/versionflag"
 	"example.org/wick/lanternpost/source/site"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 )
 
 type cli struct {
@@ -52,7 +52,7 @@ If the host can set headers, send these with every file:
 
 For WEBCAT, that policy is default_csp, and this goes in the list wasm:
     %s
-`, c.Dir, style.Size(page.Size()), page.Hash(), page.Policy, base64.RawURLEncoding.EncodeToString(digest[:]))
+`, c.Dir, theme.Size(page.Size()), page.Hash(), page.Policy, base64.RawURLEncoding.EncodeToString(digest[:]))
 	return nil
 }
 

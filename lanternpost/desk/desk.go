@@ -44,7 +44,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 )
 
 const (
@@ -106,8 +106,8 @@ func New(room *newsroom.Newsroom, cfg Config) *Desk {
 	d.serveCells()
 	static, _ := fs.Sub(files, "static") // the name is valid
 	mux := http.NewServeMux()
-	mux.Handle("GET /look.css", http.FileServerFS(style.Files))
-	mux.Handle("GET /lantern.svg", http.FileServerFS(style.Files))
+	mux.Handle("GET /look.css", http.FileServerFS(theme.Files))
+	mux.Handle("GET /lantern.svg", http.FileServerFS(theme.Files))
 	mux.Handle("GET /desk.css", http.FileServerFS(static))
 	mux.Handle("GET /desk.js", http.FileServerFS(static))
 	route := func(who access, pattern string, fn func(*visit) error) { mux.Handle(pattern, d.serve(who, fn)) }

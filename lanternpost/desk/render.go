@@ -15,7 +15,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 )
 
 type page struct {
@@ -31,7 +31,7 @@ func (p page) Trouble() string { return p.Problem.text }
 var templates = func() map[string]*template.Template {
 	layout := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		"clean": func(b []byte) string { return clean(string(b)) }, "preview": preview, "fileName": fileName, "downloadName": downloadName, "exportName": exportName,
-		"nickname": nickname, "size": style.Size, "count": count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
+		"nickname": nickname, "size": theme.Size, "count": count, "number": number, "ago": ago, "delivery": delivery, "join": strings.Join,
 		"day":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006") },
 		"stamp": func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
 		"when":  func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04 UTC") },
@@ -87,7 +87,7 @@ func fileName(name string) string {
 	return cmp.Or(strings.Trim(name, ". -"), "document")
 }
 
-func span(d time.Duration) string { return style.Span(max(d, time.Second)) }
+func span(d time.Duration) string { return theme.Span(max(d, time.Second)) }
 
 func ago(t time.Time) string {
 	if time.Since(t) < justNow {

@@ -20,7 +20,7 @@ import (
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/screens"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -58,8 +58,8 @@ func (s Site) Write(dir string) error {
 		}
 	}
 	// These are embedded, so reading them cannot fail.
-	files["look.css"], _ = fs.ReadFile(style.Files, "look.css")
-	files["lantern.svg"], _ = fs.ReadFile(style.Files, "lantern.svg")
+	files["look.css"], _ = fs.ReadFile(theme.Files, "look.css")
+	files["lantern.svg"], _ = fs.ReadFile(theme.Files, "lantern.svg")
 	files["page.css"], _ = fs.ReadFile(screens.Files, "page.css")
 
 	if err := os.MkdirAll(dir, 0o755); err != nil {

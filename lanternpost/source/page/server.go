@@ -26,7 +26,7 @@ import (
 
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/screens"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -99,8 +99,8 @@ const proofHeader = "Lanternpost-Proof"
 
 func (s *Server) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /look.css", http.FileServerFS(style.Files))
-	mux.Handle("GET /lantern.svg", http.FileServerFS(style.Files))
+	mux.Handle("GET /look.css", http.FileServerFS(theme.Files))
+	mux.Handle("GET /lantern.svg", http.FileServerFS(theme.Files))
 	mux.Handle("GET /page.css", http.FileServerFS(screens.Files))
 	mux.Handle("GET /live.js", http.FileServerFS(screens.Files))
 	mux.Handle("GET /guard.js", http.FileServerFS(files))

@@ -15,7 +15,7 @@ import (
 	"example.org/wick/lanternpost/words"
 )
 
-// Files holds page.css and live.js. The screens also need the files of package style.
+// Files holds page.css and live.js. The screens also need the files of package theme.
 //
 //go:embed page.css live.js
 var Files embed.FS

@@ -24,7 +24,7 @@ import (
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/link"
 	"example.org/wick/lanternpost/source/screens"
-	"example.org/wick/lanternpost/style"
+	"example.org/wick/lanternpost/theme"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -115,7 +115,7 @@ func policyFor(network *directory.Network) (string, error) {
 func gather(program Program) (map[string][]byte, error) {
 	// A host might unpack a file that ends in .gz, or say that it is packed so that the browser does.
 	assets := map[string][]byte{"program.bin": compress(program.Wasm), "wasm_exec.js": program.Glue}
-	for _, files := range []fs.FS{static, style.Files, screens.Files} {
+	for _, files := range []fs.FS{static, theme.Files, screens.Files} {
 		err := fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err

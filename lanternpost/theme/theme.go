@@ -1,7 +1,7 @@
-// Package style is what the source's page and the editors' desk share: one
+// Package theme is what the source's page and the editors' desk share: one
 // stylesheet, one icon, and the way they put sizes and times into words.
 // Nothing in it loads a font, an image or a script from anywhere else.
-package style
+package theme
 
 import (
 	"embed"
