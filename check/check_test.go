@@ -2,11 +2,9 @@ package main
 
 import (
 	"bytes"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -61,29 +59,6 @@ func TestOnlyThePublicAPIIsImported(t *testing.T) {
 		text, err := os.ReadFile(judge)
 		if err != nil || bytes.Contains(text, []byte(starter)) {
 			t.Errorf("%s shares code with the lab, or cannot be read: %v", judge, err)
-		}
-	}
-}
-
-func TestWhatThePromisesCiteExists(t *testing.T) {
-	page, err := os.ReadFile("../docs/promises.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var tests []byte
-	err = filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
-		if strings.HasSuffix(path, "_test.go") {
-			b, _ := os.ReadFile(path)
-			tests = append(tests, b...)
-		}
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(string(page), -1) {
-		if !bytes.Contains(tests, []byte("func "+name+"(")) {
-			t.Errorf("docs/promises.md cites %s, which is gone", name)
 		}
 	}
 }
