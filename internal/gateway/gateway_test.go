@@ -17,6 +17,7 @@ import (
 
 type rig struct {
 	*testing.T
+	net     *testnet.Net
 	gateway *testnet.Node
 	view    *directory.View
 	web     string // the gateway's web address, if links are to go that way
@@ -30,7 +31,7 @@ func newRig(t *testing.T) rig {
 	}
 	net := testnet.Start(t, options)
 	gateway := net.Tiers[directory.GatewayTier][0]
-	return rig{t, gateway, net.First, net.Network.Web[gateway.Identity]}
+	return rig{t, net, gateway, net.First, net.Network.Web[gateway.Identity]}
 }
 
 func (r rig) dial() *link.Conn {
@@ -66,7 +67,7 @@ func (r rig) next(c *link.Conn, want link.Kind) []byte {
 			return body
 		}
 		if err != nil || kind != mixnet.FrameDirectory {
-			r.Fatalf("got a frame of kind %d, %v; want kind %d", kind, err, want)
+			r.Fatalf("got a frame of kind %d, %v; want kind %d; dropped:%s", kind, err, want, r.net.Drops())
 		}
 	}
 }
@@ -139,9 +140,12 @@ func TestRateLimit(t *testing.T) {
 	honests := r.greet(honest)
 	began := time.Now()
 	first := r.view.Nodes(0)[0]
-	sent := int64(0)
+	limit := mixnet.MaxSourceRate(new(directory.Network))
+	var sent, posts int64
 	for r.dropped(node.DropRate) <= 2000 {
-		for range 100 {
+		// However slow the machine, each post finds the flood another 100 packets ahead of its limit.
+		posts++
+		for range 100*posts + int64(limit*time.Since(began).Seconds()) - sent {
 			if mixnet.QueuePacket(flooder, first, new(sphinx.Packet)) == nil {
 				sent++
 			}
@@ -153,7 +157,7 @@ func TestRateLimit(t *testing.T) {
 	// Besides the flood, the gateway has seen loops and two packets for each post.
 	seconds := time.Since(began).Seconds()
 	got := r.gateway.Counters.Received.Load()
-	most := int64(mixnet.MaxSourceRate(new(directory.Network))*(2+seconds)) + sent/50 + int64(60*(seconds+2))
+	most := int64(limit*(2+seconds)) + 2*posts + int64(60*(seconds+2))
 	if got > most {
 		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
 	}
@@ -192,7 +196,7 @@ func TestGatewayWithNoViewTakesNoLinks(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer net.Close()
-	r := rig{T: t, gateway: net.Tiers[directory.GatewayTier][0]}
+	r := rig{T: t, net: net, gateway: net.Tiers[directory.GatewayTier][0]}
 	r.gateway.Start()
 	// It leaves them waiting at first. Once it listens for a view from other nodes, it hangs up on them.
 	for _, as := range []*link.Identity{nil, link.NewIdentity()} {

@@ -30,7 +30,7 @@ func TestAStubLetsOneReplyThroughAfterARestart(t *testing.T) {
 		}
 	}
 	net := testnet.Start(t, testnet.Options{Relays: 1, Gateways: 1, Hooks: func(*testnet.Node) node.Hooks { return node.Hooks{Out: replay} }})
-	r := rig{T: t, gateway: net.Tiers[directory.GatewayTier][0], view: net.First}
+	r := rig{T: t, net: net, gateway: net.Tiers[directory.GatewayTier][0], view: net.First}
 	old := r.view.Nodes(directory.GatewayTier)[0]
 	specs := make([]sphinx.BlockSpec, 3)
 	for i := range specs {
