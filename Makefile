@@ -13,29 +13,41 @@ BROWSERTEST := lanternpost/browsertest
 
 # The race detector needs gcc, the models spin, and the pages two browsers and a certificate.
 TOOLS := age gcc spin chromium firefox-esr openssl node npm curl
-# The alerts need promtool, and the guide's machines need ip.
-TOOLS += promtool ip
+# The guide's machines need ip, and the check's disks mkfs.ext4.
+TOOLS += ip mkfs.ext4
 
 # Every step builds alike, and so do the tests that build programs. So etcd is compiled only
 # twice: with the race detector and without.
 export CGO_ENABLED := 0
 export GOFLAGS     := $(sort $(shell $(GO) env GOFLAGS) -trimpath)
 
-# Many tests run a whole network, where a node that is starved counts as dead. So few run at once.
-JOBS   := $(shell [ "$$(nproc 2>/dev/null)" -ge 16 ] 2>/dev/null && echo 4 || echo 2)
+# Many tests run a whole network, where a node that is starved counts as dead. So few run at once:
+# so many of the groups below, packages in a group, and tests in a package.
+ifeq ($(shell [ "$$(nproc 2>/dev/null)" -ge 16 ] 2>/dev/null && echo large),large)
+GROUPS   := 3
+PACKAGES := 4
+TESTS    := 6
+else
+GROUPS   := 1
+PACKAGES := 2
+TESTS    := 2
+endif
 
 # Watching these packages for races is dear, and shows nothing more: whatever they read of their
 # caller's, watched code reads too. That is not so of ML-KEM, which alone reads a hello's ciphertext.
 ARITHMETIC := golang.org/x/crypto/argon2 crypto/internal/fips140/edwards25519/field
 RACEFLAGS  := -race $(foreach p,$(ARITHMETIC),-gcflags='$(p)=-dwarf=false -race=false')
 
-# lint runs all of vet, once.
-GOTEST := $(GO) test -count 1 -p $(JOBS) -vet=off
+# lint runs all of vet, once. Go's own limit of ten minutes is too short for what yields to all else on two cores.
+GOTEST := $(GO) test -count 1 -p $(PACKAGES) -vet=off -timeout 40m
 RACE   := CGO_ENABLED=1 $(GOTEST) $(RACEFLAGS) -exec 'env CGO_ENABLED=0'
 
 # The attacks that run apart from the other tests: simulations, and those that load a machine.
 VIRTUAL := outage|hoard|watcher|layers
 HEAVY   := alone|flood|budgets|siege
+
+# These tests build the programs and run them, so the race detector would watch only the test itself.
+PROGRAMS := TestATheft|TestTheGuide|TestUpgrade.*|TestARetiredSourceIsToldPlainly|TestAnotherModuleFollowsTheReadme
 
 MAKEFLAGS += --no-print-directory
 
@@ -46,7 +58,7 @@ SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 RELEASE := $(shell sed -n '/^\#\# /{s/^\#\# \([0-9][^ ]*\).*/\1/p;q;}' CHANGELOG.md)
 NAMED   := $(if $(RELEASE),-X example.org/wick/internal/version.release=$(RELEASE))
 
-.PHONY: stampede check plants build wasm page same-wasm demo test in-the-gaps lint test-pure test-heavy test-race test-browser tools dist same-dist clean
+.PHONY: stampede check plants build wasm page same-wasm demo test in-the-gaps in-real-time lint test-pure test-heavy test-programs test-race test-browser tools dist same-dist clean
 
 build: wasm
 	$(GO) build -ldflags='$(NAMED)' -o bin/ ./cmd/...
@@ -84,7 +96,10 @@ test: GOFLAGS += -gcflags=all=-dwarf=false
 test: tools
 	@echo "Go fetches the modules in go.mod, and $(STATICCHECK), into its own cache."
 	$(MAKE) build $(BROWSERTEST)/node_modules
-	$(MAKE) -j$(JOBS) in-the-gaps test-heavy test-browser test-race
+	$(MAKE) -j2 in-the-gaps in-real-time
+
+in-real-time:
+	MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(GROUPS) test-heavy test-browser test-race test-programs
 
 in-the-gaps:
 	CGO_ENABLED=1 nice -n 19 $(GO) build $(RACEFLAGS) ./...
@@ -114,8 +129,12 @@ test-heavy:
 	$(RACE) ./internal/lab/attack -run 'TestShortForms/(flood|budgets|siege)'
 	$(RACE) ./internal/lab
 
+test-programs:
+	$(GOTEST) -p 1 -run '^($(PROGRAMS))$$' ./cmd ./internal/deploy ./internal/upgrade ./wicktest
+
 test-race:
-	$(RACE) -skip 'TestShortForms/($(VIRTUAL)|$(HEAVY))' $$($(GO) list ./... | grep -vE '/(internal/session|internal/lab|model)$$')
+	$(RACE) -parallel $(TESTS) -skip '^($(PROGRAMS))$$|TestShortForms/($(VIRTUAL)|$(HEAVY))' \
+		$$($(GO) list ./... | grep -vE '/(internal/session|internal/lab|model)$$')
 
 test-browser: $(BROWSERTEST)/node_modules
 	$(MAKE) build
@@ -132,16 +151,24 @@ check:
 plants:
 	$(GO) run ./check plants
 
+# The alerts need promtool. It is taken out of its package, since installing that would start a server.
 tools:
-	@missing=$$(for tool in $(TOOLS); do PATH=$$PATH:/usr/sbin command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/; s/^promtool$$/prometheus/; s/^ip$$/iproute2/'); \
-	[ -n "$$missing" ] || exit 0; \
-	[ "$(INSTALL)" != no ] && command -v apt-get >/dev/null || { echo "The tests need these; install them and try again:" $$missing; exit 1; }; \
+	@missing=$$(for tool in $(TOOLS); do PATH=$$PATH:/usr/sbin command -v $$tool >/dev/null || echo $$tool; done | sed 's/^node$$/nodejs/; s/^ip$$/iproute2/; s/^mkfs.*/e2fsprogs/'); \
+	promtool=$$(command -v promtool >/dev/null || echo promtool); \
+	[ -n "$$missing$$promtool" ] || exit 0; \
+	[ "$(INSTALL)" != no ] && command -v apt-get >/dev/null || { echo "The tests need these; install them and try again:" $$missing $$promtool; exit 1; }; \
 	root=$$([ "$$(id -u)" = 0 ] || echo sudo); \
 	echo "About to install on this machine, with" $$root "apt-get, these and what they depend on:" $$missing libc6-dev; \
-	case $$missing in *prometheus*) echo "Only promtool is needed of prometheus, but Debian also starts its server.";; esac; \
+	[ -z "$$promtool" ] || echo "And one file of Debian's Prometheus, as /usr/local/bin/promtool."; \
 	echo "To be told what is missing and install nothing, run: make test INSTALL=no"; \
 	$$root apt-get update -qq && \
-	$$root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $$missing libc6-dev
+	$$root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $$missing libc6-dev && \
+	{ [ -z "$$promtool" ] || { $(unpack-promtool); }; }
+
+# Debian 12 has it in prometheus, and later ones in a package of its own.
+unpack-promtool = scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && cd "$$scratch" && \
+	{ apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; } && \
+	dpkg-deb --extract *.deb . && $$root install usr/bin/promtool /usr/local/bin/
 
 # $(call cross,PLATFORMS,PROGRAMS) builds each as dist/PROGRAM-SYSTEM-PROCESSOR.
 cross = for p in $(1); do for program in $(2); do \

@@ -12,12 +12,14 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/record"
@@ -96,16 +98,24 @@ func checkRecord(t *testing.T, out string, faults int) {
 	}
 }
 
-// TestRuns starts its runs together, whatever -parallel says: they mostly wait.
+// TestRuns starts its runs together, whatever -parallel says, as far as there are two cores for each.
+// With less, a run's sources may not have opened their sessions by the time that it ends.
 func TestRuns(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute")
 	}
-	var runs sync.WaitGroup
-	runs.Go(func() { t.Run("smoke", func(t *testing.T) { testOneHost(t, "../../scenarios/smoke.toml", 1) }) })
-	runs.Go(func() { t.Run("every fault", func(t *testing.T) { testOneHost(t, "testdata/every-fault.toml", 16) }) })
-	runs.Go(func() { t.Run("many hosts", testManyHosts) })
-	runs.Go(func() { t.Run("several cells", testSeveralCells) })
+	var runs errgroup.Group
+	runs.SetLimit(max(runtime.NumCPU()/2, 1))
+	start := func(name string, run func(*testing.T)) {
+		runs.Go(func() error {
+			t.Run(name, run)
+			return nil
+		})
+	}
+	start("smoke", func(t *testing.T) { testOneHost(t, "../../scenarios/smoke.toml", 1) })
+	start("every fault", func(t *testing.T) { testOneHost(t, "testdata/every-fault.toml", 16) })
+	start("many hosts", testManyHosts)
+	start("several cells", testSeveralCells)
 	runs.Wait()
 }
 
