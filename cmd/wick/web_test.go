@@ -101,12 +101,17 @@ func TestThroughAnHTTPProxyNothingInTheClearNamesWick(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Relays: 1, Web: web})
 	tap := startWiretap(t)
 	// Only the proxy can resolve the gateways' names, so an answer shows that it was used.
-	ping := exec.CommandContext(t.Context(), "wick", "ping", network.NetworkFile, "-c", "5", "-i", "100ms")
-	ping.Env = append(os.Environ(), "SSL_CERT_FILE="+web.Certificate, "ALL_PROXY=http://name:secret@"+tap.Addr().String())
-	output, err := ping.CombinedOutput()
-	if err != nil || !bytes.Contains(output, []byte("4096 bytes")) {
-		t.Fatalf("%v: %s", err, output)
-	}
+	// On a slow machine the answers can come after ping has stopped waiting. Any other failure counts.
+	testnet.Eventually(t, "a ping to come back", func() bool {
+		ping := exec.CommandContext(t.Context(), "wick", "ping", network.NetworkFile, "-c", "5", "-i", "100ms")
+		ping.Env = append(os.Environ(), "SSL_CERT_FILE="+web.Certificate, "ALL_PROXY=http://name:secret@"+tap.Addr().String())
+		output, err := ping.CombinedOutput()
+		t.Logf("%s", output)
+		if err != nil && !bytes.Contains(output, []byte("no ping came back")) {
+			t.Fatal(err)
+		}
+		return err == nil && bytes.Contains(output, []byte("4096 bytes"))
+	})
 	tap.Close()
 	tap.tunnels.Wait()
 

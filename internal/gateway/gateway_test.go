@@ -140,12 +140,14 @@ func TestRateLimit(t *testing.T) {
 	honests := r.greet(honest)
 	began := time.Now()
 	first := r.view.Nodes(0)[0]
+	first.Key ^= 0x80 // a key that the relay lacks: if it had to unwrap the flood, a slow one would shed a post
 	limit := mixnet.MaxSourceRate(new(directory.Network))
+	allowed := func() int64 { return int64(limit * (2 + time.Since(began).Seconds())) }
 	var sent, posts int64
 	for r.dropped(node.DropRate) <= 2000 {
 		// However slow the machine, each post finds the flood another 100 packets ahead of its limit.
 		posts++
-		for range 100*posts + int64(limit*time.Since(began).Seconds()) - sent {
+		for range allowed() + 100*posts - sent {
 			if mixnet.QueuePacket(flooder, first, new(sphinx.Packet)) == nil {
 				sent++
 			}
@@ -157,7 +159,7 @@ func TestRateLimit(t *testing.T) {
 	// Besides the flood, the gateway has seen loops and two packets for each post.
 	seconds := time.Since(began).Seconds()
 	got := r.gateway.Counters.Received.Load()
-	most := int64(limit*(2+seconds)) + 2*posts + int64(60*(seconds+2))
+	most := allowed() + 2*posts + int64(60*(seconds+2))
 	if got > most {
 		t.Errorf("took %d of %d packets in %.1f s", got, sent, seconds)
 	}
