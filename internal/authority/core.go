@@ -85,8 +85,10 @@ func (c *core) advance(now time.Time) (*directory.Book, []*probe) {
 	loss := c.detector.loss.published
 	at := c.clock.At(now)
 	charters := c.publishCharters(now)
-	if slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors) && slices.Equal(charters, c.published) && loss == c.loss &&
-		now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch && network == c.network {
+	sameNodes := slices.Equal(entries, c.said) && maps.Equal(descriptors, c.descriptors)
+	sameRest := slices.Equal(charters, c.published) && loss == c.loss && network == c.network
+	recent := now.Sub(c.signed) < signEvery && c.network.Epoch(at) == c.epoch
+	if sameNodes && sameRest && recent {
 		return nil, probes
 	}
 	c.said = entries

@@ -262,7 +262,8 @@ func (d *detector) silent(r *record) bool {
 		}
 	}
 	r.enough = needed <= 0
-	return r.enough && (len(spells) >= newcomerSpells || len(spells) >= minSpells && !r.newcomer)
+	spreadOut := len(spells) >= newcomerSpells || len(spells) >= minSpells && !r.newcomer
+	return r.enough && spreadOut
 }
 
 // advance gives up on overdue probes, and returns those to send now.
@@ -310,7 +311,8 @@ func (r *record) wanted() int {
 	case r.enough:
 		return minSpells
 	default:
-		return min(1<<min(run-1, 30), maxInFlight)
+		doublings := min(run-1, 30) // more would overflow
+		return min(1<<doublings, maxInFlight)
 	}
 }
 

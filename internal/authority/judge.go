@@ -319,7 +319,8 @@ func (j *judge) assessments(now time.Time) []directory.Entry {
 		}
 		// With one authority down, a single vote can end a generation, and with it
 		// the other's probes. A strike needs both, so the vote waits for the strike.
-		if s.charge > 0 && (s.upheld || s.pressed.Sub(s.charged) > aloneAfter) && !now.Before(s.against) {
+		waitedEnough := s.upheld || s.pressed.Sub(s.charged) > aloneAfter
+		if s.charge > 0 && waitedEnough && !now.Before(s.against) {
 			s.against = now.Add(standFor)
 		}
 		entries[i] = s.assessment(now)

@@ -165,7 +165,7 @@ func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (ch
 		if !o.seated(f.network) {
 			continue // the sender has yet to hear of a replacement
 		}
-		if held := f.standing(now, o.authority); held == nil || o.signed > held.signed || o.signed == held.signed && o.epoch > held.epoch {
+		if held := f.standing(now, o.authority); held == nil || o.newerThan(held) {
 			f.opinions[o.authority] = o
 		}
 	}
@@ -281,4 +281,12 @@ func (s *Stream) Behind() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return s.update != nil && f.tally != nil && f.tally.signed.Sub(signedAt(f.network, s.opinions)) > staleAfter
+}
+
+// newerThan compares two opinions of one authority: by when they were signed, and then by their epochs.
+func (o *opinion) newerThan(other *opinion) bool {
+	if o.signed != other.signed {
+		return o.signed > other.signed
+	}
+	return o.epoch > other.epoch
 }

@@ -111,7 +111,9 @@ func (g *gossip) dial(ctx context.Context, peer Peer) {
 func (g *gossip) admit(conn *link.Conn, v *View) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if v == nil && len(g.guests) >= maxStrangers || v != nil && !v.has(conn.Peer()) {
+	full := v == nil && len(g.guests) >= maxStrangers // with no view, anyone may be a node
+	unlisted := v != nil && !v.has(conn.Peer())
+	if full || unlisted {
 		return false
 	}
 	if old := g.guests[conn.Peer()]; old != nil {

@@ -143,7 +143,8 @@ func (v *View) Accepts(ref sphinx.Ref) bool {
 // earlier generations too, whose replies are delivered by their [sphinx.Stub].
 func (v *View) Forwards(ref sphinx.Ref) bool {
 	m := v.member(ref.Node)
-	return m.Status.Listed() && m.refusal == nil && (m.Generation == generationOf(ref.Key) || m.Tier == GatewayTier)
+	deliverable := m.Generation == generationOf(ref.Key) || m.Tier == GatewayTier
+	return m.Status.Listed() && m.refusal == nil && deliverable
 }
 
 // Listed reports whether a node is working or on probation.

@@ -22,7 +22,9 @@ const (
 // store's log. Uploads swell it, and it costs the collector nothing to mark, so it earns no allowance.
 func gcPercent(live, log int64) int {
 	garbage := min(roomyHeap-live, live-log)
-	return int(min(max(100*garbage/max(live, 1), leastGCPercent), 100))
+	percent := 100 * garbage / max(live, 1)
+	percent = max(percent, leastGCPercent)
+	return int(min(percent, 100))
 }
 
 // Bound steers the collector until ctx ends, unless the operator does. logMemory is the node's LogMemory.

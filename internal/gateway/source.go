@@ -112,10 +112,11 @@ func (s *source) Closed(why error) {
 
 func (s *source) Receive(kind link.Kind, body []byte) error {
 	p := &s.g.scratch
+	asksForAnswer := kind == mixnet.FramePing || kind == mixnet.FramePull && s.hello.Padded
 	switch {
 	case !s.greeted:
 		return s.greet(kind, body)
-	case len(body) == 0 && (kind == mixnet.FramePing || kind == mixnet.FramePull && s.hello.Padded):
+	case asksForAnswer && len(body) == 0:
 		return s.answer(kind)
 	case kind == mixnet.FramePing && len(body) == mixnet.EchoSize:
 		return s.echo(body)

@@ -99,7 +99,11 @@ func (k *Keys) parseRest(text []byte) error {
 		return fmt.Errorf("its charter cannot be used: %w", err)
 	}
 	complete := len(c.Shared) == int(signed.Revocations)+1 && len(c.Handshakes) > 0
-	if k.HoldsRoot() && signed.Address != k.Charter.Address || !k.HoldsRoot() && !complete {
+	sound := complete
+	if k.HoldsRoot() {
+		sound = signed.Address == k.Charter.Address
+	}
+	if !sound {
 		return errors.New("it is damaged: copy it again")
 	}
 	k.Charter = signed

@@ -38,8 +38,10 @@ func ParseWebAddress(address string) (*url.URL, error) {
 // isHost is stricter than url.Parse, since the host goes into a content security policy.
 func isHost(host string) bool {
 	for _, c := range host {
-		allowed := 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '.' || c == ':'
-		if !allowed {
+		letter := 'a' <= c && c <= 'z'
+		digit := '0' <= c && c <= '9'
+		punctuation := c == '-' || c == '.' || c == ':'
+		if !letter && !digit && !punctuation {
 			return false
 		}
 	}

@@ -94,10 +94,11 @@ func New(n *node.Node, role Role) (*Mixer, error) {
 	if n.Config.Web != nil && role.Source == nil {
 		return nil, fmt.Errorf("only a gateway speaks WebSocket: remove [web] from this %s's file", role.Name)
 	}
+	tick := max(network.Hold/ticksPerHold, minTick)
 	m := &Mixer{
 		node:      n,
 		role:      role,
-		tick:      min(max(network.Hold/ticksPerHold, minTick), role.MaxTick),
+		tick:      min(tick, role.MaxTick),
 		unwrapper: unwrapper{counters: n.Counters, next: role.Unwrapped, keyless: role.Keyless},
 		inlinks:   make(map[link.Key]*link.Conn),
 		outlinks:  make(map[sphinx.NodeID]*outlink),

@@ -31,7 +31,8 @@ func (secureSource) Uint64() uint64 {
 
 // MaxHold is the longest hold that a relay grants. It allows a second in any case, so that tiny means need no care.
 func MaxHold(mean time.Duration) time.Duration {
-	return min(max(holdLimit*mean, time.Second), sphinx.MaxHold)
+	longest := max(holdLimit*mean, time.Second)
+	return min(longest, sphinx.MaxHold)
 }
 
 // DrawHold returns an exponential hold with the given mean.

@@ -160,7 +160,11 @@ func (c *Client) collecting(now time.Time) []*guard {
 func (c *Client) standbyNeeded(now time.Time, inUse int) bool {
 	for _, g := range c.sample[:min(firstChoices, len(c.sample))] {
 		urgent := inUse == 0 || !g.hasServed
-		if g.downFor(now) > outage || urgent && g.downFor(now) > shortOutage && !c.gatewayRestarting(now) {
+		down := g.downFor(now)
+		if down > outage {
+			return true
+		}
+		if urgent && down > shortOutage && !c.gatewayRestarting(now) {
 			return true
 		}
 	}

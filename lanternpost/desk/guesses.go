@@ -122,7 +122,8 @@ func (d *Desk) attempt(ctx context.Context, name string) (locked time.Duration, 
 		}
 		a.Count++
 		if a.Count >= freeAttempts {
-			a.Next = now.Add(min(firstWait<<min(a.Count-freeAttempts, 10), longestWait))
+			doublings := min(a.Count-freeAttempts, 10) // far more would overflow
+			a.Next = now.Add(min(firstWait<<doublings, longestWait))
 		}
 		if err := d.publish(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
 			return 0, err

@@ -64,7 +64,9 @@ func clean(text string) string {
 		case r == '\r':
 			return -1
 		case r == '\n' || r == '\t':
-		case unicode.IsControl(r) || r >= '\u202a' && r <= '\u202e' || r >= '\u2066' && r <= '\u2069':
+		case unicode.IsControl(r),
+			r >= '\u202a' && r <= '\u202e', // embeddings and overrides
+			r >= '\u2066' && r <= '\u2069': // isolates
 			return unicode.ReplacementChar
 		}
 		return r

@@ -26,7 +26,10 @@ func (d *Desk) find(ctx context.Context, editor string, q query, limit int) (fou
 	}
 	named := namedBy(slices.Collect(words(q.Search)))
 	rows := d.index.walk(editor, q.list(editor), after, func(r *row) bool {
-		return (q.Label == "" || slices.Contains(r.Labels, q.Label)) && (r.holder.words.mayHave(terms) || named(r.ID))
+		if q.Label != "" && !slices.Contains(r.Labels, q.Label) {
+			return false
+		}
+		return r.holder.words.mayHave(terms) || named(r.ID)
 	})
 	deadline := time.Now().Add(searchTime)
 	var last *row
@@ -91,8 +94,11 @@ func namedBy(terms []string) func(lanternpost.ID) bool {
 		return func(id lanternpost.ID) bool { return id == whole }
 	}
 	return func(id lanternpost.ID) bool {
-		return len(terms) >= 2 && strings.EqualFold(terms[0], shade(id)) && strings.EqualFold(terms[1], bird(id)) &&
-			(len(terms) == 2 || strings.EqualFold(typed, nickname(id)))
+		sameWords := len(terms) >= 2 && strings.EqualFold(terms[0], shade(id)) && strings.EqualFold(terms[1], bird(id))
+		if !sameWords {
+			return false
+		}
+		return len(terms) == 2 || strings.EqualFold(typed, nickname(id))
 	}
 }
 

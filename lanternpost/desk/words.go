@@ -61,7 +61,10 @@ func words(text string) iter.Seq[string] {
 			if !alone && (unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)) {
 				continue
 			}
-			if start < i && !yield(text[start:i]) || alone && !yield(string(r)) {
+			if start < i && !yield(text[start:i]) {
+				return
+			}
+			if alone && !yield(string(r)) {
 				return
 			}
 			start = i + utf8.RuneLen(r) // ToLower has replaced what was invalid

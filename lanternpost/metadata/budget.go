@@ -57,7 +57,8 @@ type meter struct {
 }
 
 func (m *meter) ReadAt(p []byte, offset int64) (int, error) {
-	there := max(min(int64(len(p)), m.r.Size()-offset), 0)
+	rest := max(m.r.Size()-offset, 0)
+	there := min(int64(len(p)), rest)
 	if !m.i.spend(costOfCall + m.perByte*int(there)) {
 		return 0, errSpent
 	}

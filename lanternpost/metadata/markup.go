@@ -28,7 +28,8 @@ func (i *inspector) xmp(h hit) {
 
 // markup reads XML, and reports whether it is well formed as far as it could be afforded.
 func (i *inspector) markup(text []byte, kind markupKind) bool {
-	affordable := first(text, int(min(max(i.budget, 0)/costToParse, maxPart)))
+	paidFor := max(i.budget, 0) / costToParse
+	affordable := first(text, int(min(paidFor, maxPart)))
 	whole := i.spend(costToParse * len(text))
 	d := xml.NewDecoder(bytes.NewReader(affordable))
 	var within element

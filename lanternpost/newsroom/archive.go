@@ -83,7 +83,8 @@ type Bucket struct {
 // that is down must delay uploads, not keep the newsroom from starting.
 func NewBucket(cfg BucketConfig) (*Bucket, error) {
 	u, err := url.Parse(cfg.URL)
-	if err != nil || u.Scheme != "https" && u.Scheme != "http" || s3utils.CheckValidBucketName(strings.Trim(u.Path, "/")) != nil {
+	isWeb := err == nil && (u.Scheme == "https" || u.Scheme == "http")
+	if !isWeb || s3utils.CheckValidBucketName(strings.Trim(u.Path, "/")) != nil {
 		return nil, errors.New("a bucket's url looks like https://s3.example.org/name: correct it")
 	}
 	client, err := minio.New(u.Host, &minio.Options{

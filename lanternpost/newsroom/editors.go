@@ -74,7 +74,8 @@ func (s *Summary) markRead(editor string, entries int) {
 		unread = max(unread, 1)
 	} else {
 		s.Seen = true
-		unread = min(unread, max(s.Entries-entries, 0)) // what came after the editor looked stays unread
+		later := max(s.Entries-entries, 0) // what came after the editor looked stays unread
+		unread = min(unread, later)
 	}
 	delete(s.Read, editor)
 	if unread >= s.Arrived {

@@ -88,7 +88,10 @@ func (h *head) filing() bool { return h.Stage == live || h.Stage == joining && !
 
 // unsettled reports that settle has work to do.
 func (h *head) unsettled() bool {
-	return h.Stage == joining || h.Stage == deleting || h.Voiding || h.loitering() && h.Over || h.Tidy != wick.SessionID{}
+	inTransit := h.Stage == joining || h.Stage == deleting || h.Voiding
+	cameToNothing := h.loitering() && h.Over
+	untidy := h.Tidy != wick.SessionID{}
+	return inTransit || cameToNothing || untidy
 }
 
 // A step is the head, open for change within one Tx.
@@ -346,7 +349,8 @@ func (h *head) touch(now time.Time) {
 // what waits: to a returning source the history and a welcome, then messages.
 func (s *step) send() error {
 	chat, ok := s.tx.Stream(s.Chat)
-	if (!ok || chat.Reset || chat.Refused) && s.status.State == wick.Open {
+	chatGone := !ok || chat.Reset || chat.Refused
+	if chatGone && s.status.State == wick.Open {
 		return format.ErrMalformed // the chat lasts as long as the session
 	}
 	from, to := s.Out.Land(chat.Saved)
@@ -384,8 +388,10 @@ func (s *step) send() error {
 
 // encode returns the frame that tells the source of an entry, or nil if it is not to be told.
 func (s *step) encode(e lanternpost.Entry) []byte {
-	switch editor := e.Kind == lanternpost.FromEditor; {
-	case s.Owed && s.NoHistory && (!editor || e.Seq < s.Out.Saved):
+	editor := e.Kind == lanternpost.FromEditor
+	undelivered := editor && e.Seq >= s.Out.Saved
+	switch {
+	case s.Owed && s.NoHistory && !undelivered:
 		return nil
 	case s.Owed && e.Kind == lanternpost.Upload:
 		d := e.Document

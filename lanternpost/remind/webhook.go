@@ -18,10 +18,16 @@ type Webhook struct{ address *url.URL }
 // NewWebhook insists on HTTPS, unless the receiver is on this machine.
 func NewWebhook(address string) (Webhook, error) {
 	u, err := url.Parse(address)
-	if err != nil || u.Host == "" || u.Scheme != "https" && (u.Scheme != "http" || !net.ParseIP(u.Hostname()).IsLoopback()) {
+	if err != nil || u.Host == "" || !private(u) {
 		return Webhook{}, errors.New("set webhook to an address that starts with https://")
 	}
 	return Webhook{u}, nil
+}
+
+// private reports whether nobody on a network can read what is sent to u.
+func private(u *url.URL) bool {
+	local := net.ParseIP(u.Hostname()).IsLoopback()
+	return u.Scheme == "https" || u.Scheme == "http" && local
 }
 
 // Name implements Channel.

@@ -53,7 +53,8 @@ func Run(ctx context.Context, client *source.Client, in io.Reader, out io.Writer
 	if err == nil {
 		err = t.converse(ctx)
 	}
-	if ctx.Err() != nil || errors.Is(err, errQuit) || errors.Is(err, io.EOF) && s.console != nil {
+	typedEnd := errors.Is(err, io.EOF) && s.console != nil // Ctrl-D
+	if ctx.Err() != nil || errors.Is(err, errQuit) || typedEnd {
 		return nil
 	} else if errors.Is(err, io.EOF) {
 		return words.New("The input ended before a question was answered. Give one answer on each line.")
