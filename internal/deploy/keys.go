@@ -79,6 +79,10 @@ func (f *folder) signDesks(root string, desks []*machine) error {
 	if err != nil {
 		return err
 	}
+	// The root may be the spare copy, which has not heard of a revocation.
+	if present, err := keyfile.Load(f.path(serviceFile)); err == nil {
+		keys.CatchUp(present) // if this fails, so does Certify
+	}
 	certified := keys.Nodes()
 	former := f.formerIdentities()
 	var order intake.Order
