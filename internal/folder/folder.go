@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 )
 
 const (
@@ -237,8 +238,11 @@ func shred(path string) error {
 		return err
 	}
 	_, err = file.Write(make([]byte, headerSize))
-	// On a full disk the overwriting may fail, and the file must still go.
-	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
+	err = errors.Join(err, file.Sync())
+	if errors.Is(err, syscall.ENOSPC) {
+		err = nil // a disk that needs room for this does not overwrite in place, so nothing was to be gained
+	}
+	return errors.Join(err, file.Close(), os.Remove(path))
 }
 
 // lock keeps other processes out of dir for the length of one operation.

@@ -80,7 +80,12 @@ async function withChromium(stage) {
   const again = await (await Browser.launch(stage, "chromium")).open(site.link);
   await again.unlock(codename);
   assert.deepEqual(await again.all(".message > p.text"), said);
-  await erase(again);
+
+  // A phone that is full still knows of its conversation, and can erase it.
+  await again.browser.close();
+  const full = await (await Browser.launch(stage, "chromium")).open(site.link, { quota: 1 });
+  await full.see("Welcome back");
+  await erase(full);
   assertOnlyFilesWereAsked(site);
 }
 

@@ -46,7 +46,7 @@ export class Browser {
     return browser;
   }
 
-  async open(link) {
+  async open(link, { quota } = {}) {
     const page = await this.driver.newPage();
     page.setDefaultTimeout(patience);
     // A browser reports every link to a gateway that breaks, which is no fault.
@@ -56,6 +56,7 @@ export class Browser {
     };
     page.on("pageerror", (error) => complain(error.message));
     page.on("console", (line) => line.type() === "error" && complain(line.text()));
+    if (quota) await (await page.createCDPSession()).send("Storage.overrideQuotaForOrigin", { origin: new URL(link).origin, quotaSize: quota });
     await page.goto(link);
     return new Tab(this, page);
   }

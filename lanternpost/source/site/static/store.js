@@ -18,6 +18,7 @@ const outcome = (request) =>
 class Store {
   #owner = crypto.randomUUID();
   #exists = false;
+  #signed = true; // the store holds this tab's name; if not it holds none, since it had no room
   #connection = null; // null until it is needed, and after the browser has closed it
 
   // claim makes this tab the owner, and returns the saved entries, or null if the browser refuses storage.
@@ -30,12 +31,33 @@ class Store {
       return null;
     }
     this.#exists = true;
+    try {
+      return await this.#takeOver((owner) => owner.put(this.#owner, 0));
+    } catch (error) {
+      if (error.name !== "QuotaExceededError") throw error;
+    }
+    // A full store still deletes. That shuts the last tab out too, and lets the source erase.
+    this.#signed = false;
+    return this.#takeOver((owner) => owner.delete(0));
+  }
+
+  async #takeOver(changeOwner) {
     let entries;
     await this.#transact((transaction) => {
-      transaction.objectStore("owner").put(this.#owner, 0);
+      changeOwner(transaction.objectStore("owner"));
       entries = transaction.objectStore("entries").getAll();
     });
     return entries.result;
+  }
+
+  // sign writes this tab's name once there is room, so that of two tabs that found none, only one goes on.
+  async #sign() {
+    try {
+      await this.#asOwner((transaction) => transaction.objectStore("owner").put(this.#owner, 0));
+      this.#signed = true;
+    } catch (error) {
+      if (error.name !== "QuotaExceededError") throw error;
+    }
   }
 
   // commit gives change the tables of entries and of pages, in one transaction.
@@ -44,10 +66,16 @@ class Store {
       await this.#connect({ create: true });
       this.#exists = true;
     }
-    await this.#transact((transaction) => {
+    if (!this.#signed) await this.#sign();
+    await this.#asOwner((transaction) => change(transaction.objectStore("entries"), transaction.objectStore("pages")));
+  }
+
+  #asOwner(fill) {
+    const expected = this.#signed ? this.#owner : undefined;
+    return this.#transact((transaction) => {
       const owner = transaction.objectStore("owner").get(0);
       owner.onsuccess = () => {
-        if (owner.result === this.#owner) change(transaction.objectStore("entries"), transaction.objectStore("pages"));
+        if (owner.result === expected) fill(transaction);
         else transaction.abort();
       };
     });
@@ -62,6 +90,7 @@ class Store {
   async destroy() {
     this.#disconnect();
     this.#exists = false;
+    this.#signed = true; // as the next database will be
     const request = indexedDB.deleteDatabase(databaseName);
     // A frozen tab can hold this up. It is then done when that tab wakes or closes.
     const blocked = new Promise((resolve) => (request.onblocked = resolve));
