@@ -99,7 +99,7 @@ func (w *world) whileACellIsDown(ctx context.Context, dice *rand.Rand, meanwhile
 }
 
 // cellIsAdded follows the runbook: a cell joins the running line, and the first is closed. Its sources must still return to it.
-// Then the new cell is down while the authorities restart, and so forget all that it has told them.
+// Then the new cell is down while the whole network restarts, and so forgets all that it was told.
 var cellIsAdded = trial{name: "a cell is added, and one closed", lateCell: true, light: true, run: func(w *world, ctx context.Context, _ *rand.Rand) (err error) {
 	sleep(ctx, 15*time.Second)
 	w.owe(everything, func() {
@@ -121,8 +121,9 @@ var cellIsAdded = trial{name: "a cell is added, and one closed", lateCell: true,
 	if err != nil {
 		return err
 	}
+	network := slices.Concat(w.find("authority"), w.find("relay"), w.find("gateway"))
 	w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: w.nodesOf(1), until: func() {
-		w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: w.find("authority"), lasts: 3 * time.Second})
+		w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: network, lasts: 3 * time.Second})
 		w.returnFor(ctx, 40*time.Second)
 	}})
 	return w.heal(ctx)

@@ -430,7 +430,7 @@ func (s *Intake) pagesCanWait(now time.Time) bool {
 }
 
 func (s *Intake) putOffPages(now time.Time) {
-	s.stock.LeaseUnsaved()
+	s.writePages(s.stock.LeaseUnsaved())
 	if s.pagesAt.IsZero() {
 		spread := time.Duration(s.life.salt() * float64(pagesWait))
 		s.pagesAt = now.Add(pagesWait + spread)
@@ -438,10 +438,14 @@ func (s *Intake) putOffPages(now time.Time) {
 }
 
 func (s *Intake) savePages() {
-	for _, p := range s.stock.TurnPages() {
+	s.writePages(s.stock.TurnPages())
+	s.pagesAt = time.Time{}
+}
+
+func (s *Intake) writePages(pages []supply.Page) {
+	for _, p := range pages {
 		s.changes = append(s.changes, Change{Key: pageKey(p.Number), Value: p.Blocks})
 	}
-	s.pagesAt = time.Time{}
 }
 
 func pageKey(number uint32) string { return PagePrefix + strconv.FormatUint(uint64(number), 36) }

@@ -556,3 +556,17 @@ func TestARushPutsOffPagesButNotForLong(t *testing.T) {
 	w.run(pagesWait + 4*time.Second)
 	w.require(inheritance() == w.intake.Stock(), "a successor would have %d blocks of %d", inheritance(), w.intake.Stock())
 }
+
+// An intake with no blocks cannot ask for any, and would wait for its quiet source's next probe.
+func TestARushLeavesASuccessorEnoughBlocksToAskForMore(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0))
+	w.config.Rushed = func() bool { return true }
+	id := w.open().chat(false)
+	for message := range 60 {
+		w.say(stream.Intake, id, 100)
+		w.run(200 * time.Millisecond)
+		successor, err := RestoreIntake(w.Now, &w.config, w.source.ID(), w.ends[stream.Intake].entries())
+		w.require(err == nil, "restoring the intake: %v", err)
+		w.require(successor.Stock() >= minCopies, "after message %d a successor would have %d blocks", message, successor.Stock())
+	}
+}

@@ -17,6 +17,9 @@ import (
 // pageSize is a supply's worth of blocks, which is a little under 4 KiB.
 const pageSize = 16
 
+// leastBequest blocks carry a snapshot to the source nearly always, though every hop loses a tenth.
+const leastBequest = 4
+
 // savedBlockSize is a block's share of a page, with its number and its expiry.
 const savedBlockSize = sphinx.BlockSize + 10
 
@@ -51,14 +54,44 @@ func (s *Stock) Lease(count int) {
 }
 
 // LeaseUnsaved adds to the lease every block that is in no page. It stands in for TurnPages, in a
-// save that is to write none.
-func (s *Stock) LeaseUnsaved() {
-	for i := range s.blocks {
-		if s.blocks[i].page == 0 {
-			s.blocks[i].leased = true
+// save that is to write as few as it can.
+//
+// A next owner that had no block could not ask for any. So if it would have too few, the newest are saved
+// after all, since those are spent last. The changes are then as those of TurnPages.
+func (s *Stock) LeaseUnsaved() (changes []Page) {
+	wanted := 0
+	if s.savedBequest() < leastBequest {
+		wanted = 2 * leastBequest
+	}
+	kept := 0
+	for i := len(s.blocks) - 1; i >= 0; i-- {
+		b := &s.blocks[i]
+		switch {
+		case b.page != 0:
+		case kept < wanted && s.bequeaths(b):
+			kept++
+		default:
+			b.leased = true
 		}
 	}
+	if kept == 0 {
+		return nil
+	}
+	return s.TurnPages() // which also deletes the pages of an earlier life, whose numbers come round again
 }
+
+// savedBequest counts the blocks that a next owner would have if no page were written.
+func (s *Stock) savedBequest() (count int) {
+	for i := range s.blocks {
+		b := &s.blocks[i]
+		if b.page != 0 && s.bequeaths(b) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Stock) bequeaths(b *held) bool { return !b.leased && s.relayChance(b) >= hopeless }
 
 // TurnPages returns the pages to write and to delete. They must be saved together with what
 // AppendState then returns.
@@ -124,7 +157,7 @@ func (s *Stock) AppendState(b []byte) []byte {
 	for i := range s.blocks {
 		if h := &s.blocks[i]; h.leased {
 			spent++
-		} else if s.relayChance(h) >= hopeless {
+		} else if s.bequeaths(h) {
 			bequest.add(h.number, h.number+1)
 		}
 	}
