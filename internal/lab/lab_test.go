@@ -77,6 +77,21 @@ func awaitNoProcess(t *testing.T, dir string) {
 	}
 }
 
+// showLogsOnFailure prints the end of each log in the folders that match, before they are removed.
+func showLogsOnFailure(t *testing.T, folders string) {
+	t.Cleanup(func() {
+		if !t.Failed() {
+			return
+		}
+		const tail = 4000
+		logs, _ := filepath.Glob(filepath.Join(folders, "*.log"))
+		for _, name := range logs {
+			text, _ := os.ReadFile(name)
+			t.Logf("%s:\n%s", filepath.Base(name), text[max(len(text)-tail, 0):])
+		}
+	})
+}
+
 // checkRecord makes sure that a run which passed had something in it to judge.
 func checkRecord(t *testing.T, out string, faults int) {
 	t.Helper()
@@ -121,6 +136,7 @@ func TestRuns(t *testing.T) {
 
 func testOneHost(t *testing.T, file string, faults int) {
 	out := t.TempDir()
+	showLogsOnFailure(t, filepath.Join(out, "logs"))
 	t.Log(expect(t, 0, "run", file, "--out", out))
 	checkRecord(t, out, faults)
 	awaitNoProcess(t, out)
@@ -178,6 +194,7 @@ func readFigures(t *testing.T, out string) (figures map[string]any) {
 func runOnHosts(t *testing.T, hosts []string, first int, killed []int, flags ...string) (path func(string) string) {
 	dir := t.TempDir()
 	path = func(name string) string { return filepath.Join(dir, name) }
+	showLogsOnFailure(t, path("records/*/logs"))
 	var list []byte
 	for i, roles := range hosts {
 		list = fmt.Appendf(list, "127.0.%d.%d %s\n", 1+os.Getpid()%255, first+i, roles)

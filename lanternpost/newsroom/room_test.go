@@ -122,8 +122,15 @@ func TestAnUnfinishedPartLeavesAFullSpool(t *testing.T) {
 	})
 
 	for e, err := range room.Node().Entries(t.Context(), "ballast/", "") {
+		must.Succeed(t, err)
 		e.Value = nil
-		must.Succeed(t, errors.Join(err, room.Node().Swap(t.Context(), e)))
+		err = room.Node().Swap(t.Context(), e)
+		if !errors.Is(err, intake.ErrUnknown) { // as it is if the deletion was slow, and was sent twice
+			must.Succeed(t, err)
+		}
+	}
+	for e := range room.Node().Entries(t.Context(), "ballast/", "") {
+		t.Fatalf("%s was not deleted", e.Key)
 	}
 	must.Succeed(t, session.Update(t.Context(), func(tx *wick.Tx) error {
 		_, err := tx.Write(bulk.ID, content[first:])

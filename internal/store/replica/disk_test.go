@@ -82,7 +82,7 @@ func TestADatabaseThatIsNotInPlace(t *testing.T) {
 
 	must.Succeed(t, runAlone(patient(t), cfg, func(s *Replica) error {
 		for range logEntries / 10 { // enough for a snapshot
-			must.Succeed(t, s.testWrite(patient(t)))
+			must.Succeed(t, s.testWriteWithin(patient(t), time.Minute))
 		}
 		return nil
 	}))

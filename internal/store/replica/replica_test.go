@@ -148,7 +148,7 @@ func TestCompactionKeepsAKeyThatWasDeletedAndSetTogether(t *testing.T) {
 	if c.done.IsZero() {
 		t.Fatal("nothing was compacted")
 	}
-	must.Succeed(t, s.testWrite(ctx))
+	must.Succeed(t, s.testWriteWithin(ctx, time.Minute))
 	_, err = s.etcd.Compact(ctx, &pb.CompactionRequest{Revision: s.etcd.KV().Rev(), Physical: true}) // waits for the first too
 	must.Succeed(t, err)
 	if e, err := s.Get(ctx, "k"); err != nil || string(e.Value) != "new" {
