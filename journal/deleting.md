@@ -39,6 +39,10 @@ for 3 ms and 31 ms. A sweep took at most 1.4 s. The log is written twice, which 
 
 **A wrong guess.** The first test passed with the sweep switched off: its own writes had reused every freed page. A second test keeps the node idle.
 
+**The backlog was counted in files.** With over sixteen waiting, the oldest were only removed. But etcd lets go of files only at a snapshot, so a slow or quiet
+node drops many small ones at once. The test showed it on a starved machine, and then at will with a turn every 15 ms: some 150 files on each node were
+not overwritten. The backlog is now counted in bytes.
+
 **Set-aside disks** are not erased by themselves. One may be the only copy of something, and that rule comes first.
 
 **Times.** Cutting a time to its day at once would have needed no job, but editors need the minute while they chat. So a job rewrites records that are over

@@ -104,12 +104,15 @@ type Config struct {
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	Listen func(network, address string) (net.Listener, error)
 
-	scrubEvery time.Duration // for tests
+	// These are for tests.
+	scrubEvery time.Duration
+	maxBacklog int64
 }
 
 func (c Config) withDefaults() Config {
 	c.Cap = cmp.Or(c.Cap, DefaultCap)
 	c.scrubEvery = cmp.Or(c.scrubEvery, scrubEvery)
+	c.maxBacklog = cmp.Or(c.maxBacklog, maxBacklog)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Methods = cmp.Or(c.Methods, new(peer.Mux))
 	if c.Dial == nil {

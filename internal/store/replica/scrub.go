@@ -38,9 +38,10 @@ const (
 	// A file is overwritten in pieces, each synced and followed by a pause, so that no commit waits behind much of it.
 	overwritePiece = 1 << 20
 	overwritePause = 10 * time.Millisecond
-	// maxBacklog is the most files that wait to be overwritten. On a disk too busy for that, the
-	// oldest are only removed, or they would fill it.
-	maxBacklog = 16
+	// maxBacklog is the most bytes that wait to be overwritten. On a disk too busy for that, the
+	// oldest files are only removed, or they would fill it. Their number says nothing: on a quiet
+	// node, etcd lets go of many small ones at once.
+	maxBacklog = 1 << 30
 
 	droppedSuffix = ".dropped"
 	// eraseSuffix, added to the name of a set-aside folder, is the operator's word that it may be overwritten.
@@ -152,7 +153,7 @@ func (s *Replica) eraseLeftovers() (err error) {
 		}
 	}
 	for _, path := range dropped {
-		if len(named(logs, "*"+droppedSuffix)) > maxBacklog || s.diskFree.Load() < 2*DiskReserve {
+		if backlog(logs) > s.cfg.maxBacklog || s.diskFree.Load() < 2*DiskReserve {
 			s.notOverwritten.Add(1)
 			err = errors.Join(err, os.Remove(path))
 			continue
@@ -164,6 +165,17 @@ func (s *Replica) eraseLeftovers() (err error) {
 		err = errors.Join(err, s.erase(path))
 	}
 	return err
+}
+
+// backlog returns the size of the log's files that wait to be overwritten.
+func backlog(logs string) (size int64) {
+	for _, path := range named(logs, "*"+droppedSuffix) {
+		info, err := os.Stat(path)
+		if err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 // temporaries returns the files that a crash has left behind. etcd must not be running.

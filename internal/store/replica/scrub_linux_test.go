@@ -212,22 +212,39 @@ func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
 	}
 }
 
-// In a rush one file takes a minute to overwrite. Those that etcd lets go of meanwhile must not fill the disk.
-func TestTheBacklogCountsFilesThatCameMeanwhile(t *testing.T) {
-	s := must.Get(newReplica(Config{Dir: t.TempDir(), Key: testKey}))(t)
+// removedOnly has a node erase two dropped files, while etcd lets go of so many more. It returns
+// how many were not overwritten.
+func removedOnly(t *testing.T, cfg Config, more int) int64 {
+	cfg.Dir = t.TempDir()
+	cfg.Key = testKey
+	s := must.Get(newReplica(cfg))(t)
 	defer s.stop()
 	s.diskFree.Store(100 * DiskReserve)
 	logs := datadir.ToWALDir(s.cfg.Dir)
 	must.Succeed(t, os.MkdirAll(logs, 0o700))
 	names := []string{"00.wal" + droppedSuffix, "01.wal" + droppedSuffix}
-	for i := range maxBacklog + keptLogFiles {
+	for i := range more + keptLogFiles {
 		names = append(names, fmt.Sprint(10+i, ".wal"))
 	}
 	for _, name := range names {
 		must.Succeed(t, os.WriteFile(filepath.Join(logs, name), []byte("old"), 0o600))
 	}
 	must.Succeed(t, s.eraseLeftovers())
-	if removed := s.notOverwritten.Load(); removed != 1 {
+	return s.notOverwritten.Load()
+}
+
+// In a rush one file takes a minute to overwrite. Those that etcd lets go of meanwhile must not fill the disk.
+func TestTheBacklogCountsFilesThatCameMeanwhile(t *testing.T) {
+	const files = 16
+	removed := removedOnly(t, Config{maxBacklog: files * int64(len("old"))}, files)
+	if removed != 1 {
 		t.Errorf("%d files were only removed, with one too many waiting", removed)
+	}
+}
+
+func TestManySmallFilesAreNoBacklog(t *testing.T) {
+	removed := removedOnly(t, Config{}, 80)
+	if removed != 0 {
+		t.Errorf("%d files were only removed", removed)
 	}
 }
