@@ -40,6 +40,7 @@ const (
 	MaxFrame = headerSize + pastFixed + MaxText
 
 	headerSize = 3 // a kind, and a 16-bit length
+	helloFixed = 2 + len(Proof{})
 )
 
 // Weight is what a message counts for against MaxChat: its text and its record.
@@ -76,7 +77,7 @@ type Hello struct {
 	Version uint8 // zero is sent as this release's
 	Return  bool  // take up the conversation, rather than begin it
 	Proof   Proof
-	// Revocations is the count that the proof is for.
+	// Revocations is the count that the proof is for. Zero is not sent.
 	Revocations uint16
 }
 
@@ -163,7 +164,11 @@ func (o Offer) kind() byte {
 
 func (h Hello) appendBody(b []byte) []byte {
 	b = append(b, cmp.Or(h.Version, uint8(chatFormat.Newest)), bit(h.Return))
-	return binary.BigEndian.AppendUint16(append(b, h.Proof[:]...), h.Revocations)
+	b = append(b, h.Proof[:]...)
+	if h.Revocations == 0 {
+		return b
+	}
+	return binary.BigEndian.AppendUint16(b, h.Revocations)
 }
 
 func (t Text) appendBody(b []byte) []byte      { return append(b, t...) }
@@ -236,8 +241,8 @@ func Decode(b []byte) (Frame, int, error) {
 
 func decodeBody(kind byte, b []byte) Frame {
 	switch {
-	case kind == kindHello && len(b) == 2+len(Proof{})+2 && b[0] >= 1 && b[1] <= 1:
-		return Hello{b[0], b[1] == 1, Proof(b[2:]), binary.BigEndian.Uint16(b[2+len(Proof{}):])}
+	case kind == kindHello && len(b) >= helloFixed && b[0] >= 1 && b[1] <= 1:
+		return decodeHello(b)
 	case kind == kindText && len(b) > 0 && len(b) <= MaxText:
 		return Text(b)
 	case kind == kindReceipt && len(b) == 1 && Verdict(b[0]) >= Verified && Verdict(b[0]) <= Declined:
@@ -254,6 +259,19 @@ func decodeBody(kind byte, b []byte) Frame {
 		return decodePast(b)
 	}
 	return nil
+}
+
+func decodeHello(b []byte) Frame {
+	h := Hello{Version: b[0], Return: b[1] == 1, Proof: Proof(b[2:])}
+	count := b[helloFixed:]
+	if len(count) == 0 {
+		return h
+	}
+	if len(count) != 2 || binary.BigEndian.Uint16(count) == 0 {
+		return nil
+	}
+	h.Revocations = binary.BigEndian.Uint16(count)
+	return h
 }
 
 func decodeOffer(b []byte, sealed bool) Frame {

@@ -10,6 +10,7 @@ import (
 var samples = []Frame{
 	Hello{Version: 1, Return: true, Proof: Proof{1, 2, 3}},
 	Hello{Version: 9},
+	Hello{Version: 1, Revocations: 300},
 	Text("hello"),
 	Text(bytes.Repeat([]byte{0xff}, MaxText)),
 	Offer{Seq: 7, Size: MaxDocument, Hash: [32]byte{9}, Name: "minutes.pdf"},
@@ -55,6 +56,13 @@ func TestFramesBeyondTheLimits(t *testing.T) {
 		if _, _, err := Decode(b); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
+	}
+}
+
+func TestAHelloNeedsNoCountBeforeAnyRevocation(t *testing.T) {
+	frame, _, err := Decode(append([]byte{kindHello, 0, 34, 1, 0}, make([]byte, len(Proof{}))...))
+	if frame != (Hello{Version: 1}) {
+		t.Errorf("got %+v, %v", frame, err)
 	}
 }
 
