@@ -41,6 +41,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [probes](probes.md): a silent relay is found in about 6 s amid 41% loss; suspecting only the likeliest was slower.
 - [network-review](network-review.md): reading the network as an enemy found twelve faults, none in the packets and most in what a peer or a clock can do.
 - [gateways](gateways.md): a source keeps three gateways, whatever is taken down; fair queueing by address stops floods with no threshold.
+- [websocket](websocket.md): the whole link runs inside, and the gateway's one loop reads it, so every limit holds.
 - [ping](ping.md): measured loss and delay match the arithmetic.
 
 ## The intake
@@ -86,6 +87,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [retyped-link](retyped-link.md): guessing against the checksum mends look-alikes and points at one slip, but not at two.
 - [catalogues](catalogues.md): gettext, with the English as the key; the choice of language stays on the source's device.
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
+- [browser-storage](browser-storage.md): a file system under Go's `os`, an owner checked in every transaction, and a store that stayed full.
+- [browser-speed](browser-speed.md): slowed four times, replies and uploads meet their targets, and Argon2id makes the opening miss its own.
 
 ## For developers and packagers
 

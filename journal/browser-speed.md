@@ -1,0 +1,40 @@
+# How quick the page is
+
+The targets, with Chromium slowed four times and 10% loss a hop: open within 20 s of loading, a reply p99 of 2.5 s, and 100 MB at 150 KiB/s.
+**Replies and the upload meet theirs, narrowly in the worse run. The opening does not.** `lanternpost/browsertest/bench.js` made these figures, with `newsday`'s delays, one
+source, and the page served from the same machine, so with no time for the download. The machine's 32 cores were shared, and that shows.
+
+| commit | load average | worker slowed | opening, with no pause to read | 200 replies: p50, p99 | 100 MB | tab's memory | page's longest stall |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7dfa253 | about 50 | not | 5.9 to 7.1 s | | | | |
+| 7dfa253 | about 110 | 6.1 to 6.3 times | 37 to 43 s | | | | |
+| 4e53602 | 50 to 150 | 4.2 and 4.7 times | 24 to 31 s | 0.95, 1.80 s | 214 KiB/s | 107 to 431 MiB | 123 ms |
+| e0e9e8d | 280 to 490 | 4.1 and 4.7 times | 29 to 34 s | 1.08, 2.44 s | 150 KiB/s | 102 to 331 MiB | 378 ms |
+
+The upload's speed includes sealing and copying it, 34 and 51 s, but not the search for hidden details before that, 14 and 23 s. The download is 4.87 MB.
+
+**DevTools' throttle does not reach workers.** It made the page 4.0 times slower and the worker 1.0, and all our work is in the worker. So the benchmark stops and starts the whole browser.
+Running it a quarter of the time made it six times slower, so the share is found by trying.
+
+**The opening is Argon2id.** A stretch takes 2.0 s under WebAssembly, against 0.65 natively, and a new conversation needs two: one salted with the address, and one for the file that hides the address.
+Compiler flags changed nothing. We would not weaken it, or write our own. What we did:
+
+- Both start when the codename is drawn. With 20 s for noting it, the page's own share of the last row's opening is 11 to 12 s. A return by codename on a new device gains nothing from this.
+- They run side by side where the device says that it has the memory, and otherwise the second runs while the session opens.
+- The settings keep the secret, so unlocking takes one.
+
+Argon2id with WebAssembly's vector instructions should be the next step, if one can be built reproducibly from source.
+
+**The upload is bound by the processor:** 1.5 s of it for each MB, unslowed. A third is X25519, whose 64-bit products WebAssembly must build from halves, and a tenth the erasure code.
+
+**The document is not held in memory, but its window is,** several times over. Sending 150 MB, the tab's memory stopped growing a third of the way through, at about 430 MiB.
+Collecting at 25% growth, not 100%, made that 320, at the same speed.
+
+**Replies waited 300 ms for nothing.** The thread slept after every change, to space out an upload's progress. Now it does so only during one.
+
+**Tabs out of sight.** With constant pacing, Chromium ran the hidden page's own timer 56 times of 1,600 in 400 s, and the worker sent 1,600 packets, 246 to 254 ms apart (p1 to p99).
+Firefox, in 200 s: 199 of 800, and 800 packets, 243 to 256 ms apart.
+
+**A hang, and a wrong guess.** Firefox once stood at "Reaching the newsroom" for good. Go hears no events until every goroutine waits, so we guessed that a slow source was going from pass to pass.
+But slowed 26 times it still opened. In 67 more openings on a busy machine it hung 4 times, with the worker asleep and deaf even to its own script. That worker started the ones that stretch.
+With the page starting them, 85 openings all ended. We kept the yield in each pass: nothing we ran needed it, but one pass that asks for the next at once would, in a browser, never be told why it should stop.
