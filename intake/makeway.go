@@ -32,6 +32,9 @@ const (
 	// Anyone can claim to be returning, so the claim must not be free.
 	returnWork = 23
 
+	// unread stands for a revision of the shortage that is not known.
+	unread = -1
+
 	reasonMadeWay = "the service was full, and the seat was needed"
 )
 
@@ -55,7 +58,6 @@ func (s *shortage) count(now time.Time, o opening) {
 
 // makeWay runs until ctx ends. Whatever fails in one turn is tried again in the next.
 func (n *Node) makeWay(ctx context.Context) {
-	const unread = -1
 	seen := int64(unread)
 	for tick := time.Tick(makeWayEvery); ; {
 		select {
@@ -73,8 +75,13 @@ func (n *Node) makeWay(ctx context.Context) {
 		seen = entry.Revision
 		var short shortage
 		if news && json.Unmarshal(entry.Value, &short) == nil {
-			n.vacate(time.Now(), short)
-			continue // the seats take a moment to come free, and must not be asked for twice
+			leavers := n.vacate(time.Now(), short)
+			if len(leavers) > 0 {
+				// What was said while their seats were coming free must not cost further sessions.
+				n.awaitSeats(ctx, leavers)
+				seen = n.shortageRevision(ctx)
+			}
+			continue
 		}
 		short = n.seats.shortage()
 		if short.All > 0 {
@@ -84,6 +91,31 @@ func (n *Node) makeWay(ctx context.Context) {
 	}
 }
 
+func (n *Node) shortageRevision(ctx context.Context) int64 {
+	entry, err := n.store.Get(ctx, shortageKey)
+	if err != nil {
+		return unread
+	}
+	return entry.Revision
+}
+
+// awaitSeats returns once the leavers' ends are saved, or cannot be, and the ledger has counted that.
+func (n *Node) awaitSeats(ctx context.Context, leavers []leaver) {
+	for _, l := range leavers {
+		l.driver.Await(ctx, l.pass.Saved)
+	}
+	select {
+	case <-n.seats.nextTurn():
+	case <-ctx.Done():
+	}
+}
+
+// A leaver is a session that has been aborted to make way, with the pass that is to save that.
+type leaver struct {
+	driver *driver.Session
+	pass   driver.Pass
+}
+
 // A candidate is a session that could make way, with the claim that it was judged by.
 type candidate struct {
 	*resident
@@ -91,7 +123,7 @@ type candidate struct {
 }
 
 // vacate aborts the sessions of this node that are to make way.
-func (n *Node) vacate(now time.Time, short shortage) {
+func (n *Node) vacate(now time.Time, short shortage) (leavers []leaver) {
 	var all []candidate
 	for sh := range n.owned() {
 		for _, r := range sh.all() {
@@ -102,8 +134,12 @@ func (n *Node) vacate(now time.Time, short shortage) {
 	}
 	grace := max(idleGrace, idleGraceHolds*n.port.View().Hold())
 	for _, c := range chooseLeavers(all, now, grace, short) {
-		c.leave()
+		pass, left := c.leave()
+		if left {
+			leavers = append(leavers, leaver{c.driver, pass})
+		}
 	}
+	return leavers
 }
 
 // chooseLeavers returns the sessions that are to make way.
@@ -138,19 +174,22 @@ func chooseLeavers(all []candidate, now time.Time, grace time.Duration, short sh
 }
 
 // leave aborts the session, unless its standing has changed since it was chosen.
-func (c candidate) leave() {
+func (c candidate) leave() (pass driver.Pass, left bool) {
 	n := c.shard.node
 	c.driver.Try(func(tx *driver.Tx) error {
 		if c.resident.claim.Load().standing != c.claim.standing || c.machine.Cause() != session.Running {
 			return nil
 		}
 		tx.Abort(reasonMadeWay)
+		pass = tx.Pass()
+		left = true
 		n.metrics.displaced.Add(1)
 		if c.claim.standing == Idle {
 			n.door.remember(c.work) // it was an opening that went nowhere
 		}
 		return nil
 	})
+	return pass, left
 }
 
 // hasStrangers reports whether some session of this node's could make way for a returning source.

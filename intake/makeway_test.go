@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +22,9 @@ type house struct {
 	standings sync.Map
 }
 
-func newHouse(t *testing.T, nodes, seats int) *house {
+func newHouse(t *testing.T, nodes, seats int) *house { return newTracedHouse(t, nodes, seats, nil) }
+
+func newTracedHouse(t *testing.T, nodes, seats int, trace *wick.Trace) *house {
 	h := &house{t: t}
 	stand := func(tx *wick.Tx) error {
 		if standing, ok := h.standings.Load(tx.Session().ID()); ok {
@@ -30,7 +33,7 @@ func newHouse(t *testing.T, nodes, seats int) *house {
 		return nil
 	}
 	answer := func(tx *wick.Tx, _ []byte) ([]byte, error) { return nil, stand(tx) }
-	h.Service = testservice.Start(t, testnet.Options{Intakes: nodes}, intake.Config{Admit: seats, Handle: stand, Answer: answer})
+	h.Service = testservice.Start(t, testnet.Options{Intakes: nodes}, intake.Config{Admit: seats, Handle: stand, Answer: answer, Trace: trace})
 	return h
 }
 
@@ -71,6 +74,27 @@ func TestTheWeakestClaimMakesWay(t *testing.T) {
 	}
 	if _, err := h.Dial(h.Source()); !errors.Is(err, wick.ErrRefused) || !h.isOpen(talking) {
 		t.Errorf("a newcomer to a house of live sessions gets %v", err)
+	}
+}
+
+func TestASeatThatIsSlowToComeFreeCostsNoSecondSession(t *testing.T) {
+	t.Parallel()
+	// The pass that saves a session's end spends blocks on saying so, just before it frees the seat.
+	var slow atomic.Bool
+	stall := func(wick.SessionID, wick.BlockID, wick.Purpose) {
+		if slow.Swap(false) {
+			time.Sleep(2 * time.Second)
+		}
+	}
+	h := newTracedHouse(t, 1, 2, &wick.Trace{Spent: stall})
+	h.seat(intake.Idle, 0)
+	stranger := h.seat(intake.Stranger, 10*time.Minute)
+	slow.Store(true)
+	if _, err := h.Dial(h.Source()); err != nil && !errors.Is(err, wick.ErrRefused) { // it waits only so long
+		t.Fatal(err)
+	}
+	if !h.isOpen(stranger) {
+		t.Error("two sessions made way for one newcomer")
 	}
 }
 

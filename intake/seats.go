@@ -30,9 +30,10 @@ type seats struct {
 	limit int
 	wake  chan struct{}
 
-	mu      sync.Mutex
-	short   shortage             // as the last turn left it
-	waiting map[*shard][]opening // an entry with no requests asks for a recount
+	mu       sync.Mutex
+	short    shortage             // as the last turn left it
+	waiting  map[*shard][]opening // an entry with no requests asks for a recount
+	watchers []chan struct{}      // see nextTurn
 }
 
 // A ledger has each shard's count as four bytes, and then one byte for the operator's order (admission.go).
@@ -75,7 +76,18 @@ func (s *seats) ask(sh *shard, requests ...opening) {
 	signal(s.wake)
 }
 
+// nextTurn returns a channel that is closed once a turn that has yet to begin has gone well.
+func (s *seats) nextTurn() <-chan struct{} {
+	done := make(chan struct{})
+	s.mu.Lock()
+	s.watchers = append(s.watchers, done)
+	s.mu.Unlock()
+	signal(s.wake)
+	return done
+}
+
 func (s *seats) run(ctx context.Context) {
+	var watchers []chan struct{}
 	for {
 		select {
 		case <-s.wake:
@@ -85,12 +97,22 @@ func (s *seats) run(ctx context.Context) {
 		s.mu.Lock()
 		turn := s.waiting
 		s.waiting = map[*shard][]opening{}
+		watchers = append(watchers, s.watchers...)
+		s.watchers = nil
 		s.mu.Unlock()
 
 		if err := s.settle(ctx, turn); err != nil {
 			for sh, requests := range turn {
 				s.ask(sh, requests...)
 			}
+			if len(watchers) > 0 {
+				signal(s.wake)
+			}
+		} else {
+			for _, done := range watchers {
+				close(done)
+			}
+			watchers = nil
 		}
 		time.Sleep(rand.N(2 * seatsEvery))
 	}
