@@ -93,6 +93,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## For developers and packagers
 
 - [library](library.md): no internal type shows, the collector is the program's, and a test's network starts in half a second once three timers are understood.
+- [dialect](dialect.md): one step to a line, kept by a linter; named phases; and the one packed assignment whose order mattered.
 - [releases](releases.md): the same source gives the same bytes, under names that a checksum can find after a download.
 
 ## Attacking and checking
