@@ -14,6 +14,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick": main}
 // Each script in testdata finds a running network's file in $NETWORK, and a SOCKS5 proxy in $PROXY.
 func TestScripts(t *testing.T) {
 	net := testnet.Start(t, testnet.Options{Relays: 1})
+	net.AwaitEveryGateway(t) // ping describes the first view that it gets
 	proxy := proxytest.Start(t)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",

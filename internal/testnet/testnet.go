@@ -143,6 +143,21 @@ func (n *Net) StartGateways(t T) {
 	n.First = n.Await(t, n.complete)
 }
 
+// AwaitEveryGateway returns once a new source's first view is complete, whichever gateway gives it.
+// Start waits for only one of them, and the others may be most of a second behind.
+func (n *Net) AwaitEveryGateway(t T) {
+	t.Helper()
+	for _, gateway := range n.Network.Gateways {
+		only := *n.Network
+		only.Gateways = []directory.Peer{gateway}
+		Eventually(t, "a gateway to give a complete view", func() bool {
+			c := port.NewClient(port.ClientConfig{Network: &only})
+			defer c.Close()
+			return n.complete(await(t, c.View, func(*directory.View) bool { return true }))
+		})
+	}
+}
+
 func (n *Net) complete(v *directory.View) bool {
 	for tier, nodes := range n.Tiers[:directory.IntakeTier] {
 		if len(v.Nodes(tier)) != len(nodes) {

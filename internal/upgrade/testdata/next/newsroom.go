@@ -6,9 +6,9 @@ import (
 )
 
 // The next release serves two versions of a method, and asks the later one only at its new level.
-const nextSubmitMethod intake.SessionMethod[submission, receipt] = "newsroom.submit/next"
+const nextSubmitMethod intake.SessionMethod[submission, submitted] = "newsroom.submit/next"
 
-func (n *Newsroom) submitMethod() intake.SessionMethod[submission, receipt] {
+func (n *Newsroom) submitMethod() intake.SessionMethod[submission, submitted] {
 	if n.node.Level() == replica.SpoolFormat.Newest {
 		return nextSubmitMethod
 	}
