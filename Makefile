@@ -2,7 +2,7 @@
 # make demo    a whole tip line on this machine, until Ctrl-C
 # make page    NETWORK=network.toml: the page for browsers, in out/page
 # make test    every check and test; on Debian it first says what they lack, and installs it (INSTALL=no stops there)
-# make check   the promises, tested from the outside under 60 seeds of faults; needs root
+# make check   the promises, tested from the outside under 75 seeds of faults; needs root
 # make plants  shows that the check catches a bug planted for each promise
 # make stampede  8,000 sources upload 1 MB each at once; needs 32 cores and 64 GB
 # make dist    the files of a release with their checksums, in dist/; same-dist shows that they can be reproduced
