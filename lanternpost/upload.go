@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/durable"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
 )
@@ -90,7 +91,7 @@ func (c *Conversation) stash(ctx context.Context, u upload, r io.Reader) (doc Do
 		}
 	}
 	hash.Sum(doc.Hash[:0])
-	return doc, errors.Join(f.Sync(), format.SyncDir(dir), format.SyncDir(c.cfg.Wick.Dir))
+	return doc, errors.Join(f.Sync(), durable.SyncDir(dir), durable.SyncDir(c.cfg.Wick.Dir))
 }
 
 // fill is io.ReadFull, but does not take a reader that was cut off, which

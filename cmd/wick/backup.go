@@ -16,6 +16,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/store/replica"
 )
 
@@ -76,11 +77,7 @@ func putInPlace(partial, path string) error {
 	if err := os.Rename(partial, path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+	if err := durable.SyncDir(filepath.Dir(path)); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. It can be read only with the service's key.\n", path)

@@ -14,11 +14,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
+
+	"example.org/wick/internal/durable"
 )
 
 const (
@@ -203,7 +204,7 @@ func (f *Folder) rewrite(values map[string][]byte) error {
 		return err
 	}
 	f.log = log
-	return syncDir(f.dir)
+	return durable.SyncDir(f.dir)
 }
 
 // Erase destroys what the folder at dir holds, and removes dir unless it has other files in it.
@@ -217,7 +218,7 @@ func Erase(dir string) error {
 	}
 	err = errors.Join(shred(filepath.Join(dir, logName)), shred(filepath.Join(dir, tempName)))
 	unlock()
-	err = errors.Join(err, os.Remove(filepath.Join(dir, lockName)), syncDir(dir))
+	err = errors.Join(err, os.Remove(filepath.Join(dir, lockName)), durable.SyncDir(dir))
 	if err != nil {
 		return err
 	}
@@ -270,18 +271,7 @@ func makeDir(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
-}
-
-func syncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // it has no way to sync a folder
-	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return durable.SyncDir(parent)
 }
 
 func apply(values map[string][]byte, c Change) {

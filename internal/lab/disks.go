@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 )
@@ -37,11 +38,11 @@ func (h *host) format() error {
 		}
 	}
 	for _, path := range []string{mark, filepath.Dir(h.Data)} {
-		if err := errors.Join(os.MkdirAll(path, 0o700), syncPath(path)); err != nil {
+		if err := errors.Join(os.MkdirAll(path, 0o700), durable.SyncDir(path)); err != nil {
 			return err
 		}
 	}
-	return syncPath(h.Data)
+	return durable.SyncDir(h.Data)
 }
 
 // recordOutage writes the time for which this host was down into the record, as
@@ -79,14 +80,6 @@ func (h *host) recordOutage() {
 	}
 }
 
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
 // copyDisk replaces one folder with a copy of another, which need not exist.
 func copyDisk(to, from string) error {
 	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(from, 0o700), os.MkdirAll(to, 0o700)); err != nil {
@@ -100,6 +93,6 @@ func copyDisk(to, from string) error {
 		if err != nil {
 			return err
 		}
-		return syncPath(path)
+		return durable.SyncFile(path)
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"example.org/wick/internal/durable"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -52,7 +53,7 @@ func (f Folder) Put(_ context.Context, document string, n int, part []byte) erro
 		return err
 	}
 	// This part, or an earlier try, may have made the directories too.
-	return errors.Join(format.SyncDir(dir), format.SyncDir(string(f)), format.SyncDir(filepath.Dir(string(f))))
+	return errors.Join(durable.SyncDir(dir), durable.SyncDir(string(f)), durable.SyncDir(filepath.Dir(string(f))))
 }
 
 // Get implements Archive.

@@ -17,15 +17,6 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// partsOf counts the parts that a session has in the spool.
-func partsOf(t *testing.T, room *newsroom.Newsroom, session wick.SessionID) (count int) {
-	for _, err := range room.Node().Records(t.Context(), session, "part/") {
-		must.Succeed(t, err)
-		count++
-	}
-	return count
-}
-
 func TestCancellingOneDocumentLeavesTheOthers(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
@@ -97,7 +88,7 @@ func TestADocumentIsDeletedAlone(t *testing.T) {
 			room = r.Rooms[0]
 			must.Succeed(t, s.WaitSent(ctx))
 			testnet.Eventually(t, "one part is left", func() bool {
-				return len(files(folder))+partsOf(t, room, first.Session().ID())+partsOf(t, room, s.Session().ID()) == 1
+				return len(files(folder))+records(t, room, first.Session().ID(), "part/")+records(t, room, s.Session().ID(), "part/") == 1
 			})
 			download(t, room, s.ID, 1, kept)
 			gone := document(t, room, s.ID, 0)

@@ -12,9 +12,9 @@ import (
 	"path/filepath"
 
 	"example.org/wick"
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/version"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/format"
 )
 
 // settingsFormat stands for the whole of a source's folder, with the records and the outbox in it.
@@ -96,7 +96,7 @@ func (s settings) save(dir string, key settingsKey) error {
 	if err := os.Rename(next, filepath.Join(dir, settingsFile)); err != nil {
 		return err
 	}
-	return format.SyncDir(dir)
+	return durable.SyncDir(dir)
 }
 
 func eraseSettings(dir string) error {

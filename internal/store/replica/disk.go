@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"example.org/wick/internal/durable"
 )
 
 const (
@@ -145,7 +147,7 @@ func layDisk(cfg Config, cluster, id uint64, entries []*raftpb.Entry) error {
 		return err
 	}
 	check := filepath.Join(datadir.ToMemberDir(scratch), keyCheckFile)
-	if err := errors.Join(os.WriteFile(check, cfg.derive(keyCheckFile), 0o600), syncPath(check)); err != nil {
+	if err := errors.Join(os.WriteFile(check, cfg.derive(keyCheckFile), 0o600), durable.SyncFile(check)); err != nil {
 		return err
 	}
 	return install(scratch, cfg)
@@ -183,7 +185,7 @@ func install(scratch string, cfg Config) error {
 	if err := giveToNode(cfg, cfg.Dir, fresh); err != nil {
 		return err
 	}
-	if err := syncPath(fresh); err != nil {
+	if err := durable.SyncDir(fresh); err != nil {
 		return err
 	}
 	if err := setAside(cfg); err != nil {
@@ -192,7 +194,7 @@ func install(scratch string, cfg Config) error {
 	if err := os.Rename(fresh, datadir.ToMemberDir(cfg.Dir)); err != nil {
 		return err
 	}
-	return errors.Join(syncPath(cfg.Dir), syncPath(filepath.Dir(cfg.Dir)))
+	return errors.Join(durable.SyncDir(cfg.Dir), durable.SyncDir(filepath.Dir(cfg.Dir)))
 }
 
 // setAside moves the node's data, if it has any, to a folder of its own that can
@@ -216,7 +218,7 @@ func setAside(cfg Config) error {
 		return err
 	}
 	cfg.withDefaults().Log.Warn("set this node's earlier data aside: it keeps what is deleted from now on. Once you know that nothing is missing, add "+eraseSuffix+" to its name", "folder", aside)
-	return errors.Join(syncPath(aside), syncPath(cfg.Dir))
+	return errors.Join(durable.SyncDir(aside), durable.SyncDir(cfg.Dir))
 }
 
 // asideIn returns the folders that setAside has made.
@@ -228,12 +230,4 @@ func asideIn(dir string) (folders []string) {
 		}
 	}
 	return folders
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

@@ -15,6 +15,8 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"example.org/wick/internal/durable"
 )
 
 const (
@@ -68,7 +70,7 @@ func (s *Replica) eraseIfReplaced(held *os.File) (*os.File, error) {
 	}
 	next := s.holdDatabase()
 	// The replacement must be durable, or a crash would bring this file back.
-	err := syncPath(datadir.ToSnapDir(s.cfg.Dir))
+	err := durable.SyncDir(datadir.ToSnapDir(s.cfg.Dir))
 	if err == nil {
 		err = s.overwrite(held)
 	}

@@ -21,6 +21,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/peer"
 	"example.org/wick/internal/version"
 )
@@ -157,13 +158,13 @@ func levelPath(dir string) string { return filepath.Join(datadir.ToMemberDir(dir
 func writeLevelFile(dir string, level int) error {
 	path := levelPath(dir)
 	next := path + ".new"
-	if err := errors.Join(os.WriteFile(next, []byte(SpoolFormat.Line(level)), 0o600), syncPath(next)); err != nil {
+	if err := errors.Join(os.WriteFile(next, []byte(SpoolFormat.Line(level)), 0o600), durable.SyncFile(next)); err != nil {
 		return err
 	}
 	if err := os.Rename(next, path); err != nil {
 		return err
 	}
-	return syncPath(filepath.Dir(path))
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // readLevelFile returns zero for a node that has never served. It does so too if the file cannot be

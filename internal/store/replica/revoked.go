@@ -12,6 +12,8 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"example.org/wick/internal/durable"
 )
 
 // A keyring seals with the present key, and opens with that or a revoked one.
@@ -48,11 +50,11 @@ func retireRevokedKeys(cfg Config) error {
 		return nil // readDisk has judged a disk that has no check
 	}
 	partial := path + ".new"
-	if err := errors.Join(os.WriteFile(partial, cfg.derive(keyCheckFile), 0o600), syncPath(partial)); err != nil {
+	if err := errors.Join(os.WriteFile(partial, cfg.derive(keyCheckFile), 0o600), durable.SyncFile(partial)); err != nil {
 		return err
 	}
 	if err := os.Rename(partial, path); err != nil {
 		return err
 	}
-	return syncPath(member)
+	return durable.SyncDir(member)
 }

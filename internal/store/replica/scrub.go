@@ -26,6 +26,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+
+	"example.org/wick/internal/durable"
 )
 
 const (
@@ -135,7 +137,7 @@ func (s *Replica) dropLogFiles() error {
 			return err
 		}
 		// The new name must be durable before any byte changes, or a crash would leave a damaged log.
-		err = errors.Join(os.Rename(path, path+droppedSuffix), unused.Close(), syncPath(dir))
+		err = errors.Join(os.Rename(path, path+droppedSuffix), unused.Close(), durable.SyncDir(dir))
 		if err != nil {
 			return err
 		}
@@ -148,7 +150,7 @@ func (s *Replica) eraseLeftovers() (err error) {
 	logs := datadir.ToWALDir(s.cfg.Dir)
 	dropped := named(logs, "*"+droppedSuffix)
 	if len(dropped) > 0 {
-		if err := syncPath(logs); err != nil { // an earlier run may have died before it did so
+		if err := durable.SyncDir(logs); err != nil { // an earlier run may have died before it did so
 			return err
 		}
 	}

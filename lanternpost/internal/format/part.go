@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"os"
-	"runtime"
 )
 
 const (
@@ -57,17 +55,4 @@ func (k *DocumentKey) aead() cipher.AEAD {
 	block, _ := aes.NewCipher(k[:])
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
-}
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(dir string) error {
-	if runtime.GOOS == "windows" { // which cannot sync a directory, and journals its names
-		return nil
-	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	return d.Sync()
 }
