@@ -9,7 +9,6 @@ import (
 	"example.org/wick/internal/sim"
 	"example.org/wick/internal/supply"
 	"example.org/wick/internal/wire"
-	"example.org/wick/sphinx"
 )
 
 var hoardAttack = Attack{
@@ -21,7 +20,7 @@ var hoardAttack = Attack{
 type liar struct {
 	w      *world
 	every  float64 // between its lies, each of which costs two blocks
-	hoard  []sphinx.Block
+	hoard  []int   // the blocks' numbers
 	next   supply.Number
 	lies   uint64
 	issued []float64 // when each block was made
@@ -35,7 +34,9 @@ func (w *world) startLying(every float64) *liar {
 }
 
 func (l *liar) hear(h *heard) {
-	l.hoard = append(l.hoard, h.supply.Blocks...)
+	for i := range h.supply.Blocks {
+		l.hoard = append(l.hoard, sim.Number(&h.supply.Blocks[i]))
+	}
 	l.next = max(l.next, h.supply.First+supply.Number(len(h.supply.Blocks)))
 	if len(l.hoard) > 0 && !l.w.takenOver {
 		l.w.takenOver = true
@@ -68,7 +69,7 @@ func chatter(n uint64) []byte {
 // fire spends the newest blocks, whose credentials are surely live.
 func (l *liar) fire(blocks int, message []byte) {
 	for ; blocks > 0 && len(l.hoard) > 0; blocks-- {
-		l.w.fire(sim.Number(&l.hoard[len(l.hoard)-1]), message)
+		l.w.fire(l.hoard[len(l.hoard)-1], message)
 		l.hoard = l.hoard[:len(l.hoard)-1]
 	}
 }
