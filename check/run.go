@@ -8,7 +8,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
+
+	"example.org/wick/internal/child"
 )
 
 // replayShare is the percentage of its packets that a relay that replays follows with an old one.
@@ -88,14 +88,9 @@ func runSeed(ctx context.Context, s seedCmd) (*verdict, error) {
 	if err := errors.Join(os.RemoveAll(s.Out), os.MkdirAll(filepath.Join(s.Out, "logs"), 0o755)); err != nil {
 		return nil, err
 	}
-	cmd := exec.CommandContext(ctx, filepath.Join(s.Bin, "check"), "seed", fmt.Sprint(s.Seed), s.Bin, s.Out,
+	out, err := child.RunApart(ctx, nil, filepath.Join(s.Bin, "check"), "seed", fmt.Sprint(s.Seed), s.Bin, s.Out,
 		fmt.Sprint("--storm=", s.Load.Storm), fmt.Sprint("--gap=", s.Load.Gap), fmt.Sprint("--longest=", s.Load.Longest), fmt.Sprint("--sources=", s.Load.Sources))
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNS}
-	// The seed ends when this pipe closes, however this process dies.
-	if _, err := cmd.StdinPipe(); err != nil {
-		return nil, err
-	}
-	if out, err := cmd.CombinedOutput(); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("the check itself failed (it needs root, ip and mkfs.ext4): %w\n%s", err, out)
 	}
 	lines, err := readRecords(s.Out)
@@ -137,10 +132,6 @@ func (c *seedCmd) Run(ctx context.Context) error {
 	if os.Getpid() != 1 {
 		return errors.New("a seed needs namespaces of its own: use 'check run'")
 	}
-	go func() {
-		os.Stdin.Read(make([]byte, 1))
-		os.Exit(1)
-	}()
 	w := &world{seedCmd: *c, shape: shapeOf(c.Seed), scratch: filepath.Join(c.Out, "scratch")}
 	dice := rand.New(rand.NewPCG(c.Seed, 0))
 	if err := w.create(draw(dice, []int{16, 64, 64, 128})); err != nil {

@@ -1,6 +1,10 @@
 package child
 
 import (
+	"context"
+	"os"
+	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -11,6 +15,17 @@ import (
 // process group of its own keeps Ctrl-C from reaching it first and passing for a crash.
 func attributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// RunApart runs a program to its end in namespaces of its own, and returns all that it prints. So its
+// addresses, mounts and processes touch nothing else, and all go when it does. It needs root.
+func RunApart(ctx context.Context, env []string, program string, args ...string) ([]byte, error) {
+	runtime.LockOSThread() // as in Process.live
+	defer runtime.UnlockOSThread()
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Env = append(os.Environ(), env...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNET, Unshareflags: unix.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	return cmd.CombinedOutput()
 }
 
 // awaitPause also returns if the process ends, and leaves it to be reaped.

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
@@ -82,10 +82,7 @@ func TestTheGuide(t *testing.T) {
 		mkdir %[1]s/docs
 		cp -r docs/deploy %[1]s/docs/`, checkout, dist))
 
-	inside := exec.CommandContext(t.Context(), must.Get(os.Executable())(t), "-test.run=^TestTheGuide$", "-test.v", "-test.timeout=8m")
-	inside.Env = append(os.Environ(), checkoutVariable+"="+checkout)
-	inside.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-	out, err := inside.CombinedOutput()
+	out, err := child.RunApart(t.Context(), []string{checkoutVariable + "=" + checkout}, child.Self(), "-test.run=^TestTheGuide$", "-test.v", "-test.timeout=8m")
 	t.Logf("%s", out)
 	must.Succeed(t, err)
 }
