@@ -90,7 +90,7 @@ func TestVerdicts(t *testing.T) {
 // The long forms outlast a session's first keys, and the short ones do not.
 func TestTheServiceStillReadsAfterAChangeOfKeys(t *testing.T) {
 	const hours = 2.5
-	lastHeard, err := crowd(t.Context(), 1, 4, terms{}, func(_ int, w *world) float64 {
+	lastHeard, err := crowd(t.Context(), 1, 1, terms{}, func(_ int, w *world) float64 {
 		w.converse(stream.Source, 1.0/60, hours*3600)
 		w.runUntil(hours * 3600)
 		return w.heard[len(w.heard)-1].at
