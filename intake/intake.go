@@ -177,7 +177,7 @@ func newNode(cfg Config) (*Node, error) {
 		budget: cmp.Or(cfg.MemoryMiB, defaultMemory) << 20,
 		done:   make(chan struct{}),
 	}
-	n.loaders = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+	n.loaders = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/4), maxLoaders))
 	n.strain.hellos = rate.NewLimiter(strainedHellos, strainedHellos)
 	n.door.crowd.free = max(freeCrowd, limit/2)
 	n.seats.taken = n.noteSeated

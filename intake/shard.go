@@ -21,6 +21,10 @@ const (
 	// The second kind doubles up to longestReload, since the session may well ask for the same again.
 	// It hears no packets meanwhile.
 	longestReload = 16 * time.Second
+
+	// maxLoaders is how many shards are loaded at a time, however many processors there are. Every key
+	// that a commit writes waits for the readers of etcd's index, and with more there is always one.
+	maxLoaders = 2
 )
 
 // errMoved is why a session stops on a node that has lost its shard.
