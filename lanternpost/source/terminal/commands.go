@@ -99,6 +99,10 @@ func (t *terminal) withholdHistory(ctx context.Context) error {
 	if !yes {
 		return err
 	}
+	return t.saveWithholding(ctx)
+}
+
+func (t *terminal) saveWithholding(ctx context.Context) error {
 	if err := t.awaitChoice(ctx, t.client.WithholdHistory); err != nil {
 		return err
 	}

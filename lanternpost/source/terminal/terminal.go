@@ -127,6 +127,9 @@ func (t *terminal) unlock(ctx context.Context, options Options) error {
 		return words.New("The conversation in this folder is with another newsroom. Leave the address out, or name another folder with --dir.")
 	}
 	t.introduce(view.Masthead)
+	if options.NoHistory && !view.NoHistory {
+		return t.saveWithholding(ctx)
+	}
 	return nil
 }
 

@@ -114,6 +114,23 @@ func TestConversation(t *testing.T) {
 	}
 }
 
+func TestNoHistoryHoldsForAConversationThatIsAlreadyHere(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	client := source.New(t.TempDir(), r.Network)
+	codename := lanternpost.NewCodename()
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: codename}))
+	client.Lock()
+
+	typed := strings.NewReader(string(codename) + "\n")
+	must.Succeed(t, Run(t.Context(), client, typed, io.Discard, Options{NoHistory: true}))
+	id := codename.Secret(r.Address.String()).ID()
+	testnet.Eventually(t, "the newsroom to have the choice", func() bool {
+		view, err := r.Rooms[0].Look(t.Context(), id)
+		return err == nil && view.NoHistory
+	})
+}
+
 func TestFullNewsroomLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{Admit: 1}})
