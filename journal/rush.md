@@ -33,7 +33,7 @@ and etcd reads them back while it holds the writer's lock. Any machine that is s
 | **a flag in the fence; under it no pages, and slow upkeep** | Built (e545444). |
 
 Leaving blocks unsaved needed nothing new: they join the [lease](inheriting.md), which no successor inherits. The model gained one line for it, and still passes. The price is that a
-second death, within 30 s of a rush, finds fewer blocks and must ask for more.
+second death, within 30 s of a rush, finds fewer blocks and must ask for more. At first it could find none, and so could not ask: [the check](wider-check.md#several-cells-and-the-new-core) showed that.
 
 etcd has no way to pause a compaction, but reads its setting anew after each step. We write that one word from outside. It is a data race, of the one kind that Go's memory model defines.
 

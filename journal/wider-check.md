@@ -120,3 +120,33 @@ On the same seeds, in two runs each, `plain-write` was then caught 38 and 37 tim
 ## After the mends
 
 All sixty seeds passed on a2e2373, each run once, five at a time on virtual machines of eight cores. None of them has more than one cell.
+
+## Several cells, and the new core
+
+Stubs, rekeying, the rush, overwriting, certificates and a lone node's instant election all came after that run. Somebody who had written none of them read them,
+and added seeds 1001 to 1015 (793ee7e, 27fd706), so that seeds 1 to 1000 deal the faults that they did. The judge gained two findings for every seed: a second reply on one block
+reaching its source, and a codename called unknown after its conversation began. While a cell is down, each lane knows its cell, and only that cell's are excused.
+
+The clock's knob could not bring an hourly change of keys, which goes by the monotonic clock. Restarting a source with its clock two hours off would have, but only in a new life,
+with nothing under way. So one knob is in Wick's own code.
+
+| found | how | mended |
+| --- | --- | --- |
+| **A cell that was down ceased to exist.** A cell that is added later is not in the older nodes' key file, so they knew it only by its certificates in the view. If it was down while the whole network restarted, those were gone. Its sources were then told that their codenames were unknown. | reading; seed 1011 now does it | caa67dc: a node keeps the nodes that it has known, for as long as the roster has them |
+| **A lone node panicked at a restart.** It stood for election after etcd had dropped the first entry that it had applied, and before raft was told. | seeds 1002 and 1012, once each | 8ffbeed |
+| **A takeover in a rush could leave a session no block.** It was meant to ask for more, and had nothing to ask on. Replies waited for the quiet source's next probe. | seed 1015 failed, with returns of 87 and 91 s; 1014 passed, with a reply that waited 58 s | 654cb7f: one small page is written after all. The longest reply in two more such runs waited 18 and 12 s. |
+| **A service could not write 10 MiB at once.** The limit of one step had grown with the bulk window, past that of a commit. | somebody else, checking a comment | aa39020 |
+| **A long rush could fill the disk with old log.** Overwriting slows to a MiB a second, and files that came meanwhile did not count against its backlog. | reading | e0136cb |
+| **The tip line's hello had grown by two bytes,** so hostile sources that make their own frames were refused at once. Two older reproductions failed, and one passed without attacking anything. | running them | bb5f08c: a count of zero is not sent |
+
+Reading found nothing in the stubs, the rules of rekeying, the overwriting of free pages, the threads of a hop or the calls between nodes.
+
+**Where the check was wrong.** It expected `wick cluster status` to fail for a cell that was cut off from every machine (seeds 1008 to 1010). But the operator is on no side of a cut, and that cell's cluster is
+sound. Its desks' `/healthz` must now say so instead. Three plants were first missed, and each was a wrong guess:
+
+- `cells-forgotten` was tried with only the authorities restarting. Real ones take certificates back from the gateways; the tests' stand-in does not.
+- A source that drops its old key too early only loses packets, which are sent again. The check cannot see that.
+- Leased blocks that a successor inherits are spent twice only if a takeover falls within a burst's trickle, and none did in two runs.
+
+**Seed 1015 is near its limit.** A return across cells is two openings and many commits, one after another. With every sync at 150 ms it takes 30 to 50 s, and the longest in the run that passed took 53.
+Reading a conversation then takes longer than the three seconds that the check's editors allow, so they write little in that trial.
