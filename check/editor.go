@@ -283,7 +283,7 @@ func (c *editorCmd) reply(ctx context.Context, id string) {
 		c.record.write(line{Kind: accepted, Conversation: id, Entry: entry{Kind: e.Kind, Sum: e.Sum, Place: answer.Position}})
 		// A conversation is always read as it is now, on any node.
 		if got := c.entries(ctx, anyDesk, id, answer.Position); ctx.Err() == nil && (len(got) == 0 || got[0].Text != text) {
-			c.record.write(line{Kind: torn, Conversation: id, Text: fmt.Sprintf("%v was given position %d, and is not there", e, answer.Position)})
+			c.record.write(line{Kind: lost, Text: fmt.Sprintf("%s: %v was given position %d, and is not there", id, e, answer.Position)})
 		}
 	}
 	var wg sync.WaitGroup

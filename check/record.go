@@ -68,7 +68,7 @@ const (
 	moved    = "moved"    // more of its documents' bytes are acknowledged
 	taken    = "taken"    // every byte of a document is acknowledged
 	vanished = "vanished" // a message that a source had written is no longer on its screen
-	lost     = "lost"     // the desk lists a document that it cannot serve, and Text says which
+	lost     = "lost"     // the desk cannot serve an entry that it has confirmed, and Text says which
 	served   = "served"   // a machine's visitors have their receipts, or have left
 	cleared  = "cleared"  // the editors have deleted the flood
 )
