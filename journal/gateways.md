@@ -64,3 +64,5 @@ relays' packets on `newsday`. A relay counts its loops' returns, and an alert re
 In 0942c08 a gateway kept its live mixing keys in a file, and the last layer forwarded to its old generations, so that old blocks worked after a
 restart. It allowed one replay for each restart, and gave up the rule that mixing keys exist only in memory. The sessions turned out to ride out
 a restart of every gateway without it (a simulated `blackout` had a p99 of 9.3 s), so 8a31acf removed it.
+
+Real machines did not ride it out. [stubs.md](stubs.md) reaches the same end with no key on disk.

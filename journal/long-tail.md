@@ -89,3 +89,50 @@ Ten could be removed from 817f1e4 with its tests still green. Each now fails a t
 
 **Wrong guess: that the cap of a quarter of the stock earned nothing.** At 10% a hop it does not. At 20 and 30%, starvation was 2.5 and 18% without it, and 0.5 and 3% with it. It is back.
 We then spent four trials on why p99 at 20% was still 2.3 s where the old code had 2.0. The old code raised its rate for a large supply, and lingered there. Racing such a supply gave 2.08 s.
+
+## A dry intake, again
+
+Three more designs for the two cases that no view shows, on 3,000 seeds each. The figures are p99, and the blocks are those of the simulated `newsday`.
+
+| | nothing passes either way | the blocks are lost | blocks made a second |
+| --- | --- | --- | --- |
+| as it is | 138 s | 195 s | 23,000 |
+| the intake tries a silent source every 45 s, on two blocks | 131 s | 195 s | not measured |
+| a probe 0 to 20 s after the last packet | 83 s | 107 s | 37,000 |
+| every slot is a probe | 57 s | 69 s | 116,000 |
+
+Only the last comes near 60 s. It nearly triples the packets that the intake must open, and it breaks the limit of `outage`: a silent gateway's trace in quiet sessions goes from 0.56 to 0.64, where 0.6 is allowed.
+So nothing was changed, and **the target is missed for these two cases.**
+
+## The runs after stubs
+
+Every run at full size since [stubs](stubs.md). B is 32 threads of an AMD EPYC without IFMA, on a shared host. C is 32 threads of an Intel Xeon, with other work at a load of 50 to 150.
+*Old* is 817f1e4 with the desk's lab. Rows are in the order in which they were run.
+
+| `blackout` | seed | machine | p99 | slowest | exit | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 97b0a39 | 701 | C | **53.7 s** | **68.3 s** | 3 | before any of this, and with SHA-256 slow on that processor |
+| 3d12172 | 702 | C | 11.6 s | 18.8 s | 0 | cut to 130 s, which keeps both faults |
+| old | 711 | B | **50.0 s** | **101 s** | 1 | promise 5 was broken |
+| cf1bb8a | 711 | B | **14.9 s** | **28.3 s** | 3 | |
+| nearly 9c7a66f | 712 | B | 12.0 s | 16.3 s | 0 | |
+| 95f9c3d, before a rebase | 713 | B | 9.95 s | **32.3 s** | 3 | |
+| 95f9c3d | 714 | B | 11.9 s | 21.9 s | 0 | |
+
+| `worst-minute`, on B | seed | p99 | worst ten seconds | slowest | desk's p99 | exit |
+| --- | --- | --- | --- | --- | --- | --- |
+| old | 721 | **30.4 s** | **32.4 s** | **39.1 s** | 28.7 s | 3 |
+| 9c7a66f | 721 | **3.91 s** | **4.45 s** | 8.0 s | 2.55 s | 3 |
+| 9c7a66f, paused | 722 | **3.85 s** | **4.32 s** | **37.4 s** | 2.01 s | 3 |
+| two loaders and later renewals; the host was short of processors | 723 | **4.27 s** | **9.08 s** | **36.4 s** | 2.61 s | 3 |
+
+**B misses `worst-minute`.** From two seconds after the fault the sources, relays and intake use nearly all of its 32 threads, and the desk falls up to 4 s behind. The two waits of over 30 s came in the first 15 s of the run,
+after the warm-up and before any fault. We did not find their cause.
+
+| on C, at cf1bb8a and old in turn | seeds | resume p99 | old | exits |
+| --- | --- | --- | --- | --- |
+| `last-relay`, limit 9 s | 7401 to 7403 | 6.3, 8.0, 6.1 s | 21.8, 12.7, 11.1 s | 0, and 3 for the old |
+| `no-quorum`, limit 15 s | 7411 to 7413 | 6.7, 7.1, 5.6 s | 91.5, 92.5, 94.5 s | 0, and 3 for the old |
+
+`bad-disks` has no run that counts. Seed 7421 gave a p99 of 1.9 s, but exited 1: we replaced the program while it ran, so the nodes that were to read the disks back could not read the older authorities' view.
+The load on C then rose to between 300 and 400. Under it the old code gave 119 s on that seed, and seed 7422 gave **4.05 s** and **50 s** at worst (exit 3).
