@@ -58,7 +58,7 @@ SOURCES := darwin/amd64 darwin/arm64 windows/amd64
 RELEASE := $(shell sed -n '/^\#\# /{s/^\#\# \([0-9][^ ]*\).*/\1/p;q;}' CHANGELOG.md)
 NAMED   := $(if $(RELEASE),-X example.org/wick/internal/version.release=$(RELEASE))
 
-.PHONY: stampede check plants build wasm page same-wasm demo test in-the-gaps in-real-time lint test-pure test-heavy test-programs test-race test-browser tools dist same-dist clean
+.PHONY: stampede check plants build wasm page same-wasm demo test in-the-gaps in-real-time lint test-pure test-pure-race test-heavy test-programs test-race test-browser tools dist same-dist clean
 
 build: wasm
 	$(GO) build -ldflags='$(NAMED)' -o bin/ ./cmd/...
@@ -99,13 +99,11 @@ test: tools
 	$(MAKE) -j2 in-the-gaps in-real-time
 
 in-real-time:
-	MAKEFLAGS= $(MAKE) --no-print-directory -k -j$(GROUPS) test-heavy test-browser test-race test-programs
+	$(MAKE) -k -j$(GROUPS) test-heavy test-browser test-race test-programs
 
 in-the-gaps:
 	CGO_ENABLED=1 nice -n 19 $(GO) build $(RACEFLAGS) ./...
-	nice -n 19 $(MAKE) lint
-	nice -n 19 $(MAKE) test-pure
-	nice -n 19 $(MAKE) same-wasm
+	nice -n 19 $(MAKE) -k -j$(GROUPS) lint test-pure test-pure-race same-wasm
 
 lint:
 	@untidy=$$(gofmt -l .); [ -z "$$untidy" ] || { echo "Run gofmt -w on:" $$untidy; exit 1; }
@@ -121,6 +119,8 @@ test-pure:
 	$(GOTEST) -tags purego ./sphinx ./internal/x25519
 	$(GOTEST) ./internal/session ./model
 	$(GOTEST) ./internal/lab/attack -run 'TestShortForms/($(VIRTUAL))'
+
+test-pure-race:
 	$(RACE) ./internal/session -seeds 16
 
 # The lab's sources yield to every other process, so its tests have no other package beside them.

@@ -112,6 +112,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [lab](lab.md): a run is a plan and a start time, with no conductor; how the lab itself spoilt the first full runs; and editors who use the real desk.
 - [districts](districts.md): with many cells no process draws, plays or judges the whole run, and the report is still exact.
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
+- [steady-tests](steady-tests.md): the suite on a starved machine found one bug, a race in a set-up, and several tests that measured the machine.
 - [one-world](one-world.md): one simulated world for the tests and the attacks, with every random draw unchanged; one starter of processes; neither made the code shorter.
 - [checker](checker.md): every process draws the same plan; a session's next owner tells its history again, so no missing line needs an excuse.
 - [less-cpu](less-cpu.md): the surge is bounded by etcd's one thread on the slowest node; the network takes 0.91 of its old cores with IFMA and 1.03 without, which misses 0.85.
