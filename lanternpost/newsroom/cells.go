@@ -21,6 +21,9 @@ const (
 	// locatePatience is how long an editor's request waits for a silent cell that may have its conversation.
 	locatePatience = 5 * time.Second
 	locateAgain    = 100 * time.Millisecond
+	// homePatience is how long a cell has to say whether it has a returning source's conversation. The source waits
+	// in any case, and a cell that is slow would never answer if each question were given up on and asked afresh.
+	homePatience = 8 * time.Second
 )
 
 var (
@@ -95,9 +98,9 @@ func (n *Newsroom) claimHere(ctx context.Context, id lanternpost.ID) (*claim, er
 
 // claimElsewhere returns the other cells' best claim, and the cells that might have a better. It
 // takes the first that has been used without waiting for the rest.
-func (n *Newsroom) claimElsewhere(ctx context.Context, id lanternpost.ID) (best *claim, silent fanout.Silence) {
+func (n *Newsroom) claimElsewhere(ctx context.Context, id lanternpost.ID, patience time.Duration) (best *claim, silent fanout.Silence) {
 	others := n.cells.Others()
-	answers := fanout.Start(ctx, n.cells, others, claimMethod, id, fanout.Patience)
+	answers := fanout.Start(ctx, n.cells, others, claimMethod, id, patience)
 	for range others {
 		a := <-answers
 		switch {
@@ -118,7 +121,7 @@ func (n *Newsroom) claimElsewhere(ctx context.Context, id lanternpost.ID) (best 
 func (n *Newsroom) locate(ctx context.Context, id lanternpost.ID) (wick.SessionID, error) {
 	giveUp := time.Now().Add(locatePatience)
 	for {
-		best, silent := n.claimElsewhere(ctx, id)
+		best, silent := n.claimElsewhere(ctx, id, fanout.Patience)
 		switch {
 		case best != nil:
 			return best.Session, nil
@@ -140,7 +143,7 @@ func (n *Newsroom) homeOf(ctx context.Context, id lanternpost.ID) (wick.Cell, er
 	if err != nil || own != nil && own.Used {
 		return n.node.Cell(), err
 	}
-	best, silent := n.claimElsewhere(ctx, id)
+	best, silent := n.claimElsewhere(ctx, id, homePatience)
 	switch {
 	case len(silent) > 0:
 		return 0, silent
