@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -39,11 +40,12 @@ const (
 
 // editorCmd uses the real desks over HTTP, as docs/desk.md describes them. It must not be killed.
 type editorCmd struct {
-	Name    string        `arg:""`
-	Plan    string        `required:"" help:"The folder that 'check plan' made."`
-	Records string        `required:""`
-	Wick    string        `default:"wick" help:"The wick program, with lanternpost-desk beside it."`
-	Pace    time.Duration `default:"400ms" help:"The mean time between one editor's messages."`
+	Name     string        `arg:""`
+	Plan     string        `required:"" help:"The folder that 'check plan' made."`
+	Records  string        `required:""`
+	Wick     string        `default:"wick" help:"The wick program, with lanternpost-desk beside it."`
+	Pace     time.Duration `default:"400ms" help:"The mean time between one editor's messages."`
+	Patience time.Duration `default:"3s" help:"How long an editor waits for an answer before asking again."`
 
 	record     *recorder
 	plan       plan
@@ -108,7 +110,7 @@ func (c *editorCmd) connect() (err error) {
 		roots.AppendCertsFromPEM(certificate)
 	}
 	c.client = &http.Client{
-		Timeout:       patience,
+		Timeout:       cmp.Or(c.Patience, patience),
 		Transport:     &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: editors},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}

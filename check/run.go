@@ -242,6 +242,9 @@ func (w *world) equip(m *machine) (err error) {
 		if w.trial.light {
 			m.program = append(m.program, "--pace=2s")
 		}
+		if w.trial.slowDisks {
+			m.program = append(m.program, "--patience=15s")
+		}
 	default:
 		m.program = []string{nodeBeside(w.mark.Wick), m.kind, file}
 		if m.kind != "authority" {

@@ -22,12 +22,13 @@ type shape struct {
 
 // A trial is a story of long faults, told one after another so that the judge knows what must work meanwhile.
 type trial struct {
-	name     string
-	machines int    // for intake nodes, if more are to join than the founders
-	settings string // lines for each intake node's file
-	lateCell bool   // the last cell is not on the roster until the trial puts it there
-	light    bool   // the sources and editors say little, so that the trial decides how full the spool is
-	run      func(w *world, ctx context.Context, dice *rand.Rand) error
+	name      string
+	machines  int    // for intake nodes, if more are to join than the founders
+	settings  string // lines for each intake node's file
+	lateCell  bool   // the last cell is not on the roster until the trial puts it there
+	slowDisks bool   // an honest answer takes longer than editors usually wait, so they wait longer
+	light     bool   // the sources and editors say little, so that the trial decides how full the spool is
+	run       func(w *world, ctx context.Context, dice *rand.Rand) error
 }
 
 // shapes has the shape of each seed from 1, and then comes round again.

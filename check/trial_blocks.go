@@ -27,7 +27,7 @@ var gatewaysRestart = trial{name: "gateways restart", run: func(w *world, ctx co
 }}
 
 // takeoversInARush slows every intake node's disk until commits queue, so that new blocks go unsaved. Then owners keep changing.
-var takeoversInARush = trial{name: "takeovers in a rush", run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+var takeoversInARush = trial{name: "takeovers in a rush", slowDisks: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	const slowSync = 150 * time.Millisecond
 	sleep(ctx, 10*time.Second)
 	w.announce("every intake node's disk is slow")
