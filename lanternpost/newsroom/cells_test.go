@@ -217,3 +217,20 @@ func TestAHelloThatIsReadLateEndsNoLiveSession(t *testing.T) {
 }
 
 var cellState = intake.Method[fanout.None, cells.State](cells.MethodState)
+
+func TestAReturnFindsItsConversationInASlowCell(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	s := r.BeginIn(1)
+	s.Say("tip")
+	agree(t, r.Rooms[1], s, []string{"tip"}, nil)
+	claim := map[string]any{"Session": s.Session().ID(), "Used": true}
+	intake.Method[lanternpost.ID, any]("newsroom.claim").Serve(r.Rooms[1].Node(), func(context.Context, lanternpost.ID) (any, error) {
+		time.Sleep(fanout.Patience + 500*time.Millisecond)
+		return claim, nil
+	})
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must.Succeed(t, openIn(r, 0, s.Config.Secret, true).WaitReady(ctx))
+}
