@@ -104,7 +104,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
 - [strangers](strangers.md): messages that arrive together share a record; a flood pays for its size; a quota for each conversation does little until it shrinks.
 - [check](check.md): a check from the outside found seven faults that every other test had passed; none lost an acknowledged byte.
-- [wider-check](wider-check.md): long faults, changes of members and a judge of progress find what the first check missed, and a lost document in its mends; then several cells, and six more faults.
+- [wider-check](wider-check.md): long faults, changes of members and a judge of progress find what the first check missed, and a lost document in its mends; then several cells, and seven more faults.
 - [second-look](second-look.md): a purge and a waking cell each acted on old knowledge; no acknowledged byte was lost in 2,687 returns under faults.
 
 ## Measuring

@@ -135,6 +135,7 @@ with nothing under way. So one knob is in Wick's own code.
 | **A cell that was down ceased to exist.** A cell that is added later is not in the older nodes' key file, so they knew it only by its certificates in the view. If it was down while the whole network restarted, those were gone. Its sources were then told that their codenames were unknown. | reading; seed 1011 now does it | caa67dc: a node keeps the nodes that it has known, for as long as the roster has them |
 | **A lone node panicked at a restart.** It stood for election after etcd had dropped the first entry that it had applied, and before raft was told. | seeds 1002 and 1012, once each | 8ffbeed |
 | **A takeover in a rush could leave a session no block.** It was meant to ask for more, and had nothing to ask on. Replies waited for the quiet source's next probe. | seed 1015 failed, with returns of 87 and 91 s; 1014 passed, with a reply that waited 58 s | 654cb7f: one small page is written after all. The longest reply in two more such runs waited 18 and 12 s. |
+| **A return never found its conversation in a slow cell.** The cell had 2 s to answer, and each try began afresh. | reading, after seed 1015 failed again with returns of up to 85 s | 823d97e: it has 8 s. A cell that is slower still counts as down. |
 | **A service could not write 10 MiB at once.** The limit of one step had grown with the bulk window, past that of a commit. | somebody else, checking a comment | aa39020 |
 | **A long rush could fill the disk with old log.** Overwriting slows to a MiB a second, and files that came meanwhile did not count against its backlog. | reading | e0136cb |
 | **The tip line's hello had grown by two bytes,** so hostile sources that make their own frames were refused at once. Two older reproductions failed, and one passed without attacking anything. | running them | bb5f08c: a count of zero is not sent |
@@ -148,5 +149,11 @@ sound. Its desks' `/healthz` must now say so instead. Three plants were first mi
 - A source that drops its old key too early only loses packets, which are sent again. The check cannot see that.
 - Leased blocks that a successor inherits are spent twice only if a takeover falls within a burst's trickle, and none did in two runs.
 
-**Seed 1015 is near its limit.** A return across cells is two openings and many commits, one after another. With every sync at 150 ms it takes 30 to 50 s, and the longest in the run that passed took 53.
-Reading a conversation then takes longer than the three seconds that the check's editors allow, so they write little in that trial.
+`tips-no-guard` failed its run in five ways, but not under its own promise, since the run never reached the audit. A confirmed message that cannot be read back is now filed under that promise.
+And in the rush, where a read takes over three seconds, the editors gave up on every try after three. There they now wait for fifteen, and the limit of a minute stands.
+
+**The runs** were all on one machine, at a load of 40 to 600 on 32 cores. From the rush's mend until the slow cell's, 24 of 25 runs passed, among them seeds 21 and 30 and every new shape
+but 1004's, which had passed before. The other was seed 1015. The five new plants and the nine whose code had moved are each caught.
+
+**Seed 1015 is near its limit.** A return across cells is two openings and many commits, one after another, and with every sync at 150 ms it takes 20 to 50 s. After the last mend, the longest waits
+of seeds 1015, 1030 and 1045 were 46, 43 and 58 s, against the limit of 60. Nobody has counted where that time goes.
