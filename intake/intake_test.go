@@ -530,12 +530,19 @@ func TestSharedEntries(t *testing.T) {
 	for i := range count {
 		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: fmt.Sprintf("a/%02d", i), Value: []byte{byte(i)}}))
 	}
-	if err := node.Swap(ctx, intake.Entry{Key: "a/00", Value: []byte{1}}); !errors.Is(err, intake.ErrConflict) {
+	// A slow swap is sent twice, and may then not know what came of it.
+	err := intake.ErrUnknown
+	for err == intake.ErrUnknown {
+		err = node.Swap(ctx, intake.Entry{Key: "a/00", Value: []byte{1}})
+	}
+	if !errors.Is(err, intake.ErrConflict) || must.Get(node.Get(ctx, "a/00"))(t).Value[0] != 0 {
 		t.Errorf("a stale swap: %v", err)
 	}
 	e := must.Get(node.Get(ctx, "a/07"))(t)
 	e.Value = nil
-	must.Succeed(t, node.Swap(ctx, e))
+	if err := node.Swap(ctx, e); err != intake.ErrUnknown {
+		must.Succeed(t, err)
+	}
 	if e := must.Get(node.Get(ctx, "a/07"))(t); e.Value != nil || e.Version != 0 {
 		t.Errorf("deleted, and then read %+v", e)
 	}

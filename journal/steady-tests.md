@@ -12,13 +12,13 @@ was run on 32 cores that other work had loaded to between 200 and 600, and on tw
 | the script of `wick ping` | a network counted as started once one gateway gave the whole view | it waits for each |
 | the lab's `many hosts`, once | the intake did not come back, and its log went with the test's folder | a failed run prints its logs |
 
-That last build still had a panic at a lone node's restart (8ffbeed), which would explain it. With that mended it passed over 80 times.
+That last build still had a panic at a lone node's restart, which ended another of its tests too, and would explain it. With that mended it passed over 80 times.
 
 **Wrong guesses.** I took `TestRateLimit` for shedding. The counters showed no packet shed, and none refused: the relay had unwrapped 360 a second, and
 the limit is 800. Flooding faster then did cause shedding. So the flood now names a key that does not exist, which costs the relay nothing.
 
 **What is left.** At a load of 300 or more, tests that rest on the system's own limits of time still fail now and then: a desk's request has 20 s, a change
-of a cluster's members 10 s, and the keys of `TestKeysRotateWithAnOverlap` last 4 s. `TestRestartsWithNoAuthority` failed once, for no reason that was found,
+of a cluster's members 10 s, a hello waits 4 s for a seat, and the keys of `TestKeysRotateWithAnOverlap` last 4 s. `TestRestartsWithNoAuthority` failed once, for no reason that was found,
 and then passed 96 times.
 
 **Strictness.** Bugs were planted again wherever a test had been changed. One went unnoticed: when the store's tests were split, none was left that

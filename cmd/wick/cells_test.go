@@ -106,7 +106,10 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 	must.Get(s.Nodes[1].Call(ctx, old.ID(), nil))(t)
 	wantError(t, retire.Run(ctx), "still has shared entries")
 	account := must.Get(s.Nodes[0].Get(ctx, "account"))(t)
-	must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: account.Key, Version: account.Version}))
+	err := s.Nodes[0].Swap(ctx, intake.Entry{Key: account.Key, Version: account.Version})
+	if !errors.Is(err, intake.ErrUnknown) { // a slow deletion is sent twice; retiring shows that it was made
+		must.Succeed(t, err)
+	}
 
 	must.Succeed(t, retire.Run(ctx))
 	if _, err := dialCell(s, 0); !errors.Is(err, wick.ErrRefused) {

@@ -286,7 +286,7 @@ func TestDeadBlocksAreRevoked(t *testing.T) {
 // say too much, but after the second none of its blocks works, and nobody else knows.
 func TestStockIsRenewedOnceAllItsGatewaysAreReplaced(t *testing.T) {
 	p := newPair(8)
-	for i, gateways := range [][]int{{0, 1}, {1}, {1, 2}, {2, 3}} {
+	for i, gateways := range [][]int{{0, 1}, {1}, {1, 2}, {2}, {2, 3}} {
 		p.SetNetwork(p.now, p.net, mailboxesAt(gateways...))
 		kind := Probe
 		if i == 0 {
@@ -296,7 +296,7 @@ func TestStockIsRenewedOnceAllItsGatewaysAreReplaced(t *testing.T) {
 			p.take(supply)
 			p.report()
 		}
-		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (i == 3) {
+		if need := p.Need(p.now, Conditions{RoundTrip: time.Second}); (need.Blocks > 0) != (i >= 3) {
 			t.Errorf("with the gateways %v, the source wants %d blocks", gateways, need.Blocks)
 		}
 	}

@@ -137,8 +137,13 @@ async function withLittleRoom(stage) {
 }
 
 function bytesIn(dir) {
-  const sizes = readdirSync(dir, { recursive: true }).map((name) => statSync(path.join(dir, name), { throwIfNoEntry: false })?.size ?? 0);
-  return sizes.reduce((sum, size) => sum + size, 0);
+  try {
+    const sizes = readdirSync(dir, { recursive: true }).map((name) => statSync(path.join(dir, name)).size);
+    return sizes.reduce((sum, size) => sum + size, 0);
+  } catch (error) {
+    if (error.code !== "ENOENT") throw error;
+    return Infinity; // something was removed during the count, so it is not known
+  }
 }
 
 // A tab that was frozen when it lost its place does not know that it has. The store itself must stop it.

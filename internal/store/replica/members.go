@@ -165,8 +165,9 @@ func (s *Replica) remove(ctx context.Context, address string) (peer.None, error)
 			return peer.None{}, err
 		}
 	}
-	// After this, a majority of those who remain holds all that it acknowledged.
-	return peer.None{}, s.testWrite(ctx)
+	// After this, a majority of those who remain holds all that it acknowledged. The removal has been
+	// made by now, so a slow write must not be reported as its failure.
+	return peer.None{}, s.testWriteWithin(ctx, electionPatience)
 }
 
 func (s *Replica) checkMajorityWithout(ctx context.Context, gone member) error {
