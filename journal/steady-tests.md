@@ -10,6 +10,7 @@ was run on 32 cores that other work had loaded to between 200 and 600, and on tw
 | `TestWhatIsDeletedLeavesEveryDisk` | a bug: the backlog was counted in files ([deleting](deleting.md)) | mended |
 | `TestRateLimit` | its flood waited for each honest reply, so on a slow machine it never reached the limit | the flood keeps ahead of the limit |
 | the script of `wick ping` | a network counted as started once one gateway gave the whole view | it waits for each |
+| the browser's upload, once, at a load of 50 | probably all 3 MB had arrived before the source was killed: in seven trials up to 1.6 MB had | 12 MB, and a failure says which it was |
 | the lab's `many hosts`, once | the intake did not come back, and its log went with the test's folder | a failed run prints its logs |
 
 That last build still had a panic at a lone node's restart, which ended another of its tests too, and would explain it. With that mended it passed over 80 times.

@@ -19,7 +19,8 @@ async function write(page, text) {
 
 const tip = "The river readings in the March report were changed after the lab signed them. <b>I have</b> both versions.";
 const reply = "Thank you for writing. Can you send the original? <script>alert(1)</script>";
-const pdf = Buffer.concat([Buffer.from("%PDF-1.4\n<</Author (Dana Example) /Company (Example Water)>>\n"), randomBytes(3_000_000)]);
+// It must still be on its way some seconds after the page first shows a speed, by when 1.6 MB may have arrived.
+const pdf = Buffer.concat([Buffer.from("%PDF-1.4\n<</Author (Dana Example) /Company (Example Water)>>\n"), randomBytes(12_000_000)]);
 const pdfHash = createHash("sha256").update(pdf).digest("hex");
 
 // The hash is behind "Details", which a frame with no script closes whenever it has news.
@@ -162,7 +163,8 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await see(source, "Lanternpost has stopped");
     assert.deepEqual(impostor.leave(), [], "whoever took the port read the tab");
     await stage.audit(source, "stopped");
-    await see(editor, "Arriving:");
+    await see(editor, /Arriving:|Verified/);
+    assert.match(await editor.locator(".document").innerText(), /Arriving:/, "the upload was over before the source was killed");
     await write(editor, "It has stopped part-way. Take your time.");
 
     const folder = path.join(stage.dir, "laptop");
