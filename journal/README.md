@@ -111,6 +111,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## Measuring
 
 - [lab](lab.md): a run is a plan and a start time, with no conductor; how the lab itself spoilt the first full runs; and editors who use the real desk.
+- [runs](runs.md): the diary of full runs up to 5a88fdc, the bad ones included.
+- [nation](nation.md): eight cells keep p99 at 2.2 s; the first try failed on its machines' tunnels, and the cores are 6% over.
 - [districts](districts.md): with many cells no process draws, plays or judges the whole run, and the report is still exact.
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [steady-tests](steady-tests.md): the suite on a starved machine found one bug, a race in a set-up, and several tests that measured the machine.

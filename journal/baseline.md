@@ -18,7 +18,7 @@ It keeps one later idea, the revocation of blocks whose relays have died. Withou
 | `newsday` | 195 small ones | 2.22 s | 17.2 s | 17% | 2.47 | all held |
 
 One run each; the model had said about 20 s. In `sixteen` the machines were short of CPU in the warm-up, and a
-third of the sessions opened too late to get traffic. [performance.md](../docs/performance.md) has the runs
+third of the sessions opened too late to get traffic. [runs](runs.md) has the runs
 beside the present design.
 
     git checkout 6a6df65 && make build

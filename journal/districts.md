@@ -87,5 +87,5 @@ the third cell's replies had a p99 of 2.5 s.
 
 ## Not done
 
-Nothing here has run at full size, and only two cells on more than one machine ([performance.md](../docs/performance.md#cells)). Processes' samples all go to the first district's judge. Editors write only to desks in a conversation's own cell, so the lab does
+It has since run with eight cells ([nation](nation.md)). Processes' samples all go to the first district's judge. Editors write only to desks in a conversation's own cell, so the lab does
 not load the path through another cell's desk. A fault cannot name a cell.

@@ -100,7 +100,7 @@ for: two reads to check the sign-in, a commit for the audit log, and the index. 
 one session share a request, which the desk's API does not. So the main figure flattered. Since d0d2ac6 each intake process
 runs the desk's own server, over TLS, and editors sign in as people do. `desk_wait_s` shows the desk's part of the wait.
 We expected some tens of milliseconds. That is so at the median, but in the surge the desk's p99 was 4.4 s, and
-`newsday`'s was 5.3 s, on eight machines ([performance.md](../docs/performance.md)).
+`newsday`'s was 5.3 s, on eight machines ([runs](runs.md)).
 
 The API takes text, so an editor's content is now random printable ASCII. Nothing on the way compresses it.
 

@@ -1,6 +1,6 @@
 # What 200 machines showed
 
-The figures are in [performance.md](../docs/performance.md). This is what we had not expected.
+The figures are in [runs](runs.md). This is what we had not expected.
 
 **Little changed.** With one relay to a machine, `newsday`'s p99 was 1.98 s against 1.8 on one machine. Each
 packet crosses five real links on top of the lab's delay, the editors' requests cross two more, and the clocks

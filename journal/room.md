@@ -62,7 +62,7 @@ records, and a note is left to move them, or to delete what the archive would no
 
 ## The rush
 
-`make rush`: 8,000 sources upload 1 MB each at once to three real desks with a bucket, and a quarter leave half way.
+`make stampede`: 8,000 sources upload 1 MB each at once to three real desks with a bucket, and a quarter leave half way.
 
 All of it ran on one machine of 32 cores, beside other heavy work, with no loss added. The times say more about that machine than about Wick.
 

@@ -25,7 +25,7 @@ group took 40 to 58 ms in place of 7. It now waits until the spool has grown by 
 long between batches (05728d3).
 
 The log of one key is still the way to go if the store must take several times more: see
-[performance.md](../docs/performance.md).
+[runs](runs.md).
 
 ## When openings outrun the machine
 

@@ -5,7 +5,7 @@ and 3, most Intel desktops and laptops, and many rented machines lack. Without i
 against 0.56, and a relay's packet 1.8 against 0.51. `newsday`'s warm-up then outran 32 threads, and its network
 missed its 8 cores. Nearly all of those processors have AVX2, with four lanes.
 
-Figures are from B of [performance.md](../docs/performance.md), a Zen 3, unless they say A, a Zen 5 with other
+Figures are from machine B of [runs](runs.md), a Zen 3, unless they say A, a Zen 5 with other
 work on it.
 
 ## Two ways to multiply
