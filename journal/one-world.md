@@ -36,8 +36,10 @@ long ones.
 | `layers`, 40,000 sessions, one packet: bits left, seeds 1 and 2 | 9.93, 9.87 | 9.96, 9.89 |
 | the same: names the source; its control | 0.015, 0.012; 0.97, 0.95 | 0.020, 0.020; 0.96, 0.96 |
 | with five blocks a reply: names the source | 0.019, 0.025 | 0.006, 0.017 |
+| `phase`: AUC by packets; its control | 0.502; 0.935 | 0.474; 0.941 |
+| `outage`: AUC for idle sessions, killed, paused and silent | 0.488, 0.496, 0.558 | 0.493, 0.514, 0.569 |
 
-The shares of `layers` rest on about ten hits each. The long forms of `phase`, `lossy` and `outage` were not compared.
+The shares of `layers` rest on about ten hits each. The long form of `lossy` was not compared.
 
 **What that found.** The long form of `hoard` no longer ran at all. Sessions had begun to change their keys every hour,
 and the attacking service could not read on; the short forms end sooner. It follows the change now, and a test covers
