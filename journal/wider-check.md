@@ -100,7 +100,7 @@ Seeds 31 to 60 on 41291e3, once, ten at a time on a busy machine: 27 passed, in 
 | --- | --- | --- |
 | 32 | the cold start above | mended; no seed forces it |
 | 36 | the handler that could not tell an unreadable ledger from none | the check's handler now asks `Tx.Err`; passed on 97ebcb9 |
-| 53 | the check's own cut of `/healthz` | mended; passed on 9af14b0 |
+| 53 | the check's own cut of `/healthz` | mended; passed on 19e0c9f |
 
 In the seeds that passed, nothing stood still for more than 28 s, and no intake node had more than 311 MiB. Twelve further seeds from 100 up, chosen for their
 second faults, found only seed 227's. Ten of the storms passed on b8b2b5b, and three more on 296422e. The other seventeen have not been run since the mends.
