@@ -116,8 +116,8 @@ Every run at full size since [stubs](stubs.md). B is 32 threads of an AMD EPYC w
 | old | 711 | B | **50.0 s** | **101 s** | 1 | promise 5 was broken |
 | cf1bb8a | 711 | B | **14.9 s** | **28.3 s** | 3 | |
 | nearly 9c7a66f | 712 | B | 12.0 s | 16.3 s | 0 | |
-| 95f9c3d, before a rebase | 713 | B | 9.95 s | **32.3 s** | 3 | |
-| 95f9c3d | 714 | B | 11.9 s | 21.9 s | 0 | |
+| 5d633e3, before a rebase | 713 | B | 9.95 s | **32.3 s** | 3 | |
+| 5d633e3 | 714 | B | 11.9 s | 21.9 s | 0 | |
 
 | `worst-minute`, on B | seed | p99 | worst ten seconds | slowest | desk's p99 | exit |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -53,7 +53,7 @@ waited 8 s were adding their standbys' handshakes to the crowd. They now wait wh
 - **etcd's index** takes 3.3 µs for each of a million revisions, half of them live. We guessed that the collector was to blame: with it off, 3.5 s stayed 3.5. It is now most of the restart.
   etcd also maps the whole file, which is why a restarted node's peak is 1.5 to 3.5 GiB. Neither was changed.
 - **The backlog** drained at a few hundred messages a second. Dumps showed etcd's one writer, and a compaction that had resumed, waiting for the readers of the index. The rule that loading gives way had been
-  tuned on four cores, with one loader, and 32 threads had eight. With two the backlog took 1 and 2 s on B, for 4 s in both runs before (95f9c3d).
+  tuned on four cores, with one loader, and 32 threads had eight. With two the backlog took 1 and 2 s on B, for 4 s in both runs before (5d633e3).
 - **Looking in** is for a restore, but followed every restart. On B it filled the machine, and replies waited 22 to 28 s well after the intake was back. The view now has the spool's era (9c7a66f).
   The price: a service whose disks are all put back to an older copy keeps its era, so its quiet sources find out by their ordinary knocks, in minutes.
 

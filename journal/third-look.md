@@ -28,16 +28,16 @@ then went back to not sealing, and opened a session with a revoked node. Every t
 **The root certified whoever was listed in the nodes' file** (0c8df91). It takes up the list from that file, in case it is an old copy itself, and the file comes from a server.
 One added line there, with a higher issue, would have had the revocation certify the thief. The list now counts only if each certificate in it is the root's own.
 
-**The spare copy of the root certified a revoked desk again** (ae7f6c4). The guide says to keep two sticks. `wick network init` asked the old one who was revoked, before letting it catch up.
+**The spare copy of the root certified a revoked desk again** (b825e05). The guide says to keep two sticks. `wick network init` asked the old one who was revoked, before letting it catch up.
 
 **With no history, a return showed replies twice** (32fc4ef): those that the source had saved, and the newsroom had not heard of. They are numbered afresh, so they did not match.
 Sending their true numbers would be exact, but would tell whoever forces out the codename how many replies there have been. They are matched by their words and times instead. If an editor sends
 the same words twice within a minute, and the session ends between them, one is shown. Also, a message that may have arrived was called *Not delivered*.
 
-**A full browser could not be erased** (0536fb2). Opening the store wrote the tab's name, which failed, and the page then offered no conversation and no way to erase the one that was there. Now it deletes
+**A full browser could not be erased** (4f1b8d7). Opening the store wrote the tab's name, which failed, and the page then offered no conversation and no way to erase the one that was there. Now it deletes
 the last tab's name instead. Behind that lay a second fault: overwriting the log's salt needs room, and its failure stopped the erasing half-way.
 
-**`lanternpost chat --no-history` did nothing, and said nothing,** if the folder already had a conversation (aaec1e3).
+**`lanternpost chat --no-history` did nothing, and said nothing,** if the folder already had a conversation (835fa3a).
 
 ## What is only written down
 
@@ -58,9 +58,9 @@ Then every record was checked at the other end. Last, both cells were wiped and 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 9c7a66f, 1 | 24 | 881 | 524 | 462 | 571 | 42 | 1,350 | 2 replies shown twice |
 | 32fc4ef, 2, overwriting every 0.7 s | 27 | 875 | 540 | 545 | 652 | 45 | 1,314 | none |
-| fe91f1b, 1 | 30 | 936 | 714 | 491 | 596 | 41 | 1,962 | none |
-| aaec1e3, 3 | 24 | 875 | 598 | 481 | 636 | 61 | 1,392 | none |
-| ab53c00, 4 | 29 | 1,046 | 840 | 589 | 717 | 40 | 2,286 | none |
+| db80de2, 1 | 30 | 936 | 714 | 491 | 596 | 41 | 1,962 | none |
+| 835fa3a, 3 | 24 | 875 | 598 | 481 | 636 | 61 | 1,392 | none |
+| 59ffc74, 4 | 29 | 1,046 | 840 | 589 | 717 | 40 | 2,286 | none |
 
 From the third on, the sources also carried on after the restore. The second run is not on default settings: nodes were killed too often for the two-minute overwriting to run much.
 

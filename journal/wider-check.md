@@ -134,11 +134,11 @@ with nothing under way. So one knob is in Wick's own code.
 | --- | --- | --- |
 | **A cell that was down ceased to exist.** A cell that is added later is not in the older nodes' key file, so they knew it only by its certificates in the view. If it was down while the whole network restarted, those were gone. Its sources were then told that their codenames were unknown. | reading; seed 1011 now does it | caa67dc: a node keeps the nodes that it has known, for as long as the roster has them |
 | **A lone node panicked at a restart.** It stood for election after etcd had dropped the first entry that it had applied, and before raft was told. | seeds 1002 and 1012, once each | 8ffbeed |
-| **A takeover in a rush could leave a session no block.** It was meant to ask for more, and had nothing to ask on. Replies waited for the quiet source's next probe. | seed 1015 failed, with returns of 87 and 91 s; 1014 passed, with a reply that waited 58 s | 654cb7f: one small page is written after all. The longest reply in two more such runs waited 18 and 12 s. |
-| **A return never found its conversation in a slow cell.** The cell had 2 s to answer, and each try began afresh. | reading, after seed 1015 failed again with returns of up to 85 s | 823d97e: it has 8 s. A cell that is slower still counts as down. |
+| **A takeover in a rush could leave a session no block.** It was meant to ask for more, and had nothing to ask on. Replies waited for the quiet source's next probe. | seed 1015 failed, with returns of 87 and 91 s; 1014 passed, with a reply that waited 58 s | 4a7e5b0: one small page is written after all. The longest reply in two more such runs waited 18 and 12 s. |
+| **A return never found its conversation in a slow cell.** The cell had 2 s to answer, and each try began afresh. | reading, after seed 1015 failed again with returns of up to 85 s | a6c47e7: it has 8 s. A cell that is slower still counts as down. |
 | **A service could not write 10 MiB at once.** The limit of one step had grown with the bulk window, past that of a commit. | somebody else, checking a comment | aa39020 |
 | **A long rush could fill the disk with old log.** Overwriting slows to a MiB a second, and files that came meanwhile did not count against its backlog. | reading | e0136cb |
-| **The tip line's hello had grown by two bytes,** so hostile sources that make their own frames were refused at once. Two older reproductions failed, and one passed without attacking anything. | running them | bb5f08c: a count of zero is not sent |
+| **The tip line's hello had grown by two bytes,** so hostile sources that make their own frames were refused at once. Two older reproductions failed, and one passed without attacking anything. | running them | 5d58129: a count of zero is not sent |
 
 Reading found nothing in the stubs, the rules of rekeying, the overwriting of free pages, the threads of a hop or the calls between nodes.
 
