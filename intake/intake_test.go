@@ -556,4 +556,16 @@ func TestSharedEntries(t *testing.T) {
 	if next != count {
 		t.Errorf("the list stopped before number %d", next)
 	}
+
+	// Only a slow deletion may have an unknown outcome, so one of these must be confirmed.
+	for e, err := range node.Entries(ctx, "a/", "") {
+		must.Succeed(t, err)
+		e.Value = nil
+		err = node.Swap(ctx, e)
+		if err != intake.ErrUnknown {
+			must.Succeed(t, err)
+			return
+		}
+	}
+	t.Error("no deletion was confirmed")
 }
