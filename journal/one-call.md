@@ -43,7 +43,7 @@ four more, but a third of the messages would then take a second path that nothin
 | before, nine runs | 1,170 on average; 1,051 to 1,254 | 60.2 to 61.5 | 66, 68, 68, 68, 69, 69, 73, 136, 308 |
 | after, nine runs | 1,099 on average; 1,015 to 1,202 | 60.2 to 60.5 | 67, 69, 69, 71, 72, 74, 76, 103, 107 |
 
-I had expected a clear gain in CPU. It is 6% on average, and within the spread of the runs. The wait is two of the store's groups
+We had expected a clear gain in CPU. It is 6% on average, and within the spread of the runs. The wait is two of the store's groups
 either way. The machine's load was two to three times its cores, so these p99s say little.
 
 ## What failed

@@ -4,7 +4,7 @@
 SHA-256, at 39%. A hop hashes about ten blocks, which should take half a microsecond.
 
 **The cause.** The Adiantum library's AVX2 hash returns without `VZEROUPPER`. Go's SHA-256 mixes the old and the new encodings of vector instructions, and on this processor each
-change between them is very slow while the registers' upper halves are in use. AMD's have no such penalty, and every earlier profile was taken on one.
+change between them is very slow while the registers' upper halves are in use. Every earlier profile had been taken on an AMD, and showed no such peak.
 
 **The mend** (c381b4c) is that instruction, after each use of the library. `go test ./sphinx -bench .`, twice each and alternately, on a busy machine, in µs:
 
@@ -17,6 +17,8 @@ change between them is very slow while the registers' upper halves are in use. A
 | opening a reply | 51, 46 | **26, 26** |
 
 The third row is within the machine's noise: its yardstick moved as much. In two later runs of `newsday` on that machine the relays took 2.7 and 2.8 cores.
+
+On an AMD without IFMA the relays later took 3.4 to 3.7 cores, against 817f1e4's 4.3 to 4.7, where they had taken more than it. Other changes lie between, so we do not know that this one did that.
 
 **A wrong guess.** We had put the difference between machines down to their hosts, and had written that "the cores follow the host as much as the code". Part of it was this.
 

@@ -48,7 +48,7 @@ that no harm was seen. And 300 sessions echoed through two revocations at 10% lo
 
 It requires that no honest packet is ever taken for a forgery, through loss, copies, paused relays and crashes in mid-commit.
 
-- Seed 1,012: I had thought that the source needs only one earlier key. But if the intake hears nothing between two changes, it is still using the key before that,
+- Seed 1,012: we had thought that the source needs only one earlier key. But if the intake hears nothing between two changes, it is still using the key before that,
   and a reply that a paused relay held was lost. The source now keeps each until 95 s after the intake is known to have left it.
 - Seed 121: the source took keys that the intake had never saved. That was the simulation's own shortcut, which sent answers to hellos without waiting for the save.
   It was harmless while no such answer rested on anything.

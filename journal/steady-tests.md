@@ -15,7 +15,7 @@ was run on 32 cores that other work had loaded to between 200 and 600, and on tw
 
 That last build still had a panic at a lone node's restart, which ended another of its tests too, and would explain it. With that mended it passed over 80 times.
 
-**Wrong guesses.** I took `TestRateLimit` for shedding. The counters showed no packet shed, and none refused: the relay had unwrapped 360 a second, and
+**Wrong guesses.** We took `TestRateLimit` for shedding. The counters showed no packet shed, and none refused: the relay had unwrapped 360 a second, and
 the limit is 800. Flooding faster then did cause shedding. So the flood now names a key that does not exist, which costs the relay nothing.
 
 **What is left.** At a load of 300 or more, tests that rest on the system's own limits of time still fail now and then: a desk's request has 20 s, a change

@@ -157,3 +157,8 @@ but 1004's, which had passed before. The other was seed 1015. The five new plant
 
 **Seed 1015 is near its limit.** A return across cells is two openings and many commits, one after another, and with every sync at 150 ms it takes 20 to 50 s. After the last mend, the longest waits
 of seeds 1015, 1030 and 1045 were 46, 43 and 58 s, against the limit of 60. Nobody has counted where that time goes.
+
+## After the last mend
+
+The check was run again on cab3b41, the last commit to change the programs: seeds 1001 to 1015, and 37 of 1 to 60, once each. All 52 passed. Seed 1015's longest stall was 56 s, against a limit of 60.
+With the editors' timeout put back from 15 s to 3, seeds 1015 and 1030 passed too, so it was the mend and not the timeout that had cured it.
