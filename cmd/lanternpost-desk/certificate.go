@@ -14,6 +14,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"example.org/wick/internal/durable"
 )
 
 // certificateLifetime is just under the longest that Apple's systems accept.
@@ -58,8 +60,8 @@ func (c certificateCmd) Run() error {
 		return err
 	}
 	err = errors.Join(
-		os.WriteFile(cfg.CertificateKey, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600),
-		os.WriteFile(cfg.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644),
+		durable.Create(cfg.CertificateKey, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600),
+		durable.Create(cfg.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644),
 	)
 	if err == nil {
 		fingerprint := strings.ReplaceAll(fmt.Sprintf("% X", sha256.Sum256(certificate)), " ", ":")

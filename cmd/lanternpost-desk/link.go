@@ -2,9 +2,9 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"example.org/wick"
+	"example.org/wick/internal/durable"
 	"example.org/wick/lanternpost/landing"
 	"example.org/wick/lanternpost/source/link"
 )
@@ -13,8 +13,8 @@ type linkCmd struct {
 	Page    string       `arg:"" help:"Where the network's operators host the source's page, such as https://tips.example.net/. It must not be a site of the newsroom's."`
 	Address wick.Address `arg:"" help:"The newsroom's address."`
 
-	QR       string `name:"qr" placeholder:"FILE" help:"Write the link as a QR code, in PNG."`
-	Site     string `placeholder:"FOLDER" help:"Write a landing page for the newsroom's own site."`
+	QR       string `name:"qr" placeholder:"FILE" help:"Write the link as a QR code, in a new PNG file."`
+	Site     string `placeholder:"FOLDER" help:"Write a landing page for the newsroom's own site, in a new folder."`
 	Masthead string `placeholder:"FILE" help:"The masthead's TOML file, for the landing page's name and words."`
 	Program  string `placeholder:"URL" help:"Where the landing page says that the program can be downloaded."`
 }
@@ -29,7 +29,7 @@ func (c linkCmd) Run() error {
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(c.QR, picture, 0o644); err != nil {
+		if err := durable.Create(c.QR, picture, 0o644); err != nil {
 			return err
 		}
 	}

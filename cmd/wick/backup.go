@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -25,6 +26,7 @@ const (
 	// incompleteSuffix keeps a backup that lacks a cell from replacing one that has it.
 	incompleteSuffix = ".incomplete"
 	zipMagic         = "PK"
+	cellMagic        = "wick spool backup "
 )
 
 func cellEntry(cell cells.Cell) string { return fmt.Sprintf("cell-%d.backup", cell.Number) }
@@ -61,6 +63,9 @@ func writeBackup(path string, write func(io.Writer) error) error {
 
 // writePartial returns the name of a new file beside path, which write has filled.
 func writePartial(path string, write func(io.Writer) error) (string, error) {
+	if err := errors.Join(mayReplace(path), mayReplace(path+incompleteSuffix)); err != nil {
+		return "", err
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), ".partial-")
 	if err != nil {
 		return "", err
@@ -70,6 +75,36 @@ func writePartial(path string, write func(io.Writer) error) (string, error) {
 		return "", err
 	}
 	return f.Name(), nil
+}
+
+// mayReplace fails if there is anything at path but an earlier backup, or an empty file.
+func mayReplace(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() || info.Size() > 0 && !isBackup(path) {
+		return fmt.Errorf("%s exists, and is not a backup: choose another name", path)
+	}
+	return nil
+}
+
+func isBackup(path string) bool {
+	if archive, _, err := openArchive(path); err == nil {
+		archive.Close()
+		return true
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	start := make([]byte, len(cellMagic))
+	io.ReadFull(f, start) // a short file leaves zeroes
+	return string(start) == cellMagic
 }
 
 func putInPlace(partial, path string) error {

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/link"
 	"example.org/wick/internal/settings"
 	"example.org/wick/internal/version"
@@ -99,15 +100,7 @@ var identityFormat = version.Format{Name: "identity", Newest: 1}
 
 // SaveIdentity writes id to a new file that only its owner can read.
 func SaveIdentity(path string, id *link.Identity) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists; move it away first if you mean to replace this identity", path)
-	}
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(f, "%x\n", id.Seed())
-	return errors.Join(err, f.Sync(), f.Close())
+	return durable.Create(path, fmt.Appendf(nil, "%x\n", id.Seed()), 0o600)
 }
 
 // LoadIdentity reads what SaveIdentity wrote.

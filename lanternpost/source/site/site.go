@@ -10,18 +10,16 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"embed"
-	"errors"
 	"fmt"
 	"html/template"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/link"
 	"example.org/wick/lanternpost/source/screens"
 	"example.org/wick/lanternpost/theme"
@@ -158,21 +156,5 @@ func (s *Site) Size() (size int64) {
 
 // Write puts the page in dir, which must be new or empty, so that the hash covers all that is there.
 func (s *Site) Write(dir string) error {
-	others, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if len(others) > 0 {
-		return fmt.Errorf("%s is not empty: remove it, or choose another folder", dir)
-	}
-	for name, content := range s.Files {
-		file := filepath.Join(dir, filepath.FromSlash(name))
-		if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
-			return err
-		}
-		if err := os.WriteFile(file, content, 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
+	return durable.CreateSite(dir, s.Files)
 }
