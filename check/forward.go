@@ -1,6 +1,6 @@
 package main
 
-// The forward workload is two plain TCP programs, with `wick connect` and `wick serve` between them. Both are
+// The forward workload is two plain TCP programs, with `wick-connect` and `wick serve` between them. Both are
 // in this one process, which is never killed. A connection may be cut at any time, but must then say so.
 
 import (
@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// callers is how many connections each `wick connect` has at once.
+// callers is how many connections each `wick-connect` has at once.
 const callers = 4
 
 // A request is the canary, a name, and bytes that follow from the name. The answer follows from it too.
@@ -25,7 +25,7 @@ const callHeader = len(canary) + 26 // the length of rand.Text
 type forwardCmd struct {
 	Name    string   `arg:""`
 	Listen  string   `required:"" help:"Where 'wick serve' passes its streams."`
-	Connect []string `required:"" help:"Where each 'wick connect' listens."`
+	Connect []string `required:"" help:"Where each 'wick-connect' listens."`
 	Records string   `required:""`
 
 	record *recorder

@@ -1,10 +1,15 @@
 package intake
 
 import (
+	"io"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/common/expfmt"
+
+	"example.org/wick/internal/node"
 )
 
 // metrics are the node's totals. They say nothing of any one session.
@@ -86,4 +91,17 @@ func (n *Node) register(r prometheus.Registerer) {
 	gauge("spool_limit_bytes", "The size at which new bulk streams wait.", func() int64 { _, limit := n.store.Usage(); return limit })
 
 	n.store.Register(r)
+}
+
+// newRegistry returns a registry whose metrics are served among those that every node has.
+func newRegistry(served *node.Metrics) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector())
+	served.Add(func(w io.Writer) {
+		families, _ := registry.Gather() // all that could be gathered
+		for _, family := range families {
+			expfmt.MetricFamilyToText(w, family)
+		}
+	})
+	return registry
 }

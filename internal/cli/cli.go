@@ -1,4 +1,4 @@
-// Package cli is the main function that wick, wick-node and wick-lab share: it parses the command
+// Package cli is the main function that the programs named wick share: it parses the command
 // line, runs the command until a signal comes, and turns its error into an exit code.
 package cli
 
