@@ -84,7 +84,7 @@ func soundStory() story {
 	s.stock(-5, "intake-0", "a b c d")
 	s.add(record.Spent, 1, record.Event{Block: "a", Purpose: record.Data})
 	s.add(record.Spent, 1, record.Event{Block: "b", Purpose: record.Receipt})
-	s.add(record.Opened, 2.5, record.Event{Block: "a"})
+	s.add(record.Opened, 2.5, record.Event{Block: "a", Holds: 1.2e6})
 	s.stock(3, "intake-0", "e f")
 	for seq := range 3 {
 		s.deliver("editor", seq, float64(seq+1), float64(2*seq+2))
@@ -257,6 +257,7 @@ func TestFigures(t *testing.T) {
 		"blocks.issued": 6, "blocks.spent": 2, "blocks.per_message": 0.2, "blocks.held_max": 4, "credential_bytes_max": 99,
 		"packets.forward": 7, "packets.reply": 2, "packets.dropped_by_fault": 4,
 		"measured.loss_one_way": 0.5, "measured.one_way_s": 1.5, "measured.reply_hold_s": 0.45,
+		"measured.asked_hold_s": 0.4, "measured.early_share": 0, "measured.queue_s": 0.15,
 		"cores.relay": 0.1, "cores.source": 0.05, "cores.network": 0.1, "rss_mib_max.relay": 3,
 	} {
 		sets = append(sets, fmt.Sprintf("expect.%s={min=%v,max=%[2]v}", key, want))

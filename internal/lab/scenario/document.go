@@ -239,6 +239,14 @@ func (t *table) text(key string) string {
 	return s
 }
 
+func (t *table) boolean(key string) bool {
+	b, ok := t.value(key).(bool)
+	if !ok {
+		t.fail(key, "must be true or false")
+	}
+	return b
+}
+
 func (t *table) oneOf(key string, choices ...string) string {
 	s, _ := t.value(key).(string)
 	if !slices.Contains(choices, s) {

@@ -139,6 +139,9 @@ func (s *Scenario) readSessions(t *table) Sessions {
 	if t.has("pacing") {
 		sessions.ConstantPacing = t.oneOf("pacing", "constant", "default") == "constant"
 	}
+	if t.has("fast_uploads") {
+		sessions.FastUploads = t.boolean("fast_uploads")
+	}
 	s.limitDraw(t, "count", float64(sessions.Count), maxSessions, "sessions")
 	s.limitDraw(t, "churn_per_s", sessions.ChurnPerS*s.Duration.Seconds(), maxSessions, "sessions")
 	return sessions

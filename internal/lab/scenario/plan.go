@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -76,32 +75,6 @@ func (m *Message) Seq() int {
 		return 0
 	}
 	return m.Number
-}
-
-// Content returns m's bytes: pseudo-random, unlike any other message's, and
-// the same each time, so that a restarted source can go on with a document.
-func (s *Scenario) Content(m *Message) io.Reader {
-	name := fmt.Sprint("content ", m.Session, m.From, m.Stream(), m.Seq())
-	var content io.Reader = s.generator(name)
-	if m.From == Editor {
-		content = textReader{content}
-	}
-	return io.LimitReader(content, int64(m.Bytes))
-}
-
-// A textReader turns random bytes into random printable ASCII, since the desk's API takes only text.
-type textReader struct{ random io.Reader }
-
-func (r textReader) Read(b []byte) (int, error) {
-	const (
-		first = '!'
-		last  = '~'
-	)
-	n, err := r.random.Read(b)
-	for i := range b[:n] {
-		b[i] = first + b[i]%(last-first+1)
-	}
-	return n, err
 }
 
 // A Strike is a fault with its targets drawn.
