@@ -65,7 +65,7 @@ func (e *end) received(t *testing.T, k *key, message []byte) (n int) {
 }
 
 func TestGoldenSession(t *testing.T) {
-	both := version.Format{Oldest: 1, Newest: stateFormat.Newest + protocolFormat.Newest - 1} // a step in either takes a new sample
+	both := version.Format{Oldest: stateFormat.Oldest + protocolFormat.Oldest - 1, Newest: stateFormat.Newest + protocolFormat.Newest - 1} // a step in either takes a new sample
 	for _, g := range golden.Values(t, "session", both, func() goldenSession { return makeGoldenSession(t) }) {
 		source, intake, sourceErr, intakeErr := g.restore()
 		must.Succeed(t, errors.Join(sourceErr, intakeErr))

@@ -103,9 +103,9 @@ func (k *key) open(kind byte, sealed []byte) *wire.Reader {
 type body struct {
 	ask    bool   // answer this
 	cause  Cause  // the session is over
-	life   life   // the source's, as the sender knows it
 	number uint64 // later packets have greater ones
 
+	life   life           // forward only
 	supply *supply.Supply // forward only, and optional
 
 	count    count           // replies only
@@ -124,14 +124,14 @@ type count struct {
 
 // appendHeader appends all of a body but its frames.
 func (p *body) appendHeader(b []byte, reply bool) []byte {
-	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil), uint64(p.cause), uint64(p.life), p.number)
+	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil), uint64(p.cause), p.number)
 	if p.supply != nil {
 		b = p.supply.Append(b)
 	}
 	if reply {
-		b = p.snapshot.Append(wire.AppendUints(b, p.count.highest, p.count.arrived, p.count.clock))
+		return p.snapshot.Append(wire.AppendUints(b, p.count.highest, p.count.arrived, p.count.clock))
 	}
-	return b
+	return wire.AppendUints(b, uint64(p.life))
 }
 
 func parseBody(r *wire.Reader, reply bool) (*body, error) {
@@ -139,7 +139,6 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 	p := new(body)
 	r.Flags(&p.ask, &supplied)
 	p.cause = Cause(r.Int(int(LostState)))
-	p.life = life(r.Uint32())
 	p.number = r.Max(2*maxPacketNumber - 1)
 	r.Require(!supplied || !reply)
 	if supplied {
@@ -149,6 +148,8 @@ func parseBody(r *wire.Reader, reply bool) (*body, error) {
 	if reply {
 		p.count = count{r.Uint(), r.Uint(), r.Max(maxPacketNumber)}
 		p.snapshot.Parse(r)
+	} else {
+		p.life = life(r.Uint32())
 	}
 	p.frames.Parse(r)
 	if r.Err() != nil {

@@ -316,7 +316,7 @@ func (s *Intake) revoke() {
 func (s *Intake) knocked(now time.Time, h *Hello) {
 	k := &s.rekey
 	// Most knocks only ask whether the session exists, and silence says that it does.
-	if h.check == s.keys.check() && !h.rekey {
+	if h.check == s.keys.check() && !h.rekey && h.life >= s.life {
 		return
 	}
 	if !ed25519.Verify(k.signer[:], h.signed(&s.bond, k.revocations), h.signature) {

@@ -103,14 +103,26 @@ func (p *report) parse(r *wire.Reader) {
 	}
 }
 
-// maxForgottenFrame bounds the frame that names a finished stream.
-const maxForgottenFrame = 1 + 5
+// A forgotten frame names a run of streams of one kind that its sender has finished with. Packets name them all,
+// unasked, since an end that has lost the whole of one could not ask.
+type forgotten struct {
+	kind     ID
+	from, to uint32 // their numbers
+}
+
+func (g forgotten) append(b []byte) []byte {
+	return wire.AppendUints(b, frameForgotten, uint64(g.kind), uint64(g.from), uint64(g.to))
+}
+
+func (g forgotten) has(id ID) bool {
+	return id%kinds == g.kind && g.from <= id.number() && id.number() < g.to
+}
 
 // Frames are the streams' part of one packet.
 type Frames struct {
 	data      []data
 	reports   []report
-	forgotten []ID
+	forgotten []forgotten
 }
 
 // Parse reads frames to the end of r's input. They point into it.
@@ -124,7 +136,7 @@ func (f *Frames) Parse(r *wire.Reader) {
 			f.reports = append(f.reports, report{})
 			f.reports[len(f.reports)-1].parse(r)
 		case frameForgotten:
-			f.forgotten = append(f.forgotten, ID(r.Uint32()))
+			f.forgotten = append(f.forgotten, forgotten{ID(r.Int(kinds - 1)), r.Uint32(), r.Uint32()})
 		}
 	}
 }

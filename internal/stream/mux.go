@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// maxForgotten bounds the finished streams that wait to be named in a packet. The other end asks again.
-const maxForgotten = 16
-
 // maxOpened is how many streams of one kind have an ID.
 const maxOpened = 1<<30 - 1
 
@@ -26,9 +23,8 @@ type Mux struct {
 	advanced  int  // bytes that have come into order since the last Flush
 	advancing bool // more wait for the next
 
-	forgotten []ID      // finished streams that the other end has asked about
-	swept     []*Stream // finished streams that still have chunks on disk
-	dirty     bool
+	swept []*Stream // finished streams that still have chunks on disk
+	dirty bool
 }
 
 // New returns a Mux with no streams. Fill will be given at least room bytes for a packet that is
@@ -103,6 +99,27 @@ func (m *Mux) sweep() {
 			m.dirty = true
 		}
 	}
+}
+
+// knows reports whether this end has the stream, or has had it.
+func (m *Mux) knows(id ID) bool { return id.number() < m.opened[id%kinds] }
+
+// forgotten returns the streams that this end has finished with: the gaps between those that it has.
+func (m *Mux) forgotten() (runs []forgotten) {
+	var from [kinds]uint32
+	gap := func(kind ID, to uint32) {
+		if from[kind] < to {
+			runs = append(runs, forgotten{kind, from[kind], to})
+		}
+		from[kind] = to + 1
+	}
+	for _, s := range m.streams {
+		gap(s.id%kinds, s.id.number())
+	}
+	for kind, opened := range m.opened {
+		gap(ID(kind), opened)
+	}
+	return runs
 }
 
 // Idle reports whether the other end has saved all that was written, and knows of every closing.

@@ -90,7 +90,7 @@ func (m *Mux) Restore(r *wire.Reader, entries []Change) {
 	}
 	for range r.Int(kinds * MaxStreams) {
 		id := ID(r.Uint32())
-		r.Require(m.Stream(id) == nil && uint32(id/kinds) < m.opened[id%kinds])
+		r.Require(m.Stream(id) == nil && m.knows(id))
 		s := m.add(id)
 		r.Flags(s.flags()...)
 		s.out.acked = r.Uint()

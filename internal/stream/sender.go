@@ -115,7 +115,7 @@ func (s *sender) acknowledge(received uint64, sum uint32) (sent time.Time, err e
 	if received < s.acked || s.acked < s.log.start {
 		return sent, nil
 	}
-	if received > s.log.end() || extend(s.sum, s.log.slice(s.acked, received)) != sum {
+	if extend(s.sum, s.log.slice(s.acked, received)) != sum {
 		return sent, ErrLostState
 	}
 	s.log.trim(received)

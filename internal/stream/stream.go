@@ -64,6 +64,9 @@ const (
 // Opener returns the end that opened the stream.
 func (id ID) Opener() Side { return Side(id & 1) }
 
+// number returns how many streams of its kind came before it.
+func (id ID) number() uint32 { return uint32(id / kinds) }
+
 // Bulk reports whether the stream yields to interactive ones.
 func (id ID) Bulk() bool { return id&bulkBit != 0 }
 

@@ -198,7 +198,10 @@ func TestAbsurdReportCannotSpoilTheSavedState(t *testing.T) {
 	a := newPeer(t, Source)
 	s := a.open(false, noise(10))
 	s.Reset()
-	a.hear((&report{id: s.ID(), received: 1<<62 - 1, window: BulkWindow}).append(nil))
+	absurd := report{id: s.ID(), received: 1<<62 - 1, window: BulkWindow}
+	if err := a.take(absurd.append(nil), true, false); !errors.Is(err, ErrLostState) {
+		t.Errorf("it was taken, with %v", err)
+	}
 	a.save()
 	a.must(a.restart())
 }

@@ -1,0 +1,102 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/stream"
+)
+
+// finishStream closes a stream at both ends, and runs until both have forgotten it.
+func (w *world) finishStream(id stream.ID) {
+	for side := range stream.Side(2) {
+		w.mux(side).Stream(id).CloseWrite()
+		w.flush(side)
+	}
+	forgotten := func() bool { return w.source.Streams.Stream(id) == nil && w.intake.Streams.Stream(id) == nil }
+	w.require(w.until(eventually, forgotten), "the stream never finished")
+}
+
+// Whichever end has the old disk, whoever wrote, and whether or not the source closes before it has heard a word.
+func TestAnOldDiskThatLacksAFinishedStreamFails(t *testing.T) {
+	for variant := range uint64(16) {
+		restored := stream.Side(variant & 1)
+		writer := stream.Side(variant >> 1 & 1)
+		closes := variant&4 != 0
+		begun := variant&8 != 0 // the backup has the stream's start, and all of a later stream
+		t.Run(fmt.Sprintf("restored=%d,writer=%d,closes=%v,begun=%v", restored, writer, closes, begun), func(t *testing.T) {
+			w := newWorld(t, variant, lossy()).open()
+			open := func() stream.ID {
+				id := must.Get(w.mux(writer).Open(true))(t).ID()
+				w.require(w.until(eventually, w.say(writer, id, 100)), "the bytes never arrived")
+				return id
+			}
+			var id stream.ID
+			if begun {
+				id = open()
+				w.finishStream(open())
+			}
+			restore := w.backup(restored)
+			if !begun {
+				id = open()
+			}
+			w.say(writer, id, 100)
+			w.finishStream(id)
+			w.run(time.Minute)
+			w.Filter = func(bool) bool { return false }
+			restore()
+			if closes {
+				w.source.Close()
+				w.FlushSource()
+			}
+			w.Filter = nil
+			w.require(w.until(eventually, w.source.Finished), "the source was never told")
+			w.require(w.source.Cause() == LostState || w.source.Cause() == Superseded, "it ended as %q", w.source.Cause())
+		})
+	}
+}
+
+// A service that no longer has a session may have agreed to close it, unless it has been restored.
+func TestARestoreThatLacksTheSessionIsNoAgreementToClose(t *testing.T) {
+	for want, restores := range map[Cause]uint32{Closed: 0, Unknown: 1} {
+		w := newWorld(t, 1, lossy()).open()
+		w.Filter = func(bool) bool { return false }
+		w.source.Close()
+		w.FlushSource()
+		w.crashSource(time.Minute)
+		w.Restores += restores
+		w.restartIntake(time.Second)
+		clear(w.ends[stream.Intake].disk)
+		w.run(2 * time.Minute)
+		w.Filter = nil
+		w.require(w.until(eventually, w.source.Finished) && w.source.Cause() == want, "it ended as %q, and not %q", w.source.Cause(), want)
+	}
+}
+
+// A download's supplies go in several packets each, and some arrive after the source has restarted.
+func TestARestartDuringADownloadSpendsNoBlockTwice(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	arrived := w.document(stream.Intake, 1<<20)
+	for range 10 {
+		w.run(4 * time.Second)
+		w.crashSource(0)
+	}
+	w.require(w.until(eventually, arrived), "the download never arrived")
+}
+
+// The service is away for long enough that first aid has gone unanswered, and then returns in the view.
+func TestAStockThatDiedWhileTheServiceWasAwayIsReplacedOnItsReturn(t *testing.T) {
+	const outage = 5 * time.Minute
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.run(2 * time.Minute)
+		w.restartIntake(outage)
+		w.Crash(1, w.Rand.Perm(w.Relays), 0, 5*time.Second)
+		w.run(outage + time.Millisecond)
+		w.require(w.source.pacer.level > quiet, "the source does not hurry")
+		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
