@@ -93,6 +93,16 @@ func TestListingFromAKeyReadsNothingBeforeItAndLittleAfter(t *testing.T) {
 	}
 }
 
+// All else in a cell's store is its sessions' keys and state, and the service's entries.
+func TestAnotherCellReadsOnlyRecords(t *testing.T) {
+	for _, prefix := range []string{"", "s", recordSpace[:1]} {
+		// A node with no store would panic if it went on to read.
+		if _, err := new(Node).readPage(t.Context(), pageRequest{Prefix: []byte(prefix), Limit: 1}); err == nil {
+			t.Errorf("%q was read", prefix)
+		}
+	}
+}
+
 func TestAWatchThatStartsAgainNeverGoesBack(t *testing.T) {
 	page := strings.Fields("b=1 c=1 d=1 e=1 f=1 g=1 h=1 i=1") // so that each scan reads two: a, and then z
 	for name, c := range map[string]struct {

@@ -130,7 +130,7 @@ func (d *Desk) invited(ctx context.Context, token string) (invitation, intake.En
 	if inv.Issued.Sub(d.now()) > inviteEarly {
 		return inv, intake.Entry{}, errEarlyInvitation
 	}
-	if _, err := d.catchUp(ctx, time.Now()); err != nil {
+	if err := d.awaitRound(ctx, staleAfter); err != nil {
 		return inv, intake.Entry{}, err
 	}
 	var a account
@@ -164,7 +164,7 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if err := d.record(v, "set up an account", ""); err != nil {
 		return nil, err
 	}
-	err = d.publish(v.ctx, e, a)
+	_, err = d.publish(v.ctx, e, a)
 	if errors.Is(err, intake.ErrConflict) {
 		err = errInvitation
 	}
@@ -190,8 +190,11 @@ func (d *Desk) remove(v *visit, name string) error {
 	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
 		removed.Changed = old.Changed
 	}
-	err = d.publish(v.ctx, e, removed)
+	silent, err := d.publish(v.ctx, e, removed)
 	outwaitChecks()
+	if len(silent) > 0 {
+		return errUntold(silent)
+	}
 	return err
 }
 

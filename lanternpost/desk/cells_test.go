@@ -166,25 +166,15 @@ func TestARemovalReachesACellThatWasDown(t *testing.T) {
 	// Cell 0 carries on alone, even across a restart.
 	c.Stop(1)
 	c.at(0)
-	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}}, "cell 1 did not answer")
 	bo.want(401, "GET", "/api/conversations", nil)
 	c.restart(0)
 	c.at(0)
 	c.pass(time.Minute)
-	testnet.Eventually(t, "cell 0 is sure that cell 1 is down", func() bool { return c.all[0].allDown([]wick.Cell{1}) })
 	ada.login(200, "ada", passphrase, c.code())
 
-	// Cell 1 may not, since it cannot know what it has missed.
-	c.Stop(0)
+	// Cell 1 hears of the removal before it lets anyone in.
 	c.restart(1)
-	testnet.Eventually(t, "cell 1 is sure that cell 0 is down", func() bool { return c.all[1].allDown([]wick.Cell{0}) })
-	briefly, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if _, err := c.all[1].checkLogin(briefly, loginKey(bo.token)); err == nil {
-		t.Fatal("cell 1 let a removed editor in")
-	}
-
-	c.restart(0)
 	c.at(1)
 	bo.want(401, "GET", "/api/conversations", nil)
 	c.pass(time.Minute)
@@ -192,23 +182,27 @@ func TestARemovalReachesACellThatWasDown(t *testing.T) {
 	ada.want(200, "GET", "/api/audit", nil, "removed an account")
 }
 
-// Each would otherwise go on without the other's removals.
-func TestTwoCellsThatAreCutApartLetNobodyIn(t *testing.T) {
+func TestCellsThatAreCutApartEachServeTheirEditors(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	sources := []*rig.Source{c.BeginIn(0), c.BeginIn(1)}
 	c.setCut(true)
-	for cell, d := range c.all {
-		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if _, err := d.checkLoginSince(briefly, loginKey(ada.token), time.Now()); err == nil {
-			t.Errorf("cell %d let an editor in", cell)
-		}
+	for cell, s := range sources {
+		c.at(cell)
+		ada.await("/healthz", fmt.Sprintf("cell %d did not answer", 1-cell), true)
+		ada.want(200, "GET", "/readyz", nil)
+		c.pass(time.Minute)
+		ada.login(200, "ada", passphrase, c.code())
+		ada.want(200, "POST", "/api/conversations/"+s.ID.String()+"/messages", map[string]string{"id": "1", "text": "hello"})
 	}
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}}, "cell 0 did not answer")
+	bo.want(401, "GET", "/api/conversations", nil)
+
 	c.setCut(false)
-	for node := range c.all {
-		c.at(node)
-		ada.want(200, "GET", "/api/conversations", nil)
-	}
+	c.at(0)
+	bo.await("/api/conversations", "Bearer TOKEN", true)
+	ada.await("/healthz", "ok\n", true)
 }
 
 func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {

@@ -156,8 +156,8 @@ func TestSigningIn(t *testing.T) {
 	c.login(401, "my secret words", passphrase, o.code())
 	c.login(401, "ada", passphrase, "")
 	c.login(401, "ada", passphrase, "")
-	c.login(429, "ada", passphrase, o.code()) // on either desk
-	c.login(429, "ada", passphrase, o.code())
+	c.login(401, "ada", passphrase, o.code()) // on either desk it is locked, and says no more than to a wrong code
+	c.login(401, "ada", passphrase, o.code())
 	o.pass(firstWait)
 	c.login(200, "Ada", passphrase, o.code())
 	if log := c.want(200, "GET", "/api/audit", nil, "failed to sign in", "signed in"); strings.Contains(log, "secret words") {
@@ -189,6 +189,11 @@ func TestNothingWithoutALogin(t *testing.T) {
 		c.want(401, "POST", path, url.Values{})
 	}
 	c.want(401, "POST", "/c/"+id+"/send", url.Values{"text": {"a long draft"}}, "a long draft")
+	for _, path := range []string{"/x", "/login", "/c/" + id + "/send"} { // a stranger need not read the answer, so it must be small
+		if _, text := c.do("POST", path, url.Values{"name": {"x"}, "text": {strings.Repeat(`"`, 100<<10)}}); len(text) > 6*strangersBody {
+			t.Errorf("%s answers a stranger with %d bytes", path, len(text))
+		}
+	}
 
 	c = o.editor("ada", true) // a cookie, which another site's page could ride on, is no use to the API
 	for _, route := range []string{"GET /api/conversations", "GET /api/audit", "GET @", "PATCH @", "DELETE @", "POST @/messages", "GET @/documents/0"} {
@@ -224,7 +229,7 @@ func TestAConversation(t *testing.T) {
 		t.Errorf("it did not stay unread: %v", err)
 	}
 	if c.want(200, "GET", page+"/documents/1", nil) != content || c.header.Get("Content-Type") != "application/octet-stream" ||
-		c.header.Get("Content-Disposition") != "attachment; filename=__evil___.html" {
+		c.header.Get("Content-Disposition") != "attachment; filename="+s.ID.String()[:16]+"-1-__evil___.html" {
 		t.Errorf("the download's headers: %v", c.header)
 	}
 	c.want(404, "GET", page+"/documents/0", nil)
@@ -270,13 +275,15 @@ func TestSpamInBulkAndExpiry(t *testing.T) {
 	o := open(t)
 	c := o.editor("ada", true)
 	var sources []*rig.Source
-	for _, text := range []string{"cheap watches", "watches, cheap!", "a real tip"} {
+	for _, text := range []string{"cheap watches", "watches, cheap!", "a real tip on cheap watches"} {
 		sources = append(sources, o.Begin())
 		sources[len(sources)-1].Say(text)
 		c.await("/?q="+url.QueryEscape(text), text+"</bdi>", true)
 	}
+	c.want(200, "POST", "/c/"+sources[2].ID.String()+"/file", url.Values{"do": {"assign"}, "argument": {"ada"}})
+	c.await("/?view=mine", "a real tip", true)
 	c.want(200, "POST", "/bulk", url.Values{"do": {"spam"}, "all": {"on"}, "q": {"cheap watches"}}, "2 conversations: marked as spam")
-	c.await("/", "watches", false)
+	c.await("/", "Inbox <span>1</span>", true)
 	c.await("/", "a real tip", true)
 
 	// An old conversation has only its day, so it expires as the thirtieth day after that one ends.

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -99,7 +98,7 @@ func (g *guessers) prune(now time.Time) {
 type attempts struct {
 	Count int
 	Next  time.Time
-	// Cleared is when it last signed in. It is kept only with several cells, to outrank their older counts.
+	// Cleared is when it last signed in. It outranks other cells' older counts.
 	Cleared time.Time `json:",omitzero"`
 }
 
@@ -108,40 +107,25 @@ func (d *Desk) attemptsKey(name string) string {
 }
 
 // attempt counts such a try before it is honoured, so that guesses made in parallel, or on several
-// nodes, all count. If the account is locked it counts nothing, and returns for how much longer.
-func (d *Desk) attempt(ctx context.Context, name string) (locked time.Duration, err error) {
+// nodes, all count. If the account is locked it counts nothing, and says so.
+func (d *Desk) attempt(ctx context.Context, name string) (locked bool, err error) {
 	for {
 		var a attempts
 		e, err := d.load(ctx, d.attemptsKey(name), &a)
 		if err != nil {
-			return 0, err
+			return false, err
 		}
 		now := d.now()
 		if now.Before(a.Next) {
-			return a.Next.Sub(now), nil
+			return true, nil
 		}
 		a.Count++
 		if a.Count >= freeAttempts {
 			doublings := min(a.Count-freeAttempts, 10) // far more would overflow
 			a.Next = now.Add(min(firstWait<<doublings, longestWait))
 		}
-		if err := d.publish(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
-			return 0, err
+		if _, err := d.publish(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
+			return false, err
 		}
 	}
-}
-
-func (d *Desk) forgetAttempts(ctx context.Context, name string) error {
-	if d.cells.Several() {
-		return d.publishOver(ctx, d.attemptsKey(name), attempts{Cleared: d.now()})
-	}
-	e, err := d.load(ctx, d.attemptsKey(name), new(attempts))
-	if err != nil {
-		return err
-	}
-	return d.forget(ctx, e)
-}
-
-func errLocked(wait time.Duration) error {
-	return problem{http.StatusTooManyRequests, "There have been too many attempts for this name. Try again in " + span(wait) + "."}
 }

@@ -63,8 +63,8 @@ func TestKnowingThePassphraseBuysFewGuessesAtTheCode(t *testing.T) {
 	if status := o.signInFrom("192.0.2.1", "ada", passphrase, "guess"); status != http.StatusUnauthorized {
 		t.Errorf("a locked account tells that the passphrase is right: %d", status)
 	}
-	if status := o.signInFrom("192.0.2.2", "ada", passphrase, o.code()); status != http.StatusTooManyRequests {
-		t.Errorf("a lucky guess at a locked account gets %d", status)
+	if status := o.signInFrom("192.0.2.2", "ada", passphrase, o.code()); status != http.StatusUnauthorized {
+		t.Errorf("a locked account tells that a code is right, or takes it: %d", status)
 	}
 }
 

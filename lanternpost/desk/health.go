@@ -7,18 +7,25 @@ import (
 	"time"
 )
 
-// health is for the operator's monitor. It fails, and says why, if anything keeps sources waiting.
+// health is for the operator's monitor. It fails, and says why, if anything keeps sources or editors waiting.
 func (d *Desk) health(v *visit) error {
-	if troubles := d.room.Troubles(); len(troubles) > 0 {
+	troubles := d.room.Troubles()
+	if silent := d.round.Load().silent; len(silent) > 0 {
+		troubles = append(troubles, silent.Error()+", so this desk lacks the conversations there, and changes to accounts do not pass between them")
+	}
+	if len(troubles) > 0 {
 		return problem{http.StatusServiceUnavailable, strings.Join(troubles, "\n")}
 	}
 	return d.ready(v)
 }
 
-// ready is for a load balancer. It asks only whether this node reaches a majority, since a full
+// ready is for a load balancer. It asks only whether this node can let editors in, since a full
 // spool or a failing archive is every node's trouble, and editors must get in to end it.
 func (d *Desk) ready(v *visit) error {
-	if _, err := d.node.Get(v.ctx, "health"); err != nil {
+	if err := d.cells.CheckMajority(v.ctx); err != nil {
+		return err
+	}
+	if err := d.awaitRound(v.ctx, staleAfter); err != nil {
 		return err
 	}
 	_, err := v.w.Write([]byte("ok\n"))

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ const (
 )
 
 var inheritMethod = intake.Method[[]intake.Entry, fanout.None]("desk.inherit")
+
+var errRetired = problem{http.StatusServiceUnavailable, "This desk's cell has been retired. Use the desk of another."}
 
 var errNoHeir = errors.New("no open cell answers, to take this cell's audit log: open one, or wait for one that is down")
 
@@ -78,10 +81,9 @@ func (d *Desk) handOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// All must have it. With one cell fewer, others may make up a majority that never had it.
-	_, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, here, patience)
-	if len(silent) > 0 {
-		return fmt.Errorf("every other cell must take a copy of the editors' accounts, and %w", silent)
+	taken, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, here, patience)
+	if len(taken) == 0 {
+		return fmt.Errorf("another cell must take a copy of the editors' accounts, and %w", silent)
 	}
 	for {
 		lines, err := d.nextBequest(ctx)
