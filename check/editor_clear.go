@@ -15,7 +15,7 @@ import (
 // A deletion is a request for the DELETE method.
 type deletion struct{}
 
-// clearFlood waits to be told, and then does what the runbook says of a full spool: an editor signs in,
+// clearFlood waits to be told, and then does what the manual says of a full spool: an editor signs in,
 // reads the flood's conversations, and deletes them. Each step must succeed however full the spool is.
 func (c *editorCmd) clearFlood(ctx context.Context) {
 	if !c.record.await(ctx, clearFile) {

@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-// An operator looks after the cluster with the commands of docs/runbook.md, and knows only what they print.
+// An operator looks after the cluster with the commands of docs/deploy.md, and knows only what they print.
 type operator struct {
 	*world
 	dice  *rand.Rand

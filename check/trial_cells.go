@@ -98,7 +98,7 @@ func (w *world) whileACellIsDown(ctx context.Context, dice *rand.Rand, meanwhile
 	return w.heal(ctx)
 }
 
-// cellIsAdded follows the runbook: a cell joins the running line, and the first is closed. Its sources must still return to it.
+// cellIsAdded follows the manual: a cell joins the running line, and the first is closed. Its sources must still return to it.
 // Then the new cell is down while the whole network restarts, and so forgets all that it was told.
 var cellIsAdded = trial{name: "a cell is added, and one closed", lateCell: true, light: true, run: func(w *world, ctx context.Context, _ *rand.Rand) (err error) {
 	sleep(ctx, 15*time.Second)

@@ -1,6 +1,6 @@
 package main
 
-// Old and empty disks across changes of members. An operator changes the cluster as docs/runbook.md says,
+// Old and empty disks across changes of members. An operator changes the cluster as docs/deploy.md says,
 // and disks are copied before, during and after. Then the power fails, and most nodes come back with one
 // of those copies or with nothing. Two rules keep that fair:
 //

@@ -27,7 +27,7 @@ import (
 	"example.org/wick/internal/testnet"
 )
 
-// TestATheft follows "After a theft" in docs/runbook.md with the real programs. The thief takes one of
+// TestATheft follows "After a theft" in docs/deploy.md with the real programs. The thief takes one of
 // three nodes, with its disk and its keys, and runs it.
 func TestATheft(t *testing.T) {
 	w := newNewsroom(t)

@@ -14,7 +14,7 @@ import (
 	"example.org/wick/internal/testservice"
 )
 
-// The runbook's commands, in the order of a bad week.
+// The manual's commands, in the order of a bad week.
 func TestClusterCommands(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

@@ -73,7 +73,7 @@ func (c *keyRevoke) Run() error {
 		return err
 	}
 	fmt.Printf("Stop every intake node, copy %s to each, and start them. The first to start publishes the revocation.\n", c.Out)
-	fmt.Println(`The rest is in docs/runbook.md, under "After a theft".`)
+	fmt.Println(`The rest is in docs/deploy.md, under "After a theft".`)
 	return nil
 }
 

@@ -16,7 +16,7 @@ import (
 	"example.org/wick/internal/store/replica"
 )
 
-var errUnwell = errors.New("not every node is serving: see docs/runbook.md")
+var errUnwell = errors.New("not every node is serving: see docs/deploy.md")
 
 type clusterStatus struct{ intakeFile }
 

@@ -97,7 +97,7 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "Uploads will soon wait. Check the desk's log for errors from the bucket, then see the runbook."
+          summary: "Uploads will soon wait. Check the desk's log for errors from the bucket, then see the manual."
       - alert: WickNodeCannotWrite
         expr: wick_intake_unsaved_seconds > 30
         for: 1m

@@ -105,7 +105,7 @@ func makeInternet(t *testing.T, script string) {
 		mount -t proc proc /proc
 		mount -t tmpfs -o mode=755 tmpfs /run
 		mount -t tmpfs tmpfs /media
-		mkdir /media/stick `+home+`
+		mkdir /media/root /media/editors `+home+`
 		cp -a /etc /run/etc
 		mount --bind /run/etc /etc
 		cp -r testdata/stand-ins /run/
@@ -153,7 +153,7 @@ func followGuide(t *testing.T, checkout string) {
 	wipe := "ssh root@desk2." + testnet.WebDomain + " 'systemctl stop lanternpost-desk && rm -r /var/lib/wick /etc/wick'\n"
 	t.Log(shell(t, folder, "set -x\n"+strings.Replace(rest, "stolen=", wipe+"stolen=", 1)))
 	started := strings.ReplaceAll(shell(t, folder, "xargs </run/machines/started"), "."+testnet.WebDomain, "")
-	if want := "auth4 relay2c auth1 desk1 desk2 desk3 desk1 desk2 desk3\n"; started != want {
+	if want := "desk1 desk2 desk3 auth4 relay2c auth1 desk1 desk2 desk3\n"; started != want {
 		t.Errorf("the later commands started %s, and should have started only %s", started, want)
 	}
 	// Nobody has sent the guest's relay the second replacement.
@@ -182,7 +182,7 @@ func sendDocument(t *testing.T, network *wick.Network) {
 		Secret: lanternpost.Secret{1},
 		Events: lanternpost.Events{Receipt: func(e lanternpost.Entry) { receipts <- e }},
 	}
-	address := must.Get(intake.KeyAddress("/media/stick/root.key"))(t)
+	address := must.Get(intake.KeyAddress("/media/root/root.key"))(t)
 	conversation := must.Get(lanternpost.Open(ctx, address, cfg))(t)
 	defer conversation.Close()
 	must.Get(conversation.Upload(ctx, "1", "minutes.txt", strings.NewReader("the minutes")))(t)

@@ -53,7 +53,7 @@ func (p *process) start(b build) {
 	must.Succeed(p.t, p.Start())
 }
 
-// stop does as the runbook says, and fails the test if the node had stopped by itself.
+// stop does as the manual says, and fails the test if the node had stopped by itself.
 func (p *process) stop() { p.report(p.Stop()) }
 
 func (p *process) kill() { p.report(p.Kill()) }

@@ -49,7 +49,7 @@ func forkIn(copies []report) (waiting string) {
 		for _, with := range copies {
 			if without.Damage == "" && with.Damage == "" && without.lacksMarkOf(with.history) {
 				return fmt.Sprintf("an operator: %s started without the writes that %s holds, so each has some that the other lacks. "+
-					"Erase neither; see \"Two histories\" in docs/runbook.md", with.Address, without.Address)
+					"Erase neither; see \"Two histories\" in docs/deploy.md", with.Address, without.Address)
 			}
 		}
 	}
@@ -64,9 +64,9 @@ func twoClusters(self, other report) (waiting string) {
 	}
 	if other.Ancestors[clusterName(self.Cluster)] {
 		return fmt.Sprintf("an operator: %s was restored from a backup, but %s has the cluster's earlier disk, which may hold later writes. "+
-			"Erase neither; see \"Two clusters\" in docs/runbook.md", other.Address, self.Address)
+			"Erase neither; see \"Two clusters\" in docs/deploy.md", other.Address, self.Address)
 	}
-	return fmt.Sprintf("an operator: %s has the data of another cluster than %s. Erase neither; see \"Two clusters\" in docs/runbook.md", other.Address, self.Address)
+	return fmt.Sprintf("an operator: %s has the data of another cluster than %s. Erase neither; see \"Two clusters\" in docs/deploy.md", other.Address, self.Address)
 }
 
 // awaitColdStart says what a node waits for when there is no leader, if anything.
@@ -126,7 +126,7 @@ func salvageFrom(r report) (waiting string) {
 
 func damagedAndMaybeAhead(r report) (waiting string) {
 	return fmt.Sprintf("an operator: the data on %s is damaged (%s), and may hold writes that no other disk has. "+
-		"Keep it; see \"A damaged disk\" in docs/runbook.md", r.Address, r.Damage)
+		"Keep it; see \"A damaged disk\" in docs/deploy.md", r.Address, r.Damage)
 }
 
 // awaitOneCluster waits while another cluster's disk may hold later writes than ours.
