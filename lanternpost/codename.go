@@ -38,10 +38,19 @@ func NewCodename() Codename {
 }
 
 // ParseCodename reads a codename as a person types it, in any case and with
-// any spaces or commas. Its errors point at the word that is wrong, and never
+// any spaces, commas or hyphens. Its errors point at the word that is wrong, and never
 // repeat one.
 func ParseCodename(typed string) (Codename, error) {
-	words := strings.FieldsFunc(strings.ToLower(typed), func(r rune) bool { return unicode.IsSpace(r) || r == ',' })
+	separates := func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Dash, r) || r == ',' }
+	var words []string
+	for _, w := range strings.FieldsFunc(strings.ToLower(typed), separates) {
+		// Four words of the list have a hyphen of their own. Their first halves are not in it.
+		if last := len(words) - 1; last >= 0 && wordList()[words[last]+"-"+w] {
+			words[last] += "-" + w
+		} else {
+			words = append(words, w)
+		}
+	}
 	if len(words) != CodenameWords {
 		return "", &CodenameError{Words: len(words)}
 	}

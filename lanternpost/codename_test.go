@@ -22,6 +22,15 @@ func TestParseCodename(t *testing.T) {
 	if got, err := ParseCodename(" " + strings.ToUpper(strings.ReplaceAll(string(c), " ", ",\n ")) + "\n"); got != c || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
+	for word := range wordList() {
+		want := Codename(strings.TrimSpace(strings.Repeat(word+" ", CodenameWords)))
+		if got, err := ParseCodename(strings.Repeat(word+"-", CodenameWords)); got != want {
+			t.Errorf("with hyphens, %q gave %q, %v", word, got, err)
+		}
+		if half, _, joined := strings.Cut(word, "-"); joined && wordList()[half] {
+			t.Errorf("%q could be read as two words", word)
+		}
+	}
 	for typed, want := range map[string]string{
 		"abacus abdomen": "this has 2",
 		"abacus abdomen abiding abilitty ablaze able abnormal": "word 4",

@@ -104,6 +104,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
       await page.evaluate((part) => standBy(part), part);
       await audit(`standby-${part}`);
     }
+    assert.match(await page.locator("#unsupported").textContent(), /Tor Browser/);
   });
 
   await scene("the program takes the link as retyped from print, and points at a slip", async () => {
@@ -116,18 +117,17 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     const field = page.getByLabel(ar("The newsroom's address"));
     const parts = address.split("-");
     await field.fill(retyped(parts.with(5, (parts[5][0] === "x" ? "k" : "x") + parts[5].slice(1)).join("-")));
-    await press(page, "Find the newsroom");
+    await press(page, "Continue");
     await page.getByRole("alert").getByText(`${ar("The address has a typing mistake")} 5 `).waitFor();
     await audit("address-mistake");
     await field.fill(retyped(address));
-    await press(page, "Find the newsroom");
+    await press(page, "Continue");
   });
 
-  await scene("it opens with the newsroom's name and words, and advice before the button", async () => {
-    await page.getByRole("heading", { name: "The Example Courier" }).waitFor();
-    await page.getByText("نقرأ كل رسالة تصلنا.").waitFor();
+  await scene("it opens with advice before the button, and then the newsroom's name and words", async () => {
+    await see(page, "Begin a conversation");
     await see(page, "No native speaker");
-    assert(await isAbove(page.getByText(ar("Documents are sealed")), page.getByRole("button", { name: ar("Begin a conversation") })));
+    assert(await isAbove(page.getByText(ar("Use a device")), page.getByRole("button", { name: ar("Begin a conversation") })));
     await audit("welcome");
     for (const summary of await page.locator("summary").all()) await summary.click();
     await audit("welcome-open");
@@ -141,8 +141,11 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await follow(page, "I have noted it");
     await codenameField.fill(codename);
     await audit("check");
-    await press(page, "Continue");
+    await codenameField.press("Enter");
     await see(page, "What would you like them to know?");
+    await page.getByText("The Example Courier").waitFor();
+    await page.getByText("نقرأ كل رسالة تصلنا.").waitFor();
+    await see(page, "Documents are sealed");
     await audit("conversation-empty");
   });
 
@@ -181,6 +184,13 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
       assert.equal(await draft.inputValue(), "half a thought");
       if (name === "Français") await stage.audit(page, "conversation-french");
     }
+    await page.locator("#file").setInputFiles({ name: "chosen.txt", mimeType: "text/plain", buffer: Buffer.from("chosen") });
+    await page.getByRole("button", { name: "العربية" }).click();
+    await page.getByRole("heading", { name: "chosen.txt" }).waitFor();
+    await press(page, "Do not send it");
+    await see(page, "The document was not sent");
+    await page.waitForLoadState();
+    assert(await page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true }))), "Back would drop the draft unasked");
   });
 
   await scene("with no history, a return brings back nothing", async () => {
@@ -218,7 +228,6 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
   await scene("the link works with no JavaScript", async () => {
     const plain = await stage.page({ locale: "ar", javaScriptEnabled: false });
     await stage.source("plain", plain, link);
-    await plain.getByRole("heading", { name: "The Example Courier" }).waitFor();
     await plain.getByRole("button", { name: "Español" }).click();
     await plain.getByRole("button", { name: "Empezar una conversación" }).click();
     await plain.getByText("Este es su nombre en clave").waitFor();
@@ -233,13 +242,16 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     const held = new Promise((resolve) => (audited = resolve));
     await page.route("**/wait?*", (route) => held.then(() => route.continue()));
     await stage.source("library", page, `${origin}/tips/#${nobody}`);
-    await see(page, "Looking for the newsroom");
-    await audit("finding");
+    await follow(page, "I already have a codename");
+    await codenameField.fill(codename);
+    await press(page, "Bring it back");
+    await see(page, "Reaching the newsroom…");
+    await audit("connecting");
     audited();
     await see(page, "This network has no newsroom at that address");
-    await audit("finding-trouble");
+    await audit("connecting-trouble");
     await press(page, "Stop trying");
-    await see(page, "Find the newsroom");
+    await see(page, "Bring your conversation back");
     assert.deepEqual(asked.map((request) => request.url), []);
   });
 

@@ -2,7 +2,7 @@
 // receipt through a network that loses a third of its packets each way, and all that can go wrong does.
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { readdirSync, statSync, writeFileSync } from "node:fs";
+import { readFileSync, readdirSync, statSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -16,13 +16,15 @@ async function toReceipt(stage, site, kind, relay) {
   const browser = await Browser.launch(stage, kind);
   const tab = await browser.open(site.link);
   await tab.see("Begin a conversation");
-  await tab.see("The Example Courier");
+  assert(await tab.isInSight("button.primary"), "Begin is not on the first screenful");
   await tab.see("This page was served by");
   await tab.see(site.host);
-  await tab.see("A private window keeps nothing");
   assert.deepEqual((await tab.stored()).names, [], "a visit alone leaves nothing");
   assert(site.bytes < 5_000_000, `the download is ${site.bytes} bytes`);
   const codename = await tab.begin((screen) => tab.audit(screen));
+  await tab.see("The Example Courier");
+  await tab.see("A private window keeps nothing");
+  assert(!(await tab.asksBeforeClosing()));
 
   const tip = `The river readings were changed, says a source with ${kind}.`;
   await tab.write(tip);
@@ -37,6 +39,8 @@ async function toReceipt(stage, site, kind, relay) {
   await tab.see("Dana Example");
   await tab.press("Send it as it is");
   await tab.field(".document");
+  assert(await tab.isInSight("#connection.wait"), "nothing says that the document is unsent");
+  assert(await tab.asksBeforeClosing());
   stage.crash(relay);
   await tab.page.reload();
   writeFileSync(stage.file(`${kind}.pdf`), "the original is no longer needed");
@@ -109,15 +113,17 @@ async function withFirefox(stage) {
 
   // A browser that keeps nothing says so, and the codename brings the conversation back.
   const bare = await (await Browser.launch(stage, "chromium", { profile: "bare", refuseStorage: true })).open(site.link);
-  await bare.see("This browser keeps nothing");
   await bare.press("I already have a codename");
   await bare.fill("#codename", codename);
   await bare.press("Bring it back");
   await bare.see(said.at(-1));
   assert.deepEqual(await bare.all(".message > p.text"), said);
+  await bare.see("This browser keeps nothing");
   await bare.press("العربية");
   await bare.field("html[dir=rtl] #items");
   await bare.audit("keeps-nothing-rtl");
+  await bare.page.reload();
+  await bare.field("html[dir=rtl] form[action=begin]");
   assertOnlyFilesWereAsked(site);
 }
 
@@ -134,6 +140,24 @@ async function withLittleRoom(stage) {
   await tab.press("Send it as it is");
   await tab.see("cannot save here");
   await until("the room to come back", () => bytesIn(stage.file("cramped-profile", "Default", "IndexedDB")) < 2e6);
+}
+
+// Chromium saves the state of a form's fields, to restore its tab. For a chosen file that is the whole path.
+async function withAFileChosen(stage) {
+  const site = await stage.publish("fourth-host");
+  const tab = await (await Browser.launch(stage, "chromium", { profile: "erased" })).open(site.link);
+  await tab.begin(() => {});
+  const name = "board-minutes.txt";
+  writeFileSync(stage.file(name), "what was said");
+  await (await tab.field("#file")).uploadFile(stage.file(name));
+  await sleep(8000); // Chromium saves after some seconds
+  await erase(tab);
+  await tab.browser.driver.close();
+  const files = readdirSync(stage.file("erased-profile"), { recursive: true, withFileTypes: true }).filter((file) => file.isFile());
+  for (const file of files) {
+    const bytes = readFileSync(path.join(file.parentPath, file.name));
+    assert(!bytes.includes(name) && !bytes.includes(Buffer.from(name, "utf16le")), `${file.name} names the document`);
+  }
 }
 
 function bytesIn(dir) {
@@ -189,7 +213,7 @@ test("a source needs only a link", { timeout: 600_000, concurrency: true }, asyn
   t.after(() => stage.close());
   await stage.open(["--relays=3", "--loss=0.10", "--duplicate=0.02", "--mix-delay=100ms", "--link-delay=10ms"]);
   await Promise.all([
-    t.test("in Chromium, on a phone", () => withChromium(stage)),
+    t.test("in Chromium, on a phone", () => withChromium(stage)).then(() => t.test("erasing leaves no file's name", () => withAFileChosen(stage))),
     t.test("in Firefox", () => withFirefox(stage)).then(() => t.test("with little room", () => withLittleRoom(stage))),
   ]);
   assert.deepEqual(stage.complaints, []);

@@ -72,12 +72,12 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await stage.audit(source, "address");
     const address = source.getByLabel("The newsroom's address");
     await address.fill(stage.address.slice(0, -1));
-    await press(source, "Find the newsroom");
+    await press(source, "Continue");
     await source.getByRole("alert").waitFor();
     assert.equal(await address.inputValue(), stage.address.slice(0, -1));
     await stage.audit(source, "address-mistake");
     await address.fill(stage.address);
-    await press(source, "Find the newsroom");
+    await press(source, "Continue");
     await see(source, "Begin a conversation");
     await stage.audit(source, "welcome");
     await press(source, "Begin a conversation");

@@ -5,24 +5,10 @@ import (
 	"strconv"
 	"strings"
 
-	"example.org/wick"
 	"example.org/wick/lanternpost"
 )
 
 const entryPrefix = "entry-"
-
-// Masthead returns what the newsroom at an address says of itself. It waits for the network's view,
-// and opens no session, so the newsroom does not learn of it.
-func (c *Client) Masthead(ctx context.Context, address wick.Address) (lanternpost.Masthead, error) {
-	cfg := c.config()
-	cfg.Key = c.browsing
-	card, err := wick.ReadCard(ctx, address, cfg)
-	if err != nil {
-		return lanternpost.Masthead{}, err
-	}
-	c.noteTrouble(nil)
-	return lanternpost.ParseMasthead(card.Text)
-}
 
 // Cancel stops the document of an [Item] that is Cancellable. It may give [lanternpost.ErrTooLate].
 func (c *Client) Cancel(ctx context.Context, key string) error {

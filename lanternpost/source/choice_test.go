@@ -31,9 +31,6 @@ func TestReconnectSendsASealedDocumentAsItIs(t *testing.T) {
 	key := r.Seal()
 	c := New(t.TempDir(), r.Network)
 	t.Cleanup(c.Lock)
-	if m, err := c.Masthead(ctx, r.Address); err != nil || m.Name == "" || !m.Seals() {
-		t.Errorf("before any session: %+v, %v", m, err)
-	}
 	must.Succeed(t, c.Enter(ctx, Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
 	r.Stop(0)
 	for _, name := range []string{"wrong", "right"} {

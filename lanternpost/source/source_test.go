@@ -2,17 +2,20 @@ package source
 
 import (
 	"bytes"
+	cryptorand "crypto/rand"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/must"
 	"example.org/wick/lanternpost"
 )
 
@@ -58,17 +61,45 @@ func TestStagedDocumentIsEncryptedAndReadsBackAnywhere(t *testing.T) {
 
 func TestEraseTakesOnlyWhatIsOurs(t *testing.T) {
 	c := New(t.TempDir(), nil)
-	for _, name := range []string{settingsFile, stagedPrefix + "1", folderPrefix + "A/outbox/1", "holiday.jpg"} {
+	theirs := []string{"conversation-ANNA/outbox/1", "holiday.jpg", "staged-1", "staged-accident.jpg"}
+	ours := []string{stagedPrefix + cryptorand.Text(), folderPrefix + cryptorand.Text() + "/outbox/1"}
+	write := func(name string) {
 		path := filepath.Join(c.dir, name)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
-			t.Fatal(err)
-		}
+		must.Succeed(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("some text"), 0o600)))
 	}
-	if err := c.Erase(); err != nil {
-		t.Fatal(err)
+	for _, name := range slices.Concat(theirs, ours) {
+		write(name)
 	}
-	if left, _ := os.ReadDir(c.dir); len(left) != 1 || left[0].Name() != "holiday.jpg" || c.Stored() {
+	must.Succeed(t, settings{}.save(c.dir, newSettingsKey(lanternpost.NewCodename())))
+	must.Succeed(t, c.Erase())
+	for _, name := range theirs {
+		must.Get(os.Stat(filepath.Join(c.dir, name)))(t)
+	}
+	if left, _ := os.ReadDir(c.dir); len(left) != len(theirs) {
 		t.Errorf("left %v", left)
+	}
+	write(settingsFile)
+	if err := c.Erase(); err == nil || !c.Stored() {
+		t.Errorf("another program's settings gave %v", err)
+	}
+}
+
+func TestOnlyWhatHasAllArrivedIsGood(t *testing.T) {
+	message := Item{Mine: true, Text: "with it", Tone: Good}
+	document := func(tone Tone) Item { return Item{Mine: true, Name: "a", Tone: tone} }
+	for name, c := range map[string]struct {
+		items []Item
+		want  Tone
+	}{
+		"overtaken":  {[]Item{document(Waiting), message}, Waiting},
+		"declined":   {[]Item{document(Bad), message}, Waiting},
+		"sent again": {[]Item{document(Bad), document(Good)}, Good},
+		"cancelled":  {[]Item{{Mine: true, Tone: Bad, Cancelled: true}}, Good},
+	} {
+		view := View{Connection: Connection{Tone: Good}, Items: c.items}
+		if got := view.Tone(); got != c.want {
+			t.Errorf("%s: %s", name, got)
+		}
 	}
 }
 

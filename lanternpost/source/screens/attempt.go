@@ -18,7 +18,6 @@ type attempt struct {
 type purpose string
 
 const (
-	finding    purpose = "finding"    // the newsroom's masthead
 	connecting purpose = "connecting" // a new session
 	telling    purpose = "telling"    // the newsroom of a choice
 )

@@ -14,9 +14,6 @@ import (
 func (s *Screens) readAddress(typed string) error {
 	address, err := link.Read(typed)
 	s.change(func(st *state) {
-		if address != st.Wanted {
-			st.Masthead = nil
-		}
 		st.Address = typed
 		st.Wanted = address
 		if err != nil {
@@ -26,43 +23,13 @@ func (s *Screens) readAddress(typed string) error {
 	return err
 }
 
-// lookForNewsroom starts the search for the wanted newsroom's masthead, once. It is left until the
-// first screen is asked for, so that a program that is started and never looked at connects to nothing.
-func (s *Screens) lookForNewsroom() {
-	st := s.now()
-	if st.Wanted == (wick.Address{}) || st.LookedFor || st.Entrance != nil || s.client.Stored() {
-		return
-	}
-	var masthead lanternpost.Masthead
-	find := func(ctx context.Context) (err error) {
-		masthead, err = s.client.Masthead(ctx, st.Wanted)
-		return err
-	}
-	s.attempt(finding, find, func(now *state) {
-		if now.Wanted == st.Wanted {
-			now.Masthead = &masthead
-		}
-	})
-	s.change(func(st *state) { st.LookedFor = true })
-}
-
-// stopFinding makes way for a source that has gone on without the masthead.
-func (s *Screens) stopFinding() {
-	if a := s.now().Attempt; a != nil && a.Purpose == finding {
-		a.cancel()
-		<-a.done
-	}
-}
-
+// find takes a newsroom's address. A form without one asks to be asked for another.
 func (s *Screens) find(_ context.Context, f Form) (string, error) {
-	s.stopFinding()
-	s.change(func(st *state) { st.LookedFor = false })
-	err := s.readAddress(f.Get("address"))
-	if !f.Has("address") { // the source wants to be asked for another
-		s.change(func(st *state) { st.Field = "" })
-		return "", nil
+	if f.Has("address") {
+		return "", s.readAddress(f.Get("address"))
 	}
-	return "", err
+	s.change(func(st *state) { st.Wanted = wick.Address{} })
+	return "", nil
 }
 
 // blame marks a form's field as the cause of err, and keeps the codename that was typed.
@@ -75,7 +42,6 @@ func (s *Screens) blame(f Form, field string, err error) error {
 }
 
 func (s *Screens) readEntrance(f Form) (source.Entrance, error) {
-	s.stopFinding()
 	err := s.readAddress(f.Get("address"))
 	st := s.change(func(st *state) {
 		st.Constant = f.Get("constant") != ""

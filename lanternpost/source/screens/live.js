@@ -2,6 +2,25 @@
 // same by reloading, and only loses the reader's place and the announcements.
 "use strict";
 
+// Enter submits a codename or an address, whose fields have several lines only so as to fit a phone.
+addEventListener("keydown", (event) => {
+  const { target: field, key, ctrlKey, metaKey } = event;
+  const submits = field.enterKeyHint === "go" || (field.id === "text" && (ctrlKey || metaKey));
+  if (key !== "Enter" || !submits) return;
+  event.preventDefault();
+  field.form.requestSubmit(field.form.querySelector("button"));
+});
+
+// Only a form that is submitted takes a draft along. Back, Reload and closing the tab would lose it.
+let lastSubmit;
+addEventListener("submit", (event) => (lastSubmit = event));
+addEventListener("beforeunload", (event) => {
+  const isSubmitting = lastSubmit && !lastSubmit.defaultPrevented;
+  if (!isSubmitting && document.getElementById("text")?.value.trim()) event.preventDefault();
+});
+
+addEventListener("visibilitychange", () => (document.title = "Lanternpost"));
+
 // followThread does so until the screen that is showing has gone. ask(version) resolves
 // to the thread that comes after that version, or to null if there will be no more.
 async function followThread(ask) {
@@ -38,16 +57,16 @@ async function followThread(ask) {
   // The thread's own buttons take the draft along, as the screen's others do.
   live.addEventListener("formdata", (event) => event.formData.set("text", compose.text.value));
 
-  compose.text.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) compose.requestSubmit();
-  });
-
+  const replies = () => live.querySelectorAll(".message:not(.mine)").length;
   let version = "";
   do {
     const text = await ask(version);
     if (text === null || !live.isConnected) return;
     const { body } = new DOMParser().parseFromString(text, "text/html");
+    const before = version ? replies() : Infinity;
     version = body.dataset.version;
+    live.toggleAttribute("data-unsent", "unsent" in body.dataset);
     patch(live, body);
+    if (document.hidden && replies() > before) document.title = "● Lanternpost";
   } while (version); // the thread that says "not open here" has none
 }

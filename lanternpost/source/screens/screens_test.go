@@ -10,6 +10,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/proxy/proxytest"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
@@ -82,10 +83,10 @@ func TestFromTheLinkToTheNewsroom(t *testing.T) {
 	dir := t.TempDir()
 	r.Seal()
 	v := visit(t, r, dir, "https://tips.example/#"+strings.ToUpper(r.Address.String()))
-	v.want(v.settle(""), "The Daily Example", "Before you begin", "Documents are sealed", "Begin a conversation")
+	v.want(v.settle(""), "your employer", "Begin a conversation")
 	v.press("begin", "address", r.Address.String())
 	codename := v.now().Entrance.Codename
-	v.want(v.press("check", "codename", string(codename)), "The Daily Example", "Your message")
+	v.want(v.press("check", "codename", string(codename)), "The Daily Example", "Your message", "Documents are sealed")
 
 	// The language is no part of what is sent, not even of a proposed name.
 	v.want(v.press("show", "language", "ar"), `dir="rtl"`)
@@ -124,12 +125,40 @@ func TestFromTheLinkToTheNewsroom(t *testing.T) {
 	v.want(v.press("stop"), "has not confirmed your choice")
 }
 
+func TestAProxyIsAskedNothingBeforeACodenameAndIsNeverForgotten(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := t.TempDir()
+	proxy := proxytest.Start(t)
+	v := visit(t, r, dir, r.Address.String())
+	v.client.Proxy = proxy.URL
+	v.settle("")
+	v.press("begin", "address", r.Address.String())
+	if asked := proxy.Asked(); len(asked) > 0 {
+		t.Errorf("before the codename was typed, it dialled %v", asked)
+	}
+	codename := string(v.now().Entrance.Codename)
+	v.want(v.press("check", "codename", codename), "Your message")
+
+	// Whichever screen follows, it tells of what is unsent.
+	r.Stop(0)
+	v.press("send", "text", "a tip")
+	v.want(v.Thread(t.Context(), ""), "data-unsent", "connection wait", "Still sending")
+	v.want(v.press("show", "screen", "void"), "data-unsent", "Still sending")
+	v.want(v.press("lock"), "Not everything has reached")
+
+	v.client.Proxy = wick.NoProxy
+	v.want(v.press("unlock", "codename", codename), "never goes without one")
+	v.client.Proxy = proxy.URL
+	v.want(v.press("unlock", "codename", codename), "Your message")
+}
+
 func TestWhatOthersWriteIsEscaped(t *testing.T) {
 	const hostile = `"><script>x</script>`
 	masthead := lanternpost.Masthead{Name: hostile, Words: map[string]string{hostile: hostile}}
 	c := content{
 		Host:  Host{ServedBy: hostile},
-		state: state{Address: hostile, Masthead: &masthead, Problem: words.New("{a}", hostile)},
+		state: state{Address: hostile, Problem: words.New("{a}", hostile)},
 		View:  &source.View{Masthead: masthead, Items: []source.Item{{Text: hostile}, {Name: hostile, Cancellable: true, Progress: "1"}}},
 	}
 	for _, c.Language = range words.All() {
