@@ -3,6 +3,7 @@ package metadata
 import (
 	"encoding/binary"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +72,20 @@ func TestTrapsUseUpTheBudgetAndSaySo(t *testing.T) {
 		if !slices.Contains(i.Unseen, unseenTooLarge) || file.read > budget {
 			t.Errorf("%s: read %d bytes, and said %q", name, file.read, i.Unseen)
 		}
+	}
+}
+
+// The XML library holds all of an element's attributes at once, in ten times their size.
+func TestAnEndlessElementIsNotHeld(t *testing.T) {
+	file := zipped("[Content_Types].xml", "<a"+strings.Repeat(` b=""`, maxPart/5-1)+"/>")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	result := Inspect(strings.NewReader(file), int64(len(file)))
+	runtime.ReadMemStats(&after)
+	allocated := after.TotalAlloc - before.TotalAlloc
+	t.Logf("a file of %d bytes allocated %d MiB", len(file), allocated>>20)
+	if allocated > 8*maxPart || !slices.Contains(result.Unseen, unseenTooLarge) {
+		t.Errorf("it said %q", result.Unseen)
 	}
 }
 

@@ -18,6 +18,9 @@ const (
 // maxXMP is the most bytes read of a packet of XMP, whose names come before any thumbnail.
 const maxXMP = 256 << 10
 
+// maxToken is the most bytes read of one tag or text. The library holds a tag's attributes in ten times their size.
+const maxToken = 512 << 10
+
 func (i *inspector) xmp(h hit) {
 	packet := i.read(h.file, h.start, maxXMP)
 	if end := bytes.Index(packet, []byte("</rdf:RDF>")); end >= 0 {
@@ -31,10 +34,16 @@ func (i *inspector) markup(text []byte, kind markupKind) bool {
 	paidFor := max(i.budget, 0) / costToParse
 	affordable := first(text, int(min(paidFor, maxPart)))
 	whole := i.spend(costToParse * len(text))
-	d := xml.NewDecoder(bytes.NewReader(affordable))
+	limited := &io.LimitedReader{R: bytes.NewReader(affordable)}
+	d := xml.NewDecoder(limited)
 	var within element
 	for {
+		limited.N = maxToken
 		token, err := d.RawToken()
+		if limited.N == 0 {
+			i.unseen(unseenTooLarge)
+			return true
+		}
 		if err != nil {
 			return err == io.EOF || !whole
 		}

@@ -98,6 +98,8 @@ var files = []struct {
 	{"PNG's raw profile", png("tEXt", "Raw profile type iptc\x00\nIPTC profile\n  8\n1c025000\n03416461\n"), "Author: Ada", unseenInPicture},
 	{"CR3", cr3, "Author: Ada Lane; Place: latitude 51.50000, longitude 0.00000", unseenInRecording},
 	{"video", "\x00\x00\x00\x14ftypisom \xa9xyz\x00\x12\x15\xc7+48.8577+002.2950/", "Place: latitude 48.85770, longitude 2.29500", unseenInRecording},
+	{"video from ffmpeg", box("ftyp", "isom") + box("loci", "\x00\x00\x00\x00\x55\xc4\x00\x00"+"\xff\xfd\xc0\x00\x00\x30\xdb\xc0\x00\x00\x00\x00earth\x00\x00"),
+		"Place: latitude 48.85840, longitude -2.25000", unseenInRecording},
 
 	{"document", document, "Author: Ada; Edited or commented on by: Bo; Edited or commented on by: Cy", unseenInOffice},
 	{"document's template", zipped("[Content_Types].xml", "<Types/>", "word/_rels/settings.xml.rels",
@@ -128,6 +130,9 @@ var files = []struct {
 	{"plain text", "Author: nobody hides this", "", ""},
 	{"empty", "", "", ""},
 	{"text with a watermark", "a\u200bb\u200cc", "Invisible characters: 2, which can mark whose copy this is", ""},
+	{"text marked at the ends of lines", "a b\t \r\nc\td\r\ne  ", "Invisible characters: 4, which can mark whose copy this is", ""},
+	{"text with other spaces and controls", "a\u2004b\u0080c\x7fd\u2028e\u2800", "Invisible characters: 5, which can mark whose copy this is", ""},
+	{"text whose lines end in two ways", "a\nb\r\nc\nd\n", "Invisible characters: 1, which can mark whose copy this is", ""},
 	{"text, and then not", strings.Repeat("words ", 1000) + photograph(), inPhotograph, unseenInUnknown},
 	{"markup", `{\rtf1{\info{\author Ada}} C:\Users\ada\x https://example.org/home/news/}`, "User name: ada; Author: Ada", unseenInMarkup},
 	{"unknown kind", "\xd0\xcf\x11\xe0\x00", "", unseenInUnknown},

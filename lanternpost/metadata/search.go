@@ -56,6 +56,7 @@ func init() {
 
 		{"\xa9xyz", (*inspector).videoPosition},
 		{"location.ISO6709", (*inspector).videoPosition},
+		{"loci\x00\x00\x00\x00", (*inspector).videoLocation},
 		videoField("\xa9ART", author), videoField("\xa9aut", author), videoField("\xa9cmt", comment),
 
 		{"Users", (*inspector).homeFolder},
@@ -143,6 +144,17 @@ func (i *inspector) videoPosition(h hit) {
 		longitude, _ := strconv.ParseFloat(string(m[2]), 64)
 		i.foundPhrase(place, coordinates(latitude, longitude))
 	}
+}
+
+// videoLocation reads the box of 3GPP, which ffmpeg writes in an MP4: two bytes of language, a name that
+// ends with a zero, a byte of role, and then longitude and latitude with 16 bits of fraction.
+func (i *inspector) videoLocation(h hit) {
+	_, rest, _ := bytes.Cut(h.after[min(len(h.after), 2):], []byte{0})
+	if len(rest) < 9 {
+		return
+	}
+	degrees := func(b []byte) float64 { return float64(int32(binary.BigEndian.Uint32(b))) / (1 << 16) }
+	i.foundPhrase(place, coordinates(degrees(rest[5:]), degrees(rest[1:])))
 }
 
 // videoField reads a box of MP4 or QuickTime, which has one of two forms.

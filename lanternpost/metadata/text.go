@@ -40,13 +40,17 @@ type textTraits struct {
 
 func (i *inspector) readText(r *io.SectionReader) (t textTraits, err error) {
 	const byteOrderMark = '\uFEFF'
+	const blankBraille = '\u2800'
 	t.markup = hasAnyPrefix(i.read(r, 0, 2), "%!") // PostScript
 	metered := io.NewSectionReader(&meter{i: i, r: r, perByte: costToSearch}, 0, r.Size())
 	runes := bufio.NewReader(metered)
+	var ends lineEnds
 	for n := 0; !t.binary; n++ {
 		c, size, err := runes.ReadRune()
+		ends.see(c)
 		switch {
 		case err == io.EOF:
+			t.invisible += ends.trailing + min(ends.withReturn, ends.without)
 			return t, nil
 		case err != nil:
 			return t, err
@@ -54,12 +58,39 @@ func (i *inspector) readText(r *io.SectionReader) (t textTraits, err error) {
 			t.binary = true
 		case c == '<', c == '{', c == '@':
 			t.markup = true
-		case c < utf8.RuneSelf, c == byteOrderMark && n == 0:
-		case unicode.In(c, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+		case c <= '~', c == byteOrderMark && n == 0:
+		case c == blankBraille, unicode.In(c, unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
 			t.invisible++
 		}
 	}
 	return t, nil
+}
+
+// lineEnds counts what can be hidden at the ends of lines: blanks, and a choice between two ways to end.
+type lineEnds struct {
+	trailing            int // blanks
+	withReturn, without int // lines
+	blanks              int // in a row, up to here
+	last                rune
+}
+
+// see takes each character, and then zero.
+func (e *lineEnds) see(c rune) {
+	switch c {
+	case ' ', '\t':
+		e.blanks++
+	case '\r', '\n', 0:
+		e.trailing += e.blanks
+		fallthrough
+	default:
+		e.blanks = 0
+	}
+	if c == '\n' && e.last == '\r' {
+		e.withReturn++
+	} else if c == '\n' {
+		e.without++
+	}
+	e.last = c
 }
 
 // isControl reports whether c is a control character that text has no use for.
