@@ -55,11 +55,11 @@ type Conversation struct {
 	endLife context.CancelFunc
 	dialled chan struct{} // closed once Open has its session
 	mover   sync.WaitGroup
+	move    atomic.Pointer[move] // nil if there has been none
 
 	mu      sync.Mutex
 	feeding feederState
 	closed  bool
-	move    *move // the latest, if there has been one
 	feeder  sync.WaitGroup
 }
 

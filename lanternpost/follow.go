@@ -3,6 +3,7 @@ package lanternpost
 // A newsroom may have several cells, and a returning source does not know which has its
 // conversation. If it has picked another it is told which, and opens a session there in place of
 // the first. Nothing is lost with the first, since a source cannot write until its history is back.
+// A move hangs up and dials again, for a watcher of the link to see, so a return makes only one.
 
 import (
 	"context"
@@ -32,35 +33,32 @@ func (c *Conversation) dial(ctx context.Context) error {
 	return err
 }
 
-// A move is the replacing of one session by another.
+// A move is the replacing of the first session by one in another cell.
 type move struct {
-	from *wick.Session
 	done chan struct{}
 	err  error // set before done is closed
 }
 
-// startMove has a session replaced by one in another cell, once.
-func (c *Conversation) startMove(from *wick.Session, to wick.Cell) {
+func (c *Conversation) startMove(to wick.Cell) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed || c.move != nil && c.move.from == from {
+	if c.closed || c.move.Load() != nil {
 		return
 	}
-	earlier := c.move
-	m := &move{from: from, done: make(chan struct{})}
-	c.move = m
+	m := &move{done: make(chan struct{})}
+	c.move.Store(m)
 	c.mover.Go(func() {
 		defer close(m.done)
-		// A session's first steps may come before the dial that made it has returned.
-		<-c.dialled
-		if earlier != nil {
-			<-earlier.done
-		}
-		m.err = c.moveTo(from, to)
+		<-c.dialled // a session's first steps may come before the dial that made it has returned
+		m.err = c.moveTo(to)
 	})
 }
 
-func (c *Conversation) moveTo(from *wick.Session, to wick.Cell) error {
+func (c *Conversation) moveTo(to wick.Cell) error {
+	from := c.Session()
+	if from == nil {
+		return wick.ErrClosed // Open has failed
+	}
 	ctx, cancel := context.WithTimeout(c.life, farewell)
 	defer cancel()
 	from.End(ctx) // if this fails, the cell frees the seat later
@@ -73,16 +71,10 @@ func (c *Conversation) moveTo(from *wick.Session, to wick.Cell) error {
 	return c.dial(c.life)
 }
 
-func (c *Conversation) latestMove() *move {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.move
-}
-
 // withSession runs fn on the conversation's session, and again if that was replaced meanwhile.
 func (c *Conversation) withSession(ctx context.Context, fn func(*wick.Session) error) error {
 	for {
-		m := c.latestMove()
+		m := c.move.Load()
 		if m != nil {
 			select {
 			case <-m.done:
@@ -94,7 +86,7 @@ func (c *Conversation) withSession(ctx context.Context, fn func(*wick.Session) e
 			}
 		}
 		err := fn(c.Session())
-		if err == nil || c.latestMove() == m {
+		if err == nil || c.move.Load() == m {
 			return err
 		}
 	}
