@@ -23,7 +23,7 @@ func TestTheCardIsThereBeforeASessionAndOffline(t *testing.T) {
 	s.Start()
 	cfg := s.Source()
 	check := func(when string, card wick.Card) {
-		if card.Serial != 1 || string(card.Text) != "who we are" {
+		if card.Serial == 0 || string(card.Text) != "who we are" {
 			t.Errorf("%s the card is %+v", when, card)
 		}
 	}

@@ -123,7 +123,8 @@ func showKeys(path string) error {
 	fmt.Printf("address      %s\n", wick.Address(keys.Charter.Address))
 	fmt.Printf("revocations  %d\n", keys.Charter.Revocations)
 	if keys.Charter.Serial > 0 {
-		fmt.Printf("card         number %d, of %d bytes\n", keys.Charter.Serial, len(keys.Charter.Card))
+		signed := time.Unix(int64(keys.Charter.Serial), 0).UTC()
+		fmt.Printf("card         of %d bytes, signed %s UTC\n", len(keys.Charter.Card), signed.Format(time.DateTime))
 	}
 	for _, identity := range keys.Nodes() {
 		_, certificate, err := keys.ForNodes().Certificate(identity)

@@ -18,7 +18,7 @@ func TestGoldenKeyFiles(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	root := New()
 	must.Succeed(t, root.Certify([]link.Key{node}, time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC)))
-	must.Succeed(t, root.SignCard([]byte("a card")))
+	must.Succeed(t, root.SignCard([]byte("a card"), time.Unix(1, 0)))
 	for name, keys := range map[string]*Keys{"root": root, "nodes": root.ForNodes()} {
 		for _, sample := range golden.Values(t, name, fileFormat, func() (s struct{ File, Derived string }) {
 			must.Succeed(t, keys.Save(path))

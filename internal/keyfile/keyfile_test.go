@@ -52,7 +52,7 @@ func TestRenewingKeepsWhatARevocationChanges(t *testing.T) {
 
 func TestTheNodesFileCertifiesNobodyElse(t *testing.T) {
 	keys := nodesFile(t, New())
-	if _, _, err := keys.Certificate(link.Key{2}); err == nil || keys.Revoke() == nil || keys.SignCard(nil) == nil {
+	if _, _, err := keys.Certificate(link.Key{2}); err == nil || keys.Revoke() == nil || keys.SignCard(nil, time.Now()) == nil {
 		t.Error("it signed something")
 	}
 }
@@ -101,5 +101,22 @@ func TestTheRootTakesUpOnlyWhatItHasSigned(t *testing.T) {
 			t.Errorf("%s: the root would now certify %v, as issue %d", name, stale.Nodes(), stale.issue+1)
 		}
 		must.Succeed(t, stale.CatchUp(nodesFile(t, root)))
+	}
+}
+
+func TestTheLaterCardStandsWhicheverCopyOfTheRootSignedIt(t *testing.T) {
+	now := time.Now()
+	root := New()
+	spare := *root
+	must.Succeed(t, root.SignCard([]byte("first"), now))
+	must.Succeed(t, root.SignCard([]byte("second"), now))
+	must.Succeed(t, root.Revoke())
+	must.Succeed(t, spare.SignCard([]byte("third"), now.Add(time.Hour)))
+	must.Succeed(t, spare.CatchUp(nodesFile(t, root)))
+	must.Succeed(t, root.CatchUp(nodesFile(t, &spare)))
+	for _, k := range []*Keys{root, &spare} {
+		if string(k.Charter.Card) != "third" || k.Charter.Revocations != 1 {
+			t.Errorf("the card is %q, after %d revocations", k.Charter.Card, k.Charter.Revocations)
+		}
 	}
 }
