@@ -1,12 +1,19 @@
 package authority_test
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/netplan"
 	"example.org/wick/internal/node"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/sphinx"
@@ -64,4 +71,48 @@ func TestGatewaysTurnEpochsWithNoAuthority(t *testing.T) {
 			t.Errorf("node %d is gone", n.ID)
 		}
 	}
+}
+
+// No intake node runs after the first part, so nobody could tell the authorities again.
+func TestARevocationAndARetirementOutliveRestarts(t *testing.T) {
+	t.Parallel()
+	root := testnet.Root
+	net := testnet.Start(t, testnet.Options{Authorities: 3, Relays: 1, Gateways: 1, Intakes: 1})
+	intake := net.Tiers[directory.IntakeTier][0]
+	identity := must.Get(netplan.Identity(intake.Config.Identity))(t)
+	report := directory.Report{Admission: directory.Retired, Certificate: root.Certify(identity.Key(), charter.Certificate{Revocations: 1, Until: charter.Never})}
+	agent := directory.NewAgent(directory.AgentConfig{
+		Network: net.Network, Endpoint: link.Endpoint{Identity: identity}, Intake: true,
+		Charter: root.Charter(1, 0, nil), Report: func() directory.Report { return report },
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go agent.Run(ctx)
+	remembers := func(v *directory.View) bool {
+		return v.Charter(root.Address()).Revocations == 1 && v.Cell(root.Address(), 0).Admission == directory.Retired
+	}
+	net.Await(t, remembers)
+	stop()
+
+	restart := func(nodes []*testnet.Node, erase bool) {
+		relay := net.Tiers[0][0]
+		nodes = append(slices.Clone(nodes), relay) // a view with its new keys is a new one
+		before := net.Await(t, func(v *directory.View) bool { return has(v, relay) }).Entry(relay.ID).Generation
+		for _, n := range nodes {
+			must.Succeed(t, n.Stop())
+			if erase {
+				os.Remove(filepath.Join(filepath.Dir(n.Config.Network), "opinion-"+n.Identity.String()[:8]))
+			}
+		}
+		for _, n := range nodes {
+			n.Start()
+		}
+		v := net.Await(t, func(v *directory.View) bool { return has(v, relay) && v.Entry(relay.ID).Generation != before })
+		testnet.Eventually(t, "the view to have both", func() bool { return remembers(net.Await(t, func(*directory.View) bool { return true })) })
+		if !erase && !remembers(v) {
+			t.Fatal("the first view had forgotten")
+		}
+	}
+	restart(slices.Concat(net.Authorities, net.Tiers[1], net.Tiers[2], net.Tiers[directory.GatewayTier]), false)
+	restart(net.Authorities[:2], true)
 }

@@ -37,3 +37,16 @@ func TestARevocationOutlivesTheAuthoritiesRestartsAndAThiefsReplays(t *testing.T
 		}
 	}
 }
+
+func TestAGatewayBringsBackARevocationThoughTheAuthorityHasSignedSince(t *testing.T) {
+	root := charter.NewRoot([32]byte{1})
+	w := newWorld(t, 1, 3, 2)
+	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
+	old := directory.Sign(w.network, w.authorities[0].identity, w.now, 0, nil, nil, root.Charter(1, 0, nil))
+	for _, a := range w.authorities {
+		w.boot(a)
+	}
+	w.run(10 * time.Second)
+	w.authorities[1].remind(w.now, []*directory.Book{old})
+	w.until("the revocation is published", 5*time.Second, func() bool { return w.view.Charter(root.Address()).Revocations == 1 })
+}

@@ -85,6 +85,8 @@ type subject struct {
 	report  directory.Report // of an intake node
 	reports *rate.Limiter    // of changes to it
 
+	reminders *rate.Limiter // of the updates that it hands back; safe for any goroutine
+
 	alive   bool
 	heard   time.Time
 	late    time.Time // when a heartbeat last came late
@@ -120,6 +122,7 @@ func (j *judge) setRoster(roster *directory.Roster) {
 		// Intake nodes are judged in another way than the rest, so nothing carries over between the two.
 		if s == nil || (s.Tier < tiers) != (node.Tier < tiers) {
 			s = &subject{ended: make(map[directory.Generation]time.Time), reports: rate.NewLimiter(rate.Every(churnPause), reportBurst)}
+			s.reminders = rate.NewLimiter(rate.Every(remindEvery), maxFrameBurst)
 		}
 		if s.Node != node {
 			s.Node = node
@@ -205,10 +208,7 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		if e.Node != s.Node {
 			e = directory.Entry{Status: directory.Absent} // the others have another roster
 		}
-		if s.report.Certificate == "" {
-			// It is down, and this authority has restarted. It will need that to return during an outage.
-			s.report.Certificate = e.Report.Certificate
-		}
+		s.inherit(e.Report)
 		if s.seen.Status.Listed() && (e.Status < s.seen.Status || e.Generation != s.seen.Generation) {
 			j.end(now, s, s.seen.Generation)
 		}
@@ -231,6 +231,14 @@ func (j *judge) see(now time.Time, v *directory.View) {
 		s.seen = e
 	}
 	j.detector.see(v)
+}
+
+// inherit takes the last report of a node that has been down since this authority started. A retired
+// cell must stay so, and a node needs its certificate to return during an outage.
+func (s *subject) inherit(last directory.Report) {
+	if s.report.Certificate == "" && last.Certificate != "" {
+		s.report = last
+	}
 }
 
 // end bars a generation for as long as blocks that name it could work.

@@ -109,7 +109,7 @@ func (w *world) rejoin(a *simAuthority) {
 			}
 			for _, b := range w.books {
 				if b != nil && n.Tier == directory.GatewayTier {
-					a.remind(w.now, n.Identity, (*directory.Edition)(nil).Next(w.network, b).Since(nil))
+					a.remind(w.now, []*directory.Book{b})
 				}
 			}
 			a.publish(w.now, n.descriptor)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -16,8 +17,10 @@ import (
 const (
 	// gossipGap lets signatures that come together be passed on together.
 	gossipGap = 30 * time.Millisecond
-	// maxGossipRate, in bytes a second on one link, bounds the signatures that a peer can have verified.
+	// maxGossipRate, in bytes a second, bounds the signatures that one peer can have verified, however
+	// often it dials. Each update counts as leastGossip at least.
 	maxGossipRate = 256 << 10
+	leastGossip   = 4 << 10
 	// maxStrangers bounds the links of a node that has no View, and so no roster to check them by.
 	maxStrangers = 128
 )
@@ -52,12 +55,15 @@ type gossip struct {
 	latest   *bulletin
 	replaced chan struct{} // closed when latest is
 	guests   map[link.Key]*link.Conn
+	limits   map[link.Key]*rate.Limiter // of the roster's nodes that have been guests
 }
+
+func newGossipLimit() *rate.Limiter { return rate.NewLimiter(maxGossipRate, MaxUpdate) }
 
 func newGossip(cfg AgentConfig) *gossip {
 	g := &gossip{
 		network: cfg.Network, endpoint: cfg.Endpoint, log: cfg.Log, heard: make(chan *bulletin),
-		dialled: make(map[Peer]context.CancelFunc), guests: make(map[link.Key]*link.Conn),
+		dialled: make(map[Peer]context.CancelFunc), guests: make(map[link.Key]*link.Conn), limits: make(map[link.Key]*rate.Limiter),
 		latest: &bulletin{opinions: make([]*opinion, len(cfg.Network.Authorities))}, replaced: make(chan struct{}),
 	}
 	g.endpoint.Gossip = true
@@ -94,10 +100,11 @@ func (g *gossip) keepLinks(ctx context.Context, wg *sync.WaitGroup, peers []Peer
 }
 
 func (g *gossip) dial(ctx context.Context, peer Peer) {
+	limit := newGossipLimit()
 	for ctx.Err() == nil {
 		conn, err := g.endpoint.Dial(ctx, peer.Address, peer.Identity)
 		if err == nil {
-			err = g.exchange(ctx, conn)
+			err = g.exchange(ctx, conn, limit)
 		}
 		g.log.Debug("no link for the directory", "address", peer.Address, "error", err)
 		select {
@@ -107,20 +114,25 @@ func (g *gossip) dial(ctx context.Context, peer Peer) {
 	}
 }
 
-// admit gives a node that has dialled a place, which replaces any that it had. v may be nil.
-func (g *gossip) admit(conn *link.Conn, v *View) bool {
+// admit gives a node that has dialled a place, which replaces any that it had, and returns its
+// limit, or nil if it is refused. v may be nil.
+func (g *gossip) admit(conn *link.Conn, v *View) *rate.Limiter {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	full := v == nil && len(g.guests) >= maxStrangers // with no view, anyone may be a node
 	unlisted := v != nil && !v.has(conn.Peer())
 	if full || unlisted {
-		return false
+		return nil
 	}
 	if old := g.guests[conn.Peer()]; old != nil {
 		old.Close()
 	}
 	g.guests[conn.Peer()] = conn
-	return true
+	limit := cmp.Or(g.limits[conn.Peer()], newGossipLimit())
+	if v != nil {
+		g.limits[conn.Peer()] = limit
+	}
+	return limit
 }
 
 func (g *gossip) leave(conn *link.Conn) {
@@ -143,17 +155,18 @@ func (g *gossip) expelStrangers(v *View) {
 }
 
 // exchange runs one link until it fails, and closes it.
-func (g *gossip) exchange(ctx context.Context, conn *link.Conn) error {
+func (g *gossip) exchange(ctx context.Context, conn *link.Conn, limit *rate.Limiter) error {
 	conn.SetLimits(gossipLimits)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() {
+		defer cancel() // or what waits for the limit would outlast a link that has been replaced
 		defer conn.Close()
 		g.send(ctx, conn)
 	})
-	return g.receive(ctx, conn)
+	return g.receive(ctx, conn, limit)
 }
 
 func (g *gossip) send(ctx context.Context, conn *link.Conn) {
@@ -179,10 +192,9 @@ func (g *gossip) send(ctx context.Context, conn *link.Conn) {
 	}
 }
 
-func (g *gossip) receive(ctx context.Context, conn *link.Conn) error {
+func (g *gossip) receive(ctx context.Context, conn *link.Conn, limit *rate.Limiter) error {
 	network := g.network.founding()
 	last := make([]*opinion, len(g.network.Authorities))
-	limit := rate.NewLimiter(maxGossipRate, MaxUpdate)
 	for {
 		conn.SetReadDeadline(time.Now().Add(readingLasts))
 		kind, body, err := conn.Receive()
@@ -192,10 +204,8 @@ func (g *gossip) receive(ctx context.Context, conn *link.Conn) error {
 		if kind != KindUpdate {
 			return errMalformed
 		}
-		if len(body) == 0 {
-			continue
-		}
-		if err := limit.WaitN(ctx, len(body)); err != nil {
+		// Even a sign of life offers the link's opinions again, since they may have come a moment too early.
+		if err := limit.WaitN(ctx, max(len(body), leastGossip)); err != nil {
 			return err
 		}
 		news, err := decodeUpdate(network, body, last)

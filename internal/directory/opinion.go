@@ -126,6 +126,9 @@ func Sign(n *Network, authority *link.Identity, now time.Time, loss float64, ent
 // Descriptors returns those of the listed nodes, by identity. The map is shared.
 func (b *Book) Descriptors() map[link.Key]*Descriptor { return b.descriptors }
 
+// Entries returns what the authority says of each node. The slice is shared.
+func (b *Book) Entries() []Entry { return b.opinion.entries }
+
 // turn returns the opinion with another epoch's keys, unverified.
 func (b *Book) turn(n *Network, to Epoch) *opinion {
 	o := *b.opinion

@@ -90,8 +90,9 @@ func (a *Agent) strandedIntakes() (peers []Peer) {
 // It returns once the link has failed or ctx has ended, and closes it.
 func (a *Agent) Gossip(ctx context.Context, conn *link.Conn) {
 	defer conn.Close()
-	if a.gossip.admit(conn, a.View()) {
+	limit := a.gossip.admit(conn, a.View())
+	if limit != nil {
 		defer a.gossip.leave(conn)
-		a.gossip.exchange(ctx, conn)
+		a.gossip.exchange(ctx, conn, limit)
 	}
 }

@@ -2,6 +2,8 @@ package directory
 
 import (
 	"errors"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,11 +45,8 @@ func (b *bench) viewOf(t *testing.T, charters ...*charter.Charter) *View {
 	var books []*Book
 	for i, c := range charters {
 		plain := b.book(i)
-		if c == nil {
-			books = append(books, plain)
-			continue
-		}
-		books = append(books, Sign(b.network, b.authorities[i], b.now, b.loss, plain.opinion.entries, plain.descriptors, c))
+		held := slices.DeleteFunc([]*charter.Charter{c}, func(c *charter.Charter) bool { return c == nil })
+		books = append(books, Sign(b.network, b.authorities[i], b.now, b.loss, plain.opinion.entries, plain.descriptors, held...))
 	}
 	f, l, _ := b.source()
 	if _, err := l.Apply(b.now, whole(books...)); err != nil {
@@ -86,5 +85,50 @@ func TestNoAuthorityCanForgeACard(t *testing.T) {
 	_, l, _ := b.source()
 	if _, err := l.Apply(b.now, whole(book)); !errors.Is(err, charter.ErrUnsigned) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// With no charter there would be no card, and so no keys to seal documents to.
+func TestANodeThatShowsNoCharterIsSentNothing(t *testing.T) {
+	b := newBench(t, 2, time.Hour)
+	if nodes := b.viewOf(t, nil, nil, nil).Intakes(benchRoot.Address()); len(nodes) > 0 {
+		t.Errorf("sources would send to %v", nodes)
+	}
+}
+
+// A service that had one gateway turn the epoch early would know that gateway's sources by their keys.
+func TestNoNodeBringsAGatewayToTheNextEpoch(t *testing.T) {
+	b := newBench(t, 2, time.Hour)
+	b.wait(45 * time.Minute)
+	b.say(0, 1, 2)
+	epoch := b.gateway.view.epoch
+	var early bulletin
+	for _, book := range b.gateway.books {
+		early.opinions = append(early.opinions, book.at(b.network, epoch+1).opinion)
+	}
+	b.gateway.overhear(b.now, &early)
+	b.wait(time.Second)
+	if b.gateway.view.epoch != epoch {
+		t.Error("the gateway is in the next epoch")
+	}
+}
+
+// Certificates are public, and each is verified only once.
+func TestACopyOfAnotherNodesCertificateIsWorthNothing(t *testing.T) {
+	b := newBench(t, 2, time.Hour)
+	v := b.viewOf(t, benchRoot.Charter(0, 0, nil), benchRoot.Charter(0, 0, nil))
+	copier := b.nodes[len(b.nodes)-1].Entry
+	copier.Identity = link.Key{9}
+	if _, err := v.checkCertificate(copier); err != ErrUncertified {
+		t.Errorf("got %v", err)
+	}
+	runtime.KeepAlive(v)
+}
+
+func TestOpinionsAreReadWithoutTheNoticesBehindThem(t *testing.T) {
+	b := newBench(t, 2, time.Hour)
+	books, err := ParseOpinions(b.network, append(whole(b.book(0), b.book(2)), noticeMark, 1, 2, 3))
+	if len(books) != 2 || err != nil {
+		t.Errorf("got %d opinions, %v", len(books), err)
 	}
 }

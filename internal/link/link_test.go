@@ -256,9 +256,24 @@ func TestAStrangerCannotKeepALargeBuffer(t *testing.T) {
 		release(&backlog)
 		r := reader{limit: 100}
 		r.next(bytes.NewReader([]byte{1, 0, 0, 2, 'h'}))
-		if max(cap(*r.body), cap(*borrow(Key{}))) > smallBuffer {
+		if max(cap(*r.body), cap(*borrow(Key{}, 100))) > smallBuffer {
 			t.Fatal("a stranger was lent a neighbour's buffer")
 		}
+	}
+}
+
+func TestADirectoryForAStrangerReusesItsBuffer(t *testing.T) {
+	record := make([]byte, smallBuffer+1)
+	var s socket
+	s.buffered = true
+	s.queuing.Add(1)
+	allocations := testing.AllocsPerRun(1000, func() {
+		s.Write(record)
+		release(s.pending) // as a flush does
+		s.pending = nil
+	})
+	if allocations > 0 {
+		t.Errorf("each write made %v allocations", allocations)
 	}
 }
 
