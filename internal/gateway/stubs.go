@@ -30,6 +30,25 @@ func (g *gateway) keyless(sealed *node.Packet) {
 	g.mixer.Send(&p)
 }
 
+// deliverOrPark keeps p for a while if its stub has not come yet.
+func (g *gateway) deliverOrPark(p *node.Packet) {
+	delivered := g.deliverByStub(p)
+	if delivered {
+		return
+	}
+	if len(g.parked) == maxParked {
+		g.dropParked()
+	}
+	kept := *p
+	g.parked = append(g.parked, &kept)
+}
+
+func (g *gateway) dropParked() {
+	g.parked[0] = nil
+	g.parked = g.parked[1:]
+	g.counters.Drop(node.DropKey)
+}
+
 // deliverByStub reports whether p had a stub waiting for it, which it then uses up.
 func (g *gateway) deliverByStub(p *node.Packet) bool {
 	to, found := g.stubs[p.Stub]
