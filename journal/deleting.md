@@ -43,6 +43,12 @@ for 3 ms and 31 ms. A sweep took at most 1.4 s. The log is written twice, which 
 node drops many small ones at once. The test showed it on a starved machine, and then at will with a turn every 15 ms: some 150 files on each node were
 not overwritten. The backlog is now counted in bytes.
 
+**Renaming was wrong.** A log file counted as dead if etcd had unlocked it, and etcd unlocks them all as it stops. So a clean stop while files waited
+to be overwritten, which is a third of the time with 60 uploaders, took the live log away: a lone desk 4 times of 4. Every soak had stopped its nodes with SIGKILL. And the descriptor
+of a replaced database did not outlive a restart, which left 10 of 10 deleted messages on a raw disk. Asking etcd whether it is stopping mends the first in six lines, and
+leaves us judging what etcd needs. Now each file of the log or the database gets a hard link in `member/links`, etcd removes its own files, and one is
+overwritten when the link is its last name. That mends both, and the worst that a fault in it can do is to leave a file unwritten. It costs up to 30 s more of log on the disk, which is how often etcd purges.
+
 **Set-aside disks** are not erased by themselves. One may be the only copy of something, and that rule comes first.
 
 **Times.** Cutting a time to its day at once would have needed no job, but editors need the minute while they chat. So a job rewrites records that are over

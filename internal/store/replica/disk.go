@@ -147,7 +147,7 @@ func layDisk(cfg Config, cluster, id uint64, entries []*raftpb.Entry) error {
 		return err
 	}
 	check := filepath.Join(datadir.ToMemberDir(scratch), keyCheckFile)
-	if err := errors.Join(os.WriteFile(check, cfg.derive(keyCheckFile), 0o600), durable.SyncFile(check)); err != nil {
+	if err := durable.WriteFile(check, cfg.derive(keyCheckFile), 0o600); err != nil {
 		return err
 	}
 	return install(scratch, cfg)

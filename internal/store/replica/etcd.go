@@ -63,7 +63,7 @@ func (s *Replica) startEtcd(alone bool) error {
 		SnapshotCount:               kept,
 		SnapshotCatchUpEntries:      kept,
 		MaxSnapFiles:                2,
-		MaxWALFiles:                 0, // scrub.go drops them
+		MaxWALFiles:                 2,
 		MaxLearners:                 maxMembers,
 		MaxRequestBytes:             MaxCommit + MaxGroup + 1<<16,
 		BackendFreelistType:         bbolt.FreelistMapType,

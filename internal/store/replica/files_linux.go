@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,16 +49,18 @@ func giveToNode(cfg Config, dir, tree string) error {
 	})
 }
 
-// links returns how many names a file has, or -1 if that is not known.
-func links(file *os.File) int {
-	var info unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &info) != nil {
-		return -1
-	}
-	return int(info.Nlink)
-}
+// countsLinks says that links and inUse work here, without which no file can be overwritten.
+const countsLinks = true
 
-// lockAlone takes the lock that the database takes on its file, if that is free.
-func lockAlone(file *os.File) bool {
-	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+// links returns how many names a file has.
+func links(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Nlink) }
+
+// inUse reports whether the lock that a database takes on its file is held.
+func inUse(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) == unix.EWOULDBLOCK
 }

@@ -4,6 +4,7 @@ package replica
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"time"
 )
@@ -18,6 +19,8 @@ func giveToNode(Config, string, string) error {
 	return nil
 }
 
-// Without these two, the files that are dropped are removed and not overwritten.
-func links(*os.File) int      { return -1 }
-func lockAlone(*os.File) bool { return false }
+// So files are removed, and not overwritten.
+const countsLinks = false
+
+func links(fs.FileInfo) int { return -1 }
+func inUse(string) bool     { return false }

@@ -14,9 +14,6 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-
-	"example.org/wick/internal/durable"
 )
 
 const (
@@ -36,45 +33,16 @@ const (
 
 var errLongReader = errors.New("a long read of the database is under way")
 
-// keepScrubbingDatabase runs until the store stops. first is the database's file as the node found it.
-func (s *Replica) keepScrubbingDatabase(first *os.File) {
-	held := first
-	defer func() { held.Close() }()
+// keepScrubbingDatabase runs until the store stops.
+func (s *Replica) keepScrubbingDatabase() {
 	for pause := min(firstSweepAfter, s.cfg.scrubEvery); s.sleep(s.ctx, pause) == nil; pause = s.cfg.scrubEvery {
-		var err error
-		held, err = s.eraseIfReplaced(held)
-		s.noteScrub(err)
 		began := time.Now()
-		err = s.sweepFreePages()
+		err := s.sweepFreePages()
 		if err == nil {
 			s.swept.Store(&began)
 		}
 		s.noteScrub(err)
 	}
-}
-
-// holdDatabase opens the database's file, or returns nil if there is none yet.
-func (s *Replica) holdDatabase() *os.File {
-	file, _ := os.OpenFile(datadir.ToBackendFileName(s.cfg.Dir), os.O_WRONLY, 0)
-	return file
-}
-
-// eraseIfReplaced overwrites the held file if a leader's copy has taken its place, as happens to a node
-// that was away. It returns the file to hold from now on.
-func (s *Replica) eraseIfReplaced(held *os.File) (*os.File, error) {
-	if held == nil {
-		return s.holdDatabase(), nil
-	}
-	if links(held) != 0 || !lockAlone(held) { // etcd keeps its lock until its last reader is done
-		return held, nil
-	}
-	next := s.holdDatabase()
-	// The replacement must be durable, or a crash would bring this file back.
-	err := durable.SyncDir(datadir.ToSnapDir(s.cfg.Dir))
-	if err == nil {
-		err = s.overwrite(held)
-	}
-	return next, errors.Join(err, held.Close())
 }
 
 // sweepFreePages goes once through the database's file.

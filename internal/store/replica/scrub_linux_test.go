@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/must"
 )
 
@@ -124,7 +125,7 @@ func TestWhatIsDeletedLeavesEveryDisk(t *testing.T) {
 	compact(t, nodes[0])
 	nodes[2] = start(t, configs[2])[0]
 	var latest map[string]string
-	for deadline := time.Now().Add(2 * time.Minute); ; {
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(3 * time.Second) { // etcd removes files twice a minute
 		latest = churn(t, nodes[0], logEntries/2)
 		compact(t, nodes[0])
 		now := &seizure{t: t}
@@ -132,6 +133,9 @@ func TestWhatIsDeletedLeavesEveryDisk(t *testing.T) {
 			now.hold(cfg.Dir)
 		}
 		found := seized.finds(traces) + now.finds(traces)
+		for _, file := range now.files {
+			file.Close()
+		}
 		if found == "" {
 			break
 		}
@@ -212,31 +216,27 @@ func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
 	}
 }
 
-// removedOnly has a node erase two dropped files, while etcd lets go of so many more. It returns
-// how many were not overwritten.
-func removedOnly(t *testing.T, cfg Config, more int) int64 {
+// removedOnly has a node erase so many small files that etcd has removed. It returns how many were not overwritten.
+func removedOnly(t *testing.T, cfg Config, files int) int64 {
 	cfg.Dir = t.TempDir()
 	cfg.Key = testKey
 	s := must.Get(newReplica(cfg))(t)
 	defer s.stop()
 	s.diskFree.Store(100 * DiskReserve)
-	logs := datadir.ToWALDir(s.cfg.Dir)
-	must.Succeed(t, os.MkdirAll(logs, 0o700))
-	names := []string{"00.wal" + droppedSuffix, "01.wal" + droppedSuffix}
-	for i := range more + keptLogFiles {
-		names = append(names, fmt.Sprint(10+i, ".wal"))
+	for _, dir := range []string{linksDir(cfg.Dir), datadir.ToWALDir(cfg.Dir), datadir.ToSnapDir(cfg.Dir)} {
+		must.Succeed(t, os.MkdirAll(dir, 0o700))
 	}
-	for _, name := range names {
-		must.Succeed(t, os.WriteFile(filepath.Join(logs, name), []byte("old"), 0o600))
+	for i := range files {
+		must.Succeed(t, os.WriteFile(filepath.Join(linksDir(cfg.Dir), fmt.Sprint(i)), []byte("old"), 0o600))
 	}
 	must.Succeed(t, s.eraseLeftovers())
 	return s.notOverwritten.Load()
 }
 
-// In a rush one file takes a minute to overwrite. Those that etcd lets go of meanwhile must not fill the disk.
-func TestTheBacklogCountsFilesThatCameMeanwhile(t *testing.T) {
-	const files = 16
-	removed := removedOnly(t, Config{maxBacklog: files * int64(len("old"))}, files)
+// In a rush one file takes a minute to overwrite. Those that wait behind it must not fill the disk.
+func TestTheBacklogIsBounded(t *testing.T) {
+	const waiting = 16
+	removed := removedOnly(t, Config{maxBacklog: waiting * int64(len("old"))}, 1+waiting+1)
 	if removed != 1 {
 		t.Errorf("%d files were only removed, with one too many waiting", removed)
 	}
@@ -247,4 +247,49 @@ func TestManySmallFilesAreNoBacklog(t *testing.T) {
 	if removed != 0 {
 		t.Errorf("%d files were only removed", removed)
 	}
+}
+
+// etcd unlocks all of its files as it stops, which once made them look dead.
+func TestScrubbingAfterAStopTouchesNothingOfEtcds(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	n := start(t, cfg)[0]
+	for i := range 5 {
+		must.Succeed(t, n.save(t, Change{Key: fmt.Sprint("tip/", i)}))
+		must.Succeed(t, n.endLogFile())
+	}
+	n.halt()
+
+	s := must.Get(newReplica(cfg))(t)
+	defer s.Close()
+	s.diskFree.Store(4 * DiskReserve)
+	must.Succeed(t, linkFiles(cfg.Dir))
+	must.Succeed(t, s.eraseLeftovers())
+	must.Succeed(t, s.overwrite(datadir.ToBackendFileName(cfg.Dir)))
+	if tips, _, err := start(t, cfg)[0].Range(patient(t), "tip/", "", 0); len(tips) != 5 {
+		t.Errorf("%d tips are left: %v", len(tips), err)
+	}
+}
+
+// A leader's copy takes the database's place while it is still being read. The node may be restarted before it is overwritten.
+func TestAReplacedDatabaseIsOverwrittenOnceItIsClosed(t *testing.T) {
+	t.Parallel()
+	cfg := lone(t)
+	n := start(t, cfg)[0]
+	must.Succeed(t, n.save(t, Change{Key: "secret"}))
+	n.etcd.KV().Commit()
+	path := datadir.ToBackendFileName(cfg.Dir)
+	eventually(t, "the database to have a second name", func() bool { return links(must.Get(os.Stat(path))(t)) == 2 })
+	old := &seizure{t: t}
+	old.hold(filepath.Dir(path))
+	traces := [][]byte{[]byte(dataSpace + "secret")}
+
+	must.Succeed(t, durable.WriteFile(path, must.Get(os.ReadFile(path))(t), 0o600))
+	must.Succeed(t, n.eraseLeftovers())
+	if old.finds(traces) == "" {
+		t.Fatal("it was overwritten while in use")
+	}
+	n.halt()
+	start(t, cfg)
+	eventually(t, "it to be overwritten", func() bool { return old.finds(traces) == "" })
 }
