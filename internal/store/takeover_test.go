@@ -30,3 +30,15 @@ func TestWhichTenuresAreEnded(t *testing.T) {
 	slow.since = time.Now().Add(-deadAfter)
 	check(nil, "slow/1")
 }
+
+func TestNoShardIsHandedToANodeThatHasYetToEndItsEarlierTenure(t *testing.T) {
+	tab := &table{fences: map[string]int64{"self/2": 1, "other/1": 1, "other/2": 1}}
+	for i := range tab.owners {
+		tab.owners[i] = []string{"self/2", "other/1"}[i%2]
+	}
+	k := &keeper{tenure: &tenure{name: "self/2"}}
+	k.observe(tab, false)
+	if ops := k.handOver(tab); ops != nil {
+		t.Errorf("it would do %v", ops)
+	}
+}
