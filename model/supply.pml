@@ -8,6 +8,9 @@
  * The disk is the store, which never goes back: guard.pml shows that of wiped and old disks. With
  * BACKUPS the storm can also restore the whole store from a backup, taken at any earlier time.
  *
+ * The store has only the numbers of blocks. The blocks are on shelves, which promise nothing: a new
+ * owner may find any that were ever shelved, spent or not, and may miss any, as after a power cut.
+ *
  * The calm can start in any state of the storm. From then on nothing fails, a message waits at
  * the intake, and the source's timers fire only when nothing else can happen. The message must
  * arrive before they fire a second time: that is promise 5.
@@ -49,6 +52,7 @@ short heardHeld, heardClosed;
 
 /* The intake: its disk, and two nodes' memories. On disk, held is what the next owner may use. */
 Stock disk, backup, node[2];
+short shelved;                 /* in this life and era; the others do not open */
 bit   backedUp;
 byte  firstSupply;             /* those before it were for keys that a restore has replaced */
 bit   restocked[2];            /* the stock has changed since the last commit, other than by spending */
@@ -225,6 +229,11 @@ inline commit(n, leasing) {
 		:: else
 		fi;
 		node[n].lease = leasing;
+#ifdef BACKUPS
+		shelved = (disk.life == node[n].life -> shelved : 0) | node[n].held;
+#else
+		shelved = ~0; /* no less than was shelved, in fewer states */
+#endif
 		disk.life = node[n].life;
 		disk.sent = node[n].sent;
 		disk.closed = node[n].closed;
@@ -241,13 +250,18 @@ inline commit(n, leasing) {
 }
 
 /* The old owner is not told. If it takes no further step, this is a crash. */
-inline takeOver() {
+inline takeOver(missed) {
 	owner = 1 - owner;
 	forget(owner);
 	node[owner].life = disk.life;
 	node[owner].sent = disk.sent;
 	node[owner].closed = disk.closed;
-	node[owner].held = disk.held
+#ifdef BUG_SHELF_TRUSTED
+	node[owner].held = lowest(shelved & ~(missed));
+#else
+	node[owner].held = disk.held & shelved & ~(missed);
+#endif
+	restocked[owner] = node[owner].held != disk.held
 }
 
 inline backUp() {
@@ -261,16 +275,15 @@ inline backUp() {
 inline restore() {
 	disk.life = backup.life;
 	disk.closed = backup.closed;
-#ifdef BUG_PAGES_OUTLIVE_RESTORE
 	disk.held = backup.held;
-#else
-	disk.held = 0;
+#ifndef BUG_SHELF_OUTLIVES_RESTORE
+	shelved = 0;
 #endif
 #ifndef BUG_OLD_DISK_SERVES
 	firstSupply = nSupplies;
 #endif
 	forget(owner);
-	takeOver()
+	takeOver(0)
 }
 
 /* All that is still in flight is lost: what was to arrive could have done so just before. */
@@ -282,7 +295,7 @@ inline becalm() {
 	for (i : 0 .. BLOCKS - 1) {
 		replies[i].life = 0; replies[i].number = 0; replies[i].block = 0; replies[i].held = 0; replies[i].closed = 0
 	}
-	backedUp = 0; backup.life = 0; backup.closed = 0; backup.held = 0; firstSupply = 0;
+	backedUp = 0; backup.life = 0; backup.closed = 0; backup.held = 0; firstSupply = 0; shelved = 0;
 	i = 0; nSupplies = 0; nReplies = 0; faults = 0; calm = 1
 }
 
@@ -308,14 +321,16 @@ active proctype world() {
 	:: d_step { canPick(owner) -> pick(owner) }
 	:: d_step { dirty[owner] || restocked[owner] -> commit(owner, 0) }
 	:: d_step { dirty[owner] -> commit(owner, lowest(node[owner].held)) }
-	:: d_step { dirty[owner] -> commit(owner, node[owner].held & ~disk.held) } /* in a rush, no new block is saved */
 	:: d_step { canUseLease(owner) -> useLease(owner) }
 	:: d_step { canUseLease(1 - owner) -> useLease(1 - owner) }
 	:: d_step { restocked[owner] && gap < node[owner].closed -> node[owner].closed = node[owner].closed | gap }
 	:: d_step { canPick(1 - owner) -> pick(1 - owner); commit(1 - owner, 0) } /* the old owner wakes */
 	:: d_step { dirty[1 - owner] -> commit(1 - owner, 0) }
 	:: d_step { mayFail && life == 0 -> faults++; restart() }
-	:: d_step { mayFail -> faults++; takeOver() }
+	:: d_step { mayFail -> faults++; takeOver(0) }
+	:: d_step { mayFail -> faults++; takeOver(lowest(disk.held)) }
+	:: d_step { mayFail -> faults++; takeOver(rest(disk.held)) }
+	:: d_step { mayFail -> faults++; takeOver(disk.held) }
 	:: d_step { mayFail && dead != next - 1 -> faults++; dead = next - 1 }            /* a whole layer */
 	:: d_step { mayFail && next > 1 && !(dead & next >> 1) -> faults++; dead = dead | next >> 1 } /* one relay */
 #ifdef BACKUPS

@@ -27,7 +27,8 @@ var bugs = map[string]string{
 	"BUG_SEND_BEFORE_COMMIT":      spentTwice,
 	"BUG_NO_FENCE":                spentTwice,
 	"BUG_LEASE_INHERITED":         spentTwice,
-	"BUG_PAGES_OUTLIVE_RESTORE":   spentTwice,
+	"BUG_SHELF_TRUSTED":           spentTwice,
+	"BUG_SHELF_OUTLIVES_RESTORE":  spentTwice,
 	"BUG_OLD_DISK_SERVES":         spentTwice,
 	"BUG_LEASE_TELLS_THE_UNSAVED": keyDropped,
 	"BUG_ANY_LIFE":                spentTwice,
@@ -94,7 +95,7 @@ func check(t *testing.T, file, optimise string, defines ...string) (out string) 
 	}
 	for _, args := range [][]string{
 		append(append([]string{"spin"}, defines...), "-a", file),
-		{"gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=1024", "-o", "pan", "pan.c"},
+		{"gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DMEMLIM=1024", "-o", "pan", "pan.c"},
 		{"./pan", "-w22", "-m10000"},
 	} {
 		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
