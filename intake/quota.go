@@ -28,7 +28,7 @@ func SetQuota(tx *wick.Tx, quota Quota) { residentOf(tx).quota = quota }
 
 // load is what a [Quota] is told. A small spool is soon full of honest messages, and its cap sees to that.
 func (n *Node) load() float64 {
-	used, spoolCap := n.store.Counted()
+	used, spoolCap := n.store.Usage()
 	spool := float64(used) / float64(max(spoolCap, store.DefaultCap))
 	memory := 2 * float64(n.kept()) / float64(max(n.budget, defaultMemory<<20))
 	return max(spool, memory)

@@ -135,19 +135,6 @@ func TestAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
 	must.Get(node.Call(ctx, session.ID(), []byte("stage=deleting")))(t)
 }
 
-func TestBlocksAloneDoNotFillTheSpool(t *testing.T) {
-	t.Parallel()
-	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 1})
-	node := s.Nodes[0]
-	sessions := dialAll(t, s, sources(s, 80)...)
-	testnet.Eventually(t, "their blocks to outgrow the cap", func() bool { return node.Spool() > 1<<20 })
-	upload, _ := startUpload(t, sessions[0], 1000)
-	must.Succeed(t, upload.WaitSaved(testservice.Context(t)))
-	if node.Full() {
-		t.Errorf("the spool is full at %d bytes", node.Spool())
-	}
-}
-
 func TestTheServicesIndexCountsAgainstTheBudget(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 8})

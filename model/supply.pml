@@ -9,7 +9,8 @@
  * BACKUPS the storm can also restore the whole store from a backup, taken at any earlier time.
  *
  * The store has only the numbers of blocks. The blocks are on shelves, which promise nothing: a new
- * owner may find any that were ever shelved, spent or not, and may miss any, as after a power cut.
+ * owner may find any that were ever shelved, spent or not, and with SHELVES may miss any, as
+ * after a power cut.
  *
  * The calm can start in any state of the storm. From then on nothing fails, a message waits at
  * the intake, and the source's timers fire only when nothing else can happen. The message must
@@ -328,9 +329,11 @@ active proctype world() {
 	:: d_step { dirty[1 - owner] -> commit(1 - owner, 0) }
 	:: d_step { mayFail && life == 0 -> faults++; restart() }
 	:: d_step { mayFail -> faults++; takeOver(0) }
+#ifdef SHELVES
 	:: d_step { mayFail -> faults++; takeOver(lowest(disk.held)) }
 	:: d_step { mayFail -> faults++; takeOver(rest(disk.held)) }
 	:: d_step { mayFail -> faults++; takeOver(disk.held) }
+#endif
 	:: d_step { mayFail && dead != next - 1 -> faults++; dead = next - 1 }            /* a whole layer */
 	:: d_step { mayFail && next > 1 && !(dead & next >> 1) -> faults++; dead = dead | next >> 1 } /* one relay */
 #ifdef BACKUPS

@@ -48,6 +48,11 @@ func TestSupplyKeepsItsPromisesAcrossARestore(t *testing.T) {
 	checkSupply(t, "-DBACKUPS", "-DFAULTS=1")
 }
 
+func TestSupplyKeepsItsPromisesWhenShelvesLoseBlocks(t *testing.T) {
+	t.Parallel()
+	checkSupply(t, "-DSHELVES", "-DFAULTS=2")
+}
+
 func checkSupply(t *testing.T, defines ...string) {
 	// spin reports no errors, and exits with 0, when a search runs out of depth or memory.
 	out := check(t, "supply.pml", "-O2", defines...)
@@ -95,7 +100,7 @@ func check(t *testing.T, file, optimise string, defines ...string) (out string) 
 	}
 	for _, args := range [][]string{
 		append(append([]string{"spin"}, defines...), "-a", file),
-		{"gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DCOLLAPSE", "-DMEMLIM=1024", "-o", "pan", "pan.c"},
+		{"gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=1024", "-o", "pan", "pan.c"},
 		{"./pan", "-w22", "-m10000"},
 	} {
 		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)

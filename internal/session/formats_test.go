@@ -49,7 +49,7 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 
 func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
 	source, sourceErr = RestoreSource(g.At, SourceConfig{Service: sim.ServiceKey}, (&party{disk: g.Source}).entries())
-	intake, intakeErr = RestoreIntake(g.At, new(lossy().config), g.ID, (&party{disk: g.Intake}).entries())
+	intake, intakeErr = (&party{disk: g.Intake}).restoreIntake(g.At, new(lossy().config), g.ID)
 	return source, intake, sourceErr, intakeErr
 }
 
@@ -78,7 +78,7 @@ func TestGoldenSession(t *testing.T) {
 			t.Errorf("the verdict is %v, %v", cause, err)
 		}
 		if intake.Stock() == 0 {
-			t.Error("the stock's pages were not read")
+			t.Error("the shelved blocks were not read")
 		}
 		if n := intake.received(t, &intake.keys.forward, g.Forward); n != sampleSize {
 			t.Errorf("the packet brought %d bytes", n)

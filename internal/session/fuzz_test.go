@@ -66,12 +66,13 @@ func (b *bench) restartSource() (err error) {
 }
 
 func (b *bench) restartIntake() (err error) {
-	b.intake, err = RestoreIntake(b.now, &b.config, b.id, b.disks[stream.Intake].entries())
+	b.intake, err = b.disks[stream.Intake].restoreIntake(b.now, &b.config, b.id)
 	return err
 }
 
 func (b *bench) save(side stream.Side, batch *Batch, deadline time.Time) {
 	b.require(deadline.IsZero() || deadline.After(b.now), "a deadline that has passed, which would spin")
+	b.disks[side].shelve(batch.Shelve)
 	for _, c := range batch.Changes {
 		b.disks[side].disk[c.Key] = bytes.Clone(c.Value)
 		if c.Value == nil {

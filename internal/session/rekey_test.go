@@ -220,7 +220,7 @@ func TestAnOldFolderWithEarlierKeysIsSuperseded(t *testing.T) {
 // steal returns the session as a thief has it, who has copied the intake's disk.
 func (w *world) steal() *Intake {
 	config := w.config
-	thief, err := RestoreIntake(w.Now, &config, w.intake.ID(), w.ends[stream.Intake].entries())
+	thief, err := w.ends[stream.Intake].restoreIntake(w.Now, &config, w.intake.ID())
 	w.require(err == nil, "stealing: %v", err)
 	return thief
 }

@@ -113,7 +113,7 @@ var stalls = map[string]stall{
 	}},
 	"the intake loses its blocks, and no view shows it": {false, func(w *world, outage time.Duration, write func()) {
 		w.crashIntake(outage)
-		dropPages(w.ends[stream.Intake].disk)
+		w.config.Era++
 		w.run(outage)
 		write()
 	}},

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -287,7 +286,6 @@ func TestProofOfWork(t *testing.T) {
 func (w *world) backup(side stream.Side) (restore func()) {
 	disk := maps.Clone(w.ends[side].disk)
 	ledgers := map[stream.ID]ledger{}
-	dropPages(disk)
 	backedUp := w.source.keys
 	for id, l := range w.ends[side].streams {
 		ledgers[id] = *l
@@ -529,44 +527,4 @@ func TestAnOpeningThatWaitedForItsServiceIsInNoJam(t *testing.T) {
 	w.TellSource()
 	w.require(!w.source.jam.holds(w.Now), "the outage passed for a jam")
 	w.require(w.until(8*time.Second, w.source.Established), "the opening waited for its timer")
-}
-
-func TestARushPutsOffPagesButNotForLong(t *testing.T) {
-	w := newWorld(t, 1, lossy().losing(0)).open()
-	id := w.chat(false)
-	w.run(time.Minute)
-	inheritance := func() int {
-		successor, err := RestoreIntake(w.Now, &w.config, w.source.ID(), w.ends[stream.Intake].entries())
-		w.require(err == nil, "restoring the intake: %v", err)
-		return successor.Stock()
-	}
-	before := maps.Clone(w.ends[stream.Intake].disk)
-
-	w.config.Rushed = func() bool { return true }
-	for range 12 {
-		w.say(stream.Intake, id, 100)
-		w.run(200 * time.Millisecond)
-	}
-	w.run(pagesWait - 3*time.Second)
-	for key := range w.ends[stream.Intake].disk {
-		w.require(!strings.HasPrefix(key, PagePrefix) || before[key] != nil, "the page %s was written in the rush", key)
-	}
-	w.require(inheritance() < w.intake.Stock(), "no fresh block has come")
-
-	w.run(pagesWait + 4*time.Second)
-	w.require(inheritance() == w.intake.Stock(), "a successor would have %d blocks of %d", inheritance(), w.intake.Stock())
-}
-
-// An intake with no blocks cannot ask for any, and would wait for its quiet source's next probe.
-func TestARushLeavesASuccessorEnoughBlocksToAskForMore(t *testing.T) {
-	w := newWorld(t, 1, lossy().losing(0))
-	w.config.Rushed = func() bool { return true }
-	id := w.open().chat(false)
-	for message := range 60 {
-		w.say(stream.Intake, id, 100)
-		w.run(200 * time.Millisecond)
-		successor, err := RestoreIntake(w.Now, &w.config, w.source.ID(), w.ends[stream.Intake].entries())
-		w.require(err == nil, "restoring the intake: %v", err)
-		w.require(successor.Stock() >= minCopies, "after message %d a successor would have %d blocks", message, successor.Stock())
-	}
 }

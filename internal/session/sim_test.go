@@ -38,16 +38,6 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// The store is in a rush for 20 s of every 30, or with every other seed for ever.
-func TestSimulationInARush(t *testing.T) {
-	t.Parallel()
-	for seed := range *seeds / 8 {
-		simulateWith(t, seed, func(w *world) {
-			w.config.Rushed = func() bool { return seed/2%2 == 0 || w.Now.Unix()%30 < 20 }
-		})
-	}
-}
-
 func TestSimulationReplays(t *testing.T) {
 	for seed := range uint64(20) {
 		first := simulate(t, seed)
@@ -115,8 +105,8 @@ func simulateWith(t *testing.T, seed uint64, prepare func(*world)) *world {
 	w.require(w.until(eventually, func() bool { return w.intake == nil || w.intake.Finished(w.Now) }), "the intake never finished")
 	for side, p := range w.ends {
 		for key := range p.disk {
-			page := stream.Side(side) == stream.Intake && strings.HasPrefix(key, PagePrefix)
-			w.require(len(key) == 1 || page, "end %d left the chunk %s on its disk", side, key)
+			shelved := stream.Side(side) == stream.Intake && strings.HasPrefix(key, shelfPrefix)
+			w.require(len(key) == 1 || shelved, "end %d left the chunk %s on its disk", side, key)
 		}
 	}
 	return w

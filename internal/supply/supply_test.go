@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -63,11 +64,11 @@ type pair struct {
 	specs []*sphinx.BlockSpec // by number
 
 	state []byte // as last saved
-	pages map[uint32][]byte
+	row   map[int]Placed
 }
 
 func newPair(capacity int) *pair {
-	p := &pair{Supplier: NewSupplier(mint{}, rand.NewChaCha8([32]byte{})), stock: NewStock(capacity), now: start, pages: map[uint32][]byte{}}
+	p := &pair{Supplier: NewSupplier(mint{}, rand.NewChaCha8([32]byte{})), stock: NewStock(capacity), now: start, row: map[int]Placed{}}
 	p.SetNetwork(start, new(network), mailboxesAt(0, 1))
 	return p
 }
@@ -102,33 +103,26 @@ func (p *pair) report() {
 	p.Observe(p.now, got)
 }
 
-// save saves the stock, with a lease of so many blocks, and returns how many bytes of pages it wrote.
-func (p *pair) save(lease int) (written int) {
+// save saves the stock, with a lease of so many blocks, and returns how many it shelved.
+func (p *pair) save(lease int) (shelved int) {
 	p.stock.Lease(lease)
-	for _, page := range p.stock.TurnPages() {
-		p.pages[page.Number] = page.Blocks
-		written += len(page.Blocks)
-		if page.Blocks == nil {
-			delete(p.pages, page.Number)
-		}
+	for _, b := range p.stock.Place() {
+		p.row[b.Place] = b
+		shelved++
 	}
 	p.state = p.stock.AppendState(nil)
-	return written
+	return shelved
 }
 
 // takeOver replaces the stock with what was last saved, and returns its blocks.
 func (p *pair) takeOver(t *testing.T) []Number {
-	var pages []Page
-	for number, blocks := range p.pages {
-		pages = append(pages, Page{number, blocks})
-	}
 	p.stock = NewStock(p.stock.capacity)
 	state := wire.NewReader(p.state)
-	stocked := p.stock.Restore(state, pages)
-	if state.Err() != nil {
-		t.Fatal(state.Err())
+	stocked, whole := p.stock.Inherit(p.stock.Restore(state), slices.Collect(maps.Values(p.row)))
+	if state.Err() != nil || !whole {
+		t.Fatal(state.Err(), whole)
 	}
-	return stocked
+	return slices.Sorted(slices.Values(stocked))
 }
 
 func (p *pair) open(n Number) error {
@@ -218,8 +212,8 @@ func TestASuccessorInheritsAllButWhatWasSpentOrLeased(t *testing.T) {
 	for range 6 {
 		p.stock.Pick()
 	}
-	if written := p.save(2); written > 0 {
-		t.Errorf("%d bytes of blocks were saved again", written)
+	if shelved := p.save(2); shelved > 0 {
+		t.Errorf("%d blocks were shelved again", shelved)
 	}
 	a := p.stock.Pick()
 	b := p.stock.Pick()
@@ -233,19 +227,20 @@ func TestASuccessorInheritsAllButWhatWasSpentOrLeased(t *testing.T) {
 	}
 }
 
-// A source revokes all but one block of each supply, so that every page stays in use.
-func TestPagesTakeBoundedSpace(t *testing.T) {
+// A source revokes all but one block of each supply, so that those that stay are scattered.
+func TestAStockKeepsToItsRow(t *testing.T) {
+	const size = 16
 	p := newPair(64)
 	var dead Set
 	for range 48 {
 		p.now = p.now.Add(time.Second)
-		supply := p.issue(pageSize)
+		supply := p.issue(size)
 		supply.Dead = dead
 		p.take(supply)
 		p.save(0)
-		dead.add(supply.First+1, supply.First+pageSize)
-		if len(p.pages) > 2*64/pageSize+4 {
-			t.Fatalf("%d pages hold %d blocks", len(p.pages), p.stock.Len())
+		dead.add(supply.First+1, supply.First+size)
+		if len(p.row) > 64 {
+			t.Fatalf("%d places hold %d blocks", len(p.row), p.stock.Len())
 		}
 	}
 	if held := p.stock.Len(); len(p.takeOver(t)) != held {
@@ -494,13 +489,18 @@ func FuzzSupplier(f *testing.F) {
 func FuzzRestore(f *testing.F) {
 	p := newPair(4)
 	p.take(p.issue(2))
-	page := p.stock.TurnPages()[0].Blocks
-	f.Add(p.stock.AppendState(nil), page)
-	f.Add(p.stock.AppendState(nil), slices.Concat(page, page))
-	f.Fuzz(func(t *testing.T, state, page []byte) {
+	p.save(0)
+	f.Add(p.state, []byte{0, 1})
+	f.Add(p.state, []byte{0, 1, 1, 0, 1})
+	f.Fuzz(func(t *testing.T, state, numbers []byte) {
+		var row []Placed
+		for place, number := range numbers {
+			row = append(row, Placed{Place: place, Number: Number(number), Expiry: p.net.Expiry().Unix()})
+		}
 		p := newPair(4)
-		stocked := p.stock.Restore(wire.NewReader(state), []Page{{1, page}})
-		if len(stocked) > 4 || !slices.IsSorted(stocked) || len(slices.Compact(stocked)) != p.stock.Len() {
+		stocked, _ := p.stock.Inherit(p.stock.Restore(wire.NewReader(state)), row)
+		slices.Sort(stocked)
+		if len(stocked) > 4 || len(slices.Compact(stocked)) != p.stock.Len() {
 			t.Fatalf("restored %v", stocked)
 		}
 		p.stock.Review(p.now, p.net)

@@ -13,7 +13,7 @@ func (s *Replica) Register(r prometheus.Registerer) {
 		}, func() float64 { return s.signs.patience().Seconds() }),
 		gauge("wick_store_term", "Raft's term, which rises with each election.", func() int64 { return int64(s.etcd.Term()) }),
 		gauge("wick_store_spool_bytes", "Size of the spool, with its recent history.", s.used.Load),
-		gauge("wick_store_spool_cap_bytes", "Size at which uploads wait.", func() int64 { return s.cfg.Cap + s.exempt.Load() }),
+		gauge("wick_store_spool_cap_bytes", "Size at which uploads wait.", func() int64 { return s.cfg.Cap }),
 		gauge("wick_store_disk_free_bytes", "Room left on the spool's disk.", s.diskFree.Load),
 		gauge("wick_store_scrub_lag_seconds", "How far behind the overwriting of deleted data is.", func() int64 { return int64(s.scrubLag().Seconds()) }),
 		gauge("wick_store_set_aside_folders", "Earlier copies of the spool, which keep what has been deleted since.", func() int64 { return int64(len(asideIn(s.cfg.Dir))) }),

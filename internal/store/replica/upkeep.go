@@ -36,15 +36,7 @@ const (
 )
 
 // Usage returns the bytes that the spool takes up, with its recent history, and the size at which it is Full.
-func (s *Replica) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap + s.exempt.Load() }
-
-// Exempt says how many of the spool's bytes do not count against its cap, since the caller bounds them in another way.
-func (s *Replica) Exempt(bytes int64) { s.exempt.Store(bytes) }
-
-// Counted returns the bytes that do count, and the cap.
-func (s *Replica) Counted() (counted, limit int64) {
-	return max(s.used.Load()-s.exempt.Load(), 0), s.cfg.Cap
-}
+func (s *Replica) Usage() (used, limit int64) { return s.used.Load(), s.cfg.Cap }
 
 // Full reports whether the spool has reached its cap, or the disk is nearly full.
 // Callers then begin nothing that can wait.
@@ -55,15 +47,15 @@ func (s *Replica) Full() bool {
 // Overfull reports that the spool is a quarter past its cap, or the disk as near to
 // full. Callers then hold back all that can wait, even if it is begun.
 func (s *Replica) Overfull() bool {
-	counted, limit := s.Counted()
-	return counted >= limit+limit/4 || s.diskFree.Load() < DiskReserve*3/2
+	used, limit := s.Usage()
+	return used >= limit+limit/4 || s.diskFree.Load() < DiskReserve*3/2
 }
 
 // Brimming reports that the spool is at twice its cap, or the disk as good as full.
 // Callers then take nothing more from strangers.
 func (s *Replica) Brimming() bool {
-	counted, limit := s.Counted()
-	return counted/2 >= limit || s.diskFree.Load() < DiskReserve
+	used, limit := s.Usage()
+	return used/2 >= limit || s.diskFree.Load() < DiskReserve
 }
 
 // Room refuses changes that do not fit. Any that delete something always do. So do small
@@ -86,11 +78,11 @@ func (s *Replica) Room(changes []Change) error {
 
 func (s *Replica) measure() {
 	s.used.Store(s.etcd.Backend().SizeInUse())
-	counted, limit := s.Counted()
+	used, limit := s.Usage()
 	if s.atCap.Load() {
 		limit -= min(wobble, limit/4)
 	}
-	s.atCap.Store(counted >= limit)
+	s.atCap.Store(used >= limit)
 	s.keys.Store(s.countKeys())
 	s.diskFree.Store(diskFree(s.cfg.Dir))
 }
@@ -135,8 +127,8 @@ func (c *compactor) worthwhile(s *Replica) bool {
 }
 
 func (s *Replica) roomIsShort() bool {
-	counted, limit := s.Counted()
-	return counted > limit/2 || s.Full()
+	used, limit := s.Usage()
+	return used > limit/2 || s.Full()
 }
 
 func (c *compactor) advance(s *Replica) {
