@@ -330,3 +330,34 @@ func TestResetAndAbort(t *testing.T) {
 		}
 	})
 }
+
+func TestATxThatIsOverPanics(t *testing.T) {
+	source, _ := pair(t, nil)
+	var kept *wick.Tx
+	must.Succeed(t, source.session().Update(t.Context(), func(tx *wick.Tx) error {
+		kept = tx
+		return nil
+	}))
+	defer func() {
+		if recover() == nil {
+			t.Error("a record was taken, and dropped")
+		}
+	}()
+	kept.Put("key", nil)
+}
+
+func TestOnlyWritesThatWouldOutlastACrashWaitForTheDisk(t *testing.T) {
+	for _, orphans := range []driver.Orphans{driver.ResetOrphans, driver.OfferOrphans} {
+		source, service := pair(t, nil)
+		service.driver.SetOrphans(orphans)
+		must.Get(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		served := must.Get(service.session().AcceptStream(t.Context()))(t)
+		service.mu.Lock() // which holds up every save
+		served.SetDeadline(time.Now().Add(time.Second))
+		_, err := served.Write([]byte("a line"))
+		service.mu.Unlock()
+		if waited := err != nil; waited != (orphans == driver.OfferOrphans) {
+			t.Errorf("with orphans %d, Write gave %v", orphans, err)
+		}
+	}
+}

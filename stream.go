@@ -21,8 +21,12 @@ type Stream struct {
 	session *driver.Session
 	state   *stream.Stream // guarded by the session's lock; it outlasts the stream
 
-	resumed   bool
-	handedOut driver.Pass // saves the fact that the stream was accepted; nothing is read before it
+	resumed  bool
+	fleeting bool // a crash would reset it, so its writes need not wait for the disk
+
+	// Guarded by the session's lock.
+	fresh  bool        // it would be accepted again after a crash
+	marked driver.Pass // saves the fact that it is no longer fresh; nothing is read before that
 
 	writing                     sync.Mutex // keeps one Write's bytes together
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
@@ -33,7 +37,7 @@ var _ net.Conn = (*Stream)(nil)
 // ID returns the stream's name within its session.
 func (s *Stream) ID() StreamID { return StreamID(s.state.ID()) }
 
-// Resumed reports that this stream was accepted before, by a process or a node that has since
+// Resumed reports that this stream was read or written before, by a process or a node that has since
 // stopped. It goes on from its first unreleased byte. Only a service that sets ResumeStreams is given one.
 func (s *Stream) Resumed() bool { return s.resumed }
 
@@ -43,7 +47,7 @@ func (s *Stream) Session() *Session { return (*Session)(s.session) }
 // Read reads bytes that this end has saved, and releases them. The release is saved a moment
 // later, so after a crash the last bytes read may be read again; [Tx.Peek] has no such gap.
 func (s *Stream) Read(p []byte) (n int, err error) {
-	err = s.await(&s.readDeadline, func(tx *driver.Tx) error {
+	read := func(tx *driver.Tx) error {
 		status := s.state.Status()
 		switch {
 		case status.Reset:
@@ -52,8 +56,12 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 			return ErrClosed
 		case status.Received > status.Released && tx.Stopped() != nil:
 			return tx.Stopped()
-		case s.handedOut.Saved(tx) != nil:
-			return s.handedOut.Saved(tx)
+		case s.fresh && status.Received > status.Released:
+			s.marked = tx.BeginReading(s.state)
+			s.fresh = false
+			return nil
+		case s.marked.Saved(tx) != nil:
+			return s.marked.Saved(tx)
 		case status.Readable > status.Released:
 			readable := int(status.Readable - status.Released)
 			n = copy(p, tx.Peek(s.state.ID(), min(len(p), readable)))
@@ -66,12 +74,19 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 			return tx.Err()
 		}
 		return driver.ErrWait
-	})
+	}
+	err = s.await(&s.readDeadline, read)
+	if n == 0 && err == nil { // that step may only have marked the stream
+		err = s.await(&s.readDeadline, read)
+	}
 	return n, err
 }
 
 // Write returns once p is on this end's disk, from where Wick delivers it whatever crashes. It
 // waits while the other end has no room. If the deadline passes, the n bytes taken are still sent.
+//
+// A stream from the intake's Accept is reset by a crash, unless the service resumes its streams. So
+// there Write does not wait for the disk, and Close or CloseWrite does.
 func (s *Stream) Write(p []byte) (n int, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -91,7 +106,9 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 				return driver.ErrWait
 			}
 			n += len(part)
-			pass = tx.Pass()
+			if !s.fleeting {
+				pass = tx.Pass()
+			}
 			return nil
 		})
 	}

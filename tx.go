@@ -12,7 +12,7 @@ import (
 const MaxRecord = driver.MaxRecord
 
 // A Tx is one atomic step of a session: see [Session.Update]. It sees its own changes, and is
-// valid only until the function that was given it returns.
+// valid only until the function that was given it returns. To use it later panics.
 //
 // A record is a key and a value of the application's own, kept beside the session and encrypted
 // at rest. Records are never sent, and outlive the session until they are deleted. At the intake
@@ -20,7 +20,7 @@ const MaxRecord = driver.MaxRecord
 // can be watched across all sessions. Keep to a few tables.
 type Tx driver.Tx
 
-func (tx *Tx) driver() *driver.Tx { return (*driver.Tx)(tx) }
+func (tx *Tx) driver() *driver.Tx { return (*driver.Tx)(tx).Live() }
 
 // A Handler is called when a session has opened or resumed, and whenever it has news: bytes have
 // arrived, bytes were sent or saved, an Update has run, or its status has changed. It is not told
@@ -34,7 +34,7 @@ func (tx *Tx) driver() *driver.Tx { return (*driver.Tx)(tx) }
 type Handler func(*Tx) error
 
 // Session returns the session, for its ID, or for use after the Tx.
-func (tx *Tx) Session() *Session { return (*Session)(tx.driver().Session()) }
+func (tx *Tx) Session() *Session { return (*Session)((*driver.Tx)(tx).Session()) }
 
 // OnSaved has fn called once this step is on disk, in the order of the session's steps, and never
 // if it is not. It must be quick, and must not wait for an Update. A crash, or a takeover, may come first.

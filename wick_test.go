@@ -228,3 +228,23 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestStreamsThatEarlierRunsLeftMakeRoom(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	cfg := s.Source()
+	session := must.Get(s.Dial(cfg))(t)
+	var last *wick.Stream
+	for range 32 {
+		last = must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+		must.Get(last.Write([]byte("?")))(t)
+	}
+	session.Close()
+
+	session = must.Get(s.Dial(cfg))(t)
+	wanted := must.Get(session.Stream(last.ID()))(t)
+	must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(wanted.Write([]byte("!")))(t)
+	must.Succeed(t, wanted.WaitSaved(ctx))
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 
 	"example.org/wick"
@@ -50,7 +51,7 @@ func (b *backlog) remove(r *resident) {
 }
 
 // Accept returns the next stream that a source has opened, as a [*wick.Stream]. It is always
-// a new one, read from its first byte. A stream that was in use when its node stopped is reset, as
+// a new one, read from its first byte. A stream that had been read or written when its node stopped is reset, as
 // a TCP connection would be, unless [Config.ResumeStreams] is set.
 func (n *Node) Accept() (net.Conn, error) {
 	if n.cfg.Handle != nil {
@@ -58,12 +59,12 @@ func (n *Node) Accept() (net.Conn, error) {
 	}
 	now, cancel := context.WithCancel(n.ctx)
 	cancel() // so that AcceptStream looks, and does not wait
-	for n.ctx.Err() == nil {
+	for n.listening.Err() == nil {
 		r := n.backlog.pop()
 		if r == nil {
 			select {
 			case <-n.backlog.wake:
-			case <-n.ctx.Done():
+			case <-n.listening.Done():
 			}
 		} else if stream, err := (*wick.Session)(r.driver).AcceptStream(now); err == nil {
 			n.backlog.push(r) // it may have more, which wait their turn
@@ -73,12 +74,49 @@ func (n *Node) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+// Close stops the node, and waits for that. Its sessions pass to the other nodes, or wait for it to return.
+//
+// Like any [net.Listener], it leaves alone the streams that it has accepted. If one is open, Close only
+// ends Accept and returns, and the node stops once they are all closed. To stop it at once, end the
+// context that [Listen] was given.
+func (n *Node) Close() error {
+	n.stopListening()
+	var sessions []*driver.Session
+	for i := range n.shards {
+		if sh := n.shards[i].Load(); sh != nil && n.cfg.Handle == nil {
+			for _, r := range sh.all() {
+				sessions = append(sessions, r.driver)
+			}
+		}
+	}
+	go func() {
+		for _, s := range sessions {
+			s.AwaitServed(n.ctx)
+		}
+		n.stop(nil)
+	}()
+	if n.ctx.Err() == nil && slices.ContainsFunc(sessions, (*driver.Session).Serving) {
+		return nil
+	}
+	return n.Wait()
+}
+
+func (c Config) orphans() driver.Orphans {
+	switch {
+	case c.ResumeStreams:
+		return driver.OfferOrphans
+	case c.Handle == nil:
+		return driver.ResetOrphans
+	}
+	return driver.KeepOrphans
+}
+
 // offerStreams is the handler of a service that uses Accept.
 func (r *resident) offerStreams(tx *driver.Tx) {
 	n := r.shard.node
 	if !n.cfg.ResumeStreams {
-		if cut := tx.ResetOrphans(); cut > 0 {
-			n.log.Debug("streams that were in use before a restart or a takeover are reset", "session", r.id, "count", cut)
+		if unread := tx.CutOrphans(); unread > 0 {
+			n.log.Warn("a restart or a takeover cut streams that were half read; set ResumeStreams to go on with such", "session", r.id, "unread", unread)
 		}
 	}
 	if tx.Unaccepted() != nil {

@@ -128,14 +128,15 @@ type Session struct {
 	pause     time.Duration // that the last error cost; zero after a success
 	greeted   bool          // the handler has run
 
-	accepted [2]stream.ID // beyond the last that Accept returned, of each class
-	resume   bool         // see ResumeStreams
-	reason   string       // what Abort was given
+	accepted  [2]stream.ID // beyond the last that Accept returned, of each class
+	orphans   Orphans
+	leftovers []stream.ID // that an earlier run opened, and this one has not taken up
+	reason    string      // what Abort was given
 }
 
 // New returns a Session that does nothing until it is kicked. handle may be nil.
 func New(machine Machine, streams *stream.Mux, end End, handle func(*Tx) error) *Session {
-	return &Session{machine: machine, streams: streams, end: end, handle: handle, done: make(chan struct{})}
+	return &Session{machine: machine, streams: streams, end: end, handle: handle, leftovers: leftovers(streams), done: make(chan struct{})}
 }
 
 // ID returns the session's name, which is fixed before the application sees the session.

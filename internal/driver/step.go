@@ -79,7 +79,9 @@ func (pass Pass) Saved(tx *Tx) error {
 
 // run calls fn, commits what it asked for, and reports whether that has left work for a pass.
 func (tx *Tx) run(fn func(*Tx) error) (work bool, err error) {
-	if err := fn(tx); err != nil || tx.err != nil {
+	err = fn(tx)
+	tx.returned = true
+	if err != nil || tx.err != nil {
 		return false, cmp.Or(tx.err, err)
 	}
 	if len(tx.ops) == 0 && len(tx.records) == 0 && len(tx.onSaved) == 0 && !tx.confirm {

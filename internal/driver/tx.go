@@ -19,19 +19,28 @@ const shortAnswer = 1 << 10
 // A Tx collects one step, and shows the session as it would be after it. Nothing happens to the
 // session until commit, which cannot fail.
 type Tx struct {
-	s       *Session
-	streams map[stream.ID]*stream.Status // those that the step has opened or changed
-	opened  [2]int                       // interactive, bulk
-	ops     []func()
-	records records
-	size    int
-	onSaved []func()
-	confirm bool
-	aborted bool
-	reason  string    // if aborted
-	err     error     // a record could not be read or kept
-	seen    Condition // once looked is set
-	looked  bool
+	s        *Session
+	streams  map[stream.ID]*stream.Status // those that the step has opened or changed
+	opened   [2]int                       // interactive, bulk
+	ops      []func()
+	records  records
+	size     int
+	onSaved  []func()
+	confirm  bool
+	aborted  bool
+	reason   string    // if aborted
+	err      error     // a record could not be read or kept
+	seen     Condition // once looked is set
+	looked   bool
+	returned bool // the function that was given the Tx has
+}
+
+// Live returns tx, and panics if its step is over. What it was asked then would be dropped in silence.
+func (tx *Tx) Live() *Tx {
+	if tx.returned {
+		panic("wick: a Tx was used after the function that was given it had returned")
+	}
+	return tx
 }
 
 // Session returns the session that the step belongs to.
@@ -114,6 +123,7 @@ func (tx *Tx) change(id stream.ID, status stream.Status, op func(*stream.Stream)
 		tx.streams = map[stream.ID]*stream.Status{}
 	}
 	tx.streams[id] = &status
+	tx.TakeUp(id)
 	tx.ops = append(tx.ops, func() {
 		// An earlier operation of this step may have finished the stream.
 		if st := tx.s.streams.Stream(id); st != nil {

@@ -63,10 +63,11 @@ type Folder struct {
 	values map[string][]byte
 }
 
-// Open opens the folder at dir. If there is none, the first commit makes it.
+// Open opens the folder at dir. If there is none, the first commit makes it. If dir is empty,
+// the Folder is in memory alone.
 func Open(dir string, key [32]byte) (*Folder, error) {
 	f := &Folder{dir: dir, key: key, values: map[string][]byte{}}
-	if _, err := os.Stat(filepath.Join(dir, logName)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(dir, logName)); dir == "" || errors.Is(err, fs.ErrNotExist) {
 		return f, nil
 	}
 	unlock, err := lock(dir)
@@ -144,6 +145,9 @@ func (f *Folder) Commit(changes []Change) error {
 }
 
 func (f *Folder) write(changes []Change) error {
+	if f.dir == "" {
+		return nil
+	}
 	if f.log == nil {
 		if err := makeDir(f.dir); err != nil {
 			return err

@@ -41,6 +41,7 @@ type Service struct {
 
 	t      testnet.T
 	common intake.Config
+	stops  sync.Map // each running node's context.CancelFunc
 }
 
 // New starts a network, and creates a cluster of options.Intakes nodes, or one, in each of
@@ -151,7 +152,11 @@ func (s *Service) StartNodes(which []int) {
 	var wg sync.WaitGroup
 	errs := make([]error, len(s.Nodes))
 	for _, i := range which {
-		wg.Go(func() { s.Nodes[i], errs[i] = intake.Listen(ctx, s.Configs[i]) })
+		wg.Go(func() {
+			ctx, stop := context.WithCancel(ctx)
+			s.Nodes[i], errs[i] = intake.Listen(ctx, s.Configs[i])
+			s.stops.Store(s.Nodes[i], stop)
+		})
 	}
 	wg.Wait()
 	must.Succeed(s.t, errors.Join(errs...))
@@ -160,6 +165,9 @@ func (s *Service) StartNodes(which []int) {
 // Stop stops a node, which saves nothing on its way out.
 func (s *Service) Stop(i int) {
 	if s.Nodes[i] != nil {
+		if stop, ok := s.stops.LoadAndDelete(s.Nodes[i]); ok {
+			stop.(context.CancelFunc)() // Close alone would wait for accepted streams
+		}
 		if err := s.Nodes[i].Close(); err != nil {
 			s.t.Error(err)
 		}

@@ -2,33 +2,15 @@ package main
 
 import (
 	"errors"
-	"io"
-	"net"
-	"syscall"
 	"testing"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/forward"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 )
-
-// The kernel closes a killed process's sockets just as Close does.
-func TestASocketThatIsClosedUnderUsIsReset(t *testing.T) {
-	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
-	defer ln.Close()
-	client := must.Get(net.Dial("tcp", ln.Addr().String()))(t)
-	defer client.Close()
-
-	forward.ResetUnlessFinished(must.Get(ln.Accept())(t)).Close()
-
-	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("the client's read ended with %v", err)
-	}
-}
 
 func TestADeadClientsConnectionIsReset(t *testing.T) {
 	t.Parallel()
