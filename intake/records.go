@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -39,12 +40,19 @@ func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {
 	return follow(ctx, n.store, recordSpace+table+"/", asRecords(fn))
 }
 
-// WatchLarge is Watch for a table with too many records to keep their keys in memory, as Watch
-// does. The price is paid if it falls far behind: fn is then told of every record again, and not of
-// those that were deleted meanwhile.
-func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record)) error {
-	return followLarge(ctx, n.store, recordSpace+table+"/", asRecords(fn))
+// WatchLarge is Watch for a table with too many records to keep their keys in memory, as Watch does. It calls
+// whole once fn has had them all. If it falls far behind it returns nil: forget all that it told, and call it again.
+func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), whole func()) error {
+	err := followLarge(ctx, n.store, recordSpace+table+"/", asRecords(fn), whole)
+	if errors.Is(err, store.ErrCompacted) {
+		return nil
+	}
+	return err
 }
+
+// AsOfNow waits until this node has all that its cell has saved. In the context that it returns, reads of
+// that cell's records and entries do not wait again, so they are quick, and may miss what is saved later.
+func (n *Node) AsOfNow(ctx context.Context) (context.Context, error) { return n.store.AsOfNow(ctx) }
 
 func asRecords(fn func(Record)) func(store.Entry) {
 	return func(e store.Entry) {
@@ -101,17 +109,49 @@ func follow(ctx context.Context, h history, prefix string, fn func(store.Entry))
 	}
 }
 
-// followLarge is follow, with no memory of what it has told.
-func followLarge(ctx context.Context, h history, prefix string, fn func(store.Entry)) error {
-	for {
-		pages, err := readAll(ctx, h, prefix, fn)
-		if err == nil {
-			err = watchAfter(ctx, h, prefix, pages, fn)
+// maxBacklog is how many changes can wait while a large range is read: a minute's, on a full line.
+const maxBacklog = 1 << 17
+
+// followLarge reads a range and then watches it, until an error. The reading may outlast the
+// store's history, so the changes are collected meanwhile.
+func followLarge(ctx context.Context, h history, prefix string, fn func(store.Entry), whole func()) error {
+	_, revision, err := h.Range(ctx, prefix, "", 1)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	changes := make(chan store.Entry, maxBacklog)
+	go func() {
+		defer close(changes)
+		for e, err := range h.Watch(ctx, prefix, revision) {
+			if err != nil {
+				cancel(err)
+				return
+			}
+			select {
+			case changes <- e:
+			case <-ctx.Done():
+			}
 		}
-		if !errors.Is(err, store.ErrCompacted) {
-			return err
+	}()
+	pages, err := readAll(ctx, h, prefix, fn)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	apply := func(e store.Entry) {
+		if e.Revision > scannedAt(pages, e.Key) {
+			fn(e)
 		}
 	}
+	for range len(changes) {
+		apply(<-changes)
+	}
+	whole()
+	for e := range changes {
+		apply(e)
+	}
+	return context.Cause(ctx)
 }
 
 // readAll calls fn for each entry of a range, and returns when it read each page.

@@ -126,3 +126,39 @@ func TestAWatchThatStartsAgainNeverGoesBack(t *testing.T) {
 		}
 	}
 }
+
+// A slowScan is a store whose history is gone by the time that a scan of it ends. It changes "a" and "z" in the middle of one.
+type slowScan struct {
+	script
+	changes chan store.Entry
+}
+
+func (s *slowScan) Range(ctx context.Context, prefix, after string, limit int) ([]store.Entry, int64, error) {
+	before := len(s.log)
+	entries, revision, err := s.script.Range(ctx, prefix, after, limit)
+	if after != "" {
+		for _, e := range s.log[before:] {
+			s.changes <- e // for ever, if nothing watches yet
+		}
+		close(s.changes)
+	}
+	return entries, revision, err
+}
+
+func (s *slowScan) Watch(context.Context, string, int64) iter.Seq2[store.Entry, error] {
+	return func(yield func(store.Entry, error) bool) {
+		for e := range s.changes {
+			yield(e, nil)
+		}
+	}
+}
+
+func TestALargeTableIsWatchedWhileItIsRead(t *testing.T) {
+	writes := [][]string{strings.Fields("a=1 b=1 c=1 d=1 e=1 f=1 g=1 h=1 z=1"), nil, {"a=2", "z=2", "z=3"}}
+	told := map[string]string{}
+	h := &slowScan{script{writes: writes}, make(chan store.Entry)}
+	followLarge(t.Context(), h, "", func(e store.Entry) { told[e.Key] += string(e.Value) }, func() { told["whole"] = told["z"] })
+	if told["a"] != "12" || told["z"] != "3" || told["whole"] != "3" {
+		t.Errorf("told %v", told)
+	}
+}

@@ -120,7 +120,7 @@ func (d *Desk) apiList(v *visit) error {
 	for i, r := range found.Rows {
 		list[i] = conversationOf(r, v.editor.Name)
 	}
-	return v.json(http.StatusOK, naming(found.Silent, map[string]any{"conversations": list, "next": found.Next}))
+	return v.json(http.StatusOK, naming(found.Silent, map[string]any{"conversations": list, "next": found.Next, "incomplete": found.Incomplete}))
 }
 
 // naming adds to an answer the cells that are missing from it, if there are any.
@@ -151,7 +151,7 @@ func (d *Desk) apiConversation(v *visit) error {
 	if err := d.recordReading(v, id); err != nil {
 		return err
 	}
-	changed := d.index.changed(v.editor.Name, id)
+	changed := d.catalogue.Changed(v.editor.Name, id)
 	t, err := d.thread(v, id, from)
 	if err == nil && len(t.Items) == 0 && form.Has("wait") {
 		t, err = d.awaitEntries(v, t, changed)

@@ -264,13 +264,13 @@ func TestMergedPagesSkipNothing(t *testing.T) {
 	var got []string
 	cursor := ""
 	for first := true; first || cursor != ""; first = false {
-		after := must.Get(parsePlace(cursor))(t)
+		after := must.Get(parseCursor(cursor))(t)
 		var pages []listing
 		for cell, all := range held {
-			rows := slices.DeleteFunc(slices.Clone(all), func(s newsroom.Summary) bool { return placeOf(&s).compare(after) <= 0 })
+			rows := slices.DeleteFunc(slices.Clone(all), func(s newsroom.Summary) bool { return s.Place().Compare(after) <= 0 })
 			page := listing{Rows: rows}
 			if stop := 2 + 4*cell; len(rows) > stop {
-				page = listing{Rows: rows[:stop], Next: placeOf(&rows[stop-1]).String()}
+				page = listing{Rows: rows[:stop], Next: cursorOf(rows[stop-1].Place())}
 			}
 			pages = append(pages, page)
 		}

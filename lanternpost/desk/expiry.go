@@ -62,11 +62,9 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 		return nil
 	}
 	idleSince := past.Add(-d.cfg.Keep)
-	for _, r := range d.index.all() {
-		if r.Active.After(idleSince) {
-			continue
-		}
-		if err := d.expire(ctx, r.ID, idleSince); err != nil {
+	idle, _ := d.catalogue.Cards(newsroom.Place{Active: idleSince.UnixNano()})
+	for card := range idle {
+		if err := d.expire(ctx, card.ID, idleSince); err != nil {
 			return err
 		}
 	}

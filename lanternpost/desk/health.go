@@ -1,10 +1,8 @@
 package desk
 
 import (
-	"context"
 	"net/http"
 	"strings"
-	"time"
 )
 
 // health is for the operator's monitor. It fails, and says why, if anything keeps sources or editors waiting.
@@ -30,16 +28,4 @@ func (d *Desk) ready(v *visit) error {
 	}
 	_, err := v.w.Write([]byte("ok\n"))
 	return err
-}
-
-// keepReportingMemory has the index count against the node's memory budget, until ctx ends.
-func (d *Desk) keepReportingMemory(ctx context.Context) error {
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case <-tick:
-			d.node.SetMemory(d.index.memory())
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }

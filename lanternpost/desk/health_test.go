@@ -2,7 +2,6 @@ package desk
 
 import (
 	"net/http/httptest"
-	"runtime"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 	t.Parallel()
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{}), t: t}
 	o.clock.Store(time.Now().UnixNano())
-	d := New(o.Rooms[0], Config{Key: Key{1}}) // it is not run, so it does not report its own memory
+	d := New(o.Rooms[0], Config{Key: Key{1}})
 	d.now = o.now
 	server := httptest.NewServer(d)
 	t.Cleanup(server.Close)
@@ -30,21 +29,4 @@ func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 	c.want(503, "GET", "/healthz", nil, "memory budget")
 	c.want(200, "GET", "/readyz", nil, "ok")
 	o.editor("ada", true) // who can still come in
-}
-
-func TestTheIndexKnowsItsSize(t *testing.T) {
-	liveHeap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	before := liveHeap()
-	x := newIndex()
-	for i := range 20_000 {
-		x.addSample(i)
-	}
-	if grown := liveHeap() - before; grown > x.memory() || grown < x.memory()/2 {
-		t.Errorf("the index takes %d bytes, and reports %d", grown, x.memory())
-	}
 }

@@ -86,7 +86,7 @@ func TestTheNoteOnAConversationThatIsSetApartIsNoEditors(t *testing.T) {
 	}
 }
 
-// A node that wakes from a pause goes on with its purge before its index has caught up.
+// A node that wakes from a pause goes on with its purge before its catalogue has caught up.
 func TestAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
@@ -101,11 +101,17 @@ func TestAPurgeWithAnOldIndexSparesWhatEditorsHaveSinceTouched(t *testing.T) {
 		must.Succeed(t, s.WaitSent(ctx))
 		must.Succeed(t, room.Change(ctx, s.ID, changes.before))
 		seen := must.Get(room.Look(ctx, s.ID))(t)
-		woken := &Desk{room: room, index: newIndex()}
-		woken.index.setSummary(seen.Session, &seen.Summary)
+		var old *newsroom.Card
+		testnet.Eventually(t, "its card", func() bool {
+			old = room.Catalogue().Card(s.ID)
+			return old != nil && old.Filing() == seen.Filing()
+		})
 		must.Succeed(t, room.Change(ctx, s.ID, changes.after))
 
-		gone := must.Get(woken.purgeOne(ctx, purge, s.ID))(t)
+		gone := must.Get(o.desks[0].purgeOne(ctx, purge, old))(t)
+		if err := room.Discard(ctx, &seen.Summary, time.Time{}); err != newsroom.ErrChanged { // had it paused after reading the head
+			t.Errorf("%s: discarding it: %v", name, err)
+		}
 		if _, err := room.Look(ctx, s.ID); gone || err != nil {
 			t.Errorf("%s: counted as gone: %v; looking at it: %v", name, gone, err)
 		}

@@ -2,7 +2,7 @@ package desk
 
 // A restricted conversation does not exist for anyone else, administrators included. Requests for one
 // conversation are checked by its owner, since serve makes them all as the editor (newsroom.As). Lists
-// and counts come from an index that files it under its editors alone (index.go). That leaves the audit
+// and counts all go through one test (view.has). That leaves the audit
 // log, which this file edits for its reader.
 
 import (
@@ -79,10 +79,10 @@ var admitsMethod = intake.Method[admission, []lanternpost.ID]("desk.admits")
 
 func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []lanternpost.ID, err error) {
 	if err := d.cells.CheckMajority(ctx); err != nil {
-		return nil, err // the index may be out of date
+		return nil, err // the catalogue may be out of date
 	}
 	for _, id := range question.IDs {
-		if r := d.index.row(id); r != nil && r.Admits(question.Editor) {
+		if card := d.catalogue.Card(id); card != nil && card.Filing().Admits(question.Editor) {
 			admitted = append(admitted, id)
 		}
 	}

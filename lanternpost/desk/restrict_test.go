@@ -1,18 +1,14 @@
 package desk
 
 import (
-	"math/rand/v2"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"example.org/wick"
 	"example.org/wick/internal/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
-	"example.org/wick/lanternpost/newsroom"
 )
 
 // lack fails if a page has any of some texts.
@@ -168,32 +164,4 @@ func TestUnreadIsEachEditorsOwnAndAnsweringIsShared(t *testing.T) {
 	bo.want(200, "GET", api, nil, `"answering":["ada"]`)
 	ada.want(200, "POST", api+"/messages", map[string]string{"id": "1", "text": "Thank you."})
 	bo.lack(api, "answering")
-}
-
-// The lists and counts are kept up as conversations change. Here they are worked out afresh, to compare.
-func TestEachEditorsListsAndCountsAreRight(t *testing.T) {
-	x := newIndex()
-	editors := []string{"ada", "bo", "cy"}
-	for range 3000 {
-		n := byte(rand.N(30))
-		s := &newsroom.Summary{ID: lanternpost.ID{1, n}, Entries: 2, Arrived: rand.N(3), Spam: rand.N(5) == 0, Active: time.Unix(rand.Int64N(9), 0), Read: map[string]int{}}
-		for _, editor := range editors {
-			if read := rand.N(s.Arrived + 1); read > 0 {
-				s.Read[editor] = read
-			}
-			if rand.N(4) == 0 {
-				s.Editors = append(s.Editors, editor)
-			}
-		}
-		x.setSummary(wick.SessionID{n}, s)
-
-		editor := editors[rand.N(len(editors))]
-		want := slices.DeleteFunc(x.all(), func(r *row) bool { return r.Spam || !r.Admits(editor) || r.Unread(editor) == 0 })
-		slices.SortFunc(want, func(a, b *row) int { return a.place().compare(b.place()) })
-		unread := list{view: viewUnread}
-		got := slices.Collect(x.walk(editor, unread, top, func(*row) bool { return true }))
-		if !slices.Equal(got, want) || x.count(editor, unread) != len(want) {
-			t.Fatalf("%s is shown %d unread and told of %d, and has %d", editor, len(got), x.count(editor, unread), len(want))
-		}
-	}
 }

@@ -39,25 +39,13 @@ func (n *Newsroom) Blur(ctx context.Context, before time.Time) error {
 }
 
 func (n *Newsroom) sharpBefore(before time.Time) (sessions []wick.SessionID) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for session, since := range n.sharp {
-		if since.Before(before) {
-			sessions = append(sessions, session)
+	cards, _ := n.catalogue.Cards(Top)
+	for card := range cards {
+		if card.sharp != 0 && card.sharp < dayNumber(before) {
+			sessions = append(sessions, card.Session)
 		}
 	}
 	return sessions
-}
-
-// noteSharp takes a session's latest head.
-func (n *Newsroom) noteSharp(session wick.SessionID, h *head) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if h.Stage == live && !h.Sharp.IsZero() {
-		n.sharp[session] = h.Sharp
-	} else {
-		delete(n.sharp, session)
-	}
 }
 
 // stamp returns the time for something that the conversation is to record, and notes that it has one to blur.

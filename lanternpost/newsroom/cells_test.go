@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,28 +28,21 @@ func openIn(r *rig.Rig, cell wick.Cell, secret lanternpost.Secret, returning boo
 }
 
 // A census is what one cell's Watch has shown.
-type census struct {
-	mu  sync.Mutex
-	ids map[wick.SessionID]lanternpost.ID
+type census struct{ *newsroom.Catalogue }
+
+func watch(t *testing.T, room *newsroom.Newsroom) census {
+	go room.Watch(t.Context())
+	return census{room.Catalogue()}
 }
 
-func watch(t *testing.T, room *newsroom.Newsroom) *census {
-	c := &census{ids: map[wick.SessionID]lanternpost.ID{}}
-	go room.Watch(t.Context(), func(session wick.SessionID, s *newsroom.Summary) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.ids, session)
-		if s != nil {
-			c.ids[session] = s.ID
+func (c census) of(session wick.SessionID) (id lanternpost.ID) {
+	cards, _ := c.Cards(newsroom.Top)
+	for card := range cards {
+		if card.Session == session {
+			id = card.ID
 		}
-	})
-	return c
-}
-
-func (c *census) of(session wick.SessionID) lanternpost.ID {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.ids[session]
+	}
+	return id
 }
 
 func TestAConversationIsReachedFromEveryCell(t *testing.T) {

@@ -124,8 +124,18 @@ func rangeRequest(prefix, after string, limit int) *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte(dataSpace + from), RangeEnd: prefixEnd(dataSpace + prefix), Limit: int64(limit)}
 }
 
+type caughtUp struct{}
+
+// AsOfNow waits for a majority once, in place of all the reads that are made in the context that it returns.
+func (s *Replica) AsOfNow(ctx context.Context) (context.Context, error) {
+	if err := s.Persist(ctx, s.etcd.LinearizableReadNotify); err != nil {
+		return nil, err
+	}
+	return context.WithValue(ctx, caughtUp{}, s), nil
+}
+
 func (s *Replica) read(ctx context.Context, req *pb.RangeRequest) ([]Entry, int64, error) {
-	if !req.Serializable {
+	if !req.Serializable && ctx.Value(caughtUp{}) != s {
 		if err := s.Persist(ctx, s.etcd.LinearizableReadNotify); err != nil {
 			return nil, 0, err
 		}

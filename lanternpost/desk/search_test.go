@@ -1,0 +1,201 @@
+package desk
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestListsFollowTheFiling(t *testing.T) {
+	for _, c := range []struct {
+		summary newsroom.Summary
+		want    []string
+	}{
+		{newsroom.Summary{}, []string{viewSilent}},
+		{newsroom.Summary{Entries: 1, Arrived: 1, Read: map[string]int{"adam": 1}}, []string{viewInbox, viewUnread, viewUnassigned}},
+		{newsroom.Summary{Entries: 2, Arrived: 1, Read: map[string]int{"ada": 1}, Assignee: "ada", Count: [4]int{lanternpost.Upload: 1}},
+			[]string{viewInbox, viewMine, viewDocuments}},
+		{newsroom.Summary{Entries: 2, Assignee: "ada", Labels: []string{"port"}, Spam: true}, []string{viewSpam}},
+		{newsroom.Summary{Entries: 1, Editors: []string{"adam", "nada"}}, nil},
+	} {
+		for _, view := range views {
+			if got := view.has("ada", c.summary.Filing()); got != slices.Contains(c.want, view.Key) {
+				t.Errorf("%+v: in %s: %t", c.summary, view.Title, got)
+			}
+		}
+	}
+}
+
+// Whatever a search finds may be marked as spam, or deleted, unseen.
+func TestASearchTakesNoBystanders(t *testing.T) {
+	id := lanternpost.ID{0x20, 0x27}
+	for typed, want := range map[string]bool{
+		"amber": false, "2027": false, "amber avocet 2028": false,
+		"amber avocet": true, "Amber Avocet 2027": true, id.String(): true,
+	} {
+		if parseSearch(typed).named(id) != want {
+			t.Errorf("%q: want %t", typed, want)
+		}
+	}
+	if terms := parseSearch(`$$$ * ""`).terms; len(terms) > 0 {
+		t.Errorf("terms that all would match: %v", terms)
+	}
+}
+
+// A shelf is a newsroom of tips, whose desks are not run, so that the test says when they sketch.
+type shelf struct {
+	*rig.Rig
+	t    *testing.T
+	path string
+}
+
+func openShelf(t *testing.T) shelf {
+	t.Parallel()
+	return shelf{rig.Start(t, 1, 0, newsroom.Config{}), t, filepath.Join(t.TempDir(), sketchFile)}
+}
+
+func (s shelf) desk() *Desk {
+	d := New(s.Rooms[0], Config{Key: Key{1}})
+	file := must.Get(os.OpenFile(s.path, os.O_RDWR|os.O_CREATE, 0o600))(s.t)
+	s.t.Cleanup(func() { file.Close() })
+	must.Succeed(s.t, d.sketches.open(s.t.Context(), file, d.cfg.Key))
+	return d
+}
+
+func (s shelf) say(source *rig.Source, text string) {
+	source.Say(text)
+	must.Succeed(s.t, source.WaitSent(s.t.Context()))
+}
+
+func (s shelf) finds(d *Desk, typed string, want int) {
+	s.t.Helper()
+	testnet.Eventually(s.t, fmt.Sprintf("%q finds %d", typed, want), func() bool {
+		page, err := d.listHere(s.t.Context(), listRequest{Query: query{Search: typed}, Limit: pageSize})
+		return err == nil && !page.Incomplete && page.Next == "" && len(page.Rows) == want
+	})
+}
+
+func (s shelf) sketch(d *Desk) {
+	must.Succeed(s.t, d.updateSketches(s.t.Context(), time.Now().Add(time.Hour)))
+}
+
+func TestSketchesChangeNoAnswer(t *testing.T) {
+	s := openShelf(t)
+	go s.Rooms[0].Watch(t.Context())
+	d := s.desk()
+	one := s.Begin()
+	s.say(one, "the harbour contract")
+	s.say(s.Begin(), "the airport contract")
+	s.finds(d, "contract", 2)
+	s.sketch(d)
+	s.finds(d, "harbour contracts", 1)
+	s.say(one, "and a bribe")
+	s.finds(d, "bribe", 1) // which its sketch lacks
+	s.sketch(d)
+
+	d = s.desk() // as after a restart, and before any sketching
+	if len(d.sketches.slots) != 2 || d.sketches.count != 2 {
+		t.Errorf("the file has %d sketches in %d slots", len(d.sketches.slots), d.sketches.count)
+	}
+	sound := must.Get(os.ReadFile(s.path))(t)
+	damaged := slices.Concat(sound[:100], make([]byte, slotSize-100), sound[slotSize:len(sound)-1])
+	must.Succeed(t, os.WriteFile(s.path, damaged, 0o600))
+	s.finds(d, "contract", 2)
+	d = s.desk()
+	s.sketch(d)
+	s.finds(d, "contract", 2)
+
+	must.Succeed(t, s.Rooms[0].Delete(t.Context(), one.ID))
+	s.finds(d, "contract", 1)
+	s.sketch(d)
+	if file := must.Get(os.ReadFile(s.path))(t); len(file) != 2*slotSize || !bytes.Contains(file, emptySlot) {
+		t.Error("a deleted conversation's sketch was not overwritten")
+	}
+}
+
+func TestASearchFindsATipOrSaysThatItMayNot(t *testing.T) {
+	s := openShelf(t)
+	d := s.desk()
+	source := s.Begin()
+	s.say(source, "the harbour contract")
+	request := listRequest{Query: query{Search: "harbour"}, Limit: pageSize}
+	if page := must.Get(d.listHere(t.Context(), request))(t); !page.Incomplete {
+		t.Error("a node that has yet to read the heads does not say so")
+	}
+	s.sketch(d)
+	go s.Rooms[0].Watch(t.Context())
+	s.finds(d, "harbour", 1)
+
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	if h := d.find(over, request, newsroom.Top); !h.missed {
+		t.Error("a conversation that could not be read is passed over in silence")
+	}
+}
+
+func TestASearchGoesOnWhereItsPageEnded(t *testing.T) {
+	o := open(t)
+	c := o.editor("ada", true)
+	const tips = 5
+	for i := range tips {
+		o.Begin().Say(fmt.Sprint("harbour ", i))
+		c.await("/?q="+url.QueryEscape(fmt.Sprintf(`"harbour %d"`, i)), `href="/c/`, true)
+	}
+	for _, typed := range []string{"", "harbour"} {
+		var previews []string
+		for q := (query{Search: typed}); len(previews) == 0 || q.After != ""; {
+			page := must.Get(o.desks[0].listHere(t.Context(), listRequest{Query: q, Limit: 2}))(t)
+			for _, row := range page.Rows {
+				previews = append(previews, strings.TrimPrefix(string(row.Preview), "harbour "))
+			}
+			q.After = page.Next
+		}
+		if got := strings.Join(previews, ""); got != "43210" {
+			t.Errorf("%q: the pages have %s", typed, got)
+		}
+	}
+}
+
+func TestWords(t *testing.T) {
+	got := slices.Collect(words("Über-Plan_2027.PDF\xff東京 x"))
+	if want := []string{"uber", "plan", "2027", "pdf", "東", "京", "x"}; !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
+}
+
+func FuzzStrangersText(f *testing.F) {
+	invitation, _ := Key{}.Invite("ada", true, time.Unix(1, 0))
+	for _, seed := range []string{"../a\\b\u202e\r\n\xff", invitation[len("/join/"):], cursorOf(newsroom.Place{})} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, s string) {
+		if name := fileName(s); name == "" || name[0] == '.' || strings.ContainsAny(name, "/\\\"\r\n\u202e") {
+			t.Errorf("file name %q", name)
+		}
+		if text := clean(s); !utf8.ValidString(text) || strings.ContainsAny(text, "\x00\x1b\u202e") {
+			t.Errorf("text %q", text)
+		}
+		if _, err := (Key{1}).parseInvitation(s); err == nil {
+			t.Error("an invitation was forged")
+		}
+		if plain := strings.NewReplacer(`"`, " ", "*", " ").Replace(s); !finds(plain, plain) || !finds(`"`+plain+`"`, plain) {
+			t.Error("a text does not find itself")
+		}
+		parseSearch(s)
+		parseCursor(s)
+	})
+}
