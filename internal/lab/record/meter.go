@@ -19,6 +19,7 @@ type Sample struct {
 	Span    int64 `json:"span"` // microseconds, ending at the event's time
 	CPU     int64 `json:"cpu"`  // microseconds, user and system
 	PeakRSS int64 `json:"peak_rss"`
+	Written int64 `json:"written,omitempty"` // bytes for the disk, the record's own included
 
 	Forward           int `json:"forward,omitempty"` // packets that sources sent, cover included
 	Cover             int `json:"cover,omitempty"`
@@ -59,7 +60,7 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	last := Now()
-	lastCPU := int64(0)
+	var lastCPU, lastWritten int64
 	rss := int64(0)
 	done := false
 	for n := 0; !done; n++ {
@@ -77,20 +78,24 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 			rss = peakRSS()
 		}
 		now := Now()
-		cpu := cpuTime()
+		cpu, written := usage()
 		s.Span = now - last
 		s.CPU = cpu - lastCPU
+		s.Written = written - lastWritten
 		s.PeakRSS = rss
 		last = now
 		lastCPU = cpu
+		lastWritten = written
 		w.Write(Event{Ev: Sampled, T: now, Node: process, Sample: &s})
 	}
 }
 
-func cpuTime() int64 {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
-	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000
+// usage returns the process's CPU time in microseconds, and the bytes that it has given its disks to write.
+func usage() (cpu, written int64) {
+	const sector = 512
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only on a bad argument
+	return (u.Utime.Nano() + u.Stime.Nano()) / 1000, int64(u.Oublock) * sector
 }
 
 // peakRSS is in bytes. It does not ask getrusage, whose answer starts from the

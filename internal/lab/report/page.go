@@ -92,6 +92,7 @@ func writePage(w io.Writer, sc *scenario.Scenario, j *Judgement, r *Report) erro
 		j.stockChart(sc.Sessions.Capacity),
 		j.lossChart(),
 		j.coresChart(),
+		{Title: "Memory", Note: "The most MiB that any intake node has taken since it started.", Lines: []line{{Name: "intake", values: j.Machines.IntakeRSSByStep}}},
 		j.SourceChat.chart(t, "Source wait", "Seconds until a source's message is saved by the intake."),
 	}
 	for i := range p.Charts {
