@@ -75,6 +75,7 @@ func start(host js.Value) (*screens.Screens, error) {
 	}
 	client := source.New(folder, network)
 	client.Proxy = wick.NoProxy // the browser applies its own
+	client.NeedsLink = true
 	client.SetLanguage(words.Match(languages...))
 	return screens.New(client, screens.Host{Link: host.Get("link").String(), ServedBy: host.Get("servedBy").String(), Keeps: keeps}), nil
 }

@@ -24,7 +24,7 @@ func TestGoldenSettingsFile(t *testing.T) {
 		return must.Get(os.ReadFile(path))(t)
 	}) {
 		must.Succeed(t, os.WriteFile(path, sample, 0o600))
-		if s, _, err := loadSettings(dir, codename); s.Folder != "first" {
+		if s, _, err := loadSettings(dir, by(codename)); s.Folder != "first" {
 			t.Errorf("the settings are %+v, %v", s, err)
 		}
 	}

@@ -1,60 +1,43 @@
 package source
 
 import (
+	"crypto/rand"
+	"sync"
+
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 )
 
-// A preparation is the two stretches that a new folder needs. Each takes a phone many seconds,
-// so they are done while the source notes the codename, and while the session opens.
+// A preparation is the stretching that a new folder needs. It takes a phone many
+// seconds, so it is done while the source notes the codename.
 type preparation struct {
 	codename lanternpost.Codename
 	address  wick.Address
-
-	hasSecret chan struct{}
-	secret    lanternpost.Secret
-	hasKey    chan struct{}
-	key       settingsKey
-}
-
-func (p *preparation) awaitSecret() lanternpost.Secret {
-	<-p.hasSecret
-	return p.secret
-}
-
-func (p *preparation) awaitKey() settingsKey {
-	<-p.hasKey
-	return p.key
+	await    func() (lanternpost.Secret, settingsKey)
 }
 
 // Prepare starts the slow part of [Client.Enter], and returns at once. It sends and writes nothing.
-func (c *Client) Prepare(e Entrance) { c.prepare(e) }
+func (c *Client) Prepare(e Entrance) { go c.prepare(e).await() }
 
-func (c *Client) prepare(e Entrance) *preparation {
+func (c *Client) prepare(e Entrance) preparation {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last := c.prepared
-	if last != nil && last.codename == e.Codename && last.address == e.Address {
+	if last.await != nil && last.codename == e.Codename && last.address == e.Address {
 		return last
 	}
-	p := &preparation{codename: e.Codename, address: e.Address, hasSecret: make(chan struct{}), hasKey: make(chan struct{})}
-	c.prepared = p
-	go func() {
-		if last != nil {
-			last.awaitSecret() // each stretch takes 256 MiB, so they must not pile up
-			last.awaitKey()
+	await := sync.OnceValues(func() (lanternpost.Secret, settingsKey) {
+		if last.await != nil {
+			last.await() // each stretch takes 256 MiB, so they must not pile up
 		}
-		go p.makeKey()
-		p.secret = stretch(e.Codename, e.Address.String())
-		close(p.hasSecret)
-	}()
-	return p
-}
-
-func (p *preparation) makeKey() {
-	if !stretchSideBySide() {
-		p.awaitSecret() // the session needs that first
-	}
-	p.key = newSettingsKey(p.codename)
-	close(p.hasKey)
+		var salt settingsSalt
+		rand.Read(salt[:])
+		secret := stretch(e.Codename, e.Address.String())
+		if c.NeedsLink {
+			return secret, salt.key(secret)
+		}
+		return secret, salt.key(salt.stretch(e.Codename))
+	})
+	c.prepared = preparation{e.Codename, e.Address, await}
+	return c.prepared
 }

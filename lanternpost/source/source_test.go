@@ -19,6 +19,15 @@ import (
 	"example.org/wick/lanternpost"
 )
 
+func newSettingsKey(codename lanternpost.Codename) settingsKey {
+	salt := settingsSalt{1}
+	return salt.key(salt.stretch(codename))
+}
+
+func by(codename lanternpost.Codename) func(settingsSalt) lanternpost.Secret {
+	return func(salt settingsSalt) lanternpost.Secret { return salt.stretch(codename) }
+}
+
 func TestSettingsNeedTheCodename(t *testing.T) {
 	dir := t.TempDir()
 	codename := lanternpost.NewCodename()
@@ -29,10 +38,10 @@ func TestSettingsNeedTheCodename(t *testing.T) {
 	if sealed, _ := os.ReadFile(filepath.Join(dir, settingsFile)); bytes.Contains(sealed, []byte("wick1")) {
 		t.Error("the file names the newsroom")
 	}
-	if got, _, err := loadSettings(dir, codename); err != nil || !reflect.DeepEqual(got, want) {
+	if got, _, err := loadSettings(dir, by(codename)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if _, _, err := loadSettings(dir, lanternpost.NewCodename()); !errors.Is(err, ErrCodename) {
+	if _, _, err := loadSettings(dir, by(lanternpost.NewCodename())); !errors.Is(err, ErrCodename) {
 		t.Errorf("another codename gave %v", err)
 	}
 }

@@ -13,6 +13,3 @@ func stretch(codename lanternpost.Codename, salt string) lanternpost.Secret {
 	defer debug.FreeOSMemory()
 	return codename.Secret(salt)
 }
-
-// stretchSideBySide is false, because one stretch already uses four processors.
-func stretchSideBySide() bool { return false }

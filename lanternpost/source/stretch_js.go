@@ -14,10 +14,3 @@ func stretch(codename lanternpost.Codename, salt string) (secret lanternpost.Sec
 	js.CopyBytesToGo(secret[:], result)
 	return secret
 }
-
-// stretchSideBySide reports whether the device says that it has ample memory for two stretches at once.
-func stretchSideBySide() bool {
-	const ampleGiB = 4
-	memory := js.Global().Get("navigator").Get("deviceMemory")
-	return memory.Truthy() && memory.Float() >= ampleGiB
-}

@@ -117,7 +117,14 @@ func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {
 	if err != nil {
 		return "", s.blame(f, "codename", err)
 	}
-	err = s.client.Unlock(ctx, codename)
+	if s.client.NeedsLink {
+		if err := s.readAddress(f.Get("address")); err != nil {
+			return "", s.blame(f, "address", err)
+		}
+		err = s.client.UnlockAt(ctx, s.now().Wanted, codename)
+	} else {
+		err = s.client.Unlock(ctx, codename)
+	}
 	switch {
 	case errors.Is(err, source.ErrCodename):
 		return "", s.blame(f, "codename", err)
