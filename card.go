@@ -1,17 +1,12 @@
 package wick
 
 import (
-	"context"
-	"crypto/rand"
-	"fmt"
 	"slices"
-	"time"
 
 	"example.org/wick/internal/charter"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/driver"
 	"example.org/wick/internal/folder"
-	"example.org/wick/internal/port"
 )
 
 // MaxCard is the most bytes that a [Card] can have.
@@ -39,60 +34,6 @@ func (s *Session) Card() (card Card) {
 		s.locked(func(*driver.Tx) { card = cardOf(source.card.latest) })
 	}
 	return card
-}
-
-// ReadCard returns a service's card with no session. It connects to gateways for as long as it takes
-// them to send the directory, and sends the service nothing. Only cfg.Network is needed. With Key and
-// Dir it uses the gateways that [Dial] would. OnTrouble, Proxy, Web and DialContext work as they do there.
-func ReadCard(ctx context.Context, address Address, cfg Config) (Card, error) {
-	network, err := cfg.Network.checked()
-	if err != nil {
-		return Card{}, err
-	}
-	if err := cfg.chooseRoute(network); err != nil {
-		return Card{}, err
-	}
-	var saved map[string][]byte
-	if cfg.Key == [32]byte{} {
-		rand.Read(cfg.Key[:]) // or all who have no key would draw the same gateways
-	} else if cfg.Dir != "" {
-		saved, _ = folder.Read(cfg.Dir, cfg.Key) // there may be no session yet
-	}
-	// Connect to gateways as a source would, with no session.
-	viewed := make(chan struct{}, 1)
-	config := port.ClientConfig{Network: network, Service: address, Dial: cfg.DialContext, Web: cfg.Web}
-	config.OnView = func(*directory.View) {
-		select {
-		case viewed <- struct{}{}:
-		default:
-		}
-	}
-	get := func(key string) []byte { return saved[key] }
-	restoreSample(get, address, cfg, &config)
-	restoreNetwork(get, &config)
-	client := port.NewClient(config)
-	defer client.Close()
-
-	// Wait for the first view that has the service's charter.
-	card := cardWatch{latest: savedCharter(saved[charterKey], address)}
-	trouble := troubleWatch{tell: cfg.OnTrouble}
-	for {
-		view := client.View()
-		if view != nil && view.Charters()[address] != nil {
-			card.note(view.Charter(address))
-			return cardOf(card.latest), nil
-		}
-		trouble.note(time.Now(), client.Diagnose())
-		select {
-		case <-viewed:
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			if trouble.lasting != nil {
-				return Card{}, fmt.Errorf("%w (%w)", trouble.lasting, ctx.Err())
-			}
-			return Card{}, ctx.Err()
-		}
-	}
 }
 
 // A cardWatch keeps the latest charter that a source has seen, so that no view can take it back.

@@ -16,7 +16,7 @@ import (
 	"example.org/wick/internal/testservice"
 )
 
-func TestTheCardIsThereBeforeASessionAndOffline(t *testing.T) {
+func TestTheCardIsThereOffline(t *testing.T) {
 	t.Parallel()
 	s := testservice.New(t, testnet.Options{}, intake.Config{})
 	must.Succeed(t, intake.SignCard(s.Configs[0].Key, []byte("who we are")))
@@ -27,7 +27,6 @@ func TestTheCardIsThereBeforeASessionAndOffline(t *testing.T) {
 			t.Errorf("%s the card is %+v", when, card)
 		}
 	}
-	check("with no session", must.Get(wick.ReadCard(testservice.Context(t), s.Address, cfg))(t))
 	must.Get(s.Dial(cfg))(t).Close()
 	s.Stop(0)
 	must.Succeed(t, s.Net.Close())

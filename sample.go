@@ -109,20 +109,15 @@ func restoreSample(saved func(key string) []byte, address Address, cfg Config, c
 	return draw
 }
 
-// restoreNetwork adds to the network file the replacements that a folder has saved. So a retired
-// authority never counts again, however old the file.
-func restoreNetwork(saved func(key string) []byte, config *port.ClientConfig) {
+// keepNetwork adds to the network file the replacements that this source has heard of, and saves any more.
+// So a retired authority never counts again, however old the file.
+func (s *source) keepNetwork(config *port.ClientConfig) {
 	var replacements []directory.Replacement
-	json.Unmarshal(saved(replacementsKey), &replacements)
+	json.Unmarshal(s.learned(replacementsKey), &replacements)
 	// If they do not fit the file, the person has chosen another network, and the file decides.
 	if updated, err := config.Network.Updated(replacements); err == nil {
 		config.Network = updated
 	}
-}
-
-// keepNetwork has the port start from the replacements that this source has heard of, and save any more.
-func (s *source) keepNetwork(config *port.ClientConfig) {
-	restoreNetwork(s.learned, config)
 	config.OnNetwork = func(n *directory.Network) {
 		s.sample.set(replacementsKey, n.Replacements)
 		s.driver.Kick()
