@@ -58,7 +58,7 @@ func Make(page string, a wick.Address) (string, error) {
 var errPage = errors.New("the page's address must start with https:// and hold no ? or #: take it from the network's operators") // not translated
 
 // Read finds the address in a link, or in an address alone, as a person may have retyped it.
-// Case, spaces, punctuation and characters that look alike do not matter. Its errors are
+// Case, spaces, punctuation and digits that stand for letters do not matter. Its errors are
 // [words.Phrase]s, which say where to look.
 func Read(typed string) (wick.Address, error) {
 	text := simplify(typed)
@@ -67,16 +67,14 @@ func Read(typed string) (wick.Address, error) {
 		return wick.Address{}, words.New("This has no address in it. Copy the whole link, with the part that starts with wick1.")
 	}
 	text = text[len(start):]
-	if a, found := withLookAlikes(text, fewGuesses); found {
-		return a, nil
+	for _, reading := range readings(text) {
+		if a, right := parse(reading); right {
+			return a, nil
+		}
 	}
 	if part, found := mistakenPart(text); found {
 		return wick.Address{}, words.New("The address has a typing mistake. Check part {n} after wick1, where you have “{typed}”.",
 			part+1, text[min(part*partSize, len(text)):min((part+1)*partSize, len(text))])
-	}
-	// This comes last, because so many guesses would now and then take a slip for look-alikes.
-	if a, found := withLookAlikes(text, manyGuesses); found {
-		return a, nil
 	}
 	if len(text) != length {
 		return wick.Address{}, words.New("After wick1, an address has 56 letters and digits, and this has {n}. Copy all of it again.", len(text))

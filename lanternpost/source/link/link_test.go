@@ -34,7 +34,6 @@ func TestALinkSurvivesPrint(t *testing.T) {
 			"a slash for #":    strings.Replace(link, "#", "/", 1) + "/",
 			"wickl":            strings.Replace(parts, "wick1", "WICKl", 1),
 			"digits":           strings.NewReplacer("o", "0", "l", "1", "b", "8").Replace(parts),
-			"look-alikes":      strings.Replace(strings.Replace(strings.Replace(parts, "l", "I", 1), "5", "S", 1), "z", "2", 1),
 			"Arabic digits":    strings.NewReplacer("1", "١", "2", "٢", "7", "٧").Replace(parts),
 		} {
 			if got, err := Read(typed); got != a {
@@ -59,9 +58,6 @@ func TestOneSlipIsPointedAt(t *testing.T) {
 			"swapped":  text[:i] + text[i+1:i+2] + text[i:i+1] + text[i+2:],
 		} {
 			got, err := Read(prefix + typed)
-			if got == a && strings.Contains(lookAlikes[text[i]], text[i+1:i+2]) {
-				continue // "li" for "il" needs no pointing at
-			}
 			if got != (wick.Address{}) || !strings.Contains(fmt.Sprint(err), fmt.Sprintf("part %d ", i/partSize+1)) {
 				t.Errorf("%s at %d: %v", name, i, err)
 			}

@@ -7,8 +7,7 @@ import (
 )
 
 // An address ends with a checksum of 24 bits, so a guess at what was meant can be tested.
-// With n guesses, a wrong one passes n times in 16 million. Even that leads to no impostor,
-// since nobody can hold the key of an address that differs from another in a few characters.
+// One slip has some 1,800 explanations, and a wrong one passes once in 16 million.
 
 // parse reads what follows the prefix, exactly as it is.
 func parse(text string) (wick.Address, bool) {
@@ -19,17 +18,8 @@ func parse(text string) (wick.Address, bool) {
 // standIns says what each digit that no address has must have been read from.
 var standIns = map[byte]string{'0': "o", '1': "li", '8': "b", '9': "gq"}
 
-// lookAlikes says what else each character of an address may have been read from.
-var lookAlikes = map[byte]string{
-	'l': "i", 'i': "l", '2': "z", 'z': "2", '5': "s", 's': "5",
-	'6': "bg", 'b': "6", 'g': "6q", 'q': "g", 'u': "v", 'v': "u",
-}
-
-const (
-	fewGuesses  = 256  // enough for one look-alike
-	manyGuesses = 8192 // enough for three; a wrong address then passes once in 2,000
-	maxReadings = 64   // of the stand-ins in one address
-)
+// maxReadings bounds the guesses at one address's stand-ins.
+const maxReadings = 64
 
 // readings returns what text could be once its stand-ins are replaced.
 func readings(text string) []string {
@@ -48,40 +38,6 @@ func readings(text string) []string {
 		all = longer[:min(len(longer), maxReadings)]
 	}
 	return all
-}
-
-// withLookAlikes returns the address that text is, or looks like, if about so many guesses find it.
-func withLookAlikes(text string, maxGuesses int) (wick.Address, bool) {
-	if len(text) != length {
-		return wick.Address{}, false
-	}
-	guesses := readings(text)
-	seen := map[string]bool{}
-	// Each guess that fails adds those one swap further on, so the fewest swaps are tried first.
-	for i := 0; i < len(guesses); i++ {
-		if a, right := parse(guesses[i]); right {
-			return a, true
-		}
-		if len(guesses) >= maxGuesses {
-			continue
-		}
-		for _, next := range oneSwapFrom(guesses[i]) {
-			if !seen[next] {
-				seen[next] = true
-				guesses = append(guesses, next)
-			}
-		}
-	}
-	return wick.Address{}, false
-}
-
-func oneSwapFrom(text string) (others []string) {
-	for i := range len(text) {
-		for _, other := range lookAlikes[text[i]] {
-			others = append(others, text[:i]+string(other)+text[i+1:])
-		}
-	}
-	return others
 }
 
 // mistakenPart finds the part, counted from 0, in which one slip would explain text. The slip is

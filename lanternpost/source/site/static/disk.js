@@ -247,6 +247,7 @@ function lend(disk, fs) {
   const print = fs.write.bind(fs);
   let last = Promise.resolve();
   fs.constants = flags;
+  fs.fchmod = (fd, mode, answer) => answer(null); // there are no other users
   for (const call of ["open", "close", "read", "write", "fsync", "fstat", "stat", "lstat", "readdir", "mkdir", "rename", "unlink", "rmdir"]) {
     fs[call] = (...args) => {
       if (call === "write" && args[0] <= 2) return print(...args);
