@@ -1,6 +1,6 @@
 // Measures the page in a slowed Chromium, through a network with newsday's delays and 10% loss a hop.
 //
-//     node bench.js [--slow 4] [--openings 5] [--noting 0] [--replies 200] [--megabytes 100] [--hidden 0]
+//     node bench.js [--slow 4] [--openings 5] [--noting 0] [--replies 200] [--megabytes 100]
 //
 // DevTools' own throttle does not reach workers, as the first lines show. So the whole
 // browser is stopped and started again, 60 times a second.
@@ -12,9 +12,9 @@ import { Worker } from "node:worker_threads";
 import { Browser } from "./visitor.js";
 import { WebStage, Wire, until } from "./web.js";
 
-const defaults = { slow: "4", openings: "5", noting: "0", replies: "200", megabytes: "100", hidden: "0" };
+const defaults = { slow: "4", openings: "5", noting: "0", replies: "200", megabytes: "100" };
 const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-const [slow, openings, noting, replies, megabytes, hidden] = Object.keys(defaults).map((name) => Number(values[name]));
+const [slow, openings, noting, replies, megabytes] = Object.keys(defaults).map((name) => Number(values[name]));
 
 const secondsSince = (then) => ((Date.now() - then) / 1000).toFixed(1);
 
@@ -144,25 +144,6 @@ async function timeUpload(stage, browser, tab) {
   console.log(`the page's longest stall was ${(await tab.page.evaluate(() => longestStall)).toFixed(0)} ms`);
 }
 
-// Constant pacing sends a packet every 250 ms, and must go on so in a tab that is out of sight.
-async function timeClock(wire, browser, tab) {
-  await tab.press("Turn it on");
-  await tab.see("Turn it off");
-  await (await browser.open("about:blank")).page.bringToFront();
-  await sleep(10_000);
-  await tab.page.evaluate(() => {
-    globalThis.ticks = 0;
-    setInterval(() => ticks++, 250);
-  });
-  wire.packets = [];
-  await sleep(1000 * hidden);
-  const gaps = wire.packets.slice(1).map((at, i) => at - wire.packets[i]).sort((a, b) => a - b);
-  const quantile = (q) => gaps[Math.ceil(q * gaps.length) - 1].toFixed(0);
-  const [state, ticks] = await tab.page.evaluate(() => [document.visibilityState, ticks]);
-  console.log(`${hidden} s ${state}: ${ticks} ticks of the page's own timer, and ${wire.packets.length} packets, of ${4 * hidden}`);
-  console.log(`their gaps: p1 ${quantile(0.01)} ms, p50 ${quantile(0.5)}, p99 ${quantile(0.99)}, most ${quantile(1)}`);
-}
-
 const stage = new WebStage();
 let visit;
 try {
@@ -178,7 +159,6 @@ try {
   }
   if (replies) await timeReplies(stage, visit.tab);
   if (megabytes) await timeUpload(stage, visit.browser, visit.tab);
-  if (hidden) await timeClock(wire, visit.browser, visit.tab);
   if (stage.complaints.length) console.log(stage.complaints);
 } finally {
   await visit?.restore();

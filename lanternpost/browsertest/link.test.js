@@ -69,7 +69,8 @@ async function withChromium(stage) {
   const site = await stage.publish("plain-host", { wire });
   const { browser, tab, codename, id, said } = await toReceipt(stage, site, "chromium", "relay-1-0");
 
-  // The phone sleeps, and wakes on another network.
+  // The phone sleeps, and wakes on another network, with the tab out of sight.
+  await tab.page.evaluate(() => Object.defineProperty(document, "hidden", { value: true }));
   browser.signal("SIGSTOP");
   wire.changeNetwork();
   said.push("This was written while you slept.");
@@ -77,6 +78,7 @@ async function withChromium(stage) {
   await sleep(2000);
   browser.signal("SIGCONT");
   await tab.see(said.at(-1));
+  assert.equal(await tab.page.title(), "● Lanternpost");
 
   // What has been acknowledged is never sent again, so it must outlive the browser.
   await until("the acknowledgement", async () => (await stage.editor.entries(id)).at(-1).delivery === "saved");

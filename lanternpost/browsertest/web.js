@@ -79,13 +79,11 @@ export class WebStage extends Stage {
 // A Wire is a phone's way to the gateways.
 export class Wire {
   #sockets = [];
-  packets = []; // when each write that could hold one went up
 
   to(gateway) {
     const [host, port] = gateway.split(":");
     const forwarder = net.createServer({ noDelay: true }, (near) => {
       const far = net.connect({ host, port, noDelay: true });
-      near.on("data", (data) => data.length > 4096 && this.packets.push(performance.now()));
       for (const [from, to] of [[near, far], [far, near]]) {
         this.#sockets.push(from);
         from.unref().on("error", () => {}).pipe(to);
