@@ -85,11 +85,12 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [proxy](proxy.md): SOCKS5 that fails closed, why torsocks is refused, and a conversation through a real Tor client.
 - [true-pages](true-pages.md): a note has its own form, trouble has a name, and a tab checks who is answering it.
 - [one-front-door](one-front-door.md): the page and the program call one package of screens; `html/template` costs 0.8 MB of the 5, and stays.
-- [retyped-link](retyped-link.md): guessing against the checksum mends look-alikes and points at one slip, but not at two.
+- [retyped-link](retyped-link.md): guessing against the checksum points at one slip, but not at two.
 - [catalogues](catalogues.md): gettext, with the English as the key; the choice of language stays on the source's device.
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
+- [first-screen](first-screen.md): nothing is dialled before a codename, green means that all has arrived, and what went from the source's program.
 - [browser-storage](browser-storage.md): a file system under Go's `os`, an owner checked in every transaction, and a store that stayed full.
-- [browser-speed](browser-speed.md): slowed four times, replies and uploads meet their targets, and Argon2id makes the opening miss its own.
+- [browser-speed](browser-speed.md): slowed four times, replies and uploads meet their targets, and one stretch in place of two brings the opening to about its own.
 
 ## For developers and packagers
 

@@ -1,7 +1,7 @@
 # How quick the page is
 
 The targets, with Chromium slowed four times and 10% loss a hop: open within 20 s of loading, a reply p99 of 2.5 s, and 100 MB at 150 KiB/s.
-**Replies and the upload meet theirs, narrowly in the worse run. The opening does not.** `lanternpost/browsertest/bench.js` made these figures, with `newsday`'s delays, one
+**Replies and the upload meet theirs, narrowly in the worse run. The opening did not, until [one stretch](#one-stretch) brought it to the edge.** `lanternpost/browsertest/bench.js` made these figures, with `newsday`'s delays, one
 source, and the page served from the same machine, so with no time for the download. The machine's 32 cores were shared, and that shows.
 
 | commit | load average | worker slowed | opening, with no pause to read | 200 replies: p50, p99 | 100 MB | tab's memory | page's longest stall |
@@ -38,3 +38,27 @@ Firefox, in 200 s: 199 of 800, and 800 packets, 243 to 256 ms apart.
 **A hang, and a wrong guess.** Firefox once stood at "Reaching the newsroom" for good. Go hears no events until every goroutine waits, so we guessed that a slow source was going from pass to pass.
 But slowed 26 times it still opened. In 67 more openings on a busy machine it hung 4 times, with the worker asleep and deaf even to its own script. That worker started the ones that stretch.
 With the page starting them, 85 openings all ended. We kept the yield in each pass: nothing we ran needed it, but one pass that asks for the next at once would, in a browser, never be told why it should stop.
+
+## One stretch
+
+The second stretch existed only because the secret is salted with the address, which the folder hides. We weighed three ways to be rid of it.
+
+- **One salt for everyone,** and both keys derived from that. One guess could then be tried against every newsroom's sources at once. That is weaker.
+- **The address under a cheap key,** or gateways drawn from the bare codename so as to dial during the stretch. Newsrooms and gateways are few, so either is a quick test of a guess. That is far weaker.
+- **Ask for the link at unlocking,** and derive the settings' key from the secret, with HKDF and the file's own salt. A browser has the link in its address bar. We chose this for the page.
+  The program keeps its second stretch, which takes 0.65 s, where typing the link takes a minute.
+
+**An attacker's cost is no lower.** A guess still costs one Argon2id of 256 MiB and three passes. It never cost two: the session's log, which lies beside the settings, was always under a key from the secret alone.
+So whoever had the folder and could name the newsroom already tested a guess with one stretch, and against all of that newsroom's folders and conversations at once. Whoever cannot name it now pays once for each newsroom, where the settings
+used to let them pay once.
+
+With no pause to read, on the shared machine, and the runs overlapping in time:
+
+| | load average | worker slowed | openings, in seconds | within 20 s |
+| --- | --- | --- | --- | --- |
+| two stretches, 6dc7c98 | 26 to 66 | 4.4 times | 23.9, 27.1, 27.3, 27.6, 29.2, 30.3 | 0 of 6 |
+| one | 12 to 26 | 4.3 | 17.8, 19.5, 20.9, 21.2, 21.5, 23.9 | 2 of 6 |
+| one | about 25 | 3.8 | 14.6, 17.5, 18.6 | 3 of 3 |
+| one | 27 to 66 | 3.4 | 15.4, 16.4, 17.6, 17.6, 18.4, 18.6, 19.9, 19.9, 20.5, 21.9 | 8 of 10 |
+
+**So 20 s is about the median, and not a bound.** In the third row loading took 2.5 s, the stretch 10, and the network 3 to 6. A person who takes ten seconds to note the codename waits only for the network. A return on a new device waits for all of it.

@@ -34,6 +34,8 @@ stub that renders nothing, so any other way would cost a little more than that.
 
 ## The newsroom's name comes before the button
 
+This was a mistake, and was [undone](first-screen.md).
+
 The name is in the network's view, so the first screen has to reach a gateway before the source has pressed anything. The newsroom
 learns nothing of that, and the advice is on the screen meanwhile. The program waits until its page is opened.
 A typed address now takes two presses, *Find* and then *Begin*, because with one the name would come after the decision.

@@ -3,6 +3,8 @@
 A source may copy the link from a newspaper by hand. The address is 56 characters of base32, in which `l` and `i`, `5` and `s`,
 or `2` and `z` are easily confused. Its checksum of 24 bits said only "there is a mistake".
 
+The guessing at look-alikes was later [removed](first-screen.md#what-else-went).
+
 ## Options
 
 - **A second way to write an address,** in Crockford's alphabet with a check character in each group. It can point at every wrong
