@@ -31,9 +31,9 @@ func TestSearchIgnoresAccentsAndPlurals(t *testing.T) {
 		"voice": false, "invent": false, "202": false, "काल": false,
 		`"invoice"`: false, `"invoices"`: true, `"pena" invoice`: true, `invoice "pen"`: false,
 		`"invoices of 2027"`: true, `"2027 invoices"`: false, `"invoices 2027"`: false, "2027 invoices": true,
-		"invo*": true, "voice*": false, "взят*": true,
+		"2028": true, "invo*": true, "voice*": false, "взят*": true,
 	} {
-		if finds(search, "Peña's invoices of 2027 कल взятки") != want {
+		if finds(search, "Peña's invoices of 2027 कल взятки で2028") != want {
 			t.Errorf("%s: want %t", search, want)
 		}
 	}
