@@ -33,6 +33,11 @@ func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) it
 	return n.pagerOf(ctx, id.Cell()).records(id, prefix)
 }
 
+// RecordsAfter is Records, from the first that sorts later than after. That and prefix must be of one table.
+func (n *Node) RecordsAfter(ctx context.Context, id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+	return n.pagerOf(ctx, id.Cell()).recordsAfter(id, prefix, after)
+}
+
 // Watch calls fn for every record of a table in every session of this node's cell, and then for each change, until
 // ctx ends. A record's table is the part of its key before the first slash. A value may be
 // skipped, but none follows a later one, and the latest always comes.

@@ -40,10 +40,13 @@ const (
 	FromEditor
 	Upload
 	Note
+	// These stand in for an entry that the newsroom cannot read: for good, or while its archive is down.
+	Lost
+	Unavailable
 )
 
 func (k Kind) String() string {
-	return [...]string{"source", "editor", "document", "note"}[min(k, Note)]
+	return [...]string{"source", "editor", "document", "note", "lost", "unavailable"}[min(k, Unavailable)]
 }
 
 // An Entry is one item in a conversation's history, at either end.

@@ -71,9 +71,7 @@ func Values[T any](t *testing.T, name string, f version.Format, create func() T)
 // version of the format that it is part of. Its sample has something in every field.
 func Record[T any](t *testing.T, name string, f version.Format) {
 	t.Helper()
-	var filled T
-	fill(reflect.ValueOf(&filled).Elem())
-	want := marshal(t, &filled)
+	want := marshal(t, new(Filled[T]()))
 
 	samples, current := load(name, f)
 	unchanged := len(samples) > 0 && bytes.Equal(samples[len(samples)-1], want)
@@ -96,6 +94,12 @@ func Record[T any](t *testing.T, name string, f version.Format) {
 
 func marshal(t *testing.T, value any) []byte {
 	return append(must.Get(json.MarshalIndent(value, "", "\t"))(t), '\n')
+}
+
+// Filled returns a value with something in every exported field.
+func Filled[T any]() (filled T) {
+	fill(reflect.ValueOf(&filled).Elem())
+	return filled
 }
 
 // fill sets all of a value that JSON can show to something other than zero.

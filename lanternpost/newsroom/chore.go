@@ -45,19 +45,40 @@ var errNotOurs = errors.New("another node has the chore")
 
 func choreKey(document string) string { return choreTable + "/" + document }
 
-// owe notes a chore, in place of any other for that document.
-func (s *step) owe(document string, c chore) { s.tx.Put(choreKey(document), []byte(c)) }
+// An errand is a chore, and the document or other name in the archive that it is for.
+type errand struct {
+	Name  string
+	Chore chore
+}
+
+// owe notes a chore, in place of any other for that name. Like a document's parts, it outlives the session's head.
+func (s *step) owe(e errand) error {
+	s.tx.Put(choreKey(e.Name), []byte(e.Chore))
+	return nil
+}
 
 // discharge removes a chore that is done, unless more has been asked meanwhile.
-func (s *step) discharge(document string, done chore) {
-	moreParts := done == choreMove && len(s.tx.KeysAfter(partPrefix(document), "", 1)) > 0
-	if chore(s.tx.Get(choreKey(document))) == done && !moreParts {
-		s.tx.Delete(choreKey(document))
+func (s *step) discharge(done errand) error {
+	moreParts := done.Chore == choreMove && len(s.tx.KeysAfter(partPrefix(done.Name), "", 1)) > 0
+	if chore(s.tx.Get(choreKey(done.Name))) == done.Chore && !moreParts {
+		s.tx.Delete(choreKey(done.Name))
 	}
+	return nil
 }
 
 func (n *Newsroom) askChore(ctx context.Context, session wick.SessionID, document string, c chore) error {
-	return n.repeat(ctx, session, request{Op: opOwe, Document: document, Chore: c})
+	return unlessAbsent(callOwe.tell(ctx, n, session, errand{document, c}))
+}
+
+// A dropping names the next of a document's parts to take out of a session's records.
+type dropping struct{ Prefix, After string }
+
+func (s *step) drop(d dropping) (last string, err error) {
+	return s.remove(d.Prefix, d.After, partsPerRemoval), nil
+}
+
+func (n *Newsroom) dropParts(ctx context.Context, session wick.SessionID, prefix string) error {
+	return repeat(func(after string) (string, error) { return callDrop.ask(ctx, n, session, dropping{prefix, after}) })
 }
 
 // watchChores starts a job for every chore, until the newsroom closes.
@@ -94,7 +115,7 @@ func (n *Newsroom) doChores(ctx context.Context, session wick.SessionID, documen
 		if err := n.doChore(ctx, session, document, chore(noted)); err != nil {
 			return err
 		}
-		if _, err := n.call(ctx, session, request{Op: opDone, Document: document, Chore: chore(noted)}); err != nil {
+		if err := callDone.tell(ctx, n, session, errand{document, chore(noted)}); err != nil {
 			return err
 		}
 	}
@@ -105,7 +126,7 @@ func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, document
 	case choreMove:
 		return n.moveSpooled(ctx, session, document)
 	case choreDelete:
-		return n.deleteArchived(ctx, document)
+		return n.remove(ctx, document)
 	}
 	_, digits, _ := strings.Cut(string(c), " ")
 	id, err := hex.DecodeString(digits)
@@ -119,11 +140,11 @@ func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, document
 			return err
 		}
 	}
-	err = n.repeat(ctx, spool, request{Op: opDrop, Prefix: partPrefix(document)})
+	err = n.dropParts(ctx, spool, partPrefix(document))
 	if err != nil || !archived {
 		return err
 	}
-	return n.deleteArchived(ctx, document)
+	return n.remove(ctx, document)
 }
 
 // moveSpooled moves a document's parts from a session's records to the archive.
@@ -140,7 +161,7 @@ func (n *Newsroom) moveSpooled(ctx context.Context, session wick.SessionID, docu
 		if err := n.put(ctx, document, partNumber(from, len(part.Value)-format.SealOverhead), part.Value); err != nil {
 			return err
 		}
-		if err := n.repeat(ctx, session, request{Op: opDrop, Prefix: part.Key}); err != nil {
+		if err := n.dropParts(ctx, session, part.Key); err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ var (
 	ErrManyEditors = fmt.Errorf("a conversation can be restricted to %d editors at most: name fewer", MaxEditors)
 	ErrShutOut     = errors.New("the conversation is restricted to other editors: add this one to them first")
 
-	// errRestricted is ErrNotFound to a caller. It differs so that ask does not go on to look elsewhere.
+	// errRestricted is ErrNotFound to a caller. It differs so that reach does not go on to look elsewhere.
 	errRestricted = fmt.Errorf("%w, or restricted", ErrNotFound)
 )
 
@@ -94,7 +94,15 @@ func (s *Summary) markRead(editor string, entries int) {
 // NoteAnswering says that the context's editor is writing a reply. Others see that in their [View]
 // for ten seconds, or until the reply is sent.
 func (n *Newsroom) NoteAnswering(ctx context.Context, id lanternpost.ID) error {
-	_, _, err := n.ask(ctx, id, request{Op: opAnswering})
+	_, err := n.reach(ctx, id, callAnswering.to(ctx, n, about(ctx, id, none{})))
+	return err
+}
+
+func (s *step) noteAnswering(a asking[none]) error {
+	err := s.checkEditor(a.ID, a.Editor)
+	if err == nil {
+		s.n.drafts.note(s.ID, a.Editor)
+	}
 	return err
 }
 

@@ -15,12 +15,33 @@ import (
 )
 
 func TestGoldenRecords(t *testing.T) {
-	golden.Record[head](t, "head", replica.SpoolFormat)
-	golden.Record[record](t, "entry", replica.SpoolFormat)
-	golden.Record[run](t, "run", replica.SpoolFormat)
-	golden.Record[request](t, "request", replica.SpoolFormat)
+	golden.Record[staged](t, "head", replica.SpoolFormat)
+	golden.Record[record](t, "document", replica.SpoolFormat)
+	golden.Record[asking[Change]](t, "change", replica.SpoolFormat)
+	golden.Record[deletion](t, "deletion", replica.SpoolFormat)
+	golden.Record[rejection](t, "rejection", replica.SpoolFormat)
+	golden.Record[gathering](t, "gathering", replica.SpoolFormat)
 	golden.Record[claim](t, "claim", replica.SpoolFormat)
 	golden.Record[yielding](t, "yielding", replica.SpoolFormat)
+}
+
+// A field that is missing from a type's list would be dropped in silence.
+func TestGoldenHeadAndPage(t *testing.T) {
+	h := golden.Filled[head]()
+	for _, sample := range golden.Samples(t, "stored-head", replica.SpoolFormat, func() []byte { return encode(h.fields) }) {
+		if got := must.Get(decodeHead(sample))(t); !reflect.DeepEqual(got, h) {
+			t.Errorf("the head is %+v", got)
+		}
+		if _, err := decodeHead(sample[:len(sample)-1]); err == nil {
+			t.Error("a head that is cut short is read")
+		}
+	}
+	p := golden.Filled[page]()
+	for _, sample := range golden.Samples(t, "page", replica.SpoolFormat, func() []byte { return encode(p.fields) }) {
+		if got := must.Get(decodePage(sample))(t); !reflect.DeepEqual(got, p) {
+			t.Errorf("the page is %+v", got)
+		}
+	}
 }
 
 func TestGoldenSubmission(t *testing.T) {

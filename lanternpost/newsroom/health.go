@@ -22,6 +22,7 @@ type archiveHealth struct {
 	putFailed   atomic.Bool // the latest Put
 	probeFailed atomic.Bool // the latest probe
 	errors      atomic.Int64
+	lost        atomic.Int64
 }
 
 func (h *archiveHealth) failing() bool { return h.putFailed.Load() || h.probeFailed.Load() }
@@ -30,7 +31,7 @@ func (h *archiveHealth) failing() bool { return h.putFailed.Load() || h.probeFai
 func (n *Newsroom) Troubles() []string {
 	troubles := n.node.Troubles()
 	if n.health.failing() {
-		troubles = append(troubles, "the archive fails, so documents wait in the spool: this node's log says why")
+		troubles = append(troubles, "the archive fails, so documents and history wait in the spool: this node's log says why")
 	}
 	return troubles
 }
@@ -97,5 +98,8 @@ func (n *Newsroom) registerMetrics() error {
 	failures := prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "lanternpost_archive_errors_total", Help: "Requests to the archive that failed."},
 		func() float64 { return float64(n.health.errors.Load()) })
-	return errors.Join(n.node.Register(failing), n.node.Register(failures))
+	lost := prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "lanternpost_archive_lost_total", Help: "Reads that found something missing from the archive, or damaged."},
+		func() float64 { return float64(n.health.lost.Load()) })
+	return errors.Join(n.node.Register(failing), n.node.Register(failures), n.node.Register(lost))
 }

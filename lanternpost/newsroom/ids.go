@@ -1,12 +1,15 @@
 package newsroom
 
-// A message's ID must find it for as long as the conversation lasts, so that a retry is taken once.
-// An index with a record for each ID would cost every message a read of the store, and a key on every
-// node. So the head, which is read and written anyway, lists the latest messages. One goes into the
-// index only when it drops off that list, and in most conversations none ever does.
+// A message's ID must find it for as long as the conversation lasts, so that a retry is taken once, and
+// must do so without the archive. So the spool keeps a mark of each. The head, which is read and written
+// anyway, has the latest. They move to records of their own when there are maxRecent, and in most
+// conversations there never are.
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"slices"
 
@@ -15,62 +18,59 @@ import (
 )
 
 const (
-	// maxRecent messages are listed in the head.
 	maxRecent = 16
-	// recentSize is the checksum of a message's ID, and then its position: four bytes each.
-	recentSize = 8
+	// A mark is a hash of the message's ID, a checksum of its text, and its position.
+	idSize   = 8
+	sumSize  = 4
+	markSize = idSize + sumSize + 4
+	// marksPerRecord is a multiple of maxRecent.
+	marksPerRecord = 4096
 )
 
-func checksum(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
-
-func parseRecent(item []byte) (sum uint32, position int) {
-	return binary.BigEndian.Uint32(item), int(binary.BigEndian.Uint32(item[4:]))
+func markOf(m Message, position int) []byte {
+	id := sha256.Sum256([]byte(m.ID))
+	sum := crc32.ChecksumIEEE(m.Text)
+	if m.Note {
+		sum = ^sum
+	}
+	mark := binary.BigEndian.AppendUint32(id[:idSize], sum)
+	return binary.BigEndian.AppendUint32(mark, uint32(position))
 }
 
-func (h *head) recentIsFull() bool { return len(h.Recent) == maxRecent*recentSize }
+func marksKey(record int) string { return fmt.Sprintf("%s%x", ledger.IDs, record) }
 
-// findMessage returns the editor's message that has an ID, or nil.
-func (s *step) findMessage(id string) (*lanternpost.Entry, error) {
-	wanted := checksum(id)
-	for item := range slices.Chunk(s.Recent, recentSize) {
-		sum, position := parseRecent(item)
-		if sum != wanted {
-			continue
-		}
-		e, err := s.messageAt(position)
-		if err != nil || e.ID == id { // two IDs may have one checksum
-			return e, err
-		}
-	}
-	if !s.recentIsFull() {
-		return nil, nil // the index is still empty
-	}
-	position, indexed := ledger.Find(s.tx, id)
-	if !indexed {
-		return nil, nil
-	}
-	return s.messageAt(position)
+// marksMoved returns how many marks have left the head. It counts Lanternpost's own notes too, which does no harm.
+func (h *head) marksMoved() int {
+	written := h.Count[lanternpost.FromEditor] + h.Count[lanternpost.Note]
+	return written - len(h.Recent)/markSize
 }
 
-// listMessage lets findMessage find a message that has just been filed.
-func (s *step) listMessage(id string, position int) error {
-	if s.recentIsFull() {
-		_, oldest := parseRecent(s.Recent)
-		e, err := s.messageAt(oldest)
-		if err != nil {
-			return err
-		}
-		ledger.Tie(s.tx, e.ID, oldest)
-		s.Recent = s.Recent[recentSize:]
+// findMessage returns the position of the message that has m's ID, or -1. It gives [ErrIDTaken] unless that is m itself.
+func (s *step) findMessage(m Message) (position int, err error) {
+	wanted := markOf(m, 0)
+	lists := [][]byte{s.Recent}
+	for record := 0; record*marksPerRecord < s.marksMoved(); record++ {
+		lists = append(lists, s.tx.Get(marksKey(record)))
 	}
-	s.Recent = binary.BigEndian.AppendUint32(s.Recent, checksum(id))
-	s.Recent = binary.BigEndian.AppendUint32(s.Recent, uint32(position))
-	s.dirty = true
-	return nil
+	for _, marks := range lists {
+		for mark := range slices.Chunk(marks, markSize) {
+			switch {
+			case bytes.HasPrefix(mark, wanted[:idSize+sumSize]):
+				return int(binary.BigEndian.Uint32(mark[idSize+sumSize:])), nil
+			case bytes.HasPrefix(mark, wanted[:idSize]):
+				return -1, ErrIDTaken
+			}
+		}
+	}
+	return -1, nil
 }
 
-func (s *step) messageAt(position int) (*lanternpost.Entry, error) {
-	e := new(lanternpost.Entry)
-	err := ledger.Entry(s.tx, position, e)
-	return e, err
+// markMessage lets findMessage find a message that is about to be filed.
+func (s *step) markMessage(m Message) {
+	if len(s.Recent) == maxRecent*markSize {
+		key := marksKey(s.marksMoved() / marksPerRecord)
+		s.tx.Put(key, slices.Concat(s.tx.Get(key), s.Recent))
+		s.Recent = nil
+	}
+	s.Recent = slices.Concat(s.Recent, markOf(m, s.Entries))
 }

@@ -20,6 +20,7 @@ const (
 )
 
 // A job is slow work for one session: settling a stage, moving its documents, or one document's chores.
+// One that has both a session and a mover fetches history for a return.
 type job struct {
 	session  wick.SessionID
 	stage    stage
@@ -74,7 +75,9 @@ func (n *Newsroom) again(j job) bool {
 	defer n.mu.Unlock()
 	if !n.jobs[j] || n.ctx.Err() != nil {
 		delete(n.jobs, j)
-		delete(n.deleted, j.mover)
+		if j == (job{mover: j.mover}) {
+			delete(n.deleted, j.mover)
+		}
 		return false
 	}
 	n.jobs[j] = false

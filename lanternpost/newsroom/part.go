@@ -3,18 +3,32 @@ package newsroom
 import (
 	"crypto/sha256"
 	"encoding"
+	"encoding/json"
 	"fmt"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
 )
 
-// A record is an entry as the log holds it.
+const documentTable = "document/"
+
+// documentKey names the record of the document whose entry is at a position.
+func documentKey(position int) string { return fmt.Sprintf("%s%08x", documentTable, position) }
+
+// A record is all that is known of a document. It has no Time, which only its place in the log has.
 type record struct {
 	lanternpost.Entry
 	Parts *parts `json:",omitempty"`
 }
+
+func readRecord(tx *wick.Tx, position int) (r record, err error) {
+	err = json.Unmarshal(tx.Get(documentKey(position)), &r)
+	return r, err
+}
+
+func (s *step) saveRecord(r *record) { ledger.Put(s.tx, documentKey(r.Position), r) }
 
 // parts says where a document's bytes are. They are encrypted and stored in runs of at most
 // [format.PartSize], called parts.

@@ -23,7 +23,7 @@ func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
 	n.stop() // so that no job runs
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})
 	n.node = service.Nodes[0]
-	requestMethod.Serve(n.node, n.answer)
+	n.serveCalls()
 	close(n.started)
 	return n, service
 }
@@ -36,13 +36,13 @@ func TestSealingFilesWhatWasAcknowledged(t *testing.T) {
 	defer c.Close()
 	session := c.Session().ID()
 	must.Succeed(t, c.WaitReady(ctx))
-	n.call(ctx, session, request{Op: opStage}) // it is refused, and its step reads the hello
-	must.Get(n.call(ctx, session, request{Op: opJoin}))(t)
+	callStage.ask(ctx, n, session, none{}) // it is refused, and its step reads the hello
+	must.Succeed(t, callJoin.tell(ctx, n, session, nil))
 
 	must.Get(c.Send(ctx, "", []byte("last words")))(t)
 	must.Succeed(t, c.WaitSent(ctx))
-	if r := must.Get(n.call(ctx, session, request{Op: opFreeze, ID: lanternpost.Secret{}.ID()}))(t); r.Head.Entries != 1 {
-		t.Errorf("the successor would copy %d entries", r.Head.Entries)
+	if r := must.Get(callFreeze.ask(ctx, n, session, lanternpost.Secret{}.ID()))(t); r.Entries != 1 {
+		t.Errorf("the successor would copy %d entries", r.Entries)
 	}
 }
 
@@ -57,8 +57,8 @@ func TestATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
 	must.Succeed(t, c.WaitSent(ctx))
 	must.Succeed(t, c.End(ctx))
 
-	n.call(ctx, session, request{Op: opStage}) // the session's first step
-	if r := must.Get(n.call(ctx, session, request{Op: opStage}))(t); r.Head.Entries != 1 || !r.Head.Over {
+	callStage.ask(ctx, n, session, none{}) // the session's first step
+	if r := must.Get(callStage.ask(ctx, n, session, none{}))(t); r.Head.Entries != 1 || !r.Head.Over {
 		t.Errorf("the head is %+v", r.Head)
 	}
 }
@@ -75,11 +75,11 @@ func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	must.Get(chat.Write(append(hello, hello...)))(t)
 	must.Succeed(t, chat.WaitSaved(ctx))
 
-	n.call(ctx, session.ID(), request{Op: opStage})
-	for _, op := range []op{opJoin, opFreeze, opPurge} {
-		must.Get(n.call(ctx, session.ID(), request{Op: op, ID: format.Hello{}.Proof.ID()}))(t)
-	}
-	if r, err := n.call(ctx, session.ID(), request{Op: opStage}); err != errAbsent {
+	callStage.ask(ctx, n, session.ID(), none{})
+	must.Succeed(t, callJoin.tell(ctx, n, session.ID(), nil))
+	must.Get(callFreeze.ask(ctx, n, session.ID(), format.Hello{}.Proof.ID()))(t)
+	must.Get(callPurge.ask(ctx, n, session.ID(), ""))(t)
+	if r, err := callStage.ask(ctx, n, session.ID(), none{}); err != errAbsent {
 		t.Errorf("got %+v, %v", r.Head, err)
 	}
 }
@@ -100,14 +100,14 @@ func TestALateJobDoesNotSealItsSuccessor(t *testing.T) {
 		must.Succeed(t, c.WaitReady(ctx))
 		sessions = append(sessions, c.Session().ID())
 		testnet.Eventually(t, "a line of the newest session alone", func() bool {
-			r, _ := n.call(ctx, c.Session().ID(), request{Op: opStage})
+			r, _ := callStage.ask(ctx, n, c.Session().ID(), none{})
 			return r.Head != nil && !r.Head.unsettled()
 		})
 	}
 
 	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id}, Stage: joining, Return: true})
 
-	if r := must.Get(n.call(ctx, sessions[2], request{Op: opStage}))(t); r.Head.Stage != live || r.Head.Over {
+	if r := must.Get(callStage.ask(ctx, n, sessions[2], none{}))(t); r.Head.Stage != live || r.Head.Over {
 		t.Errorf("the newest session's head is %+v", r.Head)
 	}
 }
@@ -122,10 +122,10 @@ func TestALateRefusalLosesToAJobThatReadTheLineAfterIt(t *testing.T) {
 	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
 	must.Get(chat.Write(format.Encode(format.Hello{Return: true})))(t)
 	must.Succeed(t, chat.WaitSaved(ctx))
-	n.call(ctx, session.ID(), request{Op: opStage}) // its step reads the hello
+	callStage.ask(ctx, n, session.ID(), none{}) // its step reads the hello
 
-	seen := must.Get(n.call(ctx, session.ID(), request{Op: opStage}))(t).Head
-	must.Get(n.call(ctx, session.ID(), request{Op: opQueue}))(t)
+	seen := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t).Head
+	must.Succeed(t, callQueue.tell(ctx, n, session.ID(), none{}))
 	if err := n.refuse(ctx, session.ID(), seen); err != errMoved {
 		t.Errorf("the refusal gave %v", err)
 	}

@@ -98,7 +98,7 @@ func TestAHeavyStrangersReturnsRestAndThenFail(t *testing.T) {
 	third := l.open(true).Session()
 	var waiting *head
 	testnet.Eventually(t, "the next has said hello", func() bool {
-		r, _ := l.call(l.ctx, third.ID(), request{Op: opStage})
+		r, _ := callStage.ask(l.ctx, l.Newsroom, third.ID(), none{})
 		waiting = r.Head
 		return waiting != nil && waiting.Stage != mute
 	})

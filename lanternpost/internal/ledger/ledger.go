@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"example.org/wick"
 )
@@ -23,22 +22,6 @@ const (
 
 // Key names the log's entry at a position. Keys sort as positions do.
 func Key(position int) string { return fmt.Sprintf("%s%08x", Log, position) }
-
-// Stretch returns a prefix of keys that covers a position, at most fifteen
-// before it, and as many after it as it can.
-func Stretch(position int) string {
-	key := Key(position)
-	return Log + strings.TrimRight(key[len(Log):len(key)-1], "0")
-}
-
-// Span is how many positions share the prefix that [Around] returns.
-const Span = 0x100
-
-// Around returns the prefix of the keys of all the positions from the last multiple of [Span] to the next.
-func Around(position int) string {
-	key := Key(position)
-	return key[:len(key)-2] // two hexadecimal digits
-}
 
 // Get decodes a record into v, and reports whether there was one.
 func Get(tx *wick.Tx, key string, v any) (bool, error) {

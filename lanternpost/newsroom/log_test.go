@@ -26,8 +26,8 @@ func TestOneStepFilesAWindowOfTinyMessagesCheaply(t *testing.T) {
 	must.Get(stream.Write(chat))(t)
 	must.Succeed(t, stream.WaitSaved(ctx))
 
-	n.call(ctx, session.ID(), request{Op: opStage}) // it is refused, and its step meets them all
-	head := must.Get(n.call(ctx, session.ID(), request{Op: opStage}))(t).Head
+	callStage.ask(ctx, n, session.ID(), none{}) // it is refused, and its step meets them all
+	head := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t).Head
 	if head.Entries != messages {
 		t.Fatalf("%d of %d are filed", head.Entries, messages)
 	}
