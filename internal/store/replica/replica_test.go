@@ -102,7 +102,7 @@ func TestStrangersAreShutOut(t *testing.T) {
 
 func FuzzBackup(f *testing.F) {
 	aead := newAEAD(Config{Key: testKey}, "backups")
-	valid := bytes.NewBufferString(backupFormat.Line(1))
+	valid := bytes.NewBufferString(backupFormat.Line(backupFormat.Newest))
 	(&frameChain{aead: aead}).write(valid, nil)
 	f.Add(valid.Bytes())
 	f.Fuzz(func(t *testing.T, backup []byte) {
