@@ -18,6 +18,8 @@ import (
 // maxKeepDays is a century, well short of what overflows a time.Duration.
 const maxKeepDays = 36500
 
+const maxFoldSeconds = 24 * 60 * 60
+
 // config is the desk's file. docs/desk.md explains each key.
 type config struct {
 	Intake         string   `toml:"intake"`
@@ -27,6 +29,7 @@ type config struct {
 	Certificate    string   `toml:"certificate"`
 	CertificateKey string   `toml:"certificate_key"`
 	KeepDays       int      `toml:"keep_days"`
+	FoldSeconds    int      `toml:"fold_seconds"`
 	Documents      string   `toml:"documents"`
 	Bucket         *struct {
 		URL         string `toml:"url"`
@@ -86,6 +89,8 @@ func (c *config) parse(text []byte) error {
 		return errors.New("set certificate and certificate_key: only a desk that listens on 127.0.0.1 may go without TLS")
 	case c.KeepDays < 0 || c.KeepDays > maxKeepDays:
 		return errors.New("set keep_days to a number of days, or leave it out to keep conversations for ever")
+	case c.FoldSeconds < 0 || c.FoldSeconds > maxFoldSeconds:
+		return errors.New("set fold_seconds to no more than a day, or leave it out")
 	case c.Documents != "" && c.Bucket != nil:
 		return errors.New("documents go to one place: remove either documents or [bucket]")
 	}

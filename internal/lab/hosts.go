@@ -10,7 +10,7 @@ import (
 )
 
 // roles lists what a process can be, in the order in which a host starts them.
-var roles = []string{scenario.Editor, scenario.Authority, scenario.Intake, scenario.Gateway, scenario.Relay, scenario.Source}
+var roles = []string{scenario.Editor, scenario.Archive, scenario.Authority, scenario.Intake, scenario.Gateway, scenario.Relay, scenario.Source}
 
 // maxHosts bounds the connections that the board has to serve.
 const maxHosts = 1000
@@ -68,6 +68,9 @@ func hostsFor(hosts []Host, role string) ([]int, error) {
 	}
 	if len(named) > 0 {
 		return named, nil
+	}
+	if role == scenario.Archive {
+		return hostsFor(hosts, scenario.Editor)
 	}
 	if len(spare) == 0 {
 		return nil, fmt.Errorf("no host takes the role %q; add it to a line of the list of hosts", role)

@@ -36,7 +36,7 @@ func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
 		load[hosts[p.Host].Name]++
 	}
 	maps.DeleteFunc(load, func(_ string, n int) bool { return n == 1 })
-	if want := map[string]int{"d": 9, "e": 8}; !maps.Equal(load, want) {
+	if want := map[string]int{"d": 9, "e": 9}; !maps.Equal(load, want) {
 		t.Errorf("hosts with several processes: %v, want %v", load, want)
 	}
 	got := len(l.owners())

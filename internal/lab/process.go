@@ -84,6 +84,8 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 		return authority.Run(ctx, authority.Config{Config: l.nodeConfig(p.self), Roster: l.path(rosterFile)}, p.hooks(ctx))
 	case scenario.Intake:
 		return p.runIntake(ctx)
+	case scenario.Archive:
+		return p.runArchive(ctx)
 	case scenario.Source:
 		return p.runSources(ctx)
 	default:
