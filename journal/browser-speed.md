@@ -57,7 +57,7 @@ With no pause to read, on the shared machine, and the runs overlapping in time:
 | | load average | worker slowed | openings, in seconds | within 20 s |
 | --- | --- | --- | --- | --- |
 | two stretches, 6dc7c98 | 26 to 66 | 4.4 times | 23.9, 27.1, 27.3, 27.6, 29.2, 30.3 | 0 of 6 |
-| one | 12 to 26 | 4.3 | 17.8, 19.5, 20.9, 21.2, 21.5, 23.9 | 2 of 6 |
+| one, f160bd2 | 12 to 26 | 4.3 | 17.8, 19.5, 20.9, 21.2, 21.5, 23.9 | 2 of 6 |
 | one | about 25 | 3.8 | 14.6, 17.5, 18.6 | 3 of 3 |
 | one | 27 to 66 | 3.4 | 15.4, 16.4, 17.6, 17.6, 18.4, 18.6, 19.9, 19.9, 20.5, 21.9 | 8 of 10 |
 

@@ -8,7 +8,7 @@ It did so to show the newsroom's name before *Begin*. With no codename yet, it d
 
 - **Keep a draw in the browser.** A private window, which we advise, forgets it, and a visit would leave a trace. Not built.
 - **Put the name in the link.** Nobody could retype it. Not built.
-- **Dial nothing.** The name proved little, since anyone can choose any name. We chose this, and `wick.ReadCard` went with it.
+- **Dial nothing.** The name proved little, since anyone can choose any name. We chose this, and `wick.ReadCard` went with it (a2cdf4b).
 
 It costs this: the newsroom's name, its words and whether it seals now come after the codename, though before anything is written. So does the news that an address leads nowhere, or that the network is blocked.
 The screen lost half of its 246 words. On a phone of 360 by 740, *Begin* now ends 506 pixels down.
@@ -40,6 +40,6 @@ A source cannot tell why its session ended, and was told that someone might have
 
 | | what it cost |
 | --- | --- |
-| `constant` pacing in the browser | A phone stops a hidden tab, so the rate showed when its owner was looking: the very thing that it promised to hide. A desktop browser did keep time, and its user now needs the program. |
-| Guessing at look-alikes in a retyped address | One is now pointed at, like any slip, and two are refused; up to three were mended. Those guesses also turned two slips into another address once in 2,000, which would now show only after a codename was learnt. |
+| `constant` pacing in the browser (be9e910) | A phone stops a hidden tab, so the rate showed when its owner was looking: the very thing that it promised to hide. A desktop browser did keep time, and its user now needs the program. |
+| Guessing at look-alikes in a retyped address (2d9b9ce) | One is now pointed at, like any slip, and two are refused; up to three were mended. Those guesses also turned two slips into another address once in 2,000, which would now show only after a codename was learnt. |
 | Two stretches side by side | Nothing: see [browser-speed](browser-speed.md#one-stretch). |
