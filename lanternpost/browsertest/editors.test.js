@@ -161,10 +161,11 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     await see(ines, "Not sealed: the servers can read messages");
     const document = await save(ines, ines.locator(".document"), "Download");
     assert.equal(readFileSync(document, "utf8"), ledger);
+    const sealed = readFileSync(document.replace("opened-", "") + ".age");
 
     await ines.getByText("Export, sealed").click();
     const zip = readFileSync(await save(ines, ines.locator("details", { hasText: "Export, sealed" }), "Export"));
-    for (const part of ["conversation.txt", tip, "Can you send them?", readFileSync(file("sent.csv.age"))]) assert(zip.includes(part));
+    for (const part of ["conversation.txt", tip, "Can you send them?", sealed]) assert(zip.includes(part));
     await stage.audit(ines, "editors-sealed");
   });
 
