@@ -112,6 +112,9 @@ func (n *Node) Troubles() (troubles []string) {
 	if n.cannotWrite() {
 		troubles = append(troubles, "this node cannot write: see its log, and `wick cluster status`")
 	}
+	if err := n.store.Trouble(); err != nil {
+		troubles = append(troubles, err.Error())
+	}
 	if why := n.store.Withdrawn(); why != "" {
 		troubles = append(troubles, "this node has given up its shards, since "+why)
 	} else if trouble := n.networkTrouble(); trouble.Grade != store.Well {

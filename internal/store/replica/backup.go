@@ -2,20 +2,20 @@ package replica
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/wick/internal/version"
@@ -30,110 +30,90 @@ var backupFormat = version.Format{Name: "spool backup", Oldest: SpoolFormat.Olde
 const (
 	// maxFrame holds the lineage, a full group, and then one more value of the largest size.
 	maxFrame = MaxGroup + MaxCommit + 1<<16
-	// backupPage is how many values are in memory at a time.
-	backupPage = 32
+	// backupPatience is how long a backup waits for a majority.
+	backupPatience = 30 * time.Second
 )
 
 var errBadBackup = errors.New("the backup is cut short, damaged, under another key, or of another cell")
 
+// serveBackup refuses before it writes anything unless this node's copy is proved, so that another can still be asked.
 func (s *Replica) serveBackup(ctx context.Context, w io.Writer) error {
-	stop := func(string) error { return errCorrupt }
-	// A rehearsal, so that a damaged node refuses while another can still be asked.
-	if err := s.writeBackup(ctx, io.Discard, stop); err != nil {
+	waiting, cancel := context.WithTimeout(ctx, backupPatience)
+	defer cancel()
+	if err := s.Persist(waiting, s.etcd.LinearizableReadNotify); err != nil {
+		return err
+	}
+	x, err := s.prove(ctx, false)
+	if err != nil {
 		s.cfg.Log.Error("a backup failed", "why", err)
 		return err
 	}
-	err := s.writeBackup(ctx, w, stop)
-	if err != nil {
-		s.cfg.Log.Warn("a backup failed", "why", err) // the reader will miss the last frame
-	}
-	return err
+	// By way of a pipe, since a reader that stalls must not keep etcd from stopping.
+	from, to := io.Pipe()
+	defer from.Close()
+	defer context.AfterFunc(s.ctx, func() { to.CloseWithError(ErrStopped) })()
+	go func() {
+		defer x.release()
+		b := newBackupWriter(s.cfg, to)
+		b.begin(cmp.Or(x.history.level, SpoolFormat.Newest), s.Era())
+		err := x.eachLatest(func(kv *mvccpb.KeyValue) error { return b.add(kv.Key, kv.Value) })
+		if err == nil {
+			err = b.end()
+		}
+		to.CloseWithError(err)
+	}()
+	_, err = io.Copy(w, from)
+	return err // after which the reader will miss the last frame
 }
 
-// writeBackup opens every value that it copies. It leaves out one that does not
-// open, unless damaged, which is given the key, returns an error.
-func (s *Replica) writeBackup(ctx context.Context, w io.Writer, damaged func(key string) error) error {
-	release, err := s.holdHistory(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
-	// The revision is fixed first, so that no value is of a later level than the backup says.
-	_, revision, err := s.local(rangeRequest("", "", 1))
-	if err != nil {
-		return err
-	}
-	l, _, err := s.readLevels()
-	if err != nil && !errors.Is(err, errCorrupt) {
-		return err
-	}
-	level := cmp.Or(l.Level, readLevelFile(s.cfg.Dir), SpoolFormat.Newest)
-	if _, err := io.WriteString(w, backupFormat.Line(level)); err != nil {
-		return err
-	}
-	frames := frameChain{aead: newAEAD(s.cfg, "backups")}
-	ops, err := s.lineage()
-	if err != nil {
-		return err
-	}
-	ops = append(ops, s.levelsOp(levels{Level: level}))
-	size := 0
-	err = s.eachValue(revision, func(kv *mvccpb.KeyValue) error {
-		if !intact(s.aead, kv, nil) {
-			return damaged(string(kv.Key[len(dataSpace):]))
-		}
-		op := putOp(kv.Key, kv.Value)
-		ops = append(ops, op)
-		size += proto.Size(op) + binary.MaxVarintLen32
-		if size < MaxGroup {
-			return nil
-		}
-		full := ops
-		ops = nil
-		size = 0
-		return frames.write(w, full)
-	})
-	if err != nil {
-		return err
-	}
-	if len(ops) > 0 {
-		if err := frames.write(w, ops); err != nil {
-			return err
-		}
-	}
-	return frames.write(w, nil)
+// A backupWriter keeps its first error.
+type backupWriter struct {
+	w      io.Writer
+	values cipher.AEAD
+	frames frameChain
+	ops    []*pb.RequestOp
+	size   int
+	err    error
 }
 
-// lineage returns the writes that tell a restored cluster which ones it comes from.
-func (s *Replica) lineage() ([]*pb.RequestOp, error) {
-	h, err := s.history()
-	if errors.Is(err, errCorrupt) {
-		err = nil // all that is lost is that such a cluster's old disks will wait for an operator
-	}
-	h.Ancestors[clusterName(s.Era())] = true
-	var ops []*pb.RequestOp
-	for cluster := range h.Ancestors {
-		ops = append(ops, s.historyOp(ancestorSpace+cluster, ""))
-	}
-	return ops, err
+func newBackupWriter(cfg Config, w io.Writer) *backupWriter {
+	return &backupWriter{w: w, values: newAEAD(cfg, "values"), frames: frameChain{aead: newAEAD(cfg, "backups")}}
 }
 
-// eachValue visits the callers' keys as they are at one revision.
-func (s *Replica) eachValue(revision int64, visit func(*mvccpb.KeyValue) error) error {
-	req := rangeRequest("", "", backupPage)
-	req.Revision = revision
-	for {
-		kvs, _, err := s.local(req)
-		if err != nil || len(kvs) == 0 {
-			return err
-		}
-		for _, kv := range kvs {
-			if err := visit(kv); err != nil {
-				return err
-			}
-			req.Key = []byte(string(kv.Key) + "\x00")
-		}
+// begin names the cluster, so that a restored one knows which it comes from.
+func (b *backupWriter) begin(level int, cluster uint64) {
+	_, b.err = io.WriteString(b.w, backupFormat.Line(level))
+	b.ops = append(b.ops, levelsOp(b.values, levels{Level: level}), sealedOp(b.values, ancestorSpace+clusterName(cluster), ""))
+}
+
+// add copies a record, unless it means something only in its own cluster.
+func (b *backupWriter) add(key, sealed []byte) error {
+	if !bytes.HasPrefix(key, []byte(dataSpace)) && !bytes.HasPrefix(key, []byte(ancestorSpace)) {
+		return nil
 	}
+	op := putOp(bytes.Clone(key), bytes.Clone(sealed))
+	b.ops = append(b.ops, op)
+	b.size += proto.Size(op) + binary.MaxVarintLen32
+	if b.size >= MaxGroup {
+		b.flush()
+	}
+	return b.err
+}
+
+func (b *backupWriter) flush() {
+	if b.err == nil {
+		b.err = b.frames.write(b.w, b.ops)
+	}
+	b.ops = nil
+	b.size = 0
+}
+
+func (b *backupWriter) end() error {
+	if len(b.ops) > 0 {
+		b.flush()
+	}
+	b.flush()
+	return b.err
 }
 
 type frameChain struct {
@@ -224,33 +204,6 @@ func Restore(ctx context.Context, cfg Config, backup io.Reader) error {
 		return err
 	}
 	return install(scratch, node)
-}
-
-// Salvage writes a backup from the disk of a node that is stopped, and leaves
-// that disk as it was. The backup lacks whatever only the other nodes had. It lacks
-// a damaged value too, unless damaged, which is given the key, returns an error.
-func Salvage(ctx context.Context, cfg Config, w io.Writer, damaged func(key string) error) error {
-	disk, err := readDisk(cfg)
-	if err != nil {
-		return err
-	}
-	if len(disk.Members) == 0 {
-		return fmt.Errorf("%s holds no copy of the spool that can be read (%s): keep it, and try another node", cfg.Dir, cmp.Or(disk.Damage, "it is empty"))
-	}
-	scratch, err := scratchDir(cfg)
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-	if err := os.CopyFS(datadir.ToMemberDir(scratch), os.DirFS(datadir.ToMemberDir(cfg.Dir))); err != nil {
-		return err
-	}
-	cfg.Dir = scratch
-
-	if err := commitAlone(datadir.ToWALDir(scratch), disk); err != nil {
-		return err
-	}
-	return runAlone(ctx, cfg, func(s *Replica) error { return s.writeBackup(ctx, w, damaged) })
 }
 
 // runAlone calls use with a node that is its cluster's only member, and has no network.

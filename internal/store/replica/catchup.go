@@ -235,13 +235,17 @@ func (s *Replica) awaitRestore(ctx context.Context) error {
 		if len(missing) == 0 {
 			return nil
 		}
-		waiting := strings.Join(missing, " and ") + " to copy the restored spool"
-		if waiting != self.Waiting {
-			s.cfg.Log.Warn("not serving yet", "waiting_for", waiting)
-			s.stand(true, waiting)
-		}
+		s.waitFor(strings.Join(missing, " and ") + " to copy the restored spool")
 		if err := s.sleep(ctx, pollEvery); err != nil {
 			return err
 		}
+	}
+}
+
+// waitFor says why a node whose etcd runs does not serve yet.
+func (s *Replica) waitFor(what string) {
+	if what != s.standing.Load().Waiting {
+		s.cfg.Log.Warn("not serving yet", "waiting_for", what)
+		s.stand(true, what)
 	}
 }

@@ -42,6 +42,8 @@ const (
 	retryEvery = 20 * time.Millisecond
 )
 
+var errRefused = errors.New("etcd refuses the data")
+
 var errOtherEtcd = errors.New("this version of etcd cannot be embedded: build with the one in go.mod")
 
 // startEtcd runs etcd on the disk as it is. With alone, it drops the other members.
@@ -51,7 +53,7 @@ func (s *Replica) startEtcd(alone bool) error {
 	if alone {
 		kept = logEntries / 20 // there is no follower, and a restore's entries are a megabyte each
 	}
-	etcd, err := etcdserver.NewServer(config.ServerConfig{
+	etcd, err := newServer(config.ServerConfig{
 		Name:                        s.cfg.Address,
 		PeerURLs:                    types.URLs{*peerURL(s.cfg.Address)},
 		DataDir:                     s.cfg.Dir,
@@ -78,7 +80,7 @@ func (s *Replica) startEtcd(alone bool) error {
 		Logger:                      log,
 	})
 	if err != nil {
-		return fmt.Errorf("starting etcd in %s: %w", s.cfg.Dir, err)
+		return fmt.Errorf("%w in %s: %w", errRefused, s.cfg.Dir, err)
 	}
 	// In this order, because messages come in as soon as etcd has a network.
 	s.voter, err = abstain(etcd, s.floor, s.bar)
@@ -100,6 +102,16 @@ func (s *Replica) startEtcd(alone bool) error {
 		s.stop()
 	})
 	return nil
+}
+
+// newServer turns a panic into an error. etcd meets a bad setting in its database with either.
+func newServer(cfg config.ServerConfig) (etcd *etcdserver.EtcdServer, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	return etcdserver.NewServer(cfg)
 }
 
 func (s *Replica) leading() bool { return s.etcd.Leader() == s.etcd.MemberID() }

@@ -21,7 +21,7 @@ func TestGoldenBackup(t *testing.T) {
 		n := start(t, lone(t))[0]
 		saveTip(t, n)
 		var backup bytes.Buffer
-		must.Succeed(t, n.writeBackup(patient(t), &backup, nil))
+		must.Succeed(t, n.serveBackup(patient(t), &backup))
 		return backup.Bytes()
 	}) {
 		cfg := Config{Dir: t.TempDir(), Key: testKey}

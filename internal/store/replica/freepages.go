@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s *Replica) sweepFreePages() error {
 	for from := uint64(0); ; from += pagesPerLook {
 		var seen pageMap
 		var free []uint64
-		err := s.withPages(func(pages pageMap) error {
+		err := s.withPages(false, func(pages pageMap) error {
 			seen = pages
 			for id := from; id < min(from+pagesPerLook, pages.inFile); id++ {
 				if pages.unused(id) {
@@ -90,7 +91,7 @@ func notBlank(file *os.File, size int64, ids []uint64) (stale []uint64, err erro
 func (s *Replica) blank(ids []uint64) error {
 	for len(ids) > 0 {
 		n := nextWrite(ids)
-		err := s.withPages(func(pages pageMap) error { return pages.blank(ids[:n]) })
+		err := s.withPages(false, func(pages pageMap) error { return pages.blank(ids[:n]) })
 		if err == nil {
 			ids = ids[n:]
 		} else if err != errLongReader {
@@ -119,6 +120,8 @@ func nextWrite(ids []uint64) int {
 
 // A pageMap is the database's own account of its pages. Its methods need the writer's lock.
 type pageMap struct {
+	backend      backend.Backend
+	view         view
 	file         *os.File
 	size         int64  // of a page
 	used, inFile uint64 // pages from used on have never been handed out, but a commit that a crash cut short may have written them
@@ -161,13 +164,17 @@ func (p pageMap) blank(ids []uint64) error {
 }
 
 // withPages calls use while nothing else can write to the database.
-func (s *Replica) withPages(use func(pageMap) error) error {
+func (s *Replica) withPages(flush bool, use func(pageMap) error) error {
 	s.readMu.RLock()
 	defer s.readMu.RUnlock()
 	if s.ctx.Err() != nil {
 		return ErrStopped
 	}
-	writer := s.etcd.Backend().BatchTx()
+	backend := s.etcd.Backend()
+	if flush {
+		backend.ForceCommit()
+	}
+	writer := backend.BatchTx()
 	writer.LockOutsideApply()
 	defer writer.Unlock()
 	open := field(writer, "tx")
@@ -182,7 +189,19 @@ func (s *Replica) withPages(use func(pageMap) error) error {
 	if err != nil {
 		return err
 	}
+	pages.backend = backend
+	pages.view = viewOf(pages.file, tx)
 	return use(pages)
+}
+
+// pin returns a view of all that has been applied. Its pages stay as they are until release is called.
+func (s *Replica) pin() (v view, release func(), err error) {
+	err = s.withPages(true, func(pages pageMap) error {
+		v = pages.view
+		release = pages.backend.ConcurrentReadTx().RUnlock
+		return nil
+	})
+	return v, release, err
 }
 
 // mapPages reaches into the database for what it does not export.

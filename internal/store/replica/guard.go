@@ -146,6 +146,7 @@ func (s *Replica) askAdmission(ctx context.Context, leader, self report) (waitin
 	if err := layDisk(s.cfg, as.Cluster, as.ID, nil); err != nil {
 		return "", fmt.Errorf("making room for a new copy of the spool in %s: %w", s.cfg.Dir, err)
 	}
+	s.replaced = true
 	disk, err := readDisk(s.cfg)
 	s.standing.Store(&disk)
 	return "", err

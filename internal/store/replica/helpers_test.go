@@ -1,11 +1,18 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/store/storetest"
@@ -111,4 +118,39 @@ func (n *testNode) save(t testing.TB, changes ...Change) error {
 		ops = append(ops, n.Seal(c))
 	}
 	return n.Persist(patient(t), func(ctx context.Context) error { return n.Write(ctx, ops...) })
+}
+
+// churn overwrites some keys from many goroutines, and returns what each was last set to.
+func churn(t *testing.T, n *testNode, commits int) map[string]string {
+	const writers = 50
+	var mu sync.Mutex
+	latest := map[string]string{}
+	var all sync.WaitGroup
+	for w := range writers {
+		all.Go(func() {
+			for i := range commits / writers {
+				key := fmt.Sprint("kept/", w, "/", i%4)
+				value := string(bytes.Repeat([]byte(rand.Text()), 1+i%20))
+				if err := n.save(t, Change{Key: key, Value: []byte(value)}); err != nil {
+					t.Error(err)
+				}
+				mu.Lock()
+				latest[key] = value
+				mu.Unlock()
+			}
+		})
+	}
+	all.Wait()
+	return latest
+}
+
+func compact(t *testing.T, n *testNode) {
+	must.Succeed(t, n.save(t, Change{Key: "turn"}))
+	must.Succeed(t, n.Persist(patient(t), func(ctx context.Context) error {
+		_, err := n.etcd.Compact(ctx, &pb.CompactionRequest{Revision: n.etcd.KV().Rev(), Physical: true})
+		if errors.Is(err, mvcc.ErrCompacted) {
+			return nil
+		}
+		return err
+	}))
 }

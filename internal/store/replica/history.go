@@ -5,9 +5,9 @@ import (
 	"context"
 	"crypto/cipher"
 	"crypto/rand"
+	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -42,17 +42,15 @@ type history struct {
 	// can part ways only at a cold start, so if they have, their marks differ.
 	Marks     map[string]int64
 	Ancestors map[string]bool
+	level     int
 }
 
 func newHistory() history {
 	return history{Roll: map[string]status{}, Marks: map[string]int64{}, Ancestors: map[string]bool{}}
 }
 
-// add takes in a record, if it is one of historySpace.
-func (h history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
-	if _, ok := suffix(kv, historySpace); !ok {
-		return nil
-	}
+// add takes in a record of historySpace.
+func (h *history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 	value, err := unseal(values, kv.Value, kv.Key)
 	if err != nil {
 		return err
@@ -66,7 +64,12 @@ func (h history) add(values cipher.AEAD, kv *mvccpb.KeyValue) error {
 	if cluster, ok := suffix(kv, ancestorSpace); ok {
 		h.Ancestors[cluster] = true
 	}
-	return nil
+	if string(kv.Key) == levelKey {
+		var l levels
+		err = json.Unmarshal(value, &l)
+		h.level = l.Level
+	}
+	return err
 }
 
 // lacksMarkOf reports whether the two histories have forked: other made a cold start at some revision, and h
@@ -101,12 +104,12 @@ func (s *Replica) statusOf(address string) status {
 }
 
 func (s *Replica) rollOp(address string, is status) *pb.RequestOp {
-	return s.historyOp(rollSpace+address, string(is))
+	return sealedOp(s.aead, rollSpace+address, string(is))
 }
 
-// historyOp seals its value like a caller's, so that one bad bit cannot pass for another history.
-func (s *Replica) historyOp(key, value string) *pb.RequestOp {
-	return putOp([]byte(key), seal(s.aead, []byte(value), []byte(key)))
+// sealedOp seals a value like a caller's, so that one bad bit cannot pass for another history, or another owner.
+func sealedOp(values cipher.AEAD, key, value string) *pb.RequestOp {
+	return putOp([]byte(key), seal(values, []byte(value), []byte(key)))
 }
 
 // mark records a cold start, and drops the oldest marks.
@@ -115,18 +118,11 @@ func (s *Replica) mark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ops := []*pb.RequestOp{s.historyOp(markSpace+rand.Text(), "")}
+	ops := []*pb.RequestOp{sealedOp(s.aead, markSpace+rand.Text(), "")}
 	oldestFirst := slices.SortedFunc(maps.Keys(h.Marks), func(a, b string) int { return cmp.Compare(h.Marks[a], h.Marks[b]) })
 	excess := max(0, len(oldestFirst)-keptMarks)
 	for _, name := range oldestFirst[:excess] {
 		ops = append(ops, deleteOp([]byte(markSpace+name), nil))
 	}
 	return s.write(ctx, ops...)
-}
-
-// forget takes in the deletion of a key. Of the history, only marks are deleted.
-func (h history) forget(key []byte) {
-	if name, ok := strings.CutPrefix(string(key), markSpace); ok {
-		delete(h.Marks, name)
-	}
 }

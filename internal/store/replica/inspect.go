@@ -2,16 +2,15 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"crypto/cipher"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"sync"
 	"syscall"
 
 	"go.etcd.io/bbolt"
@@ -20,7 +19,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -29,7 +27,7 @@ import (
 // and only the first may be taken to hold nothing:
 //
 //	empty       it has no data at all
-//	sound       its log reads back, and every value in its database opens
+//	sound       its log reads back, and its database passes records.go's examination
 //	damaged     it was read, and is not what was written
 //	unreadable  the system refused, so nothing is known
 
@@ -53,7 +51,7 @@ func readDisk(cfg Config) (report, error) {
 		return r, fmt.Errorf("the data in %s was %w: give this node its cluster's latest key file, and check that the disk is from this node's cell", cfg.Dir, err)
 	case errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fileutil.ErrLocked):
 		return r, fmt.Errorf("%s is in use: stop the node that is running on it", cfg.Dir)
-	case errors.Is(err, errDanglingLink) || fromSystem && !errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, errDanglingLink) || fromSystem && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.EIO):
 		return r, unreadable(cfg.Dir, err)
 	default:
 		r.Damage = err.Error()
@@ -79,10 +77,16 @@ func checkKey(cfg Config) error {
 		return err
 	case len(check) == 0:
 		return errors.New("its files are empty")
-	case !bytes.Equal(check, cfg.derive(keyCheckFile)) && !cfg.isRevoked(check):
+	case !cfg.made(check) && !cfg.isRevoked(check):
 		return errOtherKey
 	}
 	return nil
+}
+
+// made reports whether a key check is this key's. Either half is enough, so that a bad bit does not pass for another key.
+func (c Config) made(check []byte) bool {
+	own := c.derive(keyCheckFile)
+	return bytes.HasPrefix(check, own[:len(own)/2]) || bytes.HasSuffix(check, own[len(own)/2:])
 }
 
 // readFrom takes in the log even if the database is damaged, so that the others
@@ -91,40 +95,39 @@ func (r *report) readFrom(cfg Config) error {
 	if err := checkKey(cfg); err != nil {
 		return err
 	}
-	// Each takes about a second on a large spool, and a restart waits for both.
-	var db database
-	var dbErr error
-	var reading sync.WaitGroup
-	reading.Go(func() { db, dbErr = readDatabase(cfg, datadir.ToBackendFileName(cfg.Dir)) })
-	log, err := readLog(datadir.ToWALDir(cfg.Dir))
-	reading.Wait()
-	if err != nil {
+	if err := awaitUnlocked(datadir.ToWALDir(cfg.Dir)); err != nil {
 		return err
 	}
-	r.Cluster = log.metadata.GetClusterID()
-	r.ID = log.metadata.GetNodeID()
-	r.Term = log.state.GetTerm()
-	r.Last = log.last()
+	f := openFiles(cfg.Dir)
+	defer f.close()
+	if f.log.damage != nil {
+		return f.log.damage
+	}
+	r.Cluster = f.log.metadata.GetClusterID()
+	r.ID = f.log.metadata.GetNodeID()
+	r.Term = f.log.state.GetTerm()
+	r.Last = f.log.last()
+	if f.dbDamage != nil {
+		return f.dbDamage
+	}
+	if f.db.applied > r.Last.Index {
+		return errors.New("its log ends before its database does")
+	}
 
-	if snapshot := log.snapshot.GetIndex(); dbErr == nil && db.applied < snapshot {
-		db, dbErr = readReceivedDatabase(cfg, snapshot)
-	}
-	if dbErr != nil {
-		return dbErr
-	}
-	r.Members = db.members
-	r.history = db.history
-	r.Commit = max(db.applied, log.state.GetCommit())
-	values := newAEAD(cfg, "values")
-	for _, e := range log.entries {
-		if e.GetIndex() <= db.applied {
+	x := examination{values: newAEAD(cfg, "values"), hurry: true}
+	x.run(context.Background(), f.db)
+	r.Members = f.db.members
+	r.history = x.history
+	r.Commit = max(f.db.applied, f.log.state.GetCommit())
+	for _, e := range f.log.entries {
+		if e.GetIndex() <= f.db.applied {
 			continue
 		}
-		if err := r.replay(values, e); err != nil {
+		if err := r.replay(x.values, e); err != nil {
 			return err
 		}
 	}
-	return db.damage
+	return x.damage
 }
 
 // replay takes in an entry that the log has and the database lacks.
@@ -189,67 +192,59 @@ func (r *report) changeMembers(entry []byte) error {
 	return nil
 }
 
-// A database is what the guard needs of etcd's.
-type database struct {
-	applied uint64 // how much of the log it has absorbed
-	members []member
-	history history
-	damage  error // of a single record; the rest can still be salvaged
+// files are a stopped node's, open for reading.
+type files struct {
+	log      raftLog
+	db       database
+	dbDamage error
+	close    func()
 }
 
-// readReceivedDatabase is for a node that stopped between receiving a database and putting it in place.
-func readReceivedDatabase(cfg Config, snapshot uint64) (database, error) {
-	db, err := readDatabase(cfg, filepath.Join(datadir.ToSnapDir(cfg.Dir), fmt.Sprintf("%016x.snap.db", snapshot)))
-	if err == nil && db.applied < snapshot {
-		return db, errors.New("its database is missing, or older than its log")
+func openFiles(dir string) (f files) {
+	f.openDatabase(datadir.ToBackendFileName(dir))
+	f.log = readLog(datadir.ToWALDir(dir), f.db.applied)
+	snapshot := f.log.snapshot.GetIndex()
+	if f.dbDamage != nil || f.db.applied >= snapshot {
+		return f
 	}
-	return db, err
+	// The node may have stopped between receiving a database and putting it in place.
+	received := filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", snapshot))
+	if fileutil.Exist(received) {
+		f.close()
+		f.openDatabase(received)
+	}
+	if f.db.applied < snapshot {
+		f.dbDamage = errors.New("its database is missing, or older than its log")
+	}
+	return f
 }
 
-func readDatabase(cfg Config, path string) (db database, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer recoverMalformed(&err)
-	db.history = newHistory()
-	info, err := os.Stat(path)
-	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
-		return db, nil // etcd has yet to run here, or lost power as it began
-	}
-	file, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience, MmapFlags: mapWholeFile})
+// openDatabase leaves a view of the whole file even if that is damaged.
+func (f *files) openDatabase(path string) {
+	f.db = database{view: view{pageSize: int64(os.Getpagesize())}}
+	f.close = func() {}
+	file, err := os.Open(path)
 	if err != nil {
-		return db, err
+		if !errors.Is(err, os.ErrNotExist) {
+			f.dbDamage = err
+		}
+		return
 	}
-	defer file.Close()
-	err = file.View(func(tx *bbolt.Tx) error {
-		if info.Size() < tx.Size() { // the pages that are read below may all lie before the cut
-			db.damage = errors.New("its database is cut short")
-		}
-		meta := tx.Bucket(schema.Meta.Name())
-		members := tx.Bucket(schema.Members.Name())
-		records := tx.Bucket(schema.Key.Name())
-		if meta == nil || members == nil || records == nil {
-			return nil
-		}
-		if index := meta.Get(schema.MetaConsistentIndexKeyName); len(index) == 8 {
-			db.applied = binary.BigEndian.Uint64(index)
-		}
-		return errors.Join(db.readMembers(members), db.readRecords(newAEAD(cfg, "values"), records))
-	})
-	return db, err
-}
-
-// recoverMalformed turns a panic into an error. bbolt trusts its file, so a damaged page makes it
-// panic or read outside its mapping.
-func recoverMalformed(err *error) {
-	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("its database is malformed: %v", cause)
+	f.close = func() { file.Close() }
+	f.db.file = file
+	f.db.size, f.dbDamage = file.Seek(0, io.SeekEnd)
+	if f.db.size == 0 {
+		return // etcd lost power as it began
 	}
-}
-
-func (db *database) readMembers(members *bbolt.Bucket) error {
-	return members.ForEach(func(_, text []byte) error {
-		var m membership.Member
-		err := json.Unmarshal(text, &m)
-		db.members = append(db.members, memberFrom(&m))
+	// bbolt chooses the last whole commit, and reads no other page.
+	bolt, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockPatience, MmapFlags: mapWholeFile})
+	if err != nil {
+		f.dbDamage = fmt.Errorf("its database does not open: %w", err)
+		return
+	}
+	defer bolt.Close()
+	f.dbDamage = bolt.View(func(tx *bbolt.Tx) (err error) {
+		f.db, err = openDatabase(viewOf(file, tx))
 		return err
 	})
 }

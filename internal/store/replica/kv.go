@@ -20,11 +20,10 @@ import (
 const (
 	dataSpace    = "d"  // the callers' keys
 	TableSpace   = "c/" // who is alive, and who owns what
-	holdKey      = "h"  // a backup is reading old revisions
 	testWriteKey = "p"  // written to show that a majority works
 )
 
-var errCorrupt = errors.New("a saved value does not decrypt, so this node's copy is damaged: restart the node, which then copies the spool from the others, if there are any")
+var errCorrupt = errors.New("a saved value does not decrypt, so this node's copy is damaged: see its log")
 
 // A Change sets or deletes a key. All shards, and Swap, share one key space.
 type Change struct {
@@ -84,7 +83,7 @@ func (s *Replica) Seal(c Change) Op {
 	return Op{Key: key, Value: seal(s.aead, c.Value, key)}
 }
 
-func (s *Replica) encode(c Change) *pb.RequestOp { return s.Seal(c).request() }
+func (s *Replica) encode(c Change) *pb.RequestOp { return s.request(s.Seal(c)) }
 
 // Size returns at least the bytes that the changes take in a write.
 func Size(changes []Change) (n int) {
@@ -95,8 +94,17 @@ func Size(changes []Change) (n int) {
 	return n
 }
 
-func (s *Replica) decode(kv *mvccpb.KeyValue) (Entry, error) {
+// unseal has the whole copy examined if a value does not open.
+func (s *Replica) unseal(kv *mvccpb.KeyValue) ([]byte, error) {
 	value, err := unseal(s.aead, kv.Value, kv.Key)
+	if err != nil && kv.Version > 0 {
+		signal(s.doubted)
+	}
+	return value, err
+}
+
+func (s *Replica) decode(kv *mvccpb.KeyValue) (Entry, error) {
+	value, err := s.unseal(kv)
 	return Entry{Key: string(kv.Key[len(dataSpace):]), Value: value, Revision: kv.ModRevision}, err
 }
 

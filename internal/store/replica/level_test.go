@@ -68,7 +68,7 @@ func TestAFinishedUpgradeKeepsThisReleaseOut(t *testing.T) {
 	expectNewer(t, "an empty disk", err)
 
 	var backup bytes.Buffer
-	must.Succeed(t, nodes[0].writeBackup(patient(t), &backup, nil))
+	must.Succeed(t, nodes[0].serveBackup(patient(t), &backup))
 	expectNewer(t, "a restore", Restore(patient(t), empty, &backup))
 
 	halt(nodes...)

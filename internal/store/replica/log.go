@@ -1,9 +1,16 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -23,6 +30,16 @@ import (
 // until its exec. etcd ends the process if it finds its log locked. So nothing
 // may fork while a log is open here: that is what syscall.ForkLock is held for.
 
+const (
+	// A frame is a word with its record's length and its padding, and then those.
+	frameWord  = 8
+	sectorSize = 512
+	// maxLogRecord is far above the largest entry.
+	maxLogRecord = 4 * MaxCommit
+	// maxTerm tells a term from an ID, which is drawn from all 64 bits.
+	maxTerm = 1 << 32
+)
+
 // createLog writes a new log, whose entries are committed.
 func createLog(dir string, metadata []byte, entries []*raftpb.Entry) error {
 	syscall.ForkLock.RLock()
@@ -37,63 +54,221 @@ func createLog(dir string, metadata []byte, entries []*raftpb.Entry) error {
 	return errors.Join(err, w.Close())
 }
 
-// A raftLog is the part of the log since its last snapshot.
+// A raftLog is what can be read of the log.
 type raftLog struct {
-	metadata pb.Metadata
-	snapshot *walpb.Snapshot
-	state    *raftpb.HardState
-	entries  []*raftpb.Entry
+	metadata  *pb.Metadata
+	snapshot  *walpb.Snapshot // the last that was committed
+	state     *raftpb.HardState
+	entries   []*raftpb.Entry // in order, and without their data up to the index given to readLog
+	damage    error           // the first
+	endsBadly bool            // no entry follows the last damage
+
+	snapshots []*walpb.Snapshot
+	checksum  uint32 // of all so far
+	chained   bool   // the record before was read, so checksum is known
 }
 
 func (l *raftLog) last() position {
-	if len(l.entries) == 0 {
-		return position{l.snapshot.GetTerm(), l.snapshot.GetIndex()}
+	last := position{l.snapshot.GetTerm(), l.snapshot.GetIndex()}
+	if n := len(l.entries) - 1; n >= 0 && l.entries[n].GetIndex() > last.Index {
+		return position{l.entries[n].GetTerm(), l.entries[n].GetIndex()}
 	}
-	e := l.entries[len(l.entries)-1]
-	return position{e.GetTerm(), e.GetIndex()}
+	return last
 }
 
-// readLog returns the log, and leaves it ready for etcd: unlocked, and with no torn end.
-func readLog(dir string) (log *raftLog, err error) {
-	keep := func(_ *wal.WAL, l *raftLog) error { log = l; return nil }
-	// A child that was forked while etcd last ran here may still have the lock.
-	for deadline := time.Now().Add(lockPatience); ; time.Sleep(retryEvery) {
-		err = withLog(dir, keep)
-		if !errors.Is(err, fileutil.ErrLocked) || time.Now().After(deadline) {
-			break
+// readLog reads past damage, and changes nothing. etcd's own reader stops at the first, and takes
+// a bad length for a torn end, which it then cuts off with all that follows.
+func readLog(dir string, applied uint64) raftLog {
+	l := raftLog{state: new(raftpb.HardState)}
+	paths := named(dir, "*.wal")
+	for i, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			l.broke(err)
+		}
+		l.readFile(text, filepath.Base(path), i == len(paths)-1, applied)
+	}
+	for _, snapshot := range l.snapshots {
+		if snapshot.GetIndex() <= l.state.GetCommit() {
+			l.snapshot = snapshot
 		}
 	}
-	// A torn last record was never synced, so never acknowledged.
-	if errors.Is(err, io.ErrUnexpectedEOF) && repairLog(dir) {
-		err = withLog(dir, keep)
+	next := l.snapshot.GetIndex() + 1
+	for _, e := range l.entries {
+		if e.GetIndex() == next {
+			next++
+		}
 	}
-	return log, err
+	if l.metadata == nil || l.snapshot == nil || next <= max(l.last().Index, l.state.GetCommit()) {
+		l.damage = cmp.Or(l.damage, errors.New("part of its log is missing"))
+		l.endsBadly = l.endsBadly || len(l.entries) == 0
+	}
+	return l
 }
 
+func (l *raftLog) broke(damage error) {
+	l.damage = cmp.Or(l.damage, damage)
+	l.endsBadly = true
+	l.chained = false
+}
+
+func (l *raftLog) readFile(text []byte, name string, last bool, applied uint64) {
+	for at := 0; at < len(text); {
+		record, end := frameAt(text, at)
+		if record != nil && l.take(record, applied) {
+			at = end
+			continue
+		}
+		if blankFrom(text, at) {
+			return
+		}
+		next := at + frameWord
+		for next < len(text) && !isFrame(text, next) {
+			next += frameWord
+		}
+		if last && torn(text, at, min(end, next+1)) {
+			return
+		}
+		l.broke(fmt.Errorf("its log is malformed at byte %d of %s", at, name))
+		at = next
+	}
+}
+
+// torn reports whether a crash left part of a frame unwritten. Such a write was never acknowledged.
+func torn(text []byte, at, end int) bool {
+	for sector := at + sectorSize - at%sectorSize; sector < end; sector += sectorSize {
+		if blankFrom(text, sector) {
+			return true
+		}
+	}
+	return end > len(text)
+}
+
+// blankFrom reports whether the rest of a sector was never written.
+func blankFrom(text []byte, at int) bool {
+	rest := text[min(at, len(text)):min(at+sectorSize-at%sectorSize, len(text))]
+	return bytes.Equal(rest, zeros[:len(rest)])
+}
+
+// frameAt returns where a frame says that it ends, and its record if that is well formed.
+func frameAt(text []byte, at int) (_ *walpb.Record, end int) {
+	if at+frameWord > len(text) {
+		return nil, at + frameWord
+	}
+	word := binary.LittleEndian.Uint64(text[at:])
+	size := word << 8 >> 8
+	padding := -size % frameWord
+	if padding != 0 {
+		word ^= (0x80 | padding) << 56
+	}
+	if word != size || size == 0 || size > maxLogRecord {
+		return nil, at + frameWord
+	}
+	end = at + frameWord + int(size+padding)
+	record := new(walpb.Record)
+	if end > len(text) || !parses(text[at+frameWord:][:size], record) {
+		return nil, end
+	}
+	return record, end
+}
+
+func isFrame(text []byte, at int) bool {
+	record, _ := frameAt(text, at)
+	return record != nil
+}
+
+func parses(text []byte, m proto.Message) bool {
+	return proto.Unmarshal(text, m) == nil && len(m.ProtoReflect().GetUnknown()) == 0
+}
+
+// take reports whether a record is sound. The checksum leaves out its type, so it must also make sense as that.
+func (l *raftLog) take(r *walpb.Record, applied uint64) bool {
+	expected := crc32.Update(l.checksum, castagnoli, r.Data)
+	l.checksum = r.GetCrc()
+	if !l.chained {
+		l.chained = true
+		return l.damage != nil || r.GetType() == wal.CrcType // it cannot be checked, so only its checksum is used
+	}
+	if r.GetCrc() != expected {
+		return false
+	}
+	switch r.GetType() {
+	case wal.CrcType:
+		return len(r.Data) == 0
+	case wal.MetadataType:
+		m := new(pb.Metadata)
+		if !parses(r.Data, m) {
+			return false
+		}
+		l.metadata = cmp.Or(l.metadata, m)
+		return proto.Equal(l.metadata, m)
+	case wal.SnapshotType:
+		snapshot := new(walpb.Snapshot)
+		if len(r.Data) == 0 || !parses(r.Data, snapshot) || snapshot.GetTerm() > maxTerm {
+			return false
+		}
+		l.snapshots = append(l.snapshots, snapshot)
+	case wal.StateType:
+		state := new(raftpb.HardState)
+		if !parses(r.Data, state) || state.GetTerm() == 0 || state.GetTerm() > maxTerm {
+			return false
+		}
+		l.state = state
+	case wal.EntryType:
+		e := new(raftpb.Entry)
+		if !parses(r.Data, e) || e.GetTerm() == 0 || e.GetTerm() > maxTerm {
+			return false
+		}
+		l.append(e, applied)
+	default:
+		return false
+	}
+	return true
+}
+
+// append lets a later leader's entry replace those from its index on.
+func (l *raftLog) append(e *raftpb.Entry, applied uint64) {
+	for len(l.entries) > 0 && l.entries[len(l.entries)-1].GetIndex() >= e.GetIndex() {
+		l.entries = l.entries[:len(l.entries)-1]
+	}
+	if e.GetIndex() <= applied {
+		e.Data = nil
+	}
+	l.entries = append(l.entries, e)
+	l.endsBadly = false
+}
+
+// awaitUnlocked fails if etcd runs on the log. A child that was forked while it last did may still have its lock.
+func awaitUnlocked(dir string) (err error) {
+	for _, path := range named(dir, "*.wal") {
+		for deadline := time.Now().Add(lockPatience); ; time.Sleep(retryEvery) {
+			err = tryLock(path)
+			if !errors.Is(err, fileutil.ErrLocked) {
+				break
+			}
+			if time.Now().After(deadline) {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func tryLock(path string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	file, err := fileutil.TryLockFile(path, os.O_RDWR, fileutil.PrivateFileMode)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// repairLog cuts off a torn end.
 func repairLog(dir string) bool {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	return wal.Repair(zap.NewNop(), dir)
-}
-
-// commitAlone marks all of the log as committed, since its end may have been
-// acknowledged without this node hearing so. A learner is given a vote as well.
-func commitAlone(dir string, disk report) error {
-	return withLog(dir, func(w *wal.WAL, log *raftLog) error {
-		end := disk.Last.Index
-		var promotion []*raftpb.Entry
-		if !isVoter(disk.ID, disk.Members) {
-			end++
-			change := membership.ConfigChangeContext{Member: etcdMember(disk.ID, disk.Address, false), IsPromote: true}
-			entry, err := addVoterEntry(position{disk.Term, end}, change)
-			if err != nil {
-				return err
-			}
-			promotion = append(promotion, entry)
-		}
-		log.state.Commit = &end
-		return w.Save(log.state, promotion)
-	})
 }
 
 func addVoterEntry(at position, change membership.ConfigChangeContext) (*raftpb.Entry, error) {
@@ -107,23 +282,9 @@ func addVoterEntry(at position, change membership.ConfigChangeContext) (*raftpb.
 
 // raiseTerm moves the log on to a later term, as if this node had stood in it and lost.
 func raiseTerm(dir string, term uint64) error {
-	return withLog(dir, func(w *wal.WAL, log *raftLog) error {
-		log.state.Term = &term
-		log.state.Vote = log.metadata.NodeID
-		return w.Save(log.state, nil)
-	})
-}
-
-// withLog calls use with the log open for writing, and with what it holds.
-func withLog(dir string, use func(*wal.WAL, *raftLog) error) error {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
-	if err != nil {
-		return err
-	}
-	if len(snapshots) == 0 {
-		return wal.ErrSnapshotNotFound
-	}
-	log := &raftLog{snapshot: snapshots[len(snapshots)-1]}
+	log := readLog(dir, math.MaxUint64)
+	log.state.Term = &term
+	log.state.Vote = log.metadata.NodeID
 
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
@@ -131,13 +292,9 @@ func withLog(dir string, use func(*wal.WAL, *raftLog) error) error {
 	if err != nil {
 		return err
 	}
-	var metadata []byte
-	metadata, log.state, log.entries, err = w.ReadAll()
+	_, _, _, err = w.ReadAll() // which it must before it writes
 	if err == nil {
-		err = proto.Unmarshal(metadata, &log.metadata)
-	}
-	if err == nil {
-		err = use(w, log)
+		err = w.Save(log.state, nil)
 	}
 	return errors.Join(err, w.Close())
 }

@@ -9,11 +9,12 @@ import (
 
 // What the nodes of a cluster, and an operator's commands, ask of a replica.
 const (
-	reportMethod peer.Method[caller, report]       = "wick.report/1"
-	admitMethod  peer.Method[applicant, admission] = "wick.join/1"
-	addMethod    peer.Method[string, peer.None]    = "wick.add/1"
-	removeMethod peer.Method[string, peer.None]    = "wick.remove/1"
-	finishMethod peer.Method[int, peer.None]       = "wick.finish-upgrade/1"
+	reportMethod  peer.Method[caller, report]       = "wick.report/1"
+	admitMethod   peer.Method[applicant, admission] = "wick.join/1"
+	addMethod     peer.Method[string, peer.None]    = "wick.add/1"
+	removeMethod  peer.Method[string, peer.None]    = "wick.remove/1"
+	finishMethod  peer.Method[int, peer.None]       = "wick.finish-upgrade/1"
+	witnessMethod peer.Method[challenge, digest]    = "wick.witness/1"
 
 	backupStream  peer.Stream = "wick.backup/1"
 	restoreStream peer.Stream = "wick.restore/1"
@@ -31,6 +32,7 @@ func (s *Replica) serveMethods() {
 	addMethod.Serve(mux, whenRunning(s, s.add))
 	removeMethod.Serve(mux, whenRunning(s, s.remove))
 	finishMethod.Serve(mux, whenRunning(s, s.finishUpgrade))
+	witnessMethod.Serve(mux, whenRunning(s, s.witness))
 	peer.Ping.Serve(mux, whenRunning(s, s.ping))
 	backupStream.Serve(mux, s.streamWhenRunning(s.serveBackup))
 	signsStream.Serve(mux, s.streamWhenRunning(s.serveSigns))

@@ -271,7 +271,7 @@ func TestDisksFromBeforeARestore(t *testing.T) {
 	}
 }
 
-// flipBit damages every copy of a key's value in a stopped node's database.
+// flipBit damages every copy of a key's value in a node's database.
 func flipBit(t *testing.T, cfg Config, key string) {
 	path := datadir.ToBackendFileName(cfg.Dir)
 	db := must.Get(os.ReadFile(path))(t)
@@ -282,7 +282,9 @@ func flipBit(t *testing.T, cfg Config, key string) {
 	for _, after := range parts[1:] {
 		after[20] ^= 1
 	}
-	must.Succeed(t, os.WriteFile(path, db, 0o600))
+	file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))(t) // not cut short, since the node may be running
+	defer file.Close()
+	must.Get(file.Write(db))(t)
 }
 
 func TestADamagedNodeCopiesTheSpoolAgain(t *testing.T) {
@@ -332,7 +334,7 @@ func TestABackupOpensWhatItCopies(t *testing.T) {
 		lost = append(lost, key)
 		return nil
 	}))
-	if !slices.Equal(lost, []string{"bad"}) {
+	if !slices.Equal(lost, []string{`the record "bad" is damaged`}) {
 		t.Errorf("salvage left out %q", lost)
 	}
 	cfg.Dir = t.TempDir()

@@ -1,161 +1,293 @@
 package replica
 
+// etcd keeps no checksum of its database, and would serve a bad record, or copy it to others. This file
+// checks one copy against itself, and sums it up so that proof.go can check it against the others.
+
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/cipher"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"hash/maphash"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 )
 
-// recordsPerBatch is a few milliseconds of work for one core.
-const recordsPerBatch = 2048
+// The records are read in so many parts, so many at a time for each core, which keeps little in memory.
+const (
+	recordParts  = 1024
+	partsPerCore = 8
+)
 
-// A rawRecord is one revision of one key. Its bytes are the database's own, for as long as it is open.
-type rawRecord struct{ id, text []byte }
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A recordBatch is some consecutive records, and what was found on opening them.
-type recordBatch struct {
-	records []rawRecord
-
-	history []historyRecord // those of historySpace that are intact
-	damaged bool            // a value does not decrypt
-	err     error           // the rest of the batch could not be read
+// A database is a view, with what etcd keeps there beside the records.
+type database struct {
+	view
+	records *tree  // nil if etcd has yet to run here
+	applied uint64 // how much of the log it has absorbed
+	members []member
+	// Up to the revision compacted, no key has two records. After compacting, none is missing.
+	compacted, compacting int64
 }
 
-type historyRecord struct {
-	*mvccpb.KeyValue
-	deleted bool
-}
-
-// readRecords goes through every revision of every key, oldest first. etcd keeps
-// no checksum of its database, and would serve a bad record or copy it to others.
-func (db *database) readRecords(values cipher.AEAD, records *bbolt.Bucket) error {
-	batches, walkErr := db.openRecords(values, records)
-	for _, b := range batches {
-		if b.damaged {
-			db.damage = errors.New("a saved value does not decrypt")
-		}
-		for _, r := range b.history {
-			if r.deleted {
-				db.history.forget(r.Key)
-			} else if err := db.history.add(values, r.KeyValue); err != nil {
-				return err
-			}
-		}
-		if b.err != nil {
-			return b.err
-		}
-	}
-	return walkErr
-}
-
-// openRecords opens the records on every core, since a restart waits for it.
-func (db *database) openRecords(values cipher.AEAD, records *bbolt.Bucket) (batches []*recordBatch, err error) {
-	work := make(chan *recordBatch)
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer close(work)
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for b := range work {
-				b.err = b.open(values)
-				b.records = nil
-			}
-		})
-	}
-
-	next := new(recordBatch)
-	submit := func() {
-		batches = append(batches, next)
-		work <- next
-		next = new(recordBatch)
-	}
-	err = records.ForEach(func(id, text []byte) error {
-		revision := mvcc.BytesToRev(id).Main
-		if revision < db.history.Revision {
-			return errors.New("its records are out of order")
-		}
-		db.history.Revision = revision
-		next.records = append(next.records, rawRecord{id, text})
-		if len(next.records) == recordsPerBatch {
-			submit()
-		}
-		return nil
-	})
-	submit()
-	return batches, err
-}
-
-func (b *recordBatch) open(values cipher.AEAD) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer recoverMalformed(&err)
-	kv := new(mvccpb.KeyValue)
-	var scratch []byte
-	for _, r := range b.records {
-		if err := viewRecord(r.text, kv); err != nil {
-			return err
-		}
-		scratch = slices.Grow(scratch, len(kv.Value))
-		deleted := mvcc.IsTombstone(r.id)
-		if !deleted && (kv.ModRevision != mvcc.BytesToRev(r.id).Main || !intact(values, kv, scratch)) {
-			b.damaged = true
-		} else if hasSpace(kv, historySpace) {
-			kept := new(mvccpb.KeyValue)
-			if err := proto.Unmarshal(r.text, kept); err != nil {
-				return err
-			}
-			b.history = append(b.history, historyRecord{kept, deleted})
-		}
-	}
-	return nil
-}
-
-// viewRecord sets kv's key, value and revision, which point into text. proto.Unmarshal would copy
-// them, and copies of a whole spool keep the collector busy for longer than all the rest takes.
-func viewRecord(text []byte, kv *mvccpb.KeyValue) error {
-	const (
-		keyField      = 1
-		revisionField = 3
-		valueField    = 5
-	)
-	kv.Reset()
-	for len(text) > 0 {
-		number, kind, size := protowire.ConsumeField(text)
-		if size < 0 {
-			return protowire.ParseError(size)
-		}
-		_, _, tagSize := protowire.ConsumeTag(text)
-		content := text[tagSize:size]
-		text = text[size:]
+func openDatabase(v view) (db database, err error) {
+	db.view = v
+	buckets, err := v.buckets()
+	for name, t := range buckets {
 		switch {
-		case number == keyField && kind == protowire.BytesType:
-			kv.Key, _ = protowire.ConsumeBytes(content)
-		case number == valueField && kind == protowire.BytesType:
-			kv.Value, _ = protowire.ConsumeBytes(content)
-		case number == revisionField && kind == protowire.VarintType:
-			revision, _ := protowire.ConsumeVarint(content)
-			kv.ModRevision = int64(revision)
+		case !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return b.String() == name }):
+			err = cmp.Or(err, fmt.Errorf("its database has an unknown bucket, %q", name))
+		case name == schema.Key.String():
+			db.records = &t
+		default:
+			err = cmp.Or(err, v.walk([]tree{t}, func(e element) error { return db.takeSetting(name, e) }, giveUp))
 		}
+	}
+	return db, err
+}
+
+func (db *database) takeSetting(bucket string, e element) error {
+	malformed := fmt.Errorf("its database has a malformed setting, %q", e.key)
+	if bucket == schema.Members.String() {
+		var m membership.Member
+		if json.Unmarshal(e.value, &m) != nil || m.ID.String() != string(e.key) || len(m.PeerURLs) != 1 {
+			return malformed
+		}
+		db.members = slices.Insert(db.members, 0, memberFrom(&m))
+	}
+	if bucket != schema.Meta.String() {
+		return nil
+	}
+	var known bool
+	switch string(e.key) {
+	case string(schema.MetaConsistentIndexKeyName):
+		known = len(e.value) == 8
+		binary.Decode(e.value, binary.BigEndian, &db.applied)
+	case string(schema.FinishedCompactKeyName):
+		db.compacted, known = revisionOf(e.value)
+	case string(schema.ScheduledCompactKeyName):
+		db.compacting, known = revisionOf(e.value)
+	case string(schema.MetaTermKeyName), string(schema.MetaConfStateName), string(schema.MetaStorageVersionName):
+		known = true
+	}
+	if !known {
+		return malformed
 	}
 	return nil
 }
 
-// intact reports whether a record opens, or else is one of those that are not sealed. It may overwrite scratch.
-func intact(values cipher.AEAD, kv *mvccpb.KeyValue, scratch []byte) bool {
-	if hasSpace(kv, dataSpace) || hasSpace(kv, historySpace) {
-		_, err := unsealInto(scratch, values, kv.Value, kv.Key)
-		return err == nil
+// A record's ID is its revision, an underscore and its place in that revision, and then a t if it deletes its key.
+const idSize = 17
+
+func revisionOf(id []byte) (revision int64, sound bool) {
+	if len(id) < idSize || id[8] != '_' || len(id) > idSize && string(id[idSize:]) != "t" {
+		return 0, false
 	}
-	return hasSpace(kv, TableSpace) || len(kv.Value) == 0
+	return int64(binary.BigEndian.Uint64(id)), true
+}
+
+// viewRecord sets kv, whose bytes are then e's, and reports whether it is well formed. A deletion has
+// no version. proto.Unmarshal would copy the bytes, which takes longer than all the rest.
+func viewRecord(e element, kv *mvccpb.KeyValue) bool {
+	kv.Reset()
+	for text := e.value; len(text) > 0; {
+		number, kind, tagSize := protowire.ConsumeTag(text)
+		if tagSize < 0 {
+			return false
+		}
+		text = text[tagSize:]
+		size := -1
+		switch {
+		case number == 1 && kind == protowire.BytesType:
+			kv.Key, size = protowire.ConsumeBytes(text)
+		case number == 5 && kind == protowire.BytesType:
+			kv.Value, size = protowire.ConsumeBytes(text)
+		case number >= 2 && number <= 4 && kind == protowire.VarintType:
+			var n uint64
+			n, size = protowire.ConsumeVarint(text)
+			*[]*int64{&kv.CreateRevision, &kv.ModRevision, &kv.Version}[number-2] = int64(n)
+		}
+		if size < 0 {
+			return false
+		}
+		text = text[size:]
+	}
+	revision, sound := revisionOf(e.key)
+	if len(e.key) > idSize {
+		kv.ModRevision = revision
+		return sound && kv.Version == 0
+	}
+	return sound && kv.ModRevision == revision && kv.Version > 0
+}
+
+// opens reports whether a record decrypts, or else is one of those that have no value. It overwrites scratch.
+func opens(values cipher.AEAD, kv *mvccpb.KeyValue, scratch *[]byte) bool {
+	if kv.Version == 0 || string(kv.Key) == testWriteKey {
+		return len(kv.Value) == 0
+	}
+	*scratch = slices.Grow((*scratch)[:0], len(kv.Value))
+	_, err := unsealInto(*scratch, values, kv.Value, kv.Key)
+	return err == nil
 }
 
 func hasSpace(kv *mvccpb.KeyValue, space string) bool { return bytes.HasPrefix(kv.Key, []byte(space)) }
+
+// A link is what is remembered of a record, to see how it joins the others of its key.
+type link struct {
+	name              [2]uint64 // the key's hash
+	revision, version int64
+	checksum          uint32
+	kept              *mvccpb.KeyValue // all of it, if it is of historySpace
+}
+
+var nameSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func linkOf(kv *mvccpb.KeyValue) link {
+	name := [2]uint64{maphash.Bytes(nameSeeds[0], kv.Key), maphash.Bytes(nameSeeds[1], kv.Key)}
+	return link{name: name, revision: kv.ModRevision, version: kv.Version}
+}
+
+// successors has, as the records go by from the last to the first, the one after for each key that has several.
+type successors map[[2]uint64]link
+
+// pass returns the record that follows l for its key. Its revision is zero if none does.
+func (s successors) pass(l link, compacted int64) link {
+	next, seen := s[l.name]
+	if seen || l.revision > compacted {
+		s[l.name] = l
+	}
+	return next
+}
+
+// A digest sums up every key's record at one revision, whatever has been compacted.
+type digest struct{ Keys, Sum uint64 }
+
+// An examination is a pass through all of a database's records.
+type examination struct {
+	values cipher.AEAD
+	hurry  bool  // use every core
+	quick  bool  // leave the callers' values unopened
+	at     int64 // the revision to sum up
+
+	digest  digest
+	history history
+	damage  error // the first that was found
+}
+
+// run fails only if ctx ends.
+func (x *examination) run(ctx context.Context, db database) error {
+	x.history = newHistory()
+	if db.records == nil {
+		return nil
+	}
+	cores := 1
+	if x.hurry {
+		cores = runtime.GOMAXPROCS(0)
+	}
+	parts := db.split(*db.records, recordParts)
+	later := successors{}
+	var earliest int64 // of the revisions so far
+	for _, batch := range slices.Backward(slices.Collect(slices.Chunk(parts, cores*partsPerCore))) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, l := range x.readParts(db, batch, cores) {
+			if l.revision < earliest-1 && earliest-1 > db.compacting {
+				x.found(fmt.Errorf("revision %d is missing from its database", earliest-1))
+			}
+			earliest = l.revision
+			x.take(l, later.pass(l, db.compacted), db.compacting)
+		}
+	}
+	for _, first := range later {
+		x.checkChain(link{}, first, db.compacting)
+	}
+	if db.compacted > db.compacting || db.compacting > x.history.Revision {
+		x.found(errors.New("its database is compacted beyond its last record"))
+	}
+	return nil
+}
+
+func (x *examination) found(damage error) { x.damage = cmp.Or(x.damage, damage) }
+
+func (x *examination) take(l, next link, compacting int64) {
+	x.history.Revision = max(x.history.Revision, l.revision)
+	x.checkChain(l, next, compacting)
+	if l.version == 0 {
+		return
+	}
+	if l.revision <= x.at && (next.revision == 0 || next.revision > x.at) {
+		x.digest.Keys++
+		x.digest.Sum += uint64(l.checksum)
+	}
+	if l.kept != nil && next.revision == 0 {
+		x.found(x.history.add(x.values, l.kept))
+	}
+}
+
+// checkChain checks that a key's versions count up from one, and that only a key that is there is deleted.
+func (x *examination) checkChain(l, next link, compacting int64) {
+	follows := next.version == l.version+1 || next.version == 0 && l.version > 0
+	if next.revision > compacting && !follows {
+		x.found(fmt.Errorf("a record of revision %d does not follow from the one before", next.revision))
+	}
+}
+
+// readParts returns the links of some parts' sound records, from the last to the first.
+func (x *examination) readParts(db database, parts []tree, cores int) []link {
+	links := make([][]link, cores)
+	damage := make([]error, cores)
+	var workers sync.WaitGroup
+	for core := range cores {
+		workers.Go(func() {
+			note := func(err error) error { damage[core] = cmp.Or(damage[core], err); return nil }
+			kv := new(mvccpb.KeyValue)
+			var scratch []byte
+			visit := func(e element) error {
+				sound := viewRecord(e, kv)
+				if !sound || !x.quick && !opens(x.values, kv, &scratch) {
+					return note(fmt.Errorf("the record %.80q does not decrypt", kv.Key))
+				}
+				l := linkOf(kv)
+				l.checksum = crc32.Update(crc32.Checksum(e.key, castagnoli), castagnoli, e.value)
+				if hasSpace(kv, historySpace) {
+					l.kept = &mvccpb.KeyValue{Key: bytes.Clone(kv.Key), Value: bytes.Clone(kv.Value), ModRevision: kv.ModRevision}
+				}
+				links[core] = append(links[core], l)
+				return nil
+			}
+			db.walk(parts[len(parts)*core/cores:len(parts)*(core+1)/cores], visit, note)
+		})
+	}
+	workers.Wait()
+	x.found(cmp.Or(damage...))
+	slices.Reverse(links)
+	return slices.Concat(links...)
+}
+
+// eachLatest visits the record of each key that is there, in a database that was found sound.
+func (db database) eachLatest(visit func(*mvccpb.KeyValue) error) error {
+	later := successors{}
+	kv := new(mvccpb.KeyValue)
+	return db.walk([]tree{*db.records}, func(e element) error {
+		viewRecord(e, kv)
+		next := later.pass(linkOf(kv), db.compacted)
+		if next.revision != 0 || kv.Version == 0 {
+			return nil
+		}
+		return visit(kv)
+	}, giveUp)
+}

@@ -20,8 +20,6 @@ const (
 	// compactPause follows each thousand keys, during which nothing is applied.
 	// With 30 ms, a compaction that met a surge held commits up for seconds.
 	compactPause = 100 * time.Millisecond
-	// holdPatience is how long a backup waits for a majority.
-	holdPatience = 30 * time.Second
 	// wobble is how far below its cap a full spool must fall to have room again. The measured size goes up and
 	// down by itself, since it counts the pages that a flush has just copied.
 	wobble = 8 << 20
@@ -139,15 +137,14 @@ func (c *compactor) advance(s *Replica) {
 	c.last = time.Now()
 	ctx, cancel := context.WithTimeout(s.ctx, maxTryFor)
 	defer cancel()
-	turn, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{getOp([]byte(holdKey)), putOp([]byte(testWriteKey), nil)}})
+	turn, err := s.etcd.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp([]byte(testWriteKey), nil)}})
 	if err != nil {
 		return
 	}
 	before := c.revision
 	c.revision = turn.Header.Revision
-	held := found(turn).GetModRevision() > before
 	firstTurn := before == 0
-	if firstTurn || held || !s.leading() {
+	if firstTurn || !s.leading() {
 		return
 	}
 	if !c.worthwhile(s) || s.compacting() {
@@ -172,21 +169,4 @@ func (s *Replica) compacting() bool {
 	scheduled, _ := mvcc.UnsafeReadScheduledCompact(tx)
 	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
 	return finished < scheduled
-}
-
-// holdHistory brings this node up to date, and puts off compaction until release
-// is called. The hold must be renewed, so it ends if this node dies.
-func (s *Replica) holdHistory(ctx context.Context) (release func(), err error) {
-	renew := func(ctx context.Context) error { return s.write(ctx, putOp([]byte(holdKey), nil)) }
-	first, cancel := context.WithTimeout(ctx, holdPatience)
-	defer cancel()
-	if err := s.Persist(first, renew); err != nil {
-		return nil, err
-	}
-	ctx, release = context.WithCancel(ctx)
-	go func() {
-		for s.sleep(ctx, compactEvery/3) == nil && s.Persist(ctx, renew) == nil {
-		}
-	}()
-	return release, nil
 }

@@ -1,0 +1,207 @@
+package replica
+
+// Salvage runs no etcd, which would refuse a damaged disk. A value proves itself by decrypting, so it
+// takes the latest of each key from wherever that lies, and then does what only the log has.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/cipher"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A find is the latest that is known of one key.
+type find struct {
+	id                string // of its record, unless it is from the log
+	revision, version int64  // both zero if it is deleted
+	value             []byte // if it is from the log, or of historySpace: the rest would not fit in memory
+	damaged           bool
+}
+
+type salvage struct {
+	values   cipher.AEAD
+	finds    map[string]find
+	revision int64
+}
+
+// Salvage writes a backup from the disk of a node that is stopped, and leaves that disk as it was. The backup lacks
+// whatever only the other nodes had. What damage has cost is first put in words for lost, which may refuse with an error.
+func Salvage(ctx context.Context, cfg Config, w io.Writer, lost func(what string) error) error {
+	if _, err := readDisk(cfg); err != nil {
+		return err
+	}
+	f := openFiles(cfg.Dir)
+	defer f.close()
+	s := &salvage{values: newAEAD(cfg, "values"), finds: map[string]find{}, revision: 1}
+	s.eachRecord(f.db, s.take)
+	if len(s.finds) == 0 && len(f.log.entries) == 0 {
+		return fmt.Errorf("%s holds no copy of the spool that can be read: keep it, and try another node", cfg.Dir)
+	}
+	var losses []string
+	x := examination{values: s.values, hurry: true, quick: true, damage: f.dbDamage}
+	if err := x.run(ctx, f.db); err != nil {
+		return err
+	}
+	if x.damage != nil {
+		losses = append(losses, x.damage.Error()+", so records there may be lost, and some that were changed or deleted in the last minutes may be back")
+	}
+	if !s.replay(f.log, f.db.applied) {
+		losses = append(losses, "the end of its log cannot be read, so the last writes before it stopped may be lost")
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.finds)) {
+		if s.finds[key].damaged && !strings.HasPrefix(key, TableSpace) {
+			losses = append(losses, fmt.Sprintf("the record %.200q is damaged", strings.TrimPrefix(key, dataSpace)))
+		}
+	}
+	for _, what := range losses {
+		if err := lost(what); err != nil {
+			return err
+		}
+	}
+	return s.write(newBackupWriter(cfg, w), f, readLevelFile(cfg.Dir))
+}
+
+// A gap lies between the IDs of two records, where the tree is damaged. An empty ID is no limit.
+type gap struct{ after, before string }
+
+// eachRecord visits the records that the tree leads to. Where that is damaged, it looks in every page
+// of the file, free ones too, for sound records that belong there.
+func (s *salvage) eachRecord(db database, visit func(id string, kv *mvccpb.KeyValue, sound bool)) {
+	kv := new(mvccpb.KeyValue)
+	var scratch []byte
+	gaps := []gap{{}}
+	if db.records != nil {
+		gaps = nil
+		last := ""
+		db.walk([]tree{*db.records}, func(e element) error {
+			last = string(e.key)
+			if n := len(gaps) - 1; n >= 0 && gaps[n].after == "" {
+				gaps[n].after = last
+			}
+			visit(last, kv, viewRecord(e, kv) && opens(s.values, kv, &scratch))
+			return nil
+		}, func(error) error {
+			if len(gaps) == 0 || gaps[len(gaps)-1].before != last {
+				gaps = append(gaps, gap{before: last})
+			}
+			return nil
+		})
+	}
+	if len(gaps) == 0 {
+		return
+	}
+	db.carve(func(e element) {
+		id := string(e.key)
+		inGap := slices.ContainsFunc(gaps, func(g gap) bool { return g.after < id && (g.before == "" || id < g.before) })
+		if inGap && viewRecord(e, kv) && opens(s.values, kv, &scratch) {
+			visit(id, kv, true)
+		}
+	})
+}
+
+func (s *salvage) take(id string, kv *mvccpb.KeyValue, sound bool) {
+	if s.finds[string(kv.Key)].id > id {
+		return
+	}
+	f := find{id: id, damaged: !sound}
+	if sound {
+		s.revision = max(s.revision, kv.ModRevision)
+	}
+	if kv.Version > 0 {
+		f.revision = kv.ModRevision
+		f.version = kv.Version
+	}
+	if sound && hasSpace(kv, historySpace) {
+		f.value = bytes.Clone(kv.Value)
+	}
+	s.finds[string(kv.Key)] = f
+}
+
+// replay does the writes that follow applied, and reports whether it could read them all. The last may have
+// been acknowledged without this node hearing so, and count too.
+func (s *salvage) replay(log raftLog, applied uint64) (whole bool) {
+	for _, e := range log.entries {
+		if e.GetIndex() <= applied {
+			continue
+		}
+		var request pb.InternalRaftRequest
+		if e.GetIndex() != applied+1 {
+			return false
+		}
+		applied++
+		if e.GetType() == raftpb.EntryNormal && proto.Unmarshal(e.Data, &request) == nil {
+			s.apply(s.choose(request.GetTxn()))
+		}
+	}
+	return !log.endsBadly
+}
+
+// choose returns the steps that a transaction takes. Like etcd, it makes all the comparisons first.
+func (s *salvage) choose(txn *pb.TxnRequest) (steps []*pb.RequestOp) {
+	for _, c := range txn.GetCompare() {
+		f := s.finds[string(c.Key)]
+		if c.Target == pb.Compare_MOD && f.revision != c.GetModRevision() || c.Target == pb.Compare_VERSION && f.version != c.GetVersion() {
+			return nil // whatever this package does on failure only reads
+		}
+	}
+	for _, op := range txn.GetSuccess() {
+		steps = append(append(steps, op), s.choose(op.GetRequestTxn())...)
+	}
+	return steps
+}
+
+func (s *salvage) apply(steps []*pb.RequestOp) {
+	next := s.revision + 1
+	for _, op := range steps {
+		if put := op.GetRequestPut(); put != nil {
+			s.finds[string(put.Key)] = find{revision: next, version: s.finds[string(put.Key)].version + 1, value: put.Value}
+			s.revision = next
+		}
+		for _, key := range s.keysIn(op.GetRequestDeleteRange()) {
+			if s.finds[key].version > 0 {
+				s.revision = next
+			}
+			delete(s.finds, key)
+		}
+	}
+}
+
+func (s *salvage) keysIn(r *pb.DeleteRangeRequest) (keys []string) {
+	if len(r.GetRangeEnd()) == 0 {
+		return []string{string(r.GetKey())}
+	}
+	for key := range s.finds {
+		if key >= string(r.Key) && key < string(r.RangeEnd) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (s *salvage) write(b *backupWriter, f files, filedLevel int) error {
+	h := newHistory()
+	h.add(s.values, &mvccpb.KeyValue{Key: []byte(levelKey), Value: s.finds[levelKey].value}) // if it is lost, the file has the level
+	b.begin(cmp.Or(h.level, filedLevel, SpoolFormat.Newest), f.log.metadata.GetClusterID())
+	s.eachRecord(f.db, func(id string, kv *mvccpb.KeyValue, sound bool) {
+		if sound && kv.Version > 0 && s.finds[string(kv.Key)].id == id {
+			b.add(kv.Key, kv.Value)
+			delete(s.finds, string(kv.Key)) // a free page may have it too
+		}
+	})
+	for key, found := range s.finds {
+		if found.id == "" {
+			b.add([]byte(key), found.value)
+		}
+	}
+	return b.end()
+}
