@@ -165,7 +165,7 @@ func TestBothEndsCanBeConfiguredByLiterals(t *testing.T) {
 
 func TestALiteralIsCheckedLikeAFile(t *testing.T) {
 	t.Parallel()
-	cfg := wick.Config{Dir: t.TempDir(), Key: [32]byte{1}, Network: &wick.Network{KeyLifetime: time.Hour}}
+	cfg := wick.Config{Dir: t.TempDir(), Key: [32]byte{1}, Network: &wick.Network{Hold: time.Second, KeyLifetime: time.Hour}}
 	if _, err := wick.Dial(t.Context(), wick.Address{}, cfg); err == nil || !strings.Contains(err.Error(), "authority") {
 		t.Errorf("a network with no authority gives %v", err)
 	}

@@ -77,11 +77,11 @@ func (c *config) parse(text []byte) error {
 	if err := settings.Decode(text, c); err != nil {
 		return err
 	}
-	host, _, err := net.SplitHostPort(c.Listen)
+	host, _, _ := net.SplitHostPort(c.Listen)
 	switch {
 	case c.Intake == "":
 		return errors.New("set intake to the path of this node's intake file")
-	case err != nil:
+	case !settings.IsAddress(c.Listen):
 		return errors.New(`set listen to the host and port for editors, such as "10.0.0.5:8443"`)
 	case (c.Certificate == "") != (c.CertificateKey == ""):
 		return errors.New("set both certificate and certificate_key")

@@ -5,11 +5,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/mail"
 	"os"
 	"strings"
 
+	"example.org/wick/internal/settings"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/remind"
 )
@@ -63,7 +63,7 @@ func (c config) reminders() (all desk.Reminders, err error) {
 
 func (s mailSettings) channel() (m remind.Mail, err error) {
 	m.Server = s.Server
-	if _, _, err := net.SplitHostPort(s.Server); err != nil {
+	if !settings.IsAddress(s.Server) {
 		return m, errors.New(`set server to a host and port, such as "smtp.example.org:587"`)
 	}
 	m.From, err = mail.ParseAddress(s.From)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 
 	"example.org/wick/internal/lab/attack"
@@ -21,6 +22,9 @@ func (c *labAttackCmd) Run(ctx context.Context) error {
 	attacks, err := attack.Select(c.Names)
 	if err != nil {
 		return exitError{err, exitBadFile}
+	}
+	if old, _ := os.ReadFile(c.JSON); len(old) > 0 && json.Unmarshal(old, new([]struct{})) != nil {
+		return exitError{fmt.Errorf("%s is not a list of results: choose another name", c.JSON), exitBadFile}
 	}
 	var results []*attack.Result
 	var shortfall error

@@ -44,7 +44,7 @@ func TestClusterCommands(t *testing.T) {
 	s.Stop(2)
 	expect(status.Run(ctx), "not every node is serving")
 	expect((&clusterReplace{file, s.Configs[2].Cluster, "127.0.0.1:1"}).Run(ctx), "")
-	expect(status.Run(ctx), "")
+	expect(status.Run(ctx), "not every node is serving") // a restart now would wait for the one that is invited
 
 	s.Stop(1)
 	s.Stop(0)

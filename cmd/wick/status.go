@@ -151,7 +151,7 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 		return true
 	case !n.Up && n.Invited:
 		fmt.Fprintf(table, "%s\t-\t-\t-\t-\tinvited: start it or remove it, or the others will wait for it after a power cut\n", n.Address)
-		return true
+		return false
 	case !n.Up:
 		fmt.Fprintf(table, "%s\t-\t-\t-\t-\tno answer\n", n.Address)
 		return false

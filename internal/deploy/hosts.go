@@ -8,9 +8,9 @@
 //	network.toml, roster.toml        for the whole network; a guest is sent them
 //	stanza.toml                      what a guest sends
 //	machines/, install.sh            made afresh each time; secret
-//	founders/, founded               which desks have yet to lay out the first spool
+//	founders                         which desks have yet to lay out the first spool
 //
-// It promises never to replace or delete a key, and never to change a running network's authorities
+// It promises never to replace or delete a key or a file that it did not write, and never to change a running network's authorities
 // without their signatures.
 package deploy
 

@@ -1,32 +1,34 @@
 package deploy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	deployfiles "example.org/wick/docs/deploy"
+	"example.org/wick/intake"
+	"example.org/wick/internal/authority"
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/netplan"
+	"example.org/wick/internal/node"
 )
 
 const (
 	machinesDir  = "machines"
 	deskFilesDir = "desk-files"
 	identityFile = "identity.key"
-
-	// install.sh has a desk lay out an empty spool if it has a file in foundersDir. It then
-	// deletes that, and makes foundedFile, after which no desk is given another.
-	foundersDir = "founders"
-	foundedFile = "founded"
+	installFile  = "install.sh"
+	orderFile    = "order"
 )
 
 // A bundle is the files for one machine, by their paths in its folder. Those under etc/ go to /etc/wick.
@@ -65,6 +67,7 @@ func (b *bundle) addSettings(name string, layers ...map[string]any) {
 func (f *folder) bundle(m *machine) *bundle {
 	b := &bundle{files: make(map[string][]byte)}
 	b.addShipped("setup.sh")
+	b.add("role", []byte(m.kind()), nil)
 	b.addCopy("etc/"+identityFile, f.keyPath(m))
 	b.addCopy("etc/public/"+netplan.NetworkFile, f.path(netplan.NetworkFile))
 	node := map[string]any{
@@ -85,9 +88,7 @@ func (f *folder) bundle(m *machine) *bundle {
 		node["web"] = map[string]any{"listen": "0.0.0.0:" + webPort, "certificate": "web.crt", "key": "web.key"}
 		b.add("web", nil, nil) // tells setup.sh to look for a certificate
 	}
-	role, _, _ := strings.Cut(m.Role, ":")
-	b.add("role", []byte(role), nil)
-	b.addSettings("etc/"+role+".toml", node, f.hosts.Node)
+	b.addSettings("etc/"+m.kind()+".toml", node, f.hosts.Node)
 	b.addShipped("wick@.service")
 	return b
 }
@@ -117,34 +118,34 @@ func (f *folder) addDesk(b *bundle, m *machine, node map[string]any) {
 	for _, extra := range extras {
 		b.addCopy("etc/"+extra.Name(), f.path(deskFilesDir, extra.Name()))
 	}
-	b.add("role", []byte("desk"), nil)
 	b.addCopy("etc/"+serviceFile, f.path(serviceFile))
 	b.addSettings("etc/intake.toml", node, intake, f.hosts.Node, f.hosts.Intake)
 	b.addSettings("etc/desk.toml", desk, f.hosts.Desk)
 	b.addShipped("lanternpost-desk.service")
 }
 
-// writeMachines replaces the machines' folders, once all the new ones are written.
+// writeMachines replaces the machines' folders, once all the new ones are written and found sound.
 func (f *folder) writeMachines(out io.Writer) error {
-	if err := f.nameFounders(); err != nil {
+	if exists(f.path(machinesDir)) && !exists(f.path(machinesDir, orderFile)) {
+		return fmt.Errorf(notOurs, f.path(machinesDir))
+	}
+	next, err := os.MkdirTemp(f.dir, "."+machinesDir+"-")
+	if err != nil {
 		return err
 	}
-	next := f.path(machinesDir + ".new")
-	if err := errors.Join(os.RemoveAll(next), os.Mkdir(next, 0o700)); err != nil {
-		return err
-	}
+	defer os.RemoveAll(next)
 	var order strings.Builder
 	for _, m := range f.machines {
 		fmt.Fprintln(&order, m.host)
 		if err := f.bundle(m).write(filepath.Join(next, m.host)); err != nil {
 			return err
 		}
+		if err := m.checkSettings(filepath.Join(next, m.host, "etc")); err != nil {
+			return fmt.Errorf("%s: the settings under [node], [intake] or [desk] do not suit %s: %w", f.hostsPath, m.host, err)
+		}
 	}
-	script, err := fs.ReadFile(deployfiles.Files, "install.sh")
-	if err != nil {
-		return err
-	}
-	err = errors.Join(os.WriteFile(filepath.Join(next, "order"), []byte(order.String()), 0o600), os.WriteFile(f.path("install.sh"), script, 0o755))
+	script, _ := deployfiles.Files.ReadFile(installFile) // it is embedded
+	err = errors.Join(os.WriteFile(filepath.Join(next, orderFile), []byte(order.String()), 0o600), f.replace(installFile, script, "#!/bin/sh\n# Sends each machine"))
 	if err != nil {
 		return err
 	}
@@ -154,8 +155,61 @@ func (f *folder) writeMachines(out io.Writer) error {
 	if err := os.Rename(next, f.path(machinesDir)); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Wrote each machine's files in %s. To send them there: sh %s\n", f.path(machinesDir), f.path("install.sh"))
+	fmt.Fprintf(out, "Wrote each machine's files in %s. To send them there: sh %s\n", f.path(machinesDir), f.path(installFile))
 	return nil
+}
+
+const notOurs = "%s was not written by `wick network`: move it away, or use another folder"
+
+// replace writes a file, unless there is one of that name that does not begin as its kind does.
+func (f *folder) replace(name string, text []byte, beginning string) error {
+	old, _ := os.ReadFile(f.path(name))
+	if exists(f.path(name)) && !strings.HasPrefix(string(old), beginning) {
+		return fmt.Errorf(notOurs, f.path(name))
+	}
+	return durable.WriteFile(f.path(name), text, 0o644)
+}
+
+// checkSettings reads a machine's files as its node would.
+func (m *machine) checkSettings(etc string) (err error) {
+	file := filepath.Join(etc, m.kind()+".toml")
+	switch m.tier() {
+	case authorityTier:
+		_, err = authority.LoadConfig(file)
+	case directory.IntakeTier:
+		_, err = intake.LoadConfig(filepath.Join(etc, "intake.toml"))
+		err = cmp.Or(err, checkDesk(file))
+	default:
+		err = node.Load(file, new(node.Config))
+	}
+	if err != nil { // the folder is about to go
+		return errors.New(strings.ReplaceAll(err.Error(), etc+string(filepath.Separator), ""))
+	}
+	return nil
+}
+
+// checkDesk asks the desk's own program, since this one links nothing of Lanternpost. If that is
+// not to be found here, setup.sh still asks it before anything on the desk is changed.
+func checkDesk(file string) error {
+	self, _ := os.Executable()
+	program := filepath.Join(filepath.Dir(self), "lanternpost-desk")
+	if !exists(program) {
+		program = "lanternpost-desk"
+	}
+	said, err := exec.Command(program, "address", file).CombinedOutput()
+	if _, ran := errors.AsType[*exec.ExitError](err); ran {
+		return errors.New(strings.TrimSpace(string(said)))
+	}
+	return nil
+}
+
+// kind names a machine's role in its files.
+func (m *machine) kind() string {
+	if m.tier() == directory.IntakeTier {
+		return "desk"
+	}
+	role, _, _ := strings.Cut(m.Role, ":")
+	return role
 }
 
 func (b *bundle) write(dir string) error {
@@ -168,23 +222,6 @@ func (b *bundle) write(dir string) error {
 			return err
 		}
 		if err := os.WriteFile(path, text, 0o600); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// nameFounders makes every desk a founder of the cluster, unless one has been installed.
-func (f *folder) nameFounders() error {
-	desks := f.own(directory.IntakeTier)
-	if exists(f.path(foundedFile)) || len(desks) == 0 {
-		return nil
-	}
-	if err := errors.Join(os.RemoveAll(f.path(foundersDir)), os.Mkdir(f.path(foundersDir), 0o700)); err != nil {
-		return err
-	}
-	for _, desk := range desks {
-		if err := os.WriteFile(f.path(foundersDir, desk.host), nil, 0o600); err != nil {
 			return err
 		}
 	}

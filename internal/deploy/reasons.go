@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,8 +68,11 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 		}
 	}
 	var notes []string
-	if err := s.answers[n.Peer()]; err != nil {
+	switch err := s.answers[n.Peer()]; {
+	case errors.Is(err, context.DeadlineExceeded): // its firewall may admit the other nodes alone
 		notes = append(notes, "the authorities list it, but "+explainSilence(err))
+	case err != nil:
+		return "down", "the authorities still list it, but " + explainSilence(err)
 	}
 	if lacking := s.authoritiesLacking(n); lacking != "" {
 		notes = append(notes, "when the gateways last heard, it was not on the roster of "+lacking)

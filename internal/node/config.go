@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -60,10 +59,10 @@ func (c Config) Check() error {
 	case c.Network == "":
 		return errors.New("set network to the path of the network file")
 	}
-	if _, _, err := net.SplitHostPort(c.Listen); err != nil {
+	if !settings.IsAddress(c.Listen) {
 		return errors.New(`set listen to a host and port, such as "0.0.0.0:4700"`)
 	}
-	if _, _, err := net.SplitHostPort(c.Metrics); err != nil && c.Metrics != "" {
+	if !settings.IsAddress(c.Metrics) && c.Metrics != "" {
 		return errors.New(`set metrics to a port, such as ":9470", or leave it out`)
 	}
 	return nil

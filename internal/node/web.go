@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/link"
+	"example.org/wick/internal/settings"
 )
 
 // rereadAfter is how long a certificate is used before its files are read again.
@@ -24,9 +25,9 @@ type Web struct {
 
 // resolve checks the table, and takes its paths from the folder of the file that it is in.
 func (w *Web) resolve(file string) error {
-	host, _, err := net.SplitHostPort(w.Listen)
+	host, _, _ := net.SplitHostPort(w.Listen)
 	switch {
-	case err != nil:
+	case !settings.IsAddress(w.Listen):
 		return errors.New(`under [web], set listen to a host and port, such as "0.0.0.0:443"`)
 	case w.Certificate == "" && w.Key == "" && link.IsLoopback(host):
 		return nil // for trying things out

@@ -2,8 +2,11 @@
 package spoolconfig
 
 import (
+	"os"
+
 	"example.org/wick/intake"
 	"example.org/wick/internal/keyfile"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
 )
 
@@ -14,8 +17,12 @@ func Of(cfg intake.Config) (store.Config, error) {
 		return store.Config{}, err
 	}
 	purpose := keyfile.StorePurpose(uint8(cfg.Cell))
-	return store.Config{
+	spool := store.Config{
 		Dir: cfg.Dir, Key: keys.Derive(purpose), RevokedKeys: keys.Revoked(purpose),
 		Address: cfg.Cluster, Peers: cfg.Peers, Cap: cfg.SpoolMiB << 20,
-	}, nil
+	}
+	if _, err := os.Stat(cfg.Dir); err == nil { // so this is the node's own machine
+		spool.Dial = peer.DialFrom(cfg.Cluster)
+	}
+	return spool, nil
 }
