@@ -47,6 +47,10 @@ var (
 
 // staffHere returns this cell's copy, without the logins that have expired.
 func (d *Desk) staffHere(ctx context.Context) (staff, error) {
+	ctx, err := d.node.AsOfNow(ctx)
+	if err != nil {
+		return nil, err
+	}
 	all := staff{}
 	for _, prefix := range []string{accountPrefix, attemptsPrefix, loginPrefix} {
 		for e, err := range d.node.Entries(ctx, prefix, "") {
