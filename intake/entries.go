@@ -34,8 +34,14 @@ func (n *Node) Get(ctx context.Context, key string) (Entry, error) {
 // Swap sets the entry e.Key to e.Value, or deletes it if that is nil, provided that its version is
 // still e.Version. If not, it returns [ErrConflict]. After any other error, read the entry to
 // learn what happened.
-func (n *Node) Swap(ctx context.Context, e Entry) error {
-	return n.store.Swap(ctx, store.Change{Key: sharedSpace + e.Key, Value: e.Value, Delete: e.Value == nil}, e.Version)
+//
+// The same write deletes the entries that e is to be instead of, provided that each has its version too.
+func (n *Node) Swap(ctx context.Context, e Entry, instead ...Entry) error {
+	var gone []store.Entry
+	for _, old := range instead {
+		gone = append(gone, store.Entry{Key: sharedSpace + old.Key, Revision: old.Version})
+	}
+	return n.store.Swap(ctx, store.Change{Key: sharedSpace + e.Key, Value: e.Value, Delete: e.Value == nil}, e.Version, gone...)
 }
 
 // PutEntry sets a shared entry in the same commit as a session's step, so that either both are saved

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// auditLifetime bounds the audit log, which shares the spool with the conversations.
+	// auditLifetime bounds the audit log.
 	auditLifetime = 366 * 24 * time.Hour
 	auditPageSize = 100
 	// readingLasts is how long one line of the log covers an editor's reading of a conversation.
@@ -92,6 +92,12 @@ func auditKey(t time.Time) string {
 	return fmt.Sprintf("%s%016x", auditPrefix, math.MaxInt64-t.UnixNano())
 }
 
+func timeOfKey(key string) time.Time {
+	var countdown int64
+	fmt.Sscanf(key, auditPrefix+"%16x", &countdown) // auditKey wrote it
+	return time.Unix(0, math.MaxInt64-countdown).UTC()
+}
+
 // auditLine stamps an event, and returns the entry that is to hold it.
 func (d *Desk) auditLine(e event) intake.Entry {
 	e.Time = d.now().UTC()
@@ -134,7 +140,15 @@ func (d *Desk) linesHere(ctx context.Context, after string) (lines []intake.Entr
 			break
 		}
 	}
-	return lines, nil
+	// A line that is folded between these two reads is then in both, and never in neither.
+	return d.addBundled(ctx, lines, auditPrefix+after)
+}
+
+// firstLines returns a page of lines and one more, in order and each once.
+func firstLines(lines []intake.Entry) []intake.Entry {
+	slices.SortFunc(lines, byKey)
+	lines = slices.CompactFunc(lines, func(a, b intake.Entry) bool { return a.Key == b.Key })
+	return lines[:min(len(lines), auditPageSize+1)]
 }
 
 // events returns a page of all cells' lines, newest first.
@@ -144,10 +158,8 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 		return nil, rest, err
 	}
 	others, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), auditMethod, after, fanout.Patience)
-	lines = append(lines, slices.Concat(others...)...)
-	slices.SortFunc(lines, func(a, b intake.Entry) int { return strings.Compare(a.Key, b.Key) })
 	// Two cells have the line of a failed message, and those of a cell that is closing.
-	lines = slices.CompactFunc(lines, func(a, b intake.Entry) bool { return a.Key == b.Key })
+	lines = firstLines(append(lines, slices.Concat(others...)...))
 	if len(lines) > auditPageSize {
 		lines = lines[:auditPageSize]
 		rest.Next = strings.TrimPrefix(lines[auditPageSize-1].Key, auditPrefix)

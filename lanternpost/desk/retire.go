@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -101,7 +102,7 @@ func (d *Desk) handOver(ctx context.Context) error {
 
 func (d *Desk) nextBequest(ctx context.Context) (lines []intake.Entry, err error) {
 	size := 0
-	for line, err := range d.node.Entries(ctx, auditPrefix, "") {
+	for line, err := range d.node.Entries(ctx, strings.TrimSuffix(auditPrefix, "/"), "") { // lines, and the entries of bundles
 		if err != nil {
 			return nil, err
 		}

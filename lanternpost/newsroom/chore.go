@@ -126,7 +126,7 @@ func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, document
 	case choreMove:
 		return n.moveSpooled(ctx, session, document)
 	case choreDelete:
-		return n.remove(ctx, document)
+		return n.Remove(ctx, document)
 	}
 	_, digits, _ := strings.Cut(string(c), " ")
 	id, err := hex.DecodeString(digits)
@@ -144,7 +144,7 @@ func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, document
 	if err != nil || !archived {
 		return err
 	}
-	return n.remove(ctx, document)
+	return n.Remove(ctx, document)
 }
 
 // moveSpooled moves a document's parts from a session's records to the archive.

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.org/wick/internal/must"
 )
 
 // Swaps that are made together share a group, but each key has one winner.
@@ -37,5 +39,26 @@ func TestSwapsTogether(t *testing.T) {
 		if got := winners[key].Load(); got != 1 {
 			t.Errorf("key %d had %d winners", key, got)
 		}
+	}
+}
+
+func TestASwapTakesThePlaceOfOthersOnlyIfNoneHasChanged(t *testing.T) {
+	t.Parallel()
+	n := start(t, create(t, 1)...)[0]
+	ctx := patient(t)
+	set := func(key string, revision int64) Entry {
+		must.Succeed(t, n.Swap(ctx, Change{Key: key, Value: []byte("line")}, revision))
+		return must.Get(n.Get(ctx, key))(t)
+	}
+	a := set("a", 0)
+	old := set("b", 0)
+	b := set("b", old.Revision)
+	both := Change{Key: "both", Value: []byte("lines")}
+	if err := n.Swap(ctx, both, 0, a, old); err == nil {
+		t.Error("it took the place of an entry that had changed")
+	}
+	must.Succeed(t, n.Swap(ctx, both, 0, a, b))
+	if left, _, _ := n.Range(ctx, "", "", 0); len(left) != 1 {
+		t.Errorf("%v are left", left)
 	}
 }

@@ -1,0 +1,85 @@
+package desk
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
+	o.clock.Store(time.Now().Add(time.Hour).UnixNano())
+	d := New(o.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
+	d.now = o.now
+	go o.Rooms[0].Watch(ctx)
+	kept := o.Begin().ID
+	gone := o.Begin().ID
+	const total = 250
+	var want []string
+	for i := range total {
+		o.pass(time.Millisecond)
+		want = slices.Insert(want, 0, fmt.Sprint(i))
+		must.Succeed(t, d.audit(ctx, event{Editor: want[0], Action: actionReply, Conversations: []lanternpost.ID{kept, gone}[i%2:][:1]}))
+	}
+	for range 3 { // which leaves the oldest ten in the spool
+		if !must.Get(d.foldAudit(ctx, o.now().Add(time.Second), 80))(t) {
+			t.Fatal("nothing was folded")
+		}
+	}
+	all := func(keep func(event) bool) (editors []string) {
+		for rest := (auditRest{Next: "0"}); rest.Next != ""; {
+			page, next, err := d.events(ctx, rest.Next)
+			must.Succeed(t, err)
+			for _, e := range slices.DeleteFunc(page, func(e event) bool { return !keep(e) }) {
+				editors = append(editors, e.Editor)
+			}
+			rest = next
+		}
+		return editors
+	}
+	any := func(event) bool { return true }
+	sweep := func() { must.Succeed(t, d.redactAudit(ctx, o.now())) }
+	sweep()
+	if got := all(any); !slices.Equal(got, want) {
+		t.Errorf("the log has %v", got)
+	}
+
+	d.bundler.began = time.Now().Add(nodesDiffer) // as if the node had been up for a while
+	must.Succeed(t, o.Rooms[0].Delete(ctx, gone))
+	testnet.Eventually(t, "no line names the deleted conversation", func() bool {
+		sweep()
+		return len(all(func(e event) bool { return e.Deleted == 1 && e.DayOnly })) == total/2
+	})
+	o.pass(48 * time.Hour)
+	sweep()
+	if got := all(func(e event) bool { return e.DayOnly }); len(got) != total {
+		t.Errorf("after two days %d lines have only their day", len(got))
+	}
+
+	lost := must.Get(d.bundles(ctx))(t)[1].Key.Name()
+	must.Succeed(t, folder.Delete(ctx, lost))
+	sweep()
+	if got := all(any); len(got) != total-80+1 {
+		t.Errorf("without one bundle the log has %d lines", len(got))
+	}
+	o.pass(auditLifetime)
+	must.Succeed(t, d.expireAudit(ctx, o.now()))
+	sweep()
+	for part := range folder.Parts(ctx) {
+		t.Errorf("%v outlives its lines", part)
+	}
+	if got := all(any); len(got) > 0 {
+		t.Errorf("after a year the log has %v", got)
+	}
+}
