@@ -59,6 +59,9 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 // that cell's records and entries do not wait again, so they are quick, and may miss what is saved later.
 func (n *Node) AsOfNow(ctx context.Context) (context.Context, error) { return n.store.AsOfNow(ctx) }
 
+// Era names the history of this node's cell. It changes at a restore, which voids whatever was worked out from records.
+func (n *Node) Era() uint64 { return n.store.Era() }
+
 func asRecords(fn func(Record)) func(store.Entry) {
 	return func(e store.Entry) {
 		if r, err := parseRecord(e); err == nil {

@@ -72,7 +72,7 @@ func (s shelf) desk() *Desk {
 	d := New(s.Rooms[0], Config{Key: Key{1}})
 	file := must.Get(os.OpenFile(s.path, os.O_RDWR|os.O_CREATE, 0o600))(s.t)
 	s.t.Cleanup(func() { file.Close() })
-	must.Succeed(s.t, d.sketches.open(s.t.Context(), file, d.cfg.Key))
+	must.Succeed(s.t, d.sketches.open(s.t.Context(), file, d.cfg.Key[:]))
 	return d
 }
 
@@ -90,7 +90,7 @@ func (s shelf) finds(d *Desk, typed string, want int) {
 }
 
 func (s shelf) sketch(d *Desk) {
-	must.Succeed(s.t, d.updateSketches(s.t.Context(), time.Now().Add(time.Hour)))
+	must.Succeed(s.t, d.updateSketches(s.t.Context(), func(*newsroom.Card) bool { return true }))
 }
 
 func TestSketchesChangeNoAnswer(t *testing.T) {
@@ -104,8 +104,9 @@ func TestSketchesChangeNoAnswer(t *testing.T) {
 	s.sketch(d)
 	s.finds(d, "harbour contracts", 1)
 	s.say(one, "and a bribe")
-	s.finds(d, "bribe", 1) // which its sketch lacks
+	s.finds(d, "harbour bribe", 1) // of which its sketch has one
 	s.sketch(d)
+	s.finds(d, "harbour bribe", 1)
 
 	d = s.desk() // as after a restart, and before any sketching
 	if len(d.sketches.slots) != 2 || d.sketches.count != 2 {
@@ -118,6 +119,17 @@ func TestSketchesChangeNoAnswer(t *testing.T) {
 	d = s.desk()
 	s.sketch(d)
 	s.finds(d, "contract", 2)
+
+	must.Get(one.Upload(t.Context(), "", "ledger.csv", strings.NewReader("1,2")))(t)
+	must.Succeed(t, one.WaitSent(t.Context()))
+	s.finds(d, "ledger", 1)
+	s.sketch(d)
+	must.Succeed(t, s.Rooms[0].DeleteDocument(t.Context(), one.ID, 2))
+	testnet.Eventually(t, "a deleted document's name leaves the sketch", func() bool {
+		s.sketch(d)
+		words, covered := d.sketches.get(d.catalogue.Card(one.ID), make([]byte, slotSize))
+		return covered == 3 && !words.has(parseSearch("ledger").bits)
+	})
 
 	must.Succeed(t, s.Rooms[0].Delete(t.Context(), one.ID))
 	s.finds(d, "contract", 1)

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"example.org/wick/internal/must"
@@ -40,10 +41,18 @@ func TestSearchIgnoresAccentsAndPlurals(t *testing.T) {
 }
 
 func BenchmarkSketch(b *testing.B) {
-	prose := string(must.Get(os.ReadFile("../../LICENSE"))(b))
-	words := make(sketch, sketchSize)
-	b.SetBytes(int64(len(prose)))
-	for b.Loop() {
-		words.add(prose)
+	for name, text := range map[string]string{
+		"prose":   string(must.Get(os.ReadFile("../../LICENSE"))(b)),
+		"phrases": strings.Repeat("\ufdfa ", 1000),
+		"Han":     strings.Repeat("東", 1000),
+		"rare":    strings.Repeat("\U00020000", 1000),
+	} {
+		b.Run(name, func(b *testing.B) {
+			words := make(sketch, sketchSize)
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				words.add(text)
+			}
+		})
 	}
 }
