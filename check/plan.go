@@ -271,7 +271,7 @@ func (c *markCmd) await(ctx context.Context) (err error) {
 	await(ctx, recovery, func() bool {
 		err = c.serving()
 		if err == nil {
-			err = command(c.Wick, "ping", "--count=3", "--interval=100ms", filepath.Join(c.Plan, "network.toml"))
+			err = command(c.Wick, "ping", "--count=3", filepath.Join(c.Plan, "network.toml"))
 		}
 		return err == nil
 	})

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"example.org/wick/internal/authority"
 	"example.org/wick/internal/cli"
 	"example.org/wick/internal/directory"
@@ -19,23 +21,45 @@ type checkCmd struct {
 }
 
 func (c *checkCmd) Run() error {
-	if c.Role == "authority" {
-		return c.checkAuthority()
-	}
-	var cfg node.Config
-	if err := node.Load(c.Config, &cfg); err != nil {
-		return err
-	}
-	return cli.CheckNode(c.Role, c.Config, cfg)
-}
-
-func (c *checkCmd) checkAuthority() error {
-	cfg, err := authority.LoadConfig(c.Config)
+	cfg, err := c.load()
 	if err != nil {
 		return err
 	}
-	if _, err := directory.LoadRoster(cfg.Roster); err != nil {
+	id, err := node.LoadIdentity(cfg.Identity)
+	if err != nil {
 		return err
 	}
-	return cli.CheckNode(c.Role, c.Config, cfg.Config)
+	network, err := directory.LoadNetwork(cfg.Network)
+	if err != nil {
+		return err
+	}
+	if cfg.Web != nil && c.Role != "gateway" {
+		return fmt.Errorf("only a gateway speaks WebSocket: remove [web] from %s", c.Config)
+	}
+	if cfg.Web != nil {
+		if _, err := cfg.Web.LoadCertificate(); err != nil {
+			return err
+		}
+	}
+	_, err = network.Seat(id.Key())
+	switch {
+	case c.Role == "authority" && err != nil:
+		return fmt.Errorf("%s %w", cfg.Network, err)
+	case c.Role != "authority" && err == nil:
+		return fmt.Errorf("%s has this identity as an authority's; make the %s its own with `keygen`", cfg.Network, c.Role)
+	}
+	fmt.Printf("%s is fine: %s %v, listening on %s\n", c.Config, c.Role, id.Key(), cfg.Listen)
+	return nil
+}
+
+func (c *checkCmd) load() (cfg node.Config, err error) {
+	if c.Role != "authority" {
+		err = node.Load(c.Config, &cfg)
+		return cfg, err
+	}
+	whole, err := authority.LoadConfig(c.Config)
+	if err == nil {
+		_, err = directory.LoadRoster(whole.Roster)
+	}
+	return whole.Config, err
 }

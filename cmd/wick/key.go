@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -28,7 +27,6 @@ func init() {
 type keyCmd struct {
 	Certify keyCertify `cmd:"" help:"Certify the intake nodes, or renew their certificates, and write the file for them."`
 	Revoke  keyRevoke  `cmd:"" help:"After a theft: void all that the nodes hold, and write a new file for them."`
-	Card    keyCard    `cmd:"" help:"Sign the card that every source is shown."`
 	Show    keyShow    `cmd:"" help:"Say what a key file holds, without its secrets."`
 }
 
@@ -74,33 +72,6 @@ func (c *keyRevoke) Run() error {
 	}
 	fmt.Printf("Stop every intake node, copy %s to each, and start them. The first to start publishes the revocation.\n", c.Out)
 	fmt.Println(`The rest is in docs/deploy.md, under "After a theft".`)
-	return nil
-}
-
-type keyCard struct {
-	Root string `arg:"" help:"The root's file, which keeps the card."`
-	Card string `arg:"" help:"The file with the card's text."`
-	Out  string `arg:"" optional:"" help:"The nodes' file, to be written again with the card."`
-}
-
-func (c *keyCard) Run() error {
-	text, err := os.ReadFile(c.Card)
-	if err != nil {
-		return err
-	}
-	if c.Out == "" {
-		err = intake.SignCard(c.Root, text)
-	} else {
-		err = intake.SignCard(c.Root, text, c.Out)
-	}
-	if err != nil {
-		return err
-	}
-	if c.Out == "" {
-		fmt.Printf("Signed, in %s. It goes into the nodes' file with the next `wick key certify`.\n", c.Root)
-	} else {
-		fmt.Printf("Signed. Copy %s to every intake node. Sources see the card once one has restarted with it.\n", c.Out)
-	}
 	return nil
 }
 

@@ -103,7 +103,7 @@ func TestThroughAnHTTPProxyNothingInTheClearNamesWick(t *testing.T) {
 	// Only the proxy can resolve the gateways' names, so an answer shows that it was used.
 	// On a slow machine the answers can come after ping has stopped waiting. Any other failure counts.
 	testnet.Eventually(t, "a ping to come back", func() bool {
-		ping := exec.CommandContext(t.Context(), "wick", "ping", network.NetworkFile, "-c", "5", "-i", "100ms")
+		ping := exec.CommandContext(t.Context(), "wick", "ping", network.NetworkFile, "-c", "5")
 		ping.Env = append(os.Environ(), "SSL_CERT_FILE="+web.Certificate, "ALL_PROXY=http://name:secret@"+tap.Addr().String())
 		output, err := ping.CombinedOutput()
 		t.Logf("%s", output)

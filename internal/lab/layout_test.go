@@ -113,7 +113,7 @@ func TestANetworkThatIsOnlyUpMayHaveCells(t *testing.T) {
 }
 
 func TestANetworkThatIsOnlyUpTakesAnyNumberOfIntakeNodes(t *testing.T) {
-	network := scenario.Network{Relays: [3]int{1, 1, 1}, Gateways: 1, Authorities: 1, Intake: 4, KeyLifetime: time.Hour}
+	network := scenario.Network{Relays: [3]int{1, 1, 1}, Gateways: 1, Authorities: 1, Intake: 4, MixDelay: time.Second, KeyLifetime: time.Hour}
 	l, err := NewLayout(t.TempDir(), &scenario.Scenario{Network: network}, thisMachine())
 	if err != nil {
 		t.Fatal(err)
