@@ -83,7 +83,8 @@ func TestACertificateThatHasRunOutLosesNothing(t *testing.T) {
 	session := must.Get(o.Dial(o.Source()))(t)
 
 	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
-	wantError(t, (&checkCmd{"intake", fileOf(t, o.Configs[0]).Config}).Run(), "ran out on")
+	_, err := intake.CheckKey(o.Configs[0])
+	wantError(t, err, "ran out on")
 	o.Stop(0)
 	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
 	testnet.Eventually(t, "the source to be told", func() bool { return errors.Is(session.Status().Trouble, wick.ErrServiceDown) })
