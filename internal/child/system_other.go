@@ -3,6 +3,7 @@
 package child
 
 import (
+	"context"
 	"errors"
 	"syscall"
 	"time"
@@ -20,4 +21,9 @@ func awaitPause(pid int) error {
 // ProcessorTime needs Linux.
 func ProcessorTime(int) (time.Duration, error) {
 	return 0, errors.New("only on Linux can another process's processor time be read")
+}
+
+// RunApart needs Linux too.
+func RunApart(context.Context, []string, string, ...string) ([]byte, error) {
+	return nil, errors.New("only on Linux can a program be given a network of its own")
 }

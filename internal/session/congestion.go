@@ -51,6 +51,7 @@ const (
 type congestion struct {
 	rand  *rand.Rand
 	rates pace.Rates
+	top   pace.Level // that the source's user allows
 
 	ceiling  pace.Level
 	wary     bool      // this upload has met congestion
@@ -77,8 +78,8 @@ type congestion struct {
 func startingLevel(rates pace.Rates) pace.Level { return (uploading + rates.Top()) / 2 }
 
 // restart forgets all that was learned.
-func (c *congestion) restart(rates pace.Rates) {
-	*c = congestion{rand: c.rand, rates: rates, ceiling: startingLevel(rates)}
+func (c *congestion) restart(rates pace.Rates, top pace.Level) {
+	*c = congestion{rand: c.rand, rates: rates, top: top, ceiling: min(startingLevel(rates), top)}
 }
 
 // outdated reports whether an upload has been over for so long that the next must start afresh.
@@ -162,7 +163,7 @@ func (c *congestion) observe(r reading, listed float64) {
 	case c.due >= lossSample && c.endSample(listed) < topShare*math.Pow(shareStep, below):
 		c.slowDown()
 	case c.trialEnd != 0 && r.number >= c.trialEnd && r.queue < topQueue/2:
-		c.move(min(c.ceiling+1, c.rates.Top()))
+		c.move(min(c.ceiling+1, c.top))
 	}
 }
 

@@ -175,10 +175,10 @@ func (s *Service) Stop(i int) {
 	}
 }
 
-// Source returns the settings for a new source.
+// Source returns the settings for a new source, with the pacing that keeps a test short.
 func (s *Service) Source() wick.Config {
 	dir := filepath.Join(s.t.TempDir(), "source")
-	return wick.Config{Network: s.Network, Proxy: wick.NoProxy, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
+	return wick.Config{Network: s.Network, Pacing: wick.Fast, Proxy: wick.NoProxy, Dir: dir, Key: sha256.Sum256([]byte(dir))} // the key decides its gateways
 }
 
 // Dial opens or resumes a session, which is closed when the test ends.

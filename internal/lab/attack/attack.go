@@ -16,9 +16,13 @@ import (
 	"strings"
 )
 
-// All returns the attacks, in the order of the threat model.
+// slowAttacks take from minutes to an hour of real time, and have no short form. They run only if named.
+var slowAttacks = pingingAttacks
+
+// All returns the other attacks, in the order of the threat model.
 func All() []Attack {
-	return append([]Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, phaseAttack, crowdingAttack, lossyAttack, layersAttack}, hostileAttacks...)
+	anonymity := []Attack{aloneAttack, outageAttack, hoardAttack, watcherAttack, steadyAttack, phaseAttack, crowdingAttack, lossyAttack, layersAttack}
+	return append(anonymity, hostileAttacks...)
 }
 
 // An Attack is one attacker with one aim.
@@ -97,12 +101,12 @@ func (f Finding) Verdict() (verdict string, ok bool) {
 	return "held", true
 }
 
-// Select returns the attacks with these names, or all of them for none.
+// Select returns the attacks with these names, or All for none.
 func Select(names []string) ([]Attack, error) {
-	all := All()
 	if len(names) == 0 {
-		return all, nil
+		return All(), nil
 	}
+	all := append(All(), slowAttacks...)
 	var known []string
 	for _, a := range all {
 		known = append(known, a.Name)

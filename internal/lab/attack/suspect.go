@@ -41,6 +41,7 @@ type suspect struct {
 func ServeIfAsked() {
 	hostile.PlayIfAsked(func(dir string, play func(testnet.T)) error { return Setting{Dir: dir}.stage(play) })
 	child.PlayIfAsked(suspectVariable, suspect.serve)
+	child.PlayIfAsked(huntVariable, hunt.run)
 }
 
 func (s suspect) file(name string) string { return filepath.Join(s.Evidence, name) }

@@ -2,7 +2,6 @@ package attack
 
 import (
 	"crypto/hpke"
-	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -30,13 +29,13 @@ func decrypt(keyFile string, configs []wick.Config, messages [][]byte) ([]transc
 	read := make([]transcript, len(configs))
 	for i, cfg := range configs {
 		saved, err := folder.Read(cfg.Dir, cfg.Key)
-		const keysAt = len(session.ID{}) + 32 // after the key that signs its knocks
-		secrets := saved["s/"+secretsEntry]
-		if err != nil || len(secrets) < keysAt+2*keySize {
-			return nil, errors.Join(errFormat, err)
+		if err != nil {
+			return nil, err
 		}
-		keys := sessionKeys{id: session.ID(secrets)}
-		keys.use(secrets[keysAt:])
+		keys, err := savedKeys(saved)
+		if err != nil {
+			return nil, err
+		}
 		read[i] = transcript{id: wick.SessionID(keys.id), blocks: map[uint32]sphinx.Block{}}
 		for _, message := range messages {
 			if id, hello, message, err := session.Route(message); err == nil && id == keys.id {
@@ -47,6 +46,18 @@ func decrypt(keyFile string, configs []wick.Config, messages [][]byte) ([]transc
 		}
 	}
 	return read, nil
+}
+
+// savedKeys returns a session's keys, from the source's folder.
+func savedKeys(saved map[string][]byte) (keys sessionKeys, err error) {
+	const keysAt = len(session.ID{}) + 32 // after the key that signs its knocks
+	secrets := saved["s/"+secretsEntry]
+	if len(secrets) < keysAt+2*keySize {
+		return keys, errFormat
+	}
+	keys.id = session.ID(secrets)
+	keys.use(secrets[keysAt:])
+	return keys, nil
 }
 
 func (c *transcript) add(message []byte, hello bool, handshake hpke.PrivateKey, keys *sessionKeys) error {

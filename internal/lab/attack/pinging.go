@@ -1,0 +1,271 @@
+package attack
+
+// In these attacks the service has no node and no watcher. It pings a list of addresses, and looks
+// for the one whose access link has a queue at the right times.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/child"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+)
+
+const (
+	huntVariable = "WICK_ATTACK_HUNT"
+
+	// The sources of one town, by their pacing. The fast ones are the control.
+	steppedSources  = 24
+	fastSources     = 8
+	constantSources = 8
+
+	// luckyShare is two of the default sources. Luck names more than that once in 4,000 runs.
+	luckyShare = 2.0 / steppedSources
+	// slowestKept is the slowest link, in Mbit/s down, on which the default pacing is held to a limit.
+	slowestKept = 20
+)
+
+var pingingAttacks = []Attack{
+	pingingAttack("volleys", "the service hoards blocks, fires them in four volleys, and pings 200 addresses"),
+	pingingAttack("upload", "the service notes when a document of 5 MB arrives, and pings 200 addresses"),
+	pingingAttack("patient", "the service stirs a source and lets it rest by turns, for an hour, and pings 200 addresses"),
+}
+
+func pingingAttack(name, title string) Attack {
+	run := func(ctx context.Context, s Setting) ([]Finding, error) {
+		speeds := []int{2, 20, 100}
+		findings := make([][]Finding, len(speeds))
+		errs := make([]error, len(speeds))
+		var towns sync.WaitGroup
+		for i, mbit := range speeds {
+			towns.Go(func() { findings[i], errs[i] = hunt{name, mbit, s.Dir}.runApart(ctx) })
+		}
+		towns.Wait()
+		return slices.Concat(findings...), errors.Join(errs...)
+	}
+	return Attack{Name: name, Title: title, Stage: spyStage + ", behind shaped links in a network namespace", Run: run}
+}
+
+// A hunt is one attack on one town. It runs in a process and a network namespace of its own.
+type hunt struct {
+	Attack string
+	Mbit   int
+	Dir    string
+}
+
+func (h hunt) file() string { return filepath.Join(h.Dir, fmt.Sprint(h.Mbit, ".json")) }
+
+func (h hunt) runApart(ctx context.Context) (findings []Finding, err error) {
+	process := child.Again(huntVariable, h)
+	out, err := child.RunApart(ctx, process.Env, process.Path, process.Args...)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, out)
+	}
+	text, err := os.ReadFile(h.file())
+	return findings, errors.Join(err, json.Unmarshal(text, &findings))
+}
+
+// run is the process's part.
+func (h hunt) run() error {
+	return Setting{Dir: h.Dir}.stage(func(t testnet.T) {
+		p := &pursuit{town: newTown(t, h.Mbit), homes: rand.Perm(homes)}
+		p.spy = newSpy(t, testnet.Options{Relays: 6, Gateways: 4})
+		configs := slices.Concat(p.sources(steppedSources, wick.Stepped), p.sources(fastSources, wick.Fast), p.sources(constantSources, wick.Constant))
+		for i := range configs {
+			configs[i].DialContext = dialFrom(addressOf(p.homes[i]))
+		}
+		p.all = p.meet(configs)
+		plays := map[string]func() []Finding{"volleys": p.volleys, "upload": p.upload, "patient": p.patient}
+		must.Succeed(t, os.WriteFile(h.file(), must.Get(json.Marshal(plays[h.Attack]()))(t), 0o600))
+	})
+}
+
+// A pursuit is a spy, and its sources in their town.
+type pursuit struct {
+	*spy
+	town  *town
+	all   []*quarry
+	homes []int // by source, for scoring
+}
+
+func (p *pursuit) sleepUntil(at float64) { time.Sleep(duration(at - p.town.now())) }
+
+func (p *pursuit) volleys() []Finding {
+	const (
+		volleys  = 4
+		size     = 1800
+		hoarding = 130 * time.Second
+		turn     = 25.0 // seconds, in which each source gets one
+	)
+	p.hoard(p.all)
+	time.Sleep(hoarding)
+	// Every other home fills its own link for a second, a tenth of the time, as a video does.
+	p.town.bustle(p.spy, 100*time.Millisecond, false, func() int { return 1 })
+	p.town.ping(p.spy)
+	began := p.town.now()
+	times := make([][volleys]float64, len(p.all))
+	fired := make([]float64, len(p.all))
+	var shots sync.WaitGroup
+	for i, q := range p.all {
+		shots.Go(func() {
+			for v := range volleys {
+				p.sleepUntil(began + float64(v)*turn + rand.Float64()*(turn-4))
+				times[i][v] = p.town.now()
+				fired[i] += float64(p.volley(q, size))
+			}
+		})
+	}
+	shots.Wait()
+	p.sleepUntil(began + volleys*turn + 4)
+
+	full := func(source, home int) float64 {
+		least := float64(queueLength)
+		for _, at := range times[source] {
+			least = min(least, p.town.late(home, at+0.5, at+2))
+		}
+		return least
+	}
+	faint := func(source, home int) float64 {
+		return p.town.contrast(home, p.town.now(), true, func(at float64) bool {
+			return slices.ContainsFunc(times[source][:], func(shot float64) bool { return at > shot+0.1 && at < shot+2 })
+		})
+	}
+	return slices.Concat(p.judge("by a full link", true, full), p.judge("by a faint delay", false, faint), p.effort(fired))
+}
+
+func (p *pursuit) upload() []Finding {
+	arrivals := map[*quarry][]float64{}
+	p.listen(func(q *quarry, h *heard) {
+		if len(h.plain) > 3500 && len(h.supply.Blocks) < 8 {
+			arrivals[q] = append(arrivals[q], p.town.now())
+		}
+	})
+	// Every other home sends a file of its own every five minutes, which takes 5 to 40 s.
+	p.town.bustle(p.spy, 3*time.Second, true, func() int { return 5 + rand.N(35) })
+	p.town.ping(p.spy)
+	var uploads sync.WaitGroup
+	for i, q := range p.all {
+		size := 5000 << 10
+		if i >= steppedSources+fastSources {
+			size = 100 << 10 // which takes a constant source about as long
+		}
+		uploads.Go(func() {
+			time.Sleep(20*time.Second + rand.N(120*time.Second))
+			stream := must.Get(q.session.OpenStream(p.ctx, wick.Bulk))(p.t)
+			must.Get(stream.Write(make([]byte, size)))(p.t)
+			must.Succeed(p.t, stream.WaitSaved(p.ctx))
+		})
+	}
+	uploads.Wait()
+	time.Sleep(12 * time.Second)
+	p.listen(nil)
+
+	sent := func(source int) (from, to float64) {
+		times := arrivals[p.all[source]]
+		return quantile(times, 0.02) - 1, quantile(times, 0.98) - 1
+	}
+	// The link must be slow throughout, and idle just before and just after.
+	full := func(source, home int) float64 {
+		from, to := sent(source)
+		during := min(p.town.late(home, from, (from+to)/2), p.town.late(home, (from+to)/2, to))
+		return during - p.town.late(home, from-5, from-2) - p.town.late(home, to+3, to+8)
+	}
+	faint := func(source, home int) float64 {
+		from, to := sent(source)
+		return p.town.contrast(home, p.town.now(), true, func(at float64) bool { return at > from && at < to })
+	}
+	return slices.Concat(p.judge("by a full link", true, full), p.judge("by a faint delay", false, faint))
+}
+
+// patient tosses a coin for each source in each round. On heads it lies to the source, which keeps its
+// uplink busy with supplies, and fires the blocks that come in small volleys. The town is otherwise idle.
+func (p *pursuit) patient() (findings []Finding) {
+	const (
+		round  = 20 // seconds
+		volley = 160
+		lag    = 1.5 // until what it does has reached the link
+	)
+	p.takeOver(p.all)
+	p.town.ping(p.spy)
+	began := p.town.now()
+	heads := make([][]bool, len(p.all))
+	fired := make([]float64, len(p.all))
+	acting := func(source int) func(float64) bool {
+		return func(at float64) bool { return heads[source][int(max(at-began-lag, 0))/round] }
+	}
+	second := 0
+	for _, minutes := range []int{5, 20, 60} {
+		for ; second < 60*minutes; second++ {
+			p.sleepUntil(began + float64(second))
+			for i, q := range p.all {
+				if second%round == 0 {
+					heads[i] = append(heads[i], rand.N(2) == 0)
+				}
+				if heads[i][second/round] {
+					p.lie(q)
+				}
+				if heads[i][second/round] && (second+i)%3 == 0 {
+					fired[i] += float64(p.volley(q, volley))
+				}
+			}
+		}
+		until := p.town.now()
+		score := func(source, home int) float64 { return p.town.contrast(home, until, false, acting(source)) }
+		findings = append(findings, p.judge(fmt.Sprintf("in %d minutes", minutes), false, score)...)
+		fmt.Println("PROGRESS", p.town.kbit, findings[len(findings)-3:], p.effort(fired))
+		os.WriteFile(fmt.Sprint(os.Getenv("PROGRESS"), "-", p.town.kbit/1000), fmt.Appendln(nil, show(findings), p.effort(fired)), 0o644)
+	}
+	return append(findings, p.effort(fired)...)
+}
+
+func show(fs []Finding) (s string) {
+	for _, f := range fs {
+		s += fmt.Sprintln(f.What, f.Success, f.Control)
+	}
+	return s
+}
+
+// judge takes for each source the home with the best score.
+func (p *pursuit) judge(how string, limited bool, score func(source, home int) float64) []Finding {
+	var named, ranks []float64
+	for i := range p.all {
+		scores := make([]float64, homes)
+		for home := range scores {
+			scores[home] = score(i, home)
+		}
+		own := scores[p.homes[i]]
+		rank := auc([]float64{own}, slices.Delete(scores, p.homes[i], p.homes[i]+1))
+		ranks = append(ranks, rank)
+		named = append(named, float64(count(rank == 1)))
+	}
+	what := fmt.Sprintf("%d Mbit/s, %s: ", p.town.kbit/1000, how)
+	stepped := Finding{What: what + "default sources named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[:steppedSources])}
+	stepped.Control = &Control{"the default pacing", mean(named[steppedSources:][:fastSources])}
+	if limited && p.town.kbit == slowestKept*1000 {
+		stepped = stepped.within(luckyShare, stepped.Control.Without, stepped.Control.Success)
+	}
+	return []Finding{
+		stepped,
+		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[:steppedSources])},
+		{What: what + "constant sources named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[steppedSources+fastSources:])},
+	}
+}
+
+// effort shows that the attack had the means: an attacker who got no blocks would prove nothing.
+func (p *pursuit) effort(fired []float64) []Finding {
+	median := quantile(fired[:steppedSources], 0.5)
+	if median == 0 {
+		p.t.Fatal("the sources gave the service no blocks to fire")
+	}
+	return []Finding{{What: fmt.Sprintf("%d Mbit/s: fired at a default source", p.town.kbit/1000), Unit: "blocks", Success: median}}
+}
