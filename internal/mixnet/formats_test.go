@@ -10,7 +10,7 @@ import (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	hello := Hello{Secret: [32]byte{1}, Padded: true, Shift: 2}
+	hello := Hello{Secret: [32]byte{1}, Padded: true, Shift: 2, Replies: 3}
 	for _, sample := range golden.Samples(t, "hello", link.Format, hello.Bytes) {
 		if got, ok := ParseHello(sample); !ok || got != hello {
 			t.Errorf("the hello is %v", got)

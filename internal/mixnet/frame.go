@@ -71,6 +71,9 @@ type Hello struct {
 	Padded bool
 	// Shift, on a padded link, says how to split one PadInterval of delay between the two ways.
 	Shift uint8
+	// Replies, unless it is zero, is the most that the gateway is to send in a second. It drops the
+	// rest, so that a service with a hoard of blocks cannot fill the source's own link.
+	Replies uint8
 }
 
 // Delays returns how long the gateway keeps the link's packets going up, and its replies going down.
@@ -95,17 +98,19 @@ func (h Hello) Mailbox() sphinx.Mailbox {
 // Bytes returns the body of a FrameHello.
 func (h Hello) Bytes() []byte {
 	if h.Padded {
-		return append(h.Secret[:], 1+h.Shift)
+		return append(h.Secret[:], 1+h.Shift, h.Replies)
 	}
-	return append(h.Secret[:], 0)
+	return append(h.Secret[:], 0, h.Replies)
 }
 
 // ParseHello reads a FrameHello, and reports whether it is one.
 func ParseHello(body []byte) (h Hello, ok bool) {
-	if len(body) != len(h.Secret)+1 {
+	if len(body) != len(h.Secret)+2 {
 		return h, false
 	}
-	flag := body[copy(h.Secret[:], body)]
+	rest := body[copy(h.Secret[:], body):]
+	flag := rest[0]
+	h.Replies = rest[1]
 	if flag > 0 {
 		h.Padded = true
 		h.Shift = flag - 1

@@ -26,9 +26,10 @@ type resupply struct {
 }
 
 // download returns how many blocks the intake needs for its bulk streams, or zero if that is few.
+// Only a fast source counts them: the gateways of any other would drop the replies.
 func (s *Source) download(now time.Time) int {
 	symbols := s.Streams.Awaited(pieceRoom)
-	if symbols < leastDownload || !s.talking(now) {
+	if !s.pacer.fast || symbols < leastDownload || !s.talking(now) {
 		return 0
 	}
 	return int(float64(symbols) * downloadMargin / (1 - min(s.net.Loss(), maxLoss)))
