@@ -29,7 +29,6 @@ var errFormat = errors.New("the session's format has changed: bring service.go a
 
 type sessionKeys struct {
 	id      session.ID
-	life    uint64        // the source's, from its last packet
 	forward []cipher.AEAD // all that it has had or offered, the newest last
 	reply   cipher.AEAD
 }
@@ -105,7 +104,6 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 	var supplied bool
 	r.Flags(&h.ask, &supplied)
 	_ = r.Uint()
-	k.life = r.Uint()
 	h.number = r.Uint()
 	if supplied {
 		h.supply.Parse(r)
@@ -119,7 +117,7 @@ func (k *sessionKeys) read(message []byte) (*heard, error) {
 // forge returns a reply that asks for an answer. The source believes its snapshot if its number is
 // the greatest yet.
 func (k *sessionKeys) forge(number uint64, snapshot *supply.Snapshot, frames ...byte) []byte {
-	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), k.life, number, 0, 0, 0)
+	plain := wire.AppendUints(wire.AppendFlags(nil, true, false), uint64(session.Running), number, 0, 0, 0)
 	plain = append(snapshot.Append(plain), frames...)
 	var nonce [chacha20poly1305.NonceSizeX]byte
 	rand.Read(nonce[:])
