@@ -17,7 +17,7 @@ import (
 )
 
 // slowAttacks take from minutes to an hour of real time, and have no short form. They run only if named.
-var slowAttacks = pingingAttacks
+var slowAttacks = slices.Concat(pingingAttacks, namingAttacks)
 
 // All returns the other attacks, in the order of the threat model.
 func All() []Attack {

@@ -103,7 +103,6 @@ func (p *pursuit) sleepUntil(at float64) { time.Sleep(duration(at - p.town.now()
 func (p *pursuit) volleys() []Finding {
 	const (
 		volleys  = 4
-		size     = 1800
 		hoarding = 130 * time.Second
 		turn     = 25.0 // seconds, in which each source gets one
 	)
@@ -121,7 +120,7 @@ func (p *pursuit) volleys() []Finding {
 			for v := range volleys {
 				p.sleepUntil(began + float64(v)*turn + rand.Float64()*(turn-4))
 				times[i][v] = p.town.now()
-				fired[i] += float64(p.volley(q, size))
+				fired[i] += float64(p.volley(q, p.hoarded(q)/(volleys-v)))
 			}
 		})
 	}
@@ -263,9 +262,11 @@ func (p *pursuit) judge(how string, limited bool, score func(source, home int) f
 
 // effort shows that the attack had the means: an attacker who got no blocks would prove nothing.
 func (p *pursuit) effort(fired []float64) []Finding {
-	median := quantile(fired[:steppedSources], 0.5)
-	if median == 0 {
-		p.t.Fatal("the sources gave the service no blocks to fire")
+	stepped := quantile(fired[:steppedSources], 0.5)
+	if stepped == 0 || slices.ContainsFunc(p.all, func(q *quarry) bool { return q.session.Err() != nil }) {
+		p.t.Fatal("the sources gave the service no blocks to fire, or saw through its lies")
 	}
-	return []Finding{{What: fmt.Sprintf("%d Mbit/s: fired at a default source", p.town.kbit/1000), Unit: "blocks", Success: median}}
+	found := Finding{What: fmt.Sprintf("%d Mbit/s: fired at a default source", p.town.kbit/1000), Unit: "blocks", Success: stepped}
+	found.Control = &Control{"the default pacing", quantile(fired[steppedSources:][:fastSources], 0.5)}
+	return []Finding{found}
 }

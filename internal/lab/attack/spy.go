@@ -62,7 +62,7 @@ func newSpy(t testnet.T, options testnet.Options) *spy {
 	options.Authorities = 3
 	options.Hold = 450 * time.Millisecond
 	options.Loss = 0.1
-	s.service = testservice.New(t, options, intake.Config{Handle: func(*wick.Tx) error { return nil }, Answer: trial{}.act})
+	s.service = testservice.New(t, options, intake.Config{Handle: func(*wick.Tx) error { return nil }, Answer: sendDocument})
 	t.Cleanup(end)
 	s.service.Hooks = node.Hooks{Read: s.read, Out: func(next node.Sink) node.Sink {
 		return func(p *node.Packet) {
@@ -74,6 +74,15 @@ func newSpy(t testnet.T, options testnet.Options) *spy {
 	s.service.Start()
 	s.gateways = s.service.Net.Tiers[directory.GatewayTier]
 	return s
+}
+
+// sendDocument uses a bulk stream, since the lies that follow are on an interactive one.
+func sendDocument(tx *wick.Tx, _ []byte) ([]byte, error) {
+	id, err := tx.Open(wick.Bulk)
+	if err == nil {
+		_, err = tx.Write(id, make([]byte, 60<<10))
+	}
+	return nil, err
 }
 
 // read keeps the blocks in each message.
@@ -147,9 +156,7 @@ func (s *spy) takeOver(all []*quarry) {
 		must.Get(s.service.Nodes[0].Call(s.ctx, wick.SessionID(q.keys.id), nil))(s.t)
 	}
 	testnet.Eventually(s.t, "blocks", func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return !slices.ContainsFunc(all, func(q *quarry) bool { return len(q.blocks) < 24 })
+		return !slices.ContainsFunc(all, func(q *quarry) bool { return s.hoarded(q) < 24 })
 	})
 	s.over.Store(true)
 }
@@ -194,6 +201,13 @@ func (s *spy) lie(q *quarry) {
 	kept := max(len(q.blocks)-2, 0)
 	s.fire(q.blocks[kept:], message)
 	q.blocks = q.blocks[:kept]
+}
+
+// hoarded returns how many of a source's blocks it holds.
+func (s *spy) hoarded(q *quarry) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(q.blocks)
 }
 
 // volley fires up to n of the oldest blocks at once, with nothing in them, and returns how many.

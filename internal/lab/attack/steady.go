@@ -3,9 +3,9 @@ package attack
 import (
 	"context"
 	"errors"
-	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -133,7 +133,10 @@ func dialAll(t testnet.T, service *testservice.Service, configs []wick.Config) [
 
 // A tap counts the bytes on some sources' links, up and down. It is a proxy, because a link writes
 // straight to its socket.
-type tap struct{ bytes [2]atomic.Int64 }
+type tap struct {
+	bytes [2]atomic.Int64
+	delay time.Duration // each way
+}
 
 func (p *tap) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	var dialer net.Dialer
@@ -154,18 +157,29 @@ func (p *tap) dial(ctx context.Context, network, address string) (net.Conn, erro
 	if err != nil {
 		return nil, errors.Join(err, source.Close(), near.Close())
 	}
-	pass := func(to, from net.Conn, count *atomic.Int64) {
-		io.Copy(io.MultiWriter(meter{count}, to), from) // any error is the end of the link
-		to.Close()
-	}
-	go pass(far, near, &p.bytes[0])
-	go pass(near, far, &p.bytes[1])
+	go p.pass(far, near, &p.bytes[0])
+	go p.pass(near, far, &p.bytes[1])
 	return source, nil
 }
 
-type meter struct{ count *atomic.Int64 }
-
-func (m meter) Write(p []byte) (int, error) {
-	m.count.Add(int64(len(p)))
-	return len(p), nil
+// pass carries one way of a link. Any error is the end of it.
+func (p *tap) pass(to, from net.Conn, count *atomic.Int64) {
+	type chunk struct {
+		due   time.Time
+		bytes []byte
+	}
+	chunks := make(chan chunk, 4096)
+	go func() {
+		defer to.Close()
+		for c := range chunks {
+			time.Sleep(time.Until(c.due))
+			to.Write(c.bytes)
+		}
+	}()
+	defer close(chunks)
+	buffer := make([]byte, 1<<16)
+	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+		count.Add(int64(n))
+		chunks <- chunk{time.Now().Add(p.delay), slices.Clone(buffer[:n])}
+	}
 }
