@@ -14,6 +14,7 @@ import (
 	"os"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -247,6 +248,35 @@ func TestPoller(t *testing.T) {
 	}
 	if far.Send(0) == nil {
 		t.Error("sent on a closed link")
+	}
+}
+
+// pieces is a socket that notes the largest write.
+type pieces struct {
+	net.Conn
+	largest atomic.Int64
+}
+
+func (p *pieces) Write(b []byte) (int, error) {
+	p.largest.Store(max(p.largest.Load(), int64(len(b))))
+	return p.Conn.Write(b)
+}
+
+func TestATricklingLinkSendsWholeFramesInSmallPieces(t *testing.T) {
+	near, far := pair(t)
+	socket := &pieces{Conn: near.socket.Conn}
+	near.socket.Conn = socket
+	near.SetLimits(Limits{Backlog: 1 << 20, Trickle: true})
+	for kind := range Kind(3) {
+		near.Send(kind, make([]byte, 4096))
+	}
+	for want := range Kind(3) {
+		if kind, body, err := far.Receive(); kind != want || len(body) != 4096 {
+			t.Fatalf("got %d bytes of kind %d, %v", len(body), kind, err)
+		}
+	}
+	if socket.largest.Load() != tricklePiece {
+		t.Errorf("the largest write had %d bytes", socket.largest.Load())
 	}
 }
 
