@@ -176,7 +176,7 @@ func (r *raid) impose(t testnet.T) {
 	begin := func(returning byte) {
 		ctx, cancel := context.WithTimeout(r.ctx, 3*stepTimeout)
 		defer cancel()
-		cfg := wick.Config{Network: r.file, Proxy: wick.NoProxy, Dir: t.TempDir(), Key: [32]byte(noise(32)), DialContext: r.dialMetered, Returning: returning == 1}
+		cfg := wick.Config{Network: r.file, Pacing: wick.Fast, Proxy: wick.NoProxy, Dir: t.TempDir(), Key: [32]byte(noise(32)), DialContext: r.dialMetered, Returning: returning == 1}
 		next, err := wick.Dial(ctx, r.Address, cfg)
 		if err != nil {
 			return
