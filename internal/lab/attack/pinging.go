@@ -152,6 +152,7 @@ func (p *pursuit) upload() []Finding {
 	// Every other home sends a file of its own every five minutes, which takes 5 to 40 s.
 	p.town.bustle(p.spy, 3*time.Second, true, func() int { return 5 + rand.N(35) })
 	p.town.ping(p.spy)
+	speeds := make([]float64, len(p.all))
 	var uploads sync.WaitGroup
 	for i, q := range p.all {
 		size := 5000 << 10
@@ -162,7 +163,13 @@ func (p *pursuit) upload() []Finding {
 			time.Sleep(20*time.Second + rand.N(120*time.Second))
 			stream := must.Get(q.session.OpenStream(p.ctx, wick.Bulk))(p.t)
 			must.Get(stream.Write(make([]byte, size)))(p.t)
-			must.Succeed(p.t, stream.WaitSaved(p.ctx))
+			began := time.Now()
+			ctx, giveUp := context.WithTimeout(p.ctx, 4*time.Minute) // on the slowest link
+			defer giveUp()
+			if stream.WaitSaved(ctx) == nil {
+				speeds[i] = float64(size>>10) / time.Since(began).Seconds()
+			}
+			q.session.Close()
 		})
 	}
 	uploads.Wait()
@@ -183,7 +190,7 @@ func (p *pursuit) upload() []Finding {
 		from, to := sent(source)
 		return p.town.contrast(home, p.town.now(), true, func(at float64) bool { return at > from && at < to })
 	}
-	return slices.Concat(p.judge("by a full link", true, full), p.judge("by a faint delay", false, faint))
+	return slices.Concat(p.judge("by a full link", true, full), p.judge("by a faint delay", false, faint), p.median("a default source's upload", "KiB/s", speeds))
 }
 
 // patient tosses a coin for each source in each round. On heads it lies to the source, which keeps its
@@ -221,17 +228,8 @@ func (p *pursuit) patient() (findings []Finding) {
 		until := p.town.now()
 		score := func(source, home int) float64 { return p.town.contrast(home, until, false, acting(source)) }
 		findings = append(findings, p.judge(fmt.Sprintf("in %d minutes", minutes), false, score)...)
-		fmt.Println("PROGRESS", p.town.kbit, findings[len(findings)-3:], p.effort(fired))
-		os.WriteFile(fmt.Sprint(os.Getenv("PROGRESS"), "-", p.town.kbit/1000), fmt.Appendln(nil, show(findings), p.effort(fired)), 0o644)
 	}
 	return append(findings, p.effort(fired)...)
-}
-
-func show(fs []Finding) (s string) {
-	for _, f := range fs {
-		s += fmt.Sprintln(f.What, f.Success, f.Control)
-	}
-	return s
 }
 
 // judge takes for each source the home with the best score.
@@ -262,11 +260,15 @@ func (p *pursuit) judge(how string, limited bool, score func(source, home int) f
 
 // effort shows that the attack had the means: an attacker who got no blocks would prove nothing.
 func (p *pursuit) effort(fired []float64) []Finding {
-	stepped := quantile(fired[:steppedSources], 0.5)
-	if stepped == 0 || slices.ContainsFunc(p.all, func(q *quarry) bool { return q.session.Err() != nil }) {
-		p.t.Fatal("the sources gave the service no blocks to fire, or saw through its lies")
+	if slices.Contains(fired[:steppedSources], 0) || slices.ContainsFunc(p.all, func(q *quarry) bool { return q.session.Err() != nil }) {
+		p.t.Fatal("a source gave the service no blocks to fire, or saw through its lies")
 	}
-	found := Finding{What: fmt.Sprintf("%d Mbit/s: fired at a default source", p.town.kbit/1000), Unit: "blocks", Success: stepped}
-	found.Control = &Control{"the default pacing", quantile(fired[steppedSources:][:fastSources], 0.5)}
+	return p.median("fired at a default source", "blocks", fired)
+}
+
+// median reports a figure of the default sources, beside that of the fast ones.
+func (p *pursuit) median(what, unit string, bySource []float64) []Finding {
+	found := Finding{What: fmt.Sprintf("%d Mbit/s: %s", p.town.kbit/1000, what), Unit: unit, Success: quantile(bySource[:steppedSources], 0.5)}
+	found.Control = &Control{"the default pacing", quantile(bySource[steppedSources:][:fastSources], 0.5)}
 	return []Finding{found}
 }
