@@ -48,3 +48,8 @@ etcd has no way to pause a compaction, but reads its setting anew after each ste
 
 No two rows share machines. In the second, the log shows the mechanism at work: no pages in the seconds with most messages, one step of compaction a second, and no group slower than 0.16 s in those that we read.
 Its replies were slow for another reason. One of the three machines that played the sources was 90% busy, and replies took 2.4 s to be read where 1.5 is usual, in the warm-up too.
+
+## Since
+
+Blocks have left etcd, which took away five sixths of the bytes that a surge wrote, and the pages to put off. What was left of the rush only slowed upkeep, at the price of a flag in every fence
+and a deliberate data race inside etcd. It was removed, 130 lines in all. If compaction is again found holding up a surge, the table above says how to tell.

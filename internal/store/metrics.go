@@ -19,14 +19,6 @@ func (s *Store) Register(r prometheus.Registerer) {
 			Name: "wick_store_takeovers_total", Help: "Times that this node has found another silent, and seen its shards taken over.",
 		}, func() float64 { return float64(s.takeovers.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "wick_store_rushed", Help: "1 while some node's commits are queueing, and work that can wait is put off.",
-		}, func() float64 {
-			if s.Rushed() {
-				return 1
-			}
-			return 0
-		}),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "wick_store_shards", Help: "Shards that this node owns.",
 		}, func() float64 { return float64(s.routes.Load().count()) }),
 	)

@@ -31,15 +31,12 @@ type Trouble struct {
 	Why   string
 }
 
-// A condition is what a node says of itself, as the value of its fence: its grade, and these flags.
+// A condition is what a node says of itself, as the value of its fence: its grade, and this flag.
 type condition byte
 
-const (
-	withdrawn condition = 0x80
-	queueing  condition = 0x40 // see rush.go
-)
+const withdrawn condition = 0x80
 
-func (c condition) grade() Grade { return Grade(c &^ (withdrawn | queueing)) }
+func (c condition) grade() Grade { return Grade(c &^ withdrawn) }
 
 func parseCondition(fence []byte) condition {
 	if len(fence) == 0 {

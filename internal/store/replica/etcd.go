@@ -87,9 +87,6 @@ func (s *Replica) startEtcd(alone bool) error {
 	if err == nil {
 		err = carry(etcd, s.peers)
 	}
-	if err == nil {
-		s.compactPause, err = findCompactPause(etcd.KV())
-	}
 	if err != nil {
 		etcd.Cleanup()
 		return err

@@ -97,7 +97,7 @@ func (s *Replica) blank(ids []uint64) error {
 		} else if err != errLongReader {
 			return err
 		}
-		if err := s.sleep(s.ctx, s.upkeepPause(sweepPause)); err != nil {
+		if err := s.sleep(s.ctx, sweepPause); err != nil {
 			return err
 		}
 	}

@@ -194,7 +194,7 @@ func removedOnly(t *testing.T, cfg Config, files int) int64 {
 	return s.notOverwritten.Load()
 }
 
-// In a rush one file takes a minute to overwrite. Those that wait behind it must not fill the disk.
+// On a busy disk one file takes a minute to overwrite. Those that wait behind it must not fill the disk.
 func TestTheBacklogIsBounded(t *testing.T) {
 	const waiting = 16
 	removed := removedOnly(t, Config{maxBacklog: waiting * int64(len("old"))}, 1+waiting+1)
