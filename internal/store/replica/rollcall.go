@@ -117,3 +117,17 @@ func (c *rollCall) gone() (addresses []string) {
 	}
 	return addresses
 }
+
+// detour returns a node that this one hears, and that does not miss address, unless this one hears that itself.
+func (c *rollCall) detour(address string) (via string) {
+	hears := func(a *attendance) bool { return a != nil && a.quiet <= c.patience() }
+	if hears(c.others[address]) {
+		return ""
+	}
+	for witness, a := range c.others {
+		if hears(a) && !slices.Contains(a.misses, address) {
+			via = max(via, witness)
+		}
+	}
+	return via
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -43,6 +44,13 @@ func (g *signs) isGone(address string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return slices.Contains(g.gone, address)
+}
+
+// Detour returns a node through which to call address, if this one does not hear it and that one does.
+func (s *Replica) Detour(address string) (via string) {
+	s.signs.mu.Lock()
+	defer s.signs.mu.Unlock()
+	return s.signs.roll.detour(address)
 }
 
 func (g *signs) patience() time.Duration {
@@ -114,9 +122,13 @@ func (s *Replica) otherVoters() (addresses []string) {
 }
 
 func (s *Replica) keepListening(ctx context.Context, address string) {
+	complaints := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		s.listenTo(ctx, address)
 		s.sleep(ctx, listenAgainAfter)
+		if via := s.Detour(address); via != "" {
+			complaints.Do(func() { s.cfg.Log.Warn("cannot reach a node: if it is up, mend the link", "node", address, "trying_through", via) })
+		}
 	}
 	s.signs.mu.Lock()
 	defer s.signs.mu.Unlock()
