@@ -21,6 +21,8 @@ const (
 	// StallTimeout gives up on a connection that has stopped moving. It is
 	// etcd's own figure: its streams beat three times as often.
 	StallTimeout = 5 * time.Second
+	// syncTimeout lets a disk of 20 MB/s sync the largest spool.
+	syncTimeout = 5 * time.Minute
 	// maxIdleConns to each node is enough for etcd's four senders and its probes.
 	maxIdleConns = 8
 	// maxCalls may be under way to one node: one for each session that it has.
@@ -41,6 +43,7 @@ type Dial func(ctx context.Context, network, address string) (net.Conn, error)
 // inside TLS 1.3, where both ends prove that they hold the cell's key.
 type Client struct {
 	Streams  *http.Transport // for endless responses, which must keep moving
+	Spools   *http.Transport // for a whole database, which is synced before it is answered
 	Messages *http.Transport // for etcd's other requests
 
 	tls      *tls.Config
@@ -73,6 +76,7 @@ func NewClient(seed []byte, dial Dial) (*Client, error) {
 	multiplexed.NextProtos = []string{"h2"}
 	p.requests = transport(dial, p.tls, false)
 	p.Messages = transport(dial, p.tls, false)
+	p.Spools = transport(dial, p.tls, false)
 	p.Streams = transport(dial, p.tls, true)
 	p.calls = transport(dial, multiplexed, false)
 	p.tls = multiplexed // a client that names no protocol gets HTTP/1
@@ -80,6 +84,8 @@ func NewClient(seed []byte, dial Dial) (*Client, error) {
 	p.calls.MaxConnsPerHost = 1
 	p.calls.HTTP2 = &http.HTTP2Config{SendPingTimeout: checkIdleAfter, PingTimeout: StallTimeout}
 	p.Streams.DisableKeepAlives = true
+	p.Spools.DisableKeepAlives = true
+	p.Spools.ResponseHeaderTimeout = syncTimeout
 	p.Messages.ResponseHeaderTimeout = StallTimeout
 	return p, nil
 }

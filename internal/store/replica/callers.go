@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
@@ -32,7 +34,7 @@ const (
 	stampFile  = "last-served"
 	stampEvery = time.Second
 	// A stamp that the file system changed more than stampSlack after its time is a copy.
-	stampSlack = 2 * time.Second
+	stampSlack = 3 * stampEvery
 )
 
 // callers is a set of addresses from which nodes with data have called.
@@ -83,6 +85,11 @@ func (s *Replica) serveRaft(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+	if size, err := strconv.ParseInt(r.Header.Get(sizeHeader), 10, 64); err == nil && !s.takesSpool(size) {
+		s.sleep(r.Context(), time.Second) // or the leader would try again at once
+		http.Error(w, "no room", http.StatusInsufficientStorage)
+		return
+	}
 	(*raft).ServeHTTP(w, r)
 }
 
@@ -123,7 +130,8 @@ func readStamp(dir string) (idle time.Duration, copied bool) {
 	return time.Since(at), changedAt(stampPath(dir)).Sub(at) > stampSlack
 }
 
-// writeStamp does not sync. A stamp that is lost or late costs only some listening.
+// writeStamp syncs, or a power cut would leave an old time in a file that was changed later, which is the mark of a copy.
+// A stamp that is lost costs only some listening.
 func writeStamp(dir string) {
 	f, err := os.OpenFile(stampPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -131,6 +139,7 @@ func writeStamp(dir string) {
 	}
 	defer f.Close()
 	f.WriteString(time.Now().UTC().Format(time.RFC3339)) // always of the same length
+	fileutil.Fdatasync(f)
 }
 
 func (s *Replica) keepStamping() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -104,6 +105,37 @@ func (a abstainer) Step(ctx context.Context, m *raftpb.Message) error {
 		}
 	}
 	return a.Node.Step(ctx, m)
+}
+
+// takesSpool reports whether the disk has room for the leader's database. If it would have without its own, the node
+// stops, and its next admission erases that. The leader's would have replaced it in any case.
+func (s *Replica) takesSpool(size int64) bool {
+	lacking := size + DiskReserve/2 - s.cfg.diskFree(s.cfg.Dir)
+	s.shortfall.Store(&shortfall{lacking, s.etcd.AppliedIndex()})
+	if lacking <= 0 {
+		return true
+	}
+	s.roomComplaints.Do(func() { s.cfg.Log.Error("cannot catch up", "why", s.lacksRoom()) })
+	if lacking <= s.etcd.Backend().Size() && !s.replaced {
+		s.cramped.Store(true)
+		s.stop()
+	}
+	return false
+}
+
+// A shortfall is how many bytes the disk lacked when the log was applied so far.
+type shortfall struct {
+	bytes   int64
+	applied uint64
+}
+
+// lacksRoom fails if this node has refused the spool, and not moved on since.
+func (s *Replica) lacksRoom() error {
+	short := s.shortfall.Load()
+	if short == nil || short.bytes <= 0 || short.applied != s.etcd.AppliedIndex() {
+		return nil
+	}
+	return fmt.Errorf("this node must be sent the whole spool, and its disk lacks %d MiB for that: make room", short.bytes>>20+1)
 }
 
 // awaitLog returns once this node is no longer behind, or with errLeaderless

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"strconv"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -17,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -40,6 +42,8 @@ const (
 	tryFor     = time.Second
 	maxTryFor  = 8 * time.Second
 	retryEvery = 20 * time.Millisecond
+	// sizeHeader tells a follower how large the database is that it is being sent.
+	sizeHeader = "Wick-Spool-Size"
 )
 
 var errRefused = errors.New("etcd refuses the data")
@@ -143,7 +147,7 @@ func carry(etcd *etcdserver.EtcdServer, p *peer.Client) error {
 		if v.Kind() != reflect.Interface || v.IsNil() || v.Elem().Type() != reflect.TypeFor[*http.Transport]() {
 			return errOtherEtcd
 		}
-		(*http.Transport)(v.Elem().UnsafePointer()).RegisterProtocol("http", redirect{client.via})
+		(*http.Transport)(v.Elem().UnsafePointer()).RegisterProtocol("http", redirect{client.via, p.Spools, etcd})
 	}
 	return nil
 }
@@ -163,13 +167,20 @@ func field(from any, path ...string) reflect.Value {
 }
 
 // redirect sends a request for a peerURL to the address in it.
-type redirect struct{ via *http.Transport }
+type redirect struct {
+	via, spools *http.Transport
+	etcd        *etcdserver.EtcdServer
+}
 
 func (r redirect) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
 	req.URL.Scheme = "https"
 	req.URL.Host = req.URL.User.Username()
 	req.URL.User = nil
+	if req.URL.Path == rafthttp.RaftSnapshotPrefix {
+		req.Header.Set(sizeHeader, strconv.FormatInt(r.etcd.Backend().Size(), 10))
+		return r.spools.RoundTrip(req)
+	}
 	return r.via.RoundTrip(req)
 }
 

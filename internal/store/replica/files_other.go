@@ -24,3 +24,5 @@ const countsLinks = false
 
 func links(fs.FileInfo) int { return -1 }
 func inUse(string) bool     { return false }
+
+func giveBack(*os.File, int64, int64) error { return nil }

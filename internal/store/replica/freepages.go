@@ -7,6 +7,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"os"
 	"reflect"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 )
 
@@ -27,6 +29,9 @@ const (
 	pagesPerWrite     = 256
 	stretchesPerWrite = 32
 	sweepPause        = 100 * time.Millisecond
+	// giveBackBelow is the free disk below which the blocks of free pages go back to the file system.
+	// It is above the limits of [Replica.Full], so that deleting makes room.
+	giveBackBelow = 3 * DiskReserve
 	// maxPending keeps the lock brief. More pages than this wait only for a long reader, such as a
 	// follower that is being sent the spool.
 	maxPending = 1 << 16
@@ -68,7 +73,14 @@ func (s *Replica) sweepFreePages() error {
 		if err != nil {
 			return err
 		}
-		if err := s.blank(stale); err != nil {
+		if err := s.treat(stale, writeZeros); err != nil {
+			return err
+		}
+		if len(free) == 0 || s.cfg.diskFree(s.cfg.Dir) >= giveBackBelow {
+			continue
+		}
+		// The zeros must be on the disk before it has the blocks back.
+		if err := cmp.Or(fileutil.Fdatasync(seen.file), s.treat(free, giveBack)); err != nil {
 			return err
 		}
 	}
@@ -87,11 +99,19 @@ func notBlank(file *os.File, size int64, ids []uint64) (stale []uint64, err erro
 	return stale, nil
 }
 
-// blank overwrites those of some pages that are still free. They are in order.
-func (s *Replica) blank(ids []uint64) error {
+// A treatment is done to a stretch of free pages.
+type treatment func(file *os.File, offset, size int64) error
+
+func writeZeros(file *os.File, offset, size int64) error {
+	_, err := file.WriteAt(make([]byte, size), offset)
+	return err
+}
+
+// treat treats those of some pages that are still free. They are in order.
+func (s *Replica) treat(ids []uint64, do treatment) error {
 	for len(ids) > 0 {
 		n := nextWrite(ids)
-		err := s.withPages(false, func(pages pageMap) error { return pages.blank(ids[:n]) })
+		err := s.withPages(false, func(pages pageMap) error { return pages.treat(ids[:n], do) })
 		if err == nil {
 			ids = ids[n:]
 		} else if err != errLongReader {
@@ -135,8 +155,8 @@ func (p pageMap) unused(id uint64) bool {
 	return id < p.inFile && (freed || id >= p.used)
 }
 
-// blank overwrites those of some pages that the writer could take now. They are in order.
-func (p pageMap) blank(ids []uint64) error {
+// treat treats those of some pages that the writer could take now. They are in order.
+func (p pageMap) treat(ids []uint64, do treatment) error {
 	needed := map[uint64]bool{}
 	count := 0
 	for _, transaction := range p.pending.Seq2() {
@@ -152,13 +172,17 @@ func (p pageMap) blank(ids []uint64) error {
 			}
 		}
 	}
-	for _, id := range ids {
-		if !p.unused(id) || needed[id] {
-			continue // it has been written since, or is left for the next sweep
+	// The others have been written since, or are left for the next sweep.
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !p.unused(id) || needed[id] })
+	for len(ids) > 0 {
+		n := 1
+		for n < len(ids) && ids[n] == ids[n-1]+1 {
+			n++
 		}
-		if _, err := p.file.WriteAt(zeros[:p.size], int64(id)*p.size); err != nil {
+		if err := do(p.file, int64(ids[0])*p.size, int64(n)*p.size); err != nil {
 			return err
 		}
+		ids = ids[n:]
 	}
 	return nil
 }

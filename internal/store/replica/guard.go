@@ -124,7 +124,7 @@ func (s *Replica) askAdmission(ctx context.Context, leader, self report) (waitin
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	who := applicant{Address: self.Address, Cluster: leader.Cluster}
-	if self.Damage == "" {
+	if self.Damage == "" && !s.makeRoom {
 		who.ID = self.ID
 	}
 	as, err := admitMethod.Ask(ctx, s.peers.Apart(leader.Address), who)
@@ -137,9 +137,14 @@ func (s *Replica) askAdmission(ctx context.Context, leader, self report) (waitin
 		return "", nil
 	}
 	s.cfg.Log.Warn("joining as a new member, to copy the spool from the others")
-	if self.ID != 0 && self.Damage == "" && self.Last == (position{}) {
+	if self.ID != 0 && self.Damage == "" && self.Last == (position{}) && !s.makeRoom {
 		// It was never sent anything. A node that keeps failing to join must not fill its disk with these.
 		if err := os.RemoveAll(datadir.ToMemberDir(s.cfg.Dir)); err != nil {
+			return "", err
+		}
+	}
+	if s.makeRoom && self.Damage == "" && self.Cluster == as.Cluster {
+		if err := discard(s.cfg.Dir, datadir.ToMemberDir(s.cfg.Dir)); err != nil {
 			return "", err
 		}
 	}
@@ -147,6 +152,7 @@ func (s *Replica) askAdmission(ctx context.Context, leader, self report) (waitin
 		return "", fmt.Errorf("making room for a new copy of the spool in %s: %w", s.cfg.Dir, err)
 	}
 	s.replaced = true
+	s.lessons = lessons{}
 	disk, err := readDisk(s.cfg)
 	s.standing.Store(&disk)
 	return "", err

@@ -191,5 +191,5 @@ func (s *Replica) Trouble() error {
 	case s.disputed.Load():
 		return errDisputed
 	}
-	return nil
+	return s.lacksRoom()
 }

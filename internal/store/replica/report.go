@@ -148,6 +148,9 @@ func (s *Replica) ownReport() (report, error) {
 	if r.Waiting == "" && s.etcd.Lead() == 0 {
 		r.Waiting = "a majority of the nodes to run and reach each other"
 	}
+	if err := s.lacksRoom(); err != nil {
+		r.Waiting = "an operator: " + err.Error()
+	}
 	applied := s.etcd.AppliedIndex()
 	if applied < disk.Commit {
 		return r, nil // it is still replaying its log

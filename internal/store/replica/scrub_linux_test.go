@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,7 +156,6 @@ func TestASweepSparesThePagesThatAReaderNeeds(t *testing.T) {
 func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
 	s := must.Get(newReplica(lone(t)))(t)
 	defer s.Close()
-	s.diskFree.Store(4 * DiskReserve)
 	backup := filepath.Join(t.TempDir(), "backup")
 	kept := filepath.Join(s.cfg.Dir, asidePrefix+"1")
 	marked := filepath.Join(s.cfg.Dir, asidePrefix+"2"+eraseSuffix)
@@ -181,9 +182,9 @@ func TestACopyIsErasedOnlyOnTheOperatorsWord(t *testing.T) {
 func removedOnly(t *testing.T, cfg Config, files int) int64 {
 	cfg.Dir = t.TempDir()
 	cfg.Key = testKey
+	cfg.diskFree = func(string) int64 { return 100 * DiskReserve }
 	s := must.Get(newReplica(cfg))(t)
 	defer s.stop()
-	s.diskFree.Store(100 * DiskReserve)
 	for _, dir := range []string{linksDir(cfg.Dir), datadir.ToWALDir(cfg.Dir), datadir.ToSnapDir(cfg.Dir)} {
 		must.Succeed(t, os.MkdirAll(dir, 0o700))
 	}
@@ -223,7 +224,6 @@ func TestScrubbingAfterAStopTouchesNothingOfEtcds(t *testing.T) {
 
 	s := must.Get(newReplica(cfg))(t)
 	defer s.Close()
-	s.diskFree.Store(4 * DiskReserve)
 	must.Succeed(t, linkFiles(cfg.Dir))
 	must.Succeed(t, s.eraseLeftovers())
 	must.Succeed(t, s.overwrite(datadir.ToBackendFileName(cfg.Dir)))
@@ -253,4 +253,57 @@ func TestAReplacedDatabaseIsOverwrittenOnceItIsClosed(t *testing.T) {
 	n.halt()
 	start(t, cfg)
 	eventually(t, "it to be overwritten", func() bool { return old.finds(traces) == "" })
+}
+
+func TestDeletingGivesAShortDiskItsRoomBack(t *testing.T) {
+	t.Parallel()
+	const size = 2 << 20
+	cfg := lone(t)
+	cfg.diskFree = func(string) int64 { return 2*DiskReserve - 1 }
+	n := start(t, cfg)[0]
+	saveTip(t, n)
+	must.Succeed(t, n.save(t, Change{Key: "document", Value: make([]byte, size)}))
+	must.Succeed(t, n.save(t, Change{Key: "document", Delete: true}))
+	eventually(t, "the file to take less room", func() bool {
+		compact(t, n)
+		must.Succeed(t, n.sweepFreePages())
+		info := must.Get(os.Stat(datadir.ToBackendFileName(cfg.Dir)))(t)
+		return info.Size() > size && info.Sys().(*syscall.Stat_t).Blocks*512 < size/2
+	})
+	n.halt()
+	expectTip(t, start(t, cfg)[0])
+}
+
+func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
+	t.Parallel()
+	const size = 4 << 20
+	configs := create(t, 3)
+	nodes := start(t, configs...)
+	must.Succeed(t, nodes[2].save(t, Change{Key: "document", Value: make([]byte, size)}))
+	nodes[2].halt()
+	saveTip(t, nodes[0])
+	churn(t, nodes[0], logEntries*3/2)
+
+	away := configs[2]
+	own := must.Get(os.Open(datadir.ToBackendFileName(away.Dir)))(t)
+	defer own.Close()
+	var full atomic.Bool
+	full.Store(true)
+	away.diskFree = func(string) int64 {
+		switch info, _ := own.Stat(); {
+		case full.Load():
+			return 0
+		case links(info) > 0:
+			return DiskReserve/2 + nodes[0].etcd.Backend().Size() - size/2
+		}
+		return 4 * DiskReserve
+	}
+	wait := launch(t, away)
+	expectWait(t, away, "its disk lacks")
+	full.Store(false)
+	n := wait()
+	expectTip(t, n)
+	if aside := asideIn(away.Dir); n.Trouble() != nil || len(aside) > 0 {
+		t.Errorf("%v, with %q set aside", n.Trouble(), aside)
+	}
 }

@@ -127,7 +127,9 @@ func (s *Replica) keepListening(ctx context.Context, address string) {
 		s.listenTo(ctx, address)
 		s.sleep(ctx, listenAgainAfter)
 		if via := s.Detour(address); via != "" {
-			complaints.Do(func() { s.cfg.Log.Warn("cannot reach a node: if it is up, mend the link", "node", address, "trying_through", via) })
+			complaints.Do(func() {
+				s.cfg.Log.Warn("cannot reach a node: if it is up, mend the link", "node", address, "trying_through", via)
+			})
 		}
 	}
 	s.signs.mu.Lock()

@@ -82,7 +82,7 @@ func (s *Replica) measure() {
 	}
 	s.atCap.Store(used >= limit)
 	s.keys.Store(s.countKeys())
-	s.diskFree.Store(diskFree(s.cfg.Dir))
+	s.diskFree.Store(s.cfg.diskFree(s.cfg.Dir))
 }
 
 func (s *Replica) keepMeasuring() {
