@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -42,19 +41,6 @@ type abstainer struct {
 	log   *raft.MemoryStorage
 	floor floor // of an admission
 	bar   bar   // of a cold start
-}
-
-// abstain puts an abstainer in front of the raft node of an etcd that has not started.
-func abstain(etcd *etcdserver.EtcdServer, f floor, b bar) (abstainer, error) {
-	v := field(etcd, "r", "Node")
-	log := field(etcd, "r", "raftStorage")
-	if !v.CanAddr() || v.Type() != reflect.TypeFor[raft.Node]() || !log.IsValid() || log.Type() != reflect.TypeFor[*raft.MemoryStorage]() {
-		return abstainer{}, errOtherEtcd
-	}
-	node := (*raft.Node)(v.Addr().UnsafePointer())
-	a := abstainer{Node: *node, etcd: etcd, log: (*raft.MemoryStorage)(log.UnsafePointer()), floor: f, bar: b}
-	*node = a
-	return a, nil
 }
 
 // last returns where this node's log ends.

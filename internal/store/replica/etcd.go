@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"reflect"
 	"strconv"
 	"time"
 
@@ -22,8 +21,6 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-
-	"example.org/wick/internal/peer"
 )
 
 const (
@@ -47,8 +44,6 @@ const (
 )
 
 var errRefused = errors.New("etcd refuses the data")
-
-var errOtherEtcd = errors.New("this version of etcd cannot be embedded: build with the one in go.mod")
 
 // startEtcd runs etcd on the disk as it is. With alone, it drops the other members.
 func (s *Replica) startEtcd(alone bool) error {
@@ -86,15 +81,18 @@ func (s *Replica) startEtcd(alone bool) error {
 	if err != nil {
 		return fmt.Errorf("%w in %s: %w", errRefused, s.cfg.Dir, err)
 	}
-	// In this order, because messages come in as soon as etcd has a network.
-	s.voter, err = abstain(etcd, s.floor, s.bar)
-	if err == nil {
-		err = carry(etcd, s.peers)
-	}
+	s.inside, err = reachInto(etcd)
 	if err != nil {
 		etcd.Cleanup()
 		return err
 	}
+	// In this order, because messages come in as soon as etcd has a network.
+	s.voter = abstainer{Node: *s.inside.node, etcd: etcd, log: s.inside.entries, floor: s.floor, bar: s.bar}
+	*s.inside.node = s.voter
+	for _, client := range s.inside.messages {
+		client.RegisterProtocol("http", redirect{s.peers.Messages, s.peers.Spools, etcd})
+	}
+	s.inside.streams.RegisterProtocol("http", redirect{via: s.peers.Streams})
 	etcd.Start()
 	s.etcd = etcd
 	s.raft.Store(new(etcdhttp.NewPeerHandler(log, etcd)))
@@ -118,7 +116,7 @@ func newServer(cfg config.ServerConfig) (etcd *etcdserver.EtcdServer, err error)
 func (s *Replica) leading() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
 // peerURL is a member's URL as etcd knows it. Nothing can listen on port zero,
-// so the only way to that member is through carry, which reads the user part.
+// so the only way to that member is through redirect, which reads the user part.
 func peerURL(address string) *url.URL {
 	return &url.URL{Scheme: "http", User: url.User(address), Host: "127.0.0.1:0"}
 }
@@ -130,40 +128,6 @@ func peerAddress(urls []string) string {
 		}
 	}
 	return ""
-}
-
-// carry makes etcd send everything through p. etcd has no setting for a dialer,
-// and wants its TLS keys in files, so this reaches its three HTTP clients by name.
-func carry(etcd *etcdserver.EtcdServer, p *peer.Client) error {
-	for _, client := range []struct {
-		via  *http.Transport
-		path []string
-	}{
-		{p.Messages, []string{"peerRt"}},
-		{p.Messages, []string{"r", "transport", "pipelineRt"}},
-		{p.Streams, []string{"r", "transport", "streamRt"}},
-	} {
-		v := field(etcd, client.path...)
-		if v.Kind() != reflect.Interface || v.IsNil() || v.Elem().Type() != reflect.TypeFor[*http.Transport]() {
-			return errOtherEtcd
-		}
-		(*http.Transport)(v.Elem().UnsafePointer()).RegisterProtocol("http", redirect{client.via, p.Spools, etcd})
-	}
-	return nil
-}
-
-// field follows a path of names into etcd's unexported fields, as far as they exist.
-func field(from any, path ...string) reflect.Value {
-	v := reflect.ValueOf(from)
-	for _, name := range path {
-		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
-			v = v.Elem()
-		}
-		if v.Kind() == reflect.Struct {
-			v = v.FieldByName(name)
-		}
-	}
-	return v
 }
 
 // redirect sends a request for a peerURL to the address in it.

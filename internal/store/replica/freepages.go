@@ -10,11 +10,9 @@ import (
 	"cmp"
 	"errors"
 	"os"
-	"reflect"
 	"slices"
 	"time"
 
-	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 )
@@ -69,7 +67,7 @@ func (s *Replica) sweepFreePages() error {
 			return err
 		}
 		// Reading may wait for the disk, so it is done without the lock.
-		stale, err := notBlank(seen.file, seen.size, free)
+		stale, err := notBlank(seen.file, seen.view.pageSize, free)
 		if err != nil {
 			return err
 		}
@@ -140,14 +138,10 @@ func nextWrite(ids []uint64) int {
 
 // A pageMap is the database's own account of its pages. Its methods need the writer's lock.
 type pageMap struct {
+	freeList
 	backend      backend.Backend
 	view         view
-	file         *os.File
-	size         int64  // of a page
 	used, inFile uint64 // pages from used on have never been handed out, but a commit that a crash cut short may have written them
-	// freed has the pages that are free, and also the pending ones, which a reader or the last commit still needs.
-	freed   map[uint64]struct{}
-	pending reflect.Value // by transaction, a pointer to a struct with their ids
 }
 
 func (p pageMap) unused(id uint64) bool {
@@ -159,17 +153,13 @@ func (p pageMap) unused(id uint64) bool {
 func (p pageMap) treat(ids []uint64, do treatment) error {
 	needed := map[uint64]bool{}
 	count := 0
-	for _, transaction := range p.pending.Seq2() {
-		pending := transaction.Elem().FieldByName("ids")
-		count += pending.Len()
+	for id := range p.eachPending {
+		count++
 		if count > maxPending {
 			return errLongReader
 		}
-		for i := range pending.Len() {
-			id := pending.Index(i).Uint()
-			if _, asked := slices.BinarySearch(ids, id); asked {
-				needed[id] = true
-			}
+		if _, asked := slices.BinarySearch(ids, id); asked {
+			needed[id] = true
 		}
 	}
 	// The others have been written since, or are left for the next sweep.
@@ -179,7 +169,7 @@ func (p pageMap) treat(ids []uint64, do treatment) error {
 		for n < len(ids) && ids[n] == ids[n-1]+1 {
 			n++
 		}
-		if err := do(p.file, int64(ids[0])*p.size, int64(n)*p.size); err != nil {
+		if err := do(p.file, int64(ids[0])*p.view.pageSize, int64(n)*p.view.pageSize); err != nil {
 			return err
 		}
 		ids = ids[n:]
@@ -201,20 +191,18 @@ func (s *Replica) withPages(flush bool, use func(pageMap) error) error {
 	writer := backend.BatchTx()
 	writer.LockOutsideApply()
 	defer writer.Unlock()
-	open := field(writer, "tx")
-	if !open.IsValid() || open.Type() != reflect.TypeFor[*bbolt.Tx]() {
-		return errOtherEtcd
-	}
-	tx := (*bbolt.Tx)(open.UnsafePointer())
+	tx := openTx(writer)
 	if tx == nil || tx.DB() == nil {
 		return errors.New("the database has just been replaced")
 	}
-	pages, err := mapPages(tx)
+	pages := pageMap{freeList: freeListOf(tx), backend: backend}
+	info, err := pages.file.Stat()
 	if err != nil {
 		return err
 	}
-	pages.backend = backend
 	pages.view = viewOf(pages.file, tx)
+	pages.used = uint64(tx.Size() / pages.view.pageSize)
+	pages.inFile = uint64(info.Size() / pages.view.pageSize)
 	return use(pages)
 }
 
@@ -226,33 +214,4 @@ func (s *Replica) pin() (v view, release func(), err error) {
 		return nil
 	})
 	return v, release, err
-}
-
-// mapPages reaches into the database for what it does not export.
-func mapPages(tx *bbolt.Tx) (pageMap, error) {
-	file := field(tx.DB(), "file")
-	freed := field(tx.DB(), "freelist", "shared", "cache")
-	pending := field(tx.DB(), "freelist", "shared", "pending")
-	isFile := file.IsValid() && file.Type() == reflect.TypeFor[*os.File]()
-	areMaps := freed.Kind() == reflect.Map && pending.Kind() == reflect.Map
-	if !isFile || !areMaps {
-		return pageMap{}, errOtherEtcd
-	}
-	isSetOfPages := freed.Type().Key().Kind() == reflect.Uint64 && freed.Type().Elem() == reflect.TypeFor[struct{}]()
-	if !isSetOfPages {
-		return pageMap{}, errOtherEtcd
-	}
-	p := pageMap{
-		file:    (*os.File)(file.UnsafePointer()),
-		size:    int64(tx.DB().Info().PageSize),
-		freed:   *(*map[uint64]struct{})(freed.Addr().UnsafePointer()),
-		pending: pending,
-	}
-	info, err := p.file.Stat()
-	if err != nil {
-		return pageMap{}, err
-	}
-	p.used = uint64(tx.Size() / p.size)
-	p.inFile = uint64(info.Size() / p.size)
-	return p, nil
 }

@@ -1,17 +1,12 @@
 package replica
 
-// This file measures and bounds what etcd keeps in memory. etcd offers no way to do either, so it
-// is reached by the names of its fields. With another version's names nothing is done, and tests fail.
+// This file measures and bounds what etcd keeps in memory.
 
 import (
 	"math"
-	"reflect"
-	"sync"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/raft/v3"
 )
 
 // logBytes bounds the entries that are kept for a follower that lags. etcd bounds only their
@@ -26,10 +21,7 @@ func (s *Replica) LogMemory() int64 { return s.logMemory.Load() }
 
 // measureLog adds up the entries that are in memory.
 func (s *Replica) measureLog() (size int64) {
-	log := s.raftLog()
-	if log == nil {
-		return 0
-	}
+	log := s.inside.entries
 	// Neither of these can fail in memory.
 	first, _ := log.FirstIndex()
 	last, _ := log.LastIndex()
@@ -43,8 +35,6 @@ func (s *Replica) measureLog() (size int64) {
 	return size
 }
 
-// countKeys reads the size of etcd's index. The only public way is to walk the index, during
-// which nothing is applied.
 func (s *Replica) countKeys() int64 {
 	s.readMu.RLock()
 	defer s.readMu.RUnlock()
@@ -54,41 +44,15 @@ func (s *Replica) countKeys() int64 {
 	// An open read keeps a snapshot from replacing the index meanwhile.
 	tx := s.etcd.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
 	defer tx.End()
-	lock := field(s.etcd, "kv", "store", "kvindex", "RWMutex")
-	length := field(s.etcd, "kv", "store", "kvindex", "tree", "length")
-	if !lock.IsValid() || lock.Type() != reflect.TypeFor[sync.RWMutex]() || !length.CanInt() {
-		return 0
-	}
-	indexMu := (*sync.RWMutex)(lock.Addr().UnsafePointer())
-	indexMu.RLock()
-	defer indexMu.RUnlock()
-	return length.Int()
-}
-
-// raftLog returns etcd's entries in memory, or nil.
-func (s *Replica) raftLog() *raft.MemoryStorage {
-	log := field(s.etcd, "r", "raftStorage")
-	if !log.IsValid() || log.Type() != reflect.TypeFor[*raft.MemoryStorage]() {
-		return nil
-	}
-	return (*raft.MemoryStorage)(log.UnsafePointer())
-}
-
-// sendingSpool reports whether a follower is being sent the whole spool, or may be.
-func (s *Replica) sendingSpool() bool {
-	sending := field(s.etcd, "inflightSnapshots")
-	if !sending.IsValid() || sending.Type() != reflect.TypeFor[atomic.Int64]() {
-		return true
-	}
-	return (*atomic.Int64)(sending.Addr().UnsafePointer()).Load() != 0
+	return indexSize(s.etcd)
 }
 
 // trimLog drops old entries from memory, so that those up to etcd's latest snapshot take at most limit
 // bytes. It takes one every hundred entries. Like etcd, it drops none while a follower is being sent
 // the spool, since that follower will need them next.
 func (s *Replica) trimLog(limit int) {
-	log := s.raftLog()
-	if log == nil || s.sendingSpool() {
+	log := s.inside.entries
+	if s.inside.sendingSpools.Load() != 0 {
 		return
 	}
 	// Neither of these can fail in memory.

@@ -18,7 +18,7 @@ func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
 		must.Succeed(t, n.write(patient(t), putOp(fmt.Append(nil, TableSpace, "ballast/", i), make([]byte, size))))
 	}
 	n.trimLog(limit)
-	log := n.raftLog()
+	log := n.inside.entries
 	first := must.Get(log.FirstIndex())(t)
 	snapshot := must.Get(log.Snapshot())(t)
 	last := snapshot.GetMetadata().GetIndex()

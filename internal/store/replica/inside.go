@@ -1,0 +1,137 @@
+package replica
+
+// This file has every reach into the private state of etcd and bbolt. Each is here because they offer
+// no other way, and says what would be lost without it. TestEtcdIsTheOneThatWasRead fails when they change.
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
+)
+
+// insides are the parts of an etcd that last as long as it does.
+type insides struct {
+	// etcd has no setting for a dialer, and wants its TLS keys in files.
+	messages [2]*http.Transport
+	streams  *http.Transport
+	// A node with an old disk must take the log, and not vote: see abstainer.
+	node *raft.Node
+	// etcd bounds only the number of entries in memory: see trimLog.
+	entries       *raft.MemoryStorage
+	sendingSpools *atomic.Int64
+	// A quiet node would keep deleted data in its log for days. Every use of the log holds the lock.
+	log   **wal.WAL
+	logMu *sync.RWMutex
+}
+
+// reachInto fails unless all that this file expects is there. etcd must not have started.
+func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("this version of etcd cannot be embedded (%v): build with the one in go.mod", cause)
+		}
+	}()
+	transport := func(path ...string) *http.Transport {
+		return (*reach[http.RoundTripper](etcd, path...)).(*http.Transport)
+	}
+	in = insides{
+		messages:      [2]*http.Transport{transport("peerRt"), transport("r", "transport", "pipelineRt")},
+		streams:       transport("r", "transport", "streamRt"),
+		node:          reach[raft.Node](etcd, "r", "Node"),
+		entries:       *reach[*raft.MemoryStorage](etcd, "r", "raftStorage"),
+		sendingSpools: reach[atomic.Int64](etcd, "inflightSnapshots"),
+		log:           reach[*wal.WAL](etcd, "r", "storage", "w"),
+		logMu:         reach[sync.RWMutex](etcd, "r", "storage", "mux"),
+	}
+	// These are found anew at each use.
+	indexSize(etcd)
+	writer := etcd.Backend().BatchTx()
+	writer.LockOutsideApply()
+	defer writer.Unlock()
+	freeListOf(openTx(writer)).eachPending(func(uint64) bool { return false })
+	return in, nil
+}
+
+// cutLog is what etcd does when the log's file has reached 64 MB.
+//
+//go:linkname cutLog go.etcd.io/etcd/server/v3/storage/wal.(*WAL).cut
+func cutLog(*wal.WAL) error
+
+// endLogFile has etcd go on in a new file, unless it has closed its log.
+func (in insides) endLogFile() error {
+	in.logMu.Lock()
+	defer in.logMu.Unlock()
+	if field(*in.log, "fp").IsNil() {
+		return nil
+	}
+	return cutLog(*in.log)
+}
+
+// indexSize returns how many keys are in memory. The public way is to walk them, during which nothing is applied.
+func indexSize(etcd *etcdserver.EtcdServer) int64 {
+	lock := reach[sync.RWMutex](etcd, "kv", "store", "kvindex", "RWMutex")
+	lock.RLock()
+	defer lock.RUnlock()
+	return int64(*reach[int](etcd, "kv", "store", "kvindex", "tree", "length"))
+}
+
+// openTx returns the transaction of a writer that is locked.
+func openTx(writer backend.BatchTx) *bbolt.Tx { return *reach[*bbolt.Tx](writer, "tx") }
+
+// A freeList is bbolt's account of its pages. The public one calls a page free while a reader still needs it.
+type freeList struct {
+	file *os.File
+	// freed has the pages that are free, and also the pending ones, which a reader or the last commit still needs.
+	freed   map[uint64]struct{}
+	pending reflect.Value // by transaction, a pointer to a struct with their ids
+}
+
+func freeListOf(tx *bbolt.Tx) freeList {
+	freed := field(tx.DB(), "freelist", "shared", "cache")
+	if freed.Type().Key().Kind() != reflect.Uint64 || freed.Type().Elem() != reflect.TypeFor[struct{}]() {
+		panic("its free pages are not a set")
+	}
+	return freeList{
+		file:    *reach[*os.File](tx.DB(), "file"),
+		freed:   *(*map[uint64]struct{})(unsafe.Pointer(freed.UnsafeAddr())),
+		pending: field(tx.DB(), "freelist", "shared", "pending"),
+	}
+}
+
+func (l freeList) eachPending(yield func(id uint64) bool) {
+	for _, transaction := range l.pending.Seq2() {
+		ids := transaction.Elem().FieldByName("ids")
+		for i := range ids.Len() {
+			if !yield(ids.Index(i).Uint()) {
+				return
+			}
+		}
+	}
+}
+
+// reach returns the address of a private field. It panics unless that is a T.
+func reach[T any](from any, path ...string) *T {
+	v := field(from, path...)
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Interface().(*T)
+}
+
+func field(from any, path ...string) reflect.Value {
+	v := reflect.ValueOf(from)
+	for _, name := range path {
+		for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
+			v = v.Elem()
+		}
+		v = v.FieldByName(name)
+	}
+	return v
+}
