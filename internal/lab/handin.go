@@ -36,7 +36,7 @@ const (
 )
 
 // hostsJudge says whether the hosts judge a run themselves. Other runs are small enough to fetch whole.
-func (l *Layout) hostsJudge() bool { return l.districts() > 1 && len(l.Hosts) > 1 }
+func (l *Layout) hostsJudge() bool { return len(l.Hosts) > 1 }
 
 // seeJudged hands in this host's lines, and waits for the judges if it has any.
 // A failure loses nothing, since the lines also stay here.
