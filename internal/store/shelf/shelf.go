@@ -11,6 +11,7 @@
 package shelf
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +19,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +67,7 @@ type Shelf struct {
 	entries map[ID]entry
 	free    []int64 // rows
 	length  int64   // rows, in use or free
+	changed bool    // since the last sync
 	failure error   // the last write that failed, until it is logged
 
 	outMu  sync.Mutex
@@ -77,6 +78,8 @@ type entry struct {
 	row    int64
 	latest stamp
 }
+
+func (e entry) offset() int64 { return (1 + e.row) * int64(entrySize) }
 
 // Open reads a node's shelf, or starts an empty one. [Shelf.Run] keeps it.
 func Open(cfg Config) (*Shelf, error) {
@@ -94,13 +97,18 @@ func Open(cfg Config) (*Shelf, error) {
 	return s, nil
 }
 
-func (s *Shelf) readIndex() {
+// layout returns the index's first entry.
+func (s *Shelf) layout() []byte {
 	layout := binary.BigEndian.AppendUint32(format.Append(nil), uint32(s.cfg.Places))
 	layout = binary.BigEndian.AppendUint32(layout, uint32(s.cfg.Size))
+	return append(layout, make([]byte, entrySize-len(layout))...)
+}
+
+func (s *Shelf) readIndex() {
 	index, _ := io.ReadAll(s.index) // as far as it can be read
-	if len(index) < entrySize || !slices.Equal(index[:len(layout)], layout) {
+	if !bytes.HasPrefix(index, s.layout()) {
 		s.failure = errors.Join(s.index.Truncate(0), s.rows.Truncate(0))
-		s.write(s.index, append(layout, make([]byte, entrySize-len(layout))...), 0)
+		s.write(s.index, s.layout(), 0)
 		return
 	}
 	for rest := index[entrySize:]; len(rest) >= entrySize; rest = rest[entrySize:] {
@@ -144,6 +152,7 @@ func (s *Shelf) rowSize() int  { return s.cfg.Places * s.slotSize() }
 
 // write notes a failure, and carries on.
 func (s *Shelf) write(file *os.File, b []byte, at int64) {
+	s.changed = true
 	if _, err := file.WriteAt(b, at); err != nil {
 		s.failure = err
 	}
@@ -162,17 +171,35 @@ func (s *Shelf) merge(id ID, first int, slots []byte) {
 		e.row = s.takeRow()
 	}
 	offset := e.row*int64(s.rowSize()) + int64(first*size)
-	merged := make([]byte, len(slots))
-	s.rows.ReadAt(merged, offset) // what cannot be read counts as empty
+	var had []byte // read only if some slot may be older than what it would replace
+	latest := e.latest
 	for i := 0; i < len(slots); i += size {
-		if at := parseStamp(slots[i:]); at >= s.believed(parseStamp(merged[i:])) {
-			copy(merged[i:], slots[i:i+size])
-			e.latest = max(e.latest, s.believed(at))
+		at := parseStamp(slots[i:])
+		latest = max(latest, at)
+		if at >= e.latest {
+			continue
+		}
+		if had == nil {
+			had = s.readAt(offset, len(slots))
+			slots = bytes.Clone(slots)
+		}
+		if at < s.believed(parseStamp(had[i:])) {
+			copy(slots[i:i+size], had[i:])
 		}
 	}
-	s.write(s.rows, merged, offset)
-	s.write(s.index, appendEntry(nil, id, e.latest), (1+e.row)*int64(entrySize))
+	e.latest = s.believed(latest)
 	s.entries[id] = e
+	s.write(s.rows, slots, offset)
+	if !known { // later stamps wait for the next sync
+		s.write(s.index, appendEntry(nil, id, e.latest), e.offset())
+	}
+}
+
+// readAt leaves empty what it cannot read.
+func (s *Shelf) readAt(offset int64, size int) []byte {
+	slots := make([]byte, size)
+	s.rows.ReadAt(slots, offset)
+	return slots
 }
 
 // takeRow returns an empty row.
@@ -193,7 +220,7 @@ func (s *Shelf) remove(id ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e, known := s.entries[id]; known {
-		s.write(s.index, make([]byte, entrySize), (1+e.row)*int64(entrySize))
+		s.write(s.index, make([]byte, entrySize), e.offset())
 		s.free = append(s.free, e.row)
 		delete(s.entries, id)
 	}
@@ -207,9 +234,7 @@ func (s *Shelf) read(id ID) []byte {
 	if !known {
 		return nil
 	}
-	slots := make([]byte, s.rowSize())
-	s.rows.ReadAt(slots, e.row*int64(s.rowSize())) // what cannot be read counts as empty
-	return slots
+	return s.readAt(e.row*int64(s.rowSize()), s.rowSize())
 }
 
 // list returns each session's latest stamp.
@@ -235,11 +260,21 @@ func (s *Shelf) sweep() {
 
 // sync bounds what a power cut of the whole cell can take.
 func (s *Shelf) sync() {
-	err := errors.Join(s.rows.Sync(), s.index.Sync())
 	s.mu.Lock()
-	err = errors.Join(err, s.failure)
+	if !s.changed {
+		s.mu.Unlock()
+		return
+	}
+	index := append(s.layout(), make([]byte, s.length*int64(entrySize))...)
+	for id, e := range s.entries {
+		appendEntry(index[:e.offset()], id, e.latest)
+	}
+	s.write(s.index, index, 0)
+	failure := s.failure
 	s.failure = nil
+	s.changed = false
 	s.mu.Unlock()
+	err := errors.Join(failure, s.rows.Sync(), s.index.Sync())
 	if err != nil {
 		s.cfg.Log.Warn("cannot keep reply blocks on this disk, so replies may be slow after a restart: make room on it, or replace it", "why", err)
 	}

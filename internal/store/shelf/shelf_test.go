@@ -162,7 +162,7 @@ func TestADamagedShelfMendsAsItIsUsed(t *testing.T) {
 	n := newCell(t, 1)[0]
 	n.put(1, "abcd")
 	must.Get(n.rows.WriteAt([]byte{0x7f}, 0))(t) // a stamp from the far future
-	n.put(1, "A")
+	n.merge(ID{1}, 0, []byte{7: 2, 8: 'A'})
 	n.want(t, 1, "Abcd")
 
 	n.apply([]byte("cut short"))
