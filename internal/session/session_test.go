@@ -503,9 +503,9 @@ func TestFirstAidIsRepeatedWhenAnIntakeNodeIsLost(t *testing.T) {
 	w.run(20 * time.Second)
 	w.require(w.source.plan(w.Now).need.Urgency == supply.Whenever, "the first aid is not over")
 
-	lost := sphinx.Ref{Node: w.View.Service.Node, Key: 99} // no view accepts it
-	w.source.SetService(w.Now, []sphinx.Ref{lost, w.View.Service}, w.View.Era)
-	w.source.SetService(w.Now, []sphinx.Ref{w.View.Service}, w.View.Era)
+	lost := sphinx.Ref{Node: w.View.Service[0].Node, Key: 99} // no view accepts it
+	w.source.SetService(w.Now, append([]sphinx.Ref{lost}, w.View.Service...), w.View.Era)
+	w.source.SetService(w.Now, w.View.Service, w.View.Era)
 	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "the first aid is not sent again")
 }
 

@@ -23,6 +23,7 @@ import (
 //
 //	start [capacity=N] [queue=D]                       a source begins to open a session
 //	open [capacity=N]                                  the same, with a chat open, and all quiet again
+//	ordeal seed=N                                      one of search_test.go, from its start to the first reply after it
 //	show [replies] [packets] [rates]                   what later commands print
 //	drop [replies] [packets]                           what the network loses from now on
 //	write by=editor|source bytes=N [count=N gap=D] [bulk]
@@ -58,6 +59,8 @@ func (s *script) play(t *testing.T, d *datadriven.TestData) {
 	switch d.Cmd {
 	case "start", "open":
 		s.start(t, d)
+	case "ordeal":
+		s.ordeal(t, d)
 	case "show":
 		s.shown = map[string]bool{}
 		for _, arg := range d.CmdArgs {
@@ -124,15 +127,30 @@ func (s *script) start(t *testing.T, d *datadriven.TestData) {
 		s.w.run(time.Minute)
 		fmt.Fprintf(&s.printed, "the intake holds %d blocks\n", s.w.intake.Stock())
 	}
-	s.began = s.w.Now
-	s.level = s.w.source.pacer.level
-	s.w.onFlight = s.noteFlight
-	s.w.onPacket = s.notePacket
-	s.w.onDelivered = func(to stream.Side, id stream.ID, upTo uint64) {
+	s.watch(s.w)
+}
+
+func (s *script) watch(w *world) {
+	s.w = w
+	s.began = w.Now
+	s.level = w.source.pacer.level
+	w.onFlight = s.noteFlight
+	w.onPacket = s.notePacket
+	w.onNews = func(news string) { s.print("%s", news) }
+	delivered := w.onDelivered
+	w.onDelivered = func(to stream.Side, id stream.ID, upTo uint64) {
+		if delivered != nil {
+			delivered(to, id, upTo)
+		}
 		if !id.Bulk() {
 			s.print("%s has %d bytes", [...]string{"the source", "the editor"}[to], upTo)
 		}
 	}
+}
+
+func (s *script) ordeal(t *testing.T, d *datadriven.TestData) {
+	o := newOrdeal(t, uint64(intArg(t, d, "seed", 0)), s.watch)
+	o.until(eventually, o.lastWord())
 }
 
 func (s *script) write(t *testing.T, d *datadriven.TestData) {

@@ -32,8 +32,8 @@ func (w *World) Width(tier int) int { return len(w.nodes[tier]) }
 
 // A View is what the directory says at one time. It is a supply.Network.
 type View struct {
-	Service sphinx.Ref // stands for all its nodes
-	Era     uint32     // the service's
+	Service []sphinx.Ref // two nodes stand for all
+	Era     uint32       // the service's
 
 	nodes         [Tiers][]sphinx.Ref
 	epoch         uint8
@@ -52,8 +52,8 @@ func (v *View) Hold() time.Duration                    { return v.hold }
 func (v *View) Digest() uint32                         { return v.digest }
 
 func (v *View) Accepts(ref sphinx.Ref) bool {
-	if ref.Node == v.Service.Node {
-		return ref == v.Service
+	if ref.Node>>8 == Tiers {
+		return slices.Contains(v.Service, ref)
 	}
 	nodes := v.nodes[ref.Node>>8%Tiers] // a hostile block can name any node
 	at, ok := slices.BinarySearchFunc(nodes, ref.Node, func(r sphinx.Ref, n sphinx.NodeID) int { return int(r.Node) - int(n) })
@@ -68,8 +68,11 @@ func (w *World) survey() *View {
 	epoch := w.Now.Sub(Genesis) / w.KeyLifetime
 	began := Genesis.Add(epoch * w.KeyLifetime)
 	v := &View{
-		Service: sphinx.Ref{Node: Tiers << 8, Key: sphinx.KeyID(w.ServiceRuns)}, Era: 1 + w.Restores,
 		epoch: uint8(epoch), began: began, expiry: began.Add(2 * w.KeyLifetime), loss: w.ListedLoss, hold: w.Hold,
+	}
+	if w.ServiceAway == 0 {
+		v.Era = 1 + w.Restores
+		v.Service = []sphinx.Ref{{Node: Tiers << 8, Key: sphinx.KeyID(w.ServiceRuns)}, {Node: Tiers<<8 | 1, Key: sphinx.KeyID(w.ServiceRuns + w.NodeRuns)}}
 	}
 	for tier, nodes := range w.nodes {
 		for i, n := range nodes {
@@ -88,9 +91,18 @@ func (w *World) survey() *View {
 
 // Publish has the directory catch up with the nodes, and tells both ends.
 func (w *World) Publish() {
+	if w.Now.Before(w.frozenUntil) {
+		return
+	}
 	w.View = w.survey()
 	w.TellSource()
 	w.intake.Flush()
+}
+
+// Freeze keeps the view as it is for a while, as when the authorities are down.
+func (w *World) Freeze(outage time.Duration) {
+	w.frozenUntil = w.Now.Add(outage)
+	w.After(outage, w.Publish)
 }
 
 // RotateKeys has the nodes change their keys whenever a KeyLifetime has passed, from now on.

@@ -69,6 +69,8 @@ type World struct {
 	View        *View
 	ServiceRuns uint8  // how often all of the service's nodes have restarted, for the next view
 	Restores    uint32 // and how often from a backup
+	NodeRuns    uint8  // how often one of them has, alone
+	ServiceAway int    // how many faults keep all its nodes out of the view
 	Revocations uint32 // of the service's keys, as far as sources have heard
 
 	Own      [2]OwnGateway // the source's: at first, gateways 0 and 1
@@ -83,11 +85,12 @@ type World struct {
 	AtGateway          func(block int, deliver func()) // may delay a reply's delivery, or drop it
 
 	nodes            [Tiers][]node
+	frozenUntil      time.Time
 	source           Source
 	intake           Intake
 	slotAt, sourceAt time.Time
 	mailboxes        []supply.Mailbox // as the source was last told
-	reconnecting     bool             // the source is to be told so once it has a gateway again
+	cutOff           bool             // the source has lost all its gateways, and is to be told so once it has one again
 }
 
 // New returns a world at [Genesis], with every node up and no source yet.
