@@ -83,7 +83,7 @@ func (*bare) Packets(_ stream.Importance, need int) (float64, float64) {
 
 func (*bare) RepairSpan() float64 { return stream.MaxNeed }
 
-func (*bare) Retry(_, last time.Time, _ float64) time.Time { return last.Add(time.Second) }
+func (*bare) Retry(_, last time.Time) time.Time { return last.Add(time.Second) }
 
 func (b *bare) Record(key string) ([]byte, error) {
 	b.mu.Lock()

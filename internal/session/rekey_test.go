@@ -22,6 +22,11 @@ func (w *world) revoke(outage, lag time.Duration) {
 	w.config.Revocations++
 	w.restartIntake(outage)
 	w.After(outage+lag, func() {
+		if w.source != nil { // it is about to drop those that were lapsing, too
+			for _, previous := range w.source.rekey.previous {
+				w.lostKeys = append(w.lostKeys, keys{reply: *previous.key})
+			}
+		}
 		w.Revocations = w.config.Revocations
 		w.Publish()
 	})

@@ -100,3 +100,14 @@ func TestAStockThatDiedWhileTheServiceWasAwayIsReplacedOnItsReturn(t *testing.T)
 		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
 	}
 }
+
+// The snapshots have counted blocks that were on no disk yet, so the source goes quiet and the intake is dry.
+func TestAPowerCutThatTakesAFreshStockIsMadeGood(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.config.Era++
+	w.restartIntake(time.Minute)
+	w.run(w.unlistService(time.Minute))
+	w.require(w.intake.Stock() == 0, "the intake has blocks")
+	w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+}

@@ -25,6 +25,8 @@ var (
 	toldBusy = slices.Concat([]stage{slots(4)}, told)
 	// toldAgain is each further attempt, if packets are lost at random.
 	toldAgain = slices.Concat([]stage{timer(6, 0)}, toldBusy)
+	// toldAfterMore is for several faults. Word of the last may not restart a round that an earlier one swallowed.
+	toldAfterMore = slices.Concat([]stage{timer(2, 0)}, told)
 	// untold bounds the wait if nothing tells the source.
 	untold = []stage{crossing, receipts, timer(0, 90*time.Second), slots(2), crossing, timer(2, time.Second), commit, crossing}
 )

@@ -1,17 +1,13 @@
 package session
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
@@ -62,6 +58,13 @@ var mishaps = []mishap{
 		return takeover
 	}},
 	{"the cell restarts", true, func(w *world, outage time.Duration) time.Duration {
+		w.restartIntake(outage)
+		return w.unlistService(outage)
+	}},
+	{"the cell loses power", true, func(w *world, outage time.Duration) time.Duration {
+		if w.Now.Sub(w.shelvedAt) < 3*time.Second {
+			w.config.Era++ // which voids more of the shelf than a power cut would
+		}
 		w.restartIntake(outage)
 		return w.unlistService(outage)
 	}},
@@ -177,51 +180,60 @@ func (o *ordeal) lastWord() (arrived func() bool) {
 
 func (o *ordeal) String() string { return strings.Join(o.story, "; ") }
 
-func forOrdeals(t *testing.T, try func(*ordeal)) {
-	var group errgroup.Group
-	group.SetLimit(4)
-	for seed := *firstOrdeal; seed < *firstOrdeal+*seeds; seed++ {
-		group.Go(func() error {
-			try(newOrdeal(t, seed, nil))
-			return nil
-		})
+// kind says which of the bounds in docs/resumption.md is the ordeal's.
+func (o *ordeal) kind() string {
+	switch {
+	case !o.shown:
+		return "untold"
+	case o.Restores > 0:
+		return "restored"
 	}
-	_ = group.Wait()
+	return "told"
 }
 
-// With -v this lists the slowest ordeals, which the transcripts' command "ordeal" can then tell in full.
-func TestOrdealsWithRandomLoss(t *testing.T) {
-	t.Parallel()
-	type result struct {
-		wait  float64
-		story string
+// TestNoOrdealOutlastsItsBound loses nothing once all is mended. The usual number of seeds has every order.
+func TestNoOrdealOutlastsItsBound(t *testing.T) {
+	bounds := map[string][]stage{
+		"told":     toldAfterMore,
+		"restored": slices.Concat([]stage{timer(0, 30*time.Second)}, toldAfterMore),
+		"untold":   untold,
 	}
-	var mu sync.Mutex
-	results := map[string][]result{}
-	issued := 0
-	forOrdeals(t, func(o *ordeal) {
+	const groups = 4
+	for group := range uint64(groups) {
+		t.Run(fmt.Sprint(group), func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstOrdeal + group; seed < *firstOrdeal+*seeds; seed += groups {
+				o := newOrdeal(t, seed, nil)
+				o.Loss = 0
+				arrived := o.lastWord()
+				o.carrying = map[BlockID]bool{}
+				if !o.within(bounds[o.kind()], o.resumed(arrived)) {
+					t.Errorf("a reply stalled; put \"ordeal seed=%d\" in a transcript: %v", seed, o)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkOrdeals goes on losing a tenth at each hop. Its waits are in simulated seconds, and it names the slowest.
+func BenchmarkOrdeals(b *testing.B) {
+	waits := map[string][]float64{}
+	slowest := map[string]string{}
+	for seed := *firstOrdeal; b.Loop(); seed++ {
+		o := newOrdeal(b, seed, nil)
 		arrived := o.lastWord()
 		from := o.Now
 		o.require(o.until(time.Hour, arrived), "the reply never arrived: %v", o)
-		class := "untold"
-		if o.shown {
-			class = "told"
+		wait := o.Now.Sub(from).Seconds()
+		if before := waits[o.kind()]; len(before) == 0 || wait > slices.Max(before) {
+			slowest[o.kind()] = fmt.Sprintf("seed %d: %v", seed, o)
 		}
-		if strings.Contains(o.String(), "restored") {
-			class += ", restored"
+		waits[o.kind()] = append(waits[o.kind()], wait)
+	}
+	for kind, all := range waits {
+		for name, q := range map[string]float64{"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1} {
+			b.ReportMetric(quantile(all, q), kind+"-"+name)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		issued += o.tally.issued
-		results[class] = append(results[class], result{o.Now.Sub(from).Seconds(), fmt.Sprintf("seed %d: %v", o.seed, o)})
-	})
-	t.Logf("%d blocks each", issued/int(*seeds))
-	for _, class := range []string{"told", "told, restored", "untold", "untold, restored"} {
-		all := results[class]
-		slices.SortFunc(all, func(a, b result) int { return cmp.Compare(b.wait, a.wait) })
-		t.Logf("%s: %d, p50 %.1f s, p99 %.1f s, p99.9 %.1f s, most %.1f s", class, len(all), all[len(all)/2].wait, all[len(all)/100].wait, all[len(all)/1000].wait, all[0].wait)
-		for _, r := range all[:min(8, len(all))] {
-			t.Logf("  %5.1f s, %s", r.wait, r.story)
-		}
+		b.Log(kind, slowest[kind])
 	}
 }

@@ -188,21 +188,50 @@ func TestAnOwnerThatWasPausedSavesBeforeItUsesItsLease(t *testing.T) {
 func TestLostGatewaysRenewEveryStockAlike(t *testing.T) {
 	for _, gateway := range []int{0, 5} { // the source's, and another
 		for name, c := range map[string]struct {
-			alsoLost []int
-			talks    bool
-		}{"in conversation": {talks: true}, "a tenth of all": {alsoLost: []int{6}}} {
+			alsoLost    []int
+			least, most int // old blocks that are left
+		}{"one alone": {nil, 50, 64}, "a tenth of all": {[]int{6}, 0, 8}} {
 			w := newWorld(t, 1, lossy().losing(0)).open()
 			id := w.chat(false)
 			w.run(time.Minute)
 			before := maps.Clone(w.stocked)
 			w.Crash(sim.GatewayTier, append(c.alsoLost, gateway), time.Second, time.Hour)
-			if c.talks {
-				w.After(time.Minute, func() { w.say(stream.Source, id, 100) })
-			}
+			w.After(2*time.Minute, func() { w.say(stream.Source, id, 100) })
 			w.run(3 * time.Minute)
 			maps.DeleteFunc(before, func(id BlockID, _ bool) bool { return !w.stocked[id] })
-			w.require(len(before) <= 8 && w.intake.Stock() >= 56, "%s, after gateway %d, %d of %d blocks are old", name, gateway, len(before), w.intake.Stock())
+			old := len(before)
+			w.require(c.least <= old && old <= c.most && w.intake.Stock() >= 56, "%s, after gateway %d, %d of %d blocks are old", name, gateway, old, w.intake.Stock())
 		}
+	}
+}
+
+// A gateway dies in a surge. Five conversations in six never used it.
+func TestOneLostGatewayIsNoStorm(t *testing.T) {
+	t.Parallel()
+	busiest := func(dies bool) int {
+		var issued [30]int // in each second
+		for seed := range uint64(100) {
+			w := newWorld(t, seed, lossy()).open()
+			talk := newTalk(w, w.chat(false))
+			if seed%5 < 2 {
+				talk.burst(stream.Intake, w.Uniform(17*time.Second, 27*time.Second), 12, 200*time.Millisecond, 300, 1000, 2000)
+			} else {
+				talk.burst(stream.Side(seed%2), w.Uniform(0, 27*time.Second), 2, 700*time.Millisecond, 120, 1500, 8000)
+			}
+			if dies {
+				w.After(20*time.Second, func() { w.Crash(sim.GatewayTier, []int{w.Rand.IntN(w.Gateways)}, time.Second, time.Minute) })
+			}
+			for second := range issued {
+				w.tally = tally{}
+				w.run(time.Second)
+				issued[second] += w.tally.issued
+			}
+		}
+		return slices.Max(issued[:])
+	}
+	calm := busiest(false)
+	if struck := busiest(true); struck > 3*calm {
+		t.Errorf("%d blocks in the busiest second, against %d", struck, calm)
 	}
 }
 

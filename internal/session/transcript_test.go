@@ -150,6 +150,7 @@ func (s *script) watch(w *world) {
 
 func (s *script) ordeal(t *testing.T, d *datadriven.TestData) {
 	o := newOrdeal(t, uint64(intArg(t, d, "seed", 0)), s.watch)
+	o.Loss = 0
 	o.until(eventually, o.lastWord())
 }
 

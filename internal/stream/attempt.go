@@ -12,8 +12,8 @@ type Policy interface {
 	// once, and want how many in all, unless an acknowledgement comes first.
 	Packets(importance Importance, need int) (must, want float64)
 	// Retry says when the next round is due. first and last are when the first packet (or the first since a
-	// Restart) and the latest were sent, and copies is how many this round has had for each one needed.
-	Retry(first, last time.Time, copies float64) time.Time
+	// Restart) and the latest were sent.
+	Retry(first, last time.Time) time.Time
 	// RepairSpan says how many bulk symbols get across in the time that one repair takes.
 	RepairSpan() float64
 }
@@ -54,7 +54,7 @@ func (a *attempt) retry(p Policy) time.Time {
 	if a.need == 0 || a.owes(a.must) > 0 {
 		return time.Time{}
 	}
-	return p.Retry(a.hopeful, a.last, a.carried/float64(a.need))
+	return p.Retry(a.hopeful, a.last)
 }
 
 // plan starts a round if one is due.

@@ -19,7 +19,7 @@ type once struct{}
 
 func (once) Packets(_ Importance, need int) (must, want float64) { return float64(need), float64(need) }
 func (once) RepairSpan() float64                                 { return MaxNeed }
-func (once) Retry(_, last time.Time, _ float64) time.Time        { return last.Add(time.Second) }
+func (once) Retry(_, last time.Time) time.Time                   { return last.Add(time.Second) }
 
 // A peer is a Mux with a disk and a clock.
 type peer struct {

@@ -19,6 +19,14 @@ func (s Set) Has(n Number) bool {
 	return i < len(s) && s[i].from <= n
 }
 
+// end returns the number after the set's greatest, or zero.
+func (s Set) end() Number {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].to
+}
+
 // add puts in the numbers in [from, to).
 func (s *Set) add(from, to Number) {
 	if from >= to {

@@ -17,6 +17,9 @@ const (
 	hopeless = 0.1
 )
 
+// LikelyLost is the [Survival] below which a packet is not waited for.
+const LikelyLost = 0.5
+
 // Survival returns the chance that a packet whose path was drawn in one view was not lost with a
 // node, given a later one.
 func Survival(then, now Network) float64 {
