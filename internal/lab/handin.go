@@ -35,7 +35,12 @@ const (
 	attemptLimit = time.Minute
 )
 
-// hostsJudge says whether the hosts judge a run themselves. Other runs are small enough to fetch whole.
+// forRecords stretches a limit on handling what a run has left behind, which grows with its length.
+func (l *Layout) forRecords(limit time.Duration) time.Duration {
+	return limit * (1 + l.Scenario.Duration/(20*time.Minute))
+}
+
+// hostsJudge says whether the hosts judge a run themselves, so that its records need not be fetched.
 func (l *Layout) hostsJudge() bool { return len(l.Hosts) > 1 }
 
 // seeJudged hands in this host's lines, and waits for the judges if it has any.
@@ -43,7 +48,7 @@ func (l *Layout) hostsJudge() bool { return len(l.Hosts) > 1 }
 func (h *host) seeJudged(ctx context.Context, name string) {
 	h.end(scenario.Intake, scenario.Authority) // they have nothing more to say
 	fmt.Fprintln(h.Console, "handing in the records")
-	ctx, cancel := context.WithTimeout(ctx, handInLimit+judgingLimit)
+	ctx, cancel := context.WithTimeout(ctx, h.layout.forRecords(handInLimit+judgingLimit))
 	defer cancel()
 	if err := h.handIn(ctx, name); err != nil {
 		fmt.Fprintf(h.Console, "the records were not handed in, so fetch every host's %s folder: %v\n", partsDir, err)
@@ -58,7 +63,7 @@ func (h *host) seeJudged(ctx context.Context, name string) {
 }
 
 func (h *host) handIn(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, handInLimit)
+	ctx, cancel := context.WithTimeout(ctx, h.layout.forRecords(handInLimit))
 	defer cancel()
 	// Hosts on one machine may share a folder, so each takes only its own writers' parts.
 	writers := []string{name}

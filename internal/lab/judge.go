@@ -79,7 +79,7 @@ func (j *judge) take(host int, pack []byte) error {
 
 // awaitHosts waits for every host's lines, and returns the hosts that it gave up on.
 func (j *judge) awaitHosts(ctx context.Context) (missing []int) {
-	ctx, cancel := context.WithTimeout(ctx, handInLimit)
+	ctx, cancel := context.WithTimeout(ctx, j.layout.forRecords(handInLimit))
 	defer cancel()
 	for !j.hasAll() && ctx.Err() == nil {
 		sleep(ctx, boardPoll)
