@@ -199,16 +199,11 @@ func (f *Folder) rewrite(values map[string][]byte) error {
 		return err
 	}
 	log, err := startLog(file, f.key, changes)
-	err = errors.Join(err, file.Close())
-	if err != nil {
-		os.Remove(temp) // give a full disk its room back
-		return err
-	}
-	if err := os.Rename(temp, filepath.Join(f.dir, logName)); err != nil {
+	if err := durable.Replace(filepath.Join(f.dir, logName), file, err); err != nil {
 		return err
 	}
 	f.log = log
-	return durable.SyncDir(f.dir)
+	return nil
 }
 
 // Erase destroys what the folder at dir holds, and removes dir unless it has other files in it.

@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/internal/charter"
+	"example.org/wick/internal/durable"
 	"example.org/wick/internal/settings"
 	"example.org/wick/internal/version"
 )
@@ -132,43 +132,20 @@ func (k *Keys) marshal() ([]byte, error) {
 
 // Create writes a file that must not exist yet.
 func (k *Keys) Create(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists; move it away first if you mean to start a new service", path)
-	}
+	text, err := k.marshal()
 	if err != nil {
 		return err
 	}
-	return k.writeTo(f)
+	return durable.Create(path, text, 0o600)
 }
 
 // Save leaves at path either the whole file or what was there before.
 func (k *Keys) Save(path string) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".partial-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := k.writeTo(f); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	dir.Sync() // the sticks that roots are kept on cannot all sync a folder
-	return dir.Close()
-}
-
-func (k *Keys) writeTo(f *os.File) error {
 	text, err := k.marshal()
-	if err == nil {
-		_, err = f.Write(text)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, f.Sync(), f.Close())
+	return durable.WriteFile(path, text, 0o600)
 }
 
 // binary is bytes that are written in hex.
