@@ -121,7 +121,7 @@ func (n *testNode) save(t testing.TB, changes ...Change) error {
 }
 
 // churn overwrites some keys from many goroutines, and returns what each was last set to.
-func churn(t *testing.T, n *testNode, commits int) map[string]string {
+func churn(t testing.TB, n *testNode, commits int) map[string]string {
 	const writers = 50
 	var mu sync.Mutex
 	latest := map[string]string{}
@@ -144,7 +144,7 @@ func churn(t *testing.T, n *testNode, commits int) map[string]string {
 	return latest
 }
 
-func compact(t *testing.T, n *testNode) {
+func compact(t testing.TB, n *testNode) {
 	must.Succeed(t, n.save(t, Change{Key: "turn"}))
 	must.Succeed(t, n.Persist(patient(t), func(ctx context.Context) error {
 		_, err := n.etcd.Compact(ctx, &pb.CompactionRequest{Revision: n.etcd.KV().Rev(), Physical: true})

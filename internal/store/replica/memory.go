@@ -25,9 +25,6 @@ func (s *Replica) measureLog() (size int64) {
 	// Neither of these can fail in memory.
 	first, _ := log.FirstIndex()
 	last, _ := log.LastIndex()
-	if last < first {
-		return 0
-	}
 	entries, _ := log.Entries(first, last+1, math.MaxUint64)
 	for _, e := range entries {
 		size += int64(len(e.GetData()))

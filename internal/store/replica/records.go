@@ -215,6 +215,9 @@ func (x *examination) run(ctx context.Context, db database) error {
 	for _, first := range later {
 		x.checkChain(link{}, first, db.compacting)
 	}
+	if earliest > max(db.compacting, 1)+1 { // the first write makes revision 2
+		x.found(errors.New("its database lacks its earliest records"))
+	}
 	if db.compacted > db.compacting || db.compacting > x.history.Revision {
 		x.found(errors.New("its database is compacted beyond its last record"))
 	}

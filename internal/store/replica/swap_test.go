@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"example.org/wick/internal/must"
 )
 
@@ -60,5 +63,15 @@ func TestASwapTakesThePlaceOfOthersOnlyIfNoneHasChanged(t *testing.T) {
 	must.Succeed(t, n.Swap(ctx, both, 0, a, b))
 	if left, _, _ := n.Range(ctx, "", "", 0); len(left) != 1 {
 		t.Errorf("%v are left", left)
+	}
+}
+
+func TestASwapThatIsSentTwiceKnowsItsOwnWrite(t *testing.T) {
+	w := &swap{txn: &pb.TxnRequest{Success: []*pb.RequestOp{putOp([]byte("key"), []byte("mine"))}}}
+	for value, want := range map[string]error{"mine": nil, "another's": ErrUnknown} {
+		read := &pb.ResponseOp_ResponseRange{ResponseRange: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: []byte(value)}}}}
+		if got := w.outcome(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: read}}}, 2); got != want {
+			t.Errorf("finding %s: %v", value, got)
+		}
 	}
 }
