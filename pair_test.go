@@ -75,6 +75,7 @@ func (*bare) Stopped(error)          {}
 func (b *bare) Begin(time.Time)      { b.mark.Saved() }
 
 func (b *bare) Condition(time.Time) driver.Condition { return driver.Condition{} }
+func (b *bare) BulkRoom() int64                      { return 1 << 40 }
 func (b *bare) SpoolFull() bool                      { return b.tight.Load() }
 
 func (*bare) Packets(_ stream.Importance, need int) (float64, float64) {

@@ -7,9 +7,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/driver"
+	"example.org/wick/internal/pressure"
+	"example.org/wick/internal/session"
 )
 
 // A backlog is the sessions that may have a stream to accept, each at most once.
@@ -122,6 +125,39 @@ func (r *resident) offerStreams(tx *driver.Tx) {
 	if tx.Unaccepted() != nil {
 		tx.OnSaved(func() { n.backlog.push(r) })
 	}
+}
+
+// asks is how often a silent source is asked to answer before it counts as away. Each fails about once in five.
+const asks = 8
+
+// watched reports whether Accept's caller may be holding something for the session's source, such as a connection.
+func (r *resident) watched() bool {
+	return r.standing == pressure.Guest && r.machine.Cause() == session.Running && len(r.machine.Streams.Streams()) > 0
+}
+
+// watchGuest does for Accept's caller what a handler would: it gives the session its standing, and finds out
+// whether a watched source has gone, which its probes would take minutes to show. It returns when it wants
+// another pass, or zero.
+func (r *resident) watchGuest(now time.Time) time.Time {
+	n := r.shard.node
+	if n.cfg.Handle != nil || r.machine.Cause() != session.Running {
+		return time.Time{}
+	}
+	r.standing = pressure.Guest
+	patience := n.stretch(pressure.AwayAfter)
+	switch silence := r.silence(now); {
+	case silence < patience:
+		return now.Add(patience - silence)
+	case !r.machine.Streams.Used(): // the caller has never seen it, and so could not end it
+		r.standing = pressure.Idle
+		return time.Time{}
+	case !r.watched() || silence >= 2*patience:
+		return time.Time{}
+	case now.Sub(r.askedAt) >= patience/asks:
+		r.machine.Ask(now)
+		r.askedAt = now
+	}
+	return r.askedAt.Add(patience / asks)
 }
 
 type serviceAddr struct{ wick.Address }

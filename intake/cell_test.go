@@ -10,7 +10,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/cells"
+	"example.org/wick/internal/directory"
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/peer"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 )
@@ -191,4 +194,17 @@ func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {
 	})
 	must.Succeed(t, inside[0].End(testservice.Context(t)))
 	testnet.Eventually(t, "the freed seat", func() bool { return len(dialAll(t, s, s.Source())) == 1 })
+}
+
+func TestAClosedCellTakesAReturn(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	admit := intake.Method[directory.Admission, peer.None](cells.MethodAdmit)
+	must.Get(admit.Ask(testservice.Context(t), s.Nodes[0], 0, directory.Closed))(t)
+	if _, err := s.Dial(s.Source()); !errors.Is(err, wick.ErrRefused) {
+		t.Errorf("a newcomer gets %v", err)
+	}
+	cfg := s.Source()
+	cfg.Returning = true
+	must.Get(s.Dial(cfg))(t)
 }

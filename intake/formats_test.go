@@ -9,7 +9,6 @@ import (
 )
 
 func TestGoldenRecords(t *testing.T) {
-	golden.Record[shortage](t, "shortage", replica.SpoolFormat)
 	golden.Record[pageRequest](t, "page-request", replica.SpoolFormat)
 	golden.Record[remotePage](t, "page", replica.SpoolFormat)
 	golden.Record[cells.List](t, "cells", replica.SpoolFormat)

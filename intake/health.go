@@ -1,22 +1,29 @@
 package intake
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.org/wick/internal/pressure"
 	"example.org/wick/internal/store"
 )
 
-// stillAfter is how long uploads may stand still before that is trouble. It is longer than a
-// failover, and than the spool's history takes to clear.
-const stillAfter = time.Minute
+const (
+	// surveyEvery is how often the node looks for what no packet would tell it.
+	surveyEvery = time.Second
+	// stillAfter is how long uploads may stand still before that is trouble. It is longer than a
+	// failover, and than the spool's history takes to clear.
+	stillAfter = time.Minute
+	// A limit that is reached again and again is logged only so often.
+	warnEvery = 10 * time.Minute
+)
 
 // health is what a node has seen of its own progress.
 type health struct {
-	heldBack atomic.Int64 // sessions whose source has bulk bytes to send, and no grant
-	taken    atomic.Int64 // bulk bytes, ever
+	taken atomic.Int64 // bulk bytes, ever
 
 	// For how long the node has saved nothing, and for how long sessions have been held back while
 	// no bulk byte came. Both are counted in surveys, so that a wrong clock or a pause cannot add to them.
@@ -25,16 +32,14 @@ type health struct {
 	// As of the last survey, to which they belong.
 	lastPulse time.Time
 	lastTaken int64
+	wasFull   bool
+	warned    map[string]time.Time
 }
 
-func (n *Node) countTaken(bytes int64) {
-	if bytes > 0 {
-		n.health.taken.Add(bytes)
-	}
-}
-
-// observe is called at each survey.
-func (h *health) observe(n *Node) {
+// survey keeps the node's health up to date, and logs the limits that are near.
+func (n *Node) survey() {
+	h := &n.health
+	state := n.state()
 	pulse := h.lastPulse
 	for sh := range n.owned() {
 		pulse = sh.Pulse()
@@ -43,8 +48,66 @@ func (h *health) observe(n *Node) {
 	h.lastPulse = pulse
 
 	taken := h.taken.Load()
-	lengthen(&h.still, taken == h.lastTaken && h.heldBack.Load() > 0)
+	lengthen(&h.still, taken == h.lastTaken && state.HeldBack > 0)
 	h.lastTaken = taken
+
+	full := n.store.Full()
+	if full && !h.wasFull {
+		n.rouseHolders()
+	}
+	h.wasFull = full
+
+	for _, warning := range slices.Concat(n.shortages(state), n.warnings(state)) {
+		if time.Since(h.warned[warning]) >= warnEvery {
+			h.warned[warning] = time.Now()
+			n.log.Warn(warning)
+		}
+	}
+}
+
+// rouseHolders lets the handler of every session that holds bytes see that the spool is full. Their
+// sources may be long gone, so nothing else would.
+func (n *Node) rouseHolders() {
+	for sh := range n.owned() {
+		for _, r := range sh.all() {
+			if r.buffered.Load() {
+				r.driver.Kick()
+			}
+		}
+	}
+}
+
+// shortages returns the limits of room that hold sources back now.
+func (n *Node) shortages(state pressure.State) (shortages []string) {
+	who := "strangers are slowed"
+	if state.Brimming {
+		who = "sources can add nothing"
+	} else if state.Closed {
+		who = "strangers can add nothing"
+	}
+	if n.store.Full() {
+		shortages = append(shortages, "the spool is at its cap or its disk is nearly full, so new uploads wait and "+who+": delete something, or give it more room")
+	}
+	if state.IndexShort {
+		shortages = append(shortages, "the spool's index nearly fills the memory budget, so "+who+": delete something, or raise memory_mib")
+	}
+	return shortages
+}
+
+// warnings returns the limits that are near, or that cost sources only time.
+func (n *Node) warnings(state pressure.State) (warnings []string) {
+	warn := func(near bool, warning string) {
+		if near {
+			warnings = append(warnings, warning)
+		}
+	}
+	used, spoolCap := n.store.Usage()
+	warn(used > spoolCap*4/5, "the spool is near its cap: delete something, or raise spool_mib")
+	warn(state.Kept > n.budget*3/5, "the spool's index takes over 60% of the memory budget: delete something, or raise memory_mib")
+	warn(state.Seated > n.limit*7/10, "over 70% of the seats are taken: end sessions that are not needed, raise admit, or add a cell")
+	warn(state.Price > n.cfg.WorkBits, "so many sessions are opening that each costs work: if it is a flood, purge it afterwards")
+	warn(state.Overloaded, "commits have long been slow, so few newcomers are let in: give the nodes more cores or faster disks, or add a cell")
+	return warnings
 }
 
 // lengthen adds one survey to a spell if it goes on, and otherwise ends it.
@@ -120,14 +183,7 @@ func (n *Node) Troubles() (troubles []string) {
 	} else if trouble := n.networkTrouble(); trouble.Grade != store.Well {
 		troubles = append(troubles, "this node's replies are at risk, since "+trouble.Why)
 	}
-	switch {
-	case n.store.Brimming():
-		troubles = append(troubles, "the spool or its disk is full, so sources can add nothing: delete something, or give it more room")
-	case n.brimming():
-		troubles = append(troubles, "the spool's index fills the memory budget, so sources can add nothing: delete something, or raise memory_mib")
-	case n.store.Full():
-		troubles = append(troubles, "the spool is at its cap or its disk is nearly full, so new uploads wait: delete something, or give it more room")
-	}
+	troubles = append(troubles, n.shortages(n.state())...)
 	if n.cfg.Cluster == "" && len(n.Cells()) > 1 {
 		troubles = append(troubles, "the other cells cannot reach this node: set cluster in its file, and restart it")
 	}

@@ -297,9 +297,8 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	})
 	node.Abandon(64)
 	must.Get(s.Dial(s.Source()))(t)
-	// Had it only expired, it would be forgotten.
-	if node.Abandoned() != 65 {
-		t.Error("the opening was not put out, or no longer counts towards the price")
+	if node.Displaced() != 1 {
+		t.Error("the opening was not put out, and only expired")
 	}
 }
 

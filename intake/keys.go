@@ -16,7 +16,6 @@ const (
 	recordSpace = "r/" // r/<table>/<session><the rest of the record's key>
 	sharedSpace = "e/" // e/<the entry's key>
 	seatsKey    = "seats"
-	shortageKey = "shortage"
 )
 
 // idDigits is the length of a session's ID in a key.

@@ -40,18 +40,22 @@ func newTracedHouse(t *testing.T, nodes, seats int, trace *wick.Trace) *house {
 // seat opens a session an hour ago, as it were, whose source has since been silent for so long.
 func (h *house) seat(standing intake.Standing, silent time.Duration) wick.SessionID {
 	session := must.Get(h.Dial(h.Source()))(h.t)
-	session.Close()
+	h.leave(session)
 	id := session.ID()
 	h.standings.Store(id, standing)
-	testnet.Eventually(h.t, "its last packets have arrived", func() bool {
-		status, err := h.Nodes[0].Status(h.t.Context(), id)
-		return err == nil && time.Since(status.Heard) > time.Second
-	})
 	must.Get(h.Nodes[0].Call(h.t.Context(), id, nil))(h.t)
 	if !slices.ContainsFunc(h.Nodes, func(n *intake.Node) bool { return n.Age(id, time.Hour, silent) }) {
 		h.t.Fatal("no node has the session")
 	}
 	return id
+}
+
+func (h *house) leave(session *wick.Session) {
+	session.Close()
+	testnet.Eventually(h.t, "its last packets have arrived", func() bool {
+		status, err := h.Nodes[0].Status(h.t.Context(), session.ID())
+		return err == nil && time.Since(status.Heard) > time.Second
+	})
 }
 
 func (h *house) isOpen(id wick.SessionID) bool {
@@ -114,25 +118,22 @@ func TestAReturningSourceDisplacesAStrangerOnAnyNode(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedNodeTakesOnlySourcesThatReturn(t *testing.T) {
+// Each node could end a session for it.
+func TestOneReturnEndsOneSession(t *testing.T) {
 	t.Parallel()
-	h := newHouse(t, 1, 10)
-	node := h.Nodes[0]
-	inside := h.seat(intake.Stranger, 0)
-	node.SetDebt(time.Hour)
-	if _, err := h.Dial(h.Source()); !errors.Is(err, wick.ErrRefused) || !node.AtCapacity() {
-		t.Errorf("a newcomer gets %v", err)
+	const seats = 12
+	h := newHouse(t, 3, seats)
+	testnet.Eventually(t, "the shards to spread", func() bool { return h.Nodes[0].Shards() == 20 && h.Nodes[1].Shards() == 20 })
+	ids := make([]wick.SessionID, seats)
+	var seating sync.WaitGroup
+	for i := range ids {
+		seating.Go(func() { ids[i] = h.seat(intake.Stranger, 0) })
 	}
+	seating.Wait()
 	cfg := h.Source()
 	cfg.Returning = true
 	must.Get(h.Dial(cfg))(t)
-	if node.Demands() == 0 || !h.isOpen(inside) {
-		t.Errorf("a return cost %d demands for work; the session inside is open: %v", node.Demands(), h.isOpen(inside))
-	}
-
-	node.SetDebt(0)
-	must.Get(h.Dial(h.Source()))(t)
-	if node.AtCapacity() {
-		t.Error("the node has not opened again")
+	if left := slices.DeleteFunc(ids, h.isOpen); len(left) != 1 {
+		t.Errorf("one return ended %d sessions", len(left))
 	}
 }

@@ -38,9 +38,9 @@ func (n *Node) register(r prometheus.Registerer) {
 	m := &n.metrics
 	counter("openings_total", "Sessions opened.", &m.openings)
 	counter("refusals_total", "Hellos refused because the cluster is at its limit, or overloaded.", &m.refusals)
-	counter("displaced_total", "Sessions that were aborted to make way for others.", &m.displaced)
+	counter("displaced_total", "Sessions and openings that were ended to make way for others.", &m.displaced)
 	counter("demands_total", "Hellos sent back for a proof of work.", &m.demands)
-	counter("deferred_total", "Hellos dropped unread under strain, which their sources send again.", &m.deferred)
+	counter("deferred_total", "Hellos, and strangers' packets, dropped unread under strain, which their sources send again.", &m.deferred)
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
 
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
@@ -60,28 +60,34 @@ func (n *Node) register(r prometheus.Registerer) {
 		return 0
 	})
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
-	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.seats.limit) })
-	gauge("strain", "1 while commits are slow, and 2 once newcomers are refused for it.", func() int64 {
-		switch {
-		case n.strain.overloaded.Load():
+	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.limit) })
+	gauge("strain", "1 while commits are slow, and 2 once few newcomers are let in for it.", func() int64 {
+		switch state := n.state(); {
+		case state.Overloaded:
 			return 2
-		case n.strain.strained.Load():
+		case state.Strained:
 			return 1
 		}
 		return 0
 	})
 	gauge("sessions_starved", "Sessions that wait for reply blocks.", overShards(func(sh *shard) int { return len(sh.starved()) }))
-	gauge("sessions_idle", "Sessions that have begun nothing, as the application tells it.", n.door.standings[Idle].Load)
-	gauge("openings_abandoned", "Openings that their sources have not followed up.", n.door.abandoned.Load)
-	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.door.price(time.Now())) })
-	gauge("buffered_bytes", "Bytes that streams hold, in memory or only in the spool.", n.usage.buffered.Load)
-	gauge("buffered_memory_bytes", "Those of them that are in memory.", n.usage.memory.Load)
-	gauge("buffered_limit_bytes", "The memory that streams may take.", n.streamsBudget)
-	gauge("kept_memory_bytes", "Memory that only deleting frees: the spool's index and the service's.", n.kept)
+	gauge("sessions_idle", "Sessions that have begun nothing, as the application tells it.", func() int64 { return int64(n.state().Idle) })
+	gauge("openings_abandoned", "Openings that their sources have not followed up.", func() int64 { return int64(n.state().Abandoned) })
+	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.state().Price) })
+	gauge("strangers_rationed", "1 while room is so short that strangers are slowed.", func() int64 {
+		if n.state().Rationed {
+			return 1
+		}
+		return 0
+	})
+	gauge("buffered_bytes", "Bytes that streams hold, in memory or only in the spool.", func() int64 { return n.state().Buffered })
+	gauge("buffered_memory_bytes", "Those of them that are in memory.", func() int64 { return n.state().Memory })
+	gauge("buffered_limit_bytes", "The memory that streams may take.", func() int64 { return n.state().StreamsBudget })
+	gauge("kept_memory_bytes", "Memory that only deleting frees: the spool's index.", func() int64 { return n.state().Kept })
 	gauge("memory_limit_bytes", "The memory budget.", func() int64 { return n.budget })
-	gauge("granted_bytes", "Bulk bytes that sources have been given room for.", n.grants.granted)
+	gauge("granted_bytes", "Bulk bytes that sources have been given room for.", func() int64 { return n.state().Granted })
 	counter("bulk_bytes_total", "Bulk bytes taken.", &n.health.taken)
-	gauge("uploads_waiting", "Sessions whose source has bulk bytes to send, and no room for them.", n.health.heldBack.Load)
+	gauge("uploads_waiting", "Sessions whose source has bulk bytes to send, and no room for them.", func() int64 { return int64(n.state().HeldBack) })
 	seconds := func(spell *atomic.Int64) func() int64 {
 		return func() int64 { return spell.Load() / int64(time.Second) }
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/driver"
+	"example.org/wick/internal/pressure"
 	"example.org/wick/internal/session"
 )
 
@@ -27,7 +28,6 @@ const (
 	phaseAbandoned              // and has taken so long that it may never, so its seat may go to another
 	phaseRunning                // both ends have the session
 	phaseEnded                  // the session is over, and waits for its source and the application to learn that
-	phaseStopped                // it has left this node's memory
 )
 
 // unconfirmed reports whether the source has yet to show that it has the keys.
@@ -45,13 +45,11 @@ const (
 
 // advance moves the resident on, after its state machine has been flushed.
 func (r *resident) advance(now time.Time) {
-	r.enter(r.phaseAt(now))
-	if r.machine.Cause() != session.Running {
-		r.setStanding(now, Firm) // it has no seat to give up
-		if r.seat == seatHeld {
-			r.seat = seatLeaving
-		}
+	r.phase = r.phaseAt(now)
+	if r.machine.Cause() != session.Running && r.seat == seatHeld {
+		r.seat = seatLeaving
 	}
+	r.declare(now)
 	r.considerRetiring(now)
 }
 
@@ -70,28 +68,7 @@ func (r *resident) phaseAt(now time.Time) phase {
 
 // abandonedAt returns when the session counts as abandoned, if it is still opening.
 func (r *resident) abandonedAt() time.Time {
-	return r.since.Add(r.shard.node.stretch(abandonedAfter))
-}
-
-// enter changes the phase, and keeps the door's counts in step with it.
-func (r *resident) enter(next phase) {
-	d := &r.shard.node.door
-	if next.unconfirmed() != r.phase.unconfirmed() {
-		d.unconfirmed.Add(sign(next.unconfirmed()))
-	}
-	wasAbandoned := r.phase == phaseAbandoned
-	abandoned := next == phaseAbandoned
-	if abandoned != wasAbandoned {
-		d.abandon(sign(abandoned), r.work)
-	}
-	r.phase = next
-}
-
-func sign(more bool) int64 {
-	if more {
-		return 1
-	}
-	return -1
+	return r.since.Add(r.shard.node.stretch(pressure.AbandonedAfter))
 }
 
 // leaveSeat frees the seat of a session whose end has just been saved.
@@ -105,11 +82,10 @@ func (r *resident) leaveSeat() {
 // considerRetiring lets a session go once both the protocol and the application are done with it,
 // or if it is an abandoned opening whose seat is wanted.
 func (r *resident) considerRetiring(now time.Time) {
-	door := &r.shard.node.door
 	m := r.machine
-	putOut := r.phase == phaseAbandoned && door.overrun(now)
+	putOut := r.phase == phaseAbandoned && r.shard.node.pressure.Overrun(now)
 	if putOut && !r.retiring {
-		door.remember(r.work)
+		r.shard.node.metrics.displaced.Add(1)
 	}
 	done := m.Finished(now) && r.applicationDone()
 	r.retiring = putOut || done

@@ -135,18 +135,25 @@ func TestAtTwiceTheCapSourcesWaitAndTheServiceGoesOn(t *testing.T) {
 	must.Get(node.Call(ctx, session.ID(), []byte("stage=deleting")))(t)
 }
 
-func TestTheServicesIndexCountsAgainstTheBudget(t *testing.T) {
+func TestKeysCountAgainstTheBudget(t *testing.T) {
 	t.Parallel()
-	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 8})
+	ctx := testservice.Context(t)
+	fill := func(tx *wick.Tx, value []byte) ([]byte, error) {
+		for i := range 5000 {
+			tx.Put(fmt.Sprint("ballast/", i), value)
+		}
+		return nil, nil
+	}
+	s := testservice.Start(t, testnet.Options{}, intake.Config{MemoryMiB: 1, Answer: fill, ResumeStreams: true})
 	node := s.Nodes[0]
 	session := must.Get(s.Dial(s.Source()))(t)
-	node.SetMemory(8 << 20)
+	must.Get(node.Call(ctx, session.ID(), []byte("x")))(t)
+	testnet.Eventually(t, "the trouble to show", func() bool { return troubled(node, "memory budget, so sources can add nothing") })
 	chat := wantChatToWait(t, session)
-	if !troubled(node, "memory budget") {
-		t.Errorf("the node's troubles are %q", node.Troubles())
-	}
-	node.SetMemory(0)
-	must.Succeed(t, chat.WaitSaved(testservice.Context(t)))
+	s.Stop(0)
+	s.Configs[0].MemoryMiB = 8
+	s.Start()
+	must.Succeed(t, chat.WaitSaved(ctx))
 }
 
 func TestUploadsThatStandStillShow(t *testing.T) {

@@ -87,11 +87,28 @@ groups:
         annotations:
           summary: "New sources are being refused. Delete spam, which frees its sessions, or raise admit."
       - alert: WickNewsroomNearlyFull
-        expr: sum by (cell) (wick_intake_sessions) > 0.85 * max by (cell) (wick_intake_sessions_limit)
+        expr: sum by (cell) (wick_intake_sessions) > 0.7 * max by (cell) (wick_intake_sessions_limit)
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Over 85% of the sessions are taken. Delete spam, set keep_days, or raise admit."
+          summary: "Over 70% of the seats are taken, so a rush of newcomers will soon be slowed. Delete spam, set keep_days, or raise admit."
+      - alert: WickOpeningsCostWork
+        expr: wick_intake_work_bits > 23
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "So many sessions are opening that each costs seconds of work. If it is a flood, purge it afterwards; if a crowd, add a cell."
+      - alert: WickStrangersRationed
+        expr: wick_intake_strangers_rationed == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is so short of room that unanswered sources are slowed. The desk's /healthz says what to do."
+      - alert: WickIntakeStrained
+        expr: avg_over_time(wick_intake_strain[10m]) > 0.25
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }}'s commits are often slow. Give the nodes more cores or faster disks, or add a cell."
       - alert: WickSpoolNearlyFull
         expr: wick_store_spool_bytes > 0.8 * wick_store_spool_cap_bytes
         for: 10m
@@ -122,11 +139,11 @@ groups:
         annotations:
           summary: "Uploads wait at {{ $labels.instance }}, and none has moved for {{ $value }} s. The desk's /healthz says why."
       - alert: WickIndexNearlyFull
-        expr: wick_intake_kept_memory_bytes > 0.7 * wick_intake_memory_limit_bytes
+        expr: wick_intake_kept_memory_bytes > 0.6 * wick_intake_memory_limit_bytes
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The spool's index will fill memory_mib, and sources could then add nothing. Delete conversations, or raise it."
+          summary: "The spool's index takes over 60% of memory_mib, and at 75% unanswered sources are slowed. Delete conversations, or raise it."
       - alert: WickDiskNearlyFull
         expr: wick_store_disk_free_bytes < 2e9
         for: 10m

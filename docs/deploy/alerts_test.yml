@@ -163,6 +163,27 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'wick_intake_work_bits', values: 0+0x119 25+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickOpeningsCostWork", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickOpeningsCostWork", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_strangers_rationed', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickStrangersRationed", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickStrangersRationed", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
+      - {series: 'wick_intake_strain', values: 0+0x119 1+0x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickIntakeStrained", alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickIntakeStrained", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
       - {series: 'wick_intake_kept_memory_bytes', values: 100+0x119 800+0x119}
       - {series: 'wick_intake_memory_limit_bytes', values: 1000+0x119 1000+0x119}
     promql_expr_test:

@@ -67,6 +67,7 @@ type Condition struct {
 	Away      bool  // the other end has been silent for longer than loss explains
 	Starved   bool  // the intake has too few blocks for what it has to send
 	SpoolFull bool  // it has bulk streams, and they must wait; the driver sets this
+	Cramped   bool  // it has bulk streams, and less room for them than one step could use; likewise
 	Unsaid    bool  // the streams are forgotten, and not all that was written had been delivered
 	Gateways  int   // that a source is connected to
 	Stale     bool  // the source's view of the network is old
@@ -79,6 +80,8 @@ type End interface {
 	Condition(now time.Time) Condition
 	// SpoolFull reports whether the disk is so full that bulk writes must wait.
 	SpoolFull() bool
+	// BulkRoom returns how many unacknowledged bytes the session's bulk streams may hold together.
+	BulkRoom() int64
 	// Record and Keys read the application's saved records. Keys yields those that start with prefix,
 	// in order, from the first that sorts later than after.
 	Record(key string) ([]byte, error)
@@ -215,7 +218,7 @@ func (s *Session) pass(letters letters) error {
 		closeAndForget(&s.changed)
 	}
 	// Decide when the next pass is due. The handler may have more to see, since its own step can be news.
-	if present.SpoolFull {
+	if present.SpoolFull || present.Cramped {
 		next = when.Earliest(next, now.Add(roomCheckEvery))
 	}
 	if s.unhandled(present) {

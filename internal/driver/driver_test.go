@@ -22,6 +22,7 @@ func (quietMachine) Closing() bool        { return false }
 func (quietMachine) Agreed() bool         { return false }
 
 func (quietEnd) Condition(time.Time) Condition                     { return Condition{} }
+func (quietEnd) BulkRoom() int64                                   { return 1 << 40 }
 func (quietEnd) SpoolFull() bool                                   { return false }
 func (quietEnd) Begin(time.Time)                                   {}
 func (quietEnd) Flush(time.Time) (*session.Batch, time.Time)       { return new(session.Batch), time.Time{} }

@@ -36,11 +36,14 @@ func (s *Session) digest(now time.Time) digest {
 	return digest{s.condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
 }
 
-// condition sets SpoolFull only for a session with a bulk stream. Such a session checks for room every second,
+// condition sets SpoolFull and Cramped only for a session with a bulk stream. Such a session checks for room every second,
 // which would be wasted on thousands of quiet ones.
 func (s *Session) condition(now time.Time) Condition {
 	c := s.end.Condition(now)
-	c.SpoolFull = s.end.SpoolFull() && slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() })
+	if slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() }) {
+		c.SpoolFull = s.end.SpoolFull()
+		c.Cramped = s.end.BulkRoom() < maxStep
+	}
 	return c
 }
 

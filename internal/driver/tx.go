@@ -32,7 +32,8 @@ type Tx struct {
 	err      error     // a record could not be read or kept
 	seen     Condition // once looked is set
 	looked   bool
-	returned bool // the function that was given the Tx has
+	bulkRoom int64 // zero until it is needed
+	returned bool  // the function that was given the Tx has
 }
 
 // Live returns tx, and panics if its step is over. What it was asked then would be dropped in silence.
@@ -101,10 +102,29 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	}
 	leftOfStep := max(0, maxStep-tx.size)
 	status.Room = min(status.Room, leftOfStep)
-	if id.Bulk() && status.Room > 0 && tx.condition().SpoolFull {
+	switch {
+	case !id.Bulk() || status.Room == 0:
+	case tx.condition().SpoolFull:
 		status.Room = min(status.Room, tx.answerRoom(id, status))
+	default: // each stream has a little of its own, so that one that is not read stops no other
+		own := shortAnswer - int64(status.Written-status.Acked)
+		status.Room = int(min(int64(status.Room), max(tx.sharedRoom(), own, 0)))
 	}
 	return status, true
+}
+
+// sharedRoom returns what the session's bulk streams may still be written, all together.
+func (tx *Tx) sharedRoom() int64 {
+	if tx.bulkRoom == 0 { // asked once, so that all of a step rests on one answer
+		tx.bulkRoom = max(tx.s.end.BulkRoom(), 1)
+	}
+	room := tx.bulkRoom - int64(tx.size)
+	for _, st := range tx.s.streams.Streams() {
+		if status := st.Status(); st.ID().Bulk() && !status.Refused && !status.Reset {
+			room -= int64(status.Written - status.Acked)
+		}
+	}
+	return room
 }
 
 // answerRoom returns what may be written to a bulk stream while the spool is full. One that the other end

@@ -97,6 +97,9 @@ func (s *Stream) admits() bool {
 	return false
 }
 
+// Used reports whether either end has ever opened a stream.
+func (m *Mux) Used() bool { return m.opened != [kinds]uint32{} }
+
 // Demand sums up the bulk bytes that the other end has yet to deliver.
 type Demand struct {
 	Backlog int // written there, and not received here

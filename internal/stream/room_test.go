@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 )
 
@@ -122,5 +123,32 @@ func TestAParkedChunkThatIsGoneIsAnError(t *testing.T) {
 	a.Plan(a.now, once{})
 	if a.Err() == nil {
 		t.Error("bytes were made up")
+	}
+}
+
+func TestCrumbsAreNotAKeyEach(t *testing.T) {
+	a, b := newPair(t)
+	content := noise(3 * leastChunk)
+	s := a.open(false, nil)
+	for crumb := range slices.Chunk(content, 16) {
+		a.must(s.Write(crumb))
+		settle(a, b)
+		b.Park(func(key string) ([]byte, error) { return b.disk[key], nil })
+	}
+	b.must(b.restart())
+	if len(b.disk) > 6 || !bytes.Equal(b.Stream(s.ID()).PeekAt(0, len(content)), content) {
+		t.Errorf("the bytes are wrong, or take %d keys", len(b.disk))
+	}
+}
+
+func TestAStreamThatItsSenderHasResetTakesNoBytes(t *testing.T) {
+	a, b := newPair(t)
+	s := a.open(false, []byte("too late"))
+	late := a.owed()
+	s.Reset()
+	b.hear(a.packet())
+	b.hear(late...)
+	if held := b.Buffered(); held > 0 {
+		t.Errorf("it holds %d", held)
 	}
 }

@@ -1,10 +1,14 @@
 package desk
 
 import (
+	"fmt"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -12,7 +16,7 @@ import (
 
 func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 	t.Parallel()
-	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{}), t: t}
+	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Intake: intake.Config{SpoolMiB: 1}}), t: t}
 	o.clock.Store(time.Now().UnixNano())
 	d := New(o.Rooms[0], Config{Key: Key{1}})
 	d.now = o.now
@@ -25,8 +29,11 @@ func TestHealthSaysWhatIsWrongAndReadinessStays(t *testing.T) {
 		status, _ := c.do("GET", "/healthz", nil)
 		return status == 200
 	})
-	d.node.SetMemory(1 << 40)
-	c.want(503, "GET", "/healthz", nil, "memory budget")
+	for i := range 48 {
+		must.Succeed(t, d.node.Swap(t.Context(), intake.Entry{Key: fmt.Sprint("ballast/", i), Value: make([]byte, 64<<10)}))
+	}
+	testnet.Eventually(t, "the trouble to show", func() bool { return strings.Contains(fmt.Sprint(d.node.Troubles()), "sources can add nothing") })
+	c.want(503, "GET", "/healthz", nil, "sources can add nothing")
 	c.want(200, "GET", "/readyz", nil, "ok")
 	o.editor("ada", true) // who can still come in
 }

@@ -11,42 +11,22 @@ import (
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/format"
 )
 
-func TestStandingsAndQuotasFollowTheConversation(t *testing.T) {
-	opened := time.Unix(1_800_000_000, 0)
-	anHourLater := func() time.Time { return opened.Add(time.Hour) }
-	const anHoursDocuments = format.StrangerDocuments + 3600*format.StrangerRate
-	talking := func(s Summary) Summary {
-		s.Opened = opened
-		return s
-	}
+func TestStandingsFollowTheConversation(t *testing.T) {
 	answered := [lanternpost.Note + 1]int{lanternpost.FromEditor: 1}
 	for name, c := range map[string]struct {
-		head       head
-		load       float64
-		standing   intake.Standing
-		chat, bulk bool
+		head     head
+		standing intake.Standing
 	}{
-		"no hello":            {head{Stage: mute}, 0, intake.Idle, true, true},
-		"a return to nothing": {head{Stage: turnedAway}, 0, intake.Idle, false, false},
-		"a first tip":         {head{Stage: live}, 1.9, intake.Stranger, true, true},
-		"a long tip":          {head{Stage: live, Summary: Summary{Filed: 1 << 20}}, 0.75, intake.Stranger, true, true},
-		"the same, when full": {head{Stage: live, Summary: Summary{Filed: 1 << 20}}, 1, intake.Stranger, false, true},
-		"endless chat":        {head{Stage: live, Summary: Summary{Filed: 5 << 20}}, 0, intake.Stranger, false, true},
-		"answered":            {head{Stage: live, Summary: Summary{Filed: 5 << 20, Count: answered}, Stored: 1 << 30}, 1.9, intake.Known, true, true},
-		"answered, but spam":  {head{Stage: live, Summary: Summary{Filed: 5 << 20, Count: answered, Spam: true}}, 0, intake.Stranger, false, true},
-		"documents, slowly":   {head{Stage: live, Summary: talking(Summary{}), Stored: anHoursDocuments - 1}, 0, intake.Stranger, true, true},
-		"documents, too fast": {head{Stage: live, Summary: talking(Summary{}), Stored: anHoursDocuments + 1}, 0, intake.Stranger, true, false},
-		"only offered":        {head{Stage: live, Summary: talking(Summary{}), Stored: 1 << 30, Uploads: []upload{{Left: 1 << 30}}}, 0, intake.Stranger, true, true},
+		"no hello":            {head{Stage: mute}, intake.Idle},
+		"a return to nothing": {head{Stage: turnedAway}, intake.Unwanted},
+		"a first tip":         {head{Stage: live}, intake.Stranger},
+		"answered":            {head{Stage: live, Summary: Summary{Count: answered}}, intake.Known},
+		"answered, but spam":  {head{Stage: live, Summary: Summary{Count: answered, Spam: true}}, intake.Stranger},
 	} {
-		allowed := intake.Allowance{Chat: 1, Bulk: true}
-		if quota := c.head.quota(anHourLater); quota != nil {
-			allowed = quota(c.load)
-		}
-		if standing := c.head.standing(); standing != c.standing || allowed.Chat > 0 != c.chat || allowed.Bulk != c.bulk {
-			t.Errorf("%s: standing %d, and %+v", name, standing, allowed)
+		if standing := c.head.standing(); standing != c.standing {
+			t.Errorf("%s: standing %d", name, standing)
 		}
 	}
 }

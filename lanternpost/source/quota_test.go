@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/wick/lanternpost"
-	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/words"
 )
 
@@ -15,7 +14,7 @@ func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
 	history := []lanternpost.Entry{
 		{Time: now.Add(-time.Hour)},
 		{Time: now},
-		{Kind: lanternpost.Upload, Document: &lanternpost.Document{Saved: format.StrangerDocuments + 1}},
+		{Time: now.Add(-time.Hour), Kind: lanternpost.Upload, Document: &lanternpost.Document{}},
 	}
 	told := func() (said [3]bool) {
 		items := []Item{{Tone: Waiting}, {Tone: Waiting}, {Tone: Waiting}, {}}
@@ -25,7 +24,7 @@ func TestASourceIsToldOfItsQuotasUntilItIsAnswered(t *testing.T) {
 		}
 		return said
 	}
-	if got := told(); got != [3]bool{true, false, true} {
+	if got := told(); got != [3]bool{true, false, false} {
 		t.Errorf("a stranger is told: %v", got)
 	}
 	history = append(history, lanternpost.Entry{Kind: lanternpost.FromEditor})

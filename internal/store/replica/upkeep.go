@@ -42,12 +42,8 @@ func (s *Replica) Full() bool {
 	return s.atCap.Load() || s.diskFree.Load() < 2*DiskReserve
 }
 
-// Overfull reports that the spool is a quarter past its cap, or the disk as near to
-// full. Callers then hold back all that can wait, even if it is begun.
-func (s *Replica) Overfull() bool {
-	used, limit := s.Usage()
-	return used >= limit+limit/4 || s.diskFree.Load() < DiskReserve*3/2
-}
+// DiskSpare returns what the disk can take before it is as good as full.
+func (s *Replica) DiskSpare() int64 { return s.diskFree.Load() - DiskReserve }
 
 // Brimming reports that the spool is at twice its cap, or the disk as good as full.
 // Callers then take nothing more from strangers.

@@ -1,0 +1,79 @@
+package intake_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// visit has a new source open a stream, and returns it with the service's end.
+func visit(t *testing.T, s *testservice.Service, session *wick.Session, class wick.Class) (own, served *wick.Stream) {
+	own = must.Get(session.OpenStream(testservice.Context(t), class))(t)
+	must.Get(own.Write([]byte("?")))(t)
+	served = must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+	expect(t, served, "?")
+	return own, served
+}
+
+func TestBehindAcceptTheIdleAndTheDeadMakeWay(t *testing.T) {
+	t.Parallel()
+	h := &house{Service: testservice.Start(t, testnet.Options{}, intake.Config{Admit: 3}), t: t}
+	sessions := dialAll(t, h.Service, sources(h.Service, 3)...)
+	sessions[0].Close() // with no stream, so it is idle in half a minute
+	visit(t, h.Service, sessions[1], wick.Interactive)
+	visit(t, h.Service, sessions[2], wick.Interactive)
+	h.leave(sessions[1])
+	testnet.Eventually(t, "the first to be idle", func() bool { return h.Nodes[0].Idle() == 1 })
+	h.Nodes[0].Age(sessions[0].ID(), time.Hour, 0)
+	h.Nodes[0].Age(sessions[1].ID(), time.Hour, time.Hour)
+	h.Nodes[0].Age(sessions[2].ID(), time.Hour, 0)
+	for range 2 {
+		must.Get(h.Dial(h.Source()))(t)
+	}
+	if !h.isOpen(sessions[2].ID()) {
+		t.Error("one that was heard just now has made way")
+	}
+}
+
+func TestBehindAcceptASourceThatIsKilledIsAwayInAMinute(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	sessions := dialAll(t, s, sources(s, 2)...)
+	_, quiet := visit(t, s, sessions[0], wick.Interactive)
+	_, killed := visit(t, s, sessions[1], wick.Interactive)
+	sessions[1].Close()
+	time.Sleep(50 * time.Second) // of the sixty
+	testnet.Eventually(t, "its absence to show", func() bool { return killed.Session().Status().Away })
+	if quiet.Session().Status().Away {
+		t.Error("one that is only quiet is away too")
+	}
+}
+
+func TestASourceThatDoesNotReadLeavesRoomForOthers(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 8})
+	sessions := dialAll(t, s, sources(s, 2)...)
+	var unread []*wick.Stream
+	for range 4 {
+		_, served := visit(t, s, sessions[0], wick.Bulk)
+		unread = append(unread, served)
+	}
+	sessions[0].Close()
+	for _, served := range unread {
+		served.SetWriteDeadline(time.Now().Add(time.Second))
+		served.Write(make([]byte, 4<<20)) // as much as there is room for
+	}
+	if held := s.Nodes[0].Buffered(); held > 1<<20 {
+		t.Fatalf("one session holds %d bytes", held)
+	}
+	own, served := visit(t, s, sessions[1], wick.Bulk)
+	go served.Write(make([]byte, 500_000)) // which is more than its share too
+	own.SetReadDeadline(time.Now().Add(testservice.Patience))
+	must.Get(io.ReadFull(own, make([]byte, 500_000)))(t)
+}

@@ -1,0 +1,136 @@
+package pressure
+
+// A node notices overload by timing empty commits. They wait for all that a reply waits for: the
+// processor, the node's other commits, the disks and the other nodes. It answers in two steps.
+//
+//	strained     commits have been slow for a second or two. The node takes fewer hellos, fewer documents
+//	             at a time and less from strangers, and tells nobody. A surge, a takeover or a flood ends here.
+//	overloaded   they have stayed slow for half a minute even so. Only a few newcomers are let in (door.go).
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// TimingEvery is how often a commit is to be timed.
+	TimingEvery = 250 * time.Millisecond
+	// A commit is slow if it takes slowCommit more than twice the quickest of late, which is what
+	// distance and disks cost with no load. A reply waits for about two commits, and has a second to spare.
+	slowCommit  = 200 * time.Millisecond
+	quickMemory = 10 * time.Minute
+	// A node is strained while strainedTimings of its last eight were slow.
+	strainedTimings = 4
+
+	// Time under strain adds to a debt, and time without it pays the debt off. The node is overloaded
+	// from when the debt reaches overloadedAt until it is down to recoveredAt.
+	overloadedAt = 30 * time.Second
+	recoveredAt  = 20 * time.Second
+	// longestTiming is the most that one timing adds. One that takes longer met an outage, and not a queue.
+	longestTiming = 2 * time.Second
+	// With fewer sessions than leastOverload, it is not they who make the cluster slow.
+	leastOverload = 1000
+
+	// strainedHellos a second are opened under strain, for about a twentieth of one core. The rest
+	// are dropped unread, and their sources send them again.
+	strainedHellos = 100
+	// Each strained timing takes a quarter off the pool of grants, down to leastPool. Each calm one
+	// gives it a leastPool more.
+	leastPool = 4 * leastPortion
+	// The strangers' pace, in cost a second, follows likewise. The least is about 200 messages, and the most no limit.
+	leastPace = 1 << 20
+	mostPace  = 16 << 20
+	paceStep  = leastPace / 16
+)
+
+type strain struct {
+	strained, overloaded bool
+	withheld             int64 // of the pool of grants
+	pace                 int64
+	strangers            purse
+	hellos               float64 // that may yet be opened
+
+	slow     uint8            // a bit for each of the last eight timings
+	quickest [2]time.Duration // in this quickMemory, and in the one before; zero if there was none
+	age      time.Duration    // of this quickMemory
+	debt     time.Duration
+}
+
+// Time takes how long an empty commit took, or zero if there was none. settling says that shards are being loaded.
+func (m *Machine) Time(wait time.Duration, settling bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := &m.strain
+	elapsed := min(max(wait, TimingEvery), longestTiming)
+	s.slow <<= 1
+	if wait > slowCommit+2*s.quickestAfter(wait, elapsed) {
+		s.slow |= 1
+	}
+	s.strained = bits.OnesCount8(s.slow) >= strainedTimings
+
+	pool := s.pool(m.wholePool())
+	if s.strained {
+		pool = max(pool*3/4, leastPool)
+		s.pace = max(s.pace*3/4, leastPace)
+	} else {
+		pool += leastPool
+		s.pace = min(s.pace+paceStep, mostPace)
+	}
+	s.withheld = max(m.wholePool()-pool, 0)
+
+	// Slowness counts toward overload only once the milder cure, holding documents back, has been
+	// tried, and not while a takeover explains it.
+	switch {
+	case !s.strained || m.house.seated < leastOverload:
+		s.debt = max(s.debt-elapsed, 0)
+	case m.grants.drawn <= 2*leastPool && !settling:
+		s.debt = min(s.debt+elapsed, overloadedAt)
+	}
+	s.overloaded = s.debt >= overloadedAt || s.overloaded && s.debt > recoveredAt
+}
+
+// quickestAfter returns the shortest recent wait, this one included.
+func (s *strain) quickestAfter(wait, elapsed time.Duration) time.Duration {
+	s.age += elapsed
+	if s.age >= quickMemory {
+		s.age = 0
+		s.quickest = [2]time.Duration{0, s.quickest[0]}
+	}
+	if s.quickest[0] == 0 || wait > 0 && wait < s.quickest[0] {
+		s.quickest[0] = wait
+	}
+	if s.quickest[1] == 0 {
+		return s.quickest[0]
+	}
+	return min(s.quickest[0], s.quickest[1])
+}
+
+func (s *strain) refill(elapsed time.Duration) {
+	s.strangers.refill(elapsed, float64(s.pace), s.pace < mostPace)
+	s.hellos = min(s.hellos+strainedHellos*elapsed.Seconds(), strainedHellos)
+}
+
+// pool returns how much of the whole pool of grants may be used now. Strain slows uploads, and never stops them.
+func (s *strain) pool(whole int64) int64 { return max(whole-s.withheld, min(whole, leastPool)) }
+
+// paced reports whether strain may cost a session its packets. The door and the pool see to newcomers and uploads.
+func (m *Machine) paced(a *Account) bool {
+	return a.status.Standing.rationed() && !m.newcomer(a) && a.loan.held < leastPortion/4
+}
+
+// Hears reports whether a packet is to be read. Its session's account is nil if it is a hello for none that is in memory.
+func (m *Machine) Hears(a *Account) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := &m.strain
+	switch {
+	case a != nil:
+		return !s.strangers.short || !m.paced(a) || s.strangers.spare(a) > 0
+	case !s.strained:
+		return true
+	case s.hellos < 1:
+		return false
+	}
+	s.hellos--
+	return true
+}
