@@ -26,12 +26,15 @@ func isLocal(ip net.IP) bool {
 }
 
 // DialFrom returns the way to connect from the machine of the node at own, which may be unable to reach
-// itself by that address.
+// itself by that address. An operator may also use the node's file on another machine, where nothing listens.
 func DialFrom(own string) Dial {
 	local := ListenAddress(own) // to dial no host is to dial this machine
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == own {
-			address = local
+		if address == own && local != own {
+			conn, err := new(net.Dialer).DialContext(ctx, network, local)
+			if err == nil {
+				return conn, nil
+			}
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
