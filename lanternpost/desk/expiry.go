@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -63,12 +65,14 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 	}
 	idleSince := past.Add(-d.cfg.Keep)
 	idle, _ := d.catalogue.Cards(newsroom.Place{Active: idleSince.UnixNano()})
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(bulkWorkers) // one at a time would not keep up with a full line
 	for card := range idle {
-		if err := d.expire(ctx, card.ID, idleSince); err != nil {
-			return err
+		if d.node.Owns(card.Session) && ctx.Err() == nil {
+			g.Go(func() error { return d.expire(ctx, card.ID, idleSince) })
 		}
 	}
-	return nil
+	return g.Wait()
 }
 
 // expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.
