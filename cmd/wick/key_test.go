@@ -158,8 +158,8 @@ func TestACellThatIsDownIsNotForgotten(t *testing.T) {
 	o.Net.Authorities[0].Start()
 	first := must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
 	o.Nodes[0] = first
-	testnet.Eventually(t, "the first cell to be in the view", func() bool { return !first.CellDown(0) })
-	if got := first.Cells(); len(got) != 2 || !first.CellDown(1) {
+	testnet.Eventually(t, "the first cell to be in the view", func() bool { return first.Cells()[0].Working > 0 })
+	if got := first.Cells(); len(got) != 2 || got[1].Working > 0 {
 		t.Errorf("the cells are %+v", got)
 	}
 }

@@ -14,9 +14,6 @@ import (
 // apiWait is the longest that a request with ?wait is held. It leaves time within patience to answer.
 const apiWait = 10 * time.Second
 
-// pollEvery is how often such a request looks, if its conversation is in another cell.
-const pollEvery = 250 * time.Millisecond
-
 var errNoMessageID = badInput("Give the message an id of your own, so that a retry is delivered once.")
 
 type conversationJSON struct {
@@ -151,10 +148,13 @@ func (d *Desk) apiConversation(v *visit) error {
 	if err := d.recordReading(v, id); err != nil {
 		return err
 	}
-	changed := d.catalogue.Changed(v.editor.Name, id)
+	giveUp := time.Now().Add(apiWait)
+	seen := d.catalogue.Card(id)
 	t, err := d.thread(v, id, from)
-	if err == nil && len(t.Items) == 0 && form.Has("wait") {
-		t, err = d.awaitEntries(v, t, changed)
+	for err == nil && len(t.Items) == 0 && form.Has("wait") && time.Now().Before(giveUp) {
+		d.awaitChange(v, id, seen)
+		seen = d.catalogue.Card(id)
+		t, err = d.thread(v, id, from)
 	}
 	if err != nil {
 		return err
@@ -170,20 +170,6 @@ func (d *Desk) apiConversation(v *visit) error {
 		Answering []string    `json:"answering,omitempty"`
 		Entries   []entryJSON `json:"entries"`
 	}{conversationOf(t.Summary, v.editor.Name), t.Source(), t.Status.Heard, t.Answering, entries})
-}
-
-// awaitEntries reads an empty thread again after its next change, or after apiWait.
-func (d *Desk) awaitEntries(v *visit, t thread, changed <-chan struct{}) (_ thread, err error) {
-	if t.Session.Cell() == d.node.Cell() {
-		v.await(changed, apiWait)
-		return d.thread(v, t.ID, t.From)
-	}
-	// This node follows only its own cell's changes.
-	for giveUp := time.Now().Add(apiWait); err == nil && len(t.Items) == 0 && time.Now().Before(giveUp); {
-		v.await(nil, pollEvery)
-		t, err = d.thread(v, t.ID, t.From)
-	}
-	return t, err
 }
 
 func (d *Desk) apiSend(v *visit) error {
