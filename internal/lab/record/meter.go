@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // rssEvery is how many samples share one reading of the peak memory. Reading it
@@ -19,7 +22,7 @@ type Sample struct {
 	Span    int64 `json:"span"` // microseconds, ending at the event's time
 	CPU     int64 `json:"cpu"`  // microseconds, user and system
 	PeakRSS int64 `json:"peak_rss"`
-	Written int64 `json:"written,omitempty"` // bytes for the disk, the record's own included
+	Written int64 `json:"written,omitempty"` // bytes that its disk took, from any process
 
 	Forward           int `json:"forward,omitempty"` // packets that sources sent, cover included
 	Cover             int `json:"cover,omitempty"`
@@ -35,6 +38,8 @@ type Sample struct {
 // A Meter gathers one process's counts, and writes a Sample each second.
 // Its zero value is ready, and it is safe for concurrent use.
 type Meter struct {
+	Disk string // if set, a folder on the disk whose writes are counted
+
 	mu     sync.Mutex
 	counts Sample
 }
@@ -60,7 +65,8 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	last := Now()
-	var lastCPU, lastWritten int64
+	lastCPU := int64(0)
+	lastWritten := written(m.Disk)
 	rss := int64(0)
 	done := false
 	for n := 0; !done; n++ {
@@ -78,7 +84,8 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 			rss = peakRSS()
 		}
 		now := Now()
-		cpu, written := usage()
+		cpu := cpuTime()
+		written := written(m.Disk)
 		s.Span = now - last
 		s.CPU = cpu - lastCPU
 		s.Written = written - lastWritten
@@ -90,12 +97,29 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	}
 }
 
-// usage returns the process's CPU time in microseconds, and the bytes that it has given its disks to write.
-func usage() (cpu, written int64) {
+func cpuTime() int64 {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000
+}
+
+// written returns the bytes that have been written to the disk that holds dir, or zero if Linux does not say.
+// Its count for one process is no use: that takes a whole run of cached pages for written when one of them is.
+func written(dir string) int64 {
+	const sectorsField = 6
 	const sector = 512
-	var u syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only on a bad argument
-	return (u.Utime.Nano() + u.Stime.Nano()) / 1000, int64(u.Oublock) * sector
+	var info unix.Stat_t
+	if dir == "" || unix.Stat(dir, &info) != nil {
+		return 0
+	}
+	device := uint64(info.Dev)
+	counts, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	fields := strings.Fields(string(counts))
+	if len(fields) <= sectorsField {
+		return 0
+	}
+	sectors, _ := strconv.ParseInt(fields[sectorsField], 10, 64)
+	return sectors * sector
 }
 
 // peakRSS is in bytes. It does not ask getrusage, whose answer starts from the

@@ -18,8 +18,9 @@ import (
 const (
 	// copyEvery is how much of the latest supplies an owner's death can take.
 	copyEvery = 150 * time.Millisecond
-	// syncEvery is the same for a power cut of the whole cell.
-	syncEvery  = 3 * time.Second
+	// syncEvery is the same for a power cut of the whole cell, after which sources that were heard so lately send more
+	// blocks unasked. It is long so that a conversation's many small supplies share their pages of the disk.
+	syncEvery  = 30 * time.Second
 	sweepEvery = 5 * time.Minute
 	// callTimeout abandons a call to a node that is slow.
 	callTimeout = 2 * time.Second
