@@ -95,6 +95,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 ## For developers and packagers
 
 - [library](library.md): no internal type shows, the collector is the program's, and a test's network starts in half a second once three timers are understood.
+- [orphans](orphans.md): a stream counts as used from its first Read; a reset is told by the write's error; a listener's Close leaves its streams alone.
+- [one-manual](one-manual.md): the test runs every procedure, on machines that cannot reach their own names; what went from the tools, and what the mends cost.
 - [dialect](dialect.md): one step to a line, kept by a linter; named phases; and the one packed assignment whose order mattered.
 - [releases](releases.md): the same source gives the same bytes, under names that a checksum can find after a download.
 

@@ -112,3 +112,21 @@ func TestOnlyAnEndWithNothingLeftSucceeds(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndAfterTheServiceCutAConnectionFails(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
+	ours, client := connected(t)
+	client.Close()
+	go func() {
+		if served, err := s.Nodes[0].Accept(); err == nil {
+			served.(*wick.Stream).Reset()
+		}
+	}()
+	f.queued.Add(1)
+	f.carry(ours)
+	if f.end(testservice.Patience) == nil {
+		t.Error("it succeeded")
+	}
+}
