@@ -4,11 +4,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	ossignal "os/signal"
 	"slices"
 	"strings"
 	"sync"
@@ -41,11 +43,13 @@ func runNode(set settings) error {
 		io.Copy(io.Discard, os.Stdin)
 		os.Exit(1)
 	}()
-	s, err := Open(context.Background(), Config{Dir: set.Dir, Key: testKey, Address: set.Address, Peers: set.Peers})
+	ctx, cancel := ossignal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer cancel()
+	s, err := Open(ctx, Config{Dir: set.Dir, Key: testKey, Address: set.Address, Peers: set.Peers})
 	if err != nil {
 		return err
 	}
-	return s.Serve(context.Background(), new(counters).handler(s))
+	return errors.Join(s.Serve(ctx, new(counters).handler(s)), s.Close())
 }
 
 type process struct {
@@ -62,6 +66,8 @@ func (p *process) kill() {
 		p.t.Error(p.Address, err)
 	}
 }
+
+func (p *process) stop() { must.Succeed(p.t, p.Stop()) }
 
 func (p *process) pause() { must.Succeed(p.t, p.Pause()) }
 
@@ -274,7 +280,7 @@ var (
 	soakSeed = flag.Uint64("seed", 1, "draws its faults")
 )
 
-// Any nodes are paused or killed, at overlapping times, and any minority of the
+// Any nodes are paused, killed or asked to stop, at overlapping times, and any minority of the
 // disks is spoiled. Outages are long enough, at times, to need the whole spool sent.
 func TestRandomFaults(t *testing.T) {
 	if *soak == 0 {
@@ -284,6 +290,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			r := newRig(t, n)
 			rng := rand.New(rand.NewPCG(*soakSeed, uint64(n)))
+			stops := rand.New(rand.NewPCG(*soakSeed, 0))
 			linger := func() { time.Sleep(time.Duration(rng.ExpFloat64() * float64(100*time.Millisecond<<rng.IntN(7)))) }
 			for _, p := range r.nodes {
 				p.remember()
@@ -300,6 +307,12 @@ func TestRandomFaults(t *testing.T) {
 						if spoiled > n/2 {
 							fault = "kill"
 						}
+					}
+					if stops.IntN(2) == 0 { // before the fault, which then finds it just starting
+						t.Log("round", rounds, p.Address, "stop")
+						p.stop()
+						p.start()
+						time.Sleep(time.Duration(stops.Int64N(int64(2 * time.Second))))
 					}
 					t.Log("round", rounds, p.Address, fault)
 					if fault == "pause" {
