@@ -2,14 +2,17 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
+	"strconv"
 
 	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
 )
 
 const bucketName = "tips"
@@ -27,11 +30,10 @@ var bucketFailures = []string{bucketBusy, bucketWrongKey, bucketHangs, bucketHan
 
 // serveBucket keeps the newsroom's documents, and looks at what it is given.
 func (c *editorCmd) serveBucket() error {
-	store := s3mem.New()
-	if err := store.CreateBucket(bucketName); err != nil {
+	if err := c.store.CreateBucket(bucketName); err != nil {
 		return err
 	}
-	s3 := gofakes3.New(store, gofakes3.WithTimeSkewLimit(0)).Server()
+	s3 := gofakes3.New(c.store, gofakes3.WithTimeSkewLimit(0)).Server()
 	return http.ListenAndServe(c.plan.Bucket, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
@@ -39,6 +41,9 @@ func (c *editorCmd) serveBucket() error {
 		}
 		if bytes.Contains(body, []byte(canary)) {
 			c.record.write(line{Kind: found, Text: "a document, not encrypted, is in the bucket"})
+		}
+		if r.Method == http.MethodPut && partNumber(r.URL.Path) > mostParts {
+			c.record.write(line{Kind: folded})
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		failure, _ := os.ReadFile(filepath.Join(c.Records, bucketFile))
@@ -58,4 +63,37 @@ func (c *editorCmd) serveBucket() error {
 			s3.ServeHTTP(w, r)
 		}
 	}))
+}
+
+// mostParts is more than a document has. A segment of history has a higher number, since that is made from its hash.
+const mostParts = 1 << 16
+
+func partNumber(key string) int {
+	n, _ := strconv.Atoi(path.Base(key))
+	return n
+}
+
+func (c *editorCmd) bucketKeys() (keys []string) {
+	list, err := c.store.ListBucket(bucketName, nil, gofakes3.ListBucketPage{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	for _, object := range list.Contents {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+// emptyBucket waits to be told, and then loses everything.
+func (c *editorCmd) emptyBucket(ctx context.Context) {
+	if !c.record.await(ctx, emptyFile) {
+		return
+	}
+	_, err := c.store.DeleteMulti(bucketName, c.bucketKeys()...)
+	if err == nil {
+		err = c.record.answer(emptied)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
 }

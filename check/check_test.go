@@ -36,7 +36,7 @@ func TestPatchesStillFit(t *testing.T) {
 		t.Fatal("no plants: ", err)
 	}
 	for _, name := range names {
-		if _, err := apply("knobs.toml", "rekey.toml", filepath.Join("plants", name+".toml")); err != nil {
+		if _, err := apply("knobs.toml", "hurry.toml", filepath.Join("plants", name+".toml")); err != nil {
 			t.Error(err)
 		}
 	}

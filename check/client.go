@@ -4,6 +4,7 @@ package main
 // person would be shown. They keep their codenames in memory, so their machines must not be killed.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ type person struct {
 	written  map[string]time.Time // by each message's sum, while it is on this computer
 	saved    map[string]bool      // has been shown as saved
 	wrongAt  time.Time            // when this machine's clock was found to be wrong
+	papers   string               // the last order for a document that has been obeyed
 }
 
 func (c *sourceCmd) useClients(ctx context.Context) error {
@@ -75,8 +77,10 @@ func (c *sourceCmd) bePerson(ctx context.Context, i int, drained func()) error {
 			err = p.connect(func() error { return p.client.Reconnect(ctx) })
 		case p.resend(ctx, view):
 		case !c.clerk.told(drainFile):
-			p.say(ctx)
-			err = p.mindTheClock(ctx, view)
+			if i%2 == 0 || !c.clerk.told(hushFile) {
+				p.say(ctx)
+			}
+			err = errors.Join(p.upload(ctx), p.mindTheClock(ctx, view))
 		case view.UnderWay() == 0:
 			drained()
 		}
@@ -110,10 +114,38 @@ func (p *person) say(ctx context.Context) {
 	p.note(line{Kind: accepted, Entry: e})
 }
 
-// resend reports whether anything was on offer.
+// upload sends one document for each order. It is named after its sum.
+func (p *person) upload(ctx context.Context) error {
+	const size = 40_000
+	order, _ := os.ReadFile(filepath.Join(p.Records, papersFile))
+	if string(order) == p.papers {
+		return nil
+	}
+	p.papers = string(order)
+	content := newDocument(size)
+	e := entry{Kind: lanternpost.Upload, Sum: sum(content)}
+	document, err := p.client.Stage(e.Sum, bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	defer document.Close()
+	p.note(line{Kind: offered, Entry: e})
+	err = p.client.Upload(ctx, document, e.Sum)
+	p.written[e.Sum] = time.Now()
+	return err
+}
+
+func fromScreen(item source.Item) entry {
+	if item.Name != "" {
+		return entry{Kind: lanternpost.Upload, Sum: item.Name}
+	}
+	return entry{Kind: lanternpost.FromSource, Sum: sum([]byte(item.Text))}
+}
+
+// resend reports whether any message was on offer. A document that is lost is left so.
 func (p *person) resend(ctx context.Context, view *source.View) (any bool) {
 	for _, item := range view.Items {
-		if item.Unsent {
+		if item.Unsent && item.Name == "" {
 			any = true
 			if err := p.client.Resend(ctx, item.Key); err != nil {
 				log.Print("resend: ", err)
@@ -131,7 +163,7 @@ func (p *person) look(ctx context.Context) (*source.View, error) {
 	}
 	onScreen := map[string]bool{}
 	for _, item := range view.Items {
-		e := entry{Kind: lanternpost.FromSource, Sum: sum([]byte(item.Text))}
+		e := fromScreen(item)
 		onScreen[e.Sum] = true
 		if item.Tone == source.Good && !p.saved[e.Sum] {
 			p.saved[e.Sum] = true
@@ -147,12 +179,12 @@ func (p *person) look(ctx context.Context) (*source.View, error) {
 	return view, nil
 }
 
-// list records the messages that are shown as saved at the end.
+// list records what is shown as saved at the end.
 func (p *person) list(view *source.View) {
 	l := line{Kind: listed}
 	for _, item := range view.Items {
 		if item.Tone == source.Good {
-			l.Entries = append(l.Entries, entry{Kind: lanternpost.FromSource, Sum: sum([]byte(item.Text))})
+			l.Entries = append(l.Entries, fromScreen(item))
 		}
 	}
 	p.note(l)

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/pquerna/otp/totp"
+	"golang.org/x/sync/errgroup"
 )
 
 // A deletion is a request for the DELETE method.
@@ -72,4 +74,68 @@ type loginRequest struct {
 	Name       string `json:"name"`
 	Passphrase string `json:"passphrase"`
 	Code       string `json:"code"`
+}
+
+// shred deletes passers-by in mid-sentence while it is told to, until the run is drained.
+func (c *editorCmd) shred(ctx context.Context) {
+	for sleep(ctx, rand.N(time.Second)) && !c.record.told(drainFile) {
+		if !c.record.told(shredFile) {
+			continue
+		}
+		passers := slices.DeleteFunc(c.conversations(ctx, anyDesk), func(id string) bool { return roleOf(id) != passer })
+		if len(passers) > 0 {
+			id := passers[rand.IntN(len(passers))]
+			c.erase(ctx, id)
+			c.erased.Store(id, true)
+			c.record.write(line{Kind: erased, Text: id})
+		}
+	}
+}
+
+// erase asks until a desk says that a conversation is deleted, or that there is none.
+func (c *editorCmd) erase(ctx context.Context, id string) {
+	for ctx.Err() == nil {
+		status, answer := c.try(ctx, anyDesk, "/api/conversations/"+id, c.token.Load().(string), deletion{})
+		if status == http.StatusNoContent || status == http.StatusNotFound {
+			return
+		}
+		log.Printf("deleting %s: %d %.200s", id, status, answer)
+		sleep(ctx, 100*time.Millisecond)
+	}
+}
+
+// purge deletes every conversation. Then the bucket must let go of all their history and documents, whatever
+// was cut short on the way there. A first part cannot be told from a bundle of the audit log, which stays.
+func (c *editorCmd) purge(ctx context.Context) error {
+	var deleting errgroup.Group
+	deleting.SetLimit(editors)
+	for _, id := range c.conversations(ctx, anyDesk) {
+		deleting.Go(func() error {
+			c.erase(ctx, id)
+			return nil
+		})
+	}
+	deleting.Wait()
+	var left []string
+	await(ctx, recovery, func() bool {
+		left = slices.DeleteFunc(c.bucketKeys(), func(key string) bool { return partNumber(key) == 0 })
+		return len(left) == 0
+	})
+	if len(left) > 0 {
+		c.record.write(line{Kind: kept, Text: fmt.Sprintf("%v after every conversation was deleted, the bucket has %d parts, such as %s", recovery, len(left), left[0])})
+	}
+	return c.record.answer(purged)
+}
+
+// worksOn fails unless the editor's sign-in still holds, and a new one is granted.
+func (c *editorCmd) worksOn(ctx context.Context) error {
+	status, answer := c.try(ctx, anyDesk, "/api/conversations", c.token.Load().(string), nil)
+	if status != http.StatusOK {
+		return fmt.Errorf("an editor could not list conversations: %d %.200s", status, answer)
+	}
+	status, answer = c.try(ctx, anyDesk, "/api/login", "", c.credentials())
+	if status != http.StatusOK {
+		return fmt.Errorf("an editor could not sign in: %d %.200s", status, answer)
+	}
+	return nil
 }

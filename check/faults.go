@@ -69,25 +69,33 @@ var cellFaults = []faultKind{
 	{name: "cut from the other cells", weight: 2, whom: oneCell, all: true, shared: true, do: cut(true, true)},
 }
 
+// stops are dealt on top of the other faults, one for about every five.
+var stops = []faultKind{
+	{name: "stop", weight: 2, whom: anyone, do: stop},
+	{name: "stop", weight: 1, whom: "intake", do: stop},
+	{name: "stop", weight: 1, whom: oneCell, all: true, do: stop},
+}
+
 // storm deals blows for a time, and returns when all are mended.
 func (w *world) storm(ctx context.Context, dice *rand.Rand) {
 	var wg sync.WaitGroup
-	for _, b := range w.deal(dice) {
+	kinds := faultKinds
+	if w.cells > 1 {
+		kinds = slices.Concat(faultKinds, cellFaults)
+	}
+	ownDice := rand.New(rand.NewPCG(w.Seed, 1)) // so that a seed's other faults are what they were before there were stops
+	for _, b := range slices.Concat(w.deal(dice, kinds, w.Load.Gap), w.deal(ownDice, stops, 5*w.Load.Gap)) {
 		wg.Go(func() { w.strike(ctx, b) })
 	}
 	wg.Wait()
 }
 
-func (w *world) deal(dice *rand.Rand) (blows []blow) {
+func (w *world) deal(dice *rand.Rand, kinds []faultKind, gap time.Duration) (blows []blow) {
 	var deck []faultKind
-	kinds := faultKinds
-	if w.cells > 1 {
-		kinds = slices.Concat(faultKinds, cellFaults)
-	}
 	for _, k := range kinds {
 		deck = append(deck, slices.Repeat([]faultKind{k}, k.weight)...)
 	}
-	for at := time.Duration(0); at < w.Load.Storm; at += time.Duration(dice.ExpFloat64() * float64(w.Load.Gap)) {
+	for at := time.Duration(0); at < w.Load.Storm; at += time.Duration(dice.ExpFloat64() * float64(gap)) {
 		k := draw(dice, deck)
 		b := blow{at: at, lasts: time.Duration(dice.Int64N(int64(w.Load.Longest))), faultKind: k}
 		b.targets = w.find(draw(dice, strings.Fields(k.whom)))
@@ -146,6 +154,12 @@ func (w *world) strike(ctx context.Context, b blow) {
 
 func kill(_ *world, _ blow, m *machine, wait func()) {
 	m.stop(syscall.SIGKILL)
+	wait()
+	m.start()
+}
+
+func stop(_ *world, _ blow, m *machine, wait func()) {
+	m.stop(syscall.SIGTERM)
 	wait()
 	m.start()
 }

@@ -21,6 +21,8 @@ const (
 	resumeLimit = time.Minute
 	// shownPerPromise keeps one cause from burying the others.
 	shownPerPromise = 6
+	// leastRekeys is one for each source, of the five or so that fall due while keys are hurried.
+	leastRekeys = 45
 )
 
 // The promises. The first six are numbered as in docs/promises.md.
@@ -39,6 +41,8 @@ const (
 	lastCopy   = "a source keeps what the newsroom has lost"
 	moves      = "a session moves or fails"
 	bounded    = "memory stays bounded"
+	freshKeys  = "sessions change their keys"
+	deleted    = "what is deleted is gone"
 	truthful   = "nobody is told what is not so"
 	incomplete = "the record is incomplete"
 )
@@ -69,6 +73,8 @@ type verdict struct {
 	// same for what still waits at the record's end, and is not yet a finding.
 	stillest, standing time.Duration
 	memory             int // the most that an intake node had, in KiB
+	// The times of the last lines of these kinds, or zero.
+	backedUpAt, wentBackAt, crowdedAt int64
 }
 
 func newVerdict() *verdict { return &verdict{broken: map[string][]string{}, count: map[string]int{}} }
@@ -79,7 +85,7 @@ func (v *verdict) breaks(promise, format string, args ...any) {
 
 func (v *verdict) print(w io.Writer) {
 	fmt.Fprintf(w, "%d faults", v.count[fault])
-	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled"} {
+	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled", "new keys", folded, erased, refused, "survived"} {
 		if n := v.count[what]; n > 0 {
 			fmt.Fprintf(w, ", %d %s", n, what)
 		}
@@ -108,6 +114,7 @@ func judge(lines []line) *verdict {
 	excluded := map[string]bool{} // the sessions whose folders were lost, and which may never move again
 	var calmAt int64
 	var work workload
+	var needed []string // kinds of line
 	limit := 0
 	for _, l := range lines {
 		v.count[l.Kind]++
@@ -148,6 +155,21 @@ func judge(lines []line) *verdict {
 			v.breaks(tipsKept, "%s", l.Text)
 		case untrue:
 			v.breaks(truthful, "%s", l.Text)
+		case kept:
+			v.breaks(deleted, "%s", l.Text)
+		case rekeyed:
+			v.count["new keys"] = l.N
+			if l.N < leastRekeys {
+				v.breaks(freshKeys, "they were changed %d times in all", l.N)
+			}
+		case expected:
+			needed = append(needed, l.Text)
+		case backedUp:
+			v.backedUpAt = l.At
+		case wentBack:
+			v.wentBackAt = l.At
+		case crowded:
+			v.crowdedAt = l.At
 		case retired:
 			gone[l.Text] = true
 		case stuck, crashed:
@@ -164,18 +186,18 @@ func judge(lines []line) *verdict {
 			v.breaks(incomplete, "%s was neither drained nor audited", name)
 		}
 	}
-	needed := []string{opened, address, searched, calm, "messages"}
+	needed = append(needed, searched, calm)
 	switch work {
 	case clientWork: // package source has no trace either
-		needed = []string{searched, calm, "messages", listed, shown, failed}
+		needed = append(needed, "messages", listed, shown, failed)
 		v.judgeClients(lines)
 	case forwardWork: // its one program judges as it goes
-		needed = []string{searched, calm, called}
+		needed = append(needed, called)
 	case tipsWork: // the real desk has no trace, so its blocks are not seen
-		needed = append(needed, listed, shown, "documents")
+		needed = append(needed, opened, address, "messages", listed, shown, "documents")
 		v.judgeTips(lines, newest)
 	default:
-		needed = append(needed, stocked, spent, final, peer)
+		needed = append(needed, opened, address, "messages", stocked, spent, final, peer)
 		for _, id := range slices.Sorted(maps.Keys(sessions)) {
 			h := newHistory(v, id, sessions[id], newest)
 			excluded[id] = h.putBack || h.abandoned
@@ -260,7 +282,11 @@ func (h *history) judgeStock(limit int) {
 		over  bool
 	}
 	holders := map[*process]*holder{}
-	held := map[int]int{}
+	type moment struct {
+		step     int
+		restored bool // the steps' numbers come round again after a restore
+	}
+	held := map[moment]int{}
 	for _, l := range h.lines {
 		if l.Who.End != serviceEnd {
 			continue
@@ -275,7 +301,7 @@ func (h *history) judgeStock(limit int) {
 				n.stock[b] = 0
 			case spent:
 				for step := since; since > 0 && step < n.step; step++ {
-					held[step]++
+					held[moment{step, l.At > h.wentBackAt}]++
 				}
 				fallthrough
 			case discarded:
@@ -293,9 +319,9 @@ func (h *history) judgeStock(limit int) {
 			h.breaks(capacity, "%s held %d blocks, and advertised %d", l.Who.Name, len(n.stock), limit)
 		}
 	}
-	for step, n := range held {
+	for at, n := range held {
 		if n > limit {
-			h.breaks(capacity, "at step %d the cluster held %d blocks that it went on to spend, and advertised %d", step, n, limit)
+			h.breaks(capacity, "at step %d the cluster held %d blocks that it went on to spend, and advertised %d", at.step, n, limit)
 			return
 		}
 	}

@@ -33,7 +33,8 @@ func (v *verdict) judgeClients(lines []line) {
 
 func (c *conversation) judgeScreen() {
 	for _, l := range c.lines {
-		_, has := c.place[l.Entry.Sum]
+		at, has := c.place[l.Entry.Sum]
+		has = has && !c.desk[at].Unverified
 		switch {
 		case l.Kind == vanished && !has:
 			c.breaks(lastCopy, "%v has vanished from %s, and the desk does not have it", l.Entry, l.Who.Name)
@@ -41,6 +42,10 @@ func (c *conversation) judgeScreen() {
 			c.breaks(lastCopy, "%v vanished from %s", l.Entry, l.Who.Name)
 		case l.Kind == accepted && !has:
 			c.breaks(tipsOnce, "%s took %v, and it never arrived", l.Who.Name, l.Entry)
+		case l.Kind == shown && l.At < c.backedUpAt && l.Entry.Kind == lanternpost.Upload && !has:
+			c.breaks(tipsKept, "%v had its receipt before the backup, and the desk does not have it", l.Entry)
+		case l.Kind == listed && l.Who.End == sourceEnd && !slices.Equal(sums(l.Entries, lanternpost.Upload), sums(c.desk, lanternpost.Upload)):
+			c.breaks(truthful, "%s shows %d documents as received, and the desk has %d", l.Who.Name, len(sums(l.Entries, lanternpost.Upload)), len(sums(c.desk, lanternpost.Upload)))
 		case l.Kind == listed && !slices.Equal(sums(l.Entries, lanternpost.FromSource), sums(c.desk, lanternpost.FromSource)):
 			c.breaks(truthful, "the %d messages that %s shows as saved are not the desk's %d", len(l.Entries), l.Who.Name, len(c.desk))
 		}

@@ -10,10 +10,35 @@ import (
 
 // judgeLedgers holds the ledgers that a session's two ends kept against each other.
 func (h *history) judgeLedgers(calmAt int64) {
+	if h.lostInRestore() { // so nothing is owed, but that neither end takes what the other never wrote
+		clear(h.last)
+		h.judgeBytes(true)
+		return
+	}
 	h.judgeSteps()
-	h.judgeBytes()
+	h.judgeBytes(h.putBack)
 	h.judgeEnding()
 	h.judgeResuming(calmAt)
+}
+
+// lostInRestore takes out of the history the steps that a restore may have undone. It reports whether the session was
+// over by then, or its source has been told of a failure. Any other is held to every promise, as if nothing had happened.
+func (h *history) lostInRestore() bool {
+	before := func(l line) bool { return l.At < h.wentBackAt }
+	if !slices.ContainsFunc(h.lines, before) {
+		return false
+	}
+	over := slices.ContainsFunc(h.lines, func(l line) bool { return before(l) && l.Ledger != nil && l.Ledger.State >= wick.Ended })
+	h.lines = slices.DeleteFunc(slices.Clone(h.lines), func(l line) bool { return before(l) && l.Kind == saved && l.Who.End == serviceEnd })
+	switch own := h.last[sourceEnd]; {
+	case over:
+	case own != nil && own.State == wick.Failed:
+		h.count[failed]++
+	default:
+		h.count["survived"]++
+		return false
+	}
+	return true
 }
 
 // judgeSteps checks that no saved step was forgotten. If one was, its number comes round again, or
@@ -62,7 +87,7 @@ func (h *history) flows(fn func(l line, id wick.StreamID, f flow)) {
 
 // judgeBytes checks that whatever one end took is a prefix of what the other wrote (promise 3), and
 // that whatever one end was told is saved, the other still has (promise 4).
-func (h *history) judgeBytes() {
+func (h *history) judgeBytes(twoHistories bool) {
 	type place struct {
 		from   end
 		stream wick.StreamID
@@ -85,8 +110,8 @@ func (h *history) judgeBytes() {
 	h.flows(func(l line, id wick.StreamID, f flow) {
 		e := l.Who.End
 		p := place{e.other(), id, f.In.N}
-		// A source that was put back has written two histories, and the service may have either.
-		if w, ok := written[p]; f.In.N > 0 && (!slices.Contains(attempts[p], f.In) || ok && w != f.In && !h.putBack) {
+		// An end that was put back has written two histories, and the other may have either.
+		if w, ok := written[p]; f.In.N > 0 && (!slices.Contains(attempts[p], f.In) || ok && w != f.In && !twoHistories) {
 			h.breaks(exactly, "stream %d: the %s's first %d messages are not those that the %s wrote", id, e, f.In.N, e.other())
 		}
 		if t, ok := taken[place{e, id, f.Out.N}]; ok && f.Acked >= f.Out.Bytes && t != f.Out {

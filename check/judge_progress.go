@@ -137,7 +137,7 @@ func (l *lane) move(at int64) {
 		start := max(from, owed.from)
 		still := time.Duration(min(at, owed.to)-start) * time.Microsecond
 		l.stillest = max(l.stillest, still)
-		if still > limit {
+		if still > cmp.Or(owed.Within, limit) {
 			l.breaks(moves, "%s stood still for %.0f s from %s, with %d waiting", l.name, still.Seconds(), clockTime(start), len(l.waiting))
 		} else if at == l.end && owed.to > at {
 			l.standing = max(l.standing, still)
@@ -155,6 +155,13 @@ func (p *progress) judgeSessions(lines []line, excluded map[string]bool) {
 	}
 	sessions := map[string]map[end]*direction{}
 	for _, l := range lines {
+		if l.Kind == wentBack { // what the service had written and not delivered is lost
+			for _, directions := range sessions {
+				d := directions[serviceEnd]
+				d.drop(l.At)
+				d.written = d.arrived
+			}
+		}
 		if l.Kind != saved || excluded[l.Session] {
 			continue
 		}

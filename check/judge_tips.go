@@ -145,13 +145,16 @@ func (c *conversation) judgeDesk() {
 // source's program took, unless the folder was lost or given up, or the source was told of a failure.
 func (c *conversation) judgeArrival() {
 	doomed := map[string]bool{}
+	answered := false // as its source has seen
 	for _, l := range c.lines {
+		answered = answered || l.Kind == shown && l.Entry.Kind == lanternpost.FromEditor
 		if l.Kind == left {
 			doomed[l.Session] = true
 		}
 		if l.Kind == failed {
 			doomed[l.Session] = true
-			if l.Who.Era == c.firstEra {
+			madeWay := c.crowdedAt > 0 && l.At > c.crowdedAt && !answered
+			if l.Who.Era == c.firstEra && !madeWay {
 				c.breaks(onlyTime, "session %s failed, and no folder had been put back: %s", l.Session, l.Text)
 			}
 		}

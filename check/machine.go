@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -22,7 +24,7 @@ const (
 	clockKnob  = 0  // seconds added to the time of day
 	syncKnob   = 8  // nanoseconds added to each fsync
 	lossKnob   = 16 // the percentage of its packets that it loses
-	hurryKnob  = 24 // if not zero, chores that come round every five minutes or more come thirty times as often
+	hurryKnob  = 24 // if not zero, chores that come round every five minutes or more come thirty times as often; from 2, old files go too
 	replayKnob = 32 // the percentage of its packets that it follows with an old one
 	knobsSize  = 40
 )
@@ -45,6 +47,7 @@ type machine struct {
 	disk    string    // where it is mounted, or empty
 	cell    wick.Cell // of an intake machine
 	spare   bool      // an intake machine that is not a member at present
+	rotten  bool      // bits of its disk have been flipped
 	knobs   *os.File
 	inside  chan func() // run on a thread in the namespace
 
@@ -151,7 +154,7 @@ func (m *machine) start() {
 
 // install prepares the machine to run its program.
 func (m *machine) install() error {
-	log, err := os.Create(filepath.Join(m.w.Out, "logs", m.name+".log"))
+	log, err := os.Create(m.logFile())
 	m.process = child.Process{
 		Path: m.program[0], Args: m.program[1:], Env: []string{"CHECK_KNOBS=" + m.knobs.Name(), "GOMAXPROCS=2"},
 		Output: log, Grace: 30 * time.Second, Thread: m.do, Ended: m.ended,
@@ -189,9 +192,35 @@ func (m *machine) stop(sig syscall.Signal) {
 	m.mu.Unlock()
 	if sig == syscall.SIGKILL {
 		m.process.Kill()
-	} else {
-		m.process.Stop()
+		return
 	}
+	err := m.process.Stop()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if stoppedBadly(err) && !m.ailing {
+		m.w.write(line{Kind: crashed, Text: fmt.Sprintf("%s, when asked to stop (%v): see its log", m.name, err)})
+	}
+}
+
+// stoppedBadly reports whether a program that was asked to stop panicked, or had to be killed.
+func stoppedBadly(err error) bool {
+	const panicked = 2
+	var exit *exec.ExitError
+	return errors.As(err, &exit) && (exit.ExitCode() == panicked || exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL)
+}
+
+func (m *machine) logFile() string { return filepath.Join(m.w.Out, "logs", m.name+".log") }
+
+// logged returns the lines of the program's log that have a text.
+func (m *machine) logged(text string) (lines []string) {
+	log, err := os.ReadFile(m.logFile())
+	m.w.must(err)
+	for l := range strings.Lines(string(log)) {
+		if strings.Contains(l, text) {
+			lines = append(lines, strings.TrimSpace(l))
+		}
+	}
+	return lines
 }
 
 // signal returns the program's process ID, or zero if it is not running.

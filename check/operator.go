@@ -205,15 +205,19 @@ func (o *operator) salvage(from *machine) error {
 
 // restore follows "Back up and restore", once every node has stopped.
 func (o *operator) restore(to *machine, backup string) error {
-	for _, m := range o.members() {
-		o.putBack(m, diskCopy{})
-	}
-	if err := command(o.mark.Wick, "cluster", "restore", to.file(), backup); err != nil {
+	if err := o.layBackup(to, backup); err != nil {
 		return err
 	}
 	startAll(o.members())
 	o.copyDisks("during restoring")
 	return nil
+}
+
+func (o *operator) layBackup(to *machine, backup string) error {
+	for _, m := range o.members() {
+		o.putBack(m, diskCopy{})
+	}
+	return command(o.mark.Wick, "cluster", "restore", to.file(), backup)
 }
 
 // mend waits for every node to serve. It steps in only where the status asks for that: to put the peers

@@ -145,12 +145,13 @@ func (c *sourceCmd) plainSession(ctx context.Context, cfg wick.Config, i int) er
 		return err
 	}
 	defer s.Close()
+	defer context.AfterFunc(ctx, func() { s.Close() })() // or a Read would keep the program from stopping
 	for s.Status().State < wick.Ended {
 		switch leaving := rand.IntN(3) == 0; {
 		case len(s.Status().Streams) > 0 && s.Status().State == wick.Open:
 			err = c.finishStreams(ctx, s)
 		case c.clerk.told(drainFile), s.Status().State == wick.Ending, leaving && i%3 == 2:
-			err = s.End(ctx)
+			err = c.end(ctx, s)
 		case leaving && i%3 == 1:
 			err = c.lastWords(ctx, s)
 			if err == nil {

@@ -216,7 +216,7 @@ func nodeBeside(wick string) string { return wick + "-node" }
 func deskBeside(wick string) string { return strings.TrimSuffix(wick, "wick") + "lanternpost-desk" }
 
 func (c *planCmd) deskFile(i int) string {
-	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\nkeep_days = 90\n",
+	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\nkeep_days = 90\nfold_seconds = 1\n",
 		i, above(c.Intake[i], deskPort))
 	switch {
 	case c.Bucket != "":
@@ -271,11 +271,15 @@ func (c *markCmd) await(ctx context.Context) (err error) {
 	await(ctx, recovery, func() bool {
 		err = c.serving()
 		if err == nil {
-			err = command(c.Wick, "ping", "--count=3", filepath.Join(c.Plan, "network.toml"))
+			err = c.ping()
 		}
 		return err == nil
 	})
 	return err
+}
+
+func (c *markCmd) ping() error {
+	return command(c.Wick, "ping", "--count=3", filepath.Join(c.Plan, "network.toml"))
 }
 
 func (c *markCmd) serving() error {

@@ -48,6 +48,10 @@ const (
 	retired   = "retired"   // the intake node Text is no member at the end
 	resident  = "resident"  // the intake node Text has N KiB of memory
 	untrue    = "untrue"    // somebody was told what is not so, and Text says what
+	expected  = "expected"  // the trial has missed its aim unless there is a line of the kind Text
+	rekeyed   = "rekeyed"   // sessions have changed their keys N times in all
+	backedUp  = "backed up" // a backup is about to be taken
+	wentBack  = "went back" // every intake node is dead, and a backup that lacks something is about to be restored
 
 	wrote = "wrote" // Write has returned for a span of a stream
 	acked = "acked" // WaitSaved has returned for it
@@ -71,6 +75,13 @@ const (
 	lost     = "lost"     // the desk cannot serve an entry that it has confirmed, and Text says which
 	served   = "served"   // a machine's visitors have their receipts, or have left
 	cleared  = "cleared"  // the editors have deleted the flood
+	crowded  = "crowded"  // from now on there may be no seat, so a source that no editor has answered may lose its own
+	refused  = "refused"  // a passer-by got no seat, or lost it
+	folded   = "folded"   // the bucket has been given a segment of history
+	erased   = "erased"   // an editor has been told that a passer-by's conversation is deleted
+	kept     = "kept"     // something that was deleted is still there, and Text says what
+	purged   = "purged"   // the editors have deleted every conversation, and looked at what the bucket still has
+	emptied  = "emptied"  // the bucket has lost all that it had
 )
 
 // The files by which a run is steered, in the folder of records.
@@ -84,6 +95,12 @@ const (
 	lateFile      = "late"       // the sources that begin late may do so
 	clockFile     = "clock"      // while it is there, the machine that it names has a wrong clock
 	clearFile     = "clear"      // sign in, and delete the flood
+	passFile      = "pass"       // while it is there, passers-by keep coming
+	shredFile     = "shred"      // while it is there, editors delete them as they talk
+	purgeFile     = "purge"      // delete every conversation
+	emptyFile     = "empty"      // the bucket is to lose all that it has
+	papersFile    = "papers"     // each source uploads a document whenever this has a new text
+	hushFile      = "hush"       // half of the sources write no more messages
 )
 
 // withDocuments, in returnFile, has each source upload something first.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type load struct {
 }
 
 type runCmd struct {
-	Seeds []string `arg:"" default:"1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
+	Seeds []string `arg:"" default:"2001-2013,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
 	Bin   string   `help:"A folder that 'check build' made. With it, neither Go nor the repository is needed."`
 	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
@@ -190,7 +191,7 @@ func (w *world) create(capacity int) (err error) {
 		return addresses
 	}
 	p := planCmd{
-		Dir: w.mark.Plan, Wick: w.mark.Wick, Spool: w.scratch, Work: w.work, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: time.Minute,
+		Dir: w.mark.Plan, Wick: w.mark.Wick, Spool: w.scratch, Work: w.work, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: cmp.Or(w.trial.keyLifetime, time.Minute),
 		Authority: add("authority", 3), Layer1: add("relay1", 2), Layer2: add("relay2", 2), Layer3: add("relay3", 2),
 		Gateway: add("gateway", 3), Intake: add("intake", max(w.cells*w.nodes, w.trial.machines)),
 		Founders: w.nodes, Settings: w.trial.settings, Terse: w.trial.light,
@@ -324,7 +325,12 @@ func (w *world) audit(ctx context.Context) (err error) {
 			w.order(above(m.address(), deskPort)+"."+retired, "")
 		}
 	}
-	w.tell(ctx, auditFile, auditors, audited, recovery)
+	if w.tell(ctx, auditFile, auditors, audited, recovery) && w.bucket && w.work == tipsWork {
+		if !w.tell(ctx, purgeFile, w.find("editor"), purged, draining) {
+			w.write(line{Kind: stuck, Text: fmt.Sprintf("the editors had not deleted every conversation after %v", draining)})
+		}
+	}
+	w.readLogs()
 	search := searchCmd{Records: w.dir}
 	for _, m := range w.find("source") {
 		search.Source = append(search.Source, m.ip)
@@ -337,4 +343,18 @@ func (w *world) audit(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// readLogs records what only the programs' logs show.
+func (w *world) readLogs() {
+	changes := 0
+	for _, m := range w.machines {
+		changes += len(m.logged("a session has new keys"))
+		if said := m.logged(damageFound); len(said) > 0 && !m.rotten {
+			w.write(line{Kind: untrue, Text: fmt.Sprintf("no bit of %s was flipped, and it says: %s", m.name, said[0])})
+		}
+	}
+	if w.full {
+		w.write(line{Kind: rekeyed, N: changes})
+	}
 }

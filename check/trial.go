@@ -20,6 +20,8 @@ type debt struct {
 	Documents bool   `json:",omitzero"`
 	Except    string `json:",omitzero"` // a sources' machine to which nothing is owed
 	Down      string `json:",omitzero"` // a cell that is down, by its name: nothing is owed to its sessions
+	// Within, if set, is a limit for chat that is stricter than stallLimit.
+	Within time.Duration `json:",omitzero"`
 }
 
 var everything = debt{Documents: true}
@@ -58,6 +60,8 @@ func (w *world) heal(ctx context.Context) error {
 func (w *world) announce(format string, args ...any) {
 	w.write(line{Kind: fault, Text: fmt.Sprintf(format, args...)})
 }
+
+func (w *world) expect(kind string) { w.write(line{Kind: expected, Text: kind}) }
 
 func (w *world) remark(format string, args ...any) {
 	w.write(line{Kind: note, Text: fmt.Sprintf(format, args...)})

@@ -1,10 +1,12 @@
 package main
 
-// Trials of the two times at which blocks are handled in another way than usual.
+// Trials of the times at which blocks are handled in another way than usual.
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 )
 
@@ -52,4 +54,95 @@ var takeoversInARush = trial{name: "takeovers in a rush", slowDisks: true, run: 
 		m.turn(syncKnob, 0)
 	}
 	return w.heal(ctx)
+}}
+
+func (m *machine) shelf() string    { return filepath.Join(m.data(), "shelf") }
+func (m *machine) oldShelf() string { return m.disk + ".shelf" }
+
+// copyShelves does not stop the nodes, so a copy may be torn as well as old.
+func (w *world) copyShelves() {
+	for _, m := range w.find("intake") {
+		w.must(shell(`rm -rf $2; cp -a $1 $2`, m.shelf(), m.oldShelf()))
+	}
+}
+
+// replaceShelf gives a stopped node a copy of a shelf, or none.
+func (m *machine) replaceShelf(with string) {
+	m.w.must(shell(`mkdir -p -m 700 $1; rm -rf $2; [ -z "$3" ] || cp -a $3 $2`, m.data(), m.shelf(), with))
+}
+
+// oldShelves has one node or all come back with shelves whose blocks have been spent since, or with none.
+var oldShelves = trial{name: "old shelves", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	sleep(ctx, 10*time.Second)
+	for round := range 6 {
+		w.copyShelves()
+		sleep(ctx, time.Duration(4+dice.IntN(8))*time.Second)
+		b := blow{targets: w.find("intake"), lasts: time.Duration(dice.IntN(6000)) * time.Millisecond}
+		if round%3 == 2 {
+			b.targets = []*machine{draw(dice, b.targets)}
+		}
+		shelves := map[*machine]string{}
+		for _, m := range b.targets {
+			shelves[m] = draw(dice, []string{m.oldShelf(), m.oldShelf(), ""})
+		}
+		down := draw(dice, []faultKind{{name: "kill", do: kill}, {name: "stop", do: stop}, {name: "power cut", do: powerCut}})
+		b.faultKind = faultKind{name: down.name + ", and old shelves", do: func(w *world, b blow, m *machine, wait func()) {
+			down.do(w, b, m, func() {
+				wait()
+				if down.name == "power cut" {
+					m.remount()
+				}
+				m.replaceShelf(shelves[m])
+			})
+		}}
+		w.strike(ctx, b)
+		if err := w.heal(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}}
+
+// shardsComeAndGo has nodes lose their shards and regain them in one life: at rest, and while they are still loading them.
+var shardsComeAndGo = trial{name: "shards come and go", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	sleep(ctx, 10*time.Second)
+	nodes := w.find("intake")
+	for round := range 6 {
+		if round%3 == 2 {
+			w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: nodes})
+			sleep(ctx, time.Duration(500+dice.IntN(2500))*time.Millisecond)
+		}
+		one := draw(dice, nodes)
+		b := draw(dice, []blow{
+			{faultKind: faultKind{name: "pause", do: pause}},
+			{faultKind: faultKind{name: "cut", do: cut(true, true)}, others: without(nodes, one)},
+		})
+		b.targets = []*machine{one}
+		b.lasts = time.Duration(5+dice.IntN(5)) * time.Second
+		w.strike(ctx, b)
+		if err := w.mark.await(ctx); err != nil {
+			return err
+		}
+		w.watch(ctx, everything, 15*time.Second) // for its shards to move back
+	}
+	return nil
+}}
+
+// lateIntake kills every block while the intake is down, and brings the network back long before it. So the sources'
+// first aid comes to nothing. They must give it again at once, and not at their next probe.
+var lateIntake = trial{name: "the intake comes back late", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) (err error) {
+	const promptly = 30 * time.Second
+	sleep(ctx, 15*time.Second)
+	for range 2 {
+		layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
+		w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: w.find("intake"), until: func() {
+			w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: layer, at: 5 * time.Second, lasts: 5 * time.Second})
+			sleep(ctx, time.Duration(45+dice.IntN(30))*time.Second)
+		}})
+		if err := w.mark.await(ctx); err != nil {
+			return err
+		}
+		w.watch(ctx, debt{Documents: true, Within: promptly}, promptly+5*time.Second)
+	}
+	return nil
 }}

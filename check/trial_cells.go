@@ -167,3 +167,32 @@ var arrivalsAroundOutages = trial{name: "arrivals around outages", light: true, 
 	}
 	return errors.Join(w.heal(ctx), w.awaitVisitors(ctx))
 }}
+
+// cellStandsAlone leaves the first cell untouched. The other dies with most of the authorities, and later is cut off and
+// then stopped. Each time an editor must stay signed in at the first, sign in anew, and list its conversations.
+var cellStandsAlone = trial{name: "a cell stands alone", light: true, run: func(w *world, ctx context.Context, _ *rand.Rand) error {
+	const alone = stallLimit + 10*time.Second
+	editor := &editorCmd{Plan: w.mark.Plan, Wick: w.mark.Wick, Patience: 30 * time.Second}
+	w.must(editor.connect())
+	editor.plan.Desks = editor.plan.Desks[:w.nodes]
+	editor.signIn(ctx)
+	w.returnFor(ctx, 10*time.Second) // so that every conversation counts as used
+	other := w.nodesOf(1)
+	meanwhile := func() {
+		w.owe(debt{Down: cellName(1)}, func() { sleep(ctx, alone) })
+		if err := editor.worksOn(ctx); err != nil {
+			w.write(line{Kind: stuck, Text: fmt.Sprintf("%v after the other cell went down, %v", alone, err)})
+		}
+	}
+	death := blow{faultKind: faultKind{name: "kill", do: kill}, targets: slices.Concat(other, w.find("authority")[:2]), until: meanwhile}
+	parting := blow{faultKind: faultKind{name: "cut from the other cell", shared: true, do: cut(true, true)}, targets: other, others: w.nodesOf(0), until: func() {
+		w.strike(ctx, blow{faultKind: faultKind{name: "stop", do: stop}, targets: other, at: 20 * time.Second, until: meanwhile})
+	}}
+	for _, b := range []blow{death, parting} {
+		if err := w.heal(ctx); err != nil {
+			return err
+		}
+		w.strike(ctx, b)
+	}
+	return w.heal(ctx)
+}}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -43,3 +44,59 @@ func (o *operator) goBack(ctx context.Context) error {
 	}
 	return o.heal(ctx)
 }
+
+// documentsGoBack has each source upload a document before the backup, and one after. Half of them say nothing else,
+// so all that they lose is one finished stream. The first documents must be there to download, and no source may go on
+// believing in the second.
+var documentsGoBack = trial{name: "a backup with documents is restored", run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	const probing = 75 * time.Second // for a silent source to hear from the newsroom
+	o := newOperator(w, dice)
+	backup := filepath.Join(w.scratch, "backup")
+	w.order(lateFile, "")
+	w.order(papersFile, "first")
+	w.watch(ctx, everything, 25*time.Second)
+	w.order(hushFile, "")
+	w.watch(ctx, everything, 0)
+	w.write(line{Kind: backedUp})
+	if err := command(w.mark.Wick, "cluster", "backup", o.ownFile(), backup); err != nil {
+		return err
+	}
+	w.order(papersFile, "second")
+	w.watch(ctx, everything, 20*time.Second)
+	w.announce("every disk is lost, and a backup is restored")
+	killAll(o.members())
+	if err := errors.Join(o.restore(draw(dice, o.members()), backup), w.mark.await(ctx)); err != nil {
+		return err
+	}
+	w.expect("documents")
+	w.watch(ctx, everything, probing)
+	return nil
+}}
+
+// blocksGoBack restores a backup whose stocks have been spent since, and gives each node its shelf of that time too.
+var blocksGoBack = trial{name: "a backup is restored, with its shelves", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	o := newOperator(w, dice)
+	backup := filepath.Join(w.scratch, "backup")
+	sleep(ctx, 20*time.Second)
+	if err := command(w.mark.Wick, "cluster", "backup", o.ownFile(), backup); err != nil {
+		return err
+	}
+	w.copyShelves()
+	sleep(ctx, time.Duration(2+dice.IntN(6))*time.Second) // so short that some sessions lose nothing
+	w.announce("every disk is lost, and a backup is restored")
+	killAll(o.members())
+	w.write(line{Kind: wentBack})
+	w.expect(failed)
+	if err := o.layBackup(draw(dice, o.members()), backup); err != nil {
+		return err
+	}
+	for _, m := range o.members() {
+		m.replaceShelf(m.oldShelf())
+	}
+	startAll(o.members())
+	if err := w.mark.await(ctx); err != nil {
+		return err
+	}
+	w.watch(ctx, everything, 30*time.Second)
+	return nil
+}}

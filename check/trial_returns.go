@@ -63,8 +63,8 @@ func (w *world) returnDuring(ctx context.Context, b blow) {
 		rest   = 3 * time.Second
 	)
 	w.order(returnFile, "")
-	stop := time.AfterFunc(before+during, func() { w.withdraw(returnFile) })
-	defer stop.Stop()
+	enough := time.AfterFunc(before+during, func() { w.withdraw(returnFile) })
+	defer enough.Stop()
 	b.at = before
 	b.lasts = during + rest
 	w.strike(ctx, b)

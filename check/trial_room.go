@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"syscall"
 	"time"
@@ -71,6 +70,23 @@ var chatFillsSpool = trial{name: "chat fills the spool", settings: leastSpool, l
 	return w.awaitVisitors(ctx)
 }}
 
+// fullSeats has twelve strangers want the six seats that the regular sources leave, while a third of those keep ending
+// their sessions and returning. Each return must get in, and no source that an editor has answered may lose its seat.
+var fullSeats = trial{name: "the seats are full", settings: "admit = 51\n", light: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	sleep(ctx, 30*time.Second)
+	w.write(line{Kind: crowded})
+	w.expect(refused)
+	w.order(passFile, "")
+	w.invite(visit{Count: 4, Passing: true})
+	w.owe(everything, func() {
+		sleep(ctx, filling/2)
+		w.strike(ctx, blow{faultKind: faultKind{name: "kill", do: kill}, targets: []*machine{draw(dice, w.find("intake"))}, lasts: 10 * time.Second})
+		sleep(ctx, filling/2)
+	})
+	w.withdraw(passFile)
+	return w.heal(ctx)
+}}
+
 // invite has each sources' machine start some more.
 func (w *world) invite(v visit) {
 	text, err := json.Marshal(v)
@@ -115,12 +131,9 @@ func (w *world) fillBehindTheBucket(ctx context.Context, dice *rand.Rand, v visi
 
 // unwellDesks returns what /healthz says on each desk that reports trouble.
 func (w *world) unwellDesks(ctx context.Context) (reports []string) {
-	visitor := editorCmd{Plan: w.mark.Plan}
-	w.must(visitor.connect())
 	for _, m := range w.find("intake") {
-		status, text := visitor.try(ctx, above(m.address(), deskPort), "/healthz", "", nil)
-		if status != http.StatusOK {
-			reports = append(reports, fmt.Sprintf("%s: %d %s", m.name, status, text))
+		if report := w.health(ctx, m); report != "" {
+			reports = append(reports, report)
 		}
 	}
 	return reports

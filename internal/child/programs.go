@@ -13,29 +13,34 @@ import (
 // Build runs go build with some arguments in the folder source, and puts the programs in the folder
 // bin. changed has texts, by their absolute paths, that this build sees in place of the files.
 func Build(source, bin string, changed map[string]string, args ...string) error {
-	scratch, err := os.MkdirTemp("", "wick-build-")
+	bin, err := filepath.Abs(bin)
 	if err != nil {
 		return err
+	}
+	_, err = Go(context.Background(), source, changed, "build", append([]string{"-o", bin + "/"}, args...)...)
+	return err
+}
+
+// Go runs any of go's verbs in that way, and returns all that it prints.
+func Go(ctx context.Context, source string, changed map[string]string, verb string, args ...string) (string, error) {
+	scratch, err := os.MkdirTemp("", "wick-build-")
+	if err != nil {
+		return "", err
 	}
 	defer os.RemoveAll(scratch)
 	replace := map[string]string{}
 	for path, text := range changed {
 		replace[path] = filepath.Join(scratch, fmt.Sprint(len(replace)))
 		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
-			return err
+			return "", err
 		}
 	}
 	overlay := filepath.Join(scratch, "overlay.json")
 	list, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always marshal
 	if err := os.WriteFile(overlay, list, 0o600); err != nil {
-		return err
+		return "", err
 	}
-	bin, err = filepath.Abs(bin)
-	if err != nil {
-		return err
-	}
-	_, err = Run(context.Background(), "go", append([]string{"build", "-C", source, "-overlay", overlay, "-o", bin + "/"}, args...)...)
-	return err
+	return Run(ctx, "go", append([]string{verb, "-C", source, "-overlay", overlay}, args...)...)
 }
 
 // Run runs a short-lived program, and returns all that it prints. An error has that too.
