@@ -55,12 +55,12 @@ func dull(text []byte, values map[string]string) func(int) bool {
 func TestEveryBadBitOfADatabaseIsFoundOrHarmless(t *testing.T) {
 	t.Parallel()
 	cfg := smallDisk(t)
-	f := openFiles(cfg.Dir)
+	values := newAEAD(cfg, "values")
+	f := openFiles(cfg.Dir, examination{values: values})
 	f.close()
 	v := f.db.view
 	text := must.Get(os.ReadFile(datadir.ToBackendFileName(cfg.Dir)))(t)[:v.size]
 	v.file = bytes.NewReader(text)
-	values := newAEAD(cfg, "values")
 	read := func() (latest map[string]string, sound bool) {
 		db, err := openDatabase(v)
 		x := examination{values: values, damage: err}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"go.etcd.io/bbolt"
@@ -98,7 +99,8 @@ func (r *report) readFrom(cfg Config) error {
 	if err := awaitUnlocked(datadir.ToWALDir(cfg.Dir)); err != nil {
 		return err
 	}
-	f := openFiles(cfg.Dir)
+	values := newAEAD(cfg, "values")
+	f := openFiles(cfg.Dir, examination{values: values, hurry: true})
 	defer f.close()
 	if f.log.damage != nil {
 		return f.log.damage
@@ -113,21 +115,18 @@ func (r *report) readFrom(cfg Config) error {
 	if f.db.applied > r.Last.Index {
 		return errors.New("its log ends before its database does")
 	}
-
-	x := examination{values: newAEAD(cfg, "values"), hurry: true}
-	x.run(context.Background(), f.db)
 	r.Members = f.db.members
-	r.history = x.history
+	r.history = f.records.history
 	r.Commit = max(f.db.applied, f.log.state.GetCommit())
 	for _, e := range f.log.entries {
 		if e.GetIndex() <= f.db.applied {
 			continue
 		}
-		if err := r.replay(x.values, e); err != nil {
+		if err := r.replay(values, e); err != nil {
 			return err
 		}
 	}
-	return x.damage
+	return f.records.damage
 }
 
 // replay takes in an entry that the log has and the database lacks.
@@ -196,13 +195,22 @@ func (r *report) changeMembers(entry []byte) error {
 type files struct {
 	log      raftLog
 	db       database
-	dbDamage error
+	dbDamage error       // to what is not a record
+	records  examination // of db
 	close    func()
 }
 
-func openFiles(dir string) (f files) {
+// openFiles reads the log while it puts the database through x, since a restart waits for both.
+func openFiles(dir string, x examination) (f files) {
+	examine := func() {
+		f.records = x
+		f.records.run(context.Background(), f.db)
+	}
 	f.openDatabase(datadir.ToBackendFileName(dir))
+	var examining sync.WaitGroup
+	examining.Go(examine)
 	f.log = readLog(datadir.ToWALDir(dir), f.db.applied)
+	examining.Wait()
 	snapshot := f.log.snapshot.GetIndex()
 	if f.dbDamage != nil || f.db.applied >= snapshot {
 		return f
@@ -212,6 +220,7 @@ func openFiles(dir string) (f files) {
 	if fileutil.Exist(received) {
 		f.close()
 		f.openDatabase(received)
+		examine()
 	}
 	if f.db.applied < snapshot {
 		f.dbDamage = errors.New("its database is missing, or older than its log")

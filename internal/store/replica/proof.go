@@ -109,7 +109,11 @@ func (s *Replica) prove(ctx context.Context, starting bool) (*examined, error) {
 	if err != nil || len(others) == 0 {
 		return x, err
 	}
-	if err := verdict(x.digest, answers); err != nil {
+	err = verdict(x.digest, answers)
+	if errors.Is(err, errDamaged) {
+		signal(s.doubted)
+	}
+	if err != nil {
 		x.release()
 		return nil, err
 	}

@@ -53,6 +53,7 @@ func TestACopyThatDiffersGivesNoBackupAndIsReplacedBeforeItServes(t *testing.T) 
 	if err := nodes[0].serveBackup(patient(t), &backup); !errors.Is(err, errDamaged) || backup.Len() > 0 {
 		t.Errorf("it gave %d bytes of a backup: %v", backup.Len(), err)
 	}
+	<-nodes[0].ctx.Done()
 	nodes[0].halt()
 	expectTip(t, start(t, configs[0])[0])
 	if aside := asideIn(configs[0].Dir); len(aside) != 1 {

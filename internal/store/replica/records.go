@@ -182,9 +182,10 @@ type examination struct {
 	quick  bool  // leave the callers' values unopened
 	at     int64 // the revision to sum up
 
-	digest  digest
-	history history
-	damage  error // the first that was found
+	earliest int64 // of the revisions so far
+	digest   digest
+	history  history
+	damage   error // the first that was found
 }
 
 // run fails only if ctx ends.
@@ -199,23 +200,22 @@ func (x *examination) run(ctx context.Context, db database) error {
 	}
 	parts := db.split(*db.records, recordParts)
 	later := successors{}
-	var earliest int64 // of the revisions so far
+	links := make([][]link, cores)
 	for _, batch := range slices.Backward(slices.Collect(slices.Chunk(parts, cores*partsPerCore))) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		for _, l := range x.readParts(db, batch, cores) {
-			if l.revision < earliest-1 && earliest-1 > db.compacting {
-				x.found(fmt.Errorf("revision %d is missing from its database", earliest-1))
+		x.readParts(db, batch, links)
+		for _, ofCore := range slices.Backward(links) {
+			for _, l := range ofCore {
+				x.take(l, later.pass(l, db.compacted), db.compacting)
 			}
-			earliest = l.revision
-			x.take(l, later.pass(l, db.compacted), db.compacting)
 		}
 	}
 	for _, first := range later {
 		x.checkChain(link{}, first, db.compacting)
 	}
-	if earliest > max(db.compacting, 1)+1 { // the first write makes revision 2
+	if x.earliest > max(db.compacting, 1)+1 { // the first write makes revision 2
 		x.found(errors.New("its database lacks its earliest records"))
 	}
 	if db.compacted > db.compacting || db.compacting > x.history.Revision {
@@ -227,6 +227,10 @@ func (x *examination) run(ctx context.Context, db database) error {
 func (x *examination) found(damage error) { x.damage = cmp.Or(x.damage, damage) }
 
 func (x *examination) take(l, next link, compacting int64) {
+	if l.revision < x.earliest-1 && x.earliest-1 > compacting {
+		x.found(fmt.Errorf("revision %d is missing from its database", x.earliest-1))
+	}
+	x.earliest = l.revision
 	x.history.Revision = max(x.history.Revision, l.revision)
 	x.checkChain(l, next, compacting)
 	if l.version == 0 {
@@ -249,14 +253,15 @@ func (x *examination) checkChain(l, next link, compacting int64) {
 	}
 }
 
-// readParts returns the links of some parts' sound records, from the last to the first.
-func (x *examination) readParts(db database, parts []tree, cores int) []link {
-	links := make([][]link, cores)
+// readParts shares some parts among the cores, and sets the links of each one's sound records, from the last to the first.
+func (x *examination) readParts(db database, parts []tree, links [][]link) {
+	cores := len(links)
 	damage := make([]error, cores)
 	var workers sync.WaitGroup
 	for core := range cores {
 		workers.Go(func() {
 			note := func(err error) error { damage[core] = cmp.Or(damage[core], err); return nil }
+			own := links[core][:0]
 			kv := new(mvccpb.KeyValue)
 			var scratch []byte
 			visit := func(e element) error {
@@ -269,16 +274,15 @@ func (x *examination) readParts(db database, parts []tree, cores int) []link {
 				if hasSpace(kv, historySpace) {
 					l.kept = &mvccpb.KeyValue{Key: bytes.Clone(kv.Key), Value: bytes.Clone(kv.Value), ModRevision: kv.ModRevision}
 				}
-				links[core] = append(links[core], l)
+				own = append(own, l)
 				return nil
 			}
 			db.walk(parts[len(parts)*core/cores:len(parts)*(core+1)/cores], visit, note)
+			links[core] = own
 		})
 	}
 	workers.Wait()
 	x.found(cmp.Or(damage...))
-	slices.Reverse(links)
-	return slices.Concat(links...)
 }
 
 // eachLatest visits the record of each key that is there, in a database that was found sound.

@@ -40,20 +40,16 @@ func Salvage(ctx context.Context, cfg Config, w io.Writer, lost func(what string
 	if _, err := readDisk(cfg); err != nil {
 		return err
 	}
-	f := openFiles(cfg.Dir)
-	defer f.close()
 	s := &salvage{values: newAEAD(cfg, "values"), finds: map[string]find{}, revision: 1}
+	f := openFiles(cfg.Dir, examination{values: s.values, hurry: true, quick: true}) // bad values are named below
+	defer f.close()
 	s.eachRecord(f.db, s.take)
 	if len(s.finds) == 0 && len(f.log.entries) == 0 {
 		return fmt.Errorf("%s holds no copy of the spool that can be read: keep it, and try another node", cfg.Dir)
 	}
 	var losses []string
-	x := examination{values: s.values, hurry: true, quick: true, damage: f.dbDamage}
-	if err := x.run(ctx, f.db); err != nil {
-		return err
-	}
-	if x.damage != nil {
-		losses = append(losses, x.damage.Error()+", so records there may be lost, and some that were changed or deleted in the last minutes may be back")
+	if damage := cmp.Or(f.dbDamage, f.records.damage); damage != nil {
+		losses = append(losses, damage.Error()+", so records there may be lost, and some that were changed or deleted in the last minutes may be back")
 	}
 	if !s.replay(f.log, f.db.applied) {
 		losses = append(losses, "the end of its log cannot be read, so the last writes before it stopped may be lost")
@@ -67,6 +63,9 @@ func Salvage(ctx context.Context, cfg Config, w io.Writer, lost func(what string
 		if err := lost(what); err != nil {
 			return err
 		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
 	return s.write(newBackupWriter(cfg, w), f, readLevelFile(cfg.Dir))
 }

@@ -303,7 +303,6 @@ func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 	full.Store(false)
 	n := wait()
 	expectTip(t, n)
-	if aside := asideIn(away.Dir); n.Trouble() != nil || len(aside) > 0 {
-		t.Errorf("%v, with %q set aside", n.Trouble(), aside)
-	}
+	must.Succeed(t, n.Trouble())
+	eventually(t, "the rest of its own copy to go", func() bool { return len(asideIn(away.Dir)) == 0 })
 }
