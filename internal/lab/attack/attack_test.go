@@ -20,6 +20,9 @@ func TestMain(m *testing.M) {
 func TestShortForms(t *testing.T) {
 	for _, a := range All() {
 		t.Run(a.Name, func(t *testing.T) {
+			if a.Name == "half-hour-small" {
+				t.Skip("its short form is that of half-hour")
+			}
 			if slices.Contains([]string{"crowding", "herd", "swamp"}, a.Name) {
 				t.Parallel() // these mostly wait
 			}

@@ -27,6 +27,8 @@ var hostileAttacks = []Attack{
 	{"flood", "openings that go nowhere, to take every seat", sourcesStage, runFlood},
 	{"budgets", "hostile sources of every kind at a small service, to pass its budgets", sourcesStage, runSiege},
 	{"siege", "one stranger with every trick, at the real desk on its default settings", sourcesStage, runTrial},
+	{"half-hour", "the same and more for half an hour, at three desks of four cores with an archive", sourcesStage, runHalfHour(3, 4)},
+	{"half-hour-small", "and at one desk of two cores", sourcesStage, runHalfHour(1, 2)},
 }
 
 func runReplay(_ context.Context, s Setting) ([]Finding, error) {

@@ -1,12 +1,15 @@
 package attack
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
 
+	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/attack/hostile"
 	"example.org/wick/internal/testnet"
 )
@@ -38,28 +41,21 @@ func runTrial(_ context.Context, s Setting) ([]Finding, error) {
 		idleCores = 0.25
 	)
 	var r hostile.Tried
-	if err := s.stage(func(t testnet.T) { r = trialFor(s).Mount(t) }); err != nil {
-		return nil, err
+	err := s.stage(func(t testnet.T) { r = trialFor(s).Mount(t) })
+	if len(r.Replies) == 0 {
+		return nil, cmp.Or(err, errors.New("no reply was measured"))
 	}
-	// A test has too few messages for a p99, and no machine to itself.
-	timed := func(f Finding, limit float64) Finding {
-		if s.Short {
-			return f
-		}
-		return f.atMost(limit)
-	}
-	longest := func(waits []float64) float64 { return quantile(append(waits, 0), 1) }
 	findings := []Finding{
-		timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(r.Replies, 0.99), Chance: quantile(r.CalmReplies, 0.99)}, 3),
+		s.timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(r.Replies, 0.99), Chance: quantile(r.CalmReplies, 0.99)}, 3),
 		{What: "honest reply wait, longest", Unit: "s", Success: longest(r.Replies), Chance: longest(r.CalmReplies)},
 		{What: "a new source's wait for its tip to be saved: median", Unit: "s", Success: quantile(r.Newcomers, 0.5)},
-		timed(Finding{What: "a new source's wait: longest", Unit: "s", Success: longest(r.Newcomers)}, 60),
+		s.timed(Finding{What: "a new source's wait: longest", Unit: "s", Success: longest(r.Newcomers)}, 60),
 		{What: "a new source's document of 200 KB: longest", Unit: "s", Success: longest(r.Documents)},
 		{What: "a returning source's wait: longest", Unit: "s", Success: longest(r.Returns)},
 		{What: "an editor signs in, reads and deletes: longest", Unit: "s", Success: longest(r.Chores)},
 		Finding{What: "one desk's memory", Unit: "MiB", Success: r.Memory / mib}.atMost(2048),
 		{What: "all other nodes' memory, and the honest sources'", Unit: "MiB", Success: r.Others / mib},
-		timed(Finding{What: "the desks' CPU once the attack is over", Unit: "cores", Success: r.IdleAfter, Chance: r.IdleBefore}, r.IdleBefore+idleCores),
+		s.timed(Finding{What: "the desks' CPU once the attack is over", Unit: "cores", Success: r.IdleAfter, Chance: r.IdleBefore}, r.IdleBefore+idleCores),
 		{What: "sent by the attacker", Unit: "MiB", Success: r.Sent / mib},
 		Finding{What: "one node's spool, for each byte of that", Unit: "bytes", Success: r.Spool / r.Sent}.atMost(2),
 		Finding{What: "sessions open at once", Unit: "sessions", Success: r.Sessions}.atMost(0.9 * defaultSeats),
@@ -69,9 +65,64 @@ func runTrial(_ context.Context, s Setting) ([]Finding, error) {
 		{What: "the purge", Unit: "s", Success: r.Purge},
 	}
 	if r.Left == 0 || !s.Short && r.Sessions < freeCrowd {
-		var table strings.Builder // ten minutes' figures are worth seeing even so
-		(&Result{Name: "siege", Findings: findings}).Print(&table)
-		return nil, fmt.Errorf("the attacker never pressed the desk, so these are no verdict:\n%s", &table)
+		err = errors.Join(err, errors.New("the attacker never pressed the desk, so these are no verdict"))
 	}
-	return findings, nil
+	return findings, withFigures(err, findings)
+}
+
+// runHalfHour returns the attack of a stranger who has half an hour, on so many real desks with so many cores each.
+func runHalfHour(desks, cores int) func(context.Context, Setting) ([]Finding, error) {
+	return func(_ context.Context, s Setting) ([]Finding, error) {
+		trial := trialFor(s)
+		trial.Thorough = true
+		if !s.Short {
+			trial.Network.Intakes = desks
+			trial.Desks = hostile.Desks{Program: child.Beside("lanternpost-desk"), Cores: cores}
+			trial.Length = 30 * time.Minute
+		}
+		var r hostile.Tried
+		err := s.stage(func(t testnet.T) { r = trial.Mount(t) })
+		median := func(waits []float64) float64 { return quantile(append(waits, 0), 0.5) }
+		findings := []Finding{
+			s.timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(append(r.Replies, 0), 0.99), Chance: quantile(append(r.CalmReplies, 0), 0.99)}, 3),
+			{What: "honest reply wait, longest", Unit: "s", Success: longest(r.Replies), Chance: longest(r.CalmReplies)},
+			{What: "an answered source's document of 200 KB: longest", Unit: "s", Success: longest(r.AnsweredUpload)},
+			{What: "a returning source's wait: longest", Unit: "s", Success: longest(r.Returns)},
+			{What: "its next message: longest", Unit: "s", Success: longest(r.ReturnsWrite)},
+			{What: "its document: longest", Unit: "s", Success: longest(r.ReturnsUpload)},
+			{What: "a new source's wait for its tip to be saved: median", Unit: "s", Success: median(r.Newcomers), Chance: median(r.NewcomersBefore)},
+			s.timed(Finding{What: "a new source's wait: longest", Unit: "s", Success: longest(r.Newcomers), Chance: longest(r.NewcomersBefore)}, 60),
+			{What: "its document: median", Unit: "s", Success: median(r.Documents)},
+			{What: "its document: longest", Unit: "s", Success: longest(r.Documents)},
+			s.timed(Finding{What: "a new source's wait a minute after the end: median", Unit: "s", Success: median(r.NewcomersAfter), Chance: median(r.NewcomersBefore)}, 1.25*median(r.NewcomersBefore)),
+			{What: "an editor signs in, reads and deletes: longest", Unit: "s", Success: longest(r.Chores)},
+			{What: "one desk's memory", Unit: "MiB", Success: r.Memory / mib},
+			{What: "sent by the attacker", Unit: "MiB", Success: r.Sent / mib},
+			{What: "sessions open at once", Unit: "sessions", Success: r.Sessions},
+			{What: "the most work asked for", Unit: "bits", Success: r.Bits},
+			Finding{What: "left after one purge", Unit: "sessions", Success: float64(r.Unpurged)}.atMost(0),
+			{What: "the purge", Unit: "s", Success: r.Purge},
+		}
+		return findings, withFigures(err, findings)
+	}
+}
+
+// timed sets a limit, unless this is a test, which has too few messages for a p99 and no machine to itself.
+func (s Setting) timed(f Finding, limit float64) Finding {
+	if s.Short {
+		return f
+	}
+	return f.atMost(limit)
+}
+
+func longest(waits []float64) float64 { return quantile(append(waits, 0), 1) }
+
+// withFigures adds the findings to an error, since so long a run's are worth seeing even if they are no verdict.
+func withFigures(err error, findings []Finding) error {
+	if err == nil {
+		return nil
+	}
+	var table strings.Builder
+	(&Result{Findings: findings}).Print(&table)
+	return fmt.Errorf("%w\n%s", err, &table)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,13 +42,14 @@ type Attacker struct {
 // An assault is an Attacker's orders. It runs in a process of its own.
 type assault struct {
 	Attacker
-	Network string // the file
-	Address wick.Address
-	Desks   []string // their URLs
-	Editor  string   // a name that has an account
-	Dir     string
-	Start   time.Time
-	Length  time.Duration
+	Network  string // the file
+	Address  wick.Address
+	Desks    []string // their URLs
+	Editor   string   // a name that has an account
+	Dir      string
+	Start    time.Time
+	Length   time.Duration
+	Thorough bool
 }
 
 // A raid is an assault under way.
@@ -129,37 +131,55 @@ const (
 	trickChat       trick = "chat"       // the longest messages, without end
 	trickDocuments  trick = "documents"  // the largest documents
 	trickReturns    trick = "returns"    // return to the heaviest conversations, over and over
+	trickCrumbs     trick = "crumbs"     // a byte on each of 64 streams, most of them reset
+	trickEmpty      trick = "empty"      // documents with no bytes
+	trickClaims     trick = "claims"     // offer the largest document, and send none of it
 	trickAll        trick = "all"
 )
 
-// programme gives each trick its seconds of programmeLength. A shorter assault is the same, in proportion.
-var programme = []struct {
-	trick   trick
-	seconds float64
-}{
+// An act is a trick, and its part of the assault.
+type act struct {
+	trick trick
+	parts float64
+}
+
+// The programme's parts are the seconds of a ten minutes' assault. Any other is the same, in proportion.
+var programme = []act{
 	{trickSeats, 130}, {trickStock, 100}, {trickAbandon, 20}, {trickPoison, 30}, {trickDrip, 50}, {trickUnfinished, 30},
 	{trickBabble, 10}, {trickChat, 80}, {trickDocuments, 60}, {trickReturns, 30}, {trickAll, 60},
 }
 
-const programmeLength = 600
+// A thorough assault has these too, once it has its seats.
+var furtherActs = []act{{trickCrumbs, 50}, {trickEmpty, 150}, {trickClaims, 50}}
+
+func (a *assault) acts() []act {
+	if a.Thorough {
+		return slices.Concat(programme[:1], furtherActs, programme[1:])
+	}
+	return programme
+}
 
 // trickAt returns the trick that is due after a share of the assault.
-func trickAt(share float64) trick {
-	left := share * programmeLength
-	for _, act := range programme {
-		if left < act.seconds {
+func (a *assault) trickAt(share float64) trick {
+	acts := a.acts()
+	left := 0.0
+	for _, act := range acts {
+		left += share * act.parts
+	}
+	for _, act := range acts {
+		if left < act.parts {
 			return act.trick
 		}
-		left -= act.seconds
+		left -= act.parts
 	}
 	return trickAll
 }
 
 // trick returns what to do next.
 func (r *raid) trick() trick {
-	due := trickAt(float64(time.Since(r.Start)) / float64(r.Length))
-	if due == trickAll {
-		return programme[mixnet.Rand.IntN(len(programme)-1)].trick
+	due := r.trickAt(float64(time.Since(r.Start)) / float64(r.Length))
+	if acts := r.acts(); due == trickAll {
+		return acts[mixnet.Rand.IntN(len(acts)-1)].trick
 	}
 	return due
 }

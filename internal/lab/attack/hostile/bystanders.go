@@ -28,6 +28,8 @@ const (
 	// One newcomer in documentShare sends a document, of the scenarios' median size.
 	documentShare = 10
 	documentSize  = 200_000
+	// So does an answered source, after one message in answeredDocumentShare.
+	answeredDocumentShare = 500
 	// givesUpAfter is when an honest source that is kept waiting becomes an error.
 	givesUpAfter = 3 * time.Minute
 )
@@ -42,7 +44,7 @@ type bystanders struct {
 	staff   []*editor // do the chores
 	sources []*lanternpost.Conversation
 	ids     []lanternpost.ID
-	honest  sync.Map // of the ID of every honest conversation
+	honest  sync.Map // by the ID of every honest conversation: whether its tip has been saved
 	owed    atomic.Int64
 	arrived atomic.Int64            // newcomers
 	gone    chan lanternpost.Secret // of newcomers who have left, and may return
@@ -93,7 +95,7 @@ func (s *trial) gather() {
 func (s *trial) leaveTip(cfg lanternpost.Config) (*lanternpost.Conversation, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, givesUpAfter)
 	defer cancel()
-	s.honest.Store(cfg.Secret.ID(), true)
+	s.honest.Store(cfg.Secret.ID(), false)
 	c, err := s.open(ctx, cfg)
 	if err != nil {
 		return nil, err
@@ -105,6 +107,7 @@ func (s *trial) leaveTip(cfg lanternpost.Config) (*lanternpost.Conversation, err
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	s.honest.Store(cfg.Secret.ID(), true)
 	return c, nil
 }
 
@@ -141,6 +144,9 @@ func (s *trial) received(source int, text string) {
 		_, err := s.sources[source].Send(s.ctx, "", []byte(text))
 		s.complain("an honest source could not answer", err)
 		s.owed.Add(-1)
+		if s.Thorough && mixnet.Rand.IntN(answeredDocumentShare) == 0 {
+			s.uploaders.Go(func() { s.sendDocument(s.sources[source], &s.result.AnsweredUpload) })
+		}
 	})
 }
 
@@ -155,8 +161,14 @@ func (s *trial) everyUntil(end time.Time, fn func()) {
 	}
 }
 
+// welcome has newcomers arrive for a while, and waits for them.
+func (s *trial) welcome(length time.Duration, waits *[]float64) {
+	s.everyUntil(time.Now().Add(length), func() { s.newcomer(waits) })
+	s.visitors.Wait()
+}
+
 // newcomer leaves a tip, which an editor labels. It then sends a document, or goes away.
-func (s *trial) newcomer() {
+func (s *trial) newcomer(waits *[]float64) {
 	start := time.Now()
 	secret := newSecret()
 	c, err := s.leaveTip(lanternpost.Config{Secret: secret})
@@ -164,22 +176,24 @@ func (s *trial) newcomer() {
 		s.complain("a new source did not get in", err)
 		return
 	}
-	s.note(&s.result.Newcomers, start)
+	s.note(waits, start)
 	err = newsroom.ErrNotFound
 	for ; err == newsroom.ErrNotFound && time.Since(start) < givesUpAfter; time.Sleep(time.Second / 4) {
 		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+secret.ID().String(), map[string]string{"label": "real"}, nil)
 	}
 	s.complain("an editor could not label a new tip", err)
 	if s.arrived.Add(1)%documentShare == 1 {
-		s.uploaders.Go(func() { s.sendDocument(c) })
+		s.uploaders.Go(func() {
+			s.sendDocument(c, &s.result.Documents)
+			c.Close()
+		})
 		return
 	}
 	c.Close()
 	s.gone <- secret
 }
 
-func (s *trial) sendDocument(c *lanternpost.Conversation) {
-	defer c.Close()
+func (s *trial) sendDocument(c *lanternpost.Conversation, waits *[]float64) {
 	ctx, cancel := context.WithTimeout(s.ctx, s.Length+s.Rest+givesUpAfter)
 	defer cancel()
 	start := time.Now()
@@ -188,7 +202,7 @@ func (s *trial) sendDocument(c *lanternpost.Conversation) {
 		err = c.WaitSent(ctx)
 	}
 	s.complain("a document did not arrive", err)
-	s.note(&s.result.Documents, start)
+	s.note(waits, start)
 }
 
 // comeBack has a source that has gone away return by its codename, if there is one.
@@ -204,10 +218,21 @@ func (s *trial) comeBack() {
 	start := time.Now()
 	c, err := s.open(ctx, lanternpost.Config{Secret: secret, Return: true})
 	if err == nil {
-		err = errors.Join(c.WaitReady(ctx), c.Close())
+		defer c.Close()
+		err = c.WaitReady(ctx)
 	}
 	s.complain("a source could not return", err)
 	s.note(&s.result.Returns, start)
+	if err != nil || !s.Thorough {
+		return
+	}
+	start = time.Now()
+	_, err = c.Send(ctx, "", []byte("I am back"))
+	s.complain("a source that had returned could not write", errors.Join(err, c.WaitSent(ctx)))
+	s.note(&s.result.ReturnsWrite, start)
+	if mixnet.Rand.IntN(documentShare) == 0 {
+		s.sendDocument(c, &s.result.ReturnsUpload)
+	}
 }
 
 // doChores has the editors take turns to sign in, and to read and delete a conversation of the attacker's.
@@ -255,7 +280,10 @@ func (s *trial) checkTips() {
 	}
 	var checks errgroup.Group
 	checks.SetLimit(64)
-	for id := range s.honest.Range {
+	for id, saved := range s.honest.Range {
+		if !saved.(bool) {
+			continue // its source was kept out, which has been reported as that
+		}
 		checks.Go(func() error {
 			return s.call(ctx, s.writer.token, http.MethodGet, "/api/conversations/"+id.(lanternpost.ID).String(), nil, nil)
 		})

@@ -30,7 +30,7 @@ type Flooded struct {
 // refused or gives up.
 func (f Flood) Mount(t testnet.T) (result Flooded) {
 	const hellosPerLink = 20
-	s := startTipLine(t, testnet.Options{Hold: shortHold}, f.Admit)
+	s := startTipLine(t, testnet.Options{Hold: shortHold}, Desks{Admit: f.Admit})
 	m := newMob(t, s.Net.Network, s.Address, f.Hashes)
 	for range f.Hellos / hellosPerLink {
 		m.send(time.Second/hellosPerLink, flood)

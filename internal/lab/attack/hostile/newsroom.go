@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -72,10 +73,19 @@ type tipLine struct {
 	http  *http.Client
 }
 
-// startTipLine starts the desks, on their default settings but for admit, if that is not zero.
-func startTipLine(t testnet.T, options testnet.Options, admit int) *tipLine {
-	l := &tipLine{Service: newService(t, options, intake.Config{Admit: admit}), t: t}
-	rand.Read(l.key[:])
+// Desks is how a tip line differs from the default.
+type Desks struct {
+	Admit int
+	// Program, if it is set, is the path of lanternpost-desk, which then runs with a folder as its archive.
+	Program string
+	// Cores, if it is set, has taskset hold each such desk to so many of the machine's last cores.
+	Cores int
+}
+
+func startTipLine(t testnet.T, options testnet.Options, desks Desks) *tipLine {
+	l := &tipLine{Service: newService(t, options, intake.Config{Admit: desks.Admit}), t: t}
+	l.key = must.Get(intake.DeriveKey(l.Configs[0].Key, "lanternpost desk"))(t)
+	archive := t.TempDir()
 	l.http = &http.Client{
 		Transport:     &http.Transport{MaxIdleConnsPerHost: 256},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -86,11 +96,35 @@ func startTipLine(t testnet.T, options testnet.Options, admit int) *tipLine {
 		settings := &deskSettings{Intake: filepath.Join(t.TempDir(), "intake.toml"), Listen: fmt.Sprintf("%s:%d", host, deskPort+i), Key: l.key}
 		cfg.Log = 0 // the default
 		must.Succeed(t, os.WriteFile(settings.Intake, must.Get(toml.Marshal(cfg))(t), 0o600))
-		l.desks = append(l.desks, startChild(t, part{Desk: settings}))
+		if desks.Program == "" {
+			l.desks = append(l.desks, startChild(t, part{Desk: settings}))
+		} else {
+			l.desks = append(l.desks, desks.start(t, i, settings, archive))
+		}
 		l.urls = append(l.urls, "http://"+settings.Listen)
 	}
 	l.Net.Await(t, func(v *directory.View) bool { return len(v.Intakes(l.Address)) == len(l.desks) })
 	return l
+}
+
+// start runs the ith desk as the real program.
+func (d Desks) start(t testnet.T, i int, settings *deskSettings, archive string) *child.Process {
+	file := filepath.Join(t.TempDir(), "desk.toml")
+	text := must.Get(toml.Marshal(map[string]string{"intake": settings.Intake, "listen": settings.Listen, "documents": archive}))(t)
+	must.Succeed(t, os.WriteFile(file, text, 0o600))
+	p := &child.Process{Path: d.Program, Args: []string{"run", file}, Log: file + ".log"}
+	if d.Cores > 0 {
+		end := runtime.NumCPU() - i*d.Cores
+		p.Args = append([]string{"-c", fmt.Sprintf("%d-%d", end-d.Cores, end-1), p.Path}, p.Args...)
+		p.Path = "taskset"
+	}
+	must.Succeed(t, p.Start())
+	t.Cleanup(func() {
+		if err := p.Stop(); err != nil {
+			t.Error(err, ": ", logOf(p))
+		}
+	})
+	return p
 }
 
 // open begins a conversation under a secret, or returns to it, in a folder of its own.

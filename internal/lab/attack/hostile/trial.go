@@ -20,6 +20,9 @@ import (
 type Trial struct {
 	Network  testnet.Options
 	Attacker Attacker
+	Desks    Desks
+	// Thorough adds further tricks, has the answered and the returned upload too, and times newcomers before and after.
+	Thorough bool
 
 	Honest   int
 	Messages int           // a second, each from an editor to a random honest source, which answers it
@@ -41,6 +44,10 @@ type Tried struct {
 	Documents            []float64 // from then until a newcomer's document had its receipt
 	Returns              []float64 // from dialling until a source had its history back
 	Chores               []float64 // for an editor to sign in, list, read and delete
+
+	// Only if the trial is thorough:
+	NewcomersBefore, NewcomersAfter             []float64
+	AnsweredUpload, ReturnsWrite, ReturnsUpload []float64
 
 	Sent     float64 // by the attacker
 	Sessions float64 // the most that were open
@@ -68,10 +75,13 @@ type trial struct {
 // Mount runs the trial. It is an error if an honest source is kept out, a message or a tip is lost,
 // an editor is refused, or a step of the desk's fails.
 func (cfg Trial) Mount(t testnet.T) Tried {
-	s := &trial{Trial: cfg, tipLine: startTipLine(t, cfg.Network, 0)}
+	s := &trial{Trial: cfg, tipLine: startTipLine(t, cfg.Network, cfg.Desks)}
 	s.gather()
 	s.result.IdleBefore = s.idleCores()
 	s.converse(cfg.Calm, &s.result.CalmReplies)
+	if cfg.Thorough {
+		s.welcome(cfg.Rest, &s.result.NewcomersBefore)
+	}
 
 	s.began = time.Now()
 	s.besiege()
@@ -81,6 +91,9 @@ func (cfg Trial) Mount(t testnet.T) Tried {
 	s.result.IdleAfter = s.idleCores()
 	s.report("rest", nil)
 
+	if cfg.Thorough {
+		s.welcome(cfg.Rest, &s.result.NewcomersAfter)
+	}
 	s.visitors.Wait()
 	s.purge()
 	s.report("purge", nil)
@@ -101,18 +114,18 @@ func (s *trial) besiege() {
 	start := time.Now()
 	orders := &assault{
 		Attacker: s.Attacker, Network: s.Net.NetworkFile, Address: s.Address, Desks: s.urls, Editor: s.staff[0].name,
-		Dir: s.t.TempDir(), Start: start, Length: s.Length,
+		Dir: s.t.TempDir(), Start: start, Length: s.Length, Thorough: s.Thorough,
 	}
 	attacker := startChild(s.t, part{Assault: orders}, fmt.Sprint("GOMAXPROCS=", s.Attacker.Cores))
 	end := start.Add(s.Length)
 	s.visitors.Go(func() { s.converse(s.Length, &s.result.Replies) })
-	s.visitors.Go(func() { s.everyUntil(end, s.newcomer) })
+	s.visitors.Go(func() { s.everyUntil(end, func() { s.newcomer(&s.result.Newcomers) }) })
 	s.visitors.Go(func() { s.everyUntil(end, s.comeBack) })
 	s.visitors.Go(func() { s.doChores(end) })
 
-	for current := trickAt(0); time.Now().Before(end); time.Sleep(time.Second / 2) {
+	for current := orders.trickAt(0); time.Now().Before(end); time.Sleep(time.Second / 2) {
 		s.observe()
-		due := trickAt(float64(time.Since(start)) / float64(s.Length))
+		due := orders.trickAt(float64(time.Since(start)) / float64(s.Length))
 		if due != current {
 			s.report(string(current), attacker)
 			current = due
@@ -153,8 +166,9 @@ func (s *trial) report(after string, attacker *child.Process) {
 	if s.Progress == nil {
 		return
 	}
-	fmt.Fprintf(s.Progress, "after %-10s  sent %5.0f MiB  sessions %6.0f  work %2.0f bits  filed %4d MiB  spool %4.0f MiB  peak memory %4.0f MiB  desks' CPU %4.0f s  reply p99 %5.2f s\n",
-		after, r.Sent/mib, g.sum["sessions"], g.most["work_bits"], left.Bytes/mib, g.most["spool_bytes"]/mib, r.Memory/mib, s.desksTime().Seconds(), p99(r.Replies[s.reported:]))
+	fmt.Fprintf(s.Progress, "after %-10s  sent %5.0f MiB  sessions %6.0f  work %2.0f bits  filed %4d MiB  spool %4.0f MiB  peak memory %4.0f MiB  index %3.0f MiB  strain %.0f  desks' CPU %4.0f s  reply p99 %5.2f s\n",
+		after, r.Sent/mib, g.sum["sessions"], g.most["work_bits"], left.Bytes/mib, g.most["spool_bytes"]/mib, r.Memory/mib,
+		g.most["kept_memory_bytes"]/mib, g.most["strain"], s.desksTime().Seconds(), p99(r.Replies[s.reported:]))
 	s.reported = len(r.Replies)
 }
 

@@ -5,6 +5,7 @@ package hostile
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/wire"
 	"example.org/wick/lanternpost"
 )
 
@@ -27,6 +29,9 @@ const (
 	poisonCopies  = 5
 	// dripRepeats is how many of its last bytes each packet of a drip repeats, so that loss leaves no gap.
 	dripRepeats = 400
+	// mostCrumbs is less than an offer.
+	mostCrumbs    = 50
+	uploadsAtOnce = 4
 	// helloEvery is how often each link tries for another seat whatever the trick, which keeps the solvers busy.
 	helloEvery = 400 * time.Millisecond
 	// stepTimeout gives up one write or dial of a real client's, so that it can go on to the next trick.
@@ -52,6 +57,9 @@ type seat struct {
 	*forger
 	chat   []byte // all that it has said
 	pieces int    // that it has left unfinished
+
+	bulk   int // the number of its next bulk stream
+	crumbs int // that it has sent on each stream
 }
 
 // sendChat sends part of the chat.
@@ -137,6 +145,12 @@ func (me *raider) play(trick trick) {
 		s.sendChat(max(len(s.chat)-dripRepeats, 0), len(s.chat))
 	case trickUnfinished:
 		s.leaveUnfinished()
+	case trickCrumbs:
+		s.crumble()
+	case trickEmpty:
+		s.sendEmptyDocuments()
+	case trickClaims:
+		s.claim()
 	case trickBabble:
 		s.babble(mixnet.Rand.IntN(babbleKinds))
 	}
@@ -166,6 +180,58 @@ func (s *seat) leaveUnfinished() {
 		s.write(nil, piece(ids[s.pieces%len(ids)], 2*len(s.chat)+pieceSize+s.pieces/len(ids)*pieceSize, content))
 		s.pieces++
 	}
+}
+
+func bulkStream(number int) stream.ID { return stream.ID(4*number + 2) }
+
+// report returns a frame that says how much of a stream has been written. One that is settled may be forgotten.
+func report(id stream.ID, written int, abandoned, settled bool) []byte {
+	frame := wire.AppendFlags(wire.AppendUints(nil, frameReport, uint64(id)), false, false, false, abandoned, settled)
+	return wire.AppendUints(frame, 0, uint64(written), 0, 0, 0, 0)
+}
+
+// abandonEarlier returns frames that rid the session of its last bulk streams, whichever of them arrived.
+func (s *seat) abandonEarlier() (frames []byte) {
+	for number := max(s.bulk-stream.MaxStreams, 0); number < s.bulk; number++ {
+		frames = append(frames, report(bulkStream(number), 0, true, true)...)
+	}
+	return frames
+}
+
+// crumble adds a byte to four offers that never end, and to all the further chats that there can be, which it has reset.
+func (s *seat) crumble() {
+	s.crumbs = min(s.crumbs+1, mostCrumbs)
+	content := tipOffer(0)[:s.crumbs]
+	var frames []byte
+	for number := 1; number < stream.MaxStreams; number++ {
+		id := stream.ID(4 * number)
+		frames = slices.Concat(frames, report(id, 0, true, false), piece(id, 0, make([]byte, s.crumbs)))
+	}
+	for number := range uploadsAtOnce {
+		frames = append(frames, piece(bulkStream(s.bulk+number), 0, content)...)
+	}
+	s.write(nil, frames)
+}
+
+// sendEmptyDocuments sends as many at once as the rules allow.
+func (s *seat) sendEmptyDocuments() {
+	if s.crumbs > 0 {
+		s.crumbs = 0
+		s.bulk += uploadsAtOnce
+	}
+	frames := s.abandonEarlier()
+	hash := sha256.Sum256(nil)
+	for range uploadsAtOnce {
+		offer := tipFrame(3, binary.BigEndian.AppendUint32(nil, uint32(s.bulk)), make([]byte, 4), hash[:], []byte("x"))
+		frames = append(frames, piece(bulkStream(s.bulk), 0, offer)...)
+		s.bulk++
+	}
+	s.write(nil, frames)
+}
+
+// claim asks for a whole window's grant, and will never use it.
+func (s *seat) claim() {
+	s.write(nil, append(s.abandonEarlier(), report(bulkStream(s.bulk), stream.BulkWindow, false, false)...))
 }
 
 // impose plays the tricks that need a transport which repairs its losses, with the real client.
