@@ -28,8 +28,8 @@ var gatewaysRestart = trial{name: "gateways restart", run: func(w *world, ctx co
 	return nil
 }}
 
-// takeoversInARush slows every intake node's disk until commits queue, so that new blocks go unsaved. Then owners keep changing.
-var takeoversInARush = trial{name: "takeovers in a rush", slowDisks: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+// takeoversOnSlowDisks slows every intake node's disk until commits queue. Then owners keep changing.
+var takeoversOnSlowDisks = trial{name: "takeovers on slow disks", slowDisks: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	const slowSync = 150 * time.Millisecond
 	sleep(ctx, 10*time.Second)
 	w.announce("every intake node's disk is slow")
