@@ -106,17 +106,17 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	_, err := os.Stat(c.Documents)
 	if c.Documents != "" && errors.Is(err, os.ErrNotExist) {
 		// Made now, it might belong to another user than the desk's.
-		return "the folder is not there yet, and the desk will make it", nil
+		return "the folder is not there yet, and the desk will make it", newsroom.CheckMark(ctx, nil, c.node.Dir)
 	}
 	archive, err := c.archive()
 	if err != nil {
 		return "", err
 	}
 	if archive == nil {
-		return "they stay in the spool, and count against its cap", nil
+		return "they stay in the spool, and count against its cap", newsroom.CheckMark(ctx, nil, c.node.Dir)
 	}
 	if err := newsroom.CheckArchive(ctx, archive); err != nil {
 		return "", fmt.Errorf("%w: %s", err, remedy)
 	}
-	return "a few bytes were written, read back and deleted", nil
+	return "a few bytes were written, read back and deleted", newsroom.CheckMark(ctx, archive, c.node.Dir)
 }

@@ -31,6 +31,9 @@ var cli struct {
 	Certificate certificateCmd `cmd:"" help:"Make a self-signed TLS certificate, if you have no other."`
 	Masthead    mastheadCmd    `cmd:"" help:"Sign the newsroom's name, its words to sources, and the keys that documents are sealed to. Run it where the root key is."`
 	Link        linkCmd        `cmd:"" help:"Print the link for sources, and write its QR code or a landing page."`
+	Backup      backupCmd      `cmd:"" help:"Save the whole newsroom, while it runs: every cell's spool, and the documents and history in its folder or bucket."`
+	Restore     restoreCmd     `cmd:"" help:"Bring all that back."`
+	Move        moveCmd        `cmd:"" help:"Copy the documents and history to another folder or bucket."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
 	Purge       purgeCmd       `cmd:"" help:"Delete those of one stretch of time, after an attack."`
 	Address     addressCmd     `cmd:"" help:"Print the address that sources need."`

@@ -21,6 +21,7 @@ var errForgetful = errors.New("it gave back other bytes than it was given")
 type archiveHealth struct {
 	putFailed   atomic.Bool // the latest Put
 	probeFailed atomic.Bool // the latest probe
+	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
 	errors      atomic.Int64
 	lost        atomic.Int64
 }
@@ -39,7 +40,7 @@ func (n *Newsroom) Troubles() []string {
 // ProbeArchive keeps trying the archive until ctx ends. A wrong key or a forgetful bucket then
 // shows before any source has sent a document.
 func (n *Newsroom) ProbeArchive(ctx context.Context) {
-	for n.cfg.Archive != nil {
+	for {
 		err := n.probe(ctx)
 		if ctx.Err() != nil {
 			return
@@ -79,7 +80,12 @@ func CheckArchive(ctx context.Context, a Archive) error {
 }
 
 func (n *Newsroom) probe(ctx context.Context) error {
-	err := n.archive(ctx, CheckArchive)
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	err := n.mark(ctx)
+	if err == nil && n.HasArchive() {
+		err = n.archive(ctx, CheckArchive)
+	}
 	if err == nil {
 		n.health.putFailed.Store(false)
 	}
