@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -136,6 +137,8 @@ func shell(t *testing.T, dir, script string) string {
 	return string(out)
 }
 
+var bucket = s3mem.New()
+
 // makeInternet gives every host of the guide an address, and serves the bucket.
 func makeInternet(t *testing.T) {
 	shell(t, ".", `
@@ -160,7 +163,6 @@ func makeInternet(t *testing.T) {
 	web := testnet.WriteCertificate(t, "/run")
 	shell(t, ".", "install -D -m 644 /run/certificate.pem /etc/ssl/certs/guide.pem")
 
-	bucket := s3mem.New()
 	must.Succeed(t, bucket.CreateBucket("tips"))
 	go http.ListenAndServeTLS("192.0.2.1:443", web.Certificate, web.Key, gofakes3.New(bucket).Server())
 
@@ -204,6 +206,7 @@ func followGuide(t *testing.T, checkout string) {
 
 	m.follow(t, "Back up and restore", 1, "")
 	wipe(t, "desk1", "desk2", "desk4")
+	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
 	restore := m.blocks["Back up and restore"]
 	m.follow(t, "Back up and restore", 1, "desk1 desk2 desk4")
 	openDocuments(t, "desk2", 1)
