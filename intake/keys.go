@@ -9,7 +9,7 @@ import (
 	"example.org/wick/internal/store"
 )
 
-// The store's key space. The first three are written only by a session's owner.
+// The store's key space. The first three, and the vaults, are written only by a session's owner.
 const (
 	stateSpace  = "s/" // s/<shard>/<session>/<the state machine's key>
 	tombSpace   = "t/" // t/<session>: how it ended, for as long as it has records

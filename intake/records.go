@@ -20,22 +20,34 @@ type Record struct {
 
 // Record returns the latest saved value of one record, or nil if there is none.
 func (n *Node) Record(ctx context.Context, id wick.SessionID, key string) ([]byte, error) {
-	if id.Cell() != n.cfg.Cell {
-		return n.remoteRecord(ctx, id, key)
+	if id.Cell() == n.cfg.Cell {
+		e, err := n.store.Get(ctx, recordKey(id, key))
+		if e.Value != nil || err != nil {
+			return e.Value, err
+		}
 	}
-	e, err := n.store.Get(ctx, recordKey(id, key))
-	return e.Value, err
+	return valueOf(n.Records(ctx, id, key), key)
+}
+
+// valueOf returns the value of the one among some records that has a key, or nil.
+func valueOf(records iter.Seq2[Record, error], key string) ([]byte, error) {
+	for r, err := range records {
+		if err != nil || r.Key == key {
+			return r.Value, err
+		}
+	}
+	return nil, nil
 }
 
 // Records yields a session's saved records that start with prefix, table by table and in order.
 // It reads a few at a time, so they need not all be of one instant.
 func (n *Node) Records(ctx context.Context, id wick.SessionID, prefix string) iter.Seq2[Record, error] {
-	return n.pagerOf(ctx, id.Cell()).records(id, prefix)
+	return n.RecordsAfter(ctx, id, prefix, "")
 }
 
 // RecordsAfter is Records, from the first that sorts later than after. That and prefix must be of one table.
 func (n *Node) RecordsAfter(ctx context.Context, id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
-	return n.pagerOf(ctx, id.Cell()).recordsAfter(id, prefix, after)
+	return n.pagerOf(ctx, id.Cell()).anywhere(id, prefix, after)
 }
 
 // Watch calls fn for every record of a table in every session of this node's cell, and then for each change, until
@@ -46,9 +58,25 @@ func (n *Node) Watch(ctx context.Context, table string, fn func(Record)) error {
 }
 
 // WatchLarge is Watch for a table with too many records to keep their keys in memory, as Watch does. It calls
-// whole once fn has had them all. If it falls far behind it returns nil: forget all that it told, and call it again.
+// whole once fn has had them all. Around a packing, an earlier value may come again before the latest.
+// If it falls far behind it returns nil: forget all that it told, and call it again.
 func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), whole func()) error {
-	err := followLarge(ctx, n.store, recordSpace+table+"/", asRecords(fn), whole)
+	ctx, err := n.AsOfNow(ctx)
+	if err != nil {
+		return err
+	}
+	first := func() error { return n.readVaults(ctx, table, fn) }
+	each := func(e store.Entry) error {
+		r, err := parseRecord(e)
+		if e.Value == nil {
+			r, err = n.afterDeletion(ctx, e)
+		}
+		if err == nil {
+			fn(r)
+		}
+		return err
+	}
+	err = followLarge(ctx, n.store, recordSpace+table+"/", first, each, whole)
 	if errors.Is(err, store.ErrCompacted) {
 		return nil
 	}
@@ -121,8 +149,8 @@ func follow(ctx context.Context, h history, prefix string, fn func(store.Entry))
 const maxBacklog = 1 << 17
 
 // followLarge reads a range and then watches it, until an error. The reading may outlast the
-// store's history, so the changes are collected meanwhile.
-func followLarge(ctx context.Context, h history, prefix string, fn func(store.Entry), whole func()) error {
+// store's history, so the changes are collected meanwhile. So they are while first runs, before the reading.
+func followLarge(ctx context.Context, h history, prefix string, first func() error, fn func(store.Entry) error, whole func()) error {
 	_, revision, err := h.Range(ctx, prefix, "", 1)
 	if err != nil {
 		return err
@@ -143,13 +171,22 @@ func followLarge(ctx context.Context, h history, prefix string, fn func(store.En
 			}
 		}
 	}()
-	pages, err := readAll(ctx, h, prefix, fn)
+	tell := func(e store.Entry) {
+		if err := fn(e); err != nil {
+			cancel(err)
+		}
+	}
+	if err := first(); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	pages, err := readAll(ctx, h, prefix, tell)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	apply := func(e store.Entry) {
-		if e.Revision > scannedAt(pages, e.Key) {
-			fn(e)
+		// A key that was deleted before it could be read may have gone to where first had already looked.
+		if e.Value == nil || e.Revision > scannedAt(pages, e.Key) {
+			tell(e)
 		}
 	}
 	for range len(changes) {

@@ -157,7 +157,11 @@ func TestALargeTableIsWatchedWhileItIsRead(t *testing.T) {
 	writes := [][]string{strings.Fields("a=1 b=1 c=1 d=1 e=1 f=1 g=1 h=1 z=1"), nil, {"a=2", "z=2", "z=3"}}
 	told := map[string]string{}
 	h := &slowScan{script{writes: writes}, make(chan store.Entry)}
-	followLarge(t.Context(), h, "", func(e store.Entry) { told[e.Key] += string(e.Value) }, func() { told["whole"] = told["z"] })
+	tell := func(e store.Entry) error {
+		told[e.Key] += string(e.Value)
+		return nil
+	}
+	followLarge(t.Context(), h, "", func() error { return nil }, tell, func() { told["whole"] = told["z"] })
 	if told["a"] != "12" || told["z"] != "3" || told["whole"] != "3" {
 		t.Errorf("told %v", told)
 	}

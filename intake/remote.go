@@ -10,6 +10,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/peer"
 	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/vault"
 )
 
 const (
@@ -57,7 +58,7 @@ type remoteEntry struct{ Key, Value []byte }
 
 // readPage reads records for another cell.
 func (n *Node) readPage(ctx context.Context, req pageRequest) (page remotePage, err error) {
-	if !strings.HasPrefix(string(req.Prefix), recordSpace) {
+	if !strings.HasPrefix(string(req.Prefix), recordSpace) && !strings.HasPrefix(string(req.Prefix), vault.Space) {
 		return page, errors.New("only records can be read from another cell")
 	}
 	entries, err := n.pager(ctx)(string(req.Prefix), string(req.After), min(req.Limit, maxPage))
@@ -97,14 +98,4 @@ func (n *Node) pagerOf(ctx context.Context, cell wick.Cell) pager {
 			}
 		}
 	}
-}
-
-// remoteRecord is Record for a session in another cell. A key sorts before all that it is a prefix of.
-func (n *Node) remoteRecord(ctx context.Context, id wick.SessionID, key string) ([]byte, error) {
-	stored := recordKey(id, key)
-	entries, err := n.pagerOf(ctx, id.Cell())(stored, "", 1)
-	if len(entries) == 0 || entries[0].Key != stored {
-		return nil, err
-	}
-	return entries[0].Value, nil
 }

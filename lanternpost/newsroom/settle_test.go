@@ -18,7 +18,7 @@ import (
 // Wick may put off a handler, after an error or behind a large write, and still acknowledge what has come.
 // This newsroom takes a step only when it is called.
 func startWithHandlerPutOff(t *testing.T) (*Newsroom, *testservice.Service) {
-	n := &Newsroom{jobs: make(map[job]bool), started: make(chan struct{})}
+	n := &Newsroom{jobs: make(map[job]bool), started: make(chan struct{}), catalogue: newCatalogue()}
 	n.ctx, n.stop = context.WithCancel(t.Context())
 	n.stop() // so that no job runs
 	service := testservice.Start(t, testnet.Options{}, intake.Config{Handle: func(*wick.Tx) error { return nil }})

@@ -1,0 +1,161 @@
+package intake
+
+// A session that is over keeps a key for its tomb, and one for each record. If the service allows it, those
+// go into a vault when the session leaves its owner's memory. They come out again before any is changed.
+// Readers look in both places, and so cannot tell.
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/store"
+	"example.org/wick/internal/store/vault"
+)
+
+// vault returns the vault that has a session, or would.
+func (page pager) vault(id wick.SessionID) (vault.Vault, error) {
+	prefix, after := vault.Seek(id)
+	found, err := page(prefix, after, 1)
+	if len(found) == 0 {
+		return vault.Last(id), err
+	}
+	return vault.Parse(found[0])
+}
+
+// packed returns a session from its vault, or nil.
+func (page pager) packed(id wick.SessionID) (*vault.Session, error) {
+	v, err := page.vault(id)
+	return v.Find(id), err
+}
+
+// recordsOf yields a packed session's records that start with prefix and sort later than after.
+func recordsOf(s *vault.Session, prefix, after string) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for _, r := range s.Records {
+			if strings.HasPrefix(r.Key, prefix) && r.Key > after && !yield(Record{s.ID, r.Key, r.Value}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// anywhere yields a session's records as recordsAfter does, whether or not they are in a vault.
+func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		after := after
+		// They may be packed or unpacked between any two reads. So the vault is asked after the keys, and
+		// if it has nothing, the keys are asked once more.
+		for round := range 2 {
+			found := 0
+			for r, err := range page.recordsAfter(id, prefix, after) {
+				if !yield(r, err) || err != nil {
+					return
+				}
+				after = r.Key
+				found++
+			}
+			oneRead := found > 0 && found < firstPage && strings.Contains(prefix, "/")
+			if oneRead || round > 0 {
+				return
+			}
+			s, err := page.packed(id)
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			if s != nil {
+				recordsOf(s, prefix, after)(yield)
+				return
+			}
+		}
+	}
+}
+
+// packing returns the session as a vault would have it, or nil if it is to keep its keys. It is bare if it has no records.
+func (r *resident) packing() (s *vault.Session, bare bool) {
+	n := r.shard.node
+	s = &vault.Session{ID: r.id, Tomb: r.tomb.marshal()}
+	size := 0
+	for record, err := range pager(r.shard.Range).records(r.id, "") {
+		table, _, _ := strings.Cut(record.Key, "/")
+		size += len(record.Key) + len(record.Value)
+		if err != nil || size > vault.MaxSession || !slices.Contains(n.cfg.PackTables, table) || n.store.Keys() < n.cfg.PackAbove {
+			return nil, false
+		}
+		s.Records = append(s.Records, vault.Record{Key: record.Key, Value: record.Value})
+	}
+	return s, s.Records == nil
+}
+
+// move puts a session in its vault or takes it out, in one commit with some other changes.
+func (sh *shard) move(s *vault.Session, in bool, changes ...store.Change) error {
+	sh.vaults.Lock()
+	defer sh.vaults.Unlock()
+	v, err := pager(sh.Range).vault(s.ID)
+	if err != nil {
+		return errors.Join(wick.ErrNotSaved, err)
+	}
+	v.Remove(s.ID)
+	if in {
+		v.Add(*s)
+	}
+	changes = append(changes, store.Change{Key: tombKey(s.ID), Value: s.Tomb, Delete: in})
+	for _, r := range s.Records {
+		changes = append(changes, store.Change{Key: recordKey(s.ID, r.Key), Value: r.Value, Delete: in})
+	}
+	return sh.commit(context.Background(), append(changes, v.Changes()...))
+}
+
+// unpack gives the session its keys again, if it is in a vault. That is a commit of its own, so that
+// watchers see the deletion of a record that was packed.
+func (r *resident) unpack() error {
+	s := r.packed.Load()
+	if s == nil {
+		return nil
+	}
+	if err := r.shard.move(s, false); err != nil {
+		return err
+	}
+	r.packed.Store(nil)
+	return nil
+}
+
+// readVaults calls fn for each record of a table that is in a vault.
+func (n *Node) readVaults(ctx context.Context, table string, fn func(Record)) error {
+	for e, err := range n.pager(ctx).scan(vault.Space, "") {
+		var v vault.Vault
+		if err == nil {
+			v, err = vault.Parse(e)
+		}
+		if err != nil {
+			return err
+		}
+		for i := range v.Sessions {
+			for r := range recordsOf(&v.Sessions[i], table+"/", "") {
+				fn(r)
+			}
+		}
+	}
+	return nil
+}
+
+// afterDeletion returns the value of a record whose key a watch has seen deleted, which may only mean
+// that it was packed. ctx is from [Node.AsOfNow].
+func (n *Node) afterDeletion(ctx context.Context, deleted store.Entry) (Record, error) {
+	r, err := parseRecord(deleted)
+	for err == nil {
+		var e store.Entry
+		e, err = n.store.Get(ctx, deleted.Key)
+		if err == nil && (e.Value == nil || e.Revision > deleted.Revision) {
+			r.Value, err = n.Record(ctx, r.Session, r.Key)
+			break
+		}
+		time.Sleep(time.Millisecond) // a watch hears of a write just before it can be read
+	}
+	return r, err
+}
