@@ -294,7 +294,7 @@ func signIn(t *testing.T, host string) (get func(route string) []byte) {
 		passphrase = "four unrelated words here"
 		secret     = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
 	)
-	name := strings.ToLower(rand.Text()[:8])
+	name := "e" + strings.ToLower(rand.Text()[:8]) // a name begins with a letter
 	code := func(ahead time.Duration) string { return must.Get(totp.GenerateCode(secret, time.Now().Add(ahead)))(t) }
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	invitation := do(t, "ssh root@"+host+" lanternpost-desk invite /etc/wick/desk.toml "+name+" 2>/dev/null")

@@ -3,6 +3,7 @@ package newsroom
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -36,6 +37,7 @@ import (
 	"example.org/wick/internal/session"
 	"example.org/wick/internal/spoolconfig"
 	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/store/vault"
 	"example.org/wick/internal/testnet"
 	"example.org/wick/internal/testservice"
 	"example.org/wick/lanternpost"
@@ -132,6 +134,14 @@ func loadDay(b *testing.B, cfg intake.Config) map[string]int {
 	names := map[string]int{}
 	var ops []replica.Op
 	put := func(key string, value []byte) { ops = append(ops, spool.Seal(replica.Change{Key: key, Value: value})) }
+	flush := func() {
+		must.Succeed(b, spool.Write(b.Context(), ops...))
+		ops = nil
+	}
+	salt := []byte("salt")
+	put("e/"+saltKey, salt)
+	lines := map[string][]byte{}
+	last := map[string]vault.Vault{} // of each shard. The IDs rise, so a session always belongs in that.
 	began := time.Now()
 	messages := 0
 	for i := range *dayConversations {
@@ -139,6 +149,7 @@ func loadDay(b *testing.B, cfg intake.Config) map[string]int {
 		h := head{Stage: live, Key: dayKey(i), Sharp: DayOf(active), Stamped: DayOf(active), Segments: []segment{{End: dayLength(i)}}}
 		ids := sha256.Sum256(h.Key[:])
 		id := wick.SessionID(ids[16:])
+		binary.BigEndian.PutUint32(id[:], uint32(i))
 		h.Summary = Summary{ID: lanternpost.ID(ids[:16]), Opened: active.Add(-time.Hour), Active: active, Entries: dayLength(i), Over: true}
 		h.Count = [4]int{(h.Entries + 1) / 2, h.Entries / 2}
 		h.Arrived = h.Count[lanternpost.FromSource]
@@ -148,19 +159,37 @@ func loadDay(b *testing.B, cfg intake.Config) map[string]int {
 		h.Labels = []string{fmt.Sprint("label", i%50)}[:i%7/6]
 		older := h.Out.Saved / maxRecent * maxRecent
 		h.Recent = make([]byte, (h.Out.Saved-older)*markSize)
+		s := vault.Session{ID: id, Tomb: []byte{byte(session.Closed)}, Records: []vault.Record{{Key: "head/", Value: encode(h.fields)}}}
 		if older > 0 {
-			put("r/id/"+id.String()+"/0", make([]byte, older*markSize))
+			s.Records = append(s.Records, vault.Record{Key: marksKey(0), Value: make([]byte, older*markSize)})
 		}
-		put("r/head/"+id.String()+"/", encode(h.fields))
-		put("t/"+id.String(), []byte{byte(session.Closed)})
-		put("e/"+lineKey(h.ID), id[:])
-		if i%500 == 0 || i == *dayConversations-1 {
-			must.Succeed(b, spool.Write(b.Context(), ops...))
-			ops = nil
+		v := last[vault.Last(id).Key]
+		v.Key = vault.Last(id).Key
+		v.Add(s)
+		for _, c := range v.Changes() {
+			if c.Key == v.Key {
+				last[c.Key] = must.Get(vault.Parse(replica.Entry{Key: c.Key, Value: c.Value}))(b)
+			} else {
+				put(c.Key, c.Value)
+			}
+		}
+		lines[lineKey(salt, h.ID)] = slices.Concat(lines[lineKey(salt, h.ID)], h.ID[:], id[:])
+		if i%500 == 499 {
+			flush()
 		}
 		names[h.Key.Name()] = i
 		messages += h.Entries
 	}
+	for _, v := range last {
+		put(v.Key, v.Changes()[0].Value)
+	}
+	for key, places := range lines {
+		put("e/"+key, places)
+		if len(ops) >= 500 {
+			flush()
+		}
+	}
+	flush()
 	b.Logf("loaded %d messages in %d conversations", messages, len(names))
 	return names
 }
