@@ -50,7 +50,7 @@ func (tx *Tx) Status() Status {
 	status := Status{
 		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
 		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.SpoolFull,
-		Revocations: p.Revocations,
+		Revocations: p.Revocations, Stranded: p.Stranded,
 	}
 	for _, id := range tx.driver().Streams() {
 		st, _ := tx.Stream(StreamID(id))

@@ -3,7 +3,8 @@ package lanternpost
 // A newsroom may have several cells, and a returning source does not know which has its
 // conversation. If it has picked another it is told which, and opens a session there in place of
 // the first. Nothing is lost with the first, since a source cannot write until its history is back.
-// A move hangs up and dials again, for a watcher of the link to see, so a return makes only one.
+// It also moves, to any other, if the cell that it picked goes down before answering.
+// A move hangs up and dials again, for a watcher of the link to see, so a return makes at most one of each kind.
 
 import (
 	"context"
@@ -33,41 +34,52 @@ func (c *Conversation) dial(ctx context.Context) error {
 	return err
 }
 
-// A move is the replacing of the first session by one in another cell.
+// A move is the replacing of a session by one in another cell.
 type move struct {
+	to   *wick.Cell // nil if any will do
 	done chan struct{}
 	err  error // set before done is closed
 }
 
-func (c *Conversation) startMove(to wick.Cell) {
+// directed reports whether there has been a move, and the newsroom said where to.
+func (m *move) directed() bool { return m != nil && m.to != nil }
+
+func (c *Conversation) startMove(to *wick.Cell) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.closed || c.move.Load() != nil {
+	last := c.move.Load()
+	if c.closed || last.directed() || last != nil && to == nil {
 		return
 	}
-	m := &move{done: make(chan struct{})}
+	dialled := c.dialled
+	if last != nil {
+		dialled = last.done
+	}
+	m := &move{to: to, done: make(chan struct{})}
 	c.move.Store(m)
 	c.mover.Go(func() {
 		defer close(m.done)
-		<-c.dialled // a session's first steps may come before the dial that made it has returned
+		<-dialled // a session's first steps may come before the dial that made it has returned
 		m.err = c.moveTo(to)
 	})
 }
 
-func (c *Conversation) moveTo(to wick.Cell) error {
+func (c *Conversation) moveTo(to *wick.Cell) error {
 	from := c.Session()
 	if from == nil {
 		return wick.ErrClosed // Open has failed
 	}
 	ctx, cancel := context.WithTimeout(c.life, farewell)
 	defer cancel()
-	from.End(ctx) // if this fails, the cell frees the seat later
+	if to != nil {
+		from.End(ctx) // if this fails, the cell frees the seat later
+	}
 	from.Close()
 	if err := wick.Erase(sessionDir(c.cfg.Wick.Dir)); err != nil {
 		return err
 	}
 	c.cfg.Return = true
-	c.cfg.Wick.Cell = &to
+	c.cfg.Wick.Cell = to
 	return c.dial(c.life)
 }
 

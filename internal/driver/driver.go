@@ -70,6 +70,7 @@ type Condition struct {
 	Cramped   bool  // it has bulk streams, and less room for them than one step could use; likewise
 	Unsaid    bool  // the streams are forgotten, and not all that was written had been delivered
 	Gateways  int   // that a source is connected to
+	Stranded  bool  // the view has no node of its cell, and some of another
 	Stale     bool  // the source's view of the network is old
 	Trouble   error // why the source cannot reach the service, if it knows
 }

@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/cells"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/format"
@@ -225,4 +226,23 @@ func TestAReturnFindsItsConversationInASlowCell(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	must.Succeed(t, openIn(r, 0, s.Config.Secret, true).WaitReady(ctx))
+}
+
+// The return is still waiting in a cell that is not its own, when that goes down.
+func TestAReturnLeavesACellThatGoesDown(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 3, 1, newsroom.Config{})
+	ctx := testservice.Context(t)
+	s := r.BeginIn(2)
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	r.Stop(2)
+	back := openIn(r, 0, s.Config.Secret, true)
+	first := back.Session()
+	r.Stop(0)
+	testnet.Eventually(t, "the return to move", func() bool { return back.Session() != first })
+
+	r.Restart(2)
+	must.Succeed(t, back.WaitReady(ctx))
+	agree(t, r.Rooms[2], back, []string{"tip"}, nil)
 }
