@@ -35,10 +35,13 @@ const (
 	// for each regrowth packets a second of its rate. So fast sources gain rate no more quickly than slow
 	// ones, and the shares even out.
 	regrowth      = 16
-	longestSample = 7 * time.Second // at the lowest rates a trial does not wait for a whole sample
-	// While more is lost than the top rate tolerates, a higher one is unlikely to help. So a trial is
-	// this many times as long.
+	longestSample = 3 * time.Second // at the lowest rates a trial does not wait for a whole sample
+	// While more is lost than the top rate tolerates, a higher one is unlikely to help. So for that time a
+	// trial goes this many times as slowly.
 	lossyTrial = 3
+	// othersReact is how long the rest of a crowd may take to notice the same loss. A source that was first to
+	// slow down must not answer for that time as well.
+	othersReact = 3 * time.Second
 
 	// longQueue stops an upload for as long as it lasts. Halving the rate would take too long to empty it.
 	longQueue = 1200 * time.Millisecond
@@ -63,11 +66,12 @@ type congestion struct {
 	oldNews uint64 // packets up to this one left before the last reaction had taken effect
 
 	// The ceiling rises once a trial's last packet has arrived with no sign of congestion.
-	trialLeft int    // packets still to be sent at the ceiling; zero if no trial has begun
-	trialEnd  uint64 // the number of the last; zero until it has left
+	trialLeft float64 // packets still to be sent at the ceiling; zero if no trial has begun
+	trialEnd  uint64  // the number of the last; zero until it has left
 
 	queue        time.Duration // by the last reading
 	due, arrived int           // in the sample of loss so far
+	sampleFrom   uint64        // the loss of packets up to this one is left out: see othersReact
 	loss         float64       // as measured lately
 	lossy        bool          // by the last sample
 	measured     bool
@@ -107,26 +111,26 @@ func (c *congestion) send(now time.Time, number uint64, level pace.Level, hold t
 	if c.trialLeft == 0 {
 		c.trialLeft = c.trialLength(hold)
 	}
-	c.trialLeft--
-	if c.trialLeft == 0 {
+	if c.lossy {
+		c.trialLeft -= 1.0 / lossyTrial
+	} else {
+		c.trialLeft--
+	}
+	if c.trialLeft <= 0 {
 		c.trialEnd = number
 	}
 }
 
 // trialLength draws how many packets are to be sent at the ceiling before it can rise.
-func (c *congestion) trialLength(hold time.Duration) int {
+func (c *congestion) trialLength(hold time.Duration) float64 {
 	rate := c.rates[c.ceiling]
 	seconds := max(trialHolds*hold, leastTrial).Seconds()
 	if !c.wary {
-		return int(math.Ceil(seconds * rate))
+		return math.Ceil(seconds * rate)
 	}
-	spread := 2 * c.rand.Float64() // or all who slowed down together would speed up together
+	spread := 0.5 + c.rand.Float64() // or all who slowed down together would speed up together
 	seconds += spread * rate / regrowth
-	packets := int(seconds*rate + min(lossSample, longestSample.Seconds()*rate))
-	if c.lossy {
-		packets *= lossyTrial
-	}
-	return packets
+	return seconds*rate + min(lossSample, longestSample.Seconds()*rate)
 }
 
 // observe takes a reading, and the loss that the view lists.
@@ -155,8 +159,10 @@ func (c *congestion) observe(r reading, listed float64) {
 	}
 	c.slowed = false
 
-	c.due += r.due
-	c.arrived += r.arrived
+	if r.number > c.sampleFrom {
+		c.due += r.due
+		c.arrived += r.arrived
+	}
 	switch {
 	case intolerable:
 		c.slowDown()
@@ -217,6 +223,7 @@ func (c *congestion) fall(levels pace.Level) {
 	c.move(max(c.ceiling-levels, racing))
 	c.wary = true
 	c.oldNews = c.sent
+	c.sampleFrom = c.sent + uint64(othersReact.Seconds()*c.rates[c.ceiling])
 	c.due = 0
 	c.arrived = 0
 }
