@@ -102,12 +102,17 @@ func TestAStockThatDiedWhileTheServiceWasAwayIsReplacedOnItsReturn(t *testing.T)
 }
 
 // The snapshots have counted blocks that were on no disk yet, so the source goes quiet and the intake is dry.
+// A stock that has long been there is no reason for first aid.
 func TestAPowerCutThatTakesAFreshStockIsMadeGood(t *testing.T) {
-	w := newWorld(t, 1, lossy().losing(0)).open()
-	id := w.chat(false)
-	w.config.Era++
-	w.restartIntake(time.Minute)
-	w.run(w.unlistService(time.Minute))
-	w.require(w.intake.Stock() == 0, "the intake has blocks")
-	w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	for age, dry := range map[time.Duration]bool{10 * time.Second: true, time.Minute: false} {
+		w := newWorld(t, 1, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.crashSource(0)
+		w.run(age)
+		w.cutPower(time.Minute)
+		w.run(w.unlistService(time.Minute))
+		hurries := w.source.pacer.level > quiet
+		w.require(dry == (w.intake.Stock() == 0) && dry == hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
+		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
 }

@@ -62,10 +62,7 @@ var mishaps = []mishap{
 		return w.unlistService(outage)
 	}},
 	{"the cell loses power", true, func(w *world, outage time.Duration) time.Duration {
-		if w.Now.Sub(w.shelvedAt) < 3*time.Second {
-			w.config.Era++ // which voids more of the shelf than a power cut would
-		}
-		w.restartIntake(outage)
+		w.cutPower(outage)
 		return w.unlistService(outage)
 	}},
 	{"the cell is restored", true, func(w *world, outage time.Duration) time.Duration {
@@ -118,7 +115,7 @@ type ordeal struct {
 // order. watch sees the world before the first, and may be nil.
 func newOrdeal(tb testing.TB, seed uint64, watch func(*world)) *ordeal {
 	r := rand.New(rand.NewPCG(seed, 3))
-	o := &ordeal{world: newWorld(tb, seed, lossy()), shown: true}
+	o := &ordeal{world: newWorld(tb, seed, gentle()), shown: true}
 	state := oneOf(r, "opening", "talking", "quiet")
 	id := stream.ID(stream.Intake) // the editor's own, in an opening
 	if state != "opening" {

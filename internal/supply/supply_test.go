@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -342,6 +343,7 @@ func TestAGatewayGetsTheStubsOfItsOwnUnusedOldBlocks(t *testing.T) {
 			want = append(want, mixnet.Stub{Stub: sphinx.Stub(spec.Seed[:]), Label: spec.Label})
 		}
 	}
+	slices.Reverse(want)
 	if got := p.Stubs(own); !slices.Equal(got, want) {
 		t.Errorf("got %d stubs, want %d others", len(got), len(want))
 	}
@@ -523,5 +525,36 @@ func TestBlocksThatTheSourceHasWrittenOffGoLast(t *testing.T) {
 	third := p.stock.Pick()
 	if first.Number != 8 || second.Number != 9 || third.Worth == 1 {
 		t.Errorf("picked %d and %d, and then a block worth %v", first.Number, second.Number, third.Worth)
+	}
+}
+
+func TestARouteTakesTheMemoryThatIsCounted(t *testing.T) {
+	if size := reflect.TypeFor[route]().Size(); size != routeSize {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
+// An opening in a jam leaves hundreds of blocks that never arrived, and a link has room for only so many stubs.
+func TestLostSuppliesDoNotCrowdOutTheStubsOfAStock(t *testing.T) {
+	p := newPair(64)
+	lose := func(supplies int) {
+		for range supplies {
+			p.issue(16)
+			p.now = p.now.Add(time.Second)
+		}
+	}
+	lose(10)
+	held := p.take(p.issue(16))
+	p.report()
+	lose(10)
+	held = append(held, p.take(p.issue(16))...) // with no snapshot to say so
+	p.SetNetwork(p.now, new(restarted), p.mailboxes)
+	for _, n := range held {
+		spec := p.specs[n]
+		stubs := p.Stubs(spec.Path[gateways].Ref.Node)
+		at := slices.IndexFunc(stubs, func(s mixnet.Stub) bool { return s.Label == spec.Label })
+		if at < 0 || at >= mixnet.MaxStubs {
+			t.Errorf("the stub of block %d is at %d", n, at)
+		}
 	}
 }
