@@ -37,5 +37,5 @@ editor must then open earlier documents with `age`. It took 46 s and now takes a
 | `wick key card` | 30 | A card means nothing to Wick, so its application signs it, with `intake.SignCard`. |
 | the folder of founders | 25 | Nothing: `install.sh` keeps one file. |
 
-That is far less than the mends added. With [those to streams](orphans.md), the library and the tools are about 520 lines longer. Three more candidates stayed: `wick.Network` as a literal and
+That is far less than the mends added. With [those to streams](orphans.md), the library and the tools are about 480 lines longer. Three more candidates stayed: `wick.Network` as a literal and
 `ResumeStreams` are promised to developers, and `internal/garbage` should go only after a measurement at full size.
