@@ -267,6 +267,7 @@ func TestATricklingLinkSendsWholeFramesInSmallPieces(t *testing.T) {
 	socket := &pieces{Conn: near.socket.Conn}
 	near.socket.Conn = socket
 	near.SetLimits(Limits{Backlog: 1 << 20, Trickle: true})
+	near.socket.whole.SetBurst(0) // as after a long run
 	for kind := range Kind(3) {
 		near.Send(kind, make([]byte, 4096))
 	}
