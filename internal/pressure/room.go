@@ -102,6 +102,8 @@ func (m *Machine) rationOf(a *Account) (cost int64, rationed bool) {
 	switch {
 	case !m.ration.short || !a.status.Standing.rationed():
 		return 0, false
+	case m.strangersRoom() <= 0 && a.welcome && m.newcomer(a):
+		return firstWords/2 - a.tab, true // only returns come in now, and each must be able to say who it is
 	case m.strangersRoom() <= 0:
 		return 0, true
 	case a.welcome && m.newcomer(a):
