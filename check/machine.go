@@ -94,6 +94,10 @@ func (m *machine) clusterAddress() string { return above(m.address(), clusterPor
 // file is the node's TOML file.
 func (m *machine) file() string { return filepath.Join(m.w.mark.Plan, m.name+".toml") }
 
+func (m *machine) deskFile() string {
+	return filepath.Join(m.w.mark.Plan, strings.Replace(m.name, "intake", "desk", 1)+".toml")
+}
+
 func (m *machine) do(fn func()) {
 	done := make(chan struct{})
 	m.inside <- func() { fn(); close(done) }

@@ -230,7 +230,7 @@ func (w *world) equip(m *machine) (err error) {
 		m.turn(hurryKnob, 1)
 		m.program = []string{check, "service", file, "--records", w.dir}
 		if w.work.atDesk() {
-			m.program = []string{deskBeside(w.mark.Wick), "run", filepath.Join(w.mark.Plan, strings.Replace(m.name, "intake", "desk", 1)+".toml")}
+			m.program = []string{deskBeside(w.mark.Wick), "run", m.deskFile()}
 		}
 	case "source":
 		err = m.format()
@@ -350,7 +350,7 @@ func (w *world) readLogs() {
 	changes := 0
 	for _, m := range w.machines {
 		changes += len(m.logged("a session has new keys"))
-		if said := m.logged(damageFound); len(said) > 0 && !m.rotten {
+		if said := m.damageFound(); len(said) > 0 && !m.rotten {
 			w.write(line{Kind: untrue, Text: fmt.Sprintf("no bit of %s was flipped, and it says: %s", m.name, said[0])})
 		}
 	}

@@ -8,12 +8,17 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
 
-// damageFound is in the log of a node that has found its copy bad.
-const damageFound = "is damaged"
+// damageFound returns what the node has logged of damage to its own copy, but for a disk that could not be read at all.
+func (m *machine) damageFound() []string {
+	said := slices.Concat(m.logged("this node's data is damaged"), m.logged("this node's copy is damaged"))
+	return slices.DeleteFunc(said, func(l string) bool { return strings.Contains(l, syscall.EIO.Error()) })
+}
 
 // stopsUnderUploads asks nodes to stop while they take documents and overwrite their old files, and often again as they start.
 var stopsUnderUploads = trial{name: "stops under uploads", light: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
@@ -77,7 +82,7 @@ var badBits = trial{name: "bad bits", run: func(w *world, ctx context.Context, d
 	if err := w.heal(ctx); err != nil {
 		return err
 	}
-	if len(m.logged(damageFound)) == 0 {
+	if len(m.damageFound()) == 0 {
 		w.write(line{Kind: untrue, Text: "hundreds of bits were flipped on " + m.name + ", and it has said nothing of it"})
 	}
 	return nil

@@ -50,7 +50,7 @@ func (o *operator) goBack(ctx context.Context) error {
 // believing in the second.
 var documentsGoBack = trial{name: "a backup with documents is restored", run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	const probing = 75 * time.Second // for a silent source to hear from the newsroom
-	o := newOperator(w, dice)
+	desks := w.find("intake")
 	backup := filepath.Join(w.scratch, "backup")
 	w.order(lateFile, "")
 	w.order(papersFile, "first")
@@ -58,14 +58,24 @@ var documentsGoBack = trial{name: "a backup with documents is restored", run: fu
 	w.order(hushFile, "")
 	w.watch(ctx, everything, 0)
 	w.write(line{Kind: backedUp})
-	if err := command(w.mark.Wick, "cluster", "backup", o.ownFile(), backup); err != nil {
+	if err := command(deskBeside(w.mark.Wick), "backup", draw(dice, desks).deskFile(), backup); err != nil {
 		return err
 	}
 	w.order(papersFile, "second")
 	w.watch(ctx, everything, 20*time.Second)
-	w.announce("every disk is lost, and a backup is restored")
-	killAll(o.members())
-	if err := errors.Join(o.restore(draw(dice, o.members()), backup), w.mark.await(ctx)); err != nil {
+	w.announce("every disk is lost, and the archive too, and a backup is restored")
+	killAll(desks)
+	for _, m := range desks {
+		w.must(shell(`rm -rf $1/*`, m.disk))
+	}
+	if w.bucket && !w.tell(ctx, emptyFile, w.find("editor"), emptied, recovery) {
+		return errors.New("the bucket was not emptied")
+	}
+	if err := command(deskBeside(w.mark.Wick), "restore", draw(dice, desks).deskFile(), backup); err != nil {
+		return err
+	}
+	startAll(desks)
+	if err := w.mark.await(ctx); err != nil {
 		return err
 	}
 	w.expect("documents")

@@ -116,3 +116,16 @@ func TestAPowerCutThatTakesAFreshStockIsMadeGood(t *testing.T) {
 		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
 	}
 }
+
+// The backup lacks only the count of the replies since. Numbered on from there, every snapshot would pass for an old one.
+func TestASessionThatLosesNothingInARestoreHasItsSnapshotsHeeded(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	restore := w.backup(stream.Intake)
+	w.run(3 * time.Hour)
+	before := w.source.newest
+	restore()
+	w.require(w.until(eventually, w.say(stream.Intake, id, 200)), "the message never arrived")
+	w.require(w.source.newest > before, "the source took the reply for an old one")
+}
