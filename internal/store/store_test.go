@@ -193,9 +193,10 @@ func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
 		keepers[name] = &keeper{tenure: &tenure{name: name}}
 		keepers[name].observe(tab, false)
 	}
+	lost := 0
 	for i := range Shards {
 		tab.owners[i] = []string{"a", "b"}[i%2]
-		keepers[tab.owners[i]].owned[i] = &Shard{lose: func() {}}
+		keepers[tab.owners[i]].owned[i] = &Shard{lose: func() { lost++ }}
 	}
 	moves := 0
 	for range Shards {
@@ -209,6 +210,9 @@ func TestShardsSpreadOutWhenANodeReturns(t *testing.T) {
 	}
 	if load := tab.load(); load["a"] != Shards/3 || load["b"] != Shards/3 || moves != Shards/3 {
 		t.Errorf("after %d moves: %v", moves, load)
+	}
+	if lost != moves { // a former owner's fence still holds, so nothing else would stop its commits
+		t.Errorf("%d shards were handed over, and %d let go of", moves, lost)
 	}
 }
 

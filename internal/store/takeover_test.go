@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/must"
 )
 
 func TestWhichTenuresAreEnded(t *testing.T) {
@@ -40,5 +42,19 @@ func TestNoShardIsHandedToANodeThatHasYetToEndItsEarlierTenure(t *testing.T) {
 	k.observe(tab, false)
 	if ops := k.handOver(tab); ops != nil {
 		t.Errorf("it would do %v", ops)
+	}
+}
+
+// It may have handed a shard over meanwhile, which would then be dealt to a second owner.
+func TestATakeoverSparesATenureThatHasSavedSinceTheTableWasRead(t *testing.T) {
+	t.Parallel()
+	n := start(t, lone(t))[0]
+	sh := n.anyShard(t)
+	old := must.Get(n.readTable())(t)
+	must.Succeed(t, save(sh, Change{Key: "since"}))
+	k := &keeper{tenure: sh.tenure}
+	must.Succeed(t, k.takeOver(patient(t), old, []string{sh.tenure.name}))
+	if err := save(sh); err != nil {
+		t.Errorf("its next commit gives %v", err)
 	}
 }
