@@ -54,9 +54,10 @@ type machine struct {
 	// busy is held by a fault that stops the program or touches the disk.
 	busy sync.Mutex
 
-	mu     sync.Mutex
-	wanted bool // to be running
-	ailing bool // it has cause to stop: since the program started, its disk has been full or failing, or it was removed
+	mu      sync.Mutex
+	wanted  bool // to be running
+	ailing  bool // it has cause to stop: since the program started, its disk has been full or failing, or it was removed
+	excuses int  // it may stop by itself so many times, but not in a loop
 }
 
 // connect gives the machine its namespace, and a link to the router, which is process 1's.
@@ -147,6 +148,12 @@ func (m *machine) ail() {
 	m.ailing = true
 }
 
+func (m *machine) excuseOnce() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.excuses++
+}
+
 // start runs the program, and again a second after it stops by itself, as an init system would.
 func (m *machine) start() {
 	m.mu.Lock()
@@ -179,7 +186,11 @@ func (m *machine) ended(err error) {
 	if !m.wanted || err == nil && m.kind == "source" { // which exits when it has finished
 		return
 	}
-	if !m.ailing {
+	switch {
+	case m.ailing:
+	case m.excuses > 0:
+		m.excuses--
+	default:
 		m.w.write(line{Kind: crashed, Text: fmt.Sprintf("%s (%v): see its log", m.name, err)})
 	}
 	time.AfterFunc(time.Second, func() {
@@ -201,7 +212,7 @@ func (m *machine) stop(sig syscall.Signal) {
 	err := m.process.Stop()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if stoppedBadly(err) && !m.ailing {
+	if stoppedBadly(err) && !m.ailing && m.excuses == 0 {
 		m.w.write(line{Kind: crashed, Text: fmt.Sprintf("%s, when asked to stop (%v): see its log", m.name, err)})
 	}
 }

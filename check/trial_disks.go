@@ -62,13 +62,12 @@ var badBits = trial{name: "bad bits", run: func(w *world, ctx context.Context, d
 				bits = 100
 			}
 			w.announce("%d bits of %s are flipped on %s; it is running: %v", bits, files, m.name, running)
-			m.ail()
+			m.excuseOnce()
 			if !running {
 				m.stop(draw(dice, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}))
 			}
 			w.must(flipBits(filepath.Join(m.data(), files), bits))
 			m.start()
-			m.ail()
 			sleep(ctx, 8*time.Second)
 			err = w.mark.await(ctx)
 		}
@@ -78,7 +77,6 @@ var badBits = trial{name: "bad bits", run: func(w *world, ctx context.Context, d
 	}
 	// A bit that was flipped under a running node may lie unnoticed until its next proof, which a start brings forward.
 	w.strike(ctx, blow{faultKind: faultKind{name: "stop", do: stop}, targets: []*machine{m}})
-	m.ail()
 	if err := w.heal(ctx); err != nil {
 		return err
 	}
