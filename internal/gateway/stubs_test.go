@@ -71,3 +71,14 @@ func TestAStubLetsOneReplyThroughAfterARestart(t *testing.T) {
 	c.Send(mixnet.FramePing)
 	r.next(c, mixnet.FramePing) // and no further reply
 }
+
+// Each frame of stubs has the gateway go through all the replies that are waiting.
+func TestStubsAreRationed(t *testing.T) {
+	r := newRig(t)
+	c := r.greet(mixnet.Hello{})
+	for range 100 {
+		c.Queue(mixnet.FrameStubs, mixnet.StubsFrame(nil))
+	}
+	c.Flush()
+	testnet.Eventually(t, "most to be dropped", func() bool { return r.dropped(node.DropRate) >= 80 })
+}

@@ -21,7 +21,7 @@ type crowd struct {
 func newCrowd(tb testing.TB, count int, share float64, depth time.Duration) *crowd {
 	c := &crowd{bottleneck: &sim.Link{Rate: float64(count) * share * (1 - lossy().ListedLoss), Depth: depth}}
 	for seed := range uint64(count) {
-		w := newWorld(tb, seed, lossy())
+		w := newWorld(tb, *firstSeed+seed, lossy())
 		w.run(time.Minute)
 		w.Bottleneck = c.bottleneck
 		s, err := w.source.Streams.Open(true)
@@ -71,6 +71,13 @@ func TestUploadsShareABottleneck(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A supply that was lost just before is no sign of congestion.
+func TestAnUploadIsNotBlamedForAnEarlierSilence(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.source.asked(w.Now.Add(-6 * time.Second))
+	w.require(w.until(time.Minute, w.document(stream.Source, 1<<20)) && !w.source.congestion.wary, "it slowed down")
 }
 
 // A repair can complete a whole window at once, which is more than a store takes in one commit.

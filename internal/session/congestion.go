@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -60,7 +61,8 @@ type congestion struct {
 	wary     bool      // this upload has met congestion
 	draining bool      // it pauses, so that a long queue can empty
 	slowed   bool      // and it has yet to hear what came of slowing down
-	usedAt   time.Time // when a packet last left at a rate for uploads
+	beganAt  time.Time // when a packet first left at a rate for uploads
+	usedAt   time.Time // and when one last did
 
 	sent    uint64 // the number of the last packet
 	oldNews uint64 // packets up to this one left before the last reaction had taken effect
@@ -103,6 +105,7 @@ func (c *congestion) limit() pace.Level {
 func (c *congestion) send(now time.Time, number uint64, level pace.Level, hold time.Duration) {
 	c.sent = number
 	if level >= c.limit() || level >= uploading {
+		c.beganAt = cmp.Or(c.beganAt, now)
 		c.usedAt = now
 	}
 	if c.draining || level != c.ceiling || c.trialEnd != 0 {
@@ -188,10 +191,11 @@ func (c *congestion) endSample(listed float64) float64 {
 	return share
 }
 
-// overdue notes that the intake's answer is long overdue. In a network that is badly jammed no
-// reading comes in time, and a small document would otherwise be repeated at its first rate.
-func (c *congestion) overdue() {
-	if !c.usedAt.IsZero() {
+// overdue notes that nothing has been answered since a time that is long past. In a network that is badly jammed
+// no reading comes in time, and a small document would otherwise be repeated at its first rate. But an upload
+// that began later has yet to be waited for.
+func (c *congestion) overdue(since time.Time) {
+	if !c.beganAt.IsZero() && !c.beganAt.After(since) {
 		c.fall(2)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/must"
 	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 )
@@ -300,4 +301,90 @@ func TestAfterARevocationAThiefCannotPoseAsTheSource(t *testing.T) {
 
 	w.converse(id)
 	w.require(!w.holds(thief.keys), "the stolen keys are still there")
+}
+
+// knock returns a knock for new keys, as the intake reads it.
+func (w *world) knock() *Hello {
+	w.source.rekey.dueAt = w.Now
+	_, handshake := sim.KeyAfter(w.Revocations)
+	return must.Get(ParseHello(handshake, w.source.hello(w.Now)))(w.tb)
+}
+
+// answerTo returns the intake's first reply to a knock, or nil, and whether that waits for its keys to be saved.
+func (w *world) answerTo(knock *Hello) (reply *Reply, saved bool) {
+	w.intake.Hello(w.Now, w.View, knock)
+	b := w.intake.Flush(w.Now, w.View)
+	if len(b.Replies) == 0 {
+		return nil, false
+	}
+	return &b.Replies[0], lookup(b.Changes, keySecrets) != nil
+}
+
+func (w *world) hand(reply *Reply) error {
+	spec := w.specOf(*reply)
+	return w.source.Receive(w.Now, spec.Label, sim.Payload(spec, reply.Message))
+}
+
+func TestTheStepsOfAChangeOfKeys(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.run(time.Minute)
+	first := w.knock()
+	answer, saved := w.answerTo(first)
+	w.require(answer != nil && saved, "new keys were not saved before they were offered")
+	offered := w.intake.rekey.next.keys
+	again, _ := w.answerTo(w.knock())
+	w.require(again != nil && w.intake.rekey.next.keys == offered, "the same offer did not get the same keys")
+	w.require(w.hand(answer) == nil && w.hand(again) == ErrForged && w.source.keys == offered, "the source did not take them just once")
+
+	// The source's next knock is all that the intake hears under those keys.
+	answer, _ = w.answerTo(w.knock())
+	w.require(answer != nil && w.intake.keys == offered, "the intake did not move to the keys of a knock")
+	offered = w.intake.rekey.next.keys
+	answer, _ = w.answerTo(first)
+	w.require(answer == nil && w.intake.rekey.next.keys == offered, "an old knock displaced the newest keys")
+}
+
+func TestAKnockIsSignedWhole(t *testing.T) {
+	for name, forge := range map[string]func(*world, *Hello){
+		"its offer":       func(w *world, h *Hello) { h.offer = (&sourceKeys{}).offerKey().PublicKey().Bytes() },
+		"its secret":      func(_ *world, h *Hello) { h.secret[0]++ },
+		"its check":       func(_ *world, h *Hello) { h.check[0]++ },
+		"its life":        func(_ *world, h *Hello) { h.life++ },
+		"its serial":      func(_ *world, h *Hello) { h.serial++ },
+		"the bond":        func(w *world, _ *Hello) { w.intake.bond[0]++ },
+		"the revocations": func(w *world, _ *Hello) { w.intake.rekey.revocations++ },
+	} {
+		w := newWorld(t, 1, lossy().losing(0)).open()
+		knock := w.knock()
+		forge(w, knock)
+		answer, _ := w.answerTo(knock)
+		w.require(answer == nil, "a knock was answered, though %s differed", name)
+	}
+}
+
+// A thief who has the keys can send a reply whose number no true one would pass.
+func TestARevocationUndoesAThiefsNumbers(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.source.newest = maxPacketNumber
+	w.revoke(time.Second, 0)
+	w.run(2 * time.Minute)
+	w.require(w.source.newest < maxPacketNumber && w.source.Stock() > 0, "the source takes no snapshot")
+}
+
+// Whoever stole the handshake key can read the hellos so far, and answer them.
+func TestARevocationStartsAnOpeningAgain(t *testing.T) {
+	w := newWorld(t, 1, lossy())
+	stolen := w.source.secret
+	w.Revocations++
+	w.Publish()
+	w.require(w.source.secret != stolen && !w.source.phase.revoked(), "the opening goes on with its old secret")
+}
+
+func TestARestartDoesNotPutOffAChangeOfKeys(t *testing.T) {
+	for _, clock := range []time.Duration{-24 * time.Hour, rekeyEvery} { // set back, or merely later
+		w := newWorld(t, 1, lossy()).open()
+		now := w.Now.Add(clock)
+		source := must.Get(RestoreSource(now, SourceConfig{}, w.ends[stream.Source].entries()))(t)
+		w.require(source.rekeyDue(now, 0), "with the clock at %v, no change is due", clock)
+	}
 }

@@ -16,7 +16,7 @@ import (
 // This file searches for stalls that lie between faults. A seed names an ordeal: two or three mishaps in some
 // order, which overlap or follow each other, while an editor writes.
 
-var firstOrdeal = flag.Uint64("from", 0, "the first seed of the search for stalls")
+var firstSeed = flag.Uint64("from", 0, "the first seed of the search for stalls, and of a crowd of uploads")
 
 // A mishap breaks something for about so long, and returns how long it will be until that is mended.
 type mishap struct {
@@ -199,7 +199,7 @@ func TestNoOrdealOutlastsItsBound(t *testing.T) {
 	for group := range uint64(groups) {
 		t.Run(fmt.Sprint(group), func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstOrdeal + group; seed < *firstOrdeal+*seeds; seed += groups {
+			for seed := *firstSeed + group; seed < *firstSeed+*seeds; seed += groups {
 				o := newOrdeal(t, seed, nil)
 				o.Loss = 0
 				arrived := o.lastWord()
@@ -216,7 +216,7 @@ func TestNoOrdealOutlastsItsBound(t *testing.T) {
 func BenchmarkOrdeals(b *testing.B) {
 	waits := map[string][]float64{}
 	slowest := map[string]string{}
-	for seed := *firstOrdeal; b.Loop(); seed++ {
+	for seed := *firstSeed; b.Loop(); seed++ {
 		o := newOrdeal(b, seed, nil)
 		arrived := o.lastWord()
 		from := o.Now
