@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -336,21 +337,64 @@ func TestTheStepsOfAChangeOfKeys(t *testing.T) {
 	w.require(again != nil && w.intake.rekey.next.keys == offered, "the same offer did not get the same keys")
 	w.require(w.hand(answer) == nil && w.hand(again) == ErrForged && w.source.keys == offered, "the source did not take them just once")
 
-	// The source's next knock is all that the intake hears under those keys.
+	// A knock that asks for nothing is all that the intake hears under those keys.
+	answer, _ = w.answerTo(must.Get(ParseHello(sim.ServiceKEM, w.source.hello(w.Now)))(t))
+	w.require(answer == nil && w.intake.keys == offered, "the intake did not just move to the keys of a knock")
+
 	answer, _ = w.answerTo(w.knock())
-	w.require(answer != nil && w.intake.keys == offered, "the intake did not move to the keys of a knock")
 	offered = w.intake.rekey.next.keys
-	answer, _ = w.answerTo(first)
-	w.require(answer == nil && w.intake.rekey.next.keys == offered, "an old knock displaced the newest keys")
+	replayed, _ := w.answerTo(first)
+	w.require(replayed == nil && w.intake.rekey.next.keys == offered, "an old knock displaced the newest keys")
+	w.require(w.hand(answer) == nil && !w.source.rekey.previous[0].until.IsZero(), "the keys before last are kept for good")
+}
+
+func TestNewKeysRestOnTheBond(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	answer, _ := w.answerTo(w.knock())
+	w.source.bond[0]++
+	w.require(w.hand(answer) == ErrForged, "they were made without it")
+}
+
+// Neither end may go on counting a stock that a knock shows to be useless.
+func TestAKnockCanEndAStock(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.intake.keys = randomKeys()
+	answer, _ := w.answerTo(w.knock())
+	w.require(w.hand(answer) == nil && w.source.Stock() == 0, "the keys differed, and the source still counts its blocks")
+	w.source.nextLife()
+	w.answerTo(w.knock())
+	w.require(w.intake.Stock() == 0, "the intake keeps the blocks of an earlier life")
+}
+
+func TestARevocationLeavesTheSourceNothingThatAThiefHas(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	old := w.source.keys
+	answer, _ := w.answerTo(w.knock())
+	must.Succeed(t, w.hand(answer))
+	secret := w.source.secret
+	w.source.SetServiceKey(w.Now, 1, nil)
+	kept := slices.ContainsFunc(w.source.rekey.previous, func(l lapsingKey) bool { return *l.key == old.reply })
+	w.require(!kept && w.source.secret != secret, "an earlier key, or the secret of its knocks, is still in use")
+	w.require(w.source.hello(w.Now) == nil, "it knocks under the revoked handshake key")
+
+	w.FlushSource()
+	restarted := must.Get(RestoreSource(w.Now, SourceConfig{}, w.ends[stream.Source].entries()))(t)
+	w.require(!restarted.rekey.dueAt.After(w.Now), "after a restart it is in no hurry for new keys")
 }
 
 func TestAKnockIsSignedWhole(t *testing.T) {
 	for name, forge := range map[string]func(*world, *Hello){
-		"its offer":       func(w *world, h *Hello) { h.offer = (&sourceKeys{}).offerKey().PublicKey().Bytes() },
-		"its secret":      func(_ *world, h *Hello) { h.secret[0]++ },
-		"its check":       func(_ *world, h *Hello) { h.check[0]++ },
-		"its life":        func(_ *world, h *Hello) { h.life++ },
-		"its serial":      func(_ *world, h *Hello) { h.serial++ },
+		"its offer":  func(w *world, h *Hello) { h.offer = (&sourceKeys{}).offerKey().PublicKey().Bytes() },
+		"its secret": func(_ *world, h *Hello) { h.secret[0]++ },
+		"its check":  func(_ *world, h *Hello) { h.check[0]++ },
+		"its life":   func(_ *world, h *Hello) { h.life++ },
+		"its serial": func(_ *world, h *Hello) { h.serial++ },
+		"its wish": func(w *world, h *Hello) {
+			h.rekey = false
+			h.check[0]++
+			h.signature = ed25519.Sign(ed25519.NewKeyFromSeed(w.source.rekey.signer[:]), h.signed(&w.source.bond, 0))
+			h.rekey = true
+		},
 		"the bond":        func(w *world, _ *Hello) { w.intake.bond[0]++ },
 		"the revocations": func(w *world, _ *Hello) { w.intake.rekey.revocations++ },
 	} {

@@ -276,3 +276,45 @@ func TestALongCodeOfTinySymbolsIsIgnored(t *testing.T) {
 		t.Errorf("it holds %d bytes", b.Memory())
 	}
 }
+
+func TestBytesBeyondTheEndFailTheSession(t *testing.T) {
+	a, b := newPair(t)
+	a.open(false, noise(10)).CloseWrite()
+	settle(a, b)
+	late := data{0, shape{span{20, 21}, 1, 0}, symbol{0, []byte{0}}}
+	if err := b.take(late.append(nil), true, false); !errors.Is(err, ErrLostState) {
+		t.Errorf("they were taken, with %v", err)
+	}
+}
+
+// Pieces out of order must neither fill the memory, nor keep out the one that is next.
+func TestAFloodOfPiecesMakesWayOnlyForTheNext(t *testing.T) {
+	b := newPeer(t, Intake)
+	one := func(at uint64) []byte {
+		return (&data{0, shape{span{at, at + 1}, 1, extend(0, []byte{7})}, symbol{0, []byte{7}}}).append(nil)
+	}
+	for i := range uint64(3 * maxPieces) {
+		b.hear(one(2 + i))
+	}
+	if held := len(b.Stream(0).in.partials); held != 2*maxPieces+1 {
+		t.Errorf("%d pieces are held", held)
+	}
+	b.hear(one(0))
+	if got := b.Stream(0).Peek(); len(got) != 1 {
+		t.Errorf("%d bytes came into order", len(got))
+	}
+}
+
+func TestForgottenStreamsAreNamedInRuns(t *testing.T) {
+	a, b := newPair(t)
+	for i := range 5 {
+		if s := a.open(false, nil); i != 2 {
+			s.Reset()
+		}
+	}
+	settle(a, b)
+	want := []forgotten{{0, 0, 2}, {0, 3, 5}}
+	if got := a.forgotten(); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
