@@ -1,0 +1,79 @@
+package newsroom_test
+
+import (
+	"flag"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+var realBucket = flag.String("bucket", "", "the URL of an empty bucket on a real server, whose keys are `access` and `secret`")
+
+func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	cfg := newsroom.BucketConfig{URL: *realBucket, AccessKey: "access", SecretKey: "secret"}
+	if cfg.URL == "" {
+		store := s3mem.New()
+		must.Succeed(t, store.CreateBucket("tips"))
+		server := httptest.NewServer(gofakes3.New(store).Server())
+		t.Cleanup(server.Close)
+		cfg.URL = server.URL + "/tips"
+	}
+	bucket := must.Get(newsroom.NewBucket(cfg))(t)
+	list := func() (parts []newsroom.Part) {
+		for part, err := range bucket.Parts(ctx) {
+			must.Succeed(t, err)
+			parts = append(parts, part)
+		}
+		return parts
+	}
+	must.Succeed(t, newsroom.CheckArchive(ctx, bucket))
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: bucket, FoldAfter: time.Millisecond})
+	room := r.Rooms[0]
+	watch(t, room)
+	go room.ProbeArchive(ctx)
+	c := &talk{Source: r.Begin(), t: t}
+	content := upload(t, c.Source, format.PartSize+1)
+	c.exchange(room)
+	c.fold(room)
+
+	backup := newsroom.Folder(t.TempDir())
+	must.Get(newsroom.Copy(ctx, backup, bucket, true))(t)
+	for _, part := range list() {
+		if part.Name != "mark" {
+			must.Succeed(t, bucket.Delete(ctx, part.Name))
+		}
+	}
+	if got := kinds(t, room, c.ID); got != "lll" {
+		t.Errorf("with nothing in the bucket, editors see %q", got)
+	}
+	const many = 1100 // more than one page of a listing
+	for n := range many {
+		dir := filepath.Join(string(backup), "ma", "many")
+		must.Succeed(t, os.MkdirAll(dir, 0o700))
+		must.Succeed(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(n)), []byte{1}, 0o600))
+	}
+	must.Get(newsroom.Copy(ctx, bucket, backup, true))(t)
+	if got := len(list()); got < many {
+		t.Errorf("the bucket lists %d parts", got)
+	}
+	agree(t, room, c.Source, c.source, c.editor)
+	download(t, room, c.ID, 0, content)
+
+	must.Succeed(t, bucket.Delete(ctx, "many"))
+	must.Succeed(t, room.Delete(ctx, c.ID))
+	testnet.Eventually(t, "only the mark is left", func() bool { return len(list()) == 1 })
+}
