@@ -126,7 +126,12 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot use the bucket, so documents get no receipts. Its log says why."
+          summary: "{{ $labels.instance }} cannot use the bucket, so documents get no receipts, and history stays in the spool. Its log says why."
+      - alert: LanternpostArchiveDamaged
+        expr: increase(lanternpost_archive_lost_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found part of the bucket missing or damaged. Its log names it: restore that from a backup."
       - alert: LanternpostRemindersFailing
         expr: lanternpost_reminder_failing == 1
         for: 30m

@@ -33,6 +33,8 @@ func (r records) changes() (changes []session.Change) {
 
 // Get returns a record, or nil.
 func (tx *Tx) Get(key string) []byte {
+	first := !tx.read
+	tx.read = true
 	// The newest value wins: this step's, an earlier step's that is not yet on disk, or else the disk's.
 	for _, newer := range []records{tx.records, tx.s.unsaved, tx.s.saving} {
 		if value, ok := newer[key]; ok {
@@ -44,14 +46,14 @@ func (tx *Tx) Get(key string) []byte {
 	}
 	value, err := tx.s.end.Record(key)
 	tx.fail(err)
-	if err == nil && value != nil {
+	if first && err == nil && value != nil {
 		tx.s.lastRead.set(key, value)
 	}
 	return value
 }
 
-// A copyOfRecord is one small record as it is saved. An application reads one such in nearly every
-// step, to learn where it stands, and at the intake a read waits whenever the store is flushing.
+// A copyOfRecord is one small record as it is saved. An application begins nearly every step by
+// reading one such, to learn where it stands, and at the intake a read waits whenever the store is flushing.
 type copyOfRecord struct {
 	key   string
 	value []byte // nil if there is no copy

@@ -32,6 +32,7 @@ type Tx struct {
 	err      error     // a record could not be read or kept
 	seen     Condition // once looked is set
 	looked   bool
+	read     bool  // it has asked for a record
 	bulkRoom int64 // zero until it is needed
 	returned bool  // the function that was given the Tx has
 }

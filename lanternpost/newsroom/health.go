@@ -80,8 +80,6 @@ func CheckArchive(ctx context.Context, a Archive) error {
 }
 
 func (n *Newsroom) probe(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
 	err := n.mark(ctx)
 	if err == nil && n.HasArchive() {
 		err = n.archive(ctx, CheckArchive)

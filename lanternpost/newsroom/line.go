@@ -104,22 +104,21 @@ func (n *Newsroom) startLine(ctx context.Context, id lanternpost.ID, session wic
 	}
 }
 
-// mendLine makes a line again that is empty though a live session has the conversation, as after a
-// salvage. It then gives errMoved, for the line to be read again.
-func (n *Newsroom) mendLine(ctx context.Context, l line) error {
-	card := n.catalogue.Card(l.id)
-	if card == nil || len(l.sessions) > 0 {
-		return nil
+// mendedLine is line, but makes one again that is empty though a live session has the conversation, as after a salvage.
+func (n *Newsroom) mendedLine(ctx context.Context, id lanternpost.ID) (line, error) {
+	l, err := n.line(ctx, id)
+	card := n.catalogue.Card(id)
+	if err != nil || len(l.sessions) > 0 || card == nil {
+		return l, err
 	}
 	h, err := n.savedHead(ctx, card.Session)
-	if err != nil || h.Stage != live || h.ID != l.id {
-		return err
+	if err != nil || h.Stage != live || h.ID != id {
+		return l, err
 	}
-	l.sessions = []wick.SessionID{card.Session}
-	if err := n.setLine(ctx, l); err != nil && !errors.Is(err, intake.ErrConflict) {
-		return err
+	if err := n.startLine(ctx, id, card.Session); err != nil && err != errTaken {
+		return l, err
 	}
-	return errMoved
+	return n.line(ctx, id)
 }
 
 // leave takes a session out of a line.
