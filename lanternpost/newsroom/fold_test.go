@@ -157,10 +157,10 @@ func TestADamagedSegmentIsNamedAndCostsOnlyItself(t *testing.T) {
 	c.comeBack(r)
 	got := ""
 	for _, e := range must.Get(c.History(t.Context()))(t) {
-		got += string(e.Text[:1])
+		got += fmt.Sprintf("%d:%.1s ", e.Seq, e.Text)
 	}
-	if got != "[1[3" {
-		t.Errorf("the source sees %q, want a notice for each gap", got)
+	if lost, _, _ := c.HistoryGaps(t.Context()); got != "1:1 3:3 " || !lost {
+		t.Errorf("the source sees %q, and is told of a loss: %v", got, lost)
 	}
 }
 

@@ -28,6 +28,9 @@ func TestAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 
 	old := folder + "-old"
 	must.Succeed(t, errors.Join(os.Rename(string(folder), string(old)), os.Mkdir(string(folder), 0o700)))
+	if _, err := room.Keep(ctx, []byte("more")); !errors.Is(err, newsroom.ErrOtherArchive) {
+		t.Errorf("keeping more there: %v", err)
+	}
 	refused := func() {
 		t.Helper()
 		if err := newsroom.CheckMark(ctx, folder, r.Dir(0)); !errors.Is(err, newsroom.ErrOtherArchive) {

@@ -8,12 +8,8 @@ import (
 	"example.org/wick/lanternpost/internal/format"
 )
 
-const (
-	// A segment is fetched only when the chat has room for any one run of it.
-	fetchRoom = 2 * format.MaxFrame
-
-	noticeLost = "[Lanternpost: part of this conversation is missing here, because the newsroom's copy of it was damaged.]"
-)
+// A segment is fetched only when the chat has room for any one run of it.
+const fetchRoom = 2 * format.MaxFrame
 
 // send notes which replies the source has saved, and writes whatever waits and has room.
 func (s *step) send() error {
@@ -24,7 +20,7 @@ func (s *step) send() error {
 	}
 	s.land(chat.Saved)
 	for more := true; more && s.status.State == wick.Open && !s.Out.Full(); {
-		if !s.Owed || s.NoHistory {
+		if !s.Owed || s.NoHistory || s.Gap == lanternpost.Unavailable {
 			s.Out.Next = max(s.Out.Next, s.folded()) // no reply that is folded waits
 		}
 		switch {
@@ -78,11 +74,25 @@ func (s *step) welcome() {
 	if s.Welcome > 0 {
 		return
 	}
-	end, err := s.tx.Write(s.Chat, format.Encode(format.Welcome{Known: true, NoHistory: s.NoHistory}))
+	// A source writes nothing until it is welcomed, so its own counts are still the history's.
+	gap := s.gap([3]int{s.Count[lanternpost.FromSource], s.Replayed, s.Count[lanternpost.Upload]})
+	end, err := s.tx.Write(s.Chat, append(gap, format.Encode(format.Welcome{Known: true, NoHistory: s.NoHistory})...))
 	if err == nil {
 		s.Welcome = end
 		s.dirty = true
 	}
+}
+
+// gap returns nothing if the history is whole so far, and otherwise what tells the source how many entries have gone before.
+func (s *step) gap(before [3]int) []byte {
+	if !s.Owed || s.Gap == 0 {
+		return nil
+	}
+	g := format.Gap{Unavailable: s.Gap == lanternpost.Unavailable}
+	if !s.NoHistory { // or that would be more than its source has chosen to tell
+		g.Before = [3]uint32{uint32(before[0]), uint32(before[1]), uint32(before[2])}
+	}
+	return format.Encode(g)
 }
 
 // writePage writes what the source should have of a page, and reports whether there is room for more.
@@ -103,17 +113,14 @@ func (s *step) writePage(p page) (more bool) {
 	return true
 }
 
-// passOver deals with entries that are lost, up to a position. A history says so in their place. Outside
+// passOver deals with entries that are lost, up to a position. A history says that it has a gap. Outside
 // one they may be replies, and nothing is skipped in silence: the session fails, and a return goes on from there.
 func (s *step) passOver(end int) (more bool) {
 	if !s.Owed {
 		s.abort(reasonLost)
 		return false
 	}
-	notice := format.Past{Time: DayOf(s.Opened), Editor: true, Text: format.Text(noticeLost)}
-	if _, err := s.tx.Write(s.Chat, format.Encode(notice)); err != nil {
-		return false
-	}
+	s.Gap = max(s.Gap, lanternpost.Lost)
 	s.Out.Next = end
 	s.dirty = true
 	return true
@@ -153,7 +160,9 @@ func (s *step) write(entries []lanternpost.Entry) bool {
 	if len(frames) == 0 {
 		return true
 	}
-	end, err := s.tx.Write(s.Chat, frames)
+	var before [3]int
+	before[entries[0].Kind] = entries[0].Seq
+	end, err := s.tx.Write(s.Chat, append(s.gap(before), frames...))
 	if err != nil || s.Owed {
 		return err == nil
 	}

@@ -18,6 +18,7 @@ var samples = []Frame{
 	Past{Editor: true, Time: time.Unix(1800000000, 0), Text: bytes.Repeat([]byte("x"), MaxText)},
 	Past{Time: time.Unix(1800000000, 0), Document: &Offer{Size: 1, Name: "a"}, Verdict: Damaged},
 	Welcome{Known: true},
+	Gap{Before: [3]uint32{1, 2, 3}},
 	Elsewhere{Cell: 7},
 	Offer{Size: MaxSealed, Name: "minutes.pdf", Sealed: true},
 	Past{Time: time.Unix(1800000000, 0), Document: &Offer{Seq: 3, Sealed: true}, Verdict: Verified, Deleted: true},
