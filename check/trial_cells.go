@@ -112,6 +112,7 @@ var cellIsAdded = trial{name: "a cell is added, and one closed", lateCell: true,
 		w.invite(visit{Count: 4, Regular: true})
 		sleep(ctx, 10*time.Second)
 		w.returnFor(ctx, 30*time.Second)
+		sleep(ctx, stallLimit-20*time.Second) // so that a return that is kept out stands still for too long
 	})
 	if err != nil {
 		return err
