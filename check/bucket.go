@@ -42,7 +42,7 @@ func (c *editorCmd) serveBucket() error {
 		if bytes.Contains(body, []byte(canary)) {
 			c.record.write(line{Kind: found, Text: "a document, not encrypted, is in the bucket"})
 		}
-		if r.Method == http.MethodPut && partNumber(r.URL.Path) > mostParts {
+		if r.Method == http.MethodPut && isSegment(partNumber(r.URL.Path), len(body)) {
 			c.record.write(line{Kind: folded})
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
@@ -65,8 +65,12 @@ func (c *editorCmd) serveBucket() error {
 	}))
 }
 
-// mostParts is more than a document has. A segment of history has a higher number, since that is made from its hash.
-const mostParts = 1 << 16
+// isSegment tells history from the rest. The number of a document's part ends in its length, and all else has the number 0.
+func isSegment(number, size int) bool {
+	const mostOverhead = 256
+	overhead := size - number%(1<<18)
+	return number > 0 && (overhead < 0 || overhead > mostOverhead)
+}
 
 func partNumber(key string) int {
 	n, _ := strconv.Atoi(path.Base(key))

@@ -105,7 +105,7 @@ func (c *editorCmd) erase(ctx context.Context, id string) {
 }
 
 // purge deletes every conversation. Then the bucket must let go of all their history and documents, whatever
-// was cut short on the way there. A first part cannot be told from a bundle of the audit log, which stays.
+// was cut short on the way there. What has the number 0 stays: it is the audit log, or the archive's mark.
 func (c *editorCmd) purge(ctx context.Context) error {
 	var deleting errgroup.Group
 	deleting.SetLimit(editors)
