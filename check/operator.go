@@ -233,6 +233,9 @@ func (o *operator) mend(ctx context.Context, maySalvage bool) error {
 	case maySalvage && strings.Contains(status, "an operator"):
 		advised := o.advisedDisk(status)
 		killAll(o.members())
+		if o.removed != nil { // "Stop them all", or a restored cluster would rightly wait on meeting its disk
+			o.removed.stop(syscall.SIGKILL)
+		}
 		if err := o.salvage(advised); err != nil {
 			return errors.Join(err, errors.New(status))
 		}
