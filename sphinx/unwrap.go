@@ -54,7 +54,10 @@ type Blinding struct {
 	owed    bool
 }
 
-// A Leaving is an unwrapped packet that is about to be sent on.
+// Owed reports whether b is still to be done.
+func (b *Blinding) Owed() bool { return b.owed }
+
+// A Leaving is an unwrapped packet that is to be sent on.
 type Leaving struct {
 	Packet   *Packet
 	Blinding *Blinding

@@ -8,7 +8,7 @@ import (
 )
 
 // leastShare packets fill the vector lanes twice, and are far more work than waking a thread.
-const leastShare = 16
+const leastShare = 2 * lanes
 
 // unwrapOnAllThreads is [sphinx.UnwrapAll], shared among as many threads as there is work for. Only
 // the cryptography is shared. Replay tags, holds and links stay with the mixer's goroutine.

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// lanes multiplications cost no more than one, with the widest vectors.
+	lanes = 8
+
 	// batchSize is work for eight threads, and still stays in one core's cache.
 	batchSize = 8 * leastShare
 
@@ -78,11 +81,18 @@ func (u *unwrapper) add(p *node.Packet) {
 	}
 }
 
-// flush unwraps the batch, and blinds the packets that are about to leave.
-func (u *unwrapper) flush(due ...*node.Packet) {
-	for _, p := range due {
+// blind has the next flush do p's blinding, if that is still owed.
+func (u *unwrapper) blind(p *node.Packet) {
+	if p.Blinding.Owed() {
 		u.leaving = append(u.leaving, sphinx.Leaving{Packet: &p.Data, Blinding: &p.Blinding})
 	}
+}
+
+// hasIdleLanes reports whether one more multiplication would cost the next flush nothing.
+func (u *unwrapper) hasIdleLanes() bool { return (len(u.jobs)+len(u.leaving))%lanes != 0 }
+
+// flush unwraps the batch, and does the blindings.
+func (u *unwrapper) flush() {
 	unwrapOnAllThreads(u.jobs, u.leaving)
 	for i, p := range u.batch {
 		if why, ok := u.admit(u.keys[p.To.Key], &u.jobs[i]); !ok {
