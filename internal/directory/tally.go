@@ -47,10 +47,13 @@ func count(n *Network, opinions []*opinion) (*tally, error) {
 				if o.epoch != epoch {
 					e.key = keyBytes{}
 				}
+				if votes[e.ID] == nil {
+					votes[e.ID] = make([]Entry, 0, len(voters))
+				}
 				votes[e.ID] = append(votes[e.ID], e)
 			}
 		}
-		var entries []Entry
+		entries := make([]Entry, 0, len(votes))
 		var listed, keyless int
 		for _, id := range slices.Sorted(maps.Keys(votes)) {
 			same := agreeing(n, votes[id], func(e Entry) Node { return e.Node })
@@ -98,7 +101,10 @@ func elect(n *Network, votes []Entry) Entry {
 // agreeing returns the votes that share a key, if they are a majority.
 func agreeing[V any, K comparable](n *Network, votes []V, key func(V) K) []V {
 	for _, v := range votes {
-		same := slices.DeleteFunc(slices.Clone(votes), func(w V) bool { return key(w) != key(v) })
+		same := votes
+		if differs := func(w V) bool { return key(w) != key(v) }; slices.ContainsFunc(votes, differs) {
+			same = slices.DeleteFunc(slices.Clone(votes), differs)
+		}
 		if len(same) >= n.majority() {
 			return same
 		}
@@ -111,9 +117,9 @@ func granted[V any](n *Network, votes []V, value func(V) int64) int64 {
 	if len(votes) < n.majority() {
 		return 0
 	}
-	values := make([]int64, len(votes))
-	for i, v := range votes {
-		values[i] = value(v)
+	values := make([]int64, 0, maxAuthorities)
+	for _, v := range votes {
+		values = append(values, value(v))
 	}
 	slices.Sort(values)
 	return values[len(values)-n.majority()]
