@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.org/wick/internal/when"
 )
 
 const (
@@ -121,12 +123,10 @@ func (c *Clock) Unheard(now time.Time) int {
 
 // Watch logs when this machine's clock goes wrong, and when it is put right, until ctx ends.
 func (c *Clock) Watch(ctx context.Context, log *slog.Logger) {
-	ticker := time.NewTicker(KeepaliveEvery)
-	defer ticker.Stop()
 	wasWrong := false
 	for {
 		select {
-		case <-ticker.C:
+		case <-when.Beat(KeepaliveEvery):
 		case <-ctx.Done():
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 	"example.org/wick/internal/node"
+	"example.org/wick/internal/when"
 )
 
 // An injector does to one node's packets and sockets what the scenario says.
@@ -109,7 +110,7 @@ func (j *injector) out(next node.Sink) node.Sink {
 func (j *injector) hooks(ctx context.Context) node.Hooks {
 	h := node.Hooks{In: j.in, Out: j.out, Counters: new(node.Counters)}
 	go func() {
-		for counted := int64(0); sleep(ctx, time.Second); {
+		for counted := int64(0); ctx.Err() == nil; <-when.Beat(time.Second) {
 			n := h.Counters.Dropped[node.DropOverload].Load()
 			j.meter.Add(record.Sample{DroppedByOverload: int(n - counted)})
 			counted = n

@@ -4,6 +4,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,6 @@ func tune(c net.Conn) {
 // tryWrite writes as much of p as the kernel takes at once. It leaves errors
 // for the blocking write that follows a short one.
 func tryWrite(c net.Conn, p []byte) (n int) {
-	control(c, func(fd int) { n, _ = unix.Write(fd, p) })
+	control(c, func(fd int) { n = raw(unix.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p)) })
 	return max(n, 0)
 }

@@ -16,6 +16,12 @@ func Earliest(deadlines ...time.Time) (first time.Time) {
 // Due reports whether there is a deadline, and it has come.
 func Due(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
 
+// Beat returns a channel that delivers at the next multiple of period by the time of day. Chores
+// that are timed so fall together, and to wake a process costs more than any of them.
+func Beat(period time.Duration) <-chan time.Time {
+	return time.After(period - time.Duration(time.Now().UnixNano())%period)
+}
+
 // usualHold is the longest mean hold at a relay that the fixed timeouts were chosen for.
 const usualHold = 500 * time.Millisecond
 

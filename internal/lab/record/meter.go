@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/wick/internal/when"
 )
 
 // rssEvery is how many samples share one reading of the peak memory. Reading it
@@ -62,8 +64,6 @@ func (m *Meter) Add(s Sample) {
 // memory, until ctx ends. The process's name begins with its role, as in
 // "relay-2-31" or "source-3".
 func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
 	last := Now()
 	lastCPU := int64(0)
 	lastWritten := written(m.Disk)
@@ -71,7 +71,7 @@ func (m *Meter) Run(ctx context.Context, w *Writer, process string) {
 	done := false
 	for n := 0; !done; n++ {
 		select {
-		case <-tick.C:
+		case <-when.Beat(time.Second):
 		case <-ctx.Done():
 			done = true
 		}
