@@ -61,7 +61,7 @@ func (r *resident) declare(now time.Time) {
 	streams := r.machine.Streams
 	status := pressure.Status{
 		Standing: r.standing, Seated: r.machine.Cause() == session.Running, Heard: r.heard,
-		Buffered: int64(streams.Buffered()), Memory: int64(streams.Memory()),
+		Buffered: int64(streams.Buffered()), Memory: int64(streams.Memory() + streams.Overhead()),
 	}
 	switch {
 	case r.machine.Confirmed():

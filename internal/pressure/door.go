@@ -141,7 +141,7 @@ func (m *Machine) Knock(now time.Time, r Request) Answer {
 
 func (m *Machine) screen(now time.Time, d *door, r Request) Answer {
 	price := m.price(now, d)
-	tooMany := m.strain.overloaded && d.passed >= trickle
+	tooMany := m.strain.overloaded && d.work == mostWork && d.passed >= trickle
 	switch {
 	case r.Barred || m.brimming():
 		return Answer{Verdict: Refuse}

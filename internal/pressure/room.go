@@ -144,7 +144,7 @@ func (m *Machine) Room(a *Account) stream.Room {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.brimming() || a.status.Standing == Unwanted {
-		return stream.Room{Bulk: stream.NoBulk, Chat: stream.NoChat}
+		return stream.Room{Bulk: stream.NoBulk, Chat: stream.NoChat, Few: true}
 	}
 	budget := m.streamsBudget()
 	memory := m.memory
@@ -159,6 +159,7 @@ func (m *Machine) Room(a *Account) stream.Room {
 	ration, rationed := m.rationOf(a)
 
 	room := stream.Room{Bulk: stream.Spare, Chat: stream.AnyChat, SavedOnly: memory < budget}
+	room.Few = memory >= budget || memory >= budget/2 && a.status.Standing.rationed()
 	switch {
 	case spool >= 10 || memory >= budget*3/2: // only pieces that overlap take more than was granted, and this drops them
 		room.Bulk = stream.NoBulk

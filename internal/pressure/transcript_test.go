@@ -142,6 +142,7 @@ func (s *script) printRoom() {
 	for _, name := range []string{"known", "firm", "stranger"} {
 		room := s.m.Room(&Account{status: Status{Standing: standingNames[name]}})
 		fmt.Fprintf(&s.printed, "%-9s uploads %s", name+":", bulk[room.Bulk])
+		s.printIf(room.Few, ", few streams")
 		s.printIf(room.Chat == stream.NoChat, ", no chat")
 		s.printIf(room.Chat > 0 && room.Chat != stream.AnyChat, ", chat up to %d KiB", room.Chat>>10)
 		s.printed.WriteString("\n")

@@ -11,6 +11,13 @@ import "math"
 // room is short. It saves a round trip at the start of an upload, and before each short write.
 const SpareWindow = 256 << 10
 
+const (
+	// fewStreams of each class are part of what any session costs.
+	fewStreams = 4
+	// streamSize is about the memory of a stream that holds nothing.
+	streamSize = 512
+)
+
 // An Admission says which bytes of bulk streams an end takes. Each is stricter than the last.
 type Admission uint8
 
@@ -36,6 +43,8 @@ type Room struct {
 	// SavedOnly says that it is the disk that is short. Pieces that are still arriving take none of it,
 	// and so do not count against Chat. If they did, one longer than Chat could never be finished.
 	SavedOnly bool
+	// Few says that the other end's further streams wait while it has fewStreams of their class.
+	Few bool
 }
 
 // SetRoom says what to take from now on. A new Mux takes all that fits its windows.
@@ -95,6 +104,17 @@ func (s *Stream) admits() bool {
 		}
 	}
 	return false
+}
+
+// Overhead returns the memory that the streams themselves take, beyond the first few.
+func (m *Mux) Overhead() int { return max(len(m.streams)-2*fewStreams, 0) * streamSize }
+
+// admitsStreams returns how many more of a kind the other end may open now.
+func (m *Mux) admitsStreams(kind ID) int {
+	if m.room.Few {
+		return m.vacancies(kind) - (MaxStreams - fewStreams)
+	}
+	return m.vacancies(kind)
 }
 
 // Used reports whether either end has ever opened a stream.

@@ -152,3 +152,20 @@ func TestAStreamThatItsSenderHasResetTakesNoBytes(t *testing.T) {
 		t.Errorf("it holds %d", held)
 	}
 }
+
+func TestStreamsBeyondAFewWaitForRoom(t *testing.T) {
+	a, b := newPair(t)
+	b.SetRoom(Room{Chat: AnyChat, Few: true})
+	for range MaxStreams {
+		a.open(false, []byte("x"))
+		b.hear(a.packet())
+	}
+	if open := len(b.Streams()); open != fewStreams || b.Overhead() > 0 {
+		t.Fatalf("%d are open", open)
+	}
+	b.SetRoom(Room{Chat: AnyChat})
+	settle(a, b)
+	if b.Buffered() != MaxStreams || b.Overhead() == 0 {
+		t.Errorf("%d bytes have come, and the streams take %d", b.Buffered(), b.Overhead())
+	}
+}

@@ -202,8 +202,9 @@ func (d *Desk) remove(v *visit, name string) error {
 var errBusy = errors.New("too many passphrases are waiting")
 
 const (
-	// Passphrases from unfamiliar addresses are stretched at this rate at most, which takes about a third of a core.
-	strangersPerSecond = 2
+	// Passphrases from unfamiliar addresses are stretched at this rate at most, for each core. With the garbage
+	// that they leave, that is a twentieth of it.
+	strangersPerSecond = 0.125
 	strangersBurst     = 10
 	// strangersWait is how long one of them waits for its turn.
 	strangersWait = 2 * time.Second
