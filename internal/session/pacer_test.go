@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/pace"
 	"example.org/wick/internal/stream"
 )
 
@@ -16,10 +17,12 @@ func gentle() conditions {
 func TestAnUploadKeepsToTheLowestRateUnlessTheSourceIsFast(t *testing.T) {
 	w := newWorld(t, 1, gentle()).open()
 	arrived := w.document(stream.Source, 1<<20)
-	w.require(w.until(time.Minute, func() bool {
-		w.require(w.source.pacer.level <= uploading, "the source is at level %d", w.source.pacer.level)
-		return arrived()
-	}), "the upload never finished")
+	began := w.Now
+	before := w.tally.slots
+	w.require(w.until(time.Minute, arrived), "the upload never finished")
+	const luck = 1.15
+	most := luck * (sprint + pace.Default[uploading]*w.Now.Sub(began).Seconds())
+	w.require(float64(w.tally.slots-before) < most, "it sent %d packets in %v", w.tally.slots-before, w.Now.Sub(began))
 }
 
 // An endless download keeps the stock empty, as a service that lies does.
