@@ -43,11 +43,14 @@ func (s *Stock) Lease(count int) {
 // before AppendState. Neighbours get neighbouring places, and are spent in turn, so a supply touches little of the disk.
 func (s *Stock) Place() (placed []Placed) {
 	var taken [maxTarget]bool
+	waiting := len(s.blocks)
 	for i := range s.blocks {
 		if b := &s.blocks[i]; b.placed {
 			taken[b.place] = true
+			waiting--
 		}
 	}
+	placed = make([]Placed, 0, min(waiting, Places(s.capacity)))
 	for i := range s.blocks {
 		b := &s.blocks[i]
 		if b.placed || b.leased {

@@ -22,6 +22,8 @@ const (
 	// blocks unasked. It is long so that a conversation's many small supplies share their pages of the disk.
 	syncEvery  = 30 * time.Second
 	sweepEvery = 5 * time.Minute
+	// maxOutbox is many times what a surge brings between two copies. More is dropped.
+	maxOutbox = peer.MaxBody / 2
 	// callTimeout abandons a call to a node that is slow.
 	callTimeout = 2 * time.Second
 	// fetchTimeout is how long a session's loading waits for the others' copies of its row.
@@ -80,30 +82,36 @@ func (s *Shelf) serve() {
 // Put fills those places of a session's row for which it is given something, on every node.
 func (s *Shelf) Put(id ID, row [][]byte) {
 	now := s.now()
-	var changes, run []byte
-	for place, held := range row {
-		if held == nil {
+	for first := 0; first < len(row); first++ {
+		end := first
+		for end < len(row) && row[end] != nil {
+			end++
+		}
+		if end == first {
 			continue
 		}
-		run = append(binary.BigEndian.AppendUint64(run, uint64(now)), held...)
-		if next := place + 1; next == len(row) || row[next] == nil {
-			changes = appendChange(changes, id, next-len(run)/s.slotSize(), run)
-			run = run[:0]
+		slots := make([]byte, 0, (end-first)*s.slotSize())
+		for _, held := range row[first:end] {
+			slots = append(binary.BigEndian.AppendUint64(slots, uint64(now)), held...)
 		}
+		s.spread(id, first, slots)
+		s.merge(id, first, slots)
+		first = end
 	}
-	s.spread(changes)
 }
 
 // Remove forgets a session, on every node.
-func (s *Shelf) Remove(id ID) { s.spread(appendChange(nil, id, 0, nil)) }
+func (s *Shelf) Remove(id ID) {
+	s.spread(id, 0, nil)
+	s.remove(id)
+}
 
-func (s *Shelf) spread(changes []byte) {
+func (s *Shelf) spread(id ID, first int, slots []byte) {
 	s.outMu.Lock()
-	if len(s.outbox)+len(changes) <= peer.MaxBody {
-		s.outbox = append(s.outbox, changes...)
+	defer s.outMu.Unlock()
+	if len(s.outbox) < maxOutbox {
+		s.outbox = appendChange(s.outbox, id, first, slots)
 	}
-	s.outMu.Unlock()
-	s.apply(changes)
 }
 
 // Rows yields this node's copy of a session's row, by place. For as long as its caller wants more, it then yields
@@ -176,7 +184,7 @@ func repeat(ctx context.Context, every time.Duration, do func()) {
 func (s *Shelf) copy(ctx context.Context, wg *sync.WaitGroup, timeout time.Duration) {
 	s.outMu.Lock()
 	changes := s.outbox
-	s.outbox = make([]byte, 0, len(changes))
+	s.outbox = make([]byte, 0, len(changes)*5/4)
 	s.outMu.Unlock()
 	if len(changes) == 0 {
 		return

@@ -62,6 +62,7 @@ type Config struct {
 type Shelf struct {
 	cfg         Config
 	index, rows *os.File
+	emptyRow    []byte
 
 	mu      sync.Mutex
 	entries map[ID]entry
@@ -84,6 +85,7 @@ func (e entry) offset() int64 { return (1 + e.row) * int64(entrySize) }
 // Open reads a node's shelf, or starts an empty one. [Shelf.Run] keeps it.
 func Open(cfg Config) (*Shelf, error) {
 	s := &Shelf{cfg: cfg, entries: map[ID]entry{}}
+	s.emptyRow = make([]byte, s.rowSize())
 	var errs [3]error
 	errs[0] = os.MkdirAll(cfg.Dir, 0o700)
 	s.index, errs[1] = os.OpenFile(filepath.Join(cfg.Dir, "index"), os.O_RDWR|os.O_CREATE, 0o600)
@@ -211,7 +213,7 @@ func (s *Shelf) takeRow() (row int64) {
 		row = s.length
 		s.length++
 	}
-	s.write(s.rows, make([]byte, s.rowSize()), row*int64(s.rowSize()))
+	s.write(s.rows, s.emptyRow, row*int64(s.rowSize()))
 	return row
 }
 
