@@ -23,3 +23,18 @@ func TestBoundSteersTheCollectorUntilItEnds(t *testing.T) {
 	cancel()
 	testnet.Eventually(t, "Go's default to be back", func() bool { return percentNow() == 100 })
 }
+
+func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
+	c := crew{threads: 32, most: 32}
+	for _, step := range []struct {
+		cores       float64
+		looks, want int
+	}{{0.6, calmLooks - 1, 32}, {0.6, 1, 2}, {1.9, 1, 4}, {3.9, 1, 8}, {3.9, 3 * calmLooks, 8}, {40, 5, 32}, {1.4, calmLooks, 3}} {
+		for range step.looks {
+			c.look(step.cores)
+		}
+		if c.threads != step.want {
+			t.Fatalf("%+v: %d threads", step, c.threads)
+		}
+	}
+}
