@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,8 +31,7 @@ const (
 //
 // Waking a process costs more than unwrapping a packet. So a Poller takes its
 // sockets out of the Go runtime's sight: arriving bytes wake nobody, and wait
-// in the kernel for the next Poll. Its system calls never block, and are made
-// raw because an ordinary one wakes the runtime's monitor thread.
+// in the kernel for the next Poll. Its system calls never block.
 type Poller struct {
 	epoll     int // of the links to nodes
 	strangers strangers
@@ -158,23 +156,17 @@ func (p *Poller) pollNodes() (more bool) {
 
 // wait returns the events that are ready now. They are valid until the next call.
 func (p *Poller) wait(epoll int) []unix.EpollEvent {
-	n := raw(unix.SYS_EPOLL_PWAIT, epoll, unsafe.Pointer(&p.events), len(p.events))
-	return p.events[:max(n, 0)]
+	n, _ := raw(unix.SYS_EPOLL_PWAIT, epoll, p.events[:])
+	return p.events[:n]
 }
 
 // read returns up to limit bytes, which are valid until the next call. It removes a link that has ended.
 func (p *Poller) read(l *polled, limit int) []byte {
-	n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(l.fd), uintptr(unsafe.Pointer(&p.buffer)), uintptr(limit))
-	switch {
-	case errno == unix.EAGAIN || errno == unix.EINTR:
-	case errno != 0:
-		p.remove(l, errno)
-	case n == 0:
-		p.remove(l, net.ErrClosed)
-	default:
-		return p.buffer[:n]
+	n, err := receive(int(l.fd), p.buffer[:limit])
+	if err != nil && err != errDry {
+		p.remove(l, err)
 	}
-	return nil
+	return p.buffer[:n]
 }
 
 func (p *Poller) adopt() {
@@ -250,7 +242,8 @@ func (l *polled) watch(op int, events uint32) error {
 func (l *polled) write() {
 	s := &l.conn.socket
 	b := *s.pending
-	l.written += max(raw(unix.SYS_WRITE, int(l.fd), unsafe.Pointer(&b[l.written]), len(b)-l.written), 0)
+	n, _ := raw(unix.SYS_SENDTO, int(l.fd), b[l.written:])
+	l.written += n
 	blocked := l.written < len(b)
 	switch {
 	case !blocked:
@@ -274,12 +267,3 @@ func (l *polled) write() {
 // hangUp makes the next Poll remove the link. Only Poll closes a descriptor, so
 // that its number is never reused under it.
 func (l *polled) hangUp() { unix.Shutdown(int(l.fd), unix.SHUT_RDWR) }
-
-// raw makes a system call that cannot block, and returns -1 if it fails.
-func raw(call uintptr, fd int, data unsafe.Pointer, size int) int {
-	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(data), uintptr(size), 0, 0, 0)
-	if errno != 0 {
-		return -1
-	}
-	return int(n)
-}

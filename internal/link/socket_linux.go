@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -34,9 +36,47 @@ func tune(c net.Conn) {
 	})
 }
 
+// read is c.Read by raw calls.
+func read(c net.Conn, p []byte) (n int, err error) {
+	tcp, bare := c.(*net.TCPConn)
+	if !bare {
+		return c.Read(p)
+	}
+	socket, _ := tcp.SyscallConn() // fails only for nil
+	waitErr := socket.Read(func(fd uintptr) bool {
+		n, err = receive(int(fd), p)
+		return err != errDry
+	})
+	return n, cmp.Or(waitErr, err)
+}
+
+// receive reads what has come, or fails with errDry.
+func receive(fd int, p []byte) (int, error) {
+	switch n, errno := raw(unix.SYS_RECVFROM, fd, p); {
+	case errno == unix.EAGAIN:
+		return 0, errDry
+	case errno != 0:
+		return 0, errno
+	case n == 0:
+		return 0, io.EOF
+	default:
+		return n, nil
+	}
+}
+
 // tryWrite writes as much of p as the kernel takes at once. It leaves errors
 // for the blocking write that follows a short one.
 func tryWrite(c net.Conn, p []byte) (n int) {
-	control(c, func(fd int) { n = raw(unix.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p)) })
-	return max(n, 0)
+	control(c, func(fd int) { n, _ = raw(unix.SYS_SENDTO, fd, p) })
+	return n
+}
+
+// raw makes a system call that cannot block, and returns a count, which is zero if it fails. An
+// ordinary call would wake the runtime's monitor thread, and that costs more than a packet does.
+func raw[T any](call uintptr, fd int, data []T) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
 }

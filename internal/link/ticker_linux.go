@@ -5,7 +5,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,8 +39,9 @@ func NewTicker(period time.Duration) (*Ticker, error) {
 // Wait returns at the next tick, or at once if one has passed since the last call.
 func (t *Ticker) Wait() {
 	t.conn.Read(func(fd uintptr) bool {
-		var ticks uint64
-		return raw(unix.SYS_READ, int(fd), unsafe.Pointer(&ticks), int(unsafe.Sizeof(ticks))) > 0
+		var ticks [8]byte
+		n, _ := raw(unix.SYS_READ, int(fd), ticks[:])
+		return n > 0
 	})
 }
 
