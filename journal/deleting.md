@@ -49,6 +49,9 @@ of a replaced database did not outlive a restart, which left 10 of 10 deleted me
 leaves us judging what etcd needs. Now each file of the log or the database gets a hard link in `member/links`, etcd removes its own files, and one is
 overwritten when the link is its last name. That mends both, and the worst that a fault in it can do is to leave a file unwritten. It costs up to 30 s more of log on the disk, which is how often etcd purges.
 
+**Sweeps are eight minutes apart,** and were two. In the calm part of `worst-minute` a node wrote 2.1 MB/s of log, 2.15 of database, and 3.2 more in synced writes. The log's overwriting explains 2 of those, which
+leaves the sweep, writing zeros on pages that the database was about to use again. Deleted data now leaves the database within 12 minutes, about as it leaves the log. Every byte that is saved is still written three times.
+
 **Set-aside disks** are not erased by themselves. One may be the only copy of something, and that rule comes first.
 
 **Times.** Cutting a time to its day at once would have needed no job, but editors need the minute while they chat. So a job rewrites records that are over

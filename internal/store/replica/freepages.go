@@ -20,6 +20,9 @@ import (
 const (
 	// firstSweepAfter lets a node that has just started catch up and take its shards.
 	firstSweepAfter = 30 * time.Second
+	// sweepsApart is in turns of scrubEvery. A busy node always has pages free that it is about to use
+	// again, and each sweep writes them all.
+	sweepsApart = 4
 	// pagesPerLook is how many pages are looked up under the lock at once: a fraction of a millisecond.
 	pagesPerLook = 4096
 	// The database's next flush must sync what was overwritten. So that is at most so many pages, in
@@ -39,15 +42,21 @@ var errLongReader = errors.New("a long read of the database is under way")
 
 // keepScrubbingDatabase runs until the store stops.
 func (s *Replica) keepScrubbingDatabase() {
+	var last time.Time
 	for pause := min(firstSweepAfter, s.cfg.scrubEvery); s.sleep(s.ctx, pause) == nil; pause = s.cfg.scrubEvery {
-		began := time.Now()
+		if time.Since(last) < sweepsApart*s.cfg.scrubEvery && !s.diskIsShort() {
+			continue
+		}
+		last = time.Now()
 		err := s.sweepFreePages()
 		if err == nil {
-			s.swept.Store(&began)
+			s.swept.Store(new(last))
 		}
 		s.noteScrub(err)
 	}
 }
+
+func (s *Replica) diskIsShort() bool { return s.cfg.diskFree(s.cfg.Dir) < giveBackBelow }
 
 // sweepFreePages goes once through the database's file.
 func (s *Replica) sweepFreePages() error {
@@ -74,7 +83,7 @@ func (s *Replica) sweepFreePages() error {
 		if err := s.treat(stale, writeZeros); err != nil {
 			return err
 		}
-		if len(free) == 0 || s.cfg.diskFree(s.cfg.Dir) >= giveBackBelow {
+		if len(free) == 0 || !s.diskIsShort() {
 			continue
 		}
 		// The zeros must be on the disk before it has the blocks back.
