@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -305,4 +306,13 @@ func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 	expectTip(t, n)
 	must.Succeed(t, n.Trouble())
 	eventually(t, "the rest of its own copy to go", func() bool { return len(asideIn(away.Dir)) == 0 })
+}
+
+// Looking through all that a long reader keeps would hold up every write.
+func TestASweepWaitsForALongReader(t *testing.T) {
+	type transaction struct{ ids []uint64 }
+	pages := pageMap{freeList: freeList{pending: reflect.ValueOf(map[uint64]*transaction{1: {make([]uint64, maxPending+1)}})}}
+	if err := pages.treat([]uint64{5}, nil); err != errLongReader {
+		t.Error(err)
+	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -73,5 +74,16 @@ func TestASwapThatIsSentTwiceKnowsItsOwnWrite(t *testing.T) {
 		if got := w.outcome(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: read}}}, 2); got != want {
 			t.Errorf("finding %s: %v", value, got)
 		}
+	}
+}
+
+func TestASwapThatNobodyWaitsForIsNotMade(t *testing.T) {
+	t.Parallel()
+	n := start(t, lone(t))[0]
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	n.saveSwaps([]*swap{{ctx: ended, txn: &pb.TxnRequest{Success: []*pb.RequestOp{n.encode(Change{Key: "late"})}}}})
+	if e, err := n.GetAt(0, "late"); err != nil || e.Value != nil {
+		t.Errorf("it is %+v, %v", e, err)
 	}
 }
