@@ -61,6 +61,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity; a new link must start wide.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
 - [changing-members](changing-members.md): an old disk also forgets who the members are; whom to wait for, and what to do when nobody knows.
+- [disks-lie](disks-lie.md): a node checks its own pages and log, and compares a digest with its peers; salvage runs no etcd; what a lone node still cannot see.
 - [cells](cells.md): many clusters behind one address; the ID names the cell, a key for each keeps them apart, and a dead one costs a newcomer seconds.
 - [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
 - [room](room.md): hold a source back before its bytes are acknowledged, and refuse nothing after; saved bytes need no memory.

@@ -271,7 +271,7 @@ func TestDisksFromBeforeARestore(t *testing.T) {
 	}
 }
 
-// flipBit damages every copy of a key's value in a node's database.
+// flipBit damages every copy of a key's value in a stopped node's database.
 func flipBit(t *testing.T, cfg Config, key string) {
 	path := datadir.ToBackendFileName(cfg.Dir)
 	db := must.Get(os.ReadFile(path))(t)
@@ -282,9 +282,7 @@ func flipBit(t *testing.T, cfg Config, key string) {
 	for _, after := range parts[1:] {
 		after[20] ^= 1
 	}
-	file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))(t) // not cut short, since the node may be running
-	defer file.Close()
-	must.Get(file.Write(db))(t)
+	must.Succeed(t, os.WriteFile(path, db, 0o600))
 }
 
 func TestADamagedNodeCopiesTheSpoolAgain(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// proveEvery is the least pause between two proofs. It is also proofsApart times as long as the last
-	// took, so that they cost a hundredth of a core however large the spool.
-	proveEvery  = time.Minute
-	proofsApart = 300
+	// proveEvery is the pause between two proofs for each proveBytes of the spool, and the least. So they cost
+	// about a hundredth of a core, however large it is.
+	proveEvery = time.Minute
+	proveBytes = 64 << 20
 	// witnessPatience is how long another node may take to answer.
 	witnessPatience = 2 * time.Minute
 )
@@ -37,7 +37,6 @@ type challenge struct {
 type examined struct {
 	database
 	examination
-	took    time.Duration
 	release func()
 }
 
@@ -54,9 +53,7 @@ func (s *Replica) examine(ctx context.Context, c challenge) (*examined, error) {
 	x.examination = examination{values: s.aead, hurry: c.Starting, quick: c.Starting, at: c.Revision}
 	x.database, x.damage = openDatabase(v)
 	if x.damage == nil {
-		began := time.Now()
 		err = x.run(ctx, x.database)
-		x.took = time.Since(began)
 	}
 	switch {
 	case x.damage != nil:
@@ -163,21 +160,19 @@ func (s *Replica) awaitProof(ctx context.Context) error {
 
 // keepProving stops the node if its copy is damaged. Its next start finds the same, and sets the disk aside.
 func (s *Replica) keepProving() {
-	for pause := s.cfg.proveEvery; ; {
+	for {
 		select {
-		case <-time.After(pause):
+		case <-time.After(s.cfg.proveEvery * time.Duration(max(s.used.Load()/proveBytes, 1))):
 		case <-s.doubted:
 			s.sleep(s.ctx, time.Second) // so that whoever met the damage is told first
 		case <-s.ctx.Done():
 			return
 		}
 		x, err := s.prove(s.ctx, false)
-		pause = s.cfg.proveEvery
 		switch {
 		case err == nil:
 			x.release()
 			s.disputed.Store(false)
-			pause = max(pause, proofsApart*x.took)
 		case errors.Is(err, errDamaged):
 			s.cfg.Log.Error("stopping: start this node again, and it will copy the spool from the others, if there are any", "why", err)
 			s.stop()

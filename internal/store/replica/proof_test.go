@@ -32,12 +32,15 @@ func withOldTip(t *testing.T, proveEvery time.Duration) ([]Config, []*testNode) 
 	return configs, nodes
 }
 
-// rewriteTip changes the tip's record on one node, in a way that its copy does not show by itself.
-func rewriteTip(t *testing.T, n *testNode, value string) {
+// wrongTip is a value that a copy cannot tell from the right one by itself.
+func wrongTip(n *testNode) []byte { return seal(n.aead, []byte("wrong"), []byte(dataSpace+"tip")) }
+
+// rewriteTip changes the tip's record on one node.
+func rewriteTip(t *testing.T, n *testNode, value []byte) {
 	kvs, _, err := n.local(&pb.RangeRequest{Key: []byte(dataSpace + "tip")})
 	must.Succeed(t, err)
 	kv := proto.Clone(kvs[0]).(*mvccpb.KeyValue)
-	kv.Value = seal(n.aead, []byte(value), kv.Key)
+	kv.Value = value
 	tx := n.etcd.Backend().BatchTx()
 	tx.LockOutsideApply()
 	tx.UnsafePut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: kv.ModRevision}, mvcc.NewRevBytes()), must.Get(proto.Marshal(kv))(t))
@@ -48,12 +51,12 @@ func rewriteTip(t *testing.T, n *testNode, value string) {
 func TestACopyThatDiffersGivesNoBackupAndIsReplacedBeforeItServes(t *testing.T) {
 	t.Parallel()
 	configs, nodes := withOldTip(t, time.Hour)
-	rewriteTip(t, nodes[0], "wrong")
+	rewriteTip(t, nodes[0], wrongTip(nodes[0]))
 	var backup bytes.Buffer
 	if err := nodes[0].serveBackup(patient(t), &backup); !errors.Is(err, errDamaged) || backup.Len() > 0 {
 		t.Errorf("it gave %d bytes of a backup: %v", backup.Len(), err)
 	}
-	<-nodes[0].ctx.Done()
+	eventually(t, "it to stop", func() bool { return nodes[0].Trouble() == ErrStopped })
 	nodes[0].halt()
 	expectTip(t, start(t, configs[0])[0])
 	if aside := asideIn(configs[0].Dir); len(aside) != 1 {
@@ -64,7 +67,7 @@ func TestACopyThatDiffersGivesNoBackupAndIsReplacedBeforeItServes(t *testing.T) 
 func TestACopyThatComesToDifferStopsItsNodeAndNoOther(t *testing.T) {
 	t.Parallel()
 	_, nodes := withOldTip(t, 50*time.Millisecond)
-	rewriteTip(t, nodes[0], "wrong")
+	rewriteTip(t, nodes[0], wrongTip(nodes[0]))
 	eventually(t, "the node to stop", func() bool { return nodes[0].Trouble() == ErrStopped })
 	expectTip(t, nodes[1:]...)
 }
@@ -73,7 +76,7 @@ func TestTwoCopiesThatDifferWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	configs, nodes := withOldTip(t, 50*time.Millisecond)
 	nodes[2].halt()
-	rewriteTip(t, nodes[0], "wrong")
+	rewriteTip(t, nodes[0], wrongTip(nodes[0]))
 	eventually(t, "both to say so", func() bool { return nodes[0].Trouble() == errDisputed && nodes[1].Trouble() == errDisputed })
 
 	halt(nodes...)
@@ -94,12 +97,11 @@ func TestALoneNodeThatMeetsABadValueStopsAndSaysWhich(t *testing.T) {
 	cfg := lone(t)
 	n := start(t, cfg)[0]
 	saveTip(t, n)
-	n.etcd.Backend().ForceCommit()
-	flipBit(t, cfg, dataSpace+"tip")
+	rewriteTip(t, n, make([]byte, 64))
 	if _, err := n.Get(patient(t), "tip"); !errors.Is(err, errCorrupt) {
 		t.Errorf("reading it: %v", err)
 	}
-	<-n.ctx.Done()
+	eventually(t, "it to stop", func() bool { return n.Trouble() == ErrStopped })
 	n.halt()
 	if _, err := Open(patient(t), cfg); err == nil || !strings.Contains(err.Error(), `"dtip" does not decrypt`) {
 		t.Error(err)

@@ -311,7 +311,7 @@ func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 // Looking through all that a long reader keeps would hold up every write.
 func TestASweepWaitsForALongReader(t *testing.T) {
 	type transaction struct{ ids []uint64 }
-	pages := pageMap{freeList: freeList{pending: reflect.ValueOf(map[uint64]*transaction{1: {make([]uint64, maxPending+1)}})}}
+	pages := pageMap{freeList: freeList{pending: reflect.ValueOf(map[uint64]*transaction{1: {ids: make([]uint64, maxPending+1)}})}}
 	if err := pages.treat([]uint64{5}, nil); err != errLongReader {
 		t.Error(err)
 	}
