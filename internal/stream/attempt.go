@@ -85,6 +85,9 @@ func (a *attempt) carry(now time.Time, worth float64) {
 	if a.hopeful.IsZero() {
 		a.hopeful = now
 	}
-	a.last = now
+	// A ride in spare room puts off the first repair, since most likely only an answer was lost. It puts off no other.
+	if !a.repair || a.owes(a.want) > 0 {
+		a.last = now
+	}
 	a.carried += worth
 }
