@@ -89,11 +89,9 @@ func TestEachEditorsListsAndCountsAreRight(t *testing.T) {
 		}
 		slices.SortFunc(want, Place.Compare)
 		unread := func(f Filing) bool { return f.Admits(editor) && !f.Readers.Has(editor) }
-		cards, _ := c.Cards(Top)
+		cards, _ := c.Filed(Top, unread)
 		for card := range cards {
-			if unread(card.Filing()) {
-				got = append(got, card.Place)
-			}
+			got = append(got, card.Place)
 		}
 		told := 0
 		for filing, count := range c.Tally() {

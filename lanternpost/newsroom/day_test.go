@@ -52,7 +52,7 @@ const (
 )
 
 // BenchmarkADay loads a lone node's spool with the ended conversations of a day on a full line, and measures the
-// real lanternpost-desk on it, on its default settings. It needs Linux, a quarter of an hour and 5 GB of disk:
+// real lanternpost-desk on it, on its default settings. It needs Linux, twenty minutes and 5 GB of disk:
 //
 //	go test ./lanternpost/newsroom -run '^$' -bench ADay -v -timeout 1h
 //
@@ -70,6 +70,8 @@ func BenchmarkADay(b *testing.B) {
 	defer source.Close()
 	must.Get(source.Send(b.Context(), "", []byte("a live tip")))(b)
 	d.await("a source has been heard", func() bool { return source.WaitSent(b.Context()) == nil })
+	d.await("the inbox is whole", func() bool { return !d.list("").Incomplete })
+	d.logMemory()
 	d.await("every conversation is sketched", func() bool {
 		file, err := os.Stat(filepath.Join(service.Configs[0].Dir, "sketches"))
 		return err == nil && file.Size() >= int64(*dayConversations)*2048
@@ -150,6 +152,7 @@ func loadDay(b *testing.B, cfg intake.Config) map[string]int {
 		ids := sha256.Sum256(h.Key[:])
 		id := wick.SessionID(ids[16:])
 		binary.BigEndian.PutUint32(id[:], uint32(i))
+		id[len(id)-1] = 0 // or a few would name another cell
 		h.Summary = Summary{ID: lanternpost.ID(ids[:16]), Opened: active.Add(-time.Hour), Active: active, Entries: dayLength(i), Over: true}
 		h.Count = [4]int{(h.Entries + 1) / 2, h.Entries / 2}
 		h.Arrived = h.Count[lanternpost.FromSource]
