@@ -52,6 +52,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [group-commit](group-commit.md): one key is each node's heartbeat, fence and mark; a group every 20 ms committed in 31 ms at p99.
 - [stock-reserve](stock-reserve.md): saving 16 blocks takes the p99 under takeovers from 139 s to 3.0 s; saving all costs too much memory.
 - [inheriting](inheriting.md): each block is saved once, a successor inherits them all, and only a burst's trickle runs on a lease.
+- [shelf](shelf.md): blocks leave etcd for a fixed row on every node, which is trusted with nothing; the disk still takes twice its target.
 - [takeover](takeover.md): a dead node's sessions are served again in 2.6 s, and 99% of their replies have arrived by 4.9 s.
 - [quick-takeover](quick-takeover.md): signs of life that touch no disk tell gone from slow; a takeover takes 0.5 s, and loading must give way to commits.
 - [overload](overload.md): a limit from cores and memory keeps p99 at 2.1 s with twice as many offered; slow commits close the line only after 30 s.
