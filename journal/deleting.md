@@ -50,7 +50,8 @@ leaves us judging what etcd needs. Now each file of the log or the database gets
 overwritten when the link is its last name. That mends both, and the worst that a fault in it can do is to leave a file unwritten. It costs up to 30 s more of log on the disk, which is how often etcd purges.
 
 **Sweeps are eight minutes apart,** and were two. In the calm part of `worst-minute` a node wrote 2.1 MB/s of log, 2.15 of database, and 3.2 more in synced writes. The log's overwriting explains 2 of those, which
-leaves the sweep, writing zeros on pages that the database was about to use again. Deleted data now leaves the database within 12 minutes, about as it leaves the log. Every byte that is saved is still written three times.
+leaves the sweep, writing zeros on pages that the database was about to use again. Deleted data now leaves the database within 12 minutes, about as it leaves the log. Every byte that is saved is still written more than four times. Counted inside a node over
+`newsday` at a tenth of its size: 36 MB of log, as much again to overwrite it later, and 100 MB of the database's pages, of which about 40 came with compactions. Compacting half as often might save a fifth of those pages, and was not tried.
 
 **Set-aside disks** are not erased by themselves. One may be the only copy of something, and that rule comes first.
 
