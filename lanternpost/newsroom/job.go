@@ -14,6 +14,8 @@ const (
 	maxSettling = 128
 	// maxMoving is the most whose documents it moves at once, each with a load or two in memory.
 	maxMoving = 32
+	// maxFetching is the most returns that it reads the archive for at once, each with a segment in memory.
+	maxFetching = 128
 	// A failing job is tried again after a pause that doubles between these.
 	minRetry = 50 * time.Millisecond
 	maxRetry = 10 * time.Second
