@@ -150,7 +150,9 @@ func TestTwoCellsWithOneCodename(t *testing.T) {
 	real := begin(1, abandoned, "real")
 	reply(t, r.Rooms[0], second.ID, "to the second")
 
-	// Nothing is watching yet, so the return meets the orphan before anyone has dealt with it.
+	// Nothing is watching yet, so a reply and a return each meet an orphan before anyone has dealt with it.
+	reply(t, r.Rooms[0], real.ID, "early")
+	agree(t, r.Rooms[0], real, []string{"real"}, []string{"early"})
 	begin(0, unseen, "")
 	begin(1, unseen, "here")
 	back := openIn(r, 0, unseen, true)
@@ -167,7 +169,7 @@ func TestTwoCellsWithOneCodename(t *testing.T) {
 	reply(t, r.Rooms[0], first.ID, "to the first")
 	agree(t, r.Rooms[0], first, []string{"first"}, []string{"to the first"})
 	reply(t, r.Rooms[0], real.ID, "to the real one")
-	agree(t, r.Rooms[0], real, []string{"real"}, []string{"to the real one"})
+	agree(t, r.Rooms[0], real, []string{"real"}, []string{"early", "to the real one"})
 
 	kept := must.Get(r.Rooms[1].History(ctx, apart))(t)
 	if len(kept) != 3 || string(kept[0].Text) != "second" || string(kept[1].Text) != "to the second" || kept[2].Kind != lanternpost.Note {
