@@ -21,7 +21,7 @@ const (
 	resumeLimit = time.Minute
 	// shownPerPromise keeps one cause from burying the others.
 	shownPerPromise = 6
-	// leastRekeys is one for each source, of the five or so that fall due while keys are hurried.
+	// leastRekeys is one for each source. While keys are hurried, that many fall due in a calm half minute.
 	leastRekeys = 45
 )
 
