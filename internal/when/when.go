@@ -1,4 +1,4 @@
-// Package when compares deadlines, of which the zero time means never, and fits timeouts to a network.
+// Package when compares deadlines, of which the zero time means never, fits timeouts to a network, and times chores.
 package when
 
 import "time"
