@@ -73,8 +73,9 @@ func (f *faults) downUntil(node string, t moment) moment {
 	return t
 }
 
-func (f *faults) killedDuring(node string, during span) bool {
-	return slices.ContainsFunc(f.byNode[node], func(s strike) bool { return scenario.Kills(s.do) && during.holds(s.start) })
+// restartedDuring goes by a kill's undoing, since a node may live on for a moment after the fault's line.
+func (f *faults) restartedDuring(node string, during span) bool {
+	return slices.ContainsFunc(f.byNode[node], func(s strike) bool { return scenario.Kills(s.do) && during.holds(s.end) })
 }
 
 // outages lists the times when fewer than need of the nodes worked.

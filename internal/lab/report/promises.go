@@ -128,7 +128,7 @@ type level struct {
 //
 // A stock lives in its owner's memory and dies with it, without a line in the
 // record. So the count starts afresh when the blocks are stocked by another
-// node, by one that was killed meanwhile, or for a second time, which is the
+// node, by one that has restarted meanwhile, or for a second time, which is the
 // saved stock being loaded again.
 func (l *ledger) stockLevels(session string) []level {
 	changes := l.stocks[session]
@@ -141,7 +141,7 @@ func (l *ledger) stockLevels(session string) []level {
 	for i, c := range changes {
 		if c.gained {
 			again := slices.ContainsFunc(c.blocks, func(b string) bool { return held[b] })
-			if again || c.node != owner.node || l.faults.killedDuring(c.node, span{owner.t, c.t}) {
+			if again || c.node != owner.node || l.faults.restartedDuring(c.node, span{owner.t, c.t}) {
 				clear(held)
 			}
 			owner = c

@@ -116,6 +116,15 @@ func TestPlantedBreaksAreCaught(t *testing.T) {
 			s.stock(4, "intake-1", "c d")
 			s.stock(5, "intake-1", "g h i")
 		}},
+		"too many in the moment before a kill lands": {overCapacity, func(s *story) {
+			s.fault(4, 5, scenario.Kill, "intake-0")
+			s.stock(4.01, "intake-0", "g")
+		}},
+		"too many after a restart": {overCapacity, func(s *story) {
+			s.fault(4, 5, scenario.Kill, "intake-0")
+			s.stock(6, "intake-0", "g h i")
+			s.stock(7, "intake-0", "j k")
+		}},
 		"too many in a session that is not audited": {overCapacity, func(s *story) {
 			s.add(record.Sampled, 4, record.Event{Node: "intake-0", Sample: &record.Sample{HeldMax: 5}})
 		}},
@@ -191,6 +200,12 @@ func TestHardLuckBreaksNoPromise(t *testing.T) {
 		"a restart with an empty reserve": {0, func(s *story) {
 			s.fault(4, 5, scenario.Kill, "intake-0")
 			s.stock(6, "intake-0", "g h i j")
+		}},
+		"blocks that came in the moment before a kill landed": {0, func(s *story) {
+			s.fault(4, 5, scenario.Kill, "intake-0")
+			s.add(record.Spent, 4.01, record.Event{Block: "c"})
+			s.stock(4.02, "intake-0", "g")
+			s.stock(6, "intake-0", "h i j k")
 		}},
 		"the same node loads the reserve again": {0, func(s *story) {
 			s.stock(4, "intake-0", "e f")
