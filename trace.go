@@ -42,6 +42,8 @@ type Trace struct {
 	Spent func(SessionID, BlockID, Purpose)
 	// Starved: the bytes of a stream before end, as far as they are unsent, have had to wait for a block.
 	Starved func(id SessionID, stream StreamID, end int64)
+	// Dry: something is owed, a repair perhaps, and there is no block for it. It repeats while that lasts.
+	Dry func(SessionID)
 }
 
 // An IssuedBlock is what only the source knows of a block.

@@ -142,7 +142,8 @@ func (r *request) another() *intakeNode {
 type answer[T any] struct {
 	value T
 	node  *intakeNode
-	tries int // how often the request was put to any node
+	tries int           // how often the request was put to any node
+	took  time.Duration // this node, to answer
 	err   error
 }
 
@@ -156,13 +157,14 @@ func askIntake[T any](ctx context.Context, p *pool, ask func(context.Context, Pr
 	put := func(n *intakeNode) {
 		began := time.Now()
 		value, err := ask(ctx, n.Process)
+		took := time.Since(began)
 		if err == nil {
-			p.usual.Store(int64(time.Since(began)))
+			p.usual.Store(int64(took))
 		}
 		if ctx.Err() == nil {
 			n.note(err)
 		}
-		answers <- answer[T]{value: value, node: n, err: err}
+		answers <- answer[T]{value: value, node: n, took: took, err: err}
 	}
 
 	for tries := 0; ctx.Err() == nil; {

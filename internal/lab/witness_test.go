@@ -41,7 +41,7 @@ func TestWitnessKnowsWhichKeysWereLive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dropped []string
 		for _, e := range recorded(t, record.Unopened, func(p *process) {
-			trace := p.witnessSource("s0")
+			trace := p.witnessSource("s0").trace()
 			id := wick.SessionID{}
 			for block := range byte(5) {
 				b := wick.IssuedBlock{ID: wick.BlockID(block), Label: [16]byte{block}, Expiry: time.Now().Add(time.Hour)}

@@ -61,6 +61,9 @@ func TestDistrictsFindWhatOneJudgeWould(t *testing.T) {
 	if !reflect.DeepEqual(got.Summary(), want.Summary()) || got.ReplyWait != want.ReplyWait || !reflect.DeepEqual(got.Violations, want.Violations) {
 		t.Errorf("by district: %+v\nas a whole: %+v", got, want)
 	}
+	if len(got.Slowest) != explained || !reflect.DeepEqual(got.Slowest, want.Slowest) {
+		t.Errorf("the slowest by district: %+v\nas a whole: %+v", got.Slowest, want.Slowest)
+	}
 	if gotPage != wantPage {
 		t.Errorf("the pages have %d and %d bytes", gotPage, wantPage)
 	}
