@@ -112,6 +112,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [pressure](pressure.md): one machine with no clock; strangers share a rate, and the price follows the rate of openings, so both end with the attack.
 - [check](check.md): a check from the outside found seven faults that every other test had passed; none lost an acknowledged byte.
 - [wider-check](wider-check.md): long faults, changes of members and a judge of progress find what the first check missed, and a lost document in its mends; then several cells, and seven more faults.
+- [aimed-check](aimed-check.md): stops, bad bits, restores and full seats join the check, which finds a stranded return, a stalled one and a misdelivered reply; slow returns are not cured.
 - [second-look](second-look.md): a purge and a waking cell each acted on old knowledge; no acknowledged byte was lost in 2,687 returns under faults.
 - [third-look](third-look.md): sealing, deleting, revoking and the page, tried together. Nothing confirmed was lost; a new session forgot the masthead, and the root trusted a file from a server.
 

@@ -1,0 +1,54 @@
+# The check, aimed at what it had missed
+
+## The problem
+
+Testing from the outside found twenty-two faults in 6dc7c98, on which [the check](wider-check.md) passed. Of fifteen new planted bugs it caught six. It never stopped a
+node cleanly under load, flipped no bit, filled no seats, and did not look whether keys changed. Its one old backup had no document and no trace of blocks.
+Meanwhile blocks moved to a shelf, history began to fold, and disks began to prove themselves.
+
+## What was added
+
+Thirteen [aimed trials](../check/README.md#aimed-trials-seeds-2001-to-2013), each with a plant. And on the seeds that there were: stops by SIGTERM, drawn with dice of their own so that
+no earlier fault goes; folding after a second; deleting everything at the end, after which the bucket must be empty; a nil from `End` taken at its word; and no talk of damage on a sound disk.
+
+## What it found in the system
+
+| fault | seeds | the mend |
+| --- | --- | --- |
+| `status`, run on another machine with a node's file, asked itself, and called a sound node silent. | all | e62781e |
+| **A return waited for good in a cell that had gone down,** though its conversation was in another. | 2012 | 925b7bb |
+| **With the bucket down, a return to folded history stood still** for the whole outage, 99 s, and was told nothing. | 112, 117 to 119 | 5ea0f87 |
+| **An editor's reply to a live conversation was confirmed and never delivered.** A cell came back with an empty twin of it, and took the reply in the second before the cells compared. | 1020 | f170f4c |
+| A return paid two commits for each segment of its history. | 1030, 1045 | 24d69ff, in part |
+
+Each lay where two features meet. None lost a byte that a source had been told was saved.
+
+**The stranded return** could have been failed openly, with no new dialling for a watcher to see. But then a fault costs more than time. It could have moved after any long silence, but then a
+service could choose the moment for one source. It moves only when the view, which all sources share, has lost its cell. So it still waits if the authorities die in the same second.
+
+**Slow returns are not cured.** With every `fsync` at 150 ms and a takeover every 15 s, a call takes 0.9 to 1.8 s, and a return by way of the wrong cell is some thirty in a row. The slowest, in seconds, against a limit of 60:
+
+| | seed 1030 | seed 1045 |
+| --- | --- | --- |
+| 6dc7c98 | 66 | 54 |
+| with folding hurried | 66, 73 | 66 |
+| and many segments to a step | 65 | not run |
+
+The limit stays, and that trial fails on some seeds, as it did before. Joining alone takes 8 to 20 s: it reads its predecessor's stage twice, and adopts and joins in two steps.
+
+## The fifteen plants
+
+None is harmless. The check catches four: `rekey-never`, `restore-era`, `seats-anyone` and `shard-regained`. The other eleven are kept as plants that name a Go test. Seven had one.
+Four had none that was meant for them, and now have: numbering replies after a restore, letting go of a shard that is handed over, a takeover's fence, and a verdict's.
+Their windows are milliseconds wide, or need hours between a backup and its restore.
+
+## Where the check was wrong
+
+- **Its keys hardly changed.** The knob that hurries them missed the path of a restarted source: 17 to 42 changes in a storm, where a mild one now has 100. One hard storm still left only 44, so a run now waits for its 45.
+- **Its operator left a removed node running during a salvage.** The restored cluster rightly stopped on meeting that disk (seeds 91 and 96).
+- **It did not know two ways in which an end is told.** A session can end with a reason. And a reply that is written before its source has got in anywhere may stay in a twin, marked as failed (seed 1035).
+  A reply that is written later and ends there is still a finding.
+- A disk that answers with an I/O error is rightly called damaged.
+- **Five of the new plants were missed at first.** A node that panicked in a loop on its bad bits was excused, and may now stop only once. Twelve stops never met an overwriting, since etcd had let go of no
+  file; it is now hurried too. A cell was closed for 40 s, and the limit is 60. One plant changed nothing, and one had too narrow a window, and went to a Go test.
+- Three older plants had stopped working: the system had gained a second defence against two, and the stops had moved the other's moment.
