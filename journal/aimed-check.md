@@ -51,4 +51,4 @@ Their windows are milliseconds wide, or need hours between a backup and its rest
 - A disk that answers with an I/O error is rightly called damaged.
 - **Five of the new plants were missed at first.** A node that panicked in a loop on its bad bits was excused, and may now stop only once. Twelve stops never met an overwriting, since etcd had let go of no
   file; it is now hurried too. A cell was closed for 40 s, and the limit is 60. One plant changed nothing, and one had too narrow a window, and went to a Go test.
-- Three older plants had stopped working: the system had gained a second defence against two, and the stops had moved the other's moment.
+- Four older plants had stopped working: the system had gained a second defence against two, one now made the desk panic, and the stops had moved the last one's moment.
