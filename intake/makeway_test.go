@@ -133,6 +133,7 @@ func TestOneReturnEndsOneSession(t *testing.T) {
 	cfg := h.Source()
 	cfg.Returning = true
 	must.Get(h.Dial(cfg))(t)
+	time.Sleep(2 * time.Second) // for ends that must not come
 	if left := slices.DeleteFunc(ids, h.isOpen); len(left) != 1 {
 		t.Errorf("one return ended %d sessions", len(left))
 	}

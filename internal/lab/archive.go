@@ -31,7 +31,7 @@ func (p *process) runArchive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{ReadHeaderTimeout: boardTimeout, Handler: serveBucket(p.layout.bucketName(), newsroom.Folder(p.Disk))}
+	server := &http.Server{ReadHeaderTimeout: boardTimeout, Handler: ServeBucket(p.layout.bucketName(), newsroom.Folder(p.Disk))}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
@@ -39,8 +39,8 @@ func (p *process) runArchive(ctx context.Context) error {
 	return nil
 }
 
-// serveBucket speaks as much of S3 as a newsroom that deletes nothing but its probes needs.
-func serveBucket(bucket string, folder newsroom.Folder) http.Handler {
+// ServeBucket speaks as much of S3 as a newsroom that deletes nothing but its probes needs.
+func ServeBucket(bucket string, folder newsroom.Folder) http.Handler {
 	mux := http.NewServeMux()
 	route := func(pattern string, fn func(w http.ResponseWriter, r *http.Request, name string, n int) error) {
 		mux.HandleFunc(fmt.Sprintf(pattern, bucket), func(w http.ResponseWriter, r *http.Request) {

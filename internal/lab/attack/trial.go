@@ -82,9 +82,12 @@ func runHalfHour(desks, cores int) func(context.Context, Setting) ([]Finding, er
 		}
 		var r hostile.Tried
 		err := s.stage(func(t testnet.T) { r = trial.Mount(t) })
+		if len(r.Replies) == 0 {
+			return nil, cmp.Or(err, errors.New("no reply was measured"))
+		}
 		median := func(waits []float64) float64 { return quantile(append(waits, 0), 0.5) }
 		findings := []Finding{
-			s.timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(append(r.Replies, 0), 0.99), Chance: quantile(append(r.CalmReplies, 0), 0.99)}, 3),
+			s.timed(Finding{What: "honest reply wait, p99", Unit: "s", Success: quantile(r.Replies, 0.99), Chance: quantile(r.CalmReplies, 0.99)}, 3),
 			{What: "honest reply wait, longest", Unit: "s", Success: longest(r.Replies), Chance: longest(r.CalmReplies)},
 			{What: "an answered source's document of 200 KB: longest", Unit: "s", Success: longest(r.AnsweredUpload)},
 			{What: "a returning source's wait: longest", Unit: "s", Success: longest(r.Returns)},

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -23,6 +25,7 @@ import (
 	"example.org/wick/internal/child"
 	"example.org/wick/internal/directory"
 	"example.org/wick/internal/garbage"
+	"example.org/wick/internal/lab"
 	"example.org/wick/internal/mixnet"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/testnet"
@@ -76,7 +79,7 @@ type tipLine struct {
 // Desks is how a tip line differs from the default.
 type Desks struct {
 	Admit int
-	// Program, if it is set, is the path of lanternpost-desk, which then runs with a folder as its archive.
+	// Program, if it is set, is the path of lanternpost-desk, which then runs with an archive.
 	Program string
 	// Cores, if it is set, has taskset hold each such desk to so many of the machine's last cores.
 	Cores int
@@ -85,7 +88,7 @@ type Desks struct {
 func startTipLine(t testnet.T, options testnet.Options, desks Desks) *tipLine {
 	l := &tipLine{Service: newService(t, options, intake.Config{Admit: desks.Admit}), t: t}
 	l.key = must.Get(intake.DeriveKey(l.Configs[0].Key, "lanternpost desk"))(t)
-	archive := t.TempDir()
+	archive := newArchive(t, len(l.Configs))
 	l.http = &http.Client{
 		Transport:     &http.Transport{MaxIdleConnsPerHost: 256},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -107,10 +110,24 @@ func startTipLine(t testnet.T, options testnet.Options, desks Desks) *tipLine {
 	return l
 }
 
+// newArchive returns the keys of a desk's file that name an archive: a folder for a lone one, and otherwise a bucket.
+func newArchive(t testnet.T, desks int) map[string]any {
+	if desks == 1 {
+		return map[string]any{"documents": t.TempDir()}
+	}
+	bucket := httptest.NewServer(lab.ServeBucket("tips", newsroom.Folder(t.TempDir())))
+	t.Cleanup(bucket.Close)
+	credentials := filepath.Join(t.TempDir(), "credentials")
+	must.Succeed(t, os.WriteFile(credentials, []byte("any\nkey\n"), 0o600))
+	return map[string]any{"bucket": map[string]string{"url": bucket.URL + "/tips", "region": "lab", "credentials": credentials}}
+}
+
 // start runs the ith desk as the real program.
-func (d Desks) start(t testnet.T, i int, settings *deskSettings, archive string) *child.Process {
+func (d Desks) start(t testnet.T, i int, settings *deskSettings, archive map[string]any) *child.Process {
 	file := filepath.Join(t.TempDir(), "desk.toml")
-	text := must.Get(toml.Marshal(map[string]string{"intake": settings.Intake, "listen": settings.Listen, "documents": archive}))(t)
+	keys := map[string]any{"intake": settings.Intake, "listen": settings.Listen}
+	maps.Copy(keys, archive)
+	text := must.Get(toml.Marshal(keys))(t)
 	must.Succeed(t, os.WriteFile(file, text, 0o600))
 	p := &child.Process{Path: d.Program, Args: []string{"run", file}, Log: file + ".log"}
 	if d.Cores > 0 {
