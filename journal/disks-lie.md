@@ -83,6 +83,8 @@ wrong but well formed. A bad bit in a member's own address has its node refuse t
 - **A power cut cost 30 s.** The stamp was not synced, so it came back with an old time in a newer file, which is the mark of a copy. Synced, a lone desk served after 0.8 s.
 - **A slow sync had the spool sent twice:** it shared the five seconds in which other requests must be answered.
 
+A test of two histories failed once on a starved machine. A node that had stopped on meeting the other history was restarted, heard nobody in its 0.3 s, and served again. It now spoils its stamp as it stops, and so listens for 30 s.
+
 ## One broken link
 
 A node that could not dial one other failed every reply to that one's sessions, 11 of 30. Making `/healthz` red would have taken two sound desks of three out of service. The signs of life

@@ -85,6 +85,7 @@ func NewClient(seed []byte, dial Dial) (*Client, error) {
 	p.calls.HTTP2 = &http.HTTP2Config{SendPingTimeout: checkIdleAfter, PingTimeout: StallTimeout}
 	p.Streams.DisableKeepAlives = true
 	p.Spools.DisableKeepAlives = true
+	p.Spools.ExpectContinueTimeout = syncTimeout
 	p.Spools.ResponseHeaderTimeout = syncTimeout
 	p.Messages.ResponseHeaderTimeout = StallTimeout
 	return p, nil

@@ -132,20 +132,20 @@ func readStamp(dir string) (idle time.Duration, copied bool) {
 
 // writeStamp syncs, or a power cut would leave an old time in a file that was changed later, which is the mark of a copy.
 // A stamp that is lost costs only some listening.
-func writeStamp(dir string) {
+func writeStamp(dir string, at time.Time) {
 	f, err := os.OpenFile(stampPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return
 	}
 	defer f.Close()
-	f.WriteString(time.Now().UTC().Format(time.RFC3339)) // always of the same length
+	f.WriteString(at.UTC().Format(time.RFC3339)) // always of the same length
 	fileutil.Fdatasync(f)
 }
 
 func (s *Replica) keepStamping() {
 	for s.ctx.Err() == nil {
 		if s.etcd.Lead() != 0 {
-			writeStamp(s.cfg.Dir)
+			writeStamp(s.cfg.Dir, time.Now())
 		}
 		s.sleep(s.ctx, stampEvery)
 	}
@@ -183,6 +183,7 @@ func (s *Replica) compareWith(address string) error {
 		return nil
 	}
 	s.cfg.Log.Error("stopping", "waiting_for", waiting)
+	s.forked.Store(true)
 	s.stop()
 	return ErrStopped
 }

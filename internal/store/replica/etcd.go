@@ -143,6 +143,7 @@ func (r redirect) RoundTrip(req *http.Request) (*http.Response, error) {
 	req.URL.User = nil
 	if req.URL.Path == rafthttp.RaftSnapshotPrefix {
 		req.Header.Set(sizeHeader, strconv.FormatInt(r.etcd.Backend().Size(), 10))
+		req.Header.Set("Expect", "100-continue") // so that none is sent to a node that has no room
 		return r.spools.RoundTrip(req)
 	}
 	return r.via.RoundTrip(req)

@@ -253,7 +253,11 @@ func (f *files) openDatabase(path string) {
 	}
 	defer bolt.Close()
 	f.dbDamage = bolt.View(func(tx *bbolt.Tx) (err error) {
+		length := f.db.size
 		f.db, err = openDatabase(viewOf(file, tx))
+		if length < tx.Size() { // the pages that are in use may all lie before the cut
+			return errors.New("its database is cut short")
+		}
 		return err
 	})
 }

@@ -96,10 +96,10 @@ func (s *Replica) takeRestoreJob(ctx context.Context) error {
 // checkAllEmpty fails unless this node and all its peers show empty disks. One that is silent may have later data than any backup.
 func (s *Replica) checkAllEmpty(ctx context.Context) error {
 	reports := s.survey(ctx)
+	if slices.ContainsFunc(inOrder(reports), report.hasData) {
+		return ErrHasData
+	}
 	for _, r := range reports {
-		if r.hasData() {
-			return ErrHasData
-		}
 		for _, address := range r.Peers {
 			if _, answered := reports[address]; !answered {
 				return fmt.Errorf("%s does not answer, and may still have data: start it, with an empty folder if its disk is gone", address)

@@ -277,7 +277,7 @@ func TestDeletingGivesAShortDiskItsRoomBack(t *testing.T) {
 
 func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 	t.Parallel()
-	const size = 4 << 20
+	const size = 512 << 10
 	configs := create(t, 3)
 	nodes := start(t, configs...)
 	must.Succeed(t, nodes[2].save(t, Change{Key: "document", Value: make([]byte, size)}))
@@ -287,7 +287,7 @@ func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 
 	away := configs[2]
 	own := must.Get(os.Open(datadir.ToBackendFileName(away.Dir)))(t)
-	defer own.Close()
+	t.Cleanup(func() { own.Close() })
 	var full atomic.Bool
 	full.Store(true)
 	away.diskFree = func(string) int64 {
@@ -295,7 +295,11 @@ func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 		case full.Load():
 			return 0
 		case links(info) > 0:
-			return DiskReserve/2 + nodes[0].etcd.Backend().Size() - size/2
+			leader := nodes[0]
+			if !leader.leading() {
+				leader = nodes[1]
+			}
+			return DiskReserve/2 + leader.etcd.Backend().Size() - size/2
 		}
 		return 4 * DiskReserve
 	}
@@ -304,7 +308,9 @@ func TestANodeWithNoRoomForTheSpoolSaysSoAndMakesWhatItCan(t *testing.T) {
 	full.Store(false)
 	n := wait()
 	expectTip(t, n)
-	must.Succeed(t, n.Trouble())
+	if !n.replaced || n.Trouble() != nil {
+		t.Errorf("it has a new disk: %v; its trouble: %v", n.replaced, n.Trouble())
+	}
 	eventually(t, "the rest of its own copy to go", func() bool { return len(asideIn(away.Dir)) == 0 })
 }
 
