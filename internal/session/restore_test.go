@@ -7,6 +7,7 @@ import (
 
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/stream"
+	"example.org/wick/internal/supply"
 )
 
 // finishStream closes a stream at both ends, and runs until both have forgotten it.
@@ -128,4 +129,26 @@ func TestASessionThatLosesNothingInARestoreHasItsSnapshotsHeeded(t *testing.T) {
 	restore()
 	w.require(w.until(eventually, w.say(stream.Intake, id, 200)), "the message never arrived")
 	w.require(w.source.newest > before, "the source took the reply for an old one")
+}
+
+// The source believes that its stock is whole, so only those blocks can tell it otherwise.
+func TestAnOwnerThatDiesInABurstLeavesItsLastBlocks(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.Filter = func(bool) bool { return false }
+	for w.intake.Stock() > w.config.Capacity/floorShare {
+		w.say(stream.Intake, id, 100)
+		w.run(50 * time.Millisecond)
+	}
+	successor := must.Get(w.ends[stream.Intake].restoreIntake(w.Now, &w.config, w.source.ID()))(t)
+	w.require(successor.Stock() == w.intake.Stock(), "a successor would have %d blocks of %d", successor.Stock(), w.intake.Stock())
+}
+
+func TestASourceThatWasCutOffCountsAPowerCutFromThen(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.source.SetNetwork(w.Now, w.View, nil)
+	w.Now = w.Now.Add(50 * time.Second)
+	w.ServiceRuns++
+	w.Publish()
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "it does not doubt a stock that was fresh when it was cut off")
 }
