@@ -16,6 +16,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [rekeying](rekeying.md): one signed knock changes a session's keys hourly, after a theft and after a restore, and costs the reply wait nothing.
 - [stream-checksums](stream-checksums.md): offsets cannot show that an end has an old disk; a running CRC can.
 - [long-tail](long-tail.md): replies retry on news and not on timers, a crowd gives first aid, and a collapse of our own making.
+- [one-rule](one-rule.md): first aid for every doubt beats a patch for each stall; a search among faults in threes; why three lost rounds took 21 s.
+- [finished-streams](finished-streams.md): every packet names the streams that are over, so a restore can lose none unseen.
 - [stubs](stubs.md): blocks outlast a gateway's restart with no key saved, first links come first, and only a restore calls for new blocks.
 - [racing](racing.md): at 12 packets a second a source is heard in 2.3 s, and opens in two round trips.
 - [core-review](core-review.md): reading the state machines found seven stalls, and the fuzzers none.

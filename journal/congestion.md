@@ -65,3 +65,17 @@ These last two changes came after the runs on real links.
 - Behind 0.5 Mbit/s the first burst makes a message wait up to 7 s (simulated).
 - A gateway that stops answering pauses its sources' uploads until it leaves the view, though their other gateway works.
 - A queue that has stood for two minutes, or since before the source first spoke, is taken for the base.
+
+## A test that passed by its seed
+
+Six uploads through a bottleneck that drops failed their test on 8 seeds of 16: under 45% used, or a Jain's index under 0.85. Printing each one's rate showed why.
+
+| | failed, of 16 | least used | least fair |
+| --- | --- | --- | --- |
+| as it was | 8 | 0.40 | 0.79 |
+| a trial is slow only while the loss lasts, and not for 30 s after it | 1 | 0.52 | 0.84 |
+| and loss is not counted for 3 s after slowing, while the others have yet to; and a slow trial waits 3 s for its sample, not 7 | 0 | 0.62 | 0.92 |
+| and the trials' lengths are spread less widely | 0 | 0.62 | 0.94 |
+
+With a bottleneck that queues, one seed in 64 still failed. A supply had been lost just before the upload began, so its answer was overdue at the first packet, and it started two rates lower.
+With that mended, none of 100 seeds fails in either form, and the least fair is 0.90. Those include the 64, but not the 16 on which we chose. Under loss that the view does not list an upload is no faster, and in one transcript slower.
