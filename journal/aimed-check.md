@@ -19,6 +19,7 @@ no earlier fault goes; folding after a second; deleting everything at the end, a
 | **A return waited for good in a cell that had gone down,** though its conversation was in another. | 2012 | 925b7bb |
 | **With the bucket down, a return to folded history stood still** for the whole outage, 99 s, and was told nothing. | 112, 117 to 119 | 5ea0f87 |
 | **An editor's reply to a live conversation was confirmed and never delivered.** A cell came back with an empty twin of it, and took the reply in the second before the cells compared. | 1020 | f170f4c |
+| After the mend for stranded returns, a session failed just after its return. Most likely the return that it had left behind woke, and took the conversation. | 1050 | an overtaken return is refused |
 | A return paid two commits for each segment of its history. | 1030, 1045 | 24d69ff, in part |
 
 Each lay where two features meet. None lost a byte that a source had been told was saved.
@@ -26,13 +27,16 @@ Each lay where two features meet. None lost a byte that a source had been told w
 **The stranded return** could have been failed openly, with no new dialling for a watcher to see. But then a fault costs more than time. It could have moved after any long silence, but then a
 service could choose the moment for one source. It moves only when the view, which all sources share, has lost its cell. So it still waits if the authorities die in the same second.
 
+**One misdelivery remains** (seed 1050). If the source's own cell is down, a desk beside the empty twin cannot know that it is one. Refusing replies to empty conversations while any cell is silent would
+close that, and would break "a cell stands alone". The reply is kept apart, marked as failed, with a note. The judge still calls it a finding.
+
 **Slow returns are not cured.** With every `fsync` at 150 ms and a takeover every 15 s, a call takes 0.9 to 1.8 s, and a return by way of the wrong cell is some thirty in a row. The slowest, in seconds, against a limit of 60:
 
 | | seed 1030 | seed 1045 |
 | --- | --- | --- |
 | 6dc7c98 | 66 | 54 |
 | with folding hurried | 66, 73 | 66 |
-| and many segments to a step | 65 | not run |
+| and many segments to a step | 65 | not run; seed 1060 gave 65 |
 
 The limit stays, and that trial fails on some seeds, as it did before. Joining alone takes 8 to 20 s: it reads its predecessor's stage twice, and adopts and joins in two steps.
 

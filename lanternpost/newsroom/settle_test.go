@@ -105,7 +105,7 @@ func TestALateJobDoesNotSealItsSuccessor(t *testing.T) {
 		})
 	}
 
-	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id}, Stage: joining, Return: true})
+	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id, Opened: n.now()}, Stage: joining, Return: true})
 
 	if r := must.Get(callStage.ask(ctx, n, sessions[2], none{}))(t); r.Head.Stage != live || r.Head.Over {
 		t.Errorf("the newest session's head is %+v", r.Head)

@@ -101,3 +101,15 @@ func TestAReturnDoesNotWaitForARestThatOutlastsIt(t *testing.T) {
 	}
 	l.expectFailed(third)
 }
+
+// Its source gave it up, as when its cell went down, and has since got in by another session.
+func TestAReturnThatWasOvertakenEndsNoLiveSession(t *testing.T) {
+	t.Parallel()
+	l := newRestingLine(t, 0)
+	line := must.Get(l.line(l.ctx, lanternpost.Secret{}.ID()))(t)
+	for opened, wanted := range map[time.Time]bool{l.now().Add(-time.Minute): true, l.now(): false} {
+		if busy, atLeast, err := l.lineIsBusy(l.ctx, line, opened); busy != wanted || busy && atLeast < longestOutside || err != nil {
+			t.Errorf("for a return of %v ago it gives %v, %v, %v", l.now().Sub(opened), busy, atLeast, err)
+		}
+	}
+}
