@@ -3,7 +3,7 @@
 ## The problem
 
 In `newsday` at 6dc7c98 the relays, gateways and authorities took 2.25, 0.6 and 0.23 cores. A relay spent 64 µs on a packet, and 22 when it was
-saturated. We aimed at 2.2 cores for the three, with the same holds, cover, paths, cryptography and ticks. **We got about 2.6.**
+saturated. We aimed at 2.2 cores for the three, with the same holds, cover, paths, cryptography and ticks. **We got 0.85 of what they took, or about 2.6.**
 
 A relay has 240 packets a second: 13 in a tick, over 50 links. So nearly every packet has a write of its own, and all that it touches has left the cache
 since the last tick. Go's profiler sees only part of this. By `perf`, a relay's time was system calls 30%, the curve 23%, TLS with its copies 12%, the
@@ -41,6 +41,9 @@ Then two whole networks, before and after, side by side on eight cores, three ti
 | a relay | 17.9, 17.4, 16.1 | 15.6, 15.1, 13.9 | 0.87 |
 | a gateway | 117, 112, 104 | 107, 103, 95 | 0.92 |
 | an authority | 63, 62, 59 | 37, 36, 32 | 0.57 |
+
+And `newsday` itself, 6dc7c98 beside f760abb, at a scale of 0.15 with 30 relays, of which one was killed and one silenced. One run, on eight cores:
+relays 0.394 and 0.335, gateways 0.119 and 0.114, authorities 0.084 and 0.051, sources 0.85 and 0.82. The later code's sources also sent 3% fewer packets.
 
 Two parts of that are not an operator's gain. A fifth of the relays' is the lab's meter. And heartbeats that leave together arrive together only
 over short links, so an authority on the Internet will keep the raw reads' gain, about 20%, and less of the rest.
