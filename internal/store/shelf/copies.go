@@ -202,7 +202,7 @@ func (s *Shelf) copy(ctx context.Context, wg *sync.WaitGroup, timeout time.Durat
 func (s *Shelf) catchUp(ctx context.Context, other peer.Send, had map[ID]stamp) {
 	var wanted [][]byte
 	for entries := ask(ctx, listMethod, other, peer.None{}); len(entries) >= entrySize; entries = entries[entrySize:] {
-		if id, latest := parseEntry(entries); latest > had[id] {
+		if id, latest := parseEntry(entries); s.believed(latest) > s.believed(had[id]) {
 			wanted = append(wanted, entries[:entrySize])
 		}
 	}

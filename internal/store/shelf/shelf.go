@@ -118,7 +118,7 @@ func (s *Shelf) readIndex() {
 		if _, twice := s.entries[id]; latest == 0 || twice {
 			s.free = append(s.free, s.length)
 		} else {
-			s.entries[id] = entry{s.length, s.believed(latest)}
+			s.entries[id] = entry{s.length, latest}
 		}
 		s.length++
 	}
@@ -134,7 +134,8 @@ func parseStamp(b []byte) stamp { return stamp(binary.BigEndian.Uint64(b)) }
 
 func (s *Shelf) now() stamp { return stamp(s.cfg.Now().UnixMicro()) }
 
-// believed returns a stamp from the disk, or the earliest there is if it cannot be right.
+// believed returns a stamp from the disk, or the earliest there is if it cannot be right. Its verdict is never
+// kept, since a node that has just started may not know the time yet.
 func (s *Shelf) believed(at stamp) stamp {
 	if at > s.now()+stamp(maxAhead.Microseconds()) {
 		return 1
@@ -174,7 +175,7 @@ func (s *Shelf) merge(id ID, first int, slots []byte) {
 	}
 	offset := e.row*int64(s.rowSize()) + int64(first*size)
 	var had []byte // read only if some slot may be older than what it would replace
-	latest := e.latest
+	latest := s.believed(e.latest)
 	for i := 0; i < len(slots); i += size {
 		at := parseStamp(slots[i:])
 		latest = max(latest, at)
@@ -189,7 +190,7 @@ func (s *Shelf) merge(id ID, first int, slots []byte) {
 			copy(slots[i:i+size], had[i:])
 		}
 	}
-	e.latest = s.believed(latest)
+	e.latest = latest
 	s.entries[id] = e
 	s.write(s.rows, slots, offset)
 	if !known { // later stamps wait for the next sync
@@ -254,7 +255,7 @@ func (s *Shelf) list() map[ID]stamp {
 func (s *Shelf) sweep() {
 	oldest := s.now() - stamp(s.cfg.Keep.Microseconds())
 	for id, latest := range s.list() {
-		if latest < oldest {
+		if s.believed(latest) < oldest {
 			s.remove(id)
 		}
 	}

@@ -201,3 +201,14 @@ func TestGoldenShelf(t *testing.T) {
 		n.want(t, 1, "ab.d")
 	}
 }
+
+// A node opens its shelf before it has the network's time.
+func TestAMachineThatStartsWithASlowClockKeepsItsRows(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	clock.Add(-600)
+	n.open(t)
+	clock.Add(600)
+	n.sweep()
+	n.want(t, 1, "abcd")
+}
