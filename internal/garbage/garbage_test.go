@@ -31,10 +31,26 @@ func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
 		looks, want int
 	}{{0.6, calmLooks - 1, 32}, {0.6, 1, 2}, {1.9, 1, 4}, {3.9, 1, 8}, {3.9, 3 * calmLooks, 8}, {40, 5, 32}, {1.4, calmLooks, 3}} {
 		for range step.looks {
-			c.look(step.cores)
+			c.look(step.cores, 0)
 		}
 		if c.threads != step.want {
 			t.Fatalf("%+v: %d threads", step, c.threads)
 		}
+	}
+}
+
+func TestThreadsThatGetLittleOfABusyMachineAreNotGivenUp(t *testing.T) {
+	c := crew{threads: 2, most: 8}
+	for look := range 3 * calmLooks {
+		c.look(0.3, 100*(look%2)) // bursts
+	}
+	if c.threads != 2 {
+		t.Errorf("bursts take %d threads", c.threads)
+	}
+	for range 3 * calmLooks {
+		c.look(0.3*float64(c.threads), 100)
+	}
+	if c.threads != 8 {
+		t.Errorf("a lasting queue has %d threads", c.threads)
 	}
 }
