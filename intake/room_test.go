@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,4 +178,40 @@ func TestANodeThatCannotWriteSaysSo(t *testing.T) {
 	s.Stop(0)
 	s.Stop(1)
 	testnet.Eventually(t, "the trouble to show", func() bool { return troubled(s.Nodes[2], "cannot write") })
+}
+
+func TestBytesThatAreUnwantedAreHeldBackAndNoneIsLost(t *testing.T) {
+	t.Parallel()
+	const size = 100_000
+	ctx := testservice.Context(t)
+	var standing atomic.Uint32
+	standing.Store(uint32(intake.Unwanted))
+	handle := func(tx *wick.Tx) error {
+		intake.SetStanding(tx, intake.Standing(standing.Load()))
+		return testservice.Echo(tx)
+	}
+	step := func(tx *wick.Tx, _ []byte) ([]byte, error) { return nil, handle(tx) }
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: handle, Answer: step})
+	session := must.Get(s.Dial(s.Source()))(t)
+	testnet.Eventually(t, "the standing is in force", func() bool { return s.Nodes[0].Idle() == 1 })
+
+	var streams []*wick.Stream
+	for _, class := range []wick.Class{wick.Interactive, wick.Bulk} {
+		stream := must.Get(session.OpenStream(ctx, class))(t)
+		must.Get(stream.Write(make([]byte, size)))(t)
+		streams = append(streams, stream)
+	}
+	testnet.Eventually(t, "the chat has been offered", func() bool { return session.Status().Streams[0].Sent > 0 })
+	time.Sleep(time.Second) // for an acknowledgement that must not come
+	for _, st := range session.Status().Streams {
+		if st.Saved > 0 {
+			t.Errorf("%d bytes of class %d were taken", st.Saved, st.Class)
+		}
+	}
+	standing.Store(uint32(intake.Stranger))
+	must.Get(s.Nodes[0].Call(ctx, session.ID(), nil))(t)
+	for _, stream := range streams {
+		stream.SetReadDeadline(time.Now().Add(testservice.Patience))
+		must.Get(io.ReadFull(stream, make([]byte, size)))(t)
+	}
 }

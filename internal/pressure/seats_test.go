@@ -72,3 +72,14 @@ func TestNobodyIsRefusedBeforeASeatCouldComeFree(t *testing.T) {
 		}
 	}
 }
+
+// Only a seat that is taken counts, or one proof that is sent over and over would raise the price for everyone.
+func TestKnockingRaisesNoPrice(t *testing.T) {
+	w := newWorld(Config{Seats: 60_000, Memory: 512 << 20})
+	for range 30 * mostRate {
+		w.m.Knock(w.now, Request{Proved: mostWork})
+	}
+	if got := w.m.Knock(w.now, Request{}); got.Verdict != Wait {
+		t.Errorf("a newcomer gets %+v", got)
+	}
+}

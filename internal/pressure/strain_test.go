@@ -1,6 +1,7 @@
 package pressure
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -78,5 +79,19 @@ func TestWhatIsNotOverload(t *testing.T) {
 	}
 	if far.strain.strained {
 		t.Error("nodes that are far apart count as strained")
+	}
+}
+
+func TestAnOverloadedNodeThatRefusesNewcomersTakesAReturn(t *testing.T) {
+	w := newWorld(Config{Seats: 60_000, Memory: 512 << 20})
+	w.m.house.seated = 40_000
+	endure(w.m, calmWait, false, time.Minute)
+	endure(w.m, slowWait, false, 2*overloadedAt)
+	paid := Request{Proved: mostWork, Asked: w.now}
+	w.m.Settle(w.now, w.m.Deal(w.now, Tally{Seated: 40_000}, slices.Repeat([]Request{paid}, 10*trickle)))
+	for want, r := range map[Verdict]Request{Refuse: paid, Demand: {Returning: true}, Wait: {Returning: true, Proved: mostWork}} {
+		if got := w.m.Knock(w.now, r); got.Verdict != want {
+			t.Errorf("%+v gets %+v", r, got)
+		}
 	}
 }

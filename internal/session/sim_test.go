@@ -38,6 +38,17 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// The other simulations' sources have chosen fast uploads, which a real one seldom has.
+func TestSimulationAtTheDefaultPace(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 8 {
+		simulateWith(t, seed, func(w *world) {
+			w.gentle = true
+			w.crashSource(0)
+		})
+	}
+}
+
 func TestSimulationReplays(t *testing.T) {
 	for seed := range uint64(20) {
 		first := simulate(t, seed)
