@@ -18,10 +18,9 @@ import (
 	"example.org/wick/internal/port"
 )
 
-// The folder's keys for the sample of gateways, and for the replacements of authorities. The values are JSON.
+// The folder's keys for the sample, which is the three gateways that a source keeps to, and for the
+// replacements of authorities. The values are JSON.
 const (
-	// The folder's keys for the sample, which is the three gateways that a source keeps to, and for the
-	// replacements of authorities. The values are JSON.
 	gatewaysKey     = "gateways"
 	absencesKey     = "absences"
 	drawKey         = "draw"
@@ -82,8 +81,8 @@ func (s *savedSample) take() (changes []folder.Change) {
 // keepSample has the port start from the folder's sample of gateways, and save any change to it.
 func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
 	draw := restoreSample(s.learned, s.address, cfg, config)
-	config.OnAbsences = func(absences map[link.Key]port.Absence) { s.sample.set(absencesKey, absences) }
-	config.OnGateways = func(gateways []directory.Peer) {
+	config.OnGateways = func(gateways []directory.Peer, absences map[link.Key]port.Absence) {
+		s.sample.set(absencesKey, absences)
 		s.sample.set(gatewaysKey, gateways)
 		s.sample.set(drawKey, draw) // after them, or a crash could record a new draw and keep the old gateways
 		s.driver.Kick()

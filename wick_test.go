@@ -73,8 +73,15 @@ func TestEchoThroughLoss(t *testing.T) {
 
 // BenchmarkDownload sends 5 MB from a service through real nodes, with the holds and the loss of the main scenarios.
 func BenchmarkDownload(b *testing.B) {
+	b.Run("default", func(b *testing.B) { download(b, wick.Stepped) })
+	b.Run("fast", func(b *testing.B) { download(b, wick.Fast) })
+}
+
+func download(b *testing.B, pacing wick.Pacing) {
 	s := testservice.Start(b, testnet.Options{Relays: 5, Hold: 450 * time.Millisecond, Loss: 0.1}, intake.Config{})
-	session := must.Get(s.Dial(s.Source()))(b)
+	cfg := s.Source()
+	cfg.Pacing = pacing
+	session := must.Get(s.Dial(cfg))(b)
 	stream := must.Get(session.OpenStream(b.Context(), wick.Bulk))(b)
 	must.Get(stream.Write([]byte("?")))(b)
 	served := must.Get(s.Nodes[0].Accept())(b)

@@ -16,7 +16,7 @@ var update = flag.Bool("update", false, "rewrite the test vectors")
 
 const vectorsFile = "testdata/vectors.json"
 
-// docs/protocol.md describes these types' JSON.
+// testdata/README.md describes these types' JSON.
 type (
 	vectors struct {
 		PacketSize int            `json:"packet_size"`

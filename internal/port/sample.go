@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
-	"maps"
 	"slices"
 	"time"
 
@@ -208,11 +207,8 @@ func (c *Client) report() {
 	}
 	c.reported = n
 	peers, absences, changed := c.takeUnsaved()
-	if changed && c.cfg.OnAbsences != nil {
-		c.cfg.OnAbsences(absences)
-	}
 	if changed && c.cfg.OnGateways != nil {
-		c.cfg.OnGateways(peers)
+		c.cfg.OnGateways(peers, absences)
 	}
 }
 
@@ -226,8 +222,9 @@ func (c *Client) takeUnsaved() (peers []directory.Peer, absences map[link.Key]Ab
 	absences = make(map[link.Key]Absence)
 	for _, g := range c.sample {
 		peers = append(peers, g.gateway)
-		absences[g.gateway.Identity] = g.absence
+		if g.absence.Days > 0 {
+			absences[g.gateway.Identity] = g.absence
+		}
 	}
-	maps.DeleteFunc(absences, func(_ link.Key, a Absence) bool { return a.Days == 0 })
 	return peers, absences, true
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/directory"
+	"example.org/wick/internal/link"
 	"example.org/wick/internal/must"
 	"example.org/wick/internal/port"
 	"example.org/wick/internal/testnet"
@@ -75,7 +76,7 @@ func Herd(t testnet.T, gateways, sources int, length time.Duration, kept bool) f
 func (w *wanderer) start(network *directory.Network, watched string) {
 	w.client = port.NewClient(port.ClientConfig{
 		Network:    network,
-		OnGateways: func(sample []directory.Peer) { w.sample.CompareAndSwap(nil, &sample) },
+		OnGateways: func(sample []directory.Peer, _ map[link.Key]port.Absence) { w.sample.CompareAndSwap(nil, &sample) },
 		Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
 			if address == watched {
 				w.exposed.Store(true)
