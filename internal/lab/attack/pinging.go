@@ -132,7 +132,7 @@ func (p *pursuit) volleys() []Finding {
 		for _, at := range times[source] {
 			least = min(least, p.town.late(home, at+0.5, at+2))
 		}
-		return least
+		return least - p.town.late(home, began, p.town.now()) // the other sources' links are always a little busy
 	}
 	faint := func(source, home int) float64 {
 		return p.town.contrast(home, p.town.now(), true, func(at float64) bool {
