@@ -166,10 +166,11 @@ func (p *pursuit) upload() []Finding {
 			began := time.Now()
 			ctx, giveUp := context.WithTimeout(p.ctx, 4*time.Minute) // on the slowest link
 			defer giveUp()
-			if stream.WaitSaved(ctx) == nil {
-				speeds[i] = float64(size>>10) / time.Since(began).Seconds()
+			if stream.WaitSaved(ctx) != nil {
+				size = int(q.session.Status().Streams[0].Saved)
+				q.session.Close()
 			}
-			q.session.Close()
+			speeds[i] = float64(size>>10) / time.Since(began).Seconds()
 		})
 	}
 	uploads.Wait()
@@ -255,6 +256,7 @@ func (p *pursuit) judge(how string, limited bool, score func(source, home int) f
 		stepped,
 		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[:steppedSources])},
 		{What: what + "constant sources named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[steppedSources+fastSources:])},
+		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[steppedSources+fastSources:])},
 	}
 }
 
