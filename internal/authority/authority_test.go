@@ -116,3 +116,25 @@ func TestARevocationAndARetirementOutliveRestarts(t *testing.T) {
 	restart(slices.Concat(net.Authorities, net.Tiers[1], net.Tiers[2], net.Tiers[directory.GatewayTier]), false)
 	restart(net.Authorities[:2], true)
 }
+
+// An authority hangs up on an update that it reads and finds malformed, and not on one that it leaves unread.
+func TestANodeGainsNoUpdatesByDiallingAgain(t *testing.T) {
+	t.Parallel()
+	net := testnet.Start(t, testnet.Options{Authorities: 1, Relays: 1, Gateways: 1, Intakes: 1})
+	as := link.Endpoint{Identity: must.Get(netplan.Identity(net.Tiers[directory.IntakeTier][0].Config.Identity))(t)}
+	testnet.Eventually(t, "an update to go unread", func() bool {
+		c := must.Get(as.Dial(t.Context(), net.Authorities[0].Address, net.Authorities[0].Identity))(t)
+		defer c.Close()
+		c.Send(directory.KindUpdate, []byte("malformed"))
+		for beats := 0; beats < 2; {
+			kind, _, err := c.Receive()
+			if err != nil {
+				return false
+			}
+			if kind == directory.KindHeartbeat {
+				beats++
+			}
+		}
+		return true
+	})
+}

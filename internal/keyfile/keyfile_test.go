@@ -120,3 +120,13 @@ func TestTheLaterCardStandsWhicheverCopyOfTheRootSignedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACertificateIsRefusedBesideOtherKeys(t *testing.T) {
+	root := New()
+	earlier := nodesFile(t, root)
+	file := nodesFile(t, root)
+	file.nodes = earlier.nodes
+	if _, _, err := file.Certificate(file.Nodes()[0]); err == nil {
+		t.Error("a node would show a handshake key that is not its present one")
+	}
+}
