@@ -103,11 +103,13 @@ func (p *pursuit) sleepUntil(at float64) { time.Sleep(duration(at - p.town.now()
 func (p *pursuit) volleys() []Finding {
 	const (
 		volleys  = 4
-		hoarding = 130 * time.Second
+		hoarding = 180 * time.Second
 		turn     = 25.0 // seconds, in which each source gets one
 	)
 	p.hoard(p.all)
 	time.Sleep(hoarding)
+	p.honest.Store(true) // or the sources' supplies would hide the volleys, on a slow uplink
+	time.Sleep(20 * time.Second)
 	// Every other home fills its own link for a second, a tenth of the time, as a video does.
 	p.town.bustle(p.spy, 100*time.Millisecond, false, func() int { return 1 })
 	p.town.ping(p.spy)
@@ -132,7 +134,7 @@ func (p *pursuit) volleys() []Finding {
 		for _, at := range times[source] {
 			least = min(least, p.town.late(home, at+0.5, at+2))
 		}
-		return least - p.town.late(home, began, p.town.now()) // the other sources' links are always a little busy
+		return least
 	}
 	faint := func(source, home int) float64 {
 		return p.town.contrast(home, p.town.now(), true, func(at float64) bool {

@@ -36,6 +36,7 @@ type spy struct {
 	identity *link.Identity // of a second intake node, which the spy plays itself
 	relays   map[sphinx.NodeID]*link.Conn
 	over     atomic.Bool // it has taken over, and the real intake's replies are dropped
+	honest   atomic.Bool // it has stopped lying
 
 	mu      sync.Mutex
 	known   map[session.ID]*quarry
@@ -174,7 +175,9 @@ func (s *spy) hoard(all []*quarry) {
 	s.takeOver(all)
 	s.every(time.Second, func(int) {
 		for _, q := range all {
-			s.lie(q)
+			if !s.honest.Load() {
+				s.lie(q)
+			}
 		}
 	})
 }
