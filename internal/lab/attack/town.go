@@ -23,7 +23,7 @@ import (
 
 const (
 	homes = 200
-	// queueLength is what a home's link buffers, in milliseconds. An echo counts as no later than that.
+	// queueLength is what a home's link buffers, in milliseconds. An echo counts as no later than that, even if it is lost.
 	queueLength = 50
 	// pathNoise is the mean of the exponential delay that a far pinger's own path adds, in milliseconds.
 	pathNoise       = 3
@@ -117,7 +117,10 @@ func (w *town) ping(s *spy) {
 	const turns = 20
 	s.every(time.Second/pingsEachSecond/turns, func(n int) {
 		for home := n % turns; home < homes; home += turns {
-			body := &icmp.Echo{ID: home, Data: binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))}
+			w.mu.Lock()
+			w.echoes[home] = append(w.echoes[home], echo{w.now(), queueLength})
+			w.mu.Unlock()
+			body := &icmp.Echo{ID: home, Seq: n / turns, Data: binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))}
 			request, _ := (&icmp.Message{Type: ipv4.ICMPTypeEcho, Body: body}).Marshal(nil)
 			socket.WriteTo(request, &net.IPAddr{IP: addressOf(home)})
 		}
@@ -132,7 +135,7 @@ func (w *town) ping(s *spy) {
 		took := 1000*at.Sub(left).Seconds() + pathNoise*rand.ExpFloat64()
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.echoes[e.ID] = append(w.echoes[e.ID], echo{left.Sub(w.began).Seconds(), min(took, queueLength)})
+		w.echoes[e.ID][e.Seq].took = min(took, queueLength)
 	})
 }
 
