@@ -109,6 +109,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 
 - [attacks](attacks.md): renewals and the constant clock leaked, and were mended; a service that probes with old blocks still wins.
 - [gateway-leaks](gateway-leaks.md): a queue for each link and one shifted clock close two leaks; hiding the order of gateways barely helps with the third.
+- [pinging](pinging.md): a service found sources by filling their links; the source sets the cap, the uplink was the real leak, and a slow link still gives it away.
+- [thieves-and-retirements](thieves-and-retirements.md): a restart of the authorities undid a revocation and a cell's retirement, so each now keeps its last opinion.
 - [hostile](hostile.md): a real flood held every seat, and chat had no ceiling; both were mended. One authority and one relay can still split the view.
 - [strangers](strangers.md): messages that arrive together share a record; a flood pays for its size; a quota for each conversation does little until it shrinks.
 - [pressure](pressure.md): one machine with no clock; strangers share a rate, and the price follows the rate of openings, so both end with the attack.
