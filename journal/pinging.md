@@ -50,7 +50,9 @@ The last is under a third of what that link allows, with either pacing. We did n
 
 ## What is left
 
-@@JOURNAL@@
+The patient attacker ran for a whole hour only on 04504f4*, which cut every packet. It named 24, 1 and 0 of 24 at 2, 20 and 100 Mbit/s, with ranks of 1, 0.82 and 0.53. On 161d6a7, half an hour named 23, 5 and 0 (1, 0.78 and 0.44).
+So the cheaper cutting may cost some cover. What it has left to work with is the cap itself, and about three packets a second up.
+
 At 2 Mbit/s one packet holds the uplink for 69 ms, so no rate that allows chat can hide. Sources are told so, beside their codename. Pings there also show which addresses keep `constant` pacing, though not whose sessions they are.
 
 ## The source's gateways
