@@ -30,7 +30,10 @@ On the real programs, one run each, in turn, on one machine of eight cores that 
 | `blackout` at a fifth | **9.19 s**, 13.0 s | **9.33 s, 16.7 s** |
 | `late-intake` | 13.4 s, 18.0 s | 13.1 s, 16.4 s |
 
-With the later mends (f8b57c1, among other changes) that `blackout` gave **8.09 s** and 10.8 s, which still misses its 7.5.
+With the later mends (f8b57c1, among other changes) that `blackout` gave **8.09 s** and 10.8 s, which still misses its 7.5. At a tenth, on seed 4103, it gave 7.15 and 8.6 s.
+
+At full size, on several machines and one seed each, `worst-minute` gave 2.25 and 9.5 s (925b7bb), and `late-intake`, `last-relay`, `no-quorum`, `bad-disks` and `sixteen` met their limits (071aa8f).
+`blackout` gave **11.5 and 31 s** on machines that were short of cores, before the stubs were mended. One `newsday` with a jammed warm-up had a slowest of **29 s** (16932ae), which we have not explained.
 
 **On the stalls that were known, it is a draw.** The rule won on those that were not, which a search found.
 
@@ -52,6 +55,10 @@ The search also found, in the rule's first forms:
 - **An intake that spent its last block into an outage** that no view had shown yet, while the source believed its stock full: 52 to 171 s. It now keeps the last sixteenth until it hears the source, or the view changes.
   Keeping them from the first moment starved 1% of `worst-minute`'s messages, so that starts only after a round trip with no answer.
 - **Those blocks were leased,** and died with their owner: one seed in 75,000, after we had thought the search clean. They no longer are.
+- **Seed 395288, which still fails:** one of the next 112,320. We blamed a gateway that had just died with half of the aid, and now any gateway's loss starts the aid again. That hole was real, but it was not this one:
+  all ten packets were lost by plain chance, just before the last fault ended.
+- **It missed a layer that is half dead and half silent,** since its relays never stay listed while they swallow packets. A real run found that by accident, at 6dc7c98 too, with waits of up to 223 s.
+  An unanswered source now doubts its stock when a layer doubles. That is tested in the simulation only.
 - **A quarter of a stock, in a jam,** was spent on the opening's own receipts. The rule's 64 blocks made that economy pointless, and it went.
 - **An opening that the service had forgotten** knocked so rarely that one waited five minutes. Every other packet of its rounds is now a knock.
 

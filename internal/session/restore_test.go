@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/must"
+	"example.org/wick/internal/sim"
 	"example.org/wick/internal/stream"
 	"example.org/wick/internal/supply"
 )
@@ -151,4 +152,32 @@ func TestASourceThatWasCutOffCountsAPowerCutFromThen(t *testing.T) {
 	w.ServiceRuns++
 	w.Publish()
 	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "it does not doubt a stock that was fresh when it was cut off")
+}
+
+// Half of a layer dies, and the other half swallows everything and stays in the view. The intake spends its
+// stock on those. The source's supplies go unanswered, and it is not dry by its own count.
+func TestALayersReturnIsAReasonForAnUnansweredSourceToDoubt(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.Crash(1, w.Rand.Perm(w.Relays)[:w.Relays/2], time.Second, 2*time.Minute)
+	arrived := w.say(stream.Intake, id, 100)
+	w.run(2*time.Minute - time.Millisecond)
+	w.Filter = nil
+	w.run(2 * time.Millisecond)
+	w.require(w.source.pacer.level > quiet && w.within(told, arrived), "the source did not hurry")
+}
+
+// The aid may have left by that gateway. Every source does the same, whether or not it was its own.
+func TestFirstAidIsRepeatedWhenAGatewayIsLost(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.run(time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.Isolate(time.Second)
+	w.run(30 * time.Second)
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Whenever, "the first aid is not over")
+	w.Crash(sim.GatewayTier, []int{5}, 0, time.Hour)
+	w.run(0)
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "the first aid is not sent again")
 }

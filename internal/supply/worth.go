@@ -26,6 +26,16 @@ func Survival(then, now Network) float64 {
 	return surviving(then, now, 0) * unseenRelaysSurviving(then, now) * surviving(then, now, gateways)
 }
 
+// Recovered reports whether some layer has at least doubled between two views.
+func Recovered(then, now Network) bool {
+	for layer := range layers {
+		if len(now.Nodes(layer)) >= max(2*len(then.Nodes(layer)), 1) {
+			return true
+		}
+	}
+	return false
+}
+
 // AllGatewaysRestarted reports whether all but a few have gone or restarted between two views.
 func AllGatewaysRestarted(then, now Network) bool { return surviving(then, now, gateways) < hopeless }
 
