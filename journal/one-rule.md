@@ -33,7 +33,8 @@ On the real programs, one run each, in turn, on one machine of eight cores that 
 With the later mends (f8b57c1, among other changes) that `blackout` gave **8.09 s** and 10.8 s, which still misses its 7.5. At a tenth, on seed 4103, it gave 7.15 and 8.6 s.
 
 At full size, on several machines and one seed each, `worst-minute` gave 2.25 and 9.5 s (925b7bb), and `late-intake`, `last-relay`, `no-quorum`, `bad-disks` and `sixteen` met their limits (071aa8f).
-`blackout` gave **11.5 and 31 s** on machines that were short of cores, before the stubs were mended. One `newsday` with a jammed warm-up had a slowest of **29 s** (16932ae), which we have not explained.
+`blackout` gave **11.5 and 31 s** on machines that were short of cores, before the stubs were mended, and **10.4** and 13.4 s after (21f8d28), nearly all of it the cell's outage and start.
+One `newsday` with a jammed warm-up had a slowest of **29 s** (16932ae), which we have not explained.
 
 **On the stalls that were known, it is a draw.** The rule won on those that were not, which a search found.
 
@@ -58,7 +59,7 @@ The search also found, in the rule's first forms:
 - **Seed 395288, which still fails:** one of the next 112,320. We blamed a gateway that had just died with half of the aid, and now any gateway's loss starts the aid again. That hole was real, but it was not this one:
   all ten packets were lost by plain chance, just before the last fault ended.
 - **It missed a layer that is half dead and half silent,** since its relays never stay listed while they swallow packets. A real run found that by accident, at 6dc7c98 too, with waits of up to 223 s.
-  An unanswered source now doubts its stock when a layer doubles. That is tested in the simulation only.
+  An unanswered source now doubts its stock when a layer doubles. One such run since kept every promise: replies resumed in 12 s at p99, and 55 s at worst.
 - **A quarter of a stock, in a jam,** was spent on the opening's own receipts. The rule's 64 blocks made that economy pointless, and it went.
 - **An opening that the service had forgotten** knocked so rarely that one waited five minutes. Every other packet of its rounds is now a knock.
 
