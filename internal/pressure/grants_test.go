@@ -33,6 +33,15 @@ func (w *world) upload(standing Standing, size int) *uploader {
 	return u
 }
 
+// enter is upload, for a stranger who has just come through the door.
+func (w *world) enter(size int) *uploader {
+	u := w.upload(Stranger, 0)
+	w.m.Enter(w.now, &u.Account)
+	u.left = size
+	u.use(0)
+	return u
+}
+
 // use has so much of the grant arrive, and asks for more.
 func (u *uploader) use(bytes int) Grant {
 	u.held -= bytes
@@ -103,11 +112,7 @@ func TestStrangersThatSitOnThePoolKeepNobodyWaitingLong(t *testing.T) {
 	if known := w.upload(Known, 1<<30); known.held == 0 {
 		t.Error("a Known source has to wait")
 	}
-	fresh := &uploader{w: w, left: 1000}
-	fresh.Session = fresh
-	w.m.Enter(w.now, &fresh.Account)
-	w.m.Report(w.now, &fresh.Account, Status{Standing: Stranger, Seated: true})
-	fresh.use(0)
+	fresh := w.enter(1000)
 	w.now = w.now.Add(AwayAfter)
 	if !sitters[0].use(0).Revoke || !fresh.woken {
 		t.Error("an unused grant did not pass to the one who had just come in")
@@ -128,6 +133,9 @@ func TestGrantsKeepToTheRation(t *testing.T) {
 	}
 	if drawn := w.m.grants.drawn; drawn == 0 || drawn > w.m.ration.depth {
 		t.Errorf("strangers hold %d bytes, of a ration of %d", drawn, w.m.ration.depth)
+	}
+	if newcomer := w.enter(1 << 30); newcomer.held != firstWords {
+		t.Errorf("a newcomer holds %d", newcomer.held)
 	}
 }
 
