@@ -37,8 +37,9 @@ close that, and would break "a cell stands alone". The reply is kept apart, mark
 | 6dc7c98 | 66 | 54 |
 | with folding hurried | 66, 73 | 66 |
 | and many segments to a step | 65 | not run; seed 1060 gave 65 |
+| and five waits for the cluster fewer | 47 | not run; seed 1060 gave 61, and 1015 gave 44 |
 
-The limit stays, and that trial fails on some seeds, as it did before. Joining alone takes 8 to 20 s: it reads its predecessor's stage twice, and adopts and joins in two steps.
+The limit stays, and that trial fails on some seeds, as it did before. Each is one run, on a busy machine. A source still waits up to 10 s for the wrong cell to agree that it has left, and adopting and joining are still two steps.
 
 ## The fifteen plants
 
