@@ -41,7 +41,7 @@ At 2 and 100 Mbit/s the volleys still name no `fast` source, so those cells prov
 
 | | `fast` | default |
 | --- | --- | --- |
-| `archive`: 20 MB, median | 784 KiB/s; 734* | 81 KiB/s* |
+| `archive`: 20 MB, median | 784 KiB/s; 734*; 407 on eight cores at a load of 40 | 84 KiB/s; 81* |
 | a download of 5 MB* | 122 KiB/s | 43 KiB/s |
 | 5 MB over an uplink of 5 Mbit/s | 185 KiB/s | 79 KiB/s |
 | the same over 0.5 Mbit/s, with a short queue | 10 KiB/s | 10 KiB/s |
@@ -50,7 +50,7 @@ The last is under a third of what that link allows, with either pacing. We did n
 
 ## What is left
 
-The patient attacker ran for a whole hour only on 04504f4*, which cut every packet. It named 24, 1 and 0 of 24 at 2, 20 and 100 Mbit/s, with ranks of 1, 0.82 and 0.53. On 161d6a7, half an hour named 23, 5 and 0 (1, 0.78 and 0.44).
+The patient attacker ran for a whole hour only on 04504f4*, which cut every packet. It named 24, 1 and 0 of 24 at 2, 20 and 100 Mbit/s, with ranks of 1, 0.82 and 0.53. On 161d6a7, 40 minutes named 24, 6 and 0 (1, 0.78 and 0.46).
 So the cheaper cutting may cost some cover. What it has left to work with is the cap itself, and about three packets a second up.
 
 At 2 Mbit/s one packet holds the uplink for 69 ms, so no rate that allows chat can hide. Sources are told so, beside their codename. Pings there also show which addresses keep `constant` pacing, though not whose sessions they are.
@@ -62,3 +62,5 @@ seconds before their sources do. That can name only a gateway that has restarted
 
 We looked for a short mend for a flickering era, and built none. An authority could hold each report for some seconds, but the service speaks to each apart, so it can make their *majority* as brief as it likes. The casting vote is the same fault with one liar.
 Timing would need a gateway's work to take constant time. So the claim is withdrawn.
+
+Run again with the rest, `layers` left its watcher up to 0.9 bits better off than the threat model had said: 8.1 bits for a message on five blocks among 40,000 sessions, where it was 9.0. We do not know which change did that, or whether it is luck.

@@ -32,6 +32,11 @@ async function toReceipt(stage, site, kind, relay) {
   await stage.editor.reply(id, reply);
   await tab.see(reply);
 
+  await tab.see("has a guess at your internet address");
+  await tab.press("Take that risk");
+  await tab.press("Go back to the safer speed");
+  await tab.see("Take that risk");
+
   const line = "a line that must not be kept in the clear\n";
   const pdf = Buffer.concat([Buffer.from(`%PDF-1.4\n<</Author (Dana Example)>>\n${line}`), randomBytes(1_500_000)]);
   writeFileSync(stage.file(`${kind}.pdf`), pdf);
