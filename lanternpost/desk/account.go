@@ -214,7 +214,9 @@ const (
 // bounds the memory and the time that guessers can take, and keeps them out of editors' way.
 func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trusted bool) ([]byte, error) {
 	permit := d.trustedPermit
+	var busy <-chan time.Time
 	if !trusted {
+		busy = time.After(patience / 2) // while there is still time to fail as any wrong guess does
 		permit = d.strangersPermit
 		impatient, cancel := context.WithTimeout(ctx, strangersWait)
 		defer cancel()
@@ -225,6 +227,8 @@ func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trus
 	select {
 	case permit <- struct{}{}:
 		defer func() { <-permit }()
+	case <-busy:
+		return nil, errBusy
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

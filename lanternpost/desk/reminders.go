@@ -21,7 +21,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick/intake"
-	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/remind"
 )
 
@@ -31,6 +30,8 @@ const (
 	reminderTurns  = 60
 	// sendingTime is the part of a turn in which a reminder may be sent. The rest is for telling of it.
 	sendingTime = reminderTurn * 2 / 3
+	// sharingTime is how long the cells have to say whether it has been sent, or to hear that.
+	sharingTime = sendingTime / 4
 	// remindEvery is how often a node looks, on average. It varies, so that no node always wins the claim.
 	remindEvery = 2 * time.Second
 	// compareEvery is how soon a cell that was cut off learns how the latest reminder went.
@@ -85,9 +86,22 @@ func (d *Desk) advanceDispatch(ctx context.Context, news dispatch) (latest dispa
 }
 
 // shareDispatch gives a dispatch to every cell that answers, and returns the latest that any has.
+// It asks even those that pages pass over as silent: to take a slow cell for a dead one sends a second copy.
 func (d *Desk) shareDispatch(ctx context.Context, news dispatch) dispatch {
-	copies, _ := fanout.Gather(ctx, d.cells, d.cells.All(), dispatchMethod, news, fanout.Patience)
-	return slices.MaxFunc(append(copies, news), dispatch.rank)
+	ctx, cancel := context.WithTimeout(ctx, sharingTime)
+	defer cancel()
+	cells := d.cells.All()
+	copies := slices.Repeat([]dispatch{news}, len(cells))
+	var asking sync.WaitGroup
+	for i, cell := range cells {
+		asking.Go(func() {
+			if theirs, err := dispatchMethod.Ask(ctx, d.node, cell, news); err == nil {
+				copies[i] = theirs
+			}
+		})
+	}
+	asking.Wait()
+	return slices.MaxFunc(copies, dispatch.rank)
 }
 
 // keepReminding looks after one channel until ctx ends.
