@@ -81,6 +81,8 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [desk](desk.md): the desk has no database, and with 40,000 conversations a page of the inbox takes 4 ms.
 - [restricting](restricting.md): the conversation's owner checks who asks, the index files a restricted row under its editors, and the audit log names only what its reader may see.
 - [reminders](reminders.md): constant words at fixed times, and cells that take turns by the clock, so that one goes out whichever node dies.
+- [day-inbox](day-inbox.md): a small card of each conversation in memory and a sketch of its words on disk; stemming goes; what a day-old cell takes.
+- [cell-alone](cell-alone.md): a cell judges editors by its own copy, since waiting for a majority locked them out for good.
 - [stems](stems.md): nothing says a tip's language, so a word gets the stem of each; what that costs, and what it finds by mistake.
 - [message-path](message-path.md): the audit line rides in the message's commit, a sign-in is a lease of a second, and a queue goes as one batch.
 - [source-folder](source-folder.md): appending to a log is six times as quick as rewriting, and holds no descriptor.
