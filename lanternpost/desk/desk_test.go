@@ -308,6 +308,23 @@ func TestSpamInBulkAndExpiry(t *testing.T) {
 	}
 }
 
+func TestAConversationThatIsTakenUpBeforeAFloodsDeletionIsConfirmedIsSpared(t *testing.T) {
+	o := open(t)
+	c := o.editor("ada", true)
+	flood := o.Begin()
+	tip := o.Begin()
+	flood.Say("cheap watches")
+	tip.Say("a real tip")
+	c.await("/", "cheap watches", true)
+	c.await("/", "a real tip", true)
+	c.want(200, "POST", "/bulk", url.Values{"do": {"delete"}, "all": {"on"}}, "Delete 2 conversations", `name="spare"`)
+
+	c.want(200, "POST", "/c/"+tip.ID.String()+"/file", url.Values{"do": {"assign"}, "argument": {"ada"}})
+	confirmed := url.Values{"do": {"delete"}, "sure": {"1"}, "spare": {"1"}, "id": {flood.ID.String(), tip.ID.String()}}
+	c.want(200, "POST", "/bulk", confirmed, "1 conversation: deleted")
+	must.Get(o.Rooms[0].Look(t.Context(), tip.ID))(t)
+}
+
 func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
 	o := open(t)
 	d := o.desks[0]
