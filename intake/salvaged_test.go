@@ -1,0 +1,59 @@
+package intake_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/must"
+	"example.org/wick/internal/spoolconfig"
+	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/testservice"
+)
+
+// loseKeys deletes some keys from the spool of a node that is stopped, as a salvage leaves them out.
+func loseKeys(t *testing.T, cfg intake.Config, prefix, suffix string) {
+	ctx := testservice.Context(t)
+	spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(cfg))(t)))(t)
+	defer spool.Close()
+	entries, _, err := spool.Range(ctx, prefix, "", 0)
+	must.Succeed(t, err)
+	for _, e := range entries {
+		if strings.HasSuffix(e.Key, suffix) {
+			must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Delete: true}, e.Revision))
+		}
+	}
+}
+
+func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
+	t.Parallel()
+	// With no state at all, a session is as one that is over and has lost its tomb.
+	for name, suffix := range map[string]string{"some": "/s", "all": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := testservice.Context(t)
+			s := testservice.Start(t, testnet.Options{}, intake.Config{
+				PackTables: []string{"tip"},
+				Answer: func(tx *wick.Tx, more []byte) ([]byte, error) {
+					tip := append(tx.Get("tip"), more...)
+					tx.Put("tip", tip)
+					return tip, nil
+				},
+			})
+			session := must.Get(s.Dial(s.Source()))(t)
+			add := func(more string) string { return string(must.Get(s.Nodes[0].Call(ctx, session.ID(), []byte(more)))(t)) }
+			add("1")
+			session.Close()
+			s.Stop(0)
+			loseKeys(t, s.Configs[0], "s/", suffix)
+			s.Start()
+			add("2")
+			testnet.Eventually(t, "it is packed", func() bool { return s.Nodes[0].Residents() == 0 })
+			if got := add("3"); got != "123" {
+				t.Errorf("the record is %q", got)
+			}
+		})
+	}
+}
