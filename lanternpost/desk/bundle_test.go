@@ -68,11 +68,26 @@ func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
 	}
 
 	lost := must.Get(d.bundles(ctx))(t)[1].Key.Name()
+	backup := must.Get(folder.Get(ctx, lost, 0))(t)
 	must.Succeed(t, folder.Delete(ctx, lost))
 	sweep()
 	if got := all(any); len(got) != total-80+1 {
 		t.Errorf("without one bundle the log has %d lines", len(got))
 	}
+
+	must.Succeed(t, o.Rooms[0].Delete(ctx, kept))
+	testnet.Eventually(t, "the rest to be redacted", func() bool {
+		sweep()
+		return len(all(func(e event) bool { return len(e.Conversations) > 0 })) == 0
+	})
+	sweep()
+	d.bundler.began = time.Now().Add(nodesDiffer)
+	must.Succeed(t, folder.Put(ctx, lost, 0, backup))
+	sweep()
+	if got := all(func(e event) bool { return len(e.Conversations) > 0 }); len(got) > 0 {
+		t.Errorf("%d lines that came back from a backup name a conversation that was deleted meanwhile", len(got))
+	}
+	must.Succeed(t, folder.Delete(ctx, must.Get(d.bundles(ctx))(t)[1].Key.Name()))
 	o.pass(auditLifetime)
 	must.Succeed(t, d.expireAudit(ctx, o.now()))
 	sweep()
