@@ -54,6 +54,5 @@ These were weighed on paper, and only the last of each was built.
 - The spool still grows, by 0.8 KB a conversation. On its default cap that is between two and three days of a full line.
 - A deletion has every bundle of the audit log read again, once or twice, on one node. With `keep_days` on a full line that never stops. This was not measured.
 - Blurring unpacks each conversation and packs it again, so a full day's rewrites some 16 GB of vaults, over an hour or two. That is an estimate.
-- A backup copies the archive as it is. It has no keys to tell that a part is already damaged.
 - A folded audit line that has lost its time still lies among its neighbours.
 - The head of an ended conversation has the only key to its segments.

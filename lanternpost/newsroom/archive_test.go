@@ -61,10 +61,10 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 		t.Errorf("with nothing in the bucket, editors see %q", got)
 	}
 	const many = 1100 // more than one page of a listing
+	must.Succeed(t, backup.Put(ctx, "many", 0, []byte{1}))
+	dir := filepath.Join(string(backup), "ma", "many")
 	for n := range many {
-		dir := filepath.Join(string(backup), "ma", "many")
-		must.Succeed(t, os.MkdirAll(dir, 0o700))
-		must.Succeed(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(n)), []byte{1}, 0o600))
+		must.Succeed(t, os.Link(filepath.Join(dir, "0"), filepath.Join(dir, fmt.Sprint(n+1))))
 	}
 	must.Get(newsroom.Copy(ctx, bucket, backup, true))(t)
 	if got := len(list()); got < many {

@@ -1,7 +1,9 @@
 package newsroom_test
 
 import (
+	"context"
 	"errors"
+	"iter"
 	"os"
 	"testing"
 	"time"
@@ -51,4 +53,20 @@ func TestAnotherArchiveIsRefusedUntilAllHasBeenCopiedToIt(t *testing.T) {
 	}
 	agree(t, room, c.Source, c.source, c.editor)
 	download(t, room, c.ID, 0, content)
+}
+
+// A vanishingFolder is gone by the time that it is listed, as when its disk is unmounted.
+type vanishingFolder struct{ newsroom.Folder }
+
+func (f vanishingFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, error] {
+	os.RemoveAll(string(f.Folder))
+	return f.Folder.Parts(ctx)
+}
+
+func TestAnArchiveThatVanishesDoesNotPassForCopied(t *testing.T) {
+	from := vanishingFolder{newsroom.Folder(t.TempDir())}
+	must.Succeed(t, from.Put(t.Context(), "mark", 0, []byte{1}))
+	if _, err := newsroom.Copy(t.Context(), newsroom.Folder(t.TempDir()), from, true); err == nil {
+		t.Error("the copy succeeded")
+	}
 }
