@@ -58,14 +58,19 @@ func runCrowding(_ context.Context, s Setting) ([]Finding, error) {
 		Sources: 360, Volley: 40, Copies: 1,
 	}
 	if s.Short {
-		crowding = hostile.Crowding{Network: testnet.Options{Relays: 1, Gateways: 4}, Sources: 8, Volley: 12, Copies: 32, InStep: true}
+		crowding = hostile.Crowding{Network: testnet.Options{Relays: 1, Gateways: 4}, Sources: 8, Volley: 12, Copies: 32}
 	}
 	var areas [2]float64
 	measure := func(shared bool) func(testnet.T) {
 		return func(t testnet.T) {
 			c := crowding
 			c.Shared = shared
-			areas[count(shared)] = auc(c.Mount(t))
+			users, others, overloaded := c.Mount(t)
+			if overloaded && s.Short { // which is a leak that the threat model admits, and says nothing of the queues
+				c.InStep = true
+				users, others, _ = c.Mount(t)
+			}
+			areas[count(shared)] = auc(users, others)
 		}
 	}
 	err := s.stages(measure(false), measure(true))

@@ -51,8 +51,8 @@ type victim struct {
 }
 
 // Mount returns how many of the volley were lost, for the sources that use the crowded gateway and
-// for the others.
-func (c Crowding) Mount(t testnet.T) (users, others []float64) {
+// for the others, and whether any node shed packets for overload.
+func (c Crowding) Mount(t testnet.T) (users, others []float64, overloaded bool) {
 	var reached atomic.Int64 // replies that have reached a gateway
 	var waiting atomic.Int64 // the crowd's replies there, with their copies
 	c.Network.Hooks = func(*testnet.Node) node.Hooks { return node.Hooks{Out: c.gatewayHook(&reached, &waiting)} }
@@ -86,11 +86,14 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 	if c.InStep {
 		sendSome = service.inStep(2*c.Volley, &reached) // a source's volley stays in one piece
 	}
+	shed := func() bool {
+		return slices.ContainsFunc(slices.Concat(network.Tiers[:]...), func(n *testnet.Node) bool { return n.Counters.Dropped[node.DropOverload].Load() > 0 })
+	}
 	const enough = crowdLinks * crowdDepth
 	for len(filling) > 0 && waiting.Load() < enough {
 		filling = sendSome(filling)
 	}
-	testnet.Eventually(t, "the crowd's queues to fill", func() bool { return waiting.Load() >= enough })
+	testnet.Eventually(t, "the crowd's queues to fill", func() bool { return waiting.Load() >= enough || !c.InStep && shed() })
 	for len(volleys) > 0 {
 		volleys = sendSome(volleys)
 	}
@@ -104,7 +107,7 @@ func (c Crowding) Mount(t testnet.T) (users, others []float64) {
 			others = append(others, lost)
 		}
 	}
-	return users, others
+	return users, others, shed()
 }
 
 // gatewayHook counts replies, and copies the crowd's. In the control, once they take all the room, it
