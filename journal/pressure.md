@@ -65,9 +65,23 @@ A session's unacknowledged bulk answers may take a 32nd of the spool, times the 
 
 A quiet source probes every 15 to 45 s, and a third are lost, so silence proves nothing for minutes. To know in one, the intake now asks a silent source to answer, but only behind `Accept` and while it has a stream.
 
+## On the real programs
+
+[hostile.md](../docs/hostile.md) has the figures. `siege` now passes on eight cores. The half-hour on two cores misses its p99, with 3.12 s against 3.
+
+Our first try of it, on a machine with a load of 150, had a p99 of 9.7 s under crumbs and refused 245 hellos. It showed three things that the simulation could not (mended in 22a36ad).
+
+- **Guesses at sign-ins took over a quarter of the desk's time,** and more in garbage, since two stretches a second were allowed whatever the cores.
+- **A stream that holds nothing takes 488 bytes,** and a session may open 64, which more than doubles it. They now count, and further ones wait while memory is short.
+- **The moment of becoming overloaded refused everyone for up to 3 s,** because that window's openings were counted against the trickle.
+
+The p99 was worst in the tricks that cause many small commits. Our guess, not tested, is that strain bites late: the strangers' pace falls from 16 MiB a second whatever they really use, and its purse holds ten seconds of it.
+
+The ration itself has hardly been met outside the simulation. With history folded away, the half-hour's index stayed near 100 MiB, where rationing begins at 384. A flood of empty documents once reached 385, and then stalled at the door.
+
 ## What we got wrong
 
 - **First words were set aside only for sessions that opened during the rationing.** One that opened a moment before it began waited 84 s (*simulated*). Any that comes in a trickle now has them.
 - **Behind `Accept`, every session with no stream was idle.** Three tests of the limit then saw live sources make way. It must be silent too.
 - **When strangers had used up their part, a return was let in and could not say who it was,** since it is a stranger until it has. A transcript showed a seat and no tip.
-- **We expected to end with less code.** The machine is no larger than the files that it replaced, but the mends above are new: 170 lines more in all.
+- **We expected to end with less code.** The machine is no larger than the files that it replaced, but the mends above are new: some 200 lines more in all.
