@@ -3,10 +3,10 @@ package wick
 import (
 	"slices"
 
-	"example.org/wick/internal/charter"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/folder"
+	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/protocol/driver"
 )
 
 // MaxCard is the most bytes that a [Card] can have.

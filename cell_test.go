@@ -5,13 +5,13 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/keyfile"
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/netplan"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/command/netplan"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/keyfile"
 )
 
 func TestASourceThatWasAwayIsToldThatItsCellIsRetired(t *testing.T) {

@@ -1,9 +1,9 @@
 package wick
 
 import (
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/folder"
-	"example.org/wick/internal/version"
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/protocol/driver"
 )
 
 // Test for these with [errors.Is]: most are returned wrapped, with the detail.

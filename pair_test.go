@@ -17,12 +17,12 @@ import (
 	"golang.org/x/net/nettest"
 
 	"example.org/wick"
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/stream"
-	"example.org/wick/internal/testservice"
-	"example.org/wick/internal/wire"
+	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 // A bare end has the real driver and the real streams, joined straight to another with no blocks,

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 // A listed is what `go list` says of a package.
@@ -151,7 +151,7 @@ func TestTheLibraryChangesNoSettingOfTheProcess(t *testing.T) {
 
 	// The programs that run an intake node rely on steering it, for their bound on memory.
 	for _, program := range []string{"wick", "lanternpost-desk", "wick-lab"} {
-		if !slices.Contains(packages["example.org/wick/cmd/"+program].Deps, "example.org/wick/internal/garbage") {
+		if !slices.Contains(packages["example.org/wick/cmd/"+program].Deps, "example.org/wick/internal/command/garbage") {
 			t.Errorf("%s no longer bounds its garbage", program)
 		}
 	}

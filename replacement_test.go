@@ -12,11 +12,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/folder"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 // Every authority is replaced in turn. One source talks all the while. Another source, a relay, a

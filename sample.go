@@ -12,10 +12,10 @@ import (
 	"slices"
 	"sync"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/folder"
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/port"
+	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 )
 
 // The folder's keys for the sample, which is the three gateways that a source keeps to, and for the

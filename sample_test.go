@@ -6,10 +6,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/folder"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 func TestOnlyConsentDrawsNewGateways(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/stream"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
 )
 
 // A Stream is an ordered, reliable, flow-controlled flow of bytes in each direction.

@@ -3,7 +3,7 @@ package wick
 import (
 	"time"
 
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/protocol/session"
 )
 
 // A BlockID names a reply block within its session, for ever, and is the same at both ends.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"example.org/wick/internal/port"
-	"example.org/wick/internal/version"
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/client/port"
 )
 
 // These are the values of [Status.Trouble]. Each says what to do next. The source

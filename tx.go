@@ -3,8 +3,8 @@ package wick
 import (
 	"math"
 
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/stream"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/stream"
 )
 
 // MaxRecord is the largest value of one record. A key may have 256 bytes, and one step may write

@@ -44,7 +44,7 @@ func TestPatchesStillFit(t *testing.T) {
 
 // The one exception is package child, which starts processes, and which no judge may use.
 func TestOnlyThePublicAPIIsImported(t *testing.T) {
-	const starter = "example.org/wick/internal/child"
+	const starter = "example.org/wick/internal/rigs/child"
 	out, err := exec.Command("go", "list", "-f", `{{join .Imports "\n"}}`, ".", starter).Output()
 	if err != nil {
 		t.Fatal(err)

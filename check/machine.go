@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/wick"
-	"example.org/wick/internal/child"
+	"example.org/wick/internal/rigs/child"
 )
 
 // The places of the knobs in a machine's file of them: see knobs.toml.

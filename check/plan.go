@@ -19,7 +19,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/child"
+	"example.org/wick/internal/rigs/child"
 )
 
 // How far above an intake node's port the other nodes reach it, and editors its desk.

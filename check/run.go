@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/child"
+	"example.org/wick/internal/rigs/child"
 )
 
 // replayShare is the percentage of its packets that a relay that replays follows with an old one.

@@ -21,10 +21,10 @@ import (
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick"
-	"example.org/wick/internal/child"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // TestATheft follows "After a theft" in docs/deploy.md with the real programs. The thief takes one of

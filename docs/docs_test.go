@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 var (

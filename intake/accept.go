@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/pressure"
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/service/pressure"
 )
 
 // A backlog is the sessions that may have a stream to accept, each at most once.

@@ -10,12 +10,12 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/peer"
 )
 
 func sourceFor(s *testservice.Service, cell wick.Cell) wick.Config {

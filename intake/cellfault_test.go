@@ -10,9 +10,9 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 // A node of cell 0 writes to sessions in cells 1 and 2 without a pause, over lossy relays. Meanwhile

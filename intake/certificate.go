@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/charter"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/keyfile"
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/peer"
 )
 
 const (

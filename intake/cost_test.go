@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 // BenchmarkQuietSessions reports what a session with a full stock costs its owner while nothing

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.org/wick"
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/service/store"
 )
 
 // An Entry is a key and a value that belong to this node's whole cell, and to no session. Values are

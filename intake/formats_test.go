@@ -3,9 +3,9 @@ package intake
 import (
 	"testing"
 
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/golden"
-	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/store/replica"
 )
 
 func TestGoldenRecords(t *testing.T) {

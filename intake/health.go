@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.org/wick/internal/pressure"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/service/pressure"
+	"example.org/wick/internal/service/store"
 )
 
 const (

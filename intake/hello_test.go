@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/service/store"
 )
 
 var epoch = time.Unix(1_800_000_000, 0)

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/pressure"
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/stream"
-	"example.org/wick/internal/when"
+	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/service/pressure"
 )
 
 const reasonMadeWay = "the service was full, and the seat was needed"

@@ -17,15 +17,15 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/port"
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/spoolconfig"
-	"example.org/wick/internal/store/replica"
-	"example.org/wick/internal/supply"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
 )
 
 // dialAll opens sessions side by side, and returns those that were admitted.

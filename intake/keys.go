@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"example.org/wick"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/service/store"
 )
 
 // The store's key space. The first three, and the vaults, are written only by a session's owner.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/peer"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/peer"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
 
-	"example.org/wick/internal/node"
+	"example.org/wick/internal/hop/node"
 )
 
 // metrics are the node's totals. They say nothing of any one session.

@@ -10,11 +10,11 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/spoolconfig"
-	"example.org/wick/internal/store/replica"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
 )
 
 func wantNoStart(t *testing.T, cfg intake.Config, why string) {

@@ -14,9 +14,9 @@ package intake
 import (
 	"time"
 
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/pressure"
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/service/pressure"
 )
 
 // A phase is a state of a resident, as of its last flush.

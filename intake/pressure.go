@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/driver"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/pressure"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/service/pressure"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sort"
 
 	"example.org/wick"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/service/store"
 )
 
 // A Record is one of the application's records: see [wick.Tx].

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/store"
+	"example.org/wick/internal/service/store"
 )
 
 // A script is a store that makes the next of its writes before each read. A write is "key=value",

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/store"
-	"example.org/wick/internal/store/vault"
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/vault"
 )
 
 const (

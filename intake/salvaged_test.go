@@ -6,11 +6,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/spoolconfig"
-	"example.org/wick/internal/store/replica"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
 )
 
 // loseKeys deletes some keys from the spool of a node that is stopped, as a salvage leaves them out.

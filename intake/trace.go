@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.org/wick"
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/protocol/session"
 )
 
 // report tells the trace of a batch that has been saved.

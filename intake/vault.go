@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/store"
-	"example.org/wick/internal/store/vault"
+	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/vault"
 )
 
 // vault returns the vault that has a session, or would.

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/store"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store"
 )
 
 func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {

@@ -1,7 +1,7 @@
 # Reviewing the core against a hostile peer
 
 **The problem.** The simulation runs two honest ends for minutes. It says nothing of a peer that has the
-keys and lies, of sessions that run long, or of settings that no scenario uses. So `internal/session`,
+keys and lies, of sessions that run long, or of settings that no scenario uses. So `internal/protocol/session`,
 `supply`, `stream` and `wire` were read line by line for lost data, stalls, spins, panics and growth.
 
 Each finding has a test that failed before its fix. They are in 73850c4 and 11af3bd, but for the last stall.

@@ -22,12 +22,12 @@ editor's messages zero. Reading the callee caught it. Nothing on that line said 
 **That nothing changed.** The transcripts and golden samples pass as they were. 200 seeds of the sessions' simulation give the same
 tallies and end at the same instants, before the unpacking and after the phases and the heuristics. The assembly's generator writes the same files.
 
-**The linter** (370de91) is `internal/style`, and takes under a second. It reads syntax alone. With `go/analysis` it would have had types, which
+**The linter** (370de91) is `internal/lab/style`, and takes under a second. It reads syntax alone. With `go/analysis` it would have had types, which
 neither rule needs, and would have seen only one platform's files. It cannot tell that a *call* in a condition changes state, as
 `knockDue` does. Nor does it count terms: a limit on those would be met by names that say nothing.
 
 **Phases.** The source's handshake (0943993) was two nils and two booleans: sixteen combinations, of which six can occur. Those are
-now its phases, with one table of transitions in `internal/session/phase.go`. What is saved is still two flags. A resident
+now its phases, with one table of transitions in `internal/protocol/session/phase.go`. What is saved is still two flags. A resident
 (b346a7e) has a phase and a seat's state, in `intake/phase.go`. One enumeration for all of it did not fit: an opening can be
 aborted, which frees its seat while the door still counts it, and each pass decides afresh whether to retire. A session's inbox, a
 handshake's turn at a processor and the upload feeder (6929301) were small machines too. A stream's flags were left: each is a

@@ -34,7 +34,7 @@ Then it does the log's last transactions itself. A backup is now read from the v
 
 ## What it finds
 
-`go test ./internal/store/replica -run RandomBadBits -flips 1000 -flipseed N`, with seeds 11 to 13, on a lone node that was stopped cleanly with about 600 tips, half its history compacted:
+`go test ./internal/service/store/replica -run RandomBadBits -flips 1000 -flipseed N`, with seeds 11 to 13, on a lone node that was stopped cleanly with about 600 tips, half its history compacted:
 
 | of 3,000 bits | in the database | in the log |
 | --- | --- | --- |

@@ -42,7 +42,7 @@ These were weighed on paper, and only the last of each was built.
 ## What was wrong at first
 
 - **Folding was not enough.** An ended conversation still had a head, a tomb, a line and often a record of IDs. With a day loaded, 3.2 million keys, a node took 113 s to start and refused its first source as full.
-  So ended sessions now share keys, a dozen to one, in ranges that split (`internal/store/vault`), and lines share 65,536. The same day is a database of 714 MB, and the node was ready in 6.4 s, at a load of 200. After later restarts it took a reply in 2.3, 2.2, 2.8 s, where 3 were wanted.
+  So ended sessions now share keys, a dozen to one, in ranges that split (`internal/service/store/vault`), and lines share 65,536. The same day is a database of 714 MB, and the node was ready in 6.4 s, at a load of 200. After later restarts it took a reply in 2.3, 2.2, 2.8 s, where 3 were wanted.
   Its heap and stacks took 500 to 630 MiB, and the whole process 1,950 at the peak of its first run. The price is that one bad bit on a lone node costs a dozen conversations, so packing starts only at 100,000 keys.
 - **A return waited for the archive.** That looked like time, and not a wrong answer. But most returns are to folded history, and the check found one standing still for 99 s. It now goes on after 5 to 10 s.
   A first notice of a gap, sent as a reply, would have shifted every later number, so that the source took sound messages for lost. A gap is now a frame that carries the counts.

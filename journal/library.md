@@ -18,7 +18,7 @@ methods with it. `intake.Listen` retuned the whole process's collector, once a s
 ## The collector
 
 A field such as `Config.SteerCollector` was the smallest change. But the setting is the process's, and two nodes in one process would fight over it. So the same code is now
-`internal/garbage`, which each program starts for itself. Others are told to set `GOMEMLIMIT`; we have not measured a node under that. A test refuses any
+`internal/command/garbage`, which each program starts for itself. Others are told to set `GOMEMLIMIT`; we have not measured a node under that. A test refuses any
 process-wide call in our own code that the library links.
 
 It cannot hold etcd to that. Merely importing `intake` puts three pages on `http.DefaultServeMux`, one of which shows the command line, and 68 metrics in Prometheus's default

@@ -7,7 +7,7 @@ majority, and elect a leader without the write. With the guard's wait taken out,
 paused, not killed, and presumably caught up from its own socket buffers.)
 
 No node can tell that its disk is old, so every start is treated as if it were. The rule is at the top
-of `internal/store/replica/guard.go`. The starting design had it as a central script. These are the changes
+of `internal/service/store/replica/guard.go`. The starting design had it as a central script. These are the changes
 that it needed in order to run on each node with no coordinator. Starting one at a time, and trusting the disks' list of voters,
 were later found unsafe when the members change: [changing-members](changing-members.md) has what replaced them.
 
@@ -34,7 +34,7 @@ everything. The argument assumes that the node counts majorities as the others d
 node was alone does not: let in to the cluster that had since grown, it elected itself, in 4 runs of 4
 (`TestADiskFromBeforeTheClusterGrew`). Now the leader names a *floor*, a write that it committed after the
 node came back. Until the node has that, its raft gets no ticks and no requests for votes
-(`internal/store/replica/catchup.go`). The other ways that we weighed, on paper only:
+(`internal/service/store/replica/catchup.go`). The other ways that we weighed, on paper only:
 
 - *Make it a learner at every restart.* etcd cannot demote a voter, so each restart would copy the whole spool.
 - *Let it vote, but only for a log that has reached the floor.* That is safe, and rides out the loss of the

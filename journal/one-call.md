@@ -2,7 +2,7 @@
 
 ## The problem
 
-Of the 34 files of `internal/store`, 23 imported etcd, the fence's and the shards' among them. To audit the fence was to read
+Of the 34 files of `internal/service/store`, 23 imported etcd, the fence's and the shards' among them. To audit the fence was to read
 etcd's transaction messages, and to upgrade etcd was to search the whole package.
 
 An editor's message to another cell had three envelopes: a method's name and a zero byte, a verb and an outcome byte, and a
@@ -20,7 +20,7 @@ A service sees less still: `store.Spool`, which has no write that goes around a 
 ## Calls
 
 gRPC is linked already, by etcd. But it would have brought generated code and a second server, and lost the timeouts that
-[takeover](takeover.md) depends on. `net/rpc` is frozen, and cannot cancel a call. So `internal/peer` keeps the connections as they were, and
+[takeover](takeover.md) depends on. `net/rpc` is frozen, and cannot cancel a call. So `internal/service/peer` keeps the connections as they were, and
 puts the method's name in the path, its typed value in the body, and an error's number in a header.
 
 A value is JSON unless its type has a binary form. Only a batch of packets and an editor's messages have one (d8a6369).

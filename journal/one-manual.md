@@ -38,4 +38,4 @@ editor must then open earlier documents with `age`. It took 46 s and now takes a
 | the folder of founders | 25 | Nothing: `install.sh` keeps one file. |
 
 That is far less than the mends added. With [those to streams](orphans.md), the library and the tools are about 480 lines longer. Three more candidates stayed: `wick.Network` as a literal and
-`ResumeStreams` are promised to developers, and `internal/garbage` should go only after a measurement at full size.
+`ResumeStreams` are promised to developers, and `internal/command/garbage` should go only after a measurement at full size.

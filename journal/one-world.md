@@ -6,7 +6,7 @@ only some did a child die with its parent.
 
 ## The world (3a03e7e)
 
-`internal/sim` is the tests' world, moved out. The attacks' was dropped, since the tests have fixed seeds and transcripts,
+`internal/rigs/sim` is the tests' world, moved out. The attacks' was dropped, since the tests have fixed seeds and transcripts,
 and the attacks have only figures with noise.
 
 The session's tests look inside their package, so `sim` cannot import it.
@@ -47,7 +47,7 @@ two and a half hours. The figures for "before" are with that mend.
 
 ## The starter (272588d)
 
-`internal/child` builds programs, and starts, pauses, kills, restarts and reaps them. On Linux every child now dies with its
+`internal/rigs/child` builds programs, and starts, pauses, kills, restarts and reaps them. On Linux every child now dies with its
 parent, even a paused one. Commands that run to their end, such as `go list`, still use the standard library directly.
 The check uses it too. A test holds the check to that one internal package, and keeps it out of the files of its judge.
 

@@ -6,7 +6,7 @@ Twice running, a stranger filled a shared budget by a kind of key that no quota 
 lawful empty documents did the same. Two cores took every seat of a four-core desk in three minutes, because the first 50,000 were free whatever the limit. And one return on a full line ended three
 sessions, because each node served the whole shortage. All three fell between eleven files that called each other both ways.
 
-`internal/pressure` (0fcfd0b) replaces eight of them. It has no clock or I/O, so half an hour of attack takes a second, and the scripts in its `testdata` show the policy at work. Figures marked *simulated* come from there.
+`internal/service/pressure` (0fcfd0b) replaces eight of them. It has no clock or I/O, so half an hour of attack takes a second, and the scripts in its `testdata` show the policy at work. Figures marked *simulated* come from there.
 
 ## Room: a ration for all strangers together
 

@@ -8,7 +8,7 @@ wrong one is costly: it kills every block through that relay. Short holds would 
 sees its hold, and would pass just those.
 
 The verdicts are pure state machines, so the figures here come from three of them in a simulated network with
-the scenarios' delays: `go test ./internal/authority -v -seeds 100`. Times are until the *last* silent node has
+the scenarios' delays: `go test ./internal/hop/authority -v -seeds 100`. Times are until the *last* silent node has
 left the majority's view. A gateway adds 0.15 to 0.75 s.
 
 ## What counts as evidence

@@ -5,7 +5,7 @@ itself. They cannot show that `docs/protocol.md` says what the code does, or say
 
 **What was done.** `sphinx/second` is 260 lines of JavaScript, on Node's standard library,
 written from the document and the vectors before its author had opened anything under `sphinx/` or
-`internal/x25519`. It shares no library with the Go code: X25519, ChaCha20, AES and HMAC are
+`internal/base/x25519`. It shares no library with the Go code: X25519, ChaCha20, AES and HMAC are
 OpenSSL's, and Adiantum (ChaCha12, Poly1305, NH) is written out from the appendix. It blinds one
 hop at a time, as the document does, where the Go code multiplies the scalars first, so the vectors
 also check that shortcut. `go test ./sphinx/second` runs it in about half a second.

@@ -21,7 +21,7 @@ are for gateways' certificates, and grow with the gateways. None grows with the 
   the node's identity. That tells a stopped node from a firewall, a wrong key, and one that cannot reach the authorities. A call to the authorities would be fresher, but they admit no strangers, and should not.
   So a change that wakes no source, such as taking a dead node off the roster, can show five minutes late.
 - **Each node says how many authorities it hears,** and the alert goes by that. The alert on shards had the same fault, and paged an operator with no desk.
-- **One writer.** The lab, the tests' networks and `init` all go through `internal/netplan`, which parses what it is about to write. `check/` keeps its own, as a judge should.
+- **One writer.** The lab, the tests' networks and `init` all go through `internal/command/netplan`, which parses what it is about to write. `check/` keeps its own, as a judge should.
 
 ## The test of the guide
 

@@ -2,7 +2,7 @@
 
 **The problem.** Every reply costs blocks that only the source can make, a third of all packets are
 lost each way, and an empty intake cannot say that it is empty. The peers' trackers are full of
-sessions that died of it (the incidents are replayed in `internal/session/incidents_test.go`).
+sessions that died of it (the incidents are replayed in `internal/protocol/session/incidents_test.go`).
 
 ## Credit, or eviction
 

@@ -2,7 +2,7 @@
 
 At 817f1e4 a 20 MB document went at 155 KiB/s through 10% loss a hop. The store was not the limit: the top rate of 80 packets a second
 was, and behind it the window, and repairs that each cost a round trip. [congestion](congestion.md) is about when a source may go fast.
-`BenchmarkDocuments` in `internal/session` repeats the simulated figures, and `BenchmarkDownload` the real download.
+`BenchmarkDocuments` in `internal/protocol/session` repeats the simulated figures, and `BenchmarkDownload` the real download.
 
 ## Going up
 

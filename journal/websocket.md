@@ -24,4 +24,4 @@ may reach, so a browser could not use one that it learned of later. A page is re
 The test plays such a proxy, and looks through all that is not encrypted.
 
 **On the way,** the source's program turned out to link Prometheus, protobuf and `net/http`, only because frames and paths lay in the relays' package.
-Moving them to `internal/mixnet` took it from 23 modules to 14. The program had compiled to 6.1 MB gzipped; the page, which has since gained sealing and four languages, is 4.9.
+Moving them to `internal/network/mixnet` took it from 23 modules to 14. The program had compiled to 6.1 MB gzipped; the page, which has since gained sealing and four languages, is 4.9.

@@ -34,7 +34,7 @@ Skylake also prefers floating point, at 674 cycles a step against 811.
 
 ## Small batches
 
-`go test ./internal/x25519 -run - -bench . -cpu 1` at 7204f17, µs for the batch, least of three runs:
+`go test ./internal/base/x25519 -run - -bench . -cpu 1` at 7204f17, µs for the batch, least of three runs:
 
 | multiplications | 1 | 2 | 4 | 8 | 32 |
 | --- | --- | --- | --- | --- | --- |

@@ -13,7 +13,7 @@ What follows is how it stood before.
 
 ## The arithmetic
 
-`go test ./internal/x25519 -run - -bench . -cpu 1`, least of six runs, yardstick 45 µs:
+`go test ./internal/base/x25519 -run - -bench . -cpu 1`, least of six runs, yardstick 45 µs:
 
 | | µs for each multiplication |
 | --- | --- |
@@ -27,7 +27,7 @@ relays' keys. Without IFMA each key gets a 30 KiB table on first use. `edwards25
 only for the generator, so the table and two formulas are ours; the field arithmetic is the library's.
 
 The assembly is one step of the Montgomery ladder and nothing else. The loop, the conversions and the
-shared inversion are in Go. It is generated by `internal/x25519/_gen` (`go generate ./internal/x25519`),
+shared inversion are in Go. It is generated by `internal/base/x25519/_gen` (`go generate ./internal/base/x25519`),
 has no branch, and is tested and fuzzed against `crypto/ecdh`. A point of low order ends with z = 0,
 which would zero the whole batch's inversion and so let one packet destroy seven others; a test puts
 one in every lane.

@@ -12,7 +12,7 @@ import (
 
 	"filippo.io/age"
 
-	"example.org/wick/internal/version"
+	"example.org/wick/internal/base/version"
 )
 
 // MaxRecipients keeps a sealed document's header small. Each costs about 100 bytes.

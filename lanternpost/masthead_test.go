@@ -10,8 +10,8 @@ import (
 
 	"filippo.io/age"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/version"
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/internal/format"
 )
 

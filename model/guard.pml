@@ -1,5 +1,5 @@
 /*
- * The guard of internal/store/replica (guard.go and rules.go) while the members change, for spin.
+ * The guard of internal/service/store/replica (guard.go and rules.go) while the members change, for spin.
  *
  * The log is a fixed script of changes, and every entry of it counts as an acknowledged write.
  * A disk is a prefix of that log. Nodes stop and start at any time, any of them may be out of

@@ -1,5 +1,5 @@
 /*
- * The supply protocol of internal/supply and internal/session, for spin.
+ * The supply protocol of internal/protocol/supply and internal/protocol/session, for spin.
  *
  * A run is a storm and then a calm. In the storm, every packet ever sent can arrive at any time,
  * any number of times, or never; timers fire when they like; the source restarts, relays die, and

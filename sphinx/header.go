@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.org/wick/internal/x25519"
+	"example.org/wick/internal/base/x25519"
 )
 
 // A header is a point, an encrypted route, and the route's MAC.

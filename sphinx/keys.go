@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"example.org/wick/internal/x25519"
+	"example.org/wick/internal/base/x25519"
 )
 
 // KeySize is the size of a public or a private mixing key.

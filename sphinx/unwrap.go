@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.org/wick/internal/x25519"
+	"example.org/wick/internal/base/x25519"
 )
 
 // A Result is what a hop learns from a packet.

@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"testing"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 // fenced returns the first block of the README that is in a language and contains some text.

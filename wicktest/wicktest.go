@@ -22,10 +22,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 // Options describe a network and its service. The zero value is a usable one.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/newsroom"
 )
 

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/internal/durable"
+	"example.org/wick/internal/base/durable"
 )
 
 // certificateLifetime is just under the longest that Apple's systems accept.

@@ -12,8 +12,8 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testmail"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testmail"
 )
 
 func TestCheckSaysWhatToDo(t *testing.T) {

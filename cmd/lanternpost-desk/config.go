@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/settings"
+	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"example.org/wick"
-	"example.org/wick/internal/durable"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/lanternpost/landing"
 	"example.org/wick/lanternpost/source/link"
 )

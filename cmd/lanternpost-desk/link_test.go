@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestLinkReplacesNoFile(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/cli/versionflag"
-	"example.org/wick/internal/garbage"
+	"example.org/wick/internal/command/cli/versionflag"
+	"example.org/wick/internal/command/garbage"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )

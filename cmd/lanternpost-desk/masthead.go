@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/settings"
+	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost"
 )
 

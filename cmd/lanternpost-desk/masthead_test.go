@@ -9,7 +9,7 @@ import (
 	"filippo.io/age"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestAMastheadIsUnsealedOnlyOnPurpose(t *testing.T) {

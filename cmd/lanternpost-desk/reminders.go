@@ -9,7 +9,7 @@ import (
 	"os"
 	"strings"
 
-	"example.org/wick/internal/settings"
+	"example.org/wick/internal/base/settings"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/remind"
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.org/wick/internal/cli/versionflag"
+	"example.org/wick/internal/command/cli/versionflag"
 	"example.org/wick/lanternpost/source/site"
 	"example.org/wick/lanternpost/theme"
 )

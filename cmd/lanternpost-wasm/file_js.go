@@ -5,7 +5,7 @@ import (
 	"sync"
 	"syscall/js"
 
-	"example.org/wick/internal/browser"
+	"example.org/wick/internal/client/browser"
 	"example.org/wick/lanternpost/source"
 )
 

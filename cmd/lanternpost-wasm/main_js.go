@@ -15,7 +15,7 @@ import (
 	"syscall/js"
 
 	"example.org/wick"
-	"example.org/wick/internal/browser"
+	"example.org/wick/internal/client/browser"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/screens"

@@ -16,8 +16,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.org/wick"
-	"example.org/wick/internal/cli/versionflag"
-	"example.org/wick/internal/proxy"
+	"example.org/wick/internal/client/proxy"
+	"example.org/wick/internal/command/cli/versionflag"
 	"example.org/wick/lanternpost/source"
 	"example.org/wick/lanternpost/source/link"
 	"example.org/wick/lanternpost/source/page"

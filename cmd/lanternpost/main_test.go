@@ -9,7 +9,7 @@ import (
 
 // What runs on a source's computer must stay small enough to audit.
 func TestNeitherEtcdNorTheLabIsLinked(t *testing.T) {
-	unwanted := regexp.MustCompile(`(?m)^(go\.etcd\.io/|example\.org/wick/(intake|internal/(store|lab|test))).*`)
+	unwanted := regexp.MustCompile(`(?m)^(go\.etcd\.io/|example\.org/wick/(intake|internal/(service|lab|rigs))).*`)
 	for _, system := range []string{"linux", "darwin", "windows"} {
 		list := exec.CommandContext(t.Context(), "go", "list", "-deps")
 		list.Env = append(os.Environ(), "GOOS="+system)

@@ -6,9 +6,9 @@ import (
 	"os"
 	"runtime"
 
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/hop/relay"
 	"example.org/wick/internal/lab/bench"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/relay"
 )
 
 type labBenchCmd struct{}

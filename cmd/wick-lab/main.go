@@ -6,7 +6,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.org/wick/internal/cli"
+	"example.org/wick/internal/command/cli"
 )
 
 func main() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"wick-node": main}) }

@@ -3,10 +3,10 @@ package main
 import (
 	"fmt"
 
-	"example.org/wick/internal/authority"
-	"example.org/wick/internal/cli"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/node"
+	"example.org/wick/internal/command/cli"
+	"example.org/wick/internal/hop/authority"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
 )
 
 type keygenCmd struct {

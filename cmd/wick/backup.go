@@ -15,10 +15,10 @@ import (
 	"path/filepath"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/durable"
-	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/store/replica"
 )
 
 const (

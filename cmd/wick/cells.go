@@ -9,12 +9,12 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/spoolconfig"
-	"example.org/wick/internal/store"
-	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/replica"
 )
 
 const (

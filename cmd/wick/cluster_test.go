@@ -9,9 +9,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/store"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store"
 )
 
 // The manual's commands, in the order of a bad week.

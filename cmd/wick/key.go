@@ -11,10 +11,10 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/keyfile"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/when"
+	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/peer"
 )
 
 // maxDays keeps a certificate short-lived, whatever is typed.

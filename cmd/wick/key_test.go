@@ -10,11 +10,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/cells"
 )
 
 // An offline is a service whose root is on none of its nodes.

@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/cli"
+	"example.org/wick/internal/command/cli"
 )
 
 func init() {

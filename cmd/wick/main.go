@@ -5,7 +5,7 @@ package main
 import (
 	"github.com/alecthomas/kong"
 
-	"example.org/wick/internal/cli"
+	"example.org/wick/internal/command/cli"
 )
 
 // commands is filled by each command's own file.

@@ -9,8 +9,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/proxy/proxytest"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/client/proxy/proxytest"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 func TestMain(m *testing.M) {

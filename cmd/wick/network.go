@@ -5,8 +5,8 @@ import (
 	"os"
 	"time"
 
-	"example.org/wick/internal/deploy"
-	"example.org/wick/internal/link"
+	"example.org/wick/internal/command/deploy"
+	"example.org/wick/internal/network/link"
 )
 
 func init() {

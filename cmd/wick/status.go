@@ -10,10 +10,10 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"example.org/wick/internal/cells"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
 )
 
 var errUnwell = errors.New("not every node is serving: see docs/deploy.md")

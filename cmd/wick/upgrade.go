@@ -8,8 +8,8 @@ import (
 	"os"
 	"slices"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/store/replica"
 )
 
 type clusterFinishUpgrade struct{ intakeFile }

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"testing"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // A wiretap is an HTTP proxy that keeps all that passes through it.

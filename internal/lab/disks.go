@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/durable"
+	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
 )

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/when"
 )
 
 // An injector does to one node's packets and sockets what the scenario says.

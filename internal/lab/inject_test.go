@@ -13,9 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
-	"example.org/wick/internal/node"
 )
 
 func strike(do string, at, length time.Duration) scenario.Strike {

@@ -21,8 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/rigs/child"
 )
 
 // program is the real wick-lab, which these tests run as an operator would.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/directory"
 	"example.org/wick/internal/lab/scenario"
+	"example.org/wick/internal/network/directory"
 )
 
 func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {

@@ -14,12 +14,12 @@ import (
 	"syscall"
 	"time"
 
-	"example.org/wick/internal/authority"
-	"example.org/wick/internal/gateway"
+	"example.org/wick/internal/hop/authority"
+	"example.org/wick/internal/hop/gateway"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/hop/relay"
 	"example.org/wick/internal/lab/record"
 	"example.org/wick/internal/lab/scenario"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/relay"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/directory"
+	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/lab/scenario"
-	"example.org/wick/internal/port"
+	"example.org/wick/internal/network/directory"
 )
 
 // upLimit is how long a network may take to come up before that is an error.

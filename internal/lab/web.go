@@ -5,8 +5,8 @@ import (
 	"net"
 	"strconv"
 
-	"example.org/wick/internal/netplan"
-	"example.org/wick/internal/node"
+	"example.org/wick/internal/command/netplan"
+	"example.org/wick/internal/hop/node"
 )
 
 // webPortOffset puts a gateway's port for WebSockets clear of every other port of a plan.

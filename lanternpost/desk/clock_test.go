@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestOneClockDeletesNothing(t *testing.T) {

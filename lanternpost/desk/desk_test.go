@@ -18,8 +18,8 @@ import (
 	"github.com/pquerna/otp/totp"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )

@@ -3,8 +3,8 @@ package desk
 import (
 	"testing"
 
-	"example.org/wick/internal/golden"
-	"example.org/wick/internal/store/replica"
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/service/store/replica"
 )
 
 func TestGoldenRecords(t *testing.T) {

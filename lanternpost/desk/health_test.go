@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/remind"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 )

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )

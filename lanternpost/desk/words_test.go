@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 // finds is what a search does with one conversation: first its sketch, then its words.

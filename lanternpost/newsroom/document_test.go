@@ -19,8 +19,8 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"

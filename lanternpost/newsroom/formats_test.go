@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/golden"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/peer"
-	"example.org/wick/internal/store/replica"
-	"example.org/wick/internal/version"
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testmail"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testmail"
 )
 
 var sample = Reminder{Due: time.Date(2027, 1, 5, 8, 0, 0, 0, time.UTC), Desk: "https://desk.example.org"}

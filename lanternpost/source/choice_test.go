@@ -11,7 +11,7 @@ import (
 	"filippo.io/age"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"

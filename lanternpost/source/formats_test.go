@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.org/wick/internal/golden"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestGoldenRecords(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 )
 

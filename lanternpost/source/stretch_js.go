@@ -3,7 +3,7 @@ package source
 import (
 	"syscall/js"
 
-	"example.org/wick/internal/browser"
+	"example.org/wick/internal/client/browser"
 	"example.org/wick/lanternpost"
 )
 

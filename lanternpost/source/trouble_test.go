@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost/words"
 )
 

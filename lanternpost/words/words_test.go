@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/rigs/must"
 )
 
 var update = flag.Bool("update", false, "add the code's new phrases to the catalogues, untranslated, and drop those that have gone")

@@ -15,11 +15,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/child"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/sphinx"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/stream"
+	"example.org/wick/internal/protocol/stream"
 )
 
 func TestMain(m *testing.M) {

@@ -3,9 +3,9 @@ package attack
 import (
 	"time"
 
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/sim"
-	"example.org/wick/internal/stream"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/sim"
 	"example.org/wick/sphinx"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/lab/attack/hostile"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // This file judges the attacks on real gateways.

@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/sim"
-	"example.org/wick/internal/supply"
-	"example.org/wick/internal/wire"
+	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/rigs/sim"
 )
 
 var hoardAttack = Attack{

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/sim"
-	"example.org/wick/internal/stream"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/sim"
 	"example.org/wick/sphinx"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/protocol/session"
 )
 
 // This file is how the service and the watcher of watcher.go pair what each has seen.

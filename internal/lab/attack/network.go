@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/sim"
+	"example.org/wick/internal/rigs/sim"
 	"example.org/wick/sphinx"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/stream"
-	"example.org/wick/internal/supply"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/protocol/supply"
 )
 
 var outageAttack = Attack{

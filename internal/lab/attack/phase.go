@@ -5,8 +5,8 @@ import (
 	"context"
 	"math"
 
-	"example.org/wick/internal/sim"
-	"example.org/wick/internal/stream"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/sim"
 )
 
 var phaseAttack = Attack{

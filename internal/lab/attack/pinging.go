@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/child"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/supply"
-	"example.org/wick/internal/wire"
+	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/supply"
 )
 
 // This file is a hostile service's own reading and writing of a session's packets, by

@@ -10,8 +10,8 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/lab/attack/hostile"
-	"example.org/wick/internal/supply"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // stage runs play as a test would be run, so that it can start real nodes with packages testnet and

@@ -12,13 +12,13 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/child"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/lab/attack/hostile"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/spoolconfig"
-	"example.org/wick/internal/store"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store"
 	"example.org/wick/sphinx"
 )
 

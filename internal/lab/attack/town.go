@@ -17,8 +17,8 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"example.org/wick"
-	"example.org/wick/internal/folder"
-	"example.org/wick/internal/keyfile"
-	"example.org/wick/internal/session"
+	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/sphinx"
 )
 

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/internal/child"
 	"example.org/wick/internal/lab/attack/hostile"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // trialFor returns the siege of docs/hostile.md, or its short form.

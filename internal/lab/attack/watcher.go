@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"example.org/wick/internal/sim"
-	"example.org/wick/internal/stream"
-	"example.org/wick/internal/supply"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/rigs/sim"
 )
 
 var watcherAttack = Attack{

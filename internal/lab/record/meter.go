@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.org/wick/internal/when"
+	"example.org/wick/internal/base/when"
 )
 
 // rssEvery is how many samples share one reading of the peak memory. Reading it

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/internal/supply"
+	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/lanternpost"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/link"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/sphinx"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/golden"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/version"
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/rigs/must"
 )
 
 func TestGoldenFrames(t *testing.T) {

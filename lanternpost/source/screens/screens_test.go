@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/proxy/proxytest"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/client/proxy/proxytest"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"

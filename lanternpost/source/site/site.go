@@ -18,9 +18,9 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/durable"
-	"example.org/wick/internal/link"
+	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/lanternpost/source/screens"
 	"example.org/wick/lanternpost/theme"
 	"example.org/wick/lanternpost/words"

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/must"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/must"
 )
 
 var program = Program{Wasm: []byte("a program"), Glue: []byte("its glue")}

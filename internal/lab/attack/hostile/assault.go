@@ -12,10 +12,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick"
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mixnet"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/sphinx"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/wick/internal/mixnet"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )

@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.org/wick/internal/child"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // childVariable holds a child's part, as JSON.

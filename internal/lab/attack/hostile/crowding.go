@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/mixnet"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/node"
-	"example.org/wick/internal/port"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/sphinx"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 )
 

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick/internal/directory"
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/port"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // A wanderer is one source, and what it has shown to the attacker's gateway.

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.org/wick/internal/link"
-	"example.org/wick/internal/mixnet"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/mixnet"
 )
 
 // redialAfter is the pause before a link that was hung up on is made again.

@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/testservice"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
 )
 
 // newService is testservice.New, with every node's metrics on.

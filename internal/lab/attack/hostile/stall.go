@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 )
 
 // Stall begins handshakes at an authority, and stops each near the end of a certificate of 256 KiB.

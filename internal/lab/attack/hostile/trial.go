@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick/internal/child"
-	"example.org/wick/internal/must"
-	"example.org/wick/internal/testnet"
+	"example.org/wick/internal/rigs/child"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/desk"
 )
 

@@ -14,11 +14,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/wick"
-	"example.org/wick/internal/mixnet"
-	"example.org/wick/internal/session"
-	"example.org/wick/internal/stream"
-	"example.org/wick/internal/testnet"
-	"example.org/wick/internal/wire"
+	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 )
 

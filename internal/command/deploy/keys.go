@@ -1,0 +1,114 @@
+package deploy
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/command/netplan"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/service/keyfile"
+)
+
+const (
+	keysDir     = "keys"
+	serviceFile = "service.key"
+)
+
+func (f *folder) keyPath(m *machine) string { return f.path(keysDir, m.host+".key") }
+
+// makeIdentities gives each machine the identity that it has, or a new one.
+func (f *folder) makeIdentities(out io.Writer) error {
+	if err := os.MkdirAll(f.path(keysDir), 0o700); err != nil {
+		return err
+	}
+	for _, m := range f.machines {
+		if !exists(f.keyPath(m)) {
+			fmt.Fprintf(out, "Made a key for %s.\n", m.host)
+		}
+		id, err := netplan.Identity(f.keyPath(m))
+		if err != nil {
+			return fmt.Errorf("%w; put back a copy, or delete it to give %s a new key", err, m.host)
+		}
+		m.identity = id
+		m.Identity = id.Key()
+	}
+	return nil
+}
+
+// certifyDesks sees that the service's file certifies every desk. If root is given, that signs afresh.
+func (f *folder) certifyDesks(root string) error {
+	desks := f.own(directory.IntakeTier)
+	if len(desks) == 0 {
+		return nil
+	}
+	if root != "" {
+		if err := f.signDesks(root, desks); err != nil {
+			return err
+		}
+	}
+	const needsRoot = "%s has no certificate; run this again with --root and the newsroom's root key, which `wick keygen --service FILE` makes"
+	if !exists(f.path(serviceFile)) {
+		return fmt.Errorf(needsRoot, desks[0].host)
+	}
+	keys, err := keyfile.Load(f.path(serviceFile))
+	if err != nil {
+		return err
+	}
+	if keys.HoldsRoot() {
+		return fmt.Errorf("%s is the root key, which must not go to any server; move it to a safe place, and name it with --root", f.path(serviceFile))
+	}
+	for _, desk := range desks {
+		if !slices.Contains(keys.Nodes(), desk.Identity) {
+			return fmt.Errorf(needsRoot, desk.host)
+		}
+		desk.Service = hex.EncodeToString(keys.Charter.Address[:])
+	}
+	return nil
+}
+
+// signDesks has the root certify the desks, and no longer those that have left this folder's list.
+func (f *folder) signDesks(root string, desks []*machine) error {
+	keys, err := keyfile.Load(root)
+	if err != nil {
+		return err
+	}
+	// The root may be the spare copy, which has not heard of a revocation.
+	if present, err := keyfile.Load(f.path(serviceFile)); err == nil {
+		keys.CatchUp(present) // if this fails, so does Certify
+	}
+	certified := keys.Nodes()
+	former := f.formerIdentities()
+	var order intake.Order
+	for _, desk := range desks {
+		// It may have been revoked after a theft, and the thief must not be certified again.
+		if slices.Contains(former, desk.Identity) && !slices.Contains(certified, desk.Identity) {
+			return fmt.Errorf("%s does not certify the key that %s has; if that key was revoked, delete %s to make a new one, or else name the right root", root, desk.host, f.keyPath(desk))
+		}
+		order.Add = append(order.Add, intake.Identity(desk.Identity))
+	}
+	for _, identity := range former {
+		if slices.Contains(certified, identity) && !slices.Contains(order.Add, intake.Identity(identity)) {
+			order.Remove = append(order.Remove, intake.Identity(identity))
+		}
+	}
+	return intake.Certify(root, f.path(serviceFile), order)
+}
+
+// formerIdentities returns those of the machines that the last run wrote.
+func (f *folder) formerIdentities() (identities []link.Key) {
+	folders, _ := os.ReadDir(f.path(machinesDir)) // there are none before the first run
+	for _, folder := range folders {
+		id, err := node.LoadIdentity(filepath.Join(f.path(machinesDir), folder.Name(), "etc", identityFile))
+		if err == nil {
+			identities = append(identities, id.Key())
+		}
+	}
+	return identities
+}

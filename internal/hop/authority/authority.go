@@ -1,0 +1,374 @@
+// Package authority runs a directory authority: it hears the nodes' heartbeats,
+// probes the network, and signs its opinion of which nodes work.
+//
+//	heartbeats, descriptors ──▶ judge ◀── detector ◀──▶ loop probes
+//	the others' opinions ─────▶   │
+//	                              ▼
+//	                   its own opinion, to every node
+//
+// The judge and the detector are pure state machines; this file and prober.go
+// are their clock and sockets.
+//
+// It promises to vote against a crashed or paused node within three seconds,
+// and against a silent one only on the word of paths that work; to evict nobody
+// for its own deafness; and never to list again a generation that has left the
+// view. From its disk it takes only what never goes back (memory.go), so an old one is harmless: it
+// catches up from the nodes and the other authorities before it votes.
+package authority
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/mixnet"
+)
+
+const (
+	// The steps come at random, so that no relay can tell probes by their phase.
+	meanPause = 50 * time.Millisecond
+	maxPause  = 3 * meanPause
+
+	// idleAfter frees the link of a node that has long been given up.
+	idleAfter = 30 * time.Second
+
+	// A node needs one descriptor for each start or eviction, and a gateway sends
+	// one update, as an intake node does one charter. More only make the authority work, and are made to wait.
+	maxFrameRate  = 1
+	maxFrameBurst = 4
+	// An update is dear to verify, so beyond a burst each gateway has one read in this time, however often it dials.
+	remindEvery = 10 * time.Second
+)
+
+// The backlog fits a day's keys of the largest roster.
+var limits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 << 20}
+
+// Config is an authority's file.
+type Config struct {
+	node.Config
+	Roster string `toml:"roster"` // the file of the nodes that may join
+}
+
+// LoadConfig reads an authority's file.
+func LoadConfig(path string) (Config, error) {
+	var cfg Config
+	if err := node.Load(path, &cfg); err != nil {
+		return cfg, err
+	}
+	if cfg.Roster == "" {
+		return cfg, fmt.Errorf("%s: set roster to the path of the roster file", path)
+	}
+	cfg.Roster = node.Beside(path, cfg.Roster)
+	return cfg, nil
+}
+
+type authority struct {
+	*node.Node
+	prober *prober
+
+	mu          sync.Mutex
+	core        *core
+	network     *directory.Network // as last saved in the network file
+	subscribers map[link.Key]*subscriber
+	book        *directory.Book
+	edition     *directory.Edition
+}
+
+// A subscriber is a node's link, or another authority's.
+type subscriber struct {
+	conn    *link.Conn
+	edition *directory.Edition
+	beat    time.Time // when it was last sent a heartbeat
+	// descriptors are those that it has been sent. It is nil for a relay, which
+	// has no use for the keys of the day ahead.
+	descriptors map[link.Key]*directory.Descriptor
+}
+
+// Run runs an authority until ctx ends.
+func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
+	network, err := directory.LoadNetwork(cfg.Network)
+	if err != nil {
+		return err
+	}
+	roster, err := directory.LoadRoster(cfg.Roster)
+	if err != nil {
+		return err
+	}
+	n, err := node.Open(cfg.Config, hooks)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	self, err := network.Seat(n.Endpoint.Identity.Key())
+	if err != nil {
+		return fmt.Errorf("%s %w", cfg.Network, err)
+	}
+	ln, err := n.Endpoint.Listen(cfg.Listen)
+	if err != nil {
+		return err
+	}
+
+	var seed [32]byte
+	rand.Read(seed[:])
+	a := &authority{
+		Node:        n,
+		network:     network,
+		core:        newCore(network, roster, n.Endpoint.Identity, seed),
+		subscribers: make(map[link.Key]*subscriber),
+	}
+	a.showAssessments()
+	n.ShowClock(a.core.clock)
+	a.prober = newProber(n, a.back)
+	a.recall()
+	n.Log.Info("authority running", "listen", cfg.Listen, "roster", len(roster.Nodes))
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wg.Go(func() { a.watchFiles(ctx, cfg) })
+	wg.Go(func() { a.keepMemory(ctx) })
+	wg.Go(func() { n.Endpoint.Serve(ctx, ln, a.admit, func(c *link.Conn) { a.serve(ctx, c) }) })
+	wg.Go(func() { a.prober.run(ctx) })
+	wg.Go(func() { a.core.clock.Watch(ctx, n.Log) })
+	for i := range network.Authorities {
+		if i != self {
+			peer := directory.Subscription{Network: a.core.follower.Network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
+			wg.Go(func() { peer.Run(ctx) })
+		}
+	}
+	for {
+		select {
+		case <-time.After(min(mixnet.DrawHold(meanPause), maxPause)):
+			if err := a.advance(); err != nil {
+				return fmt.Errorf("the network %w", err)
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (a *authority) admit(key link.Key) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.core.byKey[key] != nil || a.network.Authority(key) >= 0
+}
+
+func (a *authority) serve(ctx context.Context, c *link.Conn) {
+	defer c.Close()
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.SetLimits(limits)
+	key := c.Peer()
+	s := &subscriber{conn: c}
+	a.mu.Lock()
+	network := a.network
+	subject := a.core.byKey[key]
+	if subject == nil || subject.Tier >= directory.GatewayTier {
+		s.descriptors = make(map[link.Key]*directory.Descriptor)
+	}
+	if old := a.subscribers[key]; old != nil {
+		old.conn.Close()
+	}
+	a.subscribers[key] = s
+	a.mu.Unlock()
+
+	var err error
+	if subject == nil {
+		_, _, err = c.Receive() // an authority has nothing to say here
+	} else {
+		err = a.listen(ctx, c, network, subject.reminders)
+	}
+	a.Log.Debug("lost a link", "peer", key, "error", err)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.subscribers[key] == s {
+		delete(a.subscribers, key)
+		if a.core.byKey[key] != nil {
+			a.core.hangUp(time.Now(), key)
+		}
+	}
+}
+
+// listen takes a node's frames until its link fails.
+func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory.Network, reminders *rate.Limiter) error {
+	limit := rate.NewLimiter(maxFrameRate, maxFrameBurst)
+	for {
+		c.SetReadDeadline(time.Now().Add(idleAfter))
+		kind, body, err := c.Receive()
+		if err == nil && kind == directory.KindUpdate && !reminders.Allow() {
+			continue
+		}
+		if err == nil && kind != directory.KindHeartbeat {
+			err = limit.Wait(ctx)
+		}
+		if err == nil {
+			err = a.take(c.Peer(), network, kind, body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// take acts on one frame. It verifies that before it takes the lock, for which every heartbeat waits.
+func (a *authority) take(from link.Key, network *directory.Network, kind link.Kind, body []byte) (err error) {
+	var (
+		report  directory.Report
+		d       *directory.Descriptor
+		books   []*directory.Book
+		offered *charter.Charter
+	)
+	switch kind {
+	case directory.KindHeartbeat:
+		report, err = directory.ParseReport(body)
+	case directory.KindDescriptor:
+		d, err = directory.ParseDescriptor(body)
+		if err == nil && (d.Identity != from || !d.Verify(network)) {
+			a.Log.Warn("a node's keys are not signed for this network; compare its network file with this one", "identity", from)
+			err = errors.New("bad descriptor")
+		}
+	case directory.KindUpdate:
+		books, err = directory.ParseOpinions(network, body)
+	case directory.KindCharter:
+		offered, err = directory.ParseCharter(body)
+	}
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.core.byKey[from] == nil {
+		return errors.New("it has left the roster")
+	}
+	switch now := time.Now(); kind {
+	case directory.KindHeartbeat:
+		a.core.heartbeat(now, from)
+		a.core.takeReport(now, from, report)
+	case directory.KindDescriptor:
+		a.core.publish(now, d)
+	case directory.KindUpdate:
+		a.core.remind(now, books)
+	case directory.KindCharter:
+		a.core.takeCharter(offered)
+	}
+	return nil
+}
+
+func (a *authority) hear(b *directory.Book) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.core.hear(time.Now(), b)
+}
+
+func (a *authority) back(p *probe) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.core.detector.back(time.Now(), p)
+}
+
+// advance fails only if this authority has been replaced.
+func (a *authority) advance() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if latest := a.core.follower.Network(); latest != a.network {
+		a.network = latest
+		a.KeepNetwork(latest)
+		a.expelStrangers()
+	}
+	seat, err := a.network.Seat(a.core.identity.Key())
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	before := a.core.said
+	a.core.clock.Hear(now, seat, now)
+	book, probes := a.core.advance(now)
+	if book != nil {
+		a.book = book
+		a.edition = a.edition.Next(a.network, book)
+		a.report(before)
+	}
+	for _, s := range a.subscribers {
+		if a.update(now, s) != nil {
+			s.conn.Close()
+		}
+	}
+	a.prober.submit(a.core.detector.view, probes)
+	return nil
+}
+
+// update sends a subscriber what it lacks.
+func (a *authority) update(now time.Time, s *subscriber) error {
+	// The time comes first on a link, since a node judges opinions by it. It is this
+	// machine's own, or the authorities would only repeat each other.
+	if now.Sub(s.beat) >= directory.KeepaliveEvery {
+		s.beat = now
+		if err := s.conn.Send(directory.KindHeartbeat, directory.Heartbeat(now)); err != nil {
+			return err
+		}
+	}
+	if s.edition == a.edition {
+		return nil
+	}
+	if s.descriptors != nil {
+		for key, d := range a.book.Descriptors() {
+			if s.descriptors[key] != d {
+				if err := s.conn.Queue(directory.KindDescriptor, d.Marshal()); err != nil {
+					return err
+				}
+			}
+		}
+		s.descriptors = a.book.Descriptors()
+	}
+	update := a.edition.Since(s.edition)
+	s.edition = a.edition
+	return s.conn.Send(directory.KindUpdate, update)
+}
+
+// report logs those of the assessments just signed that are new.
+func (a *authority) report(before []directory.Entry) {
+	last := make(map[directory.Node]directory.Entry)
+	for _, e := range before {
+		last[e.Node] = e
+	}
+	for _, e := range a.core.said {
+		old, known := last[e.Node]
+		if !known || e.Status != old.Status || e.Strikes != old.Strikes {
+			a.Log.Info("verdict", "node", e.ID, "status", e.Status.String(), "generation", e.Generation, "strikes", e.Strikes)
+		}
+	}
+}
+
+// showAssessments adds what this authority signs to its metrics.
+func (a *authority) showAssessments() {
+	nodes := make(map[string]func() float64)
+	for status := range directory.Working + 1 {
+		nodes[fmt.Sprintf("{status=%q}", status)] = func() (count float64) {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			for _, e := range a.core.said {
+				if e.Status == status {
+					count++
+				}
+			}
+			return count
+		}
+	}
+	a.Metrics.ShowEach("wick_authority_nodes", "Nodes by this authority's assessment.", nodes)
+	a.Metrics.Show("wick_authority_loss", "The one-way loss that this authority signs.", func() float64 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.core.loss
+	})
+}

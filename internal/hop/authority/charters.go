@@ -1,0 +1,61 @@
+package authority
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+)
+
+// A charterFile is what an authority holds of one service's charter. It only ever moves to a later
+// one, whoever brings that. So a thief who holds a node can neither keep a revocation out, nor undo it.
+type charterFile struct {
+	latest    *charter.Charter
+	published *charter.Charter
+	changes   *rate.Limiter // each wakes every source
+}
+
+// takeCharter keeps a verified charter, if it is news and its service is on the roster.
+func (c *core) takeCharter(offered *charter.Charter) {
+	if !c.serves(offered.Address) {
+		return
+	}
+	f := c.charters[offered.Address]
+	if f == nil {
+		f = &charterFile{changes: rate.NewLimiter(rate.Every(churnPause), reportBurst)}
+		c.charters[offered.Address] = f
+	}
+	if charter.Compare(offered, f.latest) > 0 {
+		f.latest = offered
+	}
+}
+
+// takeCharters takes those that an authority has signed, which is how one that has restarted gets them back.
+func (c *core) takeCharters(charters directory.Charters) {
+	for _, offered := range charters {
+		c.takeCharter(offered)
+	}
+}
+
+func (c *core) serves(service [32]byte) bool {
+	return slices.ContainsFunc(c.subjects, func(s *subject) bool { return s.Tier == directory.IntakeTier && s.Service == service })
+}
+
+// publishCharters returns the charters to sign now. A change that comes too soon waits for a few seconds.
+func (c *core) publishCharters(now time.Time) []*charter.Charter {
+	published := make(directory.Charters)
+	for service, f := range c.charters {
+		if !c.serves(service) {
+			continue
+		}
+		if f.latest != f.published && f.changes.TokensAt(now) >= 1 {
+			f.changes.AllowN(now, 1)
+			f.published = f.latest
+		}
+		published.Keep(f.published)
+	}
+	return published.List()
+}

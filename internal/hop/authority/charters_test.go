@@ -1,0 +1,52 @@
+package authority
+
+import (
+	"testing"
+	"time"
+
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+)
+
+func TestARevocationOutlivesTheAuthoritiesRestartsAndAThiefsReplays(t *testing.T) {
+	root := charter.NewRoot([32]byte{1})
+	stolen := root.Charter(0, 7, nil)
+	revocation := root.Charter(1, 1, nil)
+	w := newWorld(t, 1, 3, 2)
+	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
+	published := func(want *charter.Charter) func() bool {
+		return func() bool { return w.view.Charter(root.Address()).Signed == want.Signed }
+	}
+	for _, a := range w.authorities {
+		w.boot(a)
+		a.takeCharter(stolen)
+	}
+	w.until("the first charter is published", 10*time.Second, published(stolen))
+
+	w.authorities[0].takeCharter(revocation) // one is enough, and the node that brought it may then go down
+	w.until("the revocation is published", 5*time.Second, published(revocation))
+
+	for _, a := range w.authorities {
+		w.boot(a)
+		a.takeCharter(stolen)
+	}
+	for range 600 {
+		w.run(100 * time.Millisecond)
+		if !published(revocation)() {
+			t.Fatal("the revocation was undone")
+		}
+	}
+}
+
+func TestAGatewayBringsBackARevocationThoughTheAuthorityHasSignedSince(t *testing.T) {
+	root := charter.NewRoot([32]byte{1})
+	w := newWorld(t, 1, 3, 2)
+	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
+	old := directory.Sign(w.network, w.authorities[0].identity, w.now, 0, nil, nil, root.Charter(1, 0, nil))
+	for _, a := range w.authorities {
+		w.boot(a)
+	}
+	w.run(10 * time.Second)
+	w.authorities[1].remind(w.now, []*directory.Book{old})
+	w.until("the revocation is published", 5*time.Second, func() bool { return w.view.Charter(root.Address()).Revocations == 1 })
+}

@@ -1,0 +1,268 @@
+package mix
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/sphinx"
+)
+
+func TestTagSetForgetsNothing(t *testing.T) {
+	const n = 300_000
+	tags := newTagSet()
+	tag := func(i int) (tag sphinx.Tag) { binary.BigEndian.PutUint64(tag[:], uint64(i)); return tag }
+	for i := range n {
+		tags.add(tag(i))
+	}
+	if tags.len < n-2 { // 0.01 mistakes are expected
+		t.Errorf("only %d of %d fresh tags were taken as fresh", tags.len, n)
+	}
+	for i := range n {
+		if tags.add(tag(i)) {
+			t.Fatalf("tag %d passed twice", i)
+		}
+	}
+}
+
+func packetFor(t testing.TB, key directory.MixKey, hold time.Duration) *node.Packet {
+	hop := sphinx.Hop{Ref: sphinx.Ref{Node: 1, Key: key.ID}, Key: key.Private.Public(), Hold: hold}
+	data, err := sphinx.NewCover(sphinx.Path{hop, hop, hop, hop})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &node.Packet{To: hop.Ref, Data: *data}
+}
+
+func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
+	passed := false
+	m := Mixer{unwrapper: unwrapper{counters: new(node.Counters), next: func(*node.Packet, *sphinx.Result) { passed = true }}}
+	u := &m.unwrapper
+	const pass node.Drop = -1
+	expect := func(what string, p *node.Packet, want node.Drop) {
+		t.Helper()
+		passed = false
+		*u.counters = node.Counters{}
+		u.add(p)
+		u.flush()
+		if passed != (want == pass) || !passed && u.counters.Dropped[want].Load() != 1 {
+			t.Errorf("%s: passed %v, or was dropped for the wrong reason", what, passed)
+		}
+		if m.unfit() != (want == node.DropOverload) {
+			t.Errorf("%s: the node should leave the view only for want of room", what)
+		}
+	}
+	key := func(id sphinx.KeyID) directory.MixKey { return directory.MixKey{ID: id, Private: sphinx.GenerateKey()} }
+	old := key(1)
+	next := key(2)
+	p := packetFor(t, old, 0)
+
+	u.setKeys([]directory.MixKey{old})
+	expect("a fresh packet", p, pass)
+	expect("its replay", p, node.DropReplay)
+
+	u.setKeys([]directory.MixKey{old, next})
+	expect("its replay in the overlap", p, node.DropReplay)
+	expect("the old key in the overlap", packetFor(t, old, 0), pass)
+
+	u.tagRoom = 0
+	expect("a fresh packet with no room for its tag", packetFor(t, next, 0), node.DropOverload)
+	expect("a replay with no room", p, node.DropOverload)
+
+	u.setKeys([]directory.MixKey{next})
+	expect("its replay after the overlap", p, node.DropKey)
+	expect("the new key, once there is room", packetFor(t, next, 0), pass)
+
+	u.setKeys([]directory.MixKey{key(old.ID)})
+	expect("its replay to another key of the same name", p, node.DropTampered)
+}
+
+func TestHoldQueueIsBounded(t *testing.T) {
+	m := Mixer{node: &node.Node{Counters: new(node.Counters)}}
+	soon := time.Unix(1, 0)
+	late := time.Unix(9, 0)
+	for range maxHeld + 2 {
+		m.Hold(&node.Packet{Due: late})
+	}
+	m.Hold(&node.Packet{Due: soon})
+	if !m.held[0].packet.Due.Equal(soon) {
+		t.Error("long holds kept a short one out")
+	}
+	if dropped := m.node.Counters.Dropped[node.DropOverload].Load(); len(m.held) != maxHeld || dropped != 3 {
+		t.Errorf("holds %d, and counts %d drops", len(m.held), dropped)
+	}
+}
+
+// The loop runs on a made-up clock here, with ticks that come a little late.
+func TestTicksDoNotBiasHolds(t *testing.T) {
+	const (
+		mean  = 450 * time.Millisecond
+		tick  = 450 * time.Millisecond / ticksPerHold
+		count = 50_000
+	)
+	poller, err := link.NewPoller()
+	if err != nil {
+		t.Skip(err)
+	}
+	defer poller.Close()
+	random := rand.New(rand.NewPCG(1, 2))
+	start := time.Unix(0, 0)
+	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}, tick: tick, poller: poller, now: start}
+
+	var sent, left int
+	var total, worst time.Duration
+	next := start
+	m.role.Tick = func(now time.Time) {
+		for ; sent < count && next.Before(now); sent++ {
+			hold := time.Duration(random.ExpFloat64() * float64(mean))
+			// Arrived is borrowed to remember when the packet really ought to leave.
+			m.Hold(&node.Packet{Final: true, Arrived: next.Add(hold), Due: m.arrived.Add(hold)})
+			next = next.Add(time.Duration(random.ExpFloat64() * float64(4*time.Millisecond)))
+		}
+	}
+	m.role.Deliver = func(p *node.Packet) {
+		late := m.now.Sub(p.Arrived)
+		left++
+		total += late
+		worst = max(worst, late.Abs())
+	}
+	for left < count {
+		m.runTick(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
+	}
+	if bias := total / count; bias.Abs() > mean/500 || worst > tick+time.Millisecond {
+		t.Errorf("holds are off by %v on average, and %v at worst", bias, worst)
+	}
+}
+
+// viewOf returns a view with width working nodes in each layer, and as many gateways.
+func viewOf(width int, hold time.Duration) *directory.View {
+	now := time.Now()
+	authority := link.NewIdentity()
+	network := &directory.Network{Hold: hold, KeyLifetime: time.Hour, Authorities: []directory.Peer{{Identity: authority.Key()}}}
+	keys := &directory.Descriptor{First: network.Epoch(now), Keys: [][sphinx.KeySize]byte{sphinx.GenerateKey().Public().Bytes()}}
+	var entries []directory.Entry
+	descriptors := make(map[link.Key]*directory.Descriptor)
+	for i := range 4 * width {
+		n := directory.Node{ID: sphinx.NodeID(i), Tier: i / width, Identity: link.Key{byte(i)}}
+		entries = append(entries, directory.Entry{Node: n, Status: directory.Working})
+		descriptors[n.Identity] = keys
+	}
+	follower := directory.NewFollower(network)
+	follower.Add(now, directory.Sign(network, authority, now, 0, entries, descriptors))
+	return follower.View()
+}
+
+func TestPathsAreUniformAndHoldsExponential(t *testing.T) {
+	const (
+		mean  = 450 * time.Millisecond
+		width = 5
+		draws = 40_000
+	)
+	v := viewOf(width, mean)
+	var picked [4 * width]float64
+	var sum, long float64
+	for range draws {
+		path, err := mixnet.DrawPath(v, 2, v.Nodes(1)[0]) // a loop from the middle layer
+		if err != nil || path[1].Hold != 0 {
+			t.Fatalf("got %v, and a hold of %v at the gateway", err, path[1].Hold)
+		}
+		for _, hop := range path[:3] {
+			picked[hop.Ref.Node]++
+		}
+		sum += path[0].Hold.Seconds()
+		if path[0].Hold > 2*mean {
+			long++
+		}
+	}
+	near := func(what string, got, want float64) { // over seven standard deviations
+		if math.Abs(got-want) > 0.1*want {
+			t.Errorf("%s is %.3f, want %.3f", what, got, want)
+		}
+	}
+	near("the mean hold", sum/draws, mean.Seconds())
+	near("the share of holds over two means", long/draws, math.Exp(-2))
+	for id, n := range picked {
+		if id/width != 1 {
+			near("a node's share of paths", n/draws, 1.0/width)
+		}
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(mixnet.Hello{Padded: true}.Bytes())
+	f.Add(make([]byte, mixnet.PacketFrameSize))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if h, ok := mixnet.ParseHello(body); ok && !bytes.Equal(h.Bytes(), body) {
+			t.Errorf("%x is a second spelling of %+v", body, h)
+		}
+		if p := new(node.Packet); ParsePacket(p, body) && !bytes.Equal(p.Data[:], body[mixnet.PacketFrameSize-sphinx.PacketSize:]) {
+			t.Error("the packet changed")
+		}
+	})
+}
+
+func TestThreadsShareABatchAndMissNoPacket(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	key := directory.MixKey{ID: 1, Private: sphinx.GenerateKey()}
+	var held []*node.Packet
+	u := unwrapper{counters: new(node.Counters), next: func(p *node.Packet, r *sphinx.Result) {
+		p.Blinding = r.Blinding
+		held = append(held, clone(p))
+	}}
+	u.setKeys([]directory.MixKey{key})
+	const count = batchSize + 5*leastShare + 1
+	for range count {
+		p := packetFor(t, key, 0)
+		u.add(p)
+		u.add(p) // a replay, perhaps in another thread's share
+	}
+	u.flush()
+	if len(held) != count {
+		t.Fatalf("%d of %d packets passed", len(held), count)
+	}
+	for _, p := range held {
+		u.blind(p)
+	}
+	u.flush()
+	for i, p := range held {
+		_, err := sphinx.Unwrap(key.Private, &p.Data)
+		if err != nil {
+			t.Fatalf("the next hop refuses packet %d: %v", i, err)
+		}
+	}
+}
+
+func TestIdleLanesBlindHeldPackets(t *testing.T) {
+	key := directory.MixKey{ID: 1, Private: sphinx.GenerateKey()}
+	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}}
+	m.unwrapper.next = func(p *node.Packet, r *sphinx.Result) {
+		p.Blinding = r.Blinding
+		p.Due = time.Unix(9, 0)
+		m.Hold(p)
+	}
+	m.unwrapper.setKeys([]directory.MixKey{key})
+	for _, arrivals := range []int{lanes, 3, 0} {
+		for range arrivals {
+			m.unwrapper.add(packetFor(t, key, 0))
+		}
+		m.turn(time.Unix(1, 0))
+	}
+	ready := 0
+	for _, h := range m.held {
+		_, err := sphinx.Unwrap(key.Private, &h.packet.Data)
+		if err == nil && !h.packet.Blinding.Owed() {
+			ready++
+		}
+	}
+	if ready != lanes-3 {
+		t.Errorf("%d packets are ready for the next hop, with %d lanes to spare", ready, lanes-3)
+	}
+}

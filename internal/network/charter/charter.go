@@ -1,0 +1,167 @@
+// Package charter owns the two things that a service's root key signs. The root's public half is the
+// service's address, so anyone can check both.
+//
+//	root ─┬─▶ a Certificate for each intake node: its identity, and the key that hellos are sealed to
+//	      └─▶ the Charter: how often the root has revoked all its certificates, and the service's card
+//
+// Both travel in the authorities' view. They grow only at their ends, which a reader ignores: every
+// source reads every service's, and one service's upgrade must not strand the others' sources.
+// docs/keys.md gives the formats and the reasons.
+package charter
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/base/wire"
+)
+
+const (
+	// MaxCard bounds a card, which every source on the network is sent.
+	MaxCard = 4096
+	// MaxRevocations is one a month for eighty years. Each leaves a key that nodes must keep.
+	MaxRevocations = 1000
+	// MaxSize bounds a signed Charter.
+	MaxSize = MaxCard + 256
+
+	charterLabel     = "wick charter\x00"
+	certificateLabel = "wick certificate\x00"
+
+	// lastSecond is the end of the year 9999.
+	lastSecond = 253402300799
+)
+
+var (
+	charterFormat     = version.Format{Name: "charter", Newest: 1}
+	certificateFormat = version.Format{Name: "certificate", Newest: 1}
+
+	// ErrUnsigned means that the root did not sign it, or not for this node.
+	ErrUnsigned = errors.New("it is not signed by the service's root key")
+
+	// Never is the end of the certificate of a node that holds the root, and could always sign another.
+	Never = time.Unix(lastSecond, 0)
+)
+
+// A Root is a service's root key.
+type Root struct{ private ed25519.PrivateKey }
+
+// NewRoot returns the Root that a secret seed stands for.
+func NewRoot(seed [ed25519.SeedSize]byte) Root { return Root{ed25519.NewKeyFromSeed(seed[:])} }
+
+// Address returns the public half.
+func (r Root) Address() [32]byte { return [32]byte(r.private[ed25519.SeedSize:]) }
+
+// sign returns body and then the signature, which also covers a context that the reader knows.
+func (r Root) sign(context, body []byte) string {
+	signature := ed25519.Sign(r.private, slices.Concat(context, body))
+	return string(body) + string(signature)
+}
+
+// verify is the reverse of sign. It returns a reader of the body, past its version.
+func verify(address [32]byte, format version.Format, context []byte, signed string) (*wire.Reader, error) {
+	bodySize := len(signed) - ed25519.SignatureSize
+	if bodySize < 0 {
+		return nil, ErrUnsigned
+	}
+	body := []byte(signed[:bodySize])
+	if !ed25519.Verify(address[:], slices.Concat(context, body), []byte(signed[bodySize:])) {
+		return nil, ErrUnsigned
+	}
+	rest, err := format.Cut(body)
+	return wire.NewReader(rest), err
+}
+
+// A Charter is the root's word on its service as a whole. It never changes.
+type Charter struct {
+	Address [32]byte
+	// Revocations counts the times that the root has revoked. Only certificates with the same count stand.
+	Revocations uint32
+	// Card is what the service tells every source, and Serial numbers it. Zero means that there is none.
+	Serial uint64
+	Card   []byte
+	// Signed is all of the above as [Parse] takes it.
+	Signed string
+}
+
+// Charter signs a Charter.
+func (r Root) Charter(revocations uint32, serial uint64, card []byte) *Charter {
+	c := &Charter{Address: r.Address(), Revocations: revocations, Serial: serial, Card: card}
+	body := wire.AppendUints(charterFormat.Append(nil), uint64(revocations), serial)
+	body = wire.AppendBlob(body, card)
+	c.Signed = string(c.Address[:]) + r.sign([]byte(charterLabel), body)
+	return c
+}
+
+// Parse reads a Charter, and checks it against the address that it begins with.
+func Parse(signed string) (*Charter, error) {
+	c := &Charter{Signed: signed}
+	if len(signed) < len(c.Address) || len(signed) > MaxSize {
+		return nil, ErrUnsigned
+	}
+	copy(c.Address[:], signed)
+	r, err := verify(c.Address, charterFormat, []byte(charterLabel), signed[len(c.Address):])
+	if err != nil {
+		return nil, err
+	}
+	c.Revocations = uint32(r.Max(MaxRevocations))
+	c.Serial = r.Uint()
+	c.Card = r.Blob()
+	r.Require(len(c.Card) <= MaxCard)
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return c, nil
+}
+
+// Compare orders one service's charters, the latest last. Nil comes first. No clock has a say.
+func Compare(a, b *Charter) int {
+	a = cmp.Or(a, new(Charter))
+	b = cmp.Or(b, new(Charter))
+	return cmp.Or(cmp.Compare(a.Revocations, b.Revocations), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Signed, b.Signed))
+}
+
+// A Certificate says that a node belongs to the service.
+type Certificate struct {
+	// Revocations is the Charter's count when this was signed.
+	Revocations uint32
+	// Issue numbers the sets of certificates that the root has signed. Each set has a Handshake of its own.
+	Issue uint32
+	// Until is when it runs out. It has no start, so that a clock which is behind cannot void it.
+	Until time.Time
+	// Handshake is the X25519 key that sources seal their hellos to.
+	Handshake [32]byte
+}
+
+func certificateContext(identity [32]byte) []byte {
+	return append([]byte(certificateLabel), identity[:]...)
+}
+
+// Certify signs c for the node with that identity.
+func (r Root) Certify(identity [32]byte, c Certificate) string {
+	body := wire.AppendUints(certificateFormat.Append(nil), uint64(c.Revocations), uint64(c.Issue))
+	body = binary.AppendUvarint(body, uint64(c.Until.Unix()))
+	return r.sign(certificateContext(identity), append(body, c.Handshake[:]...))
+}
+
+// ParseCertificate reads what the root with that address has signed for a node. It may since have
+// run out or been revoked.
+func ParseCertificate(address, identity [32]byte, signed string) (*Certificate, error) {
+	r, err := verify(address, certificateFormat, certificateContext(identity), signed)
+	if err != nil {
+		return nil, err
+	}
+	c := new(Certificate)
+	c.Revocations = r.Uint32()
+	c.Issue = r.Uint32()
+	c.Until = time.Unix(int64(r.Max(lastSecond)), 0)
+	r.Fill(c.Handshake[:])
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return c, nil
+}

@@ -1,0 +1,64 @@
+package mixnet
+
+import (
+	cryptorand "crypto/rand"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/sphinx"
+)
+
+// holdLimit is the longest hold, in means. An honest draw passes it once in 500
+// million, and a hostile sender gains at most this factor on a hold queue.
+const holdLimit = 20
+
+// ErrNoPath means that some tier has no working node.
+var ErrNoPath = errors.New("no path: a layer of the network has no working node")
+
+// Rand draws from the system's secure generator. It is safe for concurrent use.
+var Rand = rand.New(secureSource{})
+
+type secureSource struct{}
+
+func (secureSource) Uint64() uint64 {
+	var b [8]byte
+	cryptorand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+// MaxHold is the longest hold that a relay grants. It allows a second in any case, so that tiny means need no care.
+func MaxHold(mean time.Duration) time.Duration {
+	longest := max(holdLimit*mean, time.Second)
+	return min(longest, sphinx.MaxHold)
+}
+
+// DrawHold returns an exponential hold with the given mean.
+func DrawHold(mean time.Duration) time.Duration {
+	return min(time.Duration(Rand.ExpFloat64()*float64(mean)), MaxHold(mean))
+}
+
+// DrawPath returns a uniformly random path that begins in tier first, goes round
+// the tiers, and ends at last. Relays hold; a gateway on the way does not.
+func DrawPath(v *directory.View, first int, last sphinx.Ref) (path sphinx.Path, err error) {
+	for i := range len(path) - 1 {
+		tier := (first + i) % (directory.GatewayTier + 1)
+		nodes := v.Nodes(tier)
+		if len(nodes) == 0 {
+			return path, ErrNoPath
+		}
+		ref := nodes[Rand.IntN(len(nodes))]
+		path[i] = sphinx.Hop{Ref: ref, Key: v.PublicKey(ref)}
+		if tier != directory.GatewayTier {
+			path[i].Hold = DrawHold(v.Hold())
+		}
+	}
+	key := v.PublicKey(last)
+	if key == nil {
+		return path, ErrNoPath
+	}
+	path[len(path)-1] = sphinx.Hop{Ref: last, Key: key}
+	return path, nil
+}

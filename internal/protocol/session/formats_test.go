@@ -1,0 +1,115 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/sim"
+)
+
+// A goldenSession is both ends' disks, and messages that have yet to arrive.
+type goldenSession struct {
+	At             time.Time
+	ID             ID
+	Source, Intake map[string][]byte
+	Hello, Verdict []byte
+	Forward, Reply []byte // each has sampleSize bytes of one stream
+}
+
+const sampleSize = 100
+
+func makeGoldenSession(t *testing.T) (g goldenSession) {
+	w := newWorld(t, 1, lossy().losing(0))
+	w.onPacket = func(message []byte) { g.Hello = bytes.Clone(message) }
+	w.until(time.Minute, func() bool { return g.Hello != nil })
+	g.Verdict = must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t).Refuse()[0].Message
+	w.onPacket = nil
+	w.open()
+
+	w.Filter = func(bool) bool { return false }
+	w.onPacket = func(message []byte) { g.Forward = bytes.Clone(message) }
+	w.onFlight = func(b *Batch) { g.Reply = bytes.Clone(b.Replies[0].Message) }
+	w.write(stream.Source, must.Get(w.source.Streams.Open(false))(t), sampleSize)
+	w.write(stream.Intake, must.Get(w.intake.Streams.Open(false))(t), sampleSize)
+	w.until(time.Minute, func() bool { return g.Forward != nil && g.Reply != nil })
+	w.run(100 * time.Millisecond) // for the intake's commit
+	g.At = w.Now
+	g.ID = w.source.ID()
+	g.Source = w.ends[stream.Source].disk
+	g.Intake = w.ends[stream.Intake].disk
+	return g
+}
+
+func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
+	source, sourceErr = RestoreSource(g.At, SourceConfig{Service: sim.ServiceKey}, (&party{disk: g.Source}).entries())
+	intake, intakeErr = (&party{disk: g.Intake}).restoreIntake(g.At, new(lossy().config), g.ID)
+	return source, intake, sourceErr, intakeErr
+}
+
+// received returns how many bytes a message puts on an end's streams.
+func (e *end) received(t *testing.T, k *key, message []byte) (n int) {
+	kind, _, sealed, _ := unwrap(message)
+	p := must.Get(parseBody(k.open(kind, sealed), kind == kindReply))(t)
+	must.Get(e.Streams.Receive(&p.frames, true))(t)
+	for _, s := range e.Streams.Streams() {
+		n += s.Unreleased()
+	}
+	return n
+}
+
+func TestGoldenSession(t *testing.T) {
+	both := version.Format{Oldest: stateFormat.Oldest + protocolFormat.Oldest - 1, Newest: stateFormat.Newest + protocolFormat.Newest - 1} // a step in either takes a new sample
+	for _, g := range golden.Values(t, "session", both, func() goldenSession { return makeGoldenSession(t) }) {
+		source, intake, sourceErr, intakeErr := g.restore()
+		must.Succeed(t, errors.Join(sourceErr, intakeErr))
+		hello := must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t)
+		if hello.ID != g.ID || !hello.Spoken() {
+			t.Errorf("the hello is %+v", hello)
+		}
+		_, _, sealed, _ := unwrap(g.Verdict)
+		if cause, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
+			t.Errorf("the verdict is %v, %v", cause, err)
+		}
+		if intake.Stock() == 0 {
+			t.Error("the shelved blocks were not read")
+		}
+		if n := intake.received(t, &intake.keys.forward, g.Forward); n != sampleSize {
+			t.Errorf("the packet brought %d bytes", n)
+		}
+		if n := source.received(t, &source.keys.reply, g.Reply); n != sampleSize {
+			t.Errorf("the reply brought %d bytes", n)
+		}
+	}
+}
+
+func TestNewerStateIsNotDamaged(t *testing.T) {
+	g := makeGoldenSession(t)
+	g.Source[keyState][0]++
+	g.Intake[keyState][0]++
+	_, _, sourceErr, intakeErr := g.restore()
+	if !errors.Is(sourceErr, version.ErrNewer) || !errors.Is(intakeErr, version.ErrNewer) {
+		t.Errorf("the source says %v, and the intake %v", sourceErr, intakeErr)
+	}
+}
+
+func TestASourceIsToldWhatTheServiceSpeaks(t *testing.T) {
+	for want, speaks := range map[error]uint64{version.ErrNewer: uint64(sourceVersion + 1), version.ErrRetired: uint64(sourceVersion - 1)} {
+		w := newWorld(t, 1, lossy())
+		w.admit = func(h *Hello) []Reply {
+			plain := wire.AppendUints(make([]byte, 8), uint64(Running), 0, speaks, speaks)
+			plain = append(plain, "and what a later release adds"...)
+			return answer(h.ID, h.life, &h.supply, func() []byte { return h.secret.seal(kindVerdict, h.ID, nil, plain) })
+		}
+		w.require(w.until(5*time.Minute, func() bool { return w.source.Mismatch() == want }), "it was not told %v", want)
+		w.admit = nil // the service goes back, or catches up
+		w.open()
+		w.require(w.source.Mismatch() == nil && w.source.Cause() == Running, "it did not carry on")
+	}
+}

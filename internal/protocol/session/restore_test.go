@@ -1,0 +1,183 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/sim"
+)
+
+// finishStream closes a stream at both ends, and runs until both have forgotten it.
+func (w *world) finishStream(id stream.ID) {
+	for side := range stream.Side(2) {
+		w.mux(side).Stream(id).CloseWrite()
+		w.flush(side)
+	}
+	forgotten := func() bool { return w.source.Streams.Stream(id) == nil && w.intake.Streams.Stream(id) == nil }
+	w.require(w.until(eventually, forgotten), "the stream never finished")
+}
+
+// Whichever end has the old disk, whoever wrote, and whether or not the source closes before it has heard a word.
+func TestAnOldDiskThatLacksAFinishedStreamFails(t *testing.T) {
+	for variant := range uint64(16) {
+		restored := stream.Side(variant & 1)
+		writer := stream.Side(variant >> 1 & 1)
+		closes := variant&4 != 0
+		begun := variant&8 != 0 // the backup has the stream's start, and all of a later stream
+		t.Run(fmt.Sprintf("restored=%d,writer=%d,closes=%v,begun=%v", restored, writer, closes, begun), func(t *testing.T) {
+			w := newWorld(t, variant, lossy()).open()
+			open := func() stream.ID {
+				id := must.Get(w.mux(writer).Open(true))(t).ID()
+				w.require(w.until(eventually, w.say(writer, id, 100)), "the bytes never arrived")
+				return id
+			}
+			var id stream.ID
+			if begun {
+				id = open()
+				w.finishStream(open())
+			}
+			restore := w.backup(restored)
+			if !begun {
+				id = open()
+			}
+			w.say(writer, id, 100)
+			w.finishStream(id)
+			w.run(time.Minute)
+			w.Filter = func(bool) bool { return false }
+			restore()
+			if closes {
+				w.source.Close()
+				w.FlushSource()
+			}
+			w.Filter = nil
+			w.require(w.until(eventually, w.source.Finished), "the source was never told")
+			w.require(w.source.Cause() == LostState || w.source.Cause() == Superseded, "it ended as %q", w.source.Cause())
+		})
+	}
+}
+
+// A service that no longer has a session may have agreed to close it, unless it has been restored.
+func TestARestoreThatLacksTheSessionIsNoAgreementToClose(t *testing.T) {
+	for want, restores := range map[Cause]uint32{Closed: 0, Unknown: 1} {
+		w := newWorld(t, 1, lossy()).open()
+		w.Filter = func(bool) bool { return false }
+		w.source.Close()
+		w.FlushSource()
+		w.crashSource(time.Minute)
+		w.Restores += restores
+		w.restartIntake(time.Second)
+		clear(w.ends[stream.Intake].disk)
+		w.run(2 * time.Minute)
+		w.Filter = nil
+		w.require(w.until(eventually, w.source.Finished) && w.source.Cause() == want, "it ended as %q, and not %q", w.source.Cause(), want)
+	}
+}
+
+// A download's supplies go in several packets each, and some arrive after the source has restarted.
+func TestARestartDuringADownloadSpendsNoBlockTwice(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	arrived := w.document(stream.Intake, 1<<20)
+	for range 10 {
+		w.run(4 * time.Second)
+		w.crashSource(0)
+	}
+	w.require(w.until(eventually, arrived), "the download never arrived")
+}
+
+// The service is away for long enough that first aid has gone unanswered, and then returns in the view.
+func TestAStockThatDiedWhileTheServiceWasAwayIsReplacedOnItsReturn(t *testing.T) {
+	const outage = 5 * time.Minute
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.run(2 * time.Minute)
+		w.restartIntake(outage)
+		w.Crash(1, w.Rand.Perm(w.Relays), 0, 5*time.Second)
+		w.run(outage + time.Millisecond)
+		w.require(w.source.pacer.level > quiet, "the source does not hurry")
+		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
+
+// The snapshots have counted blocks that were on no disk yet, so the source goes quiet and the intake is dry.
+// A stock that has long been there is no reason for first aid.
+func TestAPowerCutThatTakesAFreshStockIsMadeGood(t *testing.T) {
+	for age, dry := range map[time.Duration]bool{10 * time.Second: true, time.Minute: false} {
+		w := newWorld(t, 1, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.crashSource(0)
+		w.run(age)
+		w.cutPower(time.Minute)
+		w.run(w.unlistService(time.Minute))
+		hurries := w.source.pacer.level > quiet
+		w.require(dry == (w.intake.Stock() == 0) && dry == hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
+		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
+
+// The backup lacks only the count of the replies since. Numbered on from there, every snapshot would pass for an old one.
+func TestASessionThatLosesNothingInARestoreHasItsSnapshotsHeeded(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	restore := w.backup(stream.Intake)
+	w.run(3 * time.Hour)
+	before := w.source.newest
+	restore()
+	w.require(w.until(eventually, w.say(stream.Intake, id, 200)), "the message never arrived")
+	w.require(w.source.newest > before, "the source took the reply for an old one")
+}
+
+// The source believes that its stock is whole, so only those blocks can tell it otherwise.
+func TestAnOwnerThatDiesInABurstLeavesItsLastBlocks(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.Filter = func(bool) bool { return false }
+	for w.intake.Stock() > w.config.Capacity/floorShare {
+		w.say(stream.Intake, id, 100)
+		w.run(50 * time.Millisecond)
+	}
+	successor := must.Get(w.ends[stream.Intake].restoreIntake(w.Now, &w.config, w.source.ID()))(t)
+	w.require(successor.Stock() == w.intake.Stock(), "a successor would have %d blocks of %d", successor.Stock(), w.intake.Stock())
+}
+
+func TestASourceThatWasCutOffCountsAPowerCutFromThen(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.source.SetNetwork(w.Now, w.View, nil)
+	w.Now = w.Now.Add(50 * time.Second)
+	w.ServiceRuns++
+	w.Publish()
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "it does not doubt a stock that was fresh when it was cut off")
+}
+
+// Half of a layer dies, and the other half swallows everything and stays in the view. The intake spends its
+// stock on those. The source's supplies go unanswered, and it is not dry by its own count.
+func TestALayersReturnIsAReasonForAnUnansweredSourceToDoubt(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.Crash(1, w.Rand.Perm(w.Relays)[:w.Relays/2], time.Second, 2*time.Minute)
+	arrived := w.say(stream.Intake, id, 100)
+	w.run(2*time.Minute - time.Millisecond)
+	w.Filter = nil
+	w.run(2 * time.Millisecond)
+	w.require(w.source.pacer.level > quiet && w.within(told, arrived), "the source did not hurry")
+}
+
+// The aid may have left by that gateway. Every source does the same, whether or not it was its own.
+func TestFirstAidIsRepeatedWhenAGatewayIsLost(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	w.run(time.Minute)
+	w.Filter = func(bool) bool { return false }
+	w.Isolate(time.Second)
+	w.run(30 * time.Second)
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Whenever, "the first aid is not over")
+	w.Crash(sim.GatewayTier, []int{5}, 0, time.Hour)
+	w.run(0)
+	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "the first aid is not sent again")
+}

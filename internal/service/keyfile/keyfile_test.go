@@ -1,0 +1,132 @@
+package keyfile
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/must"
+)
+
+var node = link.Key{1}
+
+// nodesFile returns what a node reads of the root's present keys.
+func nodesFile(t *testing.T, root *Keys) *Keys {
+	must.Succeed(t, root.Certify([]link.Key{node}, time.Now()))
+	return must.Get(parse(string(must.Get(root.ForNodes().marshal())(t))))(t)
+}
+
+func sharesAHandshakeKey(a, b *Keys) bool {
+	for _, key := range b.Handshakes() {
+		if key.Equal(a.Handshakes()[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestRenewingKeepsWhatARevocationChanges(t *testing.T) {
+	root := New()
+	first := nodesFile(t, root)
+	renewed := nodesFile(t, root)
+	must.Succeed(t, root.Revoke())
+	revoked := nodesFile(t, root)
+
+	if renewed.Derive("x") != first.Derive("x") || !sharesAHandshakeKey(first, renewed) {
+		t.Error("a renewed node could not work beside an earlier one")
+	}
+	if sharesAHandshakeKey(renewed, first) {
+		t.Error("an earlier file has the renewed handshake key")
+	}
+	if revoked.Derive("x") == first.Derive("x") || sharesAHandshakeKey(first, revoked) || sharesAHandshakeKey(renewed, revoked) {
+		t.Error("a secret outlived the revocation")
+	}
+	if revoked.Revoked("x")[0] != first.Derive("x") || revoked.Derive("x") != root.Derive("x") || revoked.Charter.Address != first.Charter.Address {
+		t.Error("the revocation lost the spool, or the address")
+	}
+}
+
+func TestTheNodesFileCertifiesNobodyElse(t *testing.T) {
+	keys := nodesFile(t, New())
+	if _, _, err := keys.Certificate(link.Key{2}); err == nil || keys.Revoke() == nil || keys.SignCard(nil, time.Now()) == nil {
+		t.Error("it signed something")
+	}
+}
+
+func TestANewerFileIsNotCalledDamaged(t *testing.T) {
+	text := must.Get(nodesFile(t, New()).marshal())(t)
+	newer := strings.Replace(string(text), "version = 1", "version = 2\nmore = true", 1)
+	if _, err := parse(newer); !errors.Is(err, version.ErrNewer) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzFile(f *testing.F) {
+	root := New()
+	must.Succeed(f, root.Certify([]link.Key{node}, time.Now()))
+	f.Add(must.Get(root.marshal())(f))
+	f.Add(must.Get(root.ForNodes().marshal())(f))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		keys, err := parse(string(text))
+		if err != nil {
+			return
+		}
+		keys.Derive("x")
+		keys.Certificate(node)
+		written := must.Get(keys.marshal())(t)
+		if again := must.Get(must.Get(parse(string(written)))(t).marshal())(t); !bytes.Equal(again, written) {
+			t.Errorf("%s came back as %s", written, again)
+		}
+	})
+}
+
+// The nodes' file comes back from a server, where an intruder may have edited it.
+func TestTheRootTakesUpOnlyWhatItHasSigned(t *testing.T) {
+	intruder := link.Key{2}
+	edits := map[string]func(*Keys){
+		"another node": func(k *Keys) { k.nodes = append(k.nodes, certified{intruder, k.nodes[0].Certificate}) },
+		"later issue":  func(k *Keys) { k.issue++ },
+		"no node":      func(k *Keys) { k.nodes = nil },
+	}
+	for name, edit := range edits {
+		root := New()
+		stale := *root
+		file := nodesFile(t, root)
+		edit(file)
+		if stale.CatchUp(file) == nil {
+			t.Errorf("%s: the root would now certify %v, as issue %d", name, stale.Nodes(), stale.issue+1)
+		}
+		must.Succeed(t, stale.CatchUp(nodesFile(t, root)))
+	}
+}
+
+func TestTheLaterCardStandsWhicheverCopyOfTheRootSignedIt(t *testing.T) {
+	now := time.Now()
+	root := New()
+	spare := *root
+	must.Succeed(t, root.SignCard([]byte("first"), now))
+	must.Succeed(t, root.SignCard([]byte("second"), now))
+	must.Succeed(t, root.Revoke())
+	must.Succeed(t, spare.SignCard([]byte("third"), now.Add(time.Hour)))
+	must.Succeed(t, spare.CatchUp(nodesFile(t, root)))
+	must.Succeed(t, root.CatchUp(nodesFile(t, &spare)))
+	for _, k := range []*Keys{root, &spare} {
+		if string(k.Charter.Card) != "third" || k.Charter.Revocations != 1 {
+			t.Errorf("the card is %q, after %d revocations", k.Charter.Card, k.Charter.Revocations)
+		}
+	}
+}
+
+func TestACertificateIsRefusedBesideOtherKeys(t *testing.T) {
+	root := New()
+	earlier := nodesFile(t, root)
+	file := nodesFile(t, root)
+	file.nodes = earlier.nodes
+	if _, _, err := file.Certificate(file.Nodes()[0]); err == nil {
+		t.Error("a node would show a handshake key that is not its present one")
+	}
+}

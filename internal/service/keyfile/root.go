@@ -1,0 +1,130 @@
+package keyfile
+
+// This file is what only the holder of the root can do.
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/link"
+)
+
+var errNoRoot = errors.New("this is the nodes' file, which can sign nothing: give the root's file, which `wick keygen --service` wrote")
+
+// New draws a new service's root.
+func New() *Keys {
+	k := &Keys{root: new(secret)}
+	rand.Read(k.root[:])
+	k.Charter = k.signer().Charter(0, 0, nil)
+	k.deriveAll()
+	return k
+}
+
+func (k *Keys) signer() charter.Root { return charter.NewRoot(k.root.derive("root")) }
+
+// deriveAll works out the nodes' secrets from the root's.
+func (k *Keys) deriveAll() {
+	revocations := k.Charter.Revocations
+	k.shared = nil
+	for count := range revocations + 1 {
+		k.shared = append(k.shared, k.root.derive(fmt.Sprint("shared ", count)))
+	}
+	k.handshakes = nil
+	for issue := k.issue - min(k.issue, keptHandshakes-1); issue <= k.issue; issue++ {
+		// The count of revocations is in it, so that no key from before one is among those kept.
+		k.handshakes = append(k.handshakes, k.root.derive(fmt.Sprint("handshake ", revocations, " ", issue)))
+	}
+}
+
+func (k *Keys) certify(identity link.Key, until time.Time) string {
+	c := charter.Certificate{Revocations: k.Charter.Revocations, Issue: k.issue, Until: until, Handshake: k.handshakePublic()}
+	return k.signer().Certify(identity, c)
+}
+
+// Certify signs new certificates, with a new handshake key, for these nodes and no others.
+func (k *Keys) Certify(nodes []link.Key, until time.Time) error {
+	if !k.HoldsRoot() {
+		return errNoRoot
+	}
+	k.issue++
+	k.deriveAll()
+	k.nodes = nil
+	for _, identity := range nodes {
+		k.nodes = append(k.nodes, certified{identity, binary(k.certify(identity, until))})
+	}
+	return nil
+}
+
+// Revoke voids every certificate so far, and changes every secret that the nodes have. Certify must follow.
+func (k *Keys) Revoke() error {
+	if !k.HoldsRoot() {
+		return errNoRoot
+	}
+	if k.Charter.Revocations == charter.MaxRevocations {
+		return fmt.Errorf("a root can revoke only %d times: start a new service", charter.MaxRevocations)
+	}
+	k.Charter = k.signer().Charter(k.Charter.Revocations+1, k.Charter.Serial, k.Charter.Card)
+	k.deriveAll()
+	return nil
+}
+
+// SignCard replaces the card. Its serial is the time, so that two copies of the root agree which is the later.
+func (k *Keys) SignCard(card []byte, now time.Time) error {
+	switch {
+	case !k.HoldsRoot():
+		return errNoRoot
+	case len(card) > charter.MaxCard:
+		return fmt.Errorf("the card has %d bytes, and may have %d: shorten it", len(card), charter.MaxCard)
+	}
+	serial := max(k.Charter.Serial+1, uint64(max(now.Unix(), 0)))
+	k.Charter = k.signer().Charter(k.Charter.Revocations, serial, card)
+	return nil
+}
+
+// CatchUp takes from another file of the same service whatever the root has signed since this one
+// was copied. From a stale copy, a revocation would arrive at the very secrets that were stolen.
+func (k *Keys) CatchUp(other *Keys) error {
+	switch {
+	case !k.HoldsRoot():
+		return errNoRoot
+	case other.Charter.Address != k.Charter.Address:
+		return errors.New("it holds another service's keys: name another file")
+	}
+	if other.issue > k.issue && !other.listIsSigned() {
+		return errors.New("its list of nodes is not one that the root signed, so someone has edited it: use the file of another node, or the latest copy of the root's")
+	}
+	// One copy may have revoked, and the other signed a card.
+	card := k.Charter
+	if other.Charter.Serial > card.Serial {
+		card = other.Charter
+	}
+	k.Charter = k.signer().Charter(max(k.Charter.Revocations, other.Charter.Revocations), card.Serial, card.Card)
+	if other.issue > k.issue {
+		k.issue = other.issue
+		k.nodes = other.nodes
+	}
+	k.deriveAll()
+	return nil
+}
+
+// listIsSigned reports whether the root vouches for the file's issue and for each of its nodes. The
+// file may have come from a server, and the root is about to certify whoever it lists.
+func (k *Keys) listIsSigned() bool {
+	for _, n := range k.nodes {
+		c, err := charter.ParseCertificate(k.Charter.Address, n.Identity, string(n.Certificate))
+		if err != nil || c.Issue != k.issue {
+			return false
+		}
+	}
+	return len(k.nodes) > 0
+}
+
+// ForNodes returns the keys without the root.
+func (k *Keys) ForNodes() *Keys {
+	without := *k
+	without.root = nil
+	return &without
+}

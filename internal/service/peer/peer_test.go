@@ -1,0 +1,60 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+)
+
+var errGone = &Error{NoSession, "gone"}
+
+// ways returns the ways to a mux: from its own node, and from another.
+func ways(t *testing.T, mux *Mux) map[string]Send {
+	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	server := NewServer(mux, slog.New(slog.DiscardHandler))
+	go server.Serve(client.Secure(l))
+	t.Cleanup(func() { server.Close() })
+	t.Cleanup(client.Close)
+	return map[string]Send{"here": mux.Send, "shared": client.Shared(l.Addr().String()), "apart": client.Apart(l.Addr().String())}
+}
+
+func TestErrorsKeepTheirNumbersAndTexts(t *testing.T) {
+	const fail Method[Code, None] = "fail/1"
+	mux := new(Mux)
+	fail.Serve(mux, func(_ context.Context, code Code) (None, error) {
+		return None{}, fmt.Errorf("looking: %w", &Error{code, "gone"})
+	})
+	for name, send := range ways(t, mux) {
+		_, err := fail.Ask(t.Context(), send, NoSession)
+		if !errors.Is(err, errGone) || errors.Is(err, ErrNotReady) || err.Error() != "looking: gone" || !Settled(err) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, err := fail.Ask(t.Context(), send, NotOwner); Settled(err) {
+			t.Errorf("%s: another node would not be asked after %v", name, err)
+		}
+		const ofALaterRelease = 99
+		if _, err := fail.Ask(t.Context(), send, ofALaterRelease); err == nil || !Settled(err) {
+			t.Errorf("%s: an unknown number gave %v", name, err)
+		}
+	}
+}
+
+func TestALaterMethodIsLeftToAnotherNode(t *testing.T) {
+	mux := new(Mux)
+	Method[[]byte, []byte]("echo/1").Serve(mux, func(_ context.Context, b []byte) ([]byte, error) { return b, nil })
+	for name, send := range ways(t, mux) {
+		if answer, err := Method[[]byte, []byte]("echo/1").Ask(t.Context(), send, []byte{0, 255}); string(answer) != "\x00\xff" {
+			t.Errorf("%s: %q, %v", name, answer, err)
+		}
+		if _, err := Method[[]byte, []byte]("echo/2").Ask(t.Context(), send, nil); Settled(err) || !strings.Contains(err.Error(), "upgrade") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

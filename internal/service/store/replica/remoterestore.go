@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"example.org/wick/internal/service/peer"
+)
+
+// This file restores a backup from another machine, into a cluster whose nodes all run with empty
+// disks. So one command can restore many cells.
+
+var (
+	// ErrHasData means that nothing was restored, because a node still has a copy of the spool.
+	ErrHasData error = &peer.Error{Code: peer.HasData, Text: "a node still has data"}
+	// ErrNobodyAnswers means that nothing was restored, because no node is running.
+	ErrNobodyAnswers = errors.New("no node answers")
+)
+
+// A restoreJob is a backup that waits for the guard, which alone may change the disk.
+type restoreJob struct {
+	backup io.Reader
+	done   chan error
+}
+
+// Restore sends a backup to one of the cluster's nodes, which restores it as [Restore] does.
+// Every node must be running, and have an empty disk.
+func (a *Admin) Restore(ctx context.Context, backup io.Reader) error {
+	reports := inOrder(a.survey(ctx))
+	if len(reports) == 0 {
+		return ErrNobodyAnswers
+	}
+	if slices.ContainsFunc(reports, report.hasData) {
+		return ErrHasData
+	}
+	// Always the first, so that two operators at once do not make two clusters.
+	body, err := a.peers.Open(ctx, reports[0].Address, restoreStream, backup)
+	if err != nil {
+		return fmt.Errorf("restoring on %s: %w", reports[0].Address, err)
+	}
+	return body.Close()
+}
+
+func (r report) hasData() bool { return r.ID != 0 || r.Damage != "" }
+
+// serveRestore takes all of a backup first, so that a sender that stalls cannot hold up the guard.
+func (s *Replica) serveRestore(ctx context.Context, _ io.Writer, body io.Reader) error {
+	if s.standing.Load().hasData() {
+		return ErrHasData
+	}
+	if err := makeDirs(s.cfg, s.cfg.Dir); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(s.cfg.Dir, receivedPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	size, err := io.Copy(file, body)
+	if err != nil {
+		return err
+	}
+	job := restoreJob{backup: io.NewSectionReader(file, 0, size), done: make(chan error, 1)}
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	defer cancel()
+	select {
+	case s.restoreJobs <- job:
+		return <-job.done
+	case <-ctx.Done():
+		return errors.New("this node no longer waits for data")
+	}
+}
+
+// takeRestoreJob restores a backup if one has been sent. Only the guard calls it. It fails only if the node cannot go on.
+func (s *Replica) takeRestoreJob(ctx context.Context) error {
+	select {
+	case job := <-s.restoreJobs:
+		err := s.checkAllEmpty(ctx)
+		if err == nil {
+			err = Restore(ctx, s.cfg, job.backup)
+		}
+		disk, diskErr := readDisk(s.cfg)
+		s.standing.Store(&disk)
+		job.done <- errors.Join(err, diskErr)
+		return diskErr
+	default:
+		return nil
+	}
+}
+
+// checkAllEmpty fails unless this node and all its peers show empty disks. One that is silent may have later data than any backup.
+func (s *Replica) checkAllEmpty(ctx context.Context) error {
+	reports := s.survey(ctx)
+	if slices.ContainsFunc(inOrder(reports), report.hasData) {
+		return ErrHasData
+	}
+	for _, r := range reports {
+		for _, address := range r.Peers {
+			if _, answered := reports[address]; !answered {
+				return fmt.Errorf("%s does not answer, and may still have data: start it, with an empty folder if its disk is gone", address)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
+)
+
+const (
+	// sendEvery is the least time between two batches of packets to one node.
+	sendEvery = 40 * time.Millisecond
+	// sendTimeout abandons a batch. Its sources will have sent again by then.
+	sendTimeout = time.Second
+	// maxOutbox is a tenth of a second of the heaviest traffic. More is dropped.
+	maxOutbox = 4 << 20
+	// firstCallPause comes before a call is made again, and then doubles.
+	firstCallPause = 20 * time.Millisecond
+	// maxCallPause keeps thousands of waiting calls from swamping a node that is
+	// already struggling. A change of owner cuts the pause short.
+	maxCallPause = time.Second
+	// packetHeader is a shard and a length.
+	packetHeader = 3
+)
+
+// packetsMethod carries a batch: for each packet its shard, its length and its bytes.
+const packetsMethod peer.Method[[]byte, peer.None] = "wick.packets/1"
+
+// passMethod carries a call for a node that its caller cannot reach: an address and a method, each on a line, and the request.
+const passMethod peer.Method[[]byte, []byte] = "wick.pass/1"
+
+// routes says where each shard is served. It does not change once published.
+type routes struct {
+	handler Handler
+	local   [Shards]*Shard
+	remote  [Shards]string // the owner's address
+	// A shard's tenancy ends when it gets another owner, so that calls to the old one can give up.
+	tenancy [Shards]context.Context
+	end     [Shards]context.CancelFunc
+}
+
+// publish replaces the routes. Only one goroutine at a time calls it.
+func (s *Store) publish(r *routes) {
+	old := s.routes.Load()
+	for i := range Shards {
+		if old != nil && old.local[i] == r.local[i] && old.remote[i] == r.remote[i] {
+			r.tenancy[i] = old.tenancy[i]
+			r.end[i] = old.end[i]
+			continue
+		}
+		r.tenancy[i], r.end[i] = context.WithCancel(s.ctx)
+		if old != nil {
+			defer old.end[i]()
+		}
+	}
+	s.routes.Store(r)
+}
+
+// owned returns the shard if this node serves it.
+func (r *routes) owned(shard int) *Shard {
+	if shard < 0 || shard >= Shards || r.local[shard] == nil || r.local[shard].ctx.Err() != nil {
+		return nil
+	}
+	return r.local[shard]
+}
+
+func (r *routes) count() (n int) {
+	for shard := range Shards {
+		if r.owned(shard) != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// Send passes a packet of under 64 KiB to the Handler of the shard's owner, at
+// most once. It neither waits for the network nor keeps the packet.
+func (s *Store) Send(shard int, packet []byte) {
+	r := s.routes.Load()
+	if sh := r.owned(shard); sh != nil {
+		r.handler.Packet(sh, packet)
+	} else if address := r.remote[shard]; address != "" && len(packet) <= math.MaxUint16 {
+		s.outbox(address).add(shard, packet)
+	}
+}
+
+// An outbox gathers the packets for one node.
+type outbox struct {
+	wake  chan struct{}
+	mu    sync.Mutex
+	batch []byte
+}
+
+func (s *Store) outbox(address string) *outbox {
+	s.outboxMu.Lock()
+	defer s.outboxMu.Unlock()
+	o := s.outboxes[address]
+	if o == nil {
+		o = &outbox{wake: make(chan struct{}, 1)}
+		s.outboxes[address] = o
+		if s.ctx.Err() == nil {
+			s.drains.Go(func() { s.drain(o, address) })
+		}
+	}
+	return o
+}
+
+func (o *outbox) add(shard int, packet []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.batch)+packetHeader+len(packet) <= maxOutbox {
+		o.batch = append(binary.BigEndian.AppendUint16(append(o.batch, byte(shard)), uint16(len(packet))), packet...)
+		signal(o.wake)
+	}
+}
+
+func (s *Store) drain(o *outbox, address string) {
+	for {
+		select {
+		case <-o.wake:
+		case <-s.ctx.Done():
+			return
+		}
+		next := time.Now().Add(sendEvery)
+		o.mu.Lock()
+		batch := o.batch
+		o.batch = make([]byte, 0, len(batch)*5/4)
+		o.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, sendTimeout)
+		if _, err := packetsMethod.Ask(ctx, s.way(address, s.replica.Peers().Apart), batch); err != nil {
+			s.cfg.Log.Debug("dropped packets", "to", address, "why", err)
+		}
+		cancel()
+		time.Sleep(time.Until(next))
+	}
+}
+
+// packets yields each packet of a batch with its shard, up to any damage.
+func packets(batch []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for rest := batch; len(rest) >= packetHeader; {
+			end := packetHeader + int(binary.BigEndian.Uint16(rest[1:]))
+			if end > len(rest) || !yield(int(rest[0]), rest[packetHeader:end:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+func (s *Store) takePackets(_ context.Context, batch []byte) (peer.None, error) {
+	r := s.routes.Load()
+	for shard, packet := range packets(batch) {
+		if sh := r.owned(shard); sh != nil {
+			r.handler.Packet(sh, packet)
+		}
+	}
+	return peer.None{}, nil
+}
+
+// Owner returns the way to a shard's owner, which may be this node. A method that finds that its node
+// does not own the shard fails with ErrLost. The call is then made again, across failovers and until ctx
+// ends, so it may be served more than once.
+func (s *Store) Owner(shard int) peer.Send {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		for pause := firstCallPause; ; pause = min(2*pause, maxCallPause) {
+			r := s.routes.Load()
+			var answer []byte
+			var err error
+			if r.remote[shard] == "" {
+				answer, err = s.cfg.Methods.Send(ctx, method, request)
+			} else {
+				answer, err = s.callRemote(ctx, r, shard, method, request)
+			}
+			if err == nil || peer.Settled(err) && ctx.Err() == nil {
+				return answer, err
+			}
+			select {
+			case <-r.tenancy[shard].Done():
+			case <-time.After(pause/2 + rand.N(pause)):
+			case <-ctx.Done():
+			}
+			if s.ctx.Err() != nil {
+				return nil, replica.ErrStopped
+			}
+			if ctx.Err() != nil {
+				return nil, fmt.Errorf("no node answered for the session (%v): %w", err, ctx.Err())
+			}
+		}
+	}
+}
+
+func (s *Store) callRemote(ctx context.Context, r *routes, shard int, method string, request []byte) ([]byte, error) {
+	// A paused owner neither answers nor hangs up, so leave once it is replaced.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.tenancy[shard], cancel)()
+	return s.way(r.remote[shard], s.replica.Peers().Shared)(ctx, method, request)
+}
+
+// way returns the way to another node, which leads through a third while the link is broken.
+func (s *Store) way(address string, direct func(string) peer.Send) peer.Send {
+	via := s.replica.Detour(address)
+	if via == "" {
+		return direct(address)
+	}
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		return passMethod.Ask(ctx, direct(via), fmt.Appendf(nil, "%s\n%s\n%s", address, method, request))
+	}
+}
+
+func (s *Store) passOn(ctx context.Context, call []byte) ([]byte, error) {
+	address, call, _ := bytes.Cut(call, []byte("\n"))
+	method, request, _ := bytes.Cut(call, []byte("\n"))
+	answer, err := s.replica.Peers().Shared(string(address))(ctx, string(method), request)
+	if !peer.Settled(err) {
+		return nil, peer.ErrNotReady // or a failure to reach that node would pass for its answer
+	}
+	return answer, err
+}

@@ -1,0 +1,214 @@
+package shelf
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/golden"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/peer"
+)
+
+// A node is a shelf with four places of one byte, whose clock moves on whenever it is read.
+type node struct {
+	*Shelf
+	cfg    Config
+	others []*node
+	away   atomic.Bool
+	log    bytes.Buffer
+}
+
+var clock atomic.Int64
+
+func newCell(t *testing.T, size int) (nodes []*node) {
+	for range size {
+		n := new(node)
+		n.cfg = Config{
+			Dir: t.TempDir(), Places: 4, Size: 1, Keep: time.Hour, Methods: new(peer.Mux), Others: n.ways,
+			Now: func() time.Time { return time.Unix(1e9+clock.Add(1), 0) },
+			Log: slog.New(slog.NewTextHandler(&n.log, nil)),
+		}
+		n.open(t)
+		for _, other := range nodes {
+			other.others = append(other.others, n)
+			n.others = append(n.others, other)
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+func (n *node) open(t *testing.T) {
+	n.Shelf = must.Get(Open(n.cfg))(t)
+	t.Cleanup(n.Shelf.Close)
+}
+
+func (n *node) ways() (ways []peer.Send) {
+	for _, other := range n.others {
+		ways = append(ways, func(ctx context.Context, method string, request []byte) ([]byte, error) {
+			if other.away.Load() {
+				return nil, errors.New("it is away")
+			}
+			return other.cfg.Methods.Send(ctx, method, request)
+		})
+	}
+	return ways
+}
+
+// put shelves a letter in each place that has no dot, and waits until the others have it.
+func (n *node) put(id byte, letters string) {
+	row := make([][]byte, len(letters))
+	for place, letter := range []byte(letters) {
+		if letter != '.' {
+			row[place] = []byte{letter}
+		}
+	}
+	n.Put(ID{id}, row)
+	n.flush()
+}
+
+func (n *node) flush() {
+	var wg sync.WaitGroup
+	n.copy(context.Background(), &wg, time.Minute)
+	wg.Wait()
+}
+
+func spell(row [][]byte) string { return strings.ReplaceAll(string(bytes.Join(row, nil)), "\x00", ".") }
+
+func (n *node) want(t *testing.T, id byte, letters string) {
+	t.Helper()
+	if got := spell(n.row(ID{id})); got != letters {
+		t.Errorf("row %d is %q, and not %q", id, got, letters)
+	}
+}
+
+func TestEveryNodeHasEveryRowAcrossARestart(t *testing.T) {
+	cell := newCell(t, 3)
+	cell[0].put(1, "ab.d")
+	cell[1].put(2, "wxyz")
+	cell[2].put(1, ".B")
+	cell[1].Remove(ID{2})
+	cell[1].flush()
+	cell[1].open(t)
+	cell[0].put(3, "..q") // in the row that has come free
+	for _, n := range cell {
+		n.open(t)
+		n.want(t, 1, "aB.d")
+		n.want(t, 2, "")
+		n.want(t, 3, "..q.")
+		if n.length != 2 {
+			t.Errorf("two sessions take %d rows", n.length)
+		}
+	}
+}
+
+func TestARowIsPutTogetherFromTheLatestOfEachPlace(t *testing.T) {
+	cell := newCell(t, 3)
+	cell[0].put(1, "abcd")
+	cell[0].away.Store(true)
+	cell[2].away.Store(true)
+	cell[1].put(1, "AB")
+	cell[1].away.Store(true)
+	cell[2].put(1, ".XY")
+	cell[1].away.Store(false)
+	cell[2].away.Store(false)
+	var rows []string
+	for row := range cell[0].Rows(t.Context(), ID{1}) {
+		rows = append(rows, spell(row))
+	}
+	if len(rows) != 3 || rows[0] != "abcd" || rows[2] != "AXYd" {
+		t.Errorf("the copies are %q", rows)
+	}
+}
+
+func TestANodeThatWasAwayCatchesUp(t *testing.T) {
+	cell := newCell(t, 3)
+	cell[0].put(1, "abcd")
+	cell[2].away.Store(true)
+	cell[0].put(1, "A")
+	cell[1].put(2, "wxyz")
+	cell[2].away.Store(false)
+	cell[0].away.Store(true)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // these nodes answer all the same
+	cell[2].Put(ID{3}, [][]byte{{'q'}})
+	cell[2].Run(ctx)
+	cell[2].want(t, 1, "Abcd")
+	cell[2].want(t, 2, "wxyz")
+	cell[1].want(t, 3, "q...") // sent as it stopped
+}
+
+func TestARowWhoseRemovalWasMissedExpires(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	clock.Add(2 * 3600)
+	n.put(2, "wxyz")
+	n.sweep()
+	n.want(t, 1, "")
+	n.want(t, 2, "wxyz")
+}
+
+func TestADamagedShelfMendsAsItIsUsed(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	must.Get(n.rows.WriteAt([]byte{0x7f}, 0))(t) // a stamp from the far future
+	n.merge(ID{1}, 0, []byte{7: 2, 8: 'A'})
+	n.want(t, 1, "Abcd")
+
+	n.apply([]byte("cut short"))
+	n.merge(ID{1}, 4, make([]byte, n.slotSize()))
+	n.want(t, 1, "Abcd")
+
+	n.cfg.Places = 2
+	n.open(t)
+	n.want(t, 1, "")
+
+	n.rows.Close()
+	n.put(1, "ab")
+	n.sync()
+	if !strings.Contains(n.log.String(), "make room") {
+		t.Errorf("a disk that takes nothing logs %q", n.log.String())
+	}
+	n.cfg.Dir = filepath.Join(n.cfg.Dir, "rows")
+	if _, err := Open(n.cfg); !errors.As(err, new(*os.PathError)) {
+		t.Errorf("opening a shelf in a file: %v", err)
+	}
+}
+
+func TestGoldenShelf(t *testing.T) {
+	type files struct{ Index, Rows []byte }
+	n := newCell(t, 1)[0]
+	n.cfg.Now = func() time.Time { return time.Unix(2e9, 0) }
+	index := filepath.Join(n.cfg.Dir, "index")
+	rows := filepath.Join(n.cfg.Dir, "rows")
+	create := func() files {
+		n.put(1, "ab.d")
+		return files{must.Get(os.ReadFile(index))(t), must.Get(os.ReadFile(rows))(t)}
+	}
+	for _, sample := range golden.Values(t, "shelf", format, create) {
+		must.Succeed(t, errors.Join(os.WriteFile(index, sample.Index, 0o600), os.WriteFile(rows, sample.Rows, 0o600)))
+		n.open(t)
+		n.want(t, 1, "ab.d")
+	}
+}
+
+// A node opens its shelf before it has the network's time.
+func TestAMachineThatStartsWithASlowClockKeepsItsRows(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	clock.Add(-600)
+	n.open(t)
+	clock.Add(600)
+	n.sweep()
+	n.want(t, 1, "abcd")
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.org/wick/internal/service/store/replica"
+)
+
+// noteGone brings the roll call's findings into what is known of each tenure.
+func (k *keeper) noteGone(isGone func(address string) bool) {
+	for name, f := range k.fences {
+		gone := isGone(addressOf(name))
+		f.heard = f.heard || !gone
+		f.gone = f.heard && gone
+	}
+}
+
+// silent returns the other nodes' tenures that are to be ended, in order.
+func (k *keeper) silent() (names []string) {
+	for name, f := range k.fences {
+		stuck := f.rounds >= deadRounds && time.Since(f.since) >= deadAfter
+		if (f.gone || stuck) && addressOf(name) != k.tenure.store.cfg.Address {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// takeOver ends silent tenures, and deals their shards out in the same commit.
+//
+// A tenure whose fence has moved since tab was read is left alone. If it has not moved, the tenure
+// has handed nothing over, so the shards that tab gives it are still its own. That is all
+// the check that this needs, so it does not queue behind this node's own groups.
+func (k *keeper) takeOver(ctx context.Context, tab *table, silent []string) error {
+	load := tab.load()
+	for _, name := range silent {
+		delete(load, name)
+	}
+	var ops []replica.Op
+	for _, name := range silent {
+		fence := []byte(fenceSpace + name)
+		then := []replica.Op{deleteOp(fence)}
+		for i, owner := range tab.owners {
+			if owner == name && len(load) > 0 {
+				heir := lightest(load)
+				load[heir]++
+				then = append(then, putOp(ownerKey(i), []byte(heir)))
+			}
+		}
+		ops = append(ops, ifUnchanged(fence, tab.fences[name], then...))
+	}
+	s := k.tenure.store
+	return s.replica.Persist(ctx, func(ctx context.Context) error { return s.replica.Write(ctx, ops...) })
+}
+
+// countTakeovers reports each silent tenure that has ended since the last round, whoever ended it.
+func (k *keeper) countTakeovers(tab *table) {
+	s := k.tenure.store
+	for _, name := range k.silent() {
+		if tab.fences[name] == 0 {
+			f := k.fences[name]
+			s.takeovers.Add(1)
+			s.cfg.Log.Warn("taking over the shards of a silent node",
+				"node", addressOf(name), "gone", f.gone, "last_commit_ago", time.Since(f.since).Round(time.Millisecond))
+		}
+	}
+}
+
+// endEarlierTenures frees the shards that this node had before it was restarted or cut off.
+func (k *keeper) endEarlierTenures() (ops []replica.Op) {
+	for name, f := range k.fences {
+		if name != k.tenure.name && addressOf(name) == k.tenure.store.cfg.Address {
+			fence := []byte(fenceSpace + name)
+			ops = append(ops, ifUnchanged(fence, f.revision, deleteOp(fence)))
+		}
+	}
+	return ops
+}

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+)
+
+func TestWhichTenuresAreEnded(t *testing.T) {
+	tab := &table{fences: map[string]int64{"self/1": 1, "slow/1": 1, "dead/1": 1, "back/2": 1}}
+	k := &keeper{tenure: &tenure{name: "self/1", store: &Store{cfg: Config{Address: "self"}}}}
+	check := func(gone []string, want ...string) {
+		t.Helper()
+		k.observe(tab, false)
+		k.noteGone(func(address string) bool { return slices.Contains(gone, address) })
+		if silent := k.silent(); !slices.Equal(silent, want) {
+			t.Fatalf("%v are ended, and not %v", silent, want)
+		}
+	}
+	// A node that has come back began its tenure before its signs got through.
+	check([]string{"back"})
+	// A leader's last commit may be applied only after its successor is elected.
+	tab.fences["dead/1"]++
+	check([]string{"back", "dead"}, "dead/1")
+
+	slow := k.fences["slow/1"]
+	slow.rounds = 10 * deadRounds
+	slow.since = time.Now().Add(time.Hour)
+	check(nil)
+	slow.since = time.Now().Add(-deadAfter)
+	check(nil, "slow/1")
+}
+
+func TestNoShardIsHandedToANodeThatHasYetToEndItsEarlierTenure(t *testing.T) {
+	tab := &table{fences: map[string]int64{"self/2": 1, "other/1": 1, "other/2": 1}}
+	for i := range tab.owners {
+		tab.owners[i] = []string{"self/2", "other/1"}[i%2]
+	}
+	k := &keeper{tenure: &tenure{name: "self/2"}}
+	k.observe(tab, false)
+	if ops := k.handOver(tab); ops != nil {
+		t.Errorf("it would do %v", ops)
+	}
+}
+
+// It may have handed a shard over meanwhile, which would then be dealt to a second owner.
+func TestATakeoverSparesATenureThatHasSavedSinceTheTableWasRead(t *testing.T) {
+	t.Parallel()
+	n := start(t, lone(t))[0]
+	sh := n.anyShard(t)
+	old := must.Get(n.readTable())(t)
+	must.Succeed(t, save(sh, Change{Key: "since"}))
+	k := &keeper{tenure: sh.tenure}
+	must.Succeed(t, k.takeOver(patient(t), old, []string{sh.tenure.name}))
+	if err := save(sh); err != nil {
+		t.Errorf("its next commit gives %v", err)
+	}
+}
