@@ -129,6 +129,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [runs](runs.md): the diary of full runs up to 5a88fdc, the bad ones included.
 - [nation](nation.md): eight cells keep p99 at 2.2 s; the first try failed on its machines' tunnels, and the cores are 6% over.
 - [districts](districts.md): with many cells no process draws, plays or judges the whole run, and the report is still exact.
+- [trusted-core](trusted-core.md): the code that decides anonymity is nearly 19,000 lines, and not the 7,400 that we had guessed; a test holds it there.
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [steady-tests](steady-tests.md): the suite on a starved machine found one bug, a race in a set-up, and several tests that measured the machine.
 - [one-world](one-world.md): one simulated world for the tests and the attacks, with every random draw unchanged; one starter of processes; neither made the code shorter.
