@@ -106,3 +106,12 @@ func TestABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 		t.Errorf("the backup has %v", got)
 	}
 }
+
+// A backup could not reach it.
+func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, os.WriteFile("intake.toml", append(must.Get(os.ReadFile("intake.toml"))(t), "\ncell = 1"...), 0o600))
+	if _, err := loadConfig("old.toml"); err == nil || !strings.Contains(err.Error(), "use a [bucket]") {
+		t.Errorf("its file gives %v", err)
+	}
+}

@@ -66,7 +66,7 @@ func loadConfig(path string) (c config, err error) {
 	if err != nil {
 		return c, err
 	}
-	if c.Documents != "" && len(c.node.Peers) > 0 {
+	if c.Documents != "" && (len(c.node.Peers) > 0 || c.node.Cell != 0) {
 		return c, fmt.Errorf("%s: the other nodes could not read documents in this one's folder: use a [bucket], or neither", path)
 	}
 	c.key, err = intake.DeriveKey(c.node.Key, "lanternpost desk")

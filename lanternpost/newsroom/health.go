@@ -6,16 +6,24 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost/fanout"
 )
 
 // A working archive is probed this often, and a failing one every maxRetry.
 const probeEvery = time.Minute
 
-var errForgetful = errors.New("it gave back other bytes than it was given")
+var (
+	errForgetful = errors.New("it gave back other bytes than it was given")
+	errNotShared = errors.New("has another archive, so each cell takes the other's history for lost, and a backup has only one's: give all cells one bucket")
+)
 
 // archiveHealth is what a node has seen of the archive.
 type archiveHealth struct {
@@ -86,8 +94,41 @@ func (n *Newsroom) probe(ctx context.Context) error {
 	}
 	if err == nil {
 		n.health.putFailed.Store(false)
+		err = n.checkShared(ctx)
 	}
 	return err
+}
+
+var lacksMethod = intake.Method[string, bool]("newsroom.lacks/1")
+
+// lacks answers checkShared.
+func (n *Newsroom) lacks(ctx context.Context, name string) (bool, error) {
+	if !n.HasArchive() {
+		return true, nil
+	}
+	_, err := n.cfg.Archive.Get(ctx, name, 0)
+	return errors.Is(err, fs.ErrNotExist), nil
+}
+
+// checkShared has the first cell look for something that this one has just put. The mark cannot
+// tell, since each cell marks whichever archive it is first given.
+func (n *Newsroom) checkShared(ctx context.Context) error {
+	first := slices.Min(n.cells.All())
+	if first == n.node.Cell() || !n.HasArchive() {
+		return nil
+	}
+	return n.archive(ctx, func(ctx context.Context, a Archive) error {
+		name := "probe-" + rand.Text()
+		if err := a.Put(ctx, name, 0, []byte(name)); err != nil {
+			return err
+		}
+		lacks, _ := fanout.Ask(ctx, n.cells, first, lacksMethod, name, fanout.Patience) // its silence says nothing
+		err := a.Delete(ctx, name)
+		if lacks {
+			return fmt.Errorf("cell %d %w", first, errNotShared)
+		}
+		return err
+	})
 }
 
 func (n *Newsroom) registerMetrics() error {
