@@ -121,6 +121,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [aimed-check](aimed-check.md): stops, bad bits, restores and full seats join the check, which finds a stranded return, a stalled one and a misdelivered reply; slow returns are not cured.
 - [second-look](second-look.md): a purge and a waking cell each acted on old knowledge; no acknowledged byte was lost in 2,687 returns under faults.
 - [third-look](third-look.md): sealing, deleting, revoking and the page, tried together. Nothing confirmed was lost; a new session forgot the masthead, and the root trusted a file from a server.
+- [fourth-look](fourth-look.md): folding, packing, salvage and the backup, read together. A salvage could cost a sound conversation, and a failed backup the last good one.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring

@@ -1,0 +1,65 @@
+# A fourth look: folding, packing and the backup
+
+Folding, packing, the whole-newsroom backup and the store's salvage were all added in one round, and each was tested mostly alone. So their code was
+read for what happens where they meet, and the likeliest pairs were tried. Each fault below has a small test that failed before its mend.
+
+## The table
+
+*check* means that a trial of `make check` aims at the pair, and *test* that a Go test does. *run* is the run described below. *read* means that the code was read
+and nothing was tried. A number is a fault that was found, and a dash that the pair was not looked at.
+
+| under way | clean stop | kill | full disk | bad bit | old disk | older backup | dead or emptied archive | slip of the hand |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| an upload | check, run | check, run | check | check | read | check, run | check | **4**, **6** |
+| a return | test, run | check, run | – | **1** | – | run | check | – |
+| folding | test, run | check, run | read | test | read | run | check | **6** |
+| packing | run | run | read | **1** | read | run | read | – |
+| a deletion | run | check, run | test | read | – | run, **7** | check | read |
+| expiry | read | read | – | – | – | read | test | read |
+| a backup | read | **2** | **2** | **3** | – | run | **2**, **5** | test, **6** |
+| a move | read | read | read | **3** | – | run | **5** | **4** |
+| a takeover | test | check | – | check | check | check | – | – |
+| an eviction | – | – | – | – | – | – | – | – |
+
+The fault under 2 was shown with an archive that vanishes. A kill and a full disk leave the same files.
+
+## What broke
+
+1. **After a salvage, a sound conversation could be lost for good** (ff508c5). A session whose state is damaged becomes a tomb, and keeps that state. It was then packed.
+   At its next load the damaged state was found first, so nobody looked in the vault: its records seemed gone, and the next packing wrote over them.
+   And a session that had lost its tomb, or all its state, was said not to exist though every record was there. The tests of lost records had taken away only the newsroom's own.
+2. **A backup that failed had already replaced the last good one** (78d1aa3). The spool was put in place before the archive was copied for the second time. What had been folded
+   meanwhile was then in neither. The spool now waits under another name.
+3. **A damaged part was backed up in silence, and for ever** (78d1aa3), since a part that a backup has is not copied again. Parts now end in a checksum, which needs no key.
+   A copy leaves a bad one out, finishes the rest, and names it.
+4. **`move` left the old archive valid** (78d1aa3). A desk that still had the old file would give receipts for documents there, in the place that the operator is told to empty.
+   With the same archive in both files, it said to empty the only copy. It now takes the old mark away, and notices if that was the new one too.
+5. **An archive that vanished during a copy passed for copied** (78d1aa3): every part seemed to have just been deleted, and so did the mark.
+6. **Cells could have different archives, and nothing said so** (93b3e7d). The manual said that cells share "nothing else", and its recipe gave a lone desk's second cell a folder of its own.
+   Each cell would show the other's history as lost, and the backup would call itself whole with only one's. Such a folder is now refused, and another bucket fails `/healthz`.
+7. **A lost bundle of the audit log was not redacted when it came back** from a backup (524cfa7), until some other conversation was deleted.
+
+## The run
+
+One real desk with a folder, `fold_seconds = 1`, and 30 sources at a time that wrote, uploaded, ended and returned, for about two minutes on a busy machine. A third of the conversations were deleted.
+Five backups went into one folder meanwhile, and the desk was killed once and stopped once. Then came a move, and three restores: an older backup onto the same folder,
+a newer one after the older's conversations had been deleted, and one onto nothing. Each time every message and document that had been acknowledged before that backup was there
+(41 to 88 conversations), what had been deleted before it was not, and six sources returned to their history. It ran once, after the first mends, and found nothing. All seven faults came from reading.
+
+## The earlier reproductions
+
+The original tests of the round's findings were run on 756ae74, changed only to compile and to follow the manual's new paths and commands. Of those on the manual, the flood,
+salvage, restores, cells, seats, the broken link and the two storms, none failed. One gave no verdict: it gives a return up once a reply shows as saved, which no longer
+happens before the return is over. A Go test of the same name covers that.
+
+## What is left
+
+- A backup has no list of what it should hold. It cannot tell that a part is *missing* from the archive, nor that a copy of its folder was cut short. It does not read its own earlier parts again, so rot there shows only at a restore.
+- A backup's folder keeps deleted parts, and a restore puts them back for good. No key to them is in the spool. Removing them takes a sweep of the archive against every head, which would be the first thing here to delete by inference.
+- An ended conversation's head is the only key to its segments, and a vault has about a dozen heads. On a lone desk one bad bit can so cost a dozen conversations, and the salvage names only the vault.
+- A session's damaged state stays in the spool, with any bytes that it had yet to file, even after its conversation is deleted.
+- If a salvage has lost a line, and its source returns before the restarted node has read its catalogue, the codename is called unknown.
+- `move` sees only its own cell's desks running. Another cell's can add to an old bucket until their next probe, within a minute.
+- A backup does not ask the desks whether all cells have one bucket.
+- A restore rehearsed against the live bucket would expire and redact in it. Only the manual prevents that.
+- The store's proof, links and cramped nodes were only read, and the pressure machine not at all. Of it, only the two reproductions on seats were run.
