@@ -37,7 +37,7 @@ close that, and would break "a cell stands alone". The reply is kept apart, mark
 | 6dc7c98 | 66 | 54 |
 | with folding hurried | 66, 73 | 66 |
 | and many segments to a step | 65 | not run; seed 1060 gave 65 |
-| and five waits for the cluster fewer | 47 | not run; seed 1060 gave 61, and 1015 gave 44 |
+| and five waits for the cluster fewer | 47 | not run; seeds 1015, 1060 and 1120 gave 44, 61 and 80 |
 
 The limit stays, and that trial fails on some seeds, as it did before. Each is one run, on a busy machine. A source still waits up to 10 s for the wrong cell to agree that it has left, and adopting and joining are still two steps.
 
@@ -56,4 +56,5 @@ Their windows are milliseconds wide, or need hours between a backup and its rest
 - A disk that answers with an I/O error is rightly called damaged.
 - **Five of the new plants were missed at first.** A node that panicked in a loop on its bad bits was excused, and may now stop only once. Twelve stops never met an overwriting, since etcd had let go of no
   file; it is now hurried too. A cell was closed for 40 s, and the limit is 60. One plant changed nothing, and one had too narrow a window, and went to a Go test.
+- `late-intake` was caught, and after later changes to the supply it was missed. The plant now stops every fresh start of first aid, and puts off the probes too. It is caught narrowly: 34 s, against 30.
 - Four older plants had stopped working: the system had gained a second defence against two, one now made the desk panic, and the stops had moved the last one's moment.
