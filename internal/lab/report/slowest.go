@@ -127,7 +127,7 @@ func (l *ledger) explain(s *SlowReply, m *message) {
 		}
 		charge(stretch(next.t))
 		dry = next.dry
-		if dry || next.t < max(m.since, m.asked) {
+		if dry || next.t < max(m.since, m.asked)-l.clockError {
 			continue
 		}
 		if round == nil || next.t > began+after(l.Scenario.Network.MixDelay) {
