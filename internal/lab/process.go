@@ -70,7 +70,7 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 	// A network that is only up has no duration, and nobody to read its samples.
 	if !cfg.ReadBack && l.Scenario.Duration > 0 {
 		if p.self.Role() == scenario.Intake {
-			p.meter.Disk = p.Disk
+			p.meter.Disk = filepath.Dir(p.Disk) // its own folder is gone after a wipe
 		}
 		background.Go(func() { p.meter.Run(ctx, p.writer, cfg.Name) })
 	}
