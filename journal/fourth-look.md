@@ -63,3 +63,24 @@ happens before the return is over. A Go test of the same name covers that.
 - A backup does not ask the desks whether all cells have one bucket.
 - A restore rehearsed against the live bucket would expire and redact in it. Only the manual prevents that.
 - The store's proof, links and cramped nodes were only read, and the pressure machine not at all. Of it, only the two reproductions on seats were run.
+
+## A second look, after the mends
+
+Someone else read the mends above, the overtaken return, the cramped node, the links and the overwriting, and the pressure machine with its evictions. Nothing was run under load.
+No way to lose acknowledged bytes was found. Two faults were, each with a test that failed before its mend:
+
+8. **Overwriting filled the holes that a short disk had been given back.** A file that took 16 KiB took 4 MiB afterwards. So a cramped node, erasing its own copy to make room, could fill its disk
+   and never finish, and a replaced database could do the same beside a running etcd. Only stored blocks are now written.
+9. **A database that etcd renamed while it was being linked got two links.** Neither would ever be its last, so it was never overwritten or removed. The window is one `fsync`.
+
+These are left. Only the first was tried.
+
+- While strangers are rationed, an unused grant is never taken back, since those whom the ration holds back are in no queue. In the machine alone, one such grant kept a 1 MiB upload at its first 64 KiB for an hour,
+  with nobody counted as held back. `docs/hostile.md` admits the delay. Taking the grant back would not do: it costs nothing to claim again.
+- A cramped node counts its database's holes as room to be won. It may so erase its stale copy and still lack room, which it then says.
+- A return counts as overtaken by when its hello was read, and not by when it was accepted. One that is read late can still end the session that its source is using, which is then told that it failed.
+- `move` says to empty the old archive even when it has left damaged parts there, though it names them and fails.
+
+The changed tests were read too. TestADocumentCrossesTheLogOnce fails for a document that is saved in its stream and again as records, with an archive or without (613,000 bytes, against a limit of 543,000).
+It no longer sees the very same commit sent twice, even if every one were. TestALateJobDoesNotSealItsSuccessor still fails without its guard.
+The check is looser in two places. It excuses an early reply that stays in a twin without looking that the desk shows it as failed. And since it waits up to two minutes for its 45 changes of keys, it no longer judges their rate.
