@@ -43,7 +43,10 @@ Not covered: three disks emptied in turn, each before the last has caught up. Qu
 On virtual machines, one for each intake node, one run each. `worst-minute` (925b7bb, with one line of the source's changed back) exits 0 with a p99 of 2.25 s and a slowest of 9.5. Its largest intake node, the restarted one included, took 1,403 MiB.
 `bad-disks` (071aa8f) exits 0 with 1.96 and 13 s. The rush then had nothing left to put off, and went (59f4249).
 
-**The disk misses its target of 8 MB a second.** In `newsday` the busiest node's took 16.1 and 16.8. A trace of the requests, over the minute in which a fifth of a layer fails:
+A real power cut of a whole cell of 10,000 sessions (93b3e7d) came 22 s after the last of them had opened, so many rows had never been synced. With the three nodes started again at once, and editors writing to sessions
+drawn evenly, the slowest of 10,187 replies took 6.8 s, and no promise was broken.
+
+**The disk misses its target of 8 MB a second.** In `newsday` the busiest node's took 15.8 to 21, where 6dc7c98's took 25.3 by the same measure. A trace of the requests, over the minute in which a fifth of a layer fails:
 
 | | MB a second |
 | --- | --- |
