@@ -21,7 +21,7 @@ const (
 	resumeLimit = time.Minute
 	// shownPerPromise keeps one cause from burying the others.
 	shownPerPromise = 6
-	// leastRekeys is one for each source. While keys are hurried, that many fall due in a calm half minute.
+	// leastRekeys is one for each source, of the five or so that fall due while keys are hurried.
 	leastRekeys = 45
 )
 
@@ -85,7 +85,7 @@ func (v *verdict) breaks(promise, format string, args ...any) {
 
 func (v *verdict) print(w io.Writer) {
 	fmt.Fprintf(w, "%d faults", v.count[fault])
-	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled", "new keys", folded, erased, refused, "survived", apart} {
+	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled", "new keys", folded, erased, refused, "survived"} {
 		if n := v.count[what]; n > 0 {
 			fmt.Fprintf(w, ", %d %s", n, what)
 		}
@@ -106,7 +106,6 @@ func (v *verdict) print(w io.Writer) {
 // judge holds a whole record against the promises. Each process's lines must be in order.
 func judge(lines []line) *verdict {
 	v := newVerdict()
-	lines = withoutTwins(lines)
 	sessions := map[string][]line{}
 	newest := map[string]line{} // each program's latest start
 	texts := map[string]map[string]bool{address: {}, peer: {}}

@@ -111,19 +111,3 @@ func FuzzJudge(f *testing.F) {
 		}
 	})
 }
-
-func TestOnlyAReplyFromBeforeItsSourceGotInMayStayInATwin(t *testing.T) {
-	source := &process{End: sourceEnd}
-	editor := &process{End: serviceEnd}
-	reply := entry{Kind: lanternpost.FromEditor, Sum: "reply"}
-	for acceptedAt, owed := range map[int64]bool{1: false, 3: true} {
-		left := withoutTwins([]line{
-			{Who: source, Kind: ready, At: 2, Conversation: "winner"},
-			{Who: editor, Kind: accepted, At: acceptedAt, Conversation: "winner", Entry: reply},
-			{Who: editor, Kind: apart, Conversation: "winner", Text: "leftover", Entries: []entry{reply}},
-		})
-		if slices.ContainsFunc(left, func(l line) bool { return l.Kind == accepted }) != owed {
-			t.Errorf("accepted at %d, what is left is %v", acceptedAt, left)
-		}
-	}
-}

@@ -199,32 +199,3 @@ func (c *conversation) judgeOrder() {
 		}
 	}
 }
-
-// withoutTwins leaves out what docs/lanternpost.md says cannot be delivered: whatever editors wrote to a conversation that is set
-// apart, knowing so, or before its source had got in anywhere. The rest of what is in one is still owed, and so is a finding.
-func withoutTwins(lines []line) []line {
-	readyAt := map[string]int64{}
-	leftovers := map[string]bool{}
-	inLeftover := map[string]bool{} // by its sum
-	for _, l := range lines {
-		if first, ok := readyAt[l.Conversation]; l.Kind == ready && (!ok || l.At < first) {
-			readyAt[l.Conversation] = l.At
-		}
-		if l.Kind == apart {
-			leftovers[l.Text] = true
-			for _, e := range l.Entries {
-				inLeftover[e.Sum] = true
-			}
-		}
-	}
-	late := map[string]bool{}
-	for _, l := range lines {
-		if l.Kind == accepted && l.At > readyAt[l.Conversation] {
-			late[l.Entry.Sum] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(lines), func(l line) bool {
-		early := inLeftover[l.Entry.Sum] && !late[l.Entry.Sum]
-		return l.Who.End == serviceEnd && (leftovers[l.Conversation] || early)
-	})
-}

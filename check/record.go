@@ -75,7 +75,6 @@ const (
 	lost     = "lost"     // the desk cannot serve an entry that it has confirmed, and Text says which
 	served   = "served"   // a machine's visitors have their receipts, or have left
 	cleared  = "cleared"  // the editors have deleted the flood
-	apart    = "apart"    // the conversation Text was set apart from this one, its twin in another cell, and has Entries
 	crowded  = "crowded"  // from now on there may be no seat, so a source that no editor has answered may lose its own
 	refused  = "refused"  // a passer-by got no seat, or lost it
 	folded   = "folded"   // the bucket has been given a segment of history

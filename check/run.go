@@ -264,8 +264,6 @@ func (w *world) finish(ctx context.Context, dice *rand.Rand) error {
 	if err := w.mark.await(ctx); err != nil {
 		return err
 	}
-	// A hard storm leaves the sessions little time to change their keys in.
-	await(ctx, recovery, func() bool { return !w.full || w.keyChanges() >= leastRekeys })
 	layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
 	w.write(line{Kind: fault, Text: "the last outage, which ends with " + layer[0].name})
 	killAll(layer)
@@ -349,19 +347,14 @@ func (w *world) audit(ctx context.Context) (err error) {
 
 // readLogs records what only the programs' logs show.
 func (w *world) readLogs() {
+	changes := 0
 	for _, m := range w.machines {
+		changes += len(m.logged("a session has new keys"))
 		if said := m.damageFound(); len(said) > 0 && !m.rotten {
 			w.write(line{Kind: untrue, Text: fmt.Sprintf("no bit of %s was flipped, and it says: %s", m.name, said[0])})
 		}
 	}
 	if w.full {
-		w.write(line{Kind: rekeyed, N: w.keyChanges()})
+		w.write(line{Kind: rekeyed, N: changes})
 	}
-}
-
-func (w *world) keyChanges() (n int) {
-	for _, m := range w.find("source") {
-		n += len(m.logged("a session has new keys"))
-	}
-	return n
 }

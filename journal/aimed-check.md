@@ -49,12 +49,13 @@ Their windows are milliseconds wide, or need hours between a backup and its rest
 
 ## Where the check was wrong
 
-- **Its keys hardly changed.** The knob that hurries them missed the path of a restarted source: 17 to 42 changes in a storm, where a mild one now has 100. One hard storm still left only 44, so a run now waits for its 45.
+- **Its keys hardly changed.** The knob that hurries them missed the path of a restarted source: 17 to 42 changes in a storm, where a mild one now has 100. One hard storm still left only 44 (seed 1031).
 - **Its operator left a removed node running during a salvage.** The restored cluster rightly stopped on meeting that disk (seeds 91 and 96).
-- **It did not know two ways in which an end is told.** A session can end with a reason. And a reply that is written before its source has got in anywhere may stay in a twin, marked as failed (seed 1035).
-  A reply that is written later and ends there is still a finding.
 - A disk that answers with an I/O error is rightly called damaged.
 - **Five of the new plants were missed at first.** A node that panicked in a loop on its bad bits was excused, and may now stop only once. Twelve stops never met an overwriting, since etcd had let go of no
   file; it is now hurried too. A cell was closed for 40 s, and the limit is 60. One plant changed nothing, and one had too narrow a window, and went to a Go test.
 - `late-intake` was caught, and after later changes to the supply it was missed. The plant now stops every fresh start of first aid, and puts off the probes too. It is caught narrowly: 34 s, against 30.
 - Four older plants had stopped working: the system had gained a second defence against two, one now made the desk panic, and the stops had moved the last one's moment.
+
+**Two changes were taken back.** After seed 1031 failed, a run waited for its 45 changes of keys (21f8d28). After seed 1035 failed, the judge excused an early reply that stays in a twin (82745b2), without checking
+that the desk shows it as failed. A second reading found both looser than before, so both are undone, and such seeds fail again.
