@@ -59,3 +59,6 @@ Their windows are milliseconds wide, or need hours between a backup and its rest
 
 **Two changes were taken back.** After seed 1031 failed, a run waited for its 45 changes of keys (21f8d28). After seed 1035 failed, the judge excused an early reply that stays in a twin (82745b2), without checking
 that the desk shows it as failed. A second reading found both looser than before, so both are undone, and such seeds fail again.
+
+**The last run** (b8dd849): 22 of 23 fresh seeds passed, one of each trial among them. In seed 378 a node's disk failed, and it began to join anew. Before it had, all three were stopped and a second disk was wiped. The cell then
+waited for an operator, which is its rule for two disks lost. Whether the storm should have waited for the first, or the node should have kept a disk whose errors passed, is not settled.

@@ -102,3 +102,9 @@ We took that: a service that wants to know has only to leave a reply waiting, wh
   that no view had shown, and the quiet source had no reason to doubt.
 - Once in 5,000, all eight packets of a quiet source's first aid are lost, and the next round comes after 51 s.
 - The intake has no signal of shortage left, so it confirms a quiet source's ordinary supply as promptly as a conversation's. What waits is at the source: a quiet one's aid is patient, hurries once, and is spread after a restore.
+
+## What the slowest are made of now
+
+In two runs of `newsday` on one machine (e71ba26), the three slowest of each took 5.2 to 6.1 s. Each had lost its first round whole, with no dead block and no want of blocks, and the repair left after 4 s.
+In `worst-minute` on separate machines (ba42933), the twenty slowest were mostly first rounds lost, some on blocks whose gateway had just died. None waited for blocks. Two sent nothing that the record shows for 8 and 12 s, which is not explained;
+the hosts' clocks were 0.11 s apart, which hid first rounds from that report.

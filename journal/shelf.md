@@ -59,6 +59,9 @@ drawn evenly, the slowest of 10,187 replies took 6.8 s, and no promise was broke
 The shelf's content is about 1.5 MB a second. The fault kills a fifth of the blocks in every row, so every row is written again, whole pages at a time. A log would bring that down to 3 or 4, but etcd's part alone is
 about 7, so it would not have met the target either.
 
+**A suspicion.** One `newsday` of three on a single machine (e71ba26) stood still for ten seconds just after the surge, and the old code's three did not. The three shelves write a half-minute's changes at once, and there they
+shared a disk with the logs and the sources. That run's record was not kept. Spreading the sync over its period is the first thing to try.
+
 ## Wrong guesses
 
 - **That a supply is a page's worth.** Most are a few blocks. With a sync every 3 s the shelf wrote 9.5 MB a second with no fault at all, so it is now every 30 s (071aa8f), and the sources cover the gap.
