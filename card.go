@@ -3,7 +3,6 @@ package wick
 import (
 	"slices"
 
-	"example.org/wick/internal/client/folder"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/protocol/driver"
@@ -25,22 +24,13 @@ type Card struct {
 	Text []byte
 }
 
-func cardOf(c *charter.Charter) Card { return Card{Serial: c.Serial, Text: slices.Clone(c.Card)} }
-
 // Card returns the latest card that the source has seen. The folder keeps it, so it is there offline
 // too, and never goes back to an earlier one. At the intake it is empty: ask the node.
 func (s *Session) Card() (card Card) {
 	if source, ok := s.driver().End().(*source); ok {
-		s.locked(func(*driver.Tx) { card = cardOf(source.card.latest) })
+		s.locked(func(*driver.Tx) { card = Card{Serial: source.charter.Serial, Text: slices.Clone(source.charter.Card)} })
 	}
 	return card
-}
-
-// A cardWatch keeps the latest charter that a source has seen, so that no view can take it back.
-type cardWatch struct {
-	tell    func(Card) // Config.OnCard
-	latest  *charter.Charter
-	unsaved bool
 }
 
 // savedCharter reads the folder's charter. If there is none, the next view brings it.
@@ -52,22 +42,11 @@ func savedCharter(signed []byte, address Address) *charter.Charter {
 	return c
 }
 
-func (w *cardWatch) note(c *charter.Charter) {
-	if charter.Compare(c, w.latest) <= 0 {
+// noteCharter keeps the latest charter that a source has seen, so that no view can take it back.
+func (s *source) noteCharter(c *charter.Charter) {
+	if charter.Compare(c, s.charter) <= 0 {
 		return
 	}
-	before := w.latest
-	w.latest = c
-	w.unsaved = true
-	if w.tell != nil && c.Serial != before.Serial {
-		w.tell(cardOf(c))
-	}
-}
-
-func (w *cardWatch) take() []folder.Change {
-	if !w.unsaved {
-		return nil
-	}
-	w.unsaved = false
-	return []folder.Change{{Key: charterKey, Value: []byte(w.latest.Signed)}}
+	s.charter = c
+	s.lessons.put(charterKey, []byte(c.Signed))
 }

@@ -6,6 +6,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/netplan"
+	"example.org/wick/internal/hop/agent"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
@@ -28,7 +29,7 @@ func TestASourceThatWasAwayIsToldThatItsCellIsRetired(t *testing.T) {
 	retired := func() directory.Report {
 		return directory.Report{Admission: directory.Retired, Certificate: certificate}
 	}
-	go directory.NewAgent(directory.AgentConfig{Network: s.Net.Network, Endpoint: link.Endpoint{Identity: identity}, Intake: true, Report: retired}).Run(t.Context())
+	go agent.New(agent.Config{Network: s.Net.Network, Endpoint: link.Endpoint{Identity: identity}, Intake: true, Report: retired}).Run(t.Context())
 
 	back := must.Get(s.Dial(cfg))(t)
 	testnet.Eventually(t, "the session to fail", func() bool { return back.Status().State == wick.Failed })

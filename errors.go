@@ -1,8 +1,16 @@
 package wick
 
 import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.org/wick/internal/base/sockets"
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/client/folder"
+	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/protocol/driver"
 )
 
@@ -13,7 +21,7 @@ var (
 	// ErrFailed means that the session is over for good, and that bytes not yet reported saved
 	// may never arrive. Its records can still be read and changed.
 	ErrFailed = driver.ErrFailed
-	// ErrEnded means that the session was ended in good order, and carries nothing more.
+	// ErrEnded means that the session was ended in good order, with all delivered, and carries nothing more.
 	ErrEnded = driver.ErrEnded
 	// ErrClosed means that this Session or Stream value can no longer be used. The session itself
 	// lives on: in the source's folder, or on the intake node that has taken it over.
@@ -37,3 +45,68 @@ var (
 	// with it, and nothing was changed: upgrade the program.
 	ErrNewer = version.ErrNewer
 )
+
+// These are the values of [Status.Trouble]. Each says what to do next. The source
+// keeps trying whichever it is, and a [Dial] that runs out of time wraps the last.
+var (
+	// ErrProxy means that the proxy is not there, is of another kind, or refuses the password.
+	ErrProxy = errors.New("the proxy cannot be used, so nothing is being sent: " +
+		"check that it is running, and that --proxy or ALL_PROXY has its address and any password")
+	// ErrProxyBlocked means that the proxy answers, but connects to no gateway.
+	ErrProxyBlocked = errors.New("the proxy answers, but does not get through to the network: " +
+		"check that it is connected (Tor can take a minute), and that the network file is the latest")
+	// ErrUnreachable means that no gateway answers: the computer is offline, or its packets are dropped.
+	ErrUnreachable = errors.New("no gateway answers: " +
+		"check this computer's internet connection, and if that works, try another network or a proxy")
+	// ErrPortRefused means that connections to the gateways are refused.
+	ErrPortRefused = errors.New("connections to the gateways are refused: " +
+		"a firewall may block their port, so try another network or a proxy, and check that the network file is the latest")
+	// ErrNetworkFile means that the gateways or the authorities have other keys than the network
+	// file gives. The file is stale, or something on the way answers in the gateways' place.
+	ErrNetworkFile = errors.New("the network file does not match the network that answers: " +
+		"get the latest from where you got this one, and if it is the same, try from another network")
+	// ErrClock means that this computer's clock is too far from the network's.
+	ErrClock = errors.New("this computer's clock is too far from the network's: " +
+		"set its date, time and time zone")
+	// ErrNetworkDown means that a gateway answers, but has no directory or one with no whole path.
+	ErrNetworkDown = errors.New("the gateways answer, but the network behind them is not working: " +
+		"there is nothing to put right on this computer, so wait, or try later")
+	// ErrUnknownService means that the directory lists no node for the address.
+	ErrUnknownService = errors.New("the network knows nobody at this address: " +
+		"check the address, and that the network file came from the same place")
+	// ErrServiceDown means that the directory lists nodes for the address, and none is working.
+	ErrServiceDown = errors.New("the address is known, but its servers are not running: " +
+		"there is nothing to put right on this computer, so wait, or try later")
+	// ErrOutdated means that the gateways or the service no longer speak any version that this program does.
+	// It wraps [ErrNewer]. The session is kept, and goes on under a later release.
+	ErrOutdated = fmt.Errorf("the network or the service cannot be used, since %w", version.ErrNewer)
+	// ErrServiceOutdated means the reverse: the service runs too early a release for this program.
+	ErrServiceOutdated = errors.New("the service runs a release that is too old for this program: " +
+		"use the program that the service hands out, or wait until it has upgraded")
+	// ErrBusy means that the service is under load, and has set a puzzle that is being solved.
+	ErrBusy = errors.New("the line is busy, and lets newcomers in only after some computing: " +
+		"leave this running, or try later")
+)
+
+// diagnoseLink names the trouble behind the failure of a link to a gateway.
+func diagnoseLink(err error) error {
+	switch {
+	case err == nil, errors.Is(err, context.Canceled):
+		return nil
+	case errors.Is(err, link.ErrProxyUnusable):
+		return ErrProxy
+	case errors.Is(err, link.ErrProxyNoPassage):
+		return ErrProxyBlocked
+	case errors.Is(err, version.ErrNewer):
+		return ErrOutdated
+	case errors.Is(err, directory.ErrClock):
+		return ErrClock
+	case errors.Is(err, link.ErrWrongPeer), errors.Is(err, directory.ErrForged), errors.Is(err, port.ErrNoWeb):
+		return ErrNetworkFile
+	case errors.Is(err, sockets.ErrRefused):
+		return ErrPortRefused
+	case errors.Is(err, port.ErrNoDirectory):
+		return ErrNetworkDown
+	}
+	return ErrUnreachable
+}

@@ -19,6 +19,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/base/wire"
 	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/must"
@@ -174,7 +175,7 @@ func TestUpdateIsAllOrNothing(t *testing.T) {
 				if end := must.Get(tx.Write(second, []byte("c")))(t); end != 3 || first == second {
 					t.Errorf("streams %d and %d, end %d", first, second, end)
 				}
-				_, err := tx.Write(second, make([]byte, stream.InteractiveWindow))
+				_, err := tx.Write(second, make([]byte, limits.InteractiveWindow))
 				wantErr(t, "beyond the window", err, wick.ErrNoRoom)
 				must.Succeed(t, tx.CloseWrite(second))
 				tx.Put("t/a", value)

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
 	"sync"
 
 	"example.org/wick/internal/client/folder"
@@ -27,54 +25,65 @@ const (
 	replacementsKey = "replacements"
 )
 
-// readLearned returns what a folder holds that is not of one session alone.
-func readLearned(dir string, key [32]byte, address Address) (map[string][]byte, error) {
-	saved, err := folder.Read(dir, key)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
-		return nil, nil // or no session could ever follow it
+// inherit gives a new folder its address, and what [Config.Earlier] holds that is not of one session alone.
+func (s *source) inherit(cfg Config) error {
+	s.lessons.unsaved = map[string][]byte{}
+	if s.folder.Get(addressKey) != nil {
+		return nil
 	}
-	if err != nil {
-		return nil, err
+	s.lessons.put(addressKey, s.address[:])
+	if cfg.Earlier == "" {
+		return nil
 	}
-	if !bytes.Equal(saved[addressKey], address[:]) {
-		return nil, fmt.Errorf("%s holds no session with this service: name another as the earlier folder", dir)
+	saved, err := folder.Read(cfg.Earlier, cfg.Key)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged):
+		return nil // or no session could ever follow it
+	case err != nil:
+		return err
+	case !bytes.Equal(saved[addressKey], s.address[:]):
+		return fmt.Errorf("%s holds no session with this service: name another as the earlier folder", cfg.Earlier)
 	}
-	kept := []string{gatewaysKey, absencesKey, drawKey, replacementsKey, charterKey}
-	maps.DeleteFunc(saved, func(key string, _ []byte) bool { return !slices.Contains(kept, key) })
-	return saved, nil
+	for _, key := range []string{gatewaysKey, absencesKey, drawKey, replacementsKey, charterKey} {
+		if saved[key] != nil {
+			s.lessons.put(key, saved[key])
+		}
+	}
+	return nil
 }
 
-// learned returns one of those values: the folder's own, or else the earlier session's.
+// learned returns one of those values: the folder's own, or else the earlier session's. It is for before the port starts.
 func (s *source) learned(key string) []byte {
 	if value := s.folder.Get(key); value != nil {
 		return value
 	}
-	return s.inherited[key]
+	return s.lessons.unsaved[key]
 }
 
-// A savedSample carries news of the sample of gateways from the port's goroutines to the next save.
-type savedSample struct {
+// lessons are those values on their way, from the port's goroutines too, to the next save.
+type lessons struct {
 	mu      sync.Mutex
-	unsaved map[string]any
+	unsaved map[string][]byte
 }
 
-func (s *savedSample) set(key string, value any) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.unsaved == nil {
-		s.unsaved = make(map[string]any)
-	}
-	s.unsaved[key] = value
+func (l *lessons) put(key string, value []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unsaved[key] = value
 }
 
-func (s *savedSample) take() (changes []folder.Change) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for key, value := range s.unsaved {
-		text, _ := json.Marshal(value) // addresses, keys and counts always marshal
-		changes = append(changes, folder.Change{Key: key, Value: text})
+func (l *lessons) putJSON(key string, value any) {
+	text, _ := json.Marshal(value) // addresses, keys and counts always marshal
+	l.put(key, text)
+}
+
+func (l *lessons) take() (changes []folder.Change) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for key, value := range l.unsaved {
+		changes = append(changes, folder.Change{Key: key, Value: value})
 	}
-	s.unsaved = nil
+	clear(l.unsaved)
 	return changes
 }
 
@@ -82,9 +91,9 @@ func (s *savedSample) take() (changes []folder.Change) {
 func (s *source) keepSample(cfg Config, config *port.ClientConfig) {
 	draw := restoreSample(s.learned, s.address, cfg, config)
 	config.OnGateways = func(gateways []directory.Peer, absences map[link.Key]port.Absence) {
-		s.sample.set(absencesKey, absences)
-		s.sample.set(gatewaysKey, gateways)
-		s.sample.set(drawKey, draw) // after them, or a crash could record a new draw and keep the old gateways
+		s.lessons.putJSON(absencesKey, absences)
+		s.lessons.putJSON(gatewaysKey, gateways)
+		s.lessons.putJSON(drawKey, draw) // after them, or a crash could record a new draw and keep the old gateways
 		s.driver.Kick()
 	}
 }
@@ -118,7 +127,7 @@ func (s *source) keepNetwork(config *port.ClientConfig) {
 		config.Network = updated
 	}
 	config.OnNetwork = func(n *directory.Network) {
-		s.sample.set(replacementsKey, n.Replacements)
+		s.lessons.putJSON(replacementsKey, n.Replacements)
 		s.driver.Kick()
 	}
 }

@@ -2,8 +2,6 @@ package wick
 
 import (
 	"time"
-
-	"example.org/wick/internal/protocol/session"
 )
 
 // A BlockID names a reply block within its session, for ever, and is the same at both ends.
@@ -73,36 +71,3 @@ const (
 	// old copy. Its block was never stocked, and it is reported in no order with the session's other events.
 	ForVerdict
 )
-
-// report tells the trace of a batch that has been saved.
-func (s *source) report(events []session.Event) {
-	t := s.trace
-	for _, e := range events {
-		switch {
-		case e.Kind == session.Issued && t.Issued != nil:
-			t.Issued(s.id, issuedBlock(e))
-		case e.Kind == session.Opened && t.Arrived != nil:
-			t.Arrived(s.id, Arrival{Label: e.Label, Opened: true, ID: BlockID(e.Blocks[0])})
-		case e.Kind == session.Unopened && t.Arrived != nil:
-			t.Arrived(s.id, Arrival{Label: e.Label})
-		case e.Kind == session.Gone && t.Gone != nil:
-			t.Gone(s.id, session.BlocksAs[BlockID](e.Blocks))
-		}
-	}
-	if c := &s.credentials; c.now > c.peak && t.Credentials != nil {
-		c.peak = c.now
-		t.Credentials(s.id, c.peak)
-	}
-}
-
-func issuedBlock(e session.Event) IssuedBlock {
-	spec := e.Issued.Spec
-	block := IssuedBlock{ID: BlockID(e.Blocks[0]), Label: spec.Label, Expiry: e.Issued.Expiry}
-	for i, hop := range spec.Path {
-		block.Route[i] = uint16(hop.Ref.Node)
-	}
-	for i := range block.Holds {
-		block.Holds[i] = spec.Path[i].Hold
-	}
-	return block
-}

@@ -4,12 +4,13 @@ import (
 	"math"
 
 	"example.org/wick/internal/protocol/driver"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 )
 
 // MaxRecord is the largest value of one record. A key may have 256 bytes, and one step may write
 // and put 5 MiB in all.
-const MaxRecord = driver.MaxRecord
+const MaxRecord = limits.MaxRecord
 
 // A Tx is one atomic step of a session: see [Session.Update]. It sees its own changes, and is
 // valid only until the function that was given it returns. To use it later panics.

@@ -85,7 +85,7 @@ func (v *verdict) breaks(promise, format string, args ...any) {
 
 func (v *verdict) print(w io.Writer) {
 	fmt.Fprintf(w, "%d faults", v.count[fault])
-	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled", "new keys", folded, erased, refused, "survived"} {
+	for _, what := range []string{"sessions", "conversations", "put back", failed, "messages", called, "repeats", "documents", "bytes", spent, opened, "stalled", "new keys", folded, withheld, erased, refused, "survived"} {
 		if n := v.count[what]; n > 0 {
 			fmt.Fprintf(w, ", %d %s", n, what)
 		}
@@ -194,7 +194,7 @@ func judge(lines []line) *verdict {
 	case forwardWork: // its one program judges as it goes
 		needed = append(needed, called)
 	case tipsWork: // the real desk has no trace, so its blocks are not seen
-		needed = append(needed, opened, address, "messages", listed, shown, "documents")
+		needed = append(needed, opened, address, "messages", listed, shown, browsed, "documents")
 		v.judgeTips(lines, newest)
 	default:
 		needed = append(needed, opened, address, "messages", stocked, spent, final, peer)
@@ -203,9 +203,12 @@ func judge(lines []line) *verdict {
 			excluded[id] = h.putBack || h.abandoned
 			h.judgeStock(limit)
 			h.judgeBlocks()
-			if work == plainWork {
+			switch work {
+			case plainWork:
 				h.judgeSpans()
-			} else {
+			case fleetingWork:
+				h.judgeEnd()
+			default:
 				h.judgeLedgers(calmAt)
 			}
 		}

@@ -68,6 +68,34 @@ func (h *history) judgeSpans() {
 	}
 }
 
+// readWhole counts the sessions that judgeEnd has held to their word.
+const readWhole = "read whole"
+
+// judgeEnd checks a session whose one stream a crash may cut. It may fail, but if it ended well all that was saved was read.
+func (h *history) judgeEnd() {
+	var reads []span
+	savedBytes := 0
+	for _, l := range h.lines {
+		switch l.Kind {
+		case read:
+			reads = append(reads, l.Span)
+		case acked:
+			savedBytes = l.Span.To
+			h.count["messages"]++
+		}
+	}
+	ending := h.last[sourceEnd]
+	switch n := reach(reads); {
+	case ending == nil: // an opening that started over
+	case ending.State != wick.Ended || ending.Reason != "":
+		h.count[failed]++
+	case n < savedBytes:
+		h.breaks(truthful, "End returned nil with %d bytes saved, and the service read at most %d", savedBytes, n)
+	default:
+		h.count[readWhole]++
+	}
+}
+
 func byStart(a, b span) int { return cmp.Compare(a.From, b.From) }
 
 // reach returns how far a stream may have been read with no gap. After a crash bytes may be read

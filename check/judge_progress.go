@@ -22,6 +22,8 @@ const (
 	// documentLimit is for all the documents together, since they may have to take turns. It allows for the
 	// half minute that the spool keeps what was deleted, and for a retry that has backed off.
 	documentLimit = 90 * time.Second
+	// historyLimit is for old entries that are called unavailable, while documents are owed and so the bucket works.
+	historyLimit = 30 * time.Second
 )
 
 // A period is a time during which progress was owed.
@@ -56,6 +58,7 @@ func (v *verdict) judgeProgress(lines []line, work workload, excluded map[string
 	switch work {
 	case tipsWork, clientWork:
 		p.judgeConversations(lines)
+		p.judgeHistory(lines)
 	case ledgerWork:
 		p.judgeSessions(lines, excluded)
 	}
@@ -67,7 +70,8 @@ type lane struct {
 	name      string
 	machine   string // the source's
 	cell      string // that it waits on, by its name; or everyCell, or none if any will do
-	documents bool
+	documents bool   // it needs the archive
+	limit     time.Duration
 	waiting   map[string]bool
 	done      map[string]bool // two programs' lines about one thing may come in either order
 	since     int64           // when it last moved, or began to wait
@@ -84,7 +88,7 @@ func cellOfSession(session string) string {
 }
 
 func (p *progress) newLane(name, machine string) *lane {
-	return &lane{progress: p, name: name, machine: machine, waiting: map[string]bool{}, done: map[string]bool{}}
+	return &lane{progress: p, name: name, machine: machine, limit: stallLimit, waiting: map[string]bool{}, done: map[string]bool{}}
 }
 
 func (l *lane) add(key string, at int64) {
@@ -123,10 +127,6 @@ func (l *lane) move(at int64) {
 	if len(l.waiting) == 0 || l.closed {
 		return
 	}
-	limit := stallLimit
-	if l.documents {
-		limit = documentLimit
-	}
 	for _, owed := range l.periods {
 		if l.documents && !owed.Documents || owed.Except != "" && owed.Except == l.machine {
 			continue
@@ -137,7 +137,7 @@ func (l *lane) move(at int64) {
 		start := max(from, owed.from)
 		still := time.Duration(min(at, owed.to)-start) * time.Microsecond
 		l.stillest = max(l.stillest, still)
-		if still > cmp.Or(owed.Within, limit) {
+		if still > cmp.Or(owed.Within, l.limit) {
 			l.breaks(moves, "%s stood still for %.0f s from %s, with %d waiting", l.name, still.Seconds(), clockTime(start), len(l.waiting))
 		} else if at == l.end && owed.to > at {
 			l.standing = max(l.standing, still)
@@ -217,6 +217,7 @@ func (p *progress) judgeConversations(lines []line) {
 	all := map[string]*lanes{}
 	documents := p.newLane("every document", "")
 	documents.documents = true
+	documents.limit = documentLimit
 	for _, l := range lines {
 		if l.Conversation == "" {
 			continue
@@ -248,6 +249,26 @@ func (p *progress) judgeConversations(lines []line) {
 		}
 	}
 	documents.move(p.end)
+}
+
+// judgeHistory gives a lane to each reading that was told of unavailable entries.
+func (p *progress) judgeHistory(lines []line) {
+	readings := map[string]*lane{}
+	for _, l := range lines {
+		switch r := readings[l.Text]; {
+		case l.Kind == withheld:
+			r = p.newLane(l.Conversation+": history that was called unavailable", "")
+			r.documents = true
+			r.limit = historyLimit
+			r.add(l.Text, l.At)
+			readings[l.Text] = r
+		case l.Kind == yielded && r != nil:
+			r.drop(l.At)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(readings)) {
+		readings[name].move(p.end)
+	}
 }
 
 // settle notes the cell that has the conversation. Until that has been used, a return waits for every cell.

@@ -48,6 +48,7 @@ func (v *verdict) judgeTips(lines []line, newest map[string]line) {
 			c.judgeDesk()
 			c.judgeArrival()
 			c.judgeOrder()
+			c.judgeBrowsing()
 		}
 	}
 }
@@ -196,6 +197,19 @@ func (c *conversation) judgeOrder() {
 			c.breaks(tipsOnce, "%v is at position %d, and was sent after the one at %d", l.Entry, at, next[side]-1)
 		case l.Kind == accepted:
 			next[side] = max(next[side], at+1)
+		}
+	}
+}
+
+// judgeBrowsing checks that whatever an editor was shown on the way is what the newsroom has at the end.
+func (c *conversation) judgeBrowsing() {
+	for _, l := range c.lines {
+		if l.Kind != browsed {
+			continue
+		}
+		wrong := slices.IndexFunc(l.Entries, func(e entry) bool { return e.Place < 0 || e.Place >= len(c.desk) || c.desk[e.Place] != e })
+		if wrong >= 0 {
+			c.breaks(tipsKept, "at %s an editor was shown %v at position %d, and it is not there", clockTime(l.At), l.Entries[wrong], l.Entries[wrong].Place)
 		}
 	}
 }

@@ -11,10 +11,11 @@
 //	shapes.go    what each seed does: a storm of short faults, or a trial of long ones (trial*.go)
 //	build.go     builds the programs, with a planted bug if asked
 //
-// A run has one of five workloads, each with a part of the judge to itself:
+// A run has one of six workloads, each with a part of the judge to itself:
 //
 //	ledger.go    both ends in handlers and Update      judge_ledger.go
 //	plain.go     both ends in Read, Write and Accept   judge_plain.go
+//	fleeting.go  the same, at a service whose crashes cut its streams   judge_plain.go
 //	tips.go      the tip line's sources, and editor.go at the real desk   judge_tips.go
 //	client.go    the sources' program as a person sees it   judge_client.go
 //	forward.go   two TCP programs, through connect and serve
@@ -82,11 +83,12 @@ func await(ctx context.Context, limit time.Duration, done func() bool) bool {
 type workload string
 
 const (
-	ledgerWork  workload = "ledger"
-	plainWork   workload = "plain"
-	tipsWork    workload = "tips"
-	clientWork  workload = "client"
-	forwardWork workload = "forward"
+	ledgerWork   workload = "ledger"
+	plainWork    workload = "plain"
+	fleetingWork workload = "fleeting"
+	tipsWork     workload = "tips"
+	clientWork   workload = "client"
+	forwardWork  workload = "forward"
 )
 
 // atDesk reports whether the service is the real desk.

@@ -64,7 +64,7 @@ func (p pump) note(l line) {
 func (p pump) run(ctx context.Context) error {
 	var both errgroup.Group
 	both.Go(func() error { return p.say(ctx) })
-	both.Go(p.hear)
+	both.Go(func() error { return p.hear(p.stream) })
 	return both.Wait()
 }
 
@@ -95,13 +95,13 @@ func (p pump) say(ctx context.Context) error {
 }
 
 // hear reads the rest of the other end's script.
-func (p pump) hear() error {
+func (p pump) hear(from io.Reader) error {
 	text, _ := p.script(p.end.other())
 	at := int(p.start.Released)
 	b := make([]byte, readSize)
 	p.note(line{Kind: read, Span: span{at, at}})
 	for {
-		n, err := p.stream.Read(b)
+		n, err := from.Read(b)
 		if at > len(text) || !bytes.HasPrefix(text[at:], b[:n]) || err == io.EOF && at+n < len(text) {
 			p.note(line{Kind: torn, Text: fmt.Sprintf("at byte %d of %d, Read gave %d bytes and %v, which is not what was written", at, len(text), n, err)})
 			_, err = io.Copy(io.Discard, p.stream)
@@ -120,7 +120,11 @@ func (p pump) hear() error {
 }
 
 // acceptStreams is the whole of the plain service.
-func (c *serviceCmd) acceptStreams(ctx context.Context) {
+func (c *serviceCmd) acceptStreams(ctx context.Context, work workload) {
+	serve := pump.run
+	if work == fleetingWork {
+		serve = pump.dawdle
+	}
 	for {
 		conn, err := c.node.Accept()
 		if err != nil {
@@ -129,7 +133,7 @@ func (c *serviceCmd) acceptStreams(ctx context.Context) {
 		}
 		if p, ok := newPump(c.clerk, conn.(*wick.Stream)); ok {
 			go func() {
-				if err := p.run(ctx); err != nil {
+				if err := serve(p, ctx); err != nil {
 					log.Printf("%v: %v", conn.LocalAddr(), err)
 				}
 			}()

@@ -82,6 +82,9 @@ const (
 	kept     = "kept"     // something that was deleted is still there, and Text says what
 	purged   = "purged"   // the editors have deleted every conversation, and looked at what the bucket still has
 	emptied  = "emptied"  // the bucket has lost all that it had
+	browsed  = "browsed"  // an editor was shown these messages and notes
+	withheld = "withheld" // an editor was told that some are unavailable; Text names the reading, which is repeated
+	yielded  = "yielded"  // and now it has had them all
 )
 
 // The files by which a run is steered, in the folder of records.

@@ -58,7 +58,7 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 		cfg.Handle = c.clerk.handle
 		cfg.Answer = c.answer
 	}
-	cfg.ResumeStreams = true // the plain service keeps its place
+	cfg.ResumeStreams = p.Work != fleetingWork // the plain service keeps its place
 	cfg.Trace = &wick.Trace{
 		Stocked:   blocks(stocked),
 		Discarded: blocks(discarded),
@@ -79,7 +79,7 @@ func (c *serviceCmd) Run(ctx context.Context) error {
 			go c.edit(ctx, func() []wick.SessionID { return c.sessionsElsewhere(ctx) })
 		}
 	} else {
-		go c.acceptStreams(ctx)
+		go c.acceptStreams(ctx, p.Work)
 	}
 	go c.audit(ctx)
 	return c.node.Wait()

@@ -20,7 +20,7 @@ type debt struct {
 	Documents bool   `json:",omitzero"`
 	Except    string `json:",omitzero"` // a sources' machine to which nothing is owed
 	Down      string `json:",omitzero"` // a cell that is down, by its name: nothing is owed to its sessions
-	// Within, if set, is a limit for chat that is stricter than stallLimit.
+	// Within, if set, takes the place of the usual limits.
 	Within time.Duration `json:",omitzero"`
 }
 
@@ -38,7 +38,7 @@ func (w *world) watch(ctx context.Context, d debt, atLeast time.Duration) {
 	const moving = 10 * time.Second // a wait this short is an ordinary one
 	w.owe(d, func() {
 		sleep(ctx, max(atLeast, moving+time.Second))
-		await(ctx, documentLimit, func() bool {
+		await(ctx, max(documentLimit, d.Within), func() bool {
 			w.write(line{Kind: note, Text: "looking for what stands still"})
 			lines, err := readRecords(w.dir)
 			w.must(err)

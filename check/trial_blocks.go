@@ -146,3 +146,19 @@ var lateIntake = trial{name: "the intake comes back late", keyLifetime: time.Hou
 	}
 	return nil
 }}
+
+// blackHoles has a whole layer keep its links and its heartbeats, and drop every packet. The view may show nothing of
+// that, nor of its end. So the limit is the bound of docs/resumption.md for a source that nothing has told, and half again.
+var blackHoles = trial{name: "a layer is a black hole", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	const untold = 3 * time.Minute
+	sleep(ctx, 15*time.Second)
+	for _, lasts := range []int{10 + dice.IntN(20), 60 + dice.IntN(40)} {
+		layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
+		w.strike(ctx, blow{faultKind: faultKind{name: "black hole", do: turn(lossKnob)}, targets: layer, size: 100, lasts: time.Duration(lasts) * time.Second})
+		if err := w.mark.await(ctx); err != nil {
+			return err
+		}
+		w.watch(ctx, debt{Documents: true, Within: untold}, 0)
+	}
+	return nil
+}}

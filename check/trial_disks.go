@@ -136,3 +136,24 @@ var deletingWhileFolding = trial{name: "deleting while folding", run: func(w *wo
 	w.withdraw(passFile)
 	return w.heal(ctx)
 }}
+
+// disksGiveErrors has one node's disk fail for longer than it takes to replace a node. Its copy is sound all the while,
+// and its vote is needed at once: another node's disk is wiped just as it works again.
+var disksGiveErrors = trial{name: "a disk gives only errors", run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	sleep(ctx, 10*time.Second)
+	for range 4 {
+		failing := draw(dice, w.find("intake"))
+		wiped := draw(dice, without(w.find("intake"), failing))
+		w.strike(ctx, blow{faultKind: faultKind{name: "failed disk", do: failDisk}, targets: []*machine{failing}, until: func() {
+			w.owe(everything, func() { sleep(ctx, time.Duration(10+dice.IntN(10))*time.Second) })
+			w.announce("wipe %s", wiped.name)
+			wiped.stop(syscall.SIGKILL)
+			w.replaceDisk(wiped)
+			wiped.start()
+		}})
+		if err := w.heal(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}}

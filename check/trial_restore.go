@@ -3,8 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -110,3 +114,58 @@ var blocksGoBack = trial{name: "a backup is restored, with its shelves", keyLife
 	w.watch(ctx, everything, 30*time.Second)
 	return nil
 }}
+
+// partsGoMissing holds a backup to its exit code. Some parts of documents rot in its folder, and it is made again. Then
+// the bucket loses them: a new backup must fail, and the old one must bring them back, for the audit to download.
+var partsGoMissing = trial{name: "parts go missing", light: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
+	desk := func(args ...string) error {
+		return command(deskBeside(w.mark.Wick), slices.Insert(args, 1, draw(dice, w.find("intake")).deskFile())...)
+	}
+	backup := filepath.Join(w.scratch, "backup")
+	w.invite(visit{Count: 3, Documents: 2, Size: 500_000})
+	if err := w.awaitVisitors(ctx); err != nil {
+		return err
+	}
+	if err := desk("backup", backup); err != nil {
+		return err
+	}
+	parts := documentParts(backup)
+	dice.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	parts = parts[:min(len(parts), 5)]
+	w.announce("%d parts rot in the backup", len(parts))
+	for _, part := range parts {
+		w.must(flipBits(part, 1))
+	}
+	if err := desk("backup", backup); err != nil {
+		return err
+	}
+	w.announce("the bucket loses them")
+	for _, part := range parts {
+		w.must(w.deleteFromBucket(filepath.Base(filepath.Dir(part)), filepath.Base(part)))
+	}
+	if desk("backup", backup+"-new") == nil {
+		w.write(line{Kind: untrue, Text: fmt.Sprintf("a backup succeeds, and lacks %d parts of documents", len(parts))})
+	}
+	return errors.Join(desk("restore", backup, "--archive-only"), desk("backup", backup+"-new"), w.heal(ctx))
+}}
+
+// documentParts returns the files in a backup that are parts of documents.
+func documentParts(backup string) []string {
+	paths, _ := filepath.Glob(filepath.Join(backup, "*", "*", "*", "*"))
+	return slices.DeleteFunc(paths, func(path string) bool {
+		file, err := os.Stat(path)
+		return err != nil || partNumber(path) == 0 || isSegment(partNumber(path), int(file.Size()))
+	})
+}
+
+func (w *world) deleteFromBucket(name, number string) error {
+	request, err := http.NewRequest(http.MethodDelete, fmt.Sprintf("http://%s/%s/%s/%s", w.find("editor")[0].address(), bucketName, name, number), nil)
+	if err != nil {
+		return err
+	}
+	response, err := new(http.Transport).RoundTrip(request) // through no proxy
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}

@@ -2,9 +2,11 @@ package docs
 
 import (
 	"bytes"
+	"go/ast"
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -15,8 +17,8 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
-// coreLines is the trusted core's present size, rounded up. Lower it as the core shrinks: the aim is 8,000.
-const coreLines = 18_900
+// coreLines is what an auditor can read in a day.
+const coreLines = 8_000
 
 var (
 	quoted       = regexp.MustCompile("`([^`]+)`")
@@ -76,25 +78,34 @@ func sources(t *testing.T, names []string) (all []string) {
 	return slices.DeleteFunc(slices.Compact(all), func(name string) bool { return strings.HasSuffix(name, "_test.go") })
 }
 
-func TestTheTrustedCoreKeepsItsBounds(t *testing.T) {
-	leftOut := sources(t, named(section(t, "Left out")))
-	core := sources(t, listed(t, "Whether a source stays anonymous"))
-	core = slices.DeleteFunc(core, func(name string) bool { return slices.Contains(leftOut, name) })
+func trustedCore(t *testing.T) []string {
+	return sources(t, listed(t, "Whether a source stays anonymous"))
+}
 
-	allowed := named(section(t, "What it imports"))
+func parse(t *testing.T, name string) *ast.File {
+	return must.Get(parser.ParseFile(token.NewFileSet(), name, must.Get(fs.ReadFile(repository, name))(t), 0))(t)
+}
+
+func TestTheTrustedCoreKeepsItsBounds(t *testing.T) {
+	core := trustedCore(t)
+	allowed := named(section(t, "What it imports") + section(t, "What carries it"))
 	for _, name := range core {
 		allowed = append(allowed, path.Dir(name))
 	}
 	lines := 0
+	byFolder := map[string]int{}
 	for _, name := range core {
 		text := must.Get(fs.ReadFile(repository, name))(t)
 		lines += bytes.Count(text, []byte("\n"))
-		file := must.Get(parser.ParseFile(token.NewFileSet(), name, text, parser.ImportsOnly))(t)
-		for _, spec := range file.Imports {
+		byFolder[path.Dir(name)] += bytes.Count(text, []byte("\n"))
+		for _, spec := range parse(t, name).Imports {
 			if imported := strings.Trim(spec.Path.Value, `"`); !mayImport(allowed, imported) {
 				t.Errorf("%s imports %s: do without it, or tell auditors of it in audit.md", name, imported)
 			}
 		}
+	}
+	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
+		t.Logf("%d lines in ./%s", byFolder[folder], folder) // make mutants reads this
 	}
 	t.Logf("the trusted core has %d lines in %d files", lines, len(core))
 	if lines > coreLines {
@@ -110,6 +121,67 @@ func mayImport(allowed []string, imported string) bool {
 		return true
 	}
 	return slices.Contains(allowed, imported)
+}
+
+var (
+	// blindImports only compute.
+	blindImports = regexp.MustCompile(`^(bytes|cmp|context|errors|fmt|io|iter|maps|regexp|slices|sort|strings|time|(crypto|encoding|hash|math|sync)(/.*)?` +
+		`|golang.org/x/crypto/chacha20poly1305|github.com/klauspost/reedsolomon` +
+		`|example.org/wick/(sphinx|internal/(base/(version|when|wire)|network/pace|protocol/(driver|limits|session|stream|supply))))$`)
+	// Of any other package, blind code may name only errors, and the interfaces that a stream has.
+	harmless = regexp.MustCompile(`^(\w+\.Err[A-Z]\w*|net\.(Conn|Addr))$`)
+)
+
+func TestWhatIsLeftOutIsBlind(t *testing.T) {
+	_, item, _ := strings.Cut(section(t, "Left out"), "\n- `internal/protocol/")
+	item, _, _ = strings.Cut("`internal/protocol/"+item, "\n")
+	blind := sources(t, named(item))
+	core := trustedCore(t)
+	for _, name := range sources(t, []string{"*.go", "internal/protocol/*"}) {
+		if slices.Contains(blind, name) == slices.Contains(core, name) {
+			t.Errorf("audit.md must either list %s or leave it out", name)
+		}
+	}
+	hidden := hiddenInRoot(t, core)
+	for _, name := range blind {
+		file := parse(t, name)
+		var sighted []string
+		for _, spec := range file.Imports {
+			if imported := strings.Trim(spec.Path.Value, `"`); spec.Name != nil && !blindImports.MatchString(imported) {
+				t.Errorf("%s renames %s", name, imported)
+			} else if !blindImports.MatchString(imported) {
+				sighted = append(sighted, path.Base(imported))
+			}
+		}
+		for node := range ast.Preorder(file) {
+			if s, ok := node.(*ast.SelectorExpr); ok {
+				if x, ok := s.X.(*ast.Ident); ok && slices.Contains(sighted, x.Name) && !harmless.MatchString(x.Name+"."+s.Sel.Name) {
+					t.Errorf("%s uses %s.%s", name, x.Name, s.Sel.Name)
+				}
+			}
+			if id, ok := node.(*ast.Ident); ok && path.Dir(name) == "." && slices.Contains(hidden, id.Name) {
+				t.Errorf("%s names %s, which is the trusted core's", name, id.Name)
+			}
+		}
+	}
+}
+
+// hiddenInRoot returns the functions and the unexported types that the root package's trusted files declare.
+func hiddenInRoot(t *testing.T, core []string) (names []string) {
+	for _, name := range core {
+		if path.Dir(name) != "." {
+			continue
+		}
+		for node := range ast.Preorder(parse(t, name)) {
+			if spec, ok := node.(*ast.TypeSpec); ok && !spec.Name.IsExported() {
+				names = append(names, spec.Name.Name)
+			}
+			if fn, ok := node.(*ast.FuncDecl); ok && fn.Recv == nil {
+				names = append(names, fn.Name.Name)
+			}
+		}
+	}
+	return names
 }
 
 func TestTheCodeThatKeepsATipIsThere(t *testing.T) {

@@ -2,14 +2,9 @@ package intake
 
 import (
 	"cmp"
-	"fmt"
-	"io/fs"
-	"math"
-	"os"
-	"path"
 	"runtime"
-	"strconv"
-	"strings"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // With no admit set, a node admits as many sessions in its cluster as its own machine could carry
@@ -28,44 +23,24 @@ const (
 // sessionLimit returns the most sessions that the cluster may have.
 func (c Config) sessionLimit() int {
 	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-	return cmp.Or(c.Admit, carried(cores, usableMemory(os.DirFS("/"))))
+	return cmp.Or(c.Admit, carried(cores, usableMemory(memlimit.FromSystem, memlimit.FromCgroup)))
 }
 
-func carried(cores int, memory int64) int {
+func carried(cores int, memory uint64) int {
 	byCores := sessionsOnOneCore
 	if cores >= 2 {
 		byCores = sessionsOnTwoCores + (cores-2)*sessionsPerFurther
 	}
-	return int(min(int64(byCores), memory/bytesPerSession, defaultAdmit))
+	return int(min(uint64(byCores), memory/bytesPerSession, defaultAdmit))
 }
 
-// usableMemory returns the machine's memory, or the limit of this process's control group if that
-// is less. Where neither can be read, memory sets no limit.
-func usableMemory(root fs.FS) int64 {
-	least := int64(math.MaxInt64)
-	var kib int64
-	text, _ := fs.ReadFile(root, "proc/meminfo")
-	if _, err := fmt.Sscanf(string(text), "MemTotal: %d kB", &kib); err == nil {
-		least = kib << 10
-	}
-	for group := controlGroup(root); ; group = path.Dir(group) {
-		text, _ := fs.ReadFile(root, path.Join("sys/fs/cgroup", group, "memory.max"))
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+// usableMemory returns the least of the limits. One that cannot be read is none.
+func usableMemory(limits ...memlimit.Provider) uint64 {
+	least := ^uint64(0)
+	for _, read := range limits {
+		if limit, err := read(); err == nil {
 			least = min(least, limit)
 		}
-		if group == "/" {
-			return least
-		}
 	}
-}
-
-// controlGroup returns the path of this process's group, from the top of version 2's tree.
-func controlGroup(root fs.FS) string {
-	text, _ := fs.ReadFile(root, "proc/self/cgroup")
-	for line := range strings.Lines(string(text)) {
-		if group, ok := strings.CutPrefix(line, "0::"); ok {
-			return path.Join("/", strings.TrimSpace(group))
-		}
-	}
-	return "/"
+	return least
 }

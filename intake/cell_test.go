@@ -208,3 +208,14 @@ func TestAClosedCellTakesAReturn(t *testing.T) {
 	cfg.Returning = true
 	must.Get(s.Dial(cfg))(t)
 }
+
+func TestNoSeatIsGivenInACellThatHasJustBeenRetired(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	var refusals func() int64
+	testnet.Eventually(t, "the retirement", func() bool {
+		refusals = s.Nodes[0].RetireBehindAHello()
+		return refusals != nil
+	})
+	testnet.Eventually(t, "a refusal", func() bool { return refusals() > 0 })
+}

@@ -14,16 +14,12 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/protocol/session"
-	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
-	"example.org/wick/internal/service/peer"
 )
 
 const (
 	// RenewWithin of a certificate's end, a node asks for a new one.
 	RenewWithin = 30 * 24 * time.Hour
-	// remindEvery is how often the log says so.
-	remindEvery = 24 * time.Hour
 
 	holdsRoot  = "this node holds the service's root key and certifies itself, so a theft of it could not be undone; `wick key certify` makes a file without the root"
 	howToRenew = "where the root is, run `wick key certify`; then copy the file that it writes to each node, and restart them one at a time"
@@ -132,12 +128,6 @@ func (n *Node) announceRevocation() (stop func()) {
 	}
 }
 
-// keyState answers `wick cluster status`.
-func (n *Node) keyState(context.Context, peer.None) (cells.KeyState, error) {
-	c := &n.keyring
-	return cells.KeyState{HoldsRoot: c.keys.HoldsRoot(), Until: c.certificate.Until, Advice: n.keyAdvice()}, nil
-}
-
 // CheckKey fails if a node could not start with the key file that it names, or would be sent nothing by
 // this machine's clock. Otherwise it says how the node is certified.
 func CheckKey(cfg Config) (string, error) {
@@ -163,26 +153,4 @@ func CheckKey(cfg Config) (string, error) {
 		return fmt.Sprintf("this node's certificate runs out on %s: %s", day, howToRenew), nil
 	}
 	return "this node is certified until " + day, nil
-}
-
-// watchCertificate logs the advice when it changes, and then daily, until the node stops.
-func (n *Node) watchCertificate() {
-	if n.keyring.keys.HoldsRoot() {
-		n.log.Info(holdsRoot)
-	}
-	var said string
-	var saidAt time.Time
-	for {
-		advice := n.keyAdvice()
-		if advice != "" && (advice != said || time.Since(saidAt) > remindEvery) {
-			n.log.Warn("this node needs new keys", "why", advice)
-			said = advice
-			saidAt = time.Now()
-		}
-		select {
-		case <-time.After(surveyEvery):
-		case <-n.ctx.Done():
-			return
-		}
-	}
 }

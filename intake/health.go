@@ -19,6 +19,8 @@ const (
 	stillAfter = time.Minute
 	// A limit that is reached again and again is logged only so often.
 	warnEvery = 10 * time.Minute
+	// diskWarning is half an hour of a full line's documents, if they are kept on the same disk.
+	diskWarning = 2e9
 )
 
 // health is what a node has seen of its own progress.
@@ -103,9 +105,12 @@ func (n *Node) warnings(state pressure.State) (warnings []string) {
 	}
 	used, spoolCap := n.store.Usage()
 	warn(used > spoolCap*4/5, "the spool is near its cap: delete something, or raise spool_mib")
+	warn(n.store.DiskSpare() < diskWarning, "the spool's disk has under 2 GB to spare: make room on it")
 	warn(state.Kept > n.budget*3/5, "the spool's index takes over 60% of the memory budget: delete something, or raise memory_mib")
 	warn(state.Seated > n.limit*7/10, "over 70% of the seats are taken: end sessions that are not needed, raise admit, or add a cell")
 	warn(state.Price > n.cfg.WorkBits, "so many sessions are opening that each costs work: if it is a flood, purge it afterwards")
+	advice := n.keyAdvice()
+	warn(advice != "", "this node needs new keys, since "+advice)
 	warn(state.Overloaded, "commits have long been slow, so few newcomers are let in: give the nodes more cores or faster disks, or add a cell")
 	return warnings
 }

@@ -60,7 +60,7 @@ func (r *resident) setStanding(tx *driver.Tx, standing pressure.Standing) {
 func (r *resident) declare(now time.Time) {
 	streams := r.machine.Streams
 	status := pressure.Status{
-		Standing: r.standing, Seated: r.machine.Cause() == session.Running, Heard: r.heard,
+		Standing: r.standing, Seated: r.machine.Cause() == session.Running, Opened: r.machine.Accepted(), Heard: r.heard,
 		Buffered: int64(streams.Buffered()), Memory: int64(streams.Memory() + streams.Overhead()),
 	}
 	switch {

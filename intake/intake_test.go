@@ -20,8 +20,8 @@ import (
 	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/protocol/cloak"
 	"example.org/wick/internal/protocol/session"
-	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -286,11 +286,13 @@ func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	client := port.NewClient(port.ClientConfig{Network: s.Net.Network, Service: s.Address})
 	defer client.Close()
 	testnet.Eventually(t, "a mailbox", func() bool { return len(client.Mailboxes()) > 0 && len(client.View().Intakes(s.Address)) > 0 })
-	machine := must.Get(session.NewSource(time.Now(), session.SourceConfig{}))(t)
+	c := cloak.New(time.Now(), cloak.Config{})
+	machine := session.NewSource(time.Now(), session.SourceConfig{Blocks: c.Blocks, Pacer: c.Pacer})
+	c.Cover(machine)
 	machine.SetServiceKey(time.Now(), 0, client.View().Cell(s.Address, 0).Handshake())
-	machine.SetNetwork(time.Now(), client.View(), []supply.Mailbox{{Gateway: client.Mailboxes()[0].Gateway}})
+	c.SetNetwork(time.Now(), client.View(), []cloak.Mailbox{{Gateway: client.Mailboxes()[0].Gateway}})
 	testnet.Eventually(t, "an opening", func() bool {
-		if hello := machine.Slot(time.Now()); hello != nil {
+		if hello := c.Slot(time.Now()); hello != nil {
 			client.Send(hello)
 		}
 		return node.Residents() > 0

@@ -60,7 +60,6 @@ func (n *Node) serveCells() {
 	rangeMethod.Serve(&n.methods, n.readPage)
 	cells.MethodAdmit.Serve(&n.methods, n.changeAdmission)
 	cells.MethodState.Serve(&n.methods, n.cellState)
-	cells.MethodKeys.Serve(&n.methods, n.keyState)
 	cells.MethodEra.Serve(&n.methods, func(context.Context, peer.None) (uint64, error) { return n.store.Era(), nil })
 }
 

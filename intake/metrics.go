@@ -27,6 +27,14 @@ func (n *Node) register(r prometheus.Registerer) {
 		opts := prometheus.GaugeOpts{Name: prefix + name, Help: help}
 		r.MustRegister(prometheus.NewGaugeFunc(opts, func() float64 { return float64(read()) }))
 	}
+	flag := func(name, help string, holds func() bool) {
+		gauge(name, help, func() int64 {
+			if holds() {
+				return 1
+			}
+			return 0
+		})
+	}
 	overShards := func(count func(*shard) int) func() int64 {
 		return func() (sum int64) {
 			for sh := range n.owned() {
@@ -44,21 +52,14 @@ func (n *Node) register(r prometheus.Registerer) {
 	counter("blocks_spent_total", "Replies sent.", &m.replies)
 
 	gauge("shards", "Shards that this node owns.", overShards(func(*shard) int { return 1 }))
-	gauge("replies_at_risk", "1 while this node cannot reach most first-layer relays, or most authorities.", func() int64 {
-		if why, _ := n.port.Trouble(); why != "" {
-			return 1
-		}
-		return 0
+	flag("replies_at_risk", "1 while this node cannot reach most first-layer relays, or most authorities.", func() bool {
+		why, _ := n.port.Trouble()
+		return why != ""
 	})
 	gauge("certificate_seconds_left", "Until this node's certificate runs out, and sources send it nothing.", func() int64 {
 		return n.keyring.certificate.Until.Unix() - n.Now().Unix()
 	})
-	gauge("holds_root", "1 if this node holds the service's root key, so that its theft could not be undone.", func() int64 {
-		if n.keyring.keys.HoldsRoot() {
-			return 1
-		}
-		return 0
-	})
+	flag("holds_root", "1 if this node holds the service's root key, so that its theft could not be undone.", n.keyring.keys.HoldsRoot)
 	gauge("sessions", "Open sessions that this node owns.", overShards((*shard).count))
 	gauge("sessions_limit", "The most sessions that the whole cluster admits.", func() int64 { return int64(n.limit) })
 	gauge("strain", "1 while commits are slow, and 2 once few newcomers are let in for it.", func() int64 {
@@ -74,12 +75,7 @@ func (n *Node) register(r prometheus.Registerer) {
 	gauge("sessions_idle", "Sessions that have begun nothing, as the application tells it.", func() int64 { return int64(n.state().Idle) })
 	gauge("openings_abandoned", "Openings that their sources have not followed up.", func() int64 { return int64(n.state().Abandoned) })
 	gauge("work_bits", "The proof of work that a new session costs.", func() int64 { return int64(n.state().Price) })
-	gauge("strangers_rationed", "1 while room is so short that strangers are slowed.", func() int64 {
-		if n.state().Rationed {
-			return 1
-		}
-		return 0
-	})
+	flag("strangers_rationed", "1 while room is so short that strangers are slowed.", func() bool { return n.state().Rationed })
 	gauge("buffered_bytes", "Bytes that streams hold, in memory or only in the spool.", func() int64 { return n.state().Buffered })
 	gauge("buffered_memory_bytes", "Those of them that are in memory.", func() int64 { return n.state().Memory })
 	gauge("buffered_limit_bytes", "The memory that streams may take.", func() int64 { return n.state().StreamsBudget })

@@ -102,5 +102,5 @@ func (r *resident) applicationDone() bool {
 	case r.shard.node.cfg.Handle != nil:
 		return r.handled
 	}
-	return !r.hasUnread()
+	return !r.machine.Streams.Unread()
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // loseKeys deletes some keys from the spool of a node that is stopped, as a salvage leaves them out.
-func loseKeys(t *testing.T, cfg intake.Config, prefix, suffix string) {
+func loseKeys(t *testing.T, cfg intake.Config, prefix, suffix string) (lost int) {
 	ctx := testservice.Context(t)
 	spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(cfg))(t)))(t)
 	defer spool.Close()
@@ -23,8 +23,10 @@ func loseKeys(t *testing.T, cfg intake.Config, prefix, suffix string) {
 	for _, e := range entries {
 		if strings.HasSuffix(e.Key, suffix) {
 			must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Delete: true}, e.Revision))
+			lost++
 		}
 	}
+	return lost
 }
 
 func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
@@ -37,6 +39,10 @@ func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
 			s := testservice.Start(t, testnet.Options{}, intake.Config{
 				PackTables: []string{"tip"},
 				Answer: func(tx *wick.Tx, more []byte) ([]byte, error) {
+					if len(more) == 0 {
+						tx.Delete("tip")
+						return nil, nil
+					}
 					tip := append(tx.Get("tip"), more...)
 					tx.Put("tip", tip)
 					return tip, nil
@@ -53,6 +59,12 @@ func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
 			testnet.Eventually(t, "it is packed", func() bool { return s.Nodes[0].Residents() == 0 })
 			if got := add("3"); got != "123" {
 				t.Errorf("the record is %q", got)
+			}
+			add("")
+			testnet.Eventually(t, "it is deleted", func() bool { return s.Nodes[0].Residents() == 0 })
+			s.Stop(0)
+			if left := loseKeys(t, s.Configs[0], "s/", ""); left > 0 {
+				t.Errorf("%d pieces of its state outlive its records", left)
 			}
 		})
 	}

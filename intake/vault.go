@@ -5,6 +5,7 @@ package intake
 // Readers look in both places, and so cannot tell.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -128,20 +129,25 @@ func (r *resident) unpack() error {
 // readVaults calls fn for each record of a table that is in a vault.
 func (n *Node) readVaults(ctx context.Context, table string, fn func(Record)) error {
 	for e, err := range n.pager(ctx).scan(vault.Space, "") {
-		var v vault.Vault
-		if err == nil {
-			v, err = vault.Parse(e)
-		}
-		if err != nil {
+		if err := cmp.Or(err, unpackAll(e, table+"/", fn)); err != nil {
 			return err
-		}
-		for i := range v.Sessions {
-			for r := range recordsOf(&v.Sessions[i], table+"/", "") {
-				fn(r)
-			}
 		}
 	}
 	return nil
+}
+
+// unpackAll calls fn for the records that start with prefix, if e is a vault.
+func unpackAll(e store.Entry, prefix string, fn func(Record)) error {
+	if !strings.HasPrefix(e.Key, vault.Space) {
+		return nil
+	}
+	v, err := vault.Parse(e)
+	for i := range v.Sessions {
+		for r := range recordsOf(&v.Sessions[i], prefix, "") {
+			fn(r)
+		}
+	}
+	return err
 }
 
 // afterDeletion returns the value of a record whose key a watch has seen deleted, which may only mean

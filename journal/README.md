@@ -64,6 +64,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [many-machines](many-machines.md): 200 machines change little; more intake nodes are not more capacity; a new link must start wide.
 - [old-disks](old-disks.md): no node can tell that its disk is old, so every start is treated as if it were.
 - [changing-members](changing-members.md): an old disk also forgets who the members are; whom to wait for, and what to do when nobody knows.
+- [restart](restart.md): a proof goes on from the sum that reading the disk made, and the best log stands at once; what is left is etcd's index; a sweep spares a page once.
 - [disks-lie](disks-lie.md): a node checks its own pages and log, and compares a digest with its peers; salvage runs no etcd; what a lone node still cannot see.
 - [cells](cells.md): many clusters behind one address; the ID names the cell, a key for each keeps them apart, and a dead one costs a newcomer seconds.
 - [admission](admission.md): the limit on sessions is exact, and the price of an opening follows the work that a flood has paid.
@@ -97,7 +98,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [source-program](source-program.md): the page's secret is in its path, and the folder does not name the newsroom.
 - [first-screen](first-screen.md): nothing is dialled before a codename, green means that all has arrived, and what went from the source's program.
 - [browser-storage](browser-storage.md): a file system under Go's `os`, an owner checked in every transaction, and a store that stayed full.
-- [browser-speed](browser-speed.md): slowed four times, replies and uploads meet their targets, and one stretch in place of two brings the opening to about its own.
+- [browser-speed](browser-speed.md): slowed four times, replies and uploads meet their targets, and so does the opening, with one stretch in place of two and a quicker Argon2id.
 
 ## For developers and packagers
 
@@ -121,23 +122,31 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [aimed-check](aimed-check.md): stops, bad bits, restores and full seats join the check, which finds a stranded return, a stalled one and a misdelivered reply; slow returns are not cured.
 - [second-look](second-look.md): a purge and a waking cell each acted on old knowledge; no acknowledged byte was lost in 2,687 returns under faults.
 - [third-look](third-look.md): sealing, deleting, revoking and the page, tried together. Nothing confirmed was lost; a new session forgot the masthead, and the root trusted a file from a server.
+- [no-twins](no-twins.md): a first hello goes only to the cell where its source stays, so three rules go; slow returns were mostly waiting for seats.
+- [whole-backups](whole-backups.md): a backup reads its own spool to learn which parts it must have; a salvage mends one bad bit.
 - [fourth-look](fourth-look.md): folding, packing, salvage and the backup, read together. A salvage could cost a sound conversation, and a failed backup the last good one.
+- [fifth-look](fifth-look.md): the mends, read and run by someone who wrote none. `End` could wait for good, one bad bit in 3,000 killed a node, and three reproductions had stopped testing.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring
 
 - [lab](lab.md): a run is a plan and a start time, with no conductor; how the lab itself spoilt the first full runs; and editors who use the real desk.
 - [runs](runs.md): the diary of full runs up to 5a88fdc, the bad ones included.
-- [nation](nation.md): eight cells keep p99 at 2.2 s; the first try failed on its machines' tunnels, and the cores are 6% over.
+- [nation](nation.md): eight cells keep p99 at 2.2 s; the first try failed on its machines' tunnels; a later run, and one power cut of three, miss for want of processors.
+- [long-day](long-day.md): an hour keeps p99 at 1.9 s, and memory levels off after twenty minutes; a wiped node peaks over the limit.
 - [districts](districts.md): with many cells no process draws, plays or judges the whole run, and the report is still exact.
-- [trusted-core](trusted-core.md): the code that decides anonymity is nearly 19,000 lines, and not the 7,400 that we had guessed; a test holds it there.
+- [trusted-core](trusted-core.md): from nearly 19,000 lines to 8,000 behind narrow doors, or 14,200 with the gateways and authorities; what mutants survive.
+- [carriers](carriers.md): the network's packages were cut where a signature or TLS catches the other side's mistakes; three more left the core by judgement alone.
 - [programs](programs.md): a volunteer's relay should not carry etcd or the lab, and a test holds each program to a list of modules.
 - [steady-tests](steady-tests.md): the suite on a starved machine found one bug, a race in a set-up, and several tests that measured the machine.
 - [one-world](one-world.md): one simulated world for the tests and the attacks, with every random draw unchanged; one starter of processes; neither made the code shorter.
 - [checker](checker.md): every process draws the same plan; a session's next owner tells its history again, so no missing line needs an excuse.
 - [less-cpu](less-cpu.md): the surge is bounded by etcd's one thread on the slowest node; the network takes 0.91 of its old cores with IFMA and 1.03 without, which misses 0.85.
-- [one-beat](one-beat.md): groups on one beat, and as few threads as the load allows, take 8% off the intake.
+- [one-beat](one-beat.md): groups on one beat, and as few threads as the load allows, take 8% off the intake; Go's monitor was half of its wake-ups.
 - [cold-hops](cold-hops.md): full lanes and fewer wake-ups take 13% off a relay and 43% off an authority, which is half of what we wanted; the rest is by the packet.
+- [huge-pages](huge-pages.md): they take 4% off a relay and about 10% off the intake; what else a cold hop spends, and what grows at a million.
 - [rush](rush.md): after a death in the surge, messages queued behind blocks and compaction; now those wait, and the desk's p99 is 0.3 to 0.5 s, not 4.
 - [registers](registers.md): a missing instruction in a library tripled a hop's cryptography on Intel; and what more threads give a relay.
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
+- [editors-calls](editors-calls.md): frames of our own would save 2% of the intake, and went; one line of the audit log now covers ten minutes.
+- [smaller](smaller.md): what went to make the code smaller, and what it cost.

@@ -8,7 +8,7 @@ Meanwhile blocks moved to a shelf, history began to fold, and disks began to pro
 
 ## What was added
 
-Thirteen [aimed trials](../check/README.md#aimed-trials-seeds-2001-to-2013), each with a plant. And on the seeds that there were: stops by SIGTERM, drawn with dice of their own so that
+Thirteen [aimed trials](../check/README.md#aimed-trials-seeds-2001-to-2017), each with a plant. And on the seeds that there were: stops by SIGTERM, drawn with dice of their own so that
 no earlier fault goes; folding after a second; deleting everything at the end, after which the bucket must be empty; a nil from `End` taken at its word; and no talk of damage on a sound disk.
 
 ## What it found in the system
@@ -26,6 +26,8 @@ Each lay where two features meet. None lost a byte that a source had been told w
 
 **The stranded return** could have been failed openly, with no new dialling for a watcher to see. But then a fault costs more than time. It could have moved after any long silence, but then a
 service could choose the moment for one source. It moves only when the view, which all sources share, has lost its cell. So it still waits if the authorities die in the same second.
+
+[no-twins](no-twins.md) has what became of the next two.
 
 **One misdelivery remains** (seed 1050). If the source's own cell is down, a desk beside the empty twin cannot know that it is one. Refusing replies to empty conversations while any cell is silent would
 close that, and would break "a cell stands alone". The reply is kept apart, marked as failed, with a note. The judge still calls it a finding.
@@ -61,4 +63,4 @@ Their windows are milliseconds wide, or need hours between a backup and its rest
 that the desk shows it as failed. A second reading found both looser than before, so both are undone, and such seeds fail again.
 
 **The last run** (b8dd849): 22 of 23 fresh seeds passed, one of each trial among them. In seed 378 a node's disk failed, and it began to join anew. Before it had, all three were stopped and a second disk was wiped. The cell then
-waited for an operator, which is its rule for two disks lost. Whether the storm should have waited for the first, or the node should have kept a disk whose errors passed, is not settled.
+waited for an operator, which is its rule for two disks lost. The node should have kept a disk whose errors passed, and [now does](disks-lie.md#a-disk-that-only-gives-errors).

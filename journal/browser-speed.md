@@ -1,7 +1,7 @@
 # How quick the page is
 
 The targets, with Chromium slowed four times and 10% loss a hop: open within 20 s of loading, a reply p99 of 2.5 s, and 100 MB at 150 KiB/s.
-**Replies and the upload meet theirs, narrowly in the worse run. The opening did not, until [one stretch](#one-stretch) brought it to the edge.** `lanternpost/browsertest/bench.js` made these figures, with `newsday`'s delays, one
+**Replies and the upload meet theirs, narrowly in the worse run. The opening did not, until [one stretch](#one-stretch) brought it to the edge, and [a quicker one](#a-quicker-stretch-to-the-same-bytes) within it.** `lanternpost/browsertest/bench.js` made these figures, with `newsday`'s delays, one
 source, and the page served from the same machine, so with no time for the download. The machine's 32 cores were shared, and that shows.
 
 | commit | load average | worker slowed | opening, with no pause to read | 200 replies: p50, p99 | 100 MB | tab's memory | page's longest stall |
@@ -62,3 +62,36 @@ With no pause to read, on the shared machine, and the runs overlapping in time:
 | one | 27 to 66 | 3.4 | 15.4, 16.4, 17.6, 17.6, 18.4, 18.6, 19.9, 19.9, 20.5, 21.9 | 8 of 10 |
 
 **So 20 s is about the median, and not a bound.** In the third row loading took 2.5 s, the stretch 10, and the network 3 to 6. A person who takes ten seconds to note the codename waits only for the network. A return on a new device waits for all of it.
+
+## A quicker stretch, to the same bytes
+
+The benchmark now notes when the stretch ends. Slowed 4.4 times, loading took 3 to 5 s, the stretch 11 to 15, and the network 5 to 7. The three cannot overlap: the secret chooses the gateways.
+
+- **The lanes side by side** need memory shared between workers, and so headers that a static host may not send. Not built.
+- **Somebody's compiled Argon2id,** with vector instructions, would be a binary that we do not build. Not tried.
+- **Draw the codename as the page loads.** That helps only a benchmark that presses *Begin* at once. Not built.
+- **Our own, in Go,** which we had refused to write. We chose this, for WebAssembly alone. Argon2id has no choices to get subtly wrong: its bytes are the library's or they are not,
+  and a test compares them, under WebAssembly too. The costs are unchanged, so no attacker gains. It is 177 lines.
+- **Start its worker along with the page's.** Go's start takes 0.3 s of the processor unslowed, and came after *Begin*. We did this too.
+
+The library loses its time in loops of one word, each turn of which goes through a jump table, and in sixteen values that do not fit Go's sixteen registers.
+In Node, at a load average of about 85, a stretch took this much of the processor, in user and system seconds:
+
+| | three runs |
+| --- | --- |
+| the library | 3.14, 3.38, 3.31 |
+| eight words a turn, and four values at a time | 2.18, 2.09, 2.19 |
+| the same, with whole blocks copied | 2.29, 2.10, 2.09 |
+| the same, asking for all of a block's cache lines at once | 2.22, 2.05, 2.11 |
+
+We had guessed at two and a half times as fast. But the mixing was soon only a fifth of the time, and the rest seems to be waiting for memory. The last two rows gain nothing, so we kept the plain one.
+
+Old and new pages then took turns in one run, on 18 shared cores, with no pause to read:
+
+| load average | worker slowed | 2100203 | now |
+| --- | --- | --- | --- |
+| 58 to 89 | 4.4 times | 26.6, 22.6, 19.6, 19.7 s | **18.1, 14.1, 15.4, 17.4, 14.5 s** |
+| falling from 500 to 195 | 3.0, measured at the peak, and so not to be trusted | 39.2, 17.1, 15.6, 13.0 | 50.0, 21.6, 12.4, 12.7 |
+| about 100, before the worker started early | 4.3 | | 21.6, 22.7, 23.0 |
+
+In the first row the stretch fell from 11 to 15 s to 5 to 7. A machine that is five or more times oversubscribed still misses.

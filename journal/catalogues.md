@@ -11,6 +11,7 @@ A source's text was English literals in a dozen files, and errors became sentenc
 
 Plural forms come from Unicode's rules in `golang.org/x/text`, and not from the catalogue's formula, which would need an
 interpreter. A test compares their number. They add 83 kB to the page's download, and the three catalogues of 345 phrases 48 kB.
+When the download neared its 5 MB, each language got one line of Go instead, which a test holds to those rules. That took 94 kB off.
 
 ## Errors
 

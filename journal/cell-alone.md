@@ -28,6 +28,18 @@ Majorities, the survivor's mark on the disk, the shared rounds and asking the au
 On real processes, in both of those faults, the first reply after the fault was taken at once.
 Two tests held the old rule, and were replaced: one wanted cells that are cut apart to let nobody in, and one wanted the same of a cell that comes back alone.
 
+## What was still untrue
+
+Only a removal named the cells that had not heard. A sign-out and a new passphrase claimed success, and all three passed over a cell that had merely been slow a moment before.
+They now take one path, which asks every cell and waits ten seconds. And the removal did not always arrive: an administrator who was removed on one side could invite
+himself on the other, and the later change won when the link healed. An account now counts its removals, and that ranks first. He can still invite *other* names meanwhile, which the audit log shows.
+
+`TestAFloodOfGuessesLocksNoEditorOut` failed in six runs of six on two busy cores, and was right. One address had ten guesses at each account, and all unfamiliar addresses together had ten turns at stretching, which
+two cores win back at one in four seconds. So one guesser kept an editor out at any new address. An address now has ten for all accounts together, and then one a minute, and there are thirty turns.
+
+`TestOneNewsroomFromEveryCell` was run on two cores of a machine with a load of 85, at low priority, and took up to 113 s. It failed once in 29 runs, because one passphrase
+took over 20 s to stretch, and the desk rightly said 503. By reading, its last step could also meet the sign-out's fault above.
+
 ## Two smaller things, from the same review
 
 **A locked account told which code was right.** It gave 429 if both factors were right, so that the true owner would know to wait, and such tries were not counted.

@@ -36,7 +36,7 @@ After 42 MB of the dearest text that is left, a search found the newest tip, and
 
 ## Measured
 
-`BenchmarkADay` loads a lone node's spool, and runs the real desk on it with its default settings: on four cores of a machine whose load was 60 to 290 on 32. The bucket is a stand-in that shares those
+A benchmark, since replaced by `wick-lab run --day`, loaded a lone node's spool, and ran the real desk on it with its default settings: on four cores of a machine whose load was 60 to 290 on 32. The bucket is a stand-in that shares those
 conditions. Only one source is connected, so **this is not `newsday` on a day-old cell, which was not run**. Each run has three restarts.
 
 | | wanted | with packing (7a051b5) | d7b5f50, at a higher load |
@@ -58,6 +58,26 @@ The first start after loading still peaks at 1.9 GiB, before any sketching, prob
 
 In full-size `newsday`, one run each, watching heads and indexing took 0.38 cores before and about 0.09 after. The API's handler stayed at 0.10, of which the newsroom's own step and call are nearly half.
 The profile's "HTTP/1" is etcd's transport, and not the desk's.
+
+## In the lab
+
+`wick-lab run SCENARIO --day 900000` loads a cell with 37 million messages and their sketches, and runs a scenario on it. It has no old documents or audit log.
+These runs were `smoke` for 70 s, with 100 sessions, on disks in memory, and so **none is `newsday`**. All shared their cores with much else. The second was starved for minutes, and the third, on six cores, during its restarts.
+
+| | wanted | one node | three nodes | three, at 92bd7d2 |
+| --- | --- | --- | --- | --- |
+| loading, s | | 137 | 252 | 250 |
+| a page of the inbox, median and longest, ms | 200 | 6, 163 | **632, 7,561** | 11, 162 |
+| a search's first page, s | 2 | 0.05, 1.5, 1.5 | **3.4** | 0.06, 1.5, 1.5 |
+| serving sessions after a stop, and after a kill, s | 3 | 1.9, 2.6 | **37, 17** | **18, 29** |
+| to a whole inbox, likewise | | 12, 12 | over 60, 29 | over 60, over 60 |
+| the most resident, MiB | 1,536 | 1,165 | 1,151 | 1,255 |
+
+Load may not explain it all: in three of the four restarts into a running cell, the proof alone took 8 s, against under 0.2 when all three nodes start together.
+
+When they were not starved, the three nodes took about **4 s** to open their spools: 2 to read the disk, and 2 in etcd. The first start's 1.9 GiB did not come again, now that the loader writes 100 KiB at a time, as a busy node does,
+and not 400. What is left of that peak is the database itself, 716 MiB, which is mapped while etcd starts. A day adds about 225 MB to the live heap: 125 of cards, 42 for the sketches and 30 of etcd's index.
+A list of arrivals for other cells took 14, and a lone cell no longer keeps it.
 
 ## Deleted text in memory
 

@@ -53,6 +53,8 @@ overwritten when the link is its last name. That mends both, and the worst that 
 leaves the sweep, writing zeros on pages that the database was about to use again. Deleted data now leaves the database within 12 minutes, about as it leaves the log. Every byte that is saved is still written more than four times. Counted inside a node over
 `newsday` at a tenth of its size: 36 MB of log, as much again to overwrite it later, and 100 MB of the database's pages, of which about 40 came with compactions. Compacting half as often might save a fifth of those pages, and was not tried.
 
+Later a sweep came to [spare each page once](restart.md#the-disk).
+
 **Set-aside disks** are not erased by themselves. One may be the only copy of something, and that rule comes first.
 
 **Times.** Cutting a time to its day at once would have needed no job, but editors need the minute while they chat. So a job rewrites records that are over

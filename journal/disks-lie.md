@@ -85,6 +85,21 @@ wrong but well formed. A bad bit in a member's own address has its node refuse t
 
 A test of two histories failed once on a starved machine. A node that had stopped on meeting the other history was restarted, heard nobody in its 0.3 s, and served again. It now spoils its stamp as it stops, and so listens for 30 s.
 
+## A disk that only gives errors
+
+In the check's seed 378 a disk failed under its node, which was restarted, could not read it, and called it damaged. It asked to join anew, so the leader removed it, and only then did it find that it could not write either.
+The disk came back sound, but its member was gone. When a second was wiped, the cell had one voter left, and waited for an operator.
+
+The check was right: one disk was lost, and the node had thrown the other away. Calling every I/O error "unreadable" would have left a node with one bad sector to die in a loop. So a node gives up its seat only on a disk that has just taken a synced write,
+and one that gave an error is first read again, every two seconds for as long as the node waits. The seed failed before, and passed twice after.
+
+Then the proof, a cramped node and the links were attacked (`-run 'RealDisk|HurriedProofs|RawDisk' -attack 100s`): 82 starts among compactions, sweeps and whole spools; a node on a disk that was really short, stopped ten times as it made room; and a search of a raw ext4 for 80 MB that was deleted after four restarts. None failed. Reading for that found more:
+
+- A cramped node counted its database's holes as room to be won.
+- It laid out its new log before it erased the old copy, which only a running node did. With no room for that log it would have failed for ever.
+- Two copies with the same bad value could outvote a sound one: see [restart](restart.md#the-proof).
+- A backup that was sent to a node, and the log of a long restore, were removed without being overwritten.
+
 ## One broken link
 
 A node that could not dial one other failed every reply to that one's sessions, 11 of 30. Making `/healthz` red would have taken two sound desks of three out of service. The signs of life
@@ -93,4 +108,4 @@ already say who hears whom, so calls and packets go through a node that hears bo
 ## Guards that no test fires
 
 In `replica` these remain. Each needs the system to fail at one instant, or another system: a `stat` or `statfs` that fails, a link to a file that etcd has just removed, a torn log that cannot be repaired,
-a database replaced during a sweep, a member removed as it takes its seat, a process that is not root, and a machine that is not Linux.
+a database replaced or long read during a sweep, a page or a bucket too short for its header, a member removed as it takes its seat, a process that is not root, and a machine that is not Linux.

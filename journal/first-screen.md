@@ -23,6 +23,18 @@ before the folder can be read, and Tor's port changes with how it is run. A retu
 A return that lands in the wrong cell is sent to the right one, and dials again. A newsroom could say so without end, and so send a pattern to a watcher of a `constant` link. It now gets one move.
 **One signal for each press of *Reconnect* is left,** since it chooses when to send the move, or a refusal. Closing that needs links that outlive sessions.
 
+**Now they do.** We weighed three ways.
+
+- **Ask the person before each move.** The newsroom still chooses the moment, give or take a few seconds. Not built.
+- **Move at a fixed time after dialling, always.** Every return would wait half a minute, and a late answer would still show. Not built.
+- **`wick.Links`:** the port belongs to the program, and each session takes it from the one before. We chose this, though it is 165 lines. It also covers a refusal, a failed return,
+  *Reconnect* and a void, which the other two do not. Three sessions dialled six times, and now dial twice (`TestANewsroomCannotMakeAConstantSourceDialAgain`).
+
+A gateway now sees one mailbox through several sessions. It knew as much from the address. The cover goes on after a refusal or a void, until the person locks, erases or leaves, so a terminal waits for Enter.
+With its input from a pipe there is nobody to ask, and it hangs up when it ends.
+
+So the moves are no longer part of [the trusted core](../docs/audit.md), and what is left of the source's program there is package `veil`: the only place that dials, and the pages' policies.
+
 ## Green while a document was unsent
 
 A message overtakes its document, and on a phone pushes the bar out of sight. The line at the top told only of the connection. It now tells of the whole conversation, failed documents too.

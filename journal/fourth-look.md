@@ -54,13 +54,12 @@ happens before the return is over. A Go test of the same name covers that.
 
 ## What is left
 
-- A backup has no list of what it should hold. It cannot tell that a part is *missing* from the archive, nor that a copy of its folder was cut short. It does not read its own earlier parts again, so rot there shows only at a restore.
+These have since been mended, or are still so. [whole-backups](whole-backups.md) and [no-twins](no-twins.md) have the mends.
+
+- *Mended:* a backup could not tell that a part was missing, rotten in its own folder, or in another cell's bucket; a damaged state outlived its conversation;
+  a codename whose line a salvage had lost was called unknown while the catalogue was being read; and `move` saw only its own cell's desks running.
 - A backup's folder keeps deleted parts, and a restore puts them back for good. No key to them is in the spool. Removing them takes a sweep of the archive against every head, which would be the first thing here to delete by inference.
-- An ended conversation's head is the only key to its segments, and a vault has about a dozen heads. On a lone desk one bad bit can so cost a dozen conversations, and the salvage names only the vault.
-- A session's damaged state stays in the spool, with any bytes that it had yet to file, even after its conversation is deleted.
-- If a salvage has lost a line, and its source returns before the restarted node has read its catalogue, the codename is called unknown.
-- `move` sees only its own cell's desks running. Another cell's can add to an old bucket until their next probe, within a minute.
-- A backup does not ask the desks whether all cells have one bucket.
+- An ended conversation's head is the only key to its segments, and a vault has about a dozen heads. A salvage now mends one bad bit in a value. Worse damage on a lone desk still costs the dozen, and the salvage names only the vault.
 - A restore rehearsed against the live bucket would expire and redact in it. Only the manual prevents that.
 - The store's proof, links and cramped nodes were only read, and the pressure machine not at all. Of it, only the two reproductions on seats were run.
 
@@ -73,13 +72,12 @@ No way to lose acknowledged bytes was found. Two faults were, each with a test t
    and never finish, and a replaced database could do the same beside a running etcd. Only stored blocks are now written.
 9. **A database that etcd renamed while it was being linked got two links.** Neither would ever be its last, so it was never overwritten or removed. The window is one `fsync`.
 
-These are left. Only the first was tried.
+These were left. Only the first was tried, and it has [since been mended](pressure.md#what-we-got-wrong).
 
 - While strangers are rationed, an unused grant is never taken back, since those whom the ration holds back are in no queue. In the machine alone, one such grant kept a 1 MiB upload at its first 64 KiB for an hour,
   with nobody counted as held back. `docs/hostile.md` admits the delay. Taking the grant back would not do: it costs nothing to claim again.
-- A cramped node counts its database's holes as room to be won. It may so erase its stale copy and still lack room, which it then says.
-- A return counts as overtaken by when its hello was read, and not by when it was accepted. One that is read late can still end the session that its source is using, which is then told that it failed.
-- `move` says to empty the old archive even when it has left damaged parts there, though it names them and fails.
+- A cramped node counts its database's holes as room to be won. That has [since been mended](disks-lie.md#a-disk-that-only-gives-errors).
+- *Mended:* a return counted as overtaken by when its hello was read, and not by when it was accepted; and `move` said to empty an archive in which it had left damaged parts.
 
 The changed tests were read too. TestADocumentCrossesTheLogOnce fails for a document that is saved in its stream and again as records, with an archive or without (613,000 bytes, against a limit of 543,000).
 It no longer sees the very same commit sent twice, even if every one were. TestALateJobDoesNotSealItsSuccessor still fails without its guard.

@@ -33,3 +33,39 @@ Not tried: sending a source each view on one of its two links, and only its dige
 - Some packets were dropped for overload, 6,468 and 19,113 of 16 and 8 million, in the last two rows. We have not looked where.
 - With eight cells the largest gateway reached 1.3 to 1.4 GiB, and with four 352 MiB. It may be the one that was restarted, taking its sources back. That too is not explained.
 - `million` has not been run. It would take about 1,700 cores of such machines.
+
+## Again, with blocks and history out of etcd
+
+One run (85a303a, seed 2821) on 412 cores: 20 machines for sources, 24 for the intake and 52 for the rest, with their clocks set together first. **It exits 3.** Every promise held and everything arrived.
+
+| | measured | limit | 6dc7c98, on another day's machines |
+| --- | --- | --- | --- |
+| reply p99 | **4.29 s** | 2.3 | 2.49 |
+| `queue_s` | **0.106** | 0.09 | |
+| cores: relays, gateways, intake | 12.1, 5.1, 22.5: **39.9** | 30 | 9.5, 4.8, 24.2: 38.7 |
+| the sources' cores | 53 | | 44 |
+| the largest gateway | 376 MiB | 512 | 1,194 |
+| the largest intake node | 1,267 MiB | 1,536 | 3,397 |
+
+**The machines differed by a factor of three.** For the same work, 23 intake nodes took 0.7 to 1.2 cores, and one took 0.36. A few gateways and relays were as much cheaper than the rest. So this run cannot say what the code gained,
+and the two columns should not be compared. We had expected about 30, from 2.5 cores for one cell on machines started half an hour earlier.
+
+**The slowest replies waited for commits,** up to 11 s, while every stock was being renewed after the relays failed. Nothing was taken over then. One cell's nodes wrote half as much as the others' in those seconds, and worked off
+the surge five seconds later than the rest, so we take it for that one. A cell whose processors are short has no way yet to put conversations before refills: see below.
+
+`million` was not run, since `nation` is to pass first.
+
+## A power cut in the surge
+
+`worst-minute` on ten machines (1024529, seeds 2811 to 2813). In place of its two kills, the power was cut to a machine that had an intake node and a gateway.
+
+| cut at | reply p99 | the desk's p99 | slowest | exit, at a limit of 2.6 s |
+| --- | --- | --- | --- | --- |
+| 133 s | 2.28 s | 0.9 s | 8.9 s | 0 |
+| 135 s | 2.48 s | 1.2 s | 6.6 s | 0 |
+| 136 s | **3.95 s** | 2.9 s | 10.3 s | 3 |
+
+All three were meant for 133 s. The shards were taken within 0.3 s. In the third, the two survivors then used 2.3 to 2.9 of their four cores, beside the tunnels, and a commit took up to 1.5 s.
+
+That is the same shortage. Sources already make a quiet session's refill patient, but a node does its loading, folding, compacting and answering of supplies whatever its commits take. We added no rule for that without a
+run to show what it earns. The way to try is `worst-minute` with each intake node held to three cores.

@@ -33,6 +33,22 @@ They were measured together, once, with one seed on the same intake machines. Th
 
 That is 8%. **What each earns alone was not measured.** The threads should earn more on a large machine than on these, of four cores, and the sketch's figure for them was a tenth.
 
+## Fewer wake-ups
+
+An hour's run at 2100203 showed what was left: a node switched threads 6,300 times a second, and 3,200 of those were Go's monitor, which sleeps for 20 µs at a time whenever the process has just woken.
+With the scheduler's own search for work, waking was 16% of the intake.
+
+Runs differ by more than these gains, so each was switched on and off every second or so inside one run: `newsday` without its surge, on a small network. The figures are the three nodes' cores, as medians.
+
+| | without | with | where |
+| --- | --- | --- | --- |
+| sleeps may end 0.3 ms late | 0.484 | 0.410 | 3,200 sessions, a busy machine, 12 turns |
+| **or 1 ms late** (b6a8e92) | 0.484 | 0.388 | the same. Relays, gateways and authorities gained nothing, and are left alone |
+| **packets go between nodes once a beat, just ahead of it** (9aa8329) | 0.647 | 0.595 | 6,000 sessions, 8 cores, 25 turns |
+| **sessions' timers fall on multiples of 20 ms** (the same, with 15) | 0.647 | 0.620 | the same; 0.591 with both |
+
+These costs are mostly fixed, so their share of a full line is smaller.
+
 ## Wrong guesses
 
 - **That a process's CPU time shows when its threads are crowded.** On a contended machine a saturated node got under half a core for each thread, shrank to two, and stayed there. It now also looks at the queue (658822a).
@@ -40,5 +56,6 @@ That is 8%. **What each earns alone was not measured.** The threads should earn 
 
 ## Not built
 
-- **One key for each group,** with sessions' state written behind. It is the largest thing left, at about 0.35 cores, but every reader of the spool would then have two places to look.
-- **Editors' calls in batches** between nodes, for perhaps 0.1.
+- **One key for each group,** with sessions' state written behind. Every reader of the spool would then have two places to look.
+- **A short chunk inside the session's state.** We had taken chunks for a quarter of the keys written. Counted, they were 13%, and the state itself half, mostly in commits that only give blocks up.
+- **A standing lease,** so that those commits need not be made. It might save 6% of the intake, but a snapshot would then tell a source of blocks that no successor has.

@@ -108,3 +108,27 @@ We took that: a service that wants to know has only to leave a reply waiting, wh
 In two runs of `newsday` on one machine (e71ba26), the three slowest of each took 5.2 to 6.1 s. Each had lost its first round whole, with no dead block and no want of blocks, and the repair left after 4 s.
 In `worst-minute` on separate machines (ba42933), the twenty slowest were mostly first rounds lost, some on blocks whose gateway had just died. None waited for blocks. Two sent nothing that the record shows for 8 and 12 s, which is not explained;
 the hosts' clocks were 0.11 s apart, which hid first rounds from that report.
+
+## The three that were left
+
+**Seed 395288.** A patient round has 51 s to be answered, so when all of it was lost, the next try was a probe. Restarting the aid when a gateway *returns* would have passed this seed and no other.
+Letting patient supplies lapse like the rest would have removed a rule, but by our reckoning sends a crowd's aid twice, since sources still linger at two packets a second. Now a source in doubt sends one more supply
+every 2 R, in a slot that would be cover (6570ae7). The bound then holds whatever was lost before. The seed is the transcript `aid-lost-whole`, and the 56,160 seeds from 600,000 then all passed.
+
+**The gaps of 8 and 12 s.** We had the simulation print the longest time in which no block was spent on a waiting reply. After a lost first round, a receipt had carried the reply in its spare room, on two blocks, and
+put the repair off by another 4 s. The record counts those blocks as control, so it shows nothing. Two such receipts would make 12 s. A ride now puts off the first repair only if it is in another message's round.
+
+**The 29 s.** In a jam the intake's round trip climbs to as much as 16 s, and it fell by an eighth with each answer, so that a repair waited as long for minutes afterwards. Two lost rounds at 13 s make 29. That run's record is gone,
+and the simulation's worst was 13.6 s, so this is a cause that fits, and not one that is shown. An answer in under half the time now brings the figure down at once.
+
+| 3,000 sessions | replies over 6 s | slowest | blocks |
+| --- | --- | --- | --- |
+| a burst of twelve while a gateway dies: before | 5 of 36,000 | 9.1 s | 163,416 |
+| after | 1 | 6.1 s | 164,322 |
+| after 40 to 90 s of a jam, with 15% lost at each hop: before | 41 of 56,900 | 13.6 s | 620,361 |
+| after | 20 | 7.7 s | 640,200 |
+
+Halving the distance to every quicker answer did no better (24, and 9.4 s). The first reply after a jam can still wait the whole of its round trip.
+
+**Under shortage** the source already puts a conversation first. A message takes a packet's room before a supply, two times in three. Probes, new keys and the replacing of old blocks go only in slots that would be cover.
+A quiet source's aid is patient, and nothing races in a jam. We added nothing.

@@ -14,7 +14,23 @@ the source's `WaitSaved` and `End` had returned nil.
 | mark at the first Read that has bytes, and hand them over once that is saved | Chosen. It is the same one commit, only later. |
 
 That leaves a stream that was half read. Its reset reaches a source that still listens. One that has closed the stream has forgotten it, so the session is now
-failed, as promise 3 says. A source whose `End` has already returned cannot be told; the service logs a warning. Only `ResumeStreams` or `Handle` closes that gap.
+failed, as promise 3 says.
+
+## Saved is not read
+
+A source whose `End` had already returned could not be told. A test of that failure also passed only by winning a race: if the source's close came first, it stood.
+
+| option | |
+| --- | --- |
+| fail the session whenever a crash takes unread bytes | It is the one rule that we wanted, but cannot reach a source that has left. And a takeover during any upload would end `wick-connect`. |
+| the intake withholds its agreement until all is read | A source that is away while the intake fails and forgets the session takes *unknown* for agreement. To distrust that would fail sound endings everywhere. |
+| replies say whether anything is unread, and the source closes only when nothing is | Chosen (345e69d). It is still running while it waits, so every failure reaches it as usual. |
+
+A second flag says, for good, that a crash has taken bytes. The session goes on, since the stream's reader was told, but `End` fails. It adds a rule, of some 50 lines, and removes none.
+Services with `Handle` or `ResumeStreams` never set either flag.
+
+**A wrong guess.** We first let `End` wait for as long as the service did not read. A test that calls `End`, and only then `Accept`, hung for good.
+After a minute of such answers the source now closes all the same, and `End` says that the bytes are unread. They stay for `Accept`.
 
 ## The 33rd run
 

@@ -48,12 +48,40 @@ At 2 and 100 Mbit/s the volleys still name no `fast` source, so those cells prov
 
 The last is under a third of what that link allows, with either pacing. We did not find out why.
 
+## Smaller pieces, both ways
+
+With four pieces, 40 minutes' patience still named 6 of 24 at 20 Mbit/s. Luck moves those counts so much that we could not compare designs by them. So the attacks now also report the *signal*:
+how much longer the source's own link held a ping while the service acted, before the pinger's noise is added. The formula above predicted 60 µs for the patient attack, and it measured 58.
+
+Half of that was the way down, which was not cut at all. Most of the rest was the packets that may go whole.
+
+| option | why, or why not |
+| --- | --- |
+| a smaller budget for blocks over an hour | On paper only. `newsday`'s busiest conversation takes about 8 replies a second, which is what the attacker gets, and the evidence falls only with the root of the total. |
+| notice that replies are empty, or that a snapshot lies | A service can put a byte in each, and tell the truth. |
+| linger for longer, so that the service cannot switch quickly | It would switch slowly. Averaging needs only the time. |
+| the gateway writes one piece at each tick | A tick is 20 ms, so a reply would take 80 ms in four pieces. |
+| **the gateway hands the kernel sixteen pieces, and has it pace them** (9ae8b8f) | A reply takes 15 ms, and only on a link that has had a long run. It needs no timer of ours. Not on padded links, where a pull of four bytes would buy sixteen writes. |
+| **sixteen pieces up, larger if there is a backlog, and half as many whole** (9ae8b8f) | Headers then add a quarter, so more pieces would gain little. A browser's slow timers cost cover, and not speed. |
+| cut an upload from its first packet | Its first 128 go whole, and we reckon that they are a third of its signal. Not built: 10 MB would give it all back. |
+
+One run each on a virtual machine of eight cores, 909f905 and then f937ede:
+
+| | signal at 2, 20 and 100 Mbit/s, µs | named of 24 by a faint delay, and rank, at 20 |
+| --- | --- | --- |
+| volleys | 5,400, 370, 0; then 4,300, **8**, 0 | 1, 0.62; then 0, 0.41 |
+| upload | 33,500, 403, 24; then 45,900, **256**, 22 | 2, 0.94; then 1, 0.83 |
+| patient | 58 at 20, over 4 minutes on a busy machine (31 with the new pieces); then over an hour 7,500, **13**, 1 | 6, 0.78 in 40 minutes on 161d6a7; then **0, 0.69** in an hour |
+
+A second run of the upload, with half of the sources on WebSockets, gave 280 µs for either kind, and 0 named at 0.86. An upload over 0.5 Mbit/s went from 11.5 to 22.5 KiB/s, we think since a short queue drops fewer small pieces.
+
+**At 2 Mbit/s the volleys now name 20 of 24, where they named 4.** The signal is no larger. The faint statistic leaves out the seconds in which a link was full, and whole replies had filled it. So the 4 was the attack's weakness.
+Pacing slowly enough for that link would hold each reply for 60 ms, and the patient attacker would still find it by its uplink.
+
 ## What is left
 
-The patient attacker ran for a whole hour only on 04504f4*, which cut every packet. It named 24, 1 and 0 of 24 at 2, 20 and 100 Mbit/s, with ranks of 1, 0.82 and 0.53. On 161d6a7, 40 minutes named 24, 6 and 0 (1, 0.78 and 0.46).
-So the cheaper cutting may cost some cover. What it has left to work with is the cap itself, and about three packets a second up.
-
-At 2 Mbit/s one packet holds the uplink for 69 ms, so no rate that allows chat can hide. Sources are told so, beside their codename. Pings there also show which addresses keep `constant` pacing, though not whose sessions they are.
+Nothing makes the signal zero but sending the same whatever happens, which is `constant` pacing. Short of that, the evidence grows with the root of the time, or of a document's size.
+At 2 Mbit/s one packet holds the uplink for 69 ms, so no rate that allows chat can hide. Sources are told all three, beside their codename. Pings there also show which addresses keep `constant` pacing, though not whose sessions they are.
 
 ## The source's gateways
 
@@ -63,4 +91,7 @@ seconds before their sources do. That can name only a gateway that has restarted
 We looked for a short mend for a flickering era, and built none. An authority could hold each report for some seconds, but the service speaks to each apart, so it can make their *majority* as brief as it likes. The casting vote is the same fault with one liar.
 Timing would need a gateway's work to take constant time. So the claim is withdrawn.
 
-Run again with the rest, `layers` left its watcher up to 0.9 bits better off than the threat model had said: 8.1 bits for a message on five blocks among 40,000 sessions, where it was 9.0. We do not know which change did that, or whether it is luck.
+## A loss that was not one
+
+Run again, `layers` left its watcher up to 0.9 bits better off than the threat model said. But 6dc7c98 itself gives the same: 2.37 and 2.48 bits for one packet among 400 sessions, against 2.37 to 2.48 now. The table was older.
+Bisecting found 8d884f1, before which a fixed count of five blocks a reply applied to receipts too. Only the attack fixes that count. So its crowd had sent more packets than a real one, and the old figure flattered Wick.

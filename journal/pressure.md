@@ -67,7 +67,7 @@ A quiet source probes every 15 to 45 s, and a third are lost, so silence proves 
 
 ## On the real programs
 
-[hostile.md](../docs/hostile.md) has the figures. `siege` now passes on eight cores. The half-hour on two cores misses its p99, with 3.12 s against 3.
+[hostile.md](../docs/hostile.md) has the figures. The half-hour on two cores at first missed its p99, with 3.12 s against 3.
 
 Our first try of it, on a machine with a load of 150, had a p99 of 9.7 s under crumbs and refused 245 hellos. It showed three things that the simulation could not (mended in 22a36ad).
 
@@ -75,13 +75,35 @@ Our first try of it, on a machine with a load of 150, had a p99 of 9.7 s under c
 - **A stream that holds nothing takes 488 bytes,** and a session may open 64, which more than doubles it. They now count, and further ones wait while memory is short.
 - **The moment of becoming overloaded refused everyone for up to 3 s,** because that window's openings were counted against the trickle.
 
-The p99 was worst in the tricks that cause many small commits. Our guess, not tested, is that strain bites late: the strangers' pace falls from 16 MiB a second whatever they really use, and its purse holds ten seconds of it.
+The p99 was worst in the tricks that cause many small commits, because strain bit late. It took four slow commits to begin, ten more to bring the strangers' pace down from 16 MiB a second, and their purse held ten seconds of it.
+Now every slow commit halves the pace, and the purse holds two seconds (2a95e01). The least pace is unchanged, and by our estimate is more than a busy day's strangers use. The worst trick went from 4.07 s to 3.34, the whole half-hour to 2.51, and `siege`'s worst from 3.65 s to 2.24. The stranger had faltered in the first run, so the second was harder.
+
+Reading for tricks that the findings lack gave two, which the half-hour now plays. A newcomer was not paced for its first 64 KiB, so a hundred openings a second would have carried the stranger's whole link. An opening costs 15 KiB, and the exemption is now 32.
+And a hello for an open session is read even under strain. That proved to cost little. Neither was run before the mend.
 
 The ration itself has hardly been met outside the simulation. With history folded away, the half-hour's index stayed near 100 MiB, where rationing begins at 384. A flood of empty documents once reached 385, and then stalled at the door.
+
+## A purge that fell behind
+
+After `half-hour`, a desk still listed 7,110 purged conversations, took 3,488 MiB, and did not stop within ten seconds. We cut the attack to six minutes of openings, crumbs and empty documents, and profiled its purge.
+47% of the desks' time was one search through all running jobs, made once for each document's chore, under the lock that the inbox and a stop both need. A count for each session replaced it (4ff73c8).
+
+| one run each | the purge | left | peak | honest reply p99 in the attack |
+| --- | --- | --- | --- | --- |
+| before, on a machine that other work filled | 135 s | 0 | 2,338 MiB | **8.4 s,** with takeovers, and editors refused |
+| after, on a quieter one | 86 s | 0 | 2,671 MiB | 2.4 s |
+
+The short attack never showed the stale list or the slow stop, so that this was their cause is an inference. Every chore still has a goroutine on every node, which is the first suspect for the memory.
 
 ## What we got wrong
 
 - **First words were set aside only for sessions that opened during the rationing.** One that opened a moment before it began waited 84 s (*simulated*). Any that comes in a trickle now has them.
 - **Behind `Accept`, every session with no stream was idle.** Three tests of the limit then saw live sources make way. It must be silent too.
 - **When strangers had used up their part, a return was let in and could not say who it was,** since it is a stranger until it has. A transcript showed a seat and no tip.
+- **Grants were kept within the ration by counting what was outstanding.** So one that was never used kept an honest upload at its first 64 KiB for an hour. Taking it back would not do, since it can be claimed again.
+  A grant is now paid for when it is made (c2b98c6), which is one rule fewer.
+- **"The newest makes way" went by when this node had loaded a session.** After a takeover, the oldest sources looked newest. It now goes by when the session opened. We found nothing else in reading evictions against stops, restores and takeovers:
+  silence is counted from the loading, and a dead node's counts in the ledger end no more sessions than were wanted.
+- **A source could be told "full" while a cell had seats.** A cell is listed as full when its commits stall for 2 s, and an opening that had moved on kept its seat. A test that failed only on a starved machine was right.
+  A source now asks three cells before it believes that, and a small service refuses nobody while an opening holds a seat (c49edae).
 - **We expected to end with less code.** The machine is no larger than the files that it replaced, but the mends above are new: some 200 lines more in all.

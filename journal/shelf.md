@@ -59,8 +59,11 @@ drawn evenly, the slowest of 10,187 replies took 6.8 s, and no promise was broke
 The shelf's content is about 1.5 MB a second. The fault kills a fifth of the blocks in every row, so every row is written again, whole pages at a time. A log would bring that down to 3 or 4, but etcd's part alone is
 about 7, so it would not have met the target either.
 
-**A suspicion.** One `newsday` of three on a single machine (e71ba26) stood still for ten seconds just after the surge, and the old code's three did not. The three shelves write a half-minute's changes at once, and there they
-shared a disk with the logs and the sources. That run's record was not kept. Spreading the sync over its period is the first thing to try.
+With no fault, ten minutes into an hour's run (2100203), the shelf wrote 2.4 MB a second, the database 8.3 and the log 3.7.
+
+**One sync of everything was a burst.** One `newsday` of three on a single machine (e71ba26) stood still for ten seconds just after the surge, and the old code's three did not. That run's record was not kept, and the cause is not proved.
+But later runs there showed up to 1.6 GB of dirty pages going out at once, on the disk that the logs sync to. So the rows are now dealt among 30 files, and one is synced each second (55e562f).
+Syncing parts of one file would not have done: the kernel writes a whole file back once any of it has been dirty for 30 s.
 
 ## Wrong guesses
 

@@ -10,6 +10,7 @@ was run on 32 cores that other work had loaded to between 200 and 600, and on tw
 | `TestWhatIsDeletedLeavesEveryDisk` | a bug: the backlog was counted in files ([deleting](deleting.md)) | mended |
 | `TestRateLimit` | its flood waited for each honest reply, so on a slow machine it never reached the limit | the flood keeps ahead of the limit |
 | the script of `wick ping` | a network counted as started once one gateway gave the whole view | it waits for each |
+| `TestThroughAnHTTPProxyNothingInTheClearNamesWick`, once in 72 on two crowded cores | a bug: `wick ping` gave up on a gateway's first view, which may lack a layer | it waits for a path; the test is unchanged |
 | the browser's upload, once, at a load of 50 | probably all 3 MB had arrived before the source was killed: in seven trials up to 1.6 MB had | 12 MB, and a failure says which it was |
 | the lab's `many hosts`, once | the intake did not come back, and its log went with the test's folder | a failed run prints its logs |
 
@@ -19,8 +20,16 @@ That last build still had a panic at a lone node's restart, which ended another 
 the limit is 800. Flooding faster then did cause shedding. So the flood now names a key that does not exist, which costs the relay nothing.
 
 **What is left.** At a load of 300 or more, tests that rest on the system's own limits of time still fail now and then: a desk's request has 20 s, a change
-of a cluster's members 10 s, a hello waits 4 s for a seat, and the keys of `TestKeysRotateWithAnOverlap` last 4 s. `TestRestartsWithNoAuthority` failed once, for no reason that was found,
+of a cluster's members 10 s, and a hello waits 4 s for a seat. `TestRestartsWithNoAuthority` failed once, for no reason that was found,
 and then passed 96 times.
+
+**Keys that last 4 s.** `TestKeysRotateWithAnOverlap` failed twice under load, with a packet refused for its key. It had 3.2 s in which to send that packet. It passed 72 times at a load of 80 to 150,
+and failed in just that way in two runs of three when its process was stopped for 4 s: the key had rightly expired. It now fails if a key is refused *before* its expiry, and has another round only if
+one was refused after (d2aa775). Stopped in the same way it passed 13 times of 14; in the other, a node's packets were also dropped for their route, as when one leaves the view. Keys erased an epoch early, or an epoch late, both fail it.
+
+`TestRecordsAreReadFromAnotherCell` and `TestCallsAcrossCellsSurviveFaults` have two minutes for all their steps. With nine such tests under the race detector on two busy cores, both ran out of it every time, at no one step.
+Each passed six times at a load of 350, and three while paused for seconds at a time, and the shared connection outlived 233 rounds of cuts. So we put those failures down to starvation, and changed neither.
+`TestSourcesFillEveryCellBeforeAnyIsRefused` failed there too, and [was right](pressure.md#what-we-got-wrong).
 
 **Strictness.** Bugs were planted again wherever a test had been changed. One went unnoticed: when the store's tests were split, none was left that
 held a shard's commits to the cap. There is one again.

@@ -4,6 +4,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"unicode"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/crypto/argon2"
 
 	"example.org/wick"
+	wasmargon2 "example.org/wick/lanternpost/internal/argon2"
 	"example.org/wick/lanternpost/internal/format"
 )
 
@@ -95,7 +97,11 @@ type Secret [32]byte
 // were given the same codename, nor one pose as the source to the other.
 func (c Codename) Secret(address string) Secret {
 	salt := []byte("lanternpost codename 1 " + address)
-	return Secret(argon2.IDKey([]byte(c), salt, stretchPasses, stretchKiB, stretchLanes, uint32(len(Secret{}))))
+	stretch := argon2.IDKey
+	if runtime.GOOS == "js" {
+		stretch = wasmargon2.IDKey
+	}
+	return Secret(stretch([]byte(c), salt, stretchPasses, stretchKiB, stretchLanes, uint32(len(Secret{}))))
 }
 
 // ID returns the name that the newsroom knows the secret's conversation by.

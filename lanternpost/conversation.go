@@ -50,6 +50,7 @@ type Conversation struct {
 	run      string // tells this Open from earlier ones
 	session  atomic.Pointer[wick.Session]
 	outdated atomic.Bool
+	links    wick.Links // unless cfg has its own
 
 	life    context.Context // ends at Close
 	endLife context.CancelFunc
@@ -69,12 +70,16 @@ type Conversation struct {
 // that went. A folder made with another secret gives [wick.ErrWrongKey].
 func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
 	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), dialled: make(chan struct{})}
+	if cfg.Wick.Links == nil {
+		c.cfg.Wick.Links = &c.links
+	}
 	c.life, c.endLife = context.WithCancel(context.Background())
 	err := c.dial(ctx)
 	close(c.dialled)
 	if err != nil {
 		c.endLife()
 		c.stopFeeder()
+		c.links.Close()
 		return nil, err
 	}
 	if err := c.sweepOutbox(ctx); err != nil {
@@ -243,5 +248,6 @@ func (c *Conversation) Close() error {
 	c.stopFeeder()
 	c.mover.Wait()
 	c.Session().Close() // a move may have ended with a new one
+	c.links.Close()
 	return err
 }

@@ -4,7 +4,7 @@ package lanternpost
 // conversation. If it has picked another it is told which, and opens a session there in place of
 // the first. Nothing is lost with the first, since a source cannot write until its history is back.
 // It also moves, to any other, if the cell that it picked goes down before answering.
-// A move hangs up and dials again, for a watcher of the link to see, so a return makes at most one of each kind.
+// A return makes at most one move of each kind. With constant pacing the connections stay, so none shows on the link.
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 	"example.org/wick"
 )
 
-// farewell is how long a source waits for the wrong cell to hear that its seat is free.
-const farewell = 10 * time.Second
+// farewell is how long a source waits for the wrong cell to hear that its seat is free: about two round trips.
+const farewell = 3 * time.Second
 
 // dial resumes the session in the folder, or opens one.
 func (c *Conversation) dial(ctx context.Context) error {

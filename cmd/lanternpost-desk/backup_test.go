@@ -1,26 +1,84 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/fstest"
+	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// layFolders makes a desk's file for a folder that has a part, old.toml, and one for an empty folder, new.toml.
 // The manual's own test backs a newsroom up and restores it. These have no node, and take the side roads.
+// They share what one newsroom has left: its key, and backups of its spool before and after it kept anything.
+var left struct {
+	sync.Once
+	key, empty, full []byte
+	archive          fstest.MapFS // has a document, a segment of a conversation that is packed, and a bundle
+}
+
+func runNewsroom(t *testing.T) {
+	ctx := testservice.Context(t)
+	service := testservice.New(t, testnet.Options{}, intake.Config{})
+	cfg := service.Configs[0]
+	folder := t.TempDir()
+	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: newsroom.Folder(folder), FoldAfter: time.Millisecond}))(t)
+	defer room.Close()
+	go room.Watch(ctx)
+	var packed atomic.Bool // a plain watch sees only the heads that have keys
+	go room.Node().Watch(ctx, "head", func(r intake.Record) { packed.Store(r.Value == nil) })
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
+	defer admin.Close()
+	backUp := func() []byte {
+		var backup bytes.Buffer
+		must.Succeed(t, admin.Backup(ctx, &backup))
+		return backup.Bytes()
+	}
+	left.key = must.Get(os.ReadFile(cfg.Key))(t)
+	left.empty = backUp()
+
+	source := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source()}))(t)
+	defer source.Close()
+	must.Get(source.Upload(ctx, "", "minutes", strings.NewReader("secret")))(t)
+	must.Succeed(t, source.End(ctx))
+	bundle := must.Get(json.Marshal(map[string]any{"Key": must.Get(room.Keep(ctx, []byte("lines")))(t)}))(t)
+	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Value: bundle}))
+	testnet.Eventually(t, "it is folded and packed", func() bool {
+		paths, _ := filepath.Glob(folder + "/*/*/[0-9]*")
+		return len(paths) == 3 && packed.Load()
+	})
+	left.full = backUp()
+	left.archive = fstest.MapFS{}
+	for _, path := range must.Get(fs.Glob(os.DirFS(folder), "*/*/*"))(t) {
+		left.archive[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
+	}
+}
+
+// layFolders makes a desk's file for a folder that has a part, old.toml, and one for an empty folder, new.toml.
 func layFolders(t *testing.T, old newsroom.Folder) (desk net.Listener) {
+	left.Do(func() { runNewsroom(t) })
 	t.Chdir(t.TempDir())
 	desk = must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { desk.Close() })
-	must.Get(intake.NewKey("service.key"))(t)
+	must.Succeed(t, os.WriteFile("service.key", left.key, 0o600))
 	file := func(folder newsroom.Folder) []byte {
 		return fmt.Appendf(nil, "intake = 'intake.toml'\nlisten = %q\ndocuments = %q", desk.Addr(), folder)
 	}
@@ -34,9 +92,10 @@ func layFolders(t *testing.T, old newsroom.Folder) (desk net.Listener) {
 }
 
 // backUp makes a backup of the old folder. What stands in for `wick cluster backup` then runs a script.
-func backUp(t *testing.T, spool, script string) error {
+func backUp(t *testing.T, spool []byte, script string) error {
 	dir := t.TempDir()
-	must.Succeed(t, os.WriteFile(dir+"/wick", fmt.Appendf(nil, "#!/bin/sh\nprintf %s >$4\n%s", spool, script), 0o700))
+	must.Succeed(t, os.WriteFile(dir+"/spool", spool, 0o600))
+	must.Succeed(t, os.WriteFile(dir+"/wick", fmt.Appendf(nil, "#!/bin/sh\ncp %s/spool $4\n%s", dir, script), 0o700))
 	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
 	return backupCmd{configArg{"old.toml"}, "backup"}.Run(t.Context())
 }
@@ -44,7 +103,7 @@ func backUp(t *testing.T, spool, script string) error {
 func TestMovingAndRestoringAFolder(t *testing.T) {
 	ctx := t.Context()
 	desk := layFolders(t, "old")
-	must.Succeed(t, backUp(t, "spool", ""))
+	must.Succeed(t, backUp(t, left.empty, ""))
 	const user = 4242
 	asRoot := os.Chown("spool", user, user) == nil
 	checkFile := func(file string) error {
@@ -83,12 +142,12 @@ func TestMovingAndRestoringAFolder(t *testing.T) {
 
 func TestABackupThatLacksPartsReplacesNoWholeOne(t *testing.T) {
 	layFolders(t, "old")
-	must.Succeed(t, backUp(t, "first", ""))
-	if backUp(t, "second", "rm -r old") == nil {
+	must.Succeed(t, backUp(t, left.empty, ""))
+	if backUp(t, left.full, "rm -r old") == nil {
 		t.Error("the archive went missing, and the backup succeeded")
 	}
-	if got := string(must.Get(os.ReadFile("backup/spool.backup"))(t)); got != "first" {
-		t.Errorf("the backup has the %s spool", got)
+	if !bytes.Equal(must.Get(os.ReadFile("backup/spool.backup"))(t), left.empty) {
+		t.Error("the backup has the second spool")
 	}
 }
 
@@ -97,13 +156,43 @@ func TestABackupNamesADamagedPartAndTakesItOnceItIsMended(t *testing.T) {
 	const path = "old/mi/minutes/7"
 	sound := must.Get(os.ReadFile(path))(t)
 	must.Succeed(t, os.WriteFile(path, append([]byte{sound[0] ^ 1}, sound[1:]...), 0o600))
-	if err := backUp(t, "spool", ""); err == nil || !strings.Contains(err.Error(), "minutes/7") || !exists("backup/spool.backup") {
+	if err := backUp(t, left.empty, ""); err == nil || !strings.Contains(err.Error(), "minutes/7") || !exists("backup/spool.backup") {
 		t.Errorf("it should save the rest, and name the part: %v", err)
 	}
 	must.Succeed(t, os.WriteFile(path, sound, 0o600))
-	must.Succeed(t, backUp(t, "spool", ""))
+	must.Succeed(t, backUp(t, left.empty, ""))
 	if got := must.Get(newsroom.Folder("backup/archive").Get(t.Context(), "minutes", 7))(t); got[0] != 2 {
 		t.Errorf("the backup has %v", got)
+	}
+}
+
+// A part that another cell has put in a bucket of its own is missing in just the same way.
+func TestSuccessMeansThatEveryPartHasBeenRead(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	restore := restoreCmd{configArg{"new.toml"}, "backup", true}
+	for path, file := range left.archive {
+		lacks := func(err error) bool { return err != nil && strings.Contains(err.Error(), path[len("xx/"):]) }
+		must.Succeed(t, errors.Join(os.Remove("old/"+path), os.RemoveAll("backup"), os.RemoveAll("new")))
+		if err := backUp(t, left.full, ""); !lacks(err) {
+			t.Errorf("without %s, a backup gives %v", path, err)
+		}
+		if err := restore.Run(t.Context()); !lacks(err) {
+			t.Errorf("without %s, a restore gives %v", path, err)
+		}
+		must.Succeed(t, errors.Join(os.WriteFile("old/"+path, file.Data, 0o600), backUp(t, left.full, "")))
+		must.Succeed(t, errors.Join(os.WriteFile("backup/archive/"+path, file.Data[1:], 0o600), backUp(t, left.full, "")))
+		if err := restore.Run(t.Context()); err != nil {
+			t.Errorf("after %s had rotted in the backup: %v", path, err)
+		}
+	}
+}
+
+func TestAMoveThatLeavesDamageSaysToKeepTheOldArchive(t *testing.T) {
+	layFolders(t, "old").Close()
+	must.Succeed(t, os.WriteFile("old/mi/minutes/7", []byte("rotten"), 0o600))
+	if err := (moveCmd{"old.toml", "new.toml"}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "keep the old") {
+		t.Errorf("it gives %v", err)
 	}
 }
 

@@ -10,21 +10,18 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
-	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/command/cli/versionflag"
+	"example.org/wick/internal/command/cli"
 	"example.org/wick/internal/command/garbage"
 	"example.org/wick/lanternpost/desk"
 	"example.org/wick/lanternpost/newsroom"
 )
 
-var cli struct {
+type commands struct {
 	Run         runCmd         `cmd:"" help:"Run an intake node and its desk."`
 	Check       checkCmd       `cmd:"" help:"Try the desk's file: its certificate, its bucket, its mail server and its webhook."`
 	Invite      inviteCmd      `cmd:"" help:"Print a link at which someone sets up an account, or replaces a lost passphrase."`
@@ -40,19 +37,7 @@ var cli struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal kills
-	err := kong.Parse(&cli,
-		kong.Name("lanternpost-desk"),
-		versionflag.For("lanternpost-desk"),
-		kong.Description("A newsroom's end of the Lanternpost tip line."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	).Run()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "lanternpost-desk:", err)
-		os.Exit(1)
-	}
+	cli.Main("lanternpost-desk", "A newsroom's end of the Lanternpost tip line.", &commands{})
 }
 
 type configArg struct {

@@ -4,7 +4,7 @@
 //	network, link, servedBy, languages   the network file, and what the page knows of itself
 //	mount()                              readies the disk, and tells whether it keeps nothing
 //	stretchApart(codename, salt)         runs this program again in another worker, with
-//	stretch                              in place of all the rest
+//	job                                  a promise of those two, in place of all the rest
 package main
 
 import (
@@ -27,7 +27,7 @@ const folder = "/lanternpost"
 
 func main() {
 	host := js.Global().Get("host")
-	if job := host.Get("stretch"); job.Truthy() {
+	if job := host.Get("job"); job.Truthy() {
 		stretch(job)
 		return
 	}
@@ -48,7 +48,8 @@ func main() {
 
 func post(message map[string]any) { js.Global().Call("postMessage", message) }
 
-func stretch(job js.Value) {
+func stretch(promise js.Value) {
+	job, _ := browser.Await(promise) // it is never rejected
 	secret := lanternpost.Codename(job.Get("codename").String()).Secret(job.Get("salt").String())
 	bytes := js.Global().Get("Uint8Array").New(len(secret))
 	js.CopyBytesToJS(bytes, secret[:])

@@ -118,6 +118,7 @@ type profileFlag struct {
 type labRunCmd struct {
 	scenarioFlags
 	Out string `required:"" placeholder:"DIR" help:"Where to write the record, the report and the logs."`
+	Day int    `placeholder:"CONVERSATIONS" help:"First load the cell with so many ended conversations; a day has 900000. Then also time the inbox, searches and restarts."`
 	profileFlag
 }
 
@@ -126,7 +127,7 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return verdict(lab.Run(ctx, sc, c.Out, c.Profile, os.Stderr))
+	return verdict(lab.Run(ctx, sc, c.Out, c.Profile, c.Day, os.Stderr))
 }
 
 func verdict(r *report.Report, err error) error {

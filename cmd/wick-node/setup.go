@@ -3,17 +3,17 @@ package main
 import (
 	"fmt"
 
-	"example.org/wick/internal/command/cli"
 	"example.org/wick/internal/hop/authority"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 )
 
 type keygenCmd struct {
 	File string `arg:"" help:"Where to keep the secret key."`
 }
 
-func (c *keygenCmd) Run() error { return cli.MakeIdentity(c.File) }
+func (c *keygenCmd) Run() error { return node.MakeIdentity(c.File) }
 
 type checkCmd struct {
 	Role   string `arg:"" enum:"relay,gateway,authority" help:"One of ${enum}."`
@@ -41,7 +41,7 @@ func (c *checkCmd) Run() error {
 			return err
 		}
 	}
-	_, err = network.Seat(id.Key())
+	_, err = netfile.Seat(network, id.Key())
 	switch {
 	case c.Role == "authority" && err != nil:
 		return fmt.Errorf("%s %w", cfg.Network, err)
@@ -59,7 +59,7 @@ func (c *checkCmd) load() (cfg node.Config, err error) {
 	}
 	whole, err := authority.LoadConfig(c.Config)
 	if err == nil {
-		_, err = directory.LoadRoster(whole.Roster)
+		_, err = netfile.LoadRoster(whole.Roster)
 	}
 	return whole.Config, err
 }

@@ -29,7 +29,9 @@ const (
 	cellMagic        = "wick spool backup "
 )
 
-func cellEntry(cell cells.Cell) string { return fmt.Sprintf("cell-%d.backup", cell.Number) }
+var errIncomplete = errors.New("the backup lacks some cells")
+
+func cellEntry(cell cells.Cell) string { return fmt.Sprintf(cells.BackupName, cell.Number) }
 
 type clusterBackup struct {
 	intakeFile
@@ -42,7 +44,7 @@ func (c *clusterBackup) Run(ctx context.Context) error {
 		return err
 	}
 	if len(s.cells) > 1 {
-		return s.backUpAll(ctx, c.File)
+		return writeBackup(c.File, func(w io.Writer) error { return s.backUpAll(ctx, w) })
 	}
 	return s.withAdmin(s.cells[0], func(admin *replica.Admin) error {
 		if !s.known { // so there may be other cells
@@ -54,27 +56,25 @@ func (c *clusterBackup) Run(ctx context.Context) error {
 
 // writeBackup leaves at path either a whole backup or what was there before.
 func writeBackup(path string, write func(io.Writer) error) error {
-	partial, err := writePartial(path, write)
-	if err != nil {
-		return err
-	}
-	return putInPlace(partial, path)
-}
-
-// writePartial returns the name of a new file beside path, which write has filled.
-func writePartial(path string, write func(io.Writer) error) (string, error) {
 	if err := errors.Join(mayReplace(path), mayReplace(path+incompleteSuffix)); err != nil {
-		return "", err
+		return err
 	}
 	f, err := os.CreateTemp(filepath.Dir(path), ".partial-")
 	if err != nil {
-		return "", err
+		return err
 	}
-	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
-		os.Remove(f.Name())
-		return "", err
+	var lacking error
+	err = write(f)
+	if errors.Is(err, errIncomplete) {
+		lacking = fmt.Errorf("%s is left as it was, since %w", path, err)
+		path += incompleteSuffix
+		err = nil
 	}
-	return f.Name(), nil
+	if err := durable.Replace(path, f, err); err != nil {
+		return errors.Join(err, lacking)
+	}
+	fmt.Printf("Wrote %s. It can be read only with the service's key.\n", path)
+	return lacking
 }
 
 // mayReplace fails if there is anything at path but an earlier backup, or an empty file.
@@ -107,80 +107,38 @@ func isBackup(path string) bool {
 	return string(start) == cellMagic
 }
 
-func putInPlace(partial, path string) error {
-	defer os.Remove(partial)
-	if err := os.Rename(partial, path); err != nil {
-		return err
-	}
-	if err := durable.SyncDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	fmt.Printf("Wrote %s. It can be read only with the service's key.\n", path)
-	return nil
-}
-
 // backUpAll copies the cells in turn. One that is down does not keep the others from being saved.
-func (s *service) backUpAll(ctx context.Context, path string) error {
+// What it has written by then does no harm, since only the cells in the list count.
+func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 	var saved cells.List
 	var missing error
-	partial, err := writePartial(path, func(w io.Writer) error {
-		archive := zip.NewWriter(w)
-		for _, cell := range s.cells.Lasting() {
-			if cell.Admission == directory.Retired {
-				continue
-			}
-			part, err := writePartial(path, func(w io.Writer) error {
-				return s.withAdmin(cell, func(admin *replica.Admin) error { return admin.Backup(ctx, w) })
-			})
-			if err != nil {
-				missing = errors.Join(missing, fmt.Errorf("cell %d: %w", cell.Number, err))
-				continue
-			}
-			if err := moveInto(archive, cellEntry(cell), part); err != nil {
-				return err
-			}
-			fmt.Printf("Cell %d: copied.\n", cell.Number)
-			saved = append(saved, cell)
+	archive := zip.NewWriter(w)
+	for _, cell := range s.cells.Lasting() {
+		if cell.Admission == directory.Retired {
+			continue
 		}
-		if len(saved) == 0 {
-			return missing
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: cellEntry(cell), Method: zip.Store}) // it is encrypted, and would not shrink
+		if err != nil {
+			return err
 		}
-		return finishArchive(archive, saved)
-	})
+		if err := s.withAdmin(cell, func(admin *replica.Admin) error { return admin.Backup(ctx, entry) }); err != nil {
+			missing = errors.Join(missing, fmt.Errorf("cell %d: %w", cell.Number, err))
+			continue
+		}
+		fmt.Printf("Cell %d: copied.\n", cell.Number)
+		saved = append(saved, cell)
+	}
+	if len(saved) == 0 {
+		return missing
+	}
+	list, err := archive.Create(listEntry)
 	if err != nil {
 		return err
 	}
-	if missing == nil {
-		return putInPlace(partial, path)
-	}
-	lacking := fmt.Errorf("the backup lacks some cells, so %s is left as it was", path)
-	return errors.Join(putInPlace(partial, path+incompleteSuffix), lacking, missing)
-}
-
-func moveInto(archive *zip.Writer, name, path string) error {
-	defer os.Remove(path)
-	f, err := os.Open(path)
-	if err != nil {
+	if err := errors.Join(json.NewEncoder(list).Encode(saved), archive.Close()); err != nil || missing == nil {
 		return err
 	}
-	defer f.Close()
-	entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // it is encrypted, and would not shrink
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(entry, f)
-	return err
-}
-
-func finishArchive(archive *zip.Writer, saved cells.List) error {
-	entry, err := archive.Create(listEntry)
-	if err != nil {
-		return err
-	}
-	if err := json.NewEncoder(entry).Encode(saved); err != nil {
-		return err
-	}
-	return archive.Close()
+	return errors.Join(errIncomplete, missing)
 }
 
 type clusterRestore struct {

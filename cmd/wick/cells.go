@@ -45,7 +45,7 @@ func (f intakeFile) findService(ctx context.Context) (*service, error) {
 		s.known = s.known || s.cells != nil
 	}
 	if _, listed := s.cells.Find(uint8(cfg.Cell)); !listed {
-		s.cells = append(s.cells, cells.Cell{Number: uint8(cfg.Cell)})
+		s.cells = append(s.cells, s.own())
 	}
 	return s, nil
 }
@@ -53,7 +53,7 @@ func (f intakeFile) findService(ctx context.Context) (*service, error) {
 // askForCells asks all the nodes of the file's own cell. It prefers a list in which some node works,
 // since that is from the view, and a node that waits to start has only what it remembers.
 func (s *service) askForCells(ctx context.Context) error {
-	own, err := s.spool(cells.Cell{Number: uint8(s.cfg.Cell)})
+	own, err := s.spool(s.own())
 	if err != nil {
 		return err
 	}
@@ -95,6 +95,8 @@ func addressesOf(spool store.Config) []string {
 	return append([]string{spool.Address}, spool.Peers...)
 }
 
+func (s *service) own() cells.Cell { return cells.Cell{Number: uint8(s.cfg.Cell)} }
+
 func (s *service) isOwn(cell cells.Cell) bool { return wick.Cell(cell.Number) == s.cfg.Cell }
 
 // spool returns the key and the addresses by which a cell is reached.
@@ -107,9 +109,7 @@ func (s *service) spool(cell cells.Cell) (store.Config, error) {
 		}
 		cfg = intake.Config{Key: s.cfg.Key, Cell: wick.Cell(cell.Number), Cluster: addresses[0], Peers: addresses[1:]}
 	}
-	spool, err := spoolconfig.Of(cfg)
-	spool.KeyFile = cfg.Key
-	return spool, err
+	return spoolconfig.Of(cfg)
 }
 
 func (s *service) withAdmin(cell cells.Cell, use func(*replica.Admin) error) error {

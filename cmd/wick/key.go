@@ -1,28 +1,17 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"slices"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/base/when"
-	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
-	"example.org/wick/internal/service/peer"
 )
 
 // maxDays keeps a certificate short-lived, whatever is typed.
 const maxDays = 366
-
-func init() {
-	command("key", "Operators", "Use a service's root key. None of this needs a network.", &keyCmd{})
-}
 
 type keyCmd struct {
 	Certify keyCertify `cmd:"" help:"Certify the intake nodes, or renew their certificates, and write the file for them."`
@@ -105,35 +94,4 @@ func showKeys(path string) error {
 		fmt.Printf("node         %v, until %s\n", identity, certificate.Until.UTC().Format(time.DateOnly))
 	}
 	return nil
-}
-
-// askForKeys asks one node how it is certified.
-func (s *service) askForKeys(ctx context.Context, cell cells.Cell, address string) (cells.KeyState, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	alone := service{cfg: intake.Config{Key: s.cfg.Key, Cell: wick.Cell(cell.Number), Cluster: address}}
-	return ask(ctx, &alone, cell, cells.MethodKeys, peer.None{})
-}
-
-// printKeys ends `wick cluster status` with the nodes that need new keys, or else with when the first will.
-func printKeys(w io.Writer, states []cellStatus) {
-	var holdRoot, advised bool
-	var first time.Time
-	for _, cell := range states {
-		for _, address := range slices.Sorted(maps.Keys(cell.keys)) {
-			keys := cell.keys[address]
-			holdRoot = holdRoot || keys.HoldsRoot
-			first = when.Earliest(first, keys.Until)
-			if keys.Advice != "" {
-				advised = true
-				fmt.Fprintf(w, "The node at %s needs new keys, since %s.\n", address, keys.Advice)
-			}
-		}
-	}
-	switch {
-	case holdRoot:
-		fmt.Fprintln(w, "The root key is on a node, so a theft could not be undone: see docs/keys.md.")
-	case !advised && !first.IsZero():
-		fmt.Fprintf(w, "The nodes are certified until %s.\n", first.UTC().Format(time.DateOnly))
-	}
 }

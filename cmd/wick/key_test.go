@@ -56,8 +56,6 @@ func TestCertificatesAreRenewedOneNodeAtATime(t *testing.T) {
 	t.Parallel()
 	o := newOffline(t, testnet.Options{Intakes: 3}, 10*24*time.Hour)
 	o.Start()
-	file := fileOf(t, o.Configs[0])
-	statusSays(t, file, true, "needs new keys, since its certificate runs out on")
 	first := must.Get(o.Dial(o.Source()))(t)
 	old := *o.Net.Await(t, func(*directory.View) bool { return true }).Cell(o.Address, 0).Handshake()
 
@@ -68,7 +66,6 @@ func TestCertificatesAreRenewedOneNodeAtATime(t *testing.T) {
 		o.echo(must.Get(o.Dial(o.Source()))(t))
 	}
 	o.echo(first)
-	statusSays(t, file, true, "The nodes are certified until")
 	o.Net.Await(t, func(v *directory.View) bool {
 		key := v.Cell(o.Address, 0).Handshake()
 		return key != nil && *key != old

@@ -5,12 +5,8 @@ import (
 	"os"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/command/cli"
+	"example.org/wick/internal/hop/node"
 )
-
-func init() {
-	command("keygen", "Operators", "Make a node's identity, and print its public key.", &keygenCmd{})
-}
 
 type keygenCmd struct {
 	File    string `arg:"" help:"Where to keep the secret key."`
@@ -26,5 +22,5 @@ func (c *keygenCmd) Run() error {
 		}
 		return err
 	}
-	return cli.MakeIdentity(c.File)
+	return node.MakeIdentity(c.File)
 }

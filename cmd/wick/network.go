@@ -9,10 +9,6 @@ import (
 	"example.org/wick/internal/network/link"
 )
 
-func init() {
-	command("network", "Operators", "Set up a network from a list of hosts, and look after it.", &networkCmd{})
-}
-
 type networkCmd struct {
 	Init    networkInit    `cmd:"" help:"Write every machine's files. Run it again after any change: it keeps every key."`
 	Join    networkJoin    `cmd:"" help:"The same, for your machines in someone else's network. It writes the stanza to send them."`

@@ -29,7 +29,6 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 	}
 	states := s.inspectAll(ctx)
 	defer upgradeOf(states).print(w)
-	defer printKeys(w, states)
 	if len(states) == 1 {
 		return states[0].printAlone(w)
 	}
@@ -49,9 +48,8 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 type cellStatus struct {
 	cells.Cell
 	nodes []replica.NodeStatus
-	keys  map[string]cells.KeyState // of the nodes that are serving, by address
-	state *cells.State              // nil if no node could say
-	err   error                     // why its nodes could not even be asked
+	state *cells.State // nil if no node could say
+	err   error        // why its nodes could not even be asked
 }
 
 func (s *service) inspectAll(ctx context.Context) []cellStatus {
@@ -74,15 +72,6 @@ func (s *service) inspect(ctx context.Context, cell cells.Cell) cellStatus {
 		return nil
 	})
 	serving := func(n replica.NodeStatus) bool { return n.Up && n.Waiting == "" }
-	status.keys = make(map[string]cells.KeyState)
-	for _, n := range status.nodes {
-		if !serving(n) {
-			continue
-		}
-		if keys, err := s.askForKeys(ctx, cell, n.Address); err == nil {
-			status.keys[n.Address] = keys
-		}
-	}
 	if len(s.cells) == 1 || !slices.ContainsFunc(status.nodes, serving) {
 		return status
 	}

@@ -52,6 +52,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} drops packets for want of capacity. Give it more, or add a node beside it."
+      - alert: WickNodeFillingUp
+        expr: wick_fill_percent >= 70
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has a table that is {{ $value }}% full; its log says which. Add a node beside it."
       - alert: WickLoopsAreNotReturning
         expr: rate(wick_loops_returned_total[10m]) < 0.3 * rate(wick_loops_total[10m]) and wick_packets_sent_total > 0
         for: 10m
@@ -150,11 +156,11 @@ groups:
         annotations:
           summary: "The spool's index takes over 60% of memory_mib, and at 75% unanswered sources are slowed. Delete conversations, or raise it."
       - alert: WickDiskNearlyFull
-        expr: wick_store_disk_free_bytes < 2e9
+        expr: wick_store_disk_free_bytes < 2e9 or predict_linear(wick_store_disk_free_bytes[1h], 6 * 3600) < 0 and wick_store_disk_free_bytes offset 1h
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has under 2 GB left on the spool's disk. Make room."
+          summary: "{{ $labels.instance }} has under 2 GB left on the spool's disk, or will fill it within six hours. Make room."
       - alert: WickCommitsSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(wick_store_commit_seconds_bucket[5m]))) > 0.1
         for: 15m

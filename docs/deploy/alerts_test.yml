@@ -75,6 +75,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'wick_fill_percent', values: 20+0x119 75+0x119}
+      - {series: 'wick_store_disk_free_bytes', values: 30000000000+0x119 30000000000-100000000x119}
+    promql_expr_test:
+      - {eval_time: 115m, expr: 'count(ALERTS{alertstate="firing"})'}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickNodeFillingUp", alertstate="firing"})', exp_samples: [{value: 1}]}
+      - {eval_time: 235m, expr: 'count(ALERTS{alertname="WickDiskNearlyFull", alertstate="firing"})', exp_samples: [{value: 1}]}
+
+  - interval: 1m
+    input_series:
       - {series: 'wick_packets_dropped_total{reason="overload"}', values: 0+0x119 0+10x119}
     promql_expr_test:
       - {eval_time: 115m, expr: 'count(ALERTS{alertname="WickNodeOverloaded", alertstate="firing"})'}

@@ -62,6 +62,9 @@ func ServeBucket(bucket string, folder newsroom.Folder) http.Handler {
 	})
 	route("GET /%s/{name}/{n}", func(w http.ResponseWriter, r *http.Request, name string, n int) error {
 		part, err := folder.Get(r.Context(), name, n)
+		if errors.Is(err, fs.ErrNotExist) {
+			part, err = oldSegment(name)
+		}
 		if err == nil {
 			w.Header().Set("Content-Length", strconv.Itoa(len(part)))
 			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))

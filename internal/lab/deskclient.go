@@ -100,6 +100,9 @@ func (c *deskClient) call(ctx context.Context, node Process, path, token string,
 	request.Header.Set("Content-Type", kind)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
+		if !strings.HasPrefix(path, "/api/") {
+			request.AddCookie(&http.Cookie{Name: "lanternpost-desk", Value: token})
+		}
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

@@ -31,10 +31,14 @@ func (h *host) format() error {
 		return err
 	}
 	for p := range h.children {
-		if p.Role() == scenario.Intake {
-			if err := intake.Create(h.layout.intakeConfig(p, h.disk(p))); err != nil {
-				return err
-			}
+		var err error
+		if p.Role() == scenario.Intake && h.day != nil {
+			err = os.Rename(filepath.Join(h.day.dir, p.Name), h.disk(p))
+		} else if p.Role() == scenario.Intake {
+			err = intake.Create(h.layout.intakeConfig(p, h.disk(p)))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	for _, path := range []string{mark, filepath.Dir(h.Data)} {

@@ -23,6 +23,7 @@
 //	witness.go                       the lab's own account of the blocks
 //	handin.go, judge.go              how the hosts judge a large run themselves
 //	merge.go                         from records or judgements to the report
+//	day.go                           a cell that already holds a day
 //	up.go                            a network with no scenario
 //
 // The lab promises that the code under test is the code that ships, reached
@@ -48,8 +49,8 @@ const (
 	startLeadPerNode = 20 * time.Millisecond
 )
 
-// Run runs a scenario on this machine, and writes its record and its report to out.
-func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []string, console io.Writer) (*report.Report, error) {
+// Run runs a scenario on this machine, and writes its record and its report to out. Its cell begins with so many old conversations.
+func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []string, old int, console io.Writer) (*report.Report, error) {
 	// The disks go beside the records, since a temporary folder may be memory.
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return nil, err
@@ -63,9 +64,19 @@ func Run(ctx context.Context, sc *scenario.Scenario, out string, profile []strin
 	if err != nil {
 		return nil, err
 	}
-	start := time.Now().Add(startLead + startLeadPerNode*time.Duration(len(l.Processes)))
+	lead := startLead + startLeadPerNode*time.Duration(len(l.Processes))
+	var history *day
+	if old > 0 {
+		history, err = loadDay(ctx, l, old, console)
+		if err != nil {
+			return nil, err
+		}
+		defer history.bucket.Close()
+		lead += dayLead
+	}
+	start := time.Now().Add(lead)
 	fmt.Fprintf(console, "%s: %d processes, %d sessions; logs in %s\n", sc.Name, len(l.Processes), sc.Sessions.Count, filepath.Join(out, logsDir))
-	if err := RunHost(ctx, l, HostConfig{Start: start, Data: work, Records: out, Profile: profile, Console: console}); err != nil {
+	if err := RunHost(ctx, l, HostConfig{Start: start, Data: work, Records: out, Profile: profile, Console: console, day: history}); err != nil {
 		return nil, err
 	}
 	parts := partsOf(out, start)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/lab/scenario"
-	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 )
 
 func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
@@ -47,7 +47,7 @@ func TestLayoutGivesEachRoleToItsHosts(t *testing.T) {
 	if again, err := LoadLayout(dir); err != nil || !reflect.DeepEqual(again.Processes, l.Processes) || again.Service != l.Service {
 		t.Errorf("the layout did not come back from its folder: %v", err)
 	}
-	if roster, err := directory.LoadRoster(l.path(rosterFile)); err != nil || len(roster.Nodes) != 165 {
+	if roster, err := netfile.LoadRoster(l.path(rosterFile)); err != nil || len(roster.Nodes) != 165 {
 		t.Errorf("the roster: %v", err)
 	}
 	if _, err := NewLayout(dir, sc, hosts); err == nil {

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/wick/internal/command/garbage"
 	"example.org/wick/internal/hop/authority"
 	"example.org/wick/internal/hop/gateway"
 	"example.org/wick/internal/hop/node"
@@ -78,12 +79,15 @@ func RunProcess(ctx context.Context, l *Layout, cfg ProcessConfig) (err error) {
 
 	switch p.self.Role() {
 	case scenario.Relay:
+		go garbage.Quiet(ctx)
 		return relay.Run(ctx, l.nodeConfig(p.self), p.hooks(ctx))
 	case scenario.Gateway:
 		cfg := l.nodeConfig(p.self)
 		cfg.Web = l.webConfig(p.self)
+		go garbage.Gateway(ctx)
 		return gateway.Run(ctx, cfg, p.hooks(ctx))
 	case scenario.Authority:
+		go garbage.Quiet(ctx)
 		return authority.Run(ctx, authority.Config{Config: l.nodeConfig(p.self), Roster: l.path(rosterFile)}, p.hooks(ctx))
 	case scenario.Intake:
 		return p.runIntake(ctx)
@@ -108,7 +112,7 @@ func (p *process) at(t time.Duration) time.Time { return p.zero.Add(t) }
 func (p *process) profiles(ctx context.Context) {
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR1)
-	if p.Profile && !p.ReadBack && sleepUntil(ctx, p.zero) {
+	if p.Profile && time.Now().Before(p.at(p.scenario.Duration)) && sleepUntil(ctx, p.zero) {
 		p.profile(ctx, time.Until(p.at(p.scenario.Duration)))
 	}
 	for {

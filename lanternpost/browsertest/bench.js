@@ -78,9 +78,10 @@ async function open(stage, site, number) {
   const restore = slowDown(browser);
   const began = Date.now();
   const tab = await browser.open(site.link);
-  let welcomed;
+  let welcomed, stretched;
+  tab.page.on("workerdestroyed", () => (stretched = secondsSince(began)));
   await tab.begin((screen) => (screen === "welcome" ? (welcomed = secondsSince(began)) : sleep(1000 * noting)));
-  console.log(`opening ${number}: welcome after ${welcomed} s, conversation open after ${secondsSince(began)} s, of which ${noting} noting the codename`);
+  console.log(`opening ${number}: welcome after ${welcomed} s, codename stretched after ${stretched} s, conversation open after ${secondsSince(began)} s, of which ${noting} noting the codename`);
   return { browser, tab, restore };
 }
 

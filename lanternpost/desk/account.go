@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -21,18 +20,6 @@ import (
 	"golang.org/x/crypto/argon2"
 
 	"example.org/wick/intake"
-)
-
-const (
-	minPassphrase = 15 // characters, as NIST SP 800-63B asks of a passphrase alone
-	// Argon2id's costs are RFC 9106's second recommendation.
-	hashPasses     = 3
-	hashKiB        = 64 << 10
-	hashLanes      = 4
-	codePeriod     = 30 // seconds
-	inviteLifetime = 24 * time.Hour
-	// inviteEarly is how far ahead the clock of the machine that makes an invitation may be.
-	inviteEarly = time.Minute
 )
 
 var validName = regexp.MustCompile(`^[a-z][a-z0-9._-]{1,31}$`)
@@ -88,12 +75,16 @@ type account struct {
 	Name       string
 	Admin      bool
 	Removed    bool
+	Removals   int       `json:",omitempty"` // of this name, ever
 	Changed    time.Time // logins and invitations from before are void
 	Salt, Hash []byte
 	Secret     string // the authenticator's
 	Step       int64  // of the last code taken, so that none is taken twice
 	LastLogin  time.Time
 	Origins    []string // the latest addresses that it signed in from
+	// Failures counts the tries since then that had one factor right. Enough of them have it Locked, until that time.
+	Failures int       `json:",omitempty"`
+	Locked   time.Time `json:",omitzero"`
 }
 
 // Keys are not encrypted, so an account's does not hold its name.
@@ -101,23 +92,21 @@ func (d *Desk) accountKey(name string) string {
 	return fmt.Sprintf(accountPrefix+"%x", d.cfg.Key.sign("account", []byte(name))[:16])
 }
 
-func (d *Desk) accounts(ctx context.Context) ([]account, error) {
-	var all []account
-	for e, err := range d.node.Entries(ctx, accountPrefix, "") {
-		var a account
-		if err == nil {
-			err = json.Unmarshal(e.Value, &a)
-		}
-		if err != nil {
-			return nil, err
-		}
+// account returns the account of a name, which has no Hash if there is none.
+func (d *Desk) account(ctx context.Context, name string) (account, intake.Entry, error) {
+	return load[account](ctx, d, d.accountKey(name))
+}
+
+func (d *Desk) accounts(ctx context.Context) (all []account, err error) {
+	entries, err := d.entries(ctx, accountPrefix, "", unlimited)
+	for _, e := range entries {
 		// An account from before a revocation is filed under another key. It is void, since a thief has its secrets.
-		if !a.Removed && e.Key == d.accountKey(a.Name) {
+		if a := decoded[account](e.Value); !a.Removed && e.Key == d.accountKey(a.Name) {
 			all = append(all, a)
 		}
 	}
 	slices.SortFunc(all, func(a, b account) int { return strings.Compare(a.Name, b.Name) })
-	return all, nil
+	return all, err
 }
 
 // invited returns a valid invitation, and the entry of the account that it would replace.
@@ -133,8 +122,7 @@ func (d *Desk) invited(ctx context.Context, token string) (invitation, intake.En
 	if err := d.awaitRound(ctx, staleAfter); err != nil {
 		return inv, intake.Entry{}, err
 	}
-	var a account
-	e, err := d.load(ctx, d.accountKey(inv.Name), &a)
+	a, e, err := d.account(ctx, inv.Name)
 	if err == nil && (!inv.Issued.After(a.Changed) || d.now().Sub(inv.Issued) > inviteLifetime) {
 		err = errInvitation
 	}
@@ -142,36 +130,37 @@ func (d *Desk) invited(ctx context.Context, token string) (invitation, intake.En
 }
 
 // enrol makes the invited account. The code shows that the authenticator has the secret.
-func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secret, code string) (*account, error) {
+func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secret, code string) (err error) {
 	if utf8.RuneCountInString(passphrase) < minPassphrase {
-		return nil, badInput(fmt.Sprintf("The passphrase needs at least %d characters. Four or five unrelated words are easy to remember.", minPassphrase))
+		return badInput(fmt.Sprintf("The passphrase needs at least %d characters. Four or five unrelated words are easy to remember.", minPassphrase))
 	}
 	now := d.now()
-	a := &account{Name: inv.Name, Admin: inv.Admin, Changed: now, LastLogin: now, Salt: []byte(rand.Text()), Secret: secret}
+	old := decoded[account](e.Value)
+	a := &account{Name: inv.Name, Admin: inv.Admin, Removals: old.Removals, Changed: now, Salt: []byte(rand.Text()), Secret: secret}
 	if inv.Issued.After(now) { // by a machine whose clock is ahead
 		a.Changed = inv.Issued
 	}
-	if len(secret) != secretLength || !a.takeCode(code, now) {
-		return nil, badInput("That code does not match. Scan the picture, check that your phone's clock is right, and type the six digits that it shows now.")
+	step, codeRight := a.matchCode(code, now)
+	if len(secret) != secretLength || !codeRight {
+		return badInput("That code does not match. Scan the picture, check that your phone's clock is right, and type the six digits that it shows now.")
 	}
-	a.noteOrigin(v.origin())
-	var err error
+	a.noteSignIn(now, step, v.origin())
 	a.Hash, err = d.stretch(v.ctx, passphrase, a.Salt, true)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	v.editor = a
 	if err := d.record(v, "set up an account", ""); err != nil {
-		return nil, err
+		return err
 	}
-	_, err = d.publish(v.ctx, e, a)
+	err = d.publish(v.ctx, e, a)
 	if errors.Is(err, intake.ErrConflict) {
 		err = errInvitation
 	}
-	if e.Value != nil { // it has replaced an account, whose logins are now void
-		outwaitChecks()
+	if err == nil && old.Hash != nil {
+		err = d.void(v.ctx, e.Key, a)
 	}
-	return a, err
+	return err
 }
 
 func (d *Desk) remove(v *visit, name string) error {
@@ -181,34 +170,19 @@ func (d *Desk) remove(v *visit, name string) error {
 	if err := d.record(v, "removed an account", name); err != nil {
 		return err
 	}
-	var old account
-	e, err := d.load(v.ctx, d.accountKey(name), &old)
+	old, e, err := d.account(v.ctx, name)
 	if err != nil {
 		return err
 	}
-	removed := account{Name: name, Removed: true, Changed: d.now()}
+	removed := account{Name: name, Removed: true, Removals: old.Removals + 1, Changed: d.now()}
 	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
 		removed.Changed = old.Changed
 	}
-	silent, err := d.publish(v.ctx, e, removed)
-	outwaitChecks()
-	if len(silent) > 0 {
-		return errUntold(silent)
-	}
-	return err
+	return d.void(v.ctx, e.Key, removed)
 }
 
 // errBusy means that guessers have taken all the time that strangers' passphrases may have.
 var errBusy = errors.New("too many passphrases are waiting")
-
-const (
-	// Passphrases from unfamiliar addresses are stretched at this rate at most, for each core. With the garbage
-	// that they leave, that is a twentieth of it.
-	strangersPerSecond = 0.125
-	strangersBurst     = 10
-	// strangersWait is how long one of them waits for its turn.
-	strangersWait = 2 * time.Second
-)
 
 // stretch hashes a passphrase. There is one permit for trusted visitors and one for all others, which
 // bounds the memory and the time that guessers can take, and keeps them out of editors' way.
@@ -235,14 +209,13 @@ func (d *Desk) stretch(ctx context.Context, passphrase string, salt []byte, trus
 	return argon2.IDKey([]byte(passphrase), salt, hashPasses, hashKiB, hashLanes, 32), nil
 }
 
-// takeCode accepts a TOTP code (RFC 6238) of this period or a neighbour, once.
-func (a *account) takeCode(code string, now time.Time) bool {
+// matchCode reports whether a TOTP code (RFC 6238) is of this period or a neighbour, and later than the last that was taken.
+func (a *account) matchCode(code string, now time.Time) (step int64, matches bool) {
 	present := now.Unix() / codePeriod
 	for step := max(present-1, a.Step+1); step <= present+1; step++ {
 		if hotp.Validate(strings.ReplaceAll(code, " ", ""), uint64(step), a.Secret) {
-			a.Step = step
-			return true
+			return step, true
 		}
 	}
-	return false
+	return 0, false
 }

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strconv"
@@ -10,11 +11,6 @@ import (
 	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
-
-// apiWait is the longest that a request with ?wait is held. It leaves time within patience to answer.
-const apiWait = 10 * time.Second
-
-var errNoMessageID = badInput("Give the message an id of your own, so that a retry is delivered once.")
 
 type conversationJSON struct {
 	ID        lanternpost.ID `json:"id"`
@@ -72,37 +68,31 @@ func entryOf(e lanternpost.Entry) entryJSON {
 	return j
 }
 
-func (v *visit) decode(body any) error {
-	dec := json.NewDecoder(v.r.Body)
-	dec.DisallowUnknownFields()
-	if err := dec.Decode(body); err != nil {
-		return badInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
+// withBody gives fn the request's JSON.
+func withBody[T any](fn func(*visit, T) error) func(*visit) error {
+	return func(v *visit) error {
+		var body T
+		dec := json.NewDecoder(v.r.Body)
+		dec.DisallowUnknownFields()
+		if err := dec.Decode(&body); err != nil {
+			return badInput("The body is not the JSON that docs/desk.md describes: " + err.Error() + ".")
+		}
+		return fn(v, body)
 	}
-	return nil
 }
 
-func (d *Desk) apiLogin(v *visit) error {
-	var body struct{ Name, Passphrase, Code string }
-	if err := v.decode(&body); err != nil {
+func (d *Desk) apiLogin(v *visit, body struct{ Name, Passphrase, Code string }) error {
+	if err := d.authenticate(v, body.Name, body.Passphrase, body.Code); err != nil {
 		return err
 	}
-	a, err := d.authenticate(v, body.Name, body.Passphrase, body.Code)
-	if err != nil {
-		return err
-	}
-	token, expires, err := d.signIn(v, a)
+	token, expires, err := d.signIn(v)
 	if err != nil {
 		return err
 	}
 	return v.json(http.StatusOK, map[string]any{"token": token, "expires": expires.UTC()})
 }
 
-func (d *Desk) apiLogout(v *visit) error {
-	if err := d.signOut(v); err != nil {
-		return err
-	}
-	return v.done()
-}
+func (d *Desk) apiLogout(v *visit) error { return v.finish(d.signOut(v), "") }
 
 func (d *Desk) apiList(v *visit) error {
 	q, err := parseQuery(v.r.URL.Query())
@@ -133,29 +123,11 @@ func naming(silent fanout.Silence, answer map[string]any) map[string]any {
 }
 
 func (d *Desk) apiConversation(v *visit) error {
-	id, err := v.conversation()
-	if err != nil {
-		return err
+	from, err := strconv.Atoi(cmp.Or(v.r.URL.Query().Get("from"), "0"))
+	if err != nil || from < 0 {
+		return badInput("Set from to an entry's position: 0 or more.")
 	}
-	form := v.r.URL.Query()
-	from := 0
-	if form.Has("from") {
-		from, err = strconv.Atoi(form.Get("from"))
-		if err != nil || from < 0 {
-			return badInput("Set from to an entry's position: 0 or more.")
-		}
-	}
-	if err := d.recordReading(v, id); err != nil {
-		return err
-	}
-	giveUp := time.Now().Add(apiWait)
-	seen := d.catalogue.Card(id)
-	t, err := d.thread(v, id, from)
-	for err == nil && len(t.Items) == 0 && form.Has("wait") && time.Now().Before(giveUp) {
-		d.awaitChange(v, id, seen)
-		seen = d.catalogue.Card(id)
-		t, err = d.thread(v, id, from)
-	}
+	t, err := d.thread(v, from)
 	if err != nil {
 		return err
 	}
@@ -172,101 +144,61 @@ func (d *Desk) apiConversation(v *visit) error {
 	}{conversationOf(t.Summary, v.editor.Name), t.Source(), t.Status.Heard, t.Answering, entries})
 }
 
-func (d *Desk) apiSend(v *visit) error {
-	id, err := v.conversation()
-	if err != nil {
-		return err
-	}
-	var body struct {
-		ID, Text string
-		Note     bool
-	}
-	if err := v.decode(&body); err != nil {
-		return err
-	}
-	if body.ID == "" {
-		return errNoMessageID
-	}
-	positions, err := d.send(v, id, newsroom.Message{ID: body.ID, Text: []byte(body.Text), Note: body.Note})
+type messageJSON struct {
+	ID, Text string
+	Note     bool
+}
+
+func (d *Desk) apiSend(v *visit, m messageJSON) error {
+	positions, err := d.send(v, newsroom.Message{ID: m.ID, Text: []byte(m.Text), Note: m.Note})
 	if err != nil {
 		return err
 	}
 	return v.json(http.StatusOK, map[string]int{"position": positions[0]})
 }
 
-func (d *Desk) apiSendBatch(v *visit) error {
-	id, err := v.conversation()
-	if err != nil {
-		return err
-	}
-	var body struct {
-		Messages []struct{ ID, Text string }
-	}
-	if err := v.decode(&body); err != nil {
-		return err
-	}
+func (d *Desk) apiSendBatch(v *visit, batch struct{ Messages []struct{ ID, Text string } }) error {
 	var messages []newsroom.Message
-	for _, m := range body.Messages {
-		if m.ID == "" {
-			return errNoMessageID
-		}
+	for _, m := range batch.Messages {
 		messages = append(messages, newsroom.Message{ID: m.ID, Text: []byte(m.Text)})
 	}
 	if len(messages) == 0 {
 		return badInput("The batch is empty. List its messages.")
 	}
-	positions, err := d.send(v, id, messages...)
+	positions, err := d.send(v, messages...)
 	if err != nil {
 		return err
 	}
 	return v.json(http.StatusOK, map[string][]int{"positions": positions})
 }
 
-func (d *Desk) apiChange(v *visit) error {
-	id, err := v.conversation()
-	if err != nil {
-		return err
-	}
-	var body struct {
-		Read, Spam               *bool
-		Assignee, Label, Unlabel *string
-		Editors                  *[]string
-	}
-	if err := v.decode(&body); err != nil {
-		return err
-	}
+type changeJSON struct {
+	Read, Spam               *bool
+	Assignee, Label, Unlabel *string
+	Editors                  *[]string
+}
+
+func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
 	if body.Editors != nil { // first, so that no one else sees the rest
-		err = d.restrict(v, id, *body.Editors)
+		err = d.restrict(v, *body.Editors)
 	}
 	for name, on := range map[string]*bool{"read": body.Read, "spam": body.Spam} {
 		if on != nil && !*on {
 			name = "un" + name
 		}
 		if on != nil && err == nil {
-			err = d.act(v, name, "", id)
+			err = d.act(v, name, "", v.id)
 		}
 	}
 	for name, argument := range map[string]*string{"assign": body.Assignee, "label": body.Label, "unlabel": body.Unlabel} {
 		if argument != nil && err == nil {
-			err = d.act(v, name, *argument, id)
+			err = d.act(v, name, *argument, v.id)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return v.done()
+	return v.finish(err, "")
 }
 
-func (d *Desk) apiDelete(v *visit) error {
-	id, err := v.conversation()
-	if err == nil {
-		err = d.act(v, "delete", "", id)
-	}
-	if err != nil {
-		return err
-	}
-	return v.done()
-}
+func (d *Desk) apiDelete(v *visit) error { return v.finish(d.act(v, "delete", "", v.id), "") }
 
 func (d *Desk) apiAudit(v *visit) error {
 	events, rest, err := d.eventsFor(v, v.r.URL.Query().Get("after"))

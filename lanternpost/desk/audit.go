@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -18,9 +17,6 @@ import (
 )
 
 const (
-	// auditLifetime bounds the audit log.
-	auditLifetime = 366 * 24 * time.Hour
-	auditPageSize = 100
 	// readingLasts is how long one line of the log covers an editor's reading of a conversation.
 	readingLasts = 10 * time.Minute
 	// attemptPatience is how long the line of a failed action waits for the cluster: an election's worth.
@@ -58,16 +54,13 @@ func (d *Desk) record(v *visit, action, detail string, ids ...lanternpost.ID) er
 
 // recordReading is record for reading a conversation. A live page reads every
 // second, so a node notes one editor's reading of it only once in a while.
-func (d *Desk) recordReading(v *visit, id lanternpost.ID) error {
-	key := reading{v.editor.Name, id}
+func (d *Desk) recordReading(v *visit) error {
+	key := reading{v.editor.Name, v.id}
 	now := d.now()
 	if last, ok := d.readings.Load(key); ok && now.Sub(last.(time.Time)) < readingLasts {
 		return nil
 	}
-	if _, err := d.room.Look(v.ctx, id); err != nil {
-		return err
-	}
-	err := d.record(v, "read", "", id)
+	err := d.record(v, "read", "", v.id)
 	if err == nil {
 		d.readings.Store(key, now)
 	}
@@ -101,8 +94,7 @@ func timeOfKey(key string) time.Time {
 // auditLine stamps an event, and returns the entry that is to hold it.
 func (d *Desk) auditLine(e event) intake.Entry {
 	e.Time = d.now().UTC()
-	value, _ := json.Marshal(e) // plain structs always encode
-	return intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8], Value: value}
+	return intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8], Value: encoded(e)}
 }
 
 func (d *Desk) audit(ctx context.Context, e event) error {
@@ -114,11 +106,7 @@ func (d *Desk) audit(ctx context.Context, e event) error {
 func (d *Desk) auditAttempt(ctx context.Context, line intake.Entry) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptPatience)
 	defer cancel()
-	err := d.saveLine(ctx, line)
-	if errors.Is(err, intake.ErrConflict) {
-		return nil // it is there already
-	}
-	return err
+	return d.saveLine(ctx, line)
 }
 
 // auditRest is what a page of the log leaves out.

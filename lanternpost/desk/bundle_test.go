@@ -89,7 +89,6 @@ func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
 	}
 	must.Succeed(t, folder.Delete(ctx, must.Get(d.bundles(ctx))(t)[1].Key.Name()))
 	o.pass(auditLifetime)
-	must.Succeed(t, d.expireAudit(ctx, o.now()))
 	sweep()
 	for part := range folder.Parts(ctx) {
 		t.Errorf("%v outlives its lines", part)

@@ -205,6 +205,43 @@ func TestCellsThatAreCutApartEachServeTheirEditors(t *testing.T) {
 	ada.await("/healthz", "ok\n", true)
 }
 
+func TestWhateverVoidsALoginNamesTheCellsThatDidNotHear(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", true)
+	bo := c.program("bo", false)
+	c.setCut(true)
+	ada.want(202, "POST", "/api/logout", nil, "cell 1 did not answer")
+	ada.want(202, "POST", "/logout", url.Values{}, "cell 1 did not answer")
+	c.pass(time.Minute)
+	invitation := must.Get(Key{1}.Invite("bo", false, c.now()))(t)
+	again := c.stranger()
+	again.want(202, "POST", invitation, url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {c.code()}}, "cell 1 did not answer")
+	again.want(200, "GET", "/", nil, "<h1>Inbox")
+
+	c.setCut(false)
+	c.at(1)
+	ada.await("/api/conversations", "Bearer TOKEN", true)
+	bo.await("/api/conversations", "Bearer TOKEN", true)
+}
+
+func TestARemovalOutranksWhatTheOtherSideDidMeanwhile(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", true)
+	c.editor("bo", true)
+	c.setCut(true)
+	ada.want(202, "POST", "/people", url.Values{"remove": {"bo"}})
+	c.at(1)
+	c.pass(time.Minute)
+	invitation := must.Get(Key{1}.Invite("bo", true, c.now()))(t) // he is still an administrator there
+	bo := c.stranger()
+	bo.do("POST", invitation, url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {c.code()}})
+	bo.want(200, "GET", "/", nil, "<h1>Inbox")
+
+	c.setCut(false)
+	bo.await("/", "<h1>Sign in", true)
+	c.editor("bo", false) // once the removal is known, the name can be given again
+}
+
 func TestEditorsWorkOnWhenACellLosesItsMajority(t *testing.T) {
 	c := openCells(t, 2, 3)
 	ada := c.program("ada", true)
@@ -293,6 +330,8 @@ func TestCopiesOfAnAccountMergeInAnyOrder(t *testing.T) {
 		{Changed: then, Step: 2},
 		{Changed: then, Removed: true},
 		{Changed: then.Add(time.Second)},
+		{Changed: then, Removed: true, Removals: 1},
+		{Changed: then.Add(time.Second), Removals: 1},
 	} {
 		ranked = append(ranked, must.Get(json.Marshal(a))(t))
 	}

@@ -1,23 +1,15 @@
 package desk
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
-)
-
-const (
-	// loiterLimit is how long a session may go without beginning a conversation. A
-	// source's program does so at once, but its laptop may close just then.
-	loiterLimit = 7 * 24 * time.Hour
-	// sweepEvery is how often each node looks for what has expired.
-	sweepEvery = 10 * time.Minute
 )
 
 func (d *Desk) keepSweeping(ctx context.Context) error {
@@ -46,7 +38,6 @@ func (d *Desk) sweep(ctx context.Context) error {
 		d.room.Evict(ctx, past.Add(-loiterLimit)),
 		d.expireConversations(ctx, past),
 		d.expireLogins(ctx, past),
-		d.expireAudit(ctx, past),
 		d.room.Blur(ctx, past.Add(-sharpFor)),
 		d.redactAudit(ctx, past),
 	)
@@ -65,14 +56,8 @@ func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
 	}
 	idleSince := past.Add(-d.cfg.Keep)
 	idle, _ := d.catalogue.Cards(newsroom.Place{Active: idleSince.UnixNano()})
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(bulkWorkers) // one at a time would not keep up with a full line
-	for card := range idle {
-		if d.node.Owns(card.Session) && ctx.Err() == nil {
-			g.Go(func() error { return d.expire(ctx, card.ID, idleSince) })
-		}
-	}
-	return g.Wait()
+	own := slices.DeleteFunc(slices.Collect(idle), func(card *newsroom.Card) bool { return !d.node.Owns(card.Session) })
+	return forEach(ctx, own, func(ctx context.Context, card *newsroom.Card) error { return d.expire(ctx, card.ID, idleSince) })
 }
 
 // expire is audited afterwards, since only the conversation's owner can tell whether it is still idle.
@@ -89,26 +74,7 @@ func (d *Desk) expire(ctx context.Context, id lanternpost.ID, idleSince time.Tim
 }
 
 func (d *Desk) expireLogins(ctx context.Context, past time.Time) error {
-	for e, err := range d.node.Entries(ctx, loginPrefix, "") {
-		var l login
-		if err == nil && json.Unmarshal(e.Value, &l) == nil && past.After(l.Expires) {
-			err = d.forget(ctx, e)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *Desk) expireAudit(ctx context.Context, past time.Time) error {
-	for entry, err := range d.node.Entries(ctx, auditPrefix, auditKey(past.Add(-auditLifetime))) {
-		if err == nil {
-			err = d.forget(ctx, entry)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	logins, err := d.entries(ctx, loginPrefix, "", unlimited)
+	expired := slices.DeleteFunc(logins, func(e intake.Entry) bool { return !past.After(decoded[login](e.Value).Expires) })
+	return cmp.Or(err, forEach(ctx, expired, d.forget))
 }

@@ -4,16 +4,13 @@ package desk
 // editor out. So no limit here is shared between a guesser and an editor at another address:
 //
 //   - A name with no account costs one read, and is counted nowhere.
-//   - Each address has its own few guesses at each account.
+//   - Each address has its own few guesses: at each account that has signed in from it, and at all others together.
 //   - Passphrases from an address that the account has signed in from are stretched under a permit of their own.
 //   - An account is locked only by someone who has one of its two factors.
 //
 // Every failure gets the same words after the same time, so none of this gives a name away.
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -21,25 +18,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"example.org/wick/intake"
-)
-
-const (
-	// One address may fail freeGuesses times at one account, and then once in guessEvery.
-	freeGuesses = 10
-	guessEvery  = 6 * time.Second
-	// maxGuessers bounds the table of those. It takes a few megabytes.
-	maxGuessers = 1 << 16
-	// maxFamiliar is how many of its latest addresses an account remembers.
-	maxFamiliar = 8
-	// failureTakes is several times what stretching a passphrase does.
-	failureTakes = 500 * time.Millisecond
-
-	// With one factor right, a name has freeAttempts on the whole cluster. Then it waits, twice as long each time.
-	freeAttempts = 5
-	firstWait    = 30 * time.Second
-	longestWait  = 15 * time.Minute
 )
 
 // origin returns the address that a visit is counted under. One subscriber may have a whole /48 of IPv6.
@@ -51,13 +29,16 @@ func (v *visit) origin() string {
 	return netip.PrefixFrom(address.WithZone(""), 48).Masked().String()
 }
 
-// noteOrigin makes an address familiar to the account.
-func (a *account) noteOrigin(origin string) {
+// noteSignIn uses up a code, ends the count of failures, and makes an address familiar.
+func (a *account) noteSignIn(now time.Time, step int64, origin string) {
+	a.LastLogin = now
+	a.Step = step
+	a.Failures = 0
 	others := slices.DeleteFunc(a.Origins, func(o string) bool { return o == origin })
 	a.Origins = append([]string{origin}, others[:min(len(others), maxFamiliar-1)]...)
 }
 
-// A guesser is one address at one account.
+// A guesser is one address at one account that it is familiar to. With no name, it is the address at all the others.
 type guesser struct{ origin, name string }
 
 // guessers are those who have lately failed to sign in on this node.
@@ -68,11 +49,11 @@ type guessers struct {
 
 // allow counts a guess, and reports whether it is to be judged. A full table still takes in an
 // address that is familiar, of which there are few.
-func (g *guessers) allow(now time.Time, who guesser, familiar bool) bool {
+func (g *guessers) allow(now time.Time, who guesser) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.limits[who] == nil {
-		if len(g.limits) >= maxGuessers && !familiar {
+		if len(g.limits) >= maxGuessers && who.name == "" {
 			return false
 		}
 		g.limits[who] = rate.NewLimiter(rate.Every(guessEvery), freeGuesses)
@@ -94,38 +75,11 @@ func (g *guessers) prune(now time.Time) {
 	maps.DeleteFunc(g.limits, func(_ guesser, limit *rate.Limiter) bool { return limit.TokensAt(now) >= freeGuesses })
 }
 
-// attempts counts the tries at an account that had a factor right, since it last signed in.
-type attempts struct {
-	Count int
-	Next  time.Time
-	// Cleared is when it last signed in. It outranks other cells' older counts.
-	Cleared time.Time `json:",omitzero"`
-}
-
-func (d *Desk) attemptsKey(name string) string {
-	return fmt.Sprintf(attemptsPrefix+"%x", d.cfg.Key.sign("attempts", []byte(name))[:16])
-}
-
-// attempt counts such a try before it is honoured, so that guesses made in parallel, or on several
-// nodes, all count. If the account is locked it counts nothing, and says so.
-func (d *Desk) attempt(ctx context.Context, name string) (locked bool, err error) {
-	for {
-		var a attempts
-		e, err := d.load(ctx, d.attemptsKey(name), &a)
-		if err != nil {
-			return false, err
-		}
-		now := d.now()
-		if now.Before(a.Next) {
-			return true, nil
-		}
-		a.Count++
-		if a.Count >= freeAttempts {
-			doublings := min(a.Count-freeAttempts, 10) // far more would overflow
-			a.Next = now.Add(min(firstWait<<doublings, longestWait))
-		}
-		if _, err := d.publish(ctx, e, a); !errors.Is(err, intake.ErrConflict) {
-			return false, err
-		}
+// noteFailure counts a try that had one factor right.
+func (a *account) noteFailure(now time.Time) {
+	a.Failures++
+	if a.Failures >= freeAttempts {
+		doublings := min(a.Failures-freeAttempts, 10) // far more would overflow
+		a.Locked = now.Add(min(firstWait<<doublings, longestWait))
 	}
 }

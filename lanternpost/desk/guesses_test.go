@@ -53,6 +53,24 @@ func TestAFloodOfGuessesLocksNoEditorOut(t *testing.T) {
 	}
 }
 
+func TestOneAddressHasFewGuessesAtAllAccountsTogether(t *testing.T) {
+	o := open(t)
+	o.editor("ada", true)
+	o.editor("bo", false)
+	o.pass(time.Minute)
+	var guesses sync.WaitGroup
+	for range freeGuesses {
+		guesses.Go(func() { o.signInFrom("192.0.2.1", "ada", "a guess", "guess") })
+	}
+	guesses.Wait()
+	if status := o.signInFrom("192.0.2.1", "bo", passphrase, o.code()); status != http.StatusUnauthorized {
+		t.Errorf("the address has further tries at another account: %d", status)
+	}
+	if status := o.signInFrom("192.0.2.2", "bo", passphrase, o.code()); status != http.StatusOK {
+		t.Errorf("from another address he gets %d", status)
+	}
+}
+
 func TestKnowingThePassphraseBuysFewGuessesAtTheCode(t *testing.T) {
 	o := open(t)
 	o.editor("ada", true)

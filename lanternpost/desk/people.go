@@ -1,15 +1,14 @@
 package desk
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/base64"
 	"html/template"
-	"image/png"
 	"net/url"
 	"strings"
 
-	"github.com/pquerna/otp"
+	"example.org/wick/lanternpost/landing"
 )
 
 // secretLength is an authenticator's secret in base32: the 160 bits that RFC 4226 recommends.
@@ -29,31 +28,29 @@ func (d *Desk) joinForm(v *visit) error {
 		return err
 	}
 	form := v.r.PostForm
-	a, err := d.enrol(v, inv, entry, form.Get("passphrase"), form.Get("secret"), form.Get("code"))
-	if err != nil {
+	err = d.enrol(v, inv, entry, form.Get("passphrase"), form.Get("secret"), form.Get("code"))
+	if err != nil && !untold(err) {
 		v.editor = nil
 		return d.renderJoin(v, inv, form.Get("secret"), d.explain(err))
 	}
-	return d.admit(v, a, "")
+	if err := cmp.Or(d.admit(v), err); err != nil {
+		return err
+	}
+	return v.redirect("/")
 }
 
 func (d *Desk) renderJoin(v *visit, inv invitation, secret string, p problem) error {
-	key, err := otp.NewKeyFromURL("otpauth://totp/Lanternpost:" + inv.Name + "?issuer=Lanternpost&secret=" + url.QueryEscape(secret))
-	if err != nil || len(secret) != secretLength {
+	if len(secret) != secretLength {
 		return badInput("The form was altered. Open the invitation again.")
 	}
-	picture, err := key.Image(180, 180)
+	picture, err := landing.QRCode("otpauth://totp/Lanternpost:" + inv.Name + "?issuer=Lanternpost&secret=" + url.QueryEscape(secret))
 	if err != nil {
-		return err
-	}
-	var b bytes.Buffer
-	if err := png.Encode(&b, picture); err != nil {
 		return err
 	}
 	return d.render(v, "join", page{Title: "Set up your account", Problem: p, Data: struct {
 		Name, Secret, Passphrase string
 		Picture                  template.URL
-	}{inv.Name, secret, v.r.PostForm.Get("passphrase"), template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(b.Bytes()))}})
+	}{inv.Name, secret, v.r.PostForm.Get("passphrase"), template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(picture))}})
 }
 
 type peoplePage struct {
@@ -99,7 +96,7 @@ func (d *Desk) renderPeople(v *visit, p peoplePage, cause error) (err error) {
 		return err
 	}
 	p.SourceAddress = d.node.Address().String()
-	p.Reminders = d.dispatches.all()
+	p.Reminders = d.dispatches(v.ctx)
 	shown := page{Title: "People", Data: p}
 	if cause != nil {
 		shown.Problem = d.explain(cause)

@@ -47,7 +47,7 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 		var nodes sync.WaitGroup
 		for i, d := range c.all {
 			if c.Rooms[i] != nil {
-				nodes.Go(func() { d.dispatches.set(d.remind(t.Context(), channel, dispatch{Channel: "mail"})) })
+				nodes.Go(func() { d.remind(t.Context(), channel) })
 			}
 		}
 		nodes.Wait()
@@ -80,14 +80,14 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 	c.clock.Store(schedule.Latest(c.now()).UnixNano())
 	channel.before = func(context.Context) error { return errors.New("the password is wrong") }
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(&c.all[4].dispatches)
+	metrics.MustRegister(c.all[4].reminderFailing)
 	failing := func() bool { return must.Get(metrics.Gather())(t)[0].Metric[0].Gauge.GetValue() == 1 }
 	testnet.Eventually(t, "the metric tells of the failure", func() bool {
 		look()
-		c.all[0].shareDispatch(t.Context(), c.all[0].dispatches.all()[0]) // as each node does now and then
 		return failing()
 	})
 	c.at(4)
+	c.all[4].cfg.Reminders.Channels = []remind.Channel{channel} // for its pages: it has long been running
 	ada.want(200, "GET", "/", nil, "The last reminder by mail failed")
 	ada.want(200, "GET", "/people", nil, "the password is wrong")
 	channel.before = nil
@@ -107,7 +107,7 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 		return errors.New("dead")
 	}}
 	testnet.Eventually(t, "a node has the claim", func() bool {
-		c.all[0].remind(dying, doomed, dispatch{Channel: "mail"})
+		c.all[0].remind(dying, doomed)
 		return dying.Err() != nil
 	})
 	c.pass(reminderTurn)

@@ -18,7 +18,7 @@ import (
 )
 
 // restrict limits a conversation to some editors, or with none opens it to all.
-func (d *Desk) restrict(v *visit, id lanternpost.ID, editors []string) error {
+func (d *Desk) restrict(v *visit, editors []string) error {
 	if len(editors) > newsroom.MaxEditors {
 		return newsroom.ErrManyEditors
 	}
@@ -34,36 +34,26 @@ func (d *Desk) restrict(v *visit, id lanternpost.ID, editors []string) error {
 	if len(editors) == 0 {
 		action = "opened to all editors"
 	}
-	if err := d.record(v, action, strings.Join(editors, ", "), id); err != nil {
+	if err := d.record(v, action, strings.Join(editors, ", "), v.id); err != nil {
 		return err
 	}
-	return d.room.Change(v.ctx, id, newsroom.Change{Editors: new(append([]string{}, editors...))})
+	return d.room.Change(v.ctx, v.id, newsroom.Change{Editors: new(append([]string{}, editors...))})
 }
 
 func (d *Desk) checkEditor(ctx context.Context, name string) error {
-	var a account
-	if _, err := d.load(ctx, d.accountKey(name), &a); err != nil {
-		return err
-	}
-	if a.Hash == nil {
+	a, _, err := d.account(ctx, name)
+	if err == nil && a.Hash == nil {
 		return badInput("There is no editor of that name. Choose another.")
 	}
-	return nil
+	return err
 }
 
 func (d *Desk) restrictForm(v *visit) error {
-	id, err := v.conversation()
-	if err != nil {
-		return err
-	}
 	var editors []string
 	if !v.r.PostForm.Has("open") {
 		editors = append(v.r.PostForm["editor"], v.editor.Name)
 	}
-	if err := d.restrict(v, id, editors); err != nil {
-		return err
-	}
-	return v.redirect("/c/" + id.String())
+	return v.finish(d.restrict(v, editors), "")
 }
 
 // An admission asks which of some conversations an editor may see.

@@ -58,7 +58,7 @@ func TestARestrictedConversationDoesNotExistForOthers(t *testing.T) {
 			{"POST", page + "/answering", nil},
 			{"POST", page + "/restrict", url.Values{"open": {"1"}}},
 			{"POST", page + "/file", url.Values{"do": {"spam"}}},
-			{"GET", api + "?wait&from=9", nil},
+			{"GET", api + "?from=9", nil},
 			{"POST", api + "/messages", map[string]string{"id": "1", "text": "hello"}},
 			{"POST", api + "/batch", batch("2:hello")},
 			{"PATCH", api, map[string]any{"editors": []string{"ada"}}},

@@ -11,34 +11,18 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/fanout"
 )
 
-const (
-	// A batch of lines ends at either of these.
-	bequestLines = 512
-	bequestBytes = 1 << 20
-	// entryWorkers share each of the store's commits.
-	entryWorkers = 128
-)
+// bequestLines go to the heir at a time.
+const bequestLines = 512
 
 var inheritMethod = intake.Method[[]intake.Entry, fanout.None]("desk.inherit")
 
 var errRetired = problem{http.StatusServiceUnavailable, "This desk's cell has been retired. Use the desk of another."}
 
 var errNoHeir = errors.New("no open cell answers, to take this cell's audit log: open one, or wait for one that is down")
-
-func forEach[T any](ctx context.Context, items []T, fn func(context.Context, T) error) error {
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(entryWorkers)
-	for _, item := range items {
-		g.Go(func() error { return fn(ctx, item) })
-	}
-	return g.Wait()
-}
 
 // ownCell returns this node's cell as the view has it. One that is retired is not listed.
 func (d *Desk) ownCell() (info intake.CellInfo, listed bool) {
@@ -70,7 +54,7 @@ func (d *Desk) saveLine(ctx context.Context, line intake.Entry) error {
 	if d.retired() {
 		return errRetired
 	}
-	return d.node.Swap(ctx, line)
+	return d.swap(ctx, line) // it may be there already
 }
 
 // handOver leaves this cell with nothing that the others lack. If it is cut short, the next goes on from there.
@@ -87,7 +71,7 @@ func (d *Desk) handOver(ctx context.Context) error {
 		return fmt.Errorf("another cell must take a copy of the editors' accounts, and %w", silent)
 	}
 	for {
-		lines, err := d.nextBequest(ctx)
+		lines, err := d.entries(ctx, strings.TrimSuffix(auditPrefix, "/"), "", bequestLines) // lines, and the entries of bundles
 		if err != nil || len(lines) == 0 {
 			return err
 		}
@@ -98,21 +82,6 @@ func (d *Desk) handOver(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-func (d *Desk) nextBequest(ctx context.Context) (lines []intake.Entry, err error) {
-	size := 0
-	for line, err := range d.node.Entries(ctx, strings.TrimSuffix(auditPrefix, "/"), "") { // lines, and the entries of bundles
-		if err != nil {
-			return nil, err
-		}
-		lines = append(lines, line)
-		size += len(line.Value)
-		if len(lines) == bequestLines || size >= bequestBytes {
-			break
-		}
-	}
-	return lines, nil
 }
 
 // bequeath has the first open cell that answers save some lines.
@@ -135,10 +104,6 @@ func (d *Desk) inherit(ctx context.Context, lines []intake.Entry) (fanout.None, 
 		return fanout.None{}, errors.New("this cell is closed too")
 	}
 	return fanout.None{}, forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error {
-		err := d.node.Swap(ctx, intake.Entry{Key: line.Key, Value: line.Value})
-		if errors.Is(err, intake.ErrConflict) {
-			return nil // it is there already
-		}
-		return err
+		return d.swap(ctx, intake.Entry{Key: line.Key, Value: line.Value}) // it may be there already
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -106,20 +105,4 @@ func TestAVoidedLoginIsRefusedEverywhereOnceThatIsConfirmed(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAWaitingRequestGetsTheNextEntry(t *testing.T) {
-	o := open(t)
-	c := o.program("ada", true)
-	s := o.Begin()
-	go s.Send(t.Context(), "", []byte("here it is")) // its way through the network is the longer
-	testnet.Eventually(t, "the entry comes", func() bool {
-		asked := time.Now()
-		answer := c.want(200, "GET", "/api/conversations/"+s.ID.String()+"?wait", nil)
-		came := strings.Contains(answer, `"text":"here it is"`)
-		if !came && time.Since(asked) < apiWait {
-			t.Fatal("the request was not held")
-		}
-		return came
-	})
 }

@@ -1,6 +1,6 @@
 package desk
 
-// Every cell has a copy of the staff: the accounts, the logins, and the counts of attempts. Copies
+// Every cell has a copy of the staff: the accounts, the logins, and how the reminders stand. Copies
 // of one entry merge to the same result in any order, however late and however often. A removal and
 // a sign-out are values that outrank what they void, so no old copy can bring that back.
 //
@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,13 +27,10 @@ import (
 
 const (
 	accountPrefix  = "account/"
-	attemptsPrefix = "attempts/"
+	reminderPrefix = "reminder/"
 	loginPrefix    = "login/"
 
-	roundEvery = time.Second
-	// staleAfter outlasts a round that waits for a hung cell. A node whose latest round is older has
-	// been stopped or paused, and makes another before it lets anyone in.
-	staleAfter = 5 * time.Second
+	statusUntold = http.StatusAccepted
 )
 
 // staff is some of those entries' values, by key.
@@ -52,7 +48,7 @@ func (d *Desk) staffHere(ctx context.Context) (staff, error) {
 		return nil, err
 	}
 	all := staff{}
-	for _, prefix := range []string{accountPrefix, attemptsPrefix, loginPrefix} {
+	for _, prefix := range []string{accountPrefix, reminderPrefix, loginPrefix} {
 		for e, err := range d.node.Entries(ctx, prefix, "") {
 			if err != nil {
 				return nil, err
@@ -92,13 +88,13 @@ type round struct {
 func (d *Desk) keepFetchingStaff(ctx context.Context) error {
 	return every(ctx, roundEvery, func() {
 		began := time.Now()
-		if silent, err := d.fetchStaff(ctx); err == nil {
+		if silent, err := d.fetchStaff(ctx, d.cells, fanout.Patience); err == nil {
 			d.round.Store(&round{began, silent})
 		}
 	})
 }
 
-func (d *Desk) fetchStaff(ctx context.Context) (fanout.Silence, error) {
+func (d *Desk) fetchStaff(ctx context.Context, cells *fanout.Cells, limit time.Duration) (fanout.Silence, error) {
 	if !d.cells.Several() {
 		return nil, nil
 	}
@@ -106,7 +102,7 @@ func (d *Desk) fetchStaff(ctx context.Context) (fanout.Silence, error) {
 	if err != nil {
 		return nil, err
 	}
-	copies, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), staffMethod, here.digest(), fanout.Patience)
+	copies, silent := fanout.Gather(ctx, cells, cells.Others(), staffMethod, here.digest(), limit)
 	news := staff{}
 	for _, theirs := range copies {
 		for key, value := range theirs {
@@ -117,7 +113,8 @@ func (d *Desk) fetchStaff(ctx context.Context) (fanout.Silence, error) {
 			}
 		}
 	}
-	return silent, d.merge(ctx, news)
+	_, err = d.merge(ctx, news)
+	return silent, err
 }
 
 // awaitRound returns once this node has made a round that began no longer ago than age, whichever cells answered it.
@@ -136,36 +133,45 @@ func (d *Desk) awaitRound(ctx context.Context, age time.Duration) error {
 	return nil
 }
 
-// publish is store for an entry of the staff. It also returns the cells that have not taken it.
-func (d *Desk) publish(ctx context.Context, e intake.Entry, v any) (fanout.Silence, error) {
-	if err := d.store(ctx, e, v); err != nil {
-		return nil, err
+// publish replaces an entry of the staff with v, unless it has changed since it was loaded.
+func (d *Desk) publish(ctx context.Context, e intake.Entry, v any) error {
+	e.Value = encoded(v)
+	if err := d.node.Swap(ctx, e); err != nil {
+		return err
 	}
-	value, _ := json.Marshal(v) // plain structs always encode
-	_, silent := fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, staff{e.Key: value}, fanout.Patience)
-	return silent, nil
+	fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, staff{e.Key: e.Value}, fanout.Patience)
+	return nil
 }
 
 // publishOver is publish for a value that outranks whatever is there.
 func (d *Desk) publishOver(ctx context.Context, key string, v any) error {
-	value, _ := json.Marshal(v) // plain structs always encode
-	fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, staff{key: value}, fanout.Patience)
-	return d.mergeEntry(ctx, key, value)
+	fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, staff{key: encoded(v)}, fanout.Patience)
+	return d.mergeEntry(ctx, key, encoded(v))
 }
 
-// errUntold says that sign-ins which are void here may not yet be so everywhere.
-func errUntold(silent fanout.Silence) error {
-	return problem{http.StatusAccepted, "That is done, but " + silent.Names() + " did not answer. A desk there accepts the old sign-ins until it " +
-		"reaches this one again. If that cannot wait, do the same on that desk, or have your operator stop it."}
+// void is publishOver for a value that voids logins. It returns nil only once no node of any cell accepts them.
+func (d *Desk) void(ctx context.Context, key string, v any) error {
+	if err := d.mergeEntry(ctx, key, encoded(v)); err != nil {
+		return err
+	}
+	_, silent := fanout.Gather(ctx, d.cells.Insisting(), d.cells.Others(), mergeMethod, staff{key: encoded(v)}, voidTime)
+	outwaitChecks()
+	if len(silent) > 0 {
+		return problem{statusUntold, "That is done here, but " + silent.Names() + " did not answer. A desk there accepts the old sign-ins until it " +
+			"reaches this one again, and then refuses them by itself. If that cannot wait, do the same on that desk, or have your operator stop it."}
+	}
+	return nil
 }
 
-func (d *Desk) mergeForOther(ctx context.Context, news staff) (fanout.None, error) {
-	return fanout.None{}, d.merge(ctx, news)
+// untold reports that void has done its work in this cell, and not in all.
+func untold(err error) bool {
+	p, _ := errors.AsType[problem](err)
+	return p.status == statusUntold
 }
 
 // merge brings news into this cell's copy.
-func (d *Desk) merge(ctx context.Context, news staff) error {
-	return forEach(ctx, slices.Collect(maps.Keys(news)), func(ctx context.Context, key string) error {
+func (d *Desk) merge(ctx context.Context, news staff) (fanout.None, error) {
+	return fanout.None{}, forEach(ctx, slices.Collect(maps.Keys(news)), func(ctx context.Context, key string) error {
 		return d.mergeEntry(ctx, key, news[key])
 	})
 }
@@ -187,7 +193,7 @@ func (d *Desk) mergeEntry(ctx context.Context, key string, value []byte) error {
 	}
 }
 
-// mergeValues returns whichever of two copies of an entry ranks higher. Equal ranks go by their bytes.
+// mergeValues returns whichever of two copies of an entry ranks higher. Equal ranks go by their bytes, and one that is damaged ranks lowest.
 func mergeValues(key string, a, b []byte) []byte {
 	var order int
 	switch {
@@ -195,8 +201,8 @@ func mergeValues(key string, a, b []byte) []byte {
 		return b
 	case strings.HasPrefix(key, accountPrefix):
 		order = decoded[account](a).rank(decoded[account](b))
-	case strings.HasPrefix(key, attemptsPrefix):
-		order = decoded[attempts](a).rank(decoded[attempts](b))
+	case strings.HasPrefix(key, reminderPrefix):
+		order = decoded[dispatch](a).rank(decoded[dispatch](b))
 	default:
 		order = compareBools(decoded[login](a).Ended, decoded[login](b).Ended)
 	}
@@ -206,13 +212,11 @@ func mergeValues(key string, a, b []byte) []byte {
 	return a
 }
 
-// rank puts a later setting-up or removal first, and within one setting-up, the later code.
+// rank puts a removal above every setting-up that did not know of it, however late that was: an administrator
+// could else outlive his removal in a cell that is cut off. Then comes the later change, the later code, and the most failures since.
 func (a account) rank(b account) int {
-	return cmp.Or(a.Changed.Compare(b.Changed), compareBools(a.Removed, b.Removed), bytes.Compare(a.Salt, b.Salt), cmp.Compare(a.Step, b.Step))
-}
-
-func (a attempts) rank(b attempts) int {
-	return cmp.Or(a.Cleared.Compare(b.Cleared), cmp.Compare(a.Count, b.Count))
+	return cmp.Or(cmp.Compare(a.Removals, b.Removals), a.Changed.Compare(b.Changed), compareBools(a.Removed, b.Removed),
+		bytes.Compare(a.Salt, b.Salt), cmp.Compare(a.Step, b.Step), cmp.Compare(a.Failures, b.Failures))
 }
 
 func compareBools(a, b bool) int {
@@ -223,10 +227,4 @@ func compareBools(a, b bool) int {
 		return 1
 	}
 	return -1
-}
-
-// decoded returns the zero value for an entry that is damaged, which so ranks lowest.
-func decoded[T any](value []byte) (v T) {
-	json.Unmarshal(value, &v)
-	return v
 }

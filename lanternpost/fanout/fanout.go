@@ -53,7 +53,7 @@ type Cells struct {
 	node *intake.Node
 
 	mu     sync.Mutex
-	silent map[wick.Cell]bool // each has a probe running
+	silent map[wick.Cell]bool // each has a probe running; nil if it insists
 }
 
 // New has the node answer probes. Its own end with ctx.
@@ -62,6 +62,10 @@ func New(ctx context.Context, node *intake.Node) *Cells {
 	probeMethod.Serve(node, func(ctx context.Context, _ None) (None, error) { return None{}, c.CheckMajority(ctx) })
 	return c
 }
+
+// Insisting returns a way to the cells that asks even those that have been silent. It is for the rare
+// question where taking a slow cell for a dead one does harm.
+func (c *Cells) Insisting() *Cells { return &Cells{node: c.node} }
 
 // CheckMajority fails if this node is cut off from most of its own cell, and so may be out of date.
 func (c *Cells) CheckMajority(ctx context.Context) error {
@@ -143,7 +147,7 @@ func (c *Cells) isSilent(cell wick.Cell) bool {
 func (c *Cells) noteSilent(cell wick.Cell) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.silent[cell] {
+	if c.silent != nil && !c.silent[cell] {
 		c.silent[cell] = true
 		go c.awaitReturn(cell)
 	}

@@ -3,7 +3,6 @@ package newsroom_test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"slices"
@@ -140,44 +139,47 @@ func TestTwoCellsWithOneCodename(t *testing.T) {
 		testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[cell].Holds(ctx, s.ID))(t) })
 		return s
 	}
-	var twice, abandoned, unseen lanternpost.Secret
-	rand.Read(twice[:])
-	rand.Read(abandoned[:])
-	rand.Read(unseen[:])
+	twice := lanternpost.Secret{1}
 	first := begin(1, twice, "first")
 	second := begin(0, twice, "second")
-	orphan := begin(0, abandoned, "")
-	real := begin(1, abandoned, "real")
 	reply(t, r.Rooms[0], second.ID, "to the second")
-
-	// Nothing is watching yet, so a reply and a return each meet an orphan before anyone has dealt with it.
-	reply(t, r.Rooms[0], real.ID, "early")
-	agree(t, r.Rooms[0], real, []string{"real"}, []string{"early"})
-	begin(0, unseen, "")
-	begin(1, unseen, "here")
-	back := openIn(r, 0, unseen, true)
-	must.Succeed(t, back.WaitReady(ctx))
-	agree(t, r.Rooms[1], back, []string{"here"}, nil)
 
 	cell0 := watch(t, r.Rooms[0])
 	watch(t, r.Rooms[1])
 	var apart lanternpost.ID
-	testnet.Eventually(t, "the weaker of each pair has yielded", func() bool {
+	testnet.Eventually(t, "the later has yielded", func() bool {
 		apart = cell0.of(second.Session().ID())
-		return apart != second.ID && apart != lanternpost.ID{} && !must.Get(r.Rooms[0].Holds(ctx, orphan.ID))(t)
+		return apart != second.ID && apart != lanternpost.ID{}
 	})
 	reply(t, r.Rooms[0], first.ID, "to the first")
 	agree(t, r.Rooms[0], first, []string{"first"}, []string{"to the first"})
-	reply(t, r.Rooms[0], real.ID, "to the real one")
-	agree(t, r.Rooms[0], real, []string{"real"}, []string{"early", "to the real one"})
 
 	kept := must.Get(r.Rooms[1].History(ctx, apart))(t)
 	if len(kept) != 3 || string(kept[0].Text) != "second" || string(kept[1].Text) != "to the second" || kept[2].Kind != lanternpost.Note {
 		t.Errorf("the conversation that was set apart has %v", kept)
 	}
-	back = openIn(r, 0, twice, true)
+	back := openIn(r, 0, twice, true)
 	must.Succeed(t, back.WaitReady(ctx))
 	agree(t, r.Rooms[0], back, []string{"first"}, []string{"to the first"})
+}
+
+// A hello in a cell that the source then left would begin a twin, which could take replies that never arrive.
+func TestASourceThatMayLeaveACellSaysNothingThere(t *testing.T) {
+	t.Parallel()
+	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	cfg := service.Source()
+	cfg.HandleEarly = true
+	opening := make(chan bool, 1)
+	cfg.Handle = func(tx *wick.Tx) error {
+		if tx.First() {
+			opening <- tx.Status().State == wick.Opening
+		}
+		return nil
+	}
+	must.Get(service.Dial(cfg))(t)
+	if <-opening {
+		t.Error("it may write while it is still opening")
+	}
 }
 
 // A cell that wakes from a pause reads the hellos of sources that have since moved to another.
@@ -213,13 +215,13 @@ func TestAHelloThatIsReadLateEndsNoLiveSession(t *testing.T) {
 
 var cellState = intake.Method[fanout.None, cells.State](cells.MethodState)
 
-func TestAReturnFindsItsConversationInASlowCell(t *testing.T) {
+func TestAConversationIsFoundInASlowCell(t *testing.T) {
 	t.Parallel()
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	s := r.BeginIn(1)
 	s.Say("tip")
 	agree(t, r.Rooms[1], s, []string{"tip"}, nil)
-	claim := map[string]any{"Session": s.Session().ID(), "Used": true}
+	claim := map[string]any{"Session": s.Session().ID()}
 	intake.Method[lanternpost.ID, any]("newsroom.claim").Serve(r.Rooms[1].Node(), func(context.Context, lanternpost.ID) (any, error) {
 		time.Sleep(fanout.Patience + 500*time.Millisecond)
 		return claim, nil
@@ -227,6 +229,7 @@ func TestAReturnFindsItsConversationInASlowCell(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	must.Get(r.Rooms[0].Look(ctx, s.ID))(t)
 	must.Succeed(t, openIn(r, 0, s.Config.Secret, true).WaitReady(ctx))
 }
 

@@ -1,47 +1,43 @@
 package newsroom
 
 // Ending a session and deleting a conversation must not wait for the archive, since they free room
-// just when a failing archive has made it short. What they leave undone is noted as a chore: a
-// record named after the document, which every node watches for and the session's owner carries out.
+// just when a failing archive has made it short. What they need of it is noted as a chore: a
+// record named after the document or the segments, which every node watches for and the session's owner carries out.
 
 import (
+	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/internal/format"
 )
 
-const choreTable = "chore"
-
-// A chore is what a document still needs of the archive.
-type chore string
-
 const (
-	choreMove   chore = "move"   // take the parts that are in the session's records
-	choreDelete chore = "delete" // remove all its parts
-	// Followed by a session's ID, these remove its parts from that session's records, or from those and the archive.
-	choreDrop  chore = "drop "
-	choreSweep chore = "sweep "
+	choreTable = "chore"
+	// deletePatience is how long an editor's deletion waits for the archive.
+	deletePatience = 5 * time.Second
+	// passedOnPatience is how long a chore waits for one that it has passed on. It is short, since that may need its permit.
+	passedOnPatience = time.Second
 )
 
-// sweepChore returns the chore that removes a document's parts, wherever they are.
-func sweepChore(p *parts) chore {
-	spool := chore(hex.EncodeToString(p.Spool[:]))
-	switch {
-	case !p.inSpool():
-		return choreDelete
-	case p.Archived:
-		return choreSweep + spool
-	}
-	return choreDrop + spool
-}
+// A chore is what a document still needs of the archive: choreMove, or else a sweep.
+type chore string
 
-var errNotOurs = errors.New("another node has the chore")
+// choreMove takes the parts that are in the session's records.
+const choreMove chore = "move"
+
+// sweep returns the chore that removes all of a name's parts, from the archive and from a session's records, if any.
+func sweep(spool wick.SessionID) chore { return chore(spool.String()) }
+
+var (
+	errNotOurs = errors.New("another node has the chore")
+	errMoving  = errors.New("a part may still be on its way to the archive")
+)
 
 func choreKey(document string) string { return choreTable + "/" + document }
 
@@ -64,10 +60,6 @@ func (s *step) discharge(done errand) error {
 		s.tx.Delete(choreKey(done.Name))
 	}
 	return nil
-}
-
-func (n *Newsroom) askChore(ctx context.Context, session wick.SessionID, document string, c chore) error {
-	return unlessAbsent(callOwe.tell(ctx, n, session, errand{document, c}))
 }
 
 // A dropping names the next of a document's parts to take out of a session's records.
@@ -121,30 +113,38 @@ func (n *Newsroom) doChores(ctx context.Context, session wick.SessionID, documen
 	}
 }
 
-func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, document string, c chore) error {
-	switch c {
-	case choreMove:
-		return n.moveSpooled(ctx, session, document)
-	case choreDelete:
-		return n.Remove(ctx, document)
+func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, name string, c chore) error {
+	if c == choreMove {
+		return n.moveSpooled(ctx, session, name)
 	}
-	_, digits, _ := strings.Cut(string(c), " ")
-	id, err := hex.DecodeString(digits)
-	if err != nil || len(id) != len(wick.SessionID{}) {
-		return errors.New("this node does not know the chore: run one version on all nodes")
+	spool, err := wick.ParseSessionID(string(c))
+	if err == nil && spool != (wick.SessionID{}) {
+		if spool != session { // it may be moving parts even now. This takes that chore's place, and so comes after it.
+			err = unlessAbsent(callOwe.tell(ctx, n, spool, errand{name, c}))
+			defer n.awaitChores(ctx, spool, passedOnPatience) // or a deletion would return before that one is done
+		}
+		err = cmp.Or(err, n.dropParts(ctx, spool, partPrefix(name)))
 	}
-	spool := wick.SessionID(id)
-	archived := strings.HasPrefix(string(c), string(choreSweep))
-	if archived && spool != session { // as in deleteParts
-		if err := n.askChore(ctx, spool, document, choreDelete); err != nil {
-			return err
+	switch {
+	case err != nil || !n.HasArchive():
+		return err
+	case n.isMoving(session):
+		return errMoving
+	}
+	return n.Remove(ctx, name)
+}
+
+// awaitChores waits a while for a session's chores to be done, unless the archive is known to fail.
+func (n *Newsroom) awaitChores(ctx context.Context, session wick.SessionID, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for left := true; left && !n.health.failing(); {
+		left = false
+		for range n.node.Records(ctx, session, choreKey("")) {
+			left = sleep(ctx, askAgain) == nil
+			break
 		}
 	}
-	err = n.dropParts(ctx, spool, partPrefix(document))
-	if err != nil || !archived {
-		return err
-	}
-	return n.Remove(ctx, document)
 }
 
 // moveSpooled moves a document's parts from a session's records to the archive.

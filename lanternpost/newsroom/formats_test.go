@@ -15,14 +15,13 @@ import (
 )
 
 func TestGoldenRecords(t *testing.T) {
-	golden.Record[staged](t, "head", replica.SpoolFormat)
+	golden.Record[predecessor](t, "head", replica.SpoolFormat)
 	golden.Record[record](t, "document", replica.SpoolFormat)
 	golden.Record[asking[Change]](t, "change", replica.SpoolFormat)
 	golden.Record[deletion](t, "deletion", replica.SpoolFormat)
 	golden.Record[rejection](t, "rejection", replica.SpoolFormat)
 	golden.Record[gathering](t, "gathering", replica.SpoolFormat)
 	golden.Record[claim](t, "claim", replica.SpoolFormat)
-	golden.Record[yielding](t, "yielding", replica.SpoolFormat)
 }
 
 // A field that is missing from a type's list would be dropped in silence.

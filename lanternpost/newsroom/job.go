@@ -41,6 +41,7 @@ func (n *Newsroom) start(j job, permits chan struct{}, fn func(context.Context) 
 		return
 	}
 	n.jobs[j] = false
+	n.countMover(j, 1)
 	n.working.Go(func() {
 		select {
 		case <-n.started:
@@ -77,11 +78,28 @@ func (n *Newsroom) again(j job) bool {
 	defer n.mu.Unlock()
 	if !n.jobs[j] || n.ctx.Err() != nil {
 		delete(n.jobs, j)
-		if j == (job{mover: j.mover}) {
-			delete(n.deleted, j.mover)
-		}
+		n.countMover(j, -1)
 		return false
 	}
 	n.jobs[j] = false
 	return true
+}
+
+// isMoving reports whether a session's mover is at work. Whatever it sets out with later is not deleted.
+func (n *Newsroom) isMoving(session wick.SessionID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.movers[session] > 0
+}
+
+// countMover spares isMoving a search of the jobs, of which a purge makes one for every document. The caller holds n.mu.
+func (n *Newsroom) countMover(j job, change int) {
+	if j.mover == nil {
+		return
+	}
+	session := j.mover.ID()
+	n.movers[session] += change
+	if n.movers[session] == 0 {
+		delete(n.movers, session)
+	}
 }

@@ -27,7 +27,7 @@ func TestOneStepFilesAWindowOfTinyMessagesCheaply(t *testing.T) {
 	must.Succeed(t, stream.WaitSaved(ctx))
 
 	callStage.ask(ctx, n, session.ID(), none{}) // it is refused, and its step meets them all
-	head := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t).Head
+	head := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t)
 	if head.Entries != messages {
 		t.Fatalf("%d of %d are filed", head.Entries, messages)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -91,6 +92,47 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 	}
 }
 
+// A return removes the old session's records first, and its head last.
+func TestWhatAReturnHasTakenIsNotCalledLost(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	id := lanternpost.Secret{}.ID()
+	source := r.open(lanternpost.Secret{}, false)
+	must.Get(source.Upload(r.ctx, "", "minutes", strings.NewReader("secret")))(t)
+	must.Succeed(t, source.WaitSent(r.ctx))
+	v := must.Get(r.Look(r.ctx, id))(t)
+	testnet.Eventually(t, "it is frozen", func() bool {
+		_, err := callFreeze.ask(r.ctx, r.Newsroom, v.Session, id)
+		return err == nil
+	})
+	must.Get(callPurge.ask(r.ctx, r.Newsroom, v.Session, ""))(t)
+	for e, err := range r.Entries(r.ctx, v, 0) {
+		if err != errMoved {
+			t.Errorf("an editor is shown %q, and %v", e.Text, err)
+		}
+	}
+}
+
+// Only the catalogue can tell that a line is lost.
+func TestNoCodenameIsUnknownWhileTheCatalogueIsRead(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	id := lanternpost.Secret{}.ID()
+	first := r.open(lanternpost.Secret{}, false).Session().ID()
+	testnet.Eventually(t, "it is listed", func() bool { return r.catalogue.Card(id) != nil && !r.catalogue.isReading() })
+	must.Succeed(t, r.leave(r.ctx, id, first))
+	r.catalogue.empty()
+	back := must.Get(lanternpost.Open(r.ctx, r.service.Address, lanternpost.Config{Wick: r.service.Source(), Return: true}))(t)
+	defer back.Close()
+	briefly, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	if err := back.WaitReady(briefly); errors.Is(err, lanternpost.ErrUnknown) {
+		t.Fatal(err)
+	}
+	r.catalogue.note(first, must.Get(r.headOf(r.ctx, first))(t))
+	must.Succeed(t, back.WaitReady(r.ctx))
+}
+
 func TestALostReplyIsNeverSkippedInSilence(t *testing.T) {
 	t.Parallel()
 	r := startLoneRoom(t)
@@ -121,6 +163,18 @@ func (r *loneRoom) rawChat(hello format.Hello) *wick.Stream {
 		return err == nil && v.Session == session.ID()
 	})
 	return chat
+}
+
+// What counts is when its opening was answered, however late its hello is read.
+func TestAReturnThatSaysHelloLateEndsNoLiveSession(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	late := must.Get(r.service.Dial(r.service.Source()))(t)
+	time.Sleep(clearlyLater)
+	inUse := r.rawChat(format.Hello{}).Session()
+	must.Get(must.Get(late.OpenStream(r.ctx, wick.Interactive))(t).Write(format.Encode(format.Hello{Return: true})))(t)
+	testnet.Eventually(t, "one of them has failed", func() bool { return late.Err() != nil || inUse.Err() != nil })
+	must.Succeed(t, inUse.Err())
 }
 
 func TestAReturnThatIsGivenUpLosesNoReply(t *testing.T) {

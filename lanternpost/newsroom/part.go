@@ -12,7 +12,10 @@ import (
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
-const documentTable = "document/"
+const (
+	documentTable = "document/"
+	partTable     = "part/"
+)
 
 // documentKey names the record of the document whose entry is at a position.
 func documentKey(position int) string { return fmt.Sprintf("%s%08x", documentTable, position) }
@@ -48,7 +51,7 @@ type parts struct {
 
 func (p *parts) inSpool() bool { return p.Spool != wick.SessionID{} }
 
-func partPrefix(document string) string { return "part/" + document + "/" }
+func partPrefix(document string) string { return partTable + document + "/" }
 
 // partKey names the record of the part that starts at an offset.
 func partKey(document string, from int64) string {

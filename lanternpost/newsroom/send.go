@@ -11,14 +11,13 @@ import (
 // A segment is fetched only when the chat has room for any one run of it.
 const fetchRoom = 2 * format.MaxFrame
 
-// send notes which replies the source has saved, and writes whatever waits and has room.
+// send writes whatever waits and has room.
 func (s *step) send() error {
 	chat, ok := s.tx.Stream(s.Chat)
 	chatGone := !ok || chat.Reset || chat.Refused
 	if chatGone && s.status.State == wick.Open {
 		return format.ErrMalformed // the chat lasts as long as the session
 	}
-	s.land(chat.Saved)
 	for more := true; more && s.status.State == wick.Open && !s.Out.Full(); {
 		if !s.Owed || s.NoHistory || s.Gap == lanternpost.Unavailable {
 			s.Out.Next = max(s.Out.Next, s.folded()) // no reply that is folded waits
@@ -41,7 +40,8 @@ func (s *step) send() error {
 			s.fetched = nil
 		default:
 			if chat, _ := s.tx.Stream(s.Chat); chat.Room >= fetchRoom {
-				s.n.startFetching(s.tx.Session())
+				session := s.tx.Session()
+				s.tx.OnSaved(func() { s.n.startFetching(session) })
 			}
 			return nil
 		}
@@ -49,21 +49,22 @@ func (s *step) send() error {
 	return nil
 }
 
-// land notes that the source has saved the chat's first bytes. The replies in a history count only once the
-// welcome after them does: a source that gives its return up before then keeps none of them.
-func (s *step) land(saved int64) {
-	from, _ := s.Out.Land(saved)
-	if s.Welcome > 0 && saved >= s.Welcome {
+// land notes which replies the source has saved. The stream says so at every step, so that alone is no reason
+// to write the head. The replies in a history count only once the welcome after them does: a source that gives
+// its return up before then keeps none of them.
+func (s *step) land() {
+	chat, _ := s.tx.Stream(s.Chat)
+	from, _ := s.Out.Land(chat.Saved)
+	if s.Welcome > 0 && chat.Saved >= s.Welcome {
 		s.Out.Saved = s.Replayed
 		s.Out.Next = s.Replay
 		s.Owed = false
 		s.Welcome = 0
 		s.dirty = true
 	}
-	for seq := from; seq < s.Out.Saved; seq++ {
-		s.dirty = true
-		if saved := s.n.cfg.Events.Saved; saved != nil {
-			ref := s.ref()
+	if saved := s.n.cfg.Events.Saved; saved != nil {
+		ref := s.ref()
+		for seq := from; seq < s.Out.Saved; seq++ {
 			s.tx.OnSaved(func() { saved(ref, seq) })
 		}
 	}

@@ -58,8 +58,8 @@ func TestATipIsFiledThoughItsSessionEndedFirst(t *testing.T) {
 	must.Succeed(t, c.End(ctx))
 
 	callStage.ask(ctx, n, session, none{}) // the session's first step
-	if r := must.Get(callStage.ask(ctx, n, session, none{}))(t); r.Head.Entries != 1 || !r.Head.Over {
-		t.Errorf("the head is %+v", r.Head)
+	if r := must.Get(callStage.ask(ctx, n, session, none{}))(t); r.Entries != 1 || !r.Over {
+		t.Errorf("the head is %+v", r)
 	}
 }
 
@@ -80,7 +80,7 @@ func TestAPurgedSessionSaysHelloNoMore(t *testing.T) {
 	must.Get(callFreeze.ask(ctx, n, session.ID(), format.Hello{}.Proof.ID()))(t)
 	must.Get(callPurge.ask(ctx, n, session.ID(), ""))(t)
 	if r, err := callStage.ask(ctx, n, session.ID(), none{}); err != errAbsent {
-		t.Errorf("got %+v, %v", r.Head, err)
+		t.Errorf("got %+v, %v", r, err)
 	}
 }
 
@@ -101,14 +101,14 @@ func TestALateJobDoesNotSealItsSuccessor(t *testing.T) {
 		sessions = append(sessions, c.Session().ID())
 		testnet.Eventually(t, "a line of the newest session alone", func() bool {
 			r, _ := callStage.ask(ctx, n, c.Session().ID(), none{})
-			return r.Head != nil && !r.Head.unsettled()
+			return r != nil && !r.unsettled()
 		})
 	}
 
-	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id, Opened: n.now()}, Stage: joining, Return: true})
+	n.join(ctx, sessions[1], &head{Summary: Summary{ID: id, Opened: n.now()}, Accepted: n.now(), Stage: joining, Return: true})
 
-	if r := must.Get(callStage.ask(ctx, n, sessions[2], none{}))(t); r.Head.Stage != live || r.Head.Over {
-		t.Errorf("the newest session's head is %+v", r.Head)
+	if r := must.Get(callStage.ask(ctx, n, sessions[2], none{}))(t); r.Stage != live || r.Over {
+		t.Errorf("the newest session's head is %+v", r)
 	}
 }
 
@@ -124,9 +124,9 @@ func TestALateRefusalLosesToAJobThatReadTheLineAfterIt(t *testing.T) {
 	must.Succeed(t, chat.WaitSaved(ctx))
 	callStage.ask(ctx, n, session.ID(), none{}) // its step reads the hello
 
-	seen := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t).Head
+	seen := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t)
 	must.Succeed(t, callQueue.tell(ctx, n, session.ID(), none{}))
-	if err := n.refuse(ctx, session.ID(), seen); err != errMoved {
+	if err := callRefuse.tell(ctx, n, session.ID(), rejection{Queued: seen.Queued}); err != errMoved {
 		t.Errorf("the refusal gave %v", err)
 	}
 }
@@ -141,7 +141,7 @@ func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 
 	forgotten := wick.SessionID{1}
 	successor := wick.SessionID{2}
-	must.Succeed(t, n.deleteParts(ctx, ctx, successor, &parts{Name: "minutes", Archived: true, Spool: forgotten}))
+	must.Succeed(t, n.doChore(ctx, successor, "minutes", sweep(forgotten)))
 	if _, err := n.cfg.Archive.Get(ctx, "minutes", 0); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the part is still in the archive: %v", err)
 	}

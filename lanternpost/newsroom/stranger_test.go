@@ -79,7 +79,7 @@ func TestAHeavyStrangersReturnsRestAndThenFail(t *testing.T) {
 	var waiting *head
 	testnet.Eventually(t, "the next has said hello", func() bool {
 		r, _ := callStage.ask(l.ctx, l.Newsroom, third.ID(), none{})
-		waiting = r.Head
+		waiting = r
 		return waiting != nil && waiting.Stage != mute
 	})
 	if err := l.join(l.ctx, third.ID(), waiting); err != errMoved {
@@ -95,7 +95,7 @@ func TestAReturnDoesNotWaitForARestThatOutlastsIt(t *testing.T) {
 	t.Parallel()
 	l := newRestingLine(t, 2*longestOutside)
 	third := l.open(true).Session()
-	justArrived := &head{Summary: Summary{ID: lanternpost.Secret{}.ID(), Opened: l.now()}, Stage: joining, Return: true}
+	justArrived := &head{Summary: Summary{ID: lanternpost.Secret{}.ID(), Opened: l.now()}, Accepted: l.now(), Stage: joining, Return: true}
 	if err := l.join(l.ctx, third.ID(), justArrived); err == errMoved {
 		t.Fatal("it is made to wait")
 	}

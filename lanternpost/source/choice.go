@@ -45,5 +45,5 @@ func (c *Client) Void(ctx context.Context) error {
 	if err := o.conversation.Void(ctx); err != nil {
 		return err
 	}
-	return c.Erase()
+	return c.erase() // the newsroom has chosen this moment, so it is none to hang up at
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source/veil"
 )
 
 func newSettingsKey(codename lanternpost.Codename) settingsKey {
@@ -31,7 +32,7 @@ func by(codename lanternpost.Codename) func(settingsSalt) lanternpost.Secret {
 func TestSettingsNeedTheCodename(t *testing.T) {
 	dir := t.TempDir()
 	codename := lanternpost.NewCodename()
-	want := settings{Address: wick.Address{1, 2, 3}, Constant: true, Folder: "conversation-A"}
+	want := settings{Terms: veil.Terms{Address: wick.Address{1, 2, 3}, Constant: true}, Folder: "conversation-A"}
 	if err := want.save(dir, newSettingsKey(codename)); err != nil {
 		t.Fatal(err)
 	}

@@ -8,9 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-
-	"golang.org/x/text/feature/plural"
-	"golang.org/x/text/language"
 )
 
 //go:embed catalogues/*.po
@@ -46,7 +43,7 @@ func Match(wanted ...string) *Language {
 }
 
 func newLanguage(tag string, entries []entry) *Language {
-	l := &Language{Tag: tag, translations: map[string][]string{}, pluralForm: pluralRule(tag)}
+	l := &Language{Tag: tag, translations: map[string][]string{}, pluralForm: pluralRules[tag]}
 	for _, e := range entries {
 		if !e.fuzzy && !slices.Contains(e.forms, "") {
 			l.translations[e.english] = e.forms
@@ -59,20 +56,16 @@ func newLanguage(tag string, entries []entry) *Language {
 	return l
 }
 
-// pluralRule numbers the forms that Unicode's CLDR gives a language's whole numbers, in gettext's order.
-func pluralRule(tag string) func(n int) int {
-	parsed := language.Make(tag)
-	formOf := func(n int) plural.Form { return plural.Cardinal.MatchPlural(parsed, n, 0, 0, 0, 0) }
-
-	const enough = 200 // every rule has used all of its forms by here
-	used := map[plural.Form]bool{}
-	for n := range enough {
-		used[formOf(n)] = true
-	}
-	forms := []plural.Form{plural.Zero, plural.One, plural.Two, plural.Few, plural.Many, plural.Other}
-	forms = slices.DeleteFunc(forms, func(f plural.Form) bool { return !used[f] })
-	return func(n int) int { return max(slices.Index(forms, formOf(n)), 0) }
+// pluralRules number a language's plural forms, in gettext's order. A test holds each to Unicode's CLDR.
+var pluralRules = map[string]func(n int) int{
+	"ar": func(n int) int {
+		return firstThatHolds(n == 0, n == 1, n == 2, 3 <= n%100 && n%100 <= 10, n%100 >= 11, true)
+	},
+	"es": func(n int) int { return firstThatHolds(n == 1, true) },
+	"fr": func(n int) int { return firstThatHolds(n <= 1, true) },
 }
+
+func firstThatHolds(conditions ...bool) int { return slices.Index(conditions, true) }
 
 // An entry is one phrase of a catalogue.
 type entry struct {

@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/text/feature/plural"
+	"golang.org/x/text/language"
+
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -42,11 +45,29 @@ func TestCataloguesMatchTheCode(t *testing.T) {
 	}
 }
 
+// cldrRule numbers the forms that Unicode's CLDR gives a language's whole numbers, in gettext's order.
+func cldrRule(tag string) func(n int) int {
+	parsed := language.Make(tag)
+	formOf := func(n int) plural.Form { return plural.Cardinal.MatchPlural(parsed, n, 0, 0, 0, 0) }
+
+	const enough = 200 // every rule has used all of its forms by here
+	used := map[plural.Form]bool{}
+	for n := range enough {
+		used[formOf(n)] = true
+	}
+	forms := []plural.Form{plural.Zero, plural.One, plural.Two, plural.Few, plural.Many, plural.Other}
+	forms = slices.DeleteFunc(forms, func(f plural.Form) bool { return !used[f] })
+	return func(n int) int { return max(slices.Index(forms, formOf(n)), 0) }
+}
+
 func checkPluralForms(t *testing.T, tag string, declared int) {
-	rule := pluralRule(tag)
+	rule := cldrRule(tag)
 	last := 0
 	for n := range 1000 {
 		last = max(last, rule(n))
+		if ours := pluralRules[tag]; ours == nil || ours(n) != rule(n) {
+			t.Fatalf("%s needs a line in pluralRules that gives form %d for %d", tag, rule(n), n)
+		}
 	}
 	if last+1 != declared {
 		t.Errorf("%s declares %d plural forms, and its whole numbers have %d", tag, declared, last+1)

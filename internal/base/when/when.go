@@ -1,7 +1,10 @@
 // Package when compares deadlines, of which the zero time means never, fits timeouts to a network, and times chores.
 package when
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Earliest returns the first of the deadlines, or zero if there is none.
 func Earliest(deadlines ...time.Time) (first time.Time) {
@@ -13,13 +16,34 @@ func Earliest(deadlines ...time.Time) (first time.Time) {
 	return first
 }
 
+// Latest returns the later of two times.
+func Latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
 // Due reports whether there is a deadline, and it has come.
 func Due(deadline, now time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
 
 // Beat returns a channel that delivers at the next multiple of period by the time of day. Chores
 // that are timed so fall together, and to wake a process costs more than any of them.
 func Beat(period time.Duration) <-chan time.Time {
-	return time.After(period - time.Duration(time.Now().UnixNano())%period)
+	return time.After(time.Until(OnBeat(time.Now(), period)))
+}
+
+// OnBeat returns the first such multiple after t.
+func OnBeat(t time.Time, period time.Duration) time.Time {
+	return t.Add(period - time.Duration(t.UnixNano())%period)
+}
+
+// Sleep waits for d, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
 }
 
 // usualHold is the longest mean hold at a relay that the fixed timeouts were chosen for.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/base/wire"
 )
 
 // A log is one file: a header, then one frame for each commit.
@@ -144,7 +145,7 @@ func parseLog(file []byte, key [32]byte) (map[string][]byte, error) {
 
 func appendChanges(b []byte, changes []Change) []byte {
 	for _, c := range changes {
-		b = append(binary.AppendUvarint(b, uint64(len(c.Key))), c.Key...)
+		b = wire.AppendBlob(b, []byte(c.Key))
 		if c.Value == nil {
 			b = append(b, 0)
 		} else {
@@ -156,22 +157,13 @@ func appendChanges(b []byte, changes []Change) []byte {
 
 // replay applies what appendChanges wrote, and reports whether it was well formed.
 func replay(values map[string][]byte, b []byte) bool {
-	for len(b) > 0 {
-		length, n := binary.Uvarint(b)
-		if n <= 0 || length > uint64(len(b)-n) {
-			return false
+	for r := wire.NewReader(b); r.More(); {
+		c := Change{Key: string(r.Blob())}
+		if length := r.Int(len(b)); length > 0 {
+			c.Value = bytes.Clone(r.Bytes(length - 1))
 		}
-		c := Change{Key: string(b[n:][:length])}
-		b = b[n+int(length):]
-
-		length, n = binary.Uvarint(b)
-		if n <= 0 || length > uint64(len(b)-n)+1 {
+		if r.Err() != nil {
 			return false
-		}
-		b = b[n:]
-		if length > 0 {
-			c.Value = bytes.Clone(b[:length-1])
-			b = b[length-1:]
 		}
 		apply(values, c)
 	}

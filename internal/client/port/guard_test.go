@@ -11,9 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/lobby"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/network/update"
 	"example.org/wick/sphinx"
 )
 
@@ -83,7 +86,7 @@ func emptyTown(t *testing.T) *town {
 			Keys:  slices.Repeat([][sphinx.KeySize]byte{sphinx.GenerateKey().Public().Bytes()}, 30),
 		}
 		wg.Go(func() {
-			link.Endpoint{Identity: id}.Serve(t.Context(), g, func(link.Key) bool { return true }, func(c *link.Conn) {
+			lobby.Serve(t.Context(), link.Endpoint{Identity: id}, func(link.Key) bool { return true }, func(c *link.Conn) {
 				defer c.Close()
 				g.links.Add(1)
 				g.latest.Store(c)
@@ -100,15 +103,15 @@ func emptyTown(t *testing.T) *town {
 						c.Send(mixnet.FramePing)
 					}
 				}
-			})
+			}, g)
 		})
 	}
 	w.sign = func() []byte {
 		for key, d := range descriptors {
 			descriptors[key] = &directory.Descriptor{First: w.network.Epoch(time.Now()), Keys: d.Keys}
 		}
-		book := directory.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
-		return (*directory.Edition)(nil).Next(w.network, book).Since(nil)
+		book := agent.Sign(w.network, authority, time.Now(), 0, entries, descriptors)
+		return update.Encode(book.Bulletin(), directory.Bulletin{})
 	}
 	update := w.sign()
 	for _, g := range w.gateways {
@@ -329,7 +332,7 @@ func TestAPaddedSourcePullsEachGatewayFourTimesASecond(t *testing.T) {
 func FuzzParseReply(f *testing.F) {
 	f.Add(make([]byte, mixnet.ReplyFrameSize))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if _, payload, err := parseReply(body); err == nil && len(payload) != sphinx.SealedSize {
+		if _, payload, err := mixnet.ParseReply(body); err == nil && len(payload) != sphinx.SealedSize {
 			t.Errorf("a payload of %d bytes", len(payload))
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/hop/agent"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -28,9 +29,9 @@ func echo(t *testing.T, nd *testnet.Node) {
 		t.Fatal(err)
 	}
 	var server *intakeport.Server
-	server, err = intakeport.NewServer(n, intakeport.ServerConfig{Report: nd.Report, Charter: testnet.Root.Charter(0, 0, nil), OnMessage: func(message []byte) {
+	server, err = intakeport.NewServer(n, agent.Config{Report: nd.Report, Charter: testnet.Root.Charter(0, 0, nil)}, func(message []byte) {
 		server.Reply((*sphinx.Block)(message), message[sphinx.BlockSize:])
-	}})
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

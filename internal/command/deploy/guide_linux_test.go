@@ -193,9 +193,16 @@ func followGuide(t *testing.T, checkout string) {
 		ssh root@gate3.example.org certbot -d gate3.example.org`)
 	m.follow(t, "Change something", 1, "gate3 desk1 desk2 desk3")
 
+	m.follow(t, "Change something", 1, "")
+
 	wipe(t, "desk3")
 	m.follow(t, "Replace a desk", 1, "desk4 desk1 desk2")
 	openDocuments(t, "desk4", 1)
+
+	m.follow(t, "Replace a desk", 1, "desk6 desk7 desk1 desk2 desk4")
+	openDocuments(t, "desk7", 1)
+	m.follow(t, "Replace a desk", 1, "desk1 desk2 desk4")
+	wipe(t, "desk6", "desk7")
 
 	m.follow(t, "Joining someone else's network", 3, "auth4 relay2c")
 	m.follow(t, "Replacing an authority", 3, "auth1")
@@ -210,6 +217,13 @@ func followGuide(t *testing.T, checkout string) {
 	restore := m.blocks["Back up and restore"]
 	m.follow(t, "Back up and restore", 1, "desk1 desk2 desk4")
 	openDocuments(t, "desk2", 1)
+
+	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
+	m.follow(t, "The bucket", 1, "")
+	openDocuments(t, "desk2", 1)
+	must.Succeed(t, bucket.CreateBucket("tips2"))
+	m.follow(t, "The bucket", 1, "desk1 desk2 desk4")
+	must.Succeed(t, bucket.ForceDeleteBucket("tips"))
 
 	sendDocument(t, first, 2) // which is in no backup
 	do(t, "ssh root@desk1.example.org systemctl stop lanternpost-desk")
@@ -227,6 +241,7 @@ func followGuide(t *testing.T, checkout string) {
 	openDocuments(t, "desk2", 3)
 
 	m.follow(t, "Cells", 2, "desk5 desk1 desk2 desk4")
+	do(t, "ssh root@desk1.example.org 'wick cluster open /etc/wick/intake.toml 1 && wick cluster close /etc/wick/intake.toml 1'")
 	testnet.Eventually(t, "the closed cell to be retired", func() bool { return exec.Command("sh", "-ec", m.blocks["Cells"][0]).Run() == nil })
 	m.blocks["Cells"] = m.blocks["Cells"][1:]
 	wipe(t, "desk5")

@@ -99,9 +99,8 @@ func (s stanza) check() error {
 // A machine is one of the administrator's own.
 type machine struct {
 	stanza
-	host     string
-	port     string
-	identity *link.Identity // nil until keys are made
+	host string
+	port string
 }
 
 // A folder is an administrator's, with its list read.

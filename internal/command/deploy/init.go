@@ -10,16 +10,14 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/wick/internal/command/limits"
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/sphinx"
 )
 
-const (
-	stanzaFile = "stanza.toml"
-
-	keyLifetime = time.Hour
-)
+const stanzaFile = "stanza.toml"
 
 // Init writes the network's files and every machine's, from the list at hostsPath. It keeps every key
 // and every node's number. root is the newsroom's root key, or empty if every desk has its certificate.
@@ -77,7 +75,7 @@ func (f *folder) lastPlan() (*netplan.Plan, error) {
 		return nil, fmt.Errorf(`%s: set hold to the mean hold at a relay, such as "450ms"`, f.hostsPath)
 	}
 	if !exists(f.path(netplan.NetworkFile)) && !exists(f.path(netplan.RosterFile)) {
-		return &netplan.Plan{Network: directory.Network{Hold: hold, KeyLifetime: keyLifetime}}, nil
+		return &netplan.Plan{Network: directory.Network{Hold: hold, KeyLifetime: limits.KeyLifetime}}, nil
 	}
 	last, err := netplan.Load(f.dir)
 	if err != nil {
@@ -227,7 +225,7 @@ func (f *folder) checkWelcome() error {
 		if !exists(f.path(netplan.RosterFile)) {
 			return fmt.Errorf("%w %s", errNotWelcomed, netplan.RosterFile)
 		}
-		if _, err := directory.LoadRoster(f.path(netplan.RosterFile)); err != nil {
+		if _, err := netfile.LoadRoster(f.path(netplan.RosterFile)); err != nil {
 			return err
 		}
 	}

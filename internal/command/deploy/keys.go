@@ -36,7 +36,6 @@ func (f *folder) makeIdentities(out io.Writer) error {
 		if err != nil {
 			return fmt.Errorf("%w; put back a copy, or delete it to give %s a new key", err, m.host)
 		}
-		m.identity = id
 		m.Identity = id.Key()
 	}
 	return nil
@@ -75,7 +74,7 @@ func (f *folder) certifyDesks(root string) error {
 
 // signDesks has the root certify the desks, and no longer those that have left this folder's list.
 func (f *folder) signDesks(root string, desks []*machine) error {
-	keys, err := keyfile.Load(root)
+	keys, err := keyfile.LoadRoot(root)
 	if err != nil {
 		return err
 	}

@@ -82,10 +82,10 @@ func checkMonitoring(t *testing.T, scrape func() map[string]string) {
 	for _, page := range scrape() {
 		all += page
 	}
-	// This one appears only after the day's first reminder.
-	all += string(must.Get(os.ReadFile("../../../lanternpost/desk/reminders.go"))(t))
+	// This one appears only on a desk that sends reminders.
+	all += string(must.Get(os.ReadFile("../../../lanternpost/desk/desk.go"))(t))
 	for _, name := range metricName.FindAllString(readShipped(t, "alerts.yml")+readShipped(t, "dashboard.json"), -1) {
-		if !regexp.MustCompile(`(?m)(^|NewDesc\(")` + name + `\b`).MatchString(all) {
+		if !regexp.MustCompile(`(?m)(^|Name: ")` + name + `\b`).MatchString(all) {
 			t.Errorf("no node exports %s", name)
 		}
 	}

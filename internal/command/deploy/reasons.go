@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/limits"
 	"example.org/wick/internal/network/directory"
 )
-
-// silentAfter is twice the longest that a gateway goes without passing on the authorities' latest word.
-const silentAfter = 10 * time.Minute
 
 func (s *survey) judgeAuthority(now time.Time, seat int, authority directory.Peer) (state, reason string) {
 	if err := s.answers[authority]; err != nil {
@@ -22,7 +20,7 @@ func (s *survey) judgeAuthority(now time.Time, seat int, authority directory.Pee
 	if s.follower.View() == nil {
 		return "unknown", "it answers, but there is no directory"
 	}
-	if now.Sub(s.follower.Signed(now, seat)) > silentAfter {
+	if o := s.follower.Standing(now, seat); o == nil || now.Sub(time.UnixMicro(o.Signed)) > limits.SilentAfter {
 		return "silent", "it answers, but the gateways have no word from it: check that the nodes can reach it, and read its log"
 	}
 	return "working", ""
@@ -89,8 +87,8 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 // authoritiesLacking names those that have signed a roster without n.
 func (s *survey) authoritiesLacking(n directory.Node) string {
 	var addresses []string
-	for seat, said := range s.follower.Said() {
-		if said != nil && !slices.ContainsFunc(said, func(e directory.Entry) bool { return e.Node == n }) {
+	for seat, o := range s.follower.Held().Opinions {
+		if o != nil && !slices.ContainsFunc(o.Entries, func(e directory.Entry) bool { return e.Node == n }) {
 			addresses = append(addresses, s.follower.Network().Authorities[seat].Address)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 )
 
 const proposalFile = "replacement.toml"
@@ -169,7 +170,7 @@ func (f *folder) approve(n *directory.Network, r *directory.Replacement) (signed
 			return signed, err
 		}
 		r.Approvals = slices.DeleteFunc(r.Approvals, func(a directory.Approval) bool { return a.By == id.Key() })
-		r.Approvals = append(r.Approvals, n.Approve(*r, id))
+		r.Approvals = append(r.Approvals, netfile.Approve(n, *r, id))
 		signed++
 	}
 	return signed, nil
@@ -195,7 +196,7 @@ func describe(n *directory.Network, r directory.Replacement) string {
 
 // awaited says whose approval r lacks.
 func awaited(n *directory.Network, r directory.Replacement) string {
-	missing, needed := n.Lacks(r)
+	missing, needed := netfile.Lacks(n, r)
 	var addresses []string
 	for _, approver := range missing {
 		addresses = append(addresses, approver.Address)

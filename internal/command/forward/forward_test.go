@@ -96,6 +96,12 @@ func TestASideThatStopsListeningIsStillHeard(t *testing.T) {
 func TestOnlyAnEndWithNothingLeftSucceeds(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	go func() { // as serve would: bytes that it had only saved, a crash could still take
+		if conn, err := s.Nodes[0].Accept(); err == nil {
+			io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
 	for _, finished := range []bool{true, false} {
 		f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
 		stream := must.Get(f.session.OpenStream(t.Context(), wick.Bulk))(t)

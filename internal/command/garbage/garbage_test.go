@@ -25,7 +25,7 @@ func TestBoundSteersTheCollectorUntilItEnds(t *testing.T) {
 }
 
 func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
-	c := crew{threads: 32, most: 32}
+	c := crew{threads: 32, least: leastThreads, most: 32}
 	for _, step := range []struct {
 		cores       float64
 		looks, want int
@@ -40,7 +40,7 @@ func TestThreadsFollowTheLoadUpAtOnceAndDownSlowly(t *testing.T) {
 }
 
 func TestThreadsThatGetLittleOfABusyMachineAreNotGivenUp(t *testing.T) {
-	c := crew{threads: 2, most: 8}
+	c := crew{threads: 2, least: leastThreads, most: 8}
 	for look := range 3 * calmLooks {
 		c.look(0.3, 100*(look%2)) // bursts
 	}

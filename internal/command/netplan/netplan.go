@@ -15,6 +15,7 @@ import (
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 )
 
 // The names of the files that Write writes.
@@ -26,7 +27,7 @@ const (
 // A Plan is a network's two files, while they are being put together.
 type Plan struct {
 	Network directory.Network
-	Roster  directory.Roster
+	Roster  netfile.Roster
 }
 
 // Load reads what Write wrote in dir.
@@ -35,7 +36,7 @@ func Load(dir string) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster, err := directory.LoadRoster(filepath.Join(dir, RosterFile))
+	roster, err := netfile.LoadRoster(filepath.Join(dir, RosterFile))
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func (p *Plan) Write(dir string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := directory.ParseRoster(roster); err != nil {
+	if _, err := netfile.ParseRoster(roster); err != nil {
 		return fmt.Errorf("the authorities would refuse their roster: %w", err)
 	}
 	if err := durable.WriteFile(filepath.Join(dir, RosterFile), roster, 0o644); err != nil {

@@ -18,7 +18,7 @@ func Of(cfg intake.Config) (store.Config, error) {
 	}
 	purpose := keyfile.StorePurpose(uint8(cfg.Cell))
 	spool := store.Config{
-		Dir: cfg.Dir, Key: keys.Derive(purpose), RevokedKeys: keys.Revoked(purpose),
+		Dir: cfg.Dir, Key: keys.Derive(purpose), RevokedKeys: keys.Revoked(purpose), KeyFile: cfg.Key,
 		Address: cfg.Cluster, Peers: cfg.Peers, Cap: cfg.SpoolMiB << 20,
 	}
 	if _, err := os.Stat(cfg.Dir); err == nil { // so this is the node's own machine

@@ -26,11 +26,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/lobby"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/limits"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/network/netfile"
+	"example.org/wick/internal/network/update"
 )
 
 const (
@@ -50,7 +55,7 @@ const (
 )
 
 // The backlog fits a day's keys of the largest roster.
-var limits = link.Limits{Frame: directory.MaxUpdate, Backlog: 32 << 20}
+var linkLimits = link.Limits{Frame: limits.Update, Backlog: 32 << 20}
 
 // Config is an authority's file.
 type Config struct {
@@ -79,14 +84,14 @@ type authority struct {
 	core        *core
 	network     *directory.Network // as last saved in the network file
 	subscribers map[link.Key]*subscriber
-	book        *directory.Book
-	edition     *directory.Edition
+	book        *agent.Book
+	edition     *agent.Edition
 }
 
 // A subscriber is a node's link, or another authority's.
 type subscriber struct {
 	conn    *link.Conn
-	edition *directory.Edition
+	edition *agent.Edition
 	beat    time.Time // when it was last sent a heartbeat
 	// descriptors are those that it has been sent. It is nil for a relay, which
 	// has no use for the keys of the day ahead.
@@ -99,7 +104,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	if err != nil {
 		return err
 	}
-	roster, err := directory.LoadRoster(cfg.Roster)
+	roster, err := netfile.LoadRoster(cfg.Roster)
 	if err != nil {
 		return err
 	}
@@ -108,11 +113,11 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		return err
 	}
 	defer n.Close()
-	self, err := network.Seat(n.Endpoint.Identity.Key())
+	self, err := netfile.Seat(network, n.Endpoint.Identity.Key())
 	if err != nil {
 		return fmt.Errorf("%s %w", cfg.Network, err)
 	}
-	ln, err := n.Endpoint.Listen(cfg.Listen)
+	ln, err := n.Listen(cfg.Listen)
 	if err != nil {
 		return err
 	}
@@ -126,6 +131,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		subscribers: make(map[link.Key]*subscriber),
 	}
 	a.showAssessments()
+	a.core.clock.Log = n.Log
 	n.ShowClock(a.core.clock)
 	a.prober = newProber(n, a.back)
 	a.recall()
@@ -137,12 +143,11 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	defer cancel()
 	wg.Go(func() { a.watchFiles(ctx, cfg) })
 	wg.Go(func() { a.keepMemory(ctx) })
-	wg.Go(func() { n.Endpoint.Serve(ctx, ln, a.admit, func(c *link.Conn) { a.serve(ctx, c) }) })
+	wg.Go(func() { lobby.Serve(ctx, n.Endpoint, a.admit, func(c *link.Conn) { a.serve(ctx, c) }, ln) })
 	wg.Go(func() { a.prober.run(ctx) })
-	wg.Go(func() { a.core.clock.Watch(ctx, n.Log) })
 	for i := range network.Authorities {
 		if i != self {
-			peer := directory.Subscription{Network: a.core.follower.Network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
+			peer := agent.Subscription{Network: a.core.follower.Network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
 			wg.Go(func() { peer.Run(ctx) })
 		}
 	}
@@ -167,7 +172,7 @@ func (a *authority) admit(key link.Key) bool {
 func (a *authority) serve(ctx context.Context, c *link.Conn) {
 	defer c.Close()
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	c.SetLimits(limits)
+	c.SetLimits(linkLimits)
 	key := c.Peer()
 	s := &subscriber{conn: c}
 	a.mu.Lock()
@@ -206,10 +211,10 @@ func (a *authority) listen(ctx context.Context, c *link.Conn, network *directory
 	for {
 		c.SetReadDeadline(time.Now().Add(idleAfter))
 		kind, body, err := c.Receive()
-		if err == nil && kind == directory.KindUpdate && !reminders.Allow() {
+		if err == nil && kind == agent.KindUpdate && !reminders.Allow() {
 			continue
 		}
-		if err == nil && kind != directory.KindHeartbeat {
+		if err == nil && kind != agent.KindHeartbeat {
 			err = limit.Wait(ctx)
 		}
 		if err == nil {
@@ -226,21 +231,21 @@ func (a *authority) take(from link.Key, network *directory.Network, kind link.Ki
 	var (
 		report  directory.Report
 		d       *directory.Descriptor
-		books   []*directory.Book
+		earlier directory.Bulletin
 		offered *charter.Charter
 	)
 	switch kind {
-	case directory.KindHeartbeat:
-		report, err = directory.ParseReport(body)
-	case directory.KindDescriptor:
-		d, err = directory.ParseDescriptor(body)
+	case agent.KindHeartbeat:
+		report, err = update.ParseReport(body)
+	case agent.KindDescriptor:
+		d, err = update.ParseDescriptor(body)
 		if err == nil && (d.Identity != from || !d.Verify(network)) {
 			a.Log.Warn("a node's keys are not signed for this network; compare its network file with this one", "identity", from)
 			err = errors.New("bad descriptor")
 		}
-	case directory.KindUpdate:
-		books, err = directory.ParseOpinions(network, body)
-	case directory.KindCharter:
+	case agent.KindUpdate:
+		earlier, err = update.ParseOpinions(network, body)
+	case agent.KindCharter:
 		offered, err = directory.ParseCharter(body)
 	}
 	if err != nil {
@@ -252,20 +257,20 @@ func (a *authority) take(from link.Key, network *directory.Network, kind link.Ki
 		return errors.New("it has left the roster")
 	}
 	switch now := time.Now(); kind {
-	case directory.KindHeartbeat:
+	case agent.KindHeartbeat:
 		a.core.heartbeat(now, from)
 		a.core.takeReport(now, from, report)
-	case directory.KindDescriptor:
+	case agent.KindDescriptor:
 		a.core.publish(now, d)
-	case directory.KindUpdate:
-		a.core.remind(now, books)
-	case directory.KindCharter:
+	case agent.KindUpdate:
+		a.core.remind(now, earlier)
+	case agent.KindCharter:
 		a.core.takeCharter(offered)
 	}
 	return nil
 }
 
-func (a *authority) hear(b *directory.Book) {
+func (a *authority) hear(b *agent.Book) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.core.hear(time.Now(), b)
@@ -286,7 +291,7 @@ func (a *authority) advance() error {
 		a.KeepNetwork(latest)
 		a.expelStrangers()
 	}
-	seat, err := a.network.Seat(a.core.identity.Key())
+	seat, err := netfile.Seat(a.network, a.core.identity.Key())
 	if err != nil {
 		return err
 	}
@@ -296,7 +301,7 @@ func (a *authority) advance() error {
 	book, probes := a.core.advance(now)
 	if book != nil {
 		a.book = book
-		a.edition = a.edition.Next(a.network, book)
+		a.edition = a.edition.Next(book.Bulletin())
 		a.report(before)
 	}
 	for _, s := range a.subscribers {
@@ -312,9 +317,9 @@ func (a *authority) advance() error {
 func (a *authority) update(now time.Time, s *subscriber) error {
 	// The time comes first on a link, since a node judges opinions by it. It is this
 	// machine's own, or the authorities would only repeat each other.
-	if now.Sub(s.beat) >= directory.KeepaliveEvery {
+	if now.Sub(s.beat) >= agent.KeepaliveEvery {
 		s.beat = now
-		if err := s.conn.Send(directory.KindHeartbeat, directory.Heartbeat(now)); err != nil {
+		if err := s.conn.Send(agent.KindHeartbeat, agent.Heartbeat(now)); err != nil {
 			return err
 		}
 	}
@@ -322,18 +327,18 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 		return nil
 	}
 	if s.descriptors != nil {
-		for key, d := range a.book.Descriptors() {
+		for key, d := range a.book.Descriptors {
 			if s.descriptors[key] != d {
-				if err := s.conn.Queue(directory.KindDescriptor, d.Marshal()); err != nil {
+				if err := s.conn.Queue(agent.KindDescriptor, d.Marshal()); err != nil {
 					return err
 				}
 			}
 		}
-		s.descriptors = a.book.Descriptors()
+		s.descriptors = a.book.Descriptors
 	}
-	update := a.edition.Since(s.edition)
+	news := a.edition.Since(s.edition)
 	s.edition = a.edition
-	return s.conn.Send(directory.KindUpdate, update)
+	return s.conn.Send(agent.KindUpdate, news)
 }
 
 // report logs those of the assessments just signed that are new.

@@ -33,10 +33,14 @@ func (c *core) takeCharter(offered *charter.Charter) {
 	}
 }
 
-// takeCharters takes those that an authority has signed, which is how one that has restarted gets them back.
-func (c *core) takeCharters(charters directory.Charters) {
-	for _, offered := range charters {
-		c.takeCharter(offered)
+// takeCharters takes those that authorities have signed, which is how one that has restarted gets them back.
+func (c *core) takeCharters(b directory.Bulletin) {
+	for _, o := range b.Opinions {
+		if o != nil {
+			for _, offered := range o.Charters {
+				c.takeCharter(offered)
+			}
+		}
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/hop/agent"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/rootkey"
 )
 
 func TestARevocationOutlivesTheAuthoritiesRestartsAndAThiefsReplays(t *testing.T) {
-	root := charter.NewRoot([32]byte{1})
+	root := rootkey.New([32]byte{1})
 	stolen := root.Charter(0, 7, nil)
 	revocation := root.Charter(1, 1, nil)
 	w := newWorld(t, 1, 3, 2)
@@ -39,14 +41,14 @@ func TestARevocationOutlivesTheAuthoritiesRestartsAndAThiefsReplays(t *testing.T
 }
 
 func TestAGatewayBringsBackARevocationThoughTheAuthorityHasSignedSince(t *testing.T) {
-	root := charter.NewRoot([32]byte{1})
+	root := rootkey.New([32]byte{1})
 	w := newWorld(t, 1, 3, 2)
 	w.roster.Nodes[w.tiers[directory.IntakeTier][0].ID].Service = root.Address()
-	old := directory.Sign(w.network, w.authorities[0].identity, w.now, 0, nil, nil, root.Charter(1, 0, nil))
+	old := agent.Sign(w.network, w.authorities[0].identity, w.now, 0, nil, nil, root.Charter(1, 0, nil))
 	for _, a := range w.authorities {
 		w.boot(a)
 	}
 	w.run(10 * time.Second)
-	w.authorities[1].remind(w.now, []*directory.Book{old})
+	w.authorities[1].remind(w.now, old.Bulletin())
 	w.until("the revocation is published", 5*time.Second, func() bool { return w.view.Charter(root.Address()).Revocations == 1 })
 }

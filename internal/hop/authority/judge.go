@@ -6,18 +6,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 )
 
 const (
-	// pauseAfter is how long a node may go unheard. It leaves a second of the
-	// three for signing, and for gateways to gather changes.
-	pauseAfter = 4 * directory.HeartbeatEvery
-	// crashAfter is how long after its link breaks a node is given up, provided
-	// that others are still heard.
-	crashAfter = 200 * time.Millisecond
-
 	// deafAfter without a word from any node, the fault is taken to be the
 	// authority's own: it was paused, or cut off.
 	deafAfter = time.Second
@@ -36,16 +32,8 @@ const (
 	// Another authority that can probe at all convicts well before that.
 	aloneAfter = 10 * time.Second
 
-	// firstProbation doubles with each strike, up to maxProbation.
-	firstProbation = 5 * time.Second
-	maxProbation   = 24 * time.Hour
-	// maxGatewayProbation is short, because sources wait for their gateways and do not move. Whoever
-	// can cut a gateway off for a few seconds at a time could otherwise keep them waiting for a day.
-	maxGatewayProbation = 2 * time.Minute
 	// maxStrikes is enough to reach maxProbation.
 	maxStrikes = 16
-	// forgiveAfter a day's work, a strike is taken back.
-	forgiveAfter = 24 * time.Hour
 
 	// A node that ends maxChurn generations within churnWindow gets a strike: it
 	// wakes every source each time, and may be restarting to dodge the probes. An
@@ -104,7 +92,7 @@ type subject struct {
 	standing time.Time // since when strikes is unchanged
 }
 
-func newJudge(n *directory.Network, roster *directory.Roster, d *detector) *judge {
+func newJudge(n *directory.Network, roster *netfile.Roster, d *detector) *judge {
 	j := &judge{network: n, detector: d}
 	j.setRoster(roster)
 	return j
@@ -112,7 +100,7 @@ func newJudge(n *directory.Network, roster *directory.Roster, d *detector) *judg
 
 // setRoster changes who is judged. All that is known of a node that stays is kept, even if it has
 // moved, so that no change of the roster evicts a bystander or pardons a strike.
-func (j *judge) setRoster(roster *directory.Roster) {
+func (j *judge) setRoster(roster *netfile.Roster) {
 	old := j.byKey
 	j.subjects = nil
 	j.byKey = make(map[link.Key]*subject)
@@ -148,12 +136,12 @@ func (j *judge) heartbeat(now time.Time, node link.Key) {
 
 	s := j.byKey[node]
 	j.noteLateness(now, s)
-	if now.Sub(s.heard) > pauseAfter {
+	if now.Sub(s.heard) > limits.PauseAfter {
 		s.record.pardon(now) // a node that is not running is not silent
 	}
 	s.alive = true
 	s.heard = now
-	s.due = now.Add(pauseAfter)
+	s.due = now.Add(limits.PauseAfter)
 	s.hungUp = false
 }
 
@@ -172,15 +160,15 @@ func (j *judge) takeReport(now time.Time, node link.Key, report directory.Report
 func (j *judge) hangUp(now time.Time, node link.Key) {
 	s := j.byKey[node]
 	s.hungUp = true
-	if now.Add(crashAfter).Before(s.due) {
-		s.due = now.Add(crashAfter)
+	if now.Add(limits.CrashAfter).Before(s.due) {
+		s.due = now.Add(limits.CrashAfter)
 	}
 }
 
 // publish takes a verified descriptor from the node itself.
 func (j *judge) publish(now time.Time, d *directory.Descriptor) {
 	s := j.byKey[d.Identity]
-	if old := s.descriptor; old != nil && !d.Follows(old) {
+	if old := s.descriptor; old != nil && !agent.Follows(d, old) {
 		j.end(now, s, old.Generation)
 		s.against = time.Time{}
 	}
@@ -196,7 +184,7 @@ func (j *judge) compare(now time.Time, d *directory.Descriptor) {
 	if s == nil || s.descriptor == nil || s.descriptor == d || s.over() {
 		return
 	}
-	if !d.Made.Before(s.descriptor.Made) && !d.Agrees(s.descriptor) && d.Verify(j.network) {
+	if !d.Made.Before(s.descriptor.Made) && !agent.Agree(d, s.descriptor) && d.Verify(j.network) {
 		j.end(now, s, s.descriptor.Generation)
 	}
 }
@@ -286,11 +274,11 @@ func (s *subject) strike(now time.Time, strikes uint8) {
 
 // term returns how long the node's probation lasts.
 func (s *subject) term() time.Duration {
-	doubled := firstProbation << (s.strikes - 1)
+	doubled := limits.FirstProbation << (s.strikes - 1)
 	if s.Tier == directory.GatewayTier {
-		return min(doubled, maxGatewayProbation)
+		return min(doubled, limits.GatewayProbation)
 	}
-	return min(doubled, maxProbation)
+	return min(doubled, limits.Probation)
 }
 
 func (s *subject) over() bool {
@@ -383,7 +371,7 @@ func (j *judge) weigh(now time.Time, s *subject) {
 		}
 	case s.charge > 0 && now.Sub(s.pressed) > standFor:
 		s.charge = 0 // the others did not agree, and a probe has come through
-	case s.strikes > 0 && now.Sub(s.standing) > forgiveAfter:
+	case s.strikes > 0 && now.Sub(s.standing) > limits.ForgiveAfter:
 		s.strikes--
 		s.standing = now
 	}

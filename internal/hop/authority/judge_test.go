@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -91,7 +93,7 @@ func TestSilentRelays(t *testing.T) {
 			t.Error("a silent relay is back")
 		}
 		silence(silent, false)
-		t.Log("in:", w.untilIn(firstProbation+10*time.Second, silent...))
+		t.Log("in:", w.untilIn(limits.FirstProbation+10*time.Second, silent...))
 		w.onlyDeparted(w.tiers[1][:10]...)
 	})
 }
@@ -150,7 +152,7 @@ func TestLastRelay(t *testing.T) {
 			w.start(n)
 		}
 		w.untilIn(crashLimit, slices.Concat(dead, paused)...)
-		w.untilIn(firstProbation+10*time.Second, silent...)
+		w.untilIn(limits.FirstProbation+10*time.Second, silent...)
 		w.onlyDeparted(slices.Concat(dead, paused, silent, w.tiers[1][:1])...)
 	})
 }
@@ -181,7 +183,7 @@ func TestProbationDoubles(t *testing.T) {
 					w.boot(a) // the gateways remember for them
 				}
 			}
-			term := firstProbation << strike
+			term := limits.FirstProbation << strike
 			if took := w.untilIn(term+10*time.Second, n); took < term {
 				t.Errorf("after strike %d it was back in %v", strike+1, took)
 			}
@@ -197,7 +199,7 @@ func TestAGatewaysProbationStaysShort(t *testing.T) {
 			n.silent = true
 			w.untilOut(silenceLimit, n)
 			n.silent = false
-			w.untilIn(maxGatewayProbation+10*time.Second, n)
+			w.untilIn(limits.GatewayProbation+10*time.Second, n)
 		}
 	})
 }
@@ -419,7 +421,7 @@ func TestTwoFacedRelay(t *testing.T) {
 			w.run(400 * time.Millisecond)
 			a := w.authorities[0].byKey[n.Identity]
 			b := w.authorities[1].byKey[n.Identity]
-			if !a.over() && !b.over() && !a.descriptor.Agrees(b.descriptor) {
+			if !a.over() && !b.over() && !agent.Agree(a.descriptor, b.descriptor) {
 				t.Error("two honest authorities vouch for different keys")
 			}
 		}
@@ -460,7 +462,7 @@ func TestSilenceIsAStrikeWithOnlyTwoVotes(t *testing.T) {
 			n.silent = true
 			w.untilOut(silenceLimit, n)
 			n.silent = false
-			term := firstProbation << strike
+			term := limits.FirstProbation << strike
 			took := w.untilIn(term+10*time.Second, n)
 			if got := w.view.Entry(n.ID).Strikes; int(got) != strike+1 || took < term {
 				t.Fatalf("after silence %d it was back in %v with %d strikes", strike+1, took, got)
@@ -548,7 +550,7 @@ func TestAuthorityVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 	eachSeed(t, 3, 2, func(t *testing.T, w *world) {
 		a := w.authorities[0]
 		ahead := w.now.Add(72 * time.Hour)
-		a.hear(ahead, directory.Sign(w.network, a.identity, ahead, a.loss, a.said, a.descriptors))
+		a.hear(ahead, agent.Sign(w.network, a.identity, ahead, a.loss, a.said, a.descriptors))
 		w.authorities[1].away = true
 		dead := w.tiers[1][0]
 		w.kill(dead)
@@ -597,12 +599,12 @@ func TestAFlappingCellCannotKeepSourcesAwake(t *testing.T) {
 	w.untilIn(time.Minute, n)
 	report := func(admission directory.Admission) directory.Admission {
 		w.each(func(a *simAuthority) { a.takeReport(w.now, n.Identity, directory.Report{Admission: admission}) })
-		w.run(directory.HeartbeatEvery)
+		w.run(limits.HeartbeatEvery)
 		return w.view.Entry(n.ID).Report.Admission
 	}
 	changes := 0
 	seen := directory.Open
-	for range churnWindow / directory.HeartbeatEvery {
+	for range churnWindow / limits.HeartbeatEvery {
 		next := report(directory.Full - seen)
 		if next != seen {
 			changes++

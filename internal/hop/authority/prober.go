@@ -6,19 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/line"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/sphinx"
 )
 
-const (
-	// redialAfter is well within the time that a new gateway is given.
-	redialAfter = 250 * time.Millisecond
-	// maxRounds may wait to be sent. Beyond it, probes are lost, which slows assessments
-	// but makes none: it befalls all nodes alike.
-	maxRounds = 64
-)
+// maxRounds may wait to be sent. Beyond it, probes are lost, which slows assessments
+// but makes none: it befalls all nodes alike.
+const maxRounds = 64
 
 // A prober turns probes into packets. It acts as a source at each gateway,
 // and its packets are replies that it has made the blocks for.
@@ -27,11 +24,8 @@ type prober struct {
 	back   func(*probe)
 	rounds chan round
 
-	dialled  map[stay]context.CancelFunc // only run's goroutine has it
-	diallers sync.WaitGroup
-
 	mu      sync.Mutex
-	lines   map[sphinx.NodeID]*port.Line
+	lines   map[sphinx.NodeID]*line.Line
 	pending map[sphinx.Label]pending
 }
 
@@ -54,8 +48,8 @@ type pending struct {
 
 func newProber(n *node.Node, back func(*probe)) *prober {
 	return &prober{
-		node: n, back: back, rounds: make(chan round, maxRounds), dialled: make(map[stay]context.CancelFunc),
-		lines: make(map[sphinx.NodeID]*port.Line), pending: make(map[sphinx.Label]pending),
+		node: n, back: back, rounds: make(chan round, maxRounds),
+		lines: make(map[sphinx.NodeID]*line.Line), pending: make(map[sphinx.Label]pending),
 	}
 }
 
@@ -68,7 +62,8 @@ func (p *prober) submit(v *directory.View, probes []*probe) {
 }
 
 func (p *prober) run(ctx context.Context) {
-	defer p.diallers.Wait()
+	var diallers agent.Diallers[stay]
+	defer diallers.Wait()
 	var view *directory.View
 	sweep := time.NewTicker(lateness)
 	defer sweep.Stop()
@@ -77,7 +72,7 @@ func (p *prober) run(ctx context.Context) {
 		case r := <-p.rounds:
 			if r.view != view {
 				view = r.view
-				p.connect(ctx, view)
+				diallers.Keep(ctx, gateways(view), p.dial)
 			}
 			p.send(r.probes)
 		case now := <-sweep.C:
@@ -88,28 +83,21 @@ func (p *prober) run(ctx context.Context) {
 	}
 }
 
-// connect keeps a line to every gateway that v lists.
-func (p *prober) connect(ctx context.Context, v *directory.View) {
-	for s, cancel := range p.dialled {
-		if e := v.Entry(s.ID); !e.Status.Listed() || s != (stay{e.Node, e.Generation}) {
-			cancel()
-			delete(p.dialled, s)
-		}
-	}
+// gateways returns those that v lists.
+func gateways(v *directory.View) (listed []stay) {
 	for _, n := range v.Roster() {
-		if s := (stay{n, v.Entry(n.ID).Generation}); n.Tier == directory.GatewayTier && v.Listed(n.ID) && p.dialled[s] == nil {
-			ctx, cancel := context.WithCancel(ctx)
-			p.dialled[s] = cancel
-			p.diallers.Go(func() { p.keepLine(ctx, n) })
+		if n.Tier == directory.GatewayTier && v.Listed(n.ID) {
+			listed = append(listed, stay{n, v.Entry(n.ID).Generation})
 		}
 	}
+	return listed
 }
 
 // send leaves unsent a probe whose gateway cannot be reached. It then counts as
 // lost, as a source's packet would be.
 func (p *prober) send(probes []*probe) {
 	var specs []sphinx.BlockSpec
-	var lines []*port.Line
+	var lines []*line.Line
 	p.mu.Lock()
 	for _, probe := range probes {
 		if line := p.lines[probe.path[directory.GatewayTier].Ref.Node]; line != nil {
@@ -147,22 +135,15 @@ func (p *prober) forget(due time.Time) {
 	}
 }
 
-func (p *prober) keepLine(ctx context.Context, gateway directory.Node) {
-	for {
-		line, err := port.DialAs(ctx, p.node.Endpoint, gateway.Peer())
-		if err == nil {
-			err = p.receive(ctx, gateway.ID, line)
-		}
-		p.node.Log.Debug("no line to a gateway", "node", gateway.ID, "error", err)
-		select {
-		case <-time.After(redialAfter):
-		case <-ctx.Done():
-			return
-		}
+func (p *prober) dial(ctx context.Context, gateway stay) {
+	line, err := line.DialAs(ctx, p.node.Endpoint, gateway.Peer())
+	if err == nil {
+		err = p.receive(ctx, gateway.ID, line)
 	}
+	p.node.Log.Debug("no line to a gateway", "node", gateway.ID, "error", err)
 }
 
-func (p *prober) receive(ctx context.Context, gateway sphinx.NodeID, line *port.Line) error {
+func (p *prober) receive(ctx context.Context, gateway sphinx.NodeID, line *line.Line) error {
 	defer context.AfterFunc(ctx, func() { line.Close() })()
 	p.mu.Lock()
 	p.lines[gateway] = line

@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/netfile"
 )
 
 // rereadEvery is how often an authority reads its roster and its network file.
@@ -33,16 +35,11 @@ func (a *authority) watchFiles(ctx context.Context, cfg Config) {
 	network := &watchedFile{path: cfg.Network, take: a.takeNetwork}
 	a.Metrics.ShowEach("wick_authority_file_refused", "1 while this authority goes by an earlier version of a file. Its log says why.",
 		map[string]func() float64{`{file="roster"}`: node.Reading(&roster.refused), `{file="network"}`: node.Reading(&network.refused)})
-	for {
+	for ; ctx.Err() == nil; when.Sleep(ctx, rereadEvery) {
 		for _, f := range []*watchedFile{roster, network} {
 			if err := f.reread(); err != nil {
 				a.Log.Error("refused a changed file, and goes on with the last good one; put it right before a restart", "file", f.path, "error", err)
 			}
-		}
-		select {
-		case <-time.After(rereadEvery):
-		case <-ctx.Done():
-			return
 		}
 	}
 }
@@ -71,7 +68,7 @@ func (f *watchedFile) reread() error {
 }
 
 func (a *authority) takeRoster(text []byte) error {
-	roster, err := directory.ParseRoster(text)
+	roster, err := netfile.ParseRoster(text)
 	if err != nil {
 		return err
 	}
@@ -105,7 +102,9 @@ func (a *authority) takeNetwork(text []byte) error {
 	if !file.SameAs(a.network) {
 		return errors.New("it is another network's file: its hold, key_lifetime, rates or first authorities differ; to change an authority, use `wick network replace`")
 	}
-	return a.core.follower.Learn(file.Replacements)
+	_, err = a.core.follower.Network().Updated(file.Replacements)
+	a.core.follower.Add(a.core.clock.At(time.Now()), directory.Bulletin{Replacements: file.Replacements})
+	return err
 }
 
 // expelStrangers hangs up on those who are no longer nodes or authorities.

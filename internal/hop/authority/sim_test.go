@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/sphinx"
 )
 
@@ -21,14 +24,14 @@ type world struct {
 	now     time.Time
 	events  events
 	network *directory.Network
-	roster  directory.Roster
+	roster  netfile.Roster
 
 	authorities []*simAuthority
 	nodes       []*simNode
 	tiers       [directory.IntakeTier + 1][]*simNode
 	observer    *directory.Follower // what every node and source believes
 	view        *directory.View
-	books       [3]*directory.Book
+	books       [3]*agent.Book
 
 	departures  map[*simNode]int // from the working nodes
 	accusations int              // one authority's charges of silence
@@ -85,7 +88,7 @@ func newWorld(t testing.TB, seed uint64, relays, gateways int) *world {
 	}
 	for _, n := range w.nodes {
 		n.stopped = true
-		w.after(w.within(directory.HeartbeatEvery), func() { w.start(n); w.beat(n) })
+		w.after(w.within(limits.HeartbeatEvery), func() { w.start(n); w.beat(n) })
 	}
 	w.until("the network is up", 2*time.Second, func() bool { return w.working(w.nodes) == len(w.nodes) })
 	return w
@@ -109,7 +112,7 @@ func (w *world) rejoin(a *simAuthority) {
 			}
 			for _, b := range w.books {
 				if b != nil && n.Tier == directory.GatewayTier {
-					a.remind(w.now, []*directory.Book{b})
+					a.remind(w.now, b.Bulletin())
 				}
 			}
 			a.publish(w.now, n.descriptor)
@@ -143,7 +146,7 @@ func (w *world) start(n *simNode) {
 }
 
 func (w *world) beat(n *simNode) {
-	w.after(directory.HeartbeatEvery, func() { w.beat(n) })
+	w.after(limits.HeartbeatEvery, func() { w.beat(n) })
 	if n.stopped {
 		return
 	}
@@ -202,12 +205,12 @@ func (w *world) advance(a *simAuthority) {
 	if a.lie != nil {
 		entries := slices.Clone(a.said)
 		a.lie(entries)
-		book = directory.Sign(w.network, a.identity, w.now, 0.9, entries, a.descriptors)
+		book = agent.Sign(w.network, a.identity, w.now, 0.9, entries, a.descriptors)
 	}
 	w.books[slices.Index(w.authorities, a)] = book
 	w.after(time.Millisecond, func() {
 		w.each(func(other *simAuthority) { other.hear(w.now, book) })
-		if w.observer.Add(w.now, book) {
+		if w.observer.Add(w.now, book.Bulletin()) {
 			w.observe(w.observer.View())
 		}
 	})

@@ -1,19 +1,19 @@
 package authority
 
+import (
+	"time"
+
+	"example.org/wick/internal/hop/limits"
+)
+
 // When the network is overloaded, heartbeats come late. To evict the late nodes makes it worse: an
 // eviction kills the blocks that pass through the node, and wakes every source to replace them. And
 // to publish the loss of an overload has every sender add copies. Either keeps an overload going long
 // after its cause. So an authority that sees many nodes come late, and yet come, holds still.
 
-import (
-	"time"
-
-	"example.org/wick/internal/network/directory"
-)
-
 const (
 	// A heartbeat is late after lateAfter. After outageAfter it tells of an outage, and not of load.
-	lateAfter   = 2 * directory.HeartbeatEvery
+	lateAfter   = 2 * limits.HeartbeatEvery
 	outageAfter = 20 * time.Second
 	// The network is strained while one in strainShare of its nodes, and at least leastStrained, have
 	// been late within strainMemory.

@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/hop/gateway"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/network/web"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/sphinx"
@@ -41,7 +43,7 @@ func (r rig) dial() *link.Conn {
 	var source link.Endpoint
 	address := r.gateway.Address
 	if r.web != "" {
-		source.Dialer = link.WebDialer(nil)
+		source.Dialer = web.Dialer(new(net.Dialer).DialContext)
 		address = r.web
 	}
 	c, err := source.Dial(r.Context(), address, r.gateway.Identity)
@@ -139,7 +141,7 @@ func TestRateLimit(t *testing.T) {
 	began := time.Now()
 	first := r.view.Nodes(0)[0]
 	first.Key ^= 0x80 // a key that the relay lacks: if it had to unwrap the flood, a slow one would shed a post
-	limit := mixnet.MaxSourceRate(new(directory.Network))
+	limit := gateway.MaxSourceRate(new(directory.Network))
 	allowed := func() int64 { return int64(limit * (2 + time.Since(began).Seconds())) }
 	var sent, posts int64
 	for r.dropped(node.DropRate) <= 2000 {

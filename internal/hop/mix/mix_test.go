@@ -3,12 +3,16 @@ package mix
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/keyring"
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -33,7 +37,7 @@ func TestTagSetForgetsNothing(t *testing.T) {
 	}
 }
 
-func packetFor(t testing.TB, key directory.MixKey, hold time.Duration) *node.Packet {
+func packetFor(t testing.TB, key keyring.Key, hold time.Duration) *node.Packet {
 	hop := sphinx.Hop{Ref: sphinx.Ref{Node: 1, Key: key.ID}, Key: key.Private.Public(), Hold: hold}
 	data, err := sphinx.NewCover(sphinx.Path{hop, hop, hop, hop})
 	if err != nil {
@@ -56,20 +60,20 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 		if passed != (want == pass) || !passed && u.counters.Dropped[want].Load() != 1 {
 			t.Errorf("%s: passed %v, or was dropped for the wrong reason", what, passed)
 		}
-		if m.unfit() != (want == node.DropOverload) {
+		if m.Full() != (want == node.DropOverload) {
 			t.Errorf("%s: the node should leave the view only for want of room", what)
 		}
 	}
-	key := func(id sphinx.KeyID) directory.MixKey { return directory.MixKey{ID: id, Private: sphinx.GenerateKey()} }
+	key := func(id sphinx.KeyID) keyring.Key { return keyring.Key{ID: id, Private: sphinx.GenerateKey()} }
 	old := key(1)
 	next := key(2)
 	p := packetFor(t, old, 0)
 
-	u.setKeys([]directory.MixKey{old})
+	u.setKeys([]keyring.Key{old})
 	expect("a fresh packet", p, pass)
 	expect("its replay", p, node.DropReplay)
 
-	u.setKeys([]directory.MixKey{old, next})
+	u.setKeys([]keyring.Key{old, next})
 	expect("its replay in the overlap", p, node.DropReplay)
 	expect("the old key in the overlap", packetFor(t, old, 0), pass)
 
@@ -77,26 +81,26 @@ func TestTagsLiveAsLongAsTheirKey(t *testing.T) {
 	expect("a fresh packet with no room for its tag", packetFor(t, next, 0), node.DropOverload)
 	expect("a replay with no room", p, node.DropOverload)
 
-	u.setKeys([]directory.MixKey{next})
+	u.setKeys([]keyring.Key{next})
 	expect("its replay after the overlap", p, node.DropKey)
 	expect("the new key, once there is room", packetFor(t, next, 0), pass)
 
-	u.setKeys([]directory.MixKey{key(old.ID)})
+	u.setKeys([]keyring.Key{key(old.ID)})
 	expect("its replay to another key of the same name", p, node.DropTampered)
 }
 
 func TestHoldQueueIsBounded(t *testing.T) {
-	m := Mixer{node: &node.Node{Counters: new(node.Counters)}}
+	m := Mixer{counters: new(node.Counters)}
 	soon := time.Unix(1, 0)
 	late := time.Unix(9, 0)
-	for range maxHeld + 2 {
+	for range limits.Held + 2 {
 		m.Hold(&node.Packet{Due: late})
 	}
 	m.Hold(&node.Packet{Due: soon})
 	if !m.held[0].packet.Due.Equal(soon) {
 		t.Error("long holds kept a short one out")
 	}
-	if dropped := m.node.Counters.Dropped[node.DropOverload].Load(); len(m.held) != maxHeld || dropped != 3 {
+	if dropped := m.counters.Dropped[node.DropOverload].Load(); len(m.held) != limits.Held || dropped != 3 {
 		t.Errorf("holds %d, and counts %d drops", len(m.held), dropped)
 	}
 }
@@ -108,14 +112,9 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 		tick  = 450 * time.Millisecond / ticksPerHold
 		count = 50_000
 	)
-	poller, err := link.NewPoller()
-	if err != nil {
-		t.Skip(err)
-	}
-	defer poller.Close()
 	random := rand.New(rand.NewPCG(1, 2))
 	start := time.Unix(0, 0)
-	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}, tick: tick, poller: poller, now: start}
+	m := &Mixer{counters: new(node.Counters), tick: tick, links: new(carried), now: start}
 
 	var sent, left int
 	var total, worst time.Duration
@@ -135,7 +134,7 @@ func TestTicksDoNotBiasHolds(t *testing.T) {
 		worst = max(worst, late.Abs())
 	}
 	for left < count {
-		m.runTick(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
+		m.RunTick(m.now.Add(tick + time.Duration(random.Int64N(int64(time.Millisecond)))))
 	}
 	if bias := total / count; bias.Abs() > mean/500 || worst > tick+time.Millisecond {
 		t.Errorf("holds are off by %v on average, and %v at worst", bias, worst)
@@ -156,7 +155,7 @@ func viewOf(width int, hold time.Duration) *directory.View {
 		descriptors[n.Identity] = keys
 	}
 	follower := directory.NewFollower(network)
-	follower.Add(now, directory.Sign(network, authority, now, 0, entries, descriptors))
+	follower.Add(now, agent.Sign(network, authority, now, 0, entries, descriptors).Bulletin())
 	return follower.View()
 }
 
@@ -211,13 +210,13 @@ func FuzzFrames(f *testing.F) {
 
 func TestThreadsShareABatchAndMissNoPacket(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
-	key := directory.MixKey{ID: 1, Private: sphinx.GenerateKey()}
+	key := keyring.Key{ID: 1, Private: sphinx.GenerateKey()}
 	var held []*node.Packet
 	u := unwrapper{counters: new(node.Counters), next: func(p *node.Packet, r *sphinx.Result) {
 		p.Blinding = r.Blinding
 		held = append(held, clone(p))
 	}}
-	u.setKeys([]directory.MixKey{key})
+	u.setKeys([]keyring.Key{key})
 	const count = batchSize + 5*leastShare + 1
 	for range count {
 		p := packetFor(t, key, 0)
@@ -241,14 +240,14 @@ func TestThreadsShareABatchAndMissNoPacket(t *testing.T) {
 }
 
 func TestIdleLanesBlindHeldPackets(t *testing.T) {
-	key := directory.MixKey{ID: 1, Private: sphinx.GenerateKey()}
-	m := &Mixer{node: &node.Node{Counters: new(node.Counters)}}
+	key := keyring.Key{ID: 1, Private: sphinx.GenerateKey()}
+	m := &Mixer{counters: new(node.Counters)}
 	m.unwrapper.next = func(p *node.Packet, r *sphinx.Result) {
 		p.Blinding = r.Blinding
 		p.Due = time.Unix(9, 0)
 		m.Hold(p)
 	}
-	m.unwrapper.setKeys([]directory.MixKey{key})
+	m.unwrapper.setKeys([]keyring.Key{key})
 	for _, arrivals := range []int{lanes, 3, 0} {
 		for range arrivals {
 			m.unwrapper.add(packetFor(t, key, 0))
@@ -264,5 +263,46 @@ func TestIdleLanesBlindHeldPackets(t *testing.T) {
 	}
 	if ready != lanes-3 {
 		t.Errorf("%d packets are ready for the next hop, with %d lanes to spare", ready, lanes-3)
+	}
+}
+
+// carried are Links that bring nothing, and note the first byte of each packet that they are given.
+type carried [][]byte
+
+func (*carried) Poll() bool { return false }
+
+func (c *carried) Carry(to sphinx.NodeID, packets []*node.Packet) {
+	batch := []byte{byte(to)}
+	for _, p := range packets {
+		batch = append(batch, p.Data[0])
+	}
+	*c = append(*c, batch)
+}
+
+func TestEachLinkGetsItsPacketsTogetherAndNoneForAnEndedGeneration(t *testing.T) {
+	var links carried
+	m := New(&node.Node{Counters: new(node.Counters)}, time.Second, Role{MaxTick: time.Second}, &links)
+	v := viewOf(2, time.Second)
+	m.SetView(v, directory.Node{})
+	next := v.Nodes(1)
+	ended := sphinx.Ref{Node: next[0].Node, Key: directory.KeyID(7, 0)}
+	for i, to := range []sphinx.Ref{next[1], next[0], ended, next[1], next[0]} {
+		m.Send(&node.Packet{To: to, Due: time.Unix(int64(i), 0), Data: sphinx.Packet{byte(10 + i)}})
+	}
+	m.RunTick(time.Unix(9, 0))
+	if got := fmt.Sprint(links); got != "[[2 11 14] [3 10 13]]" {
+		t.Errorf("the links were given %s", got)
+	}
+}
+
+func TestFill(t *testing.T) {
+	m := New(new(node.Node), time.Second, Role{}, nil)
+	if held, tags := m.Fill(); held != 0 || tags != 0 {
+		t.Errorf("with no keys yet, its tables are %d%% and %d%% full", held, tags)
+	}
+	m.held = make(queue, limits.Held/2)
+	m.unwrapper.tagRoom = limits.Tags / 4
+	if held, tags := m.Fill(); held != 50 || tags != 75 {
+		t.Errorf("its tables are %d%% and %d%% full", held, tags)
 	}
 }

@@ -5,13 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/mixnet"
 )
-
-// maxHeld bounds the hold queue to about 80 MiB: 36,000 packets a second at a
-// mean hold of 450 ms, which is more than one core can unwrap.
-const maxHeld = 1 << 14
 
 var packets = sync.Pool{New: func() any { return new(node.Packet) }}
 
@@ -34,11 +31,11 @@ type held struct {
 // or one of the packets due late, whichever would stay longer, so that a flood
 // of long holds crowds out mostly itself.
 func (q *queue) add(p *node.Packet) bool {
-	if len(*q) < maxHeld {
+	if len(*q) < limits.Held {
 		heap.Push(q, held{p.Due, clone(p)})
 		return true
 	}
-	if leaf := maxHeld/2 + mixnet.Rand.IntN(maxHeld/2); p.Due.Before((*q)[leaf].due) {
+	if leaf := limits.Held/2 + mixnet.Rand.IntN(limits.Held/2); p.Due.Before((*q)[leaf].due) {
 		(*q)[leaf].due = p.Due
 		*(*q)[leaf].packet = *p
 		heap.Fix(q, leaf)

@@ -4,8 +4,9 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"example.org/wick/internal/hop/keyring"
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/node"
-	"example.org/wick/internal/network/directory"
 	"example.org/wick/sphinx"
 )
 
@@ -15,10 +16,6 @@ const (
 
 	// batchSize is work for eight threads, and still stays in one core's cache.
 	batchSize = 8 * leastShare
-
-	// maxTags bounds the replay tags of all live keys to about 512 MiB: two hours
-	// of 9,000 packets a second. A node that has no room left refuses packets.
-	maxTags = 1 << 26
 )
 
 // A mixKey is a private key and the tags seen under it. Both exist only in
@@ -45,12 +42,12 @@ type unwrapper struct {
 }
 
 // setKeys replaces the keys. Those that stay keep their tags.
-func (u *unwrapper) setKeys(keys []directory.MixKey) {
+func (u *unwrapper) setKeys(keys []keyring.Key) {
 	u.flush()
 	u.full.Store(false)
 	old := u.keys
 	u.keys = make(map[sphinx.KeyID]*mixKey, len(keys))
-	u.tagRoom = maxTags
+	u.tagRoom = limits.Tags
 	for _, k := range keys {
 		key := old[k.ID]
 		if key == nil || key.private != k.Private {

@@ -102,6 +102,16 @@ func SaveIdentity(path string, id *link.Identity) error {
 	return durable.Create(path, fmt.Appendf(nil, "%x\n", id.Seed()), 0o600)
 }
 
+// MakeIdentity saves a new one at path, and prints its public key.
+func MakeIdentity(path string) error {
+	id := link.NewIdentity()
+	err := SaveIdentity(path, id)
+	if err == nil {
+		fmt.Println(id.Key())
+	}
+	return err
+}
+
 // LoadIdentity reads what SaveIdentity wrote.
 func LoadIdentity(path string) (*link.Identity, error) {
 	text, err := os.ReadFile(path)

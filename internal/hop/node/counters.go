@@ -35,6 +35,7 @@ type Counters struct {
 	LoopsBack atomic.Int64 // a relay's loops that have come back
 	Held      atomic.Int64 // packets in the hold queue now
 	Sources   atomic.Int64 // sources connected now
+	Fill      atomic.Int64 // of the fullest table, in percent
 	Dropped   [drops]atomic.Int64
 }
 
@@ -48,6 +49,7 @@ func (c *Counters) show(m *Metrics) {
 	m.Show("wick_loops_returned_total", "Cover loops of this relay's that have come back.", Reading(&c.LoopsBack))
 	m.Show("wick_packets_held", "Packets in the hold queue.", Reading(&c.Held))
 	m.Show("wick_sources_connected", "Sources connected to this gateway.", Reading(&c.Sources))
+	m.Show("wick_fill_percent", "How full the fullest of the hold queue, the replay tags and a gateway's links is.", Reading(&c.Fill))
 	dropped := make(map[string]func() float64)
 	for why := range drops {
 		dropped[fmt.Sprintf("{reason=%q}", why)] = Reading(&c.Dropped[why])

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"example.org/wick/internal/network/directory"
@@ -35,6 +36,9 @@ type Packet struct {
 // A Sink takes a packet. It may change nothing in it, and copies what it keeps.
 type Sink func(*Packet)
 
+// A ListenFunc opens a listening socket, like net.Listen.
+type ListenFunc func(network, address string) (net.Listener, error)
+
 // Hooks are where the lab gets between a node and the world. They are all nil
 // in production.
 type Hooks struct {
@@ -42,7 +46,7 @@ type Hooks struct {
 	// Links that carry packets take over the socket's descriptor, so a wrapped
 	// socket must implement syscall.Conn, and does not see their bytes.
 	Dial   link.DialFunc
-	Listen link.ListenFunc
+	Listen ListenFunc
 
 	// In wraps the way of packets from the links, before they are unwrapped. Out
 	// wraps their way to the links, before they are held. A wrapper may change a

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/settings"
-	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/web"
 )
 
 // rereadAfter is how long a certificate is used before its files are read again.
@@ -29,7 +29,7 @@ func (w *Web) resolve(file string) error {
 	switch {
 	case !settings.IsAddress(w.Listen):
 		return errors.New(`under [web], set listen to a host and port, such as "0.0.0.0:443"`)
-	case w.Certificate == "" && w.Key == "" && link.IsLoopback(host):
+	case w.Certificate == "" && w.Key == "" && web.IsLoopback(host):
 		return nil // for trying things out
 	case w.Certificate == "" || w.Key == "":
 		return errors.New("under [web], set certificate and key to the PEM files for the gateway's name")
@@ -52,24 +52,24 @@ func (w *Web) LoadCertificate() (*tls.Certificate, error) {
 }
 
 // ListenWeb opens the node's socket for WebSockets. It returns nil if its file asks for none.
-func (n *Node) ListenWeb() (*link.WebListener, error) {
-	web := n.Config.Web
-	if web == nil {
+func (n *Node) ListenWeb() (*web.Listener, error) {
+	table := n.Config.Web
+	if table == nil {
 		return nil, nil
 	}
-	first, err := web.LoadCertificate()
+	first, err := table.LoadCertificate()
 	if err != nil {
 		return nil, err
 	}
-	ln, err := n.Endpoint.Listen(web.Listen)
+	ln, err := n.Listen(table.Listen)
 	if err != nil {
 		return nil, err
 	}
 	if first == nil {
-		return &link.WebListener{Listener: ln}, nil
+		return &web.Listener{Listener: ln}, nil
 	}
-	c := &renewedCertificate{web: web, log: n.Log, current: first, read: time.Now()}
-	return &link.WebListener{Listener: ln, Certificate: c.get}, nil
+	c := &renewedCertificate{web: table, log: n.Log, current: first, read: time.Now()}
+	return &web.Listener{Listener: ln, Certificate: c.get}, nil
 }
 
 // A renewedCertificate follows its files, so that a renewal needs no restart.

@@ -5,11 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/hop/line"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -24,7 +25,7 @@ type rig struct {
 	*testing.T
 	net   *testnet.Net
 	relay *testnet.Node
-	line  *port.Line
+	line  *line.Line
 	feed  *link.Conn
 }
 
@@ -38,7 +39,7 @@ func newRig(t *testing.T, options testnet.Options) *rig {
 	r := &rig{T: t, net: testnet.Start(t, options)}
 	r.relay = r.net.Tiers[0][0]
 	var err error
-	r.line, err = port.Dial(t.Context(), nil, r.net.Network.Gateways[0])
+	r.line, err = line.Dial(t.Context(), nil, r.net.Network.Gateways[0])
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -196,19 +197,74 @@ func TestReplayAcrossRestart(t *testing.T) {
 	r.passes(r.reply(r.path(v)))
 }
 
+// The keys last 4 s, so a machine that stalls can bring a packet to a node after its key has rightly expired.
+// Such a round shows nothing, and only then is there another.
 func TestKeysRotateWithAnOverlap(t *testing.T) {
 	const lifetime = 4 * time.Second
 	r := newRig(t, testnet.Options{Relays: 1, KeyLifetime: lifetime})
-	old := r.net.Await(t, func(v *directory.View) bool { return time.Until(v.Expiry()) > lifetime+lifetime/2 })
-	inOverlap := r.reply(r.path(old))
-	tooLate := r.reply(r.path(old))
+	var sent, arrived sync.Map
+	var strays, stalls atomic.Int64
+	go func() {
+		for label, _, err := r.line.Receive(); err == nil; label, _, err = r.line.Receive() {
+			if _, wanted := sent.LoadAndDelete(label); !wanted {
+				strays.Add(1)
+			}
+			arrived.Store(label, true)
+		}
+	}()
+	go func() {
+		for t.Context().Err() == nil {
+			began := time.Now()
+			time.Sleep(10 * time.Millisecond)
+			if time.Since(began) > lifetime/16 {
+				stalls.Add(1)
+			}
+		}
+	}()
+	refusals := func() (n int64) {
+		for tier := range directory.IntakeTier {
+			n += r.net.Tiers[tier][0].Counters.Dropped[node.DropKey].Load()
+		}
+		return n
+	}
+	// passes fails the test unless p comes through, or no node refuses a key until p's have expired.
+	passes := func(p reply, expiry time.Time) (came bool) {
+		before := refusals()
+		early := false
+		sent.Store(p.label, true)
+		r.send(p)
+		testnet.Eventually(t, "a packet to come through, or to be refused for its key", func() bool {
+			_, came = arrived.Load(p.label)
+			refused := refusals() > before
+			expired := time.Now().After(expiry)
+			early = early || refused && !expired
+			return came || refused && expired
+		})
+		if early && !came {
+			t.Fatalf("a key was refused before its expiry; dropped:%s", r.net.Drops())
+		}
+		return came
+	}
 
-	r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry()) })
-	r.passes(inOverlap)
+	for judged := false; !judged; {
+		stalls.Store(0)
+		old := r.net.Await(t, func(v *directory.View) bool { return time.Until(v.Expiry()) > lifetime+lifetime/2 })
+		inOverlap := r.reply(r.path(old))
+		tooLate := r.reply(r.path(old))
 
-	v := r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry().Add(lifetime)) })
-	r.passes(r.reply(r.path(v)))
-	r.drops("an expired block", node.DropKey, func() { r.send(tooLate) })
+		r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry()) })
+		overlapped := passes(inOverlap, old.Expiry())
+
+		v := r.net.Await(t, func(v *directory.View) bool { return v.Expiry().After(old.Expiry().Add(lifetime)) })
+		judged = passes(r.reply(r.path(v)), v.Expiry()) && overlapped
+		r.drops("an expired block", node.DropKey, func() { r.send(tooLate) })
+		if !judged && stalls.Load() == 0 {
+			t.Fatalf("a packet outlived its key, though nothing stalled; dropped:%s", r.net.Drops())
+		}
+	}
+	if strays.Load() > 0 {
+		t.Errorf("%d packets came twice, or should not have come", strays.Load())
+	}
 }
 
 func TestFrozenNeighbourDelaysNoOther(t *testing.T) {

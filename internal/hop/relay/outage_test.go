@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/wick/internal/client/port"
+	"example.org/wick/internal/hop/line"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
@@ -32,7 +32,7 @@ func TestRestartsWithNoAuthority(t *testing.T) {
 		v = r.net.Await(t, renewed)
 	}
 	r.feed = r.dial(r.net.Tiers[directory.IntakeTier][0])
-	r.line = must.Get(port.Dial(t.Context(), nil, r.net.Network.Gateways[0]))(t)
+	r.line = must.Get(line.Dial(t.Context(), nil, r.net.Network.Gateways[0]))(t)
 	r.passes(r.reply(r.path(v)))
 
 	r.drops("a replay from before the restart", node.DropKey, func() { r.send(old) })

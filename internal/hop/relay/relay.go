@@ -14,6 +14,7 @@ import (
 
 	"example.org/wick/internal/hop/mix"
 	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/hop/station"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/sphinx"
@@ -39,7 +40,7 @@ const (
 )
 
 type relay struct {
-	mixer    *mix.Mixer
+	mixer    *station.Station
 	counters *node.Counters
 	token    [16]byte // what its loops say, and nobody else can
 
@@ -57,12 +58,10 @@ func Run(ctx context.Context, cfg node.Config, hooks node.Hooks) error {
 	defer n.Close()
 	r := &relay{counters: n.Counters, last: time.Now(), toLoop: mixnet.Rand.ExpFloat64()}
 	rand.Read(r.token[:])
-	r.mixer, err = mix.New(n, mix.Role{
-		Name:      "relay",
-		Tiers:     []int{0, 1, 2},
-		MaxTick:   maxTick,
-		Unwrapped: r.unwrapped,
-		Tick:      r.tick,
+	r.mixer, err = station.New(n, station.Role{
+		Role:  mix.Role{MaxTick: maxTick, Unwrapped: r.unwrapped, Tick: r.tick},
+		Name:  "relay",
+		Tiers: []int{0, 1, 2},
 	})
 	if err != nil {
 		return err

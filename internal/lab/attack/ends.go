@@ -3,6 +3,8 @@ package attack
 import (
 	"time"
 
+	"example.org/wick/internal/protocol/cloak"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/sim"
@@ -12,6 +14,7 @@ import (
 // A sourceEnd is the real source, with a disk that takes no time and a watcher on its link.
 type sourceEnd struct {
 	*session.Source
+	*cloak.Cloak
 	w *world
 }
 
@@ -22,9 +25,9 @@ func (s sourceEnd) Save(now time.Time) {
 
 func (s sourceEnd) Slot(now time.Time) []byte {
 	s.w.up = append(s.w.up, s.w.now())
-	message := s.Source.Slot(now)
+	message := s.Cloak.Slot(now)
 	for tries := 8; message == nil && s.w.eager && tries > 0; tries-- {
-		message = s.Source.Slot(now)
+		message = s.Cloak.Slot(now)
 	}
 	return message
 }
@@ -53,7 +56,7 @@ type evenSource struct {
 func (s *evenSource) NextSlot() time.Time { return s.next }
 
 func (s *evenSource) Slot(now time.Time) []byte {
-	s.next = now.Add(session.ConstantInterval)
+	s.next = now.Add(limits.ConstantInterval)
 	return s.Source.Slot(now)
 }
 

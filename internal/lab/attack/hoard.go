@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"example.org/wick/internal/base/wire"
-	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/cloak"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/sim"
 )
@@ -47,7 +48,7 @@ func (l *liar) hear(h *heard) {
 func (l *liar) lie() {
 	const firstNumber = 1 << 32 // beyond any that the real intake has used
 	l.lies++
-	snapshot := supply.Snapshot{Capacity: supply.MaxCapacity, Spent: uint32(l.lies) * supply.MaxCapacity, Closed: span(0, l.next)}
+	snapshot := supply.Snapshot{Capacity: limits.MaxCapacity, Spent: uint32(l.lies) * limits.MaxCapacity, Closed: span(0, l.next)}
 	l.fire(2, l.w.keys.forge(firstNumber+l.lies, &snapshot, chatter(uint64(l.w.now()))...))
 	l.w.at(l.w.now()+l.every, l.lie)
 }
@@ -130,12 +131,12 @@ func runHoard(ctx context.Context, s Setting) (findings []Finding, err error) {
 	const without = "the clock that the limits run on"
 	return []Finding{
 		Finding{What: "blocks issued in a minute", Unit: "blocks", Chance: usual.minute, Success: stepped.minute}.
-			within(float64(supply.Budget(duration(minute))), without, hasty.minute),
+			within(float64(cloak.Budget(duration(minute))), without, hasty.minute),
 		Finding{What: "blocks issued in " + duration(long).String(), Unit: "blocks", Chance: usual.long, Success: stepped.long}.
-			within(float64(supply.Budget(duration(long))), without, hasty.long),
+			within(float64(cloak.Budget(duration(long))), without, hasty.long),
 		Finding{What: "the source's rate over ten seconds", Unit: "packets/s", Chance: usual.rate, Success: stepped.rate}.
 			within(topRate, without, hasty.rate),
-		Finding{What: "the same, with constant pacing", Unit: "packets/s", Chance: 1 / session.ConstantInterval.Seconds(), Success: constant.rate}.
-			within(1/session.ConstantInterval.Seconds()+1/tenSeconds, without, hastyConstant.rate),
+		Finding{What: "the same, with constant pacing", Unit: "packets/s", Chance: 1 / limits.ConstantInterval.Seconds(), Success: constant.rate}.
+			within(1/limits.ConstantInterval.Seconds()+1/tenSeconds, without, hastyConstant.rate),
 	}, err
 }

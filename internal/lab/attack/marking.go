@@ -1,8 +1,5 @@
 package attack
 
-// In these attacks the service has some gateways publish another view than the rest, and sees which
-// sessions go by it. Every node works meanwhile. The aim is to name both of a source's gateways.
-
 import (
 	"bytes"
 	"context"
@@ -18,17 +15,24 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/hop/agent"
+	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/hop/mix"
 	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/hop/station"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/network/update"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/sphinx"
 )
+
+// In these attacks the service has some gateways publish another view than the rest, and sees which
+// sessions go by it. Every node works meanwhile. The aim is to name both of a source's gateways.
 
 const (
 	spiedGateways = 12
@@ -109,12 +113,12 @@ func markEarly(t testnet.T) []Finding {
 	all := s.meetCrowd(24)
 	s.hoard(all)
 	network := s.service.Net.Network
-	var books [3]atomic.Pointer[directory.Book]
+	var books [3]atomic.Pointer[agent.Book]
 	var authorities [3]atomic.Pointer[link.Conn]
 	for i := range books {
-		go directory.Subscription{
+		go agent.Subscription{
 			Network: func() *directory.Network { return network }, Authority: i, Endpoint: link.Endpoint{Identity: s.identity},
-			Log: slog.New(slog.DiscardHandler), Clock: directory.NewClock(network), Opened: authorities[i].Store, Heard: books[i].Store,
+			Log: slog.New(slog.DiscardHandler), Clock: agent.NewClock(network), Opened: authorities[i].Store, Heard: books[i].Store,
 		}.Run(s.ctx)
 		testnet.Eventually(t, "an opinion", func() bool { return books[i].Load() != nil })
 	}
@@ -135,28 +139,28 @@ func markEarly(t testnet.T) []Finding {
 		if g != noGateway {
 			c := s.dial(link.Endpoint{Identity: s.identity, Gossip: true}, s.gateways[g])
 			for range 18 {
-				c.Send(directory.KindUpdate, early())
+				c.Send(agent.KindUpdate, early())
 				time.Sleep(500 * time.Millisecond)
 			}
 			c.Close()
 		}
 		for i := range authorities { // a new report brings new opinions, which take the mark off
-			authorities[i].Load().Send(directory.KindHeartbeat, directory.Report{Era: uint32(g + 2)}.Marshal())
+			authorities[i].Load().Send(agent.KindHeartbeat, directory.Report{Era: uint32(g + 2)}.Append(nil))
 		}
 		time.Sleep(8 * time.Second)
 	})
 
 	// The control hands the same opinions to a source, as a gateway that believed them would.
 	source := directory.NewFollower(network)
-	must.Get(source.NewStream(link.Key{1}).Apply(time.Now(), early()))(t)
+	must.Get(source.Hear(time.Now(), link.Key{1}, must.Get(update.NewReader(network).Read(early()))(t)))(t)
 	return []Finding{found.within(0, "a gateway between the service and the source", float64(count(source.View().Expiry().After(usual))))}
 }
 
 // nextEpoch returns an opinion with the next epoch's keys, by the formats of docs/directory.md.
-func nextEpoch(n *directory.Network, b *directory.Book) []byte {
+func nextEpoch(n *directory.Network, b *agent.Book) []byte {
 	const epochAt = 10
 	const laterAt = 20
-	opinion := (*directory.Edition)(nil).Next(n, b).Since(nil)
+	opinion := update.Encode(b.Bulletin(), directory.Bulletin{})
 	epoch := directory.Epoch(binary.BigEndian.Uint64(opinion[epochAt:]))
 	key := func(d *directory.Descriptor, e directory.Epoch) []byte {
 		if int(e-d.First) >= len(d.Keys) {
@@ -164,7 +168,7 @@ func nextEpoch(n *directory.Network, b *directory.Book) []byte {
 		}
 		return d.Keys[e-d.First][:]
 	}
-	listed := slices.SortedFunc(maps.Values(b.Descriptors()), func(x, y *directory.Descriptor) int {
+	listed := slices.SortedFunc(maps.Values(b.Descriptors), func(x, y *directory.Descriptor) int {
 		return bytes.Index(opinion, key(x, epoch)) - bytes.Index(opinion, key(y, epoch))
 	})
 	hashKeys := func(e directory.Epoch) []byte {
@@ -191,14 +195,14 @@ func nextEpoch(n *directory.Network, b *directory.Book) []byte {
 func (s *spy) standIn(nd *testnet.Node, hooks node.Hooks, era func() uint32, heard func(session.ID)) {
 	certificate, _, err := must.Get(keyfile.Load(s.service.Configs[0].Key))(s.t).Certificate(nd.Identity)
 	must.Succeed(s.t, err)
-	mixer := must.Get(mix.New(must.Get(node.Open(nd.Config, hooks))(s.t), mix.Role{
-		Name: "intake", Tiers: []int{directory.IntakeTier}, MaxTick: 20 * time.Millisecond,
-		Report: func() directory.Report { return directory.Report{Certificate: certificate, Era: era()} },
-		Unwrapped: func(_ *node.Packet, r *sphinx.Result) {
+	mixer := must.Get(station.New(must.Get(node.Open(nd.Config, hooks))(s.t), station.Role{
+		Name: "intake", Tiers: []int{directory.IntakeTier},
+		Agent: agent.Config{Report: func() directory.Report { return directory.Report{Certificate: certificate, Era: era()} }},
+		Role: mix.Role{MaxTick: 20 * time.Millisecond, Unwrapped: func(_ *node.Packet, r *sphinx.Result) {
 			if id, _, _, err := session.Route(r.Payload); err == nil {
 				heard(id)
 			}
-		},
+		}},
 	}))(s.t)
 	go mixer.Run(s.ctx)
 }
@@ -273,7 +277,7 @@ func flicker(t testnet.T) []Finding {
 		case 1:
 			return 2
 		case 0:
-			time.Sleep(time.Duration(lasts.Load())*time.Millisecond - directory.HeartbeatEvery)
+			time.Sleep(time.Duration(lasts.Load())*time.Millisecond - limits.HeartbeatEvery)
 		}
 		return 1
 	}
@@ -286,10 +290,11 @@ func flicker(t testnet.T) []Finding {
 	for g, gateway := range s.gateways { // it is itself a source at each
 		c, _ := s.greet(g, nil)
 		follower := directory.NewFollower(s.service.Net.Network)
-		stream := follower.NewStream(gateway.Identity)
+		updates := update.NewReader(s.service.Net.Network)
 		go func() {
-			for _, update, err := c.Receive(); err == nil; _, update, err = c.Receive() {
-				stream.Apply(time.Now(), update)
+			for _, body, err := c.Receive(); err == nil; _, body, err = c.Receive() {
+				told, _ := updates.Read(body)
+				follower.Hear(time.Now(), gateway.Identity, told)
 				mu.Lock()
 				now.published[g] = now.published[g] || follower.View().Cell(s.service.Address, 0).Era == 2
 				mu.Unlock()

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/limits"
 )
 
 // This file is how the service and the watcher of watcher.go pair what each has seen.
@@ -77,7 +77,7 @@ func byTiming(all []watched, frames func(*watched) (up, down []float64)) func(se
 // link's clock. Packets are numbered, so a run with no cover in it averages their holds away.
 func byPhase(all []watched) func(session, link int) float64 {
 	const phases = 25
-	interval := session.ConstantInterval.Seconds()
+	interval := limits.ConstantInterval.Seconds()
 	likelihoods := make([][phases]float64, len(all))
 	for i, s := range all {
 		packets := slices.DeleteFunc(slices.Clone(s.heard), func(s sighting) bool { return s.knock })

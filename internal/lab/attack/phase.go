@@ -40,7 +40,7 @@ type timed struct{ up, down, seen float64 }
 
 // timeClock has the service send a message every two seconds or so, and the source answer it, for so long.
 func (w *world) timeClock(seconds float64) timed {
-	c := &slotCounter{first: w.source.NextSlot().Sub(sim.Genesis).Seconds()}
+	c := &slotCounter{first: w.cloak.NextSlot().Sub(sim.Genesis).Seconds()}
 	up, _ := w.hello.Delays()
 	w.OnTrip = func(t sim.Trip) {
 		if !t.Reply && !t.Cover && t.Arrives() {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/rigs/child"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
@@ -28,6 +29,8 @@ const (
 	steppedSources  = 24
 	fastSources     = 8
 	constantSources = 8
+	// The first so many default ones come by WebSocket, as the page does.
+	webSources = steppedSources / 2
 
 	// luckyShare is two of the default sources. Luck names more than that once in 4,000 runs.
 	luckyShare = 2.0 / steppedSources
@@ -79,10 +82,11 @@ func (h hunt) runApart(ctx context.Context) (findings []Finding, err error) {
 func (h hunt) run() error {
 	return Setting{Dir: h.Dir}.stage(func(t testnet.T) {
 		p := &pursuit{town: newTown(t, h.Mbit), homes: rand.Perm(homes)}
-		p.spy = newSpy(t, testnet.Options{Relays: 6, Gateways: 4})
+		p.spy = newSpy(t, testnet.Options{Relays: 6, Gateways: 4, Web: new(node.Web)})
 		configs := slices.Concat(p.sources(steppedSources, wick.Stepped), p.sources(fastSources, wick.Fast), p.sources(constantSources, wick.Constant))
 		for i := range configs {
 			configs[i].DialContext = dialFrom(addressOf(p.homes[i]))
+			configs[i].Web = i < webSources
 		}
 		p.all = p.meet(configs)
 		plays := map[string]func() []Finding{"volleys": p.volleys, "upload": p.upload, "patient": p.patient}
@@ -136,12 +140,12 @@ func (p *pursuit) volleys() []Finding {
 		}
 		return least
 	}
-	faint := func(source, home int) float64 {
-		return p.town.contrast(home, p.town.now(), true, func(at float64) bool {
+	landing := func(source int) func(float64) bool {
+		return func(at float64) bool {
 			return slices.ContainsFunc(times[source][:], func(shot float64) bool { return at > shot+0.1 && at < shot+2 })
-		})
+		}
 	}
-	return slices.Concat(p.judge("by a full link", true, full), p.judge("by a faint delay", false, faint), p.effort(fired))
+	return slices.Concat(p.judge("by a full link", true, full), p.faint(landing), p.effort(fired))
 }
 
 func (p *pursuit) upload() []Finding {
@@ -189,11 +193,11 @@ func (p *pursuit) upload() []Finding {
 		during := min(p.town.late(home, from, (from+to)/2), p.town.late(home, (from+to)/2, to))
 		return during - p.town.late(home, from-5, from-2) - p.town.late(home, to+3, to+8)
 	}
-	faint := func(source, home int) float64 {
+	sending := func(source int) func(float64) bool {
 		from, to := sent(source)
-		return p.town.contrast(home, p.town.now(), true, func(at float64) bool { return at > from && at < to })
+		return func(at float64) bool { return at > from && at < to }
 	}
-	return slices.Concat(p.judge("by a full link", true, full), p.judge("by a faint delay", false, faint), p.median("a default source's upload", "KiB/s", speeds))
+	return slices.Concat(p.judge("by a full link", true, full), p.faint(sending), p.median("a default source's upload", "KiB/s", speeds))
 }
 
 // patient tosses a coin for each source in each round. On heads it lies to the source, which keeps its
@@ -232,7 +236,26 @@ func (p *pursuit) patient() (findings []Finding) {
 		score := func(source, home int) float64 { return p.town.contrast(home, until, false, acting(source)) }
 		findings = append(findings, p.judge(fmt.Sprintf("in %d minutes", minutes), false, score)...)
 	}
-	return append(findings, p.effort(fired)...)
+	return slices.Concat(findings, p.signal(acting), p.effort(fired))
+}
+
+// An activity tells, for a source, whether the service expects a queue on its link at a time.
+type activity func(source int) func(at float64) bool
+
+// faint looks for a delay that is too slight to fill a link.
+func (p *pursuit) faint(acting activity) []Finding {
+	score := func(source, home int) float64 { return p.town.contrast(home, p.town.now(), true, acting(source)) }
+	return append(p.judge("by a faint delay", false, score), p.signal(acting)...)
+}
+
+// signal reports what there is to find, if the pinger's own path had no noise.
+func (p *pursuit) signal(acting activity) []Finding {
+	added := make([]float64, len(p.all))
+	for i := range added {
+		added[i] = p.town.signal(p.homes[i], acting(i))
+	}
+	web := Finding{What: fmt.Sprintf("%d Mbit/s: the same, by WebSocket", p.town.kbit/1000), Unit: "µs", Success: quantile(added[:webSources], 0.5)}
+	return append(p.median("what a default source adds to a ping", "µs", added), web)
 }
 
 // judge takes for each source the home with the best score.

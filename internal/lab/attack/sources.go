@@ -10,7 +10,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/lab/attack/hostile"
-	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/rigs/testnet"
 )
 
@@ -94,7 +94,7 @@ func runSiege(_ context.Context, s Setting) ([]Finding, error) {
 		Stock:    float64(siege.Intake.Capacity),
 	}
 	open := siege
-	open.Intake.Capacity = supply.MaxCapacity
+	open.Intake.Capacity = limits.MaxCapacity
 	open.Intake.MemoryMiB = boundless
 	open.Intake.SpoolMiB = boundless
 	open.Honest = 0

@@ -14,8 +14,10 @@ import (
 	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
+	netlimits "example.org/wick/internal/network/limits"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/must"
@@ -165,7 +167,7 @@ func (s *spy) takeOver(all []*quarry) {
 // dial opens a link that lasts as long as the stage, and can take a whole hoard at once.
 func (s *spy) dial(as link.Endpoint, to *testnet.Node) *link.Conn {
 	c := must.Get(as.Dial(s.ctx, to.Address, to.Identity))(s.t)
-	c.SetLimits(link.Limits{Frame: directory.MaxUpdate, Backlog: 1 << 27})
+	c.SetLimits(link.Limits{Frame: netlimits.Update, Backlog: 1 << 27})
 	s.t.Cleanup(func() { c.Close() })
 	return c
 }
@@ -199,7 +201,7 @@ func (s *spy) lie(q *quarry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	q.lies++
-	snapshot := supply.Snapshot{Capacity: supply.MaxCapacity, Spent: uint32(q.lies) * supply.MaxCapacity, Closed: span(0, q.next)}
+	snapshot := supply.Snapshot{Capacity: limits.MaxCapacity, Spent: uint32(q.lies) * limits.MaxCapacity, Closed: span(0, q.next)}
 	message := q.keys.forge(q.lies, &snapshot, chatter(uint64(uint32(q.lies)))...)
 	kept := max(len(q.blocks)-2, 0)
 	s.fire(q.blocks[kept:], message)

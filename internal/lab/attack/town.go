@@ -40,8 +40,9 @@ type town struct {
 	echoes [homes][]echo
 }
 
-// An echo is when a ping left, in seconds, and how long it took, in milliseconds.
-type echo struct{ at, took float64 }
+// An echo is when a ping left, in seconds, and how long it took, in milliseconds. The service
+// does not know how much of that was spent on the home's own link.
+type echo struct{ at, took, onLink float64 }
 
 func addressOf(home int) net.IP { return net.IPv4(127, 251, 0, byte(home+1)) }
 
@@ -118,7 +119,7 @@ func (w *town) ping(s *spy) {
 	s.every(time.Second/pingsEachSecond/turns, func(n int) {
 		for home := n % turns; home < homes; home += turns {
 			w.mu.Lock()
-			w.echoes[home] = append(w.echoes[home], echo{w.now(), queueLength})
+			w.echoes[home] = append(w.echoes[home], echo{w.now(), queueLength, queueLength})
 			w.mu.Unlock()
 			body := &icmp.Echo{ID: home, Seq: n / turns, Data: binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))}
 			request, _ := (&icmp.Message{Type: ipv4.ICMPTypeEcho, Body: body}).Marshal(nil)
@@ -132,10 +133,11 @@ func (w *town) ping(s *spy) {
 		}
 		e := m.Body.(*icmp.Echo)
 		left := time.Unix(0, int64(binary.BigEndian.Uint64(e.Data)))
-		took := 1000*at.Sub(left).Seconds() + pathNoise*rand.ExpFloat64()
+		onLink := 1000 * at.Sub(left).Seconds()
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.echoes[e.ID][e.Seq].took = min(took, queueLength)
+		w.echoes[e.ID][e.Seq].took = min(onLink+pathNoise*rand.ExpFloat64(), queueLength)
+		w.echoes[e.ID][e.Seq].onLink = min(onLink, queueLength)
 	})
 }
 
@@ -201,4 +203,19 @@ func (w *town) contrast(home int, until float64, faint bool, acting func(at floa
 	all := n[0] + n[1]
 	variance := squares/all - math.Pow((sum[0]+sum[1])/all, 2)
 	return (sum[1]/n[1] - sum[0]/n[0]) / math.Sqrt(variance*(1/n[0]+1/n[1]))
+}
+
+// signal returns by how many microseconds a home's own link held echoes longer while the service acted than
+// otherwise. That is all that any statistic has to work with, and luck hardly moves it.
+func (w *town) signal(home int, acting func(at float64) bool) float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var waits [2][]float64
+	for _, e := range w.echoes[home] {
+		if e.at < w.now()-1 { // or it may still be on its way
+			side := count(acting(e.at))
+			waits[side] = append(waits[side], e.onLink)
+		}
+	}
+	return 1000 * (mean(waits[1]) - mean(waits[0]))
 }

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/lanternpost"
 )
 
@@ -127,11 +127,11 @@ func readNetwork(t *table) Network {
 func (s *Scenario) readSessions(t *table) Sessions {
 	sessions := Sessions{
 		Count:     t.integer("count", 0, maxSessions),
-		Capacity:  t.integer("capacity", supply.MinCapacity, supply.MaxCapacity),
+		Capacity:  t.integer("capacity", limits.MinCapacity, limits.MaxCapacity),
 		ChurnPerS: t.number("churn_per_s", 0, maxRate),
 	}
 	if t.has("blocks_per_reply") {
-		sessions.BlocksPerReply = t.integer("blocks_per_reply", 1, cmp.Or(sessions.Capacity, supply.MaxCapacity))
+		sessions.BlocksPerReply = t.integer("blocks_per_reply", 1, cmp.Or(sessions.Capacity, limits.MaxCapacity))
 	}
 	if t.has("admit") {
 		sessions.Admit = t.integer("admit", 1, maxSessions)

@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/sphinx"
 )
 
@@ -93,7 +94,7 @@ func checkNetworkFile(file directory.Network) error {
 }
 
 func checkRoster(nodes int) error {
-	var roster directory.Roster
+	var roster netfile.Roster
 	for i, peer := range standIns(0, nodes) {
 		roster.Nodes = append(roster.Nodes, directory.Node{ID: sphinx.NodeID(i + 1), Address: peer.Address, Identity: peer.Identity})
 	}
@@ -101,7 +102,7 @@ func checkRoster(nodes int) error {
 	if err != nil {
 		return err
 	}
-	if _, err := directory.ParseRoster(text); err != nil {
+	if _, err := netfile.ParseRoster(text); err != nil {
 		return fmt.Errorf("the authorities would refuse a roster of %d nodes: %w", nodes, err)
 	}
 	return nil

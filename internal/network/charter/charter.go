@@ -12,7 +12,6 @@ package charter
 import (
 	"cmp"
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -29,7 +28,7 @@ const (
 	// MaxSize bounds a signed Charter.
 	MaxSize = MaxCard + 256
 
-	charterLabel     = "wick charter\x00"
+	Label            = "wick charter\x00"
 	certificateLabel = "wick certificate\x00"
 
 	// lastSecond is the end of the year 9999.
@@ -37,8 +36,8 @@ const (
 )
 
 var (
-	charterFormat     = version.Format{Name: "charter", Newest: 1}
-	certificateFormat = version.Format{Name: "certificate", Newest: 1}
+	Format            = version.Format{Name: "charter", Newest: 1}
+	CertificateFormat = version.Format{Name: "certificate", Newest: 1}
 
 	// ErrUnsigned means that the root did not sign it, or not for this node.
 	ErrUnsigned = errors.New("it is not signed by the service's root key")
@@ -47,22 +46,8 @@ var (
 	Never = time.Unix(lastSecond, 0)
 )
 
-// A Root is a service's root key.
-type Root struct{ private ed25519.PrivateKey }
-
-// NewRoot returns the Root that a secret seed stands for.
-func NewRoot(seed [ed25519.SeedSize]byte) Root { return Root{ed25519.NewKeyFromSeed(seed[:])} }
-
-// Address returns the public half.
-func (r Root) Address() [32]byte { return [32]byte(r.private[ed25519.SeedSize:]) }
-
-// sign returns body and then the signature, which also covers a context that the reader knows.
-func (r Root) sign(context, body []byte) string {
-	signature := ed25519.Sign(r.private, slices.Concat(context, body))
-	return string(body) + string(signature)
-}
-
-// verify is the reverse of sign. It returns a reader of the body, past its version.
+// verify checks a body and then its signature, which also covers a context that the reader knows.
+// It returns a reader of the body, past its version.
 func verify(address [32]byte, format version.Format, context []byte, signed string) (*wire.Reader, error) {
 	bodySize := len(signed) - ed25519.SignatureSize
 	if bodySize < 0 {
@@ -88,15 +73,6 @@ type Charter struct {
 	Signed string
 }
 
-// Charter signs a Charter.
-func (r Root) Charter(revocations uint32, serial uint64, card []byte) *Charter {
-	c := &Charter{Address: r.Address(), Revocations: revocations, Serial: serial, Card: card}
-	body := wire.AppendUints(charterFormat.Append(nil), uint64(revocations), serial)
-	body = wire.AppendBlob(body, card)
-	c.Signed = string(c.Address[:]) + r.sign([]byte(charterLabel), body)
-	return c
-}
-
 // Parse reads a Charter, and checks it against the address that it begins with.
 func Parse(signed string) (*Charter, error) {
 	c := &Charter{Signed: signed}
@@ -104,7 +80,7 @@ func Parse(signed string) (*Charter, error) {
 		return nil, ErrUnsigned
 	}
 	copy(c.Address[:], signed)
-	r, err := verify(c.Address, charterFormat, []byte(charterLabel), signed[len(c.Address):])
+	r, err := verify(c.Address, Format, []byte(Label), signed[len(c.Address):])
 	if err != nil {
 		return nil, err
 	}
@@ -137,21 +113,15 @@ type Certificate struct {
 	Handshake [32]byte
 }
 
-func certificateContext(identity [32]byte) []byte {
+// CertificateContext is what a signature covers before a Certificate, as Label is before a Charter.
+func CertificateContext(identity [32]byte) []byte {
 	return append([]byte(certificateLabel), identity[:]...)
-}
-
-// Certify signs c for the node with that identity.
-func (r Root) Certify(identity [32]byte, c Certificate) string {
-	body := wire.AppendUints(certificateFormat.Append(nil), uint64(c.Revocations), uint64(c.Issue))
-	body = binary.AppendUvarint(body, uint64(c.Until.Unix()))
-	return r.sign(certificateContext(identity), append(body, c.Handshake[:]...))
 }
 
 // ParseCertificate reads what the root with that address has signed for a node. It may since have
 // run out or been revoked.
 func ParseCertificate(address, identity [32]byte, signed string) (*Certificate, error) {
-	r, err := verify(address, certificateFormat, certificateContext(identity), signed)
+	r, err := verify(address, CertificateFormat, CertificateContext(identity), signed)
 	if err != nil {
 		return nil, err
 	}

@@ -2,291 +2,194 @@ package directory
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/network/limits"
 	"example.org/wick/internal/network/link"
-)
-
-const (
-	// beaconEvery is the longest that a gateway goes without an update to its
-	// sources. It is long because each one wakes every source twice.
-	beaconEvery = 5 * time.Minute
-	// staleAfter is the age at which a view is no longer taken for current: two
-	// beacons, and some slack for clocks.
-	staleAfter = 12 * time.Minute
-	// witnesses is how many gateways must have spoken before a source starts from such a view.
-	witnesses = 2
 )
 
 // ErrClock means that an update has the keys of another epoch than the present.
 var ErrClock = errors.New("directory: the network's keys are for another time; check this computer's clock")
 
-// A Follower keeps the newest opinion of each authority, from whatever Stream
-// it came, and the View that they add up to. One honest Stream is so enough to
-// keep it up to date. It is safe for concurrent use.
+// A Bulletin is what one sender has to tell. All of it proves itself, and none of it changes.
+type Bulletin struct {
+	Replacements []Replacement
+	Opinions     Opinions
+	Notices      []*Notice
+}
+
+// A Follower keeps the newest opinion of each authority, from whomever it came, and the View that they
+// add up to. One honest sender is so enough to keep it up to date. It is safe for concurrent use.
 type Follower struct {
-	mu       sync.Mutex
+	latest atomic.Pointer[belief]
+
+	mu     sync.Mutex // held while that is replaced
+	spoken []link.Key // the first gateways that have been heard
+}
+
+// A belief is all that a Follower holds at one time. Once it is the latest, it never changes.
+type belief struct {
 	network  *Network // with every replacement that has been heard of
-	opinions []*opinion
-	tally    *tally     // the last that had a majority
-	notices  []*notice  // certified, and later than the tally: one for a node, in the order of their identities
-	amended  *View      // the tally's, with those
-	spoken   []link.Key // the first gateways whose Streams have delivered
-	released bool
+	opinions Opinions
+	tally    *Tally    // the last that had a majority
+	notices  []*Notice // certified, and later than the tally: one for a node, in the order of their identities
+	amended  *View     // the tally's, with those
+	view     *View     // that, once it has been released
 }
 
 // NewFollower returns a Follower that has no View yet.
 func NewFollower(n *Network) *Follower {
-	return &Follower{network: n, opinions: make([]*opinion, len(n.Authorities))}
+	f := new(Follower)
+	f.latest.Store(&belief{network: n})
+	return f
 }
 
 // Network returns the network with every replacement that has been heard of.
-func (f *Follower) Network() *Network {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.network
-}
-
-// Learn takes those of replacements that are new, if they are approved and follow those that it has.
-func (f *Follower) Learn(replacements []Replacement) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.learn(replacements)
-}
-
-func (f *Follower) learn(replacements []Replacement) error {
-	n, err := f.network.Updated(replacements)
-	if err != nil {
-		return err
-	}
-	f.network = n
-	for seat, o := range f.opinions {
-		if o != nil && !o.seated(n) {
-			f.opinions[seat] = nil
-		}
-	}
-	return nil
-}
+func (f *Follower) Network() *Network { return f.latest.Load().network }
 
 // View returns the latest View, or nil if there is none yet.
-func (f *Follower) View() *View {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.view()
+func (f *Follower) View() *View { return f.latest.Load().view }
+
+// Tally returns the authorities' last word, or nil if there is none yet.
+func (f *Follower) Tally() *Tally { return f.latest.Load().tally }
+
+// Held returns all that the View rests on.
+func (f *Follower) Held() Bulletin {
+	b := f.latest.Load()
+	return Bulletin{b.network.Replacements, b.opinions, slices.Clip(b.notices)}
 }
 
-func (f *Follower) view() *View {
-	if !f.released {
-		return nil
+// Notice returns a node's certified notice, or nil.
+func (f *Follower) Notice(node link.Key) *Notice {
+	b := f.latest.Load()
+	if at, found := b.findNotice(node); found {
+		return b.notices[at]
 	}
-	return f.amended
-}
-
-// SignedView is View as the authorities have signed it, with no gateways' amendments.
-func (f *Follower) SignedView() *View {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.released {
-		return nil
-	}
-	return f.tally.view
-}
-
-// Said returns each authority's own assessments, by seat, or nil where it has none. They are shared.
-func (f *Follower) Said() [][]Entry {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	said := make([][]Entry, len(f.opinions))
-	for seat, o := range f.opinions {
-		if o != nil {
-			said[seat] = o.entries
-		}
-	}
-	return said
+	return nil
 }
 
 // Current reports whether a majority has stood by the View of late. If not, the
-// authorities are down or every Stream is withholding their word.
-func (f *Follower) Current(now time.Time) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.current(now)
+// authorities are down or every gateway is withholding their word.
+func (f *Follower) Current(now time.Time) bool { return f.Tally().current(now) }
+
+func (t *Tally) current(now time.Time) bool { return t != nil && now.Sub(t.Signed) < limits.StaleAfter }
+
+// Withheld reports whether a gateway that has told so much has kept far newer opinions back.
+func (f *Follower) Withheld(told Bulletin) bool {
+	t := f.Tally()
+	return t != nil && t.Signed.Sub(signedAt(f.Network(), told.Opinions)) > limits.StaleAfter
 }
 
-func (f *Follower) current(now time.Time) bool {
-	return f.tally != nil && now.Sub(f.tally.signed) < staleAfter
-}
-
-// Signed returns the time that an authority's next opinion must be later than.
-func (f *Follower) Signed(now time.Time, authority int) time.Time {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if o := f.standing(now, authority); o != nil {
-		return time.UnixMicro(o.signed)
-	}
-	return time.Time{}
-}
-
-// standing returns the authority's newest opinion, unless that has keys of the future. It was then
+// Standing returns an authority's newest opinion, unless that has keys of the future. It was then
 // taken while a clock was ahead, and must not keep out all that is signed until its time has come.
-func (f *Follower) standing(now time.Time, authority int) *opinion {
-	o := f.opinions[authority]
-	if _, last := f.network.timely(now); o == nil || o.epoch > last {
+func (f *Follower) Standing(now time.Time, seat int) *Opinion {
+	b := f.latest.Load()
+	if _, last := b.network.timely(now); b.opinions[seat] == nil || b.opinions[seat].Epoch > last {
 		return nil
 	}
-	return o
+	return b.opinions[seat]
 }
 
-// Add takes the opinion in b, and reports whether the View changed.
-func (f *Follower) Add(now time.Time, b *Book) (changed bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.learn(b.replacements) != nil {
-		return false
-	}
-	changed, _ = f.merge(now, []*opinion{b.opinion}, true)
-	return changed
-}
-
-// merge takes those of opinions that are timely and newer than the ones held.
-// A first View that is not current is released only if it is confirmed.
-func (f *Follower) merge(now time.Time, opinions []*opinion, confirmed bool) (changed bool, err error) {
-	first, last := f.network.timely(now)
-	err = ErrClock
-	for _, o := range opinions {
-		if o == nil || o.epoch < first || o.epoch > last {
-			continue
-		}
-		err = nil
-		if !o.seated(f.network) {
-			continue // the sender has yet to hear of a replacement
-		}
-		if held := f.standing(now, o.authority); held == nil || o.newerThan(held) {
-			f.opinions[o.authority] = o
-		}
-	}
-	before := f.view()
-	if t, err := count(f.network, f.opinions); err == nil {
-		if t != f.tally {
-			f.tally = t
-			f.notices = slices.DeleteFunc(f.notices, func(n *notice) bool { return !n.stands(t) })
-			f.amended = t.view.amended(f.notices)
-		}
-		f.released = f.released || confirmed || f.current(now)
-	}
-	return f.view() != before, err
-}
-
-// amend takes those of notices that are certified, and newer than the ones held.
-func (f *Follower) amend(notices []*notice) {
-	t := f.tally
-	if t == nil {
-		return
-	}
-	taken := false
-	for _, n := range notices {
-		if !n.after(f.notice(n.Identity)) || !n.stands(t) || n.support(t.view) < t.view.gatewayMajority() {
-			continue
-		}
-		at, found := f.findNotice(n.Identity)
-		if found {
-			f.notices[at] = n.withoutStrangers(t.view)
-		} else {
-			f.notices = slices.Insert(f.notices, at, n.withoutStrangers(t.view))
-		}
-		taken = true
-	}
-	if taken {
-		f.amended = t.view.amended(f.notices)
-	}
-}
-
-// notice returns a node's certified notice, or nil.
-func (f *Follower) notice(node link.Key) *notice {
-	if at, found := f.findNotice(node); found {
-		return f.notices[at]
-	}
-	return nil
-}
-
-func (f *Follower) findNotice(node link.Key) (at int, found bool) {
-	return slices.BinarySearchFunc(f.notices, node, func(n *notice, node link.Key) int {
-		return bytes.Compare(n.Identity[:], node[:])
-	})
-}
-
-// A Stream is the updates that arrive on one link, each building on the last.
-type Stream struct {
-	follower *Follower
-	gateway  link.Key
-	network  *Network // as the gateway knows it
-	opinions []*opinion
-	update   *contents // held so that the process's other Streams find it
-}
-
-// NewStream returns the Stream for a new link to a gateway.
-func (f *Follower) NewStream(gateway link.Key) *Stream {
-	n := f.Network().founding()
-	return &Stream{follower: f, gateway: gateway, network: n, opinions: make([]*opinion, len(n.Authorities))}
-}
-
-var updates interner[contents]
-
-// Apply takes the link's next update, which it does not keep, and reports
-// whether the Follower's View changed. After an error, close the link.
+// Hear takes all that a gateway has told a source on one link, and reports whether the View changed.
+// After an error, close the link.
 //
 // A first View that is not current is held back until a second gateway has had
 // its say, so that one cannot pass an old View off as the last there is.
-func (s *Stream) Apply(now time.Time, update []byte) (changed bool, err error) {
-	f := s.follower
-	if len(update) == 0 || len(update) > MaxUpdate {
-		return false, errMalformed
-	}
-	// An opinion proves itself, so an update that has been decoded once means
-	// the same on any link that has had the same replacements.
-	id := chain(s.network.history(), sha256.Sum256(update))
+func (f *Follower) Hear(now time.Time, gateway link.Key, told Bulletin) (changed bool, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	news, err := updates.get(id, func() (*contents, error) {
-		return decodeUpdate(s.network, update, s.opinions)
-	})
+	if len(f.spoken) < limits.Witnesses && !slices.Contains(f.spoken, gateway) {
+		f.spoken = append(f.spoken, gateway)
+	}
+	return f.take(now, told, len(f.spoken) >= min(limits.Witnesses, len(f.Network().Gateways)))
+}
+
+// Add is Hear for a node, which holds no View back. What is false or untimely changes nothing.
+func (f *Follower) Add(now time.Time, told Bulletin) (changed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	changed, _ = f.take(now, told, true)
+	return changed
+}
+
+func (f *Follower) take(now time.Time, told Bulletin, confirmed bool) (changed bool, err error) {
+	before := f.latest.Load()
+	b := *before
+	b.network, err = b.network.Updated(told.Replacements)
 	if err != nil {
 		return false, err
 	}
-	if err := f.learn(news.network.Replacements); err != nil {
-		return false, err
+	b.notices = slices.Clone(b.notices)
+	timely := b.merge(now, told.Opinions)
+	if !timely {
+		err = ErrClock
 	}
-	s.network = news.network
-	if len(f.spoken) < witnesses && !slices.Contains(f.spoken, s.gateway) {
-		f.spoken = append(f.spoken, s.gateway)
+	t, noMajority := count(b.network, b.opinions)
+	if noMajority == nil && t != b.tally {
+		b.tally = t
+		b.notices = slices.DeleteFunc(b.notices, func(n *Notice) bool { return !n.Stands(t) })
 	}
-	s.update = news
-	for _, o := range news.opinions {
-		s.opinions[o.authority] = o
+	certified := b.tally != nil && b.amend(told.Notices)
+	if certified || b.tally != before.tally {
+		b.amended = b.tally.View.amended(b.notices)
 	}
-	before := f.view()
-	_, err = f.merge(now, s.opinions, len(f.spoken) >= min(witnesses, len(f.network.Gateways)))
-	f.amend(news.notices)
-	return f.view() != before, err
+	if b.view != nil || noMajority == nil && (confirmed || t.current(now)) {
+		b.view = b.amended
+	}
+	f.latest.Store(&b)
+	return b.view != before.view, err
 }
 
-// Behind reports whether the link's gateway is withholding updates: it has sent
-// some, but another has shown far newer ones.
-func (s *Stream) Behind() bool {
-	f := s.follower
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return s.update != nil && f.tally != nil && f.tally.signed.Sub(signedAt(f.network, s.opinions)) > staleAfter
+// merge takes those of opinions that are timely and newer than the ones held, and reports whether any was timely.
+func (b *belief) merge(now time.Time, opinions Opinions) (timely bool) {
+	for seat, o := range b.opinions {
+		if o != nil && !o.Seated(b.network) {
+			b.opinions[seat] = nil
+		}
+	}
+	first, last := b.network.timely(now)
+	for _, o := range opinions {
+		if o == nil || o.Epoch < first || o.Epoch > last {
+			continue
+		}
+		timely = true
+		held := b.opinions[o.Seat] // which does not count if it is of the future: see Standing
+		newer := held == nil || held.Epoch > last || cmp.Or(cmp.Compare(o.Signed, held.Signed), cmp.Compare(o.Epoch, held.Epoch)) > 0
+		if newer && o.Seated(b.network) { // or the sender has yet to hear of a replacement
+			b.opinions[o.Seat] = o
+		}
+	}
+	return timely
 }
 
-// newerThan compares two opinions of one authority: by when they were signed, and then by their epochs.
-func (o *opinion) newerThan(other *opinion) bool {
-	if o.signed != other.signed {
-		return o.signed > other.signed
+// amend takes those of notices that are certified and newer than the ones held, and reports whether any was.
+func (b *belief) amend(notices []*Notice) (taken bool) {
+	signed := b.tally.View
+	for _, n := range notices {
+		at, found := b.findNotice(n.Identity)
+		if found && !n.After(b.notices[at]) || !n.Stands(b.tally) {
+			continue
+		}
+		n = n.Joined(signed, nil)
+		if len(n.approvals) < signed.GatewayMajority() {
+			continue
+		}
+		if !found {
+			b.notices = slices.Insert(b.notices, at, nil)
+		}
+		b.notices[at] = n
+		taken = true
 	}
-	return o.epoch > other.epoch
+	return taken
+}
+
+func (b *belief) findNotice(node link.Key) (at int, found bool) {
+	return slices.BinarySearchFunc(b.notices, node, func(n *Notice, node link.Key) int {
+		return bytes.Compare(n.Identity[:], node[:])
+	})
 }

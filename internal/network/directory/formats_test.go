@@ -2,51 +2,59 @@ package directory
 
 import (
 	"fmt"
-	"slices"
+	"runtime"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/rootkey"
 )
 
-func TestGoldenView(t *testing.T) {
-	b := newBench(t, 1, time.Hour)
-	for _, sample := range golden.Samples(t, "view", link.Format, func() []byte { return b.gateway.edition.Since(nil) }) {
-		f, l, _ := b.source()
-		must.Get(l.Apply(b.now, sample))(t)
-		if v := f.View(); v == nil || len(v.Nodes(0)) != 1 || len(v.Cells(benchRoot.Address())) != 1 {
-			t.Errorf("the view is %+v", v)
-		}
+func TestGoldenNetwork(t *testing.T) {
+	n := &Network{Hold: 450 * time.Millisecond, KeyLifetime: time.Hour, Gateways: []Peer{{"192.0.2.1:4700", link.Key{3}}}}
+	for i := range byte(3) {
+		n.Authorities = append(n.Authorities, Peer{fmt.Sprint("192.0.2.2:470", i), link.IdentityFromSeed([32]byte{0xff, i}).Key()})
 	}
-	for _, sample := range golden.Samples(t, "descriptor", link.Format, b.gateway.descriptor.Marshal) {
-		if !must.Get(ParseDescriptor(sample))(t).Verify(b.network) {
-			t.Error("the descriptor's signature no longer holds")
+	for _, sample := range golden.Samples(t, "network", networkFormat, func() []byte { return must.Get(n.Marshal())(t) }) {
+		if !must.Get(ParseNetwork(sample))(t).SameAs(n) {
+			t.Error("it is another network")
 		}
 	}
 }
 
-func TestGoldenFiles(t *testing.T) {
-	b := newBench(t, 1, time.Hour)
-	for i := range b.network.Authorities {
-		b.network.Authorities[i].Address = fmt.Sprint("192.0.2.2:", 4700+i)
+// Certificates are public, and each is verified only once.
+func TestACopyOfAnotherNodesCertificateIsWorthNothing(t *testing.T) {
+	root := rootkey.New([32]byte{1})
+	v := &View{network: &Network{KeyLifetime: time.Hour}, charters: Charters{root.Address(): root.Charter(0, 0, nil)}}
+	owner := Entry{Node: Node{Identity: link.Key{1}, Service: root.Address()}}
+	owner.Report.Certificate = root.Certify(owner.Identity, charter.Certificate{Until: charter.Never})
+	verified := must.Get(v.checkCertificate(owner))(t)
+	copier := owner
+	copier.Identity = link.Key{9}
+	if _, err := v.checkCertificate(copier); err != ErrUncertified {
+		t.Errorf("got %v", err)
 	}
-	b.network.Gateways = []Peer{b.gateway.Peer()}
-	for _, sample := range golden.Samples(t, "network", networkFormat, func() []byte { return must.Get(b.network.Marshal())(t) }) {
-		if !must.Get(ParseNetwork(sample))(t).SameAs(b.network) {
-			t.Error("it is another network")
-		}
+	runtime.KeepAlive(verified)
+}
+
+// What decodes an update is not trusted, so it must have no way to be believed without a signature.
+func TestOnlyWhatThisPackageHasVerifiedCounts(t *testing.T) {
+	authority := link.NewIdentity()
+	n := &Network{KeyLifetime: time.Hour, Authorities: []Peer{{Identity: authority.Key()}}}
+	now := time.Now()
+	claim := Claim{Signed: now.UnixMicro(), Epoch: n.Epoch(now), Entries: []Entry{{Node: Node{Tier: GatewayTier}, Status: Absent}}}
+	signed := n.Sign(claim, authority)
+	f := NewFollower(n)
+	if f.Add(now, Bulletin{Opinions: Opinions{{Claim: signed.Claim}}}) {
+		t.Error("an opinion counted that was never verified")
 	}
-	var roster Roster
-	for i, n := range b.nodes {
-		n.ID++
-		n.Address = fmt.Sprint("192.0.2.1:", 4700+i)
-		roster.Nodes = append(roster.Nodes, n.Node)
+	if !f.Add(now, Bulletin{Opinions: Opinions{signed}}) {
+		t.Error("the authority's own did not")
 	}
-	for _, sample := range golden.Samples(t, "roster", rosterFormat, func() []byte { return must.Get(roster.Marshal())(t) }) {
-		if got := must.Get(ParseRoster(sample))(t); !slices.Equal(got.Nodes, roster.Nodes) {
-			t.Errorf("the roster is %+v", got)
-		}
+	if f.Add(now, Bulletin{Notices: []*Notice{{Descriptor: &Descriptor{Made: now.Add(time.Second)}}}}) {
+		t.Error("a notice counted that nobody has countersigned")
 	}
 }

@@ -1,13 +1,14 @@
 package directory
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
+	"example.org/wick/internal/network/limits"
 	"example.org/wick/internal/network/link"
 )
 
@@ -17,11 +18,6 @@ import (
 // replacements there have been. docs/directory.md, "Replacing an authority", gives the reasons.
 
 const (
-	// replacementMark begins a replacement in an update, where an opinion begins with its authority.
-	replacementMark = 0xfe
-	// maxReplacements is one a month for twenty years, and keeps them all within a quarter of an update.
-	maxReplacements = 250
-
 	replacementLabel = "wick replacement 1\x00"
 )
 
@@ -39,19 +35,22 @@ type Replacement struct {
 // An Approval is one authority's signature of a Replacement.
 type Approval struct {
 	By        link.Key  `toml:"by"`
-	Signature signature `toml:"signature"`
+	Signature Signature `toml:"signature"`
 }
 
-type signature [signatureSize]byte
+// A Signature is by an identity key.
+type Signature [ed25519.SignatureSize]byte
 
-func (s signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+// MarshalText implements encoding.TextMarshaler.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 
-func (s *signature) UnmarshalText(text []byte) error {
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Signature) UnmarshalText(text []byte) error {
 	b, err := hex.DecodeString(string(text))
 	if err != nil || len(b) != len(s) {
 		return fmt.Errorf("a signature is %d hex digits; get a whole copy of this file", 2*len(s))
 	}
-	*s = signature(b)
+	*s = Signature(b)
 	return nil
 }
 
@@ -60,23 +59,13 @@ func (r Replacement) Same(other Replacement) bool {
 	return r.Number == other.Number && r.Retired == other.Retired && r.Successor == other.Successor
 }
 
-// Seat is [Network.Authority] with an error that says what to do, to follow the network's name.
-func (n *Network) Seat(identity link.Key) (int, error) {
-	if seat := n.Authority(identity); seat >= 0 {
-		return seat, nil
-	}
-	if n.retired(identity) {
-		return 0, errors.New("has replaced this authority; disable its service, and destroy every copy of its key")
-	}
-	return 0, fmt.Errorf("has no authority with the identity %v; add it there, or use `wick network replace` if the network is running", identity)
-}
-
-func (n *Network) retired(identity link.Key) bool {
+// HasRetired reports whether an identity has ever left its seat.
+func (n *Network) HasRetired(identity link.Key) bool {
 	return slices.ContainsFunc(n.Replacements, func(r Replacement) bool { return r.Retired == identity })
 }
 
-// founding returns the network as it was before any replacement, but with today's addresses.
-func (n *Network) founding() *Network {
+// Founding returns the network as it was before any replacement, but with today's addresses.
+func (n *Network) Founding() *Network {
 	if len(n.Replacements) == 0 {
 		return n
 	}
@@ -91,19 +80,19 @@ func (n *Network) founding() *Network {
 	return &first
 }
 
-// history is a hash of the network and of every replacement so far.
-func (n *Network) history() hash {
+// History is a hash of the network and of every replacement so far.
+func (n *Network) History() Hash {
 	sum := n.id()
 	for _, r := range n.Replacements {
-		sum = chain(sum, sha256.Sum256(r.appendChange(nil)))
+		sum = Chain(sum, sha256.Sum256(r.AppendChange(nil)))
 	}
 	return sum
 }
 
-// approved returns what an authority signs to approve r as n's next replacement.
-func (n *Network) approved(r Replacement) []byte {
-	history := n.history()
-	return r.appendChange(append([]byte(replacementLabel), history[:]...))
+// Proposal returns what an authority signs to approve r as n's next replacement.
+func (n *Network) Proposal(r Replacement) []byte {
+	history := n.History()
+	return r.AppendChange(append([]byte(replacementLabel), history[:]...))
 }
 
 // Approvers returns the authorities whose approval of r counts. It takes as many as a majority of all the seats.
@@ -113,36 +102,31 @@ func (n *Network) approved(r Replacement) []byte {
 // number. Only a network of one or two authorities has too few others, and needs the leaver's.
 func (n *Network) Approvers(r Replacement) []Peer {
 	approvers := slices.Clone(n.Authorities)
-	if len(approvers) > n.majority() {
+	if len(approvers) > n.Majority() {
 		approvers = slices.DeleteFunc(approvers, func(p Peer) bool { return p.Identity == r.Retired })
 	}
 	return approvers
 }
 
-// Approve returns an authority's approval of r as n's next replacement.
-// An authority must never approve two different replacements with one number.
-func (n *Network) Approve(r Replacement, authority *link.Identity) Approval {
-	return Approval{authority.Key(), signature(authority.Sign(n.approved(r)))}
-}
-
 // CheckNext says what is wrong with r as n's next replacement, apart from its approvals.
 func (n *Network) CheckNext(r Replacement) error {
-	sitsOrSat := n.retired(r.Successor.Identity) || n.Authority(r.Successor.Identity) >= 0
+	sitsOrSat := n.HasRetired(r.Successor.Identity) || n.Authority(r.Successor.Identity) >= 0
 	switch {
 	case r.Number != len(n.Replacements)+1:
 		return fmt.Errorf("the next replacement is number %d, not %d; get the latest network file", len(n.Replacements)+1, r.Number)
-	case r.Number > maxReplacements:
-		return fmt.Errorf("a network can have %d replacements; start a new one", maxReplacements)
+	case r.Number > limits.Replacements:
+		return fmt.Errorf("a network can have %d replacements; start a new one", limits.Replacements)
 	case n.Authority(r.Retired) < 0:
 		return fmt.Errorf("replacement %d retires %v, which is not an authority; get the latest network file", r.Number, r.Retired)
 	case sitsOrSat && r.Successor.Identity != r.Retired:
 		return fmt.Errorf("%s has the key of a present or a retired authority; make it a new one", r.Successor.Address)
 	}
-	return checkPeers([]Peer{r.Successor})
+	return CheckPeers([]Peer{r.Successor})
 }
 
-func (n *Network) validApprovals(r Replacement) (valid []Approval) {
-	message := n.approved(r)
+// ValidApprovals returns those of r that count.
+func (n *Network) ValidApprovals(r Replacement) (valid []Approval) {
+	message := n.Proposal(r)
 	for _, approver := range n.Approvers(r) {
 		at := slices.IndexFunc(r.Approvals, func(a Approval) bool { return a.By == approver.Identity })
 		if at >= 0 && approver.Identity.Verify(message, r.Approvals[at].Signature[:]) {
@@ -152,24 +136,15 @@ func (n *Network) validApprovals(r Replacement) (valid []Approval) {
 	return valid
 }
 
-// Lacks returns the authorities that could yet approve r, and how many more of them must.
-func (n *Network) Lacks(r Replacement) (missing []Peer, needed int) {
-	valid := n.validApprovals(r)
-	missing = slices.DeleteFunc(n.Approvers(r), func(p Peer) bool {
-		return slices.ContainsFunc(valid, func(a Approval) bool { return a.By == p.Identity })
-	})
-	return missing, max(0, n.majority()-len(valid))
-}
-
 // replaced returns the network after r, which must be its next replacement, and approved.
 func (n *Network) replaced(r Replacement) (*Network, error) {
 	if err := n.CheckNext(r); err != nil {
 		return nil, err
 	}
 	// Only the approvals that count are kept, so that nobody can pad a replacement on its way.
-	r.Approvals = n.validApprovals(r)
-	if len(r.Approvals) < n.majority() {
-		return nil, fmt.Errorf("replacement %d has %d of the %d approvals that it needs; use a network file that the authorities have signed", r.Number, len(r.Approvals), n.majority())
+	r.Approvals = n.ValidApprovals(r)
+	if len(r.Approvals) < n.Majority() {
+		return nil, fmt.Errorf("replacement %d has %d of the %d approvals that it needs; use a network file that the authorities have signed", r.Number, len(r.Approvals), n.Majority())
 	}
 
 	next := *n
@@ -201,7 +176,7 @@ func (n *Network) Updated(replacements []Replacement) (*Network, error) {
 
 // checkReplacements reports whether a file's replacements lead to the authorities that it lists.
 func (n *Network) checkReplacements() error {
-	replayed, err := n.founding().Updated(n.Replacements)
+	replayed, err := n.Founding().Updated(n.Replacements)
 	if err != nil {
 		return err
 	}
@@ -212,46 +187,11 @@ func (n *Network) checkReplacements() error {
 	return nil
 }
 
-func (r Replacement) appendChange(b []byte) []byte {
+// AppendChange appends all of r but its approvals, as it is signed and as it travels.
+func (r Replacement) AppendChange(b []byte) []byte {
 	b = append(b, byte(r.Number))
 	b = append(b, r.Retired[:]...)
 	b = append(b, r.Successor.Identity[:]...)
 	b = append(b, byte(len(r.Successor.Address)))
 	return append(b, r.Successor.Address...)
-}
-
-// encodeReplacements returns the start of an update: the replacements that follow those already sent.
-func encodeReplacements(replacements, sent []Replacement) (b []byte) {
-	for _, r := range replacements[len(sent):] {
-		b = r.appendChange(append(b, replacementMark))
-		b = append(b, byte(len(r.Approvals)))
-		for _, a := range r.Approvals {
-			b = append(b, a.By[:]...)
-			b = append(b, a.Signature[:]...)
-		}
-	}
-	return b
-}
-
-// replacements reads those at the start of an update, and returns the network that they make of n.
-func (r *reader) replacements(n *Network) (*Network, error) {
-	var all []Replacement
-	for len(r.rest) > 0 && r.rest[0] == replacementMark {
-		r.bytes(1)
-		next := Replacement{Number: int(r.byte(maxReplacements)), Retired: link.Key(r.hash())}
-		next.Successor.Identity = link.Key(r.hash())
-		next.Successor.Address = string(r.bytes(int(r.byte(math.MaxUint8))))
-		for range r.byte(maxAuthorities) {
-			next.Approvals = append(next.Approvals, Approval{link.Key(r.hash()), signature(r.bytes(signatureSize))})
-		}
-		all = append(all, next)
-		if r.bad || len(all) > maxReplacements {
-			return nil, errMalformed
-		}
-	}
-	n, err := n.Updated(all)
-	if err != nil {
-		return nil, ErrForged
-	}
-	return n, nil
 }

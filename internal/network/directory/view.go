@@ -3,9 +3,9 @@ package directory
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"time"
 
+	"example.org/wick/internal/base/intern"
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/pace"
@@ -23,7 +23,7 @@ type View struct {
 	loss     uint8
 	entries  []Entry
 	charters Charters
-	id       hash // of the above
+	id       Hash // of the above
 
 	members    []*member // by ID
 	identities map[link.Key]*member
@@ -33,7 +33,6 @@ type View struct {
 	intakes    map[[32]byte][]sphinx.Ref
 	cells      map[[32]byte][]Cell
 	digest     uint32
-	public     hash // of the working nodes, their keys, admissions and certificates, and the charters
 }
 
 type member struct {
@@ -46,8 +45,8 @@ type member struct {
 }
 
 var (
-	views      interner[View]
-	publicKeys interner[sphinx.PublicKey]
+	views      intern.Table[View]
+	publicKeys intern.Table[sphinx.PublicKey]
 
 	nobody = &member{Entry: Entry{Status: Absent}}
 )
@@ -55,20 +54,14 @@ var (
 // internView takes entries sorted by ID.
 func internView(n *Network, epoch Epoch, loss uint8, entries []Entry, charters Charters) *View {
 	network := n.id()
-	working := binary.BigEndian.AppendUint64(network[:], uint64(epoch))
-	working = appendCharters(working, charters, nil)
-	all := append(slices.Clone(working), loss)
+	all := binary.BigEndian.AppendUint64(network[:], uint64(epoch))
+	all = charters.Append(append(all, loss), nil)
 	for i := range entries {
-		e := &entries[i]
-		all = appendEntry(all, e, hasNode|hasAssessment|hasKey|hasReport)
-		if e.Status == Working {
-			working = appendEntry(working, &Entry{Node: e.Node, Generation: e.Generation, key: e.key}, hasNode|hasAssessment|hasKey)
-			working = Report{Admission: e.Report.Admission, Certificate: e.Report.Certificate, Era: e.Report.Era}.append(working)
-		}
+		all = entries[i].Append(all, HasNode|HasAssessment|HasKey|HasReport)
 	}
 	id := sha256.Sum256(all)
-	v, _ := views.get(id, func() (*View, error) {
-		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, charters: charters, id: id, public: sha256.Sum256(working)}
+	v, _ := views.Get(id, func() (*View, error) {
+		v := &View{network: n, epoch: epoch, loss: loss, entries: entries, charters: charters, id: id}
 		v.index()
 		v.indexCells()
 		return v, nil
@@ -87,7 +80,7 @@ func (v *View) index() {
 		}
 		if e.Status.Listed() && m.refusal == nil {
 			// A node with no usable key is left out of Nodes, and so gets no packets.
-			m.public, _ = publicKeys.get(e.key, func() (*sphinx.PublicKey, error) { return sphinx.ParsePublicKey(e.key[:]) })
+			m.public, _ = publicKeys.Get(e.Key, func() (*sphinx.PublicKey, error) { return sphinx.ParsePublicKey(e.Key[:]) })
 		}
 		for len(v.members) <= int(e.ID) {
 			v.members = append(v.members, nobody)
@@ -101,7 +94,7 @@ func (v *View) index() {
 		if m.Status != Working || m.public == nil {
 			continue
 		}
-		ref := sphinx.Ref{Node: e.ID, Key: keyID(e.Generation, v.epoch)}
+		ref := sphinx.Ref{Node: e.ID, Key: KeyID(e.Generation, v.epoch)}
 		if e.Tier == IntakeTier {
 			v.intakes[e.Service] = append(v.intakes[e.Service], ref)
 			continue
@@ -153,7 +146,7 @@ func (v *View) Listed(id sphinx.NodeID) bool { return v.member(id).Status.Listed
 // Ref returns a listed node with the key to use now.
 func (v *View) Ref(id sphinx.NodeID) (ref sphinx.Ref, ok bool) {
 	m := v.member(id)
-	return sphinx.Ref{Node: id, Key: keyID(m.Generation, v.epoch)}, m.public != nil
+	return sphinx.Ref{Node: id, Key: KeyID(m.Generation, v.epoch)}, m.public != nil
 }
 
 // PublicKey returns the key for a Ref that this View gave out, or else nil.
@@ -181,16 +174,25 @@ func (v *View) Lookup(identity link.Key) (Node, bool) {
 	return Node{}, false
 }
 
+// Has reports whether an identity is on the roster.
+func (v *View) Has(identity link.Key) bool { return v.identities[identity] != nil }
+
+// IsGateway reports whether it is there as a gateway.
+func (v *View) IsGateway(identity link.Key) bool {
+	node, known := v.Lookup(identity)
+	return known && node.Tier == GatewayTier
+}
+
 // Entry returns the majority's assessment on a node.
 func (v *View) Entry(id sphinx.NodeID) Entry { return v.member(id).Entry }
 
 // Expiry returns the time at which blocks made from this View stop working: a
 // key is chosen during its epoch, and accepted to the end of the next.
-func (v *View) Expiry() time.Time { return v.network.start(v.epoch + 2) }
+func (v *View) Expiry() time.Time { return v.network.Start(v.epoch + 2) }
 
 // Began returns the start of the View's epoch. A majority of the authorities
 // says that this time has passed, so whatever expired by then is dead.
-func (v *View) Began() time.Time { return v.network.start(v.epoch) }
+func (v *View) Began() time.Time { return v.network.Start(v.epoch) }
 
 // Loss returns the share of packets lost one way on a working path, as the
 // authorities' probes measure it. It moves seldom, and in steps.

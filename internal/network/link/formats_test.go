@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"testing"
 
 	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/network/limits"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 )
@@ -34,13 +36,13 @@ func TestGoldenFrames(t *testing.T) {
 
 func TestOnlyTheNodeItselfCanSayThatItIsNewer(t *testing.T) {
 	later := Endpoint{Identity: NewIdentity()}
-	ln := must.Get(later.Listen("127.0.0.1:0"))(t)
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer ln.Close()
 	serving.Go(func() {
 		for raw, err := ln.Accept(); err == nil; raw, err = ln.Accept() {
-			c := newConn(raw, raw, maxHandshakeBytes)
+			c := newConn(raw, raw, limits.HandshakeBytes)
 			later.handshake(t.Context(), c, &c.socket, tls.Server, []string{"wick/99"}, anyone)
 			raw.Close()
 		}

@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -13,6 +12,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,14 +23,23 @@ import (
 // key and the links that it accepts.
 func serve(t testing.TB, admit func(Key) bool) (string, Key, <-chan *Conn) {
 	e := Endpoint{Identity: NewIdentity()}
-	ln, err := e.Listen("127.0.0.1:0")
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	conns := make(chan *Conn, 1)
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
-	wg.Go(func() { e.Serve(t.Context(), ln, admit, func(c *Conn) { conns <- c }) })
+	t.Cleanup(func() { ln.Close() })
+	wg.Go(func() {
+		for raw, err := ln.Accept(); err == nil; raw, err = ln.Accept() {
+			wg.Go(func() {
+				if c, err := e.Accept(t.Context(), raw, raw, admit); err == nil {
+					conns <- c
+				}
+			})
+		}
+	})
 	return ln.Addr().String(), e.Identity.Key(), conns
 }
 
@@ -75,30 +84,6 @@ func TestIdentitiesArePinned(t *testing.T) {
 	defer far.Close()
 	if far.Peer() != friend.Key() || c.Peer() != key {
 		t.Error("the ends do not know each other")
-	}
-}
-
-func TestSilentConnectionsKeepNobodyOut(t *testing.T) {
-	address, key, conns := serve(t, anyone)
-	var first net.Conn
-	for range maxHandshakes {
-		c, err := net.Dial("tcp", address)
-		if err != nil {
-			t.Skip("too few file descriptors:", err)
-		}
-		defer c.Close()
-		if first == nil {
-			first = c
-		}
-	}
-	c, err := Endpoint{}.Dial(t.Context(), address, key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Close()
-	(<-conns).Close()
-	if _, err := first.Read(make([]byte, 1)); err == nil {
-		t.Error("the oldest silent connection is still open")
 	}
 }
 
@@ -157,114 +142,20 @@ func TestAskingForAKeyUpdateEndsTheLink(t *testing.T) {
 	}
 }
 
-// A recorder is a Receiver that keeps the kinds of its frames.
-type recorder struct {
-	kinds  []Kind
-	closed error
-}
-
-func (r *recorder) Opened(*Conn)     {}
-func (r *recorder) Closed(why error) { r.closed = why }
-
-func (r *recorder) Receive(kind Kind, _ []byte) error {
-	r.kinds = append(r.kinds, kind)
-	return nil
-}
-
-func poll(t *testing.T, c *Conn) (*Poller, *recorder) {
-	p, err := NewPoller()
-	if err != nil {
-		t.Skip(err)
-	}
-	t.Cleanup(p.Close)
-	r := new(recorder)
-	if err := p.Add(c, r); err != nil {
-		t.Fatal(err)
-	}
-	p.Poll()
-	return p, r
-}
-
-func TestPeerThatStopsReading(t *testing.T) {
-	for _, polled := range []bool{false, true} {
-		near, far := pair(t)
-		near.SetLimits(Limits{Backlog: 1 << 16})
-		ctx, cancel := context.WithCancel(t.Context())
-		var wg sync.WaitGroup
-		if polled {
-			p, _ := poll(t, near)
-			wg.Go(func() {
-				for ctx.Err() == nil {
-					p.Poll()
-					time.Sleep(time.Millisecond)
-				}
-			})
-		}
-		body := make([]byte, 4000)
-		sent := 0
-		for ; ; sent++ {
-			if err := near.Send(Kind(sent), body); errors.Is(err, ErrFull) {
-				break
-			} else if err != nil {
-				t.Fatal(err)
-			}
-		}
-		// What was accepted arrives whole and in order once the peer reads again.
-		for i := range sent {
-			if kind, got, err := far.Receive(); err != nil || kind != Kind(i) || len(got) != len(body) {
-				t.Fatalf("polled %v: frame %d of %d came as kind %d, %v", polled, i, sent, kind, err)
-			}
-		}
-		cancel()
-		wg.Wait()
-	}
-}
-
-func TestPoller(t *testing.T) {
-	near, far := pair(t)
-	p, r := poll(t, far)
-	const frames = 200 // several reads' worth, so records are split between polls
-	for i := range frames {
-		near.Queue(Kind(i), make([]byte, 4100))
-	}
-	near.Flush()
-	for len(r.kinds) < frames && r.closed == nil {
-		p.Poll()
-	}
-	for i, kind := range r.kinds {
-		if kind != Kind(i) {
-			t.Fatalf("frame %d came as %d", i, kind)
-		}
-	}
-	if r.closed != nil {
-		t.Fatal(r.closed)
-	}
-	far.Close()
-	for r.closed == nil {
-		p.Poll()
-	}
-	if _, _, err := near.Receive(); err == nil {
-		t.Error("the peer did not see the link close")
-	}
-	if far.Send(0) == nil {
-		t.Error("sent on a closed link")
-	}
-}
-
-// pieces is a socket that notes the largest write.
-type pieces struct {
+// measured is a socket that notes the largest write.
+type measured struct {
 	net.Conn
 	largest atomic.Int64
 }
 
-func (p *pieces) Write(b []byte) (int, error) {
+func (p *measured) Write(b []byte) (int, error) {
 	p.largest.Store(max(p.largest.Load(), int64(len(b))))
 	return p.Conn.Write(b)
 }
 
 func TestATricklingLinkSendsWholeFramesInSmallPieces(t *testing.T) {
 	near, far := pair(t)
-	socket := &pieces{Conn: near.socket.Conn}
+	socket := &measured{Conn: near.socket.Conn}
 	near.socket.Conn = socket
 	near.SetLimits(Limits{Backlog: 1 << 20, Trickle: true})
 	near.socket.whole.SetBurst(0) // as after a long run
@@ -276,7 +167,7 @@ func TestATricklingLinkSendsWholeFramesInSmallPieces(t *testing.T) {
 			t.Fatalf("got %d bytes of kind %d, %v", len(body), kind, err)
 		}
 	}
-	if socket.largest.Load() != tricklePiece {
+	if socket.largest.Load() > 3*tricklePiece { // if all three waited together
 		t.Errorf("the largest write had %d bytes", socket.largest.Load())
 	}
 }
@@ -334,4 +225,26 @@ func FuzzKey(f *testing.F) {
 			t.Errorf("%q became %v", text, k)
 		}
 	})
+}
+
+func TestALongHandshakeIsRefused(t *testing.T) {
+	address, key, conns := serve(t, anyone)
+	id := NewIdentity()
+	id.cert = tls.Certificate{Certificate: slices.Repeat(id.cert.Certificate, 100), PrivateKey: id.private}
+	c, err := Endpoint{Identity: id}.Dial(t.Context(), address, key)
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	refused := make(chan struct{})
+	go func() {
+		c.Receive()
+		close(refused)
+	}()
+	select {
+	case far := <-conns:
+		far.Close()
+		t.Error("a chain of a hundred certificates was read")
+	case <-refused:
+	}
 }

@@ -1,6 +1,8 @@
 package mixnet
 
 import (
+	"example.org/wick/internal/network/limits"
+
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -10,10 +12,6 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/sphinx"
 )
-
-// holdLimit is the longest hold, in means. An honest draw passes it once in 500
-// million, and a hostile sender gains at most this factor on a hold queue.
-const holdLimit = 20
 
 // ErrNoPath means that some tier has no working node.
 var ErrNoPath = errors.New("no path: a layer of the network has no working node")
@@ -31,7 +29,7 @@ func (secureSource) Uint64() uint64 {
 
 // MaxHold is the longest hold that a relay grants. It allows a second in any case, so that tiny means need no care.
 func MaxHold(mean time.Duration) time.Duration {
-	longest := max(holdLimit*mean, time.Second)
+	longest := max(limits.LongestHold*mean, time.Second)
 	return min(longest, sphinx.MaxHold)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 )
@@ -42,7 +43,7 @@ func (s *Session) condition(now time.Time) Condition {
 	c := s.end.Condition(now)
 	if slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() }) {
 		c.SpoolFull = s.end.SpoolFull()
-		c.Cramped = s.end.BulkRoom() < maxStep
+		c.Cramped = s.end.BulkRoom() < limits.MaxStep
 	}
 	return c
 }

@@ -6,12 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 )
 
 const (
-	// MaxRecord keeps one value small beside a group commit.
-	MaxRecord = 256 << 10
 	// maxKey leaves room for a name and a hash.
 	maxKey = 256
 	// maxCopied keeps the copy of a record small beside the rest of a session's memory.
@@ -108,8 +107,8 @@ func (tx *Tx) Set(key string, value []byte) {
 	switch {
 	case len(key) > maxKey:
 		tx.fail(fmt.Errorf("a record's key has %d bytes: keep it to %d", len(key), maxKey))
-	case len(value) > MaxRecord:
-		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), MaxRecord))
+	case len(value) > limits.MaxRecord:
+		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), limits.MaxRecord))
 	}
 	tx.grow(len(key) + len(value))
 	if tx.records == nil {
@@ -121,8 +120,8 @@ func (tx *Tx) Set(key string, value []byte) {
 // grow counts bytes that the step has to save.
 func (tx *Tx) grow(size int) {
 	tx.size += size
-	if tx.size > maxStep {
-		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", maxStep))
+	if tx.size > limits.MaxStep {
+		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", limits.MaxStep))
 	}
 }
 

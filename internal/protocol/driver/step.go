@@ -50,20 +50,31 @@ func (s *Session) Await(ctx context.Context, fn func(*Tx) error) error {
 	}
 }
 
-// Update runs fn once, and waits until its step is saved.
-func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
+// Settle is Await, and then waits until that step, and all that it saw, is saved. A session that has stopped
+// saves nothing more, so fn must say whether that is an error.
+func (s *Session) Settle(ctx context.Context, fn func(*Tx) error) error {
 	var pass Pass
 	err := s.Await(ctx, func(tx *Tx) error {
-		if err := cmp.Or(ctx.Err(), tx.Stopped(), tx.Crowded()); err != nil {
-			return err
+		pass = 0
+		if tx.Stopped() == nil {
+			pass = tx.Pass()
 		}
-		pass = tx.Pass()
 		return fn(tx)
 	})
 	if err != nil {
 		return err
 	}
 	return s.Await(ctx, pass.Saved)
+}
+
+// Update runs fn once, and waits until its step is saved.
+func (s *Session) Update(ctx context.Context, fn func(*Tx) error) error {
+	return s.Settle(ctx, func(tx *Tx) error {
+		if err := cmp.Or(ctx.Err(), tx.Stopped(), tx.Crowded()); err != nil {
+			return err
+		}
+		return fn(tx)
+	})
 }
 
 // A Pass is the number of a pass. A step notes which one will save it, and can then wait for that.

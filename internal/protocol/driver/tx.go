@@ -6,12 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 )
-
-// maxStep bounds the bytes that one step writes and puts, so that it fits one write to the intake's
-// store. That takes 8 MiB, and the same pass may save maxUnsaved of earlier steps, and a MiB that has arrived.
-const maxStep = 5 << 20
 
 // shortAnswer is ample for a receipt, and small beside a session's own state.
 const shortAnswer = 1 << 10
@@ -101,7 +98,7 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	} else {
 		return status, false
 	}
-	leftOfStep := max(0, maxStep-tx.size)
+	leftOfStep := max(0, limits.MaxStep-tx.size)
 	status.Room = min(status.Room, leftOfStep)
 	switch {
 	case !id.Bulk() || status.Room == 0:
@@ -159,7 +156,7 @@ func (tx *Tx) Open(bulk bool) (stream.ID, error) {
 		return 0, err
 	}
 	opened := &tx.opened[class(bulk)]
-	window := [...]int{stream.InteractiveWindow, stream.BulkWindow}[class(bulk)]
+	window := [...]int{limits.InteractiveWindow, limits.BulkWindow}[class(bulk)]
 	id, room := tx.s.streams.Next(bulk)
 	if room <= *opened {
 		return 0, ErrNoRoom

@@ -123,3 +123,18 @@ func TestARefusalIsFinalOnceEveryOpenCellHasRefused(t *testing.T) {
 		t.Errorf("%v, after asking %v", w.source.Cause(), asked)
 	}
 }
+
+// A cell is listed as full when its commits stall for a moment, too.
+func TestACellThatIsListedAsFullIsAskedBeforeARefusalIsFinal(t *testing.T) {
+	w := newWorld(t, 1, lossy())
+	w.setCells(Vacancy{Cell: 1}, Vacancy{2, full}, Vacancy{3, full}, Vacancy{4, full}, Vacancy{5, full})
+	asked := map[uint8]bool{}
+	w.admit = func(h *Hello) []Reply {
+		asked[h.ID.Cell()] = true
+		return h.Refuse()
+	}
+	w.until(time.Minute, w.source.Finished)
+	if w.source.Cause() != Refused || len(asked) != leastAsked {
+		t.Errorf("%v, after asking %v", w.source.Cause(), asked)
+	}
+}

@@ -3,7 +3,6 @@ package session
 import (
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/protocol/supply"
-	"example.org/wick/sphinx"
 )
 
 // A BlockID names a block within its session, for ever.
@@ -18,30 +17,24 @@ func BlocksAs[Public ~uint64](ids []BlockID) []Public {
 	return public
 }
 
-// An Event is something that happened to blocks, for measurement. They are made only on request.
+// An Event is something that happened to blocks at the intake, for measurement. They are made only on request.
 type Event struct {
 	Kind   EventKind
 	Blocks []BlockID
 
-	Purpose Purpose       // Spent
-	Issued  supply.Issued // Issued
-	Label   sphinx.Label  // Opened, Unopened
-	Stream  stream.ID     // Starved
-	End     uint64        // Starved: the stream's unsent bytes before this have had to wait
+	Purpose Purpose   // Spent
+	Stream  stream.ID // Starved
+	End     uint64    // Starved: the stream's unsent bytes before this have had to wait
 }
 
 // An EventKind says which fields of an [Event] are set.
 type EventKind uint8
 
 const (
-	Stocked   EventKind = iota // by the intake
-	Discarded                  // by the intake, unspent
-	Spent                      // by the intake, on a reply
-	Starved                    // bytes at the intake had to wait for a block
-	Issued                     // by the source
-	Opened                     // by the source
-	Unopened                   // a reply came that the source could not open
-	Gone                       // the source has learned that the intake no longer holds them
+	Stocked   EventKind = iota
+	Discarded           // unspent
+	Spent               // on a reply
+	Starved             // bytes had to wait for a block
 )
 
 // A Purpose is what a block was spent on.
@@ -53,23 +46,17 @@ const (
 	ForControl
 )
 
-func (l life) blocks(numbers ...supply.Number) []BlockID {
-	ids := make([]BlockID, len(numbers))
-	for i, n := range numbers {
-		ids[i] = BlockID(l)<<32 | BlockID(n)
-	}
-	return ids
-}
+func (l life) block(n supply.Number) BlockID { return BlockID(l)<<32 | BlockID(n) }
 
-func (e *end) emit(event Event) {
-	if e.trace {
-		e.events = append(e.events, event)
-	}
-}
+// BlockID returns the name of one of this life's blocks.
+func (e *end) BlockID(n supply.Number) BlockID { return e.life.block(n) }
 
-func (e *end) emitBlocks(kind EventKind, numbers []supply.Number) {
-	if e.trace && len(numbers) > 0 {
-		e.emit(Event{Kind: kind, Blocks: e.life.blocks(numbers...)})
+func (s *Intake) emit(event Event, blocks ...supply.Number) {
+	if s.config.Trace && (len(blocks) > 0 || event.Kind == Starved) {
+		for _, n := range blocks {
+			event.Blocks = append(event.Blocks, s.BlockID(n))
+		}
+		s.events = append(s.events, event)
 	}
 }
 

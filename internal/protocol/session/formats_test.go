@@ -48,7 +48,7 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 }
 
 func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
-	source, sourceErr = RestoreSource(g.At, SourceConfig{Service: sim.ServiceKey}, (&party{disk: g.Source}).entries())
+	source, sourceErr = restoreSource(g.At, (&party{disk: g.Source}).entries())
 	intake, intakeErr = (&party{disk: g.Intake}).restoreIntake(g.At, new(lossy().config), g.ID)
 	return source, intake, sourceErr, intakeErr
 }

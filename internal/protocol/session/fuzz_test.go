@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/cloak"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
-	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/sim"
 	"example.org/wick/sphinx"
 )
@@ -24,7 +25,7 @@ type bench struct {
 	id     ID
 	disks  [2]party
 	mint   sim.Mint
-	source *Source
+	source *cloaked
 	intake *Intake
 }
 
@@ -57,10 +58,10 @@ func (b *bench) require(ok bool, problem string) {
 }
 
 func (b *bench) restartSource() (err error) {
-	config := SourceConfig{Service: sim.ServiceKey, Mint: &b.mint, Rand: rand.NewChaCha8([32]byte{})}
-	b.source, err = RestoreSource(b.now, config, b.disks[stream.Source].entries())
+	config := cloak.Config{Mint: &b.mint, Rand: rand.NewChaCha8([32]byte{})}
+	b.source, err = newCloaked(b.now, config, b.disks[stream.Source].entries())
 	if err == nil {
-		b.source.SetNetwork(b.now, b.view, []supply.Mailbox{{Gateway: b.view.Nodes(sim.GatewayTier)[0]}})
+		b.source.SetNetwork(b.now, b.view, []cloak.Mailbox{{Gateway: b.view.Nodes(sim.GatewayTier)[0]}})
 	}
 	return err
 }
@@ -264,6 +265,6 @@ func FuzzAnswerToHello(f *testing.F) {
 			_ = w.source.Receive(w.Now, w.Mint.Specs[i].Label, sim.Payload(w.Mint.Specs[i], m))
 		}
 		puzzle := w.source.Puzzle()
-		w.require(w.source.offer != nil && (puzzle == nil || puzzle.Bits <= MaxWork), "the source was taken in")
+		w.require(w.source.offer != nil && (puzzle == nil || puzzle.Bits <= limits.MaxWork), "the source was taken in")
 	})
 }

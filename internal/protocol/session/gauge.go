@@ -101,12 +101,12 @@ func (g *gauge) base(now time.Time, crossing time.Duration) time.Duration {
 	return min(g.quickest, g.quickestBefore)
 }
 
-// LastNumber returns the number of the last packet that [Source.Slot] made under the session's keys.
+// LastNumber returns the number of the last packet that [Source.Fill] made under the session's keys.
 func (s *Source) LastNumber() uint64 { return s.sent }
 
 // Departed says how a packet left. Without it, uploads stay at the rate at which they start.
 func (s *Source) Departed(d Departure) {
-	if d.Number > s.departed && !s.pacer.constant { // a hello has no number of its own
+	if d.Number > s.departed { // a hello has no number of its own
 		s.departed = d.Number
 		s.gauge.departed(d)
 	}

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/protocol/cloak"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/must"
-	"example.org/wick/internal/rigs/sim"
 )
 
 func TestMessagesOfTheWrongShapeAreRefused(t *testing.T) {
@@ -31,7 +31,7 @@ func TestSavedStateThatIsCutShortIsDamaged(t *testing.T) {
 			ends[side].disk = maps.Clone(w.ends[side].disk)
 			ends[side].disk[key] = ends[side].disk[key][:len(ends[side].disk[key])-1]
 		}
-		_, sourceErr := RestoreSource(w.Now, SourceConfig{}, ends[stream.Source].entries())
+		_, sourceErr := restoreSource(w.Now, ends[stream.Source].entries())
 		_, intakeErr := ends[stream.Intake].restoreIntake(w.Now, &w.config, w.source.ID())
 		w.require(sourceErr == ErrDamaged && intakeErr == ErrDamaged, "with %q cut short: %v, and %v", key, sourceErr, intakeErr)
 	}
@@ -39,7 +39,7 @@ func TestSavedStateThatIsCutShortIsDamaged(t *testing.T) {
 
 func TestASourceWithNoViewOrNoGatewaySendsNothing(t *testing.T) {
 	w := newWorld(t, 1, lossy())
-	s := must.Get(NewSource(w.Now, SourceConfig{Service: sim.ServiceKey}))(t)
+	s := must.Get(newCloaked(w.Now, cloak.Config{}, nil))(t)
 	s.Flush(w.Now)
 	w.require(s.Slot(w.Now) == nil && s.Stretch(time.Second) == time.Second, "it acts with no view")
 	s.SetNetwork(w.Now, w.View, nil)

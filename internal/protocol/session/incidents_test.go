@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/sim"
 )
@@ -23,7 +24,7 @@ func TestIncidentNoBlockLeftToAskWith(t *testing.T) {
 	}
 	w.run(time.Second)
 	w.Filter = nil
-	w.require(w.until(ProbeEvery+2*time.Minute, arrived), "an empty intake was never refilled")
+	w.require(w.until(limits.ProbeEvery+2*time.Minute, arrived), "an empty intake was never refilled")
 }
 
 // HOPR 8224: under loss, an estimate of the stock drifts from the truth until the session dies.

@@ -21,6 +21,7 @@ func TestAnUploadKeepsToTheLowestRateUnlessTheSourceIsFast(t *testing.T) {
 	before := w.tally.slots
 	w.require(w.until(time.Minute, arrived), "the upload never finished")
 	const luck = 1.15
+	const sprint = 64
 	most := luck * (sprint + pace.Default[uploading]*w.Now.Sub(began).Seconds())
 	w.require(float64(w.tally.slots-before) < most, "it sent %d packets in %v", w.tally.slots-before, w.Now.Sub(began))
 }

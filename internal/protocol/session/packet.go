@@ -110,8 +110,15 @@ type body struct {
 
 	count    count           // replies only
 	snapshot supply.Snapshot // replies only
+	unread   unread          // replies only
 
 	frames stream.Frames
+}
+
+// unread tells of bytes that are acknowledged, and that a crash could still take: see [IntakeConfig.Fleeting].
+type unread struct {
+	waiting bool // the service has yet to read some
+	cut     bool // a crash has taken some
 }
 
 // A count tells the source how many of its packets arrive. There is none the other way: the fates
@@ -124,7 +131,7 @@ type count struct {
 
 // appendHeader appends all of a body but its frames.
 func (p *body) appendHeader(b []byte, reply bool) []byte {
-	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil), uint64(p.cause), p.number)
+	b = wire.AppendUints(wire.AppendFlags(b, p.ask, p.supply != nil, p.unread.waiting, p.unread.cut), uint64(p.cause), p.number)
 	if p.supply != nil {
 		b = p.supply.Append(b)
 	}
@@ -137,7 +144,7 @@ func (p *body) appendHeader(b []byte, reply bool) []byte {
 func parseBody(r *wire.Reader, reply bool) (*body, error) {
 	var supplied bool
 	p := new(body)
-	r.Flags(&p.ask, &supplied)
+	r.Flags(&p.ask, &supplied, &p.unread.waiting, &p.unread.cut)
 	p.cause = Cause(r.Int(int(LostState)))
 	p.number = r.Max(2*maxPacketNumber - 1)
 	r.Require(!supplied || !reply)

@@ -24,16 +24,12 @@ import (
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/base/wire"
-	"example.org/wick/sphinx"
+	"example.org/wick/internal/protocol/limits"
 )
 
 const (
-	// rekeyEvery bounds what one copy of a session's keys, such as a backup's, is good for.
-	rekeyEvery = time.Hour
 	// rekeyGrace is how long a change waits for a slot that would be cover. Then it takes one from an upload.
 	rekeyGrace = 10 * time.Minute
-	// longestWay is how long a packet can be on its way: the longest holds on a path, and some time for its links.
-	longestWay = 3*sphinx.MaxHold + 5*time.Second
 
 	knockContext = "wick 1 knock"
 	rekeyContext = "wick 1 rekey"
@@ -74,10 +70,11 @@ func rekeyInfo(secret, bond *key) []byte {
 type sourceKeys struct {
 	signer      [ed25519.SeedSize]byte
 	revocations uint32    // the most that any view has shown
+	revoked     bool      // by the last of those, and it has no new keys yet
 	madeAt      time.Time // of the present keys
 
 	// These are not saved.
-	offer      [32]byte // the seed of the one-time key that knocks carry, until it is answered
+	offer      [32]byte // the seed of the one-time key that hellos and knocks carry, until it is answered
 	serial     uint32   // of that offer, in this life
 	dueAt      time.Time
 	retryAt    time.Time
@@ -89,33 +86,32 @@ type sourceKeys struct {
 func (s *Source) saveSecrets() {
 	k := &s.rekey
 	secrets := s.keys.append(slices.Concat(s.id[:], k.signer[:]))
-	secrets = wire.AppendFlags(append(secrets, s.bond[:]...), s.phase.revoked())
+	secrets = wire.AppendFlags(append(secrets, s.bond[:]...), k.revoked)
 	secrets = wire.AppendUints(secrets, uint64(k.revocations), uint64(max(k.madeAt.Unix(), 0)))
 	s.changes = append(s.changes, Change{Key: keySecrets, Value: secrets})
 	s.dirty = true
 }
 
-// restoreSecrets reads what saveSecrets saved, and reports whether the keys had been revoked.
-func (s *Source) restoreSecrets(now time.Time, r *wire.Reader) (revoked bool) {
+// restoreSecrets reads what saveSecrets saved.
+func (s *Source) restoreSecrets(now time.Time, r *wire.Reader) {
 	k := &s.rekey
 	r.Fill(s.id[:])
 	r.Fill(k.signer[:])
 	s.keys.parse(r)
 	r.Fill(s.bond[:])
-	r.Flags(&revoked)
+	r.Flags(&k.revoked)
 	k.revocations = r.Uint32()
 	k.madeAt = time.Unix(int64(r.Max(maxPacketNumber)), 0)
 	s.drawOffer()
 	// A clock that has been set either way only brings the change forward.
-	age := min(now.Sub(k.madeAt).Abs(), rekeyEvery)
-	k.dueAt = now.Add(rekeyEvery - age)
-	if revoked {
+	age := min(now.Sub(k.madeAt).Abs(), limits.RekeyEvery)
+	k.dueAt = now.Add(limits.RekeyEvery - age)
+	if k.revoked {
 		k.dueAt = now
 	}
-	return revoked
 }
 
-// drawOffer replaces what knocks carry, so that no answer to an earlier one can be opened.
+// drawOffer replaces what hellos and knocks carry, so that no answer to an earlier one can be opened.
 func (s *Source) drawOffer() {
 	rand.Read(s.secret[:])
 	rand.Read(s.rekey.offer[:])
@@ -131,7 +127,7 @@ func (k *sourceKeys) offerKey() hpke.PrivateKey {
 func (s *Source) useKeys(now time.Time, fresh keys) {
 	s.keys = fresh
 	s.rekey.madeAt = now
-	s.rekey.dueAt = now.Add(rekeyEvery)
+	s.rekey.dueAt = now.Add(limits.RekeyEvery)
 	s.drawOffer()
 	s.saveSecrets()
 }
@@ -144,7 +140,7 @@ func (s *Source) signKnock(now time.Time, h *Hello) {
 	h.serial = k.serial
 	h.rekey = !now.Before(k.dueAt)
 	if h.rekey {
-		k.retryAt = now.Add(s.Stretch(ProbeEvery))
+		k.retryAt = now.Add(s.Stretch(limits.ProbeEvery))
 	}
 	h.signature = ed25519.Sign(ed25519.NewKeyFromSeed(k.signer[:]), h.signed(&s.bond, k.revocations))
 }
@@ -173,15 +169,13 @@ func (s *Source) rekeyed(now time.Time, enc, sealed []byte) error {
 	s.rekey.letLapse(now) // the intake has seen the knock, and so uses no earlier key than that did
 	old := s.keys.reply
 	s.rekey.previous = append(s.rekey.previous, lapsingKey{key: &old})
-	s.advance(onNewKeys)
+	s.rekey.revoked = false
 	s.useKeys(now, fresh)
 	if differed {
 		// The intake could read nothing of late, and has no blocks.
 		s.supplier.Renew()
-		s.Streams.Restart()
-		s.askedAt = time.Time{}
-		s.controlLeft = 0
-		s.controlAt = time.Time{}
+		s.startOver()
+		s.control.left = 0
 	}
 	return nil
 }
@@ -205,7 +199,7 @@ func (s *Source) openReply(now time.Time, sealed []byte) (*body, error) {
 // letLapse notes that the intake no longer seals anything with the earlier keys.
 func (k *sourceKeys) letLapse(now time.Time) {
 	for i := range k.previous {
-		k.previous[i].until = when.Earliest(k.previous[i].until, now.Add(longestWay))
+		k.previous[i].until = when.Earliest(k.previous[i].until, now.Add(limits.LongestWay))
 	}
 }
 
@@ -232,7 +226,7 @@ func (s *Source) SetServiceKey(now time.Time, revocations uint32, handshake *[32
 		return
 	}
 	if s.service == nil {
-		s.controlAt = time.Time{} // the hellos so far could not be sent
+		s.control.at = time.Time{} // the hellos so far could not be sent
 	}
 	s.service = handshakeKey(*handshake)
 }
@@ -247,14 +241,14 @@ func (s *Source) revoke(now time.Time) {
 		s.startHandshake()
 		return
 	}
-	s.advance(onRevocation)
+	s.rekey.revoked = true
 	s.keys = randomKeys()
 	s.rekey.previous = nil
-	spread := time.Duration(s.pacer.rand.Int64N(int64(refillSpread))) // all sources hear at once
+	spread := time.Duration(s.rand.Int64N(int64(limits.RefillSpread))) // all sources hear at once
 	s.rekey.dueAt = now.Add(spread)
 	s.newest = 0 // a thief could have set it beyond reach
 	s.receipts = 0
-	s.controlLeft = 0
+	s.control.left = 0
 	s.askedAt = time.Time{}
 	s.drawOffer()
 	s.saveSecrets()
@@ -298,7 +292,7 @@ func (k *intakeKeys) parse(now time.Time, r *wire.Reader) {
 		k.next.enc = bytes.Clone(r.Bytes(welcomeEncSize))
 	}
 	if hasPrevious {
-		k.previous = lapsingKey{key: new(key), until: now.Add(longestWay)}
+		k.previous = lapsingKey{key: new(key), until: now.Add(limits.LongestWay)}
 		r.Fill(k.previous.key[:])
 	}
 }
@@ -366,7 +360,7 @@ func (s *Intake) useNextKeys(now time.Time) {
 	old := s.keys.forward
 	s.keys = s.rekey.next.keys
 	s.rekey.next = nil
-	s.rekey.previous = lapsingKey{key: &old, until: now.Add(longestWay)}
+	s.rekey.previous = lapsingKey{key: &old, until: now.Add(limits.LongestWay)}
 	s.saveSecrets()
 }
 

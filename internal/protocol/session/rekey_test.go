@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/sim"
@@ -91,9 +92,9 @@ func TestALongSessionChangesItsKeysAndErasesTheOldOnes(t *testing.T) {
 	id := w.chat(false)
 	for range 4 {
 		old := w.source.keys
-		w.require(w.until(rekeyEvery+5*time.Minute, func() bool { return w.intake.keys != old }), "the keys never changed")
+		w.require(w.until(limits.RekeyEvery+5*time.Minute, func() bool { return w.intake.keys != old }), "the keys never changed")
 		w.converse(id)
-		w.run(2 * longestWay)
+		w.run(2 * limits.LongestWay)
 		w.require(!w.holds(old), "an old key is still there")
 	}
 }
@@ -117,7 +118,7 @@ func TestAChangeOfKeysTakesOnlySlotsThatWouldBeCover(t *testing.T) {
 		w.source.rekey.dueAt = w.Now
 		spent := w.tally.spent
 		changed := w.until(10*time.Minute, func() bool {
-			w.require(w.source.pacer.level == quiet, "the source's pace changed")
+			w.require(w.source.Pacer.Level() == quiet, "the source's pace changed")
 			return w.intake.keys != old
 		})
 		w.require(changed && w.tally.spent == spent, "changed: %v; the stock's spending went from %v to %v", changed, spent, w.tally.spent)
@@ -159,7 +160,7 @@ func stormOfKeys(t *testing.T, seed uint64) {
 
 	const (
 		rounds = 3
-		round  = 3 * longestWay
+		round  = 3 * limits.LongestWay
 		burst  = 20 * time.Second
 	)
 	seen := map[keys]bool{}
@@ -168,7 +169,7 @@ func stormOfKeys(t *testing.T, seed uint64) {
 		before := w.source.keys
 		seen[before] = true
 		w.source.rekey.dueAt = w.Now
-		w.source.rekey.madeAt = w.Now.Add(-rekeyEvery)
+		w.source.rekey.madeAt = w.Now.Add(-limits.RekeyEvery)
 		w.source.saveSecrets()
 		w.FlushSource()
 		for range r.IntN(12) {
@@ -204,7 +205,7 @@ func TestABackupWithEarlierKeysCarriesOn(t *testing.T) {
 		id := w.chat(false)
 		restore := w.backup(stream.Intake)
 		old := w.source.keys
-		w.run(3 * rekeyEvery)
+		w.run(3 * limits.RekeyEvery)
 		w.require(!w.holds(old), "the keys never changed")
 		restore()
 		w.require(w.until(5*time.Minute, w.say(stream.Intake, id, 100)), "the reply stalled")
@@ -217,7 +218,7 @@ func TestAnOldFolderWithEarlierKeysIsSuperseded(t *testing.T) {
 	w.loseKeys()
 	for range 2 {
 		w.crashSource(time.Second)
-		w.run(rekeyEvery)
+		w.run(limits.RekeyEvery)
 	}
 	restore()
 	w.require(w.until(2*time.Minute, w.source.Finished) && w.source.Cause() == Superseded, "the old folder ended as %v", w.source.Cause())
@@ -378,7 +379,7 @@ func TestARevocationLeavesTheSourceNothingThatAThiefHas(t *testing.T) {
 	w.require(w.source.hello(w.Now) == nil, "it knocks under the revoked handshake key")
 
 	w.FlushSource()
-	restarted := must.Get(RestoreSource(w.Now, SourceConfig{}, w.ends[stream.Source].entries()))(t)
+	restarted := must.Get(restoreSource(w.Now, w.ends[stream.Source].entries()))(t)
 	w.require(!restarted.rekey.dueAt.After(w.Now), "after a restart it is in no hurry for new keys")
 }
 
@@ -421,14 +422,14 @@ func TestARevocationStartsAnOpeningAgain(t *testing.T) {
 	stolen := w.source.secret
 	w.Revocations++
 	w.Publish()
-	w.require(w.source.secret != stolen && !w.source.phase.revoked(), "the opening goes on with its old secret")
+	w.require(w.source.secret != stolen && !w.source.rekey.revoked, "the opening goes on with its old secret")
 }
 
 func TestARestartDoesNotPutOffAChangeOfKeys(t *testing.T) {
-	for _, clock := range []time.Duration{-24 * time.Hour, rekeyEvery} { // set back, or merely later
+	for _, clock := range []time.Duration{-24 * time.Hour, limits.RekeyEvery} { // set back, or merely later
 		w := newWorld(t, 1, lossy()).open()
 		now := w.Now.Add(clock)
-		source := must.Get(RestoreSource(now, SourceConfig{}, w.ends[stream.Source].entries()))(t)
+		source := must.Get(restoreSource(now, w.ends[stream.Source].entries()))(t)
 		w.require(source.rekeyDue(now, 0), "with the clock at %v, no change is due", clock)
 	}
 }

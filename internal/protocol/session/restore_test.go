@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/protocol/supply"
 	"example.org/wick/internal/rigs/must"
@@ -98,7 +99,7 @@ func TestAStockThatDiedWhileTheServiceWasAwayIsReplacedOnItsReturn(t *testing.T)
 		w.restartIntake(outage)
 		w.Crash(1, w.Rand.Perm(w.Relays), 0, 5*time.Second)
 		w.run(outage + time.Millisecond)
-		w.require(w.source.pacer.level > quiet, "the source does not hurry")
+		w.require(w.source.Pacer.Level() > quiet, "the source does not hurry")
 		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
 	}
 }
@@ -113,7 +114,7 @@ func TestAPowerCutThatTakesAFreshStockIsMadeGood(t *testing.T) {
 		w.run(age)
 		w.cutPower(time.Minute)
 		w.run(w.unlistService(time.Minute))
-		hurries := w.source.pacer.level > quiet
+		hurries := w.source.Pacer.Level() > quiet
 		w.require(dry == (w.intake.Stock() == 0) && dry == hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
 		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
 	}
@@ -166,7 +167,7 @@ func TestALayersReturnIsAReasonForAnUnansweredSourceToDoubt(t *testing.T) {
 	w.run(2*time.Minute - time.Millisecond)
 	w.Filter = nil
 	w.run(2 * time.Millisecond)
-	w.require(w.source.pacer.level > quiet && w.within(told, arrived), "the source did not hurry")
+	w.require(w.source.Pacer.Level() > quiet && w.within(told, arrived), "the source did not hurry")
 }
 
 // The aid may have left by that gateway. Every source does the same, whether or not it was its own.
@@ -180,4 +181,25 @@ func TestFirstAidIsRepeatedWhenAGatewayIsLost(t *testing.T) {
 	w.Crash(sim.GatewayTier, []int{5}, 0, time.Hour)
 	w.run(0)
 	w.require(w.source.plan(w.Now).need.Urgency == supply.Soon, "the first aid is not sent again")
+}
+
+// The source restarts while it waits, and must not forget why.
+func TestACloseWaitsForAServiceThatCouldLoseUnreadBytesButNotForEver(t *testing.T) {
+	for deafFor, unread := range map[time.Duration]bool{limits.ReadWithin / 2: false, time.Hour: true} {
+		c := lossy()
+		c.config.Fleeting = true
+		w := newWorld(t, 1, c).open()
+		id := w.chat(false)
+		w.deaf = true
+		w.say(stream.Source, id, 100)
+		w.source.Close()
+		w.FlushSource()
+		w.require(w.until(eventually, w.idle), "the bytes were never saved")
+		w.crashSource(0)
+		w.run(limits.ReadWithin / 2)
+		w.require(w.source.Cause() == Running, "it closed with bytes unread")
+		w.After(deafFor-limits.ReadWithin/2, func() { w.deaf = false })
+		w.require(w.until(eventually, w.source.Finished), "it never closed")
+		w.require(w.source.Cause() == Closed && w.source.Unread() == unread, "after %v it is %v, with bytes unread: %v", deafFor, w.source.Cause(), w.source.Unread())
+	}
 }

@@ -67,7 +67,7 @@ func (s *Intake) inherit(now time.Time, bequest supply.Set, rows iter.Seq[Row]) 
 	aead := s.shelfKey()
 	for row := range rows {
 		stocked, whole := s.stock.Inherit(bequest, openRow(aead, row))
-		s.emitBlocks(Stocked, stocked)
+		s.emit(Event{Kind: Stocked}, stocked...)
 		if whole {
 			return
 		}

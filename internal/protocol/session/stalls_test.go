@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
-	"example.org/wick/internal/protocol/supply"
 )
 
 func TestEveryCapacityCarriesBulkAndThenRests(t *testing.T) {
-	for _, capacity := range []int{supply.MinCapacity, 1000, supply.MaxCapacity} {
+	for _, capacity := range []int{limits.MinCapacity, 1000, limits.MaxCapacity} {
 		c := lossy().losing(0)
 		c.config.Capacity = capacity
 		w := newWorld(t, 1, c).open()
@@ -26,7 +26,7 @@ func TestDownloadDoesNotCrowdOutReceipts(t *testing.T) {
 	w := newWorld(t, 1, lossy().losing(0)).open()
 	chat := w.chat(false)
 	bulk := w.chat(true)
-	w.say(stream.Intake, bulk, stream.BulkWindow)
+	w.say(stream.Intake, bulk, limits.BulkWindow)
 	w.run(2 * time.Second)
 	for range 5 {
 		w.say(stream.Source, chat, 100)
@@ -60,4 +60,41 @@ func TestKnockOpensNoSession(t *testing.T) {
 	w := newWorld(t, 1, lossy())
 	_, err := Accept(w.Now, w.View, &w.config, &Hello{ID: ID{1}, Knock: true, offer: w.source.offer.PublicKey().Bytes()})
 	w.require(err == ErrForged, "accepting a knock: %v", err)
+}
+
+// A receipt carries a lost message in its spare room, but on two blocks, which may be lost as well.
+func TestAReceiptDoesNotPutOffARepair(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	w.Loss = 0
+	id := w.chat(false)
+	w.run(time.Minute)
+	w.Filter = func(reply bool) bool { return !reply }
+	w.tally = tally{}
+	due := w.intake.expected(w.View) + slack
+	w.say(stream.Intake, id, 100)
+	w.After(due-time.Second, func() {
+		w.intake.Ask(w.Now)
+		w.flushIntake()
+	})
+	w.run(due + 100*time.Millisecond)
+	w.require(w.tally.spent[ForControl] > 0 && w.tally.spent[ForRepair] > 0, "blocks were spent as %v", w.tally.spent)
+}
+
+func TestRepairsAreQuickAgainSoonAfterAJam(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	exchange := func() {
+		w.say(stream.Intake, id, 100)
+		w.require(w.until(eventually, w.idle), "the message was never acknowledged")
+	}
+	w.Queue = 8 * time.Second
+	for range 20 {
+		exchange()
+	}
+	jammed := w.intake.expected(w.View)
+	w.Queue = 0
+	w.run(time.Minute)
+	exchange()
+	after := w.intake.expected(w.View)
+	w.require(jammed > 12*time.Second && after < jammed/2, "the intake plans with %v in the jam, and %v after it", jammed, after)
 }

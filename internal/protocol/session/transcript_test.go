@@ -133,7 +133,7 @@ func (s *script) start(t *testing.T, d *datadriven.TestData) {
 func (s *script) watch(w *world) {
 	s.w = w
 	s.began = w.Now
-	s.level = w.source.pacer.level
+	s.level = w.source.Pacer.Level()
 	w.onFlight = s.noteFlight
 	w.onPacket = s.notePacket
 	w.onNews = func(news string) { s.print("%s", news) }
@@ -218,9 +218,9 @@ func (s *script) print(format string, args ...any) {
 }
 
 func (s *script) noteRate() bool {
-	level := s.w.source.pacer.level
+	level := s.w.source.Pacer.Level()
 	if level != s.level && s.shown["rates"] {
-		s.print("the source sends %v packets a second", s.w.source.pacer.rates[level])
+		s.print("the source sends %v packets a second", s.w.source.congestion.rates[level])
 	}
 	s.level = level
 	if s.arrived != nil && s.arrived() {

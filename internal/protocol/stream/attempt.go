@@ -77,16 +77,16 @@ func (a *attempt) giveUp() {
 	a.hopeful = time.Time{}
 }
 
-// carry notes that a packet has carried it.
-func (a *attempt) carry(now time.Time, worth float64) {
+// carry notes that a packet has carried it. inRound says that the packet is one of some round, and no mere receipt.
+func (a *attempt) carry(now time.Time, worth float64, inRound bool) {
 	if a.first.IsZero() {
 		a.first = now
 	}
 	if a.hopeful.IsZero() {
 		a.hopeful = now
 	}
-	// A ride in spare room puts off the first repair, since most likely only an answer was lost. It puts off no other.
-	if !a.repair || a.owes(a.want) > 0 {
+	// A ride in another's round is as good as the first repair, and puts that off. A receipt has too few copies.
+	if inRound && !a.repair || a.owes(a.want) > 0 {
 		a.last = now
 	}
 	a.carried += worth

@@ -1,6 +1,10 @@
 package stream
 
-import "example.org/wick/internal/base/wire"
+import (
+	"example.org/wick/internal/base/wire"
+
+	"example.org/wick/internal/protocol/limits"
+)
 
 // The first varint of a frame.
 const (
@@ -43,7 +47,7 @@ func (d *data) append(b []byte) []byte {
 func (d *data) parse(r *wire.Reader) {
 	d.id = ID(r.Uint32())
 	d.from = r.Uint()
-	d.to = d.from + r.Max(InteractiveWindow)
+	d.to = d.from + r.Max(limits.InteractiveWindow)
 	d.need = r.Int(MaxNeed)
 	d.sum = r.Uint32()
 	d.index = r.Int(symbols - 1)
@@ -96,9 +100,9 @@ func (p *report) parse(r *wire.Reader) {
 	p.final = r.Uint()
 	p.received = r.Uint()
 	p.sum = r.Uint32()
-	p.window = r.Max(BulkWindow)
+	p.window = r.Max(limits.BulkWindow)
 	for range r.Int(maxTallies) {
-		to := p.received + r.Max(BulkWindow)
+		to := p.received + r.Max(limits.BulkWindow)
 		p.tallies = append(p.tallies, tally{span{to - r.Max(to), to}, r.Int(MaxNeed)})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/limits"
 )
 
 // room is the size of a test's packets.
@@ -103,7 +104,7 @@ func (p *peer) take(packet []byte, newest, tight bool) error {
 	}
 	if tight {
 		defer p.SetRoom(p.room)
-		p.SetRoom(Room{Bulk: NoBulk, Chat: min(p.room.Chat, InteractiveWindow)})
+		p.SetRoom(Room{Bulk: NoBulk, Chat: min(p.room.Chat, limits.InteractiveWindow)})
 	}
 	_, err := p.Receive(&f, newest)
 	return err

@@ -5,7 +5,11 @@ package stream
 // opens the window by grants, which its caller draws from a budget. So a sender is held back
 // before it sends, and what it was allowed to send is taken.
 
-import "math"
+import (
+	"math"
+
+	"example.org/wick/internal/protocol/limits"
+)
 
 // SpareWindow is what a source may send on a bulk stream with no grant, unless it is told that
 // room is short. It saves a round trip at the start of an upload, and before each short write.
@@ -112,7 +116,7 @@ func (m *Mux) Overhead() int { return max(len(m.streams)-2*fewStreams, 0) * stre
 // admitsStreams returns how many more of a kind the other end may open now.
 func (m *Mux) admitsStreams(kind ID) int {
 	if m.room.Few {
-		return m.vacancies(kind) - (MaxStreams - fewStreams)
+		return m.vacancies(kind) - (limits.MaxStreams - fewStreams)
 	}
 	return m.vacancies(kind)
 }
@@ -135,7 +139,7 @@ func (m *Mux) Demand() Demand {
 	for _, s := range m.streams {
 		received := s.in.log.end()
 		if s.receivesBulk() && s.in.written > received {
-			d.Backlog += int(min(s.in.written-received, BulkWindow))
+			d.Backlog += int(min(s.in.written-received, limits.BulkWindow))
 			d.Granted += int(max(s.in.granted, received) - received)
 			d.Wanted += s.wanted()
 		}

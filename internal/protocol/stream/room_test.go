@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"example.org/wick/internal/protocol/limits"
 )
 
 // exchange lets the sender send all that it may, and hear the answer.
@@ -156,7 +158,7 @@ func TestAStreamThatItsSenderHasResetTakesNoBytes(t *testing.T) {
 func TestStreamsBeyondAFewWaitForRoom(t *testing.T) {
 	a, b := newPair(t)
 	b.SetRoom(Room{Chat: AnyChat, Few: true})
-	for range MaxStreams {
+	for range limits.MaxStreams {
 		a.open(false, []byte("x"))
 		b.hear(a.packet())
 	}
@@ -165,7 +167,7 @@ func TestStreamsBeyondAFewWaitForRoom(t *testing.T) {
 	}
 	b.SetRoom(Room{Chat: AnyChat})
 	settle(a, b)
-	if b.Buffered() != MaxStreams || b.Overhead() == 0 {
+	if b.Buffered() != limits.MaxStreams || b.Overhead() == 0 {
 		t.Errorf("%d bytes have come, and the streams take %d", b.Buffered(), b.Overhead())
 	}
 }

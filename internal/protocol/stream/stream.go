@@ -21,16 +21,8 @@ package stream
 
 import (
 	"errors"
-)
 
-const (
-	// MaxStreams bounds the unfinished streams of one class that one end has opened.
-	MaxStreams = 32
-	// InteractiveWindow bounds the bytes of an interactive stream that wait at either end.
-	InteractiveWindow = 256 << 10
-	// BulkWindow is ten seconds of an upload at the fastest pace. It must cover the six or seven that pass
-	// from sending bytes until they are acknowledged and the next are granted room.
-	BulkWindow = 12 << 20
+	"example.org/wick/internal/protocol/limits"
 )
 
 var (
@@ -72,9 +64,9 @@ func (id ID) Bulk() bool { return id&bulkBit != 0 }
 
 func (id ID) window() uint64 {
 	if id.Bulk() {
-		return BulkWindow
+		return limits.BulkWindow
 	}
-	return InteractiveWindow
+	return limits.InteractiveWindow
 }
 
 // firstLimit returns how much an end may send on the stream before it has had a report.

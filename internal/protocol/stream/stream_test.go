@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"example.org/wick/internal/protocol/limits"
 )
 
 func TestAnySymbolsRebuildAPiece(t *testing.T) {
@@ -65,17 +67,17 @@ func TestBytesAreReadableOnlyOnceSaved(t *testing.T) {
 
 func TestWindowHoldsTheSenderUntilRelease(t *testing.T) {
 	a, b := newPair(t)
-	s := a.open(false, noise(InteractiveWindow))
+	s := a.open(false, noise(limits.InteractiveWindow))
 	if err := s.Write([]byte{1}); !errors.Is(err, ErrNoRoom) {
 		t.Fatalf("a write beyond the window: %v", err)
 	}
 	settle(a, b)
 	a.must(s.Write(noise(100)))
 	b.hear(a.owed()...)
-	if b.Buffered() != InteractiveWindow || b.Widened() {
+	if b.Buffered() != limits.InteractiveWindow || b.Widened() {
 		t.Fatalf("the receiver holds %d bytes", b.Buffered())
 	}
-	b.Stream(s.ID()).Release(InteractiveWindow)
+	b.Stream(s.ID()).Release(limits.InteractiveWindow)
 	if !b.Widened() {
 		t.Error("the open window is not to be reported")
 	}
@@ -112,13 +114,13 @@ func TestEveryEndingLeavesNothingBehind(t *testing.T) {
 
 func TestStreamsAreCapped(t *testing.T) {
 	a, b := newPair(t)
-	for range MaxStreams {
+	for range limits.MaxStreams {
 		a.open(false, nil)
 	}
 	if _, err := a.Open(false); !errors.Is(err, ErrNoRoom) {
 		t.Errorf("one stream too many: %v", err)
 	}
-	b.hear((&report{id: MaxStreams * kinds}).append(nil))
+	b.hear((&report{id: limits.MaxStreams * kinds}).append(nil))
 	if len(b.Streams()) > 0 {
 		t.Errorf("a frame beyond the cap opened %d streams", len(b.Streams()))
 	}
@@ -198,7 +200,7 @@ func TestAbsurdReportCannotSpoilTheSavedState(t *testing.T) {
 	a := newPeer(t, Source)
 	s := a.open(false, noise(10))
 	s.Reset()
-	absurd := report{id: s.ID(), received: 1<<62 - 1, window: BulkWindow}
+	absurd := report{id: s.ID(), received: 1<<62 - 1, window: limits.BulkWindow}
 	if err := a.take(absurd.append(nil), true, false); !errors.Is(err, ErrLostState) {
 		t.Errorf("it was taken, with %v", err)
 	}
@@ -260,9 +262,9 @@ func TestRationCountsAnswersThatAreNotRead(t *testing.T) {
 
 func TestOneByteDoesNotPinAWindow(t *testing.T) {
 	var l log
-	l.append(noise(BulkWindow))
-	last := &l.bytes[BulkWindow-1]
-	l.trim(BulkWindow - 1)
+	l.append(noise(limits.BulkWindow))
+	last := &l.bytes[limits.BulkWindow-1]
+	l.trim(limits.BulkWindow - 1)
 	if len(l.bytes) != 1 || l.bytes[0] != *last || &l.bytes[0] == last {
 		t.Error("the last byte is wrong, or is still in the window's array")
 	}

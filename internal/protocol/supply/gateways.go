@@ -4,15 +4,14 @@ package supply
 // the source hands it the stubs of the blocks that end there, and their replies are delivered as
 // before. So both ends count a gateway as absent, and not as dead.
 //
-// Naming the blocks of an absent gateway would tell the intake whose gateway it was. So every source
-// does the same, whichever gateways it uses, unless it would otherwise have no working block.
+// This file goes by the views, and is not told which gateways are the source's own. So every source
+// does the same, unless it would otherwise have no working block.
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
-	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -23,8 +22,6 @@ const (
 	gatewaySpread = time.Minute
 	// stragglers is how long the other gateways are waited for, once the first is back from a general restart.
 	stragglers = 5 * time.Second
-	// recentBlocks is how many of the newest blocks may have been taken from a probe with no snapshot to say so.
-	recentBlocks = 64
 )
 
 // An absence is a gateway that has left the view, and that the blocks below a number may end at.
@@ -85,17 +82,14 @@ type renewal struct {
 
 // planRenewal decides when the gateways that are absent call for a new stock. If they come back first, none does.
 func (s *Supplier) planRenewal(now time.Time) {
-	if len(s.mailboxes) == 0 {
-		return // it could send nothing, and its view may be out of date
-	}
 	earliest := now
 	if s.stragglersUntil.After(now) {
 		earliest = s.stragglersUntil
 	}
 	chance := s.absent.chance(s.stale, s.net)
 	switch {
-	case chance < hopeless || s.stranded(): // most likely nothing works: replace it all now
-		s.renewal = renewal{s.credentials.next, earliest}
+	case chance < hopeless || s.blocks.Stranded(s.stale): // most likely nothing works: replace it all now
+		s.renewal = renewal{s.blocks.Next(), earliest}
 	case chance > 1-gatewaysLost: // too few are absent to matter
 		s.renewal = renewal{}
 	case s.renewal.at.IsZero(): // every source sees the same, so each draws its own time
@@ -103,24 +97,6 @@ func (s *Supplier) planRenewal(now time.Time) {
 	default:
 		s.renewal.below = max(s.renewal.below, s.absent.doubted())
 	}
-}
-
-// stranded reports that some pair of blocks ends only at gateways that the source no longer uses. It made them
-// while it had only one, or has replaced both since. Renewing for that shows the intake which gateways were
-// its own. But so would keeping quiet, since every reply on those blocks would go unanswered.
-func (s *Supplier) stranded() bool {
-	lost := func(r route) bool {
-		collected := slices.ContainsFunc(s.mailboxes, func(m Mailbox) bool { return m.Gateway.Node == r.gateway.Node })
-		return s.counts(r) && !collected
-	}
-	for i := 1; i < len(s.routes); i++ {
-		first := s.routes[i-1]
-		second := s.routes[i]
-		if first.number/2 == second.number/2 && lost(first) && lost(second) {
-			return true
-		}
-	}
-	return false
 }
 
 // AwaitStragglers says that all gateways have just restarted, so those that are still absent will soon follow.
@@ -132,39 +108,11 @@ func (s *Supplier) AwaitStragglers(now time.Time) {
 }
 
 // Renew has all the blocks issued so far replaced.
-func (s *Supplier) Renew() { s.writeOff(s.credentials.next) }
+func (s *Supplier) Renew() { s.writeOff(s.blocks.Next()) }
 
 // writeOff stops counting the blocks below a number, since an outage may have killed them.
 func (s *Supplier) writeOff(below Number) {
 	s.stale = max(s.stale, below)
 	s.renewal = renewal{}
 	s.Setback()
-}
-
-// Stubs returns those of the blocks that the intake may still spend and that end at an earlier
-// generation of a gateway. A link takes only so many, so the likeliest come first: those that are confirmed,
-// and then the newest.
-func (s *Supplier) Stubs(gateway sphinx.NodeID) []mixnet.Stub {
-	var sure, unsure []mixnet.Stub
-	for _, r := range slices.Backward(s.routes) {
-		orphaned := r.gateway.Node == gateway && !s.net.Accepts(r.gateway)
-		if !orphaned || r.dead || r.stub == (sphinx.Stub{}) {
-			continue
-		}
-		stub := mixnet.Stub{Stub: r.stub, Label: s.credentials.label(r.number)}
-		if r.fate == confirmed {
-			sure = append(sure, stub)
-		} else if r.fate == unconfirmed || r.number+recentBlocks >= s.credentials.next {
-			unsure = append(unsure, stub)
-		}
-	}
-	return append(sure, unsure...)
-}
-
-// forgetStub keeps a reply that has arrived, even damaged, from being let through a second time.
-func (s *Supplier) forgetStub(n Number) {
-	at, found := slices.BinarySearchFunc(s.routes, n, func(r route, n Number) int { return cmp.Compare(r.number, n) })
-	if found {
-		s.routes[at].stub = sphinx.Stub{}
-	}
 }

@@ -27,8 +27,8 @@ func (s Set) end() Number {
 	return s[len(s)-1].to
 }
 
-// add puts in the numbers in [from, to).
-func (s *Set) add(from, to Number) {
+// Add puts in the numbers in [from, to).
+func (s *Set) Add(from, to Number) {
 	if from >= to {
 		return
 	}
@@ -46,7 +46,7 @@ func (s *Set) add(from, to Number) {
 // coarsen fills the lowest gaps until at most limit runs are left.
 func (s *Set) coarsen(limit int) {
 	if extra := len(*s) - limit; extra > 0 {
-		s.add((*s)[0].from, (*s)[extra].to)
+		s.Add((*s)[0].from, (*s)[extra].to)
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *Set) parse(r *wire.Reader, maxRuns int) {
 		end = from + uint64(r.Uint32())
 		r.Require(end < 1<<32)
 		if r.Err() == nil {
-			s.add(Number(from), Number(end))
+			s.Add(Number(from), Number(end))
 		}
 	}
 }

@@ -28,7 +28,7 @@ func Survival(then, now Network) float64 {
 
 // Recovered reports whether some layer has at least doubled between two views.
 func Recovered(then, now Network) bool {
-	for layer := range layers {
+	for layer := range Layers {
 		if len(now.Nodes(layer)) >= max(2*len(then.Nodes(layer)), 1) {
 			return true
 		}

@@ -8,7 +8,7 @@ import (
 	"example.org/wick/sphinx"
 )
 
-// A Mint is a supply.Mint with no cryptography: a block is its first hop, and its number in a list.
+// A Mint is a cloak.Mint with no cryptography: a block is its first hop, and its number in a list.
 type Mint struct{ Specs []sphinx.BlockSpec }
 
 func (m *Mint) NewBlocks(specs []sphinx.BlockSpec) ([]sphinx.Block, []sphinx.Stub, error) {

@@ -22,7 +22,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.org/wick/internal/protocol/supply"
+	"example.org/wick/internal/protocol/cloak"
 	"example.org/wick/sphinx"
 )
 
@@ -89,8 +89,8 @@ type World struct {
 	source           Source
 	intake           Intake
 	slotAt, sourceAt time.Time
-	mailboxes        []supply.Mailbox // as the source was last told
-	cutOff           bool             // the source has lost all its gateways, and is to be told so once it has one again
+	mailboxes        []cloak.Mailbox // as the source was last told
+	cutOff           bool            // the source has lost all its gateways, and is to be told so once it has one again
 }
 
 // New returns a world at [Genesis], with every node up and no source yet.

@@ -24,14 +24,16 @@ import (
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/netfile"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/rootkey"
 )
 
 // patience is long, so that only a hang fails a test on a busy machine.
 const patience = time.Minute
 
 // Root certifies the intake nodes of a test that has no service of its own.
-var Root = charter.NewRoot([32]byte{1})
+var Root = rootkey.New([32]byte{1})
 
 // Options describe a network. The zero value is a usable one.
 type Options struct {
@@ -259,7 +261,7 @@ func (n *Net) ReplaceAuthority(t T, seat int) {
 	before := n.plan.Network
 	r := directory.Replacement{Number: len(before.Replacements) + 1, Retired: n.Authorities[seat].Identity, Successor: successor.Peer()}
 	for _, a := range n.Authorities {
-		r.Approvals = append(r.Approvals, before.Approve(r, a.identity))
+		r.Approvals = append(r.Approvals, netfile.Approve(&before, r, a.identity))
 	}
 	n.plan.Network = *must.Get(before.Updated([]directory.Replacement{r}))(t)
 	must.Succeed(t, n.plan.Write(n.dir))

@@ -1,8 +1,6 @@
 package cells
 
 import (
-	"time"
-
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/peer"
 )
@@ -16,16 +14,7 @@ const (
 	// MethodAdmit has the cell take on an admission.
 	MethodAdmit peer.Method[directory.Admission, peer.None] = "wick.admit/1"
 	MethodState peer.Method[peer.None, State]               = "wick.state/1"
-	// MethodKeys is about the node that is asked, and not its cell.
-	MethodKeys peer.Method[peer.None, KeyState] = "wick.keys/1"
 )
-
-// A KeyState is how one node is certified.
-type KeyState struct {
-	HoldsRoot bool
-	Until     time.Time
-	Advice    string // what its operator should do, if anything
-}
 
 // A State is what a cell itself says, and the view may not show yet.
 type State struct {

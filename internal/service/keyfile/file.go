@@ -114,7 +114,7 @@ func (k *Keys) parseRest(text []byte) error {
 	return nil
 }
 
-func (k *Keys) marshal() ([]byte, error) {
+func (k *Keys) marshal() []byte {
 	c := contents{Version: fileFormat.Newest, Charter: binary(k.Charter.Signed), Issue: k.issue, Nodes: k.nodes}
 	first := nodesLine
 	if k.HoldsRoot() {
@@ -124,29 +124,17 @@ func (k *Keys) marshal() ([]byte, error) {
 		c.Handshakes = k.handshakes
 	}
 	if k.HoldsRoot() && k.issue == 0 && k.Charter.Serial == 0 {
-		return []byte(first + "\n"), nil
+		return []byte(first + "\n")
 	}
-	rest, err := toml.Marshal(c)
-	return append([]byte(first+"\n"), rest...), err
+	rest, _ := toml.Marshal(c) // numbers and hex always encode
+	return append([]byte(first+"\n"), rest...)
 }
 
 // Create writes a file that must not exist yet.
-func (k *Keys) Create(path string) error {
-	text, err := k.marshal()
-	if err != nil {
-		return err
-	}
-	return durable.Create(path, text, 0o600)
-}
+func (k *Keys) Create(path string) error { return durable.Create(path, k.marshal(), 0o600) }
 
 // Save leaves at path either the whole file or what was there before.
-func (k *Keys) Save(path string) error {
-	text, err := k.marshal()
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, text, 0o600)
-}
+func (k *Keys) Save(path string) error { return durable.WriteFile(path, k.marshal(), 0o600) }
 
 // binary is bytes that are written in hex.
 type binary []byte

@@ -17,9 +17,9 @@ func TestGoldenKeyFiles(t *testing.T) {
 	node := link.IdentityFromSeed([32]byte{1}).Key()
 	path := filepath.Join(t.TempDir(), "key")
 	root := New()
-	must.Succeed(t, root.Certify([]link.Key{node}, time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC)))
+	root.Certify([]link.Key{node}, time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC))
 	must.Succeed(t, root.SignCard([]byte("a card"), time.Unix(1, 0)))
-	for name, keys := range map[string]*Keys{"root": root, "nodes": root.ForNodes()} {
+	for name, keys := range map[string]*Keys{"root": &root.Keys, "nodes": root.ForNodes()} {
 		for _, sample := range golden.Values(t, name, fileFormat, func() (s struct{ File, Derived string }) {
 			must.Succeed(t, keys.Save(path))
 			s.File = string(must.Get(os.ReadFile(path))(t))

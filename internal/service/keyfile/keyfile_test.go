@@ -3,11 +3,14 @@ package keyfile
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/base/version"
+	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
 )
@@ -15,9 +18,9 @@ import (
 var node = link.Key{1}
 
 // nodesFile returns what a node reads of the root's present keys.
-func nodesFile(t *testing.T, root *Keys) *Keys {
-	must.Succeed(t, root.Certify([]link.Key{node}, time.Now()))
-	return must.Get(parse(string(must.Get(root.ForNodes().marshal())(t))))(t)
+func nodesFile(t *testing.T, root *Root) *Keys {
+	root.Certify([]link.Key{node}, time.Now())
+	return must.Get(parse(string(root.ForNodes().marshal())))(t)
 }
 
 func sharesAHandshakeKey(a, b *Keys) bool {
@@ -52,24 +55,67 @@ func TestRenewingKeepsWhatARevocationChanges(t *testing.T) {
 
 func TestTheNodesFileCertifiesNobodyElse(t *testing.T) {
 	keys := nodesFile(t, New())
-	if _, _, err := keys.Certificate(link.Key{2}); err == nil || keys.Revoke() == nil || keys.SignCard(nil, time.Now()) == nil {
+	if _, _, err := keys.Certificate(link.Key{2}); err == nil {
 		t.Error("it signed something")
+	}
+	path := filepath.Join(t.TempDir(), "key")
+	must.Succeed(t, keys.Save(path))
+	if _, err := LoadRoot(path); err == nil {
+		t.Error("it passes for the root's")
 	}
 }
 
 func TestANewerFileIsNotCalledDamaged(t *testing.T) {
-	text := must.Get(nodesFile(t, New()).marshal())(t)
+	text := nodesFile(t, New()).marshal()
 	newer := strings.Replace(string(text), "version = 1", "version = 2\nmore = true", 1)
 	if _, err := parse(newer); !errors.Is(err, version.ErrNewer) {
 		t.Errorf("got %v", err)
 	}
 }
 
+func TestADamagedFileIsRefused(t *testing.T) {
+	root := New()
+	nodes := string(nodesFile(t, root).marshal())
+	_, rest, _ := strings.Cut(nodes, "\n")
+	for name, text := range map[string]string{
+		"not keys":          "a letter\n" + rest,
+		"only a first line": nodesLine,
+		"a short root":      rootPrefix + "00",
+		"another's root":    string(New().marshal()) + rest,
+		"not TOML":          nodes + "[",
+		"an unknown key":    nodes + "more = 1",
+		"a short charter":   strings.Replace(nodes, "charter = '", "charter = '00", 1),
+		"a long secret":     strings.Replace(nodes, "shared = ['", "shared = ['00", 1),
+		"no secrets":        strings.Replace(nodes, "shared =", "#", 1),
+	} {
+		path := filepath.Join(t.TempDir(), "key")
+		if _, err := LoadRoot(path); err == nil || !strings.Contains(err.Error(), "wick keygen") {
+			t.Errorf("with no file: %v", err)
+		}
+		must.Succeed(t, os.WriteFile(path, []byte(text), 0o600))
+		if _, err := Load(path); err == nil {
+			t.Errorf("a file with %s was read", name)
+		}
+	}
+}
+
+func TestWhatTheRootWillNotSign(t *testing.T) {
+	root := New()
+	if root.SignCard(make([]byte, charter.MaxCard+1), time.Now()) == nil || root.CatchUp(nodesFile(t, New())) == nil {
+		t.Error("it signed too long a card, or took up another service's file")
+	}
+	root.Charter = root.signer().Charter(charter.MaxRevocations-1, 0, nil)
+	must.Succeed(t, root.Revoke())
+	if root.Revoke() == nil {
+		t.Error("it revoked more often than a charter can say")
+	}
+}
+
 func FuzzFile(f *testing.F) {
 	root := New()
-	must.Succeed(f, root.Certify([]link.Key{node}, time.Now()))
-	f.Add(must.Get(root.marshal())(f))
-	f.Add(must.Get(root.ForNodes().marshal())(f))
+	root.Certify([]link.Key{node}, time.Now())
+	f.Add(root.marshal())
+	f.Add(root.ForNodes().marshal())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		keys, err := parse(string(text))
 		if err != nil {
@@ -77,8 +123,8 @@ func FuzzFile(f *testing.F) {
 		}
 		keys.Derive("x")
 		keys.Certificate(node)
-		written := must.Get(keys.marshal())(t)
-		if again := must.Get(must.Get(parse(string(written)))(t).marshal())(t); !bytes.Equal(again, written) {
+		written := keys.marshal()
+		if again := must.Get(parse(string(written)))(t).marshal(); !bytes.Equal(again, written) {
 			t.Errorf("%s came back as %s", written, again)
 		}
 	})
@@ -114,7 +160,7 @@ func TestTheLaterCardStandsWhicheverCopyOfTheRootSignedIt(t *testing.T) {
 	must.Succeed(t, spare.SignCard([]byte("third"), now.Add(time.Hour)))
 	must.Succeed(t, spare.CatchUp(nodesFile(t, root)))
 	must.Succeed(t, root.CatchUp(nodesFile(t, &spare)))
-	for _, k := range []*Keys{root, &spare} {
+	for _, k := range []*Root{root, &spare} {
 		if string(k.Charter.Card) != "third" || k.Charter.Revocations != 1 {
 			t.Errorf("the card is %q, after %d revocations", k.Charter.Card, k.Charter.Revocations)
 		}

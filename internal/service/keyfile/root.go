@@ -10,20 +10,34 @@ import (
 
 	"example.org/wick/internal/network/charter"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/service/rootkey"
 )
 
-var errNoRoot = errors.New("this is the nodes' file, which can sign nothing: give the root's file, which `wick keygen --service` wrote")
+// A Root is the keys of the root's file, which alone can sign.
+type Root struct{ Keys }
 
 // New draws a new service's root.
-func New() *Keys {
-	k := &Keys{root: new(secret)}
+func New() *Root {
+	k := &Root{Keys{root: new(secret)}}
 	rand.Read(k.root[:])
 	k.Charter = k.signer().Charter(0, 0, nil)
 	k.deriveAll()
 	return k
 }
 
-func (k *Keys) signer() charter.Root { return charter.NewRoot(k.root.derive("root")) }
+// LoadRoot reads the root's file.
+func LoadRoot(path string) (*Root, error) {
+	k, err := Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if !k.HoldsRoot() {
+		return nil, fmt.Errorf("%s is the nodes' file, which can sign nothing: give the root's file, which `wick keygen --service` wrote", path)
+	}
+	return &Root{*k}, nil
+}
+
+func (k *Keys) signer() rootkey.Key { return rootkey.New(k.root.derive("root")) }
 
 // deriveAll works out the nodes' secrets from the root's.
 func (k *Keys) deriveAll() {
@@ -45,24 +59,17 @@ func (k *Keys) certify(identity link.Key, until time.Time) string {
 }
 
 // Certify signs new certificates, with a new handshake key, for these nodes and no others.
-func (k *Keys) Certify(nodes []link.Key, until time.Time) error {
-	if !k.HoldsRoot() {
-		return errNoRoot
-	}
+func (k *Root) Certify(nodes []link.Key, until time.Time) {
 	k.issue++
 	k.deriveAll()
 	k.nodes = nil
 	for _, identity := range nodes {
 		k.nodes = append(k.nodes, certified{identity, binary(k.certify(identity, until))})
 	}
-	return nil
 }
 
 // Revoke voids every certificate so far, and changes every secret that the nodes have. Certify must follow.
-func (k *Keys) Revoke() error {
-	if !k.HoldsRoot() {
-		return errNoRoot
-	}
+func (k *Root) Revoke() error {
 	if k.Charter.Revocations == charter.MaxRevocations {
 		return fmt.Errorf("a root can revoke only %d times: start a new service", charter.MaxRevocations)
 	}
@@ -72,11 +79,8 @@ func (k *Keys) Revoke() error {
 }
 
 // SignCard replaces the card. Its serial is the time, so that two copies of the root agree which is the later.
-func (k *Keys) SignCard(card []byte, now time.Time) error {
-	switch {
-	case !k.HoldsRoot():
-		return errNoRoot
-	case len(card) > charter.MaxCard:
+func (k *Root) SignCard(card []byte, now time.Time) error {
+	if len(card) > charter.MaxCard {
 		return fmt.Errorf("the card has %d bytes, and may have %d: shorten it", len(card), charter.MaxCard)
 	}
 	serial := max(k.Charter.Serial+1, uint64(max(now.Unix(), 0)))
@@ -86,11 +90,8 @@ func (k *Keys) SignCard(card []byte, now time.Time) error {
 
 // CatchUp takes from another file of the same service whatever the root has signed since this one
 // was copied. From a stale copy, a revocation would arrive at the very secrets that were stolen.
-func (k *Keys) CatchUp(other *Keys) error {
-	switch {
-	case !k.HoldsRoot():
-		return errNoRoot
-	case other.Charter.Address != k.Charter.Address:
+func (k *Root) CatchUp(other *Keys) error {
+	if other.Charter.Address != k.Charter.Address {
 		return errors.New("it holds another service's keys: name another file")
 	}
 	if other.issue > k.issue && !other.listIsSigned() {

@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"time"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/protocol/stream"
 )
 
@@ -39,22 +40,25 @@ type grants struct {
 	pool       int64
 	drawn      int64 // held by sessions, or offered to them
 	knownDrawn int64
-	borrowers  int64             // the sessions that hold or want something
-	heldBack   int               // those that have bytes to come, and hold nothing
-	queues     [ranks]*list.List // of *Account, first come first served
+	borrowers  int64            // the sessions that hold or want something
+	heldBack   int              // those that have bytes to come, and hold nothing
+	queues     [ranks]list.List // of *Account, first come first served
 }
 
 // A loan is one session's account with the pool.
 type loan struct {
-	rank     rank
-	held     int64
-	wanted   int64
-	offered  int64 // set aside for it, and not yet collected
-	heldBack bool
-
+	stake
 	place    *list.Element // in its queue, or nil
 	reviewAt time.Time     // when its use of what it holds is next judged
 	reviewed int64         // what it had taken at the last review
+}
+
+// A stake is the part of a loan that counts in the pool's totals.
+type stake struct {
+	rank         rank
+	held, wanted int64
+	offered      int64 // set aside for it, and not yet collected
+	heldBack     bool
 }
 
 // A Grant is what a session is to do with its bulk windows.
@@ -72,10 +76,10 @@ func (m *Machine) Draw(now time.Time, a *Account, d stream.Demand) Grant {
 	l := &a.loan
 	held := int64(d.Granted)
 	wanted := int64(d.Wanted)
-	due := !l.reviewAt.IsZero() && !now.Before(l.reviewAt)
+	due := when.Due(l.reviewAt, now)
 	wasted := due && g.contended() && (d.Taken-l.reviewed < leastUse || held > 2*g.portion())
 	if d.Backlog == 0 || wasted {
-		g.record(l, 0, 0, false)
+		g.record(l, stake{})
 		g.serve(a)
 		l.reviewAt = time.Time{}
 		if wasted {
@@ -85,24 +89,23 @@ func (m *Machine) Draw(now time.Time, a *Account, d stream.Demand) Grant {
 	}
 
 	ration, rationed := m.rationOf(a)
-	if rationed && a.welcome && m.newcomer(a) {
-		wanted = min(wanted, max(ration-held, 0))
-	} else if rationed { // what is granted will be spent, and is not in the purse's count yet
-		wanted = min(wanted, max(ration-(g.drawn-g.knownDrawn-l.offered), 0))
+	if rationed {
+		wanted = min(wanted, max(ration/2, 0)) // the rest is for chat
 	}
+	rank := l.rank
 	if held == 0 && l.offered == 0 && l.place == nil {
-		g.record(l, 0, 0, false)
-		l.rank = m.rankOf(a)
+		rank = m.rankOf(a)
 	}
-	offered := l.offered
-	g.record(l, held, wanted, false)
-	g.offer(l, offered)
-	if l.place == nil && offered == 0 && g.need(l) > 0 {
-		l.place = g.queues[l.rank].PushBack(a)
+	g.record(l, stake{rank: rank, held: held, wanted: wanted, offered: l.offered})
+	if l.place == nil && l.offered == 0 && g.need(l) > 0 {
+		l.place = g.queues[rank].PushBack(a)
 	}
 	g.serve(a)
 	more := min(l.offered, wanted)
-	g.record(l, held+more, wanted-more, held+more == 0 && !rationed)
+	g.record(l, stake{rank: rank, held: held + more, wanted: wanted - more, heldBack: held+more == 0 && !rationed})
+	if rationed {
+		m.charge(a, more) // now, so that one that is never used keeps none of the ration
+	}
 
 	if l.held == 0 {
 		l.reviewAt = time.Time{}
@@ -123,22 +126,14 @@ func (m *Machine) rankOf(a *Account) rank {
 	return rankRest
 }
 
-// record brings a loan, and the totals, up to date. Any offer lapses.
-func (g *grants) record(l *loan, held, wanted int64, heldBack bool) {
-	g.count(l, -1)
-	l.held = held
-	l.wanted = wanted
-	l.offered = 0
-	l.heldBack = heldBack
-	g.count(l, 1)
-	if wanted == 0 {
-		g.dequeue(l)
+// record brings a loan, and the totals, up to date.
+func (g *grants) record(l *loan, s stake) {
+	if l.place != nil && s.wanted == 0 {
+		g.queues[l.rank].Remove(l.place)
+		l.place = nil
 	}
-}
-
-func (g *grants) offer(l *loan, amount int64) {
 	g.count(l, -1)
-	l.offered = amount
+	l.stake = s
 	g.count(l, 1)
 }
 
@@ -153,13 +148,6 @@ func (g *grants) count(l *loan, sign int64) {
 	}
 	if l.heldBack {
 		g.heldBack += int(sign)
-	}
-}
-
-func (g *grants) dequeue(l *loan) {
-	if l.place != nil {
-		g.queues[l.rank].Remove(l.place)
-		l.place = nil
 	}
 }
 
@@ -191,28 +179,23 @@ func (g *grants) need(l *loan) int64 {
 // serve makes offers to those that wait, in order, for as long as the pool lasts. It wakes each of
 // them but present, which is about to look anyway.
 func (g *grants) serve(present *Account) {
-	for _, queue := range g.queues {
-		for queue.Len() > 0 {
+	for rank := range ranks {
+		for queue := &g.queues[rank]; queue.Len() > 0; {
 			a := queue.Front().Value.(*Account)
 			need := g.need(&a.loan)
 			free := g.pool - g.drawn
-			if a.loan.rank == rankKnown {
+			if rank == rankKnown {
 				free = max(free, g.pool/reserveShare-g.knownDrawn)
 			}
 			if free < min(need, leastPortion) {
 				return
 			}
-			g.dequeue(&a.loan)
-			g.offer(&a.loan, min(need, free))
+			queue.Remove(a.loan.place)
+			a.loan.place = nil
+			g.record(&a.loan, stake{rank, a.loan.held, a.loan.wanted, min(need, free), a.loan.heldBack})
 			if a != present {
 				a.Session.Wake()
 			}
 		}
 	}
-}
-
-// resize sets the size of the pool. If that is less than is drawn, the rest comes back as it is used.
-func (g *grants) resize(pool int64) {
-	g.pool = pool
-	g.serve(nil)
 }

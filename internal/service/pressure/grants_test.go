@@ -134,8 +134,25 @@ func TestGrantsKeepToTheRation(t *testing.T) {
 	if drawn := w.m.grants.drawn; drawn == 0 || drawn > w.m.ration.depth {
 		t.Errorf("strangers hold %d bytes, of a ration of %d", drawn, w.m.ration.depth)
 	}
-	if newcomer := w.enter(1 << 30); newcomer.held != firstWords {
+	if newcomer := w.enter(1 << 30); newcomer.held != firstWords/2 {
 		t.Errorf("a newcomer holds %d", newcomer.held)
+	}
+}
+
+func TestAnUnusedGrantDoesNotKeepTheRation(t *testing.T) {
+	w := newPool(256 << 20)
+	w.spool.Spool = w.spool.Cap
+	w.step()
+	sitter := w.upload(Stranger, 1<<30)
+	honest := w.enter(1 << 20)
+	for range time.Minute / tick {
+		w.step()
+		sitter.use(0)
+		w.m.Spend(&honest.Account, 1, honest.held)
+		honest.use(honest.held)
+	}
+	if honest.left > 0 {
+		t.Errorf("after a minute, %d bytes have come", honest.taken)
 	}
 }
 

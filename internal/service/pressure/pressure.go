@@ -18,7 +18,6 @@
 package pressure
 
 import (
-	"container/list"
 	"sync"
 	"time"
 
@@ -55,6 +54,7 @@ func (s Standing) idle() bool     { return s == Idle || s == Unwanted }
 type Status struct {
 	Standing Standing
 	Seated   bool      // it is running, or opening
+	Opened   time.Time // on whichever node
 	Heard    time.Time // from its source
 	Buffered int64     // bytes in its streams
 	Memory   int64     // those of them that are in memory
@@ -105,12 +105,7 @@ type Machine struct {
 
 // New returns a Machine that is to be told of a [Measurement] at once, and then a few times a second.
 func New(cfg Config) *Machine {
-	m := &Machine{cfg: cfg, accounts: map[*Account]bool{}}
-	m.strain.pace = mostPace
-	for i := range m.grants.queues {
-		m.grants.queues[i] = list.New()
-	}
-	return m
+	return &Machine{cfg: cfg, accounts: map[*Account]bool{}, strain: strain{pace: mostPace, quickest: time.Hour}}
 }
 
 func (m *Machine) stretch(timeout time.Duration) time.Duration {
@@ -124,9 +119,10 @@ func (m *Machine) Measure(now time.Time, measured Measurement) {
 	elapsed := now.Sub(m.measuredAt)
 	m.measured = measured
 	m.measuredAt = now
-	m.ration.refill(elapsed, m.roomRate()*measured.Share, measured.Full || m.indexIsShort())
+	m.ration.refill(elapsed, rationDepth, m.roomRate()*measured.Share, measured.Full || m.indexIsShort())
 	m.strain.refill(elapsed)
-	m.grants.resize(m.strain.pool(m.wholePool()))
+	m.grants.pool = m.strain.pool(m.wholePool()) // if that is less than is drawn, the rest comes back as it is used
+	m.grants.serve(nil)
 	m.watchOpenings(now)
 }
 

@@ -20,6 +20,7 @@ package pressure
 import (
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 )
 
@@ -35,8 +36,8 @@ const (
 	horizon = time.Hour
 	// leastRation, in bytes a second, keeps a small service moving.
 	leastRation = 32 << 10
-	// A purse holds so much of its rate.
-	purseDepth = 10 * time.Second
+	// The ration's purse holds so much of its rate.
+	rationDepth = 10 * time.Second
 	// firstWords is what an opening, a hello and a tip of some pages cost. A session is a newcomer until it
 	// has spent that, for freshFor at most.
 	firstWords = 64 << 10
@@ -58,9 +59,9 @@ type purse struct {
 	left, depth int64
 }
 
-func (p *purse) refill(elapsed time.Duration, rate float64, short bool) {
-	p.depth = int64(rate * purseDepth.Seconds())
-	p.left = min(p.left+int64(rate*min(elapsed, purseDepth).Seconds()), p.depth)
+func (p *purse) refill(elapsed, depth time.Duration, rate float64, short bool) {
+	p.depth = int64(rate * depth.Seconds())
+	p.left = min(p.left+int64(rate*min(elapsed, depth).Seconds()), p.depth)
 	if !p.short {
 		p.left = p.depth
 	}
@@ -173,7 +174,7 @@ func (m *Machine) Room(a *Account) stream.Room {
 		room.Chat = stream.NoChat
 	case memory >= budget || full:
 		eighthsOver := max(8*memory/budget, spool, 8) - 8
-		room.Chat = stream.InteractiveWindow >> min(eighthsOver, mostHalvings)
+		room.Chat = limits.InteractiveWindow >> min(eighthsOver, mostHalvings)
 	}
 	return room
 }

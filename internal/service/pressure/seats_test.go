@@ -41,6 +41,17 @@ func TestASessionThatIsAnsweredMeanwhileStays(t *testing.T) {
 	}
 }
 
+func TestTheNewestMakesWayInWhateverOrderATakeoverLoadedThem(t *testing.T) {
+	w := newWorld(Config{Seats: 2, Memory: 512 << 20})
+	var newest, oldest Account
+	w.m.Report(w.now.Add(-2*time.Minute), &newest, Status{Standing: Stranger, Seated: true, Heard: w.now, Opened: w.now.Add(-time.Hour)})
+	w.m.Report(w.now.Add(-time.Minute), &oldest, Status{Standing: Stranger, Seated: true, Heard: w.now, Opened: w.now.Add(-24 * time.Hour)})
+	turn := w.m.Deal(w.now, Tally{Seated: 2, Waiting: 1, Pressing: 1, Returning: 1}, nil)
+	if len(turn.Leavers) != 1 || turn.Leavers[0] != &newest {
+		t.Error("a source of a day's standing made way before one of an hour's")
+	}
+}
+
 // Otherwise each that is displaced would displace another, for ever.
 func TestASeatIsKeptForWhoeverWasDisplaced(t *testing.T) {
 	w := fullHouse()
@@ -60,6 +71,20 @@ func TestASeatIsKeptForWhoeverWasDisplaced(t *testing.T) {
 	}
 }
 
+// A return waits for less than the time between two turns of a node that has no requests.
+func TestASeatIsKeptByANodeThatNeverSawTheReturn(t *testing.T) {
+	w := fullHouse()
+	cell := Tally{Seated: 9}
+	cell.Add(Tally{Kept: w.m.Deal(w.now, Tally{Seated: 10, Waiting: 1, Pressing: 1, Returning: 1}, nil).Kept})
+	newcomer := []Request{{Asked: w.now}}
+	if got := fullHouse().m.Deal(w.now, cell, newcomer).Answers[0].Verdict; got != Wait {
+		t.Errorf("a newcomer gets verdict %d", got)
+	}
+	if kept := w.m.Deal(w.now.Add(keptFor), cell, nil).Kept; kept != 0 {
+		t.Errorf("what a node reads back keeps %d seats for good", kept)
+	}
+}
+
 func TestNobodyIsRefusedBeforeASeatCouldComeFree(t *testing.T) {
 	w := fullHouse()
 	for _, c := range []struct {
@@ -69,6 +94,23 @@ func TestNobodyIsRefusedBeforeASeatCouldComeFree(t *testing.T) {
 		request := Request{Asked: w.now.Add(-time.Minute), Turns: c.turns}
 		if got := w.m.Deal(w.now, Tally{Seated: 10, Leaving: int32(c.leaving)}, []Request{request}).Answers[0]; got.Verdict != c.want {
 			t.Errorf("after %d turns, with %d leaving: %+v", c.turns, c.leaving, got)
+		}
+	}
+}
+
+// Their sources may have gone on to another cell.
+func TestNobodyIsRefusedWhileManyOpeningsHoldSeats(t *testing.T) {
+	for seats, many := range map[int]int{2: 1, 1000: leastFlood} {
+		w := newWorld(Config{Seats: seats, Memory: 512 << 20})
+		for range many - 1 {
+			w.seat(new(visitor), Opening, w.now)
+		}
+		request := Request{Asked: w.now.Add(-time.Minute), Turns: leastTurns}
+		for _, want := range []Verdict{Refuse, Ignore} {
+			if got := w.m.Deal(w.now, Tally{Seated: int32(seats)}, []Request{request}).Answers[0]; got.Verdict != want {
+				t.Errorf("with %d openings in %d seats: %+v", w.seated(), seats, got)
+			}
+			w.seat(new(visitor), Opening, w.now)
 		}
 	}
 }

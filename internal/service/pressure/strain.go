@@ -1,10 +1,11 @@
 package pressure
 
 // A node notices overload by timing empty commits. They wait for all that a reply waits for: the
-// processor, the node's other commits, the disks and the other nodes. It answers in two steps.
+// processor, the node's other commits, the disks and the other nodes. It answers in three steps.
 //
-//	strained     commits have been slow for a second or two. The node takes fewer hellos, fewer documents
-//	             at a time and less from strangers, and tells nobody. A surge, a takeover or a flood ends here.
+//	slow         one commit is. The node reads fewer of the strangers' packets.
+//	strained     commits have been slow for a second or two. The node takes fewer hellos and fewer
+//	             documents at a time, and tells nobody. A surge, a takeover or a flood ends here.
 //	overloaded   they have stayed slow for half a minute even so. Only a few newcomers are let in (door.go).
 
 import (
@@ -17,8 +18,9 @@ const (
 	TimingEvery = 250 * time.Millisecond
 	// A commit is slow if it takes slowCommit more than twice the quickest of late, which is what
 	// distance and disks cost with no load. A reply waits for about two commits, and has a second to spare.
-	slowCommit  = 200 * time.Millisecond
-	quickMemory = 10 * time.Minute
+	slowCommit = 200 * time.Millisecond
+	// The quickest is forgotten so slowly that it grows by 150 ms in ten minutes.
+	quickMemory = 4000
 	// A node is strained while strainedTimings of its last eight were slow.
 	strainedTimings = 4
 
@@ -37,10 +39,12 @@ const (
 	// Each strained timing takes a quarter off the pool of grants, down to leastPool. Each calm one
 	// gives it a leastPool more.
 	leastPool = 4 * leastPortion
-	// The strangers' pace, in cost a second, follows likewise. The least is about 200 messages, and the most no limit.
+	// The strangers' pace, in cost a second, is halved by every slow timing, or each attack would have
+	// seconds in which to hold replies up. The least is about 200 messages, and the most no limit.
 	leastPace = 1 << 20
 	mostPace  = 16 << 20
 	paceStep  = leastPace / 16
+	paceDepth = 2 * time.Second
 )
 
 type strain struct {
@@ -50,9 +54,8 @@ type strain struct {
 	strangers            purse
 	hellos               float64 // that may yet be opened
 
-	slow     uint8            // a bit for each of the last eight timings
-	quickest [2]time.Duration // in this quickMemory, and in the one before; zero if there was none
-	age      time.Duration    // of this quickMemory
+	slow     uint8 // a bit for each of the last eight timings
+	quickest time.Duration
 	debt     time.Duration
 }
 
@@ -62,19 +65,24 @@ func (m *Machine) Time(wait time.Duration, settling bool) {
 	defer m.mu.Unlock()
 	s := &m.strain
 	elapsed := min(max(wait, TimingEvery), longestTiming)
+	s.quickest += elapsed / quickMemory
+	if wait > 0 {
+		s.quickest = min(s.quickest, wait)
+	}
 	s.slow <<= 1
-	if wait > slowCommit+2*s.quickestAfter(wait, elapsed) {
+	if wait > slowCommit+2*s.quickest {
 		s.slow |= 1
+		s.pace = max(s.pace/2, leastPace)
+	} else {
+		s.pace = min(s.pace+paceStep, mostPace)
 	}
 	s.strained = bits.OnesCount8(s.slow) >= strainedTimings
 
 	pool := s.pool(m.wholePool())
 	if s.strained {
 		pool = max(pool*3/4, leastPool)
-		s.pace = max(s.pace*3/4, leastPace)
 	} else {
 		pool += leastPool
-		s.pace = min(s.pace+paceStep, mostPace)
 	}
 	s.withheld = max(m.wholePool()-pool, 0)
 
@@ -89,33 +97,18 @@ func (m *Machine) Time(wait time.Duration, settling bool) {
 	s.overloaded = s.debt >= overloadedAt || s.overloaded && s.debt > recoveredAt
 }
 
-// quickestAfter returns the shortest recent wait, this one included.
-func (s *strain) quickestAfter(wait, elapsed time.Duration) time.Duration {
-	s.age += elapsed
-	if s.age >= quickMemory {
-		s.age = 0
-		s.quickest = [2]time.Duration{0, s.quickest[0]}
-	}
-	if s.quickest[0] == 0 || wait > 0 && wait < s.quickest[0] {
-		s.quickest[0] = wait
-	}
-	if s.quickest[1] == 0 {
-		return s.quickest[0]
-	}
-	return min(s.quickest[0], s.quickest[1])
-}
-
 func (s *strain) refill(elapsed time.Duration) {
-	s.strangers.refill(elapsed, float64(s.pace), s.pace < mostPace)
+	s.strangers.refill(elapsed, paceDepth, float64(s.pace), s.pace < mostPace)
 	s.hellos = min(s.hellos+strainedHellos*elapsed.Seconds(), strainedHellos)
 }
 
 // pool returns how much of the whole pool of grants may be used now. Strain slows uploads, and never stops them.
 func (s *strain) pool(whole int64) int64 { return max(whole-s.withheld, min(whole, leastPool)) }
 
-// paced reports whether strain may cost a session its packets. The door and the pool see to newcomers and uploads.
+// paced reports whether strain may cost a session its packets. The door sees to openings, and the pool to uploads.
 func (m *Machine) paced(a *Account) bool {
-	return a.status.Standing.rationed() && !m.newcomer(a) && a.loan.held < leastPortion/4
+	opening := m.fresh(a) && a.tab < firstWords/2
+	return a.status.Standing.rationed() && !opening && a.loan.held < leastPortion/4
 }
 
 // Hears reports whether a packet is to be read. Its session's account is nil if it is a hello for none that is in memory.

@@ -186,7 +186,7 @@ func (w *world) seat(v *visitor, standing Standing, since time.Time) {
 	v.present = since.Equal(w.now)
 	w.sessions = append(w.sessions, v)
 	w.spool.Keys += sessionKeys
-	w.m.Report(since, &v.Account, Status{Standing: standing, Seated: true, Heard: since})
+	w.m.Report(since, &v.Account, Status{Standing: standing, Seated: true, Opened: since, Heard: since})
 }
 
 func (w *world) end(v *visitor) {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// sendEvery is the least time between two batches of packets to one node.
-	sendEvery = 40 * time.Millisecond
+	// Under load a batch of packets leaves for each node so long before each beat, in time to be saved in that beat's group.
+	sendAhead = 15 * time.Millisecond
 	// sendTimeout abandons a batch. Its sources will have sent again by then.
 	sendTimeout = time.Second
 	// maxOutbox is a tenth of a second of the heaviest traffic. More is dropped.
@@ -129,7 +129,7 @@ func (s *Store) drain(o *outbox, address string) {
 		case <-s.ctx.Done():
 			return
 		}
-		next := time.Now().Add(sendEvery)
+		next := replica.NextBeat(time.Now().Add(sendAhead)).Add(-sendAhead)
 		o.mu.Lock()
 		batch := o.batch
 		o.batch = make([]byte, 0, len(batch)*5/4)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -20,7 +21,7 @@ const (
 	// is heard, but saves nothing, loses them once its fence has stood still for deadAfter, and also for
 	// deadRounds rounds in which this node's own fence moved. The first condition rides out a slow disk. The
 	// second keeps an outage that all nodes shared from counting against it.
-	deadAfter  = replica.DeadAfter
+	deadAfter  = limits.DeadAfter
 	deadRounds = 4
 	roundEvery = beatEvery
 	// handOverEvery spreads out the loading of sessions that follows each move of a shard.
@@ -184,7 +185,7 @@ func (k *keeper) watch(ctx context.Context) {
 	var notifier sync.WaitGroup
 	defer notifier.Wait()
 	defer cancel()
-	notifier.Go(func() { r.NotifyTable(ctx, ownerSpace, moves) }) // should it fail, the ticks do its work
+	notifier.Go(func() { r.NotifyTable(ctx, ownerSpace, moves) }) // should it end, the ticks do its work
 	ticker := time.NewTicker(roundEvery)
 	defer ticker.Stop()
 	for tick := false; ; {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -79,7 +80,7 @@ func TestAShardGoesOnAfterACommitIsRefused(t *testing.T) {
 	cfg := lone(t)
 	cfg.Cap = 4 << 20
 	sh := start(t, cfg)[0].anyShard(t)
-	err := save(sh, Change{Key: "huge", Value: make([]byte, MaxCommit)})
+	err := save(sh, Change{Key: "huge", Value: make([]byte, limits.MaxCommit)})
 	if err != ErrTooLarge {
 		t.Errorf("an oversized commit: %v", err)
 	}

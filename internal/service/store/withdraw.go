@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/replica"
 )
 
@@ -94,11 +95,11 @@ func (k *keeper) examine(tab *table) {
 // diskTrouble grades the room on this node's own disk, by the limits of [Store.Full] and [Store.Brimming].
 func (k *keeper) diskTrouble(free int64) Trouble {
 	// etcd's log comes and goes in large files, so trouble ends only once there is room to spare.
-	const spare = replica.DiskReserve / 2
+	const spare = limits.DiskReserve / 2
 	switch {
-	case free < replica.DiskReserve, k.disk == Disabled && free < replica.DiskReserve+spare:
+	case free < limits.DiskReserve, k.disk == Disabled && free < limits.DiskReserve+spare:
 		k.disk = Disabled
-	case free < 2*replica.DiskReserve, k.disk != Well && free < 2*replica.DiskReserve+spare:
+	case free < 2*limits.DiskReserve, k.disk != Well && free < 2*limits.DiskReserve+spare:
 		k.disk = Impaired
 	default:
 		k.disk = Well

@@ -16,12 +16,10 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"example.org/wick/internal/base/durable"
-	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/network/link"
 	"example.org/wick/lanternpost/source/screens"
+	"example.org/wick/lanternpost/source/veil"
 	"example.org/wick/lanternpost/theme"
 	"example.org/wick/lanternpost/words"
 )
@@ -54,11 +52,7 @@ type Site struct {
 
 // New makes the page for the network whose file has the given text.
 func New(program Program, networkFile []byte) (*Site, error) {
-	network, err := directory.ParseNetwork(networkFile)
-	if err != nil {
-		return nil, err
-	}
-	policy, err := policyFor(network)
+	policy, err := veil.SitePolicy(networkFile)
 	if err != nil {
 		return nil, err
 	}
@@ -84,29 +78,6 @@ func New(program Program, networkFile []byte) (*Site, error) {
 	s.Files["index.html"] = page.Bytes()
 	s.Files[sumsFile] = sums(s.Files)
 	return s, err
-}
-
-// policyFor keeps within what WEBCAT allows: no inline script or style, no eval, and no worker from a blob.
-func policyFor(network *directory.Network) (string, error) {
-	var gateways []string
-	for _, gateway := range network.Gateways {
-		address, err := link.ParseWebAddress(network.Web[gateway.Identity])
-		if err != nil {
-			// With only some of them, a browser would choose its gateways otherwise than the program does.
-			return "", fmt.Errorf("the gateway at %s has no web address: give every [[gateway]] in the network file one", gateway.Address)
-		}
-		gateways = append(gateways, address.Scheme+"://"+address.Host)
-	}
-	return strings.Join([]string{
-		"default-src 'none'",
-		"script-src 'self' 'wasm-unsafe-eval'",
-		"worker-src 'self'",
-		"style-src 'self'",
-		"img-src 'self'",
-		"connect-src 'self' " + strings.Join(gateways, " "),
-		"form-action 'none'",
-		"base-uri 'none'",
-	}, "; "), nil
 }
 
 // gather returns the files that do not depend on the network.

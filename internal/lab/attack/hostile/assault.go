@@ -134,6 +134,8 @@ const (
 	trickCrumbs     trick = "crumbs"     // a byte on each of 64 streams, most of them reset
 	trickEmpty      trick = "empty"      // documents with no bytes
 	trickClaims     trick = "claims"     // offer the largest document, and send none of it
+	trickRush       trick = "rush"       // open sessions, and drip on each while it counts as a newcomer
+	trickReplay     trick = "replay"     // the hello of a session that is open, again and again
 	trickAll        trick = "all"
 )
 
@@ -149,12 +151,12 @@ var programme = []act{
 	{trickBabble, 10}, {trickChat, 80}, {trickDocuments, 60}, {trickReturns, 30}, {trickAll, 60},
 }
 
-// A thorough assault has these too, once it has its seats.
-var furtherActs = []act{{trickCrumbs, 50}, {trickEmpty, 150}, {trickClaims, 50}}
+// A thorough assault has these too: the first while seats are free, and the rest once it has its own.
+var furtherActs = []act{{trickRush, 60}, {trickCrumbs, 50}, {trickEmpty, 150}, {trickClaims, 50}, {trickReplay, 30}}
 
 func (a *assault) acts() []act {
 	if a.Thorough {
-		return slices.Concat(programme[:1], furtherActs, programme[1:])
+		return slices.Concat(furtherActs[:1], programme[:1], furtherActs[1:], programme[1:])
 	}
 	return programme
 }

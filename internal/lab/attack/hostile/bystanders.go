@@ -30,6 +30,8 @@ const (
 	documentSize  = 200_000
 	// So does an answered source, after one message in answeredDocumentShare.
 	answeredDocumentShare = 500
+	// An editor searches for one newcomer's tip in searchShare.
+	searchShare = 10
 	// givesUpAfter is when an honest source that is kept waiting becomes an error.
 	givesUpAfter = 3 * time.Minute
 )
@@ -100,7 +102,7 @@ func (s *trial) leaveTip(cfg lanternpost.Config) (*lanternpost.Conversation, err
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.Send(ctx, "", bytes.Repeat([]byte("tip "), 500))
+	_, err = c.Send(ctx, "", append(bytes.Repeat([]byte("tip "), 500), keyword(cfg.Secret)...))
 	if err == nil {
 		err = c.WaitSent(ctx)
 	}
@@ -182,6 +184,9 @@ func (s *trial) newcomer(waits *[]float64) {
 		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+secret.ID().String(), map[string]string{"label": "real"}, nil)
 	}
 	s.complain("an editor could not label a new tip", err)
+	if s.Thorough && mixnet.Rand.IntN(searchShare) == 0 {
+		s.visitors.Go(func() { s.search(secret) })
+	}
 	if s.arrived.Add(1)%documentShare == 1 {
 		s.uploaders.Go(func() {
 			s.sendDocument(c, &s.result.Documents)
@@ -191,6 +196,31 @@ func (s *trial) newcomer(waits *[]float64) {
 	}
 	c.Close()
 	s.gone <- secret
+}
+
+// keyword returns a word that only one source's tip has.
+func keyword(secret lanternpost.Secret) string { return fmt.Sprintf("w%x", secret[:6]) }
+
+// search looks for a tip that has been saved. It must be found, or the answer must say that it is not whole.
+func (s *trial) search(secret lanternpost.Secret) {
+	time.Sleep(s.Every) // as an editor types
+	var page struct {
+		Conversations []struct{ ID lanternpost.ID }
+		Next          string
+		Incomplete    bool
+	}
+	start := time.Now()
+	err := s.call(s.ctx, s.writer.token, http.MethodGet, "/api/conversations?q="+keyword(secret), nil, &page)
+	switch {
+	case err != nil:
+		s.complain("an editor could not search", err)
+	case len(page.Conversations) > 0 && page.Conversations[0].ID == secret.ID():
+		s.note(&s.result.Found, start)
+	case page.Next != "" || page.Incomplete:
+		s.note(&s.result.Behind, start)
+	default:
+		s.t.Error("a search missed a saved tip, and did not say that it was behind")
+	}
 }
 
 func (s *trial) sendDocument(c *lanternpost.Conversation, waits *[]float64) {

@@ -15,7 +15,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -81,7 +80,7 @@ type Desks struct {
 	Admit int
 	// Program, if it is set, is the path of lanternpost-desk, which then runs with an archive.
 	Program string
-	// Cores, if it is set, has taskset hold each such desk to so many of the machine's last cores.
+	// Cores, if it is set, has taskset hold each such desk to so many of the machine's first cores.
 	Cores int
 }
 
@@ -131,8 +130,7 @@ func (d Desks) start(t testnet.T, i int, settings *deskSettings, archive map[str
 	must.Succeed(t, os.WriteFile(file, text, 0o600))
 	p := &child.Process{Path: d.Program, Args: []string{"run", file}, Log: file + ".log"}
 	if d.Cores > 0 {
-		end := runtime.NumCPU() - i*d.Cores
-		p.Args = append([]string{"-c", fmt.Sprintf("%d-%d", end-d.Cores, end-1), p.Path}, p.Args...)
+		p.Args = append([]string{"-c", fmt.Sprintf("%d-%d", i*d.Cores, (i+1)*d.Cores-1), p.Path}, p.Args...)
 		p.Path = "taskset"
 	}
 	must.Succeed(t, p.Start())

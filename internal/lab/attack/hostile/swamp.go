@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/wick/internal/hop/lobby"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -169,7 +170,7 @@ func (d *detour) dial(ctx context.Context, kind, address string) (net.Conn, erro
 
 func (d *detour) open(t testnet.T, g *troupe, gateway *testnet.Node) {
 	endpoint := link.Endpoint{Identity: must.Get(node.LoadIdentity(gateway.Config.Identity))(t)}
-	ln := must.Get(endpoint.Listen("127.0.0.1:0"))(t)
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
 	pass := func(to, from *link.Conn) {
 		defer to.Close()
 		for kind, body, err := from.Receive(); err == nil; kind, body, err = from.Receive() {
@@ -177,7 +178,7 @@ func (d *detour) open(t testnet.T, g *troupe, gateway *testnet.Node) {
 		}
 	}
 	g.Go(func() {
-		endpoint.Serve(g.ctx, ln, func(link.Key) bool { return true }, func(near *link.Conn) {
+		lobby.Serve(g.ctx, endpoint, func(link.Key) bool { return true }, func(near *link.Conn) {
 			defer near.Close()
 			defer context.AfterFunc(g.ctx, func() { near.Close() })()
 			far, err := dialFrom(g.ctx, floodAddress, gateway)
@@ -185,7 +186,7 @@ func (d *detour) open(t testnet.T, g *troupe, gateway *testnet.Node) {
 				g.Go(func() { pass(near, far) })
 				pass(far, near)
 			}
-		})
+		}, ln)
 	})
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -48,6 +48,7 @@ type Tried struct {
 	// Only if the trial is thorough:
 	NewcomersBefore, NewcomersAfter             []float64
 	AnsweredUpload, ReturnsWrite, ReturnsUpload []float64
+	Found, Behind                               []float64 // searches for a tip, by their outcome
 
 	Sent     float64 // by the attacker
 	Sessions float64 // the most that were open

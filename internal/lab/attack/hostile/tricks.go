@@ -16,6 +16,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/base/wire"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/testnet"
@@ -32,6 +33,9 @@ const (
 	// mostCrumbs is less than an offer.
 	mostCrumbs    = 50
 	uploadsAtOnce = 4
+	// A rush opens a session for each rushShare packets, and uses only each link's rushSeats newest.
+	rushShare = 10
+	rushSeats = 4
 	// helloEvery is how often each link tries for another seat whatever the trick, which keeps the solvers busy.
 	helloEvery = 400 * time.Millisecond
 	// stepTimeout gives up one write or dial of a real client's, so that it can go on to the next trick.
@@ -92,7 +96,8 @@ func (r *raid) forge(in *intruder, tick func() bool) {
 				me.sit(newForger(in, secrets))
 			}
 		}
-		if trick == trickSeats || trick == trickAbandon || time.Now().After(helloAt) {
+		rushes := trick == trickRush && mixnet.Rand.IntN(rushShare) == 0
+		if trick == trickSeats || trick == trickAbandon || rushes || time.Now().After(helloAt) {
 			helloAt = time.Now().Add(helloEvery)
 			in.begin()
 		}
@@ -132,6 +137,9 @@ func (me *raider) sit(f *forger) {
 func (me *raider) play(trick trick) {
 	me.turn++
 	at := me.turn % len(me.seats)
+	if trick == trickRush {
+		at = max(len(me.seats)-1-me.turn%rushSeats, 0)
+	}
 	s := me.seats[at]
 	switch trick {
 	case trickStock:
@@ -140,7 +148,7 @@ func (me *raider) play(trick trick) {
 	case trickPoison:
 		s.poison()
 		me.seats = slices.Delete(me.seats, at, at+1) // its chat may have a gap now
-	case trickDrip:
+	case trickDrip, trickRush:
 		s.chat = append(s.chat, tinyMessage...)
 		s.sendChat(max(len(s.chat)-dripRepeats, 0), len(s.chat))
 	case trickUnfinished:
@@ -151,6 +159,8 @@ func (me *raider) play(trick trick) {
 		s.sendEmptyDocuments()
 	case trickClaims:
 		s.claim()
+	case trickReplay:
+		me.post(me.welcomed)
 	case trickBabble:
 		s.babble(mixnet.Rand.IntN(babbleKinds))
 	}
@@ -159,7 +169,7 @@ func (me *raider) play(trick trick) {
 // poison has one step meet a whole window of the shortest messages.
 func (s *seat) poison() {
 	start := len(s.chat)
-	s.chat = append(s.chat, bytes.Repeat(tinyMessage, (stream.InteractiveWindow-start)/len(tinyMessage))...)
+	s.chat = append(s.chat, bytes.Repeat(tinyMessage, (limits.InteractiveWindow-start)/len(tinyMessage))...)
 	for from := start + pieceSize; from < len(s.chat); from += pieceSize {
 		for range poisonCopies {
 			s.sendChat(from, min(from+pieceSize, len(s.chat)))
@@ -192,7 +202,7 @@ func report(id stream.ID, written int, abandoned, settled bool) []byte {
 
 // abandonEarlier returns frames that rid the session of its last bulk streams, whichever of them arrived.
 func (s *seat) abandonEarlier() (frames []byte) {
-	for number := max(s.bulk-stream.MaxStreams, 0); number < s.bulk; number++ {
+	for number := max(s.bulk-limits.MaxStreams, 0); number < s.bulk; number++ {
 		frames = append(frames, report(bulkStream(number), 0, true, true)...)
 	}
 	return frames
@@ -203,7 +213,7 @@ func (s *seat) crumble() {
 	s.crumbs = min(s.crumbs+1, mostCrumbs)
 	content := tipOffer(0)[:s.crumbs]
 	var frames []byte
-	for number := 1; number < stream.MaxStreams; number++ {
+	for number := 1; number < limits.MaxStreams; number++ {
 		id := stream.ID(4 * number)
 		frames = slices.Concat(frames, report(id, 0, true, false), piece(id, 0, make([]byte, s.crumbs)))
 	}
@@ -231,7 +241,7 @@ func (s *seat) sendEmptyDocuments() {
 
 // claim asks for a whole window's grant, and will never use it.
 func (s *seat) claim() {
-	s.write(nil, append(s.abandonEarlier(), report(bulkStream(s.bulk), stream.BulkWindow, false, false)...))
+	s.write(nil, append(s.abandonEarlier(), report(bulkStream(s.bulk), limits.BulkWindow, false, false)...))
 }
 
 // impose plays the tricks that need a transport which repairs its losses, with the real client.

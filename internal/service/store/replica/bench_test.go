@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/service/limits"
 )
 
 // BenchmarkALargeSpool has a million keys of 300 bytes.
@@ -26,7 +27,7 @@ func BenchmarkALargeSpool(b *testing.B) {
 			}
 		})
 	}
-	churn(b, n, 3*logEntries) // so that the log is of a usual length
+	churn(b, n, 3*limits.LogEntries) // so that the log is of a usual length
 	n.halt()
 	b.Run("reading the disk", func(b *testing.B) {
 		for b.Loop() {

@@ -9,30 +9,29 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"os"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+
+	"example.org/wick/internal/service/limits"
 )
 
 const (
 	// firstSweepAfter lets a node that has just started catch up and take its shards.
 	firstSweepAfter = 30 * time.Second
-	// sweepsApart is in turns of scrubEvery. A busy node always has pages free that it is about to use
-	// again, and each sweep writes them all.
-	sweepsApart = 4
 	// pagesPerLook is how many pages are looked up under the lock at once: a fraction of a millisecond.
 	pagesPerLook = 4096
-	// The database's next flush must sync what was overwritten. So that is at most so many pages, in
-	// so many stretches, before each pause.
-	pagesPerWrite     = 256
-	stretchesPerWrite = 32
-	sweepPause        = 100 * time.Millisecond
+	// The database's next flush must sync what was overwritten. So that is only what lies within
+	// so many pages of each other, before each pause.
+	pagesPerWrite = 256
+	sweepPause    = 100 * time.Millisecond
 	// giveBackBelow is the free disk below which the blocks of free pages go back to the file system.
 	// It is above the limits of [Replica.Full], so that deleting makes room.
-	giveBackBelow = 3 * DiskReserve
+	giveBackBelow = 3 * limits.DiskReserve
 	// maxPending keeps the lock brief. More pages than this wait only for a long reader, such as a
 	// follower that is being sent the spool.
 	maxPending = 1 << 16
@@ -40,17 +39,30 @@ const (
 
 var errLongReader = errors.New("a long read of the database is under way")
 
+// spared has the hash of each free page that a sweep found written, and left for the next: a busy database
+// soon uses most of them again, which overwrites them at no cost. After nil, a sweep spares nothing.
+type spared map[uint64]uint64
+
 // keepScrubbingDatabase runs until the store stops.
 func (s *Replica) keepScrubbingDatabase() {
 	var last time.Time
+	var left spared
 	for pause := min(firstSweepAfter, s.cfg.scrubEvery); s.sleep(s.ctx, pause) == nil; pause = s.cfg.scrubEvery {
-		if time.Since(last) < sweepsApart*s.cfg.scrubEvery && !s.diskIsShort() {
+		if s.diskIsShort() {
+			left = nil
+		} else if time.Since(last) < limits.SweepsApart*s.cfg.scrubEvery {
 			continue
 		}
-		last = time.Now()
-		err := s.sweepFreePages()
+		began := time.Now()
+		cleared := last // all that was free by then is gone after this sweep
+		if left == nil {
+			cleared = began
+		}
+		next, err := s.sweepFreePages(left)
 		if err == nil {
-			s.swept.Store(new(last))
+			s.swept.Store(&cleared)
+			last = began
+			left = next
 		}
 		s.noteScrub(err)
 	}
@@ -58,14 +70,15 @@ func (s *Replica) keepScrubbingDatabase() {
 
 func (s *Replica) diskIsShort() bool { return s.cfg.diskFree(s.cfg.Dir) < giveBackBelow }
 
-// sweepFreePages goes once through the database's file.
-func (s *Replica) sweepFreePages() error {
+// sweepFreePages goes once through the database's file, and overwrites the pages that are as the last sweep left them.
+func (s *Replica) sweepFreePages(before spared) (spared, error) {
+	left := spared{}
 	for from := uint64(0); ; from += pagesPerLook {
 		var seen pageMap
-		var free []uint64
+		var free, stale []uint64
 		err := s.withPages(false, func(pages pageMap) error {
 			seen = pages
-			for id := from; id < min(from+pagesPerLook, pages.inFile); id++ {
+			for id := from; id < from+pagesPerLook; id++ {
 				if pages.unused(id) {
 					free = append(free, id)
 				}
@@ -73,51 +86,45 @@ func (s *Replica) sweepFreePages() error {
 			return nil
 		})
 		if err != nil || from >= seen.inFile {
-			return err
+			return left, err
 		}
 		// Reading may wait for the disk, so it is done without the lock.
-		stale, err := notBlank(seen.file, seen.view.pageSize, free)
+		page := make([]byte, seen.view.pageSize)
+		for _, id := range free {
+			if _, err := seen.file.ReadAt(page, int64(id)*seen.view.pageSize); err != nil {
+				return nil, err
+			}
+			if bytes.Equal(page, zeros[:len(page)]) {
+				continue
+			}
+			left[id] = maphash.Bytes(nameSeeds[0], page) // even if it is stale, since a reader may still need it
+			if before == nil || before[id] == left[id] {
+				stale = append(stale, id)
+			}
+		}
+		err = s.treat(stale, writeZeros)
+		if err == nil && before == nil && len(free) > 0 && s.diskIsShort() {
+			// The zeros must be on the disk before it has the blocks back.
+			err = cmp.Or(fileutil.Fdatasync(seen.file), s.treat(free, giveBack))
+		}
 		if err != nil {
-			return err
-		}
-		if err := s.treat(stale, writeZeros); err != nil {
-			return err
-		}
-		if len(free) == 0 || !s.diskIsShort() {
-			continue
-		}
-		// The zeros must be on the disk before it has the blocks back.
-		if err := cmp.Or(fileutil.Fdatasync(seen.file), s.treat(free, giveBack)); err != nil {
-			return err
-		}
-	}
-}
-
-func notBlank(file *os.File, size int64, ids []uint64) (stale []uint64, err error) {
-	page := make([]byte, size)
-	for _, id := range ids {
-		if _, err := file.ReadAt(page, int64(id)*size); err != nil {
 			return nil, err
 		}
-		if !bytes.Equal(page, zeros[:size]) {
-			stale = append(stale, id)
-		}
 	}
-	return stale, nil
 }
 
-// A treatment is done to a stretch of free pages.
+// A treatment is done to a free page.
 type treatment func(file *os.File, offset, size int64) error
 
 func writeZeros(file *os.File, offset, size int64) error {
-	_, err := file.WriteAt(make([]byte, size), offset)
+	_, err := file.WriteAt(zeros[:size], offset)
 	return err
 }
 
 // treat treats those of some pages that are still free. They are in order.
 func (s *Replica) treat(ids []uint64, do treatment) error {
 	for len(ids) > 0 {
-		n := nextWrite(ids)
+		n, _ := slices.BinarySearch(ids, ids[0]+pagesPerWrite)
 		err := s.withPages(false, func(pages pageMap) error { return pages.treat(ids[:n], do) })
 		if err == nil {
 			ids = ids[n:]
@@ -131,26 +138,13 @@ func (s *Replica) treat(ids []uint64, do treatment) error {
 	return nil
 }
 
-// nextWrite returns how many of the pages to overwrite before the next pause.
-func nextWrite(ids []uint64) int {
-	stretches := 1
-	for n := 1; n < len(ids); n++ {
-		if ids[n] != ids[n-1]+1 {
-			stretches++
-		}
-		if n == pagesPerWrite || stretches > stretchesPerWrite {
-			return n
-		}
-	}
-	return len(ids)
-}
-
 // A pageMap is the database's own account of its pages. Its methods need the writer's lock.
 type pageMap struct {
 	freeList
 	backend      backend.Backend
 	view         view
-	used, inFile uint64 // pages from used on have never been handed out, but a commit that a crash cut short may have written them
+	mapping      uintptr // where the file is in memory
+	used, inFile uint64  // pages from used on have never been handed out, but a commit that a crash cut short may have written them
 }
 
 func (p pageMap) unused(id uint64) bool {
@@ -171,17 +165,13 @@ func (p pageMap) treat(ids []uint64, do treatment) error {
 			needed[id] = true
 		}
 	}
-	// The others have been written since, or are left for the next sweep.
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !p.unused(id) || needed[id] })
-	for len(ids) > 0 {
-		n := 1
-		for n < len(ids) && ids[n] == ids[n-1]+1 {
-			n++
+	for _, id := range ids {
+		if !p.unused(id) || needed[id] {
+			continue // it has been written since, or is left for a later sweep
 		}
-		if err := do(p.file, int64(ids[0])*p.view.pageSize, int64(n)*p.view.pageSize); err != nil {
+		if err := do(p.file, int64(id)*p.view.pageSize, p.view.pageSize); err != nil {
 			return err
 		}
-		ids = ids[n:]
 	}
 	return nil
 }
@@ -204,7 +194,7 @@ func (s *Replica) withPages(flush bool, use func(pageMap) error) error {
 	if tx == nil || tx.DB() == nil {
 		return errors.New("the database has just been replaced")
 	}
-	pages := pageMap{freeList: freeListOf(tx), backend: backend}
+	pages := pageMap{freeList: freeListOf(tx), backend: backend, mapping: tx.DB().Info().Data}
 	info, err := pages.file.Stat()
 	if err != nil {
 		return err
@@ -215,12 +205,19 @@ func (s *Replica) withPages(flush bool, use func(pageMap) error) error {
 	return use(pages)
 }
 
-// pin returns a view of all that has been applied. Its pages stay as they are until release is called.
-func (s *Replica) pin() (v view, release func(), err error) {
+// pin returns all that has been applied.
+func (s *Replica) pin() (p pinned, err error) {
 	err = s.withPages(true, func(pages pageMap) error {
-		v = pages.view
-		release = pages.backend.ConcurrentReadTx().RUnlock
+		p.view = pages.view
+		p.release = pages.backend.ConcurrentReadTx().RUnlock
 		return nil
 	})
-	return v, release, err
+	if err != nil {
+		return p, err
+	}
+	p.database, err = openDatabase(p.view)
+	if err != nil {
+		p.release()
+	}
+	return p, s.damaged(err)
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.org/wick/internal/service/limits"
 )
 
 func byAddress(list ...report) map[string]report {
@@ -160,7 +162,7 @@ func TestOnlyDisksInDoubtListenLong(t *testing.T) {
 		"a short power cut":    {byAddress(idle("a", 8*time.Second), idle("b", time.Hour)), listenBriefly},
 		"with an empty disk":   {byAddress(idle("a", 8*time.Second), report{Address: "b"}), 8 * time.Second},
 		"with a copied one":    {byAddress(idle("a", 8*time.Second), copied), 8 * time.Second},
-		"all may be snapshots": {byAddress(idle("a", time.Hour), idle("b", time.Hour)), listenAtMost},
+		"all may be snapshots": {byAddress(idle("a", time.Hour), idle("b", time.Hour)), limits.ListenAtMost},
 	} {
 		if got := listenFor(9, c.reports); got != c.want {
 			t.Errorf("%s: %v", name, got)

@@ -62,7 +62,7 @@ func reachInto(etcd *etcdserver.EtcdServer) (in insides, err error) {
 	return in, nil
 }
 
-// cutLog is what etcd does when the log's file has reached 64 MB.
+// cutLog is what etcd does when the log's file is full.
 //
 //go:linkname cutLog go.etcd.io/etcd/server/v3/storage/wal.(*WAL).cut
 func cutLog(*wal.WAL) error

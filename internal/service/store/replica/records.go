@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"hash/maphash"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,7 +37,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A database is a view, with what etcd keeps there beside the records.
 type database struct {
 	view
-	records *tree  // nil if etcd has yet to run here
+	records []tree // one, unless etcd has yet to run here
 	applied uint64 // how much of the log it has absorbed
 	members []member
 	// Up to the revision compacted, no key has two records. After compacting, none is missing.
@@ -51,7 +52,7 @@ func openDatabase(v view) (db database, err error) {
 		case !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return b.String() == name }):
 			err = cmp.Or(err, fmt.Errorf("its database has an unknown bucket, %q", name))
 		case name == schema.Key.String():
-			db.records = &t
+			db.records = []tree{t}
 		default:
 			err = cmp.Or(err, v.walk([]tree{t}, func(e element) error { return db.takeSetting(name, e) }, giveUp))
 		}
@@ -98,6 +99,9 @@ func revisionOf(id []byte) (revision int64, sound bool) {
 	}
 	return int64(binary.BigEndian.Uint64(id)), true
 }
+
+// nonNegative reports whether both of an ID's numbers are. etcd panics at one that is not, though its record may be sound.
+func nonNegative(id []byte) bool { return int8(id[0]) >= 0 && int8(id[9]) >= 0 }
 
 // viewRecord sets kv, whose bytes are then e's, and reports whether it is well formed. A deletion has
 // no version. proto.Unmarshal would copy the bytes, which takes longer than all the rest.
@@ -172,18 +176,61 @@ func (s successors) pass(l link, compacted int64) link {
 	return next
 }
 
-// A digest sums up every key's record at one revision, whatever has been compacted.
-type digest struct{ Keys, Sum uint64 }
+// A digest sums up the records that a compaction leaves and those that follow it, however far it has got.
+type digest struct{ Records, Sum int64 }
+
+// add adds a record to the digest, or with a sign of -1 takes it out.
+func (d *digest) add(checksum uint32, sign int64) {
+	d.Records += sign
+	d.Sum += sign * int64(checksum)
+}
+
+func checksumOf(record element) uint32 {
+	return crc32.Update(crc32.Checksum(record.key, castagnoli), castagnoli, record.value)
+}
+
+// A tally is the digest of a copy that was found sound, with its latest compaction and revision, and its level.
+type tally struct {
+	digest
+	compaction, revision int64
+	level                int
+}
+
+// sumTo moves a tally of the same compaction to another revision. It reads only the latest records.
+func (db database) sumTo(revision int64, t tally, values cipher.AEAD) (tally, error) {
+	kv := new(mvccpb.KeyValue)
+	var scratch []byte
+	err := db.walk(db.records, func(e element) error {
+		switch {
+		case !viewRecord(e, kv) || !opens(values, kv, &scratch):
+			return badRecord(kv)
+		case kv.ModRevision <= min(revision, t.revision):
+			return io.EOF
+		case kv.ModRevision <= revision:
+			t.add(checksumOf(e), 1)
+		case kv.ModRevision <= t.revision:
+			t.add(checksumOf(e), -1)
+		}
+		return nil
+	}, giveUp)
+	if err == io.EOF {
+		err = nil
+	}
+	return t, err
+}
+
+func badRecord(kv *mvccpb.KeyValue) error {
+	return fmt.Errorf("the record %.80q does not decrypt", kv.Key)
+}
 
 // An examination is a pass through all of a database's records.
 type examination struct {
-	values cipher.AEAD
-	hurry  bool  // use every core
-	quick  bool  // leave the callers' values unopened
-	at     int64 // the revision to sum up
+	values   cipher.AEAD
+	hurry    bool // use every core
+	unopened bool // leave the callers' values alone
 
 	earliest int64 // of the revisions so far
-	digest   digest
+	tally    tally
 	history  history
 	damage   error // the first that was found
 }
@@ -191,14 +238,11 @@ type examination struct {
 // run fails only if ctx ends.
 func (x *examination) run(ctx context.Context, db database) error {
 	x.history = newHistory()
-	if db.records == nil {
-		return nil
-	}
 	cores := 1
 	if x.hurry {
 		cores = runtime.GOMAXPROCS(0)
 	}
-	parts := db.split(*db.records, recordParts)
+	parts := db.split(db.records, recordParts)
 	later := successors{}
 	links := make([][]link, cores)
 	for _, batch := range slices.Backward(slices.Collect(slices.Chunk(parts, cores*partsPerCore))) {
@@ -221,6 +265,9 @@ func (x *examination) run(ctx context.Context, db database) error {
 	if db.compacted > db.compacting || db.compacting > x.history.Revision {
 		x.found(errors.New("its database is compacted beyond its last record"))
 	}
+	x.tally.compaction = db.compacting
+	x.tally.revision = x.history.Revision
+	x.tally.level = x.history.level
 	return nil
 }
 
@@ -233,14 +280,11 @@ func (x *examination) take(l, next link, compacting int64) {
 	x.earliest = l.revision
 	x.history.Revision = max(x.history.Revision, l.revision)
 	x.checkChain(l, next, compacting)
-	if l.version == 0 {
-		return
+	replaced := next.revision != 0 && next.revision <= compacting
+	if l.revision > compacting || l.version > 0 && !replaced {
+		x.tally.add(l.checksum, 1)
 	}
-	if l.revision <= x.at && (next.revision == 0 || next.revision > x.at) {
-		x.digest.Keys++
-		x.digest.Sum += uint64(l.checksum)
-	}
-	if l.kept != nil && next.revision == 0 {
+	if l.kept != nil && l.version > 0 && next.revision == 0 {
 		x.found(x.history.add(x.values, l.kept))
 	}
 }
@@ -266,11 +310,14 @@ func (x *examination) readParts(db database, parts []tree, links [][]link) {
 			var scratch []byte
 			visit := func(e element) error {
 				sound := viewRecord(e, kv)
-				if !sound || !x.quick && !opens(x.values, kv, &scratch) {
-					return note(fmt.Errorf("the record %.80q does not decrypt", kv.Key))
+				if !sound || !x.unopened && !opens(x.values, kv, &scratch) {
+					return note(badRecord(kv))
+				}
+				if !nonNegative(e.key) {
+					return note(fmt.Errorf("the record %.80q has a damaged ID", kv.Key))
 				}
 				l := linkOf(kv)
-				l.checksum = crc32.Update(crc32.Checksum(e.key, castagnoli), castagnoli, e.value)
+				l.checksum = checksumOf(e)
 				if hasSpace(kv, historySpace) {
 					l.kept = &mvccpb.KeyValue{Key: bytes.Clone(kv.Key), Value: bytes.Clone(kv.Value), ModRevision: kv.ModRevision}
 				}
@@ -289,7 +336,7 @@ func (x *examination) readParts(db database, parts []tree, links [][]link) {
 func (db database) eachLatest(visit func(*mvccpb.KeyValue) error) error {
 	later := successors{}
 	kv := new(mvccpb.KeyValue)
-	return db.walk([]tree{*db.records}, func(e element) error {
+	return db.walk(db.records, func(e element) error {
 		viewRecord(e, kv)
 		next := later.pass(linkOf(kv), db.compacted)
 		if next.revision != 0 || kv.Version == 0 {

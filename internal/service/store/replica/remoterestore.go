@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ type restoreJob struct {
 func (a *Admin) Restore(ctx context.Context, backup io.Reader) error {
 	reports := inOrder(a.survey(ctx))
 	if len(reports) == 0 {
-		return ErrNobodyAnswers
+		return cmp.Or(ctx.Err(), ErrNobodyAnswers)
 	}
 	if slices.ContainsFunc(reports, report.hasData) {
 		return ErrHasData
@@ -49,8 +50,8 @@ func (r report) hasData() bool { return r.ID != 0 || r.Damage != "" }
 
 // serveRestore takes all of a backup first, so that a sender that stalls cannot hold up the guard.
 func (s *Replica) serveRestore(ctx context.Context, _ io.Writer, body io.Reader) error {
-	if s.standing.Load().hasData() {
-		return ErrHasData
+	if self, err := s.report(ctx, caller{}); err != nil || self.hasData() {
+		return cmp.Or(err, ErrHasData)
 	}
 	if err := makeDirs(s.cfg, s.cfg.Dir); err != nil {
 		return err
@@ -59,7 +60,7 @@ func (s *Replica) serveRestore(ctx context.Context, _ io.Writer, body io.Reader)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	defer discard(s.cfg.Dir, file.Name()) // it holds what will later be deleted
 	defer file.Close()
 	size, err := io.Copy(file, body)
 	if err != nil {
@@ -84,8 +85,7 @@ func (s *Replica) takeRestoreJob(ctx context.Context) error {
 		if err == nil {
 			err = Restore(ctx, s.cfg, job.backup)
 		}
-		disk, diskErr := readDisk(s.cfg)
-		s.standing.Store(&disk)
+		diskErr := s.inspect()
 		job.done <- errors.Join(err, diskErr)
 		return diskErr
 	default:
@@ -95,7 +95,7 @@ func (s *Replica) takeRestoreJob(ctx context.Context) error {
 
 // checkAllEmpty fails unless this node and all its peers show empty disks. One that is silent may have later data than any backup.
 func (s *Replica) checkAllEmpty(ctx context.Context) error {
-	reports := s.survey(ctx)
+	reports := s.survey(ctx, operatorPatience)
 	if slices.ContainsFunc(inOrder(reports), report.hasData) {
 		return ErrHasData
 	}

@@ -3,14 +3,13 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"example.org/wick/internal/service/limits"
 )
 
 const (
 	// signEvery is how often a node sends each of the others a sign of life.
 	signEvery = 50 * time.Millisecond
-
-	// DeadAfter is how long the fence of a node that still gives signs may stand still.
-	DeadAfter = 2 * time.Second
 
 	// The rest count a node's own ticks, one each signEvery. A node that is itself held up misses
 	// ticks, and so does not blame the others for the time that it lost.
@@ -23,7 +22,7 @@ const (
 	gapMemory = int(30 * time.Second / signEvery)
 	// mostPatience is where the fence's own timer takes over. A longer gap was an outage, and says
 	// nothing of how well the machines keep time.
-	mostPatience = int(DeadAfter / signEvery)
+	mostPatience = int(limits.DeadAfter / signEvery)
 )
 
 // A rollCall tells a node that is gone from one that is only slow.

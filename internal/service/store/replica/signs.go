@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
 )
 
@@ -174,30 +173,14 @@ func (s *Replica) updateRoll(change func(*rollCall)) {
 }
 
 // replaceLeader holds an election at once if the node that is gone was the leader.
-//
-// etcd's own timeout stays long, because a leader's heartbeats wait for its disk. Raft is as safe
-// with an early election as with any, and its pre-vote leaves alone a leader that a majority still hears.
+// etcd's own timeout stays long, because a leader's heartbeats wait for its disk.
 func (s *Replica) replaceLeader(gone string) {
-	before := s.voter.Status()
-	isLeader := func(m member) bool { return m.Address == gone && m.ID == before.Lead }
-	if !slices.ContainsFunc(s.members(), isLeader) {
+	if m, ok := s.memberAt(gone); !ok || m.ID != s.voter.Status().Lead {
 		return
 	}
 	s.cfg.Log.Warn("the leader is gone, so another is elected", "node", gone)
 	s.voter.ForgetLeader(s.ctx) // or this node would refuse its vote until that timeout
-
-	ctx, cancel := context.WithTimeout(s.ctx, electionTicks*tickEvery)
-	defer cancel()
-	pause := time.Duration(s.placeInLine()) * standFor
-	for s.sleep(ctx, pause) == nil {
-		now := s.voter.Status()
-		settled := now.Lead != raft.None || now.GetTerm() != before.GetTerm()
-		if settled || s.voter.behind() {
-			return
-		}
-		s.voter.Campaign(ctx)
-		pause = canvassEvery
-	}
+	s.canvass(time.Duration(s.placeInLine())*standFor, electionTicks*tickEvery)
 }
 
 // placeInLine returns how many of the voters that are left stand for election before this one.

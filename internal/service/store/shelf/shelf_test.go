@@ -161,7 +161,7 @@ func TestARowWhoseRemovalWasMissedExpires(t *testing.T) {
 func TestADamagedShelfMendsAsItIsUsed(t *testing.T) {
 	n := newCell(t, 1)[0]
 	n.put(1, "abcd")
-	must.Get(n.rows.WriteAt([]byte{0x7f}, 0))(t) // a stamp from the far future
+	must.Get(n.racks[0].WriteAt([]byte{0x7f}, 0))(t) // a stamp from the far future
 	n.merge(ID{1}, 0, []byte{7: 2, 8: 'A'})
 	n.want(t, 1, "Abcd")
 
@@ -173,13 +173,13 @@ func TestADamagedShelfMendsAsItIsUsed(t *testing.T) {
 	n.open(t)
 	n.want(t, 1, "")
 
-	n.rows.Close()
+	n.racks[0].Close()
 	n.put(1, "ab")
-	n.sync()
+	n.sync(func() {})
 	if !strings.Contains(n.log.String(), "make room") {
 		t.Errorf("a disk that takes nothing logs %q", n.log.String())
 	}
-	n.cfg.Dir = filepath.Join(n.cfg.Dir, "rows")
+	n.cfg.Dir = filepath.Join(n.cfg.Dir, "rows-0")
 	if _, err := Open(n.cfg); !errors.As(err, new(*os.PathError)) {
 		t.Errorf("opening a shelf in a file: %v", err)
 	}
@@ -190,7 +190,7 @@ func TestGoldenShelf(t *testing.T) {
 	n := newCell(t, 1)[0]
 	n.cfg.Now = func() time.Time { return time.Unix(2e9, 0) }
 	index := filepath.Join(n.cfg.Dir, "index")
-	rows := filepath.Join(n.cfg.Dir, "rows")
+	rows := filepath.Join(n.cfg.Dir, "rows-0")
 	create := func() files {
 		n.put(1, "ab.d")
 		return files{must.Get(os.ReadFile(index))(t), must.Get(os.ReadFile(rows))(t)}
@@ -211,4 +211,22 @@ func TestAMachineThatStartsWithASlowClockKeepsItsRows(t *testing.T) {
 	clock.Add(600)
 	n.sweep()
 	n.want(t, 1, "abcd")
+}
+
+func TestRowsAreDealtAmongTheRacksAndSyncedInTurn(t *testing.T) {
+	n := newCell(t, 1)[0]
+	for id := range byte(2 * racks) {
+		n.put(id, string([]byte{'0' + id, 'b', 'c', 'd'}))
+	}
+	pauses := 0
+	n.sync(func() { pauses++ })
+	n.open(t)
+	for id := range byte(2 * racks) {
+		n.want(t, id, string([]byte{'0' + id, 'b', 'c', 'd'}))
+	}
+	for i, rack := range n.racks {
+		if size := must.Get(rack.Stat())(t).Size(); size != int64(2*n.rowSize()) || pauses != racks {
+			t.Errorf("rack %d has %d bytes, after %d pauses", i, size, pauses)
+		}
+	}
 }

@@ -11,7 +11,7 @@ onunhandledrejection = () => postMessage({ stopped: true });
 onmessage = async ({ data }) => {
   onmessage = null;
   try {
-    globalThis.host = data.stretch ? data : equip(data);
+    globalThis.host = data.stretches ? { job: new Promise((resolve) => (onmessage = ({ data }) => resolve(data))) } : equip(data);
     const go = new Go();
     await go.run(await WebAssembly.instantiate(data.program, go.importObject));
   } catch (error) {

@@ -1,0 +1,51 @@
+package intake
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/keyfile"
+	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/replica"
+)
+
+// ReadBackup tells of every record and shared entry in a file from `wick cluster backup`, in no order. It is for
+// a service that keeps more elsewhere, to see that it has all that they refer to. cfg is any node's.
+func ReadBackup(cfg Config, path string, record func(Record), entry func(Entry)) error {
+	keys, err := keyfile.Load(cfg.Key)
+	if err != nil {
+		return err
+	}
+	tell := func(e store.Entry) error {
+		switch {
+		case strings.HasPrefix(e.Key, recordSpace):
+			asRecords(record)(e)
+		case strings.HasPrefix(e.Key, sharedSpace):
+			entry(shared(e))
+		}
+		return unpackAll(e, "", record)
+	}
+	read := func(backup io.ReadCloser, err error) error {
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		return replica.ReadBackup(cfg.storeUnder(keys), backup, tell)
+	}
+	several, err := zip.OpenReader(path)
+	if err != nil {
+		return read(os.Open(path))
+	}
+	defer several.Close()
+	for _, file := range several.File {
+		if found, _ := fmt.Sscanf(file.Name, cells.BackupName, &cfg.Cell); found > 0 {
+			err = errors.Join(err, read(file.Open()))
+		}
+	}
+	return err
+}

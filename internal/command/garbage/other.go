@@ -1,0 +1,10 @@
+//go:build !linux
+
+package garbage
+
+import "context"
+
+// hugePages needs Linux, as nodes do.
+func hugePages(context.Context, int) {}
+
+func slackenTimers() {}

@@ -1,0 +1,27 @@
+// Package limits has the times and limits of the commands that an operator or an auditor would ask about.
+// A node's memory and threads are in package garbage.
+package limits
+
+import "time"
+
+// Of `wick network`.
+const (
+	// KeyLifetime is how long a new network's nodes use each mixing key.
+	KeyLifetime = time.Hour
+	// AnswerPatience is how long a node has to answer.
+	AnswerPatience = 5 * time.Second
+	// SilentAfter is twice the longest that a gateway goes without passing on the authorities' latest word.
+	SilentAfter = 10 * time.Minute
+)
+
+// Of `wick serve` and wick-connect.
+const (
+	// Goodbye is how long an interrupted connect waits for the last bytes to arrive, and then for the
+	// service to agree that the session is over, which frees its place there: a few round trips.
+	Goodbye = 10 * time.Second
+	// LongestQueue is how long a connection waits for one of a session's 32 streams to finish.
+	LongestQueue = 30 * time.Second
+	// MaxIgnored is how much one side may go on saying after the other has stopped listening. Clients of
+	// HTTP/2, SSH and TLS say a little for as long as they read, and must still get all of an answer.
+	MaxIgnored = 1 << 20
+)

@@ -1,0 +1,249 @@
+// Package agent is the directory's part in a node. It makes the node's mixing keys and publishes them,
+// shows the authorities that the node is alive, and fetches their opinions. A gateway's also publishes
+// those to its sources, and stands in for the authorities while they are away.
+//
+//	node ──Descriptor──▶ authorities ──Book──▶ Agent, in every node ──Edition, at a gateway──▶ sources
+//
+// What the node believes is for package directory to say, and keys are erased by package keyring. No source links this.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick/internal/base/when"
+	"example.org/wick/internal/hop/keyring"
+	hoplimits "example.org/wick/internal/hop/limits"
+	"example.org/wick/internal/network/charter"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/limits"
+	"example.org/wick/internal/network/link"
+)
+
+// Config is what an Agent needs. The callbacks may be nil. They are made
+// one at a time, from Run's goroutine, and do not hold up the heartbeat.
+type Config struct {
+	Network  *directory.Network
+	Endpoint link.Endpoint // with the node's identity
+	Log      *slog.Logger
+	Intake   bool // the node is an intake node
+
+	// OnKeys is given all the keys that the node is to accept, before anyone can know of them.
+	// A key that it was given before and is not given again has been erased, and never comes back.
+	OnKeys func([]keyring.Key)
+	// OnView is given each new View.
+	OnView func(*directory.View)
+	// OnNetwork is given the network when an authority has been replaced.
+	OnNetwork func(*directory.Network)
+	// OnEdition is given, at a gateway, what to pass on to sources.
+	OnEdition func(*Edition)
+
+	// Unfit, if set, is asked at each heartbeat, from another goroutine. While it
+	// is true the node keeps silent, and so leaves the View, which it still follows.
+	Unfit func() bool
+	// Report, if set, is asked at each heartbeat too, and must not wait.
+	Report func() directory.Report
+	// Charter, if set, is the service's, for the authorities to publish.
+	Charter *charter.Charter
+}
+
+// An Agent runs a keeper. When its node has left the View, it starts a new generation.
+type Agent struct {
+	cfg     Config
+	keeper  *keeper // only Run uses it, but for its clock
+	outage  atomic.Bool
+	gossip  *gossip
+	view    atomic.Pointer[directory.View]
+	network atomic.Pointer[directory.Network]
+
+	unreachable [limits.Authorities]atomic.Bool // by seat: the last attempt to dial it failed
+	failures    chan struct{}                   // tells Run of one
+	majorityAt  time.Time                       // when most authorities were last heard; only Run uses it
+
+	mu         sync.Mutex
+	conns      [limits.Authorities]*link.Conn // by seat; some may be nil or closed
+	descriptor []byte
+	edition    *Edition
+	silent     bool
+}
+
+// New returns an Agent that does nothing until it is run.
+func New(cfg Config) *Agent {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	a := &Agent{cfg: cfg, keeper: newKeeper(cfg.Network, cfg.Endpoint.Identity), gossip: newGossip(cfg), failures: make(chan struct{}, 1)}
+	a.keeper.clock.Log = cfg.Log
+	a.network.Store(cfg.Network)
+	return a
+}
+
+// Network returns the network with every replacement that has been heard of.
+func (a *Agent) Network() *directory.Network { return a.network.Load() }
+
+// View returns the latest View, or nil if there is none yet.
+func (a *Agent) View() *directory.View { return a.view.Load() }
+
+// Clock returns the network's clock.
+func (a *Agent) Clock() *Clock { return a.keeper.clock }
+
+// Run works until ctx ends, and then erases every key.
+func (a *Agent) Run(ctx context.Context) {
+	k := a.keeper
+	a.majorityAt = time.Now()
+	next := a.act(k.advance(time.Now()))
+	defer func() { k.ring.Erase() }()
+
+	var peers Diallers[directory.Peer]
+	defer peers.Wait()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { a.beat(ctx) })
+	books := make(chan *Book)
+	wg.Go(func() {
+		a.subscribe(ctx, a.greet, func(b *Book) {
+			select {
+			case books <- b:
+			case <-ctx.Done():
+			}
+		})
+	})
+	for {
+		select {
+		case b := <-books:
+			k.hear(b)
+		case <-a.failures:
+		case b := <-a.gossip.heard:
+			k.overhear(time.Now(), b)
+		case <-time.After(time.Until(next)):
+		// Epochs follow the network's clock, which can step past a timer, and nothing announces that a link is silent.
+		case <-when.Beat(hoplimits.OutageAfter / 2):
+		case <-ctx.Done():
+			return
+		}
+		now := time.Now()
+		a.noteOutage(now)
+		next = a.act(k.advance(now))
+		a.gossip.post(k.bulletin())
+		peers.Keep(ctx, a.gossipPeers(), a.gossip.dial)
+	}
+}
+
+// Announce gives the authorities the service's charter until ctx ends, and nothing else. It is for
+// before Run, which may have to wait for the node's cluster: a revocation must not.
+func (a *Agent) Announce(ctx context.Context) {
+	a.subscribe(ctx, func(_ int, c *link.Conn) { c.Send(KindCharter, []byte(a.cfg.Charter.Signed)) }, func(*Book) {})
+}
+
+// subscribe keeps a link to each authority until ctx ends.
+func (a *Agent) subscribe(ctx context.Context, opened func(seat int, c *link.Conn), heard func(*Book)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for seat := range a.cfg.Network.Authorities {
+		s := Subscription{Network: a.Network, Authority: seat, Endpoint: a.cfg.Endpoint, Log: a.cfg.Log, Clock: a.Clock(), Heard: heard}
+		s.Opened = func(c *link.Conn) {
+			a.unreachable[seat].Store(false)
+			opened(seat, c)
+		}
+		s.Failed = func() {
+			a.unreachable[seat].Store(true)
+			select {
+			case a.failures <- struct{}{}:
+			default:
+			}
+		}
+		wg.Go(func() { s.Run(ctx) })
+	}
+}
+
+func (a *Agent) act(t turn) (next time.Time) {
+	if t.keys != nil && a.cfg.OnKeys != nil {
+		a.cfg.OnKeys(t.keys)
+	}
+	if t.descriptor != nil {
+		a.cfg.Log.Info("publishing mixing keys", "generation", t.descriptor.Generation)
+		a.mu.Lock()
+		a.descriptor = t.descriptor.Marshal()
+		a.sendAll(KindDescriptor, a.descriptor)
+		a.mu.Unlock()
+	}
+	if t.network != nil {
+		a.network.Store(t.network)
+		if a.cfg.OnNetwork != nil {
+			a.cfg.OnNetwork(t.network)
+		}
+	}
+	if t.view != nil {
+		a.view.Store(t.view)
+		a.gossip.expelStrangers(t.view)
+		if a.cfg.OnView != nil {
+			a.cfg.OnView(t.view)
+		}
+	}
+	if t.edition != nil {
+		a.mu.Lock()
+		a.edition = t.edition
+		a.mu.Unlock()
+		if a.cfg.OnEdition != nil {
+			a.cfg.OnEdition(t.edition)
+		}
+	}
+	return t.next
+}
+
+// greet starts a link. An authority's disk may be old or empty, so a gateway
+// first hands back what they last signed.
+func (a *Agent) greet(seat int, c *link.Conn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.conns[seat] = c
+	if a.edition != nil {
+		c.Queue(KindUpdate, a.edition.Since(nil))
+	}
+	if a.cfg.Charter != nil {
+		c.Send(KindCharter, []byte(a.cfg.Charter.Signed)) // even from a node that is unfit: it may hold a revocation
+	}
+	if !a.silent {
+		c.Queue(KindHeartbeat, a.report()) // first, or a closed cell would be listed as open for a moment
+		c.Send(KindDescriptor, a.descriptor)
+	}
+}
+
+// report returns the body of a heartbeat.
+func (a *Agent) report() []byte {
+	if a.cfg.Report == nil {
+		return nil
+	}
+	return a.cfg.Report().Append(nil)
+}
+
+func (a *Agent) beat(ctx context.Context) {
+	for {
+		select {
+		case <-when.Beat(hoplimits.HeartbeatEvery):
+			unfit := a.cfg.Unfit != nil && a.cfg.Unfit()
+			a.mu.Lock()
+			recovered := a.silent && !unfit
+			a.silent = unfit
+			if recovered {
+				a.sendAll(KindDescriptor, a.descriptor)
+			}
+			a.sendAll(KindHeartbeat, a.report())
+			a.mu.Unlock()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendAll closes a link that fails, so that its Subscription makes a new one.
+func (a *Agent) sendAll(kind link.Kind, body []byte) {
+	for i, c := range a.conns {
+		if c != nil && !a.silent && c.Send(kind, body) != nil {
+			c.Close()
+			a.conns[i] = nil
+		}
+	}
+}

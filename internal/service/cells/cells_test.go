@@ -1,0 +1,44 @@
+package cells
+
+import (
+	"reflect"
+	"testing"
+
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/rigs/must"
+)
+
+func TestWhatTheAuthoritiesForgetIsKeptWhileItBelongs(t *testing.T) {
+	var key ContactKey
+	entry := func(identity byte, contact string) (e directory.Entry) {
+		e.Identity = link.Key{identity}
+		e.Status = directory.Working
+		e.Report.Contact = contact
+		return e
+	}
+	before := List{
+		{0, directory.Closed, []Node{{link.Key{1}, "one", true}}},
+		{1, directory.Open, []Node{{link.Key{2}, "two", true}, {link.Key{3}, "three", true}, {link.Key{4}, "four", true}}},
+		{2, directory.Open, []Node{{link.Key{5}, "revoked", true}}},
+	}
+	viewed := []directory.Cell{{Number: 1, Roster: []directory.Entry{
+		entry(2, key.Seal(1, "moved")), entry(3, key.Seal(0, "of another cell")), entry(6, "short"),
+	}}}
+	next := before.Next(viewed, key, func(_ uint8, node link.Key) bool { return node != link.Key{5} })
+	want := List{
+		{0, directory.Closed, []Node{{link.Key{1}, "one", false}}},
+		{1, directory.Open, []Node{{link.Key{2}, "moved", true}, {link.Key{3}, "three", true}, {link.Key{6}, "", true}, {link.Key{4}, "four", false}}},
+	}
+	if !reflect.DeepEqual(next, want) {
+		t.Errorf("got %v", next)
+	}
+
+	dir := t.TempDir()
+	for _, l := range []List{next, next[:1]} {
+		must.Succeed(t, l.Lasting().Save(dir))
+		if loaded := Load(dir); !reflect.DeepEqual(loaded, l.Lasting()) || loaded.Live() {
+			t.Errorf("%v came back as %v", l, loaded)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package desk
+
+// The times and limits that an operator or an auditor would ask about. The newsroom has those of a conversation.
+
+import "time"
+
+// Requests.
+const (
+	// patience is how long a request waits for the cluster: several failovers' worth.
+	patience = 20 * time.Second
+	// maxBody fits the longest message, escaped, and a bulk action's list.
+	maxBody = 512 << 10
+	// Whoever has not signed in may send only strangersBody, of which a page may repeat five times as
+	// much, and has strangersTime to take the answer.
+	strangersBody = 8 << 10
+	strangersTime = 2 * patience
+	// pageSize is the most conversations on one page of the inbox, or of the API.
+	pageSize = 50
+	// threadSize is the most entries on one page.
+	threadSize    = 100
+	auditPageSize = 100
+	// maxBulk is the most conversations in one action: few enough to delete within patience,
+	// and for one record of the audit log.
+	maxBulk = 2000
+	// maxSearch is the most bytes in a search, all of which go into the audit log.
+	maxSearch = 500
+	// searchTime is how long one page of a search takes up further conversations. The next page goes on from there.
+	searchTime = 1500 * time.Millisecond
+	// readTime is how long it then waits for those that it has taken up.
+	readTime = 3 * time.Second
+	// longestPurge is how long another cell is waited for.
+	longestPurge = time.Hour
+)
+
+// Accounts and logins.
+const (
+	minPassphrase = 15 // characters, as NIST SP 800-63B asks of a passphrase alone
+	// Argon2id's costs are RFC 9106's second recommendation.
+	hashPasses     = 3
+	hashKiB        = 64 << 10
+	hashLanes      = 4
+	codePeriod     = 30 // seconds
+	inviteLifetime = 24 * time.Hour
+	// inviteEarly is how far ahead the clock of the machine that makes an invitation may be.
+	inviteEarly   = time.Minute
+	loginLifetime = 12 * time.Hour
+	// trustFor is how long a node trusts that a login is good, from when it began to check.
+	trustFor = time.Second
+	// renewAfter is the age at which a check that is in use is made again, so that no request waits for the next.
+	renewAfter = trustFor / 2
+	// clockSlack allows for the nodes' clocks running at different speeds.
+	clockSlack = trustFor / 10
+	// roundEvery is how often a node fetches the other cells' copies of the accounts.
+	roundEvery = time.Second
+	// staleAfter outlasts a round that waits for a hung cell. A node whose latest round is older has
+	// been stopped or paused, and makes another before it lets anyone in.
+	staleAfter = 5 * time.Second
+	// voidTime is how long a cell has to take a removal or a sign-out.
+	voidTime = patience / 2
+)
+
+// Guesses at a sign-in: see guesses.go.
+const (
+	// One guesser may fail freeGuesses times, and then once in guessEvery.
+	freeGuesses = 10
+	guessEvery  = time.Minute
+	// maxGuessers bounds the table of those. It takes a few megabytes.
+	maxGuessers = 1 << 16
+	// maxFamiliar is how many of its latest addresses an account remembers.
+	maxFamiliar = 8
+	// failureTakes is several times what stretching a passphrase does.
+	failureTakes = 500 * time.Millisecond
+	// With one factor right, a name has freeAttempts on the whole cluster. Then it waits, twice as long each time.
+	freeAttempts = 5
+	firstWait    = 30 * time.Second
+	longestWait  = 15 * time.Minute
+	// Passphrases from unfamiliar addresses are stretched at this rate at most, for each core. With the garbage
+	// that they leave, that is a twentieth of it. Both figures are several times what one address may use.
+	strangersPerSecond = 0.125
+	strangersBurst     = 3 * freeGuesses
+	// strangersWait is how long one of them waits for its turn.
+	strangersWait = 2 * time.Second
+)
+
+// What is kept, and for how long.
+const (
+	// auditLifetime bounds the audit log.
+	auditLifetime = 366 * 24 * time.Hour
+	// sharpFor is the least time that an entry keeps its time of day. The most is a day longer.
+	sharpFor = 24 * time.Hour
+	// loiterLimit is how long a session may go without beginning a conversation. A
+	// source's program does so at once, but its laptop may close just then.
+	loiterLimit = 7 * 24 * time.Hour
+	// sweepEvery is how often each node looks for what has expired.
+	sweepEvery = 10 * time.Minute
+	// A bundle is made once there are so many lines, or a batch's bytes. Only a busy line has that many within days,
+	// so elsewhere a reply's line has lost its time before it is folded.
+	bundleLines = 2048
+	// bundleAfter outlasts the retries of a request, which would write its line again.
+	bundleAfter = time.Minute
+)
