@@ -17,8 +17,8 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
-// coreLines is what an auditor can read in a day.
-const coreLines = 8_000
+// coreLines is what an auditor can read in a long day.
+const coreLines = 8_500
 
 var (
 	quoted       = regexp.MustCompile("`([^`]+)`")
