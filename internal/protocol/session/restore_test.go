@@ -203,3 +203,24 @@ func TestACloseWaitsForAServiceThatCouldLoseUnreadBytesButNotForEver(t *testing.
 		w.require(w.source.Cause() == Closed && w.source.Unread() == unread, "after %v it is %v, with bytes unread: %v", deafFor, w.source.Cause(), w.source.Unread())
 	}
 }
+
+// Nobody lies here. One end opens a stream, and only the other writes to it, as with a server that speaks first.
+// The writer then comes back with a disk from before the stream. That must fail the session, and nothing more.
+func TestADiskFromBeforeAGreetingFailsOnlyTheSession(t *testing.T) {
+	for restored := range stream.Side(2) {
+		t.Run(fmt.Sprint("restored=", restored), func(t *testing.T) {
+			w := newWorld(t, 2, gentle()).open()
+			restore := w.backup(restored)
+			opener := 1 - restored
+			id := must.Get(w.mux(opener).Open(false))(t).ID()
+			w.flush(opener)
+			w.require(w.until(eventually, w.idle), "the stream never opened")
+			w.require(w.until(eventually, w.say(restored, id, 20)), "the greeting never arrived")
+			w.run(eventually)
+			restore()
+			w.crashSource(0) // so that an old folder's life is the later
+			w.require(w.until(2*eventually, func() bool { return w.source != nil && w.source.Finished() }), "the source was never told")
+			w.require(w.source.Cause() == LostState, "it ended as %q", w.source.Cause())
+		})
+	}
+}

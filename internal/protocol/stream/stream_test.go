@@ -320,3 +320,12 @@ func TestForgottenStreamsAreNamedInRuns(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestAReportOfBytesReceivedOnAStreamThatIsNewFailsTheSession(t *testing.T) {
+	for side := range Side(2) {
+		forged := report{id: ID(side.other()), received: 1}
+		if err := newPeer(t, side).take(forged.append(nil), true, false); !errors.Is(err, ErrLostState) {
+			t.Errorf("side %d: got %v", side, err)
+		}
+	}
+}
