@@ -19,6 +19,7 @@ func TestGoldenRecords(t *testing.T) {
 	golden.Record[record](t, "document", replica.SpoolFormat)
 	golden.Record[asking[Change]](t, "change", replica.SpoolFormat)
 	golden.Record[deletion](t, "deletion", replica.SpoolFormat)
+	golden.Record[Grounds](t, "grounds", replica.SpoolFormat)
 	golden.Record[rejection](t, "rejection", replica.SpoolFormat)
 	golden.Record[gathering](t, "gathering", replica.SpoolFormat)
 	golden.Record[claim](t, "claim", replica.SpoolFormat)

@@ -1,0 +1,142 @@
+package desk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// sayHello opens a conversation whose frames the test writes itself.
+func (o *office) sayHello(codename byte) (lanternpost.ID, *wick.Stream) {
+	t := o.t
+	cfg := wick.Config{Network: o.Network, Proxy: wick.NoProxy, Dir: t.TempDir(), Key: [32]byte{codename}, Pacing: wick.Fast}
+	session := must.Get(wick.Dial(t.Context(), o.Address, cfg))(t)
+	t.Cleanup(func() { session.Close() })
+	chat := must.Get(session.OpenStream(t.Context(), wick.Interactive))(t)
+	hello := format.Hello{Proof: format.Proof{codename}}
+	must.Get(chat.Write(format.Encode(hello)))(t)
+	testnet.Eventually(t, "it is listed", func() bool { return o.Rooms[0].Catalogue().Card(hello.ID()) != nil })
+	return hello.ID(), chat
+}
+
+func TestALatePurgeTakesWholeDaysOrNothing(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	room := o.Rooms[0]
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	midnight := newsroom.DayOf(must.Get(room.Look(ctx, s.ID))(t).Opened)
+	o.pass(72 * time.Hour)
+	testnet.Eventually(t, "it keeps only its day", func() bool {
+		must.Succeed(t, o.desks[0].sweep(ctx))
+		card := room.Catalogue().Card(s.ID)
+		return card != nil && card.Opened().Equal(midnight)
+	})
+	c := o.stranger()
+	c.token = Key{1}.operatorToken(o.now().Unix())
+	night := Window{midnight.Add(-time.Minute), midnight.Add(time.Minute)}
+	noon := Window{midnight.Add(11 * time.Hour), midnight.Add(13 * time.Hour)}
+	day := Window{midnight, midnight.AddDate(0, 0, 1)}
+	c.want(400, "POST", "/api/purge", Purge{night, true}, "only the day")
+	c.want(400, "POST", "/api/purge", Purge{noon, true}, day.Until.Format(time.RFC3339))
+	// As when its time is blurred while a purge runs.
+	if purged := must.Get(o.desks[0].purgeHere(ctx, purgeOrder{Purge: Purge{night, true}}))(t); purged.Conversations > 0 {
+		t.Error("a window that has only the day's midnight takes it")
+	}
+	c.want(200, "POST", "/api/survey", noon, `"until":"`+day.Until.Format(time.RFC3339)+`","idle":0,"empty":0,"spam":0,"unread":1`)
+	c.want(200, "POST", "/api/purge", Purge{day, true}, `"conversations":1`)
+}
+
+// confirm presses the button on the page that asks whether to delete.
+func (c *client) confirm(asking string, parts ...string) {
+	c.t.Helper()
+	form := url.Values{"do": {"delete"}}
+	for _, field := range regexp.MustCompile(`type="hidden" name="(\w+)" value="([^"]*)"`).FindAllStringSubmatch(asking, -1) {
+		form.Add(field[1], field[2])
+	}
+	c.want(200, "POST", "/bulk", form, parts...)
+}
+
+func TestDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	room := o.Rooms[0]
+	ada := o.editor("ada", true)
+	ticking := func(path string, id lanternpost.ID) url.Values {
+		ada.await(path, id.String(), true)
+		box := regexp.MustCompile(`name="id" value="(` + id.String() + `[^"]*)"`).FindStringSubmatch(ada.want(200, "GET", path, nil))
+		return url.Values{"do": {"delete"}, "id": {box[1]}}
+	}
+	ask := func(form url.Values) string { return ada.want(200, "POST", "/bulk", form, "Delete for good") }
+
+	tip := o.Begin()
+	ticked := ticking("/?view=silent", tip.ID)
+	opened := ticking("/c/"+tip.ID.String(), tip.ID)
+	all := ask(url.Values{"do": {"delete"}, "all": {"on"}, "view": {"silent"}})
+	tip.Say("the tip that took ten minutes to type")
+	must.Succeed(t, tip.WaitSent(ctx))
+	for _, asking := range []string{all, ask(ticked), ask(opened)} {
+		ada.confirm(asking, "0 conversations: deleted", "1 conversation: kept")
+	}
+
+	must.Succeed(t, room.Change(ctx, tip.ID, newsroom.Change{Spam: new(true)}))
+	asSpam := ask(ticking("/?view=spam", tip.ID))
+	must.Succeed(t, room.Change(ctx, tip.ID, newsroom.Change{Spam: new(false)}))
+	ada.confirm(asSpam, "1 conversation: kept")
+
+	must.Succeed(t, room.Change(ctx, tip.ID, newsroom.Change{Spam: new(true)}))
+	tip.Say("spam cannot keep itself by writing")
+	must.Succeed(t, tip.WaitSent(ctx))
+	ada.confirm(asSpam, "1 conversation: deleted")
+}
+
+func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	room := o.Rooms[0]
+	id, chat := o.sayHello(1)
+	content := bytes.Repeat([]byte("the ledger"), 1000)
+	offer := format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content), Name: "ledger"})
+	bulk := must.Get(chat.Session().OpenStream(ctx, wick.Bulk))(t)
+	must.Get(bulk.Write(append(offer, content[:1000]...)))(t)
+	var offered *newsroom.View
+	testnet.Eventually(t, "the offer", func() bool {
+		offered = must.Get(room.Look(ctx, id))(t)
+		return offered.Arrived == 1
+	})
+	must.Get(bulk.Write(content[1000:]))(t)
+	must.Get(io.ReadAll(bulk))(t) // its receipt
+
+	d := New(room, Config{Keep: time.Hour, Log: slog.New(slog.DiscardHandler)})
+	must.Succeed(t, d.expireConversations(ctx, offered.Active.Add(time.Hour+time.Nanosecond)))
+	must.Get(room.Look(ctx, id))(t)
+}
+
+func TestAFloodThatVoidsItsCodenamesCanBeCleared(t *testing.T) {
+	o := open(t)
+	ada := o.editor("ada", true)
+	id, chat := o.sayHello(1)
+	must.Get(chat.Write(append(format.Encode(format.Text("cheap watches")), format.Encode(format.Void)...)))(t)
+	ada.await("/", "cheap watches", true)
+	ada.await("/", id.String(), false)
+	ada.await("/", "cheap watches", true)
+	status, page := ada.do("POST", "/bulk", url.Values{"do": {"spam"}, "all": {"on"}, "q": {`"cheap watches"`}})
+	if status != http.StatusOK || !strings.Contains(page, "1 conversation: marked as spam") {
+		t.Errorf("no editor has touched the flood, and it is spared: %d", status)
+	}
+}
