@@ -251,6 +251,7 @@ func fillDisk(w *world, _ blow, m *machine, wait func()) {
 	wait()
 	// The folder is synced, or the next power cut would bring the filler back for good.
 	w.must(shell(`rm -f $1/filler $1/rest; sync $1`, m.disk))
+	m.mend()
 }
 
 // forget wipes a disk, or puts back a copy that was made when the blow began.

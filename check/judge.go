@@ -172,7 +172,7 @@ func judge(lines []line) *verdict {
 			v.crowdedAt = l.At
 		case retired:
 			gone[l.Text] = true
-		case stuck, crashed:
+		case stuck, crashed, alarmed:
 			v.breaks(onlyTime, "%s: %s", l.Kind, l.Text)
 		}
 	}

@@ -95,6 +95,29 @@ func TestTheTipLinesVerdicts(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnOldFolderExcusesAFailedSession(t *testing.T) {
+	before := &process{End: sourceEnd, Life: 1, Era: "first"}
+	after := &process{End: sourceEnd, Life: 2, Era: "second"}
+	for session, excused := range map[string]bool{"old": true, "new": false, "": false} {
+		c := &conversation{verdict: newVerdict(), lines: []line{
+			{Who: before, Kind: opening},
+			{Who: before, Kind: ready, Session: "old"},
+			{Who: after, Kind: failed, Session: session},
+		}}
+		c.judgeArrival()
+		if (len(c.broken) == 0) != excused {
+			t.Errorf("session %q: %v", session, c.broken)
+		}
+	}
+}
+
+func TestAWarningThatNoFaultExplainsIsAFinding(t *testing.T) {
+	said := []string{"not saved: the outcome is unknown: read the entry to find out", "not saved: a saved chunk of a stream is missing"}
+	if left := alarms[0].unexplained(said); len(left) != 1 || !strings.Contains(left[0], "chunk") {
+		t.Errorf("%q are left", left)
+	}
+}
+
 // FuzzJudge feeds the judge whatever a damaged record might hold.
 func FuzzJudge(f *testing.F) {
 	f.Add(`{"Kind":"born","Who":{"Name":"a","End":"source"}}

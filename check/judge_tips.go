@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 
 	"example.org/wick/lanternpost"
@@ -15,18 +16,16 @@ type conversation struct {
 	lines []line
 	desk  []entry        // as the newsroom has it at the end
 	place map[string]int // each entry's position there
-	// firstEra and lastEra are of its source's disks.
-	firstEra, lastEra string
+	// lastEra is of its source's disks.
+	lastEra string
 }
 
 // judgeTips holds the tip line to what docs/lanternpost.md and docs/desk.md promise.
 func (v *verdict) judgeTips(lines []line, newest map[string]line) {
 	all := map[string]*conversation{}
-	firstEra := map[string]string{}
 	lines = slices.Clone(lines)
 	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.Who.Life, b.Who.Life) })
 	for _, l := range lines {
-		firstEra[l.Who.Name] = cmp.Or(firstEra[l.Who.Name], l.Who.Era)
 		if l.Conversation == "" {
 			continue
 		}
@@ -37,7 +36,6 @@ func (v *verdict) judgeTips(lines []line, newest map[string]line) {
 		}
 		c.lines = append(c.lines, l)
 		if l.Who.End == sourceEnd {
-			c.firstEra = firstEra[l.Who.Name]
 			c.lastEra = newest[l.Who.Name].Who.Era
 		}
 	}
@@ -142,21 +140,27 @@ func (c *conversation) judgeDesk() {
 	}
 }
 
+// endedByTheService matches what a source can be told when it has made way.
+var endedByTheService = regexp.MustCompile(`aborted|no longer has this session`)
+
 // judgeArrival checks that the newsroom has what either side was told that it has, and all that a
 // source's program took, unless the folder was lost or given up, or the source was told of a failure.
 func (c *conversation) judgeArrival() {
 	doomed := map[string]bool{}
-	answered := false // as its source has seen
+	answered := false             // as its source has seen
+	bornIn := map[string]string{} // the era in which each session was first seen
 	for _, l := range c.lines {
+		bornIn[l.Session] = cmp.Or(bornIn[l.Session], l.Who.Era)
 		answered = answered || l.Kind == shown && l.Entry.Kind == lanternpost.FromEditor
 		if l.Kind == left {
 			doomed[l.Session] = true
 		}
 		if l.Kind == failed {
 			doomed[l.Session] = true
-			madeWay := c.crowdedAt > 0 && l.At > c.crowdedAt && !answered
-			if l.Who.Era == c.firstEra && !madeWay {
-				c.breaks(onlyTime, "session %s failed, and no folder had been put back: %s", l.Session, l.Text)
+			madeWay := c.crowdedAt > 0 && l.At > c.crowdedAt && !answered && endedByTheService.MatchString(l.Text)
+			putBack := l.Session != "" && l.Who.Era != bornIn[l.Session]
+			if !putBack && !madeWay {
+				c.breaks(onlyTime, "session %s failed, and its folder had not been put back: %s", l.Session, l.Text)
 			}
 		}
 	}

@@ -57,6 +57,7 @@ type machine struct {
 	mu      sync.Mutex
 	wanted  bool // to be running
 	ailing  bool // it has cause to stop: since the program started, its disk has been full or failing, or it was removed
+	mended  bool // that cause has passed, so its next life has none
 	excuses int  // it may stop by itself so many times, but not in a loop
 }
 
@@ -146,6 +147,13 @@ func (m *machine) ail() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.ailing = true
+	m.mended = false
+}
+
+func (m *machine) mend() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.mended = true
 }
 
 func (m *machine) excuseOnce() {
@@ -175,6 +183,7 @@ func (m *machine) install() error {
 
 func (m *machine) launch() {
 	if m.wanted && m.process.Pid() == 0 {
+		m.ailing = m.ailing && !m.mended
 		fmt.Fprintln(m.process.Output, "--- started at", time.Now().Format("15:04:05.000"))
 		m.w.must(m.process.Start())
 	}

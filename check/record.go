@@ -43,6 +43,7 @@ const (
 	calm      = "calm"      // the network and the cluster work again, and no more faults will come
 	stuck     = "stuck"     // Text did not happen, though every fault had been undone
 	crashed   = "crashed"   // a program has stopped by itself, on a sound disk
+	alarmed   = "alarmed"   // a program has logged a warning that no fault explains
 	due       = "due"       // from now on what Debt names must keep moving
 	excused   = "excused"   // and no longer
 	retired   = "retired"   // the intake node Text is no member at the end

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -36,7 +37,7 @@ type load struct {
 }
 
 type runCmd struct {
-	Seeds []string `arg:"" default:"2001-2017,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
+	Seeds []string `arg:"" default:"5001-5010,7001-7005,2001-2017,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
 	Bin   string   `help:"A folder that 'check build' made. With it, neither Go nor the repository is needed."`
 	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
@@ -345,6 +346,31 @@ func (w *world) audit(ctx context.Context) (err error) {
 	return err
 }
 
+// An alarm is a warning that a program can log and carry on, so that no client need notice.
+type alarm struct {
+	says      string
+	explained string // a pattern of the causes that the check's faults give it, if there are any
+}
+
+// outages are the causes of a failed save that lie in the cluster or the disk, and not in the session.
+const outages = `outcome is unknown|spool is full|context (canceled|deadline exceeded)|etcdserver: |input/output error|no space left`
+
+var alarms = []alarm{
+	{"a session's changes were not saved", outages},
+	{"the handler failed", outages},
+	{"a session has failed, and its state is left", ""},
+	{"a saved chunk of a stream is missing", ""},
+	{"it gave back other bytes", ""},
+	{"runtime error: ", ""}, // a panic that was caught
+}
+
+func (a alarm) unexplained(said []string) []string {
+	if a.explained == "" {
+		return said
+	}
+	return slices.DeleteFunc(said, regexp.MustCompile(a.explained).MatchString)
+}
+
 // readLogs records what only the programs' logs show.
 func (w *world) readLogs() {
 	changes := 0
@@ -352,6 +378,11 @@ func (w *world) readLogs() {
 		changes += len(m.logged("a session has new keys"))
 		if said := m.damageFound(); len(said) > 0 && !m.rotten {
 			w.write(line{Kind: untrue, Text: fmt.Sprintf("no bit of %s was flipped, and it says: %s", m.name, said[0])})
+		}
+		for _, a := range alarms {
+			if said := a.unexplained(m.logged(a.says)); len(said) > 0 {
+				w.write(line{Kind: alarmed, Text: fmt.Sprintf("%s says %d times: %s", m.name, len(said), said[0])})
+			}
 		}
 	}
 	if w.full {

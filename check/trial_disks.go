@@ -9,15 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
 
-// damageFound returns what the node has logged of damage to its own copy, but for a disk that could not be read at all.
+// damageFound returns what the node has logged of damage to its own copy.
 func (m *machine) damageFound() []string {
-	said := slices.Concat(m.logged("this node's data is damaged"), m.logged("this node's copy is damaged"))
-	return slices.DeleteFunc(said, func(l string) bool { return strings.Contains(l, syscall.EIO.Error()) })
+	return slices.Concat(m.logged("this node's data is damaged"), m.logged("this node's copy is damaged"))
 }
 
 // stopsUnderUploads asks nodes to stop while they take documents and overwrite their old files, and often again as they start.
