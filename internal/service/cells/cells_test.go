@@ -42,3 +42,13 @@ func TestWhatTheAuthoritiesForgetIsKeptWhileItBelongs(t *testing.T) {
 		}
 	}
 }
+
+// A command adds its file's own cell at the end, if no node has named it.
+func TestACellIsFoundWhereverItIsInTheList(t *testing.T) {
+	list := List{{Number: 1}, {Number: 0}}
+	for _, cell := range list {
+		if _, found := list.Find(cell.Number); !found {
+			t.Errorf("cell %d is not found", cell.Number)
+		}
+	}
+}
