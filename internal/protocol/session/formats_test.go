@@ -113,3 +113,13 @@ func TestASourceIsToldWhatTheServiceSpeaks(t *testing.T) {
 		w.require(w.source.Mismatch() == nil && w.source.Cause() == Running, "it did not carry on")
 	}
 }
+
+// A reply of version 2 had two flags, and its reader drops one that has any other.
+func TestNoSourceOfVersionTwoIsSentWhatItCannotRead(t *testing.T) {
+	reply := body{unread: unread{waiting: true}}
+	r := wire.NewReader(reply.appendHeader(nil, true))
+	r.Flags(new(bool), new(bool))
+	if hello := (Hello{version: 2}); r.Err() != nil && hello.Spoken() {
+		t.Error("its hello is taken")
+	}
+}
