@@ -1,0 +1,81 @@
+package replica
+
+// A node that is far behind is sent the leader's database, byte for byte, in place of its own. It would then
+// vouch for whatever was wrong there, and the two would outvote a sound copy. So the leader proves it first.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// sizeHeader tells a follower how large the database is that it is being sent.
+	sizeHeader = "Wick-Spool-Size"
+	// witnessedWithin is how long a write may take before the other voters count as unable to be witnesses.
+	witnessedWithin = 4 * time.Second
+)
+
+// sendSpool makes etcd's request to send its database.
+func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
+	if s.raft.Load() == nil {
+		req.Body.Close()
+		return nil, errNotStarted
+	}
+	req.Header.Set(sizeHeader, strconv.FormatInt(s.etcd.Backend().Size(), 10))
+	req.Header.Set("Expect", "100-continue") // so that none is proved for, or sent to, a node that has no room
+	req.Body = provedBody{req.Body, sync.OnceValue(func() error {
+		err := s.proveFor(req.Context(), req.URL.Host)
+		if err != nil {
+			s.sendComplaints.Do(func() { s.cfg.Log.Warn("not sending the spool yet", "to", req.URL.Host, "why", err) })
+			s.sleep(req.Context(), time.Second) // or etcd would try again at once
+		}
+		return err
+	})}
+	return s.peers.Spools.RoundTrip(req)
+}
+
+// A provedBody gives no byte before its proof.
+type provedBody struct {
+	io.ReadCloser
+	proof func() error
+}
+
+func (b provedBody) Read(p []byte) (int, error) {
+	if err := b.proof(); err != nil {
+		return 0, err
+	}
+	return b.ReadCloser.Read(p)
+}
+
+// proveFor proves all of this node's copy against the voters other than the one that is to have it. While writes
+// commit, some of those are up to date, and are waited for. If none commits, the cluster is down until the spool is sent.
+// It then goes on its own examination alone, unless it has been disputed.
+func (s *Replica) proveFor(ctx context.Context, receiver string) error {
+	committing, stalled := context.WithCancel(ctx)
+	defer stalled()
+	witnesses := slices.DeleteFunc(s.otherVoters(), func(address string) bool { return address == receiver })
+	go func() {
+		defer stalled()
+		for s.sleep(committing, time.Second) == nil && s.testWrite(committing, witnessedWithin) == nil {
+		}
+	}()
+	own, err := s.proveAt(ctx, hearing{witnesses: witnesses, open: committing, urgent: true})
+	switch {
+	case err == nil:
+		own.release()
+		s.disputed.Store(false)
+	case err == errDisputed:
+		s.disputed.Store(true)
+	case err == errNoWitness && !s.disputed.Load():
+		if errors.Is(s.sleep(committing, 2*witnessedWithin), context.Canceled) {
+			return ctx.Err()
+		}
+	}
+	return err
+}

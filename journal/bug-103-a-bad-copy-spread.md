@@ -1,0 +1,16 @@
+# Bug 103: a bad copy was sent to a node that caught up
+
+**How it showed.** One bit turned on the leader's disk, and a node came back from an outage of over 2,000 entries. It was sent the leader's database in place of its sound one, and never served.
+With a record that was wrong but well formed, the two outvoted the sound third, which was set aside. Two of five with the same wrong record vouched for each other for good.
+
+**Cause.** etcd sends the file byte for byte, and nothing checked it first. And one agreeing copy was enough for a proof.
+
+**Fix.** The leader gives no byte until it has examined all of its copy and compared it with the other voters' (`replica/send.go`). That happens once the receiver has said that it has room, so one that refuses costs no proof.
+A verdict goes to the largest group, and equal groups are a dispute.
+
+If no write commits within 4 s, the cell is down until the spool is sent, and there is no witness to wait for. The copy then goes on its own examination alone, unless it has been disputed.
+A record that is wrong and yet decrypts can still spread then. To refuse would stop every cell that has one node dead and one behind.
+
+**Tests.** `TestADamagedCopyIsSentToNobody`, `TestADisputedCopyIsSentToNobody`, `TestTheLargestGroupThatAgreesIsRight`. The four cases that first showed it, which restart nodes as the shipped unit does, failed before and pass now.
+
+**Cost.** A pass through the spool before each sending, and about 5 s more if there is no witness. A dispute whose third node needs the whole spool waits for an operator, and the manual says what to do.
