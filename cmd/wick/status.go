@@ -147,9 +147,6 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	case n.Waiting != "":
 		fmt.Fprintf(table, "%s\t-\t%d\t%s\t-\twaiting for %s\n", n.Address, n.Commit, n.Release, n.Waiting)
 		return false
-	case n.Disputed:
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tits copy differs from another's: see \"A damaged disk\" in docs/deploy.md\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20)
-		return false
 	case n.Withdrawn != "":
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Withdrawn)
 		return false

@@ -41,7 +41,8 @@ func TestStatusFailsWhileAWipedNodeIsStillAskingToJoin(t *testing.T) {
 
 	wiped := must.Get(spoolconfig.Of(s.Configs[2]))(t)
 	must.Succeed(t, os.RemoveAll(wiped.Dir))
-	logging, stopped := make(chan struct{}), make(chan struct{})
+	logging := make(chan struct{})
+	stopped := make(chan struct{})
 	held := sync.OnceFunc(func() { close(logging); <-ctx.Done() })
 	wiped.Log = slog.New(slog.NewTextHandler(writerFunc(held), nil))
 	go func() {

@@ -39,6 +39,7 @@ func TestDecide(t *testing.T) {
 	rolling := func(r report, address string, is status) report { r.Roll[address] = is; return r }
 	marked := func(r report, at int64) report { r.Marks["x"] = at; return r }
 	damaged := func(r report) report { r.Damage = "a bad bit"; return r }
+	badLog := func(r report) report { return damaged(report{Address: r.Address, Last: r.Last}) }
 	unsure := func(r report) report { r.Commit = 7; return r }
 	empty := func(address string) report { return report{Address: address} }
 	learning := func(r report) report { return among(r, members[0], member{2, "b", true}) }
@@ -85,6 +86,11 @@ func TestDecide(t *testing.T) {
 		"is passed over if behind":  {[]report{disk(1, 2, 9), disk(2, 2, 9), damaged(disk(3, 2, 9))}, "bar {2 9}"},
 		"but not if ahead":          {[]report{disk(1, 2, 9), disk(2, 2, 9), damaged(disk(3, 2, 10))}, "c is damaged"},
 		"or if nobody can tell":     {[]report{disk(1, 2, 9), disk(2, 2, 9), damaged(empty("c"))}, "c is damaged"},
+		"two are not moved away":    {[]report{disk(1, 2, 5), damaged(disk(2, 2, 9)), damaged(disk(3, 2, 10))}, "which is on c"},
+		"nor are two bad logs":      {[]report{disk(1, 2, 5), badLog(disk(2, 2, 9)), badLog(disk(3, 2, 8))}, "which is on b"},
+		"nor one beside an empty":   {[]report{disk(1, 2, 5), badLog(disk(2, 2, 9)), empty("c")}, "which is on b"},
+		"a sound one may be ahead":  {[]report{disk(1, 2, 10), badLog(disk(2, 2, 9)), damaged(disk(3, 2, 8))}, "which is on a"},
+		"all three may be damaged":  {[]report{among(damaged(disk(1, 2, 8))), among(damaged(disk(2, 2, 9))), badLog(disk(3, 2, 8))}, "which is on b"},
 		"a disk from before a mark": {[]report{disk(1, 2, 9), leading(marked(disk(2, 3, 20), 10))}, "ask b"},
 		"one that went past it":     {[]report{disk(1, 2, 10), leading(marked(disk(2, 3, 20), 10))}, "Two histories"},
 		"keeps the others waiting":  {[]report{marked(disk(1, 3, 11), 10), marked(disk(2, 3, 11), 10), disk(3, 2, 30)}, "Two histories"},

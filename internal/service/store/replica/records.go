@@ -39,6 +39,7 @@ type database struct {
 	view
 	records []tree // one, unless etcd has yet to run here
 	applied uint64 // how much of the log it has absorbed
+	term    uint64 // of the last entry of that
 	members []member
 	// Up to the revision compacted, no key has two records. After compacting, none is missing.
 	compacted, compacting int64
@@ -58,6 +59,13 @@ func openDatabase(v view) (db database, err error) {
 		}
 	}
 	return db, err
+}
+
+// isLone reports whether the cluster has one member.
+func (db database) isLone() bool { return len(db.members) == 1 }
+
+func (db database) hasVoterOtherThan(id uint64) bool {
+	return slices.ContainsFunc(db.members, func(m member) bool { return m.ID != id && !m.Learner })
 }
 
 func (db *database) takeSetting(bucket string, e element) error {
@@ -81,7 +89,10 @@ func (db *database) takeSetting(bucket string, e element) error {
 		db.compacted, known = revisionOf(e.value)
 	case string(schema.ScheduledCompactKeyName):
 		db.compacting, known = revisionOf(e.value)
-	case string(schema.MetaTermKeyName), string(schema.MetaConfStateName), string(schema.MetaStorageVersionName):
+	case string(schema.MetaTermKeyName):
+		known = true
+		binary.Decode(e.value, binary.BigEndian, &db.term)
+	case string(schema.MetaConfStateName), string(schema.MetaStorageVersionName):
 		known = true
 	}
 	if !known {
