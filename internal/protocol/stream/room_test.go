@@ -171,3 +171,27 @@ func TestStreamsBeyondAFewWaitForRoom(t *testing.T) {
 		t.Errorf("%d bytes have come, and the streams take %d", b.Buffered(), b.Overhead())
 	}
 }
+
+// The driver unlocks a session between its Flush and the end of the save, so the application can read meanwhile.
+func TestParkedBytesCanBeReadWhileTheirChunkIsBeingWrittenAgain(t *testing.T) {
+	a, b := newPair(t)
+	s := a.open(false, nil)
+	arrive := func(text string) {
+		a.must(s.Write([]byte(text)))
+		b.hear(a.owed()...)
+	}
+	for _, text := range []string{"one ", "two "} {
+		arrive(text)
+		b.save()
+	}
+	disk := func(key string) ([]byte, error) { return b.disk[key], nil }
+	b.Park(disk)
+	arrive("three")
+	b.Flush(nil) // and the commit is under way
+	b.Park(disk)
+
+	got := b.Stream(s.ID()).PeekAt(0, len("one two "))
+	if b.Err() != nil || !bytes.Equal(got, []byte("one two ")) {
+		t.Errorf("reading saved bytes gave %q, and: %v", got, b.Err())
+	}
+}
