@@ -26,7 +26,7 @@ var (
 	// ErrClosed means that this Session or Stream value can no longer be used. The session itself
 	// lives on: in the source's folder, or on the intake node that has taken it over.
 	ErrClosed = driver.ErrClosed
-	// ErrNotSaved means that a disk failed or is full. Nothing unsaved was acknowledged, and the
+	// ErrNotSaved means that a disk failed or is full, or that a step panicked. Nothing unsaved was acknowledged, and the
 	// last Update either happened in full or did not. To find out, a source closes the session and
 	// dials again; the intake loads it again by itself.
 	ErrNotSaved = driver.ErrNotSaved

@@ -57,3 +57,49 @@ func TestAFailingHandlerBacksOffAndRecovers(t *testing.T) {
 		}
 	})
 }
+
+// A countingEnd counts the records that it is given to save.
+type countingEnd struct {
+	quietEnd
+	saved   atomic.Int64
+	stopped chan error
+}
+
+func (e *countingEnd) Stopped(why error) { e.stopped <- why }
+
+func (e *countingEnd) Save(_ *session.Batch, records []session.Change, _ bool) error {
+	e.saved.Add(int64(len(records)))
+	return nil
+}
+
+func TestAPanicStopsOnlyItsSessionAndNothingMoreIsSaved(t *testing.T) {
+	halfWay := func(tx *Tx) error {
+		tx.Set("half", []byte("changed"))
+		panic("a bug")
+	}
+	afterSave := func(tx *Tx) error {
+		tx.OnSaved(func() { panic("a bug") })
+		return nil
+	}
+	for name, c := range map[string]struct {
+		handle  func(*Tx) error
+		provoke func(*Session)
+	}{
+		"packet":  {nil, func(s *Session) { s.Post(func(time.Time) { panic("a bug") }, nil) }},
+		"handler": {halfWay, (*Session).Kick},
+		"step":    {nil, func(s *Session) { s.Try(halfWay) }},
+		"OnSaved": {nil, func(s *Session) { s.Try(afterSave) }},
+	} {
+		end := &countingEnd{stopped: make(chan error, 1)}
+		s := New(quietMachine{}, stream.New(stream.Intake, 0), end, c.handle)
+		c.provoke(s)
+		why := <-end.stopped
+		later := s.Update(t.Context(), func(tx *Tx) error {
+			tx.Set("later", []byte("step"))
+			return nil
+		})
+		if !errors.Is(why, ErrNotSaved) || !errors.Is(later, ErrNotSaved) || end.saved.Load() > 0 {
+			t.Errorf("%s: it stopped with %v, a later step gave %v, and %d records were saved", name, why, later, end.saved.Load())
+		}
+	}
+}

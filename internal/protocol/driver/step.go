@@ -8,9 +8,10 @@ import (
 
 // Try runs fn as one step, and does not wait for it to be saved. If fn returns [ErrWait], the
 // channel is closed when it is worth trying again.
-func (s *Session) Try(fn func(*Tx) error) (<-chan struct{}, error) {
+func (s *Session) Try(fn func(*Tx) error) (changed <-chan struct{}, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.contain(&err)
 	size := s.unsavedSize
 	tx := &Tx{s: s}
 	work, err := tx.run(fn)
