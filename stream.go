@@ -46,7 +46,30 @@ func (s *Stream) Session() *Session { return (*Session)(s.session) }
 
 // Read reads bytes that this end has saved, and releases them. The release is saved a moment
 // later, so after a crash the last bytes read may be read again; [Tx.Peek] has no such gap.
-func (s *Stream) Read(p []byte) (n int, err error) {
+func (s *Stream) Read(p []byte) (n int, err error) { return s.read(p, true) }
+
+// WriteTo copies the stream to w until its end, and releases bytes only once w has taken them.
+func (s *Stream) WriteTo(w io.Writer) (total int64, err error) {
+	buffer := make([]byte, 32<<10)
+	for {
+		n, err := s.read(buffer, false)
+		if err == io.EOF {
+			return total, nil
+		}
+		if err != nil {
+			return total, err
+		}
+		taken, err := w.Write(buffer[:n])
+		total += int64(taken)
+		// This fails only if the stream or the session has been closed meanwhile, which the next read reports.
+		s.session.Try(func(tx *driver.Tx) error { return tx.Release(s.state.ID(), taken) })
+		if err != nil {
+			return total, err
+		}
+	}
+}
+
+func (s *Stream) read(p []byte, release bool) (n int, err error) {
 	read := func(tx *driver.Tx) error {
 		status := s.state.Status()
 		switch {
@@ -65,6 +88,9 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 		case status.Readable > status.Released:
 			readable := int(status.Readable - status.Released)
 			n = copy(p, tx.Peek(s.state.ID(), min(len(p), readable)))
+			if !release {
+				return nil
+			}
 			return tx.Release(s.state.ID(), n)
 		case status.Received > status.Released:
 			return driver.ErrWait // bytes have come, and may be read once they are saved
@@ -85,8 +111,8 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 // Write returns once p is on this end's disk, from where Wick delivers it whatever crashes. It
 // waits while the other end has no room. If the deadline passes, the n bytes taken are still sent.
 //
-// A stream from the intake's Accept is reset by a crash, unless the service resumes its streams. So
-// there Write does not wait for the disk, and Close or CloseWrite does.
+// Behind the intake's Accept a crash resets a stream, unless the service resumes its streams. So on one
+// that was accepted Write does not wait for the disk, and Close or CloseWrite does.
 func (s *Stream) Write(p []byte) (n int, err error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -106,6 +132,10 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 				return driver.ErrWait
 			}
 			n += len(part)
+			// One that the service opened in a Tx is meant to outlast its crashes.
+			if !s.state.Accepted() && !(tx.Fleeting() && tx.Local(s.state.ID())) {
+				tx.Hand(s.state.ID())
+			}
 			if !s.fleeting {
 				pass = tx.Pass()
 			}
@@ -141,7 +171,8 @@ func (s *Stream) await(deadline *atomic.Pointer[time.Time], try func(*driver.Tx)
 	}
 }
 
-// WaitSaved waits until all that has been written so far is on the other end's disk.
+// WaitSaved waits until all that has been written so far is on the other end's disk, or has been read
+// by a source that has none. It fails for a stream that was reset, since that drops saved bytes too.
 func (s *Stream) WaitSaved(ctx context.Context) error {
 	var goal uint64
 	return s.session.Await(ctx, func(tx *driver.Tx) error {
@@ -150,9 +181,11 @@ func (s *Stream) WaitSaved(ctx context.Context) error {
 			goal = status.Written
 		}
 		switch {
+		case status.Reset:
+			return ErrReset
 		case status.Acked >= goal:
 			return nil
-		case status.Reset || status.Refused:
+		case status.Refused:
 			return ErrReset
 		case tx.Err() != nil:
 			return tx.Err()

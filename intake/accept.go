@@ -119,7 +119,6 @@ func (r *resident) offerStreams(tx *driver.Tx) {
 	n := r.shard.node
 	if !n.cfg.ResumeStreams {
 		if unread := tx.CutOrphans(); unread > 0 {
-			tx.Attach(0, r.machine.Cut)
 			n.log.Warn("a restart or a takeover cut streams that were half read; set ResumeStreams to go on with such", "session", r.id, "unread", unread)
 		}
 	}

@@ -38,13 +38,13 @@ func TestANewerSessionStopsTheNodeAndNotTheSession(t *testing.T) {
 	session := must.Get(s.Dial(s.Source()))(t)
 	s.Stop(0)
 
-	rewriteState(t, s.Configs[0], +1)
+	rewriteState(t, s.Configs[0], +100)
 	old := must.Get(intake.Listen(testservice.Context(t), s.Configs[0]))(t)
 	if err := old.Wait(); !errors.Is(err, wick.ErrNewer) {
 		t.Fatalf("the node ended with %v", err)
 	}
 
-	rewriteState(t, s.Configs[0], -1) // as a release that can read it would see it
+	rewriteState(t, s.Configs[0], -100) // as a release that can read it would see it
 	s.Start()
 	if status := must.Get(s.Nodes[0].Status(testservice.Context(t), session.ID()))(t); status.State != wick.Open || session.Err() != nil {
 		t.Errorf("the session is %v at the intake, and %v at the source", status.State, session.Err())

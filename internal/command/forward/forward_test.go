@@ -136,3 +136,79 @@ func TestAnEndAfterTheServiceCutAConnectionFails(t *testing.T) {
 		t.Error("it succeeded")
 	}
 }
+
+// carrying connects a client through a new session to the service, and returns the service's end.
+func carrying(t *testing.T, s *testservice.Service, pacing wick.Pacing) (f *forwarder, client *net.TCPConn, served *wick.Stream) {
+	f = &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: pacing}))(t), class: wick.Bulk}
+	ours, client := connected(t)
+	f.queued.Add(1)
+	go f.carry(ours)
+	return f, client, must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
+}
+
+// sendAndClose returns once the whole upload is in the forwarder's memory, and its stream is closed.
+func sendAndClose(t *testing.T, f *forwarder, client *net.TCPConn, upload []byte) {
+	must.Get(client.Write(upload))(t)
+	client.Close()
+	testnet.Eventually(t, "the upload to be taken", func() bool {
+		streams := f.session.Status().Streams
+		return len(streams) == 0 || streams[0].WriteClosed
+	})
+}
+
+// The server has nothing to say, so the client's connection ends cleanly long before its upload has crossed.
+func TestAnEndFailsIfARestartCutAnUploadWhoseConnectionHadEnded(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Stepped)
+	must.Succeed(t, served.CloseWrite())
+	must.Get(io.ReadAll(client))(t)
+	s.Stop(0)
+	sendAndClose(t, f, client, make([]byte, 1<<20))
+	s.Start()
+	if f.end(testservice.Patience) == nil {
+		t.Error("it succeeded")
+	}
+}
+
+func TestAnEndThatRunsOutOfTimeWithBytesUnreadFails(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, _ := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, []byte("an order"))
+	must.Succeed(t, f.awaitDelivery(testservice.Patience))
+	if f.end(time.Millisecond) == nil {
+		t.Error("it succeeded")
+	}
+}
+
+// The server says far more than is ever ignored, after the session is over and before it reads the upload.
+func TestWhatIsSavedIsDeliveredAfterTheSessionHasEnded(t *testing.T) {
+	t.Parallel()
+	upload := bytes.Repeat([]byte("0123456789abcdef"), 1<<14)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true}) // so that End does not wait for the reading
+	f, client, served := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, upload)
+	must.Succeed(t, f.end(testservice.Patience))
+
+	ours, server := connected(t)
+	must.Succeed(t, ours.SetWriteBuffer(4<<10))
+	go Splice(t.Context(), served, ours)
+	must.Get(server.Write(make([]byte, 16<<20)))(t)
+	if got, err := io.ReadAll(server); !bytes.Equal(got, upload) {
+		t.Errorf("the server got %d bytes of %d, and then %v", len(got), len(upload), err)
+	}
+}
+
+func TestBytesAreNotReleasedUntilTheSocketHasThem(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, []byte("an order"))
+	back := &way{to: streamSide{served}}
+	ours, _ := connected(t)
+	ours.Close()
+	if (&way{to: &socket{tcp: ours}}).pass(back) == nil || served.Session().Status().Streams[0].Released > 0 {
+		t.Error("bytes that could not be written count as read")
+	}
+}

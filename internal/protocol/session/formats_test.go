@@ -32,6 +32,8 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 	g.Verdict = must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t).Refuse()[0].Message
 	w.onPacket = nil
 	w.open()
+	w.source.Streams.SetDiskless() // for the newest form of the state
+	w.intake.Streams.SetDiskless()
 
 	w.Filter = func(bool) bool { return false }
 	w.onPacket = func(message []byte) { g.Forward = bytes.Clone(message) }
@@ -91,8 +93,8 @@ func TestGoldenSession(t *testing.T) {
 
 func TestNewerStateIsNotDamaged(t *testing.T) {
 	g := makeGoldenSession(t)
-	g.Source[keyState][0]++
-	g.Intake[keyState][0]++
+	g.Source[keyState][0] = byte(stateFormat.Newest + 1)
+	g.Intake[keyState][0] = byte(stateFormat.Newest + 1)
 	_, _, sourceErr, intakeErr := g.restore()
 	if !errors.Is(sourceErr, version.ErrNewer) || !errors.Is(intakeErr, version.ErrNewer) {
 		t.Errorf("the source says %v, and the intake %v", sourceErr, intakeErr)

@@ -110,7 +110,7 @@ type body struct {
 
 	count    count           // replies only
 	snapshot supply.Snapshot // replies only
-	unread   unread          // replies only
+	unread   unread          // in a forward packet, waiting says that the source has no disk
 
 	frames stream.Frames
 }
@@ -118,7 +118,7 @@ type body struct {
 // unread tells of bytes that are acknowledged, and that a crash could still take: see [IntakeConfig.Fleeting].
 type unread struct {
 	waiting bool // the service has yet to read some
-	cut     bool // a crash has taken some
+	cut     bool // some were dropped unread, by a crash or by the service
 }
 
 // A count tells the source how many of its packets arrive. There is none the other way: the fates

@@ -224,3 +224,39 @@ func TestADiskFromBeforeAGreetingFailsOnlyTheSession(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAbortTakesBackACloseThatIsNotAgreed(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	w.source.Close()
+	w.FlushSource()
+	w.intake.Abort()
+	w.flushIntake()
+	w.require(w.until(eventually, w.source.Finished), "it never finished")
+	w.require(w.source.Cause() == Aborted, "it ended as %q", w.source.Cause())
+}
+
+func TestADisklessSourceIsAskedUntilItHasSaidWhatItRead(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy())
+		w.source.Streams.SetDiskless()
+		id := w.open().chat(seed%2 == 0)
+		w.require(w.until(eventually, w.say(stream.Intake, id, 20_000)), "nothing arrived")
+		w.crashIntake(10 * time.Second)
+		w.require(w.until(eventually, w.idle), "it was never acknowledged")
+		w.require(w.intake.Streams.Diskless() && w.intake.Streams.Stream(id).Status().Acked == 20_000, "it is idle too soon")
+	}
+}
+
+func TestAResetAfterTheCloseTakesNothingBack(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.deaf = true
+	w.say(stream.Source, id, 100)
+	w.require(w.until(eventually, w.idle), "the bytes were never saved")
+	w.source.Close()
+	w.FlushSource()
+	w.source.Streams.Stream(id).Reset()
+	w.FlushSource()
+	w.require(w.until(eventually, func() bool { return w.intake.Cause() == Closed }), "it never closed")
+	w.require(w.intake.Streams.Unread(), "the saved bytes can no longer be read")
+}

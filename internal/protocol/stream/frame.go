@@ -1,6 +1,8 @@
 package stream
 
 import (
+	"slices"
+
 	"example.org/wick/internal/base/wire"
 
 	"example.org/wick/internal/protocol/limits"
@@ -143,4 +145,9 @@ func (f *Frames) Parse(r *wire.Reader) {
 			f.forgotten = append(f.forgotten, forgotten{ID(r.Int(kinds - 1)), r.Uint32(), r.Uint32()})
 		}
 	}
+}
+
+// DropResets leaves out the reports of streams that their sender has reset.
+func (f *Frames) DropResets() {
+	f.reports = slices.DeleteFunc(f.reports, func(p report) bool { return p.reset })
 }

@@ -80,7 +80,7 @@ func (s *Stream) limit() uint64 {
 }
 
 // windowEnd bounds what is received and not released.
-func (s *Stream) windowEnd() uint64 { return s.in.log.start + s.id.window() }
+func (s *Stream) windowEnd() uint64 { return s.in.log.start - s.in.skipped + s.id.window() }
 
 // admits reports whether there is room for a piece of the stream, its window apart.
 func (s *Stream) admits() bool {
@@ -224,6 +224,8 @@ func (s *Stream) widened() bool {
 	switch {
 	case s.in.stopped || limit <= told:
 		return false
+	case s.mux.diskless && s.mux.side == Source && s.Unreleased() == 0:
+		return true // this is the acknowledgement that the other application waits for
 	case !s.id.Bulk() || s.mux.room.Bulk == WholeWindow:
 		return !s.in.closed && limit-told >= s.id.window()/2
 	}

@@ -101,13 +101,13 @@ type note struct {
 }
 
 // topics are the reasons for a note. A new one starts a new round.
-type topics struct{ open, close, stop, reset, blocked, finish bool }
+type topics struct{ open, close, stop, reset, blocked, finish, untaken bool }
 
 // Status is a stream at one instant. Counts are of bytes since its start.
 type Status struct {
 	Written uint64
 	Sent    uint64 // at least once, since this end started
-	Acked   uint64 // on the other end's disk
+	Acked   uint64 // on the other end's disk, or read there if it has none
 	Room    int
 	Closed  bool // for writing, by this end
 	Refused bool // the other end has stopped reading, so what is not Acked never will be
@@ -136,7 +136,7 @@ func (s *Stream) Accepted() bool { return s.accepted }
 // Status returns the stream's progress.
 func (s *Stream) Status() Status {
 	return Status{
-		Written: s.out.log.end(), Sent: max(s.out.sent, s.out.acked), Acked: s.out.acked,
+		Written: s.out.log.end(), Sent: max(s.out.sent, s.out.acked), Acked: s.safe(),
 		Room: s.room(), Closed: s.out.closed, Refused: s.out.refused,
 		Received: s.in.log.end(), Readable: s.in.log.saved, Released: s.in.log.start,
 		EOF: s.in.complete(), Stopped: s.in.stopped, Reset: s.reset,
@@ -191,12 +191,14 @@ func (s *Stream) CloseWrite() {
 // Close is CloseWrite, and also stops reading: unread bytes are dropped, and the other end is told
 // that no more are wanted.
 func (s *Stream) Close() {
+	s.noteDiscard()
 	s.in.stop()
 	s.CloseWrite()
 }
 
 // Reset is Close, and also drops the bytes that are still under way.
 func (s *Stream) Reset() {
+	s.noteDiscard()
 	s.reset = true
 	s.out.abandon()
 	s.Close()
@@ -209,7 +211,7 @@ func (s *Stream) changed() {
 
 // settled reports whether this end needs nothing more from the other. Once true, it stays true.
 func (s *Stream) settled() bool {
-	delivered := s.out.closeSeen && s.out.acked == s.out.log.end()
+	delivered := s.out.closeSeen && s.safe() == s.out.log.end()
 	return delivered || s.peerReset || s.out.refused
 }
 
@@ -229,5 +231,6 @@ func (s *Stream) topics() topics {
 		reset:   s.reset && !s.peerReset,
 		blocked: s.out.blocked(),
 		finish:  s.settled() && inboundOver && !s.peerSettled,
+		untaken: s.untaken(),
 	}
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package forward
+
+// undelivered cannot tell here.
+func (*socket) undelivered() bool { return false }

@@ -1,0 +1,16 @@
+# 114: `wick serve` dropped a saved upload once the session had ended
+
+**How it showed.** `wick-connect` exited with 0 while the server was still reading. The server wrote a byte of progress, and `serve` reset it with the rest of the upload.
+
+**Cause.** A write to a session that had ended counted as a fault. There were four more ways to the same loss. After 1 MiB of ignored answer the connection was reset, with the upload still on its way.
+`Read` released bytes before the socket had them. And the socket was set to drop its queue if `serve` died, even after the stream's end.
+Last, `wick-connect` reset its stream once the session had closed, and that could arrive along with the close.
+
+**Fix.** A session that is over is deaf. The limit on what is ignored applies only once the other direction has been delivered; on Linux that includes the socket's queue.
+`Stream.WriteTo` releases bytes once they are written. After a stream's end the socket lingers as usual. A reset that comes with a close is ignored.
+
+**Tests.** `TestWhatIsSavedIsDeliveredAfterTheSessionHasEnded`, `TestBytesAreNotReleasedUntilTheSocketHasThem`, `TestAResetAfterTheCloseTakesNothingBack`.
+
+**Cost.** One more exported method. A server that writes for ever and never reads keeps its connection.
+
+**What is left.** Bytes count as read once the kernel has them. If the machine of `serve` then loses power, the server sees a cut, and `wick-connect` has exited with 0.
