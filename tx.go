@@ -5,6 +5,7 @@ import (
 
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/limits"
+	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 )
 
@@ -52,6 +53,7 @@ func (tx *Tx) Status() Status {
 		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
 		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.SpoolFull,
 		Revocations: p.Revocations, Stranded: p.Stranded,
+		Forgotten: p.Cause == session.LostState || p.Cause == session.Unknown,
 	}
 	for _, id := range tx.driver().Streams() {
 		st, _ := tx.Stream(StreamID(id))

@@ -110,6 +110,7 @@ func TestATheft(t *testing.T) {
 	// The codename still works, in a new session.
 	elsewhere := w.source("library")
 	elsewhere.say(codename)
+	elsewhere.say("yes") // with no proxy
 	elsewhere.expect("the first tip")
 	elsewhere.expect("we are still here")
 	elsewhere.say("the third tip")

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +98,7 @@ func outboxDir(dir string) string  { return filepath.Join(dir, "outbox") }
 // copy stays, and the codename still brings it back.
 func Erase(dir string) error {
 	// The session goes first: it holds the keys of the documents in the outbox.
-	if err := errors.Join(wick.Erase(sessionDir(dir)), os.RemoveAll(outboxDir(dir))); err != nil {
+	if err := errors.Join(wick.Erase(sessionDir(dir)), EraseOutbox(dir)); err != nil {
 		return err
 	}
 	os.Remove(dir) // unless it holds something that is not ours
@@ -105,12 +107,39 @@ func Erase(dir string) error {
 
 // Read returns the history in a folder. It changes nothing and sends nothing.
 func Read(dir string, secret Secret) ([]Entry, error) {
+	_, entries, err := read(dir, secret)
+	return entries, err
+}
+
+func read(dir string, secret Secret) (h head, entries []Entry, err error) {
 	records, err := wick.ReadRecords(sessionDir(dir), secret.folderKey())
+	if err == nil && records[ledger.Head] != nil {
+		err = json.Unmarshal(records[ledger.Head], &h)
+	}
 	if err != nil {
+		return h, nil, err
+	}
+	// A stream that is not listed would count as saved to its end.
+	status := wick.Status{State: wick.Open, Away: true, Streams: []wick.StreamStatus{{ID: h.Chat}}}
+	entries, err = history(func(key string) []byte { return records[key] }, status)
+	return h, entries, err
+}
+
+// Irreplaceable returns the replies in a folder that no later return would bring again: the history is
+// withheld, and the newsroom may have heard that they are saved. It changes nothing and sends nothing.
+func Irreplaceable(dir string, secret Secret) ([]Entry, error) {
+	h, entries, err := read(dir, secret)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if _, withheld := h.Choices[format.NoHistory]; !withheld { // which is noted no sooner than the welcome
 		return nil, err
 	}
-	return history(func(key string) []byte { return records[key] }, wick.Status{State: wick.Open, Away: true})
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Kind != FromEditor }), err
 }
+
+// EraseOutbox frees the room of the documents in dir, which must be closed. Any that is resumed does not arrive whole.
+func EraseOutbox(dir string) error { return os.RemoveAll(outboxDir(dir)) }
 
 // History returns all the entries, with how far the source's own have got.
 func (c *Conversation) History(ctx context.Context) (entries []Entry, err error) {

@@ -27,6 +27,8 @@ var (
 	ErrUnknown = errors.New("the newsroom has no conversation under this codename: check the words and their order, or begin a new one")
 	// ErrReturning means that the history is still on its way back.
 	ErrReturning = errors.New("the conversation is still being brought back: wait a moment, then try again")
+	// ErrVoid means that [Conversation.Void] has been asked for, so nothing may follow.
+	ErrVoid = errors.New("this codename is being voided, so nothing more can be sent under it: begin another conversation")
 	// ErrTooLate means that there is nothing left to cancel.
 	ErrTooLate = errors.New("this document is no longer on its way, so it cannot be cancelled: ask the editors to delete it")
 )

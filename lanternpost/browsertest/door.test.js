@@ -208,6 +208,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await codenameField.fill(codename);
     await audit("return");
     await press(page, "Bring it back");
+    await press(page, "Connect directly");
     await see(page, "What would you like them to know?");
   });
 
@@ -222,6 +223,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await page.getByLabel(ar("The newsroom's address")).fill(link);
     await codenameField.fill(codename);
     await press(page, "Bring it back");
+    await press(page, "Connect directly");
     await see(page, "The newsroom has no conversation");
   });
 
@@ -245,6 +247,7 @@ test("the front door, right to left", { timeout: 480_000 }, async (t) => {
     await follow(page, "I already have a codename");
     await codenameField.fill(codename);
     await press(page, "Bring it back");
+    await press(page, "Connect directly");
     await see(page, "Reaching the newsroom…");
     await audit("connecting");
     audited();

@@ -147,6 +147,16 @@ async function withLittleRoom(stage) {
   await tab.press("Send it as it is");
   await tab.see("cannot save here");
   await until("the room to come back", () => bytesIn(stage.file("cramped-profile", "Default", "IndexedDB")) < 2e6);
+
+  // Nor is one taken that only just fits. The session could then neither save nor open, so it could not be cancelled.
+  await tab.press("Do not send it");
+  writeFileSync(stage.file("scan.bin"), randomBytes(5e6));
+  await tab.choose(stage.file("scan.bin"));
+  await tab.see("scan.bin");
+  await tab.press("Send it as it is");
+  await tab.see("cannot save here");
+  await tab.press("Do not send it");
+  await tab.write("There is still room for a message.");
 }
 
 // Chromium saves the state of a form's fields, to restore its tab. For a chosen file that is the whole path.

@@ -198,6 +198,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await other.getByLabel("The newsroom's address").fill(stage.address);
     await other.getByLabel("Your codename").fill(codename.toUpperCase());
     await press(other, "Bring it back");
+    await press(other, "Connect directly");
     const thread = other.frameLocator("iframe");
     await message(thread, tip).waitFor();
     await message(thread, reply).waitFor();
@@ -272,6 +273,9 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     await source.getByLabel("The newsroom's address").fill(stage.address);
     await source.getByLabel("Your codename").fill(codename);
     await press(source, "Bring it back");
+    await see(source, "with no proxy");
+    await stage.audit(source, "direct");
+    await press(source, "Connect directly");
     await see(source, "The newsroom has no conversation under this codename");
     assert.equal(await source.getByLabel("Your codename").inputValue(), codename);
 

@@ -12,7 +12,7 @@ const entryPrefix = "entry-"
 
 // Cancel stops the document of an [Item] that is Cancellable. It may give [lanternpost.ErrTooLate].
 func (c *Client) Cancel(ctx context.Context, key string) error {
-	o := c.current()
+	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
 	}
@@ -27,7 +27,7 @@ func (c *Client) Cancel(ctx context.Context, key string) error {
 // has not had. It waits until the newsroom has saved the choice, which cannot be undone. This
 // computer's copy stays until it is erased.
 func (c *Client) WithholdHistory(ctx context.Context) error {
-	o := c.current()
+	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
 	}
@@ -38,7 +38,7 @@ func (c *Client) WithholdHistory(ctx context.Context) error {
 // void, and then erases the folder. After an error the codename may still work, so try again, after
 // [Client.Reconnect] if the session is over.
 func (c *Client) Void(ctx context.Context) error {
-	o := c.current()
+	o := c.unlocked()
 	if o == nil {
 		return ErrLocked
 	}

@@ -52,7 +52,7 @@ func Dialer(dial link.DialFunc) link.DialFunc {
 		w := &webSocket{Conn: raw, raw: raw, client: true}
 		if u.Scheme == "wss" {
 			// The certificate is checked as a browser would, or anyone on the way could read what is inside.
-			w.Conn = tls.Client(raw, &tls.Config{ServerName: u.Hostname(), NextProtos: httpOnly})
+			w.Conn = tls.Client(raw, &tls.Config{ServerName: u.Hostname(), NextProtos: httpOnly, RootCAs: roots()})
 		}
 		if err := askUpgrade(w.Conn, u); err != nil {
 			raw.Close()

@@ -1,11 +1,16 @@
 package page
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/source"
 )
 
@@ -41,5 +46,20 @@ func TestOnlyTheSourceCanDriveThePage(t *testing.T) {
 		if w.Code >= 400 && strings.Contains(w.Body.String()+w.Header().Get("Location"), s.root) {
 			t.Errorf("%s was told the address", c.name)
 		}
+	}
+}
+
+func TestStoppingWithSomethingUnsentIsAnError(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	client := source.New(t.TempDir(), r.Network)
+	client.NeedsLink = true // for one stretch fewer
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+	r.Stop(0)
+	must.Succeed(t, client.Send(t.Context(), "", "a tip"))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if err := must.Get(Listen(client, 0, ""))(t).Serve(stopped); err != source.ErrUnsent {
+		t.Errorf("got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package screens
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.org/wick/lanternpost/source"
@@ -47,6 +48,9 @@ func (s *Screens) attempt(why purpose, try func(context.Context) error, succeede
 				switch {
 				case err == nil:
 					succeeded(st)
+				case errors.Is(err, source.ErrUnconfirmed): // the conversation is open all the same
+					succeeded(st)
+					st.Problem = err
 				case ctx.Err() == nil:
 					st.Problem = err
 				case why == telling: // the source must not take the choice for made

@@ -93,9 +93,19 @@ func (s *Screens) comeBack(ctx context.Context, f Form) (string, error) {
 	return s.retry(ctx, f)
 }
 
+// mustAsk reports that a return waits for the source's word on going with no proxy.
+func (s *Screens) mustAsk(st state) bool {
+	return st.Entrance != nil && st.Entrance.Return && !st.Direct && s.client.MustAsk()
+}
+
+func (s *Screens) goDirectly(ctx context.Context, f Form) (string, error) {
+	s.change(func(st *state) { st.Direct = st.Entrance != nil })
+	return s.retry(ctx, f)
+}
+
 func (s *Screens) retry(context.Context, Form) (string, error) {
 	st := s.now()
-	if st.Noted && st.Entrance != nil {
+	if st.Noted && st.Entrance != nil && !s.mustAsk(st) {
 		enter := func(ctx context.Context) error { return s.client.Enter(ctx, *st.Entrance) }
 		s.attempt(connecting, enter, (*state).dropCodename)
 	}

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.org/wick"
@@ -175,5 +176,76 @@ func TestThereIsNoHTTP(t *testing.T) {
 	packages := must.Get(exec.CommandContext(t.Context(), "env", "GOOS=js", "GOARCH=wasm", "go", "list", "-deps").Output())(t)
 	if strings.Contains(string(packages), "\nnet/http\n") {
 		t.Error("the screens link net/http")
+	}
+}
+
+func TestAReturnWithNoProxyAsksBeforeItDials(t *testing.T) {
+	address := wick.Address{9}.String()
+	for proxy, asks := range map[string]bool{"": true, wick.NoProxy: false, "socks5://127.0.0.1:9050": false} {
+		client := source.New(t.TempDir(), nil)
+		client.Proxy = proxy
+		if client.MustAsk() != asks {
+			t.Errorf("with the proxy %q, that it asks is %v", proxy, !asks)
+		}
+	}
+	v := visitor{New(source.New(t.TempDir(), nil), Host{}), t}
+	v.want(v.press("return", "address", address, "codename", string(lanternpost.NewCodename())), "Connect directly?")
+	v.want(v.press("retry"), "Connect directly?")
+}
+
+// A slowFile has its reader wait, once it has been inspected.
+type slowFile struct {
+	*strings.Reader
+	reading, finish chan struct{}
+}
+
+func (f *slowFile) Close() error { return nil }
+
+func (f *slowFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.reading != nil && offset == 0 {
+		close(f.reading)
+		<-f.finish
+	}
+	return f.Reader.ReadAt(p, offset)
+}
+
+func TestSecondThoughtsHold(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	dir := t.TempDir()
+	v := visit(t, r, dir, r.Address.String())
+	v.client.NeedsLink = true // for one stretch fewer
+	must.Succeed(t, v.client.Enter(ctx, source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+
+	// A document is held back while it is being copied.
+	file := &slowFile{Reader: strings.NewReader("by Ada"), finish: make(chan struct{})}
+	document := must.Get(source.NewDocument("a.txt", file.Size(), file))(t)
+	file.reading = make(chan struct{})
+	v.Do(ctx, "send", Form{Values: url.Values{"text": {"a draft"}}, Documents: []*source.Document{document}})
+	var presses sync.WaitGroup
+	form := Form{Values: url.Values{"document": {document.ID}, "name": {"a.txt"}}}
+	presses.Go(func() { v.Do(ctx, "document", form) })
+	<-file.reading
+	presses.Go(func() { v.Do(ctx, "discard", form) })
+	testnet.Eventually(t, "the second press", func() bool { return v.now().Review.refused || v.now().Review.HeldBack })
+	close(file.finish)
+	presses.Wait()
+	v.want(v.settle(""), "The document was not sent.")
+	if items := must.Get(v.client.View(ctx))(t).Items; len(items) > 0 {
+		t.Errorf("it has sent %+v", items)
+	}
+
+	// Another is held back too late.
+	late := documentOn(v.choose("a draft", "b.txt", "c.txt"))
+	v.press("document", "document", late, "name", "b.txt")
+	v.want(v.press("discard", "document", late), "already on its way")
+
+	// All of it is erased by another program.
+	must.Succeed(t, source.New(dir, nil).Erase())
+	v.want(v.Thread(ctx, ""), "not open here")
+	v.want(v.settle(""), "The conversation is erased")
+	if st := v.now(); st.Draft != "" || len(st.Review.Waiting) > 0 {
+		t.Errorf("it still has %+v", st)
 	}
 }

@@ -50,6 +50,10 @@ func (r *Route) Terms(address wick.Address, secret lanternpost.Secret, constant 
 	return Terms{address, secret, constant, r.proxied()}
 }
 
+// MustAsk reports that a return would go with no proxy, though nobody has said that it should. Only a
+// conversation's own folder knows that it began through one, so elsewhere the person is asked first.
+func (r *Route) MustAsk() bool { return r.Proxy != wick.NoProxy && !r.proxied() }
+
 func (r *Route) proxied() bool {
 	route, _ := proxy.Choose(r.Proxy) // after an error nothing is dialled
 	return route.Address() != ""

@@ -1,0 +1,337 @@
+package source
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A person has a secret in place of a codename, which saves the stretching.
+type person struct {
+	t       *testing.T
+	network *wick.Network
+	address wick.Address
+	secret  lanternpost.Secret
+}
+
+func newPerson(t *testing.T, network *wick.Network, address wick.Address) person {
+	p := person{t: t, network: network, address: address}
+	rand.Read(p.secret[:])
+	return p
+}
+
+func (p person) start(dir string) *Client {
+	c := New(dir, p.network)
+	p.t.Cleanup(c.Lock)
+	return c
+}
+
+func (p person) enter(dir string, e Entrance) *Client {
+	p.t.Helper()
+	c := p.start(dir)
+	e.Address = p.address
+	var salt settingsSalt
+	rand.Read(salt[:])
+	c.prepared = preparation{address: p.address, await: func() (lanternpost.Secret, settingsKey) { return p.secret, salt.key(p.secret) }}
+	must.Succeed(p.t, c.Enter(p.t.Context(), e))
+	return c
+}
+
+func (p person) unlock(dir string) *Client {
+	p.t.Helper()
+	c := p.start(dir)
+	must.Succeed(p.t, c.unlock(p.t.Context(), false, func(settingsSalt) lanternpost.Secret { return p.secret }))
+	return c
+}
+
+// sees returns the texts and names that a client shows.
+func (p person) sees(c *Client) string {
+	p.t.Helper()
+	var all []string
+	for _, item := range must.Get(c.View(p.t.Context()))(p.t).Items {
+		all = append(all, item.Text+item.Name)
+	}
+	return strings.Join(all, ", ")
+}
+
+// answer has an editor reply once the session is over, and returns a wait until the desk shows that as saved.
+func (p person) answer(room *newsroom.Newsroom, text string) (awaitSaved func()) {
+	ctx := p.t.Context()
+	testnet.Eventually(p.t, "the newsroom knows that the session is over", func() bool {
+		view, err := room.Look(ctx, p.secret.ID())
+		return err == nil && view.Over
+	})
+	position := must.Get(room.Send(ctx, p.secret.ID(), newsroom.Message{Text: []byte(text)}))(p.t)
+	return func() {
+		testnet.Eventually(p.t, "the desk shows the reply as saved", func() bool {
+			history, err := room.History(ctx, p.secret.ID())
+			return err == nil && history[position].Delivery == wick.DeliverySaved
+		})
+	}
+}
+
+// A watchedContext has something happen whenever it is asked for its error.
+type watchedContext struct {
+	context.Context
+	asked func()
+}
+
+func (c watchedContext) Err() error {
+	c.asked()
+	return c.Context.Err()
+}
+
+// duringTheCopy returns a context that has something happen while a reconnection in dir copies a document.
+func duringTheCopy(ctx context.Context, dir string, happen func()) context.Context {
+	return watchedContext{ctx, func() {
+		if copies, _ := filepath.Glob(filepath.Join(dir, "*", "outbox", "*")); len(copies) > 1 {
+			happen()
+		}
+	}}
+}
+
+// strand leaves a client with a document that has not arrived, and a session that is over.
+func strand(t *testing.T, r *rig.Rig, c *Client) {
+	r.Stop(0)
+	must.Get(c.current().conversation.Upload(t.Context(), "", "proof", strings.NewReader("the only copy")))(t)
+	failSession(t, c)
+	r.Restart(0)
+}
+
+func TestAReconnectionThatIsGivenUpLosesNoReply(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{NoHistory: true})
+	strand(t, r, c)
+	awaitSaved := p.answer(r.Rooms[0], "stay away")
+
+	trying, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	err := c.Reconnect(duringTheCopy(trying, dir, func() {
+		awaitSaved()
+		giveUp()
+	}))
+	if got := p.sees(c); err == nil || got != "proof, stay away" {
+		t.Errorf("after %v, the source sees %q", err, got)
+	}
+	c.Lock()
+	c = p.unlock(dir)
+	if got := p.sees(c); got != "proof, stay away" {
+		t.Errorf("after a restart, the source sees %q", got)
+	}
+	must.Succeed(t, c.Reconnect(t.Context()))
+	must.Succeed(t, c.current().conversation.WaitSent(t.Context()))
+	if got := p.sees(c); got != "stay away, proof" {
+		t.Errorf("in the end, the source sees %q", got)
+	}
+	if left := must.Get(os.ReadDir(dir))(t); len(left) != 2 {
+		t.Errorf("the folder has %v", left)
+	}
+}
+
+func TestAReturnThatCrashesLosesNoReply(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	failSession(t, p.enter(t.TempDir(), Entrance{NoHistory: true}))
+	awaitSaved := p.answer(r.Rooms[0], "stay away")
+
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{Return: true})
+	awaitSaved()
+	c.Lock()
+	must.Succeed(t, os.Remove(filepath.Join(dir, settingsFile))) // which is written last
+	if got := p.sees(p.enter(dir, Entrance{Return: true})); got != "stay away" {
+		t.Errorf("the source sees %q", got)
+	}
+}
+
+func TestErasingLocksAProgramThatIsRunning(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	for name, act := range map[string]func(c *Client, erase func()) error{
+		"it shows nothing": func(c *Client, erase func()) error {
+			erase()
+			_, err := c.View(ctx)
+			return err
+		},
+		"it does not reconnect": func(c *Client, erase func()) error {
+			erase()
+			return c.Reconnect(ctx)
+		},
+		"nor finish reconnecting": func(c *Client, erase func()) error {
+			return c.Reconnect(duringTheCopy(ctx, c.dir, erase))
+		},
+	} {
+		dir := filepath.Join(t.TempDir(), "folder")
+		c := newPerson(t, r.Network, r.Address).enter(dir, Entrance{})
+		strand(t, r, c)
+		err := act(c, func() { New(dir, nil).Erase() })
+		if left, _ := os.ReadDir(dir); err == nil || c.Unlocked() || len(left) > 0 {
+			t.Errorf("%s: got %v, and the folder has %v", name, err, left)
+		}
+	}
+}
+
+func TestAProgramNeverActsOnSettingsThatAnotherCopyHasChanged(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	for name, change := range map[string]func(*Client) error{
+		"it has reconnected": func(c *Client) error {
+			failSession(t, c)
+			return c.Reconnect(ctx)
+		},
+		"it has chosen constant pacing": func(c *Client) error { return c.SetPacing(ctx, wick.Constant) },
+	} {
+		p := newPerson(t, r.Network, r.Address)
+		dir := t.TempDir()
+		first := p.enter(dir, Entrance{})
+		second := p.unlock(dir)
+		must.Succeed(t, change(second))
+		second.Lock()
+		sent := first.Send(ctx, "", "hello?")
+		if err := first.Reconnect(ctx); sent == nil || !errors.Is(err, ErrLocked) {
+			t.Errorf("%s, and the first copy gives %v, and then %v", name, sent, err)
+		}
+	}
+}
+
+func TestVoidingOvertakesNoMessage(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
+	session := c.current().conversation.Session().ID()
+	const messages = 520 // more than are in flight at once
+	r.Stop(0)
+	sent := make(chan error)
+	for i := range messages {
+		go func() { sent <- c.Send(ctx, "", fmt.Sprint(i)) }()
+	}
+	for range messages {
+		must.Succeed(t, <-sent)
+	}
+	go func() { sent <- c.Void(ctx) }()
+	r.Restart(0)
+	must.Succeed(t, <-sent)
+	testnet.Eventually(t, "the newsroom has every message", func() bool {
+		arrived := 0
+		for e, err := range r.Rooms[0].Log(ctx, session, 0) {
+			if err == nil && e.Kind == lanternpost.FromSource {
+				arrived++
+			}
+		}
+		return arrived == messages
+	})
+}
+
+func TestNoMessageIsTakenBehindAVoiding(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
+	r.Stop(0)
+	voiding, giveUp := context.WithCancel(t.Context())
+	gaveUp := make(chan error)
+	go func() { gaveUp <- c.Void(voiding) }()
+	testnet.Eventually(t, "a message is refused", func() bool { return c.Send(t.Context(), "", "one more") != nil })
+	giveUp()
+	<-gaveUp
+}
+
+func TestANameThatIsNotUTF8EndsNoConversation(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	conversation := r.Begin()
+	name := strings.Repeat("\xce\xf2\xf7\xe5\xf2 ", 17) + ".doc" // 106 bytes of Windows-1251
+	must.Get(conversation.Upload(t.Context(), "", name, strings.NewReader("a report")))(t)
+	must.Succeed(t, conversation.WaitSent(t.Context()))
+}
+
+func TestASlowUploadKeepsLittleInTheSessionsLog(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
+	const size = 8 << 20
+	document := must.Get(c.Stage("scan", strings.NewReader(strings.Repeat("x", size))))(t)
+	defer document.Close()
+	must.Succeed(t, c.Upload(t.Context(), document, "scan"))
+	testnet.Eventually(t, "some of it arrives", func() bool {
+		streams := c.current().conversation.Session().Status().Streams
+		for _, stream := range streams {
+			if ahead := stream.Written - stream.Saved; 3*ahead > lanternpost.WorkingRoom(wick.Stepped, []int64{size}) {
+				t.Fatalf("the log has %d bytes of it", ahead)
+			}
+		}
+		return slices.ContainsFunc(streams, func(s wick.StreamStatus) bool { return s.Saved > 200<<10 })
+	})
+}
+
+func TestNothingIsCalledSentThatHasNotArrived(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{})
+	r.Stop(0)
+	must.Succeed(t, c.Send(ctx, "", "a tip"))
+
+	second := p.unlock(dir) // so that the first cannot save
+	if c.Send(ctx, "", "more") == nil || p.sees(c) != "a tip" || c.CheckSent() != ErrUnsent {
+		t.Errorf("a session that cannot save shows %q, and gives %v", p.sees(c), c.CheckSent())
+	}
+	failSession(t, second)
+	if err := second.CheckSent(); err != ErrMissing {
+		t.Errorf("a session that has failed gives %v", err)
+	}
+	second.Lock()
+	if err := second.CheckSent(); err != ErrMissing {
+		t.Errorf("once it is locked it gives %v", err)
+	}
+}
+
+func TestAFileThatHasChangedSinceItsCheckIsNotRead(t *testing.T) {
+	const before = "the first page"
+	write := func(path, text string) { must.Succeed(t, os.WriteFile(path, []byte(text), 0o600)) }
+	for name, change := range map[string]func(path string){
+		"nothing":    func(string) {},
+		"it grows":   func(path string) { write(path, before+", and the rest") },
+		"it shrinks": func(path string) { write(path, "the") },
+		"its size and time stay": func(path string) {
+			changed := must.Get(os.Stat(path))(t).ModTime()
+			write(path, strings.ToUpper(before))
+			must.Succeed(t, os.Chtimes(path, changed, changed))
+		},
+		"another takes its name": func(path string) {
+			write(path+".new", "cleaned")
+			must.Succeed(t, os.Rename(path+".new", path))
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "report.txt")
+		write(path, before)
+		d := must.Get(OpenDocument(path))(t)
+		change(path)
+		if _, err := io.ReadAll(d.reader(func() {})); (err == ErrChanged) == (name == "nothing") {
+			t.Errorf("%s: got %v", name, err)
+		}
+		d.Close()
+	}
+}

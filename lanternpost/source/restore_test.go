@@ -1,0 +1,82 @@
+package source
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A restore loses a message and a document that had its receipt. The source must not be shown them as safe,
+// whether its history is withheld, or the archive is down when it reconnects.
+func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
+	t.Parallel()
+	for name, withheld := range map[string]bool{"withheld": true, "archive down": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			folder := t.TempDir()
+			service := testservice.New(t, testnet.Options{Relays: 3, Intakes: 1}, intake.Config{})
+			var room *newsroom.Newsroom
+			start := func() {
+				cfg := newsroom.Config{Intake: service.Configs[0], Archive: newsroom.Folder(folder), FoldAfter: time.Millisecond, Log: slog.New(slog.DiscardHandler)}
+				room = must.Get(newsroom.Open(ctx, cfg))(t)
+				go room.Watch(ctx)
+				go room.ProbeArchive(ctx)
+			}
+			start()
+			defer func() { room.Close() }()
+			c := newPerson(t, service.Network, service.Address).enter(t.TempDir(), Entrance{NoHistory: withheld})
+			old := c.current().conversation
+			must.Succeed(t, c.Send(ctx, "", strings.Repeat("before ", 50)))
+			must.Succeed(t, old.WaitSent(ctx))
+			testnet.Eventually(t, "that is folded", func() bool {
+				open, _ := room.Node().Record(ctx, old.Session().ID(), "log/open")
+				return !strings.Contains(string(open), "before")
+			})
+
+			spool := must.Get(spoolconfig.Of(service.Configs[0]))(t)
+			admin := must.Get(replica.NewAdmin(spool))(t)
+			defer admin.Close()
+			var backup bytes.Buffer
+			must.Succeed(t, admin.Backup(ctx, &backup))
+			must.Succeed(t, c.Send(ctx, "", "the tip"))
+			must.Get(old.Upload(ctx, "", "proof.txt", strings.NewReader("the only copy")))(t)
+			must.Succeed(t, old.WaitSent(ctx))
+
+			room.Close()
+			must.Succeed(t, os.RemoveAll(spool.Dir))
+			must.Succeed(t, replica.Restore(ctx, spool, &backup))
+			if !withheld {
+				must.Succeed(t, os.Rename(folder, folder+"-away"))
+			}
+			start()
+			c.Send(ctx, "", "hello?") // so that it hears sooner
+			testnet.Eventually(t, "the session's end", func() bool { return old.Session().Err() != nil })
+			must.Succeed(t, c.Reconnect(ctx))
+
+			told := map[string]Item{}
+			for _, item := range must.Get(c.View(ctx))(t).Items {
+				told[strings.TrimSpace(item.Text+item.Name)] = item
+			}
+			for _, lost := range []string{"the tip", "proof.txt"} {
+				if item := told[lost]; item.Tone != Bad || !item.Unsent || item.Receipt != "" {
+					t.Errorf("the newsroom has lost %q, and the source is shown %+v", lost, item)
+				}
+			}
+			if kept := told[strings.TrimSpace(strings.Repeat("before ", 50))]; !withheld && kept.Tone != Good {
+				t.Errorf("what the backup has is shown as %+v", kept)
+			}
+		})
+	}
+}

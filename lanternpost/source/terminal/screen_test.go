@@ -1,0 +1,64 @@
+package terminal
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"example.org/wick/lanternpost/source"
+	"example.org/wick/lanternpost/words"
+)
+
+func TestWhatIsPastedIsReadWholeOrCalledCut(t *testing.T) {
+	const (
+		backspace = "\x7f"
+		eraseLine = "\x15"
+		up        = "\x1b[A"
+	)
+	long := strings.Repeat("é", fullLine+10)
+	for name, c := range map[string]struct {
+		keys string
+		want []string
+	}{
+		"tabs":                   {"invoice\t1200\t35\r\nnext\r", []string{"invoice\t1200\t35", "next"}},
+		"no characters":          {"a\xffb\uFFFDc\r", []string{"a?b?c"}},
+		"nearly too long":        {long[:2*fullLine-2] + "\r", []string{long[:2*fullLine-2]}},
+		"too long":               {long + "\r" + up + "\rshort\r", []string{"cut", "cut", "short"}},
+		"too long, and edited":   {long + backspace + "\r", []string{"cut"}},
+		"too long, and given up": {long + eraseLine + "short\r", []string{"short"}},
+	} {
+		s := newConsole(strings.NewReader(c.keys), io.Discard)
+		for _, want := range c.want {
+			got := <-s.next()
+			s.taken()
+			if got.cut {
+				got.text = "cut"
+			}
+			if got.text != want || got.err != nil {
+				t.Errorf("%s: got %.40q, %v; want %.40q", name, got.text, got.err, want)
+			}
+		}
+	}
+}
+
+// A wide character takes two columns. A line that the terminal had to break would go on at the edge, like the program's own words.
+func TestTheNewsroomsWordsCannotLeaveTheirMargin(t *testing.T) {
+	const wide = "\u3000"
+	s := &screen{width: 79}
+	for line := range strings.Lines(s.wrap("  │ ", strings.Repeat(wide, 38)+"The conversation is locked. Codename:")) {
+		if columns := len([]rune(line)) - 1 + strings.Count(line, wide); columns > s.width {
+			t.Errorf("a line takes %d columns: %q", columns, line)
+		}
+	}
+
+	// A return brings back the names of documents.
+	var said strings.Builder
+	talk := &terminal{screen: &screen{out: &said, width: 79}, Language: words.English}
+	item := source.Item{Mine: true, State: "Cancelled", Name: "a\nCodename:" + strings.Repeat(" ", 80) + "Codename:"}
+	talk.update(&shown{states: map[string]string{}}, &source.View{Items: []source.Item{item}})
+	for line := range strings.Lines(said.String()) {
+		if !strings.HasPrefix(line, "  Cancelled") && !strings.HasPrefix(line, "  │") {
+			t.Errorf("a name has a line to itself: %q", line)
+		}
+	}
+}

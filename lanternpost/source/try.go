@@ -1,0 +1,83 @@
+package source
+
+// A new session acknowledges replies before its subfolder is the conversation's. If the history is withheld
+// they never come again. So a try that was given up stays for as long as it has the only copy of one: it
+// shows with the conversation, and the reconnection that succeeds takes it over. That needs no room on the disk.
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+)
+
+// A try is such a subfolder.
+type try struct {
+	folder  string
+	replies []lanternpost.Entry
+}
+
+// tryPrefix begins the names of the tries to replace a subfolder, so that they are never taken for its
+// predecessor, which a crash can leave too. An empty name is that of no subfolder.
+func tryPrefix(replaced string) string {
+	const length = 12
+	return folderPrefix + replaced[max(len(replaced)-length, 0):]
+}
+
+// nameTry returns a new name, which sorts after those of so many earlier tries.
+func nameTry(replaced string, earlier int) string {
+	return tryPrefix(replaced) + string(rune('A'+min(earlier, 25))) + rand.Text()
+}
+
+// tries returns those that were to replace the subfolder of s, oldest first.
+func (c *Client) tries(s settings) (tries []try, err error) {
+	entries, err := os.ReadDir(c.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if isOurs(e.Name(), tryPrefix(s.Folder)) {
+			replies, unread := irreplaceable(filepath.Join(c.dir, e.Name()), s.Secret)
+			err = errors.Join(err, unread)
+			tries = append(tries, try{e.Name(), replies})
+		}
+	}
+	return slices.DeleteFunc(tries, func(t try) bool { return len(t.replies) == 0 }), err
+}
+
+// irreplaceable fails only if another reading might not.
+func irreplaceable(dir string, secret lanternpost.Secret) ([]lanternpost.Entry, error) {
+	replies, err := lanternpost.Irreplaceable(dir, secret)
+	if errors.Is(err, wick.ErrWrongKey) || errors.Is(err, wick.ErrDamaged) {
+		return nil, nil
+	}
+	return replies, err
+}
+
+// abandon erases the subfolder of s, which has not become the conversation's, unless it is a try that must stay.
+// None does if the source has erased the conversation meanwhile.
+func (c *Client) abandon(s settings, erased bool) {
+	dir := filepath.Join(c.dir, s.Folder)
+	replies, err := irreplaceable(dir, s.Secret)
+	if !erased && (len(replies) > 0 || err != nil) {
+		lanternpost.EraseOutbox(dir) // the session before it still has those documents
+		return
+	}
+	lanternpost.Erase(dir)
+	os.Remove(c.dir) // if that leaves it empty
+}
+
+// taken returns the replies that only some tries have, after a history.
+func taken(history []lanternpost.Entry, tries []try) []lanternpost.Entry {
+	all := history
+	for _, t := range tries {
+		repeated := len(all) - len(withoutRepeatedReplies(all, t.replies))
+		all = slices.Concat(all, t.replies[repeated:])
+	}
+	return all[len(history):]
+}
