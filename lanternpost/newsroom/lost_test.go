@@ -66,7 +66,7 @@ func TestAMissingRecordCostsOnlyItself(t *testing.T) {
 	r := startLoneRoom(t)
 	for i, c := range []struct{ key, editors, source string }{
 		{ledger.Key(2), "1l3d", "13d"},
-		{openKey, "123l", "123"},
+		{openKey, "123d", "123"},
 		{documentKey(3), "123l", "123d"},
 		{ledger.Head, "123dn", "123d"},
 		{"the line", "123d", "123d"},

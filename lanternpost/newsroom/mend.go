@@ -1,0 +1,255 @@
+package newsroom
+
+// A salvage may leave any record out, or bring back an earlier value of it, and the session's own state is
+// one more such record. So the first step after a restore trusts none of them, and holds each against the others:
+//
+//  1. The head is taken from its spare if that is later, or made afresh if both are gone.
+//  2. It is brought up to the last entry, document and byte of chat that there is any trace of.
+//  3. If anything is missing, a note tells the editors, and the session fails, which tells the source.
+//
+// Nothing that is sound is deleted, and no position is used twice.
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+const (
+	noteHarmed    = "The newsroom's disk was damaged, and part of this conversation is lost, perhaps its latest replies and changes too. Its source must reconnect."
+	noteRecovered = "This conversation's record was lost from the newsroom's disk, and has been made again from a spare. It may have lost its labels, its assignee and its latest entries, and its source must reconnect."
+	noteRebuilt   = "This is what is left of a conversation whose record was lost from the newsroom's disk. No codename leads to it, so nothing written here can reach its source. If it was restricted, restrict it again."
+
+	// pagesPerRead bounds what one read of a long log takes of memory.
+	pagesPerRead = 64
+)
+
+// A bearing is where the cluster and the chat stood when a head was saved. It is zero if that is not known.
+type bearing struct {
+	era uint32
+	// taken and given are the chat's bytes that had been filed, and written, while the session was open.
+	taken, given int64
+}
+
+// bearingNow returns the bearing that the head is to have.
+func (s *step) bearingNow() bearing {
+	b := bearing{era: s.n.era()}
+	if chat, ok := s.tx.Stream(s.Chat); ok && !chat.Reset && !chat.Refused && s.filing() && !ledger.Over(s.status) {
+		b.taken = chat.Released
+		b.given = chat.Written
+	}
+	return b
+}
+
+// era is enough of the node's to tell that there has been a restore. It is never zero.
+func (n *Newsroom) era() uint32 {
+	<-n.started
+	return uint32(n.node.Era()) | 1
+}
+
+// spare returns what a conversation cannot do without. It has nothing that deleting a document, or blurring, is to take away.
+func (h *head) spare() []byte {
+	spare := head{
+		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Segments: h.Segments, Blurred: h.Entries,
+		Chat: h.Chat, Tidy: h.Tidy, bearing: h.bearing,
+	}
+	spare.Opened = DayOf(h.Opened)
+	spare.Active = spare.Opened
+	spare.Preview = nil
+	spare.Read = nil
+	spare.Labels = nil
+	spare.Assignee = ""
+	spare.Out.Saved = h.Out.Saved
+	return encode(spare.fields)
+}
+
+// mend makes a session's records agree. It changes nothing if they do.
+func (s *step) mend() error {
+	note, err := s.mendHead()
+	if err != nil || s.Stage == absent {
+		return err
+	}
+	if s.filing() {
+		known := s.Entries
+		sound := s.mendLog()
+		sound = s.mendDocuments() && sound
+		inStep, skipped := s.mendChat()
+		if skipped || s.Entries > known || note == noteRebuilt {
+			s.Entries++ // it stands for however many came last, and shows as lost
+			s.Arrived++
+			s.Blurred = s.Entries // the head may have no key to their times
+		}
+		if note == "" && (!sound || !inStep || s.Entries > known) {
+			note = noteHarmed
+		}
+	}
+	if note != "" {
+		s.abort(reasonLost)
+		s.note(note)
+		s.touch(s.n.now())
+	}
+	return nil
+}
+
+// mendHead replaces a head that is missing or behind its spare, and returns the note that says so. Otherwise
+// the session would pass for one that never said hello, and all that it has would be deleted.
+func (s *step) mendHead() (note string, err error) {
+	open, _ := decodePage(s.tx.Get(openKey)) // there may be none
+	spare, err := decodeHead(open.Spare)
+	switch old := s.head; {
+	case err != nil:
+		return "", err
+	case spare.Stage != absent && old.behind(&spare):
+		s.head = spare
+		s.Spam = false // that may have been taken off since, and a purge would go by it
+		s.Labels = old.Labels
+		s.Stored = old.Stored
+		s.Recent = old.Recent
+		s.Uploads = old.Uploads
+		return noteRecovered, nil
+	case old.Stage != absent && old.Stage != mute:
+		return "", nil
+	}
+	chat := slices.IndexFunc(s.status.Streams, func(st wick.StreamStatus) bool { return st.Class == wick.Interactive })
+	greeted := chat >= 0 && s.status.Streams[chat].Released > 0
+	if ledger.Over(s.status) { // it may have been purged, which releases all
+		greeted = len(s.tx.KeysAfter(ledger.Log, "", 1)) > 0 || len(s.tx.KeysAfter(documentTable, "", 1)) > 0
+	}
+	if !greeted {
+		return "", nil
+	}
+	// Nothing says whether its source has voided the codename, or wants no history. So none leads here.
+	s.head = head{Summary: Summary{ID: apartID(s.session), Opened: DayOf(s.n.now()), Apart: true, Seen: true}, Stage: live}
+	if chat >= 0 {
+		s.Chat = s.status.Streams[chat].ID
+	}
+	return noteRebuilt, nil
+}
+
+// behind reports that a spare was saved after the head.
+func (h *head) behind(spare *head) bool {
+	switch h.Stage {
+	case absent, mute:
+		return true
+	case joining:
+		return spare.Stage == live || spare.Entries > h.Entries
+	case live:
+		guarded := spare.Restricted() && !h.Restricted() && spare.Entries == h.Entries || spare.NoHistory && !h.NoHistory
+		return spare.Entries > h.Entries || len(spare.Segments) > len(h.Segments) || guarded
+	}
+	return false
+}
+
+// mendLog counts the entries that the head does not know of, and reports whether the spool has all that are not folded.
+func (s *step) mendLog() (sound bool) {
+	sound = true
+	next := s.folded()
+	for keys := s.tx.KeysAfter(ledger.Log, ledger.Key(next), pagesPerRead); len(keys) > 0; keys = s.tx.KeysAfter(ledger.Log, keys[len(keys)-1], pagesPerRead) {
+		for _, key := range keys {
+			p, _ := decodePage(s.tx.Get(key)) // one that cannot be read is a gap
+			for position, r := range p.runs(next) {
+				sound = sound && position <= next
+				next = position + len(r.Texts)
+				s.recount(position, r)
+			}
+		}
+	}
+	return sound && next >= s.Entries
+}
+
+// recount counts a run, if it is beyond the head's last.
+func (s *step) recount(position int, r run) {
+	if position < s.Entries {
+		return
+	}
+	s.Entries = position
+	if r.Kind != lanternpost.Upload {
+		s.Count[r.Kind] = max(s.Count[r.Kind], r.Seq)
+	}
+	for _, text := range r.Texts {
+		s.count(r.Kind, text, s.n.now())
+	}
+}
+
+// mendDocuments counts the documents that the head does not know of, and gives up those that cannot go on
+// arriving. It reports whether every document was as the head had it.
+func (s *step) mendDocuments() (sound bool) {
+	keys := s.tx.Keys(documentTable)
+	sound = len(keys) == s.Count[lanternpost.Upload]
+	var arriving []upload
+	for _, key := range keys {
+		position, _ := strconv.ParseInt(strings.TrimPrefix(key, documentTable), 16, 0) // documentKey wrote it
+		s.recount(int(position), run{Kind: lanternpost.Upload, Texts: [][]byte{nil}})
+		r, err := readRecord(s.tx, int(position))
+		if err != nil || r.Document.Verdict != lanternpost.Unfinished {
+			continue
+		}
+		i := slices.IndexFunc(s.Uploads, func(u upload) bool { return u.Position == r.Position && u.Size-u.Left == r.Document.Saved })
+		if i >= 0 && !s.answered(s.Uploads[i].Stream) {
+			arriving = append(arriving, s.Uploads[i])
+			continue
+		}
+		sound = false
+		r.Document.Verdict = lanternpost.Damaged
+		s.saveRecord(&r)
+	}
+	sound = sound && len(arriving) == len(s.Uploads)
+	s.Uploads = arriving
+	s.Count[lanternpost.Upload] = max(s.Count[lanternpost.Upload], len(keys))
+	return sound
+}
+
+// answered reports that an upload's source has been given a receipt, and may have let the document go.
+func (s *step) answered(stream wick.StreamID) bool {
+	st, ok := s.tx.Stream(stream)
+	return ok && st.Written > 0 || !ok && !ledger.Over(s.status)
+}
+
+// mendChat reports whether the chat stands where the head left it, and whether it has gone on to what the log lacks.
+func (s *step) mendChat() (inStep, skipped bool) {
+	now := s.bearingNow()
+	if s.taken == 0 || now.taken == 0 {
+		return true, false
+	}
+	if filed := s.taken - now.taken; filed > 0 { // or they would be filed twice
+		s.tx.Release(s.Chat, int(min(filed, s.held(s.Chat)))) // it holds that many
+	}
+	return s.taken == now.taken && s.given == now.given, s.taken < now.taken
+}
+
+// stepUnlisted has every session take a step that is in a line and not in the catalogue. Only a step makes a
+// lost head again, and nothing else would ask that of a session that is over.
+func (n *Newsroom) stepUnlisted(ctx context.Context) error {
+	for e, err := range n.node.Entries(ctx, linePrefix, "") {
+		if err != nil {
+			return err
+		}
+		for place := range slices.Chunk(e.Value, placeSize) {
+			session := wick.SessionID(place[len(lanternpost.ID{}):])
+			if n.catalogue.has(session) {
+				continue
+			}
+			if _, err := callStage.ask(ctx, n, session, none{}); unlessAbsent(err) != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findUnlisted does that once the catalogue is whole, and until it has succeeded or ctx ends.
+func (n *Newsroom) findUnlisted(ctx context.Context, whole <-chan struct{}) error {
+	select {
+	case <-whole:
+	case <-ctx.Done():
+	}
+	for err := n.stepUnlisted(ctx); err != nil && sleep(ctx, maxRetry) == nil; err = n.stepUnlisted(ctx) {
+		n.cfg.Log.Warn("could not look for conversations that a salvage has left out of the inbox, and will try again", "err", err)
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package newsroom
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// A salvagedRoom is a lone newsroom whose records a test sets to what a salvage may leave of them.
+type salvagedRoom struct {
+	loneRoom
+	archive Folder
+}
+
+func startSalvagedRoom(t *testing.T) *salvagedRoom {
+	t.Parallel()
+	r := &salvagedRoom{loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir())}
+	r.start()
+	return r
+}
+
+func (r *salvagedRoom) start() {
+	room := must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: r.archive}))(r.t)
+	r.t.Cleanup(func() { room.Close() })
+	r.Newsroom = room
+	go room.Watch(r.ctx)
+}
+
+// records are a session's, by key.
+type records map[string][]byte
+
+// salvage stops the newsroom, gives records other values or none, and has the spool salvaged and restored.
+func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
+	t := r.t
+	r.Close()
+	cfg := r.service.Configs[0]
+	cfg.Handle = func(*wick.Tx) error { return nil }
+	node := must.Get(intake.Listen(r.ctx, cfg))(t)
+	const set intake.SessionMethod[records, none] = "test.set"
+	set.Serve(node, func(tx *wick.Tx, values records) (none, error) {
+		for key, value := range values {
+			tx.Delete(key)
+			if value != nil {
+				tx.Put(key, value)
+			}
+		}
+		return none{}, nil
+	})
+	for session, values := range harm {
+		must.Get(set.Ask(r.ctx, node, session, values))(t)
+	}
+	node.Close()
+	spool := must.Get(spoolconfig.Of(cfg))(t)
+	var backup bytes.Buffer
+	must.Succeed(t, replica.Salvage(r.ctx, spool, &backup, func(string) error { return nil }))
+	must.Succeed(t, os.RemoveAll(spool.Dir))
+	must.Succeed(t, replica.Restore(r.ctx, spool, &backup))
+	r.start()
+}
+
+// A tip is a conversation, and its records as they were after each entry.
+type tip struct {
+	*lanternpost.Conversation
+	secret  lanternpost.Secret
+	session wick.SessionID
+	after   []records
+}
+
+// tip has a source send a document, two messages that fill a page each, and two short ones.
+func (r *salvagedRoom) tip(secret lanternpost.Secret) *tip {
+	t := r.t
+	c := &tip{Conversation: r.open(secret, false), secret: secret}
+	c.session = c.Session().ID()
+	must.Get(c.Upload(r.ctx, "", "minutes", strings.NewReader(strings.Repeat(".", minStored+1))))(t)
+	for n, padding := range []int{0, pageSize, pageSize, 0, 0} {
+		if n > 0 {
+			must.Get(c.Send(r.ctx, "", fmt.Append(nil, n, strings.Repeat(".", padding))))(t)
+		}
+		must.Succeed(t, c.WaitSent(r.ctx))
+		testnet.Eventually(t, "it is filed", func() bool { return must.Get(r.Look(r.ctx, secret.ID()))(t).Entries == n+1 })
+		now := records{}
+		for _, key := range []string{ledger.Head, openKey} {
+			now[key] = must.Get(r.node.Record(r.ctx, c.session, key))(t)
+		}
+		c.after = append(c.after, now)
+	}
+	return c
+}
+
+// shown waits until a session's conversation is in the inbox, and returns its ID and what editors see of it.
+func (r *salvagedRoom) shown(session wick.SessionID) (id lanternpost.ID, entries string) {
+	testnet.Eventually(r.t, "it is in the inbox", func() bool { return r.catalogue.has(session) })
+	id = must.Get(r.savedHead(r.ctx, session))(r.t).ID
+	return id, initials(must.Get(r.History(r.ctx, id))(r.t))
+}
+
+// A harm has the entry after which each record was last saved soundly, or gone.
+type harm struct {
+	records           map[string]int
+	ended             bool
+	editors, returned string // what they see, and what a return brings
+}
+
+const gone = -1
+
+func (r *salvagedRoom) survives(harms map[string]harm) {
+	t := r.t
+	tips := map[string]*tip{}
+	left := map[wick.SessionID]records{}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for name, h := range harms {
+		all.Go(func() {
+			c := r.tip(lanternpost.Secret(sha256.Sum256([]byte(name))))
+			if h.ended {
+				must.Succeed(t, c.End(r.ctx))
+				testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, c.secret.ID()))(t).Over })
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			tips[name] = c
+			left[c.session] = records{}
+			for key, entry := range h.records {
+				left[c.session][key] = nil
+				if entry != gone {
+					left[c.session][key] = c.after[entry][key]
+				}
+			}
+		})
+	}
+	all.Wait()
+	r.salvage(left)
+	for name, c := range tips {
+		all.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				own := *r
+				own.t = t
+				own.goOn(harms[name], c)
+			})
+		})
+	}
+	all.Wait()
+}
+
+// goOn uses a conversation after a salvage, in every way.
+func (r *salvagedRoom) goOn(h harm, c *tip) {
+	t := r.t
+	id, got := r.shown(c.session)
+	if got != h.editors {
+		t.Errorf("editors see %q, and not %q", got, h.editors)
+	}
+	if !h.ended {
+		_, err := c.Send(r.ctx, "", []byte("5"))
+		if err = errors.Join(err, c.WaitSent(r.ctx)); (err == nil) != (h.records == nil) {
+			t.Errorf("the source writes, and is told %v", err)
+		}
+	}
+	if h.records == nil {
+		got += "5"
+		testnet.Eventually(t, "it is filed", func() bool { return must.Get(r.Look(r.ctx, id))(t).Entries == len(got) })
+	}
+	_, content, err := r.Document(r.ctx, id, 0)
+	must.Succeed(t, err)
+	must.Get(io.Copy(io.Discard, content))(t)
+	must.Succeed(t, r.DeleteDocument(r.ctx, id, 0))
+	must.Get(r.Send(r.ctx, id, Message{Text: []byte("a note"), Note: true}))(t)
+	for range 3 { // a segment ends at a gap
+		must.Get(r.fold(r.ctx, c.session))(t)
+	}
+	if _, now := r.shown(c.session); now != got+"n" {
+		t.Errorf("after a note and a fold, editors see %q", now)
+	}
+	if h.returned != "" {
+		back := r.open(c.secret, true)
+		if brought := initials(must.Get(back.History(r.ctx))(t)); brought != h.returned {
+			t.Errorf("a return brings %q, and not %q", brought, h.returned)
+		}
+		must.Get(back.Send(r.ctx, "", []byte("6")))(t)
+		testnet.Eventually(t, "editors see what it then writes", func() bool {
+			history, _ := r.History(r.ctx, id)
+			return initials(history) == got+"n6"
+		})
+	}
+	must.Succeed(t, r.Delete(r.ctx, id))
+}
+
+func TestASalvageThatLosesAHeadHarmsNothingSound(t *testing.T) {
+	startSalvagedRoom(t).survives(map[string]harm{
+		"no harm":                 {editors: "d1234", returned: "d12345"},
+		"the head":                {records: map[string]int{ledger.Head: gone}, editors: "d1234n", returned: "d1234"},
+		"an ended one's":          {records: map[string]int{ledger.Head: gone}, ended: true, editors: "d1234n", returned: "d1234"},
+		"its spare too":           {records: map[string]int{ledger.Head: gone, openKey: gone}, editors: "d12ln"},
+		"an ended one's, and its": {records: map[string]int{ledger.Head: gone, openKey: gone}, ended: true, editors: "d12ln"},
+		"and an early spare":      {records: map[string]int{ledger.Head: gone, openKey: 0}, editors: "d12ln", returned: "d12"},
+	})
+}
+
+func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
+	startSalvagedRoom(t).survives(map[string]harm{
+		"the head":          {records: map[string]int{ledger.Head: 3}, editors: "d1234n", returned: "d1234"},
+		"the open page":     {records: map[string]int{openKey: 3}, editors: "d123ln", returned: "d123"},
+		"behind a full one": {records: map[string]int{openKey: 1}, editors: "d12lln", returned: "d12"},
+		"both":              {records: map[string]int{ledger.Head: 3, openKey: 3}, editors: "d123ln", returned: "d123"},
+		"a page is gone":    {records: map[string]int{ledger.Key(2): gone}, editors: "dl234n", returned: "234"},
+	})
+}
+
+func TestAHeadThatWasSavedWithATotalBelowZeroIsRead(t *testing.T) {
+	h := head{Stage: live, Stored: -1}
+	if h = must.Get(decodeHead(encode(h.fields)))(t); h.Stage != live || h.Stored != 0 {
+		t.Errorf("the head is %+v", h)
+	}
+}
+
+// Its place in its line is all that is left, and a deletion that a crash has cut short leaves the same.
+func TestAConversationThatASalvageLosesWhollyShowsAsLost(t *testing.T) {
+	if known.Bug(t, 116) {
+		return
+	}
+	r := startSalvagedRoom(t)
+	c := r.open(lanternpost.Secret{}, false)
+	must.Get(c.Send(r.ctx, "", []byte("a tip")))(t)
+	must.Succeed(t, c.End(r.ctx))
+	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, lanternpost.Secret{}.ID()))(t).Over })
+	r.salvage(map[wick.SessionID]records{c.Session().ID(): {ledger.Head: nil, openKey: nil}})
+	must.Succeed(t, r.stepUnlisted(r.ctx))
+	briefly, cancel := context.WithTimeout(r.ctx, 3*time.Second)
+	defer cancel()
+	for !r.catalogue.has(c.Session().ID()) {
+		if sleep(briefly, askAgain) != nil {
+			t.Fatal("nothing tells editors that there was such a conversation")
+		}
+	}
+}
