@@ -353,3 +353,12 @@ func TestTheAuditLogIsPagedAndExpires(t *testing.T) {
 	must.Succeed(t, d.sweep(t.Context()))
 	want(110)
 }
+
+// A thief who holds a node can write any entry, and a revocation voids only the accounts.
+func TestASignInWithNoAccountIsRefused(t *testing.T) {
+	o := open(t)
+	thief := o.stranger()
+	thief.token = "planted"
+	must.Succeed(t, o.desks[0].publishOver(t.Context(), loginKey(thief.token), login{Name: "nobody", Expires: o.now().AddDate(10, 0, 0)}))
+	thief.want(401, "GET", "/api/conversations", nil)
+}

@@ -7,13 +7,17 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"filippo.io/age"
 
+	"example.org/wick/intake"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -98,4 +102,43 @@ func TestAnExportThatLacksADocumentFails(t *testing.T) {
 		}
 		return err != nil
 	})
+}
+
+// A scale notes the most memory that is in use while an export is written to it.
+type scale struct {
+	most    uint64
+	written int
+}
+
+func (s *scale) Write(p []byte) (int, error) {
+	if s.written>>22 != (s.written+len(p))>>22 {
+		s.most = max(s.most, memoryInUse())
+	}
+	s.written += len(p)
+	return len(p), nil
+}
+
+func memoryInUse() uint64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+// A source may write sixteen times as much. The test is not parallel, since it weighs the whole heap.
+func TestAnExportTakesLittleMemory(t *testing.T) {
+	const size = 4 << 20
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	room := r.Rooms[0]
+	s := r.Begin()
+	batch := slices.Repeat([]newsroom.Message{{Text: bytes.Repeat([]byte("<"), lanternpost.MaxText), Note: true}}, newsroom.MaxBatch)
+	for range size / (newsroom.MaxBatch * lanternpost.MaxText) {
+		must.Get(room.Submit(t.Context(), s.ID, batch, intake.Entry{}))(t)
+	}
+	before := memoryInUse()
+	weighed := &scale{most: before}
+	must.Succeed(t, New(room, Config{}).pack(t.Context(), weighed, must.Get(room.Look(t.Context(), s.ID))(t), "ada"))
+	if grown := weighed.most - before; grown > 5*size {
+		t.Errorf("the export of %d MiB took %d MiB", size>>20, grown>>20)
+	}
 }

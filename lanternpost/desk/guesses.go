@@ -12,22 +12,17 @@ package desk
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/base/porch"
 )
 
 // origin returns the address that a visit is counted under. One subscriber may have a whole /48 of IPv6.
-func (v *visit) origin() string {
-	address, err := netip.ParseAddr(v.from())
-	if err != nil || address.Unmap().Is4() {
-		return v.from()
-	}
-	return netip.PrefixFrom(address.WithZone(""), 48).Masked().String()
-}
+func (v *visit) origin() string { return porch.Origin(v.from()) }
 
 // noteSignIn uses up a code, ends the count of failures, and makes an address familiar.
 func (a *account) noteSignIn(now time.Time, step int64, origin string) {

@@ -14,6 +14,10 @@ const (
 	// much, and has strangersTime to take the answer.
 	strangersBody = 8 << 10
 	strangersTime = 2 * patience
+	// maxPorch is the most connections that have shown no sign-in, and requests on those, taken together.
+	maxPorch = 2048
+	// maxStreams is the most requests at once on one connection.
+	maxStreams = 32
 	// pageSize is the most conversations on one page of the inbox, or of the API.
 	pageSize = 50
 	// threadSize is the most entries on one page.

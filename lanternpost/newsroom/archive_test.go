@@ -1,11 +1,14 @@
 package newsroom_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,8 +60,14 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 			must.Succeed(t, bucket.Delete(ctx, part.Name))
 		}
 	}
-	if got := kinds(t, room, c.ID); got != "lll" {
+	got := kinds(t, room, c.ID)
+	if strings.Replace(got, "d", "", 1) != "ll" { // the document has a record in the spool
 		t.Errorf("with nothing in the bucket, editors see %q", got)
+	}
+	_, gone, err := room.Document(ctx, c.ID, strings.Index(got, "d"))
+	must.Succeed(t, err)
+	if _, err := io.ReadAll(gone); !errors.Is(err, newsroom.ErrLost) {
+		t.Errorf("with nothing in the bucket, a download gives %v", err)
 	}
 	const many = 1100 // more than one page of a listing
 	must.Succeed(t, backup.Put(ctx, "many", 0, []byte{1}))

@@ -36,12 +36,6 @@ func TestGoldenHeadAndPage(t *testing.T) {
 			t.Error("a head that is cut short is read")
 		}
 	}
-	h.bearing = bearing{1, 2, 3}
-	for _, sample := range golden.Samples(t, "stored-head-with-bearing", version.Format{Newest: 1}, func() []byte { return encode(h.fields) }) {
-		if got := must.Get(decodeHead(sample))(t); !reflect.DeepEqual(got, h) {
-			t.Errorf("the head is %+v", got)
-		}
-	}
 	p := golden.Filled[page]()
 	for _, sample := range golden.Samples(t, "page", replica.SpoolFormat, func() []byte { return encode(p.fields) }) {
 		if got := must.Get(decodePage(sample))(t); !reflect.DeepEqual(got, p) {

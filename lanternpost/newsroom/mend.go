@@ -29,19 +29,19 @@ const (
 	pagesPerRead = 64
 )
 
-// A bearing is where the cluster and the chat stood when a head was saved. It is zero if that is not known.
+// A bearing is where the cluster and the chat stood when a head was saved.
 type bearing struct {
-	era uint32
-	// taken and given are the chat's bytes that had been filed, and written, while the session was open.
-	taken, given int64
+	Era uint32
+	// Taken and Given are the chat's bytes that had been filed, and written, while the session was open.
+	Taken, Given int64
 }
 
 // bearingNow returns the bearing that the head is to have.
 func (s *step) bearingNow() bearing {
-	b := bearing{era: s.n.era()}
+	b := bearing{Era: s.n.era()}
 	if chat, ok := s.tx.Stream(s.Chat); ok && !chat.Reset && !chat.Refused && s.filing() && !ledger.Over(s.status) {
-		b.taken = chat.Released
-		b.given = chat.Written
+		b.Taken = chat.Released
+		b.Given = chat.Written
 	}
 	return b
 }
@@ -56,7 +56,7 @@ func (n *Newsroom) era() uint32 {
 func (h *head) spare() []byte {
 	spare := head{
 		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Segments: h.Segments, Blurred: h.Entries,
-		Chat: h.Chat, Tidy: h.Tidy, bearing: h.bearing,
+		Chat: h.Chat, Tidy: h.Tidy, Bearing: h.Bearing,
 	}
 	spare.Opened = DayOf(h.Opened)
 	spare.Active = spare.Opened
@@ -212,14 +212,15 @@ func (s *step) answered(stream wick.StreamID) bool {
 
 // mendChat reports whether the chat stands where the head left it, and whether it has gone on to what the log lacks.
 func (s *step) mendChat() (inStep, skipped bool) {
+	was := s.Bearing
 	now := s.bearingNow()
-	if s.taken == 0 || now.taken == 0 {
+	if was.Taken == 0 || now.Taken == 0 {
 		return true, false
 	}
-	if filed := s.taken - now.taken; filed > 0 { // or they would be filed twice
+	if filed := was.Taken - now.Taken; filed > 0 { // or they would be filed twice
 		s.tx.Release(s.Chat, int(min(filed, s.held(s.Chat)))) // it holds that many
 	}
-	return s.taken == now.taken && s.given == now.given, s.taken < now.taken
+	return was.Taken == now.Taken && was.Given == now.Given, was.Taken < now.Taken
 }
 
 // stepUnlisted has every session take a step that is in a line and not in the catalogue. Only a step makes a

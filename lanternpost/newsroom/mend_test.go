@@ -224,7 +224,7 @@ func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
 	})
 }
 
-func TestAHeadThatWasSavedWithATotalBelowZeroIsRead(t *testing.T) {
+func TestAHeadWithATotalBelowZeroCanStillBeRead(t *testing.T) {
 	h := head{Stage: live, Stored: -1}
 	if h = must.Get(decodeHead(encode(h.fields)))(t); h.Stage != live || h.Stored != 0 {
 		t.Errorf("the head is %+v", h)

@@ -15,6 +15,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"example.org/wick/internal/base/porch"
 )
 
 const (
@@ -113,14 +115,22 @@ func transport(dial Dial, secure *tls.Config, timeReads bool) *http.Transport {
 	}
 }
 
+// maxHandshakes is the most connections that have yet to make a request. A stranger's can hold a certificate of 256 KiB.
+const maxHandshakes = 1024
+
 // NewServer returns a server for a node. Give it a listener from [Client.Secure].
 func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
-	return &http.Server{
-		Handler:           handler,
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			porch.LetIn(r) // its handshake has shown the key
+			handler.ServeHTTP(w, r)
+		}),
 		ReadHeaderTimeout: StallTimeout, // covers a stranger's handshake too
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxCalls, SendPingTimeout: StallTimeout, PingTimeout: StallTimeout},
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
+	porch.Guard(server, maxHandshakes)
+	return server
 }
 
 // Secure returns a listener that lets in only those who hold the client's key.

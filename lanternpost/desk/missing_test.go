@@ -1,0 +1,145 @@
+package desk
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// A faultyFolder is an archive that gives an error, if it has one, for all but its mark and the test's document.
+type faultyFolder struct {
+	newsroom.Folder
+	fault atomic.Pointer[error]
+}
+
+const ledger = "the ledger"
+
+func (f *faultyFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	if fault := f.fault.Load(); fault != nil && n != 0 && n != len(ledger) {
+		return nil, *fault
+	}
+	return f.Folder.Get(ctx, name, n)
+}
+
+// foldedTip returns a desk whose one conversation has a document, and then a message that has left the spool.
+func foldedTip(t *testing.T) (*campus, *faultyFolder, *rig.Source) {
+	t.Parallel()
+	archive := &faultyFolder{Folder: newsroom.Folder(t.TempDir())}
+	c := &campus{all: make([]*Desk, 1), addresses: make([]string, 1)}
+	c.office = &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: archive, FoldAfter: time.Millisecond}), t: t}
+	c.clock.Store(time.Now().UnixNano())
+	c.openDesk(0)
+	c.at(0)
+	s := c.Begin()
+	upload(t, s, "ledger.csv", ledger)
+	s.Say("the harbour contract" + strings.Repeat(".", 600))
+	must.Succeed(t, s.WaitSent(t.Context()))
+	testnet.Eventually(t, "it is folded", func() bool {
+		card := c.Rooms[0].Catalogue().Card(s.ID)
+		open := must.Get(c.Rooms[0].Node().Record(t.Context(), s.Session().ID(), "log/open"))(t)
+		return card != nil && card.Entries == 2 && !bytes.Contains(open, []byte("...."))
+	})
+	return c, archive, s
+}
+
+func TestALostSegmentHidesNoDocumentAndNoSearchPassesOverIt(t *testing.T) {
+	c, archive, s := foldedTip(t)
+	ada := c.program("ada", true)
+	archive.fault.Store(new(fs.ErrNotExist))
+	ada.want(200, "GET", "/api/conversations?q=harbour", nil, `"incomplete":true`)
+	ada.want(200, "GET", "/c/"+s.ID.String(), nil, "/documents/0", "entries are lost")
+	var export bytes.Buffer
+	must.Succeed(t, c.all[0].pack(t.Context(), &export, must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t), "ada"))
+	must.Get(must.Get(zip.NewReader(bytes.NewReader(export.Bytes()), int64(export.Len())))(t).Open("documents/0-ledger.csv"))(t)
+}
+
+func TestATipThatCouldNotBeShownStaysUnread(t *testing.T) {
+	c, archive, s := foldedTip(t)
+	ada := c.program("ada", true)
+	archive.fault.Store(new(errors.New("down")))
+	ada.want(200, "GET", "/c/"+s.ID.String(), nil, "unavailable")
+	if v := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t); v.Unread("ada") == 0 || !v.TakenUp() {
+		t.Errorf("it has %d unread, and is kept from a purge: %t", v.Unread("ada"), v.TakenUp())
+	}
+	archive.fault.Store(nil)
+	ada.want(200, "GET", "/c/"+s.ID.String(), nil, "harbour")
+	ada.await("/news", `"unread":0`, true)
+}
+
+func TestACellThatIsDownIsNotNoNewsAndStopsNoSweep(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", true)
+	s := c.BeginIn(1)
+	s.Say("a tip")
+	ada.await("/news", `"unread":1`, true)
+	ada.want(200, "GET", "/api/conversations/"+s.ID.String(), nil) // which cell 0's audit log names
+	c.Stop(1)
+	t.Run("news", func(t *testing.T) {
+		testnet.Eventually(t, "the tab is told that the desk cannot tell", func() bool {
+			status, _ := ada.do("GET", "/news", nil)
+			return status == 503
+		})
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c.all[0].sweep(ctx) // it cannot redact that line
+	if ctx.Err() != nil {
+		t.Error("the sweep waits for the other cell, and so no later one begins")
+	}
+}
+
+func TestASearchOfSeveralPagesSaysThatATipHasMovedAndLogsNoWords(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	d := o.desks[0]
+	var tips []*rig.Source
+	say := func(s *rig.Source, entries int32) {
+		s.Say("harbour")
+		testnet.Eventually(t, "it is listed", func() bool {
+			card := d.catalogue.Card(s.ID)
+			return card != nil && card.Entries == entries
+		})
+	}
+	for range 2 {
+		tips = append(tips, o.Begin())
+		say(tips[len(tips)-1], 1)
+	}
+	page := func(after string) listing {
+		v := &visit{r: httptest.NewRequest("GET", "/", nil), ctx: ctx, editor: &account{Name: "bo"}}
+		return must.Get(d.browse(v, listRequest{Query: query{Search: "harbour", After: after}, Limit: 1}))(t)
+	}
+	first := page("")
+	if last := page(first.Next); len(last.Rows) != 1 || last.Incomplete {
+		t.Errorf("with nothing moved, the last page is %+v", last)
+	}
+	say(tips[0], 2)
+	if last := page(first.Next); len(last.Rows) == 0 && !last.Incomplete {
+		t.Error("a tip that was added to between two pages is on neither, and the search does not say so")
+	}
+	// The second page may be the one that finds a conversation that an administrator may not see.
+	if log := o.editor("ada", true).want(200, "GET", "/audit", nil, "searched"); strings.Contains(log, "harbour") {
+		t.Error("the audit log has the words")
+	}
+}
+
+func TestAWordIsFoundInEveryScriptWithoutSpaces(t *testing.T) {
+	for word, tip := range map[string]string{
+		"สินบน": "รัฐมนตรีรับสินบนจากบริษัท", "ສິນບົນ": "ລັດຖະມົນຕີຮັບສິນບົນຈາກບໍລິສັດ", "សំណូក": "រដ្ឋមន្ត្រីបានទទួលសំណូកពីក្រុមហ៊ុន", "လာဘ်": "ဝန်ကြီးလာဘ်ယူခဲ့သည်",
+	} {
+		if !finds(word, tip) {
+			t.Errorf("a search for %s does not find %s", word, tip)
+		}
+	}
+}
