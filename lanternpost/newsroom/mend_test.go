@@ -170,7 +170,8 @@ func (r *salvagedRoom) goOn(h harm, c *tip) {
 	}
 	if !h.ended {
 		_, err := c.Send(r.ctx, "", []byte("5"))
-		if err = errors.Join(err, c.WaitSent(r.ctx)); (err == nil) != (h.records == nil) {
+		err = errors.Join(err, c.WaitSent(r.ctx))
+		if (err == nil) != (h.records == nil) {
 			t.Errorf("the source writes, and is told %v", err)
 		}
 	}
@@ -226,8 +227,8 @@ func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
 
 func TestAHeadWithATotalBelowZeroCanStillBeRead(t *testing.T) {
 	h := head{Stage: live, Stored: -1}
-	if h = must.Get(decodeHead(encode(h.fields)))(t); h.Stage != live || h.Stored != 0 {
-		t.Errorf("the head is %+v", h)
+	if got := must.Get(decodeHead(encode(h.fields)))(t); got.Stage != live || got.Stored != 0 {
+		t.Errorf("the head is %+v", got)
 	}
 }
 
