@@ -207,6 +207,7 @@ func (s *Replica) withPages(flush bool, use func(pageMap) error) error {
 
 // pin returns all that has been applied.
 func (s *Replica) pin() (p pinned, err error) {
+	past := s.ownSum.Load() // first, or it might be of a later commit
 	err = s.withPages(true, func(pages pageMap) error {
 		p.view = pages.view
 		p.release = pages.backend.ConcurrentReadTx().RUnlock
@@ -218,6 +219,9 @@ func (s *Replica) pin() (p pinned, err error) {
 	p.database, err = openDatabase(p.view)
 	if err != nil {
 		p.release()
+	}
+	if p.isLone() {
+		p.past = past
 	}
 	return p, s.damaged(err)
 }

@@ -43,6 +43,7 @@ type database struct {
 	members []member
 	// Up to the revision compacted, no key has two records. After compacting, none is missing.
 	compacted, compacting int64
+	past                  *ownSum // if it is a lone node's, and that has one
 }
 
 func openDatabase(v view) (db database, err error) {
@@ -244,7 +245,14 @@ type examination struct {
 	tally    tally
 	history  history
 	damage   error // the first that was found
+
+	again   digest // of the records in the database's past sum
+	changed error  // if that is not as it was
+	present ownSum
 }
+
+// verdict returns what is wrong with the database, if anything.
+func (x *examination) verdict() error { return cmp.Or(x.damage, x.changed) }
 
 // run fails only if ctx ends.
 func (x *examination) run(ctx context.Context, db database) error {
@@ -263,7 +271,11 @@ func (x *examination) run(ctx context.Context, db database) error {
 		x.readParts(db, batch, links)
 		for _, ofCore := range slices.Backward(links) {
 			for _, l := range ofCore {
-				x.take(l, later.pass(l, db.compacted), db.compacting)
+				next := later.pass(l, db.compacted)
+				x.take(l, next, db.compacting)
+				if db.past.counts(l, next) {
+					x.again.add(l.checksum, 1)
+				}
 			}
 		}
 	}
@@ -276,6 +288,8 @@ func (x *examination) run(ctx context.Context, db database) error {
 	if db.compacted > db.compacting || db.compacting > x.history.Revision {
 		x.found(errors.New("its database is compacted beyond its last record"))
 	}
+	x.changed = db.past.compare(db, x.history.Revision, x.again)
+	x.present = ownSum{x.present.Digest, x.history.Revision, x.history.Revision, db.applied}
 	x.tally.compaction = db.compacting
 	x.tally.revision = x.history.Revision
 	x.tally.level = x.history.level
@@ -291,13 +305,21 @@ func (x *examination) take(l, next link, compacting int64) {
 	x.earliest = l.revision
 	x.history.Revision = max(x.history.Revision, l.revision)
 	x.checkChain(l, next, compacting)
-	replaced := next.revision != 0 && next.revision <= compacting
-	if l.revision > compacting || l.version > 0 && !replaced {
+	if survives(l, next, compacting) {
 		x.tally.add(l.checksum, 1)
+	}
+	if l.version > 0 && next.revision == 0 {
+		x.present.Digest.add(l.checksum, 1)
 	}
 	if l.kept != nil && l.version > 0 && next.revision == 0 {
 		x.found(x.history.add(x.values, l.kept))
 	}
+}
+
+// survives reports whether a compaction leaves a record.
+func survives(l, next link, compaction int64) bool {
+	replaced := next.revision != 0 && next.revision <= compaction
+	return l.revision > compaction || l.version > 0 && !replaced
 }
 
 // checkChain checks that a key's versions count up from one, and that only a key that is there is deleted.

@@ -1,0 +1,154 @@
+package replica
+
+// Some damage leaves a database that agrees with itself: a pointer that turns to an earlier copy of its page, or
+// a deletion whose name turns into another key's. Other nodes see that. A lone node has none, so its witness is
+// its own past: it keeps the sum of its records in a file, and each examination must arrive at that sum again.
+
+import (
+	"context"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// sumFile holds an ownSum and its checksum. A node can do without it.
+const sumFile = "sum"
+
+// An ownSum is the digest that a copy had at a revision. It leaves out what a compaction up to Compaction
+// would drop, and so can be made again until one has gone further.
+type ownSum struct {
+	Digest               digest
+	Compaction, Revision int64
+	Applied              uint64
+}
+
+// counts reports whether a record is in the sum.
+func (o *ownSum) counts(l, next link) bool {
+	return o != nil && l.revision <= o.Revision && survives(l, next, o.Compaction)
+}
+
+// compare fails if a database has not the past that was summed up. again is its digest of the same records.
+func (o *ownSum) compare(db database, revision int64, again digest) error {
+	switch {
+	case o == nil:
+	case db.applied < o.Applied && revision < o.Revision: // it is from before, and the log has the rest
+	case db.applied < o.Applied:
+		return errors.New("its database has lost count of what it has absorbed")
+	case revision < o.Revision:
+		return errLacksLatest
+	case db.compacting <= o.Compaction && again != o.Digest:
+		return errors.New("its records are not those that it saved")
+	}
+	return nil
+}
+
+var errLacksLatest = errors.New("its database lacks its latest records")
+
+func sumPath(dir string) string { return filepath.Join(datadir.ToMemberDir(dir), sumFile) }
+
+// readOwnSum returns nil unless the file is whole.
+func readOwnSum(dir string) *ownSum {
+	text, _ := os.ReadFile(sumPath(dir))
+	sum := new(ownSum)
+	n, err := binary.Decode(text, binary.BigEndian, sum)
+	if err != nil || len(text) != n+4 || binary.BigEndian.Uint32(text[n:]) != crc32.Checksum(text[:n], castagnoli) {
+		return nil
+	}
+	return sum
+}
+
+// write needs no new block or inode after the first time.
+func (o *ownSum) write(dir string) error {
+	text, _ := binary.Append(nil, binary.BigEndian, o) // it has a fixed size
+	file, err := os.OpenFile(sumPath(dir), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.BigEndian.AppendUint32(text, crc32.Checksum(text, castagnoli)))
+	return errors.Join(err, fileutil.Fdatasync(file), file.Close())
+}
+
+// keepSumming runs until the store stops.
+func (s *Replica) keepSumming() {
+	for s.sleep(s.ctx, stampEvery) == nil {
+		s.sumUp(0)
+	}
+}
+
+// sumUp brings a lone node's sum up to date, and has it outlast a compaction. If that fails, the last sum stands.
+func (s *Replica) sumUp(compaction int64) {
+	s.sumMu.Lock()
+	defer s.sumMu.Unlock()
+	last := s.ownSum.Load()
+	if s.Nodes() != 1 || last != nil && last.Applied == s.etcd.AppliedIndex() && last.Compaction >= compaction {
+		return
+	}
+	own, err := s.pin()
+	if err != nil {
+		return
+	}
+	defer own.release()
+	s.damaged(s.saveSum(s.ctx, own.database, compaction))
+}
+
+// sumAtRest sums up the database that etcd has closed.
+func (s *Replica) sumAtRest() {
+	file, err := os.Open(datadir.ToBackendFileName(s.cfg.Dir))
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	v, err := lastCommit(file, int64(os.Getpagesize()))
+	if err != nil {
+		return
+	}
+	db, err := openDatabase(v)
+	db.past = s.ownSum.Load()
+	if err == nil {
+		s.saveSum(context.Background(), db, 0) // the next start meets any damage again
+	}
+}
+
+// saveSum moves the sum on to a database, and returns any damage that it meets.
+func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (damage error) {
+	var sum ownSum
+	if db.past != nil && db.past.Compaction >= max(compaction, db.compacting) {
+		sum, damage = db.addLatest(*db.past, s.aead)
+	} else {
+		x := examination{values: s.aead}
+		if x.run(ctx, db) != nil {
+			return nil
+		}
+		sum = x.present
+		damage = x.verdict()
+	}
+	if damage != nil {
+		return damage
+	}
+	s.ownSum.Store(&sum)
+	if err := sum.write(s.cfg.Dir); err != nil {
+		s.cfg.Log.Debug("cannot save the sum of the spool", "why", err)
+	}
+	return nil
+}
+
+// addLatest reads only the records that follow a sum.
+func (db database) addLatest(sum ownSum, values cipher.AEAD) (ownSum, error) {
+	var revision int64
+	db.walk(db.records, func(e element) error {
+		revision, _ = revisionOf(e.key)
+		return io.EOF
+	}, giveUp) // sumTo meets the same damage
+	t, err := db.sumTo(revision, tally{digest: sum.Digest, revision: sum.Revision}, values)
+	if err == nil && revision < sum.Revision {
+		err = errLacksLatest
+	}
+	return ownSum{t.digest, sum.Compaction, revision, db.applied}, err
+}
