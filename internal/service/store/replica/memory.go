@@ -10,6 +10,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
+// mostForCatchingUp is minutes of a busy cell's log, in which even the largest spool is sent.
+const mostForCatchingUp = 512 << 20
+
 // Keys returns how many keys etcd has in memory. A deleted one counts until its history is compacted.
 func (s *Replica) Keys() int64 { return s.keys.Load() }
 
@@ -29,9 +32,12 @@ func (s *Replica) countKeys() int64 {
 }
 
 // trimLog drops old entries from memory, so that those up to etcd's latest snapshot take at most limit
-// bytes, and returns the size of all that are left. etcd takes one every hundred entries. Like etcd, this drops
-// none while a follower is being sent the spool, since that follower will need them next.
+// bytes, and returns the size of all that are left. etcd takes one every hundred entries. A follower that is being sent
+// the spool will need them next, so meanwhile the limit is higher by the size of that, up to mostForCatchingUp.
 func (s *Replica) trimLog(limit int) (size int64) {
+	if s.inside.sendingSpools.Load() > 0 {
+		limit += int(min(s.sentSize.Load(), mostForCatchingUp))
+	}
 	log := s.inside.entries
 	// None of these can fail in memory.
 	snapshot, _ := log.Snapshot()
@@ -42,7 +48,7 @@ func (s *Replica) trimLog(limit int) (size int64) {
 		if e.GetIndex() <= snapshot.GetMetadata().GetIndex() {
 			limit -= len(e.GetData())
 		}
-		if limit < 0 && s.inside.sendingSpools.Load() == 0 {
+		if limit < 0 {
 			log.Compact(e.GetIndex()) // it fails only if etcd was quicker
 			break
 		}

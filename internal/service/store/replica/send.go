@@ -27,7 +27,10 @@ func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
 		req.Body.Close()
 		return nil, errNotStarted
 	}
-	req.Header.Set(sizeHeader, strconv.FormatInt(s.etcd.Backend().Size(), 10))
+	size := s.etcd.Backend().Size()
+	s.sentSize.Store(size)
+	req = req.WithContext(s.untilOvertaken(req.Context()))
+	req.Header.Set(sizeHeader, strconv.FormatInt(size, 10))
 	req.Header.Set("Expect", "100-continue") // so that none is proved for, or sent to, a node that has no room
 	req.Body = provedBody{req.Body, sync.OnceValue(func() error {
 		err := s.proveFor(req.Context(), req.URL.Host)
@@ -38,6 +41,22 @@ func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
 		return err
 	})}
 	return s.peers.Spools.RoundTrip(req)
+}
+
+// untilOvertaken ends once the log that follows the spool as it is now has been dropped. To send that is then of
+// no use, and keeps the database from using its pages again.
+func (s *Replica) untilOvertaken(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	next := s.etcd.AppliedIndex() + 1
+	go func() {
+		defer cancel()
+		for s.sleep(ctx, time.Second) == nil {
+			if first, _ := s.inside.entries.FirstIndex(); first > next {
+				return
+			}
+		}
+	}()
+	return ctx
 }
 
 // A provedBody gives no byte before its proof.

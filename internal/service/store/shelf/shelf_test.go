@@ -230,3 +230,15 @@ func TestRowsAreDealtAmongTheRacksAndSyncedInTurn(t *testing.T) {
 		}
 	}
 }
+
+// A slot's stamp is not sealed, and is the microsecond at which a source was online.
+func TestARemovedSessionLeavesNoTimeOnTheShelf(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	n.Remove(ID{1})
+	for _, file := range n.racks {
+		if text := must.Get(os.ReadFile(file.Name()))(t); len(bytes.Trim(text, "\x00")) > 0 {
+			t.Errorf("%s still has %x", file.Name(), text)
+		}
+	}
+}

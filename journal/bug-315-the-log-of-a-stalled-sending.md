@@ -1,0 +1,12 @@
+# Bug 315: the leader's log had no bound while a follower stalled
+
+**How it showed.** A follower froze as it was sent the spool. The leader kept all 288 MiB that were then written, where the bound is 96.
+
+**Cause.** No entry was dropped from memory during a sending, which may wait for ten minutes.
+
+**Fix.** During a sending the bound is only higher, by the size of the spool and at most 512 MiB. Once the entries that the follower would need next have been dropped, the sending is given up, and begins again.
+That covers a frozen process, a hung disk, a learner and a slow link alike.
+
+**Test.** `TestTheLeadersLogStaysBoundedWhileAFollowerStalls`.
+
+**Cost.** A follower cannot catch up for as long as more than that bound is written during each sending.
