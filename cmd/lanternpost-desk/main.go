@@ -65,7 +65,7 @@ func (c runCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: archive, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Log: log})
+	room, err := newsroom.Open(ctx, newsroom.Config{Intake: cfg.node, Archive: archive, FoldAfter: time.Duration(cfg.FoldSeconds) * time.Second, Watched: true, Log: log})
 	if err != nil {
 		return err
 	}

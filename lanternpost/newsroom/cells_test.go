@@ -251,3 +251,22 @@ func TestAReturnLeavesACellThatGoesDown(t *testing.T) {
 	must.Succeed(t, back.WaitReady(ctx))
 	agree(t, r.Rooms[2], back, []string{"tip"}, nil)
 }
+
+// The source gave up a beginning, whose hello came only after it had been told that its codename is unknown.
+func TestABlankTwinGivesWayThoughItIsTheEarlier(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := t.Context()
+	givenUp := r.BeginIn(0)
+	givenUp.Close()
+	s := openIn(r, 1, givenUp.Config.Secret, false)
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+
+	watch(t, r.Rooms[0])
+	watch(t, r.Rooms[1])
+	testnet.Eventually(t, "one has yielded", func() bool { return s.Session().Err() != nil || !must.Get(r.Rooms[0].Holds(ctx, s.ID))(t) })
+	must.Succeed(t, s.Session().Err())
+	reply(t, r.Rooms[0], s.ID, "thanks")
+	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"thanks"})
+}

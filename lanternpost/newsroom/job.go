@@ -67,7 +67,7 @@ func (n *Newsroom) persist(permits chan struct{}, fn func(context.Context) error
 		if err == nil || sleep(n.ctx, pause/2+rand.N(pause/2)) != nil {
 			return
 		}
-		if pause == maxRetry && err != errNotOurs {
+		if pause == maxRetry && err != errNotOurs && err != errUnsure {
 			n.complaints.Do(func() { n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err) })
 		}
 	}

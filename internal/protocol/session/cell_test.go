@@ -138,3 +138,25 @@ func TestACellThatIsListedAsFullIsAskedBeforeARefusalIsFinal(t *testing.T) {
 		t.Errorf("%v, after asking %v", w.source.Cause(), asked)
 	}
 }
+
+// The view had one cell, so the source wrote early. That cell may have acted on it, and must not be left.
+func TestANewcomerThatHasWrittenStaysInItsCell(t *testing.T) {
+	w := newWorld(t, 1, lossy())
+	w.early = true
+	w.setCells(Vacancy{Cell: 1})
+	w.require(w.until(time.Minute, w.source.Welcomed), "it was never welcomed")
+	id := w.source.ID()
+	w.Filter = func(reply bool) bool { return !reply }
+	chat, _ := w.source.Streams.Open(false)
+	w.write(stream.Source, chat, 100)
+	w.FlushSource()
+	w.require(w.until(time.Minute, w.intake.Confirmed), "its early bytes did not arrive")
+
+	w.setCells(Vacancy{Cell: 1}, Vacancy{Cell: 2})
+	w.run(2 * firstCellPatience)
+	w.setCells(Vacancy{Cell: 2})
+	w.require(w.source.ID() == id, "it has left for cell %d", w.source.Cell())
+	w.Filter = nil
+	w.setCells(Vacancy{Cell: 1}, Vacancy{Cell: 2})
+	w.require(w.until(5*time.Minute, w.source.Established) && w.source.ID() == id, "it did not open where it had written")
+}

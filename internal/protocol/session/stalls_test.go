@@ -98,3 +98,23 @@ func TestRepairsAreQuickAgainSoonAfterAJam(t *testing.T) {
 	after := w.intake.expected(w.View)
 	w.require(jammed > 12*time.Second && after < jammed/2, "the intake plans with %v in the jam, and %v after it", jammed, after)
 }
+
+// The welcome is lost, and the middle layer comes back with new keys. Each later hello says which blocks died with it.
+func TestAnOpeningIsNotWelcomedOnDeadBlocks(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, lossy().losing(0))
+		w.Filter = func(reply bool) bool { return !reply }
+		w.run(15 * time.Second)
+		w.require(w.intake != nil && w.intake.Stock() > 0, "the intake has no blocks from before the outage")
+		relays := make([]int, lossy().Relays)
+		for i := range relays {
+			relays[i] = i
+		}
+		w.Crash(1, relays, 0, 2*time.Second)
+		w.run(2 * time.Second)
+		w.Filter = nil
+		w.tally = tally{}
+		w.require(w.until(5*time.Minute, w.source.Welcomed), "it was never welcomed")
+		w.require(w.tally.spent[ForControl] == minCopies, "its welcome took %d blocks", w.tally.spent[ForControl])
+	}
+}
