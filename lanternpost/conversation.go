@@ -54,11 +54,12 @@ type Conversation struct {
 	outdated atomic.Bool
 	links    wick.Links // unless cfg has its own
 
-	life    context.Context // ends at Close
-	endLife context.CancelFunc
-	dialled chan struct{} // closed once Open has its session
-	mover   sync.WaitGroup
-	move    atomic.Pointer[move] // nil if there has been none
+	life     context.Context // ends at Close
+	endLife  context.CancelFunc
+	dialled  chan struct{} // closed once Open has its session
+	mover    sync.WaitGroup
+	move     atomic.Pointer[move] // nil if there has been none
+	patience time.Duration        // see firstPatience; it belongs to whoever dials
 
 	mu      sync.Mutex
 	feeding feederState
@@ -71,7 +72,7 @@ type Conversation struct {
 // begins a conversation or returns to one; [Conversation.WaitReady] tells how
 // that went. A folder made with another secret gives [wick.ErrWrongKey].
 func Open(ctx context.Context, address wick.Address, cfg Config) (*Conversation, error) {
-	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), dialled: make(chan struct{})}
+	c := &Conversation{cfg: cfg, address: address, run: rand.Text(), dialled: make(chan struct{}), patience: firstPatience}
 	if cfg.Wick.Links == nil {
 		c.cfg.Wick.Links = &c.links
 	}
