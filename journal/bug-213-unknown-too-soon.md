@@ -1,0 +1,10 @@
+# 213: a codename was called unknown by a node that could not tell
+
+**How it showed.** After a salvage had lost a line, a return was told "unknown" until the node had read its catalogue.
+
+**Cause.** Only the catalogue shows that a line is lost. 3a7307e had returns wait while it is being read. But not before the reading had begun; an editor was still told "not found";
+and a beginning still took the codename, which made two conversations with one ID.
+
+**Mend.** All three wait until the catalogue is whole, from the moment that a desk starts (`Config.Watched`). TestALostLineIsNotTakenForAnUnusedCodename failed without that.
+
+**Cost.** While a desk reads its catalogue, the new conversations that it owns are not listed, though their tips are saved and acknowledged. A request there for a conversation that does not exist waits.
