@@ -55,7 +55,7 @@ func (n *Newsroom) era() uint32 {
 // spare returns what a conversation cannot do without. It has nothing that deleting a document, or blurring, is to take away.
 func (h *head) spare() []byte {
 	spare := head{
-		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Segments: h.Segments, Blurred: h.Entries,
+		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Seals: h.Seals, Segments: h.Segments, Blurred: h.Entries,
 		Chat: h.Chat, Tidy: h.Tidy, Bearing: h.Bearing,
 	}
 	spare.Opened = DayOf(h.Opened)

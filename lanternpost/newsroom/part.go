@@ -38,6 +38,8 @@ func (s *step) saveRecord(r *record) { ledger.Put(s.tx, documentKey(r.Position),
 type parts struct {
 	Name string // random
 	Key  format.DocumentKey
+	// Earlier has the keys of the first parts, if a revocation came while the document was arriving.
+	Earlier []earlierKey `json:",omitempty"`
 	// Archived says that they belong in the archive. Each part then ends at a multiple of
 	// PartSize, at one of the Cuts, or with the document.
 	Archived bool    `json:",omitempty"`
@@ -47,6 +49,22 @@ type parts struct {
 	Spool wick.SessionID `json:",omitzero"`
 	// Hashing is SHA-256's state after the parts so far.
 	Hashing []byte `json:",omitempty"`
+}
+
+// An earlierKey opens the parts that start before an offset.
+type earlierKey struct {
+	Before int64
+	Key    format.DocumentKey
+}
+
+// keyAt returns the key of the part that starts at an offset.
+func (p *parts) keyAt(from int64) *format.DocumentKey {
+	for _, earlier := range p.Earlier {
+		if from < earlier.Before {
+			return &earlier.Key
+		}
+	}
+	return &p.Key
 }
 
 func (p *parts) inSpool() bool { return p.Spool != wick.SessionID{} }
