@@ -1,0 +1,43 @@
+//go:build slowbugs
+
+package attack
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+)
+
+// It needs root, and takes six minutes.
+func TestPingingFindsNoDefaultSourceOnASlowLink(t *testing.T) {
+	if known.Sometimes(t, 505) {
+		return
+	}
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root, for a network namespace")
+	}
+	for _, f := range must.Get(hunt{"volleys", 2, t.TempDir()}.runApart(t.Context()))(t) {
+		if strings.HasSuffix(f.What, "default sources named") && f.Success > luckyShare {
+			t.Errorf("%s: %.2f, where luck gives %.3f", f.What, f.Success, f.Chance)
+		}
+	}
+}
+
+// Together these take some 25 minutes, most of it flicker's.
+func TestAServiceCannotNameASourcesGateways(t *testing.T) {
+	for _, attack := range must.Get(Select([]string{"timing", "casting-vote", "flicker"}))(t) {
+		t.Run(attack.Name, func(t *testing.T) {
+			if known.Sometimes(t, 506) {
+				return
+			}
+			// The findings that follow the first are its controls.
+			found := must.Get(attack.Mount(t.Context(), false, 1))(t).Findings[0]
+			if found.Success > 3*found.Chance {
+				t.Errorf("%s: %.2f, where luck gives %.2f", found.What, found.Success, found.Chance)
+			}
+		})
+	}
+}
