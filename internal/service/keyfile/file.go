@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -133,8 +134,17 @@ func (k *Keys) marshal() []byte {
 // Create writes a file that must not exist yet.
 func (k *Keys) Create(path string) error { return durable.Create(path, k.marshal(), 0o600) }
 
-// Save leaves at path either the whole file or what was there before.
-func (k *Keys) Save(path string) error { return durable.WriteFile(path, k.marshal(), 0o600) }
+// Save leaves at path either the whole file or what was there before. It follows a link, or a root
+// that is kept on a stick would be written in the link's place, on the computer.
+func (k *Keys) Save(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) && !k.HoldsRoot() {
+		target = path
+	} else if err != nil {
+		return err
+	}
+	return durable.WriteFile(target, k.marshal(), 0o600)
+}
 
 // binary is bytes that are written in hex.
 type binary []byte
