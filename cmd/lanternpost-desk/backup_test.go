@@ -91,12 +91,17 @@ func layFolders(t *testing.T, old newsroom.Folder) (desk net.Listener) {
 	return desk
 }
 
-// backUp makes a backup of the old folder. What stands in for `wick cluster backup` then runs a script.
-func backUp(t *testing.T, spool []byte, script string) error {
+// standIn has `wick cluster backup` give a spool, and then run a script.
+func standIn(t *testing.T, spool []byte, script string) {
 	dir := t.TempDir()
 	must.Succeed(t, os.WriteFile(dir+"/spool", spool, 0o600))
 	must.Succeed(t, os.WriteFile(dir+"/wick", fmt.Appendf(nil, "#!/bin/sh\ncp %s/spool $4\n%s", dir, script), 0o700))
 	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+}
+
+// backUp makes a backup of the old folder.
+func backUp(t *testing.T, spool []byte, script string) error {
+	standIn(t, spool, script)
 	return backupCmd{configArg{"old.toml"}, "backup"}.Run(t.Context())
 }
 
@@ -202,5 +207,56 @@ func TestAFurtherCellMayHaveNoFolder(t *testing.T) {
 	must.Succeed(t, os.WriteFile("intake.toml", append(must.Get(os.ReadFile("intake.toml"))(t), "\ncell = 1"...), 0o600))
 	if _, err := loadConfig("old.toml"); err == nil || !strings.Contains(err.Error(), "use a [bucket]") {
 		t.Errorf("its file gives %v", err)
+	}
+}
+
+func TestAMoveReplacesWhatAnEarlierRunCopiedBadly(t *testing.T) {
+	layFolders(t, "old").Close()
+	must.Succeed(t, errors.Join(os.MkdirAll("new/mi/minutes", 0o700), os.WriteFile("new/mi/minutes/7", []byte{2}, 0o600)))
+	must.Succeed(t, moveCmd{"old.toml", "new.toml"}.Run(t.Context()))
+	must.Get(newsroom.Folder("new").Get(t.Context(), "minutes", 7))(t)
+}
+
+// What was folded into the lost part may be in the earlier spool alone.
+func TestTheLastBackupBeforeALossIsKeptUntilOneIsWholeAgain(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, backUp(t, left.empty, ""))
+	for range 2 {
+		err := backUp(t, left.full, "")
+		if kept, _ := os.ReadFile("backup/" + beforeLoss); err == nil || !bytes.Equal(kept, left.empty) {
+			t.Fatalf("the whole backup is gone, for one that gives %v", err)
+		}
+	}
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
+	if exists("backup/" + beforeLoss) {
+		t.Error("it is kept for ever, with all that has been deleted since")
+	}
+}
+
+func TestARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
+	must.Succeed(t, errors.Join(os.RemoveAll("old/mi"), backUp(t, left.full, "")))
+	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	if exists("new/mi") {
+		t.Error("what was deleted before the backup is in the archive again")
+	}
+
+	must.Succeed(t, os.RemoveAll("new"))
+	standIn(t, left.empty, "") // the desks have deleted all the rest since
+	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", true}.Run(t.Context()))
+	for path := range left.archive {
+		if exists("new/" + path) {
+			t.Errorf("%s was deleted after the backup, and is in the archive again", path)
+		}
+	}
+}
+
+func TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, backUp(t, left.empty, ""))
+	standIn(t, left.full, "")
+	if err := (restoreCmd{configArg{"new.toml"}, "backup", true}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
+		t.Errorf("it gives %v", err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
@@ -29,8 +30,6 @@ const (
 	cellMagic        = "wick spool backup "
 )
 
-var errIncomplete = errors.New("the backup lacks some cells")
-
 func cellEntry(cell cells.Cell) string { return fmt.Sprintf(cells.BackupName, cell.Number) }
 
 type clusterBackup struct {
@@ -43,19 +42,25 @@ func (c *clusterBackup) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return s.backUp(ctx, c.File)
+}
+
+func (s *service) backUp(ctx context.Context, path string) error {
+	makeWay := func(next string) error { return backupfile.MakeWay(s.cfg, path, next) }
 	if len(s.cells) > 1 {
-		return writeBackup(c.File, func(w io.Writer) error { return s.backUpAll(ctx, w) })
+		return writeBackup(path, makeWay, func(w io.Writer) error { return s.backUpAll(ctx, w) })
 	}
 	return s.withAdmin(s.cells[0], func(admin *replica.Admin) error {
 		if !s.known { // so there may be other cells
 			return replica.ErrNobodyServes
 		}
-		return writeBackup(c.File, func(w io.Writer) error { return admin.Backup(ctx, w) })
+		return writeBackup(path, makeWay, func(w io.Writer) error { return admin.Backup(ctx, w) })
 	})
 }
 
-// writeBackup leaves at path either a whole backup or what was there before.
-func writeBackup(path string, write func(io.Writer) error) error {
+// writeBackup leaves at path either a whole backup or what was there before. makeWay is given
+// the name of the new one, once that is written, and may keep it from taking the earlier one's place.
+func writeBackup(path string, makeWay func(next string) error, write func(io.Writer) error) error {
 	if err := errors.Join(mayReplace(path), mayReplace(path+incompleteSuffix)); err != nil {
 		return err
 	}
@@ -65,7 +70,10 @@ func writeBackup(path string, write func(io.Writer) error) error {
 	}
 	var lacking error
 	err = write(f)
-	if errors.Is(err, errIncomplete) {
+	if err == nil {
+		err = makeWay(f.Name())
+	}
+	if errors.Is(err, backupfile.ErrIncomplete) {
 		lacking = fmt.Errorf("%s is left as it was, since %w", path, err)
 		path += incompleteSuffix
 		err = nil
@@ -138,7 +146,7 @@ func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 	if err := errors.Join(json.NewEncoder(list).Encode(saved), archive.Close()); err != nil || missing == nil {
 		return err
 	}
-	return errors.Join(errIncomplete, missing)
+	return errors.Join(backupfile.ErrIncomplete, missing)
 }
 
 type clusterRestore struct {

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,7 +57,7 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 	backup := newsroom.Folder(t.TempDir())
 	must.Get(newsroom.Copy(ctx, backup, bucket, true))(t)
 	for _, part := range list() {
-		if part.Name != "mark" {
+		if !strings.HasPrefix(part.Name, "mark") {
 			must.Succeed(t, bucket.Delete(ctx, part.Name))
 		}
 	}
@@ -84,5 +85,7 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 
 	must.Succeed(t, bucket.Delete(ctx, "many"))
 	must.Succeed(t, room.Delete(ctx, c.ID))
-	testnet.Eventually(t, "only the mark is left", func() bool { return len(list()) == 1 })
+	testnet.Eventually(t, "only the mark and the tenancy are left", func() bool {
+		return slices.Equal(list(), []newsroom.Part{{Name: "mark-0"}, {Name: "mark"}})
+	})
 }

@@ -3,13 +3,17 @@ package newsroom
 // This file copies an archive, for a backup, a restore or a move. None of it needs a node.
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +28,8 @@ const (
 	maxCopying = 32
 	// maxNamed is how many lost parts a copy names.
 	maxNamed = 20
+	// maxUnread is how many parts may fail to be read before the fault is taken to be the whole archive's.
+	maxUnread = 100
 )
 
 // Needed returns the parts that a newsroom would look for in its archive, if it were restored from a backup of
@@ -74,39 +80,155 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 	return needed, err
 }
 
-// A copying is one run of [Copy].
+// A copying is one pass over an archive.
 type copying struct {
 	to, from Archive
-	count    atomic.Int64
-	lost     chan error
+	// last says that from is then to be emptied. So every part is read in its new place, and none is passed over that may be sound.
+	last          bool
+	count, unread atomic.Int64
+	lost          chan error
 }
 
 // Copy gives one archive the parts of another that it lacks, and reads each back. Those that are needed it also
 // reads if they are there already, and replaces if they have rotted. If the copy is to count as whole it gives it
-// the mark too. It refuses to copy from one that has no mark. Either may be nil, for none.
+// the mark too. It refuses to copy from one that has no mark, or to another newsroom's. Either may be nil, for none.
 //
-// A part that is damaged, or is needed and nowhere, is left out. Copy then finishes the rest, and names some
-// in an error that is [ErrLost].
+// A part that is damaged or cannot be read, or is needed and nowhere, is left out. Copy then finishes the rest,
+// and names some in an error that is [ErrLost].
 func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
-	if from == nil && len(needed) == 0 {
-		return 0, nil
+	c := new(copying)
+	m, err := c.run(ctx, to, from, needed)
+	if err == nil && whole && from != nil {
+		err = writeMark(ctx, to, markName, m)
 	}
-	if to == nil {
-		return 0, errors.New("there are documents or history to keep: give the desk's file a folder or a bucket")
+	return c.outcome(err)
+}
+
+// BackUp is [Copy], to an archive that no desk is to use.
+func BackUp(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
+	c := new(copying)
+	m, err := c.run(ctx, to, from, needed)
+	if err == nil && from != nil {
+		err = writeMark(ctx, to, markName, mark{Address: m.Address, Backup: true})
 	}
-	if err := findMark(ctx, from); err != nil {
+	return c.outcome(err)
+}
+
+// Move makes the last copy of an archive, and takes its mark to the successor. First it closes the old one. A desk
+// looks at the mark after each part that it puts, so even one that still runs relies on nothing that the copy misses.
+// It can be run again if it is cut short.
+func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
+	c := &copying{last: true}
+	m, err := markFor(ctx, to, from)
+	if err != nil || from == nil {
 		return 0, err
 	}
-	c := &copying{to: to, from: from, lost: make(chan error, maxNamed)}
-	err = c.all(ctx, needed)
-	if err == nil {
-		err = findMark(ctx, from) // or what seemed to be deleted has gone with all the rest
+	if err := writeMark(ctx, from, markName, mark{Address: m.Address, Leaving: true}); err != nil {
+		return 0, err
 	}
-	if err == nil && whole {
-		err = putAndReadBack(ctx, to, markName, 0, markText)
+	err = checkApart(ctx, to, from)
+	if err == nil {
+		_, err = c.run(ctx, to, from, nil)
+	}
+	if err == nil {
+		err = EndTenancies(ctx, to)
 	}
 	if err != nil {
-		return c.count.Load(), err
+		return c.outcome(errors.Join(err, reopen(context.WithoutCancel(ctx), from, m)))
+	}
+	err = writeMark(ctx, to, markName, m)
+	if err == nil {
+		err = impatient{from}.Delete(ctx, markName)
+	}
+	return c.outcome(err)
+}
+
+// reopen gives an archive back to its desks, unless it has gone, as when its disk is unmounted.
+func reopen(ctx context.Context, a Archive, m mark) error {
+	if _, err := findMark(ctx, a); err != nil {
+		return err
+	}
+	return writeMark(ctx, a, markName, m)
+}
+
+// checkApart fails if two archives are one.
+func checkApart(ctx context.Context, to, from Archive) error {
+	name := "probe-" + rand.Text()
+	if err := writeMark(ctx, to, name, mark{}); err != nil {
+		return err
+	}
+	same, err := readMark(ctx, from, name, new(mark))
+	if same {
+		err = errors.New("both files lead to the same folder or bucket: do not empty it")
+	}
+	return errors.Join(err, impatient{to}.Delete(ctx, name))
+}
+
+// EndTenancies leaves an archive to whichever clusters of its newsroom are next given it.
+func EndTenancies(ctx context.Context, a Archive) error {
+	names, err := ListNames(ctx, a)
+	for name := range names {
+		if strings.HasPrefix(name, tenancyPrefix) {
+			err = errors.Join(err, impatient{a}.Delete(ctx, name))
+		}
+	}
+	return err
+}
+
+// ListNames returns every name that has a part in an archive, which may be nil.
+func ListNames(ctx context.Context, a Archive) (map[string]bool, error) {
+	names := map[string]bool{}
+	if a == nil {
+		return names, nil
+	}
+	for part, err := range (impatient{a}).Parts(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		names[part.Name] = true
+	}
+	return names, nil
+}
+
+// markFor returns the mark that a whole copy is to have. It fails if there may be no copy.
+func markFor(ctx context.Context, to, from Archive) (mark, error) {
+	if from == nil {
+		return mark{}, nil
+	}
+	if to == nil {
+		return mark{}, errors.New("there are documents or history to keep: give the desk's file a folder or a bucket")
+	}
+	var present mark
+	if _, err := readMark(ctx, to, markName, &present); err != nil {
+		return mark{}, err
+	}
+	m, err := findMark(ctx, from)
+	return mark{Address: cmp.Or(m.Address, present.Address)}, cmp.Or(err, m.agrees(present))
+}
+
+// run copies the parts, and returns the mark that is to go with them.
+func (c *copying) run(ctx context.Context, to, from Archive, needed []Part) (mark, error) {
+	if from == nil && len(needed) > 0 {
+		return mark{}, ErrOtherArchive
+	}
+	m, err := markFor(ctx, to, from)
+	if err != nil || from == nil {
+		return m, err
+	}
+	c.to = impatient{to}
+	c.from = impatient{from}
+	c.lost = make(chan error, maxNamed)
+	if err := c.all(ctx, needed); err != nil {
+		return m, err
+	}
+	_, err = findMark(ctx, from) // or what seemed to be deleted has gone with all the rest
+	return m, err
+}
+
+// outcome names what is lost, unless the copy has failed.
+func (c *copying) outcome(failure error) (copied int64, err error) {
+	if failure != nil {
+		return c.count.Load(), failure
 	}
 	for len(c.lost) > 0 {
 		err = errors.Join(err, <-c.lost)
@@ -115,33 +237,41 @@ func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (co
 }
 
 func (c *copying) all(ctx context.Context, needed []Part) error {
-	seen := map[Part]bool{{markName, 0}: true}
+	seen := map[Part]bool{}
 	for part, err := range c.to.Parts(ctx) {
 		if err != nil {
 			return err
 		}
-		seen[part] = true
+		seen[part] = !c.last
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxCopying)
 	for _, part := range needed {
 		seen[part] = true
-		g.Go(func() error {
-			if _, err := c.to.Get(ctx, part.Name, part.Number); err == nil {
-				return nil
-			}
-			return c.one(ctx, part, true)
-		})
+		g.Go(func() error { return c.mend(ctx, part, true) })
 	}
 	for part, err := range c.from.Parts(ctx) {
 		if err != nil {
 			return errors.Join(g.Wait(), err)
 		}
-		if !seen[part] {
-			g.Go(func() error { return c.one(ctx, part, false) })
+		if done, there := seen[part]; !done && !isMark(part) {
+			g.Go(func() error {
+				if there {
+					return c.mend(ctx, part, false)
+				}
+				return c.one(ctx, part, false)
+			})
 		}
 	}
 	return g.Wait()
+}
+
+// mend copies a part unless it can be read in its new place.
+func (c *copying) mend(ctx context.Context, part Part, needed bool) error {
+	if _, err := c.to.Get(ctx, part.Name, part.Number); err == nil {
+		return nil
+	}
+	return c.one(ctx, part, needed)
 }
 
 func (c *copying) one(ctx context.Context, p Part, needed bool) error {
@@ -151,30 +281,60 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 	case missing && !needed:
 		return nil // it has just been deleted
 	case missing || errors.Is(err, ErrLost):
-		select {
-		case c.lost <- fmt.Errorf("%s/%d %w", p.Name, p.Number, ErrLost):
-		default:
-		}
+		c.leaveOut(fmt.Errorf("%s/%d %w", p.Name, p.Number, ErrLost))
 		return nil
 	case err != nil:
-		return err
+		unread := c.unread.Add(1)
+		if c.last || unread > maxUnread || ctx.Err() != nil {
+			return err
+		}
+		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))
+		return nil
 	}
 	c.count.Add(1)
 	return putAndReadBack(ctx, c.to, p.Name, p.Number, sealed)
 }
 
-// Unmark ends a move. It takes the mark off the archive that has been copied whole, so that a desk
-// that is still given that one adds nothing to it. It fails if the two are the same.
-func Unmark(ctx context.Context, old, successor Archive) error {
-	if old == nil {
-		return nil
+func (c *copying) leaveOut(why error) {
+	select {
+	case c.lost <- why:
+	default:
 	}
-	if err := old.Delete(ctx, markName); err != nil {
-		return err
+}
+
+// An impatient archive gives up on any one answer that stalls.
+type impatient struct{ Archive }
+
+func (a impatient) Put(ctx context.Context, name string, n int, part []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	return a.Archive.Put(ctx, name, n, part)
+}
+
+func (a impatient) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	return a.Archive.Get(ctx, name, n)
+}
+
+func (a impatient) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	return a.Archive.Delete(ctx, name)
+}
+
+func (a impatient) Parts(ctx context.Context) iter.Seq2[Part, error] {
+	return func(yield func(Part, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		stalled := time.AfterFunc(archiveTimeout, func() { cancel(errors.New("the list of its parts has stalled")) })
+		defer stalled.Stop()
+		for part, err := range a.Archive.Parts(ctx) {
+			stalled.Stop()
+			if !yield(part, cmp.Or(context.Cause(ctx), err)) {
+				return
+			}
+			stalled.Reset(archiveTimeout)
+		}
 	}
-	err := findMark(ctx, successor)
-	if errors.Is(err, ErrOtherArchive) {
-		return errors.Join(errors.New("both files lead to the same folder or bucket: do not empty it"), old.Put(ctx, markName, 0, markText))
-	}
-	return err
 }

@@ -30,6 +30,7 @@ type archiveHealth struct {
 	putFailed   atomic.Bool // the latest Put
 	probeFailed atomic.Bool // the latest probe
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
+	alone       atomic.Bool // and no other cluster of this cell may be using it
 	errors      atomic.Int64
 	lost        atomic.Int64
 }
@@ -59,7 +60,7 @@ func (n *Newsroom) ProbeArchive(ctx context.Context) {
 			n.cfg.Log.Error("the archive fails: check that it is up, and its address and keys", "err", err)
 			pause = maxRetry
 		}
-		if sleep(ctx, pause) != nil {
+		if n.keepTenancy(ctx, pause) != nil {
 			return
 		}
 	}

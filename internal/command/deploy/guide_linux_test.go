@@ -214,7 +214,6 @@ func followGuide(t *testing.T, checkout string) {
 	m.follow(t, "Back up and restore", 1, "")
 	wipe(t, "desk1", "desk2", "desk4")
 	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
-	restore := m.blocks["Back up and restore"]
 	m.follow(t, "Back up and restore", 1, "desk1 desk2 desk4")
 	openDocuments(t, "desk2", 1)
 
@@ -230,8 +229,7 @@ func followGuide(t *testing.T, checkout string) {
 	wipe(t, "desk2", "desk4")
 	m.follow(t, "When most disks are gone", 1, "")
 	do(t, "ssh root@desk1.example.org mv /var/lib/wick/spool /var/lib/wick/kept")
-	m.blocks["Back up and restore"] = restore
-	m.follow(t, "Back up and restore", 1, "desk1 desk2 desk4")
+	m.follow(t, "When most disks are gone", 1, "desk1 desk2 desk4")
 	openDocuments(t, "desk4", 2)
 
 	// The stolen desk gives way to a clean machine, which must be filled by its peers and found no cluster of its own.

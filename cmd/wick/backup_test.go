@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/cells"
+)
+
+func TestNoBackupDestroysOneThatMayHoldMore(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	path := filepath.Join(t.TempDir(), "backup")
+	backup := &clusterBackup{file, path}
+	kept := func(want []byte) bool {
+		has := func(path string) bool { return bytes.Equal(must.Get(os.ReadFile(path))(t), want) }
+		return slices.ContainsFunc(must.Get(filepath.Glob(path+"*"))(t), has)
+	}
+	must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: "account", Value: []byte("x")}))
+	must.Succeed(t, backup.Run(ctx))
+	monday := must.Get(os.ReadFile(path))(t)
+	must.Succeed(t, backup.Run(ctx))
+	tuesday := must.Get(os.ReadFile(path))(t)
+	if kept(monday) {
+		t.Error("backups of one cluster pile up")
+	}
+
+	s.Stop(0)
+	must.Succeed(t, (&clusterSalvage{file, path, true}).Run(ctx))
+	if !kept(tuesday) {
+		t.Error("a salvage has destroyed the last backup")
+	}
+
+	salvaged := must.Get(os.ReadFile(path))(t)
+	must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
+	must.Succeed(t, (&clusterCreate{file}).Run())
+	s.Start()
+	must.Succeed(t, backup.Run(ctx))
+	if !kept(salvaged) || !kept(tuesday) {
+		t.Error("the backup of a new and empty cluster has destroyed the old one's")
+	}
+}
+
+func TestABackupThatKnowsOfFewerCellsReplacesNone(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	path := filepath.Join(t.TempDir(), "backup")
+	must.Succeed(t, (&clusterBackup{file, path}).Run(ctx))
+	whole := must.Get(os.ReadFile(path))(t)
+
+	forgetful := must.Get(file.findService(ctx))(t)
+	forgetful.cells = cells.List{forgetful.own()}
+	wantError(t, forgetful.backUp(ctx, path), "has cell 1")
+	if !bytes.Equal(must.Get(os.ReadFile(path))(t), whole) {
+		t.Error("the only copy of cell 1 is gone")
+	}
+}

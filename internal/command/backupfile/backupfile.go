@@ -1,0 +1,97 @@
+// Package backupfile sees that a backup of the spool never destroys an earlier one that holds more.
+// Only a later backup of the very same clusters is known to have all that is still wanted.
+package backupfile
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/base/durable"
+	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/service/cells"
+	"example.org/wick/internal/service/store/replica"
+)
+
+// ErrIncomplete means that a backup must not take an earlier one's place.
+var ErrIncomplete = errors.New("the backup lacks some cells")
+
+// MakeWay reads the backup at next through, and fails unless that may then be renamed to path. cfg is any node's.
+func MakeWay(cfg intake.Config, path, next string) error {
+	later, err := lineages(cfg, next)
+	if err != nil {
+		return fmt.Errorf("the new backup cannot be read back: %w", err)
+	}
+	earlier, err := lineages(cfg, path)
+	known := cells.Load(cfg.Dir)
+	same := true
+	for _, number := range slices.Sorted(maps.Keys(earlier)) {
+		cell, _ := known.Find(number)
+		lineage, saved := later[number]
+		switch {
+		case saved:
+			same = same && lineage.Continues(earlier[number])
+		case cell.Admission != directory.Retired:
+			return fmt.Errorf("%w: %s has cell %d, of which this desk knows nothing. Restore that cell, or if it has been retired, move that file away", ErrIncomplete, path, number)
+		}
+	}
+	if err != nil {
+		return Keep(path, "it cannot be read with this node's key, or is damaged")
+	}
+	if !same {
+		return Keep(path, "it is from before a restore, or of another cluster")
+	}
+	return nil
+}
+
+// Keep gives the backup at path, if there is one, a name that nothing will replace, and says so.
+func Keep(path, why string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil
+	}
+	for n := 1; err == nil; n++ {
+		kept := fmt.Sprintf("%s.kept-%d", path, n)
+		_, err = os.Lstat(kept)
+		if errors.Is(err, fs.ErrNotExist) {
+			fmt.Printf("The earlier backup is kept as %s, since %s. Delete it once you know that nothing is missing.\n", kept, why)
+			return errors.Join(os.Rename(path, kept), durable.SyncDir(filepath.Dir(path)))
+		}
+	}
+	return err
+}
+
+// lineages returns where each of a backup's cells comes from. If it fails, it still names the cells that it can.
+func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error) {
+	found := map[uint8]replica.Lineage{}
+	read := func(backup io.ReadCloser, err error) error {
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		spool, err := spoolconfig.Of(cfg)
+		if err == nil {
+			found[uint8(cfg.Cell)], err = replica.ReadLineage(spool, backup)
+		}
+		return err
+	}
+	several, err := zip.OpenReader(path)
+	if err != nil {
+		return found, read(os.Open(path))
+	}
+	defer several.Close()
+	for _, file := range several.File {
+		if matched, _ := fmt.Sscanf(file.Name, cells.BackupName, &cfg.Cell); matched > 0 {
+			err = errors.Join(err, read(file.Open()))
+		}
+	}
+	return found, err
+}
