@@ -97,6 +97,22 @@ func TestACertificateThatHasRunOutLosesNothing(t *testing.T) {
 	must.Get(io.ReadFull(stream, make([]byte, len("meanwhile"))))(t)
 }
 
+func TestAClusterWhoseCertificatesHaveRunOutMayBeRestarted(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{Intakes: 3}, 0)
+	o.Start()
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
+	file := fileOf(t, o.Configs[0])
+	whole := func() bool { return (&clusterWhole{file}).Run(t.Context()) == nil }
+	o.Stop(2)
+	if whole() {
+		t.Error("a second node may be restarted while one is down")
+	}
+	o.Nodes[2] = must.Get(intake.Listen(t.Context(), o.Configs[2]))(t)
+	statusSays(t, file, false, "gave up its shards, since its certificate has run out")
+	testnet.Eventually(t, "the cluster to be whole", whole)
+}
+
 func TestARevocationWithSeveralCellsAndABackupFromBeforeIt(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)

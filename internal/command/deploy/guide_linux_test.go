@@ -234,11 +234,13 @@ func followGuide(t *testing.T, checkout string) {
 
 	// The stolen desk gives way to a clean machine, which must be filled by its peers and found no cluster of its own.
 	wipe(t, "desk2")
+	do(t, "cp service.key ~/stolen.key")
 	m.follow(t, "After a theft", 1, "desk1 desk2 desk4")
 	sendDocument(t, first, 3)
 	openDocuments(t, "desk2", 3)
 
-	m.follow(t, "Cells", 2, "desk5 desk1 desk2 desk4")
+	m.follow(t, "Cells", 1, "desk5 desk1 desk2 desk4")
+	m.follow(t, "Cells", 2, "desk5")
 	do(t, "ssh root@desk1.example.org 'wick cluster open /etc/wick/intake.toml 1 && wick cluster close /etc/wick/intake.toml 1'")
 	testnet.Eventually(t, "the closed cell to be retired", func() bool { return exec.Command("sh", "-ec", m.blocks["Cells"][0]).Run() == nil })
 	m.blocks["Cells"] = m.blocks["Cells"][1:]
@@ -335,12 +337,14 @@ func checkMistakes(t *testing.T) {
 	const state = "ssh root@desk1.example.org 'cat /etc/wick/desk.toml && systemctl is-active lanternpost-desk'"
 	before := do(t, state)
 	for script, want := range map[string]string{
-		`sed -i s/keep_days/keep_daze/ hosts.toml; wick network init`:                                                  `unknown key "keep_daze"; remove it, or check its spelling`,
-		`sed -i 's/^.desk.$/node.metrics = ":99999"\n&/' hosts.toml; wick network init`:                                "set metrics to a port",
-		`echo mine >install.sh; wick network init || ! grep mine install.sh`:                                           "install.sh was not written by",
-		`rm machines/order; wick network init`:                                                                         "machines was not written by",
-		`echo x >machines/desk1.example.org/etc/bucket.key; sh install.sh desk1.example.org`:                           "the access key, then the secret key",
-		`sed -i s/0.0.0.0/192.0.2.201/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`: "wick@relay has stopped",
+		`sed -i s/keep_days/keep_daze/ hosts.toml; wick network init`:                                                              `unknown key "keep_daze"; remove it, or check its spelling`,
+		`sed -i 's/^.desk.$/node.metrics = ":99999"\n&/' hosts.toml; wick network init`:                                            "set metrics to a port",
+		`echo mine >install.sh; wick network init || ! grep mine install.sh`:                                                       "install.sh was not written by",
+		`rm machines/order; wick network init`:                                                                                     "machines was not written by",
+		`cp ~/stolen.key service.key; cp ~/stolen.key machines/desk1.example.org/etc/service.key; sh install.sh desk1.example.org`: "from before a revocation",
+		`cp /media/root/root.key .; wick key revoke root.key service.key --keep-all; wick network status`:                          "revocation is not published",
+		`echo x >machines/desk1.example.org/etc/bucket.key; sh install.sh desk1.example.org`:                                       "the access key, then the secret key",
+		`sed -i s/0.0.0.0/192.0.2.201/ machines/relay1a.example.org/etc/relay.toml; sh install.sh relay1a.example.org`:             "wick@relay has stopped",
 	} {
 		out := do(t, "rm -rf ~/copy && mkdir ~/copy && cp -r *.* machines keys desk-files founders ~/copy && ln -s $PWD/dist ~/copy && cd ~/copy && ! ("+script+")")
 		if !strings.Contains(out, want) || do(t, state) != before {

@@ -27,11 +27,31 @@ func Init(hostsPath, root string, out io.Writer) error {
 		return err
 	}
 	gone, come := f.changedAuthorities(&plan.Network)
-	if len(gone)+len(come) > 0 {
+	if len(gone) == 1 && len(come) == 1 && f.isProposed(come[0]) { // a revocation or a renewal cannot wait for a guest
+		fmt.Fprintf(out, "The authority %s is left out, until its replacement is approved.\n", come[0].Address)
+		f.machines = slices.DeleteFunc(f.machines, func(m *machine) bool { return m.Peer == come[0] })
+	} else if len(gone)+len(come) > 0 {
 		return fmt.Errorf("%s, but sources trust only the authorities in %s; undo that in %s and %s, or run `wick network replace` if you mean it",
 			describeChange(gone, come), f.path(netplan.NetworkFile), f.hostsPath, f.path(keysDir))
 	}
-	return f.finish(plan, out)
+	if err := f.finish(plan, out); err != nil {
+		return err
+	}
+	if root != "" && slices.ContainsFunc(f.hosts.Guests, f.isOwnCell) {
+		fmt.Fprintf(out, "Your other cells' desks need their new keys too: see \"Cells\" in docs/deploy.md.\n")
+	}
+	return nil
+}
+
+// isProposed reports whether an authority waits for its replacement to be approved.
+func (f *folder) isProposed(successor directory.Peer) bool {
+	p, err := loadProposal(f.path(proposalFile))
+	return err == nil && p.Proposed.Successor == successor
+}
+
+// isOwnCell reports whether a guest is a desk of this folder's newsroom.
+func (f *folder) isOwnCell(guest stanza) bool {
+	return slices.ContainsFunc(f.own(directory.IntakeTier), func(m *machine) bool { return m.Service == guest.Service })
 }
 
 // prepare makes any keys that are missing, and returns a plan with the list's nodes.

@@ -1,0 +1,71 @@
+package deploy_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+)
+
+// pretendMachines lays out install.sh with two relays and two desks, which all run and need a restart. Their ssh does nothing but
+// note what it is asked to change, in the file done, and first runs the script in the file fault.
+const pretendMachines = `
+	mkdir -p bin keys dist/linux-amd64
+	cd dist/linux-amd64 && touch wick wick-node lanternpost-desk && cd ../..
+	touch service.key done
+	for host in relay1 relay2 desk1 desk2; do
+		mkdir -p machines/$host/etc
+		echo $host >>machines/order
+		printf %s ${host%?} >machines/$host/role
+		touch keys/$host.key machines/$host/etc/identity.key machines/$host/etc/service.key $host.runs
+	done
+	echo : >bin/sleep
+	cat >bin/ssh <<'END'
+#!/bin/sh
+[ "$1" != -n ] && cat >/dev/null || shift
+host=${1#root@}
+. ./fault
+case "$*" in
+*uname*) echo x86_64 ;;
+*is-active*) [ -e $host.runs ] ;;
+*"systemctl start"*) echo start $host >>done ;;
+*"systemctl restart"*) echo restart $host >>done ;;
+*"cluster create"*) echo found $host >>done ;;
+esac
+END
+	chmod +x bin/*
+`
+
+func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ before, fault, done string }{
+		"none": {done: "restart relay1 restart relay2 restart desk1 restart desk2"},
+		"a connection is refused when it asks whether a node runs": {
+			fault: `case "$*" in *relay1*is-active*) [ -e refused ] || { touch refused; exit 255; } esac`,
+		},
+		"or whether it needs a restart": {fault: `case "$*" in *relay1*"test -e"*) exit 255; esac`},
+		"a setting stops each node": {
+			fault: `case "$*" in *"systemctl restart"*) rm $host.runs; esac`, done: "restart relay1",
+		},
+		"and it is run again":                  {before: "rm relay1.runs", done: "start relay1"},
+		"a new desk's name is mistyped":        {before: "rm desk?.runs", fault: "[ $host != desk2 ] || exit 255"},
+		"init has not followed a revocation":   {before: "echo revoked >service.key"},
+		"or the deletion of a stolen identity": {before: "rm keys/desk2.key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
+			must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(c.fault), 0o600)))
+			shell(t, dir, pretendMachines+c.before)
+			said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh`, dir).CombinedOutput()
+			done := strings.Join(strings.Fields(string(must.Get(os.ReadFile(filepath.Join(dir, "done")))(t))), " ")
+			if (err == nil) != (name == "none") || done != c.done {
+				t.Errorf("it has done %q, and gives %v:\n%s", done, err, said)
+			}
+		})
+	}
+}
