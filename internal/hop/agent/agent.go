@@ -22,6 +22,7 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/limits"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/update"
 )
 
 // Config is what an Agent needs. The callbacks may be nil. They are made
@@ -54,7 +55,7 @@ type Config struct {
 // An Agent runs a keeper. When its node has left the View, it starts a new generation.
 type Agent struct {
 	cfg     Config
-	keeper  *keeper // only Run uses it, but for its clock
+	keeper  *keeper // only Run uses it, but for its clock and its follower
 	outage  atomic.Bool
 	gossip  *gossip
 	view    atomic.Pointer[directory.View]
@@ -67,7 +68,7 @@ type Agent struct {
 	mu         sync.Mutex
 	conns      [limits.Authorities]*link.Conn // by seat; some may be nil or closed
 	descriptor []byte
-	edition    *Edition
+	publishes  bool // it is a gateway, and has made an Edition
 	silent     bool
 }
 
@@ -92,8 +93,8 @@ func (a *Agent) Clock() *Clock { return a.keeper.clock }
 // Run works until ctx ends, and then erases every key.
 func (a *Agent) Run(ctx context.Context) {
 	k := a.keeper
-	a.majorityAt = time.Now()
 	next := a.act(k.advance(time.Now()))
+	a.majorityAt = time.Now() // no authority has been dialled yet, however long the keys took
 	defer func() { k.ring.Erase() }()
 
 	var peers Diallers[directory.Peer]
@@ -184,7 +185,7 @@ func (a *Agent) act(t turn) (next time.Time) {
 	}
 	if t.edition != nil {
 		a.mu.Lock()
-		a.edition = t.edition
+		a.publishes = true
 		a.mu.Unlock()
 		if a.cfg.OnEdition != nil {
 			a.cfg.OnEdition(t.edition)
@@ -193,14 +194,20 @@ func (a *Agent) act(t turn) (next time.Time) {
 	return t.next
 }
 
-// greet starts a link. An authority's disk may be old or empty, so a gateway
-// first hands back what they last signed.
+// greet starts a link. An authority's disk may be old or empty, so a node first hands back what it last
+// signed, which it must date its next opinion after. A gateway hands back the others' too.
 func (a *Agent) greet(seat int, c *link.Conn) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.conns[seat] = c
-	if a.edition != nil {
-		c.Queue(KindUpdate, a.edition.Since(nil))
+	held := a.keeper.follower.Held()
+	last := directory.Bulletin{Replacements: held.Replacements}
+	last.Opinions[seat] = held.Opinions[seat]
+	if a.publishes {
+		last.Opinions = held.Opinions
+	}
+	if last.Opinions != (directory.Opinions{}) {
+		c.Queue(KindUpdate, update.Encode(last, directory.Bulletin{}))
 	}
 	if a.cfg.Charter != nil {
 		c.Send(KindCharter, []byte(a.cfg.Charter.Signed)) // even from a node that is unfit: it may hold a revocation

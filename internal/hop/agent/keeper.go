@@ -169,6 +169,9 @@ func (k *keeper) rotate(now time.Time, epoch directory.Epoch, t *turn) {
 	}
 	if k.ring == nil {
 		k.ring = keyring.New(epoch)
+		for k.lists(k.ring.Generation()) {
+			k.ring = keyring.New(epoch)
+		}
 		k.born = now
 	} else if epoch <= k.epoch {
 		return

@@ -77,6 +77,31 @@ func TestOneAuthorityNeitherHoldsACharterBackNorBringsItForward(t *testing.T) {
 	}
 }
 
+// The first lies, the second is honest, and the third is down.
+func TestOneAuthorityUndoesNoCharterWhileAnotherIsDown(t *testing.T) {
+	b := newBench(t, 2, time.Hour)
+	stolen := b.nodes[len(b.nodes)-1]
+	stolen.Report = directory.Report{Admission: directory.Retired, Certificate: benchRoot.Certify(stolen.Identity, charter.Certificate{Until: charter.Never})}
+	old := benchRoot.Charter(0, 1, []byte("unsealed"))
+	revocation := benchRoot.Charter(1, 2, nil)
+	for name, held := range map[string][]*charter.Charter{
+		"an old charter": {old, revocation},
+		"an old card":    {old, benchRoot.Charter(0, 2, []byte("sealed"))},
+		"no charter":     {nil, revocation},
+	} {
+		v := b.viewOf(t, held...)
+		if len(v.Intakes(stolen.Service)) > 0 {
+			t.Errorf("with %s, a new source sends to the node", name)
+		}
+		if v.Cell(stolen.Service, 0).Admission == directory.Retired {
+			t.Errorf("with %s, the node retires its cell", name)
+		}
+	}
+	if len(b.viewOf(t, old, old).Intakes(stolen.Service)) == 0 {
+		t.Error("two that agree are not enough")
+	}
+}
+
 func TestNoAuthorityCanForgeACard(t *testing.T) {
 	b := newBench(t, 2, time.Hour)
 	forged := *rootkey.New([32]byte{2}).Charter(0, 1, []byte("seal it to me"))

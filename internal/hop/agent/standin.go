@@ -16,6 +16,8 @@ const (
 	// countersignEvery holds a node to the six generations a minute that the authorities
 	// allow, since each wakes every source.
 	countersignEvery = 10 * time.Second
+	// A notice that is not certified within noticePatience may be for a generation that has left the View before.
+	noticePatience = 3 * countersignEvery
 	// maxOpen bounds the notices of one node that a gateway has countersigned, and that are not certified.
 	maxOpen = 4
 )
@@ -72,7 +74,8 @@ func (k *keeper) needsNotice() bool {
 	signed := k.follower.Tally().View
 	self, known := signed.Lookup(k.identity.Key())
 	e := signed.Entry(self.ID)
-	return known && (!e.Status.Listed() || e.Generation != k.ring.Generation())
+	earlierRun := k.ring.Lacks(k.network.Epoch(signed.Began()), e.Key) // which drew the same generation
+	return known && (!e.Status.Listed() || e.Generation != k.ring.Generation() || earlierRun)
 }
 
 // startsAfresh reports whether the node needs a notice, and a new generation to give it for. Its
@@ -89,7 +92,19 @@ func (k *keeper) startsAfresh(epoch directory.Epoch) bool {
 		return k.now.Sub(k.born) >= countersignEvery
 	}
 	certified := k.follower.Notice(k.identity.Key())
-	return certified != nil && certified.Generation == k.ring.Generation() && certified.Key(epoch) == directory.MixingKey{}
+	if certified == nil || certified.Generation != k.ring.Generation() {
+		return k.now.Sub(k.born) >= noticePatience
+	}
+	return certified.Key(epoch) == directory.MixingKey{}
+}
+
+// lists reports whether the View, or the authorities' part of it, has this node under a generation.
+func (k *keeper) lists(generation directory.Generation) bool {
+	if k.view == nil {
+		return false
+	}
+	self, known := k.view.Lookup(k.identity.Key())
+	return known && (k.view.Entry(self.ID).Generation == generation || k.follower.Tally().View.Entry(self.ID).Generation == generation)
 }
 
 // giveNotice signs a notice if the node needs one: for a new generation, and then once an epoch.

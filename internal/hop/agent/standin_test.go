@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/hop/keyring"
 	"example.org/wick/internal/hop/limits"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
@@ -171,6 +172,40 @@ func TestARestartedNodeIsUsableWithNoAuthority(t *testing.T) {
 	if after := o.viewAt(o.gateway); !alike(after, before) || len(o.gateway.edition.Notices) > 0 {
 		t.Error("the authorities' return changed the view, or left a notice standing")
 	}
+}
+
+// There are only 4,096 generations, and a node that has just started cannot know which it has had.
+func TestARestartThatDrawsTheListedGenerationIsUsableWithNoAuthority(t *testing.T) {
+	o := newOutage(t)
+	listed := o.relay.ring.Generation()
+	o.restart(o.relay)
+	o.draw(o.relay, listed)
+	o.gossip()
+	o.gossip()
+	o.usable("a relay", o.relay)
+}
+
+func TestANodeDrawsAgainIfTheGatewaysWillNotHaveItsGeneration(t *testing.T) {
+	o := newOutage(t)
+	o.restart(o.relay)
+	o.tell(o.gateway.bulletin(), o.relay)
+	for _, g := range o.gateways {
+		g.departed[stay{o.relay.ID, o.relay.own.Generation}] = o.now
+	}
+	for range 2 * noticePatience / (5 * time.Second) {
+		o.gossip()
+		o.pass(4 * time.Second)
+	}
+	o.usable("a relay", o.relay)
+}
+
+// draw has a node that has just started turn out to have drawn that generation.
+func (o *outage) draw(n *benchNode, generation directory.Generation) {
+	for n.ring.Generation() != generation {
+		n.ring = keyring.New(n.epoch)
+	}
+	n.epoch--
+	n.turn(o.now)
 }
 
 func TestTheAuthoritiesOverruleANotice(t *testing.T) {

@@ -46,11 +46,11 @@ const (
 	// idleAfter frees the link of a node that has long been given up.
 	idleAfter = 30 * time.Second
 
-	// A node needs one descriptor for each start or eviction, and a gateway sends
+	// A node needs one descriptor for each start or eviction, and sends
 	// one update, as an intake node does one charter. More only make the authority work, and are made to wait.
 	maxFrameRate  = 1
 	maxFrameBurst = 4
-	// An update is dear to verify, so beyond a burst each gateway has one read in this time, however often it dials.
+	// An update is dear to verify, so beyond a burst each node has one read in this time, however often it dials.
 	remindEvery = 10 * time.Second
 )
 
@@ -323,7 +323,8 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 			return err
 		}
 	}
-	if s.edition == a.edition {
+	toNode := a.network.Authority(s.conn.Peer()) < 0
+	if s.edition == a.edition || toNode && !a.core.speaksToNodes(now) {
 		return nil
 	}
 	if s.descriptors != nil {

@@ -75,6 +75,12 @@ func (r *Ring) Live(e directory.Epoch) (live []Key) {
 	return live
 }
 
+// Lacks reports whether key is given for an epoch for which the ring has another.
+func (r *Ring) Lacks(e directory.Epoch, key directory.MixingKey) bool {
+	at := int(e - r.first)
+	return key != directory.MixingKey{} && at >= 0 && at < len(r.keys) && r.keys[at].Public().Bytes() != key
+}
+
 // Descriptor returns the public halves, unsigned.
 func (r *Ring) Descriptor(now time.Time) *directory.Descriptor {
 	d := &directory.Descriptor{Made: now, Generation: r.generation, First: r.first}
