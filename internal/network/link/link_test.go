@@ -111,34 +111,58 @@ func TestFrames(t *testing.T) {
 	}
 }
 
-// Each request for a key update has TLS queue an answer, which the peer need never read.
-func TestAskingForAKeyUpdateEndsTheLink(t *testing.T) {
+// byHand opens a stranger's link, on which say sends handshake records that crypto/tls never would:
+// RFC 8446, sections 5.2 and 7.3.
+func byHand(t *testing.T) (say func(record []byte), far *Conn) {
 	address, _, conns := serve(t, anyone)
 	var secrets bytes.Buffer
 	near, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &secrets})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer near.Close()
-	far := <-conns
-	defer far.Close()
+	far = <-conns
+	t.Cleanup(func() { near.Close(); far.Close() })
 	if near.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 		t.Skip("the test speaks only AES")
 	}
+	far.SetReadDeadline(time.Now().Add(10 * time.Second))
 
-	// crypto/tls never asks, so the record is made by hand: RFC 8446, sections 4.6.3, 5.2 and 7.3.
 	secret, _ := hex.DecodeString(regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(secrets.String())[1])
 	key, _ := hkdf.Expand(sha256.New, secret, "\x00\x10\x09tls13 key\x00", 16)
-	nonce, _ := hkdf.Expand(sha256.New, secret, "\x00\x0c\x08tls13 iv\x00", 12)
+	iv, _ := hkdf.Expand(sha256.New, secret, "\x00\x0c\x08tls13 iv\x00", 12)
 	block, _ := aes.NewCipher(key)
 	aead, _ := cipher.NewGCM(block)
-	header := []byte{23, 3, 3, 0, 22}
-	request := []byte{24, 0, 0, 1, 1, 22}
-	near.NetConn().Write(aead.Seal(bytes.Clone(header), nonce, request, header))
+	var sent byte
+	return func(record []byte) {
+		nonce := bytes.Clone(iv)
+		nonce[len(nonce)-1] ^= sent
+		sent++
+		size := len(record) + 1 + aead.Overhead()
+		header := []byte{23, 3, 3, byte(size >> 8), byte(size)}
+		near.NetConn().Write(aead.Seal(bytes.Clone(header), nonce, append(record, 22), header))
+	}, far
+}
 
-	far.SetReadDeadline(time.Now().Add(10 * time.Second))
+// Each request for a key update (section 4.6.3) has TLS queue an answer, which the peer need never read.
+func TestAskingForAKeyUpdateEndsTheLink(t *testing.T) {
+	say, far := byHand(t)
+	say([]byte{24, 0, 0, 1, 1})
 	if _, _, err := far.Receive(); !errors.Is(err, net.ErrClosed) || far.socket.backlog() > 0 {
 		t.Errorf("got %v, with a backlog of %d bytes", err, far.socket.backlog())
+	}
+}
+
+// TLS would keep 256 KiB of it, for as long as the last byte does not come.
+func TestAStrangerCannotLeaveALongHandshakeMessageUnfinished(t *testing.T) {
+	say, far := byHand(t)
+	go func() {
+		say([]byte{11, 4, 0, 0})
+		for range 4 {
+			say(make([]byte, 8<<10))
+		}
+	}()
+	if _, _, err := far.Receive(); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the link was left open")
 	}
 }
 
