@@ -196,6 +196,44 @@ func TestTinySymbolsCountForTheirMemory(t *testing.T) {
 	}
 }
 
+// A packet holds hundreds of such symbols, and each piece would cost a matrix to be inverted.
+func TestACodeOfTinySymbolsIsNotDecoded(t *testing.T) {
+	for need := 2; need <= MaxNeed; need++ {
+		b := newPeer(t, Intake)
+		zeros := make([]byte, need)
+		var packet []byte
+		for i := range need {
+			packet = (&data{0, shape{span{0, uint64(need)}, need, extend(0, zeros)}, symbol{MaxNeed + i, []byte{0}}}).append(packet)
+		}
+		b.hear(packet)
+		if b.Stream(0).in.log.end() > 0 {
+			t.Fatalf("%d symbols of one byte were decoded", need)
+		}
+	}
+}
+
+// The dearest that is known: 250 pieces of one byte, each in order, before 256 that wait far ahead.
+func BenchmarkAPacketOfCrumbs(b *testing.B) {
+	m := New(Intake, 3600)
+	hear := func(from, count uint64, sum uint32) uint32 {
+		var f Frames
+		for at := from; at < from+count; at++ {
+			sum = extend(sum, []byte{0})
+			f.data = append(f.data, data{2, shape{span{at, at + 1}, 1, sum}, symbol{0, []byte{0}}})
+		}
+		if _, err := m.Receive(&f, true); err != nil {
+			b.Fatal(err)
+		}
+		return sum
+	}
+	hear(limits.BulkWindow/2, maxPieces, 0)
+	var sum uint32
+	for b.Loop() {
+		sum = hear(m.Stream(2).in.log.end(), 250, sum)
+		m.advanced = 0
+	}
+}
+
 func TestAbsurdReportCannotSpoilTheSavedState(t *testing.T) {
 	a := newPeer(t, Source)
 	s := a.open(false, noise(10))
