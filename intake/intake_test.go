@@ -279,6 +279,16 @@ func TestTheOperatorCanSetAPrice(t *testing.T) {
 	}
 }
 
+// Or whoever sent it over and over would keep the price up for everybody, for nothing.
+func TestAProofOfWorkBuysOneSeat(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{WorkBits: 8})
+	testnet.Eventually(t, "a shard to ask at", func() bool { return s.Nodes[0].ReplayADud(8) })
+	if demands := s.Nodes[0].Demands(); demands != 1 {
+		t.Errorf("of two hellos with one proof, %d were asked for work", demands)
+	}
+}
+
 func TestAbandonedOpeningsGiveWayToASource(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{Admit: 1})

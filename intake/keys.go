@@ -11,11 +11,11 @@ import (
 
 // The store's key space. The first three, and the vaults, are written only by a session's owner.
 const (
-	stateSpace  = "s/" // s/<shard>/<session>/<the state machine's key>
-	tombSpace   = "t/" // t/<session>: how it ended, for as long as it has records
-	recordSpace = "r/" // r/<table>/<session><the rest of the record's key>
-	sharedSpace = "e/" // e/<the entry's key>
-	seatsKey    = "seats"
+	stateSpace  = "s/"    // s/<shard>/<session>/<the state machine's key>
+	tombSpace   = "t/"    // t/<session>: how it ended, for as long as it has records
+	recordSpace = "r/"    // r/<table>/<session><the rest of the record's key>
+	sharedSpace = "e/"    // e/<the entry's key>
+	seatsKey    = "seats" // the operator's order, and seats/<shard>: see ledger.go
 )
 
 // idDigits is the length of a session's ID in a key.

@@ -138,3 +138,35 @@ func TestOneReturnEndsOneSession(t *testing.T) {
 		t.Errorf("one return ended %d sessions", len(left))
 	}
 }
+
+// A stranger that has only just had its standing, as after a takeover, makes way in half a minute.
+func TestAReturnIsNotRefusedWhileAStrangerHasASeatOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 3, 1)
+	testnet.Eventually(t, "the shards to spread", func() bool { return h.Nodes[0].Shards() == 20 && h.Nodes[1].Shards() == 20 })
+	id := must.Get(h.Dial(h.Source()))(t).ID()
+	h.standings.Store(id, intake.Stranger)
+	must.Get(h.Nodes[0].Call(t.Context(), id, nil))(t)
+	other := h.Nodes[slices.IndexFunc(h.Nodes, func(n *intake.Node) bool { return !n.Owns(id) })]
+	testnet.Eventually(t, "the stranger to be in the ledger", other.HasHeardOfWeak)
+	var refusals func() int64
+	testnet.Eventually(t, "a shard to ask at", func() bool {
+		refusals = other.AskAsPaidReturn()
+		return refusals != nil
+	})
+	testnet.Eventually(t, "a verdict", func() bool { return refusals() > 0 || other.Ignored() > 0 })
+	if refusals() > 0 {
+		t.Error("the return was refused for good")
+	}
+}
+
+// With idle sessions coming and going, some always seem about to make way.
+func TestANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree(t *testing.T) {
+	t.Parallel()
+	h := newHouse(t, 1, 1)
+	id := h.seat(intake.Idle, 0)
+	h.Nodes[0].Age(id, -time.Hour, 0) // its grace does not end
+	if _, err := h.Dial(h.Source()); !errors.Is(err, wick.ErrRefused) {
+		t.Errorf("the newcomer gets %v", err)
+	}
+}

@@ -3,6 +3,8 @@ package pressure
 import (
 	"testing"
 	"time"
+
+	"example.org/wick/internal/rigs/known"
 )
 
 // fullHouse returns a node that has all the cell's ten sessions, whose sources are strangers and present.
@@ -123,5 +125,81 @@ func TestKnockingRaisesNoPrice(t *testing.T) {
 	}
 	if got := w.m.Knock(w.now, Request{}); got.Verdict != Wait {
 		t.Errorf("a newcomer gets %+v", got)
+	}
+}
+
+func TestAPaidReturnIsNotRefusedWhileAnyNodeHasAWeakerSession(t *testing.T) {
+	w := newWorld(Config{Seats: 10, Memory: 512 << 20})
+	longAgo := w.now.Add(-time.Hour)
+	request := Request{Returning: true, Proved: returnWork, Asked: longAgo, Ignored: longAgo, Turns: leastTurns}
+	for weak, want := range map[bool]Verdict{true: Ignore, false: Refuse} {
+		cell := Tally{Seated: 10}
+		cell.Add(Tally{Weak: weak})
+		if got := w.m.Deal(w.now, cell, []Request{request}).Answers[0]; got.Verdict != want {
+			t.Errorf("with weak %v: %+v", weak, got)
+		}
+	}
+}
+
+func TestNoNewcomerIsPutOffForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		here     Standing
+		cell     Tally
+		patience time.Duration
+	}{
+		"a seat is kept":   {Firm, Tally{Seated: 1, Kept: 1}, hopeFor},
+		"one is leaving":   {Firm, Tally{Seated: 2, Leaving: 1}, hopeFor},
+		"sessions idle":    {Unwanted, Tally{Seated: 2}, hopeFor},
+		"sessions opening": {Opening, Tally{Seated: 2}, doubtFor},
+	} {
+		w := newWorld(Config{Seats: 2, Memory: 512 << 20})
+		w.seat(new(visitor), c.here, w.now)
+		for since, want := range map[time.Duration]Verdict{c.patience - time.Second: Ignore, c.patience: Refuse} {
+			request := Request{Asked: w.now.Add(-seatWait), Turns: leastTurns, Ignored: w.now.Add(-since)}
+			if got := w.m.Deal(w.now, c.cell, []Request{request}).Answers[0]; got.Verdict != want {
+				t.Errorf("%s, after %v: %+v", name, since, got)
+			}
+		}
+	}
+}
+
+func TestClaimsThatAnotherNodeMadeFirstAreTakenBack(t *testing.T) {
+	w := fullHouse()
+	newcomers := []Request{{Asked: w.now}, {Asked: w.now}}
+	turn := w.m.Deal(w.now, Tally{Seated: 8}, newcomers)
+	turn.Confine(w.m.Deal(w.now, Tally{Seated: 9}, newcomers))
+	if turn.Answers[0].Verdict != Admit || turn.Answers[1].Verdict != Wait {
+		t.Errorf("with one seat left, two get %v", turn.Answers)
+	}
+
+	w = fullHouse()
+	cell := Tally{Seated: 10, Waiting: 2, Pressing: 2, Returning: 2}
+	turn = w.m.Deal(w.now, cell, nil)
+	cell.Leaving = 1
+	turn.Confine(w.m.Deal(w.now, cell, nil))
+	if len(turn.Leavers) != 1 {
+		t.Errorf("with one leaving elsewhere, %d more make way for two returns", len(turn.Leavers))
+	}
+}
+
+func TestAClaimBeyondTheLimitEndsNoSession(t *testing.T) {
+	w := fullHouse()
+	if turn := w.m.Deal(w.now, Tally{Seated: 11, Waiting: 1, Pressing: 1}, nil); len(turn.Leavers) > 0 {
+		t.Error("a stranger makes way for a newcomer")
+	}
+}
+
+func TestOneStrangerCannotKeepNewcomersOutOfASmallService(t *testing.T) {
+	if known.Bug(t, 321) {
+		return
+	}
+	w := newWorld(Config{Seats: 3000, Memory: 512 << 20})
+	w.arrivals = 0.5
+	w.stranger = stranger{cores: 1, trick: "seats"}
+	for range 20 * time.Second / tick {
+		w.step()
+	}
+	if w.tally.refused > 0 {
+		t.Errorf("%d newcomers were refused, and %d left a tip", w.tally.refused, w.tally.tips)
 	}
 }

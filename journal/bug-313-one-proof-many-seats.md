@@ -1,0 +1,11 @@
+# 313: one proof of work kept the price up for everybody
+
+**How it showed.** A hello whose one-time key was not a key was given a seat, and counted, each time that it came.
+
+**The cause.** Only its session remembered that a hello had been let in. So any hello that left none behind could use its proof again, a sound one too.
+
+**The fix.** A node remembers each proof that has bought a seat, for as long as its challenge is honoured. To check the key at the door would have mended only one kind of hello.
+
+**The test.** `TestAProofOfWorkBuysOneSeat`.
+
+**The cost.** An entry in memory for each priced opening, for some minutes. An honest source whose opening is dropped before it has heard of it waits for the next challenge, a minute at most.
