@@ -283,9 +283,13 @@ func TestTheOperatorCanSetAPrice(t *testing.T) {
 func TestAProofOfWorkBuysOneSeat(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{WorkBits: 8})
-	testnet.Eventually(t, "a shard to ask at", func() bool { return s.Nodes[0].ReplayADud(8) })
-	if demands := s.Nodes[0].Demands(); demands != 1 {
-		t.Errorf("of two hellos with one proof, %d were asked for work", demands)
+	testnet.Eventually(t, "a shard to ask at", func() bool { return s.Nodes[0].SendDud(8, false) >= 0 })
+	if forged := s.Nodes[0].SendDud(8, false); forged < 2 || s.Nodes[0].Demands() > 0 {
+		t.Errorf("of two hellos that can open nothing, %d were dropped at the door", forged)
+	}
+	s.Nodes[0].SendDud(8, true)
+	if s.Nodes[0].Demands() != 1 {
+		t.Error("a proof that had had its seat was taken again")
 	}
 }
 
