@@ -59,7 +59,8 @@ func sources(s *testservice.Service, n int) (configs []wick.Config) {
 func TestTheLimitIsExactAcrossTheCluster(t *testing.T) {
 	t.Parallel()
 	const limit = 7
-	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{Admit: limit})
+	firm := func(*wick.Tx) error { return nil } // behind Accept, a quiet session would make way after a minute
+	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{Admit: limit, Handle: firm})
 	inside := dialAll(t, s, sources(s, 20)...)
 	if held := s.Nodes[0].Residents() + s.Nodes[1].Residents() + s.Nodes[2].Residents(); len(inside) != limit || held > limit {
 		t.Fatalf("admitted %d, and holds %d", len(inside), held)
