@@ -15,3 +15,8 @@ Each test failed without its mend.
 
 **Cost.** A newcomer that wrote early waits for its cell if that goes down, even if another has since appeared. A source that has begun and said nothing loses its session to a second beginning under
 its codename. A cell's claim has two more fields, and there is one more call between nodes.
+
+**Still open.** If the two beginnings are in different cells, and those cannot reach each other, the blank one still takes an editor's reply, deletion or restriction
+(TestADeletionBesideABlankTwinHoldsOrIsRefused, marked). It takes a beginning that is given up, its hello held back until the next try has been told "unknown", and a cut in the seconds after that.
+Refusing blank conversations while a cell is silent would close it, but a cell would no longer stand alone: TestASilentCellStallsOnlyItsOwnConversations answers just such a one.
+Left to try: refuse only if the source also gives no sign of life when asked, or have the program begin again in the cell of its first try.

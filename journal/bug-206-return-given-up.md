@@ -7,4 +7,7 @@
 
 **Mend.** A stamp that is in the future by the node's own time counts for nothing. TestAClockThatWasAheadKeepsNoReturnOut failed without that.
 
-**Cost.** While a stamp is in the future, a return that was given up is not kept out.
+"Clearly" is 3 s, since nodes' times can differ by 2, so a quicker retry could still be ended. The source's program now waits 6 s after a return is given up
+(TestAReturnComesClearlyLaterThanOneThatWasGivenUp). To have the newsroom ask the source for a sign of life would need no clock, but a new frame, and was not built.
+
+**Cost.** That wait. While a stamp is in the future, a return that was given up is not kept out.

@@ -11,6 +11,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -269,4 +270,29 @@ func TestABlankTwinGivesWayThoughItIsTheEarlier(t *testing.T) {
 	must.Succeed(t, s.Session().Err())
 	reply(t, r.Rooms[0], s.ID, "thanks")
 	agree(t, r.Rooms[0], s, []string{"tip"}, []string{"thanks"})
+}
+
+// The same two beginnings. The cells never meet, since the one with the tip is down when the other comes back.
+func TestADeletionBesideABlankTwinHoldsOrIsRefused(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 102) {
+		return
+	}
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := t.Context()
+	givenUp := r.BeginIn(0)
+	givenUp.Close()
+	s := openIn(r, 1, givenUp.Config.Secret, false)
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[1].Holds(ctx, s.ID))(t) })
+	r.Stop(1)
+
+	briefly, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	refused := r.Rooms[0].Delete(briefly, s.ID)
+	r.Restart(1)
+	if refused == nil && must.Get(r.Rooms[1].Holds(ctx, s.ID))(t) {
+		t.Error("the deletion was confirmed, and the tip is still there")
+	}
 }
