@@ -11,11 +11,13 @@ package newsroom
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"example.org/wick"
+	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/ledger"
 )
@@ -23,7 +25,9 @@ import (
 const (
 	noteHarmed    = "The newsroom's disk was damaged, and part of this conversation is lost, perhaps its latest replies and changes too. Its source must reconnect."
 	noteRecovered = "This conversation's record was lost from the newsroom's disk, and has been made again from a spare. It may have lost its labels, its assignee and its latest entries, and its source must reconnect."
-	noteRebuilt   = "This is what is left of a conversation whose record was lost from the newsroom's disk. No codename leads to it, so nothing written here can reach its source. If it was restricted, restrict it again."
+	noteRebuilt   = "This is what is left of a conversation whose record was lost from the newsroom's disk. No codename leads to it, so nothing written here can reach its source."
+
+	editorsKey = ledger.IDs + "editors"
 
 	// pagesPerRead bounds what one read of a long log takes of memory.
 	pagesPerRead = 64
@@ -34,6 +38,8 @@ type bearing struct {
 	Era uint32
 	// Taken and Given are the chat's bytes that had been filed, and written, while the session was open.
 	Taken, Given int64
+	// Answered counts the bulk streams that were done with by then.
+	Answered int
 }
 
 // bearingNow returns the bearing that the head is to have.
@@ -42,8 +48,22 @@ func (s *step) bearingNow() bearing {
 	if chat, ok := s.tx.Stream(s.Chat); ok && !chat.Reset && !chat.Refused && s.filing() && !ledger.Over(s.status) {
 		b.Taken = chat.Released
 		b.Given = chat.Written
+		b.Answered = s.countAnswered()
 	}
 	return b
+}
+
+func (s *step) countAnswered() int {
+	count := intake.Uploads(s.tx)
+	if count == 0 {
+		return 0
+	}
+	for _, st := range s.tx.Status().Streams {
+		if st.Class == wick.Bulk && !st.WriteClosed && !st.Reset {
+			count--
+		}
+	}
+	return count
 }
 
 // era is enough of the node's to tell that there has been a restore. It is never zero.
@@ -65,6 +85,7 @@ func (h *head) spare() []byte {
 	spare.Labels = nil
 	spare.Assignee = ""
 	spare.Out.Saved = h.Out.Saved
+	spare.Bearing.Answered = math.MaxInt32 // a receipt does not save the page, so the count would be behind
 	return encode(spare.fields)
 }
 
@@ -75,6 +96,7 @@ func (s *step) mend() error {
 		return err
 	}
 	if s.filing() {
+		s.mendRestriction()
 		known := s.Entries
 		sound := s.mendLog()
 		sound = s.mendDocuments() && sound
@@ -139,10 +161,29 @@ func (h *head) behind(spare *head) bool {
 	case joining:
 		return spare.Stage == live || spare.Entries > h.Entries
 	case live:
-		guarded := spare.Restricted() && !h.Restricted() && spare.Entries == h.Entries || spare.NoHistory && !h.NoHistory
-		return spare.Entries > h.Entries || len(spare.Segments) > len(h.Segments) || guarded
+		return spare.Entries > h.Entries || len(spare.Segments) > len(h.Segments) || spare.NoHistory && !h.NoHistory
 	}
 	return false
+}
+
+// mendRestriction keeps a head that is behind, or made afresh, from showing the conversation to more editors.
+func (s *step) mendRestriction() {
+	var editors []string
+	ledger.Get(s.tx, editorsKey, &editors) // one that cannot be read is as good as lost
+	// Either may be the one that is behind, so it takes both to admit an editor.
+	editors = slices.DeleteFunc(editors, func(editor string) bool { return !s.Admits(editor) })
+	if len(editors) > 0 {
+		s.restrict(editors)
+	}
+}
+
+// saveRestriction keeps a copy of the list of editors. It is seldom written, and so seldom lies beside the head on the disk.
+func (s *step) saveRestriction() {
+	if s.Restricted() {
+		ledger.Put(s.tx, editorsKey, s.Editors)
+	} else {
+		s.tx.Delete(editorsKey)
+	}
 }
 
 // mendLog counts the entries that the head does not know of, and reports whether the spool has all that are not folded.
@@ -210,7 +251,7 @@ func (s *step) answered(stream wick.StreamID) bool {
 	return ok && st.Written > 0 || !ok && !ledger.Over(s.status)
 }
 
-// mendChat reports whether the chat stands where the head left it, and whether it has gone on to what the log lacks.
+// mendChat reports whether the chat stands where the head left it, and whether the source has gone on to what the log lacks.
 func (s *step) mendChat() (inStep, skipped bool) {
 	was := s.Bearing
 	now := s.bearingNow()
@@ -220,7 +261,7 @@ func (s *step) mendChat() (inStep, skipped bool) {
 	if filed := was.Taken - now.Taken; filed > 0 { // or they would be filed twice
 		s.tx.Release(s.Chat, int(min(filed, s.held(s.Chat)))) // it holds that many
 	}
-	return was.Taken == now.Taken && was.Given == now.Given, was.Taken < now.Taken
+	return was.Taken == now.Taken && was.Given == now.Given, was.Taken < now.Taken || was.Answered < now.Answered
 }
 
 // stepUnlisted has every session take a step that is in a line and not in the catalogue. Only a step makes a

@@ -225,6 +225,29 @@ func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
 	})
 }
 
+func TestADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{})
+	must.Get(c.Upload(r.ctx, "", "accounts", strings.NewReader("secret")))(t)
+	must.Succeed(t, c.WaitSent(r.ctx))
+	left := c.after[4]
+	left[documentKey(5)] = nil
+	r.salvage(map[wick.SessionID]records{c.session: left})
+	r.goOn(harm{records: map[string]int{}, editors: "d1234ln", returned: "d1234"}, c)
+}
+
+func TestASalvageOpensNoRestrictedConversation(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{})
+	must.Succeed(t, r.Change(r.ctx, c.secret.ID(), Change{Editors: &[]string{"ada"}}))
+	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, openKey: nil}})
+	id, _ := r.shown(c.session)
+	must.Get(r.Look(As(r.ctx, "ada"), id))(t)
+	if _, err := r.Look(As(r.ctx, "bo"), id); !errors.Is(err, ErrNotFound) {
+		t.Errorf("another editor is told %v", err)
+	}
+}
+
 func TestAHeadWithATotalBelowZeroCanStillBeRead(t *testing.T) {
 	h := head{Stage: live, Stored: -1}
 	if got := must.Get(decodeHead(encode(h.fields)))(t); got.Stage != live || got.Stored != 0 {

@@ -1,0 +1,11 @@
+# Bug 110: deleting took a tip that came before the confirmation
+
+**How it showed.** An administrator cleared *Nothing sent*. A source in that list sent its first message while the page asked for confirmation, and the message was deleted unseen.
+
+**Cause.** The form named conversations by ID alone, and the deletion had no condition.
+
+**Fix.** Each row, each conversation's page and the confirmation carry what they showed: how much had arrived, or that it was spam. The session's owner first files what has arrived, and then deletes only if that is still so. It also judges "editors are working on it" in that step. The inbox says how many were deleted, and how many kept. Expiry and purges file what has arrived first too.
+
+**Test.** `TestDeletingSparesWhatHasChangedSinceItWasShown`. Filing first, for a handler that was put off, has no test of its own.
+
+**Cost.** A new call between nodes, `newsroom.delete-on/1`. A source that never stops writing must be marked as spam before it can be deleted from a page. The API's `DELETE` has no condition, as before.
