@@ -129,15 +129,15 @@ func read(dir string, secret Secret) (h head, entries []Entry, err error) {
 
 // Irreplaceable returns the replies in a folder that no later return would bring again: the history is
 // withheld, and the newsroom may have heard that they are saved. It changes nothing and sends nothing.
-func Irreplaceable(dir string, secret Secret) ([]Entry, error) {
+func Irreplaceable(dir string, secret Secret) ([]Entry, Tally, error) {
 	h, entries, err := read(dir, secret)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, Tally{}, nil
 	}
 	if _, withheld := h.Choices[format.NoHistory]; !withheld { // which is noted no sooner than the welcome
-		return nil, err
+		return nil, Tally{}, err
 	}
-	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Kind != FromEditor }), err
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Kind != FromEditor }), h.Tally, err
 }
 
 // EraseOutbox frees the room of the documents in dir, which must be closed. Any that is resumed does not arrive whole.

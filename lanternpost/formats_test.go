@@ -16,7 +16,7 @@ import (
 )
 
 // folderFormat is the "source's folder" of package source, which holds these records.
-var folderFormat = version.Format{Name: "source's folder", Oldest: 2, Newest: 2}
+var folderFormat = version.Format{Name: "source's folder", Oldest: 2, Newest: 3}
 
 func TestGoldenRecords(t *testing.T) {
 	golden.Record[head](t, "head", folderFormat)

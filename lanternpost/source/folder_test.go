@@ -11,11 +11,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -333,5 +336,54 @@ func TestAFileThatHasChangedSinceItsCheckIsNotRead(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 		d.Close()
+	}
+}
+
+func TestTwoRepliesOfTheSameWordsStayTwo(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
+	for _, want := range []string{"yes", "yes, yes"} {
+		failSession(t, c)
+		awaitSaved := p.answer(r.Rooms[0], "yes")
+		must.Succeed(t, c.Reconnect(t.Context()))
+		awaitSaved()
+		if got := p.sees(c); got != want {
+			t.Errorf("the source sees %q, not %q", got, want)
+		}
+	}
+}
+
+// The source has its reply a day before the newsroom's clock says that it was written.
+func TestAReplyThatComesAgainShowsOnceWhateverTheClocks(t *testing.T) {
+	reply := func(at time.Time) []lanternpost.Entry {
+		return []lanternpost.Entry{{Kind: lanternpost.FromEditor, Text: []byte("yes"), Time: at}}
+	}
+	last := record{reply(time.Now()), lanternpost.Tally{Session: wick.SessionID{1}, Live: 1}}
+	next := record{reply(time.Now().Add(24 * time.Hour)), lanternpost.Tally{Heard: format.HeardOf(last.tally.Session, 0)}}
+	if kept := last.before(next); len(kept) > 0 {
+		t.Errorf("it is shown twice")
+	}
+}
+
+// The newsroom speaks only of the session before, so this device must guess.
+func TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T) {
+	if known.Sometimes(t, 216) { // they must be written within a minute
+		return
+	}
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
+	failSession(t, c)
+	awaitSaved := p.answer(r.Rooms[0], "yes")
+	must.Succeed(t, c.Reconnect(t.Context()))
+	awaitSaved()
+	failSession(t, c)
+	failSession(t, p.enter(t.TempDir(), Entrance{Return: true}))
+	p.answer(r.Rooms[0], "yes")
+	must.Succeed(t, c.Reconnect(t.Context()))
+	if got := p.sees(c); got != "yes, yes" {
+		t.Errorf("the source sees %q", got)
 	}
 }

@@ -18,8 +18,8 @@ import (
 
 // A try is such a subfolder.
 type try struct {
-	folder  string
-	replies []lanternpost.Entry
+	folder string
+	record // with only its replies
 }
 
 // tryPrefix begins the names of the tries to replace a subfolder, so that they are never taken for its
@@ -42,29 +42,30 @@ func (c *Client) tries(s settings) (tries []try, err error) {
 	}
 	for _, e := range entries {
 		if isOurs(e.Name(), tryPrefix(s.Folder)) {
-			replies, unread := irreplaceable(filepath.Join(c.dir, e.Name()), s.Secret)
+			t, unread := c.readTry(e.Name(), s.Secret)
 			err = errors.Join(err, unread)
-			tries = append(tries, try{e.Name(), replies})
+			tries = append(tries, t)
 		}
 	}
-	return slices.DeleteFunc(tries, func(t try) bool { return len(t.replies) == 0 }), err
+	return slices.DeleteFunc(tries, func(t try) bool { return len(t.entries) == 0 }), err
 }
 
-// irreplaceable fails only if another reading might not.
-func irreplaceable(dir string, secret lanternpost.Secret) ([]lanternpost.Entry, error) {
-	replies, err := lanternpost.Irreplaceable(dir, secret)
+// readTry fails only if another reading might not.
+func (c *Client) readTry(folder string, secret lanternpost.Secret) (t try, err error) {
+	t.folder = folder
+	t.entries, t.tally, err = lanternpost.Irreplaceable(filepath.Join(c.dir, folder), secret)
 	if errors.Is(err, wick.ErrWrongKey) || errors.Is(err, wick.ErrDamaged) {
-		return nil, nil
+		return t, nil
 	}
-	return replies, err
+	return t, err
 }
 
 // abandon erases the subfolder of s, which has not become the conversation's, unless it is a try that must stay.
 // None does if the source has erased the conversation meanwhile.
 func (c *Client) abandon(s settings, erased bool) {
 	dir := filepath.Join(c.dir, s.Folder)
-	replies, err := irreplaceable(dir, s.Secret)
-	if !erased && (len(replies) > 0 || err != nil) {
+	t, err := c.readTry(s.Folder, s.Secret)
+	if !erased && (len(t.entries) > 0 || err != nil) {
 		lanternpost.EraseOutbox(dir) // the session before it still has those documents
 		return
 	}
@@ -72,12 +73,11 @@ func (c *Client) abandon(s settings, erased bool) {
 	os.Remove(c.dir) // if that leaves it empty
 }
 
-// taken returns the replies that only some tries have, after a history.
-func taken(history []lanternpost.Entry, tries []try) []lanternpost.Entry {
-	all := history
+// with returns r, and after it the replies that only some tries have.
+func (r record) with(tries []try) record {
 	for _, t := range tries {
-		repeated := len(all) - len(withoutRepeatedReplies(all, t.replies))
-		all = slices.Concat(all, t.replies[repeated:])
+		repeated := len(r.entries) - len(r.before(t.record))
+		r = record{slices.Concat(r.entries, t.entries[repeated:]), t.tally}
 	}
-	return all[len(history):]
+	return r
 }

@@ -14,15 +14,16 @@ func TestGoldenFrames(t *testing.T) {
 	frames := []Frame{
 		Hello{Version: 1, Return: true, Proof: Proof{1}}, Text("hello"), Offer{Seq: 7, Size: 9, Name: "a.pdf", Sealed: true}, Offer{Name: "b.pdf"}, Receipt{Verified},
 		Past{Editor: true, Time: time.Unix(1800000000, 0), Text: Text("earlier")}, Welcome{Known: true}, Elsewhere{Cell: 7}, Void,
-		Gap{Unavailable: true, Before: [3]uint32{1, 2, 3}},
+		Gap{Unavailable: true, Before: [3]uint32{1, 2, 3}}, HeardOf([16]byte{1}, -2),
 	}
-	for _, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
+	had := []int{len(frames) - 1, len(frames)} // by version
+	for i, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
 		for _, f := range frames {
 			b = append(b, Encode(f)...)
 		}
 		return b
 	}) {
-		for _, want := range frames {
+		for _, want := range frames[:had[i]] {
 			got, n, err := Decode(sample)
 			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("%+v is read as %+v, %v", want, got, err)
