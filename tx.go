@@ -53,7 +53,7 @@ func (tx *Tx) Status() Status {
 		State: stateOf(p), Reason: p.Reason, Heard: p.Heard, Away: p.Away,
 		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.SpoolFull,
 		Revocations: p.Revocations, Stranded: p.Stranded, NextCell: Cell(p.NextCell),
-		Forgotten: p.Cause == session.LostState || p.Cause == session.Unknown,
+		Forgotten: p.Cause == session.LostState || p.Cause == session.Unknown, Era: p.Era,
 	}
 	for _, id := range tx.driver().Streams() {
 		st, _ := tx.Stream(StreamID(id))

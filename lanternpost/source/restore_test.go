@@ -2,14 +2,18 @@ package source
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
+	"net"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -21,7 +25,12 @@ import (
 // whether its history is withheld, or the archive is down when it reconnects.
 func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 	t.Parallel()
-	for name, withheld := range map[string]bool{"withheld": true, "archive down": false} {
+	for name, story := range map[string]struct{ withheld, endedBefore bool }{
+		"withheld": {withheld: true},
+		"withheld, and the session had ended before": {withheld: true, endedBefore: true},
+		"archive down": {},
+	} {
+		withheld := story.withheld
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx := t.Context()
@@ -54,6 +63,10 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 			must.Get(old.Upload(ctx, "", "proof.txt", strings.NewReader("the only copy")))(t)
 			must.Succeed(t, old.WaitSent(ctx))
 
+			if story.endedBefore {
+				failSession(t, c)
+			}
+
 			room.Close()
 			must.Succeed(t, os.RemoveAll(spool.Dir))
 			must.Succeed(t, replica.Restore(ctx, spool, &backup))
@@ -63,6 +76,9 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 			start()
 			c.Send(ctx, "", "hello?") // so that it hears sooner
 			testnet.Eventually(t, "the session's end", func() bool { return old.Session().Err() != nil })
+			if story.endedBefore {
+				awaitEra(t, service, uint32(room.Node().Era()))
+			}
 			must.Succeed(t, c.Reconnect(ctx))
 
 			told := map[string]Item{}
@@ -78,5 +94,23 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 				t.Errorf("what the backup has is shown as %+v", kept)
 			}
 		})
+	}
+}
+
+// awaitEra waits until every gateway has heard of a restore.
+func awaitEra(t *testing.T, service *testservice.Service, era uint32) {
+	for _, gateway := range service.Net.Tiers[directory.GatewayTier] {
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != gateway.Address {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		client := port.NewClient(port.ClientConfig{Network: service.Net.Network, Service: service.Address, Dial: dial})
+		testnet.Eventually(t, "the new era", func() bool {
+			view := client.View()
+			return view != nil && view.Cell(service.Address, 0).Era == era
+		})
+		client.Close()
 	}
 }
