@@ -147,7 +147,7 @@ func (r *resident) freeMemory(now time.Time) time.Time {
 	if absent {
 		streams.Shed()
 	}
-	streams.Park(r.readState)
+	streams.Park(r.shard.disk(r.id))
 	if streams.Memory() == 0 {
 		r.heldSince = time.Time{}
 	}
@@ -161,9 +161,12 @@ func (r *resident) freeMemory(now time.Time) time.Time {
 }
 
 // readState is the streams' [stream.Disk].
-func (r *resident) readState(key string) ([]byte, error) {
-	e, err := r.shard.Get(statePrefix(r.id) + key)
-	return e.Value, err
+// disk returns where a session's parked bytes are read from.
+func (sh *shard) disk(id wick.SessionID) stream.Disk {
+	return func(key string) ([]byte, error) {
+		e, err := sh.Get(statePrefix(id) + key)
+		return e.Value, err
+	}
 }
 
 // closeAccount gives back all that a session that has stopped had of its node.

@@ -113,3 +113,20 @@ func TestAReturnThatWasOvertakenEndsNoLiveSession(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	service := testservice.New(t, testnet.Options{}, intake.Config{})
+	room := must.Get(Open(ctx, Config{Intake: service.Configs[0]}))(t)
+	defer room.Close()
+	session := must.Get(service.Dial(service.Source()))(t)
+	stream := must.Get(session.OpenStream(ctx, wick.Bulk))(t)
+	must.Get(stream.Write(make([]byte, 10<<10)))(t)
+	must.Succeed(t, stream.WaitSaved(ctx))
+	must.Succeed(t, stream.Reset())
+	testnet.Eventually(t, "the desk to let go of the stream", func() bool {
+		status, err := room.node.Status(ctx, session.ID())
+		return err == nil && len(status.Streams) == 0
+	})
+}

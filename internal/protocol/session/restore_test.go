@@ -260,3 +260,21 @@ func TestAResetAfterTheCloseTakesNothingBack(t *testing.T) {
 	w.require(w.until(eventually, func() bool { return w.intake.Cause() == Closed }), "it never closed")
 	w.require(w.intake.Streams.Unread(), "the saved bytes can no longer be read")
 }
+
+// The newer copy has said more, and ended the session, and the service has forgotten it.
+func TestAnOldFolderDoesNotEndInGoodOrder(t *testing.T) {
+	w := newWorld(t, 1, lossy()).open()
+	id := w.chat(false)
+	w.require(w.until(eventually, w.say(stream.Intake, id, 100)), "the first reply never arrived")
+	restore := w.backup(stream.Source)
+	w.require(w.until(eventually, w.say(stream.Intake, id, 100)), "the second never arrived")
+	w.source.Close()
+	w.FlushSource()
+	w.require(w.until(eventually, w.source.Finished), "it never closed")
+	w.run(2 * limits.FarewellFor)
+	restore()
+	w.source.Close()
+	w.FlushSource()
+	w.require(w.until(eventually, w.source.Finished), "the old copy never finished")
+	w.require(w.source.Cause() == Unknown, "the old copy ended as %q", w.source.Cause())
+}

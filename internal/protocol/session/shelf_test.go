@@ -29,7 +29,7 @@ func TestWhatASuccessorFindsOnTheShelf(t *testing.T) {
 				}
 			}
 		}
-		return must.Get(RestoreIntake(w.Now, &w.config, w.source.ID(), intake.entries(), counted))(t).Stock(), read
+		return must.Get(RestoreIntake(w.Now, &w.config, w.source.ID(), intake.entries(), counted, nil))(t).Stock(), read
 	}
 
 	if blocks, read := inherit(front, front, back, whole); blocks != w.intake.Stock() || read != 3 {

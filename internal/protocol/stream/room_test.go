@@ -3,9 +3,11 @@ package stream
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
+	"example.org/wick/internal/base/wire"
 	"example.org/wick/internal/protocol/limits"
 )
 
@@ -193,5 +195,27 @@ func TestParkedBytesCanBeReadWhileTheirChunkIsBeingWrittenAgain(t *testing.T) {
 	got := b.Stream(s.ID()).PeekAt(0, len("one two "))
 	if b.Err() != nil || !bytes.Equal(got, []byte("one two ")) {
 		t.Errorf("reading saved bytes gave %q, and: %v", got, b.Err())
+	}
+}
+
+func TestARestoreNeedsNoneOfTheBytesThatStayParked(t *testing.T) {
+	a, b := newPair(t)
+	content := noise(3 * maxChunk / 2)
+	id := a.open(false, content).ID()
+	settle(a, b)
+	b.Stream(id).Release(10)
+	b.save()
+
+	var entries []Change
+	for _, key := range slices.Sorted(maps.Keys(b.disk)) {
+		entries = append(entries, Hollow(Change{key, b.disk[key]}))
+	}
+	m := New(Intake, room)
+	m.Park(func(key string) ([]byte, error) { return b.disk[key], nil })
+	r := wire.NewReader(b.disk["state"])
+	m.Restore(r, entries)
+	b.must(r.Err())
+	if m.Memory() > 0 || !bytes.Equal(m.Stream(id).Peek(), content[10:]) {
+		t.Errorf("it has %d bytes in memory, or reads the wrong ones", m.Memory())
 	}
 }

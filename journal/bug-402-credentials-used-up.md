@@ -1,0 +1,12 @@
+# 402: a source used up its credentials
+
+**How it showed.** In the simulation, with keys of a day and no fault, a source that had been quiet for 23 hours heard nothing for 25 more. With the defaults, one that was confirming through an outage of 95 minutes waited 28 more.
+
+**Cause.** A probe that is ignored is never closed, so its 16 credentials last until their keys expire. And a source that was confirming began first aid afresh in every round.
+
+**Fix.** After 8,192 ignored blocks a probe goes as a prompt supply, which closes the numbers behind it. An opening gives no more first aid after 90 s of silence.
+That still left a source with keys of a day to run out in the 22nd hour of an outage. So after 8,192 blocks with no snapshot, it makes them no faster than they expire, and keeps the last few for a knock.
+
+**Tests.** `TestAQuietSourceDoesNotUseUpItsCredentialsOnProbes`, `TestASourceThatIsConfirmingThroughAnOutageDoesNotUseUpItsCredentials`, `TestAnOutageOfDaysDoesNotUseUpASourcesCredentials`.
+
+**Cost.** With long keys, a quiet session costs the intake a supply's writes every few hours, and after a long outage that no view has shown, its source tries only every minute or two.
