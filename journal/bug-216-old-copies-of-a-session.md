@@ -4,7 +4,8 @@
 
 **Cause.** A source takes *unknown* for agreement to its close, since the service may just have agreed and forgotten.
 
-**Fix.** A source closes only once its present life has had a reply.
+**Fix.** A source that closes before its life has had a reply does not say so until it has one, and until then *unknown* fails it. That is a saved flag, in version 3 of the state.
+To put off the close itself was simpler, but a source that is offline could then not end its own side (`TestASourceIsEndingUntilTheServiceKnows`).
 
 **Test.** `TestAnOldFolderDoesNotEndInGoodOrder`.
 

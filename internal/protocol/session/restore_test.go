@@ -278,3 +278,18 @@ func TestAnOldFolderDoesNotEndInGoodOrder(t *testing.T) {
 	w.require(w.until(eventually, w.source.Finished), "the old copy never finished")
 	w.require(w.source.Cause() == Unknown, "the old copy ended as %q", w.source.Cause())
 }
+
+func TestACloseJustAfterARestartIsAgreedThoughTheSourceRestartsAgain(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy()).open()
+		for range 2 {
+			w.crashSource(0)
+			w.until(time.Second, func() bool { return w.source != nil })
+			w.source.Close()
+			w.FlushSource()
+			w.run(w.Uniform(0, 6*time.Second))
+		}
+		w.require(w.until(eventually, w.source.Finished), "it never finished")
+		w.require(w.source.Cause() == Closed, "it ended as %q", w.source.Cause())
+	}
+}
