@@ -1,0 +1,233 @@
+package main
+
+// A source's process. It takes orders as JSON lines, and tells what its screen shows.
+// A full one is package source, as the page and the terminal use it. A light one is package
+// lanternpost with no codename to stretch, so that a crowd is cheap.
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"os"
+	"reflect"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/source"
+)
+
+type order struct {
+	Op, Codename, Tok, Text string
+	Size                    int64
+}
+
+// A report answers an order, unless it has a View.
+type report struct {
+	Text, Err string
+	View      *View
+	Began     int64
+}
+
+type child struct {
+	dir     string
+	address wick.Address
+	network *wick.Network
+	client  *source.Client
+	light   atomic.Pointer[lanternpost.Conversation]
+
+	mu   sync.Mutex
+	last *View
+	told time.Time
+}
+
+func runChild(networkFile, address, dir string) {
+	c := &child{dir: dir}
+	var err error
+	c.network, err = wick.LoadNetwork(networkFile)
+	must(err)
+	c.address, err = wick.ParseAddress(address)
+	must(err)
+	c.client = source.New(dir, c.network)
+	go func() {
+		for ; ; sleep(0.25) {
+			c.look(false)
+		}
+	}()
+	for in := json.NewDecoder(os.Stdin); ; {
+		var o order
+		if in.Decode(&o) != nil {
+			return
+		}
+		var r report
+		r.Text, err = c.obey(o)
+		switch {
+		case errors.Is(err, lanternpost.ErrUnknown):
+			r.Err = "unknown"
+		case errors.Is(err, wick.ErrRefused):
+			r.Err = "full"
+		case err != nil:
+			r.Err = err.Error()
+		}
+		c.look(true)
+		c.mu.Lock()
+		json.NewEncoder(os.Stdout).Encode(r)
+		c.mu.Unlock()
+		if o.Codename != "" {
+			debug.FreeOSMemory()
+		}
+	}
+}
+
+func (c *child) obey(o order) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 120*time.Second)
+	defer cancel()
+	codename := lanternpost.Codename(o.Codename)
+	light := c.light.Load()
+	switch o.Op {
+	case "identify":
+		return codename.Secret(c.address.String()).ID().String(), nil
+	case "join": // a light source's beginning
+		secret := lightSecret(o.Tok)
+		conversation, err := lanternpost.Open(ctx, c.address, lanternpost.Config{Secret: secret, Wick: wick.Config{Network: c.network, Dir: c.dir}})
+		if err == nil {
+			err = conversation.WaitReady(ctx)
+			c.light.Store(conversation)
+		}
+		return "", err
+	case "begin", "return":
+		return "", c.client.Enter(ctx, source.Entrance{Address: c.address, Codename: codename, Return: o.Op == "return"})
+	case "unlock":
+		if !c.client.Stored() {
+			return "", errors.New("empty")
+		}
+		return "", c.client.Unlock(ctx, codename)
+	case "send":
+		if light != nil {
+			_, err := light.Send(ctx, o.Tok, []byte(o.Text))
+			return "", err
+		}
+		return "", c.client.Send(ctx, o.Tok, o.Text)
+	case "upload":
+		d, err := source.NewDocument(o.Tok, o.Size, contentOf(o.Tok))
+		if err != nil {
+			return "", err
+		}
+		d.ID = o.Tok
+		return "", c.client.Upload(ctx, d, o.Tok+"-"+marker+".bin")
+	case "cancel":
+		return "", c.client.Cancel(ctx, o.Text)
+	case "resend":
+		return "", c.client.Resend(ctx, o.Text)
+	case "reconnect":
+		return "", c.client.Reconnect(ctx)
+	case "withhold":
+		return "", c.client.WithholdHistory(ctx)
+	case "void":
+		return "", c.client.Void(ctx)
+	case "fast":
+		return "", c.client.SetPacing(ctx, wick.Fast)
+	}
+	return "", nil // "look"
+}
+
+func lightSecret(name string) lanternpost.Secret { return sha256.Sum256([]byte(name)) }
+
+// look tells of the screen if that has changed, and now and then if not.
+func (c *child) look(always bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	began := time.Now()
+	v := c.screen()
+	if v != nil && (always || !reflect.DeepEqual(v, c.last) || time.Since(c.told) > 20*time.Second) {
+		c.last = v
+		c.told = began
+		json.NewEncoder(os.Stdout).Encode(report{View: v, Began: began.UnixNano()})
+	}
+}
+
+func (c *child) screen() *View {
+	if light := c.light.Load(); light != nil {
+		return lightScreen(light)
+	}
+	shown, err := c.client.View(context.Background())
+	if err != nil {
+		return nil
+	}
+	v := &View{Title: shown.Connection.Title, Tone: string(shown.Tone()), Over: shown.Connection.Over, NoHistory: shown.NoHistory}
+	for _, s := range shown.Items {
+		item := Item{Tok: tokenOf(s.Text), Sum: sum(s.Text), Mine: s.Mine, Doc: s.Name != "", State: stateOf(s)}
+		if item.Doc {
+			item.Tok = tokenOf(s.Name)
+			item.Sum = s.Receipt[:min(len(s.Receipt), 12)]
+		}
+		if s.Cancellable {
+			item.Key = s.Key
+		}
+		if s.Unsent && !item.Doc {
+			item.Resend = s.Key
+		}
+		switch {
+		case s.Key == "gap" && strings.Contains(s.Text, "damaged"):
+			v.Gap = "lost"
+		case s.Key == "gap":
+			v.Gap = "unavailable"
+		case !s.Deleted || s.Cancelled && item.Tok != "A": // one that is deleted comes back as "A document"
+			v.Items = append(v.Items, item)
+		}
+	}
+	return v
+}
+
+func stateOf(s source.Item) string {
+	switch {
+	case strings.Contains(s.State, gone):
+		return gone
+	case !s.Mine:
+		return ""
+	case s.Cancelled && s.MayHaveArrived:
+		return cancelledLate
+	case s.Cancelled:
+		return cancelled
+	case s.Tone == source.Good:
+		return saved
+	case s.Tone == source.Waiting:
+		return waiting
+	case s.State == "Not delivered":
+		return notDelivered
+	case strings.HasPrefix(s.State, "Not taken"):
+		return refused
+	}
+	return perhaps
+}
+
+func lightScreen(c *lanternpost.Conversation) *View {
+	history, err := c.History(context.Background())
+	if err != nil {
+		return nil
+	}
+	v := &View{Tone: "ok", Over: c.Session().Err() != nil}
+	for _, e := range history {
+		item := Item{Tok: tokenOf(string(e.Text)), Sum: sum(string(e.Text)), Mine: e.Kind == lanternpost.FromSource}
+		switch {
+		case !item.Mine:
+		case e.Delivery == wick.DeliverySaved:
+			item.State = saved
+		case e.Delivery == wick.DeliveryFailed:
+			item.State = perhaps
+		default:
+			item.State = waiting
+			v.Tone = "wait"
+		}
+		v.Items = append(v.Items, item)
+	}
+	if v.Over {
+		v.Tone = "bad"
+	}
+	return v
+}
