@@ -18,6 +18,9 @@ func (s *source) blockTrace() cloak.Trace {
 	if s.trace == nil {
 		return nil
 	}
+	if s.trace.Dialled != nil {
+		s.trace.Dialled()
+	}
 	return &blockTrace{source: s}
 }
 

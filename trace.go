@@ -19,6 +19,8 @@ type BlockID uint64
 type Trace struct {
 	// At the source.
 
+	// Dialled: a Dial is beginning, and has the keys of no earlier block. One Trace may serve several in turn.
+	Dialled func()
 	// Issued: a block has been made for the intake.
 	Issued func(SessionID, IssuedBlock)
 	// Arrived: a reply has come, whether or not it could be opened.

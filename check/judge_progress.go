@@ -59,6 +59,7 @@ func (v *verdict) judgeProgress(lines []line, work workload, excluded map[string
 	case tipsWork, clientWork:
 		p.judgeConversations(lines)
 		p.judgeHistory(lines)
+		p.judgeGaps(lines)
 	case ledgerWork:
 		p.judgeSessions(lines, excluded)
 	}
@@ -268,6 +269,20 @@ func (p *progress) judgeHistory(lines []line) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(readings)) {
 		readings[name].move(p.end)
+	}
+}
+
+// judgeGaps checks that a return is given the whole history, if the bucket worked from its beginning to its end.
+func (p *progress) judgeGaps(lines []line) {
+	began := map[string]int64{}
+	for _, l := range lines {
+		if l.Kind == opening {
+			began[l.Conversation] = l.At
+		}
+		throughout := func(owed period) bool { return owed.Documents && owed.from <= began[l.Conversation] && l.At <= owed.to }
+		if l.Kind == shorted && slices.ContainsFunc(p.periods, throughout) {
+			p.breaks(truthful, "%s: at %s a return was told that history is unavailable, and the bucket worked", l.Conversation, clockTime(l.At))
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/lanternpost"
@@ -115,6 +116,46 @@ func TestAWarningThatNoFaultExplainsIsAFinding(t *testing.T) {
 	said := []string{"not saved: the outcome is unknown: read the entry to find out", "not saved: a saved chunk of a stream is missing"}
 	if left := alarms[0].unexplained(said); len(left) != 1 || !strings.Contains(left[0], "chunk") {
 		t.Errorf("%q are left", left)
+	}
+}
+
+func TestOnlyAFailingBucketExcusesAGapInAReturnsHistory(t *testing.T) {
+	source := &process{End: sourceEnd}
+	for _, c := range []struct {
+		owed    debt
+		from    int64
+		excused bool
+	}{
+		{everything, 1, false},
+		{everything, 3, true}, // the return had begun
+		{debt{}, 1, true},
+	} {
+		p := &progress{verdict: newVerdict(), periods: []period{{c.owed, c.from, 5}}}
+		p.judgeGaps([]line{{Who: source, Kind: opening, At: 2}, {Who: source, Kind: shorted, At: 4}})
+		if excused := len(p.broken) == 0; excused != c.excused {
+			t.Errorf("%+v: %v", c, p.broken)
+		}
+	}
+}
+
+func TestOnlyANewDialExcusesAMissingKey(t *testing.T) {
+	for _, dialled := range []bool{false, true} {
+		dir := t.TempDir()
+		r, err := newRecorder(dir, process{Name: "source", End: sourceEnd}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		trace := (&sourceCmd{clerk: clerk{r, sourceEnd}}).trace()
+		label := [16]byte{1}
+		trace.Issued(wick.SessionID{1}, wick.IssuedBlock{Label: label, Expiry: time.Now().Add(time.Hour)})
+		if dialled {
+			trace.Dialled()
+		}
+		trace.Arrived(wick.SessionID{2}, wick.Arrival{Label: label})
+		lines, err := readRecords(dir)
+		if excused := !slices.ContainsFunc(lines, func(l line) bool { return l.Kind == keyless }); excused != dialled || err != nil {
+			t.Errorf("dialled again: %v; excused: %v; %v", dialled, excused, err)
+		}
 	}
 }
 

@@ -86,6 +86,7 @@ const (
 	browsed  = "browsed"  // an editor was shown these messages and notes
 	withheld = "withheld" // an editor was told that some are unavailable; Text names the reading, which is repeated
 	yielded  = "yielded"  // and now it has had them all
+	shorted  = "shorted"  // the return that a source last began was told that some of the history is unavailable
 )
 
 // The files by which a run is steered, in the folder of records.
