@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,6 +41,7 @@ func TestDecide(t *testing.T) {
 	marked := func(r report, at int64) report { r.Marks["x"] = at; return r }
 	damaged := func(r report) report { r.Damage = "a bad bit"; return r }
 	badLog := func(r report) report { return damaged(report{Address: r.Address, Last: r.Last}) }
+	erring := func(address string) report { return report{Address: address, Damage: syscall.EIO.Error()} }
 	unsure := func(r report) report { r.Commit = 7; return r }
 	empty := func(address string) report { return report{Address: address} }
 	learning := func(r report) report { return among(r, members[0], member{2, "b", true}) }
@@ -91,6 +93,7 @@ func TestDecide(t *testing.T) {
 		"nor one beside an empty":   {[]report{disk(1, 2, 5), badLog(disk(2, 2, 9)), empty("c")}, "which is on b"},
 		"a sound one may be ahead":  {[]report{disk(1, 2, 10), badLog(disk(2, 2, 9)), damaged(disk(3, 2, 8))}, "which is on a"},
 		"all three may be damaged":  {[]report{among(damaged(disk(1, 2, 8))), among(damaged(disk(2, 2, 9))), badLog(disk(3, 2, 8))}, "which is on b"},
+		"errors may yet pass":       {[]report{disk(1, 2, 5), erring("b"), erring("c")}, "the errors of the disk on b to pass"},
 		"a disk from before a mark": {[]report{disk(1, 2, 9), leading(marked(disk(2, 3, 20), 10))}, "ask b"},
 		"one that went past it":     {[]report{disk(1, 2, 10), leading(marked(disk(2, 3, 20), 10))}, "Two histories"},
 		"keeps the others waiting":  {[]report{marked(disk(1, 3, 11), 10), marked(disk(2, 3, 11), 10), disk(3, 2, 30)}, "Two histories"},
