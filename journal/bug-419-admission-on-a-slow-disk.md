@@ -5,7 +5,7 @@ was admitted, and at 450 and 600 ms it was not within a minute, though the cell 
 
 **Cause.** An admission is a write, a change of leader and another write, which had 2 s, 1 s and 2 s at every try. And each try that half succeeded made the next begin again, with the new leader.
 
-**Fix.** A try that runs out of time doubles what the next has, up to eight times, and the node that asks waits longer in the same way. The node was then admitted in 12 s at 450 ms, and in 35 s at 600 ms.
+**Fix.** A try that runs out of time doubles what the next has, up to eight times, and the node that asks waits longer in the same way. The node was then admitted in 12 and 22 s at 450 ms, and in 16 and 35 s at 600 ms.
 At 900 ms it was not, but then the cell committed nothing in 30 s either.
 
 **Test.** `TestANodeIsAdmittedThoughEveryWriteIsSlow`.

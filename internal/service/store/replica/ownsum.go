@@ -6,7 +6,6 @@ package replica
 
 import (
 	"context"
-	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -120,7 +119,7 @@ func (s *Replica) sumAtRest() {
 func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (damage error) {
 	var sum ownSum
 	if db.past != nil && db.past.Compaction >= max(compaction, db.compacting) {
-		sum, damage = db.addLatest(*db.past, s.aead)
+		sum, damage = db.addLatest(*db.past)
 	} else {
 		x := examination{values: s.aead}
 		if x.run(ctx, db) != nil {
@@ -139,16 +138,23 @@ func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (d
 	return nil
 }
 
-// addLatest reads only the records that follow a sum.
-func (db database) addLatest(sum ownSum, values cipher.AEAD) (ownSum, error) {
-	var revision int64
-	db.walk(db.records, func(e element) error {
-		revision, _ = revisionOf(e.key)
-		return io.EOF
-	}, giveUp) // sumTo meets the same damage
-	t, err := db.sumTo(revision, tally{digest: sum.Digest, revision: sum.Revision}, values)
-	if err == nil && revision < sum.Revision {
-		err = errLacksLatest
+// addLatest reads only the records that follow a sum. Whether they are sound is for an examination to say.
+func (db database) addLatest(past ownSum) (ownSum, error) {
+	sum := ownSum{Digest: past.Digest, Compaction: past.Compaction, Applied: db.applied}
+	err := db.walk(db.records, func(e element) error {
+		revision, _ := revisionOf(e.key)
+		sum.Revision = max(sum.Revision, revision)
+		if revision <= past.Revision {
+			return io.EOF
+		}
+		sum.Digest.add(checksumOf(e), 1)
+		return nil
+	}, giveUp)
+	switch {
+	case err != nil && err != io.EOF:
+		return sum, err
+	case sum.Revision < past.Revision:
+		return sum, errLacksLatest
 	}
-	return ownSum{t.digest, sum.Compaction, revision, db.applied}, err
+	return sum, nil
 }
