@@ -363,7 +363,14 @@ func insist(r *rand.Rand, desks []*node, e Event, method, path string, body any)
 		if strings.HasSuffix(path, "/messages") || strings.HasSuffix(path, "/batch") {
 			take = into(&answer)
 		}
+		var page string
+		if e.Arg == "page" {
+			take = asText(&page)
+		}
 		ask(&try, pick(r, desks), method, path, body, take)
+		if strings.Contains(page, "Older entries are unavailable") {
+			try.Arg = partOfAPage
+		}
 		if answer.Position != nil {
 			answer.Positions = []int{*answer.Position}
 		}

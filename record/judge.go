@@ -115,7 +115,7 @@ func (f *file) possible(e *Event, is func(*Event) bool) (may []*Event) {
 		if s.Kind == "editor" && (is(s) || s.Op == "delete") && s != e && s.T0 < e.T && (s.good() || s.open()) {
 			sets = append(sets, s)
 			undone := slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.restore && w.from < e.T && w.until > s.T0 && s.T > w.keeps })
-			if s.good() && s.T < e.T0 && !undone {
+			if s.good() && s.T < e.T0 && !undone && s.Arg != partOfAPage {
 				settled = max(settled, s.T0)
 			}
 		}
@@ -618,6 +618,7 @@ func (c *court) audit(e *Event) {
 	has := map[[3]string]int{}
 	searched := map[string]int{}
 	for _, line := range e.Lines {
+		line.Action = strings.TrimSuffix(line.Action, ", in several pages")
 		has[[3]string{line.Editor, line.Action}]++
 		searched[line.Detail]++
 		for _, id := range line.Conversations {

@@ -58,6 +58,9 @@ type Item struct {
 	Mine, Doc       bool   `json:",omitempty"`
 }
 
+// partOfAPage is the Arg of a look at a conversation that was told of unavailable entries. It may leave the news unread.
+const partOfAPage = "part of a page"
+
 // The states of an item.
 const (
 	saved         = "saved"
