@@ -19,6 +19,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -258,5 +259,26 @@ func TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
 	standIn(t, left.full, "")
 	if err := (restoreCmd{configArg{"new.toml"}, "backup", true}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
 		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestARestoreOntoASpoolWithDataBringsBackNothing(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll("old/mi"), os.MkdirAll("spool/member/snap", 0o700)))
+	standIn(t, nil, "exit 1")
+	if (restoreCmd{configArg{"old.toml"}, "backup", false}).Run(t.Context()) == nil || exists("old/mi") {
+		t.Error("what was deleted after the backup is in the archive again, for good")
+	}
+}
+
+func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
+	if known.Bug(t, 317) {
+		return
+	}
+	layFolders(t, "old")
+	must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll("old/mi")))
+	standIn(t, nil, "exit 1") // as for a cell on other machines, which still has its data
+	if (restoreCmd{configArg{"old.toml"}, "backup", false}).Run(t.Context()) == nil || exists("old/mi") {
+		t.Error("what was deleted after the backup is in the archive again, for good")
 	}
 }

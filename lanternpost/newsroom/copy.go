@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,9 @@ func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
 		_, err = c.run(ctx, to, from, nil)
 	}
 	if err == nil {
+		err = dropDeleted(ctx, to, from)
+	}
+	if err == nil {
 		err = EndTenancies(ctx, to)
 	}
 	if err != nil {
@@ -141,6 +145,34 @@ func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
 		err = impatient{from}.Delete(ctx, markName)
 	}
 	return c.outcome(err)
+}
+
+// ownName matches the names of documents and segments, and nothing else that a bucket is likely to have.
+var ownName = regexp.MustCompile(`^[A-Z2-7]{24,26}$`)
+
+// dropDeleted removes what an earlier run of a move has copied, and the desks have deleted since.
+// It leaves alone an archive that has a mark, since that has been used, and may have the only copy of something.
+func dropDeleted(ctx context.Context, to, from Archive) error {
+	copied, err := ListNames(ctx, to)
+	if err != nil || copied[markName] {
+		return err
+	}
+	present, err := ListNames(ctx, from)
+	if err == nil {
+		_, err = findMark(ctx, from)
+	}
+	if err != nil || !present[markName] {
+		return cmp.Or(err, errors.New("the old folder or bucket does not list all that it has"))
+	}
+	for name := range copied {
+		if present[name] || !ownName.MatchString(name) {
+			continue
+		}
+		if err := (impatient{to}).Delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reopen gives an archive back to its desks, unless it has gone, as when its disk is unmounted.

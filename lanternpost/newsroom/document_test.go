@@ -244,6 +244,26 @@ func TestAPartThatLandsAfterItsDeletionIsRemoved(t *testing.T) {
 	testnet.Eventually(t, "the archive is empty", func() bool { return len(files(string(archive.Folder))) == 0 })
 }
 
+// A denyingArchive keeps a part, and says that it has not.
+type denyingArchive struct{ slowArchive }
+
+func (a denyingArchive) Put(ctx context.Context, document string, n int, part []byte) error {
+	return errors.Join(a.slowArchive.Put(ctx, document, n, part), errDown)
+}
+
+func TestAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument(t *testing.T) {
+	t.Parallel()
+	archive := denyingArchive{slowArchive{newsroom.Folder(t.TempDir()), make(chan struct{})}}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: archive})
+	s := r.Begin()
+	upload(t, s, 1000)
+	<-archive.put
+	must.Succeed(t, r.Rooms[0].DeleteDocument(t.Context(), s.ID, 0))
+	archive.put <- struct{}{}
+	<-archive.put
+	testnet.Eventually(t, "the archive is empty", func() bool { return len(files(string(archive.Folder))) == 0 })
+}
+
 func TestBadDocuments(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})

@@ -294,3 +294,18 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
+	ctx := t.Context()
+	old := newsroom.Folder(t.TempDir())
+	successor := newsroom.Folder(t.TempDir())
+	deleted := newsroom.Key{1}.Name()
+	kept := newsroom.Key{2}.Name()
+	must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), old.Put(ctx, deleted, 1, nil), old.Put(ctx, kept, 1, nil), successor.Put(ctx, "photos", 1, nil)))
+	must.Get(newsroom.Copy(ctx, successor, old, false))(t)
+	must.Succeed(t, old.Delete(ctx, deleted))
+	must.Get(newsroom.Move(ctx, successor, old))(t)
+	if names := must.Get(newsroom.ListNames(ctx, successor))(t); names[deleted] || !names[kept] || !names["photos"] {
+		t.Errorf("the new archive has %v", names)
+	}
+}

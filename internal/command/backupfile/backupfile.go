@@ -69,6 +69,15 @@ func Keep(path, why string) error {
 	return err
 }
 
+// HasSeveralCells reports whether a backup is in the form for several cells.
+func HasSeveralCells(path string) bool {
+	several, err := zip.OpenReader(path)
+	if err == nil {
+		several.Close()
+	}
+	return err == nil
+}
+
 // lineages returns where each of a backup's cells comes from. If it fails, it still names the cells that it can.
 func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error) {
 	found := map[uint8]replica.Lineage{}

@@ -1,0 +1,11 @@
+# 105: a salvage replaced the last whole backup
+
+**How it showed.** The manual salvaged to the daily backup's file, and then copied that over its other copy.
+
+**The cause.** `salvage` replaced any backup, and its losses are known only as it writes.
+
+**The fix.** It keeps the earlier file as `NAME.kept-N`. The manual gives it a folder of its own, and says when the backup is the better of the two.
+
+**The test** is `TestNoBackupDestroysOneThatMayHoldMore`, and `TestTheGuide` runs the new commands.
+
+**The cost.** One more file to delete.
