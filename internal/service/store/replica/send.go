@@ -18,7 +18,9 @@ const (
 	// sizeHeader tells a follower how large the database is that it is being sent.
 	sizeHeader = "Wick-Spool-Size"
 	// witnessedWithin is how long a write may take before the other voters count as unable to be witnesses.
-	witnessedWithin = 4 * time.Second
+	// If enough of them say that they are up to date, they may only be slow, and have slowWitnessWithin more.
+	witnessedWithin   = 4 * time.Second
+	slowWitnessWithin = 30 * time.Second
 )
 
 // sendSpool makes etcd's request to send its database.
@@ -81,7 +83,7 @@ func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 	witnesses := slices.DeleteFunc(s.otherVoters(), func(address string) bool { return address == receiver })
 	go func() {
 		defer stalled()
-		for s.sleep(committing, time.Second) == nil && s.testWrite(committing, witnessedWithin) == nil {
+		for s.sleep(committing, time.Second) == nil && s.commits(committing, witnesses) {
 		}
 	}()
 	own, err := s.proveAt(ctx, hearing{witnesses: witnesses, open: committing, urgent: true})
@@ -92,9 +94,25 @@ func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 	case err == errDisputed:
 		s.disputed.Store(true)
 	case err == errNoWitness && !s.disputed.Load():
-		if errors.Is(s.sleep(committing, 2*witnessedWithin), context.Canceled) {
+		if errors.Is(s.sleep(committing, 3*witnessedWithin), context.Canceled) {
 			return ctx.Err()
 		}
 	}
 	return err
+}
+
+// commits reports whether this node and some witnesses can commit a write.
+func (s *Replica) commits(ctx context.Context, witnesses []string) bool {
+	if s.testWrite(ctx, witnessedWithin) == nil {
+		return true
+	}
+	first, _ := s.inside.entries.FirstIndex() // never fails
+	reports := s.survey(ctx, operatorPatience)
+	current := 1 // this node
+	for _, address := range witnesses {
+		if r := reports[address]; r.Running && r.Last.Index+1 >= first {
+			current++
+		}
+	}
+	return current > len(votersOf(s.members()))/2 && s.testWrite(ctx, slowWitnessWithin) == nil
 }
