@@ -59,12 +59,13 @@ func chatter(n uint64) []byte {
 	const (
 		dataFrame = 0
 		streamID  = 1
-		need      = 32
-		checksum  = 0
+		from      = 0 // a piece that is next in order is taken however many others wait
+		need      = 2
+		index     = 0
+		size      = 1 << 10 // shorter symbols are ignored
 	)
-	piece := n / (need - 1)
-	index := n % (need - 1)
-	return append(wire.AppendUints(nil, dataFrame, streamID, 1+piece*need, need, need, checksum, index), 0)
+	checksum := uint64(uint32(n)) // so that each is of another piece
+	return append(wire.AppendUints(nil, dataFrame, streamID, from, need*size, need, checksum, index), make([]byte, size)...)
 }
 
 // fire spends the newest blocks, whose credentials are surely live.
