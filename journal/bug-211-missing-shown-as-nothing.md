@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Not changed.** A new conversation is listed once it has joined its line. After a restart that has been seen to take some seconds, in which the list does not say that it is incomplete.
+A new conversation is listed only once it has joined its line, which after a restart was once seen to take seconds. A list now says that it is incomplete while such a tip has waited for two seconds, or since before the node started. That cause was read, and not reproduced: `TestATipThatHasYetToJoinItsLineIsOverdueAfterARestart` tests the catalogue alone.

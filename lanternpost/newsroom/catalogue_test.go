@@ -139,3 +139,19 @@ func TestEveryCellIsShownAnArrivalTwiceAndNoMore(t *testing.T) {
 		c.recount(cells)
 	}
 }
+
+func TestATipThatHasYetToJoinItsLineIsOverdueAfterARestart(t *testing.T) {
+	c := newCatalogue()
+	c.empty()
+	h := head{Summary: Summary{Entries: 1}, Stage: joining}
+	c.note(wick.SessionID{1}, &h)
+	c.noteWhole()
+	if !c.Overdue() {
+		t.Error("the cards pass for all")
+	}
+	h.Stage = live
+	c.note(wick.SessionID{1}, &h)
+	if c.Overdue() {
+		t.Error("it has its card, and is still awaited")
+	}
+}
