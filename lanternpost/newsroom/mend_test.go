@@ -85,12 +85,12 @@ type tip struct {
 	after   []records
 }
 
-// tip has a source send a document, two messages that fill a page each, and two short ones.
-func (r *salvagedRoom) tip(secret lanternpost.Secret) *tip {
+// tip has a source send a document of just over a size, two messages that fill a page each, and two short ones.
+func (r *salvagedRoom) tip(secret lanternpost.Secret, size int) *tip {
 	t := r.t
 	c := &tip{Conversation: r.open(secret, false), secret: secret}
 	c.session = c.Session().ID()
-	must.Get(c.Upload(r.ctx, "", "minutes", strings.NewReader(strings.Repeat(".", minStored+1))))(t)
+	must.Get(c.Upload(r.ctx, "", "minutes", strings.NewReader(strings.Repeat(".", 1+size))))(t)
 	for n, padding := range []int{0, pageSize, pageSize, 0, 0} {
 		if n > 0 {
 			must.Get(c.Send(r.ctx, "", fmt.Append(nil, n, strings.Repeat(".", padding))))(t)
@@ -117,6 +117,7 @@ func (r *salvagedRoom) shown(session wick.SessionID) (id lanternpost.ID, entries
 type harm struct {
 	records           map[string]int
 	ended             bool
+	size              int    // of its document
 	editors, returned string // what they see, and what a return brings
 }
 
@@ -130,7 +131,7 @@ func (r *salvagedRoom) survives(harms map[string]harm) {
 	var all sync.WaitGroup
 	for name, h := range harms {
 		all.Go(func() {
-			c := r.tip(lanternpost.Secret(sha256.Sum256([]byte(name))))
+			c := r.tip(lanternpost.Secret(sha256.Sum256([]byte(name))), h.size)
 			if h.ended {
 				must.Succeed(t, c.End(r.ctx))
 				testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, c.secret.ID()))(t).Over })
@@ -207,7 +208,7 @@ func (r *salvagedRoom) goOn(h harm, c *tip) {
 func TestASalvageThatLosesAHeadHarmsNothingSound(t *testing.T) {
 	startSalvagedRoom(t).survives(map[string]harm{
 		"no harm":                 {editors: "d1234", returned: "d12345"},
-		"the head":                {records: map[string]int{ledger.Head: gone}, editors: "d1234n", returned: "d1234"},
+		"the head":                {records: map[string]int{ledger.Head: gone}, size: minStored, editors: "d1234n", returned: "d1234"},
 		"an ended one's":          {records: map[string]int{ledger.Head: gone}, ended: true, editors: "d1234n", returned: "d1234"},
 		"its spare too":           {records: map[string]int{ledger.Head: gone, openKey: gone}, editors: "d12ln"},
 		"an ended one's, and its": {records: map[string]int{ledger.Head: gone, openKey: gone}, ended: true, editors: "d12ln"},
@@ -227,7 +228,7 @@ func TestASalvageThatLeavesARecordBehindSkipsNothingInSilence(t *testing.T) {
 
 func TestADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
 	r := startSalvagedRoom(t)
-	c := r.tip(lanternpost.Secret{})
+	c := r.tip(lanternpost.Secret{}, 0)
 	must.Get(c.Upload(r.ctx, "", "accounts", strings.NewReader("secret")))(t)
 	must.Succeed(t, c.WaitSent(r.ctx))
 	left := c.after[4]
@@ -238,7 +239,7 @@ func TestADocumentThatASalvageLosesWithItsEntryShowsAsLost(t *testing.T) {
 
 func TestASalvageOpensNoRestrictedConversation(t *testing.T) {
 	r := startSalvagedRoom(t)
-	c := r.tip(lanternpost.Secret{})
+	c := r.tip(lanternpost.Secret{}, 0)
 	must.Succeed(t, r.Change(r.ctx, c.secret.ID(), Change{Editors: &[]string{"ada"}}))
 	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, openKey: nil}})
 	id, _ := r.shown(c.session)
