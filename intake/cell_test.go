@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -177,6 +178,24 @@ func TestAStaleRosterDeniesNoCell(t *testing.T) {
 		_, err := whoIs.Ask(t.Context(), s.Nodes[0], 1, "")
 		return errors.Is(err, intake.ErrCellSilent)
 	})
+}
+
+// Its conversations still exist, so nobody may take the other cells' word that they do not.
+func TestACellThatLeavesTheRosterUnretiredIsOnlySilent(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	s.AddCell()
+	s.Start()
+	works := func() bool {
+		return slices.ContainsFunc(s.Nodes[0].Cells(), func(c intake.CellInfo) bool { return c.Cell == 1 && c.Working > 0 })
+	}
+	testnet.Eventually(t, "the new cell to be known", works)
+	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
+	testnet.Eventually(t, "it to leave the view", func() bool { return !works() })
+	if cells := s.Nodes[0].Cells(); len(cells) != 2 {
+		t.Errorf("the cells are %v", cells)
+	}
 }
 
 func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {

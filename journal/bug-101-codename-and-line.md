@@ -16,3 +16,5 @@ Each test failed without its mend.
 **Cost.** An editor's request for a conversation that is just beginning waits, where it was told "not found".
 
 **What is left.** The catalogue follows the store a moment behind. A node whose catalogue lags by more than a whole opening, while the beginning's job is held up too, can still say "unknown".
+
+**Run again.** `scenarios/extra/forgotten-opening.toml` exited 0 on seeds 11 to 15, once each.

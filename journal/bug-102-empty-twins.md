@@ -13,6 +13,8 @@ the first cell never gets the hello. Two ways remained.
 
 Each test failed without its mend.
 
+Seed 1531 of the check, with the harder storm, passed in one run.
+
 **Cost.** A newcomer that wrote early waits for its cell if that goes down, even if another has since appeared. A source that has begun and said nothing loses its session to a second beginning under
 its codename. A cell's claim has two more fields, and there is one more call between nodes.
 

@@ -8,3 +8,11 @@ and a beginning still took the codename, which made two conversations with one I
 **Mend.** All three wait until the catalogue is whole, from the moment that a desk starts (`Config.Watched`). TestALostLineIsNotTakenForAnUnusedCodename failed without that.
 
 **Cost.** While a desk reads its catalogue, the new conversations that it owns are not listed, though their tips are saved and acknowledged. A request there for a conversation that does not exist waits.
+
+## A cell that is off the roster
+
+A cell that was taken off the roster unretired was forgotten, so the others called its codenames unknown, and their sources began again. A node now remembers every cell until it has seen it retired,
+and takes it to be down. TestACellThatLeavesTheRosterUnretiredIsOnlySilent failed without that.
+
+**Cost.** Meanwhile every return with a codename that no other cell has waits, as when a cell is down. A cell that is lost for good is forgotten by hand: [deploy.md](../docs/deploy.md#cells).
+A desk that is first started while the cell is off the roster has never heard of it.
