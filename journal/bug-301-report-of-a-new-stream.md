@@ -11,6 +11,6 @@ A panic in a pass, a handler or an `Update` now stops only that session, as a fa
 again from the store, after a pause that doubles up to 16 s. A source's application is given `ErrNotSaved`.
 
 **Tests.** `TestAReportOfBytesReceivedOnAStreamThatIsNewFailsTheSession`, `TestADiskFromBeforeAGreetingFailsOnlyTheSession`,
-`TestAPanicStopsOnlyItsSessionAndNothingMoreIsSaved`, `TestASessionWhoseStepPanicsGoesOnFromItsDisk`, and the inputs in `internal/protocol/stream/testdata/fuzz`.
+`TestAPanicStopsOnlyItsSessionAndNothingMoreIsSaved`, `TestASessionWhoseStepPanicsGoesOnFromItsDisk`, and the inputs in `testdata/fuzz` of `stream` and `session`.
 
 **Cost.** A panic in a function that is given to `Update` no longer reaches its caller as a panic. A lock of the application's own that it held then stays held, unless its release was deferred.

@@ -8,4 +8,6 @@
 
 **Tests.** `TestAStrangerWithNoHelloKeepsNothingInAStreamThatItHasReset`, `TestARestoreNeedsNoneOfTheBytesThatStayParked`.
 
+The first case, run again on a real desk: the session holds nothing, and two starts took 324 and 333 MiB.
+
 **Cost.** A load still reads every chunk once.
