@@ -11,6 +11,6 @@ A verdict goes to the largest group, and equal groups are a dispute.
 If no write commits within 4 s, or 30 s more while the others say that they are up to date, the cell is down until the spool is sent, and there is no witness to wait for. The copy then goes on its own examination alone, unless it has been disputed.
 A record that is wrong and yet decrypts can still spread then. To refuse would stop every cell that has one node dead and one behind.
 
-**Tests.** `TestADamagedCopyIsSentToNobody`, `TestADisputedCopyIsSentToNobody`, `TestTheLargestGroupThatAgreesIsRight`, `TestAWitnessThatIsSlowIsWaitedFor`, `TestTheSpoolIsSentWithNoWitnessIfTheClusterWaitsForIt`. The four cases that first showed it, which restart nodes as the shipped unit does, failed before and pass now.
+**Tests.** `TestADamagedCopyIsSentToNobody`, `TestADisputedCopyIsSentToNobody`, `TestTheLargestGroupThatAgreesIsRight`, `TestAWitnessThatIsSlowIsWaitedFor`, `TestTheSpoolIsSentWithNoWitnessIfTheClusterWaitsForIt`. The four cases that first showed it, which restart nodes as the shipped unit does, failed before and pass now. The one on three real desks passes too.
 
 **Cost.** A pass through the spool before each sending, and 5 to 9 s more if there is no witness. A dispute whose third node needs the whole spool waits for an operator, and the manual says what to do.

@@ -11,6 +11,8 @@ A frame that is whole but for one bit of its length is damage too. `salvage` nam
 **Tests.** `TestABlankSectorInTheLogDropsNoWriteInSilence`, `TestAHoleInAFollowersLogIsDamageOnlyIfALaterWriteFollows`, `TestSalvageReadsPastABlankSectorInTheLog`, `TestSalvageReadsPastABadSectorInTheLog`.
 `TestATornEndOfTheLogIsNoDamage` had left the state that commits its torn write in place, which no crash does, and now drops it.
 
+Then 446 random sectors and blocks of a stopped lone node's database and log were blanked, garbled, or overwritten with another. Each was harmless, or was refused and salvaged with its loss named.
+
 **Cost.** Salvaging a disk whose log is torn takes `--accept-loss`.
 
 **What no reader can see.** If the node crashes, and the very last write then loses a sector, or the log's whole end turns blank, the bytes are those of a crash a moment sooner.

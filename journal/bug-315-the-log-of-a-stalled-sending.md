@@ -7,6 +7,6 @@
 **Fix.** During a sending the bound is only higher, by the size of the spool and at most 512 MiB. Once the entries that the follower would need next have been dropped, the sending is given up, and begins again.
 That covers a frozen process, a hung disk, a learner and a slow link alike.
 
-**Test.** `TestTheLeadersLogStaysBoundedWhileAFollowerStalls`.
+**Test.** `TestTheLeadersLogStaysBoundedWhileAFollowerStalls`. In the first case the leader now keeps 118 MiB, as much as the other follower.
 
 **Cost.** A follower cannot catch up for as long as more than that bound is written during each sending.
