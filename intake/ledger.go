@@ -26,12 +26,7 @@ type ledger struct {
 
 	shardRevisions [store.Shards]int64
 	orderRevision  int64
-	orderEntry     []byte
 }
-
-// The order is the last byte of its entry. Before it is a row for each shard, from when all shared that
-// entry. Such a row begins with its count of sessions, which stands until the shard has an entry of its own.
-const orderEntrySize = store.Shards*20 + 1
 
 func tallyKey(shard int) string { return fmt.Sprintf("%s/%02d", seatsKey, shard) }
 
@@ -51,28 +46,22 @@ func decodeTally(value []byte) (tally pressure.Tally, err error) {
 	return tally, err
 }
 
-// parseLedger takes the entries that start with seatsKey, in order.
+// parseLedger takes the entries that start with seatsKey.
 func parseLedger(entries []store.Entry) (l ledger, err error) {
 	byKey := map[string]store.Entry{}
 	for _, e := range entries {
 		byKey[e.Key] = e
 	}
 	l.orderRevision = byKey[seatsKey].Revision
-	l.orderEntry = byKey[seatsKey].Value
-	if len(l.orderEntry) < orderEntrySize {
-		l.orderEntry = make([]byte, orderEntrySize)
+	if order := byKey[seatsKey].Value; len(order) > 0 {
+		l.Order = directory.Admission(order[len(order)-1])
 	}
-	l.Order = directory.Admission(l.orderEntry[len(l.orderEntry)-1])
-	row := len(l.orderEntry) / store.Shards
 	for i := range l.Shards {
-		e, found := byKey[tallyKey(i)]
+		e := byKey[tallyKey(i)]
 		l.shardRevisions[i] = e.Revision
 		l.Shards[i], err = decodeTally(e.Value)
 		if err != nil {
 			return l, err
-		}
-		if !found {
-			l.Shards[i].Seated = int32(binary.BigEndian.Uint32(l.orderEntry[i*row:]))
 		}
 	}
 	return l, nil
@@ -117,13 +106,11 @@ func (n *Node) ledgerAsWrittenBy(shards map[*shard]bool) (ledger, error) {
 // writeOrder fails if the order has changed since l was read. A retirement fails too if any tally has, so
 // a cell is found empty and retired in one swap, and no session can open in between.
 func (n *Node) writeOrder(ctx context.Context, l *ledger, order directory.Admission) error {
-	rows := l.orderEntry[:len(l.orderEntry)-1]
 	var tallies []store.Entry
 	if order == directory.Retired {
-		rows = make([]byte, orderEntrySize-1)
 		for i, revision := range l.shardRevisions {
 			tallies = append(tallies, store.Entry{Key: tallyKey(i), Revision: revision})
 		}
 	}
-	return n.store.Swap(ctx, store.Change{Key: seatsKey, Value: append(rows, byte(order))}, l.orderRevision, tallies...)
+	return n.store.Swap(ctx, store.Change{Key: seatsKey, Value: []byte{byte(order)}}, l.orderRevision, tallies...)
 }

@@ -34,7 +34,7 @@ const (
 	Stranger = Standing(pressure.Stranger)
 	// Idle is a stranger that has begun nothing. It makes way for anyone, once it has had half a minute to begin.
 	Idle = Standing(pressure.Idle)
-	// Unwanted is Idle, and none of its bytes is taken.
+	// Unwanted makes way for anyone after 10 s, and none of its bytes is taken.
 	Unwanted = Standing(pressure.Unwanted)
 )
 

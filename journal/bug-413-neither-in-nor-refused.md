@@ -2,10 +2,12 @@
 
 **How it showed.** In seed 2520 an opening stood still for 66 s. In a slow run of `TestTheLimitIsExactAcrossTheCluster`, four dials ran out of time (005).
 
-**The cause.** A hello was ignored while a seat was kept, one was leaving, or a tenth were idle, and the next hello began afresh. With steady returns one of those always holds. By reading, so it does in that test once it has run for 30 s, since its quiet sessions then count as idle.
+**The cause.** A hello was ignored while a seat was kept, one was leaving, or a tenth were idle, and the next hello began afresh. With steady returns one of those always holds. By reading, so it does in that test once it has run for 30 s, since its quiet sessions then count as idle. It also admitted too many once it had run for a minute. That was lawful: in a copy that was held for 100 s, each further admission matched one quiet session that had made way. Its sessions are now `Firm`.
 
 **The fix.** A shard remembers when it first ignored a source. It refuses after 10 s of that, or after a minute in a flood or while many openings are unfinished.
+With only that, seed 2520 still failed, at 68 s: twelve returns to nothing shared six seats, each kept one for 30 s, and each asked for only 4 s after every pause of its source's.
+So a return that has done its work keeps its place in the queue for up to a minute, and a session that has been turned away makes way after 10 s.
 
-**The test.** `TestANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree`, `TestNoNewcomerIsPutOffForEver`.
+**The test.** `TestANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree`, `TestNoNewcomerIsPutOffForEver`, `TestAPaidReturnKeepsItsPlaceUntilAWeakerSessionHasMadeWay`.
 
-**The cost.** A newcomer that would have got in after half a minute may be told to try again. A takeover starts the time again.
+**The cost.** A newcomer that would have got in after half a minute may be told to try again. A takeover starts the time again. With the seats full, a source that takes over 10 s to hear that its codename is unknown is failed instead.

@@ -173,7 +173,7 @@ func TestWhenAFullHouseRefuses(t *testing.T) {
 		"with a tenth opening":      {late, 0, Opening, 1, Refuse},
 		"with a flood of them":      {late, 0, Abandoned, leastFlood, Ignore},
 		"a newcomer, for strangers": {late, 0, Stranger, 1, Refuse},
-		"a return, for strangers":   {paid, 0, Stranger, 1, Ignore},
+		"a return, for strangers":   {paid, 0, Stranger, 1, Wait},
 		"a return, for nobody":      {paid, 0, Firm, 0, Refuse},
 	} {
 		m := measuredAs(Measurement{})

@@ -141,6 +141,18 @@ func TestAPaidReturnIsNotRefusedWhileAnyNodeHasAWeakerSession(t *testing.T) {
 	}
 }
 
+func TestAPaidReturnKeepsItsPlaceUntilAWeakerSessionHasMadeWay(t *testing.T) {
+	w := newWorld(Config{Seats: 1, Memory: 512 << 20})
+	w.seat(new(visitor), Unwanted, w.now)
+	request := Request{Returning: true, Proved: returnWork, Asked: w.now, Turns: leastTurns}
+	for after, leavers := range []int{0, 1} {
+		turn := w.m.Deal(w.now.Add(lastWord+time.Duration(after-1)*time.Second), Tally{Seated: 1}, []Request{request})
+		if turn.Answers[0].Verdict != Wait || len(turn.Leavers) != leavers {
+			t.Errorf("it gets %+v, and %d make way", turn.Answers[0], len(turn.Leavers))
+		}
+	}
+}
+
 func TestNoNewcomerIsPutOffForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		here     Standing
