@@ -8,6 +8,6 @@
 With only that, seed 2520 still failed, at 68 s: twelve returns to nothing shared six seats, each kept one for 30 s, and each asked for only 4 s after every pause of its source's.
 So a return that has done its work keeps its place in the queue for up to a minute, and a session that has been turned away makes way after 10 s.
 
-**The test.** `TestANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree`, `TestNoNewcomerIsPutOffForEver`, `TestAPaidReturnKeepsItsPlaceUntilAWeakerSessionHasMadeWay`.
+**The test.** `TestANewcomerIsRefusedInTheEndThoughSeatsSeemAboutToComeFree`, `TestNoNewcomerIsPutOffForEver`, `TestAPaidReturnKeepsItsPlaceUntilAWeakerSessionHasMadeWay`. With seed 2520 given the trial of full seats again, and with seed 2013, nothing stood still for over 21 s (one run each).
 
 **The cost.** A newcomer that would have got in after half a minute may be told to try again. A takeover starts the time again. With the seats full, a source that takes over 10 s to hear that its codename is unknown is failed instead.
