@@ -223,7 +223,7 @@ func TestVoidingOvertakesNoMessage(t *testing.T) {
 	ctx := t.Context()
 	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
 	session := c.current().conversation.Session().ID()
-	const messages = 520 // more than are in flight at once
+	const messages = 1600 // three times what is in flight at once
 	r.Stop(0)
 	sent := make(chan error)
 	for i := range messages {

@@ -1,0 +1,11 @@
+# 320, in part: the newsroom's words could leave the terminal's margin
+
+**How it showed.** After 38 wide spaces, "Codename:" had a row of its own, like the program's prompt.
+
+**The cause.** A wide character was counted as one column, so the terminal itself broke the line. The name of a document that a return brings back could hold line breaks too.
+
+**The fix.** Every character from U+1100 on counts as two columns. A name stays on its line, and what does not fit goes behind the margin.
+
+**The test.** `TestTheNewsroomsWordsCannotLeaveTheirMargin`, which fails without the fix.
+
+**The cost.** Some lines break early. The width is still that of the window when the program started.
