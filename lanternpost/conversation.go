@@ -140,6 +140,12 @@ func Irreplaceable(dir string, secret Secret) ([]Entry, Tally, error) {
 	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Kind != FromEditor }), h.Tally, err
 }
 
+// HasOutbox reports whether dir holds a copy of any document.
+func HasOutbox(dir string) bool {
+	files, _ := os.ReadDir(outboxDir(dir))
+	return len(files) > 0
+}
+
 // EraseOutbox frees the room of the documents in dir, which must be closed. Any that is resumed does not arrive whole.
 func EraseOutbox(dir string) error { return os.RemoveAll(outboxDir(dir)) }
 

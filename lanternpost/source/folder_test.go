@@ -279,7 +279,7 @@ func TestASlowUploadKeepsLittleInTheSessionsLog(t *testing.T) {
 	testnet.Eventually(t, "some of it arrives", func() bool {
 		streams := c.current().conversation.Session().Status().Streams
 		for _, stream := range streams {
-			if ahead := stream.Written - stream.Saved; 3*ahead > lanternpost.WorkingRoom(wick.Stepped, []int64{size}) {
+			if ahead := stream.Written - stream.Saved; 6*ahead > lanternpost.WorkingRoom(wick.Stepped, []int64{size}) {
 				t.Fatalf("the log has %d bytes of it", ahead)
 			}
 		}
@@ -384,6 +384,31 @@ func TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T)
 	p.answer(r.Rooms[0], "yes")
 	must.Succeed(t, c.Reconnect(t.Context()))
 	if got := p.sees(c); got != "yes, yes" {
+		t.Errorf("the source sees %q", got)
+	}
+}
+
+func TestAFolderWithNoRoomToOpenCanDropItsDocuments(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{})
+	r.Stop(0)
+	must.Get(c.current().conversation.Upload(t.Context(), "", "scan", strings.NewReader(strings.Repeat("x", 4<<20))))(t)
+	rewritten := filepath.Join(dir, c.current().settings.Folder, "session", "session.new")
+	c.Lock()
+
+	must.Succeed(t, os.Mkdir(rewritten, 0o700)) // in the way, as a full disk would be
+	err := c.unlock(t.Context(), false, func(settingsSalt) lanternpost.Secret { return p.secret })
+	if !errors.Is(err, ErrCrowded) {
+		t.Fatalf("got %v", err)
+	}
+	must.Succeed(t, errors.Join(c.DropDocuments(), os.Remove(rewritten)))
+	if copies, _ := filepath.Glob(filepath.Join(dir, "*", "outbox", "*")); len(copies) > 0 {
+		t.Errorf("it still has %v", copies)
+	}
+	if got := p.sees(p.unlock(dir)); got != "scan" {
 		t.Errorf("the source sees %q", got)
 	}
 }

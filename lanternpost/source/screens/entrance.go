@@ -143,3 +143,11 @@ func (s *Screens) unlock(ctx context.Context, f Form) (string, error) {
 	}
 	return "", nil
 }
+
+// dropDocuments makes room in a folder that has none to open in, and tries again.
+func (s *Screens) dropDocuments(ctx context.Context, f Form) (string, error) {
+	if err := s.client.DropDocuments(); err != nil {
+		return "", s.blame(f, "", err)
+	}
+	return s.unlock(ctx, f)
+}
