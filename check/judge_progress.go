@@ -210,7 +210,6 @@ func (p *progress) judgeSessions(lines []line, excluded map[string]bool) {
 type lanes struct {
 	opening, messages, requests, replies *lane
 	documents                            []string // those of its present session
-	firstSession                         string
 }
 
 // judgeConversations follows each conversation's lanes, and one lane for the documents of all.
@@ -232,7 +231,7 @@ func (p *progress) judgeConversations(lines []line) {
 				requests: p.newLane(name+"an editor's request", ""),
 				replies:  p.newLane(name+"the editors' chat", ""),
 			}
-			if roleOf(l.Conversation) == regular { // which first tries to return
+			if roleOf(l.Conversation) == regular { // which first tries to return, and only all the cells can call its codename unknown
 				c.opening.cell = everyCell
 			}
 			all[l.Conversation] = c
@@ -286,14 +285,10 @@ func (p *progress) judgeGaps(lines []line) {
 	}
 }
 
-// settle notes the cell that has the conversation. Until that has been used, a return waits for every cell.
+// settle notes the cell that has the conversation.
 func (c *lanes) settle(session string) {
 	for _, l := range []*lane{c.opening, c.messages, c.requests, c.replies} {
 		l.cell = cellOfSession(session)
-	}
-	c.firstSession = cmp.Or(c.firstSession, session)
-	if session == c.firstSession {
-		c.opening.cell = everyCell
 	}
 }
 

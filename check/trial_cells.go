@@ -51,7 +51,6 @@ func (w *world) returnFor(ctx context.Context, d time.Duration) {
 var cellsGoDown = trial{name: "a cell is down", light: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	const outage = stallLimit + 20*time.Second
 	sleep(ctx, 10*time.Second)
-	w.returnFor(ctx, 10*time.Second) // so that every conversation counts as used
 	err := w.whileACellIsDown(ctx, dice, func() error {
 		w.returnFor(ctx, 15*time.Second)
 		sleep(ctx, outage-15*time.Second)
@@ -177,7 +176,6 @@ var cellStandsAlone = trial{name: "a cell stands alone", light: true, run: func(
 	w.must(editor.connect())
 	editor.plan.Desks = editor.plan.Desks[:w.nodes]
 	editor.signIn(ctx)
-	w.returnFor(ctx, 10*time.Second) // so that every conversation counts as used
 	other := w.nodesOf(1)
 	meanwhile := func() {
 		w.owe(debt{Down: cellName(1)}, func() { sleep(ctx, alone) })
