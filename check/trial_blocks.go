@@ -131,7 +131,8 @@ var shardsComeAndGo = trial{name: "shards come and go", keyLifetime: time.Hour, 
 // lateIntake kills every block while the intake is down, and brings the network back long before it. So the sources'
 // first aid comes to nothing. They must give it again at once, and not at their next probe.
 var lateIntake = trial{name: "the intake comes back late", keyLifetime: time.Hour, run: func(w *world, ctx context.Context, dice *rand.Rand) (err error) {
-	const promptly = 30 * time.Second
+	const promptly = 18 * time.Second // the sources probe every 15 to 45 s, so a wider limit would not tell the two apart
+	const watched = 35 * time.Second
 	sleep(ctx, 15*time.Second)
 	for range 2 {
 		layer := w.find(fmt.Sprint("relay", 1+dice.IntN(3)))
@@ -142,7 +143,7 @@ var lateIntake = trial{name: "the intake comes back late", keyLifetime: time.Hou
 		if err := w.mark.await(ctx); err != nil {
 			return err
 		}
-		w.watch(ctx, debt{Documents: true, Within: promptly}, promptly+5*time.Second)
+		w.watch(ctx, debt{Documents: true, Within: promptly}, watched)
 	}
 	return nil
 }}
