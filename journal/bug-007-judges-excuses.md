@@ -20,4 +20,18 @@ the new judge failed seed 7001 for the first, and 1031 and 5007 for the second.
 
 **The cost.** `make check` has 15 more seeds, and some six minutes of fuzzing on 32 cores.
 
-**What it still excuses** is listed in [the check's guide](../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.
+**A second reading** took out four more excuses.
+
+| it let pass | now | test |
+| --- | --- | --- |
+| a missing key on a constant source's return, if another Dial or a kill came within 30 s | `Trace.Dialled` tells of each Dial, and any other missing key is a finding at once | `TestOnlyANewDialExcusesAMissingKey` |
+| a return that was told of unavailable history while the bucket worked | a finding, if documents were owed all through that return | `TestOnlyAFailingBucketExcusesAGapInAReturnsHistory` |
+| a late intake's stall, unless the plant also put off the probes | The limit is 18 s, and was 30. The plant is the fault alone again. | the plant `late-intake` |
+| a first return that waited for a cell that was down, since its conversation was not yet "used" | No conversation is unused since [102](bug-102-empty-twins.md), so it is owed progress. | seeds 1055 and 2046 pass |
+
+With the late intake's fault alone, chat stood still for 23 and 24 s in two runs. Without it, for 9 and 6 s, at a load of over 100 on 32 cores.
+
+**The record** is now in the project, as [a second judge](../record/README.md). It had to learn two things that mends had changed. A search of several pages has another name in the audit log.
+And a page that says that entries are unavailable may leave the news unread (211), so the judge takes either count after such a page.
+
+**What the check still excuses** is listed in [the check's guide](../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.
