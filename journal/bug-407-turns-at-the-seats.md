@@ -6,6 +6,6 @@
 
 **The fix.** Each shard has its own entry, which its owner writes behind its fence. A turn claims its seats with that one commit, reads the ledger as of that commit, and keeps the claims that still fit. So the limit is still exact, and no turn can be lost. A retirement is one swap that depends on every entry. Letting a loser claim the next turn had been tried: it made turns fair, and no shorter.
 
-**The test.** `TestANodeThatIsFurtherAwayGetsItsTurnAtTheSeats`, `TestClaimsThatAnotherNodeMadeFirstAreTakenBack`. Seeds 1015, 1120 and 1150 passed, standing still for at most 51, 31 and 30 s of the 60 allowed: one run each, at a load of about 100 on 32 cores. A second run of 1015, with later mends, gave 35 s.
+**The test.** `TestANodeThatIsFurtherAwayGetsItsTurnAtTheSeats`, `TestClaimsThatAnotherNodeMadeFirstAreTakenBack`. Seeds 1015, 1120 and 1150 passed, standing still for at most 51, 31 and 30 s of the 60 allowed: one run each, at a load of about 100 on 32 cores. Second runs of 1015 and 1120, with later mends, gave 35 and 37 s.
 
 **The cost.** A new format, with a version and a sample, and up to 60 more keys. It comes with level 3 of the spool, which refuses earlier ones. An opening still waits for one commit on the ledger; seats claimed in advance would spare it that.

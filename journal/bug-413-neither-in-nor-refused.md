@@ -4,6 +4,8 @@
 
 **The cause.** A hello was ignored while a seat was kept, one was leaving, or a tenth were idle, and the next hello began afresh. With steady returns one of those always holds. By reading, so it does in that test once it has run for 30 s, since its quiet sessions then count as idle. It also admitted too many once it had run for a minute. That was lawful: in a copy that was held for 100 s, each further admission matched one quiet session that had made way. Its sessions are now `Firm`.
 
+The other tests of 005, `TestCallsAcrossCellsSurviveFaults` and `TestSourcesSpreadOverCellsAndAnyNodeReachesThem`, each have two minutes in all. No stall was found in them: under the race detector they took 27 to 38 s and 12 to 20 s, and the first 112 s beside two proofs of work on six threads.
+
 **The fix.** A shard remembers when it first ignored a source. It refuses after 10 s of that, or after a minute in a flood or while many openings are unfinished.
 With only that, seed 2520 still failed, at 68 s: twelve returns to nothing shared six seats, each kept one for 30 s, and each asked for only 4 s after every pause of its source's.
 So a return that has done its work keeps its place in the queue for up to a minute, and a session that has been turned away makes way after 10 s.
