@@ -6,6 +6,6 @@
 
 **Fix.** A lost entry makes a search incomplete, and so does a row that has moved to another session. The last page of several looks again at what has risen above the first one's first find, and is incomplete if any of it matches. More scripts are searched by character.
 
-**Test.** `TestALostSegmentHidesNoDocumentAndNoSearchPassesOverIt`, `TestASearchOfSeveralPagesSaysThatATipHasMovedAndLogsNoWords`, `TestAWordIsFoundInEveryScriptWithoutSpaces`. The returning row has no test.
+**Test.** `TestALostSegmentHidesNoDocumentAndNoSearchPassesOverIt`, `TestASearchOfSeveralPagesSaysThatATipHasMoved`, `TestAWordIsFoundInEveryScriptWithoutSpaces`. The returning row has no test.
 
 **Cost.** While a conversation with a lost entry is in the view, searches that it does not match may say that they are incomplete. A search of several pages reads its first again. Each node makes its sketches again, once.

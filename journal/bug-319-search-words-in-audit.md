@@ -2,10 +2,16 @@
 
 **How it showed.** The words were withheld only on the page of the search that had the conversation.
 
-**Cause.** Each page is a line of its own, and a line is judged by the conversations that it names.
+**Cause.** Each page is a line of its own, and a line was judged only by the conversations that it names.
 
-**Fix.** Only a search that is whole on one page logs its words. The others log what they found. That also keeps the words from outliving a conversation that is deleted.
+**Fix.** The pages of a search are marked, and their words are withheld together. When the log is read, it is looked through for ten minutes
+either way for pages with the same editor and words. If a cell is silent, the words of all such pages are withheld.
 
-**Test.** `TestASearchOfSeveralPagesSaysThatATipHasMovedAndLogsNoWords`.
+**Test.** `TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted`.
 
-**Cost.** The log lacks the words of long searches, and of *All that match*.
+**What failed.** The first fix logged no words for a search of several pages, which was [bug 375](bug-375-searches-without-words.md).
+
+**Still open.** Pages that are over ten minutes apart count as two searches, so the one that found nothing restricted shows its words:
+`TestASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage`. And a deletion takes the words only out of the page that found its conversation.
+
+**Cost.** A page of the log that has such a search reads twenty minutes more of the log. It was not timed.

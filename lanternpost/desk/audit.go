@@ -19,6 +19,8 @@ import (
 const (
 	// readingLasts is how long one line of the log covers an editor's reading of a conversation.
 	readingLasts = 10 * time.Minute
+	// pagesApart is how far the log is read for the other pages of a search, in each direction.
+	pagesApart = 10 * time.Minute
 	// attemptPatience is how long the line of a failed action waits for the cluster: an election's worth.
 	attemptPatience = 2 * time.Second
 )
@@ -31,6 +33,8 @@ type event struct {
 	Action        string           `json:"action"`
 	Detail        string           `json:"detail,omitempty"`
 	Conversations []lanternpost.ID `json:"conversations,omitempty"`
+	// Paged says that it is one page of a search that has others.
+	Paged bool `json:"paged,omitempty"`
 	// Deleted counts the conversations that it no longer names, and DayOnly says that Time has lost its time of day.
 	Deleted int  `json:"deleted,omitempty"`
 	DayOnly bool `json:"day_only,omitempty"`
@@ -160,6 +164,26 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 		}
 	}
 	return page, rest, nil
+}
+
+// searchPages returns the pages of searches that are among some events, or near them, and whether every cell has answered.
+func (d *Desk) searchPages(ctx context.Context, among []event) (pages []event, whole bool, err error) {
+	unpaged := func(e event) bool { return !e.Paged || e.Detail == "" }
+	among = slices.DeleteFunc(slices.Clone(among), unpaged)
+	if len(among) == 0 {
+		return nil, true, nil
+	}
+	after := strings.TrimPrefix(auditKey(among[0].Time.Add(pagesApart)), auditPrefix)
+	end := auditKey(among[len(among)-1].Time.Add(-pagesApart))
+	for after != "" && auditPrefix+after < end {
+		near, rest, err := d.events(ctx, after)
+		if err != nil || len(rest.Silent) > 0 {
+			return nil, false, err
+		}
+		pages = append(pages, slices.DeleteFunc(near, unpaged)...)
+		after = rest.Next
+	}
+	return pages, true, nil
 }
 
 func (d *Desk) auditPage(v *visit) error {

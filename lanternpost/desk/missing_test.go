@@ -7,11 +7,14 @@ import (
 	"errors"
 	"io/fs"
 	"net/http/httptest"
+	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/internal/rig"
@@ -100,7 +103,7 @@ func TestACellThatIsDownIsNotNoNewsAndStopsNoSweep(t *testing.T) {
 	}
 }
 
-func TestASearchOfSeveralPagesSaysThatATipHasMovedAndLogsNoWords(t *testing.T) {
+func TestASearchOfSeveralPagesSaysThatATipHasMoved(t *testing.T) {
 	o := open(t)
 	ctx := t.Context()
 	d := o.desks[0]
@@ -128,9 +131,67 @@ func TestASearchOfSeveralPagesSaysThatATipHasMovedAndLogsNoWords(t *testing.T) {
 	if last := page(first.Next); len(last.Rows) == 0 && !last.Incomplete {
 		t.Error("a tip that was added to between two pages is on neither, and the search does not say so")
 	}
-	// The second page may be the one that finds a conversation that an administrator may not see.
-	if log := o.editor("ada", true).want(200, "GET", "/audit", nil, "searched"); strings.Contains(log, "harbour") {
-		t.Error("the audit log has the words")
+}
+
+// searchInTwoPages has an editor find two tips, with a pause between the pages. It returns a reader of the log, and a way to restrict the second tip.
+func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, restrict func()) {
+	o := open(t)
+	d := o.desks[0]
+	for range 2 {
+		s := o.Begin()
+		s.Say("harbour")
+		testnet.Eventually(t, "it is listed", func() bool {
+			card := d.catalogue.Card(s.ID)
+			return card != nil && card.Entries == 1
+		})
+	}
+	visitOf := func(name string) *visit {
+		return &visit{r: httptest.NewRequest("GET", "/", nil), ctx: t.Context(), editor: &account{Name: name}}
+	}
+	page := func(after string) listing {
+		return must.Get(d.browse(visitOf("bo"), listRequest{Query: query{Search: "harbour", After: after}, Limit: 1}))(t)
+	}
+	first := page("")
+	o.pass(pause)
+	for range auditPageSize { // so that the two are on different pages of the log
+		must.Succeed(t, d.record(visitOf("cy"), "read", ""))
+	}
+	second := page(first.Next).Rows[0].ID
+	words = func() (lines int) {
+		for after := ""; ; {
+			events, rest, err := d.eventsFor(visitOf("ada"), after)
+			must.Succeed(t, err)
+			lines += len(slices.DeleteFunc(events, func(e event) bool { return e.Detail != "harbour" }))
+			if rest.Next == "" {
+				return lines
+			}
+			after = rest.Next
+		}
+	}
+	return words, func() {
+		o.editor("bo", false).want(200, "POST", "/c/"+second.String()+"/restrict", url.Values{})
+	}
+}
+
+func TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testing.T) {
+	words, restrict := searchInTwoPages(t, 0)
+	if n := words(); n != 2 {
+		t.Errorf("%d lines have the words, of two", n)
+	}
+	restrict()
+	if n := words(); n != 0 {
+		t.Errorf("an administrator reads the words on %d lines", n)
+	}
+}
+
+func TestASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage(t *testing.T) {
+	if known.Bug(t, 319) {
+		return
+	}
+	words, restrict := searchInTwoPages(t, 3*pagesApart)
+	restrict()
+	if n := words(); n != 0 {
+		t.Errorf("an administrator reads the words on %d lines", n)
 	}
 }
 

@@ -81,14 +81,19 @@ func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []l
 
 // eventsFor returns a page of the audit log as an administrator may see it. No line is left out, or
 // restricting a conversation would be a way to work unobserved. But a line names a conversation only
-// if its cell says that the reader may see it, and has its detail only if that is so of them all.
+// if its cell says that the reader may see it, and has its detail only if that is so of them all,
+// on every page if it is a search.
 func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 	events, rest, err := d.events(v.ctx, after)
 	if err != nil {
 		return nil, rest, err
 	}
+	pages, whole, err := d.searchPages(v.ctx, events)
+	if err != nil {
+		return nil, rest, err
+	}
 	admitted := map[lanternpost.ID]bool{}
-	for _, e := range events {
+	for _, e := range slices.Concat(events, pages) {
 		for _, id := range e.Conversations {
 			admitted[id] = false
 		}
@@ -99,7 +104,17 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 			admitted[id] = true
 		}
 	}
-	for i := range events {
+	type search struct{ editor, words string }
+	secret := map[search]bool{}
+	for _, page := range pages {
+		if slices.ContainsFunc(page.Conversations, func(id lanternpost.ID) bool { return !admitted[id] }) {
+			secret[search{page.Editor, page.Detail}] = true
+		}
+	}
+	for i, e := range events {
+		if e.Paged && (!whole || secret[search{e.Editor, e.Detail}]) {
+			events[i].Detail = ""
+		}
 		events[i].withhold(admitted)
 	}
 	return events, rest, nil
