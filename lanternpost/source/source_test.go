@@ -137,7 +137,7 @@ func TestOnlyWhatNeverArrivedIsOfferedAgain(t *testing.T) {
 	say(unsent[2].ID, "yes", wick.DeliverySent)
 	want("with one of two that are alike sent again", unsent[1])
 
-	unsent = leftBehind(unsent, history)
+	unsent = leftBehind(missing(unsent, history), history)
 	history = history[:3]
 	if len(missing(unsent, history)) != 2 {
 		t.Errorf("after another failure, both should be offered: %+v", missing(unsent, history))

@@ -1,0 +1,98 @@
+package source
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// offered returns what a client shows as left behind by an earlier session.
+func (p person) offered(c *Client) string {
+	p.t.Helper()
+	var all []string
+	for _, item := range must.Get(c.View(p.t.Context()))(p.t).Items {
+		if item.Unsent {
+			all = append(all, item.Text+item.Name)
+		}
+	}
+	return strings.Join(all, ", ")
+}
+
+func TestWhatIsLostStaysUntilItIsItselfSentAgain(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	upload := func(name string) {
+		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader("the same bytes")))(t)
+	}
+	want := func(when, want string) {
+		t.Helper()
+		must.Succeed(t, c.current().conversation.WaitSent(ctx))
+		if got := p.offered(c); got != want {
+			t.Errorf("%s, the source is offered %q", when, got)
+		}
+	}
+	must.Succeed(t, c.Send(ctx, "", "yes"))
+	must.Succeed(t, c.Send(ctx, "", "yes"))
+	upload("first")
+	want("at first", "")
+	testnet.Eventually(t, "the deletion", func() bool { return r.Rooms[0].Delete(ctx, p.secret.ID()) == nil })
+	testnet.Eventually(t, "the session's end", func() bool { return c.current().conversation.Session().Err() != nil })
+	must.Succeed(t, c.Reconnect(ctx))
+	want("once the newsroom has lost them", "yes, yes, first")
+
+	upload("second")
+	must.Succeed(t, c.Send(ctx, "", "yes"))
+	want("with one typed again, and those bytes under another name", "yes, first")
+	failSession(t, c)
+	must.Succeed(t, c.Reconnect(ctx))
+	want("after another reconnection", "yes, first")
+
+	upload("first")
+	must.Succeed(t, c.Send(ctx, "", "yes"))
+	want("with all sent again", "")
+}
+
+func TestADocumentIsHandedOverThoughAnotherHasItsBytes(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	must.Get(c.current().conversation.Upload(ctx, "", "twin", strings.NewReader("the only copy")))(t)
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	strand(t, r, c)
+	must.Succeed(t, c.Reconnect(ctx))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	if got := p.sees(c); got != "twin, proof" || c.CheckSent() != nil {
+		t.Errorf("the source sees %q, and is told %v", got, c.CheckSent())
+	}
+}
+
+// A return brings back no hash of what a document was before it was sealed.
+func TestSealedDocumentsThatCameBackAreNotAllAlike(t *testing.T) {
+	sealed := func(hash byte) []lanternpost.Entry {
+		return []lanternpost.Entry{{Kind: lanternpost.Upload, ID: string('a' + hash), Document: &lanternpost.Document{Name: "scan", Sealed: true, Hash: lanternpost.Hash{hash}}}}
+	}
+	if len(missing(sealed(1), sealed(2))) != 1 {
+		t.Error("one is taken for the other")
+	}
+}
+
+func TestOnlyTheSourcesOwnSendingMakesUpForAFailure(t *testing.T) {
+	for name, items := range map[string][]Item{
+		"a reply of the same words": {{Mine: true, Text: "yes", Tone: Bad}, {Text: "yes"}},
+		"a copy that was cancelled": {{Mine: true, Name: "a", Tone: Bad}, {Mine: true, Name: "a", Tone: Bad, Cancelled: true}},
+	} {
+		if view := (View{Items: items}); !view.Missing() {
+			t.Errorf("%s does", name)
+		}
+	}
+}
