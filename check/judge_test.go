@@ -119,6 +119,14 @@ func TestAWarningThatNoFaultExplainsIsAFinding(t *testing.T) {
 	}
 }
 
+func TestAPanicThatWasContainedIsAFindingWhateverItSays(t *testing.T) {
+	const said = `level=WARN msg="a session's changes were not saved" why="it met a bug, which you should report: panic: context canceled"`
+	found := func(a alarm) bool { return strings.Contains(said, a.says) && len(a.unexplained([]string{said})) > 0 }
+	if !slices.ContainsFunc(alarms, found) {
+		t.Error("it is excused")
+	}
+}
+
 func TestOnlyAFailingBucketExcusesAGapInAReturnsHistory(t *testing.T) {
 	source := &process{End: sourceEnd}
 	for _, c := range []struct {

@@ -362,6 +362,7 @@ var alarms = []alarm{
 	{"a saved chunk of a stream is missing", ""},
 	{"it gave back other bytes", ""},
 	{"runtime error: ", ""}, // a panic that was caught
+	{"panic: ", ""},         // likewise, whatever outage its text or its stack may mention
 }
 
 func (a alarm) unexplained(said []string) []string {

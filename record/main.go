@@ -365,7 +365,7 @@ func (w *world) inspect() {
 	})
 }
 
-var alarming = regexp.MustCompile(`(?m)^(panic:|fatal error:).*|^.*"level":"(?i:error|fatal|panic)".*is damaged.*`)
+var alarming = regexp.MustCompile(`(?m)^(panic:|fatal error:).*|^.*: panic: .*|^.*"level":"(?i:error|fatal|panic)".*is damaged.*`)
 
 // clearUp looks for what is left in the archive, for plain text on any disk, and for crashes in the logs.
 func (w *world) clearUp() {
