@@ -27,3 +27,13 @@ func TestTheLimitFollowsTheMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplyCannotBeSetToTakeMoreBlocksThanAreEverHeld(t *testing.T) {
+	cfg := Config{Identity: "node.key", Network: "network.toml", Listen: "127.0.0.1:4700", Key: "service.key", Dir: "spool", Capacity: 4096}
+	for perReply, sound := range map[int]bool{192: true, 193: false} {
+		cfg.BlocksPerReply = perReply
+		if err := cfg.check(); (err == nil) != sound {
+			t.Errorf("with %d, the check gave %v", perReply, err)
+		}
+	}
+}

@@ -12,3 +12,6 @@
 
 **Still open.** A dry intake with a quiet source waits for a probe, by timers and not by round trips: `TestADryIntakeResumesWithinTwentyRoundTrips`. [More probes](long-tail.md#a-dry-intake-again) broke an attack's limit, and nothing new was tried.
 Seed 395288 of the ordeals passed before this change, and nobody has found out why it had failed.
+
+**Attacked.** A node took a capacity of up to 4,096 in silence, its error offered that range, and `blocks_per_reply` was held against the setting and not against 192.
+It now warns, offers 4 to 192, and refuses such a reply: `TestAReplyCannotBeSetToTakeMoreBlocksThanAreEverHeld`.
