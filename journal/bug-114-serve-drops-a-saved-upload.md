@@ -13,4 +13,7 @@ Last, `wick-connect` reset its stream once the session had closed, and that coul
 
 **Cost.** One more exported method. A server that writes for ever and never reads keeps its connection.
 
-**What is left.** Bytes count as read once the kernel has them. If the machine of `serve` then loses power, the server sees a cut, and `wick-connect` has exited with 0.
+**Attacked.** Bytes still counted as read once the kernel of `serve` had them. With a server that was slow to read, `wick-connect` exited with 0 while the end of a 224 KiB upload was in that queue, which a kill would drop.
+Now the last bytes that a stream holds are released only when the queue is empty: `TestAnUploadIsNotReadWhileItIsInTheQueueOfASocket`, `TestAResetEndsTheWaitForAServerThatDoesNotRead`.
+While more wait behind them nothing is held up. Otherwise the next bytes can wait for one delayed acknowledgement of TCP. Only Linux shows the queue.
+Plain HTTP ends with 0, before and after: `TestAnEndAfterOrdinaryRequestsSucceeds`. A server that closes early was [151](bug-151-a-server-that-closed-early.md).

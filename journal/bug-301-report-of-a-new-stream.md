@@ -14,3 +14,6 @@ again from the store, after a pause that doubles up to 16 s. A source's applicat
 `TestAPanicStopsOnlyItsSessionAndNothingMoreIsSaved`, `TestASessionWhoseStepPanicsGoesOnFromItsDisk`, and the inputs in `testdata/fuzz` of `stream` and `session`.
 
 **Cost.** A panic in a function that is given to `Update` no longer reaches its caller as a panic. A lock of the application's own that it held then stays held, unless its release was deferred.
+
+**Attacked.** A panic that is contained is only a warning, which the record did not look for, and which the check excused if its text named an outage. Both now count it:
+`TestAPanicThatWasContainedIsAFindingWhateverItSays`.

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -198,6 +202,101 @@ func TestWhatIsSavedIsDeliveredAfterTheSessionHasEnded(t *testing.T) {
 	if got, err := io.ReadAll(server); !bytes.Equal(got, upload) {
 		t.Errorf("the server got %d bytes of %d, and then %v", len(got), len(upload), err)
 	}
+}
+
+// The server has closed in good order, as one that is killed between two reads does, so nothing is reset.
+func TestAnEndFailsIfTheServerClosedBeforeAnUploadCame(t *testing.T) {
+	t.Parallel()
+	sizes := []int{100 << 10}
+	if runtime.GOOS == "linux" {
+		sizes = append(sizes, 10) // a write that succeeds all the same
+	}
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	for _, size := range sizes {
+		f, client, served := carrying(t, s, wick.Fast)
+		ours, server := connected(t)
+		server.Close()
+		go Splice(t.Context(), served, ours)
+		must.Get(io.ReadAll(client))(t)
+		sendAndClose(t, f, client, make([]byte, size))
+		if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
+			t.Errorf("with %d bytes dropped, the end gave %v", size, err)
+		}
+	}
+}
+
+// queueing returns once the rest of an upload is in the queue of serve's socket, whose server does not read.
+func queueing(t *testing.T, s *testservice.Service, upload []byte) (f *forwarder, served *wick.Stream, server *net.TCPConn, spliced chan error) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shows a socket's queue")
+	}
+	f, client, served := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, upload)
+	must.Succeed(t, f.awaitDelivery(testservice.Patience))
+	ours, server := connected(t)
+	must.Succeed(t, server.SetReadBuffer(32<<10))
+	must.Succeed(t, ours.SetWriteBuffer(len(upload)))
+	spliced = make(chan error, 1)
+	go func() { spliced <- Splice(t.Context(), served, ours) }()
+	testnet.Eventually(t, "the socket to take it", func() bool {
+		return served.Session().Status().Streams[0].Released >= int64(len(upload)-32<<10)
+	})
+	return f, served, server, spliced
+}
+
+func TestAnUploadIsNotReadWhileItIsInTheQueueOfASocket(t *testing.T) {
+	t.Parallel()
+	upload := bytes.Repeat([]byte("0123456789abcdef"), 14<<10)
+	f, _, server, _ := queueing(t, testservice.Start(t, testnet.Options{}, intake.Config{}), upload)
+	if f.end(2*time.Second) == nil {
+		t.Fatal("the end succeeded, though the death of serve would have taken the rest")
+	}
+	if got, err := io.ReadAll(server); !bytes.Equal(got, upload) {
+		t.Errorf("the server got %d bytes of %d, and then %v", len(got), len(upload), err)
+	}
+	must.Succeed(t, f.session.End(testservice.Context(t)))
+}
+
+func TestAResetEndsTheWaitForAServerThatDoesNotRead(t *testing.T) {
+	t.Parallel()
+	f, served, _, spliced := queueing(t, testservice.Start(t, testnet.Options{}, intake.Config{}), make([]byte, 224<<10))
+	must.Succeed(t, must.Get(f.session.Stream(served.ID()))(t).Reset())
+	testnet.Eventually(t, "the connection to be cut", func() bool { return len(spliced) > 0 })
+}
+
+// Each way of ending an answer: by its length, by a close, and with a body that the server has no use for.
+func TestAnEndAfterOrdinaryRequestsSucceeds(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	answer := bytes.Repeat([]byte("answer"), 10_000)
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/close" {
+			w.Header().Set("Connection", "close")
+		}
+		w.Write(answer)
+	}))
+	defer web.Close()
+	go func() {
+		for served, err := s.Nodes[0].Accept(); err == nil; served, err = s.Nodes[0].Accept() {
+			if server, err := net.Dial("tcp", web.Listener.Addr().String()); err == nil {
+				go Splice(t.Context(), served.(*wick.Stream), ResetUnlessFinished(server))
+			}
+		}
+	}()
+	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t), class: wick.Bulk}
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer ln.Close()
+	go f.accept(ln)
+
+	client := http.Client{Transport: new(http.Transport)}
+	for _, r := range []struct{ path, body string }{{"/close", ""}, {"/", "unwanted"}, {"/", ""}} {
+		response := must.Get(client.Post("http://"+ln.Addr().String()+r.path, "text/plain", strings.NewReader(r.body)))(t)
+		if got, err := io.ReadAll(response.Body); !bytes.Equal(got, answer) {
+			t.Errorf("%v: got %d bytes, and then %v", r, len(got), err)
+		}
+	}
+	client.CloseIdleConnections()
+	must.Succeed(t, f.end(testservice.Patience))
 }
 
 func TestBytesAreNotReleasedUntilTheSocketHasThem(t *testing.T) {

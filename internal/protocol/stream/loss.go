@@ -13,6 +13,9 @@ func (m *Mux) Lose() { m.lost = true }
 // Discarded reports whether this end has closed a stream with acknowledged bytes unread, since it started.
 func (m *Mux) Discarded() bool { return m.discarded }
 
+// Discard has Discarded report true. It is for an application that releases bytes which it could not pass on.
+func (m *Mux) Discard() { m.discarded = true }
+
 // Diskless reports whether the source keeps its bytes only in memory.
 func (m *Mux) Diskless() bool { return m.diskless }
 

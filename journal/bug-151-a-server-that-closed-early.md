@@ -1,0 +1,12 @@
+# 151: `wick-connect` exited with 0 though its upload had been ignored
+
+**How it showed.** A server closed its connection in good order, as one that is killed between two reads does. The client then sent 10 bytes, or 100 KiB. The server got none, and `wick-connect` exited with 0.
+
+**Cause.** `serve` ignores up to 1 MiB that is said to a server which has closed, so that the server's answer still arrives. It released those bytes like any others, and so they counted as read.
+The first write after such a close even succeeds.
+
+**Fix.** They are still ignored, but the session notes a *cut* in the save that releases them, so `End` fails. The wait for the socket's queue (see [114](bug-114-serve-drops-a-saved-upload.md)) finds out about the first write.
+
+**Test.** `TestAnEndFailsIfTheServerClosedBeforeAnUploadCame`.
+
+**Cost.** Nothing tells a lost order from the last word of TLS that answers a server's close. So that too costs `wick-connect` its exit code of 0. No connection is cut for it.
