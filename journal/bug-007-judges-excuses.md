@@ -31,7 +31,7 @@ the new judge failed seed 7001 for the first, and 1031 and 5007 for the second.
 
 With the late intake's fault alone, chat stood still for 23 and 24 s in two runs. Without it, for 9 and 6 s, at a load of over 100 on 32 cores.
 
-**The record** is now in the project, as [a second judge](../record/README.md). It had to learn two things that mends had changed. A search of several pages has another name in the audit log.
-And a page that says that entries are unavailable may leave the news unread (211), so the judge takes either count after such a page.
+**The record** is now in the project, as [a second judge](../record/README.md). One rule had to change with a mend.
+A page that says that entries are unavailable may leave the news unread (211), so the judge takes either count after such a page.
 
 **What the check still excuses** is listed in [the check's guide](../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.

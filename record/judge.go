@@ -618,7 +618,6 @@ func (c *court) audit(e *Event) {
 	has := map[[3]string]int{}
 	searched := map[string]int{}
 	for _, line := range e.Lines {
-		line.Action = strings.TrimSuffix(line.Action, ", in several pages")
 		has[[3]string{line.Editor, line.Action}]++
 		searched[line.Detail]++
 		for _, id := range line.Conversations {
