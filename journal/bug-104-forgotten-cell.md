@@ -11,4 +11,6 @@ It fails if that has a cell which it lacks, and which is not known to be retired
 
 **The cost.** Both backups are read once more. If a retired cell leaves the roster before the next backup, that fails until the operator moves the earlier one away. The first backup after a restore keeps a file that the operator must delete.
 
-**What failed.** Comparing clusters by their names alone: `create` gives the same name to an empty cluster at the same addresses. That one is told by having fewer values, and none in common.
+**What failed.** Comparing clusters by their names alone: `create` gives the same name to an empty cluster at the same addresses. That one is told by having no value in common.
+
+**Attacked.** At first it also had to have fewer values. So once a cluster that was created by mistake had outgrown the lost one, its backup replaced that one's. `TestNoBackupDestroysOneThatMayHoldMore` has that case now.

@@ -9,3 +9,5 @@
 **The test** is `TestNoBackupDestroysOneThatMayHoldMore`, and `TestTheGuide` runs the new commands.
 
 **The cost.** One more file to delete.
+
+**Attacked.** The first case, with a disk that reads mostly as zeros, was run again, and the earlier backup was kept.

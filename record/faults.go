@@ -295,6 +295,11 @@ func (s *storm) disaster(r *rand.Rand) {
 	s.operator("restore", first, "lanternpost-desk", "restore", "desk.toml", filepath.Join(s.dir, "backup"))
 	each(late, s.start)
 	within(60, s.well)
+	for _, n := range lost {
+		if n == s.cell(n.cell)[0] {
+			s.operator("restore", n, "lanternpost-desk", "take-over", "desk.toml")
+		}
+	}
 	note(e)
 }
 

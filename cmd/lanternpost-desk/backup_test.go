@@ -282,3 +282,20 @@ func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 		t.Error("what was deleted after the backup is in the archive again, for good")
 	}
 }
+
+func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
+	ctx := t.Context()
+	layFolders(t, "old").Close()
+	must.Succeed(t, backUp(t, left.empty, ""))
+	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", false}.Run(ctx))
+	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
+	started := bytes.Replace(tenancy, []byte(`"Era":`), []byte(`"Era":7`), 1) // as the restored desk writes it
+	must.Succeed(t, os.WriteFile("spool/archive-is-marked", started, 0o600))
+	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", true}.Run(ctx))
+	move := moveCmd{"old.toml", "new.toml"}
+	if move.Run(ctx) == nil {
+		t.Fatal("the live archive is closed, and is to be emptied")
+	}
+	must.Succeed(t, takeOverCmd{configArg{"old.toml"}}.Run(ctx))
+	must.Succeed(t, move.Run(ctx))
+}

@@ -30,6 +30,7 @@ type commands struct {
 	Link        linkCmd        `cmd:"" help:"Print the link for sources, and write its QR code or a landing page."`
 	Backup      backupCmd      `cmd:"" help:"Save the whole newsroom, while it runs: every cell's spool, and the documents and history in its folder or bucket."`
 	Restore     restoreCmd     `cmd:"" help:"Bring all that back."`
+	TakeOver    takeOverCmd    `cmd:"" help:"After a restore, say that this cell's earlier desks are gone for good, so that these may delete from its folder or bucket. Never in a rehearsal."`
 	Move        moveCmd        `cmd:"" help:"Copy the documents and history to another folder or bucket."`
 	Survey      surveyCmd      `cmd:"" help:"Count the sessions and conversations that no editor has touched, by when they opened."`
 	Purge       purgeCmd       `cmd:"" help:"Delete those of one stretch of time, after an attack."`

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,6 +48,16 @@ func TestNoBackupDestroysOneThatMayHoldMore(t *testing.T) {
 	must.Succeed(t, backup.Run(ctx))
 	if !kept(salvaged) || !kept(tuesday) {
 		t.Error("the backup of a new and empty cluster has destroyed the old one's")
+	}
+
+	for i := range 20 {
+		must.Succeed(t, s.Nodes[0].Swap(ctx, intake.Entry{Key: fmt.Sprint("account", i), Value: []byte("x")}))
+	}
+	path = filepath.Join(t.TempDir(), "backup")
+	must.Succeed(t, os.WriteFile(path, tuesday, 0o600))
+	must.Succeed(t, (&clusterBackup{file, path}).Run(ctx))
+	if !kept(tuesday) {
+		t.Error("the backup of a new cluster that has since outgrown the old one has destroyed that one's")
 	}
 }
 

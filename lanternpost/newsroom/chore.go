@@ -138,7 +138,7 @@ func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, name str
 func (n *Newsroom) awaitChores(ctx context.Context, session wick.SessionID, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for left := true; left && !n.health.failing(); {
+	for left := true; left && !n.health.failing() && !n.health.heldBack.Load(); {
 		left = false
 		for range n.node.Records(ctx, session, choreKey("")) {
 			left = sleep(ctx, askAgain) == nil

@@ -97,6 +97,11 @@ type copying struct {
 // A part that is damaged or cannot be read, or is needed and nowhere, is left out. Copy then finishes the rest,
 // and names some in an error that is [ErrLost].
 func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
+	if !whole && from != nil {
+		if err := noteUnused(ctx, to); err != nil {
+			return 0, err
+		}
+	}
 	c := new(copying)
 	m, err := c.run(ctx, to, from, needed)
 	if err == nil && whole && from != nil {
@@ -129,13 +134,16 @@ func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
 	}
 	err = checkApart(ctx, to, from)
 	if err == nil {
+		err = noteUnused(ctx, to)
+	}
+	if err == nil {
 		_, err = c.run(ctx, to, from, nil)
 	}
 	if err == nil {
 		err = dropDeleted(ctx, to, from)
 	}
 	if err == nil {
-		err = EndTenancies(ctx, to)
+		err = endTenancies(ctx, to)
 	}
 	if err != nil {
 		return c.outcome(errors.Join(err, reopen(context.WithoutCancel(ctx), from, m)))
@@ -150,12 +158,33 @@ func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
 // ownName matches the names of documents and segments, and nothing else that a bucket is likely to have.
 var ownName = regexp.MustCompile(`^[A-Z2-7]{24,26}$`)
 
+// unusedName is in an archive that was empty when a move began to fill it. It goes with the tenancies.
+const unusedName = tenancyPrefix + "unused"
+
+// noteUnused gives an archive that name, if it has nothing of a newsroom's.
+func noteUnused(ctx context.Context, a Archive) error {
+	if a == nil {
+		return nil
+	}
+	for part, err := range (impatient{a}).Parts(ctx) {
+		if err != nil || isMark(part) || ownName.MatchString(part.Name) {
+			return err
+		}
+	}
+	return writeMark(ctx, a, unusedName, tenancy{})
+}
+
 // dropDeleted removes what an earlier run of a move has copied, and the desks have deleted since.
-// It leaves alone an archive that has a mark, since that has been used, and may have the only copy of something.
+// It leaves alone an archive that had anything before, or has been used since: that may have the only copy of something.
 func dropDeleted(ctx context.Context, to, from Archive) error {
 	copied, err := ListNames(ctx, to)
-	if err != nil || copied[markName] {
+	if err != nil || !copied[unusedName] {
 		return err
+	}
+	for name := range copied {
+		if name != unusedName && isMark(Part{Name: name}) {
+			return nil
+		}
 	}
 	present, err := ListNames(ctx, from)
 	if err == nil {
@@ -196,8 +225,8 @@ func checkApart(ctx context.Context, to, from Archive) error {
 	return errors.Join(err, impatient{to}.Delete(ctx, name))
 }
 
-// EndTenancies leaves an archive to whichever clusters of its newsroom are next given it.
-func EndTenancies(ctx context.Context, a Archive) error {
+// endTenancies leaves an archive to whichever clusters of its newsroom are next given it.
+func endTenancies(ctx context.Context, a Archive) error {
 	names, err := ListNames(ctx, a)
 	for name := range names {
 		if strings.HasPrefix(name, tenancyPrefix) {

@@ -30,7 +30,7 @@ type archiveHealth struct {
 	putFailed   atomic.Bool // the latest Put
 	probeFailed atomic.Bool // the latest probe
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
-	alone       atomic.Bool // and no other cluster of this cell may be using it
+	heldBack    atomic.Bool // a removal waits for the tenancy
 	errors      atomic.Int64
 	lost        atomic.Int64
 }
@@ -42,6 +42,9 @@ func (n *Newsroom) Troubles() []string {
 	troubles := n.node.Troubles()
 	if n.health.failing() {
 		troubles = append(troubles, "the archive fails, so documents and history wait in the spool: this node's log says why")
+	}
+	if n.health.heldBack.Load() {
+		troubles = append(troubles, errNotTenant.Error())
 	}
 	return troubles
 }
@@ -60,7 +63,7 @@ func (n *Newsroom) ProbeArchive(ctx context.Context) {
 			n.cfg.Log.Error("the archive fails: check that it is up, and its address and keys", "err", err)
 			pause = maxRetry
 		}
-		if n.keepTenancy(ctx, pause) != nil {
+		if sleep(ctx, pause) != nil {
 			return
 		}
 	}

@@ -8,16 +8,19 @@ import (
 	"iter"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -99,6 +102,13 @@ func (f hookedFolder) Put(ctx context.Context, name string, n int, part []byte) 
 	return f.Folder.Put(ctx, name, n, part)
 }
 
+func (f hookedFolder) Delete(ctx context.Context, name string) error {
+	if err := f.before(ctx, "delete "+name); err != nil {
+		return err
+	}
+	return f.Folder.Delete(ctx, name)
+}
+
 func (f hookedFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, error] {
 	if err := f.before(ctx, "list"); err != nil {
 		return func(yield func(newsroom.Part, error) bool) { yield(newsroom.Part{}, err) }
@@ -175,48 +185,108 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 		restored.Dir = t.TempDir()
 		must.Succeed(t, replica.Restore(ctx, must.Get(spoolconfig.Of(restored))(t), bytes.NewReader(backup.Bytes())))
 	}
-	// untilTenant has a node probe until it has read back a tenancy of its own.
-	untilTenant := func(cfg intake.Config) {
-		probing, stop := context.WithTimeout(ctx, time.Minute)
-		defer stop()
-		run(cfg, hookedFolder{live, func(_ context.Context, request string) error {
-			if request == "put mark-0" {
-				stop()
+	// asGuest has the restored copy run on the live archive, while the original is stopped.
+	asGuest := func() {
+		run(restored, live, func(room *newsroom.Newsroom) {
+			removed := room.Remove(ctx, key.Name()) == nil
+			probeOnce(t, room)
+			if removed || room.Remove(ctx, key.Name()) == nil {
+				t.Fatal("the rehearsal has deleted from the live archive")
 			}
-			return nil
-		}}, func(room *newsroom.Newsroom) { room.ProbeArchive(probing) })
-	}
-	removesNothing := func(room *newsroom.Newsroom) {
-		if room.Remove(ctx, key.Name()) == nil {
-			t.Fatal("the rehearsal has deleted from the live archive")
+			if !strings.Contains(strings.Join(room.Troubles(), ""), "take-over") {
+				t.Errorf("the operator is told only %q", room.Troubles())
+			}
+			must.Get(room.Fetch(ctx, key))(t)
+			must.Get(room.Keep(ctx, []byte("more")))(t)
+		})
+		if newsroom.CheckTenancy(ctx, live, restored.Dir) == nil {
+			t.Error("the rehearsal may move the live archive")
 		}
 	}
-
-	restore()
-	run(restored, live, removesNothing)
-	untilTenant(restored)
-	run(restored, live, removesNothing)
-	untilTenant(original)
-	run(restored, live, func(room *newsroom.Newsroom) {
-		if _, err := room.Keep(ctx, nil); err == nil {
-			t.Error("the rehearsal goes on using an archive that has been taken back")
-		}
-	})
+	for range 2 {
+		restore()
+		asGuest()
+		must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, live, original.Dir), newsroom.CheckTenancy(ctx, live, original.Dir)))
+	}
 
 	own := newsroom.Folder(t.TempDir())
+	must.Succeed(t, newsroom.Reserve(ctx, own, []wick.Cell{0}))
 	must.Get(newsroom.Copy(ctx, own, live, true))(t)
-	run(restored, own, func(room *newsroom.Newsroom) { probeOnce(t, room) })
-	if newsroom.CheckMark(ctx, own, original.Dir) == nil {
-		t.Error("the rehearsal's archive passes for the live one")
-	}
-	must.Succeed(t, newsroom.EndTenancies(ctx, own))
-	must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, own, original.Dir), newsroom.CheckMark(ctx, live, original.Dir)))
-
-	restore() // in earnest: the original never answers
-	run(restored, live, func(room *newsroom.Newsroom) {
+	restore()
+	run(restored, own, func(room *newsroom.Newsroom) {
 		probeOnce(t, room)
 		must.Succeed(t, room.Remove(ctx, key.Name()))
 	})
+	if newsroom.CheckMark(ctx, own, original.Dir) == nil || newsroom.CheckMark(ctx, live, restored.Dir) == nil {
+		t.Error("one's archive passes for the other's")
+	}
+	must.Succeed(t, newsroom.TakeOver(ctx, own, original.Dir))
+	must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, own, original.Dir), newsroom.CheckMark(ctx, live, original.Dir)))
+
+	must.Succeed(t, live.Delete(ctx, "mark-0")) // as an earlier release has none
+	must.Succeed(t, newsroom.Reserve(ctx, live, []wick.Cell{0}))
+	restore()
+	asGuest()
+
+	run(restored, live, func(room *newsroom.Newsroom) { // in earnest
+		must.Succeed(t, newsroom.TakeOver(ctx, live, restored.Dir))
+		must.Succeed(t, room.Remove(ctx, newsroom.Key{1}.Name()))
+		if strings.Contains(strings.Join(room.Troubles(), ""), "take-over") {
+			t.Error("the operator is still told to take it over")
+		}
+	})
+	run(original, live, func(room *newsroom.Newsroom) {
+		if room.Remove(ctx, key.Name()) == nil {
+			t.Error("the earlier desks come back, and delete what the restored ones need")
+		}
+	})
+	must.Get(live.Get(ctx, key.Name(), 0))(t)
+}
+
+func TestAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	var failing, hanging atomic.Bool
+	over := make(chan struct{})
+	r := rig.Start(t, 1, 0, newsroom.Config{FoldAfter: time.Millisecond, Archive: hookedFolder{newsroom.Folder(t.TempDir()), func(ctx context.Context, request string) error {
+		if !failing.Load() || !strings.HasPrefix(request, "get mark") {
+			return nil
+		}
+		if hanging.Load() {
+			select {
+			case <-over:
+			case <-ctx.Done():
+			}
+		}
+		return errors.New("it falters")
+	}}})
+	room := r.Rooms[0]
+	watch(t, room)
+	probeOnce(t, room)
+	key := must.Get(room.Keep(ctx, []byte("history")))(t)
+	failing.Store(true)
+	if _, err := room.Keep(ctx, nil); err == nil {
+		t.Error("a part counts as kept, although the archive may have been closed")
+	}
+	must.Get(room.Fetch(ctx, key))(t)
+
+	hanging.Store(true)
+	c := &talk{Source: r.Begin(), t: t}
+	c.exchange(room)
+	must.Succeed(t, c.WaitSent(ctx))
+	content := upload(t, c.Source, 1000)
+	c.exchange(room)
+	testnet.Eventually(t, "chat goes on beside the document", func() bool {
+		v := must.Get(room.Look(ctx, c.ID))(t)
+		return v.Entries == 5 && v.Delivery(1) == wick.DeliverySaved
+	})
+	failing.Store(false)
+	close(over)
+	testnet.Eventually(t, "the document is whole", func() bool {
+		d := document(t, room, c.ID, 0).Document
+		return d != nil && d.Verdict == lanternpost.Verified
+	})
+	download(t, room, c.ID, 0, content)
 }
 
 func TestADeskThatStillRunsReliesOnNothingThatAMoveMisses(t *testing.T) {
@@ -307,5 +377,53 @@ func TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
 	must.Get(newsroom.Move(ctx, successor, old))(t)
 	if names := must.Get(newsroom.ListNames(ctx, successor))(t); names[deleted] || !names[kept] || !names["photos"] {
 		t.Errorf("the new archive has %v", names)
+	}
+}
+
+func TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost(t *testing.T) {
+	ctx := t.Context()
+	first := newsroom.Folder(t.TempDir())
+	second := newsroom.Folder(t.TempDir())
+	name := newsroom.Key{1}.Name()
+	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
+	must.Get(newsroom.Move(ctx, second, first))(t)
+	must.Succeed(t, second.Delete(ctx, name))
+	must.Get(newsroom.Copy(ctx, first, second, false))(t)
+	must.Get(newsroom.Move(ctx, first, second))(t)
+	must.Get(first.Get(ctx, name, 1))(t)
+}
+
+func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {
+	ctx := t.Context()
+	name := newsroom.Key{1}.Name()
+	for steps := int64(0); ; steps++ {
+		old := newsroom.Folder(t.TempDir())
+		successor := newsroom.Folder(t.TempDir())
+		must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), old.Put(ctx, name, 1, nil)))
+		var done atomic.Int64
+		dying := func(context.Context, string) error {
+			if done.Add(1) > steps {
+				return errors.New("it is killed")
+			}
+			return nil
+		}
+		newsroom.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
+		desk := t.TempDir()
+		must.Succeed(t, os.WriteFile(desk+"/archive-is-marked", nil, 0o600))
+		open := func(a newsroom.Archive) bool { return newsroom.CheckMark(ctx, a, desk) == nil }
+		if open(old) && open(successor) {
+			t.Errorf("after %d steps, desks may use both", steps)
+		}
+		killed := done.Load() > steps
+		if killed {
+			must.Get(newsroom.Move(ctx, successor, old))(t)
+		}
+		must.Get(successor.Get(ctx, name, 1))(t)
+		if open(old) || !open(successor) {
+			t.Errorf("after %d steps and a second run, desks may use the old one, or not the new", steps)
+		}
+		if !killed {
+			return
+		}
 	}
 }

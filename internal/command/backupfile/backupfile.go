@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/durable"
 	"example.org/wick/internal/command/spoolconfig"
@@ -103,4 +104,19 @@ func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error)
 		}
 	}
 	return found, err
+}
+
+// Cells returns the cells that a backup has. cfg is that of the node that is to restore it.
+func Cells(cfg intake.Config, path string) (found []wick.Cell) {
+	several, err := zip.OpenReader(path)
+	if err != nil {
+		return []wick.Cell{wick.Cell(cfg.Cell)}
+	}
+	defer several.Close()
+	for _, file := range several.File {
+		if matched, _ := fmt.Sscanf(file.Name, cells.BackupName, &cfg.Cell); matched > 0 {
+			found = append(found, wick.Cell(cfg.Cell))
+		}
+	}
+	return found
 }

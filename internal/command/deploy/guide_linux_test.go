@@ -214,7 +214,7 @@ func followGuide(t *testing.T, checkout string) {
 	m.follow(t, "Back up and restore", 1, "")
 	wipe(t, "desk1", "desk2", "desk4")
 	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
-	m.follow(t, "Back up and restore", 1, "desk1 desk2 desk4")
+	m.follow(t, "Back up and restore", 2, "desk1 desk2 desk4")
 	openDocuments(t, "desk2", 1)
 
 	must.Succeed(t, errors.Join(bucket.ForceDeleteBucket("tips"), bucket.CreateBucket("tips")))
