@@ -10,7 +10,6 @@ package newsroom
 // Nothing that is sound is deleted, and no position is used twice.
 
 import (
-	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -89,6 +88,18 @@ func (h *head) spare() []byte {
 	return encode(spare.fields)
 }
 
+// leftOver reports that a session is over, and has no head. Any records that it has may be ones that a return
+// has copied and a salvage has brought back, whose documents are another session's now.
+func (s *step) leftOver() bool { return s.Stage == absent && ledger.Over(s.status) }
+
+// seek mends even such a session, for one who has found it in a line.
+func (s *step) seek() error {
+	if !s.leftOver() {
+		return nil
+	}
+	return s.mend()
+}
+
 // mend makes a session's records agree. It changes nothing if they do.
 func (s *step) mend() error {
 	note, err := s.mendHead()
@@ -102,9 +113,7 @@ func (s *step) mend() error {
 		sound = s.mendDocuments() && sound
 		inStep, skipped := s.mendChat()
 		if skipped || s.Entries > known || note == noteRebuilt {
-			s.Entries++ // it stands for however many came last, and shows as lost
-			s.Arrived++
-			s.Blurred = s.Entries // the head may have no key to their times
+			s.countLost()
 		}
 		if note == "" && (!sound || !inStep || s.Entries > known) {
 			note = noteHarmed
@@ -116,6 +125,13 @@ func (s *step) mend() error {
 		s.touch(s.n.now())
 	}
 	return nil
+}
+
+// countLost adds an entry that shows as lost, and stands for however many came last.
+func (s *step) countLost() {
+	s.Entries++
+	s.Arrived++
+	s.Blurred = s.Entries // the head may have no key to their times
 }
 
 // mendHead replaces a head that is missing or behind its spare, and returns the note that says so. Otherwise
@@ -146,11 +162,15 @@ func (s *step) mendHead() (note string, err error) {
 		return "", nil
 	}
 	// Nothing says whether its source has voided the codename, or wants no history. So none leads here.
-	s.head = head{Summary: Summary{ID: apartID(s.session), Opened: DayOf(s.n.now()), Apart: true, Seen: true}, Stage: live}
+	s.head = s.freshHead()
 	if chat >= 0 {
 		s.Chat = s.status.Streams[chat].ID
 	}
 	return noteRebuilt, nil
+}
+
+func (s *step) freshHead() head {
+	return head{Summary: Summary{ID: apartID(s.session), Opened: DayOf(s.n.now()), Apart: true, Seen: true}, Stage: live}
 }
 
 // behind reports that a spare was saved after the head.
@@ -262,36 +282,4 @@ func (s *step) mendChat() (inStep, skipped bool) {
 		s.tx.Release(s.Chat, int(min(filed, s.held(s.Chat)))) // it holds that many
 	}
 	return was.Taken == now.Taken && was.Given == now.Given, was.Taken < now.Taken || was.Answered < now.Answered
-}
-
-// stepUnlisted has every session take a step that is in a line and not in the catalogue. Only a step makes a
-// lost head again, and nothing else would ask that of a session that is over.
-func (n *Newsroom) stepUnlisted(ctx context.Context) error {
-	for e, err := range n.node.Entries(ctx, linePrefix, "") {
-		if err != nil {
-			return err
-		}
-		for place := range slices.Chunk(e.Value, placeSize) {
-			session := wick.SessionID(place[len(lanternpost.ID{}):])
-			if n.catalogue.has(session) {
-				continue
-			}
-			if _, err := callStage.ask(ctx, n, session, none{}); unlessAbsent(err) != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// findUnlisted does that once the catalogue is whole, and until it has succeeded or ctx ends.
-func (n *Newsroom) findUnlisted(ctx context.Context, whole <-chan struct{}) error {
-	select {
-	case <-whole:
-	case <-ctx.Done():
-	}
-	for err := n.stepUnlisted(ctx); err != nil && sleep(ctx, maxRetry) == nil; err = n.stepUnlisted(ctx) {
-		n.cfg.Log.Warn("could not look for conversations that a salvage has left out of the inbox, and will try again", "err", err)
-	}
-	return nil
 }

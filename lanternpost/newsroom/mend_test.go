@@ -2,21 +2,20 @@ package newsroom
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -39,7 +38,7 @@ func startSalvagedRoom(t *testing.T) *salvagedRoom {
 }
 
 func (r *salvagedRoom) start() {
-	room := must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: r.archive}))(r.t)
+	room := must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: r.archive, Watched: true}))(r.t)
 	r.t.Cleanup(func() { room.Close() })
 	r.Newsroom = room
 	go room.Watch(r.ctx)
@@ -49,6 +48,7 @@ func (r *salvagedRoom) start() {
 type records map[string][]byte
 
 // salvage stops the newsroom, gives records other values or none, and has the spool salvaged and restored.
+// A session whose records are nil loses all, its state too.
 func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
 	t := r.t
 	r.Close()
@@ -56,7 +56,7 @@ func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
 	cfg.Handle = func(*wick.Tx) error { return nil }
 	node := must.Get(intake.Listen(r.ctx, cfg))(t)
 	const set intake.SessionMethod[records, none] = "test.set"
-	set.Serve(node, func(tx *wick.Tx, values records) (none, error) {
+	set.ServeAny(node, func(tx *wick.Tx, values records) (none, error) {
 		for key, value := range values {
 			tx.Delete(key)
 			if value != nil {
@@ -70,11 +70,28 @@ func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
 	}
 	node.Close()
 	spool := must.Get(spoolconfig.Of(cfg))(t)
+	for session, values := range harm {
+		if values == nil {
+			r.loseAll(spool, session)
+		}
+	}
 	var backup bytes.Buffer
 	must.Succeed(t, replica.Salvage(r.ctx, spool, &backup, func(string) error { return nil }))
 	must.Succeed(t, os.RemoveAll(spool.Dir))
 	must.Succeed(t, replica.Restore(r.ctx, spool, &backup))
 	r.start()
+}
+
+func (r *salvagedRoom) loseAll(cfg replica.Config, session wick.SessionID) {
+	spool := must.Get(replica.Open(r.ctx, cfg))(r.t)
+	defer spool.Close()
+	entries, _, err := spool.Range(r.ctx, "", "", 0)
+	must.Succeed(r.t, err)
+	for _, e := range entries {
+		if strings.Contains(e.Key, session.String()) {
+			must.Succeed(r.t, spool.Swap(r.ctx, replica.Change{Key: e.Key, Delete: true}, e.Revision))
+		}
+	}
 }
 
 // A tip is a conversation, and its records as they were after each entry.
@@ -256,23 +273,145 @@ func TestAHeadWithATotalBelowZeroCanStillBeRead(t *testing.T) {
 	}
 }
 
-// Its place in its line is all that is left, and a deletion that a crash has cut short leaves the same.
+// Its place in its line is all that is left, as when a vault is lost.
 func TestAConversationThatASalvageLosesWhollyShowsAsLost(t *testing.T) {
-	if known.Bug(t, 116) {
-		return
-	}
 	r := startSalvagedRoom(t)
+	id := lanternpost.Secret{}.ID()
 	c := r.open(lanternpost.Secret{}, false)
+	session := c.Session().ID()
 	must.Get(c.Send(r.ctx, "", []byte("a tip")))(t)
 	must.Succeed(t, c.End(r.ctx))
-	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, lanternpost.Secret{}.ID()))(t).Over })
-	r.salvage(map[wick.SessionID]records{c.Session().ID(): {ledger.Head: nil, openKey: nil}})
-	must.Succeed(t, r.stepUnlisted(r.ctx))
-	briefly, cancel := context.WithTimeout(r.ctx, 3*time.Second)
-	defer cancel()
-	for !r.catalogue.has(c.Session().ID()) {
-		if sleep(briefly, askAgain) != nil {
-			t.Fatal("nothing tells editors that there was such a conversation")
+	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, id))(t).Over })
+	r.salvage(map[wick.SessionID]records{session: nil})
+	if _, err := r.Look(r.ctx, id); err != ErrNotFound {
+		t.Errorf("an editor who has it open is told %v", err)
+	}
+	apart, got := r.shown(session)
+	if v := must.Get(r.Look(r.ctx, apart))(t); got != "ln" || v.Unread("ada") != 1 {
+		t.Errorf("editors see %q, of which %d are unread", got, v.Unread("ada"))
+	}
+	r.awaitLines()
+	must.Succeed(t, r.Delete(r.ctx, apart))
+	for e := range r.node.Entries(r.ctx, linePrefix, "") {
+		t.Errorf("the line %s is left", e.Key)
+	}
+}
+
+// Or one that a crash cuts short would be taken for a loss, after the next restore.
+func TestADeletionLeavesNoPlaceWithoutAHead(t *testing.T) {
+	r := startSalvagedRoom(t)
+	id := lanternpost.Secret{}.ID()
+	r.open(lanternpost.Secret{}, false)
+	callPurge.serve(r.Newsroom, func(*step, string) (string, error) { return "", errors.New("the node has died") })
+	if r.Delete(r.ctx, id) == nil {
+		t.Fatal("the deletion has finished")
+	}
+	if l := must.Get(r.line(r.ctx, id))(t); len(l.sessions) > 0 {
+		t.Error("its head is to go before its place")
+	}
+}
+
+// returnedFrom has a source return and write once more, and gives the records that its first session had, frozen or not.
+func (r *salvagedRoom) returnedFrom(c *tip, frozen bool) (old records, later wick.SessionID) {
+	t := r.t
+	if frozen {
+		testnet.Eventually(t, "it is frozen", func() bool {
+			_, err := callFreeze.ask(r.ctx, r.Newsroom, c.session, c.secret.ID())
+			return err == nil
+		})
+	}
+	old = records{}
+	for _, table := range append(tables, ledger.Head) {
+		for record, err := range r.node.Records(r.ctx, c.session, table) {
+			must.Succeed(t, err)
+			old[record.Key] = record.Value
 		}
 	}
+	c.Close()
+	back := r.open(c.secret, true)
+	must.Get(back.Send(r.ctx, "", []byte("5")))(t)
+	must.Succeed(t, back.WaitSent(r.ctx))
+	testnet.Eventually(t, "the first session's records are gone", func() bool {
+		h := must.Get(r.savedHead(r.ctx, back.Session().ID()))(t)
+		return h.Entries == 6 && !h.unsettled()
+	})
+	back.Close()
+	return old, back.Session().ID()
+}
+
+// putInLine sets a conversation's line to what a salvage may bring back.
+func (r *salvagedRoom) putInLine(id lanternpost.ID, sessions ...wick.SessionID) {
+	l := must.Get(r.line(r.ctx, id))(r.t)
+	l.sessions = sessions
+	must.Succeed(r.t, r.setLine(r.ctx, l))
+}
+
+// A salvage may undo the deletion of what a return has copied. Both copies then name the same parts in the archive.
+func TestWhatASalvageBringsBackOfAnEarlierSessionIsNoSecondConversation(t *testing.T) {
+	for name, tables := range map[string]string{"documents": documentTable, "all but the head": documentTable + ledger.Log} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, 0)
+			old, _ := r.returnedFrom(c, false)
+			maps.DeleteFunc(old, func(key string, _ []byte) bool { return !strings.Contains(tables, key[:4]) })
+			r.salvage(map[wick.SessionID]records{c.session: old})
+			// So does the deletion of any document whose parts were once in that session's records.
+			must.Succeed(t, callOwe.tell(r.ctx, r.Newsroom, c.session, errand{"another", sweep(c.session)}))
+			if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != absent {
+				t.Errorf("it has become a conversation of %d entries", h.Entries)
+			}
+		})
+	}
+}
+
+func TestAnEarlierSessionThatASalvageBringsBackDoesNotOutliveADeletion(t *testing.T) {
+	for name, head := range map[string]bool{"frozen": true, "with no head": false} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, 0)
+			id := c.secret.ID()
+			old, later := r.returnedFrom(c, true)
+			if !head {
+				delete(old, ledger.Head)
+			}
+			r.putInLine(id, c.session, later)
+			r.salvage(map[wick.SessionID]records{c.session: old})
+			r.awaitLines()
+			_, content, err := r.Document(r.ctx, id, 0)
+			must.Succeed(t, err)
+			must.Get(io.Copy(io.Discard, content))(t)
+			must.Succeed(t, r.Delete(r.ctx, id))
+			if must.Get(r.Holds(r.ctx, id))(t) {
+				t.Error("its codename still leads to it")
+			}
+			for record := range r.node.Records(r.ctx, c.session, "") {
+				t.Errorf("the record %s is left", record.Key)
+			}
+		})
+	}
+}
+
+func TestAReturnGoesOnFromTheLatestSessionThoughASalvageHasLeftTheLineBehind(t *testing.T) {
+	for name, back := range map[string]bool{"the earlier is gone": false, "it is back": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, 0)
+			old, _ := r.returnedFrom(c, false)
+			if !back {
+				clear(old)
+			}
+			r.putInLine(c.secret.ID(), c.session)
+			r.salvage(map[wick.SessionID]records{c.session: old})
+			if brought := initials(must.Get(r.open(c.secret, true).History(r.ctx))(t)); brought != "d12345" {
+				t.Errorf("a return brings %q", brought)
+			}
+			if cards, _ := r.catalogue.Cards(Top); len(slices.Collect(cards)) != 1 {
+				t.Error("the inbox has more than that conversation")
+			}
+		})
+	}
+}
+
+func (r *salvagedRoom) awaitLines() {
+	testnet.Eventually(r.t, "the lines are checked", func() bool { return !r.linesInDoubt.Load() })
 }

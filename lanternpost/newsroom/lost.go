@@ -1,0 +1,131 @@
+package newsroom
+
+// A salvage can also set sessions at odds with each other, and with their lines. It may lose a head, which only a
+// step makes again; lose all of a session but its place; or bring back a session that a return has taken over from.
+// So once after each restore the lines are held against the catalogue. Until then they are in doubt, and
+// nothing goes by their places.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+)
+
+const (
+	// checkedKey is the shared entry that names the last era in which that was done.
+	checkedKey = "conversation-era"
+
+	noteLost = "Nothing is left of the conversation %s but a trace. Unless an editor had deleted it, it was lost from the newsroom's disk, and only a backup has it. Nothing written here can reach its source."
+)
+
+var lostMethod = intake.SessionMethod[lanternpost.ID, none]("newsroom.lost/1")
+
+// checkLinesOnce checks the lines when the catalogue is whole, unless that has been done in this era.
+// It goes on until it has succeeded or ctx ends.
+func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) error {
+	era := strconv.FormatUint(n.node.Era(), 16)
+	for pause := minRetry; ; pause = min(2*pause, maxRetry) {
+		checked, err := n.node.Get(ctx, checkedKey)
+		if err == nil && string(checked.Value) == era {
+			n.linesInDoubt.Store(false)
+			return nil
+		}
+		if err == nil {
+			select {
+			case <-whole:
+			case <-ctx.Done():
+			}
+			err = n.checkLines(ctx)
+			n.linesInDoubt.Store(false) // even if it has failed, or one session could keep every source out
+		}
+		if err == nil {
+			err = n.node.Swap(ctx, intake.Entry{Key: checkedKey, Version: checked.Version, Value: []byte(era)})
+		}
+		if err == nil || sleep(ctx, pause) != nil {
+			return nil
+		}
+		if pause == maxRetry {
+			n.cfg.Log.Warn("could not look for conversations that a salvage has left out of the inbox, and will try again", "err", err)
+		}
+	}
+}
+
+func (n *Newsroom) checkLines(ctx context.Context) (failures error) {
+	for _, card := range n.catalogue.overtaken() {
+		failures = errors.Join(failures, n.dismiss(ctx, Ref{card.ID, card.Session}))
+	}
+	for e, err := range n.node.Entries(ctx, linePrefix, "") {
+		if err != nil {
+			return err
+		}
+		for place := range slices.Chunk(e.Value, placeSize) {
+			r := Ref{lanternpost.ID(place), wick.SessionID(place[len(lanternpost.ID{}):])}
+			if !n.catalogue.has(r.Session) {
+				failures = errors.Join(failures, n.checkPlace(ctx, r))
+			}
+		}
+	}
+	return failures
+}
+
+// dismiss keeps a return from going on from a session that a later one has overtaken. It purges only one that is
+// frozen: one that is live may be no predecessor, but a new conversation under the codename of one that is back.
+func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
+	h, err := n.savedHead(ctx, r.Session)
+	switch {
+	case err != nil:
+		return err
+	case h.Stage == frozen:
+		return n.purge(ctx, r.ID, r.Session)
+	}
+	return n.leave(ctx, r.ID, r.Session)
+}
+
+// checkPlace deals with a session that is in a line, and not in the catalogue.
+func (n *Newsroom) checkPlace(ctx context.Context, r Ref) error {
+	h, err := n.savedHead(ctx, r.Session)
+	if err != nil || h.Stage != absent && h.Stage != mute {
+		return err
+	}
+	card := n.catalogue.Card(r.ID)
+	if card == nil && n.catalogue.isReading() {
+		return errUnsure
+	}
+	l, err := n.line(ctx, r.ID) // after the head, since a deletion takes the place first
+	place := slices.Index(l.sessions, r.Session)
+	switch {
+	case err != nil || place < 0:
+		return err
+	case card != nil && slices.Index(l.sessions, card.Session) > place:
+		return n.purge(ctx, r.ID, r.Session)
+	}
+	if _, err := callStage.ask(ctx, n, r.Session, none{}); err != errAbsent {
+		return err // its head is made again, if that has succeeded
+	}
+	if card == nil && place == len(l.sessions)-1 {
+		if _, err := lostMethod.Ask(ctx, n.node, r.Session, r.ID); err != nil {
+			return err
+		}
+	}
+	return n.leave(ctx, r.ID, r.Session)
+}
+
+// showAsLost gives a session of which nothing is left a conversation that says so.
+func (n *Newsroom) showAsLost(tx *wick.Tx, id lanternpost.ID) (none, error) {
+	return none{}, n.step(tx, func(s *step) error {
+		if s.leftOver() {
+			s.head = s.freshHead()
+			s.mendRestriction()
+			s.countLost()
+			s.note(fmt.Sprintf(noteLost, id))
+			s.touch(s.n.now())
+		}
+		return nil
+	})
+}
