@@ -146,3 +146,31 @@ func TestADocumentIsDeletedThoughTheSessionThatSpooledItIsForgotten(t *testing.T
 		t.Errorf("the part is still in the archive: %v", err)
 	}
 }
+
+// The document is declined, since the conversation is spam. Its bytes must not then be read as a second offer.
+func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	n, service := startWithHandlerPutOff(t)
+	id := format.Hello{}.ID()
+	session := must.Get(wick.Dial(ctx, service.Address, service.Source()))(t)
+	defer session.Close()
+	chat := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+	say := func(stream *wick.Stream, words []byte) {
+		must.Get(stream.Write(words))(t)
+		must.Succeed(t, stream.WaitSaved(ctx))
+	}
+	say(chat, format.Encode(format.Hello{}))
+	callStage.ask(ctx, n, session.ID(), none{}) // it is refused, and its step reads the hello
+	must.Succeed(t, callJoin.tell(ctx, n, session.ID(), nil))
+	must.Succeed(t, callChange.tell(ctx, n, session.ID(), about(ctx, id, Change{Spam: new(true)})))
+
+	say(chat, format.Encode(format.Text("a tip")))
+	say(must.Get(session.OpenStream(ctx, wick.Bulk))(t), append(format.Encode(format.Offer{Size: 99, Name: "minutes"}), "\xff\xff\xff\xff\xff\xff\xff\xff"...))
+	if err := callDeleteOn.tell(ctx, n, session.ID(), about(ctx, id, Grounds{Arrived: new(0)})); err != ErrChanged {
+		t.Errorf("a deletion of what was shown as empty gives %v", err)
+	}
+	if h := must.Get(callStage.ask(ctx, n, session.ID(), none{}))(t); h.Arrived != 1 || h.Over {
+		t.Errorf("%d have arrived, and it is over: %t", h.Arrived, h.Over)
+	}
+}
