@@ -4,10 +4,18 @@
 
 **Cause.** Only the spare could make a head again, and only a step looked at it. Nothing has an ended session take a step.
 
-**Fix.** See `lanternpost/newsroom/mend.go`. A session with no head that has pages or documents, or whose hello has been read, becomes a conversation that is set apart, with a note. A restriction has a record of its own, so that it still holds. Once its catalogue is whole, a node has every session take a step that is in a line and not listed.
+**Fix.** See `lanternpost/newsroom/mend.go`. A session with no head that has pages or documents, or whose hello has been read, becomes a conversation that is set apart, with a note. A restriction has a record of its own, so that it still holds. Once after each restore, a node has every session take a step that is in a line and not listed.
 
 **Test.** `TestASalvageThatLosesAHeadHarmsNothingSound`, which then writes, downloads, deletes, folds and returns; `TestASalvageOpensNoRestrictedConversation`.
 
-**Cost.** Each start reads all the lines once. A conversation that is made without its spare has lost its codename, since nothing says whether that was voided or set to bring no history, and the key to its folded history.
+**Cost.** A conversation that is made without its spare has lost its codename, since nothing says whether that was voided or set to bring no history, and the key to its folded history.
 
-**Still open.** An ended conversation of which no record is left, as when a vault is lost, vanishes with no sign to editors: `TestAConversationThatASalvageLosesWhollyShowsAsLost`. Its place in its line is all that remains, and a deletion that a crash has cut short leaves the same. To tell them apart, a deletion would have to mark the place first, and there would have to be somewhere to show a conversation that has no session. That has not been tried. An ended one that loses its head and its line together is not found either.
+**A conversation of which nothing is left**, as when a vault is lost, has only its place in its line. A deletion now takes the place before the head, so a place with no head is no longer what a crash leaves. Once after each restore (`lost.go`), such a place becomes a conversation with a lost entry and a note that names the old one. `TestAConversationThatASalvageLosesWhollyShowsAsLost` and `TestADeletionLeavesNoPlaceWithoutAHead` fail without that.
+
+It costs a shared entry, `conversation-era`; a call, `newsroom.lost/1`; `intake.SessionMethod.ServeAny`; and one more read in each deletion. After a restore, returns and look-ups by line wait until the catalogue has been read and the lines checked. A late job can still leave a place with no head, so the note may be a false alarm, and says so.
+
+**Attacked.** With a salvage that undoes deletions, the mend itself gave way: see [146](bug-146-an-earlier-session-comes-back.md).
+
+One that had lost its head and its line together was not found. That check now also reads the open pages for their spares: `TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound`.
+
+**Limit.** If the head, its spare and the line are all lost, editors get no sign. The operator does, from the salvage. What else may be left does not say whose it is, and to make a conversation of it was bug 146.

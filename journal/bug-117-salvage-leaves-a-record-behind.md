@@ -11,3 +11,5 @@
 **Cost.** About ten bytes in each head and spare, as part of level 3. After a restore, each conversation's first step reads its unfolded pages and its documents' records, and writes its head. A conversation with an old gap gets the note, and loses its session, at each later restore. `intake.Uploads` is new.
 
 **Limits.** One lost entry stands for however many came last. If the session's own state is lost as well as the last head and page, the source is told, but editors see no gap.
+
+**Attacked.** A head that was behind, in a session whose state had gone, was mended only when an editor opened it, so its tip was in no list. After a restore, every session whose head says that it is open now takes a step: `TestATipIsListedThoughItsSessionIsOverAndItsHeadBehind`. A line that is behind is [146](bug-146-an-earlier-session-comes-back.md).

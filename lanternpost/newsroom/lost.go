@@ -43,6 +43,7 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 			}
 			err = n.checkLines(ctx)
 			n.linesInDoubt.Store(false) // even if it has failed, or one session could keep every source out
+			err = errors.Join(err, n.stepUnmended(ctx))
 		}
 		if err == nil {
 			err = n.node.Swap(ctx, intake.Entry{Key: checkedKey, Version: checked.Version, Value: []byte(era)})
@@ -66,9 +67,35 @@ func (n *Newsroom) checkLines(ctx context.Context) (failures error) {
 		}
 		for place := range slices.Chunk(e.Value, placeSize) {
 			r := Ref{lanternpost.ID(place), wick.SessionID(place[len(lanternpost.ID{}):])}
-			if !n.catalogue.has(r.Session) {
-				failures = errors.Join(failures, n.checkPlace(ctx, r))
-			}
+			failures = errors.Join(failures, n.checkPlace(ctx, r))
+		}
+	}
+	return errors.Join(failures, n.findStrays(ctx))
+}
+
+// findStrays makes again the heads of the conversations that have lost their lines too, and still have a spare.
+// Other records do not say whose they are, and so may be what a return has copied.
+func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
+	strays := map[wick.SessionID]bool{}
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	err := n.node.WatchLarge(reading, "log", func(r intake.Record) {
+		open, _ := decodePage(r.Value) // one that cannot be read has no spare
+		spare, err := decodeHead(open.Spare)
+		if err == nil && spare.Stage != absent && n.catalogue.Card(spare.ID) == nil {
+			strays[r.Session] = true
+		}
+	}, stop)
+	if ctx.Err() != nil || reading.Err() == nil || n.catalogue.isReading() {
+		return errors.Join(errUnsure, err)
+	}
+	for session := range strays {
+		h, err := n.headOf(ctx, session)
+		if err == nil && h.Stage == live { // its card may be a moment behind
+			err = n.startLine(ctx, h.ID, session)
+		}
+		if err != errTaken {
+			failures = errors.Join(failures, unlessAbsent(err))
 		}
 	}
 	return failures
@@ -87,12 +114,30 @@ func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
 	return n.leave(ctx, r.ID, r.Session)
 }
 
-// checkPlace deals with a session that is in a line, and not in the catalogue.
+// checkPlace sees that a place has a conversation behind it, or goes.
 func (n *Newsroom) checkPlace(ctx context.Context, r Ref) error {
-	h, err := n.savedHead(ctx, r.Session)
-	if err != nil || h.Stage != absent && h.Stage != mute {
-		return err
+	if card := n.catalogue.Card(r.ID); card != nil && card.Session == r.Session {
+		return nil
 	}
+	h, err := n.savedHead(ctx, r.Session)
+	switch {
+	case err != nil:
+		return err
+	case h.Stage == absent || h.Stage == mute:
+		return n.checkHeadless(ctx, r)
+	}
+	return n.leaveIfApart(ctx, r, &h)
+}
+
+// leaveIfApart takes a session that is set apart out of its codename's line, where its place would outlive it.
+func (n *Newsroom) leaveIfApart(ctx context.Context, r Ref, h *head) error {
+	if h.Apart && h.ID != r.ID {
+		return n.leave(ctx, r.ID, r.Session)
+	}
+	return nil
+}
+
+func (n *Newsroom) checkHeadless(ctx context.Context, r Ref) error {
 	card := n.catalogue.Card(r.ID)
 	if card == nil && n.catalogue.isReading() {
 		return errUnsure
@@ -105,15 +150,37 @@ func (n *Newsroom) checkPlace(ctx context.Context, r Ref) error {
 	case card != nil && slices.Index(l.sessions, card.Session) > place:
 		return n.purge(ctx, r.ID, r.Session)
 	}
-	if _, err := callStage.ask(ctx, n, r.Session, none{}); err != errAbsent {
-		return err // its head is made again, if that has succeeded
+	h, err := callStage.ask(ctx, n, r.Session, none{})
+	if err == nil { // its head is made again
+		return n.leaveIfApart(ctx, r, h)
 	}
-	if card == nil && place == len(l.sessions)-1 {
-		if _, err := lostMethod.Ask(ctx, n.node, r.Session, r.ID); err != nil {
-			return err
-		}
+	if err == errAbsent && card == nil && place == len(l.sessions)-1 {
+		_, err = lostMethod.Ask(ctx, n.node, r.Session, r.ID)
+	}
+	if unlessAbsent(err) != nil {
+		return err
 	}
 	return n.leave(ctx, r.ID, r.Session)
+}
+
+// stepUnmended has every session take a step whose head is from before the restore, and says that it is open.
+// One that is, takes that step by itself. One that is over would not, though its head lacks its last tips.
+func (n *Newsroom) stepUnmended(ctx context.Context) (failures error) {
+	n.unmended.Range(func(session, _ any) bool {
+		_, err := callStage.ask(ctx, n, session.(wick.SessionID), none{})
+		failures = errors.Join(failures, unlessAbsent(err))
+		return ctx.Err() == nil
+	})
+	return errors.Join(failures, ctx.Err())
+}
+
+// noteUnmended takes a session's latest head.
+func (n *Newsroom) noteUnmended(session wick.SessionID, h *head) {
+	if h.filing() && !h.Over && h.Bearing.Era != n.era() {
+		n.unmended.Store(session, none{})
+	} else {
+		n.unmended.Delete(session)
+	}
 }
 
 // showAsLost gives a session of which nothing is left a conversation that says so.

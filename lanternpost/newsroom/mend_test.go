@@ -47,6 +47,9 @@ func (r *salvagedRoom) start() {
 // records are a session's, by key.
 type records map[string][]byte
 
+// itsState, among records, stands for the session's own state, which soon goes once it is over.
+const itsState = "s/"
+
 // salvage stops the newsroom, gives records other values or none, and has the spool salvaged and restored.
 // A session whose records are nil loses all, its state too.
 func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
@@ -71,8 +74,10 @@ func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
 	node.Close()
 	spool := must.Get(spoolconfig.Of(cfg))(t)
 	for session, values := range harm {
-		if values == nil {
-			r.loseAll(spool, session)
+		if _, lost := values[itsState]; lost {
+			r.loseKeys(spool, session, itsState)
+		} else if values == nil {
+			r.loseKeys(spool, session, "")
 		}
 	}
 	var backup bytes.Buffer
@@ -82,10 +87,10 @@ func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
 	r.start()
 }
 
-func (r *salvagedRoom) loseAll(cfg replica.Config, session wick.SessionID) {
+func (r *salvagedRoom) loseKeys(cfg replica.Config, session wick.SessionID, prefix string) {
 	spool := must.Get(replica.Open(r.ctx, cfg))(r.t)
 	defer spool.Close()
-	entries, _, err := spool.Range(r.ctx, "", "", 0)
+	entries, _, err := spool.Range(r.ctx, prefix, "", 0)
 	must.Succeed(r.t, err)
 	for _, e := range entries {
 		if strings.Contains(e.Key, session.String()) {
@@ -260,6 +265,10 @@ func TestASalvageOpensNoRestrictedConversation(t *testing.T) {
 	must.Succeed(t, r.Change(r.ctx, c.secret.ID(), Change{Editors: &[]string{"ada"}}))
 	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, openKey: nil}})
 	id, _ := r.shown(c.session)
+	r.awaitLines()
+	if l := must.Get(r.line(r.ctx, c.secret.ID()))(t); len(l.sessions) > 0 {
+		t.Error("its old place is left, which the next restore would take for a loss")
+	}
 	must.Get(r.Look(As(r.ctx, "ada"), id))(t)
 	if _, err := r.Look(As(r.ctx, "bo"), id); !errors.Is(err, ErrNotFound) {
 		t.Errorf("another editor is told %v", err)
@@ -355,7 +364,8 @@ func TestWhatASalvageBringsBackOfAnEarlierSessionIsNoSecondConversation(t *testi
 			old, _ := r.returnedFrom(c, false)
 			maps.DeleteFunc(old, func(key string, _ []byte) bool { return !strings.Contains(tables, key[:4]) })
 			r.salvage(map[wick.SessionID]records{c.session: old})
-			// So does the deletion of any document whose parts were once in that session's records.
+			r.awaitLines()
+			// That is part of deleting any document whose parts were once in that session's records.
 			must.Succeed(t, callOwe.tell(r.ctx, r.Newsroom, c.session, errand{"another", sweep(c.session)}))
 			if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != absent {
 				t.Errorf("it has become a conversation of %d entries", h.Entries)
@@ -414,4 +424,38 @@ func TestAReturnGoesOnFromTheLatestSessionThoughASalvageHasLeftTheLineBehind(t *
 
 func (r *salvagedRoom) awaitLines() {
 	testnet.Eventually(r.t, "the lines are checked", func() bool { return !r.linesInDoubt.Load() })
+}
+
+// Nothing else has such a session take a step, and an editor has no reason to open it.
+func TestATipIsListedThoughItsSessionIsOverAndItsHeadBehind(t *testing.T) {
+	r := startSalvagedRoom(t)
+	id := lanternpost.Secret{}.ID()
+	c := r.open(lanternpost.Secret{}, false)
+	session := c.Session().ID()
+	r.awaitStage(session, live)
+	empty := must.Get(r.node.Record(r.ctx, session, ledger.Head))(t)
+	must.Get(c.Send(r.ctx, "", []byte("a tip")))(t)
+	must.Succeed(t, c.End(r.ctx))
+	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, id))(t).Over })
+	r.salvage(map[wick.SessionID]records{session: {ledger.Head: empty, itsState: nil}})
+	testnet.Eventually(t, "the inbox has the tip", func() bool {
+		card := r.catalogue.Card(id)
+		return card != nil && card.Filing().Arrived
+	})
+}
+
+func (c *Catalogue) has(session wick.SessionID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bySession.Has(&Card{Session: session})
+}
+
+func TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	must.Succeed(t, c.End(r.ctx))
+	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, c.secret.ID()))(t).Over })
+	r.putInLine(c.secret.ID())
+	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, itsState: nil}})
+	r.goOn(harm{ended: true, records: map[string]int{}, editors: "d1234n", returned: "d1234"}, c)
 }
