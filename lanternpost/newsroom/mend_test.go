@@ -2,6 +2,7 @@ package newsroom
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -32,7 +33,9 @@ type salvagedRoom struct {
 
 func startSalvagedRoom(t *testing.T) *salvagedRoom {
 	t.Parallel()
-	r := &salvagedRoom{loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir())}
+	ctx, cancel := context.WithTimeout(context.Background(), 3*testservice.Patience) // it starts three nodes in turn
+	t.Cleanup(cancel)
+	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir())}
 	r.start()
 	return r
 }
