@@ -10,6 +10,10 @@ import (
 	"sync"
 )
 
+// Addresses that hold no more than modest count alike. Or a crowd that held one connection each would have
+// every newcomer hung up on, as soon as it made its request.
+const modest = 16
+
 // Guard keeps a server's connections that have not been let in, and the requests on them, to a number
 // between them. It takes the server's ConnContext and ConnState.
 func Guard(server *http.Server, most int) {
@@ -129,7 +133,7 @@ func (c *caller) add(load int) {
 func (p *porch) first() (first *caller) {
 	most := 0
 	for _, c := range p.callers {
-		load := p.loads[c.origin]
+		load := max(p.loads[c.origin], modest)
 		if load > most || load == most && c.arrival < first.arrival {
 			first = c
 			most = load
