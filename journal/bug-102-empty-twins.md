@@ -18,7 +18,20 @@ Seed 1531 of the check, with the harder storm, passed in one run.
 **Cost.** A newcomer that wrote early waits for its cell if that goes down, even if another has since appeared. A source that has begun and said nothing loses its session to a second beginning under
 its codename. A cell's claim has two more fields, and there is one more call between nodes.
 
-**Still open.** If the two beginnings are in different cells, and those cannot reach each other, the blank one still takes an editor's reply, deletion or restriction
-(TestADeletionBesideABlankTwinHoldsOrIsRefused, marked). It takes a beginning that is given up, its hello held back until the next try has been told "unknown", and a cut in the seconds after that.
-Refusing blank conversations while a cell is silent would close it, but a cell would no longer stand alone: TestASilentCellStallsOnlyItsOwnConversations answers just such a one.
-Left to try: refuse only if the source also gives no sign of life when asked, or have the program begin again in the cell of its first try.
+## Attacked
+
+A blank twin in another cell still took an editor's reply, deletion or restriction: while the cells were cut apart, and for the second or so before they compared. A reply then also made it the winner.
+
+| mend | test |
+| --- | --- |
+| A blank conversation is changed only once every other cell has said that it has none, or has been parted from it (`doubt.go`). If one is silent, its source is hailed with a `welcome`, and saving that shows that the beginning was not given up. | TestADeletionBesideABlankTwinHoldsOrIsRefused, TestABlankTwinTakesNoReplyAndNoRestriction |
+| The source's program begins again in the cell of the try that it gave up, so that it makes no twin in another. | TestABeginningIsTriedAgainInTheCellOfItsFirstTry |
+
+Each test failed without its mend. Plain refusal was not built: TestASilentCellStallsOnlyItsOwnConversations answers a blank conversation while a cell is down, and still does.
+
+**Cost.** While a cell is silent, a blank conversation whose source is away takes no reply, change or deletion: the request fails after 20 s. With several cells, a node's first change to another cell's
+conversation takes one more call (`newsroom.doubt/1`). A source takes a `welcome` after a beginning, within version 2 of the tip line. A second try waits for the first's cell, or is refused if that is full.
+
+**Still open.** A *return* that meets a blank twin while the cell with the tip is silent brings an empty history, and the tip is later set apart, with its note (TestAReturnBesideABlankTwinBringsTheTipOrWaits, marked).
+An editor who only looks is shown the blank one too. It takes two beginnings under one codename in two cells, which the program now makes only if it is stopped just as its session opens, before it knows the cell.
+To hold such returns up would stall every source that began, said nothing and left. Left to try: have each silent source say that it has heard its hello saved, and hold up only the others.

@@ -11,3 +11,6 @@ An upload gets a new key in its first step after a revocation, and its record ke
 
 **Cost.** Heads, documents' records and a fold's call have new fields, within the spool's level 3. A head grows by about 35 bytes for each revocation after which it folds.
 The thief still knows the names, and so which parts are that conversation's, and their sizes.
+
+**Attacked.** A part that was put twice now had two forms. If the copy from before the revocation landed late, or was the one in a backup, a verified document no longer opened (131).
+A part is now tried under the document's older keys too. TestTheRestOfADocumentIsNotUnderAStolenKey puts such a copy, and failed without that. A segment's number depends on its key, so segments cannot meet this.

@@ -10,3 +10,6 @@ The wait grows by a quarter each time, so that slow cells are not left for ever.
 The newsroom could have sent the source on sooner. But it would have to know that the source had been sent already, which takes a new hello.
 
 **Cost.** While a conversation's own cell is down and two others work, its return opens a new session at each of those times. With many cells all cut apart, the ring takes minutes.
+
+**Attacked.** Nothing gave way. A return outwaits cells that are all slower than its first patience (TestAReturnOutwaitsCellsThatAreAllSlow), and a newsroom that keeps it moving
+does not make a `constant` source dial again (TestASilentNewsroomCannotMakeAConstantSourceDialAgain). A history that comes just as the return leaves was not acknowledged in four runs, so no withheld reply was lost with it.

@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/client/proxy/proxytest"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -37,4 +42,55 @@ func TestAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
 	if history := must.Get(back.History(ctx))(t); len(history) != 1 {
 		t.Errorf("it brings %v", history)
 	}
+}
+
+// A newsroom that says nothing to a return has it move on, again and again. A proxy stands in for the watcher of the link.
+func TestASilentNewsroomCannotMakeAConstantSourceDialAgain(t *testing.T) {
+	lanternpost.SetFirstPatience(t, 200*time.Millisecond)
+	ctx := testservice.Context(t)
+	var hellos atomic.Int32
+	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Handle: func(tx *wick.Tx) error {
+		streams := tx.Status().Streams
+		if len(streams) == 0 || tx.Get("greeted") != nil {
+			return nil
+		}
+		tx.Put("greeted", []byte{1})
+		tx.OnSaved(func() { hellos.Add(1) })
+		return nil
+	}})
+	watcher := proxytest.Start(t)
+	cfg := service.Source()
+	cfg.Pacing = wick.Constant
+	cfg.Proxy = watcher.URL
+	c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: cfg, Return: true}))(t)
+	defer c.Close()
+	testnet.Eventually(t, "two moves", func() bool { return hellos.Load() >= 3 })
+	dialled := watcher.Asked()
+	if len(slices.Compact(slices.Sorted(slices.Values(dialled)))) < len(dialled) {
+		t.Errorf("it dialled %v", dialled)
+	}
+}
+
+// Each cell takes longer than a return first waits.
+func TestAReturnOutwaitsCellsThatAreAllSlow(t *testing.T) {
+	lanternpost.SetFirstPatience(t, time.Second)
+	ctx := testservice.Context(t)
+	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Handle: func(tx *wick.Tx) error {
+		streams := tx.Status().Streams
+		if len(streams) == 0 || tx.Get("greeted") != nil {
+			return nil
+		}
+		tx.Put("greeted", []byte{1})
+		session := tx.Session()
+		time.AfterFunc(2*time.Second, func() {
+			session.Update(ctx, func(tx *wick.Tx) error {
+				_, err := tx.Write(streams[0].ID, format.Encode(format.Welcome{Known: true}))
+				return err
+			})
+		})
+		return nil
+	}})
+	c := must.Get(lanternpost.Open(ctx, service.Address, lanternpost.Config{Wick: service.Source(), Return: true}))(t)
+	defer c.Close()
+	must.Succeed(t, c.WaitReady(ctx))
 }

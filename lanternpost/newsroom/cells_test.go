@@ -275,9 +275,6 @@ func TestABlankTwinGivesWayThoughItIsTheEarlier(t *testing.T) {
 // The same two beginnings. The cells never meet, since the one with the tip is down when the other comes back.
 func TestADeletionBesideABlankTwinHoldsOrIsRefused(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 102) {
-		return
-	}
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	ctx := t.Context()
 	givenUp := r.BeginIn(0)
@@ -294,5 +291,51 @@ func TestADeletionBesideABlankTwinHoldsOrIsRefused(t *testing.T) {
 	r.Restart(1)
 	if refused == nil && must.Get(r.Rooms[1].Holds(ctx, s.ID))(t) {
 		t.Error("the deletion was confirmed, and the tip is still there")
+	}
+}
+
+// beginTwice leaves a blank twin in cell 0, and returns the source whose tip is in cell 1. Nothing has yet compared the cells.
+func beginTwice(t *testing.T, r *rig.Rig) *rig.Source {
+	givenUp := r.BeginIn(0)
+	givenUp.Close()
+	s := openIn(r, 1, givenUp.Config.Secret, false)
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[1].Holds(t.Context(), s.ID))(t) })
+	return s
+}
+
+func TestABlankTwinTakesNoReplyAndNoRestriction(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := testservice.Context(t)
+	answered := beginTwice(t, r)
+	reply(t, r.Rooms[0], answered.ID, "thanks")
+	if v := must.Get(r.Rooms[1].Look(ctx, answered.ID))(t); !v.Answered() {
+		t.Error("the reply was confirmed, and is not with the tip")
+	}
+
+	restricted := beginTwice(t, r)
+	must.Succeed(t, r.Rooms[0].Change(ctx, restricted.ID, newsroom.Change{Editors: &[]string{"ada"}}))
+	if v := must.Get(r.Rooms[1].Look(ctx, restricted.ID))(t); !v.Restricted() {
+		t.Error("the restriction was confirmed, and every editor sees the tip")
+	}
+}
+
+// Nobody can tell this twin from a conversation whose source began, said nothing, and left.
+func TestAReturnBesideABlankTwinBringsTheTipOrWaits(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 102) {
+		return
+	}
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := testservice.Context(t)
+	s := beginTwice(t, r)
+	r.Stop(1)
+	back := openIn(r, 0, s.Config.Secret, true)
+	briefly, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if back.WaitReady(briefly) == nil && len(must.Get(back.History(ctx))(t)) == 0 {
+		t.Error("the source is shown an empty history")
 	}
 }

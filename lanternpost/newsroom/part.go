@@ -57,14 +57,17 @@ type earlierKey struct {
 	Key    format.DocumentKey
 }
 
-// keyAt returns the key of the part that starts at an offset.
-func (p *parts) keyAt(from int64) *format.DocumentKey {
+// open decrypts the part that starts at an offset. A key that is older than the part's own may do so too: the part may
+// have been put before the revocation as well, and that copy may land late, or be the one that a backup has.
+func (p *parts) open(from int64, sealed []byte) ([]byte, error) {
+	number := partNumber(from, len(sealed)-format.SealOverhead)
 	for _, earlier := range p.Earlier {
-		if from < earlier.Before {
-			return &earlier.Key
+		part, err := earlier.Key.Open(number, sealed)
+		if err == nil || from < earlier.Before {
+			return part, err
 		}
 	}
-	return &p.Key
+	return p.Key.Open(number, sealed)
 }
 
 func (p *parts) inSpool() bool { return p.Spool != wick.SessionID{} }

@@ -100,7 +100,14 @@ func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	if _, err := stolen.Key.Open(number, must.Get(archive.Get(r.ctx, stolen.Name, number))(t)); err == nil {
 		t.Error("the stolen key opens the later part")
 	}
-	_, reader, err := r.Document(r.ctx, id, 0)
-	must.Succeed(t, err)
-	must.Get(io.Copy(io.Discard, reader))(t) // which checks the hash
+	download := func() {
+		_, reader, err := r.Document(r.ctx, id, 0)
+		must.Succeed(t, err)
+		must.Get(io.Copy(io.Discard, reader))(t) // which checks the hash
+	}
+	download()
+
+	// The part was on its way before the revocation too. That copy lands late, or comes back from a backup.
+	must.Succeed(t, archive.Put(r.ctx, stolen.Name, number, stolen.Key.Seal(number, content[format.PartSize:])))
+	download()
 }

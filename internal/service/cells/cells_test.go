@@ -52,3 +52,22 @@ func TestACellIsFoundWhereverItIsInTheList(t *testing.T) {
 		}
 	}
 }
+
+// A view has no report from a node whose certificate is withdrawn, or that restarted authorities never heard.
+// A cell that then counted as open would be waited for, and for ever, once it had left the roster.
+func TestARetiredCellStaysSoWhenItsReportsAreGone(t *testing.T) {
+	before := List{{1, directory.Retired, []Node{{Identity: link.Key{1}}}}}
+	after := func(identity byte, status directory.Status) directory.Admission {
+		var e directory.Entry
+		e.Identity = link.Key{identity}
+		e.Status = status
+		viewed := []directory.Cell{{Number: 1, Roster: []directory.Entry{e}}}
+		return before.Next(viewed, ContactKey{}, func(uint8, link.Key) bool { return true })[0].Admission
+	}
+	if after(1, directory.Absent) != directory.Retired {
+		t.Error("the cell is no longer retired")
+	}
+	if after(2, directory.Absent) == directory.Retired || after(1, directory.Working) == directory.Retired {
+		t.Error("a new cell of that number is taken for the retired one")
+	}
+}

@@ -64,7 +64,8 @@ type Visit struct {
 	Dir       string
 	Earlier   string // the folder of the session that this one replaces, if any
 	Return    bool
-	Fast      bool // the person has chosen speed, knowing the risk
+	Cell      *wick.Cell // nil if any will do
+	Fast      bool       // the person has chosen speed, knowing the risk
 	OnTrouble func(error)
 }
 
@@ -75,7 +76,7 @@ func (r *Route) Open(ctx context.Context, t Terms, v Visit) (*lanternpost.Conver
 	}
 	cfg := wick.Config{
 		Network: r.Network, Proxy: r.Proxy, Web: r.Web, GatewayDraw: r.draw, Links: &r.links,
-		Dir: v.Dir, Earlier: v.Earlier, OnTrouble: v.OnTrouble,
+		Dir: v.Dir, Earlier: v.Earlier, Cell: v.Cell, OnTrouble: v.OnTrouble,
 	}
 	r.padded.Store(t.Constant)
 	if t.Constant {
