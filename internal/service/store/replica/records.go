@@ -206,6 +206,7 @@ type tally struct {
 	digest
 	compaction, revision int64
 	level                int
+	present              ownSum
 }
 
 // sumTo moves a tally of the same compaction to another revision. It reads only the latest records.
@@ -290,6 +291,7 @@ func (x *examination) run(ctx context.Context, db database) error {
 	}
 	x.changed = db.past.compare(db, x.history.Revision, x.again)
 	x.present = ownSum{x.present.Digest, x.history.Revision, x.history.Revision, db.applied}
+	x.tally.present = x.present
 	x.tally.compaction = db.compacting
 	x.tally.revision = x.history.Revision
 	x.tally.level = x.history.level

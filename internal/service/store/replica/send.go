@@ -76,7 +76,7 @@ func (b provedBody) Read(p []byte) (int, error) {
 
 // proveFor proves all of this node's copy against the voters other than the one that is to have it. While writes
 // commit, some of those are up to date, and are waited for. If none commits, the cluster is down until the spool is sent.
-// It then goes on its own examination alone, unless it has been disputed.
+// It then goes on its own examination and its last sum alone, unless it has been disputed.
 func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 	committing, stalled := context.WithCancel(ctx)
 	defer stalled()
@@ -86,7 +86,7 @@ func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 		for s.sleep(committing, time.Second) == nil && s.commits(committing, witnesses) {
 		}
 	}()
-	own, err := s.proveAt(ctx, hearing{witnesses: witnesses, open: committing, urgent: true})
+	own, err := s.proveAt(ctx, hearing{witnesses: witnesses, open: committing, urgent: true, past: s.ownSum.Load()})
 	switch {
 	case err == nil:
 		own.release()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/storetest"
 )
 
 // A node is a shelf with four places of one byte, whose clock moves on whenever it is read.
@@ -241,4 +243,24 @@ func TestARemovedSessionLeavesNoTimeOnTheShelf(t *testing.T) {
 			t.Errorf("%s still has %x", file.Name(), text)
 		}
 	}
+}
+
+// The index reached the disk without one row's blanking, and without the last row's entry.
+func TestAPowerCutLeavesNoTimeInARowThatNoSessionHas(t *testing.T) {
+	n := newCell(t, 1)[0]
+	n.put(1, "abcd")
+	n.put(2, "efgh")
+	must.Get(n.index.WriteAt(make([]byte, entrySize), int64(entrySize)))(t)
+	must.Succeed(t, n.index.Truncate(2*int64(entrySize)))
+	n.open(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { n.Run(ctx) })
+	storetest.Eventually(t, "the rows to be blank", func() bool {
+		return !slices.ContainsFunc(n.racks[:], func(file *os.File) bool {
+			return len(bytes.Trim(must.Get(os.ReadFile(file.Name()))(t), "\x00")) > 0
+		})
+	})
 }
