@@ -17,3 +17,8 @@ Then 446 random sectors and blocks of a stopped lone node's database and log wer
 
 **What no reader can see.** If the node crashes, and the very last write then loses a sector, or the log's whole end turns blank, the bytes are those of a crash a moment sooner.
 Telling the two apart would take a second synced write before each acknowledgement.
+That only moves the limit, from one lost write to two, and doubles what every commit waits for. A disk that forgets its last synced writes is in a state that it was truly in a moment before, and from there a node must start.
+`TestTheLastWriteBeforeACrashIsMissedIfItsSectorIsLost` is marked.
+
+**Attacked.** None of 181 power cuts under load had a sound log called damaged: see [120](bug-120-a-lone-nodes-bad-bit.md). One false alarm is left, by reading: a cut that loses only the sector with a frame's length, where that length is
+a power of two and the last thing in its sector. Those are also the bytes of one bad bit, so the node stops, and is salvaged.

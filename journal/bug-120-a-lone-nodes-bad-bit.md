@@ -14,5 +14,10 @@ If the tree ends early, `salvage` looks for the rest in every page. For the log,
 
 **Cost.** On a lone node only: a small synced write in each second in which anything changed, and a pass through the spool before up to every second compaction. Neither was measured.
 
-**Still open.** After a crash, the sum lacks up to the last second. A bit that turns in just that second's deletions or last page, or that raises the count of what the database has absorbed, is not seen:
-`TestALoneNodeThatCrashedSeesItsCountOfTheLogGrow`. What is left to try is to do that second's log again from the sum's revision, as `salvage` does, and to compare.
+**The last second.** After a crash the sum lacks up to a second, and a bit that turned there was not seen. So a start does that second's log again from the sum's revision, and must arrive at the database's keys (`replica/redo.go`).
+If it does not, `salvage` takes all of that second from the log. `TestALoneNodeThatCrashedSeesItsCountOfTheLogGrow` and `TestWhatFollowsTheSumIsHeldAgainstTheLog` failed before. It costs one more pass through the database, after a crash only.
+A node whose sum is gone as well, or that has not yet made its first, still has no witness.
+
+**Attacked.** A false alarm would stop a lone desk. One ran on ext4 under writes, deletions, swaps, compactions and scrubbing, and was stopped 302 times: 181 by a power cut, 58 by a kill, and the rest cleanly.
+184 of those were with the log's redoing, and in 123 of them the sum was behind the database. No disk was called damaged, and no acknowledged write was lost.
+Nor was one that grew to three nodes and shrank again, twice, and started with its old sum.

@@ -4,3 +4,5 @@
 A row is now blanked as it is removed: `TestARemovedSessionLeavesNoTimeOnTheShelf`. That costs one write of a row for each session that ends.
 
 **The spool.** A damaged session's state outlived its records. That was mended in 3a7307e, and the case that first showed it passes.
+
+**Attacked.** A power cut could leave a free row unblanked, or rows that the index never had. A start now cuts off the second kind, and blanks the first as it runs: `TestAPowerCutLeavesNoTimeInARowThatNoSessionHas`.

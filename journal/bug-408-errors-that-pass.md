@@ -10,3 +10,6 @@ Both were mended in 3a7307e: see [disks lie](disks-lie.md#a-disk-that-only-gives
 **Tests.** `TestADiskThatFailsForAWhileKeepsItsCopyAndItsSeat`, `TestADiskThatMendsAtTheLastMomentKeepsItsCopy`.
 
 **Cost.** A disk with a lasting bad sector is read once more before it is set aside.
+
+**Attacked.** The new words also hid from the check a node that gives its copy up for errors. A node that does so, since its disk takes a write and still cannot be read, now calls its data damaged, which fails any seed
+that has not flipped its bits: `TestANodeThatGivesUpACopyForItsErrorsCallsItDamaged`.
