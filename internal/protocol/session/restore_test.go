@@ -247,6 +247,30 @@ func TestADisklessSourceIsAskedUntilItHasSaidWhatItRead(t *testing.T) {
 	}
 }
 
+// The source reads late, and its word of that is lost.
+func TestAServiceDoesNotCloseBeforeADisklessSourceHasRead(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy())
+		w.source.Streams.SetDiskless()
+		id := w.open().chat(false)
+		w.sourceDeaf = true
+		w.say(stream.Intake, id, 100)
+		w.intake.Close()
+		w.flushIntake()
+		w.run(2 * time.Minute)
+		w.require(w.intake.Cause() == Running, "it closed with the bytes unread")
+
+		w.Filter = func(bool) bool { return false }
+		w.sourceDeaf = false
+		w.FlushSource()
+		w.run(time.Minute)
+		w.Filter = nil
+		w.require(w.until(eventually, w.source.Finished), "it never closed")
+		status := w.intake.Streams.Stream(id).Status()
+		w.require(w.source.Cause() == Closed && status.Acked == status.Written, "it ended as %q, at %+v", w.source.Cause(), status)
+	}
+}
+
 func TestAResetAfterTheCloseTakesNothingBack(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
 	id := w.chat(false)
