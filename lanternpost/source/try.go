@@ -70,7 +70,7 @@ func (c *Client) abandon(s settings, erased bool) {
 		return
 	}
 	lanternpost.Erase(dir)
-	os.Remove(c.dir) // if that leaves it empty
+	c.removeIfEmpty()
 }
 
 // with returns r, and after it the replies that only some tries have.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
@@ -62,4 +63,26 @@ func TestStoppingWithSomethingUnsentIsAnError(t *testing.T) {
 	if err := must.Get(Listen(client, 0, ""))(t).Serve(stopped); err != source.ErrUnsent {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestErasingLocksAProgramThatHasNoTabOpen(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := t.TempDir()
+	client := source.New(dir, r.Network)
+	client.NeedsLink = true
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename(), Constant: true}))
+	server := must.Get(Listen(client, 0, ""))(t)
+	serving, stop := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- server.Serve(serving) }()
+	defer func() {
+		stop()
+		<-stopped
+	}()
+	if !client.Padded() {
+		t.Fatal("it has no connections to hang up")
+	}
+	must.Succeed(t, source.New(dir, nil).Erase())
+	testnet.Eventually(t, "it hangs up", func() bool { return !client.Padded() })
 }

@@ -62,3 +62,13 @@ func TestTheNewsroomsWordsCannotLeaveTheirMargin(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarginFollowsTheWindow(t *testing.T) {
+	s := newConsole(strings.NewReader(""), io.Discard)
+	s.window = func() (int, int, error) { return 40, 24, nil }
+	for line := range strings.Lines(s.wrap("  │ ", strings.Repeat("x", 36)+"Codename:")) {
+		if len([]rune(line)) > 40 {
+			t.Errorf("a line is wider than the window has become: %q", line)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package source
+
+// Two copies of the program may have one folder. Only one at a time may open, begin or replace its conversation,
+// or one would sweep away what the other has just made. Erasing waits for nobody.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"example.org/wick/lanternpost/words"
+)
+
+var errInUse error = words.New("Another copy of Lanternpost is using this folder. Close it, then try again.")
+
+// claimPatience is how long a copy waits for another, which may itself be waiting for the network.
+const claimPatience = 10 * time.Second
+
+// claim keeps other copies out until it is released. With create, it makes the folder, and removes it if it stays empty.
+func (c *Client) claim(ctx context.Context, create bool) (release func(), err error) {
+	for began := time.Now(); time.Since(began) < claimPatience; {
+		if create {
+			os.MkdirAll(c.dir, 0o700) // whatever writes there next tells of an error
+		}
+		letGo, taken := tryClaim(c.dir)
+		if !taken {
+			return func() {
+				letGo()
+				if create {
+					c.removeIfEmpty()
+				}
+			}, nil
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, errInUse
+}
+
+// removeIfEmpty must look first, since the folder may be named by a link, which would go whatever it leads to.
+func (c *Client) removeIfEmpty() {
+	entries, err := os.ReadDir(c.dir)
+	if err == nil && len(entries) == 0 {
+		syscall.Rmdir(c.dir)
+	}
+}
+
+// commit saves o's settings, unless the conversation has been erased. Erasing takes the subfolders first and
+// the settings last, so either it finds these, or their subfolder has gone by now.
+func (c *Client) commit(o *opened) error {
+	if err := o.settings.save(c.dir, o.key); err != nil {
+		return err
+	}
+	_, err := os.Stat(filepath.Join(c.dir, o.settings.Folder))
+	if errors.Is(err, fs.ErrNotExist) && !inBrowser {
+		return errors.Join(ErrLocked, removeSettings(filepath.Join(c.dir, settingsFile)))
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+package source
+
+import (
+	"path/filepath"
+	"syscall"
+)
+
+// tryClaim opens a file that nobody else may, and that goes when it is closed, or its process ends.
+func tryClaim(dir string) (release func(), taken bool) {
+	const (
+		deleteOnClose    = 0x04000000
+		sharingViolation = syscall.Errno(32)
+	)
+	name, err := syscall.UTF16PtrFromString(filepath.Join(dir, "lanternpost-in-use"))
+	if err != nil {
+		return func() {}, false
+	}
+	file, err := syscall.CreateFile(name, syscall.GENERIC_WRITE, 0, nil, syscall.OPEN_ALWAYS, deleteOnClose, 0)
+	if err != nil {
+		return func() {}, err == sharingViolation
+	}
+	return func() { syscall.CloseHandle(file) }, false
+}

@@ -1,0 +1,113 @@
+package source
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// Stretching a codename takes seconds, in which another copy may reconnect, or erase.
+func TestUnlockingGoesByTheFolderAsItIsOnceTheCodenameIsStretched(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	dir := filepath.Join(t.TempDir(), "folder")
+	first := p.enter(dir, Entrance{})
+	failSession(t, first)
+	second := p.start(dir)
+	must.Succeed(t, second.unlock(ctx, false, func(settingsSalt) lanternpost.Secret {
+		must.Succeed(t, first.Reconnect(ctx))
+		r.Stop(0)
+		must.Succeed(t, first.Send(ctx, "", "the tip"))
+		first.Lock()
+		r.Restart(0)
+		return p.secret
+	}))
+	if got := p.sees(second); got != "the tip" {
+		t.Errorf("the source sees %q", got)
+	}
+
+	second.Lock()
+	err := second.unlock(ctx, true, func(settingsSalt) lanternpost.Secret {
+		must.Succeed(t, first.Erase())
+		return p.secret
+	})
+	if left, _ := os.ReadDir(dir); err == nil || len(left) > 0 {
+		t.Errorf("after erasing, unlocking gives %v, and the folder has %v", err, left)
+	}
+}
+
+func TestASecondCopyLeavesAReconnectionAlone(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{})
+	strand(t, r, c)
+	must.Succeed(t, c.Reconnect(duringTheCopy(t.Context(), dir, sync.OnceFunc(func() {
+		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if p.start(dir).unlock(briefly, false, func(settingsSalt) lanternpost.Secret { return p.secret }) == nil {
+			t.Error("it opens")
+		}
+	}))))
+	must.Succeed(t, c.current().conversation.WaitSent(t.Context()))
+	if err := c.CheckSent(); err != nil || p.sees(c) != "proof" {
+		t.Errorf("the source sees %q, and is told %v", p.sees(c), err)
+	}
+}
+
+func TestOnlyOneOfTwoCopiesBeginsInAFolder(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := filepath.Join(t.TempDir(), "folder")
+	entered := make(chan error)
+	for range 2 {
+		p := newPerson(t, r.Network, r.Address)
+		c := p.start(dir)
+		var salt settingsSalt
+		rand.Read(salt[:])
+		c.prepared = preparation{address: p.address, await: func() (lanternpost.Secret, settingsKey) { return p.secret, salt.key(p.secret) }}
+		go func() { entered <- c.Enter(t.Context(), Entrance{Address: p.address}) }()
+	}
+	first := <-entered
+	second := <-entered
+	if err := errors.Join(first, second); (first == nil) == (second == nil) || !errors.Is(err, ErrOccupied) && !errors.Is(err, errInUse) {
+		t.Errorf("they give %v and %v", first, second)
+	}
+}
+
+// Erasing waits for no other copy, so it can come between that one's last look and its saving.
+func TestSettingsThatAreSavedTooLateDoNotOutliveErasing(t *testing.T) {
+	c := New(t.TempDir(), nil)
+	var salt settingsSalt
+	err := c.commit(&opened{settings: settings{Folder: nameTry("", 0)}, key: salt.key(lanternpost.Secret{})})
+	if !errors.Is(err, ErrLocked) || c.Stored() {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	link := filepath.Join(t.TempDir(), "link")
+	must.Succeed(t, os.Symlink(t.TempDir(), link))
+	c := newPerson(t, r.Network, r.Address).enter(link, Entrance{})
+	strand(t, r, c)
+	trying, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	if err := c.Reconnect(duringTheCopy(trying, link, giveUp)); err == nil || !c.Unlocked() {
+		t.Errorf("after %v, the conversation is taken for erased", err)
+	}
+}
