@@ -8,4 +8,10 @@
 
 **The test.** `TestAProgramNeverActsOnSettingsThatAnotherCopyHasChanged`, which fails without the fix. The first case now passes.
 
-**The cost.** The codename must be typed again. There is no lock between that reading and the saving, so two copies that finish reconnecting in the same instant are not kept apart.
+**The cost.** The codename must be typed again.
+
+**Attacked.** Three things gave way. Unlocking read the settings before it stretched the codename, so a tip that another copy wrote in those seconds, after reconnecting, was swept away.
+Unlocking swept the subfolder of another copy's reconnection. And two copies could both begin in one empty folder.
+Now a copy claims the folder while it opens, begins or replaces the conversation (`source/claim.go`), and reads the settings again once it has. Another waits 10 s, and is then refused.
+Erasing waits for nobody, and settings that are saved behind it are removed again. The tests are in `copies_test.go`; the first three failed before.
+The claim on Windows compiles, and has never been run. A disk that has no locks keeps nobody out.

@@ -13,4 +13,5 @@ Otherwise the words now say that it was saved earlier, and that the newsroom has
 **The cost.** With no history, what survived a restore is doubted too, and so is everything once another device has returned and the old session is gone. The newsroom may then get it twice.
 A session saves its era, which is part of version 3 of the source's folder.
 
-**What is left.** If the session had ended before the restore, and the source reconnects before the gateways have the new era, the doubt comes only at the next reconnection.
+**Attacked.** If the session had ended before the restore, and the source reconnected before the gateways had the new era, nothing was doubted. The newsroom now gives its era itself, in `heard`.
+The test's second case no longer waits for the gateways: their authority never tells of the new era. `TestWithNoRestoreAWithheldHistoryIsNotDoubted` is the control. See also 275.

@@ -1,4 +1,4 @@
-# 216, in part: with no history, a reply showed twice, or two as one
+# 216: with no history, a reply showed twice, or two as one
 
 **How it showed.** An editor wrote "yes" twice within a minute, with a reconnection between, and the source saw one. By reading, one whose acknowledgement was lost showed twice if the source's clock was over a minute slow.
 
@@ -11,5 +11,10 @@ Whoever has only the codename learns nothing, which a plain count would not have
 
 **The cost.** The tip line is version 2, and the source's folder version 3. Version 2 of the folder is read, and raised when it is unlocked.
 
-**Still open.** The newsroom speaks only of the session just before. If another came between, on another device or in a try that was erased, the source still guesses:
-`TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn`. The newsroom's head would have to keep the last few sessions' counts.
+**Attacked.** The newsroom spoke only of the session just before, so after another device's return the source still guessed. The head now lists up to eight sessions that may have had
+a reply which is not yet seen saved, and `heard` has a mark for each, among random ones. A source that finds no mark of its own, in the same era, takes nothing for repeated.
+`TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn` failed before, and `TestASourceCanTellWhichRepliesComeAgainWhateverSessionsCameBetween` has the real repeats.
+The frame, the source's head and the newsroom's changed within their new versions, which no release has had.
+
+**What is left,** by reading. A reply may show twice once it has gone to more than eight sessions and been seen saved in none, or if the newsroom's head was made again after damage.
+Across a restore to an earlier session, words and times still decide.

@@ -9,4 +9,7 @@ The page then forgets the draft and any documents under review, and the terminal
 
 **The tests.** `TestErasingLocksAProgramThatIsRunning`, which fails without the fix, and the ends of `TestSecondThoughtsHold` and `TestAPipeIsToldWhatBecameOfAllThatItAskedFor`. The first case now passes.
 
-**The cost.** Two looks at the disk for each view. A program with no tab open, or a terminal that waits for a yes or a no, learns only when it is next used.
+**The cost.** Two looks at the disk for each view.
+
+**Attacked.** A program with no tab open, and a terminal that waited for a yes or a no or for a reconnection, learnt only when next used. They now look each second:
+`TestErasingLocksAProgramThatHasNoTabOpen` and `TestErasingEndsATerminalThatWaitsForAnAnswer`. The wait for a reconnection has no test. See also 124 and 156.

@@ -8,4 +8,7 @@
 
 **The test.** `TestTheNewsroomsWordsCannotLeaveTheirMargin`, which fails without the fix.
 
-**The cost.** Some lines break early. The width is still that of the window when the program started.
+**The cost.** Some lines break early.
+
+**Attacked.** The width was that of the window at the start. It is now measured before each paragraph: `TestTheMarginFollowsTheWindow`.
+What is already on the screen when a window is narrowed is broken again by the terminal itself, which no program can prevent.

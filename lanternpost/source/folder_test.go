@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -361,17 +360,14 @@ func TestAReplyThatComesAgainShowsOnceWhateverTheClocks(t *testing.T) {
 		return []lanternpost.Entry{{Kind: lanternpost.FromEditor, Text: []byte("yes"), Time: at}}
 	}
 	last := record{reply(time.Now()), lanternpost.Tally{Session: wick.SessionID{1}, Live: 1}}
-	next := record{reply(time.Now().Add(24 * time.Hour)), lanternpost.Tally{Heard: format.HeardOf(last.tally.Session, 0)}}
+	next := record{reply(time.Now().Add(24 * time.Hour)), lanternpost.Tally{Heard: [8]uint64{format.Mark(last.tally.Session, 0)}}}
 	if kept := last.before(next); len(kept) > 0 {
 		t.Errorf("it is shown twice")
 	}
 }
 
-// The newsroom speaks only of the session before, so this device must guess.
 func TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn(t *testing.T) {
-	if known.Sometimes(t, 216) { // they must be written within a minute
-		return
-	}
+	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
 	c := p.enter(t.TempDir(), Entrance{NoHistory: true})

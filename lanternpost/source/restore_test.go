@@ -2,22 +2,22 @@ package source
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"log/slog"
-	"net"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick/intake"
-	"example.org/wick/internal/client/port"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/store/replica"
+	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -35,7 +35,13 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 			t.Parallel()
 			ctx := t.Context()
 			folder := t.TempDir()
-			service := testservice.New(t, testnet.Options{Relays: 3, Intakes: 1}, intake.Config{})
+			options := testnet.Options{Relays: 3, Intakes: 1}
+			if story.endedBefore { // so that only the newsroom itself can tell of the restore
+				options.Authorities = 1
+				options.Liars = 1
+				options.Lie = keepFirstEra()
+			}
+			service := testservice.New(t, options, intake.Config{})
 			var room *newsroom.Newsroom
 			start := func() {
 				cfg := newsroom.Config{Intake: service.Configs[0], Archive: newsroom.Folder(folder), FoldAfter: time.Millisecond, Log: slog.New(slog.DiscardHandler)}
@@ -76,9 +82,6 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 			start()
 			c.Send(ctx, "", "hello?") // so that it hears sooner
 			testnet.Eventually(t, "the session's end", func() bool { return old.Session().Err() != nil })
-			if story.endedBefore {
-				awaitEra(t, service, uint32(room.Node().Era()))
-			}
 			must.Succeed(t, c.Reconnect(ctx))
 
 			told := map[string]Item{}
@@ -97,20 +100,29 @@ func TestASourceWithoutItsHistoryIsToldWhatARestoreLost(t *testing.T) {
 	}
 }
 
-// awaitEra waits until every gateway has heard of a restore.
-func awaitEra(t *testing.T, service *testservice.Service, era uint32) {
-	for _, gateway := range service.Net.Tiers[directory.GatewayTier] {
-		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-			if address != gateway.Address {
-				return nil, net.ErrClosed
+// keepFirstEra has an authority that never gets round to a cell's new era.
+func keepFirstEra() func(link.Key, []directory.Entry, map[link.Key]*directory.Descriptor) {
+	var first uint32
+	return func(_ link.Key, entries []directory.Entry, _ map[link.Key]*directory.Descriptor) {
+		for i, e := range entries {
+			if e.Report.Era != 0 {
+				first = cmp.Or(first, e.Report.Era)
+				entries[i].Report.Era = first
 			}
-			return new(net.Dialer).DialContext(ctx, network, address)
 		}
-		client := port.NewClient(port.ClientConfig{Network: service.Net.Network, Service: service.Address, Dial: dial})
-		testnet.Eventually(t, "the new era", func() bool {
-			view := client.View()
-			return view != nil && view.Cell(service.Address, 0).Era == era
-		})
-		client.Close()
+	}
+}
+
+func TestWithNoRestoreAWithheldHistoryIsNotDoubted(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{NoHistory: true})
+	must.Succeed(t, c.Send(t.Context(), "", "the tip"))
+	must.Succeed(t, c.current().conversation.WaitSent(t.Context()))
+	failSession(t, c)
+	must.Succeed(t, c.Reconnect(t.Context()))
+	if err := c.CheckSent(); err != nil || p.sees(c) != "the tip" {
+		t.Errorf("the source sees %q, and is told %v", p.sees(c), err)
 	}
 }

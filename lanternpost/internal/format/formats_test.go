@@ -14,7 +14,7 @@ func TestGoldenFrames(t *testing.T) {
 	frames := []Frame{
 		Hello{Version: 1, Return: true, Proof: Proof{1}}, Text("hello"), Offer{Seq: 7, Size: 9, Name: "a.pdf", Sealed: true}, Offer{Name: "b.pdf"}, Receipt{Verified},
 		Past{Editor: true, Time: time.Unix(1800000000, 0), Text: Text("earlier")}, Welcome{Known: true}, Elsewhere{Cell: 7}, Void,
-		Gap{Unavailable: true, Before: [3]uint32{1, 2, 3}}, HeardOf([16]byte{1}, -2),
+		Gap{Unavailable: true, Before: [3]uint32{1, 2, 3}}, Heard{7, [MaxMarks]uint64{Mark([16]byte{1}, -2), 3}},
 	}
 	had := []int{len(frames) - 1, len(frames)} // by version
 	for i, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {

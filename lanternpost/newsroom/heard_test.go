@@ -1,0 +1,37 @@
+package newsroom
+
+import (
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+)
+
+// A session had three replies, of which one was seen saved. Many returns follow.
+func TestASourceCanTellWhichRepliesComeAgainWhateverSessionsCameBetween(t *testing.T) {
+	const era = 7
+	first := lanternpost.Tally{Era: era, Session: wick.SessionID{1}, Live: 3}
+	var h head
+	h.Count[lanternpost.FromEditor] = 3
+	h.Out.Saved = 1
+	session := first.Session
+	comeBack := func(want int) {
+		t.Helper()
+		h.Hearers = (&predecessor{Session: session, Head: &h}).hearers()
+		h.Replayed = h.Count[lanternpost.FromEditor]
+		session[0]++
+		next := lanternpost.Tally{Era: era, Heard: h.heard(era).Marks}
+		if n, known := next.Repeats(first, 3); n != want || !known {
+			t.Errorf("session %d is taken to repeat %d, %v", session[0], n, known)
+		}
+	}
+	for range 2 * format.MaxMarks {
+		comeBack(2)
+	}
+	h.Out.Saved = 3
+	comeBack(0)
+	if len(h.Hearers) > 0 {
+		t.Errorf("the head still has %v", h.Hearers)
+	}
+}
