@@ -12,3 +12,6 @@ A return into an empty folder that has taken such replies becomes the conversati
 **The cost.** A return that is given up at its last moment may leave the conversation open.
 
 **What was considered.** Naming the successor in the settings and resuming it. That needs a write first, and a successor whose own session has since failed can take no documents.
+
+**Attacked.** Four reconnections in a row were given up, each with a new "yes" and with a restart among them. And a reconnection was tried on a real disk with 0 to 96 kB free, where three of thirteen sizes made it fail.
+No reply or document was lost or doubled. What gave way was beside it: see 124 and 156.

@@ -8,6 +8,6 @@ And the exit code took an editor's reply of the same words, or a cancelled copy,
 
 **The fix.** One rule for what was lost and what never arrived: each entry that turns up makes up for one, of the same name and bytes. For what was lost it must have been sent since the reconnection, by its number.
 
-**The tests** are in `lanternpost/source/reconnect_test.go`. All four failed before.
+**The tests** are in `lanternpost/source/reconnect_test.go`. All four failed before. Seed 8105 now passes.
 
 **The cost.** What is sent again under another name, or from another device, is still offered here.
