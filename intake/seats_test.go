@@ -79,3 +79,29 @@ func TestANodeThatIsFurtherAwayGetsItsTurnAtTheSeats(t *testing.T) {
 		t.Errorf("%d of %d sources were let in", len(inside), count)
 	}
 }
+
+// A node counts a shard, and hands it over. The heir gives the last seat in it before the first node has claimed one.
+func TestASeatInAShardThatWasJustHandedOverIsCounted(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{Admit: 1})
+	s.Stop(2)
+	var turn *intake.StalledTurn
+	testnet.Eventually(t, "the takeover", func() bool {
+		turn = s.Nodes[0].StallATurn()
+		return turn != nil
+	})
+	defer turn.Resume()
+	s.StartNodes([]int{2})
+	// On a machine so busy that a node is taken for dead, the request or the seat is gone, and there is nothing to judge.
+	var seatLost func() bool
+	testnet.Eventually(t, "the heir to give the seat", func() bool {
+		for _, heir := range s.Nodes[1:] {
+			if seatLost == nil {
+				seatLost = heir.Seat(turn.First)
+			}
+		}
+		return seatLost != nil || turn.Lost()
+	})
+	turn.Resume()
+	testnet.Eventually(t, "the newcomer to be refused", func() bool { return s.Nodes[0].Refusals() > 0 || turn.Lost() || seatLost() })
+}
