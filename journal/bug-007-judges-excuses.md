@@ -27,11 +27,11 @@ the new judge failed seed 7001 for the first, and 1031 and 5007 for the second.
 | a missing key on a constant source's return, if another Dial or a kill came within 30 s | `Trace.Dialled` tells of each Dial, and any other missing key is a finding at once | `TestOnlyANewDialExcusesAMissingKey` |
 | a return that was told of unavailable history while the bucket worked | a finding, if documents were owed all through that return | `TestOnlyAFailingBucketExcusesAGapInAReturnsHistory` |
 | a late intake's stall, unless the plant also put off the probes | The limit is 18 s, and was 30. The plant is the fault alone again. | the plant `late-intake` |
-| a first return that waited for a cell that was down, since its conversation was not yet "used" | No conversation is unused since [102](bug-102-empty-twins.md), so it is owed progress. | seeds 1055 and 2046 pass |
+| a first return that waited for a cell that was down, since its conversation was not yet "used" | No conversation is unused since [102](bug-102-empty-twins.md), so it is owed progress. | seed 1055 passes, and one of the shape of 2012 |
 
 With the late intake's fault alone, chat stood still for 23 and 24 s in two runs. Without it, for 9 and 6 s, at a load of over 100 on 32 cores.
 
-**The record** is now in the project, as [a second judge](../record/README.md). One rule had to change with a mend.
-A page that says that entries are unavailable may leave the news unread (211), so the judge takes either count after such a page.
+**The record** is now in the project, as [a second judge](../record/README.md). It had to learn one thing that a mend had changed: a page that lacks some of the news leaves it unread (211).
+At first the judge took either count after a page with unavailable entries, and so could not have seen 211 come back. The record now keeps which entries such a page showed, and the judge wants the one count that follows: `TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem`.
 
 **What the check still excuses** is listed in [the check's guide](../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.

@@ -16,6 +16,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -368,8 +369,9 @@ func insist(r *rand.Rand, desks []*node, e Event, method, path string, body any)
 			take = asText(&page)
 		}
 		ask(&try, pick(r, desks), method, path, body, take)
-		if strings.Contains(page, "Older entries are unavailable") {
+		if gap := strings.LastIndex(page, "Older entries are unavailable"); gap >= 0 {
 			try.Arg = partOfAPage
+			try.Shown = firstPosition(page[gap:])
 		}
 		if answer.Position != nil {
 			answer.Positions = []int{*answer.Position}
@@ -380,6 +382,14 @@ func insist(r *rand.Rand, desks []*node, e Event, method, path string, body any)
 		}
 		sleep(0.2 + r.Float64())
 	}
+}
+
+// firstPosition returns that of the first entry in a piece of a page, or more than any.
+func firstPosition(page string) int {
+	position := math.MaxInt32
+	_, rest, _ := strings.Cut(page, `data-position="`)
+	fmt.Sscanf(rest, "%d", &position)
+	return position
 }
 
 // A beat is the editors' work on one conversation, one request at a time.

@@ -478,10 +478,10 @@ func (c *court) filing(f *file, e *Event) {
 			if s == nil {
 				continue
 			}
-			if offer := f.offers[entry.Tok]; offer != nil && offer.T0 > until(s) {
+			if f.cameAfter(entry, s) {
 				after++
 			}
-			if !slices.ContainsFunc(f.facts, func(a fact) bool { return a.pos >= entry.Pos && a.known < s.T0 }) {
+			if !f.cameBefore(entry, s) {
 				unsure++
 			}
 		}
@@ -493,7 +493,56 @@ func (c *court) filing(f *file, e *Event) {
 		}
 		return after <= t.Unread && t.Unread <= unsure
 	}
-	c.hold(slices.ContainsFunc(f.possible(e, func(s *Event) bool { return s.Op == "mark read" && s.Who == e.Who }), fits), "P50 the count of what is unread is wrong", e, t.Unread)
+	c.hold(slices.ContainsFunc(f.lastReads(e), fits), "P50 the count of what is unread is wrong", e, t.Unread)
+}
+
+// cameAfter and cameBefore report that an entry surely did.
+func (f *file) cameAfter(entry Entry, s *Event) bool {
+	offer := f.offers[entry.Tok]
+	return offer != nil && offer.T0 > until(s)
+}
+
+func (f *file) cameBefore(entry Entry, s *Event) bool {
+	return slices.ContainsFunc(f.facts, func(a fact) bool { return a.pos >= entry.Pos && a.known < s.T0 })
+}
+
+// lastReads is possible, for what e's editor has read. It settles what each partOfAPage must have done.
+func (f *file) lastReads(e *Event) []*Event {
+	isRead := func(s *Event) bool { return s.Op == "mark read" && s.Who == e.Who }
+	var pages []*Event
+	for _, s := range f.events {
+		if s.Kind == "editor" && isRead(s) && s.Arg == partOfAPage && s.good() {
+			pages = append(pages, s)
+		}
+	}
+	void := map[*Event]bool{} // the pages that must have left the news unread
+	standing := func(at *Event) []*Event {
+		return slices.DeleteFunc(f.possible(at, isRead), func(read *Event) bool {
+			return void[read] || slices.ContainsFunc(pages, func(page *Event) bool {
+				_, maybe := f.hidesNews(page, read, e.Thread)
+				return !maybe && (read == nil || until(read) < page.T0) && page.T < at.T0
+			})
+		})
+	}
+	for _, page := range pages {
+		void[page] = !slices.ContainsFunc(standing(page), func(read *Event) bool {
+			surely, _ := f.hidesNews(page, read, e.Thread)
+			return !surely
+		})
+	}
+	return standing(e)
+}
+
+// hidesNews reports whether a partOfAPage lacked an entry that read had left unread.
+func (f *file) hidesNews(page, read *Event, t *Thread) (surely, maybe bool) {
+	for _, entry := range t.Entries {
+		if entry.Kind != "source" && entry.Kind != "document" || entry.Pos >= page.Shown || f.cameAfter(entry, page) {
+			continue
+		}
+		maybe = maybe || read == nil || read.Arg == "false" || !f.cameBefore(entry, read)
+		surely = surely || f.cameBefore(entry, page) && (read == nil || f.cameAfter(entry, read))
+	}
+	return surely, maybe
 }
 
 // listing judges a list, a search or the counts.

@@ -33,6 +33,7 @@ type Event struct {
 	Toks   []string `json:",omitempty"` // a token is the first word of a message, or a document's name
 	Sums   []string `json:",omitempty"`
 	Pos    []int    `json:",omitempty"`
+	Shown  int      `json:",omitempty"` // with partOfAPage, the position from which no entry was unavailable
 	Status int      `json:",omitempty"` // of HTTP, or of a process; 0 with Err if there was no answer
 	Err    string   `json:",omitempty"`
 	Final  bool     `json:",omitempty"` // the faults are over, and nothing is changing
@@ -58,7 +59,7 @@ type Item struct {
 	Mine, Doc       bool   `json:",omitempty"`
 }
 
-// partOfAPage is the Arg of a look at a conversation that was told of unavailable entries. It may leave the news unread.
+// partOfAPage is the Arg of a look at a conversation that was told of unavailable entries. It leaves the news unread if, and only if, some is among those.
 const partOfAPage = "part of a page"
 
 // The states of an item.
