@@ -158,6 +158,8 @@ func TestWhoMakesWayAndInWhatOrder(t *testing.T) {
 func TestWhenAFullHouseRefuses(t *testing.T) {
 	late := Request{Asked: noon.Add(-seatWait), Turns: leastTurns}
 	paid := Request{Asked: late.Asked, Turns: leastTurns, Returning: true, Proved: returnWork}
+	weary := paid
+	weary.Asked = noon.Add(-time.Hour)
 	for name, c := range map[string]struct {
 		Request
 		leaving  int32
@@ -174,6 +176,7 @@ func TestWhenAFullHouseRefuses(t *testing.T) {
 		"with a flood of them":      {late, 0, Abandoned, leastFlood, Ignore},
 		"a newcomer, for strangers": {late, 0, Stranger, 1, Refuse},
 		"a return, for strangers":   {paid, 0, Stranger, 1, Wait},
+		"however long it waits":     {weary, 0, Stranger, 1, Ignore},
 		"a return, for nobody":      {paid, 0, Firm, 0, Refuse},
 	} {
 		m := measuredAs(Measurement{})
