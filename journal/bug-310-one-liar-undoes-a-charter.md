@@ -9,3 +9,6 @@
 **The test.** `TestOneAuthorityUndoesNoCharterWhileAnotherIsDown`.
 
 **The cost.** While one authority is down, a service is out of the view for as long as the other two differ: a moment at each change of its charter, or for as long as one lies or has stopped too. An authority that is down still votes for 12 minutes, so a liar can delay a revocation by that long.
+
+**Attacked.** A liar alone changes nothing: with three opinions the election is as it was. With another authority down it can take a service out of the view, but it could before, by signing no charter or by evicting the nodes. So the new cost is only the moment at a change of charter, and that is less harm than sending to a thief. By reading, sources keep their card and their count of revocations through such a view.
+The 12 minutes stay open: `TestOneAuthorityUndoesNoRevocationWhenAnotherHasJustGoneDown`. To heed one authority's word of a revocation would close them, and let one authority and a service stop chosen sources, with none down. That was not built.

@@ -67,5 +67,7 @@ And those from before 2100203 that still stand:
 | Two scenarios choose `fast_uploads` (ba42933) | **Right.** They test congestion, which the default's pace does not reach. |
 | The short `crowding` tries again in step (66ef414) | **Right only as a test of the queues.** The run that it throws away shows the leak by overload, which stays a leak. |
 | A smaller spool for the cramped node (44b9a7f) | **Right.** It also came to demand that the disk was replaced. |
-| A larger beacon, and longer time limits (74aed8b, 7ea64f4, 3476439) | Not judged: only parts of the first two were read. |
+| A beacon may take 500 bytes, not 400 (74aed8b) | **Right.** The bench's three opinions each gained a charter's address. Today a beacon takes 363 bytes without those and 465 with, so the slack is the same. |
+| The guide's test has 20 minutes, not 8 (7ea64f4) | **Right.** That only ends a test that hangs, and the test came to run every procedure. It lost one assertion, that a later desk is given no `founders` file, and the guide's test now shows that such a desk joins. `status` is held to more. |
+| The lab reads a long run back for longer (3476439) | **Right.** The limits are on the lab's own work after a run, and on no promise. Runs under 20 minutes keep theirs. |
 | `TestEveryBadBit…` leaves out free pages, the root's pointer and the last frame's length | **Not right** for the last two: bug 120. |

@@ -10,6 +10,7 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/update"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/service/rootkey"
 )
 
@@ -99,6 +100,28 @@ func TestOneAuthorityUndoesNoCharterWhileAnotherIsDown(t *testing.T) {
 	}
 	if len(b.viewOf(t, old, old).Intakes(stolen.Service)) == 0 {
 		t.Error("two that agree are not enough")
+	}
+}
+
+// The first lies, the second is honest, and the third went down just before the revocation. Its last opinion still counts.
+func TestOneAuthorityUndoesNoRevocationWhenAnotherHasJustGoneDown(t *testing.T) {
+	if known.Bug(t, 310) {
+		return
+	}
+	b := newBench(t, 2, time.Hour)
+	old := benchRoot.Charter(0, 1, nil)
+	signs := func(i int, c *charter.Charter) *Book {
+		plain := b.book(i)
+		return Sign(b.network, b.authorities[i], b.now, b.loss, plain.Opinion.Entries, plain.Descriptors, c)
+	}
+	last := signs(2, old)
+	b.now = b.now.Add(5 * time.Minute)
+	f, l, _ := b.source()
+	if _, err := l.Apply(b.now, whole(signs(0, old), signs(1, benchRoot.Charter(1, 1, nil)), last)); err != nil {
+		t.Fatal(err)
+	}
+	if len(f.View().Intakes(benchRoot.Address())) > 0 {
+		t.Error("a new source sends to the revoked node")
 	}
 }
 
