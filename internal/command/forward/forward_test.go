@@ -186,6 +186,20 @@ func TestAnEndThatRunsOutOfTimeWithBytesUnreadFails(t *testing.T) {
 	}
 }
 
+func TestAnEndThatLacksOnlyTheServicesWordWaitsLonger(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	f.overtime = testservice.Patience
+	sendAndClose(t, f, client, []byte("an order"))
+	must.Succeed(t, f.awaitDelivery(testservice.Patience))
+	ended := make(chan error, 1)
+	go func() { ended <- f.end(0) }()
+	testnet.Eventually(t, "the end to begin", func() bool { return f.session.Status().State == wick.Ending })
+	must.Get(io.ReadAll(served))(t)
+	must.Succeed(t, <-ended)
+}
+
 // The server says far more than is ever ignored, after the session is over and before it reads the upload.
 func TestWhatIsSavedIsDeliveredAfterTheSessionHasEnded(t *testing.T) {
 	t.Parallel()

@@ -19,6 +19,9 @@ const (
 	// Goodbye is how long an interrupted connect waits for the last bytes to arrive, and then for the
 	// service to agree that the session is over, which frees its place there: a few round trips.
 	Goodbye = 10 * time.Second
+	// LastWord is how much longer it waits if its exit code hangs on the service's word that all has been read.
+	// That takes a round trip at least, and lost packets can make it many.
+	LastWord = time.Minute
 	// LongestQueue is how long a connection waits for one of a session's 32 streams to finish.
 	LongestQueue = 30 * time.Second
 	// MaxIgnored is how much one side may go on saying after the other has stopped listening. Clients of
