@@ -18,4 +18,4 @@ It costs a shared entry, `conversation-era`; a call, `newsroom.lost/1`; `intake.
 
 One that had lost its head and its line together was not found. That check now also reads the open pages for their spares: `TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound`.
 
-**Limit.** If the head, its spare and the line are all lost, editors get no sign. The operator does, from the salvage. What else may be left does not say whose it is, and to make a conversation of it was bug 146.
+**Still open.** If an ended conversation's head, its spare and its line are all lost, editors get no sign: `TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound`. The operator does, from the salvage. What else may be left does not say whose it is, and to make a conversation of it was bug 146.

@@ -17,6 +17,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -461,4 +462,23 @@ func TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound(t *testing.T)
 	r.putInLine(c.secret.ID())
 	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, itsState: nil}})
 	r.goOn(harm{ended: true, records: map[string]int{}, editors: "d1234n", returned: "d1234"}, c)
+}
+
+// Its pages and its document's record do not say whose they are, and look like what a return has copied.
+func TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound(t *testing.T) {
+	if known.Bug(t, 116) {
+		return
+	}
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	must.Succeed(t, c.End(r.ctx))
+	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, c.secret.ID()))(t).Over })
+	r.Close() // so that no job makes the line again
+	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: r.archive}))(t)
+	r.putInLine(c.secret.ID())
+	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, openKey: nil, itsState: nil}})
+	r.awaitLines()
+	if must.Get(r.savedHead(r.ctx, c.session))(t).Stage != live {
+		t.Error("its sound messages and its document are in no conversation")
+	}
 }
