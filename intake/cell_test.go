@@ -228,6 +228,16 @@ func TestAClosedCellTakesAReturn(t *testing.T) {
 	must.Get(s.Dial(cfg))(t)
 }
 
+func TestASlowReadOfTheLedgerUndoesNoOrder(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	for _, order := range []directory.Admission{directory.Closed, directory.Open} {
+		if got := must.Get(s.Nodes[0].OrderBehindARead(order))(t); got != order {
+			t.Errorf("after the order %v, the door goes by %v", order, got)
+		}
+	}
+}
+
 func TestNoSeatIsGivenInACellThatHasJustBeenRetired(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})

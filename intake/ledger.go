@@ -81,7 +81,7 @@ func (n *Node) readLedger(ctx context.Context) (ledger, error) {
 	}
 	l, err := parseLedger(entries)
 	if err == nil {
-		n.seats.ordered.Store(uint32(l.Order))
+		n.seats.noteOrder(l.Order, l.orderRevision)
 	}
 	return l, err
 }
