@@ -12,6 +12,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -193,6 +194,26 @@ func TestACellThatLeavesTheRosterUnretiredIsOnlySilent(t *testing.T) {
 	testnet.Eventually(t, "the new cell to be known", works)
 	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
 	testnet.Eventually(t, "it to leave the view", func() bool { return !works() })
+	if cells := s.Nodes[0].Cells(); len(cells) != 2 {
+		t.Errorf("the cells are %v", cells)
+	}
+}
+
+// The node is away for as long as the new cell is on the roster, as one is that has yet to be installed.
+func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
+	t.Parallel()
+	if known.Sometimes(t, 213) { // unless its first view is an old one
+		return
+	}
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	s.Stop(0)
+	s.AddCell()
+	s.StartNodes([]int{1})
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 2 })
+	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 1 })
+	s.StartNodes([]int{0})
 	if cells := s.Nodes[0].Cells(); len(cells) != 2 {
 		t.Errorf("the cells are %v", cells)
 	}

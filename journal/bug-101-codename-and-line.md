@@ -15,6 +15,9 @@ Each test failed without its mend.
 
 **Cost.** An editor's request for a conversation that is just beginning waits, where it was told "not found".
 
-**What is left.** The catalogue follows the store a moment behind. A node whose catalogue lags by more than a whole opening, while the beginning's job is held up too, can still say "unknown".
+**Attacked.** The catalogue follows the store a moment behind. A node whose catalogue lagged by a whole opening, while the beginning's job was held up too, still told a return "unknown".
+It now waits until its catalogue has heard of the return itself, which was saved later. TestANodeWhoseCatalogueLagsTellsNoReturnThatItIsUnknown failed without that.
+
+**What is left.** Such a node can still tell another cell that it has nothing (TestANodeWhoseCatalogueLagsTellsNoOtherCellThatItHasNothing, marked). That needs a way to wait until a watch has caught up.
 
 **Run again.** `scenarios/extra/forgotten-opening.toml` exited 0 on seeds 11 to 15, once each.

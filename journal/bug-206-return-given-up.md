@@ -11,3 +11,5 @@
 (TestAReturnComesClearlyLaterThanOneThatWasGivenUp). To have the newsroom ask the source for a sign of life would need no clock, but a new frame, and was not built.
 
 **Cost.** That wait. While a stamp is in the future, a return that was given up is not kept out.
+
+**Still open.** Another program, or ours if it is started again at once, can open its next session sooner (TestAReturnThatWasGivenUpAMomentAgoEndsNoLiveSession, marked).

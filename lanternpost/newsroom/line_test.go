@@ -11,9 +11,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/limits"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
@@ -169,6 +171,79 @@ func TestNoCodenameIsUnknownWhileItsBeginningWaits(t *testing.T) {
 	must.Succeed(t, back.WaitReady(r.ctx))
 	if got := initials(must.Get(back.History(r.ctx))(t)); got != "t" {
 		t.Errorf("the return brings %q", got)
+	}
+}
+
+// startLaggingRoom returns a room whose catalogue is whole, and hears of nothing more, and a secret whose tip waits there for its job.
+func startLaggingRoom(t *testing.T) (r *loneRoom, secret lanternpost.Secret, release func()) {
+	r = &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
+	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0]}))(t)
+	t.Cleanup(func() { r.Close() })
+	r.catalogue.noteWhole()
+	release = r.holdJobs()
+	r.tip(secret).Close()
+	return r, secret, release
+}
+
+func TestANodeWhoseCatalogueLagsTellsNoReturnThatItIsUnknown(t *testing.T) {
+	t.Parallel()
+	r, secret, release := startLaggingRoom(t)
+	back := r.dial(secret, true)
+	r.awaitStage(back.Session().ID(), joining)
+	r.settle(r.ctx, back.Session().ID())
+	release()
+	must.Succeed(t, back.WaitReady(r.ctx))
+}
+
+func TestANodeWhoseCatalogueLagsTellsNoOtherCellThatItHasNothing(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 130) {
+		return
+	}
+	r, secret, release := startLaggingRoom(t)
+	defer release()
+	if found, err := r.claimHere(r.ctx, secret.ID()); found == nil && err == nil {
+		t.Error("it says so, though it has acknowledged a tip")
+	}
+}
+
+// The source gave a return up, and opened the session that it uses a second later.
+func TestAReturnThatWasGivenUpAMomentAgoEndsNoLiveSession(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 206) {
+		return
+	}
+	r := startLoneRoom(t)
+	late := must.Get(r.service.Dial(r.service.Source()))(t)
+	const method intake.SessionMethod[none, time.Time] = "test.accepted"
+	method.Serve(r.node, func(tx *wick.Tx, _ none) (time.Time, error) { return intake.Accepted(tx), nil })
+	accepted := must.Get(method.Ask(r.ctx, r.node, late.ID(), none{}))(t)
+	inUse := r.rawChat(format.Hello{}).Session()
+	r.awaitStage(inUse.ID(), live)
+	r.edit(inUse.ID(), func(h *head) { h.Accepted = accepted.Add(time.Second) })
+	must.Get(must.Get(late.OpenStream(r.ctx, wick.Interactive))(t).Write(format.Encode(format.Hello{Return: true})))(t)
+	testnet.Eventually(t, "one of them has failed", func() bool { return late.Err() != nil || inUse.Err() != nil })
+	must.Succeed(t, inUse.Err())
+}
+
+// A full line begins 900,000 conversations a day, and nothing is deleted by default. This counts only their heads.
+func TestAMonthOfAFullLineFitsTheDefaultSpool(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 418) {
+		return
+	}
+	const month = 30 * 900_000
+	r, _ := startArchivingRoom(t)
+	c := r.open(lanternpost.Secret{}, false)
+	must.Get(c.Send(r.ctx, "", make([]byte, leastFold)))(t)
+	must.Succeed(t, c.End(r.ctx))
+	var h head
+	testnet.Eventually(t, "it is over and folded", func() bool {
+		h, _ = r.savedHead(r.ctx, c.Session().ID())
+		return h.Over && h.folded() > 0
+	})
+	if kept := int64(len(encode(h.fields))); kept*month > limits.DefaultCap {
+		t.Errorf("a conversation keeps %d bytes in the spool for good", kept)
 	}
 }
 
