@@ -217,6 +217,7 @@ func (o *operator) layBackup(to *machine, backup string) error {
 	for _, m := range o.members() {
 		o.putBack(m, diskCopy{})
 	}
+	o.restored = o.work.atDesk()
 	return command(o.mark.Wick, "cluster", "restore", to.file(), backup)
 }
 
