@@ -78,6 +78,20 @@ func TestARestoreThatLacksTheSessionIsNoAgreementToClose(t *testing.T) {
 	}
 }
 
+// Its first knocks are lost, and its first aid, which is owed no quick answer, keeps putting off its probes.
+func TestAQuietSourceIsToldOfARestoreThatLacksItsSession(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, lossy().losing(0)).open()
+		w.run(time.Minute)
+		w.Filter = func(bool) bool { return false }
+		w.restoreIntake(time.Second)
+		clear(w.ends[stream.Intake].disk)
+		w.run(time.Minute)
+		w.Filter = nil
+		w.require(w.until(2*time.Minute, w.source.Finished) && w.source.Cause() == Unknown, "it is %q", w.source.Cause())
+	}
+}
+
 // A download's supplies go in several packets each, and some arrive after the source has restarted.
 func TestARestartDuringADownloadSpendsNoBlockTwice(t *testing.T) {
 	w := newWorld(t, 1, lossy()).open()
