@@ -331,3 +331,15 @@ func TestADocumentThatAReturnHasTakenIsNotCalledDeleted(t *testing.T) {
 		t.Errorf("it gives %v, and was paused: %v", err, paused)
 	}
 }
+
+// The node dies with a tip acknowledged and its job not yet run, and the source is not heard from again.
+func TestATipWhoseBeginningWasCutShortIsFoundAfterARestart(t *testing.T) {
+	t.Parallel()
+	r, secret, _ := startLaggingRoom(t)
+	r.Close()
+	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Watched: true}))(t)
+	go r.Watch(r.ctx)
+	if got := initials(must.Get(r.History(r.ctx, secret.ID()))(t)); got != "t" {
+		t.Errorf("the codename leads to %q", got)
+	}
+}
