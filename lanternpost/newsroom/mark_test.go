@@ -427,3 +427,23 @@ func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {
 		}
 	}
 }
+
+// The bucket was lost with another cell, whose restore is run twice. This cell has yet to write its tenancy again.
+func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	room := startMarked(t, folder)
+	key := must.Get(room.Keep(ctx, []byte("history")))(t)
+	must.Succeed(t, folder.Delete(ctx, "mark-0"))
+	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0, 1}))
+
+	must.Succeed(t, newsroom.CheckMark(ctx, folder, room.Dir()))
+	must.Get(room.Keep(ctx, []byte("more")))(t)
+	must.Get(room.Fetch(ctx, key))(t)
+	if room.Remove(ctx, key.Name()) == nil {
+		t.Error("it deletes from an archive that may be another cluster's")
+	}
+	must.Succeed(t, newsroom.TakeOver(ctx, folder, room.Dir()))
+	must.Succeed(t, room.Remove(ctx, key.Name()))
+}

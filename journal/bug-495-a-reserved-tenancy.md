@@ -1,0 +1,12 @@
+# 495: a restore could lock a cell that it left alone out of the bucket
+
+**How it showed.** By reading [108's fix](bug-108-whose-archive.md), which made it. A bucket is lost along with one cell, and the restore is run a second time before another cell has written its tenancy again.
+That cell then refused the bucket as another copy's, and so could neither keep documents nor show history.
+
+**The cause.** A restore reserves the tenancy of every cell in the backup that has none. A cluster that had had its tenancy took the reservation for a rival's.
+
+**The fix.** A reservation shuts no cluster out. It only holds back deletions, until `take-over`, and `/healthz` says so.
+
+**The test** is `TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive`.
+
+**The cost.** Such a cell still needs `take-over`. To let it claim the reservation would let a rehearsal do so too.
