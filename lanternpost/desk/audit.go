@@ -166,7 +166,7 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 	return page, rest, nil
 }
 
-// searchPages returns the pages of searches that are among some events, or near them, and whether every cell has answered.
+// searchPages returns the pages of searches that are among some events, or near them, and whether all there could be read.
 func (d *Desk) searchPages(ctx context.Context, among []event) (pages []event, whole bool, err error) {
 	unpaged := func(e event) bool { return !e.Paged || e.Detail == "" }
 	among = slices.DeleteFunc(slices.Clone(among), unpaged)
@@ -177,7 +177,7 @@ func (d *Desk) searchPages(ctx context.Context, among []event) (pages []event, w
 	end := auditKey(among[len(among)-1].Time.Add(-pagesApart))
 	for after != "" && auditPrefix+after < end {
 		near, rest, err := d.events(ctx, after)
-		if err != nil || len(rest.Silent) > 0 {
+		if err != nil || len(rest.Silent) > 0 || slices.ContainsFunc(near, func(e event) bool { return e.Action == actionGap }) {
 			return nil, false, err
 		}
 		pages = append(pages, slices.DeleteFunc(near, unpaged)...)

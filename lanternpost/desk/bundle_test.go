@@ -97,3 +97,30 @@ func TestAFoldedAuditLogIsPagedRedactedAndExpires(t *testing.T) {
 		t.Errorf("after a year the log has %v", got)
 	}
 }
+
+// The page that found the restricted conversation has been folded, and the archive has then lost it.
+func TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
+	o.clock.Store(time.Now().UnixNano())
+	d := New(o.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
+	d.now = o.now
+	page := event{Editor: "bo", Action: "searched", Detail: "harbour", Paged: true}
+	first := page
+	first.Conversations = []lanternpost.ID{{1}} // which no cell lets the reader see
+	must.Succeed(t, d.audit(ctx, first))
+	o.pass(time.Second)
+	must.Get(d.foldAudit(ctx, o.now(), 1))(t)
+	must.Succeed(t, d.audit(ctx, page))
+	withheld := func(when string) {
+		events, _, err := d.eventsFor(&visit{ctx: ctx, editor: &account{Name: "ada"}}, "")
+		if err != nil || len(events) != 2 || events[0].Detail != "" {
+			t.Errorf("%s the loss, an administrator reads %+v, %v", when, events, err)
+		}
+	}
+	withheld("before")
+	must.Succeed(t, folder.Delete(ctx, must.Get(d.bundles(ctx))(t)[0].Key.Name()))
+	withheld("after")
+}
