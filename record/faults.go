@@ -295,12 +295,12 @@ func (s *storm) disaster(r *rand.Rand) {
 	s.operator("restore", first, "lanternpost-desk", "restore", "desk.toml", filepath.Join(s.dir, "backup"))
 	each(late, s.start)
 	within(60, s.well)
+	note(e) // from here on the restore excuses nothing
 	for _, n := range lost {
 		if n == s.cell(n.cell)[0] {
 			s.operator("restore", n, "lanternpost-desk", "take-over", "desk.toml")
 		}
 	}
-	note(e)
 }
 
 // rot damages a third of the archive, and later mends it from the backup.
