@@ -126,6 +126,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [whole-backups](whole-backups.md): a backup reads its own spool to learn which parts it must have; a salvage mends one bad bit.
 - [fourth-look](fourth-look.md): folding, packing, salvage and the backup, read together. A salvage could cost a sound conversation, and a failed backup the last good one.
 - [fifth-look](fifth-look.md): the mends, read and run by someone who wrote none. `End` could wait for good, one bad bit in 3,000 killed a node, and three reproductions had stopped testing.
+- [sixth-look](sixth-look.md): the work after 2100203, read by someone who wrote none. Formats had changed with no new version; and a verdict on each test that was made gentler.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring
@@ -150,3 +151,135 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [cpu](cpu.md): a comb in vector lanes took a block from 42 µs to 18, and where the rest of the CPU goes.
 - [editors-calls](editors-calls.md): frames of our own would save 2% of the intake, and went; one line of the audit log now covers ten minutes.
 - [smaller](smaller.md): what went to make the code smaller, and what it cost.
+
+## Bugs
+
+One entry for each: how it showed, its cause, the mend, its test and its cost. The first digit is its class: 0 an unsteady test, 1 lost data, 2 a wrong answer,
+3 a crash or a hole, 4 a hang, 5 where a source is. [The README](../README.md#known-issues) lists those that are open.
+
+- [001](bug-001-return-refused.md): a return was refused while a stranger had a seat on another node.
+- [002](bug-002-generation-drawn-again.md): a restart that drew an earlier generation swallowed packets.
+- [003](bug-003-keys-taken-for-an-outage.md): the time that keys take to make was taken for an outage.
+- [004](bug-004-first-view-forgets.md): the first view after a restart could lack a revocation.
+- [005](bug-005-tests-of-cells-and-seats.md): four tests of cells and seats each failed once on a busy machine.
+- [006](bug-006-hurried-knock.md): the check hurried a change of keys, but not its retry.
+- [007](bug-007-judges-excuses.md): the judge excused what hid three bugs, and nothing ran the fuzzers.
+- [075](bug-075-an-end-that-gave-up-too-soon.md): `wick-connect` failed by chance after a download that had gone well.
+- [076](bug-076-an-order-undone-by-a-slow-read.md): a cell that had just been closed took a newcomer.
+- [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
+- [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
+- [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
+- [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
+- [104](bug-104-forgotten-cell.md): a cell whose desks were all gone was forgotten, and its backup replaced.
+- [105](bug-105-salvage-over-backup.md): a salvage replaced the last whole backup.
+- [106](bug-106-rotten-parts.md): `move` and `restore` succeeded with parts that were rotten or missing.
+- [107](bug-107-move-too-soon.md): `move` ended while a desk still gave receipts into the old bucket.
+- [108](bug-108-whose-archive.md): any archive that was ever marked passed for this newsroom's.
+- [109](bug-109-late-purge.md): a late purge deleted outside its window.
+- [110](bug-110-deleting-a-fresh-tip.md): deleting took a tip that came before the confirmation.
+- [111](bug-111-fresh-document-expires.md): a document expired as it got its receipt.
+- [112](bug-112-end-after-a-cut.md): `End` gave nil after a restart had dropped most of a stream.
+- [113](bug-113-end-with-saved-bytes-dropped.md): `End` gave nil though saved bytes were dropped unread.
+- [114](bug-114-serve-drops-a-saved-upload.md): `wick serve` dropped a saved upload once the session had ended.
+- [115](bug-115-a-reconnection-given-up.md): a reconnection that was given up lost replies.
+- [116](bug-116-salvage-loses-a-head.md): after a salvage that lost a head, sound records were deleted or never listed.
+- [117](bug-117-salvage-leaves-a-record-behind.md): after a salvage that left a record behind, messages were skipped, or the desk panicked.
+- [118](bug-118-total-below-zero.md): deleting a document after a salvage took the inbox down.
+- [119](bug-119-a-hole-in-the-log.md): a hole in the log dropped acknowledged writes in silence.
+- [120](bug-120-a-lone-nodes-bad-bit.md): a lone node served some databases with one bad bit as sound.
+- [121](bug-121-a-paste-cut-short.md): the terminal cut a paste, and dropped tabs.
+- [122](bug-122-a-file-that-changed.md): a file that changed at the question was sent in part.
+- [123](bug-123-voiding-overtook-messages.md): voiding overtook messages, and erased them.
+- [124](bug-124-a-second-copy.md): after a second copy of the program, a tip was swept away.
+- [125](bug-125-acknowledged-from-memory.md): a session with no `Dir` acknowledged bytes that were only in its memory.
+- [126](bug-126-root-overwritten.md): `wick key certify` took the root out of its other copy.
+- [127](bug-127-two-damaged-disks.md): with two damaged disks, the advice led to the one that was behind.
+- [130](bug-130-unknown-before-its-line.md): a codename was called unknown while its beginning waited for its line.
+- [131](bug-131-a-part-under-two-keys.md): a part that was put under two keys.
+- [136](bug-136-moving-back.md): a move back to the old bucket deleted what the new one had lost.
+- [140](bug-140-a-page-read-only-once.md): salvage dropped, in silence, a record that it could read only once.
+- [141](bug-141-a-salvage-with-a-revoked-key.md): `salvage` took a revoked key for the right one.
+- [146](bug-146-an-earlier-session-comes-back.md): a salvage brought back a session that a return had taken over from.
+- [151](bug-151-a-server-that-closed-early.md): `wick-connect` exited with 0 though its upload had been ignored.
+- [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
+- [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
+- [201](bug-201-status-of-a-starting-node.md): `wick cluster status` succeeded for a node with no data.
+- [202](bug-202-saved-after-a-restore.md): after a restore, what was lost was shown as saved.
+- [203](bug-203-not-sent-and-sent.md): the page said that a document was not sent, and sent it.
+- [204](bug-204-exit-code-zero.md): the source's program exited 0 with things that never arrived.
+- [205](bug-205-own-second-beginning.md): a source that moved back was failed as a second beginning.
+- [206 and 207](bug-206-return-given-up.md): which of two returns is the later.
+- [207](bug-207-clock-that-was-ahead.md): a clock that was ahead kept returns out.
+- [208](bug-208-parked-chunk-rewritten.md): a read fails with "a saved chunk is missing".
+- [209](bug-209-download-meets-return.md): a read that met a return called sound things lost.
+- [210](bug-210-search-misses-in-silence.md): a search missed tips, and said that it was complete.
+- [211](bug-211-missing-shown-as-nothing.md): what was missing was shown as nothing.
+- [212](bug-212-a-log-that-waits.md): a follower that crashed while its log waited was called damaged.
+- [213](bug-213-unknown-too-soon.md): a codename was called unknown by a node that could not tell.
+- [214](bug-214-refused-connection.md): one refused connection made `install.sh` skip a restart.
+- [215](bug-215-flood-exempts-itself.md): a flood exempted itself from "All that match".
+- [216](bug-216-a-reply-twice-or-merged.md): with no history, a reply showed twice, or two as one.
+- [216](bug-216-old-copies-of-a-session.md): old copies of a session.
+- [232](bug-232-the-lab-read-too-little.md): the lab called tips lost that it had not looked for.
+- [236](bug-236-quiet-source-not-told.md): a quiet source was not told that a restore had lost its session.
+- [255](bug-255-read-called-it-saved.md): a folder that was only read showed messages in flight as saved.
+- [265](bug-265-replies-an-old-source-drops.md): a source's program from 2100203 was sent replies that it drops.
+- [266](bug-266-cell-not-found.md): a cell that was listed could not be found.
+- [275](bug-275-lost-and-hidden.md): what a restore had lost left the screen, untold.
+- [301](bug-301-report-of-a-new-stream.md): nine bytes from anyone panic a node.
+- [302](bug-302-unfinished-handshake-message.md): a link could make a gateway hold 700 KiB.
+- [303](bug-303-mute-session-swells-its-owners.md): one session that no editor can see swelled each of its owners.
+- [304](bug-304-dear-packets.md): packets that were dear to read could close the line.
+- [305](bug-305-strangers-connections.md): connections with no sign-in held any amount of memory.
+- [306](bug-306-export-in-memory.md): an export took up to 40 times its text in memory.
+- [307](bug-307-planted-sign-in.md): a planted sign-in outlived a revocation.
+- [308](bug-308-theft-not-revoked.md): "After a theft" could end well with nothing revoked.
+- [309 and 330](bug-309-keys-after-a-revocation.md): what came after a revocation went to the bucket under a stolen key.
+- [310 and 360](bug-310-one-liar-undoes-a-charter.md): one lying authority undid a revocation while another was down.
+- [311](bug-311-sign-out-in-one-cell.md): a sign-out was confirmed while another cell still took the sign-in.
+- [312](bug-312-unused-grant.md): one unused grant stopped every unanswered source's upload.
+- [313](bug-313-one-proof-many-seats.md): one proof of work kept the price up for everybody.
+- [314](bug-314-no-inodes-left.md): a disk with no inodes left was called damaged.
+- [315](bug-315-the-log-of-a-stalled-sending.md): the leader's log had no bound while a follower stalled.
+- [316](bug-316-erased-and-still-shown.md): erasing left a running program showing the conversation.
+- [317](bug-317-archive-leftovers.md): what was deleted stayed in the archive, or came back to it.
+- [317, on the shelf and in the spool](bug-317-stamps-on-the-shelf.md): what a deleted session left behind.
+- [318](bug-318-restore-undoes-removals.md): a restore brings back removed editors and void codenames.
+- [319](bug-319-search-words-in-audit.md): the audit log showed the words of a search that found a restricted conversation.
+- [320, in part](bug-320-out-of-the-margin.md): the newsroom's words could leave the terminal's margin.
+- [320](bug-320-root-by-a-link.md): a root that was named by a link was copied off its stick.
+- [321](bug-321-strangers-half-hour.md): a stranger's half-hour (open).
+- [330](bug-330-upload-under-a-stolen-key.md): the rest of an upload stayed under a stolen key.
+- [341](bug-341-a-start-on-a-full-disk.md): a node that started on a full disk crashed in a loop.
+- [360](bug-360-a-thief-retires-a-cell.md): with no charter elected, a thief's report could retire a cell.
+- [375](bug-375-searches-without-words.md): the audit log lacked the words of any search of several pages.
+- [395](bug-395-a-page-that-cannot-be-read.md): a search's words showed while its restricted page could not be read.
+- [401](bug-401-flapping-relay.md): one flapping relay kept a dry intake dry.
+- [402](bug-402-credentials-used-up.md): a source used up its credentials.
+- [403](bug-403-dead-relays-in-the-view.md): dead relays that stay in the view stall replies.
+- [404](bug-404-opinions-dated-ahead.md): after the authorities' clocks were put right, a restart froze the view.
+- [405](bug-405-large-stock-and-dry-intake.md): a large stock was spent on dead blocks first.
+- [406](bug-406-busy-writers.md): busy writers silenced their source.
+- [407](bug-407-turns-at-the-seats.md): a slower node never got its turn at the seats.
+- [408](bug-408-errors-that-pass.md): a disk whose errors passed cost its node its vote.
+- [409](bug-409-an-unreadable-sector.md): one unreadable sector hung a start and `salvage`.
+- [410](bug-410-slow-and-refusing-salvage.md): `salvage` took hours for one bad header, and refused sound disks.
+- [411](bug-411-sweep-waits-for-a-cell.md): a cell that was down stopped expiry in the others.
+- [412](bug-412-cells-cut-apart.md): a return waited for as long as the cells were cut apart.
+- [413 and 005](bug-413-neither-in-nor-refused.md): with the seats full, a newcomer was neither let in nor refused.
+- [414](bug-414-stream-that-the-service-opened.md): a restart never reset a stream that the service had opened.
+- [415](bug-415-backup-stalls.md): the daily backup filled the desk's disk, hung, or stopped at one part.
+- [416](bug-416-locked-out-by-a-document.md): a document could lock its source out.
+- [417](bug-417-manuals-procedures.md): four of the manual's procedures ended badly.
+- [418](bug-418-returns-swell-a-head.md): returns swelled a head.
+- [419, in part](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
+- [420](bug-420-welcome-on-dead-blocks.md): an opening was welcomed on dead blocks.
+- [431](bug-431-a-retired-cell-waited-for.md): a retired cell could be waited for without end.
+- [446](bug-446-a-crowd-fills-the-porch.md): a crowd of idle connections kept every newcomer out.
+- [461](bug-461-seat-in-a-shard-handed-over.md): a seat that a shard's heir gave could be given again.
+- [465](bug-465-purged-and-still-listed.md): purged conversations were still listed after a half-hour's attack.
+- [495](bug-495-a-reserved-tenancy.md): a restore could lock a cell that it left alone out of the bucket.
+- [501](bug-501-round-the-proxy.md): on Windows, a certificate went round the proxy.
+- [502](bug-502-constant-ignored.md): `chat --constant` was ignored for a conversation in the folder.
+- [503 to 506](bug-503-to-506-where-a-source-is.md): four ways to learn where a source is, still open.
+- [507](bug-507-a-return-forgot-the-proxy.md): a return on another computer forgot the proxy.

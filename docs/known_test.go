@@ -1,0 +1,28 @@
+package docs
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	mark     = regexp.MustCompile(`(?m)^\s*if known\.(?:Bug|Sometimes)\(t, (\d+)\)`)
+	issueRow = regexp.MustCompile(`(?m)^\| 0*(\d+) \|`)
+)
+
+func TestEveryMarkedBugIsAKnownIssue(t *testing.T) {
+	_, issues, _ := strings.Cut(current(t)["README.md"], "\n## Known issues\n")
+	var listed []string
+	for _, row := range issueRow.FindAllStringSubmatch(issues, -1) {
+		listed = append(listed, row[1])
+	}
+	for name, text := range files(t, "_test.go") {
+		for _, m := range mark.FindAllStringSubmatch(text, -1) {
+			if !slices.Contains(listed, m[1]) {
+				t.Errorf("%s marks bug %s, which the README's known issues lack", name, m[1])
+			}
+		}
+	}
+}

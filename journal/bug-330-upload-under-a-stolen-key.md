@@ -1,0 +1,3 @@
+# 330: the rest of an upload stayed under a stolen key
+
+It was mended with [309](bug-309-keys-after-a-revocation.md), which has its cause, mend, test and cost.

@@ -1,0 +1,3 @@
+# 360: with no charter elected, a thief's report could retire a cell
+
+It was mended with [310](bug-310-one-liar-undoes-a-charter.md), which has its cause, mend, test and cost.
