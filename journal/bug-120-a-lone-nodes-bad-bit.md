@@ -21,3 +21,5 @@ A node whose sum is gone as well, or that has not yet made its first, still has 
 **Attacked.** A false alarm would stop a lone desk. One ran on ext4 under writes, deletions, swaps, compactions and scrubbing, and was stopped 302 times: 181 by a power cut, 58 by a kill, and the rest cleanly.
 184 of those were with the log's redoing, and in 123 of them the sum was behind the database. No disk was called damaged, and no acknowledged write was lost.
 Nor was one that grew to three nodes and shrank again, twice, and started with its old sum.
+
+The redoing was also given 25 rounds of random writes, with nested conditions, counts, one key several times in a write, and prefixes that end in `0xff`. Each round was read with the sum from before it. The 20 that had no compaction were done again, and none was called damaged.

@@ -7,6 +7,7 @@ package newsroom
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,20 +77,24 @@ func (n *Newsroom) checkLines(ctx context.Context) (failures error) {
 // findStrays makes again the heads of the conversations that have lost their lines too, and still have a spare.
 // Other records do not say whose they are, and so may be what a return has copied.
 func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
-	strays := map[wick.SessionID]bool{}
+	strays := map[wick.SessionID]*head{} // their spares
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	err := n.node.WatchLarge(reading, "log", func(r intake.Record) {
 		open, _ := decodePage(r.Value) // one that cannot be read has no spare
 		spare, err := decodeHead(open.Spare)
 		if err == nil && spare.Stage != absent && n.catalogue.Card(spare.ID) == nil {
-			strays[r.Session] = true
+			strays[r.Session] = &spare
 		}
 	}, stop)
 	if ctx.Err() != nil || reading.Err() == nil || n.catalogue.isReading() {
 		return errors.Join(errUnsure, err)
 	}
-	for session := range strays {
+	for session, spare := range strays {
+		if copied, err := n.copiedAndVoided(ctx, session, spare); copied || err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
 		h, err := n.headOf(ctx, session)
 		if err == nil && h.Stage == live { // its card may be a moment behind
 			err = n.startLine(ctx, h.ID, session)
@@ -99,6 +104,47 @@ func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 		}
 	}
 	return failures
+}
+
+// copiedAndVoided reports that a stray names parts of a later session's. One that has voided the codename has
+// another ID, so only that shows them to be one conversation. To delete the stray would remove those parts.
+func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, spare *head) (bool, error) {
+	own, err := n.namesOfParts(ctx, stray, spare)
+	if err != nil || len(own) == 0 {
+		return false, err
+	}
+	cards, _ := n.catalogue.Cards(Top)
+	for card := range cards {
+		if int(card.returns) <= spare.Returns || card.ID != apartID(card.Session) {
+			continue
+		}
+		h, err := n.savedHead(ctx, card.Session)
+		if err != nil {
+			return false, err
+		}
+		theirs, err := n.namesOfParts(ctx, card.Session, &h)
+		if err != nil || slices.ContainsFunc(theirs, func(name string) bool { return slices.Contains(own, name) }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// namesOfParts returns those of a session's documents, and of its folded history.
+func (n *Newsroom) namesOfParts(ctx context.Context, session wick.SessionID, h *head) (names []string, err error) {
+	if h.Key != (Key{}) {
+		names = append(names, h.Key.Name())
+	}
+	for stored, err := range n.node.Records(ctx, session, documentTable) {
+		if err != nil {
+			return nil, err
+		}
+		var r record
+		if json.Unmarshal(stored.Value, &r) == nil && r.Parts != nil {
+			names = append(names, r.Parts.Name)
+		}
+	}
+	return names, nil
 }
 
 // dismiss keeps a return from going on from a session that a later one has overtaken. It purges only one that is

@@ -482,3 +482,34 @@ func TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound(t *testing.T) {
 		t.Error("its sound messages and its document are in no conversation")
 	}
 }
+
+// voidedAndSalvaged has a source return and void its codename, and a salvage bring back its first session, frozen or with no head.
+func voidedAndSalvaged(t *testing.T, frozen bool) (r *salvagedRoom, first wick.SessionID, voided lanternpost.ID) {
+	r = startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, minStored)
+	old, _ := r.returnedFrom(c, true)
+	if !frozen {
+		delete(old, ledger.Head)
+	}
+	back := r.open(c.secret, true)
+	must.Succeed(t, back.Void(r.ctx))
+	voided = apartID(back.Session().ID())
+	testnet.Eventually(t, "it is void", func() bool {
+		return r.catalogue.Card(voided) != nil && len(must.Get(r.line(r.ctx, c.secret.ID()))(t).sessions) == 0
+	})
+	back.Close()
+	r.salvage(map[wick.SessionID]records{c.session: old})
+	r.awaitLines()
+	return r, c.session, voided
+}
+
+// An editor who deleted that would remove the parts of the voided conversation's document.
+func TestWhatASalvageBringsBackFromBeforeAVoidIsNoSecondConversation(t *testing.T) {
+	r, first, voided := voidedAndSalvaged(t, false)
+	if h := must.Get(r.savedHead(r.ctx, first))(t); h.Stage != absent {
+		t.Errorf("it has become a conversation of %d entries", h.Entries)
+	}
+	_, content, err := r.Document(r.ctx, voided, 0)
+	must.Succeed(t, err)
+	must.Get(io.Copy(io.Discard, content))(t)
+}

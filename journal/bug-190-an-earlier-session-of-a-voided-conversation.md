@@ -1,0 +1,17 @@
+# Bugs 190 and 290: a salvage brought back a session from before a return that voided the codename
+
+**How it showed.** A source returned and voided its codename, and a salvage undid the deletion of the first session's pages and documents' records.
+They became a second conversation, to which the void codename led. Deleting that removed the parts of the sound one's document.
+
+**Cause.** The search for strays ([116](bug-116-salvage-loses-a-head.md)) took a spare for a lost conversation if no card had its ID. A voided conversation has another ID, so the rule of [146](bug-146-an-earlier-session-comes-back.md) did not see it.
+
+**Fix.** A stray is left alone if it names a document or a folded history that a later, voided conversation names too.
+
+**Test.** `TestWhatASalvageBringsBackFromBeforeAVoidIsNoSecondConversation`.
+
+**Cost.** After a restore, each stray that has parts costs a read of the documents' records of every voided conversation that has had more returns. Not measured.
+
+**Limit**, read and not run. A stray that shares no parts still becomes a conversation under the void codename. Deleting it harms nothing.
+
+**Still open (290).** If the first session is back with its frozen head, it is in the inbox beside the voided one, and can be neither opened nor deleted, since it is in no line.
+By reading, so it is if the conversation was deleted. To purge every frozen session that is in no line would be simple, but one may be the last copy of a conversation whose return the salvage has lost.
