@@ -287,12 +287,16 @@ func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
 	ctx := t.Context()
 	layFolders(t, "old").Close()
 	must.Succeed(t, backUp(t, left.empty, ""))
+	must.Succeed(t, os.Remove("spool/archive-is-marked")) // the spool is a new one
 	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", false}.Run(ctx))
+	move := moveCmd{"old.toml", "new.toml"}
+	if move.Run(ctx) == nil {
+		t.Fatal("before the rehearsal has started, the live archive is closed, and is to be emptied")
+	}
 	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
 	started := bytes.Replace(tenancy, []byte(`"Era":`), []byte(`"Era":7`), 1) // as the restored desk writes it
 	must.Succeed(t, os.WriteFile("spool/archive-is-marked", started, 0o600))
 	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", true}.Run(ctx))
-	move := moveCmd{"old.toml", "new.toml"}
 	if move.Run(ctx) == nil {
 		t.Fatal("the live archive is closed, and is to be emptied")
 	}

@@ -199,14 +199,14 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 			must.Get(room.Fetch(ctx, key))(t)
 			must.Get(room.Keep(ctx, []byte("more")))(t)
 		})
-		if newsroom.CheckTenancy(ctx, live, restored.Dir) == nil {
+		if newsroom.CheckTenancy(ctx, live, restored.Dir, 0) == nil {
 			t.Error("the rehearsal may move the live archive")
 		}
 	}
 	for range 2 {
 		restore()
 		asGuest()
-		must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, live, original.Dir), newsroom.CheckTenancy(ctx, live, original.Dir)))
+		must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, live, original.Dir), newsroom.CheckTenancy(ctx, live, original.Dir, 0)))
 	}
 
 	own := newsroom.Folder(t.TempDir())
