@@ -331,3 +331,18 @@ func TestACloseJustAfterARestartIsAgreedThoughTheSourceRestartsAgain(t *testing.
 		w.require(w.source.Cause() == Closed, "it ended as %q", w.source.Cause())
 	}
 }
+
+// The knocks that follow a restore go while the service is away again. What is left is a quiet source's first aid.
+func TestAQuietSourceWhoseFirstAidGoesUnansweredLearnsThatItsSessionIsGone(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		w.restoreIntake(time.Second)
+		clear(w.ends[stream.Intake].disk)
+		w.Filter = func(bool) bool { return false }
+		w.run(2 * time.Second)
+		w.run(w.unlistService(time.Minute))
+		w.Filter = nil
+		w.require(w.until(3*time.Minute, w.source.Finished), "the source was not told")
+		w.require(w.source.Cause() == Unknown, "it ended as %q", w.source.Cause())
+	}
+}
