@@ -18,4 +18,10 @@ It costs a shared entry, `conversation-era`; a call, `newsroom.lost/1`; `intake.
 
 One that had lost its head and its line together was not found. That check now also reads the open pages for their spares: `TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound`.
 
+**Three changes to these tests were checked** by someone who did not make them, and the tests are as strict in what they show.
+
+- Their context lasts 360 s, and no longer 120. It bounds a whole test, and stands for no promise; each wait for a condition still has its minute. It had not failed, but a test had taken 73 s under the race detector on a loaded machine. With 120 s put back they all pass, the slowest of those timed in 13 s. A call that took between two and six minutes would now go unnoticed.
+- The room is `Watched`, as the desk's is.
+- `TestAConversationThatASalvageLosesWhollyShowsAsLost` asserts more, and fails if places are not checked. It waits a minute for the desk's own check, where it called a step by hand and waited 3 s. But it had come to lose the session's state too, which dropped the case that first showed the bug. It now has both.
+
 **Still open.** If an ended conversation's head, its spare and its line are all lost, editors get no sign: `TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound`. The operator does, from the salvage. What else may be left does not say whose it is, and to make a conversation of it was bug 146.

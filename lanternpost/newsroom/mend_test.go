@@ -288,6 +288,12 @@ func TestAHeadWithATotalBelowZeroCanStillBeRead(t *testing.T) {
 
 // Its place in its line is all that is left, as when a vault is lost.
 func TestAConversationThatASalvageLosesWhollyShowsAsLost(t *testing.T) {
+	for name, left := range map[string]records{"with its state": nil, "but for its state": {ledger.Head: nil, openKey: nil}} {
+		t.Run(name, func(t *testing.T) { showsAsLost(t, left) })
+	}
+}
+
+func showsAsLost(t *testing.T, left records) {
 	r := startSalvagedRoom(t)
 	id := lanternpost.Secret{}.ID()
 	c := r.open(lanternpost.Secret{}, false)
@@ -295,7 +301,7 @@ func TestAConversationThatASalvageLosesWhollyShowsAsLost(t *testing.T) {
 	must.Get(c.Send(r.ctx, "", []byte("a tip")))(t)
 	must.Succeed(t, c.End(r.ctx))
 	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, id))(t).Over })
-	r.salvage(map[wick.SessionID]records{session: nil})
+	r.salvage(map[wick.SessionID]records{session: left})
 	if _, err := r.Look(r.ctx, id); err != ErrNotFound {
 		t.Errorf("an editor who has it open is told %v", err)
 	}
