@@ -519,3 +519,14 @@ func TestWhatASalvageBringsBackFromBeforeAVoidIsNoSecondConversation(t *testing.
 	must.Succeed(t, err)
 	must.Get(io.Copy(io.Discard, content))(t)
 }
+
+func TestAFrozenSessionThatASalvageBringsBackFromBeforeAVoidIsNotListed(t *testing.T) {
+	if known.Bug(t, 290) {
+		return
+	}
+	r, first, _ := voidedAndSalvaged(t, true)
+	if id := (lanternpost.Secret{}).ID(); r.catalogue.has(first) {
+		_, err := r.Look(r.ctx, id)
+		t.Errorf("it is in the inbox. To open it gives %v, and to delete it %v", err, r.Delete(r.ctx, id))
+	}
+}
