@@ -203,6 +203,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [151](bug-151-a-server-that-closed-early.md): `wick-connect` exited with 0 though its upload had been ignored.
 - [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
 - [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
+- [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
+- [195](bug-195-a-rehearsal-that-moves-before-it-starts.md): a rehearsal that had yet to start could move the live bucket away.
 - [201](bug-201-status-of-a-starting-node.md): `wick cluster status` succeeded for a node with no data.
 - [202](bug-202-saved-after-a-restore.md): after a restore, what was lost was shown as saved.
 - [203](bug-203-not-sent-and-sent.md): the page said that a document was not sent, and sent it.
@@ -278,6 +280,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [446](bug-446-a-crowd-fills-the-porch.md): a crowd of idle connections kept every newcomer out.
 - [461](bug-461-seat-in-a-shard-handed-over.md): a seat that a shard's heir gave could be given again.
 - [465](bug-465-purged-and-still-listed.md): purged conversations were still listed after a half-hour's attack.
+- [476](bug-476-patient-for-ever.md): a quiet source was not told that a restore had lost its session.
 - [495](bug-495-a-reserved-tenancy.md): a restore could lock a cell that it left alone out of the bucket.
 - [501](bug-501-round-the-proxy.md): on Windows, a certificate went round the proxy.
 - [502](bug-502-constant-ignored.md): `chat --constant` was ignored for a conversation in the folder.
