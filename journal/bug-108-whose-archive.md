@@ -18,4 +18,6 @@ An earlier mark names nobody, so a desk takes it over, and earlier releases read
 
 A read of the mark that failed also made every later read of history wait for another. Only a mark that refuses does so now. Chat goes on while reads of the mark hang, and a document's receipt waits as for any fault of the archive (`TestAMarkThatCannotBeReadHoldsUpNoChatAndHidesNoHistory`).
 
+A second attack found [195](bug-195-a-rehearsal-that-moves-before-it-starts.md) and [495](bug-495-a-reserved-tenancy.md).
+
 **What is left.** A rehearsal on the live bucket leaves there the parts that it adds. An archive of an earlier release has no tenancy, so it is guarded from `lanternpost-desk restore`, and not from a copy that is restored in another way, until its own desks have been upgraded.

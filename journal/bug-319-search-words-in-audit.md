@@ -11,6 +11,8 @@ either way for pages with the same editor and words. If a cell is silent, the wo
 
 **What failed.** The first fix logged no words for a search of several pages, which was [bug 375](bug-375-searches-without-words.md).
 
+**Attacked.** A page that cannot be read gave way: [395](bug-395-a-page-that-cannot-be-read.md).
+
 **Still open.** Pages that are over ten minutes apart count as two searches, so the one that found nothing restricted shows its words:
 `TestASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage`. And a deletion takes the words only out of the page that found its conversation.
 

@@ -239,6 +239,9 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 		if room.Remove(ctx, key.Name()) == nil {
 			t.Error("the earlier desks come back, and delete what the restored ones need")
 		}
+		if _, err := room.Keep(ctx, nil); err == nil {
+			t.Error("they go on using an archive that has been taken over")
+		}
 	})
 	must.Get(live.Get(ctx, key.Name(), 0))(t)
 }
