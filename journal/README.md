@@ -204,6 +204,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
 - [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
 - [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
+- [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md): the live desks accepted a reserved bucket that a rehearsal had used.
+- [192](bug-192-a-restored-desk-named-the-earlier-cluster.md): a restored desk passed for the one that had had its folder.
 - [195](bug-195-a-rehearsal-that-moves-before-it-starts.md): a rehearsal that had yet to start could move the live bucket away.
 - [201](bug-201-status-of-a-starting-node.md): `wick cluster status` succeeded for a node with no data.
 - [202](bug-202-saved-after-a-restore.md): after a restore, what was lost was shown as saved.

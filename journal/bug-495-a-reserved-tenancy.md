@@ -10,3 +10,5 @@ That cell then refused the bucket as another copy's, and so could neither keep d
 **The test** is `TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive`.
 
 **The cost.** Such a cell still needs `take-over`. To let it claim the reservation would let a rehearsal do so too.
+
+**Attacked.** The fix let the live desks accept a rehearsal's own bucket, if the restore onto that had been run twice: see [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md). A reservation now shuts them out once a restored cluster of their cell has come.

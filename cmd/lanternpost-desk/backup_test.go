@@ -17,6 +17,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/known"
@@ -280,6 +281,20 @@ func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	standIn(t, nil, "exit 1") // as for a cell on other machines, which still has its data
 	if (restoreCmd{configArg{"old.toml"}, "backup", false}).Run(t.Context()) == nil || exists("old/mi") {
 		t.Error("what was deleted after the backup is in the archive again, for good")
+	}
+}
+
+// Only the folder `member` was taken out of the spool's, which so still names the earlier cluster.
+func TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder(t *testing.T) {
+	ctx := t.Context()
+	layFolders(t, "old").Close()
+	must.Succeed(t, backUp(t, left.empty, ""))
+	must.Succeed(t, newsroom.Reserve(ctx, newsroom.Folder("old"), []wick.Cell{0}))
+	tenancy := must.Get(newsroom.Folder("old").Get(ctx, "mark-0", 0))(t)
+	must.Succeed(t, os.WriteFile("spool/archive-is-marked", tenancy, 0o600))
+	must.Succeed(t, restoreCmd{configArg{"old.toml"}, "backup", false}.Run(ctx))
+	if (moveCmd{"old.toml", "new.toml"}).Run(ctx) == nil {
+		t.Error("the live archive is closed, and is to be emptied")
 	}
 }
 

@@ -223,6 +223,15 @@ func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 	must.Succeed(t, newsroom.TakeOver(ctx, own, original.Dir))
 	must.Succeed(t, errors.Join(newsroom.CheckMark(ctx, own, original.Dir), newsroom.CheckMark(ctx, live, original.Dir)))
 
+	again := newsroom.Folder(t.TempDir()) // the restore onto it is run twice, which leaves a reservation
+	must.Get(newsroom.Copy(ctx, again, live, true))(t)
+	must.Succeed(t, newsroom.Reserve(ctx, again, []wick.Cell{0}))
+	restore()
+	run(restored, again, func(room *newsroom.Newsroom) { probeOnce(t, room) })
+	if newsroom.CheckMark(ctx, again, original.Dir) == nil {
+		t.Error("a reserved archive that a rehearsal has used passes for the live one")
+	}
+
 	must.Succeed(t, live.Delete(ctx, "mark-0")) // as an earlier release has none
 	must.Succeed(t, newsroom.Reserve(ctx, live, []wick.Cell{0}))
 	restore()
