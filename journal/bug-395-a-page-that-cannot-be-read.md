@@ -11,3 +11,4 @@
 **Cost.** While a bundle cannot be read, searches of several pages within about a page of the log from it show no words.
 
 **What is left.** A bundle's line has the time of its oldest event. If over a page of readable lines lies between that and the ten minutes that are looked through, it is missed.
+With several cells that is no rare case, since another cell's lines lie between. `TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan` shows it, and is marked. A cell would have to say that a bundle is unreadable apart from its page of lines, which was not tried.

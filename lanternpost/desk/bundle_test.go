@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -118,6 +119,44 @@ func TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
 		events, _, err := d.eventsFor(&visit{ctx: ctx, editor: &account{Name: "ada"}}, "")
 		if err != nil || len(events) != 2 || events[0].Detail != "" {
 			t.Errorf("%s the loss, an administrator reads %+v, %v", when, events, err)
+		}
+	}
+	withheld("before")
+	must.Succeed(t, folder.Delete(ctx, must.Get(d.bundles(ctx))(t)[0].Key.Name()))
+	withheld("after")
+}
+
+// The lost bundle begins an hour before the search. Readable lines of that hour, as another cell has, come between.
+func TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan(t *testing.T) {
+	if known.Bug(t, 395) {
+		return
+	}
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
+	began := time.Now()
+	d := New(o.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
+	d.now = o.now
+	at := func(since time.Duration, e event) {
+		o.clock.Store(began.Add(since).UnixNano())
+		must.Succeed(t, d.audit(ctx, e))
+	}
+	other := event{Editor: "cy", Action: "signed in"}
+	page := event{Editor: "bo", Action: "searched", Detail: "harbour", Paged: true}
+	first := page
+	first.Conversations = []lanternpost.ID{{1}} // which no cell lets the reader see
+	at(0, other)
+	at(time.Hour, first)
+	must.Get(d.foldAudit(ctx, o.now().Add(time.Second), 2))(t)
+	at(time.Hour+time.Second, page)
+	for range auditPageSize {
+		at(time.Minute, other)
+	}
+	withheld := func(when string) {
+		events, _, err := d.eventsFor(&visit{ctx: ctx, editor: &account{Name: "ada"}}, "")
+		must.Succeed(t, err)
+		if events[0].Detail != "" {
+			t.Errorf("%s the loss, an administrator reads %+v", when, events[0])
 		}
 	}
 	withheld("before")
