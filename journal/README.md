@@ -203,6 +203,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [151](bug-151-a-server-that-closed-early.md): `wick-connect` exited with 0 though its upload had been ignored.
 - [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
 - [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
+- [180](bug-180-a-second-try-let-the-claim-go.md): a second try at beginning let another copy of the program into the folder.
 - [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
 - [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md): the live desks accepted a reserved bucket that a rehearsal had used.
 - [192](bug-192-a-restored-desk-named-the-earlier-cluster.md): a restored desk passed for the one that had had its folder.
@@ -230,6 +231,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [265](bug-265-replies-an-old-source-drops.md): a source's program from 2100203 was sent replies that it drops.
 - [266](bug-266-cell-not-found.md): a cell that was listed could not be found.
 - [275](bug-275-lost-and-hidden.md): what a restore had lost left the screen, untold.
+- [280](bug-280-a-cancelled-copy.md): a cancelled copy made up for a lost document.
+- [290](bug-290-an-earlier-copy-is-listed.md): a salvage can list an earlier copy of a voided conversation.
 - [301](bug-301-report-of-a-new-stream.md): nine bytes from anyone panic a node.
 - [302](bug-302-unfinished-handshake-message.md): a link could make a gateway hold 700 KiB.
 - [303](bug-303-mute-session-swells-its-owners.md): one session that no editor can see swelled each of its owners.

@@ -111,3 +111,33 @@ func TestAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder(t *testing.T) {
 		t.Errorf("after %v, the conversation is taken for erased", err)
 	}
 }
+
+// A second try first asks whether the first arrived. Clearing that question away must not let another copy in.
+func TestASecondTryAtBeginningKeepsOtherCopiesOut(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := filepath.Join(t.TempDir(), "folder")
+	var people []person
+	var copies []*Client
+	for range 2 {
+		p := newPerson(t, r.Network, r.Address)
+		c := p.start(dir)
+		var salt settingsSalt
+		rand.Read(salt[:])
+		c.prepared = preparation{address: p.address, await: func() (lanternpost.Secret, settingsKey) { return p.secret, salt.key(p.secret) }}
+		people = append(people, p)
+		copies = append(copies, c)
+	}
+	copies[0].begun = people[0].secret.ID() // as after a try that was given up
+	entered := make(chan error)
+	stretch := copies[0].prepared.await
+	copies[0].prepared.await = func() (lanternpost.Secret, settingsKey) { // by now it has its claim
+		go func() { entered <- copies[1].Enter(t.Context(), Entrance{Address: r.Address}) }()
+		return stretch()
+	}
+	first := copies[0].Enter(t.Context(), Entrance{Address: r.Address})
+	second := <-entered
+	if first != nil || !errors.Is(second, ErrOccupied) && !errors.Is(second, errInUse) {
+		t.Errorf("they give %v and %v", first, second)
+	}
+}

@@ -96,3 +96,15 @@ func TestOnlyTheSourcesOwnSendingMakesUpForAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatWasCancelledDoesNotMakeUpForALostDocument(t *testing.T) {
+	upload := func(id string, cancelled bool) []lanternpost.Entry {
+		return []lanternpost.Entry{{ID: id, Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: cancelled}}}
+	}
+	if len(missing(upload("lost", false), upload("again", true))) != 1 {
+		t.Error("it does")
+	}
+	if len(missing(upload("lost", false), upload("again", false))) != 0 {
+		t.Error("nor does one that is on its way")
+	}
+}

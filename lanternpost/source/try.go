@@ -70,7 +70,9 @@ func (c *Client) abandon(s settings, erased bool) {
 		return
 	}
 	lanternpost.Erase(dir)
-	c.removeIfEmpty()
+	if erased { // otherwise the folder is claimed, and must stay the same one
+		c.removeIfEmpty()
+	}
 }
 
 // with returns r, and after it the replies that only some tries have.
