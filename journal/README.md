@@ -232,6 +232,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [266](bug-266-cell-not-found.md): a cell that was listed could not be found.
 - [275](bug-275-lost-and-hidden.md): what a restore had lost left the screen, untold.
 - [280](bug-280-a-cancelled-copy.md): a cancelled copy made up for a lost document.
+- [281](bug-281-a-cancelled-document-called-undelivered.md): a document that its source had cancelled was also called undelivered.
 - [290](bug-290-an-earlier-copy-is-listed.md): a salvage can list an earlier copy of a voided conversation.
 - [301](bug-301-report-of-a-new-stream.md): nine bytes from anyone panic a node.
 - [302](bug-302-unfinished-handshake-message.md): a link could make a gateway hold 700 KiB.

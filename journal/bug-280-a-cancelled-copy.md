@@ -4,8 +4,8 @@
 
 **Cause.** [275](bug-275-lost-and-hidden.md) left cancelled copies out in one of the two places that look for a second sending.
 
-**Fix.** `repeats` leaves them out too.
+**Fix.** `repeats` leaves them out too, for a document that had its receipt. To do so for all was [281](bug-281-a-cancelled-document-called-undelivered.md).
 
-**Test.** `TestACopyThatWasCancelledDoesNotMakeUpForALostDocument`. Nobody has yet tried to break this fix.
+**Test.** `TestACopyThatWasCancelledDoesNotMakeUpForALostDocument`.
 
 **Cost.** None.

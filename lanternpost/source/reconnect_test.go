@@ -98,13 +98,22 @@ func TestOnlyTheSourcesOwnSendingMakesUpForAFailure(t *testing.T) {
 }
 
 func TestACopyThatWasCancelledDoesNotMakeUpForALostDocument(t *testing.T) {
-	upload := func(id string, cancelled bool) []lanternpost.Entry {
-		return []lanternpost.Entry{{ID: id, Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: cancelled}}}
+	upload := func(id string, verdict lanternpost.Verdict, cancelled bool) []lanternpost.Entry {
+		return []lanternpost.Entry{{ID: id, Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: cancelled, Verdict: verdict}}}
 	}
-	if len(missing(upload("lost", false), upload("again", true))) != 1 {
+	if len(missing(upload("lost", lanternpost.Verified, false), upload("again", lanternpost.Unfinished, true))) != 1 {
 		t.Error("it does")
 	}
-	if len(missing(upload("lost", false), upload("again", false))) != 0 {
+	if len(missing(upload("lost", lanternpost.Verified, false), upload("again", lanternpost.Unfinished, false))) != 0 {
 		t.Error("nor does one that is on its way")
+	}
+}
+
+// A reconnection sends such a document again unasked, so its source must be able to stop that for good.
+func TestCancellingADocumentThatNeverArrivedSettlesIt(t *testing.T) {
+	unsent := []lanternpost.Entry{{ID: "old", Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a"}}}
+	history := []lanternpost.Entry{{ID: "again", Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: true}}}
+	if len(missing(unsent, history)) != 0 {
+		t.Error("it is still offered")
 	}
 }
