@@ -167,6 +167,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [075](bug-075-an-end-that-gave-up-too-soon.md): `wick-connect` failed by chance after a download that had gone well.
 - [076](bug-076-an-order-undone-by-a-slow-read.md): a cell that had just been closed took a newcomer.
 - [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
+- [078](bug-078-a-clash-after-a-restore.md): the record's judge called a text never sent, which an editor had sent.
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
@@ -204,6 +205,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
 - [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
 - [180](bug-180-a-second-try-let-the-claim-go.md): a second try at beginning let another copy of the program into the folder.
+- [181](bug-181-two-copies-held-one-claim.md): two copies of the program could both hold the claim on a folder.
 - [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
 - [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md): the live desks accepted a reserved bucket that a rehearsal had used.
 - [192](bug-192-a-restored-desk-named-the-earlier-cluster.md): a restored desk passed for the one that had had its folder.

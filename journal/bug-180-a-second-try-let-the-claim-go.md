@@ -7,6 +7,6 @@ The folder that was made next was claimed by nobody.
 
 **Fix.** Giving a try up removes the folder only after an erasure. Otherwise that is left to whoever lets the claim go.
 
-**Test.** `TestASecondTryAtBeginningKeepsOtherCopiesOut`. Nobody has yet tried to break this fix.
+**Test.** `TestASecondTryAtBeginningKeepsOtherCopiesOut`. An attack on this fix found [181](bug-181-two-copies-held-one-claim.md).
 
 **Cost.** None.

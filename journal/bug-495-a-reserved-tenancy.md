@@ -12,3 +12,6 @@ That cell then refused the bucket as another copy's, and so could neither keep d
 **The cost.** Such a cell still needs `take-over`. To let it claim the reservation would let a rehearsal do so too.
 
 **Attacked.** The fix let the live desks accept a rehearsal's own bucket, if the restore onto that had been run twice: see [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md). A reservation now shuts them out once a restored cluster of their cell has come.
+
+**Still open.** The fix of [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md) brought part of this back. If the live bucket lacks `mark-0`, and has had a visit from a restored cluster, a reservation locks the live desks out until `take-over`.
+`TestAnOldVisitLocksNoCellOut` is marked. No fix was tried; `take-over` could remove the note of the visit. It is kept because 191 could lose data.

@@ -16,6 +16,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -458,4 +459,22 @@ func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
 	}
 	must.Succeed(t, newsroom.TakeOver(ctx, folder, room.Dir()))
 	must.Succeed(t, room.Remove(ctx, key.Name()))
+}
+
+func TestAnOldVisitLocksNoCellOut(t *testing.T) {
+	if known.Bug(t, 495) {
+		return
+	}
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	must.Succeed(t, folder.Put(ctx, "mark", 0, []byte("lanternpost\n")))
+	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0}))
+	room := startMarked(t, folder)
+	must.Succeed(t, newsroom.TakeOver(ctx, folder, room.Dir()))
+	must.Get(room.Keep(ctx, []byte("history")))(t)
+	must.Succeed(t, os.Remove(room.Dir()+"/archive-is-marked"))
+	probeOnce(t, room)
+	must.Succeed(t, folder.Delete(ctx, "mark-0"))
+	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0}))
+	must.Succeed(t, newsroom.CheckMark(ctx, folder, room.Dir()))
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -23,14 +24,15 @@ const claimPatience = 10 * time.Second
 // claim keeps other copies out until it is released. With create, it makes the folder, and removes it if it stays empty.
 func (c *Client) claim(ctx context.Context, create bool) (release func(), err error) {
 	for began := time.Now(); time.Since(began) < claimPatience; {
-		if create {
-			os.MkdirAll(c.dir, 0o700) // whatever writes there next tells of an error
-		}
-		letGo, taken := tryClaim(c.dir)
+		made := create && c.makeFolder()
+		letGo, taken := tryClaim(c.dir, made)
 		if !taken {
 			return func() {
-				letGo()
 				if create {
+					c.removeIfEmpty() // while it is still claimed
+				}
+				letGo()
+				if create && runtime.GOOS == "windows" { // there the claim is a file in it
 					c.removeIfEmpty()
 				}
 			}, nil
@@ -42,6 +44,16 @@ func (c *Client) claim(ctx context.Context, create bool) (release func(), err er
 		}
 	}
 	return nil, errInUse
+}
+
+// makeFolder reports whether the folder was there, if only for a moment. Whatever writes there next tells of an error.
+func (c *Client) makeFolder() bool {
+	for range 3 { // another copy may be removing it
+		if os.MkdirAll(c.dir, 0o700) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // removeIfEmpty must look first, since the folder may be named by a link, which would go whatever it leads to.

@@ -6,7 +6,7 @@ import (
 )
 
 // tryClaim opens a file that nobody else may, and that goes when it is closed, or its process ends.
-func tryClaim(dir string) (release func(), taken bool) {
+func tryClaim(dir string, made bool) (release func(), taken bool) {
 	const (
 		deleteOnClose    = 0x04000000
 		sharingViolation = syscall.Errno(32)
