@@ -5,8 +5,8 @@
 **Cause.** The test was wrong. An editor repeats an `id` with another text, to see it refused. Two such requests straddled the disaster, which freed their ids, so they were rightly accepted.
 The judge allowed that, and then did not know the text when it was read back.
 
-**Fix.** It knows that one text, and only in a conversation where such a request may have been accepted after a wipe.
+**Still open,** with no test. The judge is as strict as it was, and can raise this false alarm again.
 
-**Test.** The same record, judged again and not run again, holds every promise.
+**What failed.** 0075812 let that text pass after any earlier wipe, in any number of copies. The record then held, but a clash that was wrongly accepted long after a restore would have passed too. It was taken back.
 
-**Cost.** None.
+**Left to try.** Require a wipe between that id's first write and its clash, allow one copy for each such id, and test both.

@@ -292,16 +292,6 @@ func (f *file) learn() {
 	}
 }
 
-// clashText is sent under an id that is taken.
-const clashText = "another text"
-
-// tookClash reports whether a text is that of a clash which may have been accepted, since a wipe had freed its id.
-func (f *file) tookClash(textSum string, by float64) bool {
-	return textSum == sum(clashText) && slices.ContainsFunc(f.events, func(o *Event) bool {
-		return o.Op == "clash" && o.T0 < by && (o.good() || o.open()) && f.wiped(o.T)
-	})
-}
-
 // sumOf returns the hash of a message, or of a document before it was sealed.
 func (f *file) sumOf(tok string) string {
 	if e := f.offers[tok]; e != nil {
@@ -398,9 +388,6 @@ func (c *court) thread(f *file, e *Event) {
 			continue
 		}
 		right := map[byte]string{'m': "source", 'r': "editor", 'n': "note", 'd': "document"}[kind] == entry.Kind
-		if entry.Kind == "editor" && f.tookClash(entry.Sum, e.T) {
-			continue
-		}
 		c.hold(right && f.offers[entry.Tok] != nil && (kind == 'd' || entry.Sum == f.sumOf(entry.Tok)), "P27 an entry is not what was sent", e, entry)
 		if kind == 'd' {
 			c.hold(entry.Sealed, "P35 a document is not sealed", e, entry)
@@ -769,9 +756,6 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 		kind, _ := kindOf(item.Tok)
 		states[item.Tok] = append(states[item.Tok], item.State)
 		c.hold(kind != 'n', "P31 a note reached a source", e, item)
-		if !item.Mine && f.tookClash(item.Sum, e.T) {
-			continue
-		}
 		c.hold(f.offers[item.Tok] != nil && item.Mine == (kind == 'm' || kind == 'd') && (kind == 'd' || item.Sum == f.sumOf(item.Tok)), "P28 a source was shown something that was not sent to it", e, item)
 		if kind == 'r' && item.State == "" && !f.wiped(e.T) {
 			c.hold(item.Tok > last || !whole && item.Tok != last, "P28 replies came twice, or out of order", e, last, item.Tok)
