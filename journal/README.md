@@ -168,6 +168,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [076](bug-076-an-order-undone-by-a-slow-read.md): a cell that had just been closed took a newcomer.
 - [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
 - [078](bug-078-a-clash-after-a-restore.md): the record's judge called a text never sent, which an editor had sent.
+- [079](bug-079-a-row-missing-from-a-shelf.md): a quiet session's blocks did not reach every shelf.
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
