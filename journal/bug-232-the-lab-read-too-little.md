@@ -11,3 +11,5 @@ Cut to 67 s with a drain of 1 s, the scenario showed the same in two runs of two
 **Not known.** Why that run fell so far behind. It also left 1,415 messages undelivered, with replies 9.6 s on the way, while the machine's load was about 200.
 
 **Run again.** After the mend the cut scenario kept every promise, and so did seed 9104 in full, at a load of about 80. Each ran once.
+
+**Test.** `TestASessionThatTheBoardHasNotHeardOfIsReadBack`, which fails without the mend.

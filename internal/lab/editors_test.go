@@ -2,12 +2,18 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.org/wick/internal/lab/record"
+	"example.org/wick/internal/lab/scenario"
 )
 
 const (
@@ -126,5 +132,40 @@ func TestEditorsDoNotMultiplyTheLoadOnABusyCluster(t *testing.T) {
 				t.Errorf("with answers after %v, %d requests were put %d times", slow, requests, len(asked))
 			}
 		})
+	}
+}
+
+// A shelf answers for any intake node that it has one message of the session that it is asked about.
+type shelf struct{}
+
+func (shelf) RoundTrip(r *http.Request) (*http.Response, error) {
+	var session int
+	err := json.NewDecoder(r.Body).Decode(&session)
+	w := httptest.NewRecorder()
+	json.NewEncoder(w).Encode([]record.Event{{Ev: record.Kept, Seq: session}})
+	return w.Result(), err
+}
+
+func TestASessionThatTheBoardHasNotHeardOfIsReadBack(t *testing.T) {
+	const (
+		opened = iota
+		refused
+		unheardOf
+	)
+	layout := &Layout{Scenario: new(scenario.Scenario), Hosts: thisMachine(), client: &http.Client{Transport: shelf{}}}
+	events := recorded(t, record.Kept, func(p *process) {
+		p.layout = layout
+		e := &editors{process: p, board: newBoard(), desks: []*deskClient{{pool: newPool([]Process{{Name: "a"}})}}}
+		e.board.opened[opened] = 0
+		e.board.refused[refused] = true
+		e.readBack(t.Context(), &scenario.Plan{Sessions: []scenario.Session{{Number: opened}, {Number: refused}, {Number: unheardOf}}})
+	})
+	var read []int
+	for _, e := range events {
+		read = append(read, e.Seq)
+	}
+	slices.Sort(read)
+	if want := []int{opened, unheardOf}; !slices.Equal(read, want) {
+		t.Errorf("sessions %v were read back, want %v", read, want)
 	}
 }
