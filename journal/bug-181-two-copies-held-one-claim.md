@@ -9,3 +9,5 @@
 **Test.** `TestTwoCopiesNeverHoldOneClaim`. The claim has never been run on Windows or macOS.
 
 **Cost.** None.
+
+**Attacked.** Erasing also removed the folder from under a claim: that is [166](bug-166-erasing-broke-a-claim.md).

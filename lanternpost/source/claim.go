@@ -21,21 +21,13 @@ var errInUse error = words.New("Another copy of Lanternpost is using this folder
 // claimPatience is how long a copy waits for another, which may itself be waiting for the network.
 const claimPatience = 10 * time.Second
 
-// claim keeps other copies out until it is released. With create, it makes the folder, and removes it if it stays empty.
+// claim keeps other copies out until it is released. With create, it makes the folder. One that is empty by then is removed.
 func (c *Client) claim(ctx context.Context, create bool) (release func(), err error) {
 	for began := time.Now(); time.Since(began) < claimPatience; {
 		made := create && c.makeFolder()
 		letGo, taken := tryClaim(c.dir, made)
 		if !taken {
-			return func() {
-				if create {
-					c.removeIfEmpty() // while it is still claimed
-				}
-				letGo()
-				if create && runtime.GOOS == "windows" { // there the claim is a file in it
-					c.removeIfEmpty()
-				}
-			}, nil
+			return func() { leave(letGo, c.removeIfEmpty) }, nil
 		}
 		select {
 		case <-time.After(50 * time.Millisecond):
@@ -44,6 +36,15 @@ func (c *Client) claim(ctx context.Context, create bool) (release func(), err er
 		}
 	}
 	return nil, errInUse
+}
+
+// leave is the only way in which the folder is removed. A claim goes with its folder, so only its holder may do that, and last.
+func leave(letGo, remove func()) {
+	remove()
+	letGo()
+	if runtime.GOOS == "windows" { // there the claim is a file in it
+		remove()
+	}
 }
 
 // makeFolder reports whether the folder was there, if only for a moment. Whatever writes there next tells of an error.

@@ -141,3 +141,21 @@ func TestASecondTryAtBeginningKeepsOtherCopiesOut(t *testing.T) {
 		t.Errorf("they give %v and %v", first, second)
 	}
 }
+
+// A claim is on the folder itself, so it would go with that.
+func TestErasingLetsNoCopyPastAnothersClaim(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "folder")
+	release := must.Get(New(dir, nil).claim(t.Context(), true))(t)
+	second := New(dir, nil)
+	must.Succeed(t, second.Erase())
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	if letGo, err := second.claim(once, true); err == nil {
+		t.Error("both copies have the claim")
+		letGo()
+	}
+	release()
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the folder is left")
+	}
+}

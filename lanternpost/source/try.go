@@ -70,9 +70,6 @@ func (c *Client) abandon(s settings, erased bool) {
 		return
 	}
 	lanternpost.Erase(dir)
-	if erased { // otherwise the folder is claimed, and must stay the same one
-		c.removeIfEmpty()
-	}
 }
 
 // with returns r, and after it the replies that only some tries have.
