@@ -150,6 +150,46 @@ func TestANodeThatWasAwayCatchesUp(t *testing.T) {
 	cell[1].want(t, 3, "q...") // sent as it stopped
 }
 
+// A node takes changes from the moment that it opens, and runs only once it has a view.
+func TestAChangeThatComesBeforeANodeRunsHidesNoEarlierOne(t *testing.T) {
+	cell := newCell(t, 2)
+	cell[0].put(1, "abc")
+	must.Succeed(t, os.RemoveAll(cell[1].cfg.Dir))
+	cell[1].open(t)
+	cell[0].put(1, "...d")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	cell[1].Run(ctx)
+	cell[1].want(t, 1, "abcd")
+}
+
+func TestANodeCatchesUpThoughItsFirstCallsFail(t *testing.T) {
+	cell := newCell(t, 2)
+	cell[1].away.Store(true)
+	cell[0].put(1, "abcd")
+	var calls atomic.Int32
+	cell[1].cfg.Others = func() []peer.Send {
+		return []peer.Send{func(ctx context.Context, method string, request []byte) ([]byte, error) {
+			if call := calls.Add(1); call == 1 || call == 3 { // a list, and then some rows
+				return nil, errors.New("it is busy")
+			}
+			return cell[0].cfg.Methods.Send(ctx, method, request)
+		}}
+	}
+	cell[1].open(t)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	var wg sync.WaitGroup
+	wg.Go(func() { cell[1].Run(ctx) })
+	for cell[1].read(ID{1}) == nil && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	cancel()
+	wg.Wait()
+	cell[1].want(t, 1, "abcd")
+}
+
 func TestARowWhoseRemovalWasMissedExpires(t *testing.T) {
 	n := newCell(t, 1)[0]
 	n.put(1, "abcd")
