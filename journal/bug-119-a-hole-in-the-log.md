@@ -15,10 +15,13 @@ Then 446 random sectors and blocks of a stopped lone node's database and log wer
 
 **Cost.** Salvaging a disk whose log is torn takes `--accept-loss`.
 
-**What no reader can see.** If the node crashes, and the very last write then loses a sector, or the log's whole end turns blank, the bytes are those of a crash a moment sooner.
-Telling the two apart would take a second synced write before each acknowledgement.
-That only moves the limit, from one lost write to two, and doubles what every commit waits for. A disk that forgets its last synced writes is in a state that it was truly in a moment before, and from there a node must start.
-`TestTheLastWriteBeforeACrashIsMissedIfItsSectorIsLost` is marked.
+**What no reader of the log can see.** If the node crashes, and the very last write then loses a sector, or the log's whole end turns blank, the log is that of a crash a moment sooner.
+So a lone node now also flushes its database before it acknowledges a write (`transact`). A log that ends before its database does was already damage, so the node stops, and a salvage brings the write back from the database.
+If it is the database's last flush that is lost, the log has the write. `TestTheLastWriteBeforeACrashOutlivesDamageToTheLog` failed before, in its three cases.
+
+That costs a lone node two more syncs for each group of writes. One write after another took 3.6 to 5.4 ms each, and had taken 1.9 to 2.2 (three runs of 200, on a loaded machine). Three nodes are not affected.
+
+**The limit.** A disk that loses the write in both files, leaving each exactly as it was a moment before, is in a state that it truly had, and from which a node must start. No further copy on that disk changes this. Only another node can tell.
 
 **Attacked.** None of 181 power cuts under load had a sound log called damaged: see [120](bug-120-a-lone-nodes-bad-bit.md). One false alarm is left, by reading: a cut that loses only the sector with a frame's length, where that length is
 a power of two and the last thing in its sector. Those are also the bytes of one bad bit, so the node stops, and is salvaged.

@@ -109,7 +109,7 @@ func (s *Replica) saveSwaps(group []*swap) {
 			all.Success = append(all.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: w.txn}})
 		}
 		tries++
-		resp, err := s.etcd.Txn(ctx, all)
+		resp, err := s.transact(ctx, all)
 		if err != nil {
 			return err
 		}
