@@ -17,5 +17,16 @@ If no write commits within 4 s, or 30 s more while the others say that they are 
 **Attacked.** With no witness, a record that was wrong and yet decrypted still spread. A node now keeps the sum of its last proof that others agreed with, or that it made alone, and sends no copy that has ceased to add up to it:
 `TestACopyWithNoWitnessIsHeldAgainstItsLastProof`. The manual's way out of a dispute was run with a third node that was far behind, and works.
 
-**Still open.** That sum is void once a compaction has passed it, and is lost in a restart: `TestAWrongCopyWithNoWitnessIsNotSentThoughItWasCompactedSinceItsProof`, marked. To refuse then would stop most cells that have one node dead and one behind.
-What is left to try is a lone node's sum on every node, which takes a pass before each compaction, and the followers' consent to it.
+That sum was void once a compaction had passed it, and was lost in a restart. So every node now keeps the running sum of a lone node ([120](bug-120-a-lone-nodes-bad-bit.md)), in `member/sum`:
+
+- Before a compaction the leader asks the others to carry theirs past it (`wick.sum/1`), and waits up to 4 s.
+- A node that misses that, or whose copy does not add up, drops its sum and makes a proof. It never takes one afresh from its own copy. A sum condemns no disk that has others to compare with.
+- With neither a witness nor a sum, the copy is not sent.
+
+`TestAWrongCopyWithNoWitnessIsNotSentThoughItWasCompactedSinceItsProof` has lost its mark. See also `TestEveryNodesSumOutlastsTheLeadersCompaction`, `TestANodeThatACompactionTakesUnawaresGetsASumFromTheOthers`,
+`TestACopyWithNeitherWitnessNorSumIsNotSent` and `TestASumOutlastsARestartOnlyIfTheCopyStillAddsUp`.
+
+That costs each node a small synced write a second, a pass through the spool before up to every second compaction, and one more pass at a start after a crash. None was measured.
+A cell with one node down, one far behind, and a third that has no sum waits for the first, or for a salvage.
+
+**Limit**, by reading. A record enters the sum up to a second after it is written, so one that is wrong by then is summed as it is, until the next proof. After a crash that second is held against the log, unless it changed the members.

@@ -3,6 +3,9 @@ package replica
 // Some damage leaves a database that agrees with itself: a pointer that turns to an earlier copy of its page, or
 // a deletion whose name turns into another key's. Other nodes see that. A lone node has none, so its witness is
 // its own past: it keeps the sum of its records in a file, and each examination must arrive at that sum again.
+//
+// Any other node keeps such a sum too, for when it must send its copy and the others are down: see send.go. It goes by
+// their word first. So a sum that does not add up is only dropped, and the next is one that they have agreed with.
 
 import (
 	"context"
@@ -12,13 +15,20 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"example.org/wick/internal/service/peer"
 )
 
 // sumFile holds an ownSum and its checksum. A node can do without it.
 const sumFile = "sum"
+
+// summedWithin is how long a compaction waits for the other nodes' sums. One that has begun its pass finishes it anyway.
+const summedWithin = 4 * time.Second
 
 // An ownSum is the digest that a copy had at a revision. It leaves out what a compaction up to Compaction
 // would drop, and so can be made again until one has gone further.
@@ -31,6 +41,11 @@ type ownSum struct {
 // counts reports whether a record is in the sum.
 func (o *ownSum) counts(l, next link) bool {
 	return o != nil && l.revision <= o.Revision && survives(l, next, o.Compaction)
+}
+
+// covers reports whether a database can be held against the sum.
+func (o *ownSum) covers(db database) bool {
+	return o != nil && db.compacting <= o.Compaction && db.applied >= o.Applied
 }
 
 // compare fails if a database has not the past that was summed up. again is its digest of the same records.
@@ -78,15 +93,40 @@ func (o *ownSum) write(dir string) error {
 func (s *Replica) keepSumming() {
 	for s.sleep(s.ctx, stampEvery) == nil {
 		s.sumUp(0)
+		if s.ownSum.Load() == nil && s.etcd.Lead() != 0 && !s.disputed.Load() {
+			s.sumWanted.Do(func() { signal(s.doubted) })
+		}
 	}
 }
 
-// sumUp brings a lone node's sum up to date, and has it outlast a compaction. If that fails, the last sum stands.
+// sumUpEverywhere has each voter's sum outlast a compaction that is about to be made.
+func (s *Replica) sumUpEverywhere(compaction int64) {
+	ctx, cancel := s.within(s.ctx, summedWithin)
+	defer cancel()
+	var asked sync.WaitGroup
+	for _, address := range s.otherVoters() {
+		if !s.Gone(address) {
+			asked.Go(func() { sumMethod.Ask(ctx, s.peers.Apart(address), compaction) }) // one that misses it makes a proof afterwards
+		}
+	}
+	s.sumUp(compaction)
+	asked.Wait()
+}
+
+func (s *Replica) sumUpFor(ctx context.Context, compaction int64) (peer.None, error) {
+	if err := s.awaitLatest(ctx); err != nil {
+		return peer.None{}, err
+	}
+	s.sumUp(compaction)
+	return peer.None{}, nil
+}
+
+// sumUp brings the sum up to date, and has it outlast a compaction. If that cannot be done, the last sum stands.
 func (s *Replica) sumUp(compaction int64) {
 	s.sumMu.Lock()
 	defer s.sumMu.Unlock()
 	last := s.ownSum.Load()
-	if s.Nodes() != 1 || last != nil && last.Applied == s.etcd.AppliedIndex() && last.Compaction >= compaction {
+	if last != nil && last == s.savedSum && last.Applied == s.etcd.AppliedIndex() && last.Compaction >= compaction {
 		return
 	}
 	own, err := s.pin()
@@ -94,11 +134,22 @@ func (s *Replica) sumUp(compaction int64) {
 		return
 	}
 	defer own.release()
+	own.past = last
 	s.damaged(s.saveSum(s.ctx, own.database, compaction))
+}
+
+// adoptSum takes a sum that others have agreed with, unless the node's own has got further.
+func (s *Replica) adoptSum(agreed *ownSum) {
+	last := s.ownSum.Load()
+	if last == nil || last.Revision <= agreed.Revision {
+		s.ownSum.CompareAndSwap(last, agreed)
+	}
 }
 
 // sumAtRest sums up the database that etcd has closed.
 func (s *Replica) sumAtRest() {
+	s.sumMu.Lock() // a call from the leader may not have ended
+	defer s.sumMu.Unlock()
 	file, err := os.Open(datadir.ToBackendFileName(s.cfg.Dir))
 	if err != nil {
 		return
@@ -117,6 +168,10 @@ func (s *Replica) sumAtRest() {
 
 // saveSum moves the sum on to a database, and returns any damage that it meets.
 func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (damage error) {
+	if !db.isLone() && !db.past.covers(db) {
+		s.ownSum.CompareAndSwap(db.past, nil)
+		return nil
+	}
 	var sum ownSum
 	if db.past != nil && db.past.Compaction >= max(compaction, db.compacting) {
 		sum, damage = db.addLatest(*db.past)
@@ -129,13 +184,22 @@ func (s *Replica) saveSum(ctx context.Context, db database, compaction int64) (d
 		damage = x.verdict()
 	}
 	if damage != nil {
+		s.dropSum(db)
 		return damage
 	}
 	s.ownSum.Store(&sum)
+	s.savedSum = &sum
 	if err := sum.write(s.cfg.Dir); err != nil {
 		s.cfg.Log.Debug("cannot save the sum of the spool", "why", err)
 	}
 	return nil
+}
+
+// dropSum forgets the sum that a damaged database was held against, unless it can have no other witness.
+func (s *Replica) dropSum(db database) {
+	if !db.isLone() {
+		s.ownSum.CompareAndSwap(db.past, nil)
+	}
 }
 
 // addLatest reads only the records that follow a sum. Whether they are sound is for an examination to say.

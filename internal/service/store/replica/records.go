@@ -43,7 +43,7 @@ type database struct {
 	members []member
 	// Up to the revision compacted, no key has two records. After compacting, none is missing.
 	compacted, compacting int64
-	past                  *ownSum // if it is a lone node's, and that has one
+	past                  *ownSum // which it must still add up to, if any
 }
 
 func openDatabase(v view) (db database, err error) {

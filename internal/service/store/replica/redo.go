@@ -1,6 +1,6 @@
 package replica
 
-// After a crash, a lone node's database may be up to a second ahead of its sum. The witness of that second is
+// After a crash, a node's database may be up to a second ahead of its sum. The witness of that second is
 // the log: done again from the sum's revision, it must leave the keys as the database has them.
 
 import (
@@ -63,6 +63,9 @@ func (f *files) sinceSum() (entries []*raftpb.Entry, whole bool) {
 		if e.GetIndex() > past.Applied && e.GetIndex() <= f.db.applied && e.GetType() == raftpb.EntryNormal {
 			entries = append(entries, e)
 		}
+	}
+	if n := len(entries); n > 0 && !f.db.isLone() && entries[n-1].GetTerm() != f.db.term {
+		return nil, false // a follower may apply what its own log is still taking
 	}
 	return entries, uint64(len(entries)) == f.db.applied-past.Applied
 }

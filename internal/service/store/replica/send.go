@@ -23,6 +23,9 @@ const (
 	slowWitnessWithin = 30 * time.Second
 )
 
+var errUnvouched = errors.New("no other node has checked this node's copy, and it has no sum of its own that it adds up to: " +
+	"start another node, or see \"A damaged disk\" in docs/deploy.md")
+
 // sendSpool makes etcd's request to send its database.
 func (s *Replica) sendSpool(req *http.Request) (*http.Response, error) {
 	if s.raft.Load() == nil {
@@ -76,7 +79,7 @@ func (b provedBody) Read(p []byte) (int, error) {
 
 // proveFor proves all of this node's copy against the voters other than the one that is to have it. While writes
 // commit, some of those are up to date, and are waited for. If none commits, the cluster is down until the spool is sent.
-// It then goes on its own examination and its last sum alone, unless it has been disputed.
+// It then goes if it still adds up to its own sum, and has not been disputed.
 func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 	committing, stalled := context.WithCancel(ctx)
 	defer stalled()
@@ -93,6 +96,10 @@ func (s *Replica) proveFor(ctx context.Context, receiver string) error {
 		s.disputed.Store(false)
 	case err == errDisputed:
 		s.disputed.Store(true)
+	case errors.Is(err, errDamaged):
+		s.dropSum(own.database)
+	case err == errNoWitness && !own.past.covers(own.database):
+		return errUnvouched
 	case err == errNoWitness && !s.disputed.Load():
 		if errors.Is(s.sleep(committing, 3*witnessedWithin), context.Canceled) {
 			return ctx.Err()
