@@ -1,8 +1,26 @@
-# 318: a restore brings back removed editors and void codenames
+# 318: a restore brought back removed editors, ended sign-ins and void codenames
 
-**Still open.** `TestARemovedEditorStaysOutAfterARestore` and `TestAVoidCodenameStaysVoidAfterARestore` show it, and are marked.
+**How it showed.** After a restore, a removed editor's sign-in worked, and a return by a void codename got the history. So did one whose history was withheld.
 
-**The cause.** A removal and a voiding are recorded only in the spool, and a restore is for when every spool is gone.
+**The cause.** Each of those was recorded only in the spool, and a restore is for when every spool is gone.
 
-**No fix was built.** If the bucket is lost too, nothing is left that knows of them. If it survives, each could leave a sealed note there, which a restored cluster reads before it serves.
-That would make a voiding wait for the bucket, and show the bucket's provider when one happens. For editors, a restore could instead void every account, as a revocation does.
+**The fix.** Each leaves a *memo* in the archive, which a restore does not take back, and a restored cell heeds the memos once.
+
+- The editors share one, sealed under the desk's key. It is a copy of the staff with no secrets and no sign-in that works, merged like any other, so it can only shut out.
+  It is written before a removal is confirmed, or else within ten seconds of the archive working again. A restored desk lets nobody in until it has merged it.
+- A source's choice leaves an empty one, by a chore that is saved with the choice. Its name is a hash of the conversation's key, which is now drawn at the beginning.
+  Until the cell has been through them all, each return looks for its own.
+
+**The tests** are `TestWhoeverWasShutOutStaysOutAfterARestore` and `TestASourcesChoicesHoldAfterARestore`.
+
+**The cost.** Just after a restore, sign-ins and returns wait while the archive is down. They do not wait for one with no mark, which may be gone for good.
+An editor who was invited or changed a passphrase since the backup needs a new invitation. Each cell reads the editors' memo every ten seconds, and every deletion now asks the archive to remove segments.
+The bucket's provider sees when accounts change, and when some source makes a choice. A source's memo, of four bytes, is never removed. What a rehearsal on the live bucket does to accounts counts at the next real restore.
+
+**Not chosen.** A memo named after the codename's ID would need no key, but would let whoever has the bucket and a codename see that it had been used.
+
+**Still open,** where the memo is lost too or never got there: `TestARemovedEditorStaysOutThoughTheArchiveIsLostToo` and `TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo` are marked.
+Take two newsrooms that are alike up to a backup, in one of which a codename is then voided, and let both lose every spool and the archive. All that is left of them is the same,
+and the source has erased its folder. So a restore does the same in both: it opens the void codename in one, or shuts out a source who did nothing in the other.
+The same holds for editors, though there the second would cost only invitations. That was not built, since a restore is promised to bring back all that the backup has.
+A backup from before this fix has no key for a conversation that had not been folded, and so cannot find its memos.

@@ -101,7 +101,7 @@ func (d *Desk) accounts(ctx context.Context) (all []account, err error) {
 	entries, err := d.entries(ctx, accountPrefix, "", unlimited)
 	for _, e := range entries {
 		// An account from before a revocation is filed under another key. It is void, since a thief has its secrets.
-		if a := decoded[account](e.Value); !a.Removed && e.Key == d.accountKey(a.Name) {
+		if a := decoded[account](e.Value); a.Hash != nil && e.Key == d.accountKey(a.Name) {
 			all = append(all, a)
 		}
 	}

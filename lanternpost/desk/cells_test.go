@@ -59,10 +59,12 @@ func (c *campus) setCut(cut bool) {
 	}
 }
 
-func openCells(t *testing.T, cells, nodes int) *campus {
+func openCells(t *testing.T, cells, nodes int) *campus { return openCellsOn(t, cells, nodes, nil) }
+
+func openCellsOn(t *testing.T, cells, nodes int, archive newsroom.Archive) *campus {
 	t.Parallel()
 	c := &campus{}
-	var cfg newsroom.Config
+	cfg := newsroom.Config{Archive: archive}
 	cfg.Intake.DialContext = c.dial
 	c.office = &office{Rig: rig.StartCells(t, cells, nodes, cfg), t: t}
 	c.clock.Store(time.Now().UnixNano())

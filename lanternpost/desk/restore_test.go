@@ -1,24 +1,133 @@
 package desk
 
 import (
+	"context"
+	"errors"
 	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/newsroom"
 )
 
-func TestARemovedEditorStaysOutAfterARestore(t *testing.T) {
+// A failingFolder reads nothing while it is down.
+type failingFolder struct {
+	newsroom.Folder
+	down atomic.Bool
+}
+
+func (f *failingFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	if f.down.Load() {
+		return nil, errors.New("it is down")
+	}
+	return f.Folder.Get(ctx, name, n)
+}
+
+// backUp returns a way to restore a node, and open its desk. It waits until the cell has noted its era.
+func (c *campus) backUp(node int) (restore func()) {
+	testnet.Eventually(c.t, "the era is noted", func() bool {
+		e, _ := c.Rooms[node].Node().Get(c.t.Context(), "conversation-era")
+		return e.Value != nil
+	})
+	restoreSpool := c.BackUp(node)
+	return func() {
+		restoreSpool()
+		c.openDesk(node)
+		c.at(node)
+	}
+}
+
+func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
+	folder := &failingFolder{Folder: newsroom.Folder(t.TempDir())}
+	c := openCellsOn(t, 1, 1, folder)
+	ada := c.program("ada", true)
+	removed := c.program("bo", false)
+	signedOut := c.program("cy", false)
+	replaced := c.program("di", false)
+	restore := c.backUp(0)
+
+	invitation := must.Get(Key{1}.Invite("ed", false, c.now()))(t)
+	c.editor("ed", false)
+	ada.want(200, "POST", "/people", url.Values{"remove": {"ed"}})
+	signedOut.want(204, "POST", "/api/logout", nil)
+	c.editor("di", false)
+	folder.down.Store(true)
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	folder.down.Store(false)
+	testnet.Eventually(t, "the memo has caught up", func() bool {
+		memo, _ := c.all[0].readMemo(t.Context())
+		return decoded[account](memo[c.all[0].accountKey("bo")]).Removed
+	})
+
+	folder.down.Store(true)
+	restore()
+	removed.want(503, "GET", "/api/conversations", nil, "restored from a backup")
+	folder.down.Store(false)
+	for _, editor := range []*client{removed, signedOut, replaced} {
+		editor.want(401, "GET", "/api/conversations", nil)
+	}
+	c.pass(time.Minute)
+	removed.login(401, "bo", passphrase, c.code())
+	replaced.login(401, "di", passphrase, c.code())
+	signedOut.login(200, "cy", passphrase, c.code())
+	c.stranger().want(403, "GET", invitation, nil)
+	if people := ada.want(200, "GET", "/people", nil); strings.Contains(people, `value="di"`) || !strings.Contains(people, `value="cy"`) {
+		t.Errorf("the people are %s", people)
+	}
+	c.editor("di", false)
+
+	testnet.Eventually(t, "every memo is heeded", func() bool {
+		wait, err := c.Rooms[0].MemosWait(t.Context())
+		return err == nil && !wait
+	})
+	folder.down.Store(true)
+	c.restart(0)
+	c.at(0)
+	ada.want(200, "GET", "/api/conversations", nil)
+	removed.want(401, "GET", "/api/conversations", nil)
+}
+
+func TestARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
+	c := openCellsOn(t, 2, 1, newsroom.Folder(t.TempDir()))
+	c.program("bo", false)
+	restore := c.backUp(0)
+	bo := c.program("bo", false)
+	restore()
+	bo.want(200, "GET", "/api/conversations", nil)
+	c.at(1)
+	bo.want(200, "GET", "/api/conversations", nil)
+}
+
+// restoreWithoutArchive removes one of two editors after a backup, and loses the archive along with the spool.
+func restoreWithoutArchive(t *testing.T) (kept, removed *client) {
+	folder := t.TempDir() + "/archive"
+	c := openCellsOn(t, 1, 1, newsroom.Folder(folder))
+	kept = c.program("ada", true)
+	removed = c.program("bo", false)
+	testnet.Eventually(t, "the archive is marked", func() bool { return newsroom.CheckMark(t.Context(), nil, c.Dir(0)) != nil })
+	restore := c.backUp(0)
+	kept.want(200, "POST", "/people", url.Values{"remove": {"bo"}})
+	c.Stop(0)
+	must.Succeed(t, os.Rename(folder, folder+"-lost"))
+	restore()
+	return kept, removed
+}
+
+func TestAnArchiveThatIsGoneKeepsNoEditorOutAfterARestore(t *testing.T) {
+	kept, _ := restoreWithoutArchive(t)
+	kept.want(200, "GET", "/api/conversations", nil)
+}
+
+func TestARemovedEditorStaysOutThoughTheArchiveIsLostToo(t *testing.T) {
 	if known.Bug(t, 318) {
 		return
 	}
-	c := openCells(t, 1, 1)
-	ada := c.program("ada", true)
-	bo := c.program("bo", false)
-	restore := c.BackUp(0)
-	ada.do("POST", "/people", url.Values{"remove": {"bo"}})
-	bo.want(401, "GET", "/api/conversations", nil)
-	restore()
-	c.openDesk(0)
-	c.at(0)
-	bo.want(401, "GET", "/api/conversations", nil)
+	_, removed := restoreWithoutArchive(t)
+	removed.want(401, "GET", "/api/conversations", nil)
 }

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.org/wick/intake"
@@ -118,6 +119,7 @@ func (d *Desk) fetchStaff(ctx context.Context, cells *fanout.Cells, limit time.D
 }
 
 // awaitRound returns once this node has made a round that began no longer ago than age, whichever cells answered it.
+// After a restore it waits for the archive's copy too.
 func (d *Desk) awaitRound(ctx context.Context, age time.Duration) error {
 	if d.retired() {
 		return errRetired
@@ -130,7 +132,7 @@ func (d *Desk) awaitRound(ctx context.Context, age time.Duration) error {
 			return ctx.Err()
 		}
 	}
-	return nil
+	return d.awaitMemo(ctx)
 }
 
 // publish replaces an entry of the staff with v, unless it has changed since it was loaded.
@@ -154,6 +156,13 @@ func (d *Desk) void(ctx context.Context, key string, v any) error {
 	if err := d.mergeEntry(ctx, key, encoded(v)); err != nil {
 		return err
 	}
+	var memo sync.WaitGroup
+	defer memo.Wait()
+	memo.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, memoTime)
+		defer cancel()
+		d.updateMemo(ctx) // if that fails, it is done later
+	})
 	_, silent := fanout.Gather(ctx, d.cells.Insisting(), d.cells.Others(), mergeMethod, staff{key: encoded(v)}, voidTime)
 	outwaitChecks()
 	if len(silent) > 0 {

@@ -25,11 +25,15 @@ const (
 	passedOnPatience = time.Second
 )
 
-// A chore is what a document still needs of the archive: choreMove, or else a sweep.
+// A chore is what a document still needs of the archive: one of these, or else a sweep.
 type chore string
 
-// choreMove takes the parts that are in the session's records.
-const choreMove chore = "move"
+const (
+	// choreMove takes the parts that are in the session's records.
+	choreMove chore = "move"
+	// choreMemo puts an empty memo under the name.
+	choreMemo chore = "memo"
+)
 
 // sweep returns the chore that removes all of a name's parts, from the archive and from a session's records, if any.
 func sweep(spool wick.SessionID) chore { return chore(spool.String()) }
@@ -116,6 +120,9 @@ func (n *Newsroom) doChores(ctx context.Context, session wick.SessionID, documen
 func (n *Newsroom) doChore(ctx context.Context, session wick.SessionID, name string, c chore) error {
 	if c == choreMove {
 		return n.moveSpooled(ctx, session, name)
+	}
+	if c == choreMemo {
+		return n.put(ctx, name, 0, nil)
 	}
 	spool, err := wick.ParseSessionID(string(c))
 	if err == nil && spool != (wick.SessionID{}) {

@@ -27,17 +27,18 @@ const (
 
 var lostMethod = intake.SessionMethod[lanternpost.ID, none]("newsroom.lost/1")
 
-// checkLinesOnce checks the lines when the catalogue is whole, unless that has been done in this era.
+// checkLinesOnce checks the lines and heeds the memos when the catalogue is whole, unless that has been done in this era.
 // It goes on until it has succeeded or ctx ends.
 func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) error {
 	era := strconv.FormatUint(n.node.Era(), 16)
+	sound := false // the lines have been checked
 	for pause := minRetry; ; pause = min(2*pause, maxRetry) {
 		checked, err := n.node.Get(ctx, checkedKey)
 		if err == nil && string(checked.Value) == era {
 			n.linesInDoubt.Store(false)
 			return nil
 		}
-		if err == nil {
+		if err == nil && !sound {
 			select {
 			case <-whole:
 			case <-ctx.Done():
@@ -45,7 +46,9 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 			err = n.checkLines(ctx)
 			n.linesInDoubt.Store(false) // even if it has failed, or one session could keep every source out
 			err = errors.Join(err, n.stepUnmended(ctx))
+			sound = err == nil
 		}
+		err = errors.Join(err, n.heedMemos(ctx))
 		if err == nil {
 			err = n.node.Swap(ctx, intake.Entry{Key: checkedKey, Version: checked.Version, Value: []byte(era)})
 		}
@@ -53,7 +56,7 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 			return nil
 		}
 		if pause == maxRetry {
-			n.cfg.Log.Warn("could not look for conversations that a salvage has left out of the inbox, and will try again", "err", err)
+			n.cfg.Log.Warn("could not look for conversations that a salvage has left out of the inbox, or for what a restore has undone, and will try again", "err", err)
 		}
 	}
 }

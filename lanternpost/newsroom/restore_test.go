@@ -1,7 +1,12 @@
 package newsroom_test
 
 import (
+	"context"
 	"errors"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"example.org/wick/internal/rigs/known"
@@ -13,25 +18,94 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-func TestAVoidCodenameStaysVoidAfterARestore(t *testing.T) {
+// An unlistedFolder cannot be listed until it is told to, as one with millions of parts cannot for a long time.
+type unlistedFolder struct {
+	newsroom.Folder
+	listed atomic.Bool
+}
+
+func (f *unlistedFolder) Parts(ctx context.Context) iter.Seq2[newsroom.Part, error] {
+	if !f.listed.Load() {
+		return func(yield func(newsroom.Part, error) bool) { yield(newsroom.Part{}, errors.New("not yet")) }
+	}
+	return f.Folder.Parts(ctx)
+}
+
+// tipAndBackUp has some sources send a tip each, and then takes a backup.
+func tipAndBackUp(t *testing.T, r *rig.Rig, count int) (sources []*rig.Source, restore func()) {
+	watch(t, r.Rooms[0])
+	probeOnce(t, r.Rooms[0])
+	for range count {
+		s := r.Begin()
+		s.Say("tip")
+		must.Succeed(t, s.WaitSent(t.Context()))
+		sources = append(sources, s)
+	}
+	restoreSpool := r.BackUp(0)
+	return sources, func() {
+		restoreSpool()
+		watch(t, r.Rooms[0])
+	}
+}
+
+func awaitMemos(t *testing.T, folder newsroom.Folder, count int) {
+	testnet.Eventually(t, "the archive has the memos", func() bool {
+		memos, _ := filepath.Glob(string(folder) + "/*/*-memo/0")
+		return len(memos) == count
+	})
+}
+
+func comeBack(t *testing.T, r *rig.Rig, s *rig.Source) (*rig.Source, error) {
+	back := r.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
+	return back, back.WaitReady(testservice.Context(t))
+}
+
+func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	sources, restore := tipAndBackUp(t, r, 4)
+	void, withheld, unvisited, plain := sources[0], sources[1], sources[2], sources[3]
+	moved := must.Get(comeBack(t, r, void))(t) // so that the backup has another session than the one that voids
+	must.Succeed(t, errors.Join(moved.Void(ctx), withheld.WithholdHistory(ctx), unvisited.Void(ctx)))
+	awaitMemos(t, folder.Folder, 3)
+	restore()
+
+	if _, err := comeBack(t, r, void); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return by the void codename gives %v", err)
+	}
+	for s, want := range map[*rig.Source]int{withheld: 0, plain: 1} {
+		back := must.Get(comeBack(t, r, s))(t)
+		if history := must.Get(back.History(ctx))(t); len(history) != want {
+			t.Errorf("a return brings %d entries, want %d", len(history), want)
+		}
+	}
+
+	folder.listed.Store(true)
+	testnet.Eventually(t, "every memo is heeded", func() bool {
+		wait, err := r.Rooms[0].MemosWait(ctx)
+		return err == nil && !wait
+	})
+	if _, err := comeBack(t, r, unvisited); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a later return by a void codename gives %v", err)
+	}
+}
+
+func TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo(t *testing.T) {
 	t.Parallel()
 	if known.Bug(t, 318) {
 		return
 	}
-	ctx := testservice.Context(t)
-	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
-	s := r.Begin()
-	s.Say("tip")
-	must.Succeed(t, s.WaitSent(ctx))
-	restore := r.BackUp(0)
-	must.Succeed(t, s.Void(ctx))
-	testnet.Eventually(t, "it is void", func() bool {
-		_, err := r.Rooms[0].Look(ctx, s.ID)
-		return errors.Is(err, newsroom.ErrNotFound)
-	})
+	folder := newsroom.Folder(t.TempDir() + "/archive")
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	sources, restore := tipAndBackUp(t, r, 1)
+	must.Succeed(t, sources[0].Void(testservice.Context(t)))
+	awaitMemos(t, folder, 1)
+	r.Stop(0)
+	must.Succeed(t, os.RemoveAll(string(folder)))
 	restore()
-	back := r.Open(lanternpost.Config{Secret: s.Config.Secret, Return: true})
-	if err := back.WaitReady(ctx); !errors.Is(err, lanternpost.ErrUnknown) {
+	if _, err := comeBack(t, r, sources[0]); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a return by the void codename gives %v", err)
 	}
 }

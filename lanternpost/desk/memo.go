@@ -1,0 +1,111 @@
+package desk
+
+// A restore would bring back the accounts and logins that have ended since its backup. So the archive has one
+// more copy of the staff, in a memo that all cells share, and a restored cell merges that before it lets anyone in.
+// The copy has no secrets and no login that works, so it can only shut out.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http"
+	"strings"
+
+	"example.org/wick/lanternpost/newsroom"
+)
+
+var errMemoWaits = problem{http.StatusServiceUnavailable, "This desk has been restored from a backup, and lets nobody in until it has read who was removed since. " +
+	"That is kept with the documents, in a place that is down. Try again; if this goes on, tell your operator."}
+
+func (k Key) forMemo() newsroom.Key { return newsroom.Key(k.sign("memo", nil)) }
+
+// ending returns a value that outranks all that came before an entry's own, and not that itself. It is nil if there is no need of one.
+func (d *Desk) ending(key string, value []byte) []byte {
+	switch {
+	case strings.HasPrefix(key, accountPrefix):
+		a := decoded[account](value)
+		return encoded(account{Name: a.Name, Removed: a.Removed, Removals: a.Removals, Changed: a.Changed})
+	case strings.HasPrefix(key, loginPrefix):
+		if l := decoded[login](value); l.Ended && d.now().Before(l.Expires) {
+			return value
+		}
+	}
+	return nil
+}
+
+func (d *Desk) readMemo(ctx context.Context) (staff, error) {
+	text, err := d.room.ReadMemo(ctx, d.cfg.Key.forMemo())
+	memo := staff{}
+	json.Unmarshal(text, &memo) // there may be none
+	return memo, err
+}
+
+// updateMemo adds to the memo what it lacks of this cell's copy. Of two nodes that do so at once, one may undo
+// the other's work, until the next time.
+func (d *Desk) updateMemo(ctx context.Context) error {
+	if !d.room.HasArchive() {
+		return nil
+	}
+	old, err := d.readMemo(ctx)
+	if err != nil {
+		return err
+	}
+	here, err := d.staffHere(ctx)
+	if err != nil {
+		return err
+	}
+	memo := staff{}
+	for _, one := range []staff{old, here} {
+		for key, value := range one {
+			if ending := d.ending(key, value); ending != nil {
+				memo[key] = mergeValues(key, memo[key], ending)
+			}
+		}
+	}
+	if maps.EqualFunc(memo, old, bytes.Equal) {
+		return nil
+	}
+	return d.room.WriteMemo(ctx, d.cfg.Key.forMemo(), encoded(memo))
+}
+
+// keepUpdatingMemo makes up for an archive that was down, or has lost the memo. Its probe tells of any failure.
+func (d *Desk) keepUpdatingMemo(ctx context.Context) error {
+	return every(ctx, memoEvery, func() {
+		if d.node.Leads() {
+			d.updateMemo(ctx)
+		}
+	})
+}
+
+// heedMemo merges the memo into this cell's copy, if that has been restored since it last did.
+func (d *Desk) heedMemo(ctx context.Context) error {
+	if d.memoHeeded.Load() {
+		return nil
+	}
+	wait, err := d.room.MemosWait(ctx)
+	if !wait {
+		return err
+	}
+	memo, err := d.readMemo(ctx)
+	if err == nil {
+		_, err = d.merge(ctx, memo)
+	}
+	if err == nil {
+		d.memoHeeded.Store(true)
+	}
+	return err
+}
+
+// awaitMemo is heedMemo, before someone is let in. An archive with no mark may be gone for good, and so keeps nobody out.
+func (d *Desk) awaitMemo(ctx context.Context) error {
+	err := d.heedMemo(ctx)
+	switch {
+	case errors.Is(err, newsroom.ErrOtherArchive):
+		return nil
+	case errors.Is(err, newsroom.ErrArchive):
+		return errMemoWaits
+	}
+	return err
+}
