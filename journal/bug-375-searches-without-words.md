@@ -9,4 +9,4 @@ An editor could also keep any search's words out of the log, by giving a cursor.
 
 **Test.** `TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted`.
 
-**Cost.** That of 319, which is open in part again.
+**Cost.** That of 319.

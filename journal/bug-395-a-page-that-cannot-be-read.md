@@ -4,11 +4,10 @@
 
 **Cause.** A silent cell withheld the words, but a bundle that was lost, or out of reach, did not.
 
-**Fix.** It does now, if its line is among those that are looked through.
+**Fix.** Each cell looks through its whole log, and says whether it could read it all.
 
-**Test.** `TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead`.
+**Tests.** `TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead` and `TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan`.
 
-**Cost.** While a bundle cannot be read, searches of several pages within about a page of the log from it show no words.
+**What failed.** Looking for a lost bundle's line among those near the search. That line has the time of the bundle's oldest event, which may be long before.
 
-**What is left.** A bundle's line has the time of its oldest event. If over a page of readable lines lies between that and the ten minutes that are looked through, it is missed.
-With several cells that is no rare case, since another cell's lines lie between. `TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan` shows it, and is marked. A cell would have to say that a bundle is unreadable apart from its page of lines, which was not tried.
+**Cost.** While any bundle cannot be read, a search of several pages shows its words only to its own editor.

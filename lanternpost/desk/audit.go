@@ -19,8 +19,10 @@ import (
 const (
 	// readingLasts is how long one line of the log covers an editor's reading of a conversation.
 	readingLasts = 10 * time.Minute
-	// pagesApart is how far the log is read for the other pages of a search, in each direction.
-	pagesApart = 10 * time.Minute
+	// findingsTime is how long a cell may look through its log for the other pages of a search, and
+	// maxUnbundling how many bundles a node reads at once for that.
+	findingsTime  = 5 * time.Second
+	maxUnbundling = 16
 	// attemptPatience is how long the line of a failed action waits for the cluster: an election's worth.
 	attemptPatience = 2 * time.Second
 )
@@ -40,6 +42,8 @@ type event struct {
 	DayOnly bool `json:"day_only,omitempty"`
 	// Withheld counts those that this reader is not shown. It is never stored.
 	Withheld int `json:"withheld,omitempty"`
+
+	key string // of its line, once that is read
 }
 
 func (v *visit) from() string {
@@ -162,28 +166,9 @@ func (d *Desk) events(ctx context.Context, after string) (page []event, rest aud
 		if err := json.Unmarshal(line.Value, &page[i]); err != nil {
 			return nil, rest, err
 		}
+		page[i].key = line.Key
 	}
 	return page, rest, nil
-}
-
-// searchPages returns the pages of searches that are among some events, or near them, and whether all there could be read.
-func (d *Desk) searchPages(ctx context.Context, among []event) (pages []event, whole bool, err error) {
-	unpaged := func(e event) bool { return !e.Paged || e.Detail == "" }
-	among = slices.DeleteFunc(slices.Clone(among), unpaged)
-	if len(among) == 0 {
-		return nil, true, nil
-	}
-	after := strings.TrimPrefix(auditKey(among[0].Time.Add(pagesApart)), auditPrefix)
-	end := auditKey(among[len(among)-1].Time.Add(-pagesApart))
-	for after != "" && auditPrefix+after < end {
-		near, rest, err := d.events(ctx, after)
-		if err != nil || len(rest.Silent) > 0 || slices.ContainsFunc(near, func(e event) bool { return e.Action == actionGap }) {
-			return nil, false, err
-		}
-		pages = append(pages, slices.DeleteFunc(near, unpaged)...)
-		after = rest.Next
-	}
-	return pages, true, nil
 }
 
 func (d *Desk) auditPage(v *visit) error {

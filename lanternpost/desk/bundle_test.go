@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -123,14 +122,13 @@ func TestASearchKeepsItsWordsWhileOneOfItsPagesCannotBeRead(t *testing.T) {
 	}
 	withheld("before")
 	must.Succeed(t, folder.Delete(ctx, must.Get(d.bundles(ctx))(t)[0].Key.Name()))
+	d.foldedFindings.Clear()
 	withheld("after")
 }
 
 // The lost bundle begins an hour before the search. Readable lines of that hour, as another cell has, come between.
 func TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan(t *testing.T) {
-	if known.Bug(t, 395) {
-		return
-	}
+	t.Parallel()
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	o := &office{Rig: rig.Start(t, 1, 0, newsroom.Config{Archive: folder}), t: t}
@@ -161,5 +159,6 @@ func TestASearchKeepsItsWordsHoweverLongAgoALostBundleBegan(t *testing.T) {
 	}
 	withheld("before")
 	must.Succeed(t, folder.Delete(ctx, must.Get(d.bundles(ctx))(t)[0].Key.Name()))
+	d.foldedFindings.Clear()
 	withheld("after")
 }

@@ -29,6 +29,7 @@ func (d *Desk) keepSweeping(ctx context.Context) error {
 func (d *Desk) sweep(ctx context.Context) error {
 	d.readings.Clear()
 	d.checks.Clear()
+	defer d.foldedFindings.Clear()
 	d.guessers.prune(d.now())
 	past, sure := d.surelyPast()
 	if !sure {

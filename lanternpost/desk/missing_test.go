@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost/internal/rig"
@@ -133,8 +132,8 @@ func TestASearchOfSeveralPagesSaysThatATipHasMoved(t *testing.T) {
 	}
 }
 
-// searchInTwoPages has an editor find two tips, with a pause between the pages. It returns a reader of the log, and a way to restrict the second tip.
-func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, restrict func()) {
+// searchInTwoPages has an editor find two tips, with a pause between the pages. It returns a reader of the log, and ways to restrict the second tip and to erase it.
+func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, restrict, erase func()) {
 	o := open(t)
 	d := o.desks[0]
 	for range 2 {
@@ -168,13 +167,19 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 			after = rest.Next
 		}
 	}
-	return words, func() {
+	restrict = func() {
 		o.editor("bo", false).want(200, "POST", "/c/"+second.String()+"/restrict", url.Values{})
+		testnet.Eventually(t, "the list has that", func() bool { return !d.catalogue.Card(second).Filing().Admits("ada") })
+	}
+	return words, restrict, func() {
+		must.Succeed(t, o.Rooms[0].Delete(t.Context(), second))
+		testnet.Eventually(t, "it is not listed", func() bool { return d.catalogue.Card(second) == nil })
+		must.Succeed(t, d.redactAudit(t.Context(), o.now()))
 	}
 }
 
 func TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testing.T) {
-	words, restrict := searchInTwoPages(t, 0)
+	words, restrict, _ := searchInTwoPages(t, 0)
 	if n := words(); n != 2 {
 		t.Errorf("%d lines have the words, of two", n)
 	}
@@ -185,13 +190,14 @@ func TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testi
 }
 
 func TestASearchThatIsTakenUpAgainLaterKeepsItsWordsOnEveryPage(t *testing.T) {
-	if known.Bug(t, 319) {
-		return
-	}
-	words, restrict := searchInTwoPages(t, 3*pagesApart)
+	words, restrict, erase := searchInTwoPages(t, 48*time.Hour)
 	restrict()
 	if n := words(); n != 0 {
 		t.Errorf("an administrator reads the words on %d lines", n)
+	}
+	erase()
+	if n := words(); n != 0 {
+		t.Errorf("once it is deleted, an administrator reads the words on %d lines", n)
 	}
 }
 

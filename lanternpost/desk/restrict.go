@@ -82,19 +82,26 @@ func (d *Desk) admitsHere(ctx context.Context, question admission) (admitted []l
 // eventsFor returns a page of the audit log as an administrator may see it. No line is left out, or
 // restricting a conversation would be a way to work unobserved. But a line names a conversation only
 // if its cell says that the reader may see it, and has its detail only if that is so of them all,
-// on every page if it is a search.
+// on every page if it is another editor's search: see series.go.
 func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 	events, rest, err := d.events(v.ctx, after)
 	if err != nil {
 		return nil, rest, err
 	}
-	pages, whole, err := d.searchPages(v.ctx, events)
-	if err != nil {
-		return nil, rest, err
-	}
+	othersPage := func(e event) bool { return e.Paged && e.Detail != "" && e.Editor != v.editor.Name }
+	var wanted []pageName
 	admitted := map[lanternpost.ID]bool{}
-	for _, e := range slices.Concat(events, pages) {
+	for _, e := range events {
+		if othersPage(e) {
+			wanted = append(wanted, nameOfPage(e.key, e))
+		}
 		for _, id := range e.Conversations {
+			admitted[id] = false
+		}
+	}
+	pages, whole := d.findingsOf(v.ctx, wanted)
+	for _, page := range pages {
+		for _, id := range page.Conversations {
 			admitted[id] = false
 		}
 	}
@@ -104,15 +111,12 @@ func (d *Desk) eventsFor(v *visit, after string) ([]event, auditRest, error) {
 			admitted[id] = true
 		}
 	}
-	type search struct{ editor, words string }
-	secret := map[search]bool{}
-	for _, page := range pages {
-		if slices.ContainsFunc(page.Conversations, func(id lanternpost.ID) bool { return !admitted[id] }) {
-			secret[search{page.Editor, page.Detail}] = true
-		}
-	}
+	secret := slices.DeleteFunc(pages, func(page finding) bool {
+		return !page.Deleted && !slices.ContainsFunc(page.Conversations, func(id lanternpost.ID) bool { return !admitted[id] })
+	})
 	for i, e := range events {
-		if e.Paged && (!whole || secret[search{e.Editor, e.Detail}]) {
+		name := nameOfPage(e.key, e)
+		if othersPage(e) && (!whole || slices.ContainsFunc(secret, func(page finding) bool { return page.goesWith(name) })) {
 			events[i].Detail = ""
 		}
 		events[i].withhold(admitted)
