@@ -13,5 +13,9 @@ That cell then refused the bucket as another copy's, and so could neither keep d
 
 **Attacked.** The fix let the live desks accept a rehearsal's own bucket, if the restore onto that had been run twice: see [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md). A reservation now shuts them out once a restored cluster of their cell has come.
 
-**Still open.** The fix of [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md) brought part of this back. If the live bucket lacks `mark-0`, and has had a visit from a restored cluster, a reservation locks the live desks out until `take-over`.
-`TestAnOldVisitLocksNoCellOut` is marked. No fix was tried; `take-over` could remove the note of the visit. It is kept because 191 could lose data.
+That brought part of this back: if the live bucket lost `mark-0`, and had a visit from a restored cluster then or earlier, a reservation locked the live desks out.
+
+**The second fix.** Whoever has the tenancy keeps a spare of it, `mark-N-held`, and no reservation shuts out the cluster that the spare names. It gives no right to delete.
+The tests are `TestAnOldVisitLocksNoCellOut` and `TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy`. It costs each node one more small read a minute.
+
+A bucket that has lost both, and that a restored cluster of the same cell has then used, has the very marks of a rehearsal's own bucket. The live desks refuse it until `take-over`, as 191 requires.

@@ -406,6 +406,24 @@ func TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost(t *testing.T)
 	must.Get(first.Get(ctx, name, 1))(t)
 }
 
+func TestGoingBackToAnArchiveLeavesNothingThereThatWasDeletedMeanwhile(t *testing.T) {
+	if known.Bug(t, 317) {
+		return
+	}
+	ctx := t.Context()
+	first := newsroom.Folder(t.TempDir())
+	second := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: second})
+	name := newsroom.Key{1}.Name()
+	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
+	must.Get(newsroom.Move(ctx, second, first))(t)
+	must.Succeed(t, r.Rooms[0].Remove(ctx, name))
+	must.Get(newsroom.Move(ctx, first, second))(t)
+	if _, err := first.Get(ctx, name, 1); err == nil {
+		t.Error("what the desk has deleted is in its archive")
+	}
+}
+
 func TestAMoveThatIsCutShortAnywhereCanBeRunAgain(t *testing.T) {
 	ctx := t.Context()
 	name := newsroom.Key{1}.Name()
@@ -462,9 +480,7 @@ func TestARestoreLocksNoCellThatItLeavesAloneOutOfTheArchive(t *testing.T) {
 }
 
 func TestAnOldVisitLocksNoCellOut(t *testing.T) {
-	if known.Bug(t, 495) {
-		return
-	}
+	t.Parallel()
 	ctx := t.Context()
 	folder := newsroom.Folder(t.TempDir())
 	must.Succeed(t, folder.Put(ctx, "mark", 0, []byte("lanternpost\n")))
@@ -477,4 +493,25 @@ func TestAnOldVisitLocksNoCellOut(t *testing.T) {
 	must.Succeed(t, folder.Delete(ctx, "mark-0"))
 	must.Succeed(t, newsroom.Reserve(ctx, folder, []wick.Cell{0}))
 	must.Succeed(t, newsroom.CheckMark(ctx, folder, room.Dir()))
+}
+
+func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	folder := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
+	probeOnce(t, r.Rooms[0])
+	live := t.TempDir()
+	must.Succeed(t, os.WriteFile(live+"/archive-is-marked", must.Get(os.ReadFile(r.Dir(0)+"/archive-is-marked"))(t), 0o600))
+	rehearse := r.BackUp(0)
+	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), newsroom.Reserve(ctx, folder, []wick.Cell{0})))
+	rehearse()
+	probeOnce(t, r.Rooms[0])
+	must.Succeed(t, newsroom.CheckMark(ctx, folder, live))
+
+	must.Succeed(t, newsroom.TakeOver(ctx, folder, r.Dir(0)))
+	must.Succeed(t, errors.Join(folder.Delete(ctx, "mark-0"), newsroom.Reserve(ctx, folder, []wick.Cell{0})))
+	if newsroom.CheckMark(ctx, folder, live) == nil {
+		t.Error("desks whose archive was taken over are let back in")
+	}
 }
