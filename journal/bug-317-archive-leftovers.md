@@ -8,10 +8,14 @@
 | What was deleted between two runs of `move` stayed in the new archive. | The last run removes it, if the new archive was empty at the first. | `TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns` |
 | A deletion from a folder that was not mounted counted as done. | The mark is looked for afterwards. | `TestARemovalFromAFolderThatIsNotMountedIsNotDone` |
 | A part that the bucket kept, and denied, outlived its document. | It was already mended: a deletion waits for the mover. | `TestAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument` |
+| With several cells, a restore put back what the cells that it leaves alone had deleted since the backup. | It asks each cell in the backup for its spool, and passes over what one that serves no longer needs. | `TestARestoreBringsBackNothingForACellThatItLeavesAlone` |
+| A backup's folder kept every part that it ever had. | A whole backup takes out what the spool that it replaces needed, and both the new one and the archive lack, unless the folder has any other file. | `TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds` |
 
 Restoring only what the spool is known to need would be simpler, but any gap in that list would then lose data.
 
-**The cost.** A backup lists both archives once more. Each removal takes two more small reads.
+**The cost.** A backup lists both archives once more. Each removal takes two more small reads. A backup reads the earlier spool once more, so a spool that was copied out of the folder by hand no longer finds there what has been deleted since.
+A restore of several cells waits six seconds for those that are empty, and needs temporary room for twice the spools.
 
-**What is left.** With several cells, a restore also puts back what the cells that it leaves alone have deleted since the backup (`TestARestoreBringsBackNothingForACellThatItLeavesAlone`, marked).
-It would have to ask each cell what it needs. A backup's own folder still keeps every part.
+**What is left.** A bucket that is moved back to, and was not emptied as `move` said, keeps what was deleted meanwhile (`TestGoingBackToAnArchiveLeavesNothingThereThatWasDeletedMeanwhile`, marked).
+Removing what its successor lacks was tried, and was bug 136: that may be the only copy of something. It would have to ask the spool, whose desks are stopped by then.
+A cell that is down during a restore gets back all that it had at the backup. A backup's folder keeps what no spool of it ever needed, and what is deleted while it holds a second spool. The keys to all those are gone.

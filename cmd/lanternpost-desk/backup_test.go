@@ -1,6 +1,7 @@
 package main
 
 import (
+	"archive/zip"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -19,22 +20,23 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
 
 // The manual's own test backs a newsroom up and restores it. These have no node, and take the side roads.
-// They share what one newsroom has left: its key, and backups of its spool before and after it kept anything.
+// They share what one newsroom has left: its key, and backups of its spool before it kept anything, then, and once it had deleted all.
 var left struct {
 	sync.Once
-	key, empty, full []byte
-	archive          fstest.MapFS // has a document, a segment of a conversation that is packed, and a bundle
+	key, empty, full, emptied []byte
+	archive                   fstest.MapFS // has a document, a segment of a conversation that is packed, and a bundle
 }
 
 func runNewsroom(t *testing.T) {
@@ -72,6 +74,10 @@ func runNewsroom(t *testing.T) {
 	for _, path := range must.Get(fs.Glob(os.DirFS(folder), "*/*/*"))(t) {
 		left.archive[path] = &fstest.MapFile{Data: must.Get(os.ReadFile(filepath.Join(folder, path)))(t)}
 	}
+
+	must.Succeed(t, room.Delete(ctx, lanternpost.Secret{}.ID()))
+	must.Succeed(t, room.Node().Swap(ctx, intake.Entry{Key: "audit-bundle/1", Version: must.Get(room.Node().Get(ctx, "audit-bundle/1"))(t).Version}))
+	left.emptied = backUp()
 }
 
 // layFolders makes a desk's file for a folder that has a part, old.toml, and one for an empty folder, new.toml.
@@ -272,15 +278,73 @@ func TestARestoreOntoASpoolWithDataBringsBackNothing(t *testing.T) {
 	}
 }
 
+// Each cell has two bundles at the backup, and then deletes one. Cell 0 is lost, and so is the bucket.
 func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
-	if known.Bug(t, 317) {
-		return
-	}
+	ctx := testservice.Context(t)
 	layFolders(t, "old")
-	must.Succeed(t, errors.Join(backUp(t, left.empty, ""), os.RemoveAll("old/mi")))
-	standIn(t, nil, "exit 1") // as for a cell on other machines, which still has its data
-	if (restoreCmd{configArg{"old.toml"}, "backup", false}).Run(t.Context()) == nil || exists("old/mi") {
-		t.Error("what was deleted after the backup is in the archive again, for good")
+	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	must.Succeed(t, os.WriteFile("service.key", must.Get(os.ReadFile(service.Configs[0].Key))(t), 0o600))
+	bundle := func(cell, number int) newsroom.Key { return newsroom.Key{1, byte(cell), byte(number)} }
+	var spool bytes.Buffer
+	var list cells.List
+	several := zip.NewWriter(&spool)
+	for cell, node := range service.Nodes {
+		for number := range 2 {
+			entry := intake.Entry{Key: fmt.Sprint("audit-bundle/", number), Value: must.Get(json.Marshal(map[string]any{"Key": bundle(cell, number)}))(t)}
+			must.Succeed(t, errors.Join(node.Swap(ctx, entry), newsroom.Folder("old").Put(ctx, bundle(cell, number).Name(), 0, nil)))
+		}
+		admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(service.Configs[cell]))(t)))(t)
+		defer admin.Close()
+		must.Succeed(t, admin.Backup(ctx, must.Get(several.Create(fmt.Sprintf(cells.BackupName, cell)))(t)))
+		list = append(list, cells.Cell{Number: uint8(cell), Nodes: []cells.Node{{Address: service.Configs[cell].Cluster}}})
+		deleted := must.Get(node.Get(ctx, "audit-bundle/0"))(t)
+		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: "audit-bundle/0", Version: deleted.Version}))
+	}
+	must.Succeed(t, errors.Join(json.NewEncoder(must.Get(several.Create(backupfile.ListName))(t)).Encode(list), several.Close()))
+	must.Succeed(t, backUp(t, spool.Bytes(), ""))
+	service.Stop(0)
+
+	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(ctx))
+	names := must.Get(newsroom.ListNames(ctx, newsroom.Folder("new")))(t)
+	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false, bundle(1, 1): true} {
+		if names[key.Name()] != want {
+			t.Errorf("bundle %d of cell %d is in the archive: %t", key[2], key[1], !want)
+		}
+	}
+}
+
+func TestABackupGivesUpOnlyWhatNoSpoolOfItsFolderNeeds(t *testing.T) {
+	for name, c := range map[string]struct {
+		gone, needed, otherSpool, kept bool
+	}{
+		"deleted":               {gone: true},
+		"lost":                  {gone: true, needed: true, kept: true},
+		"still in the archive":  {kept: true},
+		"beside an older spool": {gone: true, otherSpool: true, kept: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			layFolders(t, "old")
+			must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
+			must.Succeed(t, os.RemoveAll("old/mi")) // no spool is known to have needed it, so it may be a loss
+			next := left.emptied
+			if c.needed {
+				next = left.full
+			}
+			if c.otherSpool {
+				must.Succeed(t, os.WriteFile("backup/monday", left.full, 0o600))
+			}
+			for path := range left.archive {
+				if c.gone {
+					must.Succeed(t, os.Remove("old/"+path))
+				}
+			}
+			must.Succeed(t, backUp(t, next, ""))
+			for path := range left.archive {
+				if exists("backup/archive/"+path) != c.kept || !exists("backup/archive/mi/minutes/7") {
+					t.Errorf("the folder has %s: %t", path, exists("backup/archive/"+path))
+				}
+			}
+		})
 	}
 }
 

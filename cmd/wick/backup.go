@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	listEntry = "cells.json"
+	listEntry = backupfile.ListName
 	// incompleteSuffix keeps a backup that lacks a cell from replacing one that has it.
 	incompleteSuffix = ".incomplete"
 	zipMagic         = "PK"

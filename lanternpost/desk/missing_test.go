@@ -180,9 +180,7 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 
 func TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted(t *testing.T) {
 	words, restrict, _ := searchInTwoPages(t, 0)
-	if n := words(); n != 2 {
-		t.Errorf("%d lines have the words, of two", n)
-	}
+	testnet.Eventually(t, "both lines have the words", func() bool { return words() == 2 }) // a slow answer withholds them
 	restrict()
 	if n := words(); n != 0 {
 		t.Errorf("an administrator reads the words on %d lines", n)
