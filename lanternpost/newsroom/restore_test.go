@@ -66,7 +66,10 @@ func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
 	folder := &unlistedFolder{Folder: newsroom.Folder(t.TempDir())}
 	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder})
 	sources, restore := tipAndBackUp(t, r, 4)
-	void, withheld, unvisited, plain := sources[0], sources[1], sources[2], sources[3]
+	void := sources[0]
+	withheld := sources[1]
+	unvisited := sources[2]
+	plain := sources[3]
 	moved := must.Get(comeBack(t, r, void))(t) // so that the backup has another session than the one that voids
 	must.Succeed(t, errors.Join(moved.Void(ctx), withheld.WithholdHistory(ctx), unvisited.Void(ctx)))
 	awaitMemos(t, folder.Folder, 3)
