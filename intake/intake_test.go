@@ -455,6 +455,34 @@ func edit(tx *wick.Tx, request []byte) ([]byte, error) {
 	return []byte(strings.Join(tx.Keys(""), " ")), nil
 }
 
+func TestAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Answer: edit})
+	node := s.Nodes[0]
+	id := must.Get(s.Dial(s.Source()))(t).ID()
+	whole := make(chan struct{})
+	told := make(chan intake.Record)
+	go node.WatchLarge(ctx, "log", func(r intake.Record) {
+		select {
+		case told <- r:
+		case <-ctx.Done():
+		}
+	}, func() { close(whole) })
+	<-whole
+	must.Succeed(t, node.CatchUp(ctx, "log"))
+
+	must.Get(node.Call(ctx, id, []byte("log/a=1")))(t)
+	briefly, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	if node.CatchUp(briefly, "log") == nil {
+		t.Error("it has caught up with a record still to tell")
+	}
+	<-told
+	must.Get(node.Call(ctx, id, []byte("head=1")))(t) // of which that watch never hears
+	must.Succeed(t, node.CatchUp(ctx, "log"))
+}
+
 func TestRecordsOutliveTheirSession(t *testing.T) {
 	t.Parallel()
 	ctx := testservice.Context(t)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"iter"
 	"sort"
+	"sync/atomic"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/internal/service/store"
@@ -66,7 +68,14 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 		return err
 	}
 	first := func() error { return n.readVaults(ctx, table, fn) }
+	w := &markedWatch{Spool: n.store, table: table, asked: make(chan struct{}, 1)}
+	n.watches.Store(w, nil)
+	defer n.watches.Delete(w)
 	each := func(e store.Entry) error {
+		if e.Key == "" {
+			w.mark.Store(e.Revision)
+			return nil
+		}
 		r, err := parseRecord(e)
 		if e.Value == nil {
 			r, err = n.afterDeletion(ctx, e)
@@ -76,11 +85,61 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 		}
 		return err
 	}
-	err = followLarge(ctx, n.store, recordSpace+table+"/", first, each, whole)
+	err = followLarge(ctx, w, recordSpace+table+"/", first, each, whole)
 	if errors.Is(err, store.ErrCompacted) {
 		return nil
 	}
 	return err
+}
+
+// A markedWatch is the history that one WatchLarge follows, with marks in it that say how far that has got.
+type markedWatch struct {
+	store.Spool
+	table string
+	asked chan struct{}
+	mark  atomic.Int64 // every change up to this revision has been told
+}
+
+// Watch begins with a mark, since the store gives none until it has changed.
+func (w *markedWatch) Watch(ctx context.Context, prefix string, after int64) iter.Seq2[store.Entry, error] {
+	return func(yield func(store.Entry, error) bool) {
+		if yield(store.Entry{Revision: after}, nil) {
+			w.WatchMarked(ctx, prefix, after, w.asked)(yield)
+		}
+	}
+}
+
+// maxMarkPause is the longest that CatchUp waits before it asks for another mark.
+const maxMarkPause = 50 * time.Millisecond
+
+// CatchUp waits until a [Node.WatchLarge] of a table runs on this node, and each that does has told all that the
+// cell had saved when CatchUp was called. Only then does it mean anything that a watch has not told of a record.
+func (n *Node) CatchUp(ctx context.Context, table string) error {
+	_, revision, err := n.store.Range(ctx, seatsKey, "", 1) // any read tells the revision
+	for pause := time.Millisecond; err == nil && !n.haveTold(table, revision); pause = min(2*pause, maxMarkPause) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// haveTold reports whether a table's watches have all passed a revision, and asks those for a mark that have not.
+func (n *Node) haveTold(table string, revision int64) bool {
+	var passed, behind bool
+	for key := range n.watches.Range {
+		switch w := key.(*markedWatch); {
+		case w.table != table:
+		case w.mark.Load() >= revision:
+			passed = true
+		default:
+			behind = true
+			signal(w.asked)
+		}
+	}
+	return passed && !behind
 }
 
 // AsOfNow waits until this node has all that its cell has saved. In the context that it returns, reads of

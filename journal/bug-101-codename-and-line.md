@@ -18,6 +18,8 @@ Each test failed without its mend.
 **Attacked.** The catalogue follows the store a moment behind. A node whose catalogue lagged by a whole opening, while the beginning's job was held up too, still told a return "unknown".
 It now waits until its catalogue has heard of the return itself, which was saved later. TestANodeWhoseCatalogueLagsTellsNoReturnThatItIsUnknown failed without that.
 
-**What is left.** Such a node can still tell another cell that it has nothing (TestANodeWhoseCatalogueLagsTellsNoOtherCellThatItHasNothing, marked). That needs a way to wait until a watch has caught up.
+**Between cells.** Such a node could still tell another cell, or an editor, that it had nothing. It now first waits until its watch has passed the store's present revision (`intake.Node.CatchUp`),
+which the store marks in the watch when it is asked to. That writes nothing. TestANodeWhoseCatalogueLagsTellsNoOtherCellThatItHasNothing failed without that, and
+TestAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved has the waiting itself. A node that is over 4 s behind answers that it cannot tell, and is asked again.
 
 **Run again.** `scenarios/extra/forgotten-opening.toml` exited 0 on seeds 11 to 15, once each.

@@ -32,6 +32,16 @@ Each test failed without its mend. Plain refusal was not built: TestASilentCellS
 **Cost.** While a cell is silent, a blank conversation whose source is away takes no reply, change or deletion: the request fails after 20 s. With several cells, a node's first change to another cell's
 conversation takes one more call (`newsroom.doubt/1`). A source takes a `welcome` after a beginning, within version 2 of the tip line. A second try waits for the first's cell, or is refused if that is full.
 
-**Still open.** A *return* that meets a blank twin while the cell with the tip is silent brings an empty history, and the tip is later set apart, with its note (TestAReturnBesideABlankTwinBringsTheTipOrWaits, marked).
-An editor who only looks is shown the blank one too. It takes two beginnings under one codename in two cells, which the program now makes only if it is stopped just as its session opens, before it knows the cell.
-To hold such returns up would stall every source that began, said nothing and left. Left to try: have each silent source say that it has heard its hello saved, and hold up only the others.
+## Returns, and editors who only look
+
+A return that met a blank twin brought an empty history, and made it the winner, so that the tip was set apart. That took a silent cell, or only the second before the cells compared.
+An editor who looked was shown the blank one.
+
+Both now wait as a change does. So does a third cell before it sends a return to a blank conversation, since a source is sent on only once.
+TestAReturnBesideABlankTwinBringsTheTipOrWaits and TestAReturnFindsItsTipPastABlankTwin failed without that.
+
+**Cost.** While another cell is silent, a source that began, said nothing and left cannot return, and waits. An editor who opens that conversation is refused after 20 s.
+Its cell cannot tell it from a twin: in both cases it has had one hello and nothing more. One whose first session still answers does not wait (TestAReturnToABlankConversationInUseWaitsForNoOtherCell).
+
+**Not built.** Every silent source could confirm that it had heard its hello saved, and then not be held up. That takes a new frame at each beginning, and a source
+can still be stopped between that and noting that it has begun.

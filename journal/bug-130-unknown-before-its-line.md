@@ -1,3 +1,3 @@
 # 130: a codename was called unknown while its beginning waited for its line
 
-It is one design with [101](bug-101-codename-and-line.md), which has its cause, mend, tests and cost. It is open in part.
+It is one design with [101](bug-101-codename-and-line.md), which has its cause, mend, tests and cost.

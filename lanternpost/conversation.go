@@ -26,7 +26,6 @@ type Config struct {
 	Secret Secret
 	// Return asks for the conversation that the newsroom already has under the
 	// secret, and fails its old session. It matters only if Dir is empty.
-	// Once a return has been given up, wait 6 s before opening again, or its late packets may end the next session.
 	// Without Return, a secret that is taken fails the new session, and the newsroom
 	// keeps what that has delivered apart, where no return will find it.
 	Return bool

@@ -3,6 +3,7 @@ package newsroom_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"slices"
@@ -11,7 +12,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -277,12 +277,7 @@ func TestADeletionBesideABlankTwinHoldsOrIsRefused(t *testing.T) {
 	t.Parallel()
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	ctx := t.Context()
-	givenUp := r.BeginIn(0)
-	givenUp.Close()
-	s := openIn(r, 1, givenUp.Config.Secret, false)
-	s.Say("tip")
-	must.Succeed(t, s.WaitSent(ctx))
-	testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[1].Holds(ctx, s.ID))(t) })
+	s := beginTwice(t, r)
 	r.Stop(1)
 
 	briefly, cancel := context.WithTimeout(ctx, time.Minute)
@@ -296,9 +291,12 @@ func TestADeletionBesideABlankTwinHoldsOrIsRefused(t *testing.T) {
 
 // beginTwice leaves a blank twin in cell 0, and returns the source whose tip is in cell 1. Nothing has yet compared the cells.
 func beginTwice(t *testing.T, r *rig.Rig) *rig.Source {
-	givenUp := r.BeginIn(0)
+	var secret lanternpost.Secret
+	rand.Read(secret[:])
+	givenUp := openIn(r, 0, secret, false) // no editor looks at it, which might hail its source
+	testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[0].Holds(t.Context(), givenUp.ID))(t) })
 	givenUp.Close()
-	s := openIn(r, 1, givenUp.Config.Secret, false)
+	s := openIn(r, 1, secret, false)
 	s.Say("tip")
 	must.Succeed(t, s.WaitSent(t.Context()))
 	testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[1].Holds(t.Context(), s.ID))(t) })
@@ -325,17 +323,41 @@ func TestABlankTwinTakesNoReplyAndNoRestriction(t *testing.T) {
 // Nobody can tell this twin from a conversation whose source began, said nothing, and left.
 func TestAReturnBesideABlankTwinBringsTheTipOrWaits(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 102) {
-		return
-	}
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	ctx := testservice.Context(t)
 	s := beginTwice(t, r)
 	r.Stop(1)
 	back := openIn(r, 0, s.Config.Secret, true)
-	briefly, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	if back.WaitReady(briefly) == nil && len(must.Get(back.History(ctx))(t)) == 0 {
-		t.Error("the source is shown an empty history")
+	if v, err := r.Rooms[0].Look(ctx, s.ID); err == nil { // which takes 20 s
+		t.Errorf("an editor is shown %d entries", v.Entries)
 	}
+	r.Restart(1)
+	must.Succeed(t, back.WaitReady(ctx))
+	if len(must.Get(back.History(ctx))(t)) == 0 {
+		t.Fatal("the source is shown an empty history")
+	}
+	agree(t, r.Rooms[0], back, []string{"tip"}, nil)
+}
+
+// The cells are all up, and have yet to compare their lists.
+func TestAReturnFindsItsTipPastABlankTwin(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 3, 1, newsroom.Config{})
+	ctx := testservice.Context(t)
+	for _, cell := range []wick.Cell{0, 2, 2, 2} { // the third asks both, and either may answer first
+		back := openIn(r, cell, beginTwice(t, r).Config.Secret, true)
+		must.Succeed(t, back.WaitReady(ctx))
+		if len(must.Get(back.History(ctx))(t)) == 0 {
+			t.Errorf("a return by way of cell %d is shown an empty history", cell)
+		}
+	}
+}
+
+// Its source is still there, and so has not given it up.
+func TestAReturnToABlankConversationInUseWaitsForNoOtherCell(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	s := r.BeginIn(0)
+	r.Stop(1)
+	must.Succeed(t, openIn(r, 0, s.Config.Secret, true).WaitReady(testservice.Context(t)))
 }

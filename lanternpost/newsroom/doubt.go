@@ -1,8 +1,9 @@
 package newsroom
 
 // A blank conversation may be what is left of a beginning that its source gave up, before it began again in
-// another cell. Whatever an editor did to it would be confirmed, and miss the one that has the tips. So it is
-// changed only once the other cells have said that they have none, or its source has shown that it is still there.
+// another cell. Whatever an editor did to it would be confirmed, and miss the one that has the tips. A return would find
+// no history, and take the codename from that one. So it is shown, changed or returned to only once the other cells
+// have said that they have none, or its source has shown that it is still there.
 
 import (
 	"context"
@@ -21,7 +22,7 @@ const hailPatience = 20 * time.Second
 // reachToChange is reach, for an attempt that must not meet a blank twin.
 func (n *Newsroom) reachToChange(ctx context.Context, id lanternpost.ID, try attempt) (wick.SessionID, error) {
 	return n.reach(ctx, id, func(session wick.SessionID) error {
-		if err := n.dispelDoubt(ctx, Ref{id, session}); err != nil {
+		if err := n.dispelDoubt(ctx, Ref{id, session}, hailPatience); err != nil {
 			return err
 		}
 		return try(session)
@@ -29,17 +30,19 @@ func (n *Newsroom) reachToChange(ctx context.Context, id lanternpost.ID, try att
 }
 
 // dispelDoubt returns nil if a session is no blank twin, errMoved if it had a twin, and otherwise the cells that did not say.
-func (n *Newsroom) dispelDoubt(ctx context.Context, r Ref) error {
+// It waits so long for those, or for the source. A job does not wait, since it is tried again.
+func (n *Newsroom) dispelDoubt(ctx context.Context, r Ref, wait time.Duration) error {
 	if !n.cells.Several() || n.isUndoubted(r) {
 		return nil
 	}
 	others := slices.DeleteFunc(n.cells.All(), func(cell wick.Cell) bool { return cell == r.Session.Cell() })
-	giveUp := time.Now().Add(hailPatience)
+	giveUp := time.Now().Add(wait)
 	var silent fanout.Silence
 	for patience := fanout.Patience; ; patience = claimPatience {
-		doubted, err := callDoubt.ask(ctx, n, r.Session, len(silent) > 0)
+		hail := len(silent) > 0
+		doubted, err := callDoubt.ask(ctx, n, r.Session, hail)
 		switch {
-		case err != nil && ctx.Err() != nil && len(silent) > 0:
+		case err != nil && ctx.Err() != nil && hail:
 			return silent
 		case err != nil:
 			return err
@@ -58,10 +61,27 @@ func (n *Newsroom) dispelDoubt(ctx context.Context, r Ref) error {
 		if len(silent) == 0 {
 			return nil
 		}
-		if time.Now().After(giveUp) || sleep(ctx, locateAgain) != nil {
+		if hail && time.Now().After(giveUp) || sleep(ctx, locateAgain) != nil {
 			return silent
 		}
 	}
+}
+
+// doubtLine is dispelDoubt, for a return that is about to take a place in a line.
+func (n *Newsroom) doubtLine(ctx context.Context, l line) error {
+	if !n.cells.Several() {
+		return nil
+	}
+	for _, session := range l.sessions {
+		h, err := n.headOf(ctx, session)
+		if err == nil && h.ID == l.id && h.filing() && h.blank() {
+			err = n.dispelDoubt(ctx, Ref{l.id, session}, 0)
+		}
+		if unlessAbsent(err) != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // doubt returns the session's claim if it is blank, and its source has not answered a hail. It hails if it is asked to:

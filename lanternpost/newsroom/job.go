@@ -26,7 +26,8 @@ const (
 type job struct {
 	session  wick.SessionID
 	stage    stage
-	voiding  bool // a codename may be voided just as the stage's other job ends
+	voiding  bool  // a codename may be voided just as the stage's other job ends
+	hail     int64 // and a hail answered just as the job that sent it does
 	document string
 	mover    *wick.Session // each time a node takes a session over is another value
 }

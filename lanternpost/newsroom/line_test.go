@@ -197,9 +197,6 @@ func TestANodeWhoseCatalogueLagsTellsNoReturnThatItIsUnknown(t *testing.T) {
 
 func TestANodeWhoseCatalogueLagsTellsNoOtherCellThatItHasNothing(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 130) {
-		return
-	}
 	r, secret, release := startLaggingRoom(t)
 	defer release()
 	if found, err := r.claimHere(r.ctx, secret.ID()); found == nil && err == nil {
@@ -207,23 +204,56 @@ func TestANodeWhoseCatalogueLagsTellsNoOtherCellThatItHasNothing(t *testing.T) {
 	}
 }
 
-// The source gave a return up, and opened the session that it uses a second later.
+// The source gave a return up, and then opened the session that it uses. The nodes' clocks may say otherwise.
 func TestAReturnThatWasGivenUpAMomentAgoEndsNoLiveSession(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 206) {
-		return
+	for _, later := range []time.Duration{time.Second, -time.Second, -10 * time.Minute, 10 * time.Minute} {
+		t.Run(later.String(), func(t *testing.T) {
+			t.Parallel()
+			r := startLoneRoom(t)
+			late := must.Get(r.service.Dial(r.service.Source()))(t)
+			inUse := r.rawChat(format.Hello{}).Session()
+			release := r.holdJobs()
+			defer release()
+			must.Get(must.Get(late.OpenStream(r.ctx, wick.Interactive))(t).Write(format.Encode(format.Hello{Return: true})))(t)
+			accepted := r.awaitStage(late.ID(), joining).Accepted
+			late.Close()
+			r.edit(inUse.ID(), func(h *head) { h.Accepted = accepted.Add(later) })
+			for range 3 {
+				must.Succeed(t, r.settle(r.ctx, late.ID()))
+			}
+			if v := must.Get(r.Look(r.ctx, format.Hello{}.ID()))(t); v.Session != inUse.ID() || v.Over {
+				t.Errorf("the session in use has lost its conversation: %+v", v.Summary)
+			}
+		})
 	}
+}
+
+// The source answered while another session had the conversation. It gave up before its job went on, and returned again.
+func TestAnAnswerToAHailEndsNoSessionThatOpenedAfterIt(t *testing.T) {
+	t.Parallel()
 	r := startLoneRoom(t)
-	late := must.Get(r.service.Dial(r.service.Source()))(t)
-	const method intake.SessionMethod[none, time.Time] = "test.accepted"
-	method.Serve(r.node, func(tx *wick.Tx, _ none) (time.Time, error) { return intake.Accepted(tx), nil })
-	accepted := must.Get(method.Ask(r.ctx, r.node, late.ID(), none{}))(t)
-	inUse := r.rawChat(format.Hello{}).Session()
-	r.awaitStage(inUse.ID(), live)
-	r.edit(inUse.ID(), func(h *head) { h.Accepted = accepted.Add(time.Second) })
-	must.Get(must.Get(late.OpenStream(r.ctx, wick.Interactive))(t).Write(format.Encode(format.Hello{Return: true})))(t)
-	testnet.Eventually(t, "one of them has failed", func() bool { return late.Err() != nil || inUse.Err() != nil })
-	must.Succeed(t, inUse.Err())
+	var secret lanternpost.Secret
+	r.expectCodename(secret, r.tip(secret))
+	release := r.holdJobs()
+	defer release()
+	answer := func() *lanternpost.Conversation {
+		c := r.dial(secret, true)
+		r.awaitStage(c.Session().ID(), joining)
+		l := must.Get(r.line(r.ctx, secret.ID()))(t)
+		testnet.Eventually(t, "its answer", func() bool { return must.Get(r.isThere(r.ctx, c.Session().ID(), l))(t) })
+		return c
+	}
+	givenUp := answer()
+	givenUp.Close()
+	inUse := answer()
+	must.Succeed(t, r.settle(r.ctx, inUse.Session().ID()))
+	must.Succeed(t, r.settle(r.ctx, inUse.Session().ID()))
+	r.edit(inUse.Session().ID(), func(h *head) { h.Accepted = h.Accepted.Add(-time.Hour) })
+	must.Succeed(t, r.settle(r.ctx, givenUp.Session().ID()))
+	if v := must.Get(r.Look(r.ctx, secret.ID()))(t); v.Session != inUse.Session().ID() || v.Over {
+		t.Errorf("the session in use has lost its conversation: %+v", v.Summary)
+	}
 }
 
 // A full line begins 900,000 conversations a day, and nothing is deleted by default. This counts only their heads.
