@@ -77,28 +77,21 @@ func (n *Newsroom) dropParts(ctx context.Context, session wick.SessionID, prefix
 	return repeat(func(after string) (string, error) { return callDrop.ask(ctx, n, session, dropping{prefix, after}) })
 }
 
-// watchChores starts a job for every chore, until the newsroom closes.
+// watchChores keeps the rota up to date, until the newsroom closes.
 func (n *Newsroom) watchChores() {
 	for {
 		err := n.node.Watch(n.ctx, choreTable, func(r intake.Record) {
-			if r.Value == nil {
-				return
-			}
-			session := r.Session
-			document := strings.TrimPrefix(r.Key, choreKey(""))
-			n.start(job{session: session, document: document}, n.moving, func(ctx context.Context) error {
-				return n.doChores(ctx, session, document)
-			})
+			n.rota.note(choreID{r.Session, strings.TrimPrefix(r.Key, choreKey(""))}, r.Value != nil)
 		})
 		if sleep(n.ctx, maxRetry) != nil {
 			return
 		}
 		n.cfg.Log.Warn("could not watch for the archive's chores, and will try again", "err", err)
+		n.rota.forget()
 	}
 }
 
-// doChores returns nil once a document has no chore. A node that does not own the session keeps
-// looking, in case the owner dies.
+// doChores returns nil once a document has no chore.
 func (n *Newsroom) doChores(ctx context.Context, session wick.SessionID, document string) error {
 	for {
 		noted, err := n.node.Record(ctx, session, choreKey(document))

@@ -14,6 +14,8 @@ const (
 	maxSettling = 128
 	// maxMoving is the most whose documents it moves at once, each with a load or two in memory.
 	maxMoving = 32
+	// maxChores is the most chores that it tries at once, each with a few parts in memory.
+	maxChores = 32
 	// maxFetching is the most returns that it reads the archive for at once, each with a segment in memory.
 	maxFetching = 128
 	// A failing job is tried again after a pause that doubles between these.
@@ -21,24 +23,23 @@ const (
 	maxRetry = 10 * time.Second
 )
 
-// A job is slow work for one session: settling a stage, moving its documents, or one document's chores.
+// A job is slow work for one session: settling a stage, or moving its documents.
 // One that has both a session and a mover fetches history for a return.
 type job struct {
-	session  wick.SessionID
-	stage    stage
-	voiding  bool  // a codename may be voided just as the stage's other job ends
-	hail     int64 // and a hail answered just as the job that sent it does
-	document string
-	mover    *wick.Session // each time a node takes a session over is another value
+	session wick.SessionID
+	stage   stage
+	voiding bool          // a codename may be voided just as the stage's other job ends
+	hail    int64         // and a hail answered just as the job that sent it does
+	mover   *wick.Session // each time a node takes a session over is another value
 }
 
 // start has fn run until it succeeds, holding one of the permits while it does. A
-// mover or a chore that is already running runs once more, since new work may have come.
+// mover that is already running runs once more, since new work may have come.
 func (n *Newsroom) start(j job, permits chan struct{}, fn func(context.Context) error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if _, running := n.jobs[j]; running || n.ctx.Err() != nil {
-		n.jobs[j] = j.mover != nil || j.document != ""
+		n.jobs[j] = j.mover != nil
 		return
 	}
 	n.jobs[j] = false
@@ -68,10 +69,14 @@ func (n *Newsroom) persist(permits chan struct{}, fn func(context.Context) error
 		if err == nil || sleep(n.ctx, pause/2+rand.N(pause/2)) != nil {
 			return
 		}
-		if pause == maxRetry && err != errNotOurs && err != errUnsure {
-			n.complaints.Do(func() { n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err) })
+		if pause == maxRetry && err != errUnsure {
+			n.complain(err)
 		}
 	}
+}
+
+func (n *Newsroom) complain(err error) {
+	n.complaints.Do(func() { n.cfg.Log.Warn("a job keeps failing, and will be tried again", "err", err) })
 }
 
 func (n *Newsroom) again(j job) bool {
@@ -93,7 +98,7 @@ func (n *Newsroom) isMoving(session wick.SessionID) bool {
 	return n.movers[session] > 0
 }
 
-// countMover spares isMoving a search of the jobs, of which a purge makes one for every document. The caller holds n.mu.
+// countMover spares isMoving a search of the jobs. The caller holds n.mu.
 func (n *Newsroom) countMover(j job, change int) {
 	if j.mover == nil {
 		return
