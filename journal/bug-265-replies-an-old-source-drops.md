@@ -5,6 +5,8 @@ an unknown flag for malformed. Such a source would hear nothing while the servic
 
 **The fix.** The session protocol is version 3, so that program is told that it is too old. It has a new sample.
 
-**The test.** `TestNoSourceOfVersionTwoIsSentWhatItCannotRead`, which fails while version 2 is spoken. No program of 2100203 was run.
+**The test.** `TestNoSourceOfVersionTwoIsSentWhatItCannotRead`, which fails while version 2 is spoken.
 
 **The cost.** Lanternpost's sources of 2100203 are turned away too, though a desk never sets those flags.
+
+**Attacked.** 2100203's own `lanternpost` was then run against today's nodes and desk, and said that it is too old. No session of version 2 can be left open, since its spool is refused ([165](bug-165-formats-changed-in-place.md)).

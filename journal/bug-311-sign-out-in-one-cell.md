@@ -9,3 +9,6 @@
 **Test.** The 202s for `/api/logout` and `/logout` in `lanternpost/desk/cells_test.go`.
 
 **Cost.** A cell that is cut off still takes the sign-in until the link heals, as the answer says.
+
+**Attacked.** By reading, against a request that is given up halfway, a cell that fails otherwise than by silence, and a retired cell: each is named, or accepts nobody.
+A sign-out at a cell that had never heard of the sign-in gave way: that is [361](bug-361-signed-out-and-still-signed-in.md).

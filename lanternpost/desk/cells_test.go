@@ -226,6 +226,19 @@ func TestWhateverVoidsALoginNamesTheCellsThatDidNotHear(t *testing.T) {
 	bo.await("/api/conversations", "Bearer TOKEN", true)
 }
 
+func TestABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn(t *testing.T) {
+	c := openCells(t, 2, 1)
+	c.setCut(true)
+	ada := c.editor("ada", true)
+	c.at(1)
+	ada.want(401, "POST", "/logout", url.Values{}, "You are signed out")
+	if ada.header.Get("Clear-Site-Data") == "" {
+		t.Error("its drafts are kept")
+	}
+	c.at(0)
+	ada.want(200, "GET", "/", nil, "<h1>Sign in")
+}
+
 func TestARemovalOutranksWhatTheOtherSideDidMeanwhile(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)
