@@ -14,8 +14,11 @@
 **The tests** are `TestWhoeverWasShutOutStaysOutAfterARestore` and `TestASourcesChoicesHoldAfterARestore`.
 
 **The cost.** Just after a restore, sign-ins and returns wait while the archive is down. They do not wait for one with no mark, which may be gone for good.
-An editor who was invited or changed a passphrase since the backup needs a new invitation. Each cell reads the editors' memo every ten seconds, and every deletion now asks the archive to remove segments.
+An editor who was invited or changed a passphrase since the backup needs a new invitation. Each cell reads the editors' memo every ten seconds.
 The bucket's provider sees when accounts change, and when some source makes a choice. A source's memo, of four bytes, is never removed. What a rehearsal on the live bucket does to accounts counts at the next real restore.
+
+**What failed.** A key had meant that there may be segments, so at first every deletion asked the archive to remove some, which a purge would have felt. The list of seals now says that:
+`TestDeletingWhatWasNeverFoldedAsksNothingOfTheArchive` and `TestAFirstSegmentThatWasNeverListedGoesWithItsConversation`.
 
 **Not chosen.** A memo named after the codename's ID would need no key, but would let whoever has the bucket and a codename see that it had been used.
 

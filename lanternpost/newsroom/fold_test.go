@@ -2,6 +2,7 @@ package newsroom_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -229,4 +230,24 @@ func TestFoldingThroughFailoversAndReturns(t *testing.T) {
 		agree(t, r.Rooms[i%3], c.Source, c.source, c.editor)
 	}
 	t.Logf("%d segments", archive.parts())
+}
+
+// A denyingFolder keeps each part, and says that it has failed.
+type denyingFolder struct{ newsroom.Folder }
+
+func (f denyingFolder) Put(ctx context.Context, name string, n int, part []byte) error {
+	return errors.Join(f.Folder.Put(ctx, name, n, part), errors.New("it has failed"))
+}
+
+func TestAFirstSegmentThatWasNeverListedGoesWithItsConversation(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: denyingFolder{newsroom.Folder(folder)}, FoldAfter: time.Millisecond})
+	watch(t, r.Rooms[0])
+	s := r.Begin()
+	s.Say(strings.Repeat("tip ", 200))
+	testnet.Eventually(t, "the archive has it", func() bool { return len(files(folder)) > 0 })
+	r.Restart(0) // with no Watch, so that nothing is folded any more
+	must.Succeed(t, r.Rooms[0].Delete(t.Context(), s.ID))
+	testnet.Eventually(t, "the archive is empty", func() bool { return len(files(folder)) == 0 })
 }
