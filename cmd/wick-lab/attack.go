@@ -15,6 +15,10 @@ type labAttackCmd struct {
 	Short bool     `help:"Run the short forms that the tests use."`
 	Seed  uint64   `default:"1" help:"Fixes what the simulated attacks draw at random."`
 	JSON  string   `placeholder:"FILE" help:"Also write the results here."`
+
+	Pacing  string `help:"For the pinging attacks: the pacing of the 24 sources under test, default or constant."`
+	Mbit    []int  `help:"For the pinging attacks: the links' speeds down. The default is 2,20,100, side by side."`
+	Minutes int    `help:"How long patient and beat go on. The defaults are 60 and 5."`
 }
 
 func (c *labAttackCmd) Run(ctx context.Context) error {
@@ -29,7 +33,7 @@ func (c *labAttackCmd) Run(ctx context.Context) error {
 	var results []*attack.Result
 	var shortfall error
 	for _, a := range attacks {
-		result, err := a.Mount(ctx, c.Short, c.Seed)
+		result, err := a.In(attack.Town{Pacing: c.Pacing, Mbit: c.Mbit, Minutes: c.Minutes}).Mount(ctx, c.Short, c.Seed)
 		if err != nil {
 			return labFailed(err)
 		}

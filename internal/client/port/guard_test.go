@@ -21,12 +21,13 @@ import (
 )
 
 // A town is five make-believe gateways on pipes, for testing a source's long
-// timers. Its view has no relays, so a source there can never send a packet.
+// timers. Its view has no relays unless asked, and a source there can then never send a packet.
 type town struct {
 	network  *directory.Network
 	gateways map[string]*fakeGateway
 	offline  atomic.Bool  // the source's dials hang
 	slow     atomic.Int64 // nanoseconds before a gateway turns to a new connection
+	uplink   uplink
 	client   *Client
 	choices  atomic.Int64  // changes to the sample's gateways
 	saved    ClientConfig  // what the source has been told to save
@@ -64,7 +65,8 @@ func newTown(t *testing.T) *town {
 	return w
 }
 
-func emptyTown(t *testing.T) *town {
+// emptyTown has a relay that is never dialled in each of layers.
+func emptyTown(t *testing.T, layers ...int) *town {
 	authority := link.NewIdentity()
 	w := &town{
 		network:  &directory.Network{KeyLifetime: time.Hour, Authorities: []directory.Peer{{Identity: authority.Key()}}},
@@ -97,6 +99,8 @@ func emptyTown(t *testing.T) *town {
 						hello, _ := mixnet.ParseHello(body)
 						g.hello.Store(&hello)
 						c.Send(mixnet.FrameDirectory, *g.update.Load())
+					case kind == mixnet.FramePacket:
+						w.uplink.notePacket()
 					case kind == mixnet.FramePull:
 						g.pulls.Add(1)
 					case kind == mixnet.FramePing:
@@ -105,6 +109,11 @@ func emptyTown(t *testing.T) *town {
 				}
 			}, g)
 		})
+	}
+	for _, layer := range layers {
+		n := directory.Node{ID: sphinx.NodeID(len(entries)), Tier: layer, Address: "relay:1", Identity: link.NewIdentity().Key()}
+		entries = append(entries, directory.Entry{Node: n, Status: directory.Working})
+		descriptors[n.Identity] = &directory.Descriptor{Keys: descriptors[entries[0].Identity].Keys}
 	}
 	w.sign = func() []byte {
 		for key, d := range descriptors {
@@ -156,7 +165,7 @@ func (w *town) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	} else {
 		g.pipes <- far
 	}
-	return near, nil
+	return upstream{near, &w.uplink}, nil
 }
 
 // after lets the source try to send for d, and returns the gateways that it then has.

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"net"
@@ -272,6 +273,46 @@ func TestPaddedWayDown(t *testing.T) {
 			c.Send(mixnet.FramePing)
 			r.next(c, mixnet.FramePing)
 		}
+	}
+}
+
+// A timedConn notes when the bulk of a reply, or of padding, has come.
+type timedConn struct {
+	net.Conn
+	bulkAt *time.Time
+}
+
+func (c timedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > mixnet.ReplyFrameSize/3 {
+		*c.bulkAt = time.Now()
+	}
+	return n, err
+}
+
+func TestAnAnswerGoesAtARandomTimeAndEndsOnTheClock(t *testing.T) {
+	r := newRig(t)
+	var bulkAt time.Time
+	timed := link.Endpoint{Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+		c, err := new(net.Dialer).DialContext(ctx, network, address)
+		return timedConn{c, &bulkAt}, err
+	}}
+	c := must.Get(mixnet.Hello{Padded: true}.Open(t.Context(), timed, r.gateway.Peer()))(t)
+	defer c.Close()
+	c.SetReadDeadline(time.Now().Add(5 * time.Minute))
+	var early, late bool
+	for !early || !late {
+		pulled := time.Now()
+		c.Send(mixnet.FramePull)
+		// What the source sends meanwhile must not bring the end.
+		mixnet.QueuePacket(c, r.view.Nodes(0)[0], new(sphinx.Packet))
+		time.AfterFunc(mixnet.PadInterval/4, func() { c.Flush() })
+		r.next(c, mixnet.FramePadding)
+		if time.Since(pulled) < mixnet.PadInterval {
+			t.Fatalf("an answer was whole after %v", time.Since(pulled))
+		}
+		early = early || time.Since(bulkAt) > mixnet.PadInterval
+		late = late || bulkAt.Sub(pulled) > mixnet.PadInterval/2
 	}
 }
 

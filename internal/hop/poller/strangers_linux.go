@@ -104,7 +104,7 @@ func (p *Poller) visit(l *polled) {
 	if l.removed {
 		return
 	}
-	l.conn.Flush()
+	l.conn.Resume()
 	data := p.read(l, strangerRead)
 	if l.removed {
 		return

@@ -41,6 +41,8 @@ type Setting struct {
 	Seed uint64
 	// Dir is an empty folder, which is removed afterwards.
 	Dir string
+	// Town is for the pinging attacks.
+	Town Town
 }
 
 // size returns how much of something to use in this setting.

@@ -4,10 +4,12 @@ package attack
 // for the one whose access link has a queue at the right times.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,15 +27,15 @@ import (
 const (
 	huntVariable = "WICK_ATTACK_HUNT"
 
-	// The sources of one town, by their pacing. The fast ones are the control.
-	steppedSources  = 24
+	// The sources of one town, by their pacing: those under test come first. The fast ones are the control.
+	subjects        = 24
 	fastSources     = 8
 	constantSources = 8
-	// The first so many default ones come by WebSocket, as the page does.
-	webSources = steppedSources / 2
+	// The first so many under test come by WebSocket, as the page does.
+	webSources = subjects / 2
 
-	// luckyShare is two of the default sources. Luck names more than that once in 4,000 runs.
-	luckyShare = 2.0 / steppedSources
+	// luckyShare is two of the sources under test. Luck names more than that once in 4,000 runs.
+	luckyShare = 2.0 / subjects
 	// slowestKept is the slowest link, in Mbit/s down, on which the default pacing is held to a limit.
 	slowestKept = 20
 )
@@ -42,16 +44,41 @@ var pingingAttacks = []Attack{
 	pingingAttack("volleys", "the service hoards blocks, fires them in four volleys, and pings 200 addresses"),
 	pingingAttack("upload", "the service notes when a document of 5 MB arrives, and pings 200 addresses"),
 	pingingAttack("patient", "the service stirs a source and lets it rest by turns, for an hour, and pings 200 addresses"),
+	pingingAttack("beat", "the service only pings 200 addresses, and looks for the beat or the steady load of constant pacing"),
+}
+
+// A Town varies the pinging attacks. Its zero value is their usual form.
+type Town struct {
+	Pacing  string // of the sources under test: one of [Pacings]
+	Mbit    []int  // the links' speeds down; each has a town of its own, and they run side by side
+	Minutes int    // for patient and beat
+}
+
+// Pacings are those that can be put under test.
+var Pacings = map[string]wick.Pacing{"default": wick.Stepped, "constant": wick.Constant}
+
+// In returns the attack as it is run in such a town.
+func (a Attack) In(town Town) Attack {
+	run := a.Run
+	a.Run = func(ctx context.Context, s Setting) ([]Finding, error) {
+		s.Town = town
+		return run(ctx, s)
+	}
+	return a
 }
 
 func pingingAttack(name, title string) Attack {
 	run := func(ctx context.Context, s Setting) ([]Finding, error) {
-		speeds := []int{2, 20, 100}
+		speeds := s.Town.Mbit
+		if len(speeds) == 0 {
+			speeds = []int{2, 20, 100}
+		}
 		findings := make([][]Finding, len(speeds))
 		errs := make([]error, len(speeds))
 		var towns sync.WaitGroup
 		for i, mbit := range speeds {
-			towns.Go(func() { findings[i], errs[i] = hunt{name, mbit, s.Dir}.runApart(ctx) })
+			h := hunt{Attack: name, Mbit: mbit, Pacing: s.Town.Pacing, Minutes: s.Town.Minutes, Dir: s.Dir}
+			towns.Go(func() { findings[i], errs[i] = h.runApart(ctx) })
 		}
 		towns.Wait()
 		return slices.Concat(findings...), errors.Join(errs...)
@@ -61,14 +88,29 @@ func pingingAttack(name, title string) Attack {
 
 // A hunt is one attack on one town. It runs in a process and a network namespace of its own.
 type hunt struct {
-	Attack string
-	Mbit   int
-	Dir    string
+	Attack  string
+	Mbit    int
+	Pacing  string
+	Minutes int
+	Dir     string
+}
+
+// readings returns after how many minutes a patient attack is scored, if it usually lasts for so many.
+func (h hunt) readings(usual int) []int {
+	last := cmp.Or(h.Minutes, usual)
+	return append(slices.DeleteFunc([]int{5, 20}, func(minutes int) bool { return minutes >= last }), last)
 }
 
 func (h hunt) file() string { return filepath.Join(h.Dir, fmt.Sprint(h.Mbit, ".json")) }
 
 func (h hunt) runApart(ctx context.Context) (findings []Finding, err error) {
+	if h.Attack == "beat" {
+		h.Pacing = cmp.Or(h.Pacing, "constant")
+	}
+	h.Pacing = cmp.Or(h.Pacing, "default")
+	if _, known := Pacings[h.Pacing]; !known {
+		return nil, fmt.Errorf("there is no pacing %q: choose among %v", h.Pacing, slices.Sorted(maps.Keys(Pacings)))
+	}
 	process := child.Again(huntVariable, h)
 	out, err := child.RunApart(ctx, process.Env, process.Path, process.Args...)
 	if err != nil {
@@ -81,25 +123,35 @@ func (h hunt) runApart(ctx context.Context) (findings []Finding, err error) {
 // run is the process's part.
 func (h hunt) run() error {
 	return Setting{Dir: h.Dir}.stage(func(t testnet.T) {
-		p := &pursuit{town: newTown(t, h.Mbit), homes: rand.Perm(homes)}
+		p := &pursuit{hunt: h, town: newTown(t, h.Mbit), homes: rand.Perm(homes)}
 		p.spy = newSpy(t, testnet.Options{Relays: 6, Gateways: 4, Web: new(node.Web)})
-		configs := slices.Concat(p.sources(steppedSources, wick.Stepped), p.sources(fastSources, wick.Fast), p.sources(constantSources, wick.Constant))
-		for i := range configs {
-			configs[i].DialContext = dialFrom(addressOf(p.homes[i]))
-			configs[i].Web = i < webSources
+		if h.Attack == "beat" {
+			p.all = p.meet(p.beatConfigs())
+		} else {
+			p.all = p.meet(p.configs(wick.Fast))
 		}
-		p.all = p.meet(configs)
-		plays := map[string]func() []Finding{"volleys": p.volleys, "upload": p.upload, "patient": p.patient}
+		plays := map[string]func() []Finding{"volleys": p.volleys, "upload": p.upload, "patient": p.patient, "beat": p.beat}
 		must.Succeed(t, os.WriteFile(h.file(), must.Get(json.Marshal(plays[h.Attack]()))(t), 0o600))
 	})
 }
 
 // A pursuit is a spy, and its sources in their town.
 type pursuit struct {
+	hunt
 	*spy
 	town  *town
 	all   []*quarry
 	homes []int // by source, for scoring
+}
+
+// configs returns the settings of the town's sources, each in its home.
+func (p *pursuit) configs(control wick.Pacing) []wick.Config {
+	configs := slices.Concat(p.sources(subjects, Pacings[p.Pacing]), p.sources(fastSources, control), p.sources(constantSources, wick.Constant))
+	for i := range configs {
+		configs[i].DialContext = dialFrom(addressOf(p.homes[i]))
+		configs[i].Web = i < webSources
+	}
+	return configs
 }
 
 func (p *pursuit) sleepUntil(at float64) { time.Sleep(duration(at - p.town.now())) }
@@ -162,7 +214,7 @@ func (p *pursuit) upload() []Finding {
 	var uploads sync.WaitGroup
 	for i, q := range p.all {
 		size := 5000 << 10
-		if i >= steppedSources+fastSources {
+		if i >= subjects+fastSources || i < subjects && Pacings[p.Pacing] == wick.Constant {
 			size = 100 << 10 // which takes a constant source about as long
 		}
 		uploads.Go(func() {
@@ -197,7 +249,7 @@ func (p *pursuit) upload() []Finding {
 		from, to := sent(source)
 		return func(at float64) bool { return at > from && at < to }
 	}
-	return slices.Concat(p.judge("by a full link", true, full), p.faint(sending), p.median("a default source's upload", "KiB/s", speeds))
+	return slices.Concat(p.judge("by a full link", true, full), p.faint(sending), p.median("a "+p.Pacing+" source's upload", "KiB/s", speeds))
 }
 
 // patient tosses a coin for each source in each round. On heads it lies to the source, which keeps its
@@ -217,7 +269,7 @@ func (p *pursuit) patient() (findings []Finding) {
 		return func(at float64) bool { return heads[source][int(max(at-began-lag, 0))/round] }
 	}
 	second := 0
-	for _, minutes := range []int{5, 20, 60} {
+	for _, minutes := range p.readings(60) {
 		for ; second < 60*minutes; second++ {
 			p.sleepUntil(began + float64(second))
 			for i, q := range p.all {
@@ -255,7 +307,7 @@ func (p *pursuit) signal(acting activity) []Finding {
 		added[i] = p.town.signal(p.homes[i], acting(i))
 	}
 	web := Finding{What: fmt.Sprintf("%d Mbit/s: the same, by WebSocket", p.town.kbit/1000), Unit: "µs", Success: quantile(added[:webSources], 0.5)}
-	return append(p.median("what a default source adds to a ping", "µs", added), web)
+	return append(p.median("what a "+p.Pacing+" source adds to a ping", "µs", added), web)
 }
 
 // judge takes for each source the home with the best score.
@@ -272,30 +324,30 @@ func (p *pursuit) judge(how string, limited bool, score func(source, home int) f
 		named = append(named, float64(count(rank == 1)))
 	}
 	what := fmt.Sprintf("%d Mbit/s, %s: ", p.town.kbit/1000, how)
-	stepped := Finding{What: what + "default sources named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[:steppedSources])}
-	stepped.Control = &Control{"the default pacing", mean(named[steppedSources:][:fastSources])}
+	stepped := Finding{What: what + p.Pacing + " sources named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[:subjects])}
+	stepped.Control = &Control{"the " + p.Pacing + " pacing", mean(named[subjects:][:fastSources])}
 	if limited && p.town.kbit == slowestKept*1000 {
 		stepped = stepped.within(luckyShare, stepped.Control.Without, stepped.Control.Success)
 	}
 	return []Finding{
 		stepped,
-		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[:steppedSources])},
-		{What: what + "constant sources named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[steppedSources+fastSources:])},
-		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[steppedSources+fastSources:])},
+		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[:subjects])},
+		{What: what + "the eight constant ones named", Unit: "share", Chance: 1.0 / homes, Success: mean(named[subjects+fastSources:])},
+		{What: what + "their rank", Unit: "AUC", Chance: 0.5, Success: mean(ranks[subjects+fastSources:])},
 	}
 }
 
 // effort shows that the attack had the means: an attacker who got no blocks would prove nothing.
 func (p *pursuit) effort(fired []float64) []Finding {
-	if slices.Contains(fired[:steppedSources], 0) || slices.ContainsFunc(p.all, func(q *quarry) bool { return q.session.Err() != nil }) {
+	if slices.Contains(fired[:subjects], 0) || slices.ContainsFunc(p.all, func(q *quarry) bool { return q.session.Err() != nil }) {
 		p.t.Fatal("a source gave the service no blocks to fire, or saw through its lies")
 	}
-	return p.median("fired at a default source", "blocks", fired)
+	return p.median("fired at a "+p.Pacing+" source", "blocks", fired)
 }
 
-// median reports a figure of the default sources, beside that of the fast ones.
+// median reports a figure of the sources under test, beside that of the fast ones.
 func (p *pursuit) median(what, unit string, bySource []float64) []Finding {
-	found := Finding{What: fmt.Sprintf("%d Mbit/s: %s", p.town.kbit/1000, what), Unit: unit, Success: quantile(bySource[:steppedSources], 0.5)}
-	found.Control = &Control{"the default pacing", quantile(bySource[steppedSources:][:fastSources], 0.5)}
+	found := Finding{What: fmt.Sprintf("%d Mbit/s: %s", p.town.kbit/1000, what), Unit: unit, Success: quantile(bySource[:subjects], 0.5)}
+	found.Control = &Control{"the " + p.Pacing + " pacing", quantile(bySource[subjects:][:fastSources], 0.5)}
 	return []Finding{found}
 }

@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -192,6 +193,18 @@ func (s *spy) every(gap time.Duration, do func(n int)) {
 		for n := 0; s.ctx.Err() == nil; n++ {
 			do(n)
 			<-ticker.C
+		}
+	}()
+}
+
+// atRandom is every, with gaps that only average gap.
+func (s *spy) atRandom(gap time.Duration, do func(n int)) {
+	go func() {
+		next := time.Now()
+		for n := 0; s.ctx.Err() == nil; n++ {
+			do(n)
+			next = next.Add(rand.N(2 * gap))
+			time.Sleep(time.Until(next))
 		}
 	}()
 }

@@ -116,7 +116,7 @@ func (w *town) ping(s *spy) {
 	s.t.Cleanup(func() { socket.Close() })
 	stampArrivals(s.t, socket)
 	const turns = 20
-	s.every(time.Second/pingsEachSecond/turns, func(n int) {
+	s.atRandom(time.Second/pingsEachSecond/turns, func(n int) { // a grid would meet only a few phases of a source's clock
 		for home := n % turns; home < homes; home += turns {
 			w.mu.Lock()
 			w.echoes[home] = append(w.echoes[home], echo{w.now(), queueLength, queueLength})

@@ -19,7 +19,7 @@ func TestPingingFindsNoDefaultSourceOnASlowLink(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root, for a network namespace")
 	}
-	for _, f := range must.Get(hunt{"volleys", 2, t.TempDir()}.runApart(t.Context()))(t) {
+	for _, f := range must.Get(hunt{Attack: "volleys", Mbit: 2, Dir: t.TempDir()}.runApart(t.Context()))(t) {
 		if strings.HasSuffix(f.What, "default sources named") && f.Success > luckyShare {
 			t.Errorf("%s: %.2f, where luck gives %.3f", f.What, f.Success, f.Chance)
 		}
