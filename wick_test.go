@@ -209,6 +209,41 @@ func TestConstantPacing(t *testing.T) {
 	testnet.Eventually(t, "the echo, and cover", func() bool { return echoed.Load() == 10 && cover.Load() > 0 })
 }
 
+// A service can bring that about, by filling a disk that was nearly full.
+func TestAConstantSourceThatCannotSaveDoesNotHangUp(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{Handle: testservice.Echo})
+	cfg := s.Source()
+	cfg.Pacing = wick.Constant
+	var writes atomic.Int64
+	cfg.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		c, err := new(net.Dialer).DialContext(ctx, network, address)
+		return countedConn{c, &writes}, err
+	}
+	session := must.Get(s.Dial(cfg))(t)
+	cfg.DialContext = nil
+	must.Get(s.Dial(cfg))(t).Close() // which takes the folder over
+	testnet.Eventually(t, "a save to fail", func() bool {
+		session.Update(t.Context(), func(tx *wick.Tx) error {
+			tx.Put("key", random(8))
+			return nil
+		})
+		return errors.Is(session.Err(), wick.ErrNotSaved)
+	})
+	then := writes.Load()
+	testnet.Eventually(t, "cover", func() bool { return writes.Load() > then+50 })
+}
+
+type countedConn struct {
+	net.Conn
+	writes *atomic.Int64
+}
+
+func (c countedConn) Write(p []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(p)
+}
+
 func TestAddress(t *testing.T) {
 	want := wick.Address(random(32))
 	text := want.String()

@@ -53,6 +53,7 @@ type Conversation struct {
 	session  atomic.Pointer[wick.Session]
 	outdated atomic.Bool
 	links    wick.Links // unless cfg has its own
+	recent   recent
 
 	life     context.Context // ends at Close
 	endLife  context.CancelFunc
@@ -166,20 +167,24 @@ func history(get func(key string) []byte, status wick.Status) ([]Entry, error) {
 	}
 	entries := make([]Entry, h.Entries)
 	for i := range entries {
-		e := &entries[i]
-		if err := json.Unmarshal(get(ledger.Key(i)), e); err != nil {
+		if err := json.Unmarshal(get(ledger.Key(i)), &entries[i]); err != nil {
 			return nil, err
 		}
-		switch e.Kind {
-		case FromSource:
-			e.Delivery = h.Out.Delivery(status, h.Chat, e.Seq)
-		case FromEditor:
-			e.Delivery = wick.DeliverySaved
-		case Upload:
-			h.progress(e, status)
-		}
+		h.noteDelivery(&entries[i], status)
 	}
 	return entries, nil
+}
+
+// noteDelivery sets how far e has got.
+func (h *head) noteDelivery(e *Entry, status wick.Status) {
+	switch e.Kind {
+	case FromSource:
+		e.Delivery = h.Out.Delivery(status, h.Chat, e.Seq)
+	case FromEditor:
+		e.Delivery = wick.DeliverySaved
+	case Upload:
+		h.progress(e, status)
+	}
 }
 
 // Send puts a message on its way, and returns once it is on this disk. It never

@@ -26,7 +26,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/network/mixnet"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -43,9 +42,6 @@ import (
 func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
 	if network := os.Getenv("CLOCK_NETWORK"); network != "" {
 		serveAConstantSource(t, network)
-		return
-	}
-	if known.Sometimes(t, 504) {
 		return
 	}
 	const messages = 200_000
@@ -87,13 +83,13 @@ func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
 	after := watcher.lateness(watch)
 
 	tell := func(late []time.Duration) string {
-		return fmt.Sprintf("%d packets, late by %v at the median, %v at the 90th percentile and %v at most", len(late), late[len(late)/2], late[len(late)*9/10], late[len(late)-1])
+		return fmt.Sprintf("%d pulls, late by %v at the median, %v at the 90th percentile and %v at most", len(late), late[len(late)/2], late[len(late)*9/10], late[len(late)-1])
 	}
 	t.Logf("before: %s\nafter:  %s\n%d messages were still to go", tell(before), tell(after), left.Load())
 	a := after[len(after)*9/10]
 	b := before[len(before)*9/10]
 	if a > 3*b && a > b+2*time.Millisecond {
-		t.Errorf("a watcher of the link sees when the newsroom acted: one packet in ten is late by %v, where it was %v", a, b)
+		t.Errorf("a watcher of the link sees when the newsroom acted: one pull in ten is late by %v, where it was %v", a, b)
 	}
 }
 
@@ -126,7 +122,7 @@ func followThread(ctx context.Context, url string) {
 	}
 }
 
-// A linkWatcher is a SOCKS5 proxy that has the kernel time the packets going up.
+// A linkWatcher is a SOCKS5 proxy that has the kernel time the pulls going up.
 type linkWatcher struct {
 	url string
 
@@ -164,7 +160,7 @@ func (w *linkWatcher) carry(near *net.TCPConn) {
 	raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) })
 	control := make([]byte, 64)
 	stamp := control[unix.CmsgLen(0):]
-	for carried := 0; ; {
+	for {
 		var n int
 		raw.Read(func(fd uintptr) bool {
 			n, _, _, _, err = unix.Recvmsg(int(fd), b, control, 0)
@@ -174,10 +170,8 @@ func (w *linkWatcher) carry(near *net.TCPConn) {
 			return
 		}
 		far.Write(b[:n])
-		// A packet is timed by its end.
-		carried += n
-		if carried >= mixnet.PacketFrameSize {
-			carried = 0
+		// What keeps the clock is a pull, perhaps with the last byte of a packet. The pieces before are longer.
+		if n < 100 {
 			w.mu.Lock()
 			w.times = append(w.times, time.Unix(int64(binary.NativeEndian.Uint64(stamp)), 1000*int64(binary.NativeEndian.Uint32(stamp[8:]))))
 			w.mu.Unlock()
@@ -185,7 +179,7 @@ func (w *linkWatcher) carry(near *net.TCPConn) {
 	}
 }
 
-// lateness watches for so long, and returns how far each packet was behind the clock, least first.
+// lateness watches for so long, and returns how far each pull was behind the clock, least first.
 func (w *linkWatcher) lateness(watch time.Duration) (best []time.Duration) {
 	w.mu.Lock()
 	w.times = nil

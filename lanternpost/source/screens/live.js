@@ -57,16 +57,27 @@ async function followThread(ask) {
   // The thread's own buttons take the draft along, as the screen's others do.
   live.addEventListener("formdata", (event) => event.formData.set("text", compose.text.value));
 
-  const replies = () => live.querySelectorAll(".message:not(.mine)").length;
+  // dropOmitted takes out the older replies that fresh leaves out, or patch would take all that follow them for new.
+  function dropOmitted(fresh) {
+    if (!fresh.querySelector("#omitted")) return;
+    for (const old of replies()) {
+      if (fresh.ownerDocument.getElementById(old.id)) continue;
+      old.previousSibling.remove(); // the line break
+      old.remove();
+    }
+  }
+
+  const replies = () => live.querySelectorAll(".message:not(.mine)");
   let version = "";
   do {
     const text = await ask(version);
     if (text === null || !live.isConnected) return;
     const { body } = new DOMParser().parseFromString(text, "text/html");
-    const before = version ? replies() : Infinity;
+    dropOmitted(body);
+    const before = version ? replies().length : Infinity;
     version = body.dataset.version;
     live.toggleAttribute("data-unsent", "unsent" in body.dataset);
     patch(live, body);
-    if (document.hidden && replies() > before) document.title = "● Lanternpost";
+    if (document.hidden && replies().length > before) document.title = "● Lanternpost";
   } while (version); // the thread that says "not open here" has none
 }
