@@ -68,6 +68,9 @@ var (
 	// ErrClock means that this computer's clock is too far from the network's.
 	ErrClock = errors.New("this computer's clock is too far from the network's: " +
 		"set its date, time and time zone")
+	// ErrSlowLink means that nothing is sent until the person agrees: see [Config.SlowLink].
+	ErrSlowLink = errors.New("this connection is so slow that a service which has a guess at its address can confirm it, " +
+		"so nothing is being sent: use a faster one, or agree to go on")
 	// ErrNetworkDown means that a gateway answers, but has no directory or one with no whole path.
 	ErrNetworkDown = errors.New("the gateways answer, but the network behind them is not working: " +
 		"there is nothing to put right on this computer, so wait, or try later")

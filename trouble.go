@@ -31,6 +31,12 @@ func (s *source) diagnosePath() error {
 	if !s.port.Linked() {
 		return diagnoseLink(s.port.Trouble())
 	}
+	switch held, slow := s.port.HeldBack(); {
+	case held && slow:
+		return ErrSlowLink
+	case held:
+		return nil
+	}
 	v := s.port.View()
 	if v == nil || len(s.port.Mailboxes()) == 0 {
 		return ErrNetworkDown

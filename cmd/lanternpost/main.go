@@ -42,6 +42,7 @@ type newsroom struct {
 	Web     bool   `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
 
 	NewGateways bool `help:"Choose three new gateways, which will learn your internet address. Use this only if yours have been down for days: someone may have taken them down so that you would."`
+	SlowLink    bool `help:"Go on without asking over a connection that is too slow to hide on. A newsroom that has a guess at your internet address could then confirm it."`
 }
 
 // client takes its network from the network file alone, whatever site the link names.
@@ -71,6 +72,9 @@ func (n newsroom) client(dir string, l *words.Language) (*source.Client, error) 
 	client.Web = n.Web
 	if n.NewGateways {
 		client.DrawNewGateways()
+	}
+	if n.SlowLink {
+		client.AcceptSlowLink()
 	}
 	return client, nil
 }

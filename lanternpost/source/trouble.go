@@ -46,6 +46,11 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 		title:  words.New("This computer's clock is wrong"),
 		advice: words.New("It is too far from the network's. Set the date, the time and the time zone."),
 	},
+	wick.ErrSlowLink: {
+		title:   words.New("This connection is too slow to hide you"),
+		advice:  words.New("A newsroom that has a guess at your internet address could confirm it within minutes, whatever the pacing. So nothing is sent unless you agree. If you can, use a faster connection."),
+		details: words.New("It sends less than about 3 Mbit/s. Through Tor or another proxy, it may be the proxy that is slow, and not your own connection."),
+	},
 	wick.ErrNetworkDown: {
 		title:  words.New("The network is not working just now"),
 		advice: justWait,
@@ -79,7 +84,7 @@ func troubled(l *words.Language, trouble error) Connection {
 	if !known {
 		return Connection{Tone: Waiting, Title: l.Say("Not connected"), Advice: l.Say("Lanternpost keeps trying."), Details: trouble.Error()}
 	}
-	c := Connection{Tone: Waiting, Title: said.title.In(l), Advice: said.advice.In(l)}
+	c := Connection{Tone: Waiting, Title: said.title.In(l), Advice: said.advice.In(l), Slow: trouble == wick.ErrSlowLink}
 	if !inBrowser {
 		c.Details = said.details.In(l)
 	}

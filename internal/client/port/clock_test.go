@@ -13,6 +13,8 @@ import (
 
 // An uplink is what all of a source's links share.
 type uplink struct {
+	kbit int // zero for no limit
+
 	mu      sync.Mutex
 	bytes   [25]int               // by the part of the slot in which they left
 	packets map[time.Duration]int // by when in the slot a gateway had them whole
@@ -39,6 +41,9 @@ func (u upstream) Write(p []byte) (int, error) {
 	u.mu.Lock()
 	u.bytes[int(phase())*len(u.bytes)/int(mixnet.PadInterval)] += len(p)
 	u.mu.Unlock()
+	if u.kbit > 0 && len(p) > mixnet.PacketFrameSize { // TLS holds a lock in the handshake, and time would stop
+		time.Sleep(time.Duration(8*len(p)) * time.Millisecond / time.Duration(u.kbit))
+	}
 	return u.Conn.Write(p)
 }
 

@@ -136,6 +136,7 @@ func (w *town) arrive(t *testing.T, saved []directory.Peer) {
 		Gateways: saved,
 		Absences: w.saved.Absences,
 		Padded:   w.saved.Padded,
+		SlowLink: w.saved.SlowLink,
 		Seed:     w.saved.Seed,
 		Dial:     w.dial,
 		OnGateways: func(gateways []directory.Peer, absences map[link.Key]Absence) {

@@ -13,7 +13,7 @@ func (c *Client) SendStubs(v *directory.View, stubs func(gateway sphinx.NodeID) 
 	defer c.mu.Unlock()
 	for _, g := range c.sample {
 		ref, listed := working(v, g.gateway.Identity)
-		if !listed || g.line == nil {
+		if !listed || g.line == nil || c.held.Load() {
 			continue
 		}
 		if g.line.hasStubs && v.Accepts(g.line.stubsBefore) {

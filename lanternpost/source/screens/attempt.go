@@ -101,3 +101,8 @@ func (s *Screens) Wait(ctx context.Context, shown string) {
 		}
 	}
 }
+
+func (s *Screens) acceptSlowLink(context.Context, Form) (string, error) {
+	s.client.AcceptSlowLink()
+	return "", nil
+}

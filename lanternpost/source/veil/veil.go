@@ -4,6 +4,7 @@
 // It promises that:
 //   - nothing is dialled without a stretched codename, which chooses the gateways;
 //   - a conversation that began through a proxy never goes without one;
+//   - nothing goes to a newsroom over a link that is too slow to hide on, until the person agrees;
 //   - a session that replaces another keeps its gateways, and with constant pacing its very connections,
 //     so that a newsroom cannot signal to a watcher by refusing, moving or ending sessions;
 //   - a page can reach no host but its own and the gateways, and only its owner can open the local one (page.go).
@@ -11,6 +12,7 @@ package veil
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +34,17 @@ type Route struct {
 	draw   uint64
 	links  wick.Links
 	padded atomic.Bool // links may be up
+
+	slowMade, slowAccepted sync.Once
+	slow                   chan struct{} // closed by AcceptSlowLink
+}
+
+// AcceptSlowLink records the person's consent to a link that is too slow to hide on. It lasts as long as the Route.
+func (r *Route) AcceptSlowLink() { r.slowAccepted.Do(func() { close(r.slowLink()) }) }
+
+func (r *Route) slowLink() chan struct{} {
+	r.slowMade.Do(func() { r.slow = make(chan struct{}) })
+	return r.slow
 }
 
 // DrawNewGateways records the person's consent to new gateways. Call it before anything else.
@@ -75,7 +88,7 @@ func (r *Route) Open(ctx context.Context, t Terms, v Visit) (*lanternpost.Conver
 		return nil, ErrNeedsProxy
 	}
 	cfg := wick.Config{
-		Network: r.Network, Proxy: r.Proxy, Web: r.Web, GatewayDraw: r.draw, Links: &r.links,
+		Network: r.Network, Proxy: r.Proxy, Web: r.Web, GatewayDraw: r.draw, Links: &r.links, SlowLink: r.slowLink(),
 		Dir: v.Dir, Earlier: v.Earlier, Cell: v.Cell, OnTrouble: v.OnTrouble,
 	}
 	r.padded.Store(t.Constant)

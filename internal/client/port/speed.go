@@ -1,0 +1,108 @@
+package port
+
+// No pacing hides a source on a slow link: its packets hold up a service's pings for long enough to be
+// noticed. So a Client can be asked to send nothing until a link has proved fast, or the person agrees.
+
+import (
+	"context"
+	"math"
+	"net/netip"
+	"time"
+
+	"example.org/wick/internal/client/tether"
+	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/sphinx"
+)
+
+const (
+	// trialPackets fit TCP's first window, so their time does not depend on the distance. They are no more than a
+	// message sends. A longer trial would fill the link, just before a session opens, for pings to find.
+	trialPackets = 3
+	// slowestTrial is what they take at 2.8 Mbit/s. With a gateway's tick as the error, 5 passes and 2 does not.
+	slowestTrial = 40 * time.Millisecond
+	// trialPings are sent alone, and as many behind packets. That is within a gateway's ration.
+	trialPings = 3
+	// trialGap is a gateway's longest tick. A random part of it keeps the pings out of step with that.
+	trialGap = 20 * time.Millisecond
+)
+
+// HeldBack reports whether nothing is being sent for the sake of [ClientConfig.SlowLink], and if so
+// whether a link has been found slow, or is still being timed.
+func (c *Client) HeldBack() (held, slow bool) { return c.held.Load(), c.slow.Load() }
+
+// awaitConsent lets the Client send once the person has agreed.
+func (c *Client) awaitConsent(ctx context.Context) {
+	select {
+	case <-c.cfg.SlowLink:
+		c.release()
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) release() {
+	wasHeld := c.held.Swap(false)
+	if v := c.View(); wasHeld && v != nil && c.cfg.OnView != nil {
+		c.cfg.OnView(v) // since it has Mailboxes now
+	}
+}
+
+// timeLink releases the Client if line is fast. Through a proxy it times the whole way, which is never
+// faster than the source's own link. It must be called by line's reader.
+func (c *Client) timeLink(line *attachment) error {
+	c.timing <- struct{}{}
+	defer func() { <-c.timing }()
+	if !c.held.Load() {
+		return nil
+	}
+	fast, err := c.isFast(line)
+	if fast {
+		c.release()
+	} else if err == nil {
+		c.slow.Store(true)
+	}
+	return err
+}
+
+func (c *Client) isFast(line *attachment) (bool, error) {
+	// The way to a gateway on this computer, or on its own network, is no link that a service could ping.
+	at, _ := netip.ParseAddrPort(line.gateway.Address)
+	if at.Addr().IsLoopback() || at.Addr().IsPrivate() {
+		return true, nil
+	}
+	line.conn.Hurry(true)
+	defer line.conn.Hurry(false)
+	defer line.conn.SetReadDeadline(time.Time{})
+	alone := time.Duration(math.MaxInt64)
+	for range trialPings {
+		took, err := c.timePing(line, 0)
+		if err != nil {
+			return false, err
+		}
+		alone = min(alone, took)
+	}
+	for range trialPings {
+		took, err := c.timePing(line, trialPackets)
+		if err != nil || took-alone <= slowestTrial {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// timePing returns how long a ping takes behind so many packets. They are addressed to the gateway itself, which drops them.
+func (c *Client) timePing(line *attachment, packets int) (time.Duration, error) {
+	time.Sleep(time.Duration(mixnet.Rand.Int64N(int64(trialGap))))
+	gateway, _ := working(c.View(), line.gateway.Identity)
+	for range packets {
+		mixnet.QueuePacket(line.conn, gateway, new(sphinx.Packet))
+	}
+	began := time.Now()
+	line.conn.SetReadDeadline(began.Add(2 * tether.PingPatience))
+	line.conn.Flush() // apart from the ping, since a shaper may let one long write through, and make the next wait
+	err := line.conn.Send(mixnet.FramePing)
+	for kind := link.Kind(0); err == nil && kind != mixnet.FramePing; {
+		kind, err = c.receive(line)
+	}
+	return time.Since(began), err
+}
