@@ -26,6 +26,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/network/mixnet"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -37,13 +38,33 @@ import (
 // docs/promises.md: "Constant pacing never varies, in either direction."
 //
 // At a moment of its choosing, the newsroom sends 200,000 messages of one letter: 800 KB, in 220 replies. The
-// page's program then decodes and draws them all, again and again, in the process that keeps the clock. A
+// page's program files and draws them in the process that keeps the clock. A
 // watcher of the link times the packets. The program has two threads, as on a small laptop.
 func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
 	if network := os.Getenv("CLOCK_NETWORK"); network != "" {
 		serveAConstantSource(t, network)
 		return
 	}
+	before, during, after := watchAFlood(t)
+	b := before[len(before)*9/10]
+	a := max(during[len(during)*9/10], after[len(after)*9/10])
+	if a > 3*b && a > b+2*time.Millisecond {
+		t.Errorf("a watcher of the link sees when the newsroom acted: one pull in ten is late by %v, where it was %v", a, b)
+	}
+}
+
+func TestAFloodOfRepliesHoldsUpNoPullAtAll(t *testing.T) {
+	if known.Sometimes(t, 504) {
+		return
+	}
+	before, during, _ := watchAFlood(t)
+	if a, b := slices.Max(during), slices.Max(before); a > b*3/2+2*time.Millisecond {
+		t.Errorf("a watcher of the link sees when the newsroom acted: a pull is late by %v, where the worst was %v", a, b)
+	}
+}
+
+// watchAFlood returns how late the pulls were, least first.
+func watchAFlood(t *testing.T) (before, during, after []time.Duration) {
 	const messages = 200_000
 	var left atomic.Int64
 	flood := func(tx *wick.Tx) error {
@@ -66,7 +87,7 @@ func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
 		Answer: func(tx *wick.Tx, _ []byte) ([]byte, error) { return nil, flood(tx) },
 	})
 	watcher := watchLink(t)
-	program := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	program := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestANewsroomCannotShakeAConstantSourcesClock$")
 	program.Env = append(os.Environ(), "GOMAXPROCS=2", "CLOCK_NETWORK="+service.Net.NetworkFile,
 		"CLOCK_ADDRESS="+service.Address.String(), "CLOCK_PROXY="+watcher.url, "CLOCK_DIR="+t.TempDir())
 	out := must.Get(program.StdoutPipe())(t)
@@ -76,21 +97,17 @@ func TestANewsroomCannotShakeAConstantSourcesClock(t *testing.T) {
 	go followThread(t.Context(), url)
 
 	const watch = 30 * time.Second
-	before := watcher.lateness(watch)
+	before = watcher.lateness(watch)
 	left.Store(messages)
 	must.Get(service.Nodes[0].Call(t.Context(), *session.Load(), nil))(t)
-	time.Sleep(watch)
-	after := watcher.lateness(watch)
+	during = watcher.lateness(watch)
+	after = watcher.lateness(watch)
 
 	tell := func(late []time.Duration) string {
 		return fmt.Sprintf("%d pulls, late by %v at the median, %v at the 90th percentile and %v at most", len(late), late[len(late)/2], late[len(late)*9/10], late[len(late)-1])
 	}
-	t.Logf("before: %s\nafter:  %s\n%d messages were still to go", tell(before), tell(after), left.Load())
-	a := after[len(after)*9/10]
-	b := before[len(before)*9/10]
-	if a > 3*b && a > b+2*time.Millisecond {
-		t.Errorf("a watcher of the link sees when the newsroom acted: one pull in ten is late by %v, where it was %v", a, b)
-	}
+	t.Logf("before: %s\nduring: %s\nafter:  %s\n%d messages were still to go", tell(before), tell(during), tell(after), left.Load())
+	return before, during, after
 }
 
 // serveAConstantSource is `lanternpost`, once its source has begun with constant pacing.
