@@ -58,7 +58,9 @@ func TestAFloodOfRepliesHoldsUpNoPullAtAll(t *testing.T) {
 		return
 	}
 	before, during, _ := watchAFlood(t)
-	if a, b := slices.Max(during), slices.Max(before); a > b*3/2+2*time.Millisecond {
+	a := slices.Max(during)
+	b := slices.Max(before)
+	if a > b*3/2+2*time.Millisecond {
 		t.Errorf("a watcher of the link sees when the newsroom acted: a pull is late by %v, where the worst was %v", a, b)
 	}
 }
