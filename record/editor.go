@@ -487,7 +487,7 @@ func (b *beat) act() {
 			sleep(3 * r.Float64()) // so that it may have been folded
 			insist(r, desks, e, "POST", api+"/messages", body)
 			e.Op = "clash"
-			body["text"] = "another text"
+			body["text"] = clashText
 			insist(r, desks, e, "POST", api+"/messages", body)
 		}
 	case dice < 18:

@@ -292,6 +292,27 @@ func (f *file) learn() {
 	}
 }
 
+// clashText is sent under an id that is taken.
+const clashText = "another text"
+
+// freed reports whether a clash may have found its id free: each earlier write of that id may have been wiped before it.
+func (f *file) freed(clash *Event) bool {
+	return !slices.ContainsFunc(f.byOp["write"], func(w *Event) bool {
+		return w.good() && w.T < clash.T0 && slices.Contains(w.Toks, clash.Toks[0]) && !f.excused(fact{from: w.T0, known: w.T}, until(clash))
+	})
+}
+
+// clashes returns how many replies with clashText there may be at a time: one for each id that a clash may have found free.
+func (f *file) clashes(by float64) int {
+	ids := map[string]bool{}
+	for _, e := range f.byOp["clash"] {
+		if e.T0 < by && (e.good() || e.open()) && f.freed(e) {
+			ids[e.Toks[0]] = true
+		}
+	}
+	return len(ids)
+}
+
 // sumOf returns the hash of a message, or of a document before it was sealed.
 func (f *file) sumOf(tok string) string {
 	if e := f.offers[tok]; e != nil {
@@ -338,7 +359,7 @@ func (c *court) request(f *file, e *Event) {
 			}
 		}
 	case "clash":
-		c.hold(!e.good() || f.wiped(e.T), "P30 an id was taken with another text", e, e.Toks)
+		c.hold(!e.good() || f.freed(e), "P30 an id was taken with another text", e, e.Toks)
 	case "download":
 		c.hold(f.wiped(e.T) && !e.Final || e.Sums[1] == e.Sums[0] && e.Sums[2] == f.sumOf(e.Toks[0]), "P34 a whole download has other bytes, or does not open", e, e.Toks, e.Sums)
 	case "export":
@@ -374,6 +395,7 @@ func (c *court) thread(f *file, e *Event) {
 	places := map[string][]Entry{}
 	changing := slices.ContainsFunc(f.wipes, func(w wipe) bool { return w.from < e.T && w.until > e.T0 })
 	hidden := false
+	clashes := f.clashes(e.T)
 	last := ""
 	c.hold(len(t.Entries) == t.Length || changing, "P27 a conversation is shorter than its length", e, len(t.Entries), t.Length)
 	for i, entry := range t.Entries {
@@ -385,6 +407,10 @@ func (c *court) thread(f *file, e *Event) {
 		}
 		kind, _ := kindOf(entry.Tok)
 		if entry.Kind == "lost" || entry.Kind == "unavailable" || entry.Deleted || entry.Kind == "note" && kind == 0 {
+			continue
+		}
+		if entry.Kind == "editor" && entry.Sum == sum(clashText) && clashes > 0 {
+			clashes--
 			continue
 		}
 		right := map[byte]string{'m': "source", 'r': "editor", 'n': "note", 'd': "document"}[kind] == entry.Kind
@@ -750,12 +776,17 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 	v := e.View
 	states := map[string][]string{}
 	last := ""
+	clashes := f.clashes(e.T)
 	whole := !v.NoHistory && v.Gap == "" && !f.began("withhold", e.T)
 	c.hold(v.Gap != "lost" || c.faulted("damage", 0, e.T), "P38 a source was told of damage, and there was none", e)
 	for _, item := range v.Items {
 		kind, _ := kindOf(item.Tok)
 		states[item.Tok] = append(states[item.Tok], item.State)
 		c.hold(kind != 'n', "P31 a note reached a source", e, item)
+		if !item.Mine && item.Sum == sum(clashText) && clashes > 0 {
+			clashes--
+			continue
+		}
 		c.hold(f.offers[item.Tok] != nil && item.Mine == (kind == 'm' || kind == 'd') && (kind == 'd' || item.Sum == f.sumOf(item.Tok)), "P28 a source was shown something that was not sent to it", e, item)
 		if kind == 'r' && item.State == "" && !f.wiped(e.T) {
 			c.hold(item.Tok > last || !whole && item.Tok != last, "P28 replies came twice, or out of order", e, last, item.Tok)

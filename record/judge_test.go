@@ -1,6 +1,10 @@
 package main
 
-import "testing"
+import (
+	"maps"
+	"slices"
+	"testing"
+)
 
 // Four messages came early. An editor then looked twice while the archive was down, and was shown the last two.
 func TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem(t *testing.T) {
@@ -29,6 +33,64 @@ func TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem(t *testing.T) {
 			if taken := len(c.findings) == 0; taken != (unread == want) {
 				t.Errorf("with %d read, a count of %d gives %v", read, unread, c.findings)
 			}
+		}
+	}
+}
+
+// A backup begins at 100, and is restored from 200 to 210. An id is written, and then sent with another text, which is read back at 400.
+func TestAClashIsTakenOnlyOnceAndOnlyIfAWipeFreedItsID(t *testing.T) {
+	const tok = "s00r001q00001"
+	refused := []string{"P27", "P28", "P30"}
+	for _, test := range []struct {
+		name    string
+		writes  []float64
+		clashes []float64
+		status  int
+		copies  int
+		broken  []string
+	}{
+		{"the two straddle the restore", []float64{150}, []float64{220}, 200, 1, nil},
+		{"its answer was lost", []float64{150}, []float64{220}, 503, 1, nil},
+		{"a second copy", []float64{150}, []float64{220}, 200, 2, []string{"P27", "P28"}},
+		{"a copy for each try", []float64{150}, []float64{220, 230}, 200, 2, []string{"P27", "P28"}},
+		{"it was refused", []float64{150}, []float64{220}, 409, 1, []string{"P27", "P28"}},
+		{"both are after the restore", []float64{300}, []float64{310}, 200, 1, refused},
+		{"both are before it", []float64{150}, []float64{160}, 200, 1, refused},
+		{"the backup has the id", []float64{50}, []float64{220}, 200, 1, refused},
+		{"the id was taken again", []float64{150, 215}, []float64{220}, 200, 1, refused},
+	} {
+		c := &court{files: map[string]*file{"faults": {}}, findings: map[string][]string{}, checks: map[string]int{}}
+		c.events = []*Event{{Kind: "fault", Op: "backup", T0: 100, T: 101}, {Kind: "fault", Op: "disaster", T0: 200, T: 210}}
+		ask := func(op string, at float64, status int) *Event {
+			e := &Event{Kind: "editor", Op: op, Src: "s00", T0: at, T: at + 1, Status: status, Toks: []string{tok}, Sums: []string{"first"}}
+			c.events = append(c.events, e)
+			return e
+		}
+		for _, at := range test.writes {
+			ask("write", at, 200)
+		}
+		for _, at := range test.clashes {
+			ask("clash", at, test.status)
+		}
+		c.gather()
+		f := c.files["s00"]
+		f.facts = nil // what became of the first text is not at issue
+		last := &Event{T0: 400, T: 401, Thread: &Thread{Row: Row{Length: test.copies}}, View: new(View)}
+		for pos := range test.copies {
+			last.Thread.Entries = append(last.Thread.Entries, Entry{Kind: "editor", Tok: tokenOf(clashText), Sum: sum(clashText), Pos: pos})
+			last.View.Items = append(last.View.Items, Item{Tok: tokenOf(clashText), Sum: sum(clashText)})
+		}
+		for _, clash := range f.byOp["clash"] {
+			c.request(f, clash)
+		}
+		c.thread(f, last)
+		c.screen(f, last, nil)
+		var broken []string
+		for _, rule := range slices.Sorted(maps.Keys(c.findings)) {
+			broken = append(broken, rule[:3])
+		}
+		if !slices.Equal(broken, test.broken) {
+			t.Errorf("%s: want %v, and found %v", test.name, test.broken, c.findings)
 		}
 	}
 }
