@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
@@ -71,7 +72,14 @@ func TestATipThatCouldNotBeShownStaysUnread(t *testing.T) {
 	c, archive, s := foldedTip(t)
 	ada := c.program("ada", true)
 	archive.fault.Store(new(errors.New("down")))
-	ada.want(200, "GET", "/c/"+s.ID.String(), nil, "unavailable")
+	ada.want(503, "GET", "/c/"+s.ID.String(), nil, "unavailable", "<textarea")
+	refresh := must.Get(http.NewRequest("GET", c.urls[0]+"/c/"+s.ID.String(), nil))(t)
+	refresh.Header.Set("Live", "1")
+	live := must.Get(ada.http.Do(refresh))(t)
+	live.Body.Close()
+	if live.StatusCode != 200 {
+		t.Errorf("an open page cannot be kept up to date: %s", live.Status)
+	}
 	if v := must.Get(c.Rooms[0].Look(t.Context(), s.ID))(t); v.Unread("ada") == 0 || !v.TakenUp() {
 		t.Errorf("it has %d unread, and is kept from a purge: %t", v.Unread("ada"), v.TakenUp())
 	}
