@@ -153,8 +153,8 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if err := d.record(v, "set up an account", ""); err != nil {
 		return err
 	}
-	err = d.publish(v.ctx, e, a)
-	if errors.Is(err, intake.ErrConflict) {
+	stands, err := d.publishSignIn(v.ctx, e, *a)
+	if errors.Is(err, intake.ErrConflict) || err == nil && !stands {
 		err = errInvitation
 	}
 	if err == nil && old.Hash != nil {

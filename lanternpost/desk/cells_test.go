@@ -239,6 +239,28 @@ func TestABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn(t *testing.T) {
 	ada.want(200, "GET", "/", nil, "<h1>Sign in")
 }
 
+// The other cell has just taken each, and has yet to tell of it. A round may bring the news in time, so there are several tries.
+func TestACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce(t *testing.T) {
+	c := openCells(t, 2, 1)
+	c.editor("ada", true)
+	other := c.all[1]
+	for i := range 3 {
+		c.pass(time.Minute)
+		later := c.now().Add(time.Millisecond)
+		ada, e, err := c.all[0].account(t.Context(), "ada")
+		must.Succeed(t, err)
+		ada.noteSignIn(later, c.now().Unix()/codePeriod, "elsewhere")
+		must.Succeed(t, other.mergeEntry(t.Context(), e.Key, encoded(ada)))
+		c.stranger().want(401, "POST", "/api/login", map[string]string{"name": "ada", "passphrase": passphrase, "code": c.code()})
+
+		ada.Name = fmt.Sprint("bo", i)
+		ada.Changed = later
+		invitation := must.Get(Key{1}.Invite(ada.Name, false, c.now()))(t)
+		must.Succeed(t, other.mergeEntry(t.Context(), other.accountKey(ada.Name), encoded(ada)))
+		c.stranger().want(403, "POST", invitation, url.Values{"passphrase": {passphrase}, "secret": {secret}, "code": {c.code()}})
+	}
+}
+
 func TestARemovalOutranksWhatTheOtherSideDidMeanwhile(t *testing.T) {
 	c := openCells(t, 2, 1)
 	ada := c.program("ada", true)

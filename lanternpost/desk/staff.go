@@ -145,6 +145,19 @@ func (d *Desk) publish(ctx context.Context, e intake.Entry, v any) error {
 	return nil
 }
 
+// publishSignIn is publish for an account that has just taken a code. Another cell may have taken it, or the same invitation,
+// at the same moment. Each has saved before it asks the others, so at least one sees both, and only the higher in rank stands.
+func (d *Desk) publishSignIn(ctx context.Context, e intake.Entry, a account) (stands bool, err error) {
+	if err := d.publish(ctx, e, a); err != nil || !d.cells.Several() {
+		return err == nil, err
+	}
+	if _, err := d.fetchStaff(ctx, d.cells, fanout.Patience); err != nil {
+		return false, err
+	}
+	latest, _, err := d.account(ctx, a.Name)
+	return latest.LastLogin.Equal(a.LastLogin) && bytes.Equal(latest.Salt, a.Salt), err
+}
+
 // publishOver is publish for a value that outranks whatever is there.
 func (d *Desk) publishOver(ctx context.Context, key string, v any) error {
 	fanout.Gather(ctx, d.cells, d.cells.Others(), mergeMethod, staff{key: encoded(v)}, fanout.Patience)
@@ -222,10 +235,10 @@ func mergeValues(key string, a, b []byte) []byte {
 }
 
 // rank puts a removal above every setting-up that did not know of it, however late that was: an administrator
-// could else outlive his removal in a cell that is cut off. Then comes the later change, the later code, and the most failures since.
+// could else outlive his removal in a cell that is cut off. Then comes the later change, the later code, its later use, and the most failures since.
 func (a account) rank(b account) int {
 	return cmp.Or(cmp.Compare(a.Removals, b.Removals), a.Changed.Compare(b.Changed), compareBools(a.Removed, b.Removed),
-		bytes.Compare(a.Salt, b.Salt), cmp.Compare(a.Step, b.Step), cmp.Compare(a.Failures, b.Failures))
+		bytes.Compare(a.Salt, b.Salt), cmp.Compare(a.Step, b.Step), a.LastLogin.Compare(b.LastLogin), cmp.Compare(a.Failures, b.Failures))
 }
 
 func compareBools(a, b bool) int {
