@@ -64,7 +64,7 @@ func TestOnlyThePublicAPIIsImported(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailedKeepTheirShapes(t *testing.T) {
-	for seed, like := range map[uint64]uint64{378: 18, 1120: 1015, 1531: 1006, 2027: 2001, 2520: 2013} {
+	for seed, like := range map[uint64]uint64{378: 18, 1120: 1015, 1531: 1006, 2027: 2001, 2520: 2013, 12000: 7005, 20061: 1001, 20108: 1} {
 		want := shapeOf(like).String()
 		if got := shapeOf(seed).String(); got != want {
 			t.Errorf("seed %d is %q, and was %q", seed, got, want)

@@ -26,7 +26,9 @@ const (
 	lossKnob   = 16 // the percentage of its packets that it loses
 	hurryKnob  = 24 // if not zero, chores that come round every five minutes or more come thirty times as often; from 2, old files go too
 	replayKnob = 32 // the percentage of its packets that it follows with an old one
-	knobsSize  = 40
+	errorKnob  = 40 // the percentage of its writes and syncs that fail
+	tearKnob   = 48 // the percentage of its writes that are torn, by a power cut in their midst
+	knobsSize  = 56
 )
 
 // diskSize is enough for an intake node not to push back.

@@ -57,6 +57,7 @@ type planCmd struct {
 	Capacity    int           `default:"64"`
 	Hold        time.Duration `default:"100ms"`
 	KeyLifetime time.Duration `default:"1m"`
+	KeepDays    int           `default:"90"`
 }
 
 // A plan is what the check's programs need to know beyond the nodes' files.
@@ -216,8 +217,8 @@ func nodeBeside(wick string) string { return wick + "-node" }
 func deskBeside(wick string) string { return strings.TrimSuffix(wick, "wick") + "lanternpost-desk" }
 
 func (c *planCmd) deskFile(i int) string {
-	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\nkeep_days = 90\nfold_seconds = 1\n",
-		i, above(c.Intake[i], deskPort))
+	file := fmt.Sprintf("intake = \"intake-%[1]d.toml\"\ncertificate = \"desk-%[1]d.crt\"\ncertificate_key = \"desk-%[1]d.key\"\nlisten = %q\nkeep_days = %d\nfold_seconds = 1\n",
+		i, above(c.Intake[i], deskPort), c.KeepDays)
 	switch {
 	case c.Bucket != "":
 		file += fmt.Sprintf("[bucket]\nurl = \"http://%s/%s\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n", c.Bucket, bucketName)

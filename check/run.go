@@ -37,7 +37,7 @@ type load struct {
 }
 
 type runCmd struct {
-	Seeds []string `arg:"" default:"5001-5010,7001-7005,2001-2017,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
+	Seeds []string `arg:"" default:"30001-30007,5001-5010,7001-7005,2001-2017,1001-1015,31-60,1-30" help:"Numbers, or ranges such as 31-60."`
 	Out   string   `default:"out/check" help:"Where to leave each seed's records and logs."`
 	Bin   string   `help:"A folder that 'check build' made. With it, neither Go nor the repository is needed."`
 	Side  int      `default:"${side}" help:"How many seeds to run side by side."`
@@ -196,7 +196,7 @@ func (w *world) create(capacity int) (err error) {
 		Dir: w.mark.Plan, Wick: w.mark.Wick, Spool: w.scratch, Work: w.work, Capacity: capacity, Hold: 100 * time.Millisecond, KeyLifetime: cmp.Or(w.trial.keyLifetime, time.Minute),
 		Authority: add("authority", 3), Layer1: add("relay1", 2), Layer2: add("relay2", 2), Layer3: add("relay3", 2),
 		Gateway: add("gateway", 3), Intake: add("intake", max(w.cells*w.nodes, w.trial.machines)),
-		Founders: w.nodes, Settings: w.trial.settings, Terse: w.trial.light,
+		Founders: w.nodes, Settings: w.trial.settings, Terse: w.trial.light, KeepDays: cmp.Or(w.trial.keepDays, 90),
 		Cells: w.cells, LateCell: w.trial.lateCell, Certified: w.full, Sealed: w.full && w.work == tipsWork,
 	}
 	for i, m := range w.find("intake") {

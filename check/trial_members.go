@@ -232,7 +232,9 @@ func (o *operator) copyDisks(name string) {
 			disk.life = o.lives[m]
 			disk.alone = len(without(o.members(), o.newcomers...)) == 1 && len(o.members()) < 3
 		}
+		m.busy.Lock()
 		o.copyDisk(m, disk.path)
+		m.busy.Unlock()
 		at.disks[m] = disk
 	}
 	o.moments = append(o.moments, at)
