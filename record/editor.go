@@ -115,6 +115,11 @@ func asText(text *string) func(*http.Response) error {
 	return func(r *http.Response) error {
 		b, err := io.ReadAll(r.Body)
 		*text = string(b)
+		if strings.Contains(*text, " <b> ") {
+			note(Event{Kind: "markup", Op: "as it was sent", Arg: r.Request.URL.Path})
+		} else if strings.Contains(*text, " &lt;b&gt; ") {
+			note(Event{Kind: "markup", Op: "escaped"})
+		}
 		return err
 	}
 }
@@ -145,8 +150,6 @@ func (w *world) hire(name string) error {
 	}
 	link, err := url.Parse(sh(n.etc, args...))
 	must(err)
-	const secret = "JBSWY3DPEHPK3PXPJBSWY3DPEHPK3PXP"
-	const passphrase = "a long enough passphrase"
 	step := time.Now().Unix() / 30
 	var e Event
 	var login struct{ Token string }

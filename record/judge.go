@@ -40,6 +40,7 @@ type file struct {
 	byOp     map[string][]*Event
 	facts    []fact
 	wipes    []wipe
+	cleared  []*Event          // the purges and the like among those
 	offers   map[string]*Event // the first try of each token
 }
 
@@ -120,7 +121,8 @@ func (f *file) possible(e *Event, is func(*Event) bool) (may []*Event) {
 			}
 		}
 	}
-	if settled == 0 || f.restored(settled, e.T) && len(f.owed(e.T0, e.T)) == 0 {
+	cleared := slices.ContainsFunc(f.cleared, func(s *Event) bool { return s.T0 < e.T && until(s) >= settled })
+	if settled == 0 || cleared || f.restored(settled, e.T) && len(f.owed(e.T0, e.T)) == 0 {
 		may = append(may, nil)
 	}
 	for _, s := range sets {
@@ -186,6 +188,7 @@ func judge(events []*Event) (status int) {
 			c.ending(f)
 		}
 	}
+	c.chores()
 	return c.verdict()
 }
 
@@ -240,6 +243,7 @@ func (c *court) gather() {
 				}
 			}
 		}
+		c.noteClearances(f)
 		f.learn()
 	}
 }

@@ -29,6 +29,7 @@ type shape struct {
 	storm, between      float64 // its seconds, and the mean seconds between faults
 	returns             float64 // scales how often sources change device
 	restore, rot, twins bool
+	chores              bool
 	oneCell             bool  // is all that a disaster takes
 	large               int64 // the size of one more document
 }
@@ -36,7 +37,18 @@ type shape struct {
 // slowness keeps the record of a long storm small.
 func (s shape) slowness() float64 { return max(1, s.storm/400) }
 
+// arrivals is the mean of the seconds before one of the crowd comes.
+func (s shape) arrivals() float64 {
+	if s.chores {
+		return s.storm * 0.4
+	}
+	return s.storm / 10 * float64(s.cells*s.cells)
+}
+
 var shapes = []string{"three", "cells", "lone", "restore", "full", "damage", "cells-restore", "large", "lone-restore", "spool", "twins"}
+
+// namedShapes run only when they are asked for, so that each seed keeps its shape.
+var namedShapes = []string{"chores", "cells-chores"}
 
 func shapeOf(name string, r *rand.Rand) shape {
 	s := shape{name: name, cells: 1, nodesPerCell: 3, archive: "bucket", fold: pick(r, []int{1, 2, 5, 20}), sources: 12, crowd: 48, storm: 170, between: 3 + 3*r.Float64(), returns: 1}
@@ -50,6 +62,10 @@ func shapeOf(name string, r *rand.Rand) shape {
 	}
 	s.restore = strings.HasSuffix(name, "restore")
 	switch name {
+	case "chores", "cells-chores":
+		s.chores = true
+		s.sources = 4
+		s.crowd = 90
 	case "full":
 		s.admit = 36
 		s.crowd = 40
@@ -78,8 +94,8 @@ func shapeOf(name string, r *rand.Rand) shape {
 		s.between = 0
 		s.storm = 0
 	}
-	if !slices.Contains(shapes, name) {
-		must(fmt.Errorf("the shapes are %v", shapes))
+	if all := slices.Concat(shapes, namedShapes); !slices.Contains(all, name) {
+		must(fmt.Errorf("the shapes are %v", all))
 	}
 	if seconds, err := strconv.Atoi(os.Getenv("STORM")); err == nil {
 		s.storm = float64(seconds)
@@ -130,7 +146,11 @@ func run(dir string, seed uint64, name string) {
 	w.oneCell = w.restore && seed%2 == 0
 	note(Event{Kind: "mark", Op: "shape", Arg: fmt.Sprintf("seed %d %+v", seed, w.shape), Pos: []int{w.cells, w.nodesPerCell, w.admit}})
 	w.build()
-	for _, name := range slices.Concat(staff, guests) {
+	accounts := slices.Concat(staff, guests)
+	if w.chores {
+		accounts = slices.Concat(accounts, racers, []string{besieged})
+	}
+	for _, name := range accounts {
 		var err error
 		within(60, func() bool { err = w.hire(name); return err == nil })
 		must(err)
@@ -161,12 +181,15 @@ func run(dir string, seed uint64, name string) {
 	for i, n := range w.desks {
 		work.Go(func() { w.browse(dice(400+i), n) })
 	}
+	if w.chores {
+		work.Go(func() { w.doChores(dice, crowd) })
+	}
 	if w.twins {
 		s.twins(dice(1), crowd)
 	} else {
 		for _, p := range crowd {
 			lives.Go(func() {
-				if !within(12+p.r.ExpFloat64()*w.storm/10*float64(w.cells*w.cells), func() bool { return !storming.Load() }) {
+				if !within(12+p.r.ExpFloat64()*w.arrivals(), func() bool { return !storming.Load() }) {
 					p.launch()
 					p.visit(p.r.IntN(4))
 				}

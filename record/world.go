@@ -256,6 +256,9 @@ func (w *world) build() {
 		}
 	}
 	w.bucket = &bucket{dir: filepath.Join(w.dir, "archive")}
+	if script := os.Getenv("S3"); script != "" {
+		w.startRealServer(script)
+	}
 	listener, err := net.Listen("tcp", router+":9000")
 	must(err)
 	go http.Serve(listener, w.bucket)
@@ -273,6 +276,9 @@ func (w *world) build() {
 		settings += fmt.Sprintf("documents = %q\n", w.bucket.dir)
 	case "bucket":
 		settings += "[desk.bucket]\nurl = \"http://" + router + ":9000/tips\"\nregion = \"here\"\ncredentials = \"bucket.key\"\n"
+	}
+	if w.chores {
+		settings += w.remindersTo()
 	}
 	folder := func(cell int) string { return filepath.Join(w.dir, fmt.Sprint("cell", cell)) }
 	main := folder(0)
