@@ -24,4 +24,13 @@ One that had lost its head and its line together was not found. That check now a
 - The room is `Watched`, as the desk's is.
 - `TestAConversationThatASalvageLosesWhollyShowsAsLost` asserts more, and fails if places are not checked. It waits a minute for the desk's own check, where it called a step by hand and waited 3 s. But it had come to lose the session's state too, which dropped the case that first showed the bug. It now has both.
 
-**Still open.** If an ended conversation's head, its spare and its line are all lost, editors get no sign: `TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound`. The operator does, from the salvage. What else may be left does not say whose it is, and to make a conversation of it was bug 146.
+**Head, spare and line all lost** left editors no sign. Nothing in the spool need be left of such a conversation, so only the salvage can tell. One that names any loss now adds a shared entry under `wick-salvaged/`, with its day.
+The newsroom turns that into an unread conversation with a lost entry and a note (`remains.go`): `TestEditorsAreToldOfASalvageThatLeavesNoTraceOfAConversation`, which damages the database's file.
+
+After such a salvage, pages and documents with no head and no spare also become a conversation that is set apart: `TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound`, which has lost its mark.
+To do that for all of them was bug 146. So they are left alone if a listed conversation names the same parts, or has been returned to and has the same first records, or may have deleted or folded them: `TestScrapsOfAnEarlierSessionAreNoSecondConversation`.
+
+That costs a call, `newsroom.salvaged/1`, and after a salvage with losses a reading of two tables. Each scrap then costs a few reads for every conversation that has documents or returns. Not measured.
+
+**Limits.** A scrap of pages alone stays unlisted if any conversation that was returned to has folded those positions: it may be that one's copy, without its restriction. The note stands for it.
+A scrap that was left alone can be listed after a later salvage with losses, if its conversation has been deleted by then. A sound disk that was only behind the others names no loss, and gives no note, like a backup.

@@ -13,7 +13,6 @@ They became a second conversation, to which the void codename led. Deleting that
 
 **Limit**, read and not run. A stray that shares no parts still becomes a conversation under the void codename. Deleting it harms nothing.
 
-**Still open (290).** If the first session is back with its frozen head, it is in the inbox beside the voided one, and can be neither opened nor deleted, since it is in no line:
-`TestAFrozenSessionThatASalvageBringsBackFromBeforeAVoidIsNotListed`, marked. By reading, so it is if the conversation was deleted. To purge every frozen session that is in no line would be simple, but one may be the last copy of a conversation whose return the salvage has lost.
+A first session that is back with its frozen head was bug 290.
 
-**Attacked**, by reading only. If the salvage has also lost the voided conversation's head, that may have no card yet when the stray is judged, and the fix would not see it.
+**Attacked**, by reading only. If the salvage had also lost the voided conversation's head, that might have no card yet when the stray was judged. The check now waits for the card of each head that it makes again.

@@ -7,7 +7,6 @@ package newsroom
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +44,7 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 			}
 			err = n.checkLines(ctx)
 			n.linesInDoubt.Store(false) // even if it has failed, or one session could keep every source out
-			err = errors.Join(err, n.stepUnmended(ctx))
+			err = errors.Join(err, n.stepUnmended(ctx), n.tellOfSalvages(ctx, err == nil))
 			sound = err == nil
 		}
 		err = errors.Join(err, n.heedMemos(ctx))
@@ -74,24 +73,58 @@ func (n *Newsroom) checkLines(ctx context.Context) (failures error) {
 			failures = errors.Join(failures, n.checkPlace(ctx, r))
 		}
 	}
-	return errors.Join(failures, n.findStrays(ctx))
+	if err := errors.Join(failures, n.findStrays(ctx)); err != nil {
+		return err // a successor may still be unlisted
+	}
+	return n.checkFrozen(ctx)
+}
+
+// readTable calls fn for every record of a table, and fails unless the catalogue is then whole.
+func (n *Newsroom) readTable(ctx context.Context, table string, fn func(intake.Record)) error {
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	err := n.node.WatchLarge(reading, table, fn, stop)
+	if ctx.Err() != nil || reading.Err() == nil || n.catalogue.isReading() {
+		return errors.Join(errUnsure, err)
+	}
+	return nil
+}
+
+// remake has a session make its head again. It waits for the card, which later checks go by.
+func (n *Newsroom) remake(ctx context.Context, session wick.SessionID) (*head, error) {
+	h, err := callStage.ask(ctx, n, session, none{})
+	if err != nil {
+		return nil, err
+	}
+	return h, n.awaitCard(ctx, session)
+}
+
+// awaitCard returns once the catalogue has a session as it is saved.
+func (n *Newsroom) awaitCard(ctx context.Context, session wick.SessionID) error {
+	for {
+		h, err := n.savedHead(ctx, session)
+		if err != nil || h.Stage != live || n.catalogue.has(session) && n.catalogue.Card(h.ID) != nil {
+			return err
+		}
+		if err := sleep(ctx, askAgain); err != nil {
+			return err
+		}
+	}
 }
 
 // findStrays makes again the heads of the conversations that have lost their lines too, and still have a spare.
 // Other records do not say whose they are, and so may be what a return has copied.
 func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 	strays := map[wick.SessionID]*head{} // their spares
-	reading, stop := context.WithCancel(ctx)
-	defer stop()
-	err := n.node.WatchLarge(reading, "log", func(r intake.Record) {
+	err := n.readTable(ctx, "log", func(r intake.Record) {
 		open, _ := decodePage(r.Value) // one that cannot be read has no spare
 		spare, err := decodeHead(open.Spare)
 		if err == nil && spare.Stage != absent && n.catalogue.Card(spare.ID) == nil {
 			strays[r.Session] = &spare
 		}
-	}, stop)
-	if ctx.Err() != nil || reading.Err() == nil || n.catalogue.isReading() {
-		return errors.Join(errUnsure, err)
+	})
+	if err != nil {
+		return err
 	}
 	for session, spare := range strays {
 		if copied, err := n.copiedAndVoided(ctx, session, spare); copied || err != nil {
@@ -102,6 +135,9 @@ func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 		if err == nil && h.Stage == live { // its card may be a moment behind
 			err = n.startLine(ctx, h.ID, session)
 		}
+		if err == nil {
+			err = n.awaitCard(ctx, session)
+		}
 		if err != errTaken {
 			failures = errors.Join(failures, unlessAbsent(err))
 		}
@@ -109,16 +145,24 @@ func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 	return failures
 }
 
-// copiedAndVoided reports that a stray names parts of a later session's. One that has voided the codename has
-// another ID, so only that shows them to be one conversation. To delete the stray would remove those parts.
+// copiedAndVoided reports that a stray names parts of a later session's, or began at its very instant. One that has
+// voided the codename has another ID, so only that shows them to be one conversation. To delete the stray would remove those parts.
 func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, spare *head) (bool, error) {
 	own, err := n.namesOfParts(ctx, stray, spare)
-	if err != nil || len(own) == 0 {
+	if err != nil {
 		return false, err
 	}
 	cards, _ := n.catalogue.Cards(Top)
 	for card := range cards {
-		if int(card.returns) <= spare.Returns || card.ID != apartID(card.Session) {
+		later := int(card.returns) > spare.Returns
+		mayBeLater := later || card.returns == 0 && int(card.Entries) >= spare.Entries // a head that is made afresh has lost count
+		if !mayBeLater || card.Session == stray || card.ID != apartID(card.Session) {
+			continue
+		}
+		if later && card.Opened().Equal(spare.Opened) && !spare.Opened.Equal(DayOf(spare.Opened)) {
+			return true, nil
+		}
+		if len(own) == 0 {
 			continue
 		}
 		h, err := n.savedHead(ctx, card.Session)
@@ -126,7 +170,7 @@ func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, sp
 			return false, err
 		}
 		theirs, err := n.namesOfParts(ctx, card.Session, &h)
-		if err != nil || slices.ContainsFunc(theirs, func(name string) bool { return slices.Contains(own, name) }) {
+		if err != nil || shareAny(theirs, own) {
 			return err == nil, err
 		}
 	}
@@ -142,9 +186,8 @@ func (n *Newsroom) namesOfParts(ctx context.Context, session wick.SessionID, h *
 		if err != nil {
 			return nil, err
 		}
-		var r record
-		if json.Unmarshal(stored.Value, &r) == nil && r.Parts != nil {
-			names = append(names, r.Parts.Name)
+		if name := nameOfParts(stored.Value); name != "" {
+			names = append(names, name)
 		}
 	}
 	return names, nil
@@ -199,8 +242,8 @@ func (n *Newsroom) checkHeadless(ctx context.Context, r Ref) error {
 	case card != nil && slices.Index(l.sessions, card.Session) > place:
 		return n.purge(ctx, r.ID, r.Session)
 	}
-	h, err := callStage.ask(ctx, n, r.Session, none{})
-	if err == nil { // its head is made again
+	h, err := n.remake(ctx, r.Session)
+	if err == nil {
 		return n.leaveIfApart(ctx, r, h)
 	}
 	if err == errAbsent && card == nil && place == len(l.sessions)-1 {
@@ -234,12 +277,16 @@ func (n *Newsroom) noteUnmended(session wick.SessionID, h *head) {
 
 // showAsLost gives a session of which nothing is left a conversation that says so.
 func (n *Newsroom) showAsLost(tx *wick.Tx, id lanternpost.ID) (none, error) {
-	return none{}, n.step(tx, func(s *step) error {
+	return none{}, n.showNote(tx, fmt.Sprintf(noteLost, id))
+}
+
+func (n *Newsroom) showNote(tx *wick.Tx, note string) error {
+	return n.step(tx, func(s *step) error {
 		if s.leftOver() {
 			s.head = s.freshHead()
 			s.mendRestriction()
 			s.countLost()
-			s.note(fmt.Sprintf(noteLost, id))
+			s.note(note)
 			s.touch(s.n.now())
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +18,6 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -30,13 +30,20 @@ import (
 type salvagedRoom struct {
 	loneRoom
 	archive Folder
+	// damage, if set, harms the stopped node's files, so that the salvage knows of a loss.
+	damage func(dir string)
+}
+
+// loseLog costs nothing, since the node has stopped in good order. But the salvage cannot know that.
+func (r *salvagedRoom) loseLog(dir string) {
+	must.Succeed(r.t, os.RemoveAll(filepath.Join(dir, "member", "wal")))
 }
 
 func startSalvagedRoom(t *testing.T) *salvagedRoom {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*testservice.Patience) // it starts three nodes in turn
 	t.Cleanup(cancel)
-	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir())}
+	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir()), nil}
 	r.start()
 	return r
 }
@@ -83,6 +90,9 @@ func (r *salvagedRoom) salvage(harm map[wick.SessionID]records) {
 		} else if values == nil {
 			r.loseKeys(spool, session, "")
 		}
+	}
+	if r.damage != nil {
+		r.damage(spool.Dir)
 	}
 	var backup bytes.Buffer
 	must.Succeed(t, replica.Salvage(r.ctx, spool, &backup, func(string) error { return nil }))
@@ -454,12 +464,6 @@ func TestATipIsListedThoughItsSessionIsOverAndItsHeadBehind(t *testing.T) {
 	})
 }
 
-func (c *Catalogue) has(session wick.SessionID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.bySession.Has(&Card{Session: session})
-}
-
 func TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
@@ -472,10 +476,8 @@ func TestAConversationThatASalvageLeavesWithNoHeadAndNoLineIsFound(t *testing.T)
 
 // Its pages and its document's record do not say whose they are, and look like what a return has copied.
 func TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound(t *testing.T) {
-	if known.Bug(t, 116) {
-		return
-	}
 	r := startSalvagedRoom(t)
+	r.damage = r.loseLog
 	c := r.tip(lanternpost.Secret{}, 0)
 	must.Succeed(t, c.End(r.ctx))
 	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, c.secret.ID()))(t).Over })
@@ -483,10 +485,11 @@ func TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound(t *testing.T) {
 	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: r.archive}))(t)
 	r.putInLine(c.secret.ID())
 	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, openKey: nil, itsState: nil}})
-	r.awaitLines()
+	r.awaitChecks()
 	if must.Get(r.savedHead(r.ctx, c.session))(t).Stage != live {
-		t.Error("its sound messages and its document are in no conversation")
+		t.Fatal("its sound messages and its document are in no conversation")
 	}
+	r.goOn(harm{ended: true, records: map[string]int{}, editors: "d12ln"}, c)
 }
 
 // voidedAndSalvaged has a source return and void its codename, and a salvage bring back its first session, frozen or with no head.
@@ -521,12 +524,12 @@ func TestWhatASalvageBringsBackFromBeforeAVoidIsNoSecondConversation(t *testing.
 }
 
 func TestAFrozenSessionThatASalvageBringsBackFromBeforeAVoidIsNotListed(t *testing.T) {
-	if known.Bug(t, 290) {
-		return
-	}
-	r, first, _ := voidedAndSalvaged(t, true)
-	if id := (lanternpost.Secret{}).ID(); r.catalogue.has(first) {
+	r, first, voided := voidedAndSalvaged(t, true)
+	r.awaitChecks()
+	r.download(voided)
+	if id := (lanternpost.Secret{}).ID(); must.Get(r.savedHead(r.ctx, first))(t).Stage != absent {
 		_, err := r.Look(r.ctx, id)
 		t.Errorf("it is in the inbox. To open it gives %v, and to delete it %v", err, r.Delete(r.ctx, id))
 	}
+	testnet.Eventually(t, "its card is gone", func() bool { return !r.catalogue.has(first) })
 }

@@ -1,0 +1,160 @@
+package newsroom
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// awaitChecks returns once all is done that follows a restore.
+func (r *salvagedRoom) awaitChecks() {
+	testnet.Eventually(r.t, "the checks are done", func() bool {
+		return string(must.Get(r.node.Get(r.ctx, checkedKey))(r.t).Value) == strconv.FormatUint(r.node.Era(), 16)
+	})
+}
+
+func (r *salvagedRoom) download(id lanternpost.ID) {
+	_, content, err := r.Document(r.ctx, id, 0)
+	must.Succeed(r.t, err)
+	must.Get(io.Copy(io.Discard, content))(r.t)
+}
+
+// garble turns a byte in the value of every record of a database whose key matches.
+func (r *salvagedRoom) garble(dir, keys string) {
+	path := filepath.Join(dir, "member", "snap", "db")
+	text := must.Get(os.ReadFile(path))(r.t)
+	for _, at := range regexp.MustCompile(keys).FindAllIndex(text, -1) {
+		keyEnd := at[0] + int(text[at[0]-1])
+		if text[keyEnd] == 0x10 { // or it is a deletion, and has no value
+			text[keyEnd+20] ^= 0xff
+		}
+	}
+	must.Succeed(r.t, os.WriteFile(path, text, 0o600))
+}
+
+func TestEditorsAreToldOfASalvageThatLeavesNoTraceOfAConversation(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	must.Succeed(t, c.End(r.ctx))
+	testnet.Eventually(t, "it is over", func() bool { return must.Get(r.Look(r.ctx, c.secret.ID()))(t).Over })
+	r.damage = func(dir string) { r.garble(dir, "d(r/[a-z]+/"+c.session.String()+"|e/"+linePrefix+")") }
+	r.salvage(nil)
+	var cards []*Card
+	testnet.Eventually(t, "the inbox has something", func() bool {
+		all, _ := r.catalogue.Cards(Top)
+		cards = slices.Collect(all)
+		return len(cards) > 0
+	})
+	r.awaitChecks()
+	id := cards[0].ID
+	history := must.Get(r.History(r.ctx, id))(t)
+	if initials(history) != "ln" || !bytes.Contains(history[1].Text, []byte("was salvaged on 20")) {
+		t.Fatalf("editors see %+v", history)
+	}
+	if v := must.Get(r.Look(r.ctx, id))(t); v.Unread("ada") != 1 {
+		t.Error("it is not unread")
+	}
+	must.Succeed(t, r.Delete(r.ctx, id))
+	r.tip(lanternpost.Secret{1}, 0)
+
+	r.damage = nil
+	r.salvage(nil)
+	r.awaitChecks()
+	if must.Get(r.savedHead(r.ctx, cards[0].Session))(t).Stage != absent {
+		t.Error("a later restore tells of it again")
+	}
+}
+
+func TestTheNoteOfASalvageIsInItsOwnCell(t *testing.T) {
+	for _, cell := range []wick.Cell{0, 1, 200} {
+		if got := sessionFor("a name", cell).Cell(); got != cell {
+			t.Errorf("that of cell %d is in %d", cell, got)
+		}
+	}
+}
+
+func TestScrapsOfAnEarlierSessionAreNoSecondConversation(t *testing.T) {
+	for name, kept := range map[string]string{"documents": documentTable, "pages": ledger.Log, "folded pages": ledger.Log, "a deleted document": documentTable + ledger.Log} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, 0)
+			old, later := r.returnedFrom(c, false)
+			maps.DeleteFunc(old, func(key string, _ []byte) bool { return key == openKey || !strings.Contains(kept, key[:4]) })
+			switch name {
+			case "folded pages":
+				testnet.Eventually(t, "it is folded", func() bool {
+					must.Get(r.fold(r.ctx, later))(t)
+					return len(must.Get(r.savedHead(r.ctx, later))(t).Segments) > 0
+				})
+			case "a deleted document":
+				must.Succeed(t, r.DeleteDocument(r.ctx, c.secret.ID(), 0))
+			}
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{c.session: old})
+			r.awaitChecks()
+			if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != absent {
+				t.Errorf("it has become a conversation of %d entries", h.Entries)
+			}
+		})
+	}
+}
+
+func TestAFrozenSessionWhoseSuccessorASalvageLosesCanBeReadAndReturnedTo(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	old, later := r.returnedFrom(c, true)
+	r.putInLine(c.secret.ID(), c.session, later)
+	r.salvage(map[wick.SessionID]records{c.session: old, later: nil})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != live {
+		t.Fatal("it can be neither opened nor deleted")
+	}
+	r.goOn(harm{ended: true, records: map[string]int{}, editors: "d1234ln", returned: "d1234"}, c)
+}
+
+func TestAFrozenSessionThatASalvageBringsBackFromBeforeADeletionCanBeDeleted(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	old, _ := r.returnedFrom(c, true)
+	must.Succeed(t, r.Delete(r.ctx, c.secret.ID()))
+	r.salvage(map[wick.SessionID]records{c.session: old})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != live {
+		t.Fatal("it can be neither opened nor deleted")
+	}
+	id, got := r.shown(c.session)
+	if got != "d1234ln" || must.Get(r.Holds(r.ctx, c.secret.ID()))(t) {
+		t.Errorf("editors see %q, or its codename leads to it", got)
+	}
+	must.Succeed(t, r.Delete(r.ctx, id))
+}
+
+// The job found no successor, and was paused. A return has since begun to copy the session.
+func TestALateThawLeavesASessionFrozen(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	r.awaitChecks()
+	var seen *head
+	testnet.Eventually(t, "it is frozen", func() bool {
+		var err error
+		seen, err = callFreeze.ask(r.ctx, r.Newsroom, c.session, c.secret.ID())
+		return err == nil
+	})
+	must.Get(callFreeze.ask(r.ctx, r.Newsroom, c.session, c.secret.ID()))(t)
+	if err := callThaw.tell(r.ctx, r.Newsroom, c.session, thawing{Queued: seen.Queued}); err != errMoved {
+		t.Errorf("the thaw gives %v", err)
+	}
+}
