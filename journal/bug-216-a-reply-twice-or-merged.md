@@ -16,5 +16,10 @@ a reply which is not yet seen saved, and `heard` has a mark for each, among rand
 `TestTwoRepliesOfTheSameWordsStayTwoAcrossAnotherDevicesReturn` failed before, and `TestASourceCanTellWhichRepliesComeAgainWhateverSessionsCameBetween` has the real repeats.
 The frame, the source's head and the newsroom's changed within their new versions, which no release has had.
 
-**What is left,** by reading. A reply may show twice once it has gone to more than eight sessions and been seen saved in none, or if the newsroom's head was made again after damage.
-Across a restore to an earlier session, words and times still decide.
+**Two more causes,** found by reading. A head that was made again from its spare had forgotten the earlier sessions, so the spare now has them: `TestASpareKnowsWhichSessionsHadWhichReplies`.
+And a ninth session had no mark. But only the first on the list can have had a reply outside its history, since that takes a welcome that was seen saved, which empties the list.
+So the others now know a repeat by the newsroom's own time: `TestAReplyShowsOnceHoweverManyReturnsHadIt`. No format changed.
+
+**What is left.** Across a restore, words and times still decide: `TestAReplyShowsOnceAcrossARestore`, marked. The backup may know nothing of the session that had the reply, so no mark can help.
+It would take a name on every reply, which is a new version of the tip line, and of the head that must then remember each source's version. That was not tried.
+By reading, a ninth session may also show a reply twice if its time of day was blurred in between.

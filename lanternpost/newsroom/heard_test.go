@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 )
@@ -33,5 +34,23 @@ func TestASourceCanTellWhichRepliesComeAgainWhateverSessionsCameBetween(t *testi
 	comeBack(0)
 	if len(h.Hearers) > 0 {
 		t.Errorf("the head still has %v", h.Hearers)
+	}
+}
+
+// One session had three replies as they came, and a second had them in its history. Then the head was lost.
+func TestASpareKnowsWhichSessionsHadWhichReplies(t *testing.T) {
+	const era = 7
+	first := lanternpost.Tally{Era: era, Session: wick.SessionID{1}, Live: 3}
+	second := lanternpost.Tally{Era: era, Session: wick.SessionID{2}}
+	h := head{Stage: live, Replayed: 3, Hearers: []hearer{{first.Session, 0, 3}}}
+	h.Count[lanternpost.FromEditor] = 3
+	h.Out.Saved = 1
+	h = must.Get(decodeHead(h.spare()))(t)
+	h.Hearers = (&predecessor{Session: second.Session, Head: &h}).hearers()
+	next := lanternpost.Tally{Era: era, Heard: h.heard(era).Marks}
+	for _, earlier := range []lanternpost.Tally{first, second} {
+		if n, _ := next.Repeats(earlier, 3); n != 2 {
+			t.Errorf("%d of session %d's replies are taken to come again", n, earlier.Session[0])
+		}
 	}
 }

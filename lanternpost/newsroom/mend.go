@@ -75,7 +75,7 @@ func (n *Newsroom) era() uint32 {
 func (h *head) spare() []byte {
 	spare := head{
 		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Seals: h.Seals, Segments: h.Segments, Blurred: h.Entries,
-		Chat: h.Chat, Tidy: h.Tidy, Bearing: h.Bearing,
+		Chat: h.Chat, Tidy: h.Tidy, Bearing: h.Bearing, Replayed: h.Replayed, Hearers: h.Hearers,
 	}
 	spare.Opened = DayOf(h.Opened)
 	spare.Active = spare.Opened

@@ -11,6 +11,7 @@ import (
 	"filippo.io/age"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
@@ -134,5 +135,32 @@ func TestAWithheldReturnShowsNoReplyTwice(t *testing.T) {
 		if got := strings.Join(kept, " "); got != want {
 			t.Errorf("kept %q, not %q", got, want)
 		}
+	}
+}
+
+func replyAt(text string, second int64) lanternpost.Entry {
+	return lanternpost.Entry{Kind: lanternpost.FromEditor, Text: []byte(text), Time: time.Unix(second, 0)}
+}
+
+// The reply has gone to more sessions than the newsroom can speak of, and this one has no mark.
+func TestAReplyShowsOnceHoweverManyReturnsHadIt(t *testing.T) {
+	last := record{[]lanternpost.Entry{replyAt("yes", 1)}, lanternpost.Tally{Era: 1, Session: wick.SessionID{1}}}
+	for written, want := range map[int64]int{1: 0, 2: 1} {
+		next := record{[]lanternpost.Entry{replyAt("yes", written)}, lanternpost.Tally{Era: 1, Heard: [8]uint64{1}}}
+		if kept := len(last.before(next)); kept != want {
+			t.Errorf("before a reply of second %d, %d are kept", written, kept)
+		}
+	}
+}
+
+// The backup has the first of two replies, and had not seen it saved. It lacks the session that both came in.
+func TestAReplyShowsOnceAcrossARestore(t *testing.T) {
+	if known.Bug(t, 216) {
+		return
+	}
+	last := record{[]lanternpost.Entry{replyAt("a", 2), replyAt("b", 3)}, lanternpost.Tally{Era: 1, Session: wick.SessionID{1}, Live: 2}}
+	next := record{[]lanternpost.Entry{replyAt("a", 1)}, lanternpost.Tally{Era: 2, Heard: [8]uint64{1}}}
+	if kept := last.before(next); len(kept) != 1 {
+		t.Errorf("%d replies are kept, and one of them comes again", len(kept))
 	}
 }
