@@ -3,6 +3,7 @@ package stream
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/base/wire"
 )
@@ -20,8 +21,8 @@ func busy(t testing.TB) (a, b *peer, packets [][]byte) {
 	return a, b, a.owed()
 }
 
-// exercise does all that an application can, and checks what must hold in any state.
-func (p *peer) exercise(action byte) {
+// exercise does all that an application can, and checks what must hold in any state. It returns how many packets that took.
+func (p *peer) exercise(action byte) int {
 	if streams := p.Streams(); len(streams) > 0 {
 		switch s := streams[int(action>>3)%len(streams)]; action & 7 {
 		case 1:
@@ -36,7 +37,8 @@ func (p *peer) exercise(action byte) {
 			s.Reset()
 		}
 	}
-	for _, packet := range append(p.owed(), p.packet()) {
+	packets := append(p.owed(), p.packet())
+	for _, packet := range packets {
 		r := wire.NewReader(packet)
 		new(Frames).Parse(r)
 		p.must(r.Err())
@@ -49,6 +51,7 @@ func (p *peer) exercise(action byte) {
 			p.t.Fatalf("stream %d is at %+v", s.id, st)
 		}
 	}
+	return len(packets)
 }
 
 // FuzzHostilePeer feeds an end packets from a peer that has the keys and may say anything. The
@@ -64,10 +67,15 @@ func FuzzHostilePeer(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
 		_, b, _ := busy(t)
+		sent := 0
 		for r := wire.NewReader(script); r.More(); {
 			action := r.Bytes(1)[0]
 			_ = b.take(r.Blob(), action&0x40 == 0, action&0x80 != 0)
-			b.exercise(action)
+			// Each step is a retry's time, in which all is sent again. Hundreds would outlast what the fuzzer allows an input.
+			if sent > 10_000 {
+				b.now = b.now.Add(-time.Second)
+			}
+			sent += b.exercise(action)
 			state := b.AppendState(nil)
 			live := b.Mux
 			b.must(b.restart())

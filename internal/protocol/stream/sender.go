@@ -8,6 +8,10 @@ import (
 const (
 	// maxPieces bounds one stream's pieces under way. Later writes wait, and then share a piece.
 	maxPieces = 256
+	// Each packet looks through all of a session's pieces, which a peer can leave unacknowledged. So once there are
+	// sessionPieces, a stream may have only fewPieces.
+	sessionPieces = 2 * maxPieces
+	fewPieces     = 2
 	// bulkAhead is how many packets' worth of bulk bytes are cut before they are sent. Cutting late
 	// makes full pieces out of small writes.
 	bulkAhead = MaxNeed
@@ -51,13 +55,13 @@ func (s *sender) blocked() bool {
 	return len(s.pieces) == 0 && s.log.length() > 0 && s.log.start >= s.limit
 }
 
-// plan cuts new pieces, and starts the rounds that are due.
-func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol int) {
+// plan cuts new pieces, until it has most, and starts the rounds that are due.
+func (s *sender) plan(now time.Time, policy Policy, bulk bool, symbol, most int) {
 	owed := 0.0
 	// Go through the pieces, and cut more at the end until the bytes run out, or enough bulk is ready.
 	for i := 0; ; i++ {
 		if i == len(s.pieces) {
-			if bulk && owed >= bulkAhead {
+			if bulk && owed >= bulkAhead || i >= most {
 				return
 			}
 			cut := s.cutPiece(symbol)
@@ -89,7 +93,7 @@ func (s *sender) cutPiece(symbol int) bool {
 	if to > s.limit && len(s.pieces) == 0 {
 		to = s.limit // a sliver, but there is nothing else to wait for
 	}
-	if to <= from || to > s.limit || len(s.pieces) == maxPieces {
+	if to <= from || to > s.limit {
 		return false
 	}
 	s.pieces = append(s.pieces, piece{shape: shape{

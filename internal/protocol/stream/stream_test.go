@@ -367,3 +367,31 @@ func TestAReportOfBytesReceivedOnAStreamThatIsNewFailsTheSession(t *testing.T) {
 		}
 	}
 }
+
+// The peer acknowledges nothing while every stream is written to, a byte at a time.
+func TestAPeerCannotMakeEachPacketDear(t *testing.T) {
+	a, b := newPair(t)
+	const writes = 50
+	for i := range 2 * limits.MaxStreams {
+		b.open(i%2 == 0, noise(1))
+	}
+	for range writes - 1 {
+		b.Plan(b.now, once{})
+		for _, s := range b.Streams() {
+			b.must(s.Write(noise(1)))
+		}
+	}
+	pieces := 0
+	for range b.wanting {
+		pieces++
+	}
+	if pieces > 640 {
+		t.Errorf("each packet looks through %d pieces", pieces)
+	}
+	settle(a, b)
+	for _, s := range b.Streams() {
+		if acked := s.Status().Acked; acked != writes {
+			t.Errorf("stream %d got to %d", s.ID(), acked)
+		}
+	}
+}
