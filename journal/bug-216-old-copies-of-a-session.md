@@ -11,14 +11,22 @@ To put off the close itself was simpler, but a source that is offline could then
 
 **Cost.** `End` just after a restart takes one more round trip.
 
-**Still open.** A service whose disks are all put back by hand keeps its era, and so spends blocks again: `TestAServiceWhoseDisksAreAllPutBackSpendsNoBlockTwice`. The second reply is lost, and never opened.
-Its disks cannot tell it from a restart. The only mend that is known is to inherit no block after a restart of the whole cell, which leaves every quiet session dry.
-That was tried in the simulation, on 40 seeds, with a reply to a quiet source just after an ordinary restart:
+## Disks that are all put back
 
-| the new run | the reply's median wait | its longest |
-| --- | --- | --- |
-| inherits, as now | 0.8 s | 2.7 s |
-| inherits nothing | 36 s | 149 s |
-| inherits nothing, and the view says so, as after a restore | 17 s | 32 s |
+**How it showed.** A cell whose disks were all put back by hand kept its era, and so spent blocks again. Its quiet sources found out only by their rare knocks.
 
-Either would slow every restart, and the first would break promise 5, to spare some lost replies after something that the manual forbids. So neither was kept.
+**Cause.** Nothing on a disk can tell that from a restart. Only a node that has kept running knows that the spool has not gone back.
+
+**Fix.** A node that starts empties its shelf, unless a running node has one of its rows with the same stamp. So no block outlasts a time at which the whole cell was stopped.
+A source that sees all of its cell's nodes restart gives first aid at once, and then knocks. That took out the rule for a stock so new that a power cut could have taken it, and the wait of up to 30 s after a restore.
+
+**Tests.** `TestACellWhoseDisksAreAllPutBackSpendsNoBlockTwice`, on real nodes, `TestRowsOutlastRestartsOnlyWhileSomeNodeRuns`, `TestAServiceWhoseDisksAreAllPutBackSpendsNoBlockTwice`
+and `TestAQuietSourceIsToldOfDisksPutBackThatLackItsSession`.
+
+**Cost.** Every restart of a whole cell, or of a lone node, has each of its sources send a new stock and a few knocks. A reply then waits for one crossing more.
+A node that starts may wait 2 s for a frozen one, and fetches the whole shelf again if none answers.
+
+**Tried before.** To inherit nothing and tell no source gave a median wait of 36 s, and to tell them as after a restore 17 s, against 0.8 s.
+
+**Limits,** by reading. If most disks are put back while one node keeps running, that node vouches for the shelves. If a view lists one restarted node while another is still listed from before, as it can with no majority of the authorities,
+sources do not see a whole restart, and refill by their probes.

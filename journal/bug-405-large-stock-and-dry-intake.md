@@ -10,7 +10,14 @@
 
 **Cost.** A capacity above 192 no longer buys anything.
 
-**Still open.** A dry intake with a quiet source waits for a probe, by timers and not by round trips: `TestADryIntakeResumesWithinTwentyRoundTrips`. [More probes](long-tail.md#a-dry-intake-again) broke an attack's limit, and nothing new was tried.
+**A lost burst.** A burst could spend the whole stock in a moment. If it was lost, the source still believed in a full stock, and the next reply waited for a probe.
+Now, once a snapshot has shown a full stock, the last 12 blocks of 64 go only a pair at a time, until a supply shows that the source is watching. The source sends nothing that it did not send before, so the service learns no more.
+`TestALostBurstResumesWithinTwentyRoundTrips` passed on 500 seeds. The cost is that a burst of more than four fifths of a stock waits for a supply sooner than it did.
+At first bulk could take the pair, and a message beside a download then waited for it. And with the trickle running down to the reserve, 1.1% of `newsday-dense`'s messages waited for a block. It now stops an eighth sooner, and under 0.1% do.
+
+**Still open.** If nothing passes either way for minutes and no view shows it, the reserve runs out too: `TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows`, marked.
+No stock outlasts every outage, so only the source can end this one. It knows of nothing amiss, and its quiet slots come every 10 s, of which a third are lost. So even if each were a probe, one wait in 40 would pass 20 round trips,
+and [that broke an attack's limit](long-tail.md#a-dry-intake-again). What is left is a higher quiet rate, for every source of the network.
 Seed 395288 of the ordeals passed before this change, and nobody has found out why it had failed.
 
 **Attacked.** A node took a capacity of up to 4,096 in silence, its error offered that range, and `blocks_per_reply` was held against the setting and not against 192.

@@ -20,6 +20,7 @@ func TestIncidentNoBlockLeftToAskWith(t *testing.T) {
 	w.Filter = func(reply bool) bool { return !reply }
 	var arrived func() bool
 	for w.intake.Stock() >= minCopies {
+		w.intake.reserve.lift() // or the stock would never run dry
 		arrived = w.say(stream.Intake, id, 100)
 	}
 	w.run(time.Second)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -118,19 +119,48 @@ func TestAStockThatDiedWhileTheServiceWasAwayIsReplacedOnItsReturn(t *testing.T)
 	}
 }
 
-// The snapshots have counted blocks that were on no disk yet, so the source goes quiet and the intake is dry.
-// A stock that has long been there is no reason for first aid.
-func TestAPowerCutThatTakesAFreshStockIsMadeGood(t *testing.T) {
-	for age, dry := range map[time.Duration]bool{10 * time.Second: true, time.Minute: false} {
+// The snapshots have counted blocks that the cell has dropped, so the source is quiet and the intake is dry.
+func TestTheStockThatARestartOfTheCellTakesIsMadeGood(t *testing.T) {
+	for _, age := range []time.Duration{10 * time.Second, time.Minute} {
 		w := newWorld(t, 1, lossy().losing(0)).open()
 		id := w.chat(false)
 		w.crashSource(0)
 		w.run(age)
-		w.cutPower(time.Minute)
+		w.restartIntake(time.Minute)
 		w.run(w.unlistService(time.Minute))
 		hurries := w.source.Pacer.Level() > quiet
-		w.require(dry == (w.intake.Stock() == 0) && dry == hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
+		w.require(w.intake.Stock() == 0 && hurries, "after %v: %d blocks, and the source hurries: %v", age, w.intake.Stock(), hurries)
 		w.require(w.within(told, w.say(stream.Intake, id, 200)), "the message did not arrive within the bound")
+	}
+}
+
+// Every disk is put back, with its shelf, and not by a restore. So the era stays the same.
+func TestAServiceWhoseDisksAreAllPutBackSpendsNoBlockTwice(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, lossy().losing(0)).open()
+		id := w.chat(false)
+		w.run(2 * time.Minute)
+		disk := maps.Clone(w.ends[stream.Intake].disk)
+		w.intake.Ask(w.Now)
+		w.flushIntake()
+		w.run(2 * time.Second)
+		w.restartIntake(time.Second)
+		w.ends[stream.Intake].disk = disk
+		w.run(time.Second + time.Millisecond)
+		w.require(w.within(told, w.say(stream.Intake, id, 100)), "the reply did not arrive within the bound")
+	}
+}
+
+// It is told as soon as it would be of a restore. It would knock by itself only after five probes.
+func TestAQuietSourceIsToldOfDisksPutBackThatLackItsSession(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		w.run(2 * time.Minute)
+		w.restartIntake(time.Second)
+		clear(w.ends[stream.Intake].disk)
+		w.run(time.Second + time.Millisecond)
+		w.require(w.within([]stage{slots(12), crossing, crossing}, w.source.Finished), "the source was not told")
+		w.require(w.source.Cause() == Unknown, "it ended as %q", w.source.Cause())
 	}
 }
 
@@ -153,6 +183,7 @@ func TestAnOwnerThatDiesInABurstLeavesItsLastBlocks(t *testing.T) {
 	id := w.chat(false)
 	w.Filter = func(bool) bool { return false }
 	for w.intake.Stock() > w.config.Capacity/floorShare {
+		w.intake.reserve.lift()
 		w.say(stream.Intake, id, 100)
 		w.run(50 * time.Millisecond)
 	}

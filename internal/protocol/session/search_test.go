@@ -62,7 +62,7 @@ var mishaps = []mishap{
 		return w.unlistService(outage)
 	}},
 	{"the cell loses power", true, func(w *world, outage time.Duration) time.Duration {
-		w.cutPower(outage)
+		w.restartIntake(outage) // which takes the whole shelf in any case
 		return w.unlistService(outage)
 	}},
 	{"the cell is restored", true, func(w *world, outage time.Duration) time.Duration {
@@ -192,7 +192,7 @@ func (o *ordeal) kind() string {
 func TestNoOrdealOutlastsItsBound(t *testing.T) {
 	bounds := map[string][]stage{
 		"told":     toldAfterMore,
-		"restored": slices.Concat([]stage{timer(0, 30*time.Second)}, toldAfterMore),
+		"restored": toldAfterMore,
 		"untold":   untold,
 	}
 	const groups = 4

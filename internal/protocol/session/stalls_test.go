@@ -141,6 +141,7 @@ func TestOneFlappingRelayDoesNotKeepADryIntakeDry(t *testing.T) {
 		w.Filter = func(reply bool) bool { return !reply }
 		var arrived func() bool
 		for w.intake.Stock() >= minCopies {
+			w.intake.reserve.lift() // or the stock would never run dry
 			arrived = w.say(stream.Intake, id, 100)
 		}
 		w.run(time.Second)
@@ -258,5 +259,37 @@ func TestAnOutageOfDaysDoesNotUseUpASourcesCredentials(t *testing.T) {
 	w.Filter = nil
 	for range 20 {
 		w.require(w.until(10*time.Minute, w.say(stream.Intake, id, 200)), "a reply waits, with %d blocks issued", w.tally.issued)
+	}
+}
+
+// A burst of replies has been lost, with all the blocks that the intake would spend, and nothing tells the quiet source.
+func TestALostBurstResumesWithinTwentyRoundTrips(t *testing.T) {
+	t.Parallel()
+	for seed := range max(*seeds/50, 40) {
+		w := newWorld(t, seed, gentle()).open()
+		id := w.chat(false)
+		w.run(2 * time.Minute)
+		w.Filter = func(reply bool) bool { return !reply }
+		var arrived func() bool
+		for range w.config.Capacity { // each takes a pair, if it can
+			arrived = w.say(stream.Intake, id, 100)
+		}
+		w.require(w.intake.Starved(), "the burst was too small")
+		w.run(time.Second)
+		w.Filter = nil
+		w.require(w.until(20*unloaded(w.View), arrived), "the reply has not come")
+	}
+}
+
+// The view lists a loss that is not there. Each receipt then takes so many blocks that every slot could go to a supply.
+func TestSuppliesDoNotKeepAnUploadOut(t *testing.T) {
+	for _, capacity := range []int{64, limits.MaxCapacity} {
+		c := gentle().losing(0)
+		c.ListedLoss = 0.9
+		c.Hold = 2 * time.Second
+		c.constant = true
+		c.config.Capacity = capacity
+		w := newWorld(t, 2, c).open()
+		w.require(w.until(3*time.Minute, w.document(stream.Source, 100_000)), "the upload stalled at a capacity of %d", capacity)
 	}
 }

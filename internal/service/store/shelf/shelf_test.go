@@ -49,9 +49,22 @@ func newCell(t *testing.T, size int) (nodes []*node) {
 	return nodes
 }
 
+// open starts the node as if another, which has the same rows, had been running all along.
 func (n *node) open(t *testing.T) {
+	index, _ := os.ReadFile(filepath.Join(n.cfg.Dir, "index"))
+	witness := new(peer.Mux)
+	listMethod.Serve(witness, func(context.Context, peer.None) ([]byte, error) { return index, nil })
+	others := n.cfg.Others
+	n.cfg.Others = func() []peer.Send { return []peer.Send{witness.Send} }
+	n.start(t)
+	n.cfg.Others = others
+	n.Shelf.cfg.Others = others
+}
+
+func (n *node) start(t *testing.T) {
 	n.Shelf = must.Get(Open(n.cfg))(t)
 	t.Cleanup(n.Shelf.Close)
+	n.away.Store(false)
 }
 
 func (n *node) ways() (ways []peer.Send) {
@@ -111,6 +124,28 @@ func TestEveryNodeHasEveryRowAcrossARestart(t *testing.T) {
 			t.Errorf("two sessions take %d rows", n.length)
 		}
 	}
+}
+
+func TestRowsOutlastRestartsOnlyWhileSomeNodeRuns(t *testing.T) {
+	cell := newCell(t, 3)
+	cell[0].put(1, "abcd")
+	for i, n := range cell {
+		cell[(i+1)%3].away.Store(true)
+		n.start(t)
+		cell[(i+1)%3].start(t)
+		n.want(t, 1, "abcd")
+	}
+	for _, n := range cell {
+		n.sync(func() {})
+		n.away.Store(true)
+	}
+	cell[0].start(t)
+	cell[1].start(t)
+	cell[0].put(1, "A") // so the last to start finds running nodes that know the session
+	cell[2].start(t)
+	cell[0].want(t, 1, "A...")
+	cell[1].want(t, 1, "A...")
+	cell[2].want(t, 1, "")
 }
 
 func TestARowIsPutTogetherFromTheLatestOfEachPlace(t *testing.T) {
