@@ -23,7 +23,18 @@ const (
 // sessionLimit returns the most sessions that the cluster may have.
 func (c Config) sessionLimit() int {
 	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-	return cmp.Or(c.Admit, carried(cores, usableMemory(memlimit.FromSystem, memlimit.FromCgroup)))
+	return cmp.Or(c.Admit, carried(cores, c.forSessions(usableMemory(memlimit.FromSystem, memlimit.FromCgroup))))
+}
+
+// forSessions returns how much of the machine's memory the seats may count on. A lone node holds every
+// session, so each takes all of its bytesPerSession. A stranger can fill the budget as well, and the
+// log and the garbage that go with that take as much again.
+func (c Config) forSessions(memory uint64) uint64 {
+	if len(c.Peers) > 0 {
+		return memory
+	}
+	besides := 2 * uint64(cmp.Or(c.MemoryMiB, defaultMemory)) << 20
+	return max(memory-min(besides, memory), memory/4)
 }
 
 func carried(cores int, memory uint64) int {

@@ -3,22 +3,28 @@
 package attack
 
 import (
-	"slices"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/rigs/child"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
+
+// mountInFull first builds the desk, which the attack looks for beside this program.
+func mountInFull(t *testing.T, name string) *Result {
+	must.Succeed(t, child.Build("../../..", filepath.Dir(child.Self()), nil, "./cmd/lanternpost-desk"))
+	attacks := must.Get(Select([]string{name}))(t)
+	return must.Get(attacks[0].Mount(t.Context(), false, 1))(t)
+}
 
 // It takes a large machine for most of an hour. No shorter attack has left anything.
 func TestThreeDesksOutlastAHalfHoursAttackAndOnePurgeClearsIt(t *testing.T) {
 	if known.Sometimes(t, 465) {
 		return
 	}
-	attacks := All()
-	halfHour := attacks[slices.IndexFunc(attacks, func(a Attack) bool { return a.Name == "half-hour" })]
-	result := must.Get(halfHour.Mount(t.Context(), false, 1))(t)
+	result := mountInFull(t, "half-hour")
 	if !result.Held() {
 		var table strings.Builder
 		result.Print(&table)
@@ -31,9 +37,7 @@ func TestASmallDeskKeepsWithinItsMemoryUnderAHalfHoursAttack(t *testing.T) {
 	if known.Sometimes(t, 321) {
 		return
 	}
-	attacks := All()
-	halfHour := attacks[slices.IndexFunc(attacks, func(a Attack) bool { return a.Name == "half-hour-small" })]
-	for _, f := range must.Get(halfHour.Mount(t.Context(), false, 1))(t).Findings {
+	for _, f := range mountInFull(t, "half-hour-small").Findings {
 		if f.What == "one desk's memory" && f.Success > 2048 {
 			t.Errorf("the desk took %.0f MiB", f.Success)
 		}
