@@ -15,10 +15,10 @@ Its control is eight sources whose pieces are gathered up again. All the pinging
 | by a beat | 0, 0.50 | 8, 1.00 |
 | by the steady load | 1, 0.62 | 0, 0.81 |
 
-The steady load is left, and belongs to [505](bug-505-pinging.md). The attacks by a link's watcher still fail. In their short forms `watcher` has 0.51 and 0.49, `phase` 0.46 both ways,
+The steady load is left, and belongs to [505](bug-505-pinging.md). The attacks by a link's watcher still fail. In full, `watcher` has 0.49 to 0.52. In their short forms `phase` has 0.46 both ways,
 `crowding` 0.50, and `steady` a contrast of 0.05; each control succeeded. The first two run on a model, which was given the added slot each way.
 
-**Cost.** A slot each way, so half a second on a round trip. Eight more writes for a packet, and one more for an answer.
+**Cost.** A slot each way, so half a second on a round trip. A reply's simulated wait goes from 1.09 to 1.34 s at the median, and from 2.21 to 2.49 at p99. An upload keeps its 5 KiB/s. Eight more writes for a packet, and one more for an answer.
 
 **Not taken.** The source could hold each answer until its slot's end, with no last byte. But it must then guess the round trip, and where it guesses wrong the service learns when the answer came.
 
