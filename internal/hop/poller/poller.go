@@ -1,7 +1,7 @@
 // Package poller reads and writes a node's links from one goroutine, on a clock.
 //
 // It promises never to block, to serve nodes before strangers, and to share what time is left
-// among the strangers' addresses. The bytes that it moves are encrypted.
+// among the strangers' addresses. What they are sent leaves as a tick starts. The bytes that it moves are encrypted.
 package poller
 
 import "example.org/wick/internal/network/link"

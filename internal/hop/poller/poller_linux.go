@@ -48,6 +48,8 @@ type Poller struct {
 	events    [maxEvents]unix.EpollEvent
 	buffer    [readSize]byte
 	behind    time.Time // of the link that is being read
+	ticking   bool      // see StartTick
+	due       []*polled // for the next one
 
 	mu     sync.Mutex
 	added  []*polled
@@ -56,6 +58,7 @@ type Poller struct {
 
 // A polled is a link in a Poller's care.
 type polled struct {
+	poller   *Poller
 	conn     *link.Conn
 	receiver Receiver
 	fd       int32
@@ -71,6 +74,12 @@ type polled struct {
 	origin netip.Prefix
 	queued bool // it is waiting for its turn
 	ending bool // the peer has hung up
+
+	// These are for one that waits for the next tick.
+	due      bool
+	held     []byte
+	trickles bool
+	hungUp   bool // on this side
 }
 
 // New returns a Poller with no links.
@@ -92,7 +101,7 @@ func New() (*Poller, error) {
 // Add hands c, on which nothing has been sent, over to the Poller, which closes
 // it on failure. Add may be called from any goroutine; r is called from Poll.
 func (p *Poller) Add(c *link.Conn, r Receiver) error {
-	l := &polled{conn: c, receiver: r, fd: -1, epoll: p.epoll, events: unix.EPOLLIN, origin: lobby.Origin(c.RemoteAddr())}
+	l := &polled{poller: p, conn: c, receiver: r, fd: -1, epoll: p.epoll, events: unix.EPOLLIN, origin: lobby.Origin(c.RemoteAddr())}
 	socket := c.HandOver(l)
 	fd := -1
 	err := errors.New("poller: the socket has no descriptor")
@@ -225,7 +234,11 @@ func (p *Poller) deliver(l *polled, data []byte) {
 func (p *Poller) remove(l *polled, why error) {
 	l.conn.Close()
 	l.watch(unix.EPOLL_CTL_DEL, 0)
-	unix.Close(int(l.fd))
+	if l.waitsForTick() {
+		l.awaitTick()
+	} else {
+		unix.Close(int(l.fd))
+	}
 	delete(p.links, l.fd)
 	l.removed = true
 	if l.isStranger() {
@@ -243,6 +256,7 @@ func (p *Poller) Close() {
 	for _, l := range p.links {
 		p.remove(l, net.ErrClosed)
 	}
+	p.StartTick()
 	unix.Close(p.epoll)
 	unix.Close(p.strangers.epoll)
 }
@@ -263,8 +277,16 @@ func (l *polled) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Offer runs under the link's lock. An error needs no handling here, because the next Poll reads it too.
+// Offer runs under the link's lock.
 func (l *polled) Offer(b []byte, trickle bool) (n int) {
+	if l.waitsForTick() {
+		return l.hold(b, trickle)
+	}
+	return l.write(b, trickle)
+}
+
+// write returns how much the kernel took. An error needs no handling here, because the next Poll reads it too.
+func (l *polled) write(b []byte, trickle bool) (n int) {
 	if trickle {
 		n = l.trickle(b)
 	} else {
@@ -295,4 +317,11 @@ func (l *polled) trickle(b []byte) (written int) {
 
 // Close makes the next Poll remove the link. Only Poll closes a descriptor, so
 // that its number is never reused under it.
-func (l *polled) Close() error { return unix.Shutdown(int(l.fd), unix.SHUT_RDWR) }
+func (l *polled) Close() error {
+	if l.waitsForTick() {
+		l.hungUp = true
+		l.awaitTick()
+		return nil
+	}
+	return unix.Shutdown(int(l.fd), unix.SHUT_RDWR)
+}

@@ -20,6 +20,7 @@ var errNoPoller = errors.New("relays, gateways and intake nodes run only on Linu
 func New() (*Poller, error)                    { return nil, errNoPoller }
 func (*Poller) Add(*link.Conn, Receiver) error { return errNoPoller }
 func (*Poller) Poll() bool                     { return false }
+func (*Poller) StartTick()                     {}
 func (*Poller) Behind() time.Time              { return time.Time{} }
 func (*Poller) Close()                         {}
 func NewTicker(time.Duration) (*Ticker, error) { return nil, errNoPoller }

@@ -105,6 +105,9 @@ func (p *Poller) visit(l *polled) {
 		return
 	}
 	l.conn.Resume()
+	if len(l.held) > 0 {
+		l.awaitTick() // the kernel may have room again
+	}
 	data := p.read(l, strangerRead)
 	if l.removed {
 		return

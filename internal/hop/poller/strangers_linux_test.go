@@ -1,7 +1,9 @@
 package poller
 
 import (
+	"errors"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -74,5 +76,70 @@ func TestAStrangersLastBytesAndItsEndAreBothRead(t *testing.T) {
 	}
 	if len(r.kinds) != 1 || r.closed == nil {
 		t.Errorf("got the frames %v, and the end: %v", r.kinds, r.closed)
+	}
+}
+
+// Or it could time the work that came before, and so find where a volley of replies is landing.
+func TestAStrangerHearsNothingWithinATick(t *testing.T) {
+	near, far := testlink.Pair(t)
+	p, r := poll(t, far)
+	p.StartTick()
+	expectNothing := func() {
+		t.Helper()
+		p.Poll()
+		near.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+		if kind, _, err := near.Receive(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("before the next tick it got a frame of kind %d, %v", kind, err)
+		}
+		near.SetReadDeadline(time.Now().Add(time.Minute))
+	}
+	far.Send(7)
+	expectNothing()
+	p.StartTick()
+	if kind, _, err := near.Receive(); kind != 7 {
+		t.Fatalf("got a frame of kind %d, %v", kind, err)
+	}
+
+	far.SetLimits(link.Limits{Frame: 1})
+	near.Send(0, []byte("too long"))
+	for r.closed == nil {
+		p.Poll()
+	}
+	expectNothing()
+	p.StartTick()
+	if _, _, err := near.Receive(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("after the next tick the link is still open: %v", err)
+	}
+}
+
+func TestTicksCarryAllToAStrangerThatHadStoppedReading(t *testing.T) {
+	near, far := testlink.Pair(t)
+	far.SetLimits(link.Limits{Backlog: 1 << 18})
+	p, _ := poll(t, far)
+	sent := 0
+	p.StartTick()
+	for far.Send(link.Kind(sent), make([]byte, 100_000)) == nil {
+		sent++
+		p.StartTick()
+	}
+	done := make(chan bool, 1)
+	go func() {
+		defer close(done)
+		near.SetReadDeadline(time.Now().Add(time.Minute))
+		for i := range sent {
+			if kind, _, err := near.Receive(); err != nil || kind != link.Kind(i) {
+				t.Errorf("frame %d of %d came as kind %d, %v", i, sent, kind, err)
+				return
+			}
+		}
+	}()
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(time.Millisecond):
+			p.Poll()
+			p.StartTick()
+		}
 	}
 }

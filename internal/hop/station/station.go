@@ -158,14 +158,15 @@ func (s *Station) Run(ctx context.Context) (err error) {
 	}
 	serve()
 
-	for ctx.Err() == nil {
-		if err := s.follow(ctx); err != nil {
-			return err
-		}
-		more := s.RunTick(time.Now())
-		s.noteFill(s.Fill())
-		if !more {
-			ticker.Wait()
+	for ; ctx.Err() == nil; ticker.Wait() {
+		end := time.Now().Add(s.Tick())
+		s.poller.StartTick()
+		for more := true; more; more = more && time.Now().Before(end) {
+			if err := s.follow(ctx); err != nil {
+				return err
+			}
+			more = s.RunTick(time.Now())
+			s.noteFill(s.Fill())
 		}
 	}
 	return nil

@@ -123,8 +123,8 @@ func (s *spy) emptied(volley func()) (gateways []int) {
 	return gateways
 }
 
-// timeGateways stays far below any overload. A gateway echoes a numbered ping before it unwraps a tick's
-// packets, and delivers replies after. So the gap between the two frames is that tick's work.
+// timeGateways stays far below any overload. If a gateway echoed a numbered ping before it unwrapped a
+// tick's packets, and delivered replies after, the gap between the two frames would be that tick's work.
 func timeGateways(t testnet.T) []Finding {
 	const (
 		volleys = 3
@@ -137,7 +137,7 @@ func timeGateways(t testnet.T) []Finding {
 	s.awaitHoards(all, volleys*size)
 	view := s.view()
 	own := net.IPv4(127, 252, 0, 1)
-	work := s.watchWork(own)
+	gap, lateness := s.watchWork(own)
 
 	var probes [spiedGateways]*link.Conn
 	var mine, theirs [spiedGateways]sphinx.Mailbox
@@ -171,14 +171,24 @@ func timeGateways(t testnet.T) []Finding {
 	})
 	time.Sleep(5 * time.Second)
 
-	// slowest ranks the gateways by their work as volleys of a size land.
-	slowest := func(size int) func(*quarry) []int {
-		return func(q *quarry) []int {
-			var scores [spiedGateways]float64
+	// fire returns when it fired each source's volleys, of a size.
+	fire := func(size int) map[*quarry][]time.Time {
+		fired := map[*quarry][]time.Time{}
+		for _, q := range all {
 			for range volleys {
 				at := time.Now()
+				fired[q] = append(fired[q], at)
 				s.volley(q, size)
 				time.Sleep(time.Until(at.Add(4 * time.Second)))
+			}
+		}
+		return fired
+	}
+	// slowest ranks the gateways by their work as those landed.
+	slowest := func(fired map[*quarry][]time.Time, work measure) func(*quarry) []int {
+		return func(q *quarry) []int {
+			var scores [spiedGateways]float64
+			for _, at := range fired[q] {
 				for g := range scores {
 					scores[g] += work(g, at.Add(400*time.Millisecond), at.Add(2*time.Second))
 				}
@@ -188,20 +198,31 @@ func timeGateways(t testnet.T) []Finding {
 			return order
 		}
 	}
-	return []Finding{named("gateways named", all, slowest(size)), named("the same, with no volley", all, slowest(0))}
+	volleyed := fire(size)
+	idle := fire(0)
+	return []Finding{
+		named("gateways named, by the gap from an echo to a reply", all, slowest(volleyed, gap)),
+		named("gateways named, by how late in its tick a reply comes", all, slowest(volleyed, lateness)),
+		named("by the gap, with no volley", all, slowest(idle, gap)),
+		named("by lateness, with no volley", all, slowest(idle, lateness)),
+	}
 }
+
+// A measure is of a gateway's work between two times, in seconds.
+type measure func(g int, from, to time.Time) float64
 
 func discard(c *link.Conn) {
 	for _, _, err := c.Receive(); err == nil; _, _, err = c.Receive() {
 	}
 }
 
-// watchWork reads the kernel's times for the segments that reach an address, which takes root. It returns a
-// function that gives the median gap between a gateway's echo and its next reply, between two times.
-func (s *spy) watchWork(own net.IP) func(g int, from, to time.Time) float64 {
+// watchWork reads the kernel's times for the segments that reach an address, which takes root. It returns the
+// median gap between a gateway's echo and its next reply, and how much later in its ticks replies come than just before.
+func (s *spy) watchWork(own net.IP) (medianGap, lateness measure) {
 	type gap struct{ from, to time.Time }
 	var mu sync.Mutex
 	var gaps [spiedGateways][]gap
+	var replied [spiedGateways][]time.Time
 	var echoed [spiedGateways]time.Time
 	capture := must.Get(net.ListenIP("ip4:tcp", &net.IPAddr{IP: own}))(s.t)
 	s.t.Cleanup(func() { capture.Close() })
@@ -212,6 +233,9 @@ func (s *spy) watchWork(own net.IP) func(g int, from, to time.Time) float64 {
 		g := slices.IndexFunc(s.gateways, func(n *testnet.Node) bool { return strings.HasSuffix(n.Address, port) })
 		mu.Lock()
 		defer mu.Unlock()
+		if g >= 0 && size >= 100 {
+			replied[g] = append(replied[g], at)
+		}
 		switch {
 		case g < 0 || size == 0:
 		case size < 100:
@@ -221,7 +245,12 @@ func (s *spy) watchWork(own net.IP) func(g int, from, to time.Time) float64 {
 			echoed[g] = time.Time{}
 		}
 	})
-	return func(g int, from, to time.Time) float64 {
+	lateness = func(g int, from, to time.Time) float64 {
+		mu.Lock()
+		defer mu.Unlock()
+		return laterInTick(replied[g], from, to)
+	}
+	medianGap = func(g int, from, to time.Time) float64 {
 		mu.Lock()
 		defer mu.Unlock()
 		seconds := []float64{0}
@@ -232,4 +261,28 @@ func (s *spy) watchWork(own net.IP) func(g int, from, to time.Time) float64 {
 		}
 		return quantile(seconds, 0.5)
 	}
+	return medianGap, lateness
+}
+
+// laterInTick compares the median phase of those times that lie between two with that of the second before.
+func laterInTick(times []time.Time, from, to time.Time) float64 {
+	const tick = 20 * time.Millisecond
+	var before, during []float64
+	var first time.Time
+	for _, at := range times {
+		if at.Before(from.Add(-time.Second)) || at.After(to) {
+			continue
+		}
+		first = cmp.Or(first, at)
+		phase := ((at.Sub(first) + tick/2) % tick).Seconds()
+		if at.Before(from) {
+			before = append(before, phase)
+		} else {
+			during = append(during, phase)
+		}
+	}
+	if before == nil || during == nil {
+		return 0
+	}
+	return quantile(during, 0.5) - quantile(before, 0.5)
 }
