@@ -114,7 +114,7 @@ func (a *Agent) Run(ctx context.Context) {
 	for {
 		select {
 		case b := <-books:
-			k.hear(b)
+			k.hear(time.Now(), b)
 		case <-a.failures:
 		case b := <-a.gossip.heard:
 			k.overhear(time.Now(), b)

@@ -18,6 +18,7 @@ type Book struct {
 	Opinion      *directory.Opinion
 	Descriptors  map[link.Key]*directory.Descriptor // of the listed nodes
 	Replacements []directory.Replacement            // that its authority knows of
+	Passed       directory.Opinions                 // the other authorities', which it passes on to gateways
 }
 
 // Sign returns the Book in which an authority says entries, which must be sorted by ID.
@@ -27,13 +28,25 @@ func Sign(n *directory.Network, authority *link.Identity, now time.Time, loss fl
 	for _, offered := range charters {
 		c.Charters.Keep(offered)
 	}
-	return &Book{n.Sign(withKeys(n, c, descriptors, c.Epoch), authority), descriptors, n.Replacements}
+	return &Book{Opinion: n.Sign(withKeys(n, c, descriptors, c.Epoch), authority), Descriptors: descriptors, Replacements: n.Replacements}
 }
 
-// Bulletin returns all of b but its descriptors.
+// Bulletin returns what b's authority itself says, but for the descriptors.
 func (b *Book) Bulletin() directory.Bulletin {
 	bulletin := directory.Bulletin{Replacements: b.Replacements}
 	bulletin.Opinions[b.Opinion.Seat] = b.Opinion
+	return bulletin
+}
+
+// Passing returns b's Bulletin with those of the other authorities' opinions that may go with it to a gateway.
+// n is the network that b was signed in.
+func (b *Book) Passing(n *directory.Network, others directory.Opinions) directory.Bulletin {
+	bulletin := b.Bulletin()
+	for seat, o := range others {
+		if seat != b.Opinion.Seat && o != nil && o.Seated(n) && bulk(o) <= 2*bulk(b.Opinion)+bulkSlack {
+			bulletin.Opinions[seat] = o
+		}
+	}
 	return bulletin
 }
 
@@ -47,9 +60,9 @@ func (b *Book) at(n *directory.Network, e directory.Epoch) *Book {
 	}
 	turned, err := n.Verify(withKeys(n, o.Claim, b.Descriptors, e))
 	if err != nil {
-		return &Book{o, nil, b.Replacements} // and do not try again
+		return &Book{Opinion: o, Replacements: b.Replacements} // and do not try again
 	}
-	return &Book{turned, b.Descriptors, b.Replacements}
+	return &Book{Opinion: turned, Descriptors: b.Descriptors, Replacements: b.Replacements}
 }
 
 // withKeys returns c with one epoch's keys, and the hashes of the rest of its day's.

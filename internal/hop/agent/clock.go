@@ -46,6 +46,8 @@ type reading struct {
 
 func (r reading) carriedTo(now time.Time) time.Time { return r.said.Add(now.Sub(r.at)) }
 
+func (r reading) freshAt(now time.Time) bool { return !r.at.IsZero() && now.Sub(r.at) < readingLasts }
+
 // NewClock returns a Clock that follows this machine's until a majority has been heard.
 func NewClock(n *directory.Network) *Clock {
 	return &Clock{Log: slog.New(slog.DiscardHandler), network: n, readings: make([]reading, len(n.Authorities))}
@@ -95,7 +97,7 @@ func (c *Clock) lose(authority int) {
 // fresh returns the present time by each authority that has been heard of late.
 func (c *Clock) fresh(now time.Time) (times []time.Time) {
 	for _, r := range c.readings {
-		if !r.at.IsZero() && now.Sub(r.at) < readingLasts {
+		if r.freshAt(now) {
 			times = append(times, r.carriedTo(now))
 		}
 	}
@@ -129,6 +131,18 @@ func (c *Clock) Unheard(now time.Time) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.readings) - len(c.fresh(now))
+}
+
+// heard returns the seats of those that have.
+func (c *Clock) heard(now time.Time) (seats []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for seat, r := range c.readings {
+		if r.freshAt(now) {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
 }
 
 // timeOfDay drops t's monotonic reading, so that it is compared by the wall clock.

@@ -47,7 +47,7 @@ func TestANodeWithAWrongClockKeepsItsKeysAndItsView(t *testing.T) {
 		for range 3 {
 			for i := range b.authorities {
 				n.clock.Hear(b.now.Add(ahead), i, b.now)
-				n.hear(b.book(i))
+				n.hear(b.now, b.book(i))
 			}
 			n.turn(b.now.Add(ahead))
 			if n.Generation != generation || b.network.Epoch(n.view.Began()) != b.network.Epoch(b.now) || !delivers(n.view, n) {

@@ -102,7 +102,7 @@ func (b *bench) book(authority int) *Book {
 // say has authorities tell the gateway.
 func (b *bench) say(authorities ...int) {
 	for _, i := range authorities {
-		b.gateway.hear(b.book(i))
+		b.gateway.hear(b.now, b.book(i))
 	}
 	b.gateway.turn(b.now)
 }
@@ -242,7 +242,7 @@ func TestReturnToAnEmptyLayerIsUrgent(t *testing.T) {
 	b.wait(5 * time.Second)
 	b.nodes[1].Status = directory.Working
 	b.say(0, 1, 2)
-	b.wait(settleUrgent)
+	b.wait(Pulse)
 	if len(b.gateway.published.Nodes(1)) == 0 {
 		t.Error("sources were kept waiting")
 	}
@@ -435,7 +435,7 @@ func TestLeavingTheViewEndsTheGeneration(t *testing.T) {
 		old := n.ring
 		n.Status = status
 		for _, i := range authorities {
-			n.hear(b.book(i))
+			n.hear(b.now, b.book(i))
 		}
 		n.turn(b.now)
 		return n.ring != old
@@ -465,7 +465,7 @@ func TestOpinionsFromTheFutureGiveWay(t *testing.T) {
 		right := b.now
 		b.now = right.Add(5 * time.Hour)
 		for i := range b.authorities {
-			b.gateway.hear(b.book(i))
+			b.gateway.hear(b.now, b.book(i))
 		}
 		if gatewayToo {
 			b.gateway.turn(b.now)

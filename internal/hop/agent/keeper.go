@@ -15,10 +15,9 @@ import (
 
 const (
 	// An update wakes every source, so changes that come together go out
-	// together. A return can wait for its companions.
-	settleUrgent = 150 * time.Millisecond
-	settleReturn = 750 * time.Millisecond
-	editionGap   = 750 * time.Millisecond
+	// together. A return can wait for its companions, beyond its pulse.
+	settleReturn = 2 * Pulse
+	editionGap   = 3 * Pulse
 	// estimateGap is the gap if only the loss estimate has changed. Where the honest
 	// authorities differ by a step, a liar can move the median at will.
 	estimateGap = 30 * time.Second
@@ -48,11 +47,14 @@ type keeper struct {
 	made  time.Time       // of the last descriptor
 	view  *directory.View
 
+	// These are a gateway's. The times are the network's, in whole pulses.
+	press       *press
 	edition     *Edition
 	published   *directory.View
-	publishedAt time.Time
+	lastPulse   time.Time
+	newsAt      time.Time // of the last edition that was not a beacon
 	beaconAt    time.Time
-	differsFrom time.Time // when view first differed from published
+	differsFrom time.Time // when the press's view first differed from published
 }
 
 // A turn is what a keeper has to tell after it has advanced. Each part may be nil.
@@ -68,16 +70,21 @@ type turn struct {
 func newKeeper(n *directory.Network, identity *link.Identity) *keeper {
 	return &keeper{
 		network: n, identity: identity, clock: NewClock(n),
-		follower: directory.NewFollower(n),
-		standIn:  standIn{files: make(map[link.Key]*file), departed: make(map[stay]time.Time)},
+		follower: directory.NewFollower(n), press: newPress(n),
+		standIn: standIn{files: make(map[link.Key]*file), departed: make(map[stay]time.Time)},
 	}
 }
 
 // hear takes a Book from the authority's own link, and so its latest word, whatever its clock says.
-func (k *keeper) hear(b *Book) {
-	k.follower.Add(k.clock.At(k.now), directory.Bulletin{Replacements: b.Replacements})
-	if b.Opinion.Seated(k.follower.Network()) {
-		k.books[b.Opinion.Seat] = b
+func (k *keeper) hear(now time.Time, b *Book) {
+	networkTime := k.clock.At(now)
+	k.follower.Add(networkTime, directory.Bulletin{Replacements: b.Replacements})
+	if !b.Opinion.Seated(k.follower.Network()) {
+		return
+	}
+	k.books[b.Opinion.Seat] = b
+	if k.view == nil || k.view.IsGateway(k.identity.Key()) {
+		k.press.hear(networkTime, b)
 	}
 }
 
@@ -131,13 +138,17 @@ func (k *keeper) opinions(epoch directory.Epoch) (opinions directory.Opinions) {
 // withoutBulky leaves out an opinion that is twice the bulk of the majority's: a
 // gateway sends each to all its sources, so a liar could swamp it.
 func withoutBulky(n *directory.Network, opinions directory.Opinions) directory.Opinions {
-	limit := 2*directory.Granted(n, opinions[:], bulk) + bulkSlack
+	limit := bulkLimit(n, opinions)
 	for seat, o := range opinions {
 		if bulk(o) > limit {
 			opinions[seat] = nil
 		}
 	}
 	return opinions
+}
+
+func bulkLimit(n *directory.Network, opinions directory.Opinions) int64 {
+	return 2*directory.Granted(n, opinions[:], bulk) + bulkSlack
 }
 
 // bulk is about what an opinion takes in an update, if it has nothing in common with a base.
@@ -228,38 +239,61 @@ func (k *keeper) ended(now time.Time, t *turn) bool {
 	return refused
 }
 
-// publish makes an Edition when sources have something to learn.
+// publish makes an Edition when sources have something to learn. It counts time in whole pulses, and
+// from nothing that is this gateway's own, so that all gateways decide alike.
 func (k *keeper) publish(now time.Time, t *turn) {
-	due := k.beaconAt
-	if k.published == nil || alike(k.published, k.view) {
-		k.differsFrom = time.Time{}
-		if k.published != nil && k.published.Loss() != k.view.Loss() {
-			due = k.publishedAt.Add(estimateGap)
-		}
-	} else {
-		if k.differsFrom.IsZero() {
-			k.differsFrom = now
-		}
-		due = k.differsFrom.Add(settleReturn)
-		if urgent(k.published, k.view) {
-			due = k.differsFrom.Add(settleUrgent)
-		}
-		if earliest := k.publishedAt.Add(editionGap); due.Before(earliest) {
-			due = earliest
-		}
+	networkTime := k.clock.At(now)
+	wakeBy := func(at time.Time) { t.wakeBy(now.Add(at.Sub(networkTime))) }
+	if next := k.press.advance(networkTime, k.network, k.follower.Held(), k.clock.heard(now)); !next.IsZero() {
+		wakeBy(next)
 	}
-	if now.Before(due) && !k.seatsChanged() {
-		t.wakeBy(due)
+	view := k.press.follower.View()
+	if view == nil {
 		return
 	}
-	k.edition = k.edition.Next(k.follower.Held())
-	k.published = k.view
-	k.publishedAt = now
+	pulse := networkTime.Truncate(Pulse)
+	due, news := k.editionDue(pulse, view)
+	clockWentBack := pulse.Before(k.lastPulse)
+	k.lastPulse = pulse
+	if pulse.Before(due) && !clockWentBack && !k.seatsChanged() {
+		wakeBy(due)
+		return
+	}
+	k.edition = k.edition.Next(k.press.follower.Held())
+	k.published = view
+	if news || clockWentBack {
+		k.newsAt = pulse
+	}
 	k.differsFrom = time.Time{}
 	// The jitter keeps the gateways' beacons apart.
-	k.beaconAt = now.Add(hoplimits.BeaconEvery - rand.N(hoplimits.BeaconEvery/5))
+	k.beaconAt = pulse.Add(hoplimits.BeaconEvery - rand.N(hoplimits.BeaconEvery/5)).Truncate(Pulse)
 	t.edition = k.edition
-	t.wakeBy(k.beaconAt)
+	wakeBy(k.beaconAt)
+}
+
+// editionDue returns when to publish a view, and whether that would be more than a beacon.
+func (k *keeper) editionDue(pulse time.Time, view *directory.View) (due time.Time, news bool) {
+	if k.published == nil {
+		return pulse, true
+	}
+	if alike(k.published, view) {
+		k.differsFrom = time.Time{}
+		if k.published.Loss() != view.Loss() {
+			return k.newsAt.Add(estimateGap), true
+		}
+		return k.beaconAt, false
+	}
+	if k.differsFrom.IsZero() {
+		k.differsFrom = pulse
+	}
+	due = k.differsFrom
+	if !urgent(k.published, view) && k.published.Began().Equal(view.Began()) { // a new epoch has no companions to wait for
+		due = due.Add(settleReturn)
+	}
+	if earliest := k.newsAt.Add(editionGap); due.Before(earliest) {
+		due = earliest
+	}
+	return due, true
 }
 
 // seatsChanged reports whether an authority has been replaced since the last edition, or has given its first opinion.
@@ -267,7 +301,7 @@ func (k *keeper) seatsChanged() bool {
 	if k.edition == nil {
 		return false
 	}
-	for seat, o := range k.follower.Held().Opinions {
+	for seat, o := range k.press.follower.Held().Opinions {
 		if o != nil && k.edition.Opinions[seat] == nil {
 			return true
 		}
@@ -285,6 +319,8 @@ func alike(v, next *directory.View) bool {
 			e.Report.Contact = ""
 			if e.Status == directory.Working {
 				b = e.Append(b, directory.HasNode|directory.HasAssessment|directory.HasKey|directory.HasReport)
+			} else if e.Tier == directory.IntakeTier {
+				b = e.Append(b, directory.HasNode|directory.HasReport) // which may retire a cell
 			}
 		}
 		return b

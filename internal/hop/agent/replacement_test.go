@@ -135,6 +135,7 @@ func TestARetiredOpinionLosesItsVote(t *testing.T) {
 	first := b.network
 	retired := b.replace(0)
 	b.say(0, 1, 2)
+	b.wait(Pulse)
 
 	// The stolen key's word is the latest of its seat, and arrives before the news.
 	must.Get(hostile.Apply(b.now, whole(b.lie(first, retired))))(t)

@@ -10,7 +10,6 @@ import (
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
 	"example.org/wick/internal/network/update"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/service/rootkey"
 )
 
@@ -58,11 +57,12 @@ func (b *bench) viewOf(t *testing.T, charters ...*charter.Charter) *directory.Vi
 	return f.View()
 }
 
-func TestOneAuthorityNeitherHoldsACharterBackNorBringsItForward(t *testing.T) {
+func TestOneAuthorityHoldsNoCharterBackAndBringsOnlyARevocationForward(t *testing.T) {
 	b := newBench(t, 2, time.Hour)
 	old := benchRoot.Charter(0, 1, nil)
 	card := benchRoot.Charter(0, 2, nil)
 	revocation := benchRoot.Charter(1, 1, nil)
+	laterCard := benchRoot.Charter(1, 2, nil)
 	for _, c := range []struct {
 		held []*charter.Charter
 		want *charter.Charter
@@ -70,7 +70,8 @@ func TestOneAuthorityNeitherHoldsACharterBackNorBringsItForward(t *testing.T) {
 		{[]*charter.Charter{revocation, revocation, old}, revocation},
 		{[]*charter.Charter{nil, revocation, revocation}, revocation},
 		{[]*charter.Charter{old, card, old}, old},
-		{[]*charter.Charter{old, revocation, card}, card},
+		{[]*charter.Charter{old, revocation, card}, revocation},
+		{[]*charter.Charter{revocation, laterCard, old}, revocation},
 	} {
 		if got := b.viewOf(t, c.held...).Charter(benchRoot.Address()); got.Signed != c.want.Signed {
 			t.Errorf("got %+v, want %+v", got, c.want)
@@ -105,9 +106,6 @@ func TestOneAuthorityUndoesNoCharterWhileAnotherIsDown(t *testing.T) {
 
 // The first lies, the second is honest, and the third went down just before the revocation. Its last opinion still counts.
 func TestOneAuthorityUndoesNoRevocationWhenAnotherHasJustGoneDown(t *testing.T) {
-	if known.Bug(t, 310) {
-		return
-	}
 	b := newBench(t, 2, time.Hour)
 	old := benchRoot.Charter(0, 1, nil)
 	signs := func(i int, c *charter.Charter) *Book {

@@ -41,7 +41,7 @@ func (o *outage) sign() {
 	for i := range o.authorities {
 		book := o.book(i)
 		for _, n := range o.nodes {
-			n.hear(book)
+			n.hear(o.now, book)
 		}
 	}
 	o.pass(time.Second)

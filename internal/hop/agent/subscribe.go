@@ -21,7 +21,7 @@ import (
 const (
 	KindHeartbeat  link.Kind = 1 + iota // a node's has its Report, if any; an authority's has the time
 	KindDescriptor                      // a node's own; or from the authority, those that its next update rests on
-	KindUpdate                          // the authority's opinion; or from a node, the last that it holds
+	KindUpdate                          // the authority's opinion, and for a gateway the others' too; or from a node, the last that it holds
 	KindCharter                         // an intake node's copy of its service's
 )
 
@@ -115,7 +115,8 @@ func (s Subscription) follow(ctx context.Context, conn *link.Conn, peer director
 			if o == nil || !o.Seated(s.Network()) {
 				return cmp.Or(err, update.ErrMalformed)
 			}
-			book := &Book{o, make(map[link.Key]*directory.Descriptor), b.Replacements}
+			book := &Book{o, make(map[link.Key]*directory.Descriptor), b.Replacements, b.Opinions}
+			book.Passed[s.Authority] = nil
 			for _, e := range o.Entries {
 				if d := descriptors[e.Identity]; d != nil && e.Status.Listed() {
 					book.Descriptors[e.Identity] = d

@@ -26,6 +26,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/hop/agent"
 	"example.org/wick/internal/hop/lobby"
 	"example.org/wick/internal/hop/node"
@@ -86,11 +87,14 @@ type authority struct {
 	subscribers map[link.Key]*subscriber
 	book        *agent.Book
 	edition     *agent.Edition
+	others      agent.Waitlist // their opinions, to be passed on
+	forGateways *agent.Edition // edition, with those that are due
 }
 
 // A subscriber is a node's link, or another authority's.
 type subscriber struct {
 	conn    *link.Conn
+	gateway bool
 	edition *agent.Edition
 	beat    time.Time // when it was last sent a heartbeat
 	// descriptors are those that it has been sent. It is nil for a relay, which
@@ -129,6 +133,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		network:     network,
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
 		subscribers: make(map[link.Key]*subscriber),
+		others:      agent.Waitlist{Lag: agent.Pulse / 2},
 	}
 	a.showAssessments()
 	a.core.clock.Log = n.Log
@@ -145,6 +150,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 	wg.Go(func() { a.keepMemory(ctx) })
 	wg.Go(func() { lobby.Serve(ctx, n.Endpoint, a.admit, func(c *link.Conn) { a.serve(ctx, c) }, ln) })
 	wg.Go(func() { a.prober.run(ctx) })
+	wg.Go(func() { a.passOn(ctx) })
 	for i := range network.Authorities {
 		if i != self {
 			peer := agent.Subscription{Network: a.core.follower.Network, Authority: i, Endpoint: n.Endpoint, Log: n.Log, Clock: a.core.clock, Opened: func(*link.Conn) {}, Heard: a.hear}
@@ -178,6 +184,7 @@ func (a *authority) serve(ctx context.Context, c *link.Conn) {
 	a.mu.Lock()
 	network := a.network
 	subject := a.core.byKey[key]
+	s.gateway = subject != nil && subject.Tier == directory.GatewayTier
 	if subject == nil || subject.Tier >= directory.GatewayTier {
 		s.descriptors = make(map[link.Key]*directory.Descriptor)
 	}
@@ -273,7 +280,25 @@ func (a *authority) take(from link.Key, network *directory.Network, kind link.Ki
 func (a *authority) hear(b *agent.Book) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.core.hear(time.Now(), b)
+	now := time.Now()
+	a.core.hear(now, b)
+	a.others.Add(a.core.clock.At(now), b.Bulletin().Opinions)
+}
+
+// passOn gives every gateway the other authorities' opinions, in the middle of each pulse, until ctx ends.
+func (a *authority) passOn(ctx context.Context) {
+	for ctx.Err() == nil {
+		shifted := a.core.clock.At(time.Now()).Add(-a.others.Lag)
+		when.Sleep(ctx, when.OnBeat(shifted, agent.Pulse).Sub(shifted))
+		a.mu.Lock()
+		now := time.Now()
+		before := a.others.Due
+		a.others.Release(a.core.clock.At(now))
+		if a.book != nil && a.others.Due != before {
+			a.updateAll(now)
+		}
+		a.mu.Unlock()
+	}
 }
 
 func (a *authority) back(p *probe) {
@@ -304,13 +329,23 @@ func (a *authority) advance() error {
 		a.edition = a.edition.Next(book.Bulletin())
 		a.report(before)
 	}
+	a.updateAll(now)
+	a.prober.submit(a.core.detector.view, probes)
+	return nil
+}
+
+func (a *authority) updateAll(now time.Time) {
+	if a.book != nil {
+		b := a.book.Passing(a.core.network, a.others.Due)
+		if a.forGateways == nil || a.forGateways.Opinions != b.Opinions {
+			a.forGateways = a.forGateways.Next(b)
+		}
+	}
 	for _, s := range a.subscribers {
 		if a.update(now, s) != nil {
 			s.conn.Close()
 		}
 	}
-	a.prober.submit(a.core.detector.view, probes)
-	return nil
 }
 
 // update sends a subscriber what it lacks.
@@ -324,7 +359,11 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 		}
 	}
 	toNode := a.network.Authority(s.conn.Peer()) < 0
-	if s.edition == a.edition || toNode && !a.core.speaksToNodes(now) {
+	edition := a.edition
+	if s.gateway {
+		edition = a.forGateways
+	}
+	if s.edition == edition || toNode && !a.core.speaksToNodes(now) {
 		return nil
 	}
 	if s.descriptors != nil {
@@ -337,8 +376,8 @@ func (a *authority) update(now time.Time, s *subscriber) error {
 		}
 		s.descriptors = a.book.Descriptors
 	}
-	news := a.edition.Since(s.edition)
-	s.edition = a.edition
+	news := edition.Since(s.edition)
+	s.edition = edition
 	return s.conn.Send(agent.KindUpdate, news)
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick/internal/protocol/stream"
+	"example.org/wick/internal/rigs/known"
 )
 
 func TestMain(m *testing.M) {
@@ -37,6 +38,17 @@ func TestShortForms(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestAServiceAndALastLayerRelayCannotNameASourcesGateway(t *testing.T) {
+	if known.Bug(t, 506) {
+		return
+	}
+	v := &vigil{Setting: Setting{Short: true, Seed: 1}}
+	found := v.nameGateway(t.Context(), "a minute's hoard", 60)
+	if v.err != nil || found.Success > 3*found.Chance {
+		t.Errorf("%s: %.2f, where luck gives %.2f (%v)", found.What, found.Success, found.Chance, v.err)
 	}
 }
 

@@ -37,6 +37,7 @@ import (
 const (
 	spiedGateways = 12
 	noGateway     = -1
+	everyGateway  = -2
 )
 
 var namingAttacks = []Attack{
@@ -223,7 +224,8 @@ func castVote(t testnet.T) []Finding {
 	listAt := func(target int) {
 		tell := func(to link.Key, entries []directory.Entry) {
 			g := slices.IndexFunc(s.gateways, func(n *testnet.Node) bool { return n.Identity == to })
-			if g >= 0 && g != target {
+			authority := s.service.Net.Network.Authority(to) >= 0 // which would pass it on
+			if target != everyGateway && (authority || g >= 0 && g != target) {
 				entries[slices.IndexFunc(entries, func(e directory.Entry) bool { return e.ID == marker.ID })].Status = directory.Absent
 			}
 		}
@@ -245,12 +247,22 @@ func castVote(t testnet.T) []Finding {
 		chat := must.Get(q.session.OpenStream(s.ctx, wick.Interactive))(t)
 		s.every(3*time.Second, func(int) { chat.Write([]byte("a line of chat")) })
 	}
-	return []Finding{m.play(t, all, func(g int) {
+	found := m.play(t, all, func(g int) {
 		listAt(g)
 		time.Sleep(10 * time.Second)
 		listAt(noGateway)
 		time.Sleep(9 * time.Second)
-	})}
+	})
+
+	// The control lists it for all, which shows that the node would have noticed.
+	listAt(everyGateway)
+	m.Lock()
+	clear(m.seen)
+	m.Unlock()
+	time.Sleep(15 * time.Second)
+	m.Lock()
+	defer m.Unlock()
+	return []Finding{found.within(0, "a choice of gateway", float64(len(m.seen))/float64(len(all)))}
 }
 
 // A flash is one round of flicker: which gateways published the other era, and how many messages each session then sent.

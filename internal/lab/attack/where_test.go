@@ -26,17 +26,15 @@ func TestPingingFindsNoDefaultSourceOnASlowLink(t *testing.T) {
 	}
 }
 
-// Together these take some 25 minutes, most of it flicker's.
+// Together these take some 30 minutes, most of it flicker's.
 func TestAServiceCannotNameASourcesGateways(t *testing.T) {
 	for _, attack := range must.Get(Select([]string{"timing", "casting-vote", "flicker"}))(t) {
 		t.Run(attack.Name, func(t *testing.T) {
-			if known.Sometimes(t, 506) {
-				return
-			}
-			// The findings that follow the first are its controls.
-			found := must.Get(attack.Mount(t.Context(), false, 1))(t).Findings[0]
-			if found.Success > 3*found.Chance {
-				t.Errorf("%s: %.2f, where luck gives %.2f", found.What, found.Success, found.Chance)
+			for _, found := range must.Get(attack.Mount(t.Context(), false, 1))(t).Findings {
+				// The others are controls.
+				if strings.HasPrefix(found.What, "gateways named") && found.Success > 3*found.Chance {
+					t.Errorf("%s: %.2f, where luck gives %.2f", found.What, found.Success, found.Chance)
+				}
 			}
 		})
 	}
