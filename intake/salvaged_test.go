@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,5 +68,37 @@ func TestRecordsOutliveTheLossOfTheirSessionsState(t *testing.T) {
 				t.Errorf("%d pieces of its state outlive its records", left)
 			}
 		})
+	}
+}
+
+const welcomeSize = 1120
+
+// Its secrets are saved with its welcome, and again without it once its source has answered.
+func TestRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{
+		Answer: func(tx *wick.Tx, more []byte) ([]byte, error) {
+			tip := append(tx.Get("tip"), more...)
+			tx.Put("tip", tip)
+			return tip, nil
+		},
+	})
+	session := must.Get(s.Dial(s.Source()))(t)
+	testnet.Eventually(t, "it has a record", func() bool {
+		_, err := s.Nodes[0].Call(ctx, session.ID(), []byte("1"))
+		return err == nil
+	})
+	session.Close()
+	s.Stop(0)
+	spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(s.Configs[0]))(t)))(t)
+	entries, _, err := spool.Range(ctx, "s/", "", 0)
+	must.Succeed(t, err)
+	e := entries[slices.IndexFunc(entries, func(e replica.Entry) bool { return strings.HasSuffix(e.Key, "/k") })]
+	must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Value: append(e.Value, make([]byte, welcomeSize)...)}, e.Revision))
+	spool.Close()
+	s.Start()
+	if got, err := s.Nodes[0].Call(ctx, session.ID(), []byte("2")); string(got) != "12" {
+		t.Errorf("the record is %q: %v", got, err)
 	}
 }
