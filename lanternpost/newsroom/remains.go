@@ -38,7 +38,7 @@ func (n *Newsroom) tellOfSalvages(ctx context.Context, checked bool) (failures e
 		}
 		_, err = salvagedMethod.Ask(ctx, n.node, sessionFor(e.Key, n.node.Cell()), string(e.Value))
 		if err == nil && checked {
-			err = n.findScraps(ctx)
+			err = errors.Join(n.findScraps(ctx), n.divideParts(ctx))
 		}
 		if err == nil && checked {
 			err = n.node.Swap(ctx, intake.Entry{Key: e.Key, Version: e.Version})

@@ -158,3 +158,33 @@ func TestALateThawLeavesASessionFrozen(t *testing.T) {
 		t.Errorf("the thaw gives %v", err)
 	}
 }
+
+// The first session is back as it was before the return, and in its line. The later one has voided the codename.
+func TestDeletingACopyThatASalvageHasListedHarmsNothingOfTheConversation(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, minStored)
+	testnet.Eventually(t, "it is folded", func() bool {
+		must.Get(r.fold(r.ctx, c.session))(t)
+		return len(must.Get(r.savedHead(r.ctx, c.session))(t).Segments) > 0
+	})
+	old, _ := r.returnedFrom(c, false)
+	back := r.open(c.secret, true)
+	must.Succeed(t, back.Void(r.ctx))
+	voided := apartID(back.Session().ID())
+	testnet.Eventually(t, "it is void", func() bool {
+		return r.catalogue.Card(voided) != nil && len(must.Get(r.line(r.ctx, c.secret.ID()))(t).sessions) == 0
+	})
+	back.Close()
+	r.putInLine(c.secret.ID(), c.session)
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{c.session: old})
+	r.awaitChecks()
+	testnet.Eventually(t, "the codename leads nowhere", func() bool { return !must.Get(r.Holds(r.ctx, c.secret.ID()))(t) })
+	testnet.Eventually(t, "the copy is listed apart", func() bool { return r.catalogue.Card(apartID(c.session)) != nil })
+	id, _ := r.shown(c.session)
+	must.Succeed(t, r.Delete(r.ctx, id))
+	r.download(voided)
+	if got := initials(must.Get(r.History(r.ctx, voided))(t)); got != "d12345n" {
+		t.Errorf("editors see %q", got)
+	}
+}

@@ -1,0 +1,129 @@
+package newsroom
+
+// Whatever is done to tell them apart, a salvage can leave two sessions of one conversation listed under two IDs, each
+// with something that the other has lost. Both stay. But a name in the archive must have one owner, or to delete either
+// would destroy the other's documents and history. So the earlier gives up the names that they share.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+const noteDisowned = "The newsroom's disk was damaged, and has left this second copy of another conversation. The documents and old history that they shared are in that one only."
+
+// A disowning takes some names from a session.
+type disowning struct {
+	Names []string
+	// Apart says that the conversation's codename is void.
+	Apart bool `json:",omitempty"`
+}
+
+// divideParts leaves each name in the archive to one conversation.
+func (n *Newsroom) divideParts(ctx context.Context) (failures error) {
+	first := map[string]wick.SessionID{}
+	shared := map[string][]wick.SessionID{}
+	note := func(name string, session wick.SessionID) {
+		other, seen := first[name]
+		switch {
+		case name == "":
+		case !seen:
+			first[name] = session
+		case other != session:
+			shared[name] = append(shared[name], session)
+		}
+	}
+	err := errors.Join(
+		n.readTable(ctx, "document", func(r intake.Record) { note(nameOfParts(r.Value), r.Session) }),
+		n.readTable(ctx, "head", func(r intake.Record) {
+			if h, err := decodeHead(r.Value); err == nil && h.Key != (Key{}) {
+				note(h.Key.Name(), r.Session)
+			}
+		}))
+	if err != nil {
+		return err
+	}
+	taken := map[wick.SessionID]disowning{}
+	for name, sessions := range shared {
+		owner, others, err := n.ownerAmong(ctx, append(sessions, first[name]))
+		failures = errors.Join(failures, err)
+		for _, session := range others {
+			taken[session] = disowning{append(taken[session].Names, name), taken[session].Apart || owner.Void}
+		}
+	}
+	for session, d := range taken {
+		failures = errors.Join(failures, unlessAbsent(callDisown.tell(ctx, n, session, d)))
+	}
+	return failures
+}
+
+// ownerAmong returns the head of the latest live session, and the live ones of other conversations.
+// Their order never changes, so that all nodes choose the same.
+func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (owner head, others []wick.SessionID, err error) {
+	heads := map[wick.SessionID]head{}
+	for _, session := range sessions {
+		heads[session], err = n.savedHead(ctx, session)
+		if err != nil {
+			return owner, nil, err
+		}
+	}
+	sessions = slices.DeleteFunc(sessions, func(session wick.SessionID) bool { return heads[session].Stage != live })
+	if len(sessions) == 0 {
+		return owner, nil, nil
+	}
+	latest := slices.MaxFunc(sessions, func(a, b wick.SessionID) int {
+		return cmp.Or(cmp.Compare(heads[a].Returns, heads[b].Returns), bytes.Compare(a[:], b[:]))
+	})
+	owner = heads[latest]
+	return owner, slices.DeleteFunc(sessions, func(session wick.SessionID) bool { return heads[session].ID == owner.ID }), nil
+}
+
+func (s *step) disown(d disowning) error {
+	if s.Stage != live {
+		return errMoved
+	}
+	changed := s.Key != (Key{}) && slices.Contains(d.Names, s.Key.Name())
+	if changed {
+		s.Key = Key{}
+		s.Seals = nil
+		s.Segments = nil
+	}
+	for _, key := range s.tx.Keys(documentTable) {
+		if slices.Contains(d.Names, nameOfParts(s.tx.Get(key))) {
+			s.forgetParts(key)
+			changed = true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	if d.Apart {
+		s.ID = apartID(s.session)
+		s.Apart = true
+	}
+	s.abort(reasonLost)
+	s.note(noteDisowned)
+	return nil
+}
+
+// forgetParts is shred, but leaves the parts where they are.
+func (s *step) forgetParts(key string) {
+	var r record
+	ledger.Get(s.tx, key, &r) // it has just been read
+	s.Uploads = slices.DeleteFunc(s.Uploads, func(u upload) bool { return u.Position == r.Position })
+	s.Shredded++
+	verdict := r.Document.Verdict
+	if verdict == lanternpost.Unfinished {
+		verdict = lanternpost.Damaged
+	}
+	r.Parts = nil
+	r.Document = &lanternpost.Document{Verdict: verdict, Deleted: true}
+	s.saveRecord(&r)
+}
