@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -199,24 +200,76 @@ func TestACellThatLeavesTheRosterUnretiredIsOnlySilent(t *testing.T) {
 	}
 }
 
-// The node is away for as long as the new cell is on the roster, as one is that has yet to be installed.
+// takeOffRoster adds a cell, lets a source into it, stops it, and puts the roster back as it was. It returns what that took out.
+func takeOffRoster(t *testing.T, s *testservice.Service) (stanza []byte) {
+	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	s.AddCell()
+	stanza = bytes.TrimPrefix(must.Get(os.ReadFile(s.Net.RosterFile()))(t), without)
+	s.Start()
+	must.Get(s.Dial(sourceFor(s, 1)))(t)
+	s.Stop(1)
+	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
+	awaitRoster(t, s, 0)
+	return stanza
+}
+
+// awaitRoster goes by a gateway's own view, since sources are not told at once of nodes that do not work.
+func awaitRoster(t *testing.T, s *testservice.Service, numbers ...uint8) {
+	s.Net.Tiers[directory.GatewayTier][0].Await(t, func(v *directory.View) bool {
+		return slices.EqualFunc(v.Cells(s.Address), numbers, func(c directory.Cell, number uint8) bool { return c.Number == number })
+	})
+}
+
+func knows(n *intake.Node, cell wick.Cell) bool {
+	return slices.ContainsFunc(n.Cells(), func(c intake.CellInfo) bool { return c.Cell == cell })
+}
+
+// The node has its cluster's data and no memory of its own, as one that has just been installed.
 func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
 	t.Parallel()
-	if known.Sometimes(t, 213) { // unless its first view is an old one
-		return
-	}
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
-	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	takeOffRoster(t, s)
+	s.Stop(0)
+	must.Succeed(t, os.RemoveAll(filepath.Join(s.Configs[0].Dir, "cells.json")))
+	s.StartNodes([]int{0})
+	if !knows(s.Nodes[0], 1) {
+		t.Errorf("the cells are %v", s.Nodes[0].Cells())
+	}
+}
+
+// Were it to take one, and then leave the roster, the cell that was away would never hear of that session.
+func TestANewCellTakesNoSessionUntilTheOthersKnowOfIt(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	s.Stop(0)
 	s.AddCell()
 	s.StartNodes([]int{1})
 	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 2 })
-	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
-	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 1 })
-	s.StartNodes([]int{0})
-	if cells := s.Nodes[0].Cells(); len(cells) != 2 {
-		t.Errorf("the cells are %v", cells)
+	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if session, err := wick.Dial(briefly, s.Address, sourceFor(s, 1)); err == nil {
+		session.Close()
+		t.Error("it takes one while the other cell is down")
 	}
+	s.Start()
+	must.Get(s.Dial(sourceFor(s, 1)))(t)
+
+	s.Stop(0)
+	s.Stop(1)
+	s.StartNodes([]int{1})
+	must.Get(s.Dial(sourceFor(s, 1)))(t) // from then on it stands alone
+}
+
+func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	stanza := takeOffRoster(t, s)
+	s.AddCell()
+	roster := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), bytes.Replace(roster, stanza, nil, 1), 0o644))
+	awaitRoster(t, s, 0, 2)
+	s.StartNodes([]int{2})
+	testnet.Eventually(t, "the third cell to know of the second", func() bool { return knows(s.Nodes[2], 1) })
 }
 
 func TestSourcesFillEveryCellBeforeAnyIsRefused(t *testing.T) {

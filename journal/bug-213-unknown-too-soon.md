@@ -15,8 +15,25 @@ A cell that was taken off the roster unretired was forgotten, so the others call
 and takes it to be down. TestACellThatLeavesTheRosterUnretiredIsOnlySilent failed without that.
 
 **Cost.** Meanwhile every return with a codename that no other cell has waits, as when a cell is down. A cell that is lost for good is forgotten by hand: [deploy.md](../docs/deploy.md#cells).
-A desk that is first started while the cell is off the roster has never heard of it (TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater, marked).
 
 **Attacked.** Remembering cells made it matter that one could stop being retired: a view has no report from a node that is revoked or uncertified, or that restarted authorities never heard. Once off the roster,
 such a cell would be waited for without end (431). A retired cell now stays so until a node of that number works, or a new one is listed. TestARetiredCellStaysSoWhenItsReportsAreGone failed without that.
 The manual now also says that the first backup after a cell is forgotten fails, to keep that cell's only copy ([104](bug-104-forgotten-cell.md)).
+
+## A node that never heard of it
+
+That memory was each node's own. So a desk that was first started while the cell was off the roster called its codenames unknown. So did a whole cell that had been down, or had not yet existed.
+
+| mend | test |
+| --- | --- |
+| Each cluster keeps a register of the cells (`intake/register.go`), which a node reads before it serves. | TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater |
+| A new cell takes no session until every other has it in its register. Nothing else can tell a cell that is down for as long as the new one is on the roster. | TestANewCellTakesNoSessionUntilTheOthersKnowOfIt |
+| Cells learn each other's registers when they meet, which each node does once after it starts. | TestANewCellHearsOfOneThatIsOffTheRoster |
+
+Each test failed without its mend. The first took the place of a marked test in which the new cell had no session, and its only neighbour was down throughout. That is the second's case.
+
+**Cost.** A new cell waits for every other, and its nodes take up to 10 s longer to start meanwhile. Cell 0 never waits, so a service must begin with that, or be told to forget it. A cell that already has sessions does not wait either.
+A lost cell is now forgotten by a command, `wick cluster forget` (TestACellThatIsLostForGoodIsForgotten), since deleting a node's file no longer does it. The store has one more key, and there are two more calls, `wick.meet/1` and `wick.forget/1`.
+
+**What no register can do.** Cell 0 may be created afresh, or a cell restored from a backup that is older than another cell, while that other is off the roster. It then learns of it only once it has met a third.
+With no third, its disks and its views are exactly those of a service that never had the other cell.

@@ -26,13 +26,20 @@ import (
 func TestAReturnFindsItsCellWhileTheCellsAreCutApart(t *testing.T) {
 	lanternpost.SetFirstPatience(t, 3*time.Second)
 	ctx := testservice.Context(t)
+	var cut atomic.Bool
 	apart := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if strings.Contains(address, ":1500") { // the clusters' ports
+		if cut.Load() && strings.Contains(address, ":1500") { // the clusters' ports
 			return nil, errors.New("the links between the cells are down")
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	r := rig.StartCells(t, 3, 1, newsroom.Config{Intake: intake.Config{DialContext: apart}})
+	r.BeginIn(1) // a new cell takes nobody until it has met the others
+	r.BeginIn(2)
+	cut.Store(true)
+	for node := range r.Rooms {
+		r.Restart(node) // which closes its links
+	}
 	s := r.Open(lanternpost.Config{Wick: wick.Config{Cell: new(wick.Cell(0))}})
 	s.Say("tip")
 	must.Succeed(t, s.WaitSent(ctx))

@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/cells"
 )
 
 func fileOf(t *testing.T, cfg intake.Config) intakeFile {
@@ -119,6 +120,31 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 	statusSays(t, file, true, "Cell 0: retired")
 	if cells := s.Nodes[1].Cells(); len(cells) != 1 {
 		t.Errorf("the cells are %v", cells)
+	}
+}
+
+func TestACellThatIsLostForGoodIsForgotten(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	without := must.Get(os.ReadFile(s.Net.RosterFile()))(t)
+	s.AddCell()
+	s.Start()
+	must.Get(dialCell(s, 1))(t)
+	s.Stop(1)
+	forget := &clusterForget{cellOrder{fileOf(t, s.Configs[0]), 1}}
+	testnet.Eventually(t, "the node to see the cell on the roster", func() bool {
+		return slices.ContainsFunc(cells.Load(s.Configs[0].Dir), func(c cells.Cell) bool { return c.Number == 1 && len(c.Nodes) > 0 })
+	})
+	wantError(t, forget.Run(ctx), "still on the roster")
+
+	must.Succeed(t, os.WriteFile(s.Net.RosterFile(), without, 0o644))
+	testnet.Eventually(t, "the order to be taken", func() bool { return forget.Run(ctx) == nil })
+	before := s.Nodes[0].Cells()
+	s.Stop(0)
+	s.StartNodes([]int{0})
+	if after := s.Nodes[0].Cells(); len(before) != 1 || len(after) != 1 {
+		t.Errorf("the cells are %v, and after a restart %v", before, after)
 	}
 }
 
