@@ -155,7 +155,7 @@ func TestAServiceWhoseDisksAreAllPutBackSpendsNoBlockTwice(t *testing.T) {
 func TestAQuietSourceIsToldOfDisksPutBackThatLackItsSession(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld(t, seed, gentle().losing(0)).open()
-		w.run(2 * time.Minute)
+		w.run(w.Uniform(0, 5*time.Minute))
 		w.restartIntake(time.Second)
 		clear(w.ends[stream.Intake].disk)
 		w.run(time.Second + time.Millisecond)
