@@ -28,5 +28,6 @@ A node that starts may wait 2 s for a frozen one, and fetches the whole shelf ag
 
 **Tried before.** To inherit nothing and tell no source gave a median wait of 36 s, and to tell them as after a restore 17 s, against 0.8 s.
 
-**Limits,** by reading. If most disks are put back while one node keeps running, that node vouches for the shelves. If a view lists one restarted node while another is still listed from before, as it can with no majority of the authorities,
-sources do not see a whole restart, and refill by their probes.
+**Limits,** by reading. If most disks are put back while one node keeps running, that node vouches for the shelves.
+If a node is listed again before the others' deaths are noticed, sources do not see a whole restart, and refill by their probes. With no majority of the authorities that is the rule, so any node's restart
+then brings first aid: `TestTheStockIsMadeGoodThoughNoViewShowsTheWholeCellRestart`.

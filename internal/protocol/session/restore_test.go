@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,6 +150,24 @@ func TestAServiceWhoseDisksAreAllPutBackSpendsNoBlockTwice(t *testing.T) {
 		w.run(time.Second + time.Millisecond)
 		w.require(w.within(told, w.say(stream.Intake, id, 100)), "the reply did not arrive within the bound")
 	}
+}
+
+// With no majority of the authorities the nodes come back one by one, and no view is without some that was in the last.
+func TestTheStockIsMadeGoodThoughNoViewShowsTheWholeCellRestart(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0)).open()
+	id := w.chat(false)
+	w.run(2 * time.Minute)
+	w.shelfVoid = true
+	w.crashIntake(time.Second)
+	w.run(2 * time.Second)
+	view := *w.View
+	view.Service = slices.Clone(view.Service)
+	view.Service[0].Key++
+	view.Era = 0
+	w.View = &view
+	w.TellSource()
+	w.require(w.source.Pacer.Level() > quiet, "the source does not hurry")
+	w.require(w.within(told, w.say(stream.Intake, id, 100)), "the reply did not arrive within the bound")
 }
 
 // It is told as soon as it would be of a restore. It would knock by itself only after five probes.
