@@ -23,7 +23,7 @@ A source that sees all of its cell's nodes restart gives first aid at once, and 
 **Tests.** `TestACellWhoseDisksAreAllPutBackSpendsNoBlockTwice`, on real nodes, `TestRowsOutlastRestartsOnlyWhileSomeNodeRuns`, `TestAServiceWhoseDisksAreAllPutBackSpendsNoBlockTwice`
 and `TestAQuietSourceIsToldOfDisksPutBackThatLackItsSession`.
 
-**Cost.** Every restart of a whole cell, or of a lone node, has each of its sources send a new stock and a few knocks. A reply then waits for one crossing more.
+**Cost.** Every restart of a whole cell, or of a lone node, has each of its sources send a new stock and a few knocks. A reply just after one then takes 2.7 s at the median and 9.8 s at most, in 2,000 simulated. `late-intake` kept its limits.
 A node that starts may wait 2 s for a frozen one, and fetches the whole shelf again if none answers.
 
 **Tried before.** To inherit nothing and tell no source gave a median wait of 36 s, and to tell them as after a restore 17 s, against 0.8 s.
