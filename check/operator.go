@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -23,9 +24,10 @@ type operator struct {
 	// lives counts from 1, and grows whenever a node may have had to join anew.
 	lives     map[*machine]int
 	moments   []moment
-	latest    int        // the first moment of the latest change
-	newcomers []*machine // of the latest change
-	removed   *machine   // the last to go, which still has its disk
+	latest    int                     // the first moment of the latest change
+	newcomers []*machine              // of the latest change
+	takenDown atomic.Pointer[machine] // while it is still a member
+	removed   *machine                // the last to go, which still has its disk
 }
 
 func newOperator(w *world, dice *rand.Rand) *operator {
@@ -55,10 +57,12 @@ func (o *operator) spare() *machine {
 func (o *operator) takeDown(ctx context.Context, m *machine) {
 	o.announce("kill %s", m.name)
 	m.stop(syscall.SIGKILL)
+	o.takenDown.Store(m)
 	sleep(ctx, 5*time.Second) // its shards move in four
 }
 
 func (o *operator) retire(m *machine) {
+	o.takenDown.CompareAndSwap(m, nil)
 	m.stop(syscall.SIGKILL)
 	m.spare = true
 	o.removed = m

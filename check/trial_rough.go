@@ -121,12 +121,14 @@ var membersUnderFaults = trial{name: "changes of members under faults", machines
 		stormy, calm := context.WithCancel(ctx)
 		var faults sync.WaitGroup
 		faults.Go(func() { w.harry(stormy, rand.New(rand.NewPCG(w.Seed, uint64(2+round)))) })
+		faults.Go(func() { o.fetchWhoeverIsAwaited(stormy) })
 		err := o.change(ctx, c)
 		calm()
 		faults.Wait()
 		if err != nil {
 			return fmt.Errorf("%s: %w", c, err)
 		}
+		o.takenDown.Store(nil)
 		o.updatePeers(o.members()...)
 		startAll(o.members())
 		if err := o.awaitServing(ctx, o.members()...); err != nil {
@@ -138,6 +140,19 @@ var membersUnderFaults = trial{name: "changes of members under faults", machines
 	}
 	return w.heal(ctx)
 }}
+
+// fetchWhoeverIsAwaited starts a member that was taken down, if the status says that nothing can go on without its disk.
+// That is so once all the others have restarted, since they cannot know that their own are not old.
+func (o *operator) fetchWhoeverIsAwaited(ctx context.Context) {
+	for sleep(ctx, 10*time.Second) {
+		m := o.takenDown.Load()
+		if m != nil && strings.Contains(o.mark.status(), m.clusterAddress()+" to answer") && o.takenDown.CompareAndSwap(m, nil) {
+			o.announce("%s is started, as the status asks", m.name)
+			m.start()
+			m.ail() // it may be about to be removed
+		}
+	}
+}
 
 // harry hits running intake nodes until ctx ends. It starts no program that the operator has stopped.
 func (w *world) harry(ctx context.Context, dice *rand.Rand) {

@@ -76,7 +76,7 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// realServer is where the command in S3 must listen, once it has a bucket "tips" for the keys "access" and "secret".
+// realServer is where the command in BUCKET_SERVER must listen, once it has a bucket "tips" for the keys "access" and "secret".
 const realServer = "127.0.0.1:8333"
 
 func (w *world) startRealServer(script string) {

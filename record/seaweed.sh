@@ -1,5 +1,5 @@
 #!/bin/sh
-# A real S3 server for the record, if SeaweedFS's weed is on the PATH: S3=$PWD/record/seaweed.sh record/run SEED three
+# A real S3 server for the record, if SeaweedFS's weed is on the PATH: BUCKET_SERVER=$PWD/record/seaweed.sh record/run SEED three
 set -eu
 mkdir seaweed
 cd seaweed

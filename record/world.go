@@ -256,7 +256,7 @@ func (w *world) build() {
 		}
 	}
 	w.bucket = &bucket{dir: filepath.Join(w.dir, "archive")}
-	if script := os.Getenv("S3"); script != "" {
+	if script := os.Getenv("BUCKET_SERVER"); script != "" {
 		w.startRealServer(script)
 	}
 	listener, err := net.Listen("tcp", router+":9000")
