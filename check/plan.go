@@ -36,18 +36,21 @@ func above(address string, by int) string {
 }
 
 type planCmd struct {
-	Dir         string        `arg:"" help:"The folder to make. Copy it to every machine."`
-	Wick        string        `default:"wick" help:"The wick program."`
-	Authority   []string      `required:"" help:"Three addresses, as host:port."`
-	Layer1      []string      `required:"" name:"layer1" help:"The first layer's relays."`
-	Layer2      []string      `required:"" name:"layer2"`
-	Layer3      []string      `required:"" name:"layer3"`
-	Gateway     []string      `required:""`
-	Intake      []string      `required:"" help:"Each also uses the port 100 above its own, and a desk the one 200 above."`
-	Spool       string        `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
-	Work        workload      `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
-	Bucket      string        `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
-	Cells       int           `default:"1" help:"Into how many cells of one size the intake nodes are divided, in their order."`
+	Dir       string   `arg:"" help:"The folder to make. Copy it to every machine."`
+	Wick      string   `default:"wick" help:"The wick program."`
+	Authority []string `required:"" help:"Three addresses, as host:port."`
+	Layer1    []string `required:"" name:"layer1" help:"The first layer's relays."`
+	Layer2    []string `required:"" name:"layer2"`
+	Layer3    []string `required:"" name:"layer3"`
+	Gateway   []string `required:""`
+	Intake    []string `required:"" help:"Each also uses the port 100 above its own, and a desk the one 200 above."`
+	Spool     string   `required:"" help:"An absolute path; intake-N keeps its spool in SPOOL/intake-N/spool."`
+	Work      workload `default:"ledger" enum:"ledger,plain,tips" help:"What the two ends do: ledger, plain or tips."`
+	Bucket    string   `help:"For tips, the address at which 'check editor' is to serve a bucket. Otherwise documents go to a lone node's folder, or stay in a cluster's spool."`
+	Cells     int      `default:"1" help:"Into how many cells of one size the intake nodes are divided, in their order."`
+	// LateCell, Certified, Sealed and Terse each widen what a run covers, or vary its load; their gains were not measured. They are off so
+	// that a plan is the simplest deployment. Use one for a trial of what its help names. See journal/wider-check.md and
+	// journal/aimed-check.md.
 	LateCell    bool          `help:"Leave the last cell off roster.toml. It is on whole-roster.toml."`
 	Certified   bool          `help:"Keep the root key off the nodes, and give them certificates."`
 	Sealed      bool          `help:"For tips, sign a masthead, so that documents are sealed."`

@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+// update writes the vectors afresh; there is no gain to measure. It is off because they are there to catch a change. Use it only when
+// the packet's format is meant to change. See journal/second-implementation.md.
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
 const vectorsFile = "testdata/vectors.json"

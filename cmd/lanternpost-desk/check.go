@@ -21,6 +21,8 @@ var errCheck = errors.New("mend what has failed, and check again")
 
 type checkCmd struct {
 	configArg
+	// Shows that a reminder really arrives; the gain was not measured. Off because it writes to every editor. Use it after setting
+	// reminders up, or changing them. See journal/reminders.md.
 	Send bool `help:"Also send a reminder now, by mail and by webhook."`
 }
 

@@ -28,14 +28,20 @@ type config struct {
 	OtherHosts     []string `toml:"other_hosts"`
 	Certificate    string   `toml:"certificate"`
 	CertificateKey string   `toml:"certificate_key"`
-	KeepDays       int      `toml:"keep_days"`
-	FoldSeconds    int      `toml:"fold_seconds"`
-	Documents      string   `toml:"documents"`
-	Bucket         *struct {
+	// Bounds the spool, and what a seizure finds; the gain was not measured. Off because it deletes tips. Set it if the newsroom has a
+	// rule for that, or its spool is filling. See journal/deleting.md.
+	KeepDays    int `toml:"keep_days"`
+	FoldSeconds int `toml:"fold_seconds"`
+	// Documents or Bucket moves documents and old history out of the spool, which a full line otherwise fills in half an hour. Off because
+	// only the operator can name a place. Set one for any busy line. See journal/folding.md.
+	Documents string `toml:"documents"`
+	Bucket    *struct {
 		URL         string `toml:"url"`
 		Region      string `toml:"region"`
 		Credentials string `toml:"credentials"`
 	} `toml:"bucket"`
+	// Has editors look at the desk at fixed times; the gain was not measured. Off because it needs a mail server or a webhook. Set it if
+	// nobody keeps the desk open. See journal/reminders.md.
 	Reminders *reminders `toml:"reminders"`
 
 	node intake.Config

@@ -109,8 +109,10 @@ func (c config) listen() (net.Listener, error) {
 
 type inviteCmd struct {
 	configArg
-	Name  string `arg:"" help:"The name that they will sign in with."`
-	Admin bool   `help:"Let them manage people, delete, and read the audit log."`
+	Name string `arg:"" help:"The name that they will sign in with."`
+	// Gives the powers below; there is no gain to measure. Off because few should hold them. Use it for the first administrator, or to
+	// rescue the last. See journal/desk.md.
+	Admin bool `help:"Let them manage people, delete, and read the audit log."`
 }
 
 func (c inviteCmd) Run() error {

@@ -48,10 +48,12 @@ func (c mastheadCmd) Run() error {
 
 func loadMasthead(path string) (lanternpost.Masthead, error) {
 	var file struct {
-		Name       string            `toml:"name"`
-		Recipients []string          `toml:"recipients"`
-		Unsealed   bool              `toml:"unsealed"`
-		Words      map[string]string `toml:"words"`
+		Name       string   `toml:"name"`
+		Recipients []string `toml:"recipients"`
+		// Allows a masthead with no recipients, so that documents need no key to open; the gain was not measured. Off because whoever takes a
+		// desk can then read them. Set it only if no editor can keep a key. See journal/sealing.md.
+		Unsealed bool              `toml:"unsealed"`
+		Words    map[string]string `toml:"words"`
 	}
 	text, err := os.ReadFile(path)
 	if err == nil {

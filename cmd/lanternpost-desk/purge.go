@@ -70,9 +70,11 @@ It never deletes what is kept: all that an editor has read, labelled, assigned o
 
 type purgeCmd struct {
 	configArg
-	Since  moment `required:"" help:"Delete what opened since then: how long ago, or a time."`
-	Until  moment `default:"1m" help:"And before then. The default spares sources that are just arriving."`
-	Unread bool   `help:"Also delete the conversations that no editor has opened. Real tips among them are lost."`
+	Since moment `required:"" help:"Delete what opened since then: how long ago, or a time."`
+	Until moment `default:"1m" help:"And before then. The default spares sources that are just arriving."`
+	// Also clears a flood that wrote something; the gain was not measured by itself. Off because real tips go with it. Use it when a plain
+	// purge leaves the line full. See journal/strangers.md.
+	Unread bool `help:"Also delete the conversations that no editor has opened. Real tips among them are lost."`
 }
 
 func (c purgeCmd) Run(ctx context.Context) error {

@@ -38,11 +38,19 @@ type cli struct {
 type newsroom struct {
 	Address string `arg:"" optional:"" help:"The newsroom's link, or its address. The link's site is never contacted. Leave it out to be asked, which keeps it out of your shell's history."`
 	Network string `type:"path" default:"${network}" help:"The network file that the newsroom publishes."`
-	Proxy   string `placeholder:"URL" help:"A SOCKS5 or HTTP proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
-	Web     bool   `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
+	// Hides the source's address from the gateways; the gain was not measured. Off because only the person knows of a proxy. Use it if
+	// they have one, such as Tor. See journal/proxy.md.
+	Proxy string `placeholder:"URL" help:"A SOCKS5 or HTTP proxy for every connection, such as Tor's socks5://127.0.0.1:9050, or none. By default, ALL_PROXY."`
+	// Gets through networks that let only HTTPS out; the gain was not measured. Off because gateways need not offer it, and it encrypts
+	// twice. Use it where the plain link is blocked, or must not be recognised. See journal/websocket.md.
+	Web bool `help:"Reach the gateways as a browser does, inside ordinary HTTPS. An HTTP proxy implies this."`
 
+	// Gains a way in when all three gateways are gone, which was not measured. Off because an attacker moved 100 of 100 sources that drew
+	// again by themselves. Use it after days with no gateway. See journal/gateways.md.
 	NewGateways bool `help:"Choose three new gateways, which will learn your internet address. Use this only if yours have been down for days: someone may have taken them down so that you would."`
-	SlowLink    bool `help:"Go on without asking over a connection that is too slow to hide on. A newsroom that has a guess at your internet address could then confirm it."`
+	// Lets a slow link, or a pipe on one, go on unasked; the gain was not measured. Off because pinging named 20 of 24 sources at 2
+	// Mbit/s. Use it only if the source accepts that. See journal/bug-505-pinging.md.
+	SlowLink bool `help:"Go on without asking over a connection that is too slow to hide on. A newsroom that has a guess at your internet address could then confirm it."`
 }
 
 // client takes its network from the network file alone, whatever site the link names.
@@ -102,7 +110,11 @@ func (c *pageCmd) Run(ctx context.Context, cli *cli, l *words.Language) error {
 
 type chatCmd struct {
 	newsroom
-	Constant  bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 175 MB an hour."`
+	// Hides when the source is active: a watcher's attacks score 0.49 to 0.52, where chance is 0.5. Off because it uses about 175 MB an
+	// hour, and uploads at 5 KiB/s. Use it if the link may be watched. See journal/bug-503-the-beat-of-constant-pacing.md.
+	Constant bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 175 MB an hour."`
+	// Whoever gets the codename can read nothing old; the gain was not measured. Off because the source cannot either, and it is for good.
+	// Use it if the codename may be seized. See journal/sealing.md.
 	NoHistory bool `help:"Have your codename bring back no history. This cannot be undone."`
 }
 

@@ -12,9 +12,11 @@ import (
 
 type labAttackCmd struct {
 	Names []string `arg:"" optional:"" help:"The attacks to run. The default is all of them."`
-	Short bool     `help:"Run the short forms that the tests use."`
-	Seed  uint64   `default:"1" help:"Fixes what the simulated attacks draw at random."`
-	JSON  string   `placeholder:"FILE" help:"Also write the results here."`
+	// Ends sooner; by how much was not measured. Off because a short run misses faint leaks. Use it to try a change, and never for a
+	// figure. See journal/attacks.md.
+	Short bool   `help:"Run the short forms that the tests use."`
+	Seed  uint64 `default:"1" help:"Fixes what the simulated attacks draw at random."`
+	JSON  string `placeholder:"FILE" help:"Also write the results here."`
 
 	Pacing  string `help:"For the pinging attacks: the pacing of the 24 sources under test, default or constant."`
 	Mbit    []int  `help:"For the pinging attacks: the links' speeds down. The default is 2,20,100, side by side."`

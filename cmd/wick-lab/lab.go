@@ -58,6 +58,8 @@ type labUpCmd struct {
 	Loss        float64       `help:"The share of packets that each relay and gateway drops."`
 	Duplicate   float64       `help:"The share that each sends twice."`
 
+	// Lets the page reach this network; there is no gain to measure. Off because programs do not need it. Use it to try a browser. See
+	// journal/websocket.md.
 	Web            bool   `help:"Have the gateways speak WebSocket too, for browsers."`
 	WebCertificate string `type:"existingfile" and:"tls" help:"With --web, the gateways' certificate. Without one they use no TLS."`
 	WebKey         string `type:"existingfile" and:"tls" help:"Its key."`
@@ -112,13 +114,17 @@ func (f scenarioFlags) load() (*scenario.Scenario, error) {
 }
 
 type profileFlag struct {
+	// Shows where processes spend their time; there is no gain to measure. Off because it costs them some. Use it to explain a slow run.
+	// See journal/lab.md.
 	Profile []string `placeholder:"ROLE|NAME" help:"Profile these processes over the scenario's duration."`
 }
 
 type labRunCmd struct {
 	scenarioFlags
 	Out string `required:"" placeholder:"DIR" help:"Where to write the record, the report and the logs."`
-	Day int    `placeholder:"CONVERSATIONS" help:"First load the cell with so many ended conversations; a day has 900000. Then also time the inbox, searches and restarts."`
+	// Shows how a cell does with a history; there is no gain to measure. Off because loading one is slow. Use it to time the inbox,
+	// searches and restarts. See journal/day-inbox.md.
+	Day int `placeholder:"CONVERSATIONS" help:"First load the cell with so many ended conversations; a day has 900000. Then also time the inbox, searches and restarts."`
 	profileFlag
 }
 

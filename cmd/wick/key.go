@@ -49,6 +49,8 @@ func (c *keyCertify) Run() error {
 
 type keyRevoke struct {
 	keyCertify
+	// Revokes with no node to replace; the gain was not measured. Off because a thief who holds a node's identity would be certified
+	// again. Use it only if no identity got out. See journal/root-key.md.
 	KeepAll bool `help:"Remove no node, because only the key file got out, and no node's identity."`
 }
 

@@ -9,8 +9,10 @@ import (
 )
 
 type keygenCmd struct {
-	File    string `arg:"" help:"Where to keep the secret key."`
-	Service bool   `help:"Make a service's root key instead, and print its address. Give it to the intake nodes, or see 'wick key certify'."`
+	File string `arg:"" help:"Where to keep the secret key."`
+	// Chooses the kind of key, so there is no gain to measure. Off because every node needs a key, and a service only one root. Use it
+	// once, for a new service. See journal/root-key.md.
+	Service bool `help:"Make a service's root key instead, and print its address. Give it to the intake nodes, or see 'wick key certify'."`
 }
 
 func (c *keygenCmd) Run() error {

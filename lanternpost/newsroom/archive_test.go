@@ -23,6 +23,8 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
+// realBucket shows what a fake cannot; the gain was not measured. It is off because it needs a server. Use it after a change to the
+// bucket's client. See journal/folding.md.
 var realBucket = flag.String("bucket", "", "the URL of an empty bucket on a real server, whose keys are `access` and `secret`")
 
 func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {

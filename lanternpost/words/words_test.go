@@ -19,6 +19,8 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
+// update saves editing the catalogues by hand; there is no gain to measure. It is off because a test must not mend what it checks. Use
+// it after changing a phrase. See journal/catalogues.md.
 var update = flag.Bool("update", false, "add the code's new phrases to the catalogues, untranslated, and drop those that have gone")
 
 // template is what a translator starts a new language from.

@@ -63,7 +63,9 @@ type hostsFile struct {
 	Cell        uint8    `toml:"cell"`
 
 	Hold string `toml:"hold"`
-	Web  bool   `toml:"web"`
+	// Lets browsers, and sources behind strict firewalls, reach the gateways; the gain was not measured. Off because each gateway then
+	// needs a certificate that browsers trust. Set it to publish the page. See journal/websocket.md.
+	Web bool `toml:"web"`
 
 	Node   map[string]any `toml:"node"`
 	Intake map[string]any `toml:"intake"`

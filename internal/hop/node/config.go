@@ -23,12 +23,16 @@ import (
 
 // Config is a relay's or a gateway's whole file. An authority embeds it in its own.
 type Config struct {
-	Identity string     `toml:"identity"`          // the file that `wick-node keygen` wrote
-	Network  string     `toml:"network"`           // the public network file
-	Listen   string     `toml:"listen"`            // host:port for links
-	Metrics  string     `toml:"metrics,omitempty"` // host:port for Prometheus; ":port" is loopback; none if empty
-	Log      slog.Level `toml:"log,omitempty"`     // debug, info, warn or error
-	Web      *Web       `toml:"web,omitempty"`     // a gateway's, if it speaks WebSocket
+	Identity string `toml:"identity"` // the file that `wick-node keygen` wrote
+	Network  string `toml:"network"`  // the public network file
+	Listen   string `toml:"listen"`   // host:port for links
+	// Lets an operator watch the node and be alerted; the gain was not measured. Off because it opens a port. Set it on any node that
+	// people rely on. See journal/setting-up.md.
+	Metrics string     `toml:"metrics,omitempty"` // host:port for Prometheus; ":port" is loopback; none if empty
+	Log     slog.Level `toml:"log,omitempty"`     // debug, info, warn or error
+	// Lets browsers reach this gateway; the gain was not measured. Off because it needs a port, and a certificate that browsers trust. Set
+	// it on every gateway if a service publishes the page. See journal/websocket.md.
+	Web *Web `toml:"web,omitempty"` // a gateway's, if it speaks WebSocket
 }
 
 // Load reads the node's file at path into cfg, which is a *Config or embeds one.

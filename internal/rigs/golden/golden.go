@@ -39,6 +39,8 @@ func load(name string, f version.Format) (samples [][]byte, current bool) {
 func write(t *testing.T, name string, f version.Format, sample []byte) {
 	t.Helper()
 	file := path(name, f.Newest)
+	// This switch writes a missing sample; there is no gain to measure. It is off so that a format cannot change unnoticed. Set it once
+	// for each new version. See journal/upgrades.md.
 	if os.Getenv("WICK_GOLDEN") != "write" {
 		t.Fatalf("%s is missing: run this test with WICK_GOLDEN=write, and commit it", file)
 	}
