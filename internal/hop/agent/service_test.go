@@ -104,6 +104,22 @@ func TestOneAuthorityUndoesNoCharterWhileAnotherIsDown(t *testing.T) {
 	}
 }
 
+// Anyone can make a root. Each change of the view is an edition, which goes to every source.
+func TestOneAuthorityWakesNoSourceWithTheChartersOfAServiceThatIsNotListed(t *testing.T) {
+	b := newBench(t, 2, time.Hour)
+	b.wait(5 * time.Second)
+	before := b.gateway.editions
+	for serial := range uint64(10) {
+		honest := b.book(2)
+		madeUp := rootkey.New([32]byte{2}).Charter(1, serial, nil)
+		b.gateway.hear(b.now, Sign(b.network, b.authorities[2], b.now, 0, honest.Opinion.Entries, honest.Descriptors, madeUp))
+		b.wait(2 * time.Second)
+	}
+	if made := b.gateway.editions - before; made > 0 {
+		t.Errorf("the gateway made %d editions", made)
+	}
+}
+
 // The first lies, the second is honest, and the third went down just before the revocation. Its last opinion still counts.
 func TestOneAuthorityUndoesNoRevocationWhenAnotherHasJustGoneDown(t *testing.T) {
 	b := newBench(t, 2, time.Hour)
