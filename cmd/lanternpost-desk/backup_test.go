@@ -260,6 +260,25 @@ func TestARestoreBringsBackNothingThatWasDeleted(t *testing.T) {
 	}
 }
 
+// The manual copies each night's folder over the last, so the copy keeps what the folder has given up.
+func TestARestoreFromACopyOfTheFolderBringsBackNothingThatWasDeleted(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, errors.Join(os.CopyFS("old", left.archive), backUp(t, left.full, "")))
+	for path := range left.archive {
+		must.Succeed(t, os.Remove("old/"+path))
+	}
+	for range 2 {
+		must.Succeed(t, backUp(t, left.emptied, ""))
+	}
+	must.Succeed(t, os.CopyFS("backup/archive", left.archive))
+	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()))
+	for path := range left.archive {
+		if exists("new/" + path) {
+			t.Errorf("%s was deleted before the backup, and is in the archive again", path)
+		}
+	}
+}
+
 func TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, backUp(t, left.empty, ""))
@@ -278,13 +297,14 @@ func TestARestoreOntoASpoolWithDataBringsBackNothing(t *testing.T) {
 	}
 }
 
-// Each cell has two bundles at the backup, and then deletes one. Cell 0 is lost, and so is the bucket.
-func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
+func bundle(cell, number int) newsroom.Key { return newsroom.Key{1, byte(cell), byte(number)} }
+
+// backUpTwoCells has each keep two bundles at the backup, and then delete the first.
+func backUpTwoCells(t *testing.T) *testservice.Service {
 	ctx := testservice.Context(t)
 	layFolders(t, "old")
 	service := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
 	must.Succeed(t, os.WriteFile("service.key", must.Get(os.ReadFile(service.Configs[0].Key))(t), 0o600))
-	bundle := func(cell, number int) newsroom.Key { return newsroom.Key{1, byte(cell), byte(number)} }
 	var spool bytes.Buffer
 	var list cells.List
 	several := zip.NewWriter(&spool)
@@ -302,8 +322,26 @@ func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
 	}
 	must.Succeed(t, errors.Join(json.NewEncoder(must.Get(several.Create(backupfile.ListName))(t)).Encode(list), several.Close()))
 	must.Succeed(t, backUp(t, spool.Bytes(), ""))
-	service.Stop(0)
+	return service
+}
 
+// Cell 1 still serves as the restore begins, and is emptied while the parts are copied.
+func TestARestoreBringsBackAllForACellThatIsEmptiedMeanwhile(t *testing.T) {
+	service := backUpTwoCells(t)
+	service.Stop(0)
+	standIn(t, must.Get(os.ReadFile("backup/"+spoolBackup))(t), "touch copied; until [ -e emptied ]; do sleep 0.1; done")
+	restored := make(chan error, 1)
+	go func() { restored <- restoreCmd{configArg{"new.toml"}, "backup", false}.Run(t.Context()) }()
+	testnet.Eventually(t, "the parts are copied", func() bool { return exists("copied") })
+	service.Stop(1)
+	must.Succeed(t, errors.Join(os.WriteFile("emptied", nil, 0o600), <-restored))
+	must.Get(newsroom.Folder("new").Get(t.Context(), bundle(1, 0).Name(), 0))(t)
+}
+
+// Cell 0 is lost, and so is the bucket.
+func TestARestoreBringsBackNothingForACellThatItLeavesAlone(t *testing.T) {
+	backUpTwoCells(t).Stop(0)
+	ctx := testservice.Context(t)
 	must.Succeed(t, restoreCmd{configArg{"new.toml"}, "backup", false}.Run(ctx))
 	names := must.Get(newsroom.ListNames(ctx, newsroom.Folder("new")))(t)
 	for key, want := range map[newsroom.Key]bool{bundle(0, 0): true, bundle(0, 1): true, bundle(1, 0): false, bundle(1, 1): true} {
