@@ -23,7 +23,11 @@ The bucket's provider sees when accounts change, and when some source makes a ch
 **Not chosen.** A memo named after the codename's ID would need no key, but would let whoever has the bucket and a codename see that it had been used.
 
 **Still open,** where the memo is lost too or never got there: `TestARemovedEditorStaysOutThoughTheArchiveIsLostToo` and `TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo` are marked.
+So is `TestAVoidCodenameStaysVoidThoughTheArchiveWasDownUntilTheRestore`: no voiding, removal or sign-out waits for an archive that is down, since each is most wanted at once.
 Take two newsrooms that are alike up to a backup, in one of which a codename is then voided, and let both lose every spool and the archive. All that is left of them is the same,
 and the source has erased its folder. So a restore does the same in both: it opens the void codename in one, or shuts out a source who did nothing in the other.
 The same holds for editors, though there the second would cost only invitations. That was not built, since a restore is promised to bring back all that the backup has.
 A backup from before this fix has no key for a conversation that had not been folded, and so cannot find its memos.
+
+**Attacked,** on the real programs: choices made before and after a return, a restored desk whose bucket is down, and three desks upgraded one at a time. Those held.
+A removal and a voiding that were confirmed while the bucket was down, as it stayed until the spool was lost, were both undone. A choice that a desk from before this fix has taken leaves no memo.

@@ -19,3 +19,5 @@ That brought part of this back: if the live bucket lost `mark-0`, and had a visi
 The tests are `TestAnOldVisitLocksNoCellOut` and `TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy`. It costs each node one more small read a minute.
 
 A bucket that has lost both, and that a restored cluster of the same cell has then used, has the very marks of a rehearsal's own bucket. The live desks refuse it until `take-over`, as 191 requires.
+
+**Attacked again,** on the real programs, with a rehearsal that deleted a conversation on a live bucket with no `mark-0`. The live desk kept every document and gave receipts. Its deletions waited for `take-over`, as `/healthz` said.

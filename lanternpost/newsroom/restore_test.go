@@ -6,6 +6,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -92,6 +93,43 @@ func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
 	})
 	if _, err := comeBack(t, r, unvisited); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a later return by a void codename gives %v", err)
+	}
+}
+
+// A shutFolder takes no memo.
+type shutFolder struct{ newsroom.Folder }
+
+func (f shutFolder) Put(ctx context.Context, name string, n int, part []byte) error {
+	if strings.HasSuffix(name, "-memo") {
+		return errors.New("it is down")
+	}
+	return f.Folder.Put(ctx, name, n, part)
+}
+
+func voidWithoutMemo(t *testing.T) (r *rig.Rig, s *rig.Source, restore func()) {
+	r = rig.Start(t, 1, 0, newsroom.Config{Archive: shutFolder{newsroom.Folder(t.TempDir())}})
+	sources, restore := tipAndBackUp(t, r, 1)
+	must.Succeed(t, sources[0].Void(testservice.Context(t)))
+	return r, sources[0], restore
+}
+
+func TestVoidingDoesNotWaitForTheArchive(t *testing.T) {
+	t.Parallel()
+	r, s, _ := voidWithoutMemo(t)
+	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return by the void codename gives %v", err)
+	}
+}
+
+func TestAVoidCodenameStaysVoidThoughTheArchiveWasDownUntilTheRestore(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 318) {
+		return
+	}
+	r, s, restore := voidWithoutMemo(t)
+	restore()
+	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return by the void codename gives %v", err)
 	}
 }
 
