@@ -54,3 +54,23 @@ func TestASpareKnowsWhichSessionsHadWhichReplies(t *testing.T) {
 		}
 	}
 }
+
+// Or it would pass for one of the same words that the return had brought.
+func TestAReplyToAWithheldHistoryIsOfALaterSecondThanItsReturn(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	var secret lanternpost.Secret
+	c := r.tip(secret)
+	r.expectCodename(secret, c)
+	for range 3 {
+		returned := r.now()
+		r.edit(c.Session().ID(), func(h *head) {
+			h.NoHistory = true
+			h.Returned = returned
+		})
+		position := must.Get(r.Send(r.ctx, secret.ID(), Message{Text: []byte("yes")}))(t)
+		if written := must.Get(r.History(r.ctx, secret.ID()))(t)[position].Time; written.Unix() == returned.Unix() {
+			t.Errorf("the return is of %v, and the reply of %v", returned, written)
+		}
+	}
+}
