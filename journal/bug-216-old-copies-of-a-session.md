@@ -24,6 +24,8 @@ A source that sees all of its cell's nodes restart gives first aid at once, and 
 and `TestAQuietSourceIsToldOfDisksPutBackThatLackItsSession`.
 
 **Cost.** Every restart of a whole cell, or of a lone node, has each of its sources send a new stock and a few knocks. A reply just after one then takes 2.7 s at the median and 9.8 s at most, in 2,000 simulated. `late-intake` kept its limits.
+On the real programs, with no loss, 36 quiet sources heard from a restarted cell of three in 2.5 to 5.6 s, where it had taken 0.7 to 2.9.
+A source's program from before this fix does not know to send more, and waits for its probe: 8 to 55 s. The cell cannot tell it, having no block.
 A node that starts may wait 2 s for a frozen one, and fetches the whole shelf again if none answers.
 
 **Tried before.** To inherit nothing and tell no source gave a median wait of 36 s, and to tell them as after a restore 17 s, against 0.8 s.

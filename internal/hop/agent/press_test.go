@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
 )
 
 const (
@@ -180,6 +181,49 @@ func TestOneAuthorityCannotTellTwoGatewaysTwoThings(t *testing.T) {
 		s.pass(step + time.Duration(random.Int64N(int64(2*Pulse))))
 	}
 	s.expectAlike()
+}
+
+// restartBehindALiar has the honest two differ, and the liar be the first to reach a gateway that has restarted.
+// It tells that one alone that the intake node is absent, in an opinion with that date.
+func (s *spread) restartBehindALiar(date time.Time) {
+	s.announce(0, s.signed(0, directory.Absent, 1))
+	s.pass(2 * time.Second)
+	lie := s.signed(liar, directory.Absent, 1)
+	claim := lie.Opinion.Claim
+	claim.Signed = date.UnixMicro()
+	lie.Opinion = s.network.Sign(claim, s.authorities[liar])
+	s.gateways[1].keeper = newKeeper(s.network, s.gateways[1].identity)
+	s.gateways[1].hear(s.now, lie)
+	s.tellGateways(0)
+	s.tellGateways(1)
+	s.pass(5 * time.Second)
+}
+
+func (s *spread) expectIntakeAlike() {
+	s.t.Helper()
+	first := s.gateways[0].published.Entry(s.intake.ID).Status
+	second := s.gateways[1].published.Entry(s.intake.ID).Status
+	if first != second {
+		s.t.Errorf("one gateway publishes the intake node as %v, and the other as %v", first, second)
+	}
+}
+
+// Everyone keeps to the latest date, so nothing would ever replace that opinion.
+func TestAnOpinionThatIsDatedBeyondItsEpochSplitsNoGatewaysForGood(t *testing.T) {
+	s := newSpread(t)
+	s.restartBehindALiar(s.now.AddDate(1, 0, 0))
+	s.announce(liar, s.signed(liar, directory.Working, 1))
+	s.pass(2 * time.Second)
+	s.expectIntakeAlike()
+}
+
+func TestOneAuthorityCannotTellAGatewayThatRestartsATaleOfItsOwn(t *testing.T) {
+	if known.Bug(t, 510) {
+		return
+	}
+	s := newSpread(t)
+	s.restartBehindALiar(s.now.Add(time.Minute))
+	s.expectIntakeAlike()
 }
 
 // They may be of an earlier release, or cut off from each other.

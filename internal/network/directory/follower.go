@@ -158,6 +158,9 @@ func (b *belief) merge(now time.Time, opinions Opinions) (timely bool) {
 			continue
 		}
 		timely = true
+		if !time.UnixMicro(o.Signed).Before(b.network.Start(o.Epoch + 1)) {
+			continue // no honest authority dates one so, and nothing could ever replace it
+		}
 		held := b.opinions[o.Seat] // which does not count if it is of the future: see Standing
 		newer := held == nil || held.Epoch > last || cmp.Or(cmp.Compare(o.Signed, held.Signed), cmp.Compare(o.Epoch, held.Epoch)) > 0
 		if newer && o.Seated(b.network) { // or the sender has yet to hear of a replacement
