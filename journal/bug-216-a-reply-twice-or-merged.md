@@ -20,6 +20,27 @@ The frame, the source's head and the newsroom's changed within their new version
 And a ninth session had no mark. But only the first on the list can have had a reply outside its history, since that takes a welcome that was seen saved, which empties the list.
 So the others now know a repeat by the newsroom's own time: `TestAReplyShowsOnceHoweverManyReturnsHadIt`. No format changed.
 
-**What is left.** Across a restore, words and times still decide: `TestAReplyShowsOnceAcrossARestore`, marked. The backup may know nothing of the session that had the reply, so no mark can help.
-It would take a name on every reply, which is a new version of the tip line, and of the head that must then remember each source's version. That was not tried.
-By reading, a ninth session may also show a reply twice if its time of day was blurred in between.
+Two of one second were then taken for one: [233](bug-233-two-replies-in-one-second.md).
+
+## Across a restore
+
+**How it showed.** A backup had a reply that had yet to arrive. The source then took that and another, the newsroom was restored, and the source saw the first twice. It did so on the real programs too.
+
+**The cause.** The source compared only its last session's last replies with the history's first. A restore brings back one from the middle, or from any earlier session.
+
+**The fix** is in `lanternpost/source/repeats.go`. It was thought to need a name on every reply, on the wire. But a reply that came by itself was written while its session had the conversation,
+so a backup that has the reply has that session, and gives it a mark. Any other came in a history, with the newsroom's time. So the source keeps, as each reply's ID, its session, era and place, and compares all that it has.
+If the restore has also undone the choice, the whole history comes back, and words alone decide. Replies that came after a repeated one, and are not repeated, are shown as lost, so that the rest stay in order.
+
+**The tests.** `TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt` failed without the fix in each of its four stories. `TestAReplyShowsOnceAcrossARestore` was marked, and had a case that cannot come about:
+a reply that came by itself, whose session has no mark. It now has the cases that can, and also asks that a new reply of the same words stays apart.
+
+**The cost.** No format changed. A source's sealed settings now name its earlier sessions. Replies that an earlier release has kept from sessions before its last have no such ID, and may still show twice.
+
+**As with a whole history,** a reply that a restore lost and one that an editor then writes in its very place, in the same words, show as one.
+
+**What is left.** Once its time of day is forgotten, a reply that came in a history is known after a restore by its words and its day. Another of the same words and day is taken for it:
+`TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked. The source cannot tell whether a session has no mark because it is later than the backup, or because it was long done with. To say which, the newsroom would
+have to keep every session that a conversation has had, or number the replies, and either tells more than a withheld history should. By reading, a ninth session may show a reply twice if its time of day was blurred in between.
+
+**Found by,** for the cases across a restore, a tester of the fix for 216, by reading, and then on the real programs.

@@ -14,6 +14,7 @@ import (
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -129,7 +130,7 @@ func TestAWithheldReturnShowsNoReplyTwice(t *testing.T) {
 		"a b c tip": replies(start.Add(time.Hour), "c"), // the same words, written later
 	} {
 		var kept []string
-		for _, e := range withoutRepeatedReplies(history, returned) {
+		for _, e := range (record{entries: history}).before(record{entries: returned}) {
 			kept = append(kept, string(e.Text))
 		}
 		if got := strings.Join(kept, " "); got != want {
@@ -153,14 +154,52 @@ func TestAReplyShowsOnceHoweverManyReturnsHadIt(t *testing.T) {
 	}
 }
 
-// The backup has the first of two replies, and had not seen it saved. It lacks the session that both came in.
+// before returns what is still shown of r, beside a withheld history.
+func (r record) before(next record) []lanternpost.Entry {
+	var s settings
+	kept := s.dropRepeats(r, next, true)
+	return append(kept, s.Lost...)
+}
+
+// The backup has the first of two replies, and had not seen it saved. Since then an editor has written the first's words again.
 func TestAReplyShowsOnceAcrossARestore(t *testing.T) {
+	session := wick.SessionID{1}
+	for name, c := range map[string]struct {
+		live  int
+		heard uint64
+		again lanternpost.Entry
+	}{
+		"they came by themselves, on a slow clock":   {2, format.Mark(session, 0), replyAt("a", 1000)},
+		"in a session that the backup does not have": {0, 1, replyAt("a", 2)},
+		"and the time of day is now forgotten":       {0, 1, blurred(replyAt("a", 2))},
+	} {
+		last := record{[]lanternpost.Entry{replyAt("a", 2), replyAt("b", 3)}, lanternpost.Tally{Era: 1, Session: session, Live: c.live}}
+		next := record{[]lanternpost.Entry{c.again, replyAt("a", 4)}, lanternpost.Tally{Era: 2, Heard: [8]uint64{c.heard}}}
+		if kept := last.before(next); len(kept) != 1 || string(kept[0].Text) != "b" {
+			t.Errorf("%s: %v is kept", name, kept)
+		}
+		next.entries = next.entries[1:]
+		next.tally.Heard[0] = 1 // the backup is older than all of them
+		if kept := last.before(next); len(kept) != 2 {
+			t.Errorf("%s: beside a new reply, %v is kept", name, kept)
+		}
+	}
+}
+
+func blurred(e lanternpost.Entry) lanternpost.Entry {
+	e.Time = e.Time.Truncate(24 * time.Hour)
+	e.DayOnly = true
+	return e
+}
+
+// The first came in a history, and was seen saved. The second is of the same day, and another session's.
+func TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring(t *testing.T) {
 	if known.Bug(t, 216) {
 		return
 	}
-	last := record{[]lanternpost.Entry{replyAt("a", 2), replyAt("b", 3)}, lanternpost.Tally{Era: 1, Session: wick.SessionID{1}, Live: 2}}
-	next := record{[]lanternpost.Entry{replyAt("a", 1)}, lanternpost.Tally{Era: 2, Heard: [8]uint64{1}}}
-	if kept := last.before(next); len(kept) != 1 {
-		t.Errorf("%d replies are kept, and one of them comes again", len(kept))
+	last := record{[]lanternpost.Entry{replyAt("yes", 2)}, lanternpost.Tally{Era: 1, Session: wick.SessionID{1}}}
+	next := record{[]lanternpost.Entry{blurred(replyAt("yes", 3600))}, lanternpost.Tally{Era: 2, Heard: [8]uint64{1}}}
+	if len(last.before(next)) != 1 {
+		t.Error("they are shown as one")
 	}
 }

@@ -3,8 +3,10 @@ package source
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,5 +126,66 @@ func TestWithNoRestoreAWithheldHistoryIsNotDoubted(t *testing.T) {
 	must.Succeed(t, c.Reconnect(t.Context()))
 	if err := c.CheckSent(); err != nil || p.sees(c) != "the tip" {
 		t.Errorf("the source sees %q, and is told %v", p.sees(c), err)
+	}
+}
+
+// The backup has a reply that had yet to arrive. That and two more then come, over two sessions.
+func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ byItself, choiceUndone, givenUp bool }{
+		"it came in a history":             {},
+		"it came by itself":                {byItself: true},
+		"the restore undoes the choice":    {choiceUndone: true},
+		"a reconnection is given up after": {byItself: true, givenUp: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			r := rig.Start(t, 1, 0, newsroom.Config{})
+			p := newPerson(t, r.Network, r.Address)
+			dir := t.TempDir()
+			c := p.enter(dir, Entrance{NoHistory: !story.choiceUndone})
+			testnet.Eventually(t, "the newsroom has it", func() bool { return must.Get(r.Rooms[0].Holds(ctx, p.secret.ID()))(t) })
+			reply := func(text string) {
+				must.Get(r.Rooms[0].Send(ctx, p.secret.ID(), newsroom.Message{Text: []byte(text)}))(t)
+			}
+			await := func(want string) {
+				testnet.Eventually(t, "the source to see "+want, func() bool { return p.sees(c) == want })
+			}
+			if !story.byItself {
+				failSession(t, c)
+			}
+			c.Lock()
+			reply("a")
+			restore := r.BackUp(0)
+
+			c = p.unlock(dir)
+			must.Succeed(t, c.Reconnect(ctx))
+			must.Succeed(t, c.WithholdHistory(ctx))
+			reply("b")
+			await("a, b")
+			failSession(t, c)
+			reply("c")
+			must.Succeed(t, c.Reconnect(ctx))
+			await("a, b, c")
+			failSession(t, c)
+
+			restore()
+			reply("d")
+			if story.givenUp {
+				o := *c.current()
+				stopped := errors.New("given up")
+				if err := c.connect(ctx, o, true, func(*opened) error { return stopped }); err != stopped {
+					t.Fatal(err)
+				}
+				c.noteTries(c.current())
+				await("a, b, c, d")
+			}
+			must.Succeed(t, c.Reconnect(ctx))
+			got := strings.Split(p.sees(c), ", ")
+			if !slices.Equal(slices.Sorted(slices.Values(got)), []string{"a", "b", "c", "d"}) || got[0] != "a" {
+				t.Errorf("the source sees %q", got)
+			}
+		})
 	}
 }

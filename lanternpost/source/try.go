@@ -5,6 +5,7 @@ package source
 // shows with the conversation, and the reconnection that succeeds takes it over. That needs no room on the disk.
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -72,11 +73,22 @@ func (c *Client) abandon(s settings, erased bool) {
 	lanternpost.Erase(dir)
 }
 
-// with returns r, and after it the replies that only some tries have.
-func (r record) with(tries []try) record {
+// with returns r, and after it the replies that only some tries have. earlier is what came before r.
+func (r record) with(earlier []lanternpost.Entry, tries []try) record {
+	r = r.named()
 	for _, t := range tries {
-		repeated := len(r.entries) - len(r.before(t.record))
-		r = record{slices.Concat(r.entries, t.entries[repeated:]), t.tally}
+		again := t.named().entries
+		had := record{slices.Concat(earlier, r.entries), r.tally}
+		r = record{slices.Concat(r.entries, had.repeats(t.record).unmatched(again)), t.tally}
 	}
 	return r
+}
+
+// taken returns the replies that o's tries have, and its history lacks.
+func (o *opened) taken(ctx context.Context, history []lanternpost.Entry) []lanternpost.Entry {
+	if len(o.givenUp) == 0 {
+		return nil
+	}
+	tally, _ := o.conversation.Tally(ctx) // without it, repeated replies are told by their words
+	return record{history, tally}.with(o.settings.Earlier, o.givenUp).entries[len(history):]
 }
