@@ -102,3 +102,58 @@ func TestRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening(t *tes
 		t.Errorf("the record is %q: %v", got, err)
 	}
 }
+
+// Packing deletes a session's keys in one write, and a salvage may undo some of those deletions.
+func TestAPackedSessionIsWholeThoughASalvageHasBroughtBackSomeOfItsKeys(t *testing.T) {
+	t.Parallel()
+	for name, back := range map[string]string{"its tomb": "t/", "its state": "s/"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := testservice.Context(t)
+			s := testservice.Start(t, testnet.Options{}, intake.Config{
+				PackTables: []string{"tip"},
+				Answer: func(tx *wick.Tx, more []byte) ([]byte, error) {
+					tip := append(tx.Get("tip"), more...)
+					tx.Put("tip", tip)
+					return tip, nil
+				},
+			})
+			session := must.Get(s.Dial(s.Source()))(t)
+			add := func(more string) string { return string(must.Get(s.Nodes[0].Call(ctx, session.ID(), []byte(more)))(t)) }
+			atRest := func(do func(*replica.Replica)) {
+				s.Stop(0)
+				spool := must.Get(replica.Open(ctx, must.Get(spoolconfig.Of(s.Configs[0]))(t)))(t)
+				do(spool)
+				spool.Close()
+				s.Start()
+			}
+			testnet.Eventually(t, "it is open", func() bool {
+				_, err := s.Nodes[0].Status(ctx, session.ID())
+				return err == nil
+			})
+			add("1")
+			session.Close()
+			keys := []replica.Entry{{Key: "t/" + session.ID().String(), Value: []byte{1}}}
+			atRest(func(spool *replica.Replica) {
+				state, _, err := spool.Range(ctx, "s/", "", 0)
+				must.Succeed(t, err)
+				keys = append(keys, state...)
+				for _, e := range state {
+					must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Delete: true}, e.Revision))
+				}
+			})
+			add("2")
+			testnet.Eventually(t, "it is packed", func() bool { return s.Nodes[0].Residents() == 0 })
+			atRest(func(spool *replica.Replica) {
+				for _, e := range keys {
+					if strings.HasPrefix(e.Key, back) {
+						must.Succeed(t, spool.Swap(ctx, replica.Change{Key: e.Key, Value: e.Value}, 0))
+					}
+				}
+			})
+			if got := add("3"); got != "123" {
+				t.Errorf("the record is %q", got)
+			}
+		})
+	}
+}
