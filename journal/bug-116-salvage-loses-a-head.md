@@ -27,7 +27,7 @@ One that had lost its head and its line together was not found. That check now a
 **Head, spare and line all lost** left editors no sign. Nothing in the spool need be left of such a conversation, so only the salvage can tell. One that names any loss now adds a shared entry under `wick-salvaged/`, with its day.
 The newsroom turns that into an unread conversation with a lost entry and a note (`remains.go`): `TestEditorsAreToldOfASalvageThatLeavesNoTraceOfAConversation`, which damages the database's file.
 
-After such a salvage, pages and documents with no head and no spare also become a conversation that is set apart: `TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound`, which has lost its mark.
+After such a salvage, pages and documents with no head and no spare also become a conversation that is set apart, and restricted ([331](bug-331-scraps-were-shown-to-all.md)): `TestAConversationThatLosesItsHeadItsSpareAndItsLineIsFound`, which has lost its mark.
 To do that for all of them was bug 146. So they are left alone if a listed conversation names the same parts, or has been returned to and has the same first records, or may have deleted or folded them: `TestScrapsOfAnEarlierSessionAreNoSecondConversation`.
 
 That costs a call, `newsroom.salvaged/1`, and after a salvage with losses a reading of two tables. Each scrap then costs a few reads for every conversation that has documents or returns. Not measured.

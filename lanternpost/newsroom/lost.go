@@ -147,6 +147,8 @@ func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 
 // copiedAndVoided reports that a stray names parts of a later session's, or began at its very instant. One that has
 // voided the codename has another ID, so only that shows them to be one conversation. To delete the stray would remove those parts.
+//
+// One whose head was made afresh is not later: the stray has the only key to their folded history. See shared.go.
 func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, spare *head) (bool, error) {
 	own, err := n.namesOfParts(ctx, stray, spare)
 	if err != nil {
@@ -154,12 +156,10 @@ func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, sp
 	}
 	cards, _ := n.catalogue.Cards(Top)
 	for card := range cards {
-		later := int(card.returns) > spare.Returns
-		mayBeLater := later || card.returns == 0 && int(card.Entries) >= spare.Entries // a head that is made afresh has lost count
-		if !mayBeLater || card.Session == stray || card.ID != apartID(card.Session) {
+		if int(card.returns) <= spare.Returns || card.Session == stray || card.ID != apartID(card.Session) {
 			continue
 		}
-		if later && card.Opened().Equal(spare.Opened) && !spare.Opened.Equal(DayOf(spare.Opened)) {
+		if card.Opened().Equal(spare.Opened) && !spare.Opened.Equal(DayOf(spare.Opened)) {
 			return true, nil
 		}
 		if len(own) == 0 {

@@ -188,3 +188,75 @@ func TestDeletingACopyThatASalvageHasListedHarmsNothingOfTheConversation(t *test
 		t.Errorf("editors see %q", got)
 	}
 }
+
+// The first session is back as it was before the return, under the same ID as the later one.
+func TestAnEarlierSessionThatIsBackAsLiveHasNeitherTheCodenameNorTheParts(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, minStored)
+	id := c.secret.ID()
+	old, _ := r.returnedFrom(c, false)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{c.session: old})
+	r.awaitChecks()
+	h := must.Get(r.savedHead(r.ctx, c.session))(t)
+	if h.ID == id {
+		t.Fatal("it is hidden only until the later one is voided or deleted")
+	}
+	if h.Admits("bob") {
+		t.Error("it shows what the later one has restricted")
+	}
+	r.shown(c.session)
+	must.Succeed(t, r.Delete(r.ctx, h.ID))
+	r.download(id)
+	if got := initials(must.Get(r.History(r.ctx, id))(t)); got != "d12345" {
+		t.Errorf("editors see %q", got)
+	}
+}
+
+// Its restriction was deleted with it, and only the deletion of its other records is undone.
+func TestScrapsOfADeletedConversationAreNotShownToThoseItWasKeptFrom(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	id := c.secret.ID()
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+	old := records{}
+	for _, table := range []string{documentTable, ledger.Log} {
+		for record, err := range r.node.Records(r.ctx, c.session, table) {
+			must.Succeed(t, err)
+			old[record.Key] = record.Value
+		}
+	}
+	delete(old, openKey)
+	must.Succeed(t, r.Delete(r.ctx, id))
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{c.session: old})
+	r.awaitChecks()
+	h := must.Get(r.savedHead(r.ctx, c.session))(t)
+	if h.Stage != live || h.Admits("bob") || !h.Admits("salvaged") {
+		t.Errorf("at stage %d, it is kept to %q", h.Stage, h.Editors)
+	}
+}
+
+// The later session's head is made afresh, and so has no key to what is folded.
+func TestAFrozenSessionOutlivesASuccessorThatHasLostItsHead(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, minStored)
+	testnet.Eventually(t, "it is folded", func() bool {
+		must.Get(r.fold(r.ctx, c.session))(t)
+		return len(must.Get(r.savedHead(r.ctx, c.session))(t).Segments) > 0
+	})
+	old, later := r.returnedFrom(c, true)
+	for range 2 { // so that it has a full page, beyond the first session's last
+		must.Get(r.Send(r.ctx, c.secret.ID(), Message{Text: bytes.Repeat([]byte("."), pageSize), Note: true}))(t)
+	}
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{c.session: old, later: {ledger.Head: nil, openKey: nil}})
+	r.awaitChecks()
+	if must.Get(r.savedHead(r.ctx, c.session))(t).Stage != live {
+		t.Fatal("the only key to its history is gone")
+	}
+	if _, got := r.shown(c.session); !strings.HasPrefix(got, "d1234") {
+		t.Errorf("editors see %q", got)
+	}
+}

@@ -3,6 +3,8 @@ package newsroom
 // Whatever is done to tell them apart, a salvage can leave two sessions of one conversation listed under two IDs, each
 // with something that the other has lost. Both stay. But a name in the archive must have one owner, or to delete either
 // would destroy the other's documents and history. So the earlier gives up the names that they share.
+//
+// An ID must have one owner too. The earlier is only hidden, and would have the codename once the later had left it.
 
 import (
 	"bytes"
@@ -17,13 +19,15 @@ import (
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
-const noteDisowned = "The newsroom's disk was damaged, and has left this second copy of another conversation. The documents and old history that they shared are in that one only."
+const noteDisowned = "The newsroom's disk was damaged, and has left this beside another conversation of the same source. Any documents and old history that they shared are in that one only."
 
 // A disowning takes some names from a session.
 type disowning struct {
 	Names []string
-	// Apart says that the conversation's codename is void.
+	// Apart says that the conversation's codename is void, or leads to the owner.
 	Apart bool `json:",omitempty"`
+	// Editors are those to whom the owner is restricted.
+	Editors []string `json:",omitempty"`
 }
 
 // divideParts leaves each name in the archive to one conversation.
@@ -43,30 +47,44 @@ func (n *Newsroom) divideParts(ctx context.Context) (failures error) {
 	err := errors.Join(
 		n.readTable(ctx, "document", func(r intake.Record) { note(nameOfParts(r.Value), r.Session) }),
 		n.readTable(ctx, "head", func(r intake.Record) {
-			if h, err := decodeHead(r.Value); err == nil && h.Key != (Key{}) {
+			h, err := decodeHead(r.Value)
+			if err == nil && h.Key != (Key{}) {
 				note(h.Key.Name(), r.Session)
+			}
+			if err == nil && h.Stage == live {
+				note(h.ID.String(), r.Session)
 			}
 		}))
 	if err != nil {
 		return err
 	}
-	taken := map[wick.SessionID]disowning{}
+	taken := map[Ref]disowning{}
 	for name, sessions := range shared {
 		owner, others, err := n.ownerAmong(ctx, append(sessions, first[name]))
 		failures = errors.Join(failures, err)
-		for _, session := range others {
-			taken[session] = disowning{append(taken[session].Names, name), taken[session].Apart || owner.Void}
+		for _, r := range others {
+			d := taken[r]
+			d.Names = append(d.Names, name)
+			d.Apart = d.Apart || owner.Void || owner.ID == r.ID
+			if owner.Restricted() {
+				d.Editors = owner.Editors
+			}
+			taken[r] = d
 		}
 	}
-	for session, d := range taken {
-		failures = errors.Join(failures, unlessAbsent(callDisown.tell(ctx, n, session, d)))
+	for r, d := range taken {
+		err := unlessAbsent(callDisown.tell(ctx, n, r.Session, d))
+		if err == nil {
+			err = n.checkPlace(ctx, r) // it may have been set apart
+		}
+		failures = errors.Join(failures, err)
 	}
 	return failures
 }
 
-// ownerAmong returns the head of the latest live session, and the live ones of other conversations.
+// ownerAmong returns the head of the latest live session, and the live ones that are earlier or have another ID.
 // Their order never changes, so that all nodes choose the same.
-func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (owner head, others []wick.SessionID, err error) {
+func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (owner head, others []Ref, err error) {
 	heads := map[wick.SessionID]head{}
 	for _, session := range sessions {
 		heads[session], err = n.savedHead(ctx, session)
@@ -82,7 +100,12 @@ func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (o
 		return cmp.Or(cmp.Compare(heads[a].Returns, heads[b].Returns), bytes.Compare(a[:], b[:]))
 	})
 	owner = heads[latest]
-	return owner, slices.DeleteFunc(sessions, func(session wick.SessionID) bool { return heads[session].ID == owner.ID }), nil
+	for _, session := range sessions {
+		if h := heads[session]; h.ID != owner.ID || h.Returns < owner.Returns {
+			others = append(others, Ref{h.ID, session})
+		}
+	}
+	return owner, others, nil
 }
 
 func (s *step) disown(d disowning) error {
@@ -101,16 +124,32 @@ func (s *step) disown(d disowning) error {
 			changed = true
 		}
 	}
+	note := noteDisowned
+	if d.Apart && !s.Apart {
+		s.ID = apartID(s.session)
+		s.Apart = true
+		note += noteNoLine
+		changed = true
+	}
 	if !changed {
 		return nil
 	}
-	if d.Apart {
-		s.ID = apartID(s.session)
-		s.Apart = true
+	if len(d.Editors) > 0 {
+		s.narrow(d.Editors)
 	}
 	s.abort(reasonLost)
-	s.note(noteDisowned)
+	s.note(note)
 	return nil
+}
+
+// narrow restricts the conversation to those of some editors whom it admits, or to them all if it admits none.
+func (s *step) narrow(editors []string) {
+	both := slices.DeleteFunc(slices.Clone(editors), func(editor string) bool { return !s.Admits(editor) })
+	if len(both) > 0 {
+		editors = both
+	}
+	s.restrict(editors)
+	s.saveRestriction()
 }
 
 // forgetParts is shred, but leaves the parts where they are.
