@@ -4,6 +4,9 @@
 
 **The cause.** Nothing tells one stranger from a crowd, a session that talks never makes way for a newcomer, and nothing rations a bucket. Where the memory goes was not traced.
 
-**No fix was tried,** and the half-hours were not run again. To let newcomers displace strangers that talk would let a flood displace real sources too.
+**Mended in part, by arithmetic.** A lone node now leaves twice `memory_mib` out when it works out its default `admit`, so one with under 4 GiB has fewer seats: `TestAStrangerInEverySeatOfALoneNodeFitsItsMachine`.
+That rests on the one figure above. No half-hour has been recorded since.
+
+**For the seats and the bucket no fix was tried.** To let newcomers displace strangers that talk would let a flood displace real sources too.
 
 **The tests,** both marked: `TestOneStrangerCannotKeepNewcomersOutOfASmallService`, and `TestASmallDeskKeepsWithinItsMemoryUnderAHalfHoursAttack` under `make known-bugs`. The bucket has none.
