@@ -25,5 +25,11 @@ Half were constant, and half came by WebSocket. The first try sent the packets a
 
 Tests: `TestNothingIsSentOverASlowLinkUntilThePersonAgrees`, `TestOnASlowLinkNothingOpensUntilTheSourceAgrees`, `TestOnlyAPersonCanAgreeToASlowLink`.
 
+**Attacked** with the real program, over an emulated link. It found [282](bug-282-a-script-told-to-start-again.md), [466](bug-466-a-held-source-and-dead-links.md) and [515](bug-515-padding-before-consent.md).
+With up to 30 ms of jitter each way, 7 of 8 were asked at 2 Mbit/s up, and none of 8 at 10. With 50 ms, all 8 were at 1.
+
+**A fast link can be asked needlessly.** BBR spreads TCP's first window over part of a round trip. At 25 Mbit/s up and 240 ms it had 4 of 4 asked, where Reno had none; at 80 ms it had none of 2.
+To allow for the distance would let slow links through, so the screen now says that it may be so. The page for browsers had left out that sentence, and with it the word on Tor.
+
 **What it misses.** A shaper that lets 13 KB through at full speed, a link that is slow only on the way down, and a move to another link while a session is open. A gateway can also make a slow link look fast, by delaying the first three pings.
 A source who agrees is found as before: `TestPingingFindsNoDefaultSourceOnASlowLink`, which is marked.

@@ -49,7 +49,7 @@ var troubles = map[error]struct{ title, advice, details *words.Phrase }{
 	wick.ErrSlowLink: {
 		title:   words.New("This connection is too slow to hide you"),
 		advice:  words.New("A newsroom that has a guess at your internet address could confirm it within minutes, whatever the pacing. So nothing is sent unless you agree. If you can, use a faster connection."),
-		details: words.New("It sends less than about 3 Mbit/s. Through Tor or another proxy, it may be the proxy that is slow, and not your own connection."),
+		details: words.New("It seems to send less than about 3 Mbit/s, though a great distance can look the same. Through Tor or another proxy, it may be the proxy that is slow, and not your own connection."),
 	},
 	wick.ErrNetworkDown: {
 		title:  words.New("The network is not working just now"),
@@ -85,7 +85,7 @@ func troubled(l *words.Language, trouble error) Connection {
 		return Connection{Tone: Waiting, Title: l.Say("Not connected"), Advice: l.Say("Lanternpost keeps trying."), Details: trouble.Error()}
 	}
 	c := Connection{Tone: Waiting, Title: said.title.In(l), Advice: said.advice.In(l), Slow: trouble == wick.ErrSlowLink}
-	if !inBrowser {
+	if !inBrowser || c.Slow { // which is as true of Tor Browser
 		c.Details = said.details.In(l)
 	}
 	return c

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// trialPackets fit TCP's first window, so their time does not depend on the distance. They are no more than a
+	// trialPackets fit TCP's first window, so the distance counts only if TCP paces them. They are no more than a
 	// message sends. A longer trial would fill the link, just before a session opens, for pings to find.
 	trialPackets = 3
 	// slowestTrial is what they take at 2.8 Mbit/s. With a gateway's tick as the error, 5 passes and 2 does not.
@@ -33,10 +33,28 @@ func (c *Client) HeldBack() (held, slow bool) { return c.held.Load(), c.slow.Loa
 
 // awaitConsent lets the Client send once the person has agreed.
 func (c *Client) awaitConsent(ctx context.Context) {
-	select {
-	case <-c.cfg.SlowLink:
-		c.release()
-	case <-ctx.Done():
+	for c.held.Load() {
+		select {
+		case <-c.cfg.SlowLink:
+			c.release()
+		case <-time.After(tether.PingPatience):
+			c.pingSlowLinks()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// pingSlowLinks finds out if they have died, as they do when the person moves to a faster connection.
+// A link that has yet to be timed is left alone, or the answer would be taken for one of the trial's.
+func (c *Client) pingSlowLinks() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, g := range c.sample {
+		if g.line != nil && g.line.slow.Load() && c.held.Load() {
+			g.line.pingIfQuiet(time.Now())
+			g.line.conn.Flush()
+		}
 	}
 }
 
@@ -59,6 +77,7 @@ func (c *Client) timeLink(line *attachment) error {
 	if fast {
 		c.release()
 	} else if err == nil {
+		line.slow.Store(true)
 		c.slow.Store(true)
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
@@ -46,4 +47,32 @@ func TestOnlyAPersonCanAgreeToASlowLink(t *testing.T) {
 	proxy.Slow.Store(false)
 	io.WriteString(in, anyway+"\r")
 	must.Succeed(t, <-person.done)
+}
+
+// Told only to start again, a script would give its lines again, and each would go twice.
+func TestAPipeThatASlowLinkStopsIsToldWhatIsKept(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := t.TempDir()
+	proxy, network := r.SlowWay(t)
+	start := func() (*source.Client, *visit) {
+		client := source.New(dir, network)
+		client.Proxy = proxy.URL
+		return client, beginWith(t, client, r.Address.String())
+	}
+	proxy.Slow.Store(false)
+	client, first := start()
+	client.AcceptSlowLink()
+	codename := first.noteCodename()
+	must.Succeed(t, first.end())
+
+	proxy.Slow.Store(true)
+	client, second := start()
+	second.say(string(codename), "a tip")
+	err := second.end()
+	// On a starved machine the link may be judged before the line is read.
+	kept := errors.Is(client.CheckSent(), source.ErrUnsent)
+	if said := source.ExplainIn(words.English, err); !strings.Contains(said, "--slow-link") || strings.Contains(said, "do not give it again") != kept {
+		t.Errorf("that the tip is kept is %v, and it says: %s", kept, said)
+	}
 }
