@@ -91,3 +91,8 @@ func SOCKS(ctx context.Context, conn net.Conn, auth *netproxy.Auth, network, gat
 type opened struct{ conn net.Conn }
 
 func (o opened) Dial(_, _ string) (net.Conn, error) { return o.conn, nil }
+
+// DialContext keeps the library from calling Dial in a goroutine, which races with it once the context has ended.
+func (o opened) DialContext(ctx context.Context, _, _ string) (net.Conn, error) {
+	return o.conn, ctx.Err()
+}
