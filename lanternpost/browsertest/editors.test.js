@@ -211,6 +211,17 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     await see(ines, tip);
   });
 
+  // Chromium puts ticks back by their place, and the rows may have moved.
+  await scene("going back ticks nothing", async () => {
+    await robin.goto(desk);
+    await robin.locator("#rows input").first().check();
+    await press(robin, "Delete…");
+    await see(robin, "Delete for good");
+    await robin.goBack({ waitUntil: "load" });
+    await robin.evaluate(() => new Promise((resolve) => setTimeout(resolve, 500)));
+    assert.equal(await robin.locator("#rows input:checked").count(), 0);
+  });
+
   await scene("reminders say nothing of the tip, and a failure is shown", async () => {
     await robin.goto(desk);
     await see(robin, "The last reminder by webhook failed");
