@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,7 +106,13 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 	statusSays(t, file, true, "Cell 0: closed, 0 sessions")
 	wantError(t, retire.Run(ctx), "still has records")
 	must.Get(s.Nodes[1].Call(ctx, old.ID(), nil))(t)
-	wantError(t, retire.Run(ctx), "still has shared entries")
+	testnet.Eventually(t, "the sessions to be let go", func() bool {
+		err := retire.Run(ctx)
+		if err == nil {
+			t.Fatal("it was retired with a shared entry")
+		}
+		return strings.Contains(err.Error(), "still has shared entries")
+	})
 	account := must.Get(s.Nodes[0].Get(ctx, "account"))(t)
 	err := s.Nodes[0].Swap(ctx, intake.Entry{Key: account.Key, Version: account.Version})
 	if !errors.Is(err, intake.ErrUnknown) { // a slow deletion is sent twice; retiring shows that it was made
@@ -121,6 +128,24 @@ func TestACellIsAddedClosedAndRetired(t *testing.T) {
 	if cells := s.Nodes[1].Cells(); len(cells) != 1 {
 		t.Errorf("the cells are %v", cells)
 	}
+}
+
+func TestACellIsNotRetiredWithBytesThatTheServiceHasYetToRead(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{ResumeStreams: true})
+	file := fileOf(t, s.Configs[0])
+	source := must.Get(dialCell(s, 1))(t)
+	stream := must.Get(source.OpenStream(ctx, wick.Interactive))(t)
+	must.Get(stream.Write([]byte("an order")))(t)
+	must.Succeed(t, errors.Join(stream.CloseWrite(), source.End(ctx)))
+	must.Succeed(t, (&clusterClose{cellOrder{file, 1}}).Run(ctx))
+	statusSays(t, file, true, "Cell 1: closed, 0 sessions")
+	retire := &clusterRetire{cellOrder{file, 1}}
+	wantError(t, retire.Run(ctx), "yet to read")
+
+	must.Get(io.ReadAll(must.Get(s.Nodes[1].Accept())(t)))(t)
+	testnet.Eventually(t, "the retirement", func() bool { return retire.Run(ctx) == nil })
 }
 
 func TestACellThatIsLostForGoodIsForgotten(t *testing.T) {
