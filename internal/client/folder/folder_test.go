@@ -58,15 +58,37 @@ func TestCommitsSurviveAndTheLogStaysSmall(t *testing.T) {
 	}
 }
 
-// history returns a log of three commits, and its length after each.
+// history returns a log of three commits, as it is while the last is being synced, and its length after each.
 func history(t testing.TB) (file []byte, ends []int) {
 	dir := t.TempDir()
 	f := open(t, dir)
 	for i := range byte(3) {
 		commit(t, f, Change{"a", []byte{i}}, Change{"b", []byte{i}})
 		ends = append(ends, int(f.log.end))
+		file = append(file, contents(t, dir)[len(file):]...)
+		if i == 1 {
+			file = contents(t, dir)
+		}
 	}
-	return contents(t, dir), ends
+	return file, ends
+}
+
+func TestACommitThatReturnedIsNeverTakenForTorn(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir)
+	commit(t, f, Change{"a", []byte("first")})
+	before := len(contents(t, dir))
+	commit(t, f, Change{"a", []byte("last")})
+	file := contents(t, dir)
+	for at := before; at < len(file); at++ {
+		flipped := bytes.Clone(file)
+		flipped[at] ^= 1
+		for _, damaged := range [][]byte{flipped, file[:at]} {
+			if got, err := parseLog(damaged, testKey); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("damage at %d was read as %q, with %v", at, got, err)
+			}
+		}
+	}
 }
 
 func TestTornCommitIsLeftOutWhole(t *testing.T) {
@@ -89,7 +111,12 @@ func TestDamageIsReported(t *testing.T) {
 	file, ends := history(t)
 	for i := range ends[1] {
 		file[i] ^= 1
-		if got, err := parseLog(file, testKey); err == nil {
+		got, err := parseLog(file, testKey)
+		if headerSize <= i && i < headerSize+markSize { // which holds no data
+			if err != nil || got["a"][0] != 2 || got["b"][0] != 2 {
+				t.Fatalf("a flipped bit in the mark, at %d, gave %v and %v", i, got, err)
+			}
+		} else if err == nil {
 			t.Fatalf("a flipped bit at %d was read as %v", i, got)
 		}
 		file[i] ^= 1

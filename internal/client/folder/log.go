@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -16,39 +17,42 @@ import (
 	"example.org/wick/internal/base/wire"
 )
 
-// A log is one file: a header, then one frame for each commit.
+// A log is one file: a header, a mark, and then one frame for each commit.
 //
 //	header  magic, 32 bytes of salt, 16 bytes that show whether the key is right
+//	mark    how long the log is known to have been on the disk (8), and 16 bytes that vouch for that; version 1 has none
 //	frame   length (4), nonce (24), the changes sealed with XChaCha20-Poly1305 to the frame's offset
 //	change  the key's length (varint), the key, 0 or the value's length plus 1 (varint), the value
 //
 // The first frame holds all that the folder held when the log was started.
 type log struct {
 	header [headerSize]byte
+	derive func(purpose string) []byte
 	aead   cipher.AEAD
 	end    int64
 }
 
-var logFormat = version.Format{Name: "folder", Newest: 1}
+var logFormat = version.Format{Name: "folder", Newest: 2}
 
 const (
-	magic      = "wick folder 1\n" // the format's line
+	magic      = "wick folder 2\n" // the format's line
 	saltSize   = 32
 	checkSize  = 16
 	headerSize = len(magic) + saltSize + checkSize
+	markSize   = 8 + checkSize
 	lengthSize = 4
 	nonceSize  = chacha20poly1305.NonceSizeX
 )
 
-func newLog(key [32]byte, salt []byte) *log {
+func newLog(line string, key [32]byte, salt []byte) *log {
 	derive := func(purpose string) []byte {
 		mac := hmac.New(sha256.New, key[:])
-		mac.Write([]byte(magic + purpose))
+		mac.Write([]byte(line + purpose))
 		mac.Write(salt)
 		return mac.Sum(nil)
 	}
-	l := &log{end: int64(headerSize)}
-	copy(l.header[:], magic+string(salt)+string(derive("check")))
+	l := &log{derive: derive, end: int64(headerSize + markSize)}
+	copy(l.header[:], line+string(salt)+string(derive("check")))
 	l.aead, _ = chacha20poly1305.NewX(derive("frame")) // fails only on a key of the wrong size
 	return l
 }
@@ -57,11 +61,16 @@ func newLog(key [32]byte, salt []byte) *log {
 func startLog(file *os.File, key [32]byte, changes []Change) (*log, error) {
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	l := newLog(key, salt)
-	if _, err := file.Write(l.header[:]); err != nil {
+	l := newLog(magic, key, salt)
+	if _, err := file.Write(slices.Concat(l.header[:], l.mark(uint64(l.end)))); err != nil {
 		return nil, err
 	}
 	return l, l.append(file, changes)
+}
+
+func (l *log) mark(length uint64) []byte {
+	b := binary.BigEndian.AppendUint64(nil, length)
+	return append(b, l.derive("mark" + string(b))[:checkSize]...)
 }
 
 // heads reports whether file is still this log.
@@ -77,7 +86,12 @@ func (l *log) append(file *os.File, changes []Change) error {
 		return err
 	}
 	l.end += int64(len(frame))
-	return file.Sync()
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	// From now on a bad last frame is damage. The commit is safe whatever becomes of this, so it needs no sync of its own.
+	file.WriteAt(l.mark(uint64(l.end)), int64(headerSize))
+	return nil
 }
 
 func (l *log) seal(plain []byte) []byte {
@@ -106,20 +120,25 @@ func (l *log) open(file []byte, at int) (plain []byte, next int) {
 	return plain, at + lengthSize + int(sealed)
 }
 
-// parseLog replays a log. A bad last frame is a commit that never returned, and is left out.
+// parseLog replays a log. A bad last frame beyond the mark is a commit that never returned, and is left out.
 func parseLog(file []byte, key [32]byte) (map[string][]byte, error) {
-	if _, err := logFormat.CheckLine(file); version.Foreign(err) {
+	v, err := logFormat.CheckLine(file)
+	if version.Foreign(err) {
 		return nil, err
 	}
-	if len(file) < headerSize || string(file[:len(magic)]) != magic {
+	first := headerSize
+	if v > 1 {
+		first += markSize
+	}
+	if err != nil || len(file) < first || string(file[:len(magic)]) != logFormat.Line(v) {
 		return nil, ErrDamaged
 	}
-	l := newLog(key, file[len(magic):][:saltSize])
+	l := newLog(logFormat.Line(v), key, file[len(magic):][:saltSize])
 	if !hmac.Equal(l.header[:], file[:headerSize]) {
 		return nil, ErrWrongKey
 	}
 	values := map[string][]byte{}
-	at := headerSize
+	at := first
 	for {
 		plain, next := l.open(file, at)
 		if next == 0 {
@@ -132,8 +151,14 @@ func parseLog(file []byte, key [32]byte) (map[string][]byte, error) {
 	}
 	// The first frame was synced before the file got its name, and any frame was synced before the
 	// next was begun. So in neither place is a bad frame a torn one.
-	if at == headerSize {
+	if at == first {
 		return nil, ErrDamaged
+	}
+	if mark := file[headerSize:first]; len(mark) > 0 {
+		length := binary.BigEndian.Uint64(mark)
+		if uint64(at) < length && hmac.Equal(mark, l.mark(length)) { // a bad mark says nothing: it may be being written
+			return nil, ErrDamaged
+		}
 	}
 	for later := at + 1; later < len(file); later++ {
 		if _, next := l.open(file, later); next != 0 {
