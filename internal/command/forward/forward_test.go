@@ -160,6 +160,34 @@ func sendAndClose(t *testing.T, f *forwarder, client *net.TCPConn, upload []byte
 	})
 }
 
+// answerNothing returns once the connection has ended both ways.
+func answerNothing(t *testing.T, f *forwarder, served *wick.Stream) {
+	must.Succeed(t, served.CloseWrite())
+	must.Succeed(t, f.awaitAnswers(testservice.Patience))
+}
+
+func TestAnEndSucceedsOnlyIfTheAnswerIsWhole(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	for _, whole := range []bool{true, false} {
+		f, client, served := carrying(t, s, wick.Fast)
+		f.overtime = testservice.Patience
+		must.Get(client.Write([]byte("a question")))(t)
+		must.Succeed(t, client.CloseWrite())
+		must.Get(io.ReadAll(served))(t)
+		must.Get(served.Write([]byte("the first half")))(t)
+		must.Succeed(t, f.awaitDelivery(testservice.Patience))
+		patience := time.Second
+		if whole {
+			patience = testservice.Patience
+			go served.CloseWrite()
+		}
+		if err := f.end(patience); (err == nil) != whole {
+			t.Errorf("with a whole answer %v, the end gave %v", whole, err)
+		}
+	}
+}
+
 // The server has nothing to say, so the client's connection ends cleanly long before its upload has crossed.
 func TestAnEndFailsIfARestartCutAnUploadWhoseConnectionHadEnded(t *testing.T) {
 	t.Parallel()
@@ -178,8 +206,9 @@ func TestAnEndFailsIfARestartCutAnUploadWhoseConnectionHadEnded(t *testing.T) {
 func TestAnEndThatRunsOutOfTimeWithBytesUnreadFails(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
-	f, client, _ := carrying(t, s, wick.Fast)
+	f, client, served := carrying(t, s, wick.Fast)
 	sendAndClose(t, f, client, []byte("an order"))
+	answerNothing(t, f, served)
 	must.Succeed(t, f.awaitDelivery(testservice.Patience))
 	if f.end(time.Millisecond) == nil {
 		t.Error("it succeeded")
@@ -192,6 +221,7 @@ func TestAnEndThatLacksOnlyTheServicesWordWaitsLonger(t *testing.T) {
 	f, client, served := carrying(t, s, wick.Fast)
 	f.overtime = testservice.Patience
 	sendAndClose(t, f, client, []byte("an order"))
+	answerNothing(t, f, served)
 	must.Succeed(t, f.awaitDelivery(testservice.Patience))
 	ended := make(chan error, 1)
 	go func() { ended <- f.end(0) }()
@@ -207,7 +237,8 @@ func TestWhatIsSavedIsDeliveredAfterTheSessionHasEnded(t *testing.T) {
 	s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: true}) // so that End does not wait for the reading
 	f, client, served := carrying(t, s, wick.Fast)
 	sendAndClose(t, f, client, upload)
-	must.Succeed(t, f.end(testservice.Patience))
+	must.Succeed(t, f.awaitDelivery(testservice.Patience))
+	must.Succeed(t, f.endWithin(testservice.Patience))
 
 	ours, server := connected(t)
 	must.Succeed(t, ours.SetWriteBuffer(4<<10))
