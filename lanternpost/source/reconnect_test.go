@@ -3,7 +3,9 @@ package source
 import (
 	"strings"
 	"testing"
+	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -115,5 +117,34 @@ func TestCancellingADocumentThatNeverArrivedSettlesIt(t *testing.T) {
 	history := []lanternpost.Entry{{ID: "again", Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: "a", Cancelled: true}}}
 	if len(missing(unsent, history)) != 0 {
 		t.Error("it is still offered")
+	}
+}
+
+func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
+	type document = lanternpost.Document
+	one := lanternpost.Hash{1}
+	other := lanternpost.Hash{2}
+	for name, c := range map[string]struct {
+		failed, later document
+		missing       bool
+	}{
+		"the same":                      {document{Size: 2e6, Hash: one}, document{Size: 2e6, Hash: one}, false},
+		"other bytes":                   {document{Size: 2e6, Hash: one}, document{Size: 2e6, Hash: other}, true},
+		"sealed again":                  {document{Size: 2e6, Sealed: true, Hash: one, Original: one}, document{Size: 2e6, Sealed: true, Hash: other, Original: one}, false},
+		"another, sealed":               {document{Size: 2e6, Sealed: true, Original: one}, document{Size: 2e6, Sealed: true, Original: other}, true},
+		"after a return":                {document{Size: 2e6, Sealed: true, Hash: one}, document{Size: 2e6, Sealed: true, Hash: other, Original: other}, false},
+		"after a return, nearly as big": {document{Size: 2e6, Sealed: true}, document{Size: 2e6 + 1, Sealed: true, Original: other}, true},
+	} {
+		c.failed.Name = "document-1.pdf"
+		c.later.Name = c.failed.Name
+		c.later.Verdict = lanternpost.Verified
+		client := new(Client)
+		view := View{Items: []Item{
+			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.failed, Delivery: wick.DeliveryFailed}, time.Now()),
+			client.item(lanternpost.Entry{Kind: lanternpost.Upload, Document: &c.later, Delivery: wick.DeliverySaved}, time.Now()),
+		}}
+		if view.Missing() != c.missing {
+			t.Errorf("%s: missing is %v", name, view.Missing())
+		}
 	}
 }
