@@ -1,12 +1,14 @@
 package intake
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/service/pressure"
 	"example.org/wick/internal/service/store"
 )
@@ -174,6 +176,23 @@ func (n *Node) networkTrouble() store.Trouble {
 	return store.Trouble{}
 }
 
+// emptyTier names a kind of node that every path needs, and of which the view has none. No other intake node would do better.
+func (n *Node) emptyTier() string {
+	v := n.port.View()
+	if v == nil {
+		return ""
+	}
+	for layer := range directory.Layers {
+		if len(v.Nodes(layer)) == 0 {
+			return fmt.Sprint("relay of layer ", layer+1)
+		}
+	}
+	if len(v.Nodes(directory.GatewayTier)) == 0 {
+		return "gateway"
+	}
+	return ""
+}
+
 // Troubles returns what keeps this node from serving its sources, in words for its operator, or nil.
 // It says nothing of any one session, and never waits.
 func (n *Node) Troubles() (troubles []string) {
@@ -187,6 +206,9 @@ func (n *Node) Troubles() (troubles []string) {
 		troubles = append(troubles, "this node has given up its shards, since "+why)
 	} else if trouble := n.networkTrouble(); trouble.Grade != store.Well {
 		troubles = append(troubles, "this node's replies are at risk, since "+trouble.Why)
+	}
+	if tier := n.emptyTier(); tier != "" {
+		troubles = append(troubles, "nothing can pass the mix network, since no "+tier+" is up: see `wick network status`")
 	}
 	troubles = append(troubles, n.shortages(n.state())...)
 	if n.cfg.Cluster == "" && len(n.Cells()) > 1 {

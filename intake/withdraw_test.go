@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -39,4 +40,18 @@ func TestANodeThatReachesNoRelayGivesUpItsShards(t *testing.T) {
 
 	healed.Store(true)
 	testnet.Eventually(t, "its return", func() bool { return troubles() == "" && s.Nodes[0].Shards() > 0 })
+}
+
+func TestANodeSaysWhenNoPathIsLeft(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	for _, gateway := range s.Net.Tiers[directory.GatewayTier] {
+		gateway.Stop()
+	}
+	testnet.Eventually(t, "the trouble to show", func() bool {
+		return strings.Contains(strings.Join(s.Nodes[0].Troubles(), "\n"), "no gateway is up")
+	})
+	if s.Nodes[0].Shards() != store.Shards {
+		t.Error("it gave up shards, which no other node could serve better")
+	}
 }
