@@ -361,3 +361,23 @@ func TestAReturnToABlankConversationInUseWaitsForNoOtherCell(t *testing.T) {
 	r.Stop(1)
 	must.Succeed(t, openIn(r, 0, s.Config.Secret, true).WaitReady(testservice.Context(t)))
 }
+
+// The other cell answers every question, but takes longer over a claim than a list would wait.
+func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{})
+	ctx := testservice.Context(t)
+	secret := lanternpost.Secret{1}
+	first := openIn(r, 0, secret, false)
+	testnet.Eventually(t, "its cell has it", func() bool { return must.Get(r.Rooms[0].Holds(ctx, first.ID))(t) })
+	first.Close()
+	intake.Method[lanternpost.ID, *struct{}]("newsroom.claim").Serve(r.Rooms[1].Node(), func(context.Context, lanternpost.ID) (*struct{}, error) {
+		time.Sleep(fanout.Patience + time.Second)
+		return nil, nil
+	})
+	intake.Method[fanout.None, fanout.None]("lanternpost.probe").Serve(r.Rooms[1].Node(), func(context.Context, fanout.None) (fanout.None, error) {
+		time.Sleep(fanout.Patience / 4)
+		return fanout.None{}, nil
+	})
+	must.Succeed(t, openIn(r, 0, secret, true).WaitReady(ctx))
+}

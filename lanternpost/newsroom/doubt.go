@@ -38,7 +38,11 @@ func (n *Newsroom) dispelDoubt(ctx context.Context, r Ref, wait time.Duration) e
 	others := slices.DeleteFunc(n.cells.All(), func(cell wick.Cell) bool { return cell == r.Session.Cell() })
 	giveUp := time.Now().Add(wait)
 	var silent fanout.Silence
-	for patience := fanout.Patience; ; patience = claimPatience {
+	patience := fanout.Patience // so that an editor does not wait long for the hail to go
+	if wait == 0 {
+		patience = claimPatience // a slow cell that is taken for silent has no second chance
+	}
+	for ; ; patience = claimPatience {
 		hail := len(silent) > 0
 		doubted, err := callDoubt.ask(ctx, n, r.Session, hail)
 		switch {

@@ -1,0 +1,14 @@
+# 432: a return to a blank conversation never got past a slow cell
+
+**How it showed.** On the real programs, with every sync of another cell held up by 300 ms, three returns to conversations in which nothing had been said were still waiting after 90 s. One with a tip took 7 s.
+
+**Cause.** Since [102](bug-102-empty-twins.md) such a return asks the other cells whether they have a twin. The first asking allowed 2 s, after which the cell counted as silent. The second allowed 8, but came before any probe had cleared that.
+An editor's request goes on asking. A job gave up there, and began again with the first.
+
+**Fix.** A job allows the whole time at once.
+
+**Test.** `TestAReturnToABlankConversationWaitsForASlowCell` failed without that. The three real returns then took 12 to 14 s.
+
+**Cost.** Just after a cell has gone down, such a return waits up to 6 s longer before the first session is hailed. A cell that fails even the probe, as at 600 ms, still counts as down, and such a return waits for it.
+
+**Found by** a tester of the fix for 102, on the real programs.
