@@ -107,7 +107,7 @@ const (
 	Unfinished = Verdict(format.Unfinished) // there is no receipt yet
 	Verified   = Verdict(format.Verified)   // all of it is safe, and has its hash
 	Damaged    = Verdict(format.Damaged)    // it was cut short, or has another hash
-	Declined   = Verdict(format.Declined)   // the newsroom takes no more documents in this conversation
+	Declined   = Verdict(format.Declined)   // the conversation takes no more documents, or an editor deleted this one as it came
 )
 
 // CheckText returns an error unless text can be sent as one message.

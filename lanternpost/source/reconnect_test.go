@@ -148,3 +148,11 @@ func TestOnlyTheSameDocumentMakesUpForOneThatFailed(t *testing.T) {
 		}
 	}
 }
+
+// The same verdict comes when an editor deletes one document as it arrives.
+func TestADeclinedDocumentDoesNotSayThatNoOtherIsTaken(t *testing.T) {
+	declined := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Verdict: lanternpost.Declined}, Delivery: wick.DeliveryFailed}
+	if state := new(Client).item(declined, time.Now()).State; !strings.Contains(state, "this document") {
+		t.Errorf("the source is told %q", state)
+	}
+}
