@@ -73,13 +73,12 @@ func (d *Desk) remind(ctx context.Context, channel remind.Channel) {
 	due := d.cfg.Reminders.Schedule.Latest(now)
 	claim := dispatch{Channel: channel.Name(), Due: due, Turn: 1 + int(now.Sub(due)/reminderTurn)}
 	left := sendingTime - now.Sub(due)%reminderTurn
-	_, open := d.openTo(ctx, claim)
-	// A claim by a clock that is ahead would hold back all reminders until its time.
-	if _, synchronised := d.clockError(); !open || !synchronised || !d.hasTurn(claim.Turn) || left < sendingTime/2 {
+	e, open := d.openTo(ctx, claim)
+	if !open || !d.mayClaim(due, decoded[dispatch](e.Value)) || !d.hasTurn(claim.Turn) || left < sendingTime/2 {
 		return
 	}
 	d.fetchStaff(ctx, d.cells.Insisting(), sharingTime) // to take a slow cell for a dead one sends a second copy
-	e, open := d.openTo(ctx, claim)
+	e, open = d.openTo(ctx, claim)
 	claim.Failure = decoded[dispatch](e.Value).Failure
 	if !open || d.publish(ctx, e, claim) != nil {
 		return // the turn is another node's, or nobody's
@@ -97,6 +96,13 @@ func (d *Desk) remind(ctx context.Context, channel remind.Channel) {
 	telling, stop := context.WithTimeout(context.WithoutCancel(ctx), reminderTurn-sendingTime) // even if the node is stopping
 	defer stop()
 	d.publishOver(telling, e.Key, outcome) // if that fails, a second copy goes out
+}
+
+// mayClaim lets a clock that has not been checked go only one reminder on. A claim by one that is
+// ahead would hold back all reminders until its time.
+func (d *Desk) mayClaim(due time.Time, latest dispatch) bool {
+	_, synchronised := d.clockError()
+	return synchronised || !d.cfg.Reminders.Schedule.Latest(due.Add(-time.Second)).After(latest.Due)
 }
 
 // openTo reports whether this cell's copy leaves a claim to be made. It keeps the metric up to date.
@@ -124,6 +130,9 @@ func (d *Desk) dispatches(ctx context.Context) (all []dispatch) {
 	for _, channel := range d.cfg.Reminders.Channels {
 		latest, _, _ := load[dispatch](ctx, d, reminderPrefix+channel.Name()) // what else the page reads fails too
 		latest.Channel = channel.Name()
+		if !d.mayClaim(d.cfg.Reminders.Schedule.Latest(d.now()), latest) {
+			latest.Failure = "this desk sends none until it has checked its clock with most of the authorities"
+		}
 		all = append(all, latest)
 	}
 	return all

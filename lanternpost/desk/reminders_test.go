@@ -3,6 +3,7 @@ package desk
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -134,4 +135,29 @@ func TestAReminderGoesOutOnceForTheWholeNewsroom(t *testing.T) {
 	nextDay()
 	c.pass(reminderTurns * reminderTurn)
 	want("when its hour is over", 4)
+}
+
+func TestADeskThatCannotCheckItsClockSendsTheNextReminderOrSaysWhyNot(t *testing.T) {
+	o := open(t)
+	channel := &tally{}
+	d := New(o.Rooms[0], Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)})
+	d.now = o.now
+	schedule := must.Get(remind.ParseSchedule([]string{"08:00"}, ""))(t)
+	d.cfg.Reminders = Reminders{Schedule: schedule, Channels: []remind.Channel{channel}}
+	for _, step := range []struct {
+		days    time.Duration
+		checked bool
+		sent    int64
+		failing bool
+	}{{1, true, 1, false}, {1, false, 2, false}, {365, false, 2, true}, {-364, true, 3, false}} {
+		o.clock.Store(schedule.Latest(o.now()).Add(step.days * 24 * time.Hour).UnixNano())
+		d.clockError = func() (time.Duration, bool) { return 0, step.checked }
+		testnet.Eventually(t, "the reminder", func() bool {
+			d.remind(t.Context(), channel)
+			return channel.sent.Load() >= step.sent
+		})
+		if latest := d.dispatches(t.Context())[0]; channel.sent.Load() != step.sent || (latest.Failure != "") != step.failing {
+			t.Fatalf("at %+v, %d have been sent, and the pages are given %+v", step, channel.sent.Load(), latest)
+		}
+	}
 }
