@@ -2,10 +2,13 @@ package desk
 
 import (
 	"os"
+	"path"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/lanternpost"
 )
 
 // finds is what a search does with one conversation: first its sketch, then its words.
@@ -54,5 +57,36 @@ func BenchmarkSketch(b *testing.B) {
 				words.add(text)
 			}
 		})
+	}
+}
+
+func TestSearchFindsWordsAsTheyArePastedAndTyped(t *testing.T) {
+	for typed, text := range map[string]string{
+		"roundup": "Roundup™", "kickback": "a kickback²", "vertrag": "Ver\u00adtrag", "ספר": "בית־ספר", "MP": "two MPs", "company": "companies", "movies": "a movie",
+		"“plane took”": "the plane took off",
+	} {
+		if !finds(typed, text) {
+			t.Errorf("%s does not find %s", typed, text)
+		}
+	}
+	for _, typed := range []string{"“plane took”", "„plane took“", "« plane took »"} {
+		if finds(typed, "I took the plane") {
+			t.Errorf("%s is no phrase", typed)
+		}
+	}
+}
+
+func TestADocumentKeepsItsNameAndCanBeSavedUnderIt(t *testing.T) {
+	for _, name := range []string{"Pen\u0303a.txt", "दस्तावेज़.txt"} {
+		if got := fileName(name); got != name {
+			t.Errorf("%s is shown as %s", name, got)
+		}
+	}
+	long := strings.Repeat("書", 83) + ".pdf"
+	exported := entryJSON{Position: 1e6, Document: &documentJSON{Name: long, Sealed: true}}.path()
+	for _, name := range []string{path.Base(exported), "opened-" + ownName(lanternpost.ID{}, 1e6, long) + ".age"} {
+		if len(name) > 255 || !utf8.ValidString(name) || !strings.HasSuffix(name, "書.pdf.age") {
+			t.Errorf("it is saved as %s", name)
+		}
 	}
 }
