@@ -140,3 +140,57 @@ func TestAFloodThatVoidsItsCodenamesCanBeCleared(t *testing.T) {
 		t.Errorf("no editor has touched the flood, and it is spared: %d", status)
 	}
 }
+
+// ticked returns the form that a page gives for one conversation.
+func (c *client) ticked(path string, id lanternpost.ID, do string) url.Values {
+	c.await(path, id.String(), true)
+	box := regexp.MustCompile(`name="id" value="(` + id.String() + `[^"]*)"`).FindStringSubmatch(c.want(200, "GET", path, nil))
+	return url.Values{"do": {do}, "id": {box[1]}}
+}
+
+func TestAPageOfEarlierMessagesDeletesNoTipThatItHasNotShown(t *testing.T) {
+	o := open(t)
+	ada := o.editor("ada", true)
+	s := o.Begin()
+	for range threadSize {
+		s.Say("junk")
+	}
+	s.Say("the tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	page := "/c/" + s.ID.String()
+	deleteFrom := func(path, outcome string) {
+		ada.confirm(ada.want(200, "POST", "/bulk", ada.ticked(path, s.ID, "delete"), "Delete for good"), outcome)
+	}
+	deleteFrom(page+"?from=0", "1 conversation: kept")
+	ada.want(200, "GET", page, nil, "the tip")
+	deleteFrom(page+"?from=0", "1 conversation: deleted")
+}
+
+func TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
+	o := open(t)
+	ada := o.editor("ada", true)
+	s := o.Begin()
+	say := func(text string) {
+		s.Say(text)
+		must.Succeed(t, s.WaitSent(t.Context()))
+	}
+	look := func() *newsroom.View { return must.Get(o.Rooms[0].Look(t.Context(), s.ID))(t) }
+
+	asEmpty := ada.ticked("/?view=silent", s.ID, "spam")
+	say("hello")
+	ada.want(200, "POST", "/bulk", asEmpty, "1 conversation: kept")
+	asRead := ada.ticked("/", s.ID, "read")
+	asSpam := ada.ticked("/", s.ID, "spam")
+	say("the tip")
+	ada.want(200, "POST", "/bulk", asRead, "1 conversation: kept")
+	if v := look(); v.Spam || v.Unread("ada") != 2 {
+		t.Errorf("it is spam: %t, and has %d unread", v.Spam, v.Unread("ada"))
+	}
+
+	ada.await("/", "the tip", true)
+	ada.want(200, "POST", "/bulk", ada.ticked("/", s.ID, "read"), "1 conversation: marked as read")
+	ada.want(200, "POST", "/bulk", asSpam, "1 conversation: marked as spam") // which cannot keep itself by writing
+	if v := look(); !v.Spam || v.Unread("ada") != 0 {
+		t.Errorf("it is spam: %t, and has %d unread", v.Spam, v.Unread("ada"))
+	}
+}
