@@ -381,3 +381,35 @@ func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
 	})
 	must.Succeed(t, openIn(r, 0, secret, true).WaitReady(ctx))
 }
+
+// The first was deleted after its cell's backup, and its source began again in the other cell.
+func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
+	t.Parallel()
+	r := rig.StartCells(t, 2, 1, newsroom.Config{Watched: true})
+	ctx := testservice.Context(t)
+	watch(t, r.Rooms[0])
+	watch(t, r.Rooms[1])
+	begin := func(cell wick.Cell, text string) *rig.Source {
+		s := openIn(r, cell, lanternpost.Secret{1}, false)
+		s.Say(text)
+		must.Succeed(t, s.WaitSent(ctx))
+		testnet.Eventually(t, "its cell has it", func() bool { return r.Rooms[cell].Catalogue().Card(s.ID) != nil })
+		return s
+	}
+	old := begin(1, "old")
+	old.Close()
+	testnet.Eventually(t, "the cell has made its first checks", func() bool {
+		return must.Get(r.Rooms[1].Node().Get(ctx, "conversation-era"))(t).Value != nil
+	})
+	restore := r.BackUp(1)
+	must.Succeed(t, r.Rooms[1].Delete(ctx, old.ID))
+	inUse := begin(0, "new")
+	restore()
+	restored := watch(t, r.Rooms[1])
+	testnet.Eventually(t, "one has yielded", func() bool {
+		id := restored.of(old.Session().ID())
+		return id != old.ID && id != lanternpost.ID{} || inUse.Session().Err() != nil
+	})
+	must.Succeed(t, inUse.Session().Err())
+	agree(t, r.Rooms[1], inUse, []string{"new"}, nil)
+}

@@ -37,6 +37,9 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 			n.linesInDoubt.Store(false)
 			return nil
 		}
+		if err == nil && checked.Value != nil {
+			err = n.noteRestore(ctx)
+		}
 		if err == nil && !sound {
 			select {
 			case <-whole:
