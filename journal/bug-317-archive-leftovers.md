@@ -5,7 +5,7 @@
 | A restore put back every part that the backup's folder had ever had. | A backup lists what the archive no longer has, in the file `deleted`, and a restore passes over that unless its spool needs it. | `TestARestoreBringsBackNothingThatWasDeleted` |
 | `--archive-only` put back what was deleted after the backup. | It goes by the running desks' spool. | the same |
 | A restore that was then refused had already put parts back. | With one cell, it is refused first. | `TestARestoreOntoASpoolWithDataBringsBackNothing` |
-| What was deleted between two runs of `move` stayed in the new archive. | The last run removes it, if the new archive was empty at the first. | `TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns` |
+| What was deleted between two runs of `move` stayed in the new archive. | The last run removes what the desks have noted as deleted: see [185](bug-185-a-move-deleted-the-only-copy.md). | `TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns` |
 | A deletion from a folder that was not mounted counted as done. | The mark is looked for afterwards. | `TestARemovalFromAFolderThatIsNotMountedIsNotDone` |
 | A part that the bucket kept, and denied, outlived its document. | It was already mended: a deletion waits for the mover. | `TestAPartThatTheArchiveKeepsAndDeniesGoesWithItsDocument` |
 | With several cells, a restore put back what the cells that it leaves alone had deleted since the backup. | It asks each cell in the backup for its spool, and passes over what one that serves no longer needs. | `TestARestoreBringsBackNothingForACellThatItLeavesAlone` |

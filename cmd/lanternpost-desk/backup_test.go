@@ -420,3 +420,34 @@ func TestARehearsalCannotMoveTheLiveArchive(t *testing.T) {
 	must.Succeed(t, takeOverCmd{configArg{"old.toml"}}.Run(ctx))
 	must.Succeed(t, move.Run(ctx))
 }
+
+func TestAMoveKeepsWhatTheOldArchiveLosesBetweenItsRuns(t *testing.T) {
+	desk := layFolders(t, "old")
+	must.Succeed(t, os.CopyFS("old", left.archive))
+	standIn(t, left.full, "")
+	move := moveCmd{"old.toml", "new.toml"}
+	if move.Run(t.Context()) == nil {
+		t.Fatal("a move was finished while the desk ran")
+	}
+	for path := range left.archive {
+		must.Succeed(t, os.Remove("old/"+path))
+	}
+	desk.Close()
+	must.Succeed(t, move.Run(t.Context()))
+	for path := range left.archive {
+		if !exists("new/" + path) {
+			t.Errorf("the only copy of %s is gone", path)
+		}
+	}
+}
+
+func TestAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
+	desk := layFolders(t, "old")
+	standIn(t, left.full, "")
+	for _, run := range []string{"first", "last"} {
+		if err := (moveCmd{"old.toml", "new.toml"}).Run(t.Context()); !errors.Is(err, newsroom.ErrLost) {
+			t.Errorf("the %s run gives %v", run, err)
+		}
+		desk.Close()
+	}
+}

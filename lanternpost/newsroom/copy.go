@@ -97,11 +97,6 @@ type copying struct {
 // A part that is damaged or cannot be read, or is needed and nowhere, is left out. Copy then finishes the rest,
 // and names some in an error that is [ErrLost].
 func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
-	if !whole && from != nil {
-		if err := noteUnused(ctx, to); err != nil {
-			return 0, err
-		}
-	}
 	c := new(copying)
 	m, err := c.run(ctx, to, from, needed)
 	if err == nil && whole && from != nil {
@@ -120,10 +115,21 @@ func BackUp(ctx context.Context, to, from Archive, needed ...Part) (copied int64
 	return c.outcome(err)
 }
 
+// BeginMove is [Copy], ahead of a [Move], while the desks still use the old archive.
+func BeginMove(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
+	if _, err := markFor(ctx, to, from); err != nil {
+		return 0, err
+	}
+	if from != nil {
+		writeMark(ctx, from, copiedName, tenancy{}) // one that takes no more writes is all the more to be copied
+	}
+	return Copy(ctx, to, from, false, needed...)
+}
+
 // Move makes the last copy of an archive, and takes its mark to the successor. First it closes the old one. A desk
 // looks at the mark after each part that it puts, so even one that still runs relies on nothing that the copy misses.
 // It can be run again if it is cut short.
-func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
+func Move(ctx context.Context, to, from Archive, needed ...Part) (copied int64, err error) {
 	c := &copying{last: true}
 	m, err := markFor(ctx, to, from)
 	if err != nil || from == nil {
@@ -134,13 +140,13 @@ func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
 	}
 	err = checkApart(ctx, to, from)
 	if err == nil {
-		err = noteUnused(ctx, to)
+		err = writeMark(ctx, from, copiedName, tenancy{})
 	}
 	if err == nil {
-		_, err = c.run(ctx, to, from, nil)
+		_, err = c.run(ctx, to, from, needed)
 	}
 	if err == nil {
-		err = dropDeleted(ctx, to, from)
+		err = dropDeleted(ctx, to, from, needed)
 	}
 	if err == nil {
 		err = endTenancies(ctx, to)
@@ -155,46 +161,35 @@ func Move(ctx context.Context, to, from Archive) (copied int64, err error) {
 	return c.outcome(err)
 }
 
-// ownName matches the names of documents and segments, and nothing else that a bucket is likely to have.
-var ownName = regexp.MustCompile(`^[A-Z2-7]{24,26}$`)
+const (
+	// copiedName is in an archive that a move has begun to copy. A desk then notes there each name that it removes,
+	// after deletedPrefix. Both go with the tenancies.
+	copiedName    = tenancyPrefix + "copied"
+	deletedPrefix = tenancyPrefix + "deleted-"
+)
 
-// unusedName is in an archive that was empty when a move began to fill it. It goes with the tenancies.
-const unusedName = tenancyPrefix + "unused"
-
-// noteUnused gives an archive that name, if it has nothing of a newsroom's.
-func noteUnused(ctx context.Context, a Archive) error {
-	if a == nil {
-		return nil
-	}
-	for part, err := range (impatient{a}).Parts(ctx) {
-		if err != nil || isMark(part) || ownName.MatchString(part.Name) {
-			return err
-		}
-	}
-	return writeMark(ctx, a, unusedName, tenancy{})
-}
-
-// dropDeleted removes what an earlier run of a move has copied, and the desks have deleted since.
-// It leaves alone an archive that had anything before, or has been used since: that may have the only copy of something.
-func dropDeleted(ctx context.Context, to, from Archive) error {
-	copied, err := ListNames(ctx, to)
-	if err != nil || !copied[unusedName] {
+// noteDeleted tells a move, if one has begun, of a name that has just been removed.
+func noteDeleted(ctx context.Context, a Archive, name string) error {
+	copied, err := readMark(ctx, a, copiedName, new(tenancy))
+	if err != nil || !copied {
 		return err
 	}
-	for name := range copied {
-		if name != unusedName && isMark(Part{Name: name}) {
-			return nil
-		}
-	}
+	return a.Put(ctx, deletedPrefix+name, 0, nil)
+}
+
+// dropDeleted removes what an earlier run of a move has copied, and the desks say that they have deleted since.
+// That the old archive lacks something is no reason: it may have lost that.
+func dropDeleted(ctx context.Context, to, from Archive, needed []Part) error {
 	present, err := ListNames(ctx, from)
-	if err == nil {
-		_, err = findMark(ctx, from)
+	if err != nil {
+		return err
 	}
-	if err != nil || !present[markName] {
-		return cmp.Or(err, errors.New("the old folder or bucket does not list all that it has"))
+	for _, part := range needed { // a restore may have brought it back
+		present[part.Name] = true
 	}
-	for name := range copied {
-		if present[name] || !ownName.MatchString(name) {
+	for note := range present {
+		name, deleted := strings.CutPrefix(note, deletedPrefix)
+		if !deleted || present[name] || !ownName.MatchString(name) {
 			continue
 		}
 		if err := (impatient{to}).Delete(ctx, name); err != nil {
@@ -203,6 +198,9 @@ func dropDeleted(ctx context.Context, to, from Archive) error {
 	}
 	return nil
 }
+
+// ownName matches the names of documents and segments, and nothing else that a bucket is likely to have.
+var ownName = regexp.MustCompile(`^[A-Z2-7]{24,26}$`)
 
 // reopen gives an archive back to its desks, unless it has gone, as when its disk is unmounted.
 func reopen(ctx context.Context, a Archive, m mark) error {

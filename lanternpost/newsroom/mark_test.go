@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
@@ -379,16 +380,19 @@ func TestACopyOutlastsAnAnswerThatStallsOrFails(t *testing.T) {
 }
 
 func TestAMoveLeavesBehindWhatWasDeletedBetweenItsRuns(t *testing.T) {
+	t.Parallel()
 	ctx := t.Context()
 	old := newsroom.Folder(t.TempDir())
 	successor := newsroom.Folder(t.TempDir())
+	room := startMarked(t, old)
 	deleted := newsroom.Key{1}.Name()
 	kept := newsroom.Key{2}.Name()
-	must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), old.Put(ctx, deleted, 1, nil), old.Put(ctx, kept, 1, nil), successor.Put(ctx, "photos", 1, nil)))
-	must.Get(newsroom.Copy(ctx, successor, old, false))(t)
-	must.Succeed(t, old.Delete(ctx, deleted))
+	must.Succeed(t, errors.Join(old.Put(ctx, deleted, 1, nil), old.Put(ctx, kept, 1, nil), successor.Put(ctx, "photos", 1, nil)))
+	must.Get(newsroom.BeginMove(ctx, successor, old))(t)
+	must.Succeed(t, room.Remove(ctx, deleted))
 	must.Get(newsroom.Move(ctx, successor, old))(t)
-	if names := must.Get(newsroom.ListNames(ctx, successor))(t); names[deleted] || !names[kept] || !names["photos"] {
+	names := must.Get(newsroom.ListNames(ctx, successor))(t)
+	if strings.Contains(fmt.Sprint(names), deleted) || !names[kept] || !names["photos"] {
 		t.Errorf("the new archive has %v", names)
 	}
 }
@@ -401,7 +405,7 @@ func TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost(t *testing.T)
 	must.Succeed(t, errors.Join(first.Put(ctx, "mark", 0, nil), first.Put(ctx, name, 1, nil)))
 	must.Get(newsroom.Move(ctx, second, first))(t)
 	must.Succeed(t, second.Delete(ctx, name))
-	must.Get(newsroom.Copy(ctx, first, second, false))(t)
+	must.Get(newsroom.BeginMove(ctx, first, second))(t)
 	must.Get(newsroom.Move(ctx, first, second))(t)
 	must.Get(first.Get(ctx, name, 1))(t)
 }
