@@ -3,11 +3,11 @@ package intake
 import (
 	"archive/zip"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 
+	"example.org/wick"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/keyfile"
 	"example.org/wick/internal/service/store"
@@ -42,10 +42,9 @@ func ReadBackup(cfg Config, path string, record func(Record), entry func(Entry))
 		return read(os.Open(path))
 	}
 	defer several.Close()
-	for _, file := range several.File {
-		if found, _ := fmt.Sscanf(file.Name, cells.BackupName, &cfg.Cell); found > 0 {
-			err = errors.Join(err, read(file.Open()))
-		}
+	for number, file := range cells.PartsOf(&several.Reader) {
+		cfg.Cell = wick.Cell(number)
+		err = errors.Join(err, read(file.Open()))
 	}
 	return err
 }

@@ -20,7 +20,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
@@ -320,7 +319,7 @@ func backUpTwoCells(t *testing.T) *testservice.Service {
 		deleted := must.Get(node.Get(ctx, "audit-bundle/0"))(t)
 		must.Succeed(t, node.Swap(ctx, intake.Entry{Key: "audit-bundle/0", Version: deleted.Version}))
 	}
-	must.Succeed(t, errors.Join(json.NewEncoder(must.Get(several.Create(backupfile.ListName))(t)).Encode(list), several.Close()))
+	must.Succeed(t, errors.Join(json.NewEncoder(must.Get(several.Create(cells.ListName))(t)).Encode(list), several.Close()))
 	must.Succeed(t, backUp(t, spool.Bytes(), ""))
 	return service
 }

@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	listEntry = backupfile.ListName
 	// incompleteSuffix keeps a backup that lacks a cell from replacing one that has it.
 	incompleteSuffix = ".incomplete"
 	zipMagic         = "PK"
@@ -46,7 +45,7 @@ func (c *clusterBackup) Run(ctx context.Context) error {
 }
 
 func (s *service) backUp(ctx context.Context, path string) error {
-	makeWay := func(next string) error { return backupfile.MakeWay(s.cfg, path, next) }
+	makeWay := func(path, next string) error { return backupfile.MakeWay(s.cfg, path, next) }
 	if len(s.cells) > 1 {
 		return writeBackup(path, makeWay, func(w io.Writer) error { return s.backUpAll(ctx, w) })
 	}
@@ -59,8 +58,8 @@ func (s *service) backUp(ctx context.Context, path string) error {
 }
 
 // writeBackup leaves at path either a whole backup or what was there before. makeWay is given
-// the name of the new one, once that is written, and may keep it from taking the earlier one's place.
-func writeBackup(path string, makeWay func(next string) error, write func(io.Writer) error) error {
+// the name that the new one is to take, and its own, once that is written, and may keep it from taking the earlier one's place.
+func writeBackup(path string, makeWay func(path, next string) error, write func(io.Writer) error) error {
 	if err := errors.Join(mayReplace(path), mayReplace(path+incompleteSuffix)); err != nil {
 		return err
 	}
@@ -71,12 +70,15 @@ func writeBackup(path string, makeWay func(next string) error, write func(io.Wri
 	var lacking error
 	err = write(f)
 	if err == nil {
-		err = makeWay(f.Name())
+		err = makeWay(path, f.Name())
 	}
 	if errors.Is(err, backupfile.ErrIncomplete) {
 		lacking = fmt.Errorf("%s is left as it was, since %w", path, err)
 		path += incompleteSuffix
-		err = nil
+		err = makeWay(path, f.Name())
+	}
+	if errors.Is(err, backupfile.ErrIncomplete) {
+		err = backupfile.Keep(path, "it has a cell that the new one lacks")
 	}
 	if err := durable.Replace(path, f, err); err != nil {
 		return errors.Join(err, lacking)
@@ -139,7 +141,7 @@ func (s *service) backUpAll(ctx context.Context, w io.Writer) error {
 	if len(saved) == 0 {
 		return missing
 	}
-	list, err := archive.Create(listEntry)
+	list, err := archive.Create(cells.ListName)
 	if err != nil {
 		return err
 	}
@@ -225,11 +227,7 @@ func openArchive(path string) (*zip.ReadCloser, cells.List, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	var list cells.List
-	entry, err := archive.Open(listEntry)
-	if err == nil {
-		err = json.NewDecoder(entry).Decode(&list)
-	}
+	list, err := cells.ListIn(&archive.Reader)
 	if err != nil {
 		archive.Close()
 		return nil, nil, err

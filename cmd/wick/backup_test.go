@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/backupfile"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -75,5 +77,48 @@ func TestABackupThatKnowsOfFewerCellsReplacesNone(t *testing.T) {
 	wantError(t, forgetful.backUp(ctx, path), "has cell 1")
 	if !bytes.Equal(must.Get(os.ReadFile(path))(t), whole) {
 		t.Error("the only copy of cell 1 is gone")
+	}
+}
+
+// backUpWithout makes a backup while one cell cannot be reached.
+func backUpWithout(t *testing.T, file intakeFile, path string, down int) {
+	var s *service
+	testnet.Eventually(t, "every cell is known", func() bool {
+		s = must.Get(file.findService(t.Context()))(t)
+		return !slices.ContainsFunc(s.cells, func(c cells.Cell) bool { return len(c.Addresses()) == 0 })
+	})
+	s.cells[down].Nodes = nil
+	if err := s.backUp(t.Context(), path); !errors.Is(err, backupfile.ErrIncomplete) {
+		t.Fatalf("it gives %v", err)
+	}
+}
+
+func TestABackupThatLacksACellCanBeRead(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	cfg := s.Configs[0]
+	path := filepath.Join(t.TempDir(), "backup")
+	backUpWithout(t, fileOf(t, cfg), path, 1)
+	if err := intake.ReadBackup(cfg, path+incompleteSuffix, func(intake.Record) {}, func(intake.Entry) {}); err != nil {
+		t.Errorf("reading it gives %v", err)
+	}
+	if found := backupfile.Cells(cfg, path+incompleteSuffix); len(found) != 1 {
+		t.Errorf("it is said to have the cells %v", found)
+	}
+}
+
+func TestAnIncompleteBackupReplacesNoneThatHasMoreCells(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Cells: 3}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	path := filepath.Join(t.TempDir(), "backup")
+	backUpWithout(t, file, path, 2)
+	monday := must.Get(os.ReadFile(path + incompleteSuffix))(t)
+	for range 2 {
+		backUpWithout(t, file, path, 1)
+	}
+	files := must.Get(filepath.Glob(path + "*"))(t)
+	if len(files) != 2 || !bytes.Equal(must.Get(os.ReadFile(files[1]))(t), monday) {
+		t.Errorf("there are %q, want the latest, and the last that has cell 1", files)
 	}
 }

@@ -98,10 +98,9 @@ func lineages(cfg intake.Config, path string) (map[uint8]replica.Lineage, error)
 		return found, read(os.Open(path))
 	}
 	defer several.Close()
-	for _, file := range several.File {
-		if matched, _ := fmt.Sscanf(file.Name, cells.BackupName, &cfg.Cell); matched > 0 {
-			err = errors.Join(err, read(file.Open()))
-		}
+	for number, file := range cells.PartsOf(&several.Reader) {
+		cfg.Cell = wick.Cell(number)
+		err = errors.Join(err, read(file.Open()))
 	}
 	return found, err
 }
@@ -113,10 +112,8 @@ func Cells(cfg intake.Config, path string) (found []wick.Cell) {
 		return []wick.Cell{wick.Cell(cfg.Cell)}
 	}
 	defer several.Close()
-	for _, file := range several.File {
-		if matched, _ := fmt.Sscanf(file.Name, cells.BackupName, &cfg.Cell); matched > 0 {
-			found = append(found, wick.Cell(cfg.Cell))
-		}
+	for number := range cells.PartsOf(&several.Reader) {
+		found = append(found, wick.Cell(number))
 	}
 	return found
 }

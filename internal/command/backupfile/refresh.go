@@ -3,7 +3,6 @@ package backupfile
 import (
 	"archive/zip"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,9 +16,6 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
-// ListName is that of the list of cells, in a backup of several.
-const ListName = "cells.json"
-
 // Refresh writes at next what the cells of the backup at path would hold after a restore of it: each that serves as
 // it is now, and the others as they were. It is only for reading, and leaves other files beside next. cfg is any node's.
 func Refresh(ctx context.Context, cfg intake.Config, path, next string) error {
@@ -28,11 +24,7 @@ func Refresh(ctx context.Context, cfg intake.Config, path, next string) error {
 		return err
 	}
 	defer old.Close()
-	var list cells.List
-	entry, err := old.Open(ListName)
-	if err == nil {
-		err = json.NewDecoder(entry).Decode(&list)
-	}
+	list, err := cells.ListIn(&old.Reader)
 	if err != nil {
 		return err
 	}
