@@ -156,3 +156,18 @@ func TestADeclinedDocumentDoesNotSayThatNoOtherIsTaken(t *testing.T) {
 		t.Errorf("the source is told %q", state)
 	}
 }
+
+func TestAViewThatAReconnectionOvertakesHasTheWholeConversation(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
+	must.Succeed(t, c.Send(ctx, "", "tip"))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	failSession(t, c)
+	begun := c.unlocked()
+	must.Succeed(t, c.Reconnect(ctx))
+	if v := must.Get(c.glanceFrom(ctx, begun, 0))(t); len(v.Items) != 1 || v.Connection.Over {
+		t.Errorf("it has %d items, and says %q", len(v.Items), v.Connection.Title)
+	}
+}
