@@ -31,3 +31,6 @@ A backup from before this fix has no key for a conversation that had not been fo
 
 **Attacked,** on the real programs: choices made before and after a return, a restored desk whose bucket is down, and three desks upgraded one at a time. Those held.
 A removal and a voiding that were confirmed while the bucket was down, as it stayed until the spool was lost, were both undone. A choice that a desk from before this fix has taken leaves no memo.
+
+**The record** no longer excuses these after every restore, but only if the archive was lost or down, or the choice had just been made. Its sources choose after the backup, and return after the restore.
+With the archive kept, the programs of 28f773c then broke P44 and P59 (seed 9105, `lone-restore`), and these did not.

@@ -244,6 +244,8 @@ func (s *storm) backUp(r *rand.Rand) bool {
 	return within(60, try)
 }
 
+const archiveToo = "and the archive"
+
 // disaster loses every disk of one cell or of all, and perhaps the archive, and restores them as the manual says.
 func (s *storm) disaster(r *rand.Rand) {
 	sleep(s.storm * 0.2)
@@ -252,6 +254,7 @@ func (s *storm) disaster(r *rand.Rand) {
 	if !s.backUp(r) { // the same folder, brought up to date
 		return
 	}
+	s.backedUp.Store(true)
 	sleep(s.storm * (0.05 + 0.15*r.Float64()))
 	s.disks.Lock()
 	defer s.disks.Unlock()
@@ -270,7 +273,7 @@ func (s *storm) disaster(r *rand.Rand) {
 		must(os.RemoveAll(n.spool() + ".old"))
 	}
 	if len(lost) == len(s.desks) && s.archive != "" && r.IntN(2) == 0 {
-		e.Arg = "and the archive"
+		e.Arg = archiveToo
 		s.bucket.mu.Lock()
 		must(os.RemoveAll(s.bucket.dir))
 		s.bucket.mu.Unlock()
@@ -296,6 +299,12 @@ func (s *storm) disaster(r *rand.Rand) {
 	each(late, s.start)
 	within(60, s.well)
 	note(e) // from here on the restore excuses nothing
+	s.restored.Store(e.Arg != archiveToo)
+	for _, p := range s.people {
+		if p.withheld.Load() {
+			p.hurry.Store(true)
+		}
+	}
 	for _, n := range lost {
 		if n == s.cell(n.cell)[0] {
 			s.operator("restore", n, "lanternpost-desk", "take-over", "desk.toml")

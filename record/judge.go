@@ -18,6 +18,7 @@ import (
 const (
 	late   = 60 // seconds after which a request with no answer can no longer take effect
 	moment = 10 // by which a list may be behind
+	noting = 5  // in which a source's choice reaches an archive that works
 )
 
 // A fact says that the newsroom had something at a time.
@@ -29,8 +30,8 @@ type fact struct {
 
 // A wipe is a deletion, or a restore of a backup that was begun at keeps.
 type wipe struct {
-	from, until, keeps float64
-	restore            bool
+	from, until, keeps  float64
+	restore, archiveToo bool
 }
 
 // A file is all that the record has of one source.
@@ -94,6 +95,23 @@ func (f *file) restored(from, to float64) bool {
 
 func (c *court) faulted(op string, from, to float64) bool {
 	return slices.ContainsFunc(c.faults(), func(e *Event) bool { return e.Op == op && e.T0 < to && e.T > from })
+}
+
+// forgotten reports that a restore may have undone a dismissal or a source's choice by a time: the backup lacks it, and so may the archive.
+// Neither waits for an archive that is down. A choice gets there just after it is confirmed, and so is unsure if the spool is lost then.
+func (c *court) forgotten(e *Event, by float64, choice bool) bool {
+	return slices.ContainsFunc(c.restores, func(w wipe) bool {
+		unsure := choice && e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting)
+		return w.from < by && e.T > w.keeps && e.T0 < w.until && (unsure || w.archiveToo)
+	})
+}
+
+// withholds reports that a source's choice still stands. It does not for a conversation that began again, as one that the backup lacked.
+func (c *court) withholds(f *file, choice *Event, by float64) bool {
+	return !c.forgotten(choice, by, true) && !slices.ContainsFunc(f.wipes, func(w wipe) bool {
+		inBackup := slices.ContainsFunc(f.facts, func(a fact) bool { return a.known < w.keeps })
+		return w.from < by && !(w.restore && (inBackup || choice.T0 > w.until))
+	})
 }
 
 func (c *court) faults() []*Event { return c.files["faults"].events }
@@ -207,7 +225,7 @@ func (c *court) gather() {
 			backup = e.T0
 		case e.Op == "disaster":
 			disasters = append(disasters, e)
-			c.restores = append(c.restores, wipe{e.T0, e.T, backup, true})
+			c.restores = append(c.restores, wipe{e.T0, e.T, backup, true, e.Arg == archiveToo})
 		case e.Op == "read" && e.Final && e.Thread != nil:
 			c.threads[e.Conv] = e.Thread
 		}
@@ -232,7 +250,7 @@ func (c *court) gather() {
 		for _, e := range f.events {
 			f.byOp[e.Op] = append(f.byOp[e.Op], e)
 			if e.Op == "delete" && (e.good() || e.open()) {
-				f.wipes = append(f.wipes, wipe{e.T0, until(e), -1, false})
+				f.wipes = append(f.wipes, wipe{e.T0, until(e), -1, false, false})
 			}
 			if e.Op == "identify" && e.Conv != "" {
 				f.id = e.Conv
@@ -684,7 +702,7 @@ func (c *court) health(e *Event) {
 // probe judges the use of a sign-in that may have ended. A 202 confirms nothing: it names the cells that have not heard.
 func (c *court) probe(e *Event) {
 	for _, d := range c.events {
-		if d.Op == "dismiss" && d.Arg == e.Who && d.T < e.T0 && d.good() && d.Status != 202 && !slices.ContainsFunc(c.restores, func(w wipe) bool { return w.from < e.T && d.T > w.keeps }) {
+		if d.Op == "dismiss" && d.Arg == e.Who && d.T < e.T0 && d.good() && d.Status != 202 && !c.forgotten(d, e.T, false) {
 			c.hold(!e.good(), "P59 a sign-in was accepted after its end was confirmed", e, "confirmed at", d.T, "by", d.Node, "to", d.Who)
 		}
 	}
@@ -755,7 +773,7 @@ func (c *court) source(f *file) {
 		case e.Op == "leave":
 			c.hold(e.Err == "", "P42 a return did not end the conversation on the first device", e, "device", e.Device)
 		case e.Op == "return" && f.began("void", e.T0):
-			c.hold(e.Err != "" || f.restored(0, e.T), "P44 a void codename brought the conversation back", e)
+			c.hold(e.Err != "" || c.forgotten(f.byOp["void"][0], e.T, true), "P44 a void codename brought the conversation back", e)
 		case e.Op == "return" && e.Err == "unknown":
 			c.hold(len(f.owed(e.T0, e.T)) == 0, "P43 a codename that has a conversation was called unknown", e)
 		case (e.Op == "return" || e.Op == "reconnect") && e.Err == "full":
@@ -796,7 +814,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 			c.hold(item.Tok > last || !whole && item.Tok != last, "P28 replies came twice, or out of order", e, last, item.Tok)
 			last = item.Tok
 		}
-		if offer := f.offers[item.Tok]; withheld != nil && offer != nil && item.Mine && e.Device > withheld.Device && !f.wiped(e.T) {
+		if offer := f.offers[item.Tok]; withheld != nil && offer != nil && item.Mine && e.Device > withheld.Device && c.withholds(f, withheld, e.T) {
 			c.hold(offer.Device == e.Device, "P44 a history that was withheld came back", e, item)
 		}
 		if (item.State == gone || item.State == notDelivered) && kind != 'd' && !c.faulted("damage", 0, e.T) {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,7 +41,8 @@ type world struct {
 	identity              *age.X25519Identity
 	bucket                *bucket
 	nodes, desks          []*node
-	homes                 []*node // the sources' machines
+	homes                 []*node     // the sources' machines
+	backedUp, restored    atomic.Bool // by a disaster; the second only if the archive has survived
 }
 
 // sh runs a command that must succeed.
