@@ -12,6 +12,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -382,10 +383,9 @@ func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
 	must.Succeed(t, openIn(r, 0, secret, true).WaitReady(ctx))
 }
 
-// The first was deleted after its cell's backup, and its source began again in the other cell.
-func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
-	t.Parallel()
-	r := rig.StartCells(t, 2, 1, newsroom.Config{Watched: true})
+// beginAgainAfterABackup has a conversation of cell 1 deleted after that cell's backup, and its source begin again in cell 0.
+func beginAgainAfterABackup(t *testing.T) (r *rig.Rig, old, inUse *rig.Source, restore func()) {
+	r = rig.StartCells(t, 2, 1, newsroom.Config{Watched: true})
 	ctx := testservice.Context(t)
 	watch(t, r.Rooms[0])
 	watch(t, r.Rooms[1])
@@ -396,14 +396,34 @@ func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *te
 		testnet.Eventually(t, "its cell has it", func() bool { return r.Rooms[cell].Catalogue().Card(s.ID) != nil })
 		return s
 	}
-	old := begin(1, "old")
+	old = begin(1, "old")
 	old.Close()
 	testnet.Eventually(t, "the cell has made its first checks", func() bool {
 		return must.Get(r.Rooms[1].Node().Get(ctx, "conversation-era"))(t).Value != nil
 	})
-	restore := r.BackUp(1)
+	restore = r.BackUp(1)
 	must.Succeed(t, r.Rooms[1].Delete(ctx, old.ID))
-	inUse := begin(0, "new")
+	return r, old, begin(0, "new"), restore
+}
+
+// The other cell is down, so that the two cannot yet compare their lists.
+func TestARestoredCellShowsNoDeletedConversationInPlaceOfTheOneInUse(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 234) {
+		return
+	}
+	r, old, _, restore := beginAgainAfterABackup(t)
+	r.Stop(0)
+	restore()
+	watch(t, r.Rooms[1])
+	if v, err := r.Rooms[1].Look(testservice.Context(t), old.ID); err == nil && v.Session == old.Session().ID() {
+		t.Error("an editor is shown the one that was deleted")
+	}
+}
+
+func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
+	t.Parallel()
+	r, old, inUse, restore := beginAgainAfterABackup(t)
 	restore()
 	restored := watch(t, r.Rooms[1])
 	testnet.Eventually(t, "one has yielded", func() bool {
