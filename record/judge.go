@@ -822,11 +822,15 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 		}
 	}
 	var entered *Event
+	var fetched float64 // the screen's history was fetched by then
 	for _, o := range f.events {
 		switch {
 		case o.Kind != "source" || o.Device != e.Device || o.T0 > e.T0:
 		case (o.Op == "return" || o.Op == "reconnect") && o.Err == "" && o.T < e.T0:
 			entered = o
+			fetched = max(fetched, o.T)
+		case (o.Op == "return" || o.Op == "reconnect") && o.Err == "": // its session is shown a moment before it says that it is done
+			fetched = max(fetched, e.T)
 		case (o.Op == "send" || o.Op == "upload") && o.Err == "" && o.T < e.T0 && !f.began("shred", e.T, o.Toks[0]) && !f.began("cancel", e.T, o.Toks[0]):
 			shown := states[o.Toks[0]]
 			c.hold(len(shown) > 0, "P24 something that was accepted has left the source's screen", e, o.Toks)
@@ -841,7 +845,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 		if kind == 'r' && a.tok < last && !f.wiped(e.T) {
 			c.hold(len(states[a.tok]) > 0, "P28 a reply was skipped", e, a.tok, "before", last)
 		}
-		if entered != nil && (kind == 'm' || kind == 'r') && a.known < entered.T0 && !f.excused(a, entered.T) {
+		if entered != nil && (kind == 'm' || kind == 'r') && a.known < entered.T0 && !f.excused(a, fetched) {
 			c.hold(len(states[a.tok]) > 0, "P42 a return did not bring the whole history back", e, a.tok)
 		}
 	}

@@ -94,3 +94,20 @@ func TestAClashIsTakenOnlyOnceAndOnlyIfAWipeFreedItsID(t *testing.T) {
 		}
 	}
 }
+
+// A message is confirmed after a backup, a return brings it back, a restore loses it, and the source reconnects from 300 to 310.
+func TestAScreenDuringAReconnectionMayBeTheNewSessions(t *testing.T) {
+	const tok = "s00m001q00001"
+	for _, test := range []struct {
+		confirmed, seen float64
+		broken          bool
+	}{{150, 290, true}, {150, 309, false}, {150, 320, false}, {50, 309, true}} {
+		c := &court{files: map[string]*file{"faults": {}}, findings: map[string][]string{}, checks: map[string]int{}}
+		f := &file{facts: []fact{{tok, 0, test.confirmed - 1, test.confirmed}}, wipes: []wipe{{from: 200, until: 210, keeps: 100, restore: true}}}
+		f.events = []*Event{{Kind: "source", Op: "return", T0: 160, T: 170}, {Kind: "source", Op: "reconnect", T0: 300, T: 310}}
+		c.screen(f, &Event{T0: test.seen, T: test.seen, View: new(View)}, nil)
+		if broken := len(c.findings) > 0; broken != test.broken {
+			t.Errorf("%+v gives %v", test, c.findings)
+		}
+	}
+}
