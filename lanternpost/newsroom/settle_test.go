@@ -174,3 +174,30 @@ func TestADeletionIsJudgedByAllThatWasAcknowledged(t *testing.T) {
 		t.Errorf("%d have arrived, and it is over: %t", h.Arrived, h.Over)
 	}
 }
+
+// An overtaken archive has another part put in the place of each, before that is read back.
+type overtaken struct {
+	Archive
+	by []byte
+}
+
+func (a overtaken) Put(ctx context.Context, name string, n int, part []byte) error {
+	if name == "segments" {
+		part = a.by
+	}
+	return a.Archive.Put(ctx, name, n, part)
+}
+
+func TestTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
+	t.Parallel()
+	n, _ := startWithHandlerPutOff(t)
+	key := format.NewDocumentKey()
+	folder := Folder(t.TempDir())
+	for theirs, sound := range map[string]bool{"a segment": true, "another": false} {
+		n.cfg.Archive = overtaken{folder, key.Seal(1, []byte(theirs))}
+		err := n.keep(t.Context(), "segments", Key(key), 1, []byte("a segment"))
+		if (err == nil) != sound || n.health.putFailed.Load() == sound {
+			t.Errorf("reading back %q gave %v", theirs, err)
+		}
+	}
+}
