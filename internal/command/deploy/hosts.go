@@ -103,6 +103,8 @@ type machine struct {
 	stanza
 	host string
 	port string
+
+	newKey bool // this run has made its identity
 }
 
 // A folder is an administrator's, with its list read.

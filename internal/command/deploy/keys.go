@@ -29,7 +29,8 @@ func (f *folder) makeIdentities(out io.Writer) error {
 		return err
 	}
 	for _, m := range f.machines {
-		if !exists(f.keyPath(m)) {
+		m.newKey = !exists(f.keyPath(m))
+		if m.newKey {
 			fmt.Fprintf(out, "Made a key for %s.\n", m.host)
 		}
 		id, err := netplan.Identity(f.keyPath(m))
@@ -90,10 +91,15 @@ func (f *folder) signDesks(root string, desks []*machine) error {
 		if slices.Contains(former, desk.Identity) && !slices.Contains(certified, desk.Identity) {
 			return fmt.Errorf("%s does not certify the key that %s has; if that key was revoked, delete %s to make a new one, or else name the right root", root, desk.host, f.keyPath(desk))
 		}
+		// The same goes for the key of an earlier machine of that name.
+		if keys.Charter.Revocations > 0 && !desk.newKey && !slices.Contains(certified, desk.Identity) {
+			return fmt.Errorf("the key that %s has is not certified, and may be from before the revocation; delete %s to make a new one", desk.host, f.keyPath(desk))
+		}
 		order.Add = append(order.Add, intake.Identity(desk.Identity))
 	}
-	for _, identity := range former {
-		if slices.Contains(certified, identity) && !slices.Contains(order.Add, intake.Identity(identity)) {
+	former = append(former, f.disusedIdentities()...)
+	for _, identity := range certified {
+		if slices.Contains(former, identity) && !slices.Contains(order.Add, intake.Identity(identity)) {
 			order.Remove = append(order.Remove, intake.Identity(identity))
 		}
 	}
@@ -106,6 +112,18 @@ func (f *folder) formerIdentities() (identities []link.Key) {
 	for _, folder := range folders {
 		id, err := node.LoadIdentity(filepath.Join(f.path(machinesDir), folder.Name(), "etc", identityFile))
 		if err == nil {
+			identities = append(identities, id.Key())
+		}
+	}
+	return identities
+}
+
+// disusedIdentities returns those in keys/ that no node of the list has. Their machines may have left in a run that had no root.
+func (f *folder) disusedIdentities() (identities []link.Key) {
+	files, _ := os.ReadDir(f.path(keysDir)) // makeIdentities has just used it
+	for _, file := range files {
+		id, err := node.LoadIdentity(f.path(keysDir, file.Name()))
+		if err == nil && !slices.ContainsFunc(f.stanzas(), func(s stanza) bool { return s.Identity == id.Key() }) {
 			identities = append(identities, id.Key())
 		}
 	}
