@@ -19,11 +19,15 @@ const (
 	// stillAfter is how long uploads may stand still before that is trouble. It is longer than a
 	// failover, and than the spool's history takes to clear.
 	stillAfter = time.Minute
+	// unreachedAfter is how long the relays may take to dial a node: several tries, on a busy machine.
+	unreachedAfter = 20 * time.Second
 	// A limit that is reached again and again is logged only so often.
 	warnEvery = 10 * time.Minute
 	// diskWarning is half an hour of a full line's documents, if they are kept on the same disk.
 	diskWarning = 2e9
 )
+
+const unreachedTrouble = "what sources send does not arrive, since most relays of the last layer cannot reach this node: check its firewall, and their links to it"
 
 // health is what a node has seen of its own progress.
 type health struct {
@@ -32,6 +36,8 @@ type health struct {
 	// For how long the node has saved nothing, and for how long sessions have been held back while
 	// no bulk byte came. Both are counted in surveys, so that a wrong clock or a pause cannot add to them.
 	unsaved, still atomic.Int64
+	// For how long most of the last layer has had no link to the node, counted likewise.
+	unreached atomic.Int64
 
 	// As of the last survey, to which they belong.
 	lastPulse time.Time
@@ -54,6 +60,9 @@ func (n *Node) survey() {
 	taken := h.taken.Load()
 	lengthen(&h.still, taken == h.lastTaken && state.HeldBack > 0)
 	h.lastTaken = taken
+
+	lengthen(&h.unreached, n.port.Unreached())
+	n.store.SetUnreached(n.unreached())
 
 	full := n.store.Full()
 	if full && !h.wasFull {
@@ -98,7 +107,7 @@ func (n *Node) shortages(state pressure.State) (shortages []string) {
 	return shortages
 }
 
-// warnings returns the limits that are near, or that cost sources only time.
+// warnings returns the limits that are near, and what costs sources only time.
 func (n *Node) warnings(state pressure.State) (warnings []string) {
 	warn := func(near bool, warning string) {
 		if near {
@@ -106,6 +115,7 @@ func (n *Node) warnings(state pressure.State) (warnings []string) {
 		}
 	}
 	used, spoolCap := n.store.Usage()
+	warn(n.unreached(), unreachedTrouble)
 	warn(used > spoolCap*4/5, "the spool is near its cap: delete something, or raise spool_mib")
 	warn(n.store.DiskSpare() < diskWarning, "the spool's disk has under 2 GB to spare: make room on it")
 	warn(state.Kept > n.budget*3/5, "the spool's index takes over 60% of the memory budget: delete something, or raise memory_mib")
@@ -127,6 +137,8 @@ func lengthen(spell *atomic.Int64, goesOn bool) {
 }
 
 func (n *Node) cannotWrite() bool { return time.Duration(n.health.unsaved.Load()) >= strandedAfter }
+
+func (n *Node) unreached() bool { return time.Duration(n.health.unreached.Load()) >= unreachedAfter }
 
 // stranded returns a check of whether the node has long been unable to save. It is then cut off
 // from its cluster, and would swallow its share of every source's packets.
@@ -209,6 +221,9 @@ func (n *Node) Troubles() (troubles []string) {
 	}
 	if tier := n.emptyTier(); tier != "" {
 		troubles = append(troubles, "nothing can pass the mix network, since no "+tier+" is up: see `wick network status`")
+	}
+	if n.unreached() {
+		troubles = append(troubles, unreachedTrouble)
 	}
 	troubles = append(troubles, n.shortages(n.state())...)
 	if n.cfg.Cluster == "" && len(n.Cells()) > 1 {

@@ -2,17 +2,22 @@ package main
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
+	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -58,4 +63,33 @@ func TestStatusFailsWhileAWipedNodeIsStillAskingToJoin(t *testing.T) {
 			t.Fatalf("status succeeds, and %s has an empty disk and no vote:\n%s", wiped.Address, &table)
 		}
 	}
+}
+
+// A firewall at a desk lacks the last layer. Every node is listed, and nothing that a source sends arrives.
+func TestStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
+	t.Parallel()
+	var closed atomic.Value
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if closed.Load() == address {
+			return nil, errors.New("a firewall is in the way")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	s := testservice.New(t, testnet.Options{Hooks: func(*testnet.Node) node.Hooks { return node.Hooks{Dial: dial} }}, intake.Config{})
+	closed.Store(s.Configs[0].Listen)
+	s.Start()
+	file := intakeFile{filepath.Join(t.TempDir(), "intake.toml")}
+	must.Succeed(t, os.WriteFile(file.Config, must.Get(toml.Marshal(s.Configs[0]))(t), 0o600))
+	troubles := func() string { return strings.Join(s.Nodes[0].Troubles(), "\n") }
+	testnet.Eventually(t, "the trouble to show", func() bool { return strings.Contains(troubles(), "last layer") })
+	testnet.Eventually(t, "the status to fail for that", func() bool {
+		var table strings.Builder
+		return (&clusterStatus{file}).print(t.Context(), &table) != nil && strings.Contains(table.String(), "last layer")
+	})
+	testnet.Eventually(t, "a restart to be allowed", func() bool { return (&clusterWhole{file}).Run(t.Context()) == nil })
+
+	closed.Store("")
+	testnet.Eventually(t, "the trouble to end", func() bool {
+		return troubles() == "" && (&clusterStatus{file}).print(t.Context(), io.Discard) == nil
+	})
 }

@@ -11,6 +11,7 @@ import (
 type clusterWhole struct{ intakeFile }
 
 // Run excuses a node whose certificate has run out. It still votes, and only a restart renews it.
+// It excuses one that the relays cannot reach too, since the cure may be a new file.
 func (c *clusterWhole) Run(ctx context.Context) error {
 	cfg, err := intake.LoadConfig(c.Config)
 	if err != nil {
@@ -20,6 +21,7 @@ func (c *clusterWhole) Run(ctx context.Context) error {
 	s.cells = append(s.cells, s.own())
 	status := s.inspect(ctx, s.own())
 	for i, node := range status.nodes {
+		status.nodes[i].Unreached = false
 		if strings.Contains(node.Withdrawn, "its certificate has run out") {
 			status.nodes[i].Withdrawn = ""
 		}

@@ -208,6 +208,7 @@ func (in *inlink) Opened(c *link.Conn) {
 	}
 	in.conn = c
 	in.station.inlinks[c.Peer()] = c
+	in.station.reached.Store(int64(len(in.station.inlinks)))
 }
 
 func (in *inlink) Receive(kind link.Kind, body []byte) error {
@@ -232,5 +233,6 @@ func (in *inlink) Closed(why error) {
 	}
 	if in.station.inlinks[in.conn.Peer()] == in.conn {
 		delete(in.station.inlinks, in.conn.Peer())
+		in.station.reached.Store(int64(len(in.station.inlinks)))
 	}
 }

@@ -38,7 +38,7 @@ type Role struct {
 	Agent agent.Config
 }
 
-// A Station is one hop. Only Run, Announce, View, Clock, Network and Linked may be called from outside its Role.
+// A Station is one hop. Only Run, Announce, View, Clock, Network, Linked and Reached may be called from outside its Role.
 type Station struct {
 	*mix.Mixer
 	node    *node.Node
@@ -47,6 +47,7 @@ type Station struct {
 	poller  *poller.Poller
 	workers sync.WaitGroup
 	linked  atomic.Int64 // outlinks that are up
+	reached atomic.Int64 // inlinks
 	newKeys atomic.Pointer[[]keyring.Key]
 
 	view     *directory.View // nil until the roster is known
@@ -107,6 +108,9 @@ func (s *Station) Network() *directory.Network { return s.agent.Network() }
 
 // Linked returns the number of nodes of the next tier to which a link is up.
 func (s *Station) Linked() int { return int(s.linked.Load()) }
+
+// Reached returns the number of nodes of the tier before from which a link is up.
+func (s *Station) Reached() int { return int(s.reached.Load()) }
 
 // Run serves until ctx ends. Packets still held are then lost, as on any crash.
 func (s *Station) Run(ctx context.Context) (err error) {

@@ -12,6 +12,7 @@ import (
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/hop/station"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/network/link"
 	"example.org/wick/sphinx"
 )
 
@@ -33,6 +34,7 @@ var sparePackets = sync.Pool{New: func() any { return new(sphinx.Packet) }}
 // and the start of replies.
 type Server struct {
 	*station.Station
+	identity link.Key
 	counters *node.Counters
 	read     func([]byte) // a hook
 
@@ -48,7 +50,7 @@ type outgoing struct {
 // NewServer returns a Server that has not started. cfg is as in [station.Role]. onMessage is given each
 // message once, padded with zeros to sphinx.PayloadSize, and may neither keep it nor block.
 func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Server, err error) {
-	s = &Server{counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
+	s = &Server{identity: n.Endpoint.Identity.Key(), counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
 	deliver := func(p *node.Packet) { onMessage(p.Data[:sphinx.PayloadSize]) }
 	s.Station, err = station.New(n, station.Role{
 		Role:  mix.Role{MaxTick: serverTick, Unwrapped: s.unwrapped, Deliver: deliver, Tick: s.tick},
@@ -74,6 +76,16 @@ func (s *Server) Trouble() (why string, grave bool) {
 		return "it cannot reach most of the authorities, so its view is going stale: check its links to them", false
 	}
 	return "", false
+}
+
+// Unreached reports whether most relays of the last layer have no link to this node, though the view tells them to.
+func (s *Server) Unreached() bool {
+	v := s.View()
+	if v == nil {
+		return false
+	}
+	self, onRoster := v.Lookup(s.identity)
+	return onRoster && v.Listed(self.ID) && 2*s.Reached() < len(v.Nodes(directory.Layers-1))
 }
 
 // Reply spends block on message. It never blocks, and any goroutine may call it.

@@ -1,0 +1,40 @@
+//go:build slowbugs
+
+package deploy_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.org/wick/intake"
+	"example.org/wick/internal/command/deploy"
+	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+func TestStatusFailsWhileTheLastHopIsCut(t *testing.T) {
+	if known.Bug(t, 222) {
+		return
+	}
+	var closed atomic.Value
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if closed.Load() == address {
+			return nil, errors.New("a firewall is in the way")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	s := testservice.New(t, testnet.Options{Authorities: 3, Hooks: func(*testnet.Node) node.Hooks { return node.Hooks{Dial: dial} }}, intake.Config{})
+	desk := s.Net.Tiers[directory.IntakeTier][0]
+	closed.Store(desk.Address)
+	s.Start()
+	testnet.Eventually(t, "the desk to notice", func() bool { return strings.Contains(strings.Join(s.Nodes[0].Troubles(), ""), "last layer") })
+	testnet.Eventually(t, "the status to fail", func() bool { return deploy.Status(t.Context(), s.Net.NetworkFile, 0, io.Discard) != nil })
+}

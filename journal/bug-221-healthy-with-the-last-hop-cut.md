@@ -1,0 +1,16 @@
+# 221: a desk that the last layer could not reach said that all was well
+
+**How it showed.** With the last layer cut off from the desks, nothing was saved for two minutes. Every `/healthz` was 200, and `wick cluster status` exited 0.
+
+**Cause.** A node looked only at the links that it dials, and no probe of the authorities' ends at a desk.
+
+**Fix.** A relay keeps a link to every listed node of the next tier, busy or idle. So a listed node that has links from under half of the last layer, for 20 surveys on end, says so:
+in `/healthz`, its log and `wick cluster status`. It keeps its shards, since the other nodes pass packets on. `install.sh` may still restart it.
+
+**Test.** `TestStatusFailsWhileTheLastLayerCannotReachANode` failed without that.
+
+**Cost.** A node's report has one more field. A link that is cut in silence is noticed only by TCP's keepalive, so the alarm can take about 95 s. It ends within a second of the links' return.
+
+**Not built.** An alarm at silence, which an idle desk would raise. [222](bug-222-network-status-and-the-last-hop.md) is what is left.
+
+**Found by** a tester of the operator's tools, on the real programs.
