@@ -450,3 +450,46 @@ func TestAMoveNamesWhatTheSpoolNeedsAndNeitherArchiveHas(t *testing.T) {
 		desk.Close()
 	}
 }
+
+func TestACheckByRootLeavesNothingThatTheDeskCannotUse(t *testing.T) {
+	layFolders(t, "old")
+	const user = 4242
+	if os.Chown("spool", user, user) != nil {
+		t.Skip("it needs root")
+	}
+	must.Get(must.Get(loadConfig("old.toml"))(t).checkArchive(t.Context()))(t)
+	if probes := must.Get(os.Stat("old/pr"))(t); probes.Sys().(*syscall.Stat_t).Uid != user {
+		t.Error("the desk's user cannot probe its folder")
+	}
+}
+
+func TestABackupMayHaveADiskOfItsOwn(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, os.MkdirAll("backup/lost+found", 0o700))
+	must.Succeed(t, backUp(t, left.empty, ""))
+}
+
+// Cell 0 is lost, and so is the bucket.
+func TestARestoreNamesWhatACellThatItLeavesAloneHasLost(t *testing.T) {
+	service := backUpTwoCells(t)
+	ctx := testservice.Context(t)
+	entry := intake.Entry{Key: "audit-bundle/2", Value: must.Get(json.Marshal(map[string]any{"Key": bundle(1, 2)}))(t)}
+	must.Succeed(t, service.Nodes[1].Swap(ctx, entry))
+	service.Stop(0)
+	err := restoreCmd{configArg{"new.toml"}, "backup", false}.Run(ctx)
+	if err == nil || !strings.Contains(err.Error(), bundle(1, 2).Name()) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+func TestAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
+	layFolders(t, "old")
+	must.Succeed(t, backUp(t, left.empty, ""))
+	if backUp(t, left.full, "mv $4 backup/.partial-1; kill -9 $$") == nil {
+		t.Fatal("a backup that was killed has succeeded")
+	}
+	must.Succeed(t, backUp(t, left.emptied, ""))
+	if exists("backup/.partial-1") {
+		t.Error("it is kept for ever, with all that has been deleted since")
+	}
+}

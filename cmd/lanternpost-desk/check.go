@@ -17,6 +17,9 @@ import (
 // checkPatience is how long each service has to answer.
 const checkPatience = 20 * time.Second
 
+// probes is the directory that a probe leaves in a folder.
+const probes = "pr"
+
 var errCheck = errors.New("mend what has failed, and check again")
 
 type checkCmd struct {
@@ -117,7 +120,7 @@ func (c config) checkArchive(ctx context.Context) (string, error) {
 	if archive == nil {
 		return "they stay in the spool, and count against its cap", newsroom.CheckMark(ctx, nil, c.node.Dir)
 	}
-	if err := newsroom.CheckArchive(ctx, archive); err != nil {
+	if err := errors.Join(newsroom.CheckArchive(ctx, archive), c.giveToDesk(probes)); err != nil {
 		return "", fmt.Errorf("%w: %s", err, remedy)
 	}
 	return "a few bytes were written, read back and deleted", newsroom.CheckMark(ctx, archive, c.node.Dir)

@@ -63,7 +63,7 @@ func writeBackup(path string, makeWay func(path, next string) error, write func(
 	if err := errors.Join(mayReplace(path), mayReplace(path+incompleteSuffix)); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(filepath.Dir(path), ".partial-")
+	f, err := os.CreateTemp(filepath.Dir(path), backupfile.PartialPrefix)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func TestABucketKeepsAConversationAndGetsBackWhatItLost(t *testing.T) {
 
 	must.Succeed(t, bucket.Delete(ctx, "many"))
 	must.Succeed(t, room.Delete(ctx, c.ID))
-	testnet.Eventually(t, "only the mark, the tenancy and its spare are left", func() bool {
-		return slices.Equal(list(), []newsroom.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}})
+	testnet.Eventually(t, "only the mark, the tenancy, its spare and the signatures are left", func() bool {
+		return slices.Equal(list(), []newsroom.Part{{Name: "mark-0-held"}, {Name: "mark-0"}, {Name: "mark"}, {Name: "marked-by-0"}, {Name: "marked-by"}})
 	})
 }

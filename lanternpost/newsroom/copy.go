@@ -85,7 +85,9 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 type copying struct {
 	to, from Archive
 	// last says that from is then to be emptied. So every part is read in its new place, and none is passed over that may be sound.
-	last          bool
+	last bool
+	// partial says that it is not to count as whole, and so gets no cell's signature.
+	partial       bool
 	count, unread atomic.Int64
 	lost          chan error
 }
@@ -97,7 +99,7 @@ type copying struct {
 // A part that is damaged or cannot be read, or is needed and nowhere, is left out. Copy then finishes the rest,
 // and names some in an error that is [ErrLost].
 func Copy(ctx context.Context, to, from Archive, whole bool, needed ...Part) (copied int64, err error) {
-	c := new(copying)
+	c := &copying{partial: !whole}
 	m, err := c.run(ctx, to, from, needed)
 	if err == nil && whole && from != nil {
 		err = writeMark(ctx, to, markName, m)
@@ -312,6 +314,9 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 	for part, err := range c.from.Parts(ctx) {
 		if err != nil {
 			return errors.Join(g.Wait(), err)
+		}
+		if c.partial && isSignature(part) {
+			continue
 		}
 		if done, there := seen[part]; !done && !isMark(part) {
 			g.Go(func() error {

@@ -22,13 +22,14 @@ const probeEvery = time.Minute
 
 var (
 	errForgetful = errors.New("it gave back other bytes than it was given")
-	errNotShared = errors.New("has another archive, so each cell takes the other's history for lost, and a backup has only one's: give all cells one bucket")
+	errNotShared = errors.New("has another archive, so each cell takes the other's history for lost, and a backup has only one's: give all cells one bucket, and bring there what this one has with `lanternpost-desk move`")
 )
 
 // archiveHealth is what a node has seen of the archive.
 type archiveHealth struct {
 	putFailed   atomic.Bool // the latest Put
 	probeFailed atomic.Bool // the latest probe
+	apart       atomic.Bool // it failed only in that another cell has another archive
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
 	heldBack    atomic.Bool // a removal waits for the tenancy
 	errors      atomic.Int64
@@ -40,7 +41,9 @@ func (h *archiveHealth) failing() bool { return h.putFailed.Load() || h.probeFai
 // Troubles is [intake.Node.Troubles], and the archive's.
 func (n *Newsroom) Troubles() []string {
 	troubles := n.node.Troubles()
-	if n.health.failing() {
+	if n.health.apart.Load() {
+		troubles = append(troubles, "another cell "+errNotShared.Error())
+	} else if n.health.failing() {
 		troubles = append(troubles, "the archive fails, so documents and history wait in the spool: this node's log says why")
 	}
 	if n.health.heldBack.Load() {
@@ -58,6 +61,7 @@ func (n *Newsroom) ProbeArchive(ctx context.Context) {
 			return
 		}
 		n.health.probeFailed.Store(err != nil)
+		n.health.apart.Store(errors.Is(err, errNotShared))
 		pause := probeEvery
 		if err != nil {
 			n.cfg.Log.Error("the archive fails: check that it is up, and its address and keys", "err", err)

@@ -22,6 +22,9 @@ import (
 	"example.org/wick/internal/service/store/replica"
 )
 
+// PartialPrefix begins the name of a backup that is still being written.
+const PartialPrefix = ".partial-"
+
 // ErrIncomplete means that a backup must not take an earlier one's place.
 var ErrIncomplete = errors.New("the backup lacks some cells")
 
