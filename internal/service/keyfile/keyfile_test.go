@@ -176,3 +176,31 @@ func TestACertificateIsRefusedBesideOtherKeys(t *testing.T) {
 		t.Error("a node would show a handshake key that is not its present one")
 	}
 }
+
+// The root has signed more often than its spare, as for a further cell, when the spare revokes.
+func TestNoListFromBeforeARevocationOutlivesIt(t *testing.T) {
+	until := time.Now().Add(time.Hour)
+	sound := link.Key{1}
+	stolen := link.Key{2}
+	root := New()
+	spare := *root
+	for range 3 {
+		root.Certify([]link.Key{sound, stolen}, until)
+	}
+	before := root.ForNodes()
+	must.Succeed(t, spare.Revoke())
+	spare.Certify([]link.Key{sound}, until)
+	after := spare.ForNodes()
+
+	edited := *before
+	edited.Charter = after.Charter // which is public
+	if spare.CatchUp(&edited) == nil {
+		t.Error("an earlier list passes beside the later charter")
+	}
+	must.Succeed(t, errors.Join(root.CatchUp(after), spare.CatchUp(before)))
+	for name, k := range map[string]*Root{"root": root, "spare": &spare} {
+		if _, _, err := k.Certificate(sound); err != nil || len(k.Nodes()) != 1 {
+			t.Errorf("the %s would certify %d nodes, and gives %v for the sound one", name, len(k.Nodes()), err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package keyfile
 // This file is what only the holder of the root can do.
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -94,7 +95,9 @@ func (k *Root) CatchUp(other *Keys) error {
 	if other.Charter.Address != k.Charter.Address {
 		return errors.New("it holds another service's keys: name another file")
 	}
-	if other.issue > k.issue && !other.listIsSigned() {
+	// Each copy counts its own issues, so a list from before a revocation may have the higher.
+	later := cmp.Or(cmp.Compare(other.Charter.Revocations, k.Charter.Revocations), cmp.Compare(other.issue, k.issue)) > 0
+	if later && !other.listIsSigned() {
 		return errors.New("its list of nodes is not one that the root signed, so someone has edited it: use the file of another node, or the latest copy of the root's")
 	}
 	// One copy may have revoked, and the other signed a card.
@@ -103,7 +106,7 @@ func (k *Root) CatchUp(other *Keys) error {
 		card = other.Charter
 	}
 	k.Charter = k.signer().Charter(max(k.Charter.Revocations, other.Charter.Revocations), card.Serial, card.Card)
-	if other.issue > k.issue {
+	if later {
 		k.issue = other.issue
 		k.nodes = other.nodes
 	}
@@ -116,7 +119,7 @@ func (k *Root) CatchUp(other *Keys) error {
 func (k *Keys) listIsSigned() bool {
 	for _, n := range k.nodes {
 		c, err := charter.ParseCertificate(k.Charter.Address, n.Identity, string(n.Certificate))
-		if err != nil || c.Issue != k.issue {
+		if err != nil || c.Issue != k.issue || c.Revocations != k.Charter.Revocations {
 			return false
 		}
 	}
