@@ -69,3 +69,23 @@ func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
 		})
 	}
 }
+
+// With the same files on its disk, the next would die at its next start, and take the majority with it.
+func TestInstallSendsNoSecondNodeWhatHasStoppedTheFirst(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"relay", "desk"} {
+		dir := t.TempDir()
+		script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
+		fault := `case "$*" in
+			*setup.sh*) touch $host.sent ;;
+			*` + role + `1*"systemctl restart"*) rm $host.runs ;;
+			*"wick cluster"*) [ -e desk1.runs ] || exit 1 ;;
+		esac`
+		must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(fault), 0o600)))
+		shell(t, dir, pretendMachines)
+		said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh`, dir).CombinedOutput()
+		if sent := must.Get(filepath.Glob(dir + "/" + role + "?.sent"))(t); err == nil || len(sent) != 1 {
+			t.Errorf("it leaves %q, and gives %v:\n%s", sent, err, said)
+		}
+	}
+}
