@@ -355,7 +355,9 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))
 		return nil
 	}
-	c.count.Add(1)
+	if !isSignature(p) {
+		c.count.Add(1)
+	}
 	return putAndReadBack(ctx, c.to, p.Name, p.Number, sealed)
 }
 
