@@ -90,3 +90,19 @@ func TestADocumentKeepsItsNameAndCanBeSavedUnderIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAPowerIsPartOfItsUnit(t *testing.T) {
+	for typed, text := range map[string]string{"m2": "500 m²", `"3 km2"`: "3 km²", "cm³": "500cm³ and 2 cm3", "500m2": "500m²", "bribe": "a bribe²³", "US": "the US¹"} {
+		if !finds(typed, text) {
+			t.Errorf("%s does not find %s", typed, text)
+		}
+	}
+}
+
+func TestAPhraseMayHaveCurlyQuotesInIt(t *testing.T) {
+	for _, typed := range []string{`"“Win a prize”"`, `"win «a» prize"`, `"win" “a prize”`} {
+		if !finds(typed, "“Win a prize” today") || finds(typed, "win the bid, a real prize") {
+			t.Errorf("%s is no phrase", typed)
+		}
+	}
+}
