@@ -78,7 +78,9 @@ func TestErasingLocksAProgramThatHasNoTabOpen(t *testing.T) {
 	go func() { stopped <- server.Serve(serving) }()
 	defer func() {
 		stop()
-		<-stopped
+		if <-stopped == nil {
+			t.Error("it stopped as if all had arrived, which it can no longer tell")
+		}
 	}()
 	if !client.Padded() {
 		t.Fatal("it has no connections to hang up")
