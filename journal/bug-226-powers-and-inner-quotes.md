@@ -10,4 +10,6 @@
 
 **Cost.** `US` misses "US²", as it did before 218.
 
+**Not a bug.** A quote that is never closed, such as the » of a pasted menu, begins a phrase, as a plain one does. What was pasted is still found.
+
 **Found by** a tester of the fix for 218, on the real programs.
