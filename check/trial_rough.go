@@ -121,7 +121,7 @@ var membersUnderFaults = trial{name: "changes of members under faults", machines
 		stormy, calm := context.WithCancel(ctx)
 		var faults sync.WaitGroup
 		faults.Go(func() { w.harry(stormy, rand.New(rand.NewPCG(w.Seed, uint64(2+round)))) })
-		faults.Go(func() { o.fetchWhoeverIsAwaited(stormy) })
+		faults.Go(func() { o.fetchWhoeverIsAwaited(stormy, c) })
 		err := o.change(ctx, c)
 		calm()
 		faults.Wait()
@@ -142,14 +142,16 @@ var membersUnderFaults = trial{name: "changes of members under faults", machines
 }}
 
 // fetchWhoeverIsAwaited starts a member that was taken down, if the status says that nothing can go on without its disk.
-// That is so once all the others have restarted, since they cannot know that their own are not old.
-func (o *operator) fetchWhoeverIsAwaited(ctx context.Context) {
+// That is so once a crash has left no majority running, since a node that restarts cannot know that its own disk is not old.
+func (o *operator) fetchWhoeverIsAwaited(ctx context.Context, c change) {
 	for sleep(ctx, 10*time.Second) {
 		m := o.takenDown.Load()
 		if m != nil && strings.Contains(o.mark.status(), m.clusterAddress()+" to answer") && o.takenDown.CompareAndSwap(m, nil) {
 			o.announce("%s is started, as the status asks", m.name)
 			m.start()
-			m.ail() // it may be about to be removed
+			if c == replacing {
+				m.ail() // it is about to be removed; any other has no excuse to stop
+			}
 		}
 	}
 }
