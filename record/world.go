@@ -258,6 +258,8 @@ func (w *world) build() {
 		}
 	}
 	w.bucket = &bucket{dir: filepath.Join(w.dir, "archive")}
+	// This switch shows what the imitation of a bucket cannot; the gain was not measured. It is off because it needs a server. Use it
+	// after a change to the bucket's client. See journal/folding.md.
 	if script := os.Getenv("BUCKET_SERVER"); script != "" {
 		w.startRealServer(script)
 	}

@@ -17,6 +17,8 @@ import (
 	"example.org/wick/internal/rigs/must"
 )
 
+// from tries an upgrade from any commit; there is no gain to measure. It is off because the last release is what people upgrade from.
+// Use it after a change of format, while there is no release. See journal/upgrades.md.
 var from = flag.String("from", "", "a commit to upgrade from, in place of the last release")
 
 // releaseFile names the latest release. The commit that changes it is that release.
