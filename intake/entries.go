@@ -32,7 +32,7 @@ func (n *Node) Get(ctx context.Context, key string) (Entry, error) {
 }
 
 // Swap sets the entry e.Key to e.Value, or deletes it if that is nil, provided that its version is
-// still e.Version. If not, it returns [ErrConflict]. After any other error, read the entry to
+// still e.Version. If not, it returns [ErrConflict]. After any other error, read the entry on this node to
 // learn what happened.
 //
 // The same write deletes the entries that e is to be instead of, provided that each has its version too.

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -105,6 +106,20 @@ func (s *Replica) statusOf(address string) status {
 
 func (s *Replica) rollOp(address string, is status) *pb.RequestOp {
 	return sealedOp(s.aead, rollSpace+address, string(is))
+}
+
+// enrol makes one try at giving an address a status. Should that try reach the log late, it does not undo a later one.
+func (s *Replica) enrol(ctx context.Context, address string, is status) error {
+	key := rollSpace + address
+	before, err := s.latest(key)
+	if err != nil {
+		return err
+	}
+	resp, err := s.transact(ctx, &pb.TxnRequest{Compare: written([]byte(key), before.GetVersion()), Success: []*pb.RequestOp{s.rollOp(address, is)}})
+	if err == nil && !resp.Succeeded && s.statusOf(address) != is {
+		return fmt.Errorf("another change was made to %s meanwhile: see `wick cluster status`, and try again", address)
+	}
+	return err
 }
 
 // sealedOp seals a value like a caller's, so that one bad bit cannot pass for another history, or another owner.

@@ -10,6 +10,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// swapFenceSpace has a key for each node's address, which every group of that node's swaps checks and rewrites.
+// A try that has failed may still reach the log, at any later time. A swap's own condition does not stop it,
+// since a key that has been made and deleted is absent as before.
+const swapFenceSpace = TableSpace + "s/"
+
+var errOvertaken = errors.New("a write from before this node's start has moved its fence")
+
 // A swap is a call of Swap that waits for its group.
 type swap struct {
 	ctx    context.Context
@@ -17,11 +24,15 @@ type swap struct {
 	size   int
 	txn    *pb.TxnRequest
 	result chan error
+	// settled is closed once the swap has been made, or never can be.
+	settled chan struct{}
 }
 
 // Swap makes the change only if the key is still at the given revision, which
 // is zero for a key that is absent. It is for keys that belong to no shard.
 // The same write deletes the entries that it is instead of, on the same condition for each.
+//
+// It is made at most once. If Swap gives up, this node's later reads wait until the outcome is certain.
 func (s *Replica) Swap(ctx context.Context, c Change, revision int64, instead ...Entry) error {
 	if err := s.Room([]Change{c}); err != nil {
 		return err
@@ -34,7 +45,7 @@ func (s *Replica) Swap(ctx context.Context, c Change, revision int64, instead ..
 		txn.Compare = append(txn.Compare, unchanged([]byte(dataSpace+e.Key), e.Revision)...)
 		txn.Success = append(txn.Success, s.encode(Change{Key: e.Key, Delete: true}))
 	}
-	w := &swap{ctx, keys, Size([]Change{c}), txn, make(chan error, 1)}
+	w := &swap{ctx, keys, Size([]Change{c}), txn, make(chan error, 1), make(chan struct{})}
 	if c.Prefix {
 		w.size = MaxGroup // it may touch any key, so it goes alone
 	}
@@ -45,11 +56,30 @@ func (s *Replica) Swap(ctx context.Context, c Change, revision int64, instead ..
 		case err := <-w.result:
 			return err
 		case <-ctx.Done():
+			if queue == nil {
+				s.unsettled.Store(w, nil)
+				go s.awaitSettled(s.ctx) // which forgets it
+			}
 			return errors.Join(ErrUnknown, noMajority(ctx))
 		case <-s.ctx.Done():
 			return errors.Join(ErrUnknown, ErrStopped)
 		}
 	}
+}
+
+// awaitSettled returns once no swap that was given up can still be made.
+func (s *Replica) awaitSettled(ctx context.Context) error {
+	for w := range s.unsettled.Range {
+		select {
+		case <-w.(*swap).settled:
+			s.unsettled.Delete(w)
+		case <-ctx.Done():
+			return noMajority(ctx)
+		case <-s.ctx.Done():
+			return ErrStopped
+		}
+	}
+	return nil
 }
 
 // groupSwaps saves swaps in groups, like commits and for the same reason. etcd
@@ -96,41 +126,65 @@ func (s *Replica) gatherSwaps(first *swap) (group []*swap, left *swap) {
 	}
 }
 
-// saveSwaps tries until the group is saved, or nobody waits for it any more.
+// saveSwaps tries until the group is saved, or can no longer be. Swaps that nobody waits for are left out of
+// each new try, but once there has been a try the fence must move, even for none.
 func (s *Replica) saveSwaps(group []*swap) {
+	key := swapFenceSpace + s.cfg.Address
+	move := sealedOp(s.aead, key, "")
+	var writes int64 // of the fence, before this group
 	tries := 0
-	s.Persist(s.ctx, func(ctx context.Context) error { // if the store stops, Swap sees it
-		group = slices.DeleteFunc(group, func(w *swap) bool { return w.ctx.Err() != nil })
-		if len(group) == 0 {
-			return nil
+	err := s.Persist(s.ctx, func(ctx context.Context) error {
+		wanted := slices.DeleteFunc(slices.Clone(group), func(w *swap) bool { return w.ctx.Err() != nil })
+		if tries == 0 {
+			fence, err := s.latest(key)
+			if err != nil || len(wanted) == 0 {
+				return err
+			}
+			writes = fence.GetVersion()
 		}
-		all := new(pb.TxnRequest)
-		for _, w := range group {
+		all := &pb.TxnRequest{Compare: written([]byte(key), writes)}
+		for _, w := range wanted {
 			all.Success = append(all.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: w.txn}})
+			all.Failure = append(all.Failure, w.txn.Failure...)
 		}
+		all.Success = append(all.Success, move)
+		all.Failure = append(all.Failure, getOp([]byte(key)))
 		tries++
 		resp, err := s.transact(ctx, all)
 		if err != nil {
 			return err
 		}
-		for i, w := range group {
-			w.result <- w.outcome(resp.Responses[i].GetResponseTxn(), tries)
+		if !resp.Succeeded && !isWriteOf(move, resp.Responses[len(wanted)]) {
+			tries = 0 // none of them was saved, or can be
+			return errOvertaken
+		}
+		for i, w := range wanted {
+			w.result <- w.outcome(resp.Responses[i])
 		}
 		return nil
 	})
+	if err != nil {
+		return // the store has stopped, which those who wait see
+	}
+	for _, w := range group {
+		close(w.settled)
+	}
 }
 
-func (w *swap) outcome(resp *pb.TxnResponse, tries int) error {
+// outcome takes the answer to the swap itself, or what its key holds if an earlier try was the one that was saved.
+func (w *swap) outcome(answer *pb.ResponseOp) error {
+	own := answer.GetResponseTxn()
 	switch {
-	case resp.Succeeded:
+	case own.GetSucceeded(), isWriteOf(w.txn.Success[0], answer):
 		return nil
-	case tries == 1:
+	case own != nil:
 		return ErrConflict
 	}
-	// The comparison failed, but perhaps only because an earlier try succeeded. Each sealed value has a random
-	// nonce, so if the key has these very bytes, it did.
-	if kv := found(resp); kv != nil && bytes.Equal(kv.Value, w.txn.Success[0].GetRequestPut().GetValue()) {
-		return nil
-	}
 	return ErrUnknown
+}
+
+// isWriteOf reports whether a getOp has read what put wrote. Each sealed value has a random nonce, so no other write has these bytes.
+func isWriteOf(put *pb.RequestOp, read *pb.ResponseOp) bool {
+	kvs := read.GetResponseRange().GetKvs()
+	return len(kvs) > 0 && bytes.Equal(kvs[0].Value, put.GetRequestPut().GetValue())
 }

@@ -71,7 +71,7 @@ func TestASwapThatIsSentTwiceKnowsItsOwnWrite(t *testing.T) {
 	w := &swap{txn: &pb.TxnRequest{Success: []*pb.RequestOp{putOp([]byte("key"), []byte("mine"))}}}
 	for value, want := range map[string]error{"mine": nil, "another's": ErrUnknown} {
 		read := &pb.ResponseOp_ResponseRange{ResponseRange: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Value: []byte(value)}}}}
-		if got := w.outcome(&pb.TxnResponse{Responses: []*pb.ResponseOp{{Response: read}}}, 2); got != want {
+		if got := w.outcome(&pb.ResponseOp{Response: read}); got != want {
 			t.Errorf("finding %s: %v", value, got)
 		}
 	}
@@ -82,7 +82,7 @@ func TestASwapThatNobodyWaitsForIsNotMade(t *testing.T) {
 	n := start(t, lone(t))[0]
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	n.saveSwaps([]*swap{{ctx: ended, txn: &pb.TxnRequest{Success: []*pb.RequestOp{n.encode(Change{Key: "late"})}}}})
+	n.saveSwaps([]*swap{{ctx: ended, settled: make(chan struct{}), txn: &pb.TxnRequest{Success: []*pb.RequestOp{n.encode(Change{Key: "late"})}}}})
 	if e, err := n.GetAt(0, "late"); err != nil || e.Value != nil {
 		t.Errorf("it is %+v, %v", e, err)
 	}
