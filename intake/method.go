@@ -49,7 +49,8 @@ func checkMethodName(name string) {
 // Ask has some live node of a cell answer. For this node's own cell, that is this node.
 //
 // A node that fails or shows no sign of life is passed over for the next, so the request may be
-// served more than once. Ask returns [ErrCellSilent] once every node has failed, or when ctx ends.
+// served more than once, and by a node that was paused even after Ask has returned. Make a change whose
+// order matters with a [SessionMethod], or a [Node.Swap] of a version that the request names. Ask returns [ErrCellSilent] once every node has failed, or when ctx ends.
 // An error of the method's own comes back as its text alone.
 func (m Method[In, Out]) Ask(ctx context.Context, n *Node, cell wick.Cell, request In) (Out, error) {
 	return peer.Method[In, Out](m).Ask(ctx, n.toCell(cell), request)

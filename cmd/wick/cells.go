@@ -126,7 +126,14 @@ func (s *service) withAdmin(cell cells.Cell, use func(*replica.Admin) error) err
 }
 
 // ask makes a request of some live node of a cell.
-func ask[In, Out any](ctx context.Context, s *service, cell cells.Cell, method peer.Method[In, Out], in In) (out Out, err error) {
+func ask[In, Out any](ctx context.Context, s *service, cell cells.Cell, method peer.Method[In, Out], in In) (Out, error) {
+	return askBy(ctx, s, cell, (*peer.Remote).Any, method, in)
+}
+
+// A way chooses among a cell's nodes.
+type way func(r *peer.Remote, addresses []string) peer.Send
+
+func askBy[In, Out any](ctx context.Context, s *service, cell cells.Cell, by way, method peer.Method[In, Out], in In) (out Out, err error) {
 	spool, err := s.spool(cell)
 	if err != nil {
 		return out, err
@@ -136,7 +143,7 @@ func ask[In, Out any](ctx context.Context, s *service, cell cells.Cell, method p
 		return out, err
 	}
 	defer client.Close()
-	return method.Ask(ctx, peer.NewRemote(client).Any(addressesOf(spool)), in)
+	return method.Ask(ctx, by(peer.NewRemote(client), addressesOf(spool)), in)
 }
 
 // cellOrder is the arguments of the commands that change a cell's admission.
@@ -156,7 +163,7 @@ func (c cellOrder) give(ctx context.Context, order directory.Admission, done str
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	if _, err := ask(ctx, s, cell, cells.MethodAdmit, order); err != nil {
+	if _, err := askBy(ctx, s, cell, (*peer.Remote).One, cells.MethodAdmit, order); err != nil {
 		return fmt.Errorf("cell %d: %w", c.Cell, err)
 	}
 	fmt.Printf("Cell %d is %v. %s\n", c.Cell, order, done)

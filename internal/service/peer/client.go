@@ -209,6 +209,7 @@ func (r route) post(ctx context.Context, method string, body io.Reader) (io.Read
 		return nil, err
 	}
 	req.URL.Path = Path + method
+	attachTicket(req)
 	resp, err := r.via.RoundTrip(req)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ const (
 	TooLarge  Code = 5 // the request or the answer exceeds MaxBody
 	NoSession Code = 6
 	HasData   Code = 7 // a restore was refused
+	Late      Code = 8 // a Gate refused the ticket, and the text is its stamp
 )
 
 var (

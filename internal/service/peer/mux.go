@@ -65,7 +65,7 @@ func (mux *Mux) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	answer, err := mux.Send(req.Context(), method, request)
+	answer, err := mux.Send(withTicket(req), method, request)
 	if err != nil {
 		refuse(w, err)
 		return

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.org/wick/internal/rigs/must"
@@ -56,5 +57,33 @@ func TestALaterMethodIsLeftToAnotherNode(t *testing.T) {
 		if _, err := Method[[]byte, []byte]("echo/2").Ask(t.Context(), send, nil); Settled(err) || !strings.Contains(err.Error(), "upgrade") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestARequestForOneNodeIsLeftWithNoOther(t *testing.T) {
+	const order Method[None, None] = "order/1"
+	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
+	t.Cleanup(client.Close)
+	var addresses []string
+	var given atomic.Int32
+	for _, health := range []error{ErrNotReady, nil} {
+		mux := new(Mux)
+		Ping.Serve(mux, func(context.Context, None) (None, error) { return None{}, health })
+		order.Serve(mux, func(ctx context.Context, _ None) (None, error) {
+			given.Add(1)
+			if health != nil {
+				<-ctx.Done()
+			}
+			return None{}, nil
+		})
+		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+		server := NewServer(mux, slog.New(slog.DiscardHandler))
+		go server.Serve(client.Secure(l))
+		t.Cleanup(func() { server.Close() })
+		addresses = append(addresses, l.Addr().String())
+	}
+	must.Get(order.Ask(t.Context(), NewRemote(client).One(addresses), None{}))(t)
+	if given.Load() != 1 {
+		t.Errorf("%d nodes were given the order", given.Load())
 	}
 }

@@ -67,6 +67,31 @@ func (r *Remote) Any(addresses []string) Send {
 	}
 }
 
+// One returns a Send that gives the request to the first node that shows a sign of life, and to another only if that
+// declines it. So when it succeeds, no copy is left on its way to undo a later request.
+func (r *Remote) One(addresses []string) Send {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		why := errNoAddress
+		for _, address := range addresses {
+			brief, cancel := context.WithTimeout(ctx, StallTimeout)
+			_, why = Ping.Ask(brief, r.peers.Shared(address), None{})
+			cancel()
+			if why != nil {
+				continue
+			}
+			answer, err := r.peers.Shared(address)(ctx, method, request)
+			if Settled(err) {
+				return answer, err
+			}
+			if _, declined := errors.AsType[*Error](err); !declined {
+				return nil, fmt.Errorf("%s took the request and fell silent, and may yet carry it out: restart that node, and try again: %w", address, err)
+			}
+			why = err
+		}
+		return nil, fmt.Errorf("%w: %v", ErrSilent, why)
+	}
+}
+
 func (r *Remote) send(ctx context.Context, addresses []string, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

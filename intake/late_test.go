@@ -1,0 +1,40 @@
+package intake_test
+
+import (
+	"sync"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+func TestALateCopyOfACallUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	const (
+		set    intake.SessionMethod[string, bool] = "shop.set/1"
+		tapped intake.SessionMethod[string, bool] = "shop.tapped/1"
+	)
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	id := must.Get(s.Dial(sourceFor(s, 1)))(t).ID()
+	owner := s.Nodes[1]
+	set.Serve(owner, func(tx *wick.Tx, value string) (bool, error) {
+		tx.Put("editors", []byte(value))
+		return true, nil
+	})
+	var copies sync.Map
+	owner.Tap(string(tapped), string(set), func(deliver func()) { copies.Store(&deliver, nil) })
+	for _, caller := range s.Nodes {
+		must.Get(tapped.Ask(ctx, caller, id, "ann, bob"))(t)
+		must.Get(set.Ask(ctx, owner, id, "ann"))(t)
+		for deliver := range copies.Range {
+			(*deliver.(*func()))()
+		}
+		if got := must.Get(owner.Record(ctx, id, "editors"))(t); string(got) != "ann" {
+			t.Errorf("after a call from cell %d, the record has gone back to %q", caller.Cell(), got)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package peer
+
+// A call is sent again when a node seems gone. The first copy may only be held up, in that node's socket or on
+// its way, and arrive after the call has returned and later ones have been served. So a call that must keep its
+// place carries a ticket, and whoever serves it keeps a gate, which lets no copy in behind a later one.
+//
+// A gate's memory is short, and is lost with it. A ticket therefore bears the gate's stamp, and is good only
+// while that memory is whole. A caller that is refused is given the stamp, and tries again. Nobody does so for a late copy.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// ticketHeader has a call's ticket. A node from before tickets ignores it, and serves every copy.
+	ticketHeader = "Wick-Ticket"
+	ticketForm   = "%d %d %d %d %d"
+	stampForm    = "%d %d %d"
+	// pageCalls is how many calls fill one of a gate's two pages.
+	pageCalls = 1024
+)
+
+type ticket struct {
+	gate, page uint64        // from the stamp
+	until      time.Duration // by the gate's clock: no later than the caller's deadline
+	call, try  uint64
+}
+
+type ticketKey struct{}
+
+func ticketOf(ctx context.Context) (t ticket, has bool) {
+	t, has = ctx.Value(ticketKey{}).(ticket)
+	return t, has
+}
+
+// attachTicket and withTicket carry a context's ticket over one hop. A node that passes a call on so passes its ticket too.
+func attachTicket(req *http.Request) {
+	if t, has := ticketOf(req.Context()); has {
+		req.Header.Set(ticketHeader, fmt.Sprintf(ticketForm, t.gate, t.page, t.until, t.call, t.try))
+	}
+}
+
+func withTicket(req *http.Request) context.Context {
+	text := req.Header.Get(ticketHeader)
+	if text == "" {
+		return req.Context()
+	}
+	var t ticket
+	fmt.Sscanf(text, ticketForm, &t.gate, &t.page, &t.until, &t.call, &t.try) // one that is malformed fits no gate
+	return context.WithValue(req.Context(), ticketKey{}, t)
+}
+
+// A Gate stands before something that one node serves at a time, for as long as this one does. It is ready for use when zero.
+type Gate struct {
+	mu     sync.Mutex
+	name   uint64 // random, and never zero once in use
+	opened time.Time
+	page   uint64
+	// These have the latest try that was let in, by call: on this page, and on the one before.
+	tries, earlier map[uint64]uint64
+}
+
+// Check fails if the call that came with ctx would not be let in now.
+func (g *Gate) Check(ctx context.Context) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t, has := ticketOf(ctx)
+	if has && (!g.honours(t) || t.try <= g.latest(t.call)) {
+		return g.refusal()
+	}
+	return nil
+}
+
+// Enter lets the call in, and no other copy of this try or of an earlier one. Use it where calls are
+// served one at a time. again says that this very copy has entered before, and has had to wait.
+func (g *Gate) Enter(ctx context.Context, again bool) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t, has := ticketOf(ctx)
+	if !has {
+		return nil
+	}
+	latest := g.latest(t.call)
+	if !g.honours(t) || t.try < latest || t.try == latest && !again {
+		return g.refusal()
+	}
+	if len(g.tries) >= pageCalls {
+		g.page++
+		g.earlier = g.tries
+		g.tries = map[uint64]uint64{}
+	}
+	g.tries[t.call] = t.try
+	return nil
+}
+
+func (g *Gate) honours(t ticket) bool {
+	return g.name != 0 && t.gate == g.name && t.page+1 >= g.page && time.Since(g.opened) <= t.until
+}
+
+func (g *Gate) latest(call uint64) uint64 { return max(g.tries[call], g.earlier[call]) }
+
+// refusal has the gate's stamp as its text.
+func (g *Gate) refusal() error {
+	if g.name == 0 {
+		g.name = rand.Uint64() | 1
+		g.opened = time.Now()
+		g.tries = map[uint64]uint64{}
+	}
+	return &Error{Late, fmt.Sprintf(stampForm, g.name, g.page, time.Since(g.opened))}
+}
+
+// Stamps has the last stamp that a caller has had of each gate. It is ready for use when zero.
+type Stamps struct{ last sync.Map }
+
+type stamp struct {
+	gate, page uint64
+	clock      time.Duration // the gate's
+	received   time.Time
+}
+
+// InOrder returns send, for calls of which no copy gets past the gate once one has been answered, or the deadline has
+// passed. Before then a call may still be served more than once. gate is any comparable name for it.
+func (s *Stamps) InOrder(gate any, send Send) Send {
+	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
+		t := ticket{call: rand.Uint64(), until: math.MaxInt64}
+		for {
+			known, _ := s.last.Load(gate)
+			last, stamped := known.(stamp)
+			t.gate = last.gate
+			t.page = last.page
+			t.try++
+			if deadline, has := ctx.Deadline(); has && stamped {
+				t.until = last.clock + min(deadline.Sub(last.received), math.MaxInt64-last.clock)
+			}
+			answer, err := send(context.WithValue(ctx, ticketKey{}, t), method, request)
+			refusal, answered := errors.AsType[*Error](err)
+			if !answered || refusal.Code != Late {
+				return answer, err
+			}
+			next := stamp{received: time.Now()}
+			if _, err := fmt.Sscanf(refusal.Text, stampForm, &next.gate, &next.page, &next.clock); err != nil {
+				return nil, fmt.Errorf("another node's stamp cannot be read: %w", err)
+			}
+			s.last.Store(gate, next)
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+		}
+	}
+}
