@@ -150,6 +150,9 @@ func printNode(table io.Writer, n replica.NodeStatus) (well bool) {
 	case n.Withdrawn != "":
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tgave up its shards, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Withdrawn)
 		return false
+	case n.Unfit != "":
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tserves no source, since %s\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20, n.Unfit)
+		return false
 	case n.Unreached:
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%d of %d MiB\tcut off from the last layer: let its relays reach this node\n", n.Address, n.Shards, n.Commit, n.Release, n.Used>>20, n.Cap>>20)
 		return false

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -92,4 +93,34 @@ func TestStatusFailsWhileTheLastLayerCannotReachANode(t *testing.T) {
 	testnet.Eventually(t, "the trouble to end", func() bool {
 		return troubles() == "" && (&clusterStatus{file}).print(t.Context(), io.Discard) == nil
 	})
+}
+
+func TestStatusFailsWhileNoNodeCanReachTheMixNetwork(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	s.Stop(0)
+	cfg := s.Configs[0]
+	cfg.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	ctx, cancel := context.WithCancel(t.Context())
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	defer cancel()
+	starting.Go(func() {
+		if node, err := intake.Listen(ctx, cfg); err == nil {
+			node.Close()
+		}
+	})
+	statusSays(t, file, false, "serves no source, since it has yet to get a view")
+	must.Succeed(t, (&clusterWhole{file}).Run(ctx))
+}
+
+func TestStatusFailsForALoneNodeWhoseCertificateHasRunOut(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{}, 0)
+	o.Start()
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
+	o.Stop(0)
+	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
+	statusSays(t, fileOf(t, o.Configs[0]), false, "serves no source, since its certificate has run out")
 }

@@ -134,6 +134,7 @@ type keeper struct {
 	gatherUntil  time.Time
 	nextHandOver time.Time
 	worseSince   time.Time // since when this node has had trouble that another has not; or zero
+	unfitSince   time.Time // since when it has been Disabled; or zero
 	disk         Grade     // of the room on its disk
 }
 

@@ -68,6 +68,24 @@ func (s *Store) Withdrawn() string {
 	return why
 }
 
+// SetUnfit tells an operator's status why this node can serve no session, or with nothing that it can. Serve keeps that up to date.
+func (s *Store) SetUnfit(why string) { s.unfit.Store(why) }
+
+// unfit returns the cause of a trouble that has disabled this node for some time.
+func (k *keeper) unfit(now time.Time, trouble Trouble) string {
+	if trouble.Grade != Disabled {
+		k.unfitSince = time.Time{}
+		return ""
+	}
+	if k.unfitSince.IsZero() {
+		k.unfitSince = now
+	}
+	if now.Sub(k.unfitSince) < withdrawAfter {
+		return ""
+	}
+	return trouble.Why
+}
+
 // examine finds out how this node is, and has the next group tell the others.
 func (k *keeper) examine(tab *table) {
 	s := k.tenure.store
@@ -90,6 +108,7 @@ func (k *keeper) examine(tab *table) {
 		s.cfg.Log.Info("taking this node's share of the shards again")
 	}
 	s.withdrawn.Store(why)
+	s.SetUnfit(k.unfit(time.Now(), trouble))
 }
 
 // diskTrouble grades the room on this node's own disk, by the limits of [Store.Full] and [Store.Brimming].
