@@ -9,6 +9,7 @@ Its only condition was that the key be absent, which held again. By the same pat
 
 **The fix.** Each node has a fence for its swaps, `c/s/ADDRESS`. Every try at a group compares the same count of it and advances it, so one at most is saved.
 A group that nobody waits for is still driven to its end, and the node's reads wait for that.
+The fence also tells at which revision a slow group was saved, so its swaps now learn their outcome, where a deletion or a conflict used to be unknown (`TestASlowSwapLearnsWhatCameOfItsFirstTry`).
 
 **The siblings.** A node's status on the roll was written with no condition, so a late invitation could undo a removal, or the reverse. It now compares its own key, which is never deleted.
 The other writes with no fence were read, and a late copy does no harm: the level compares a key that is never deleted; a mark, a tenure and a new member have a new name for each try; the test write means nothing.

@@ -154,12 +154,17 @@ func (s *Replica) saveSwaps(group []*swap) {
 		if err != nil {
 			return err
 		}
-		if !resp.Succeeded && !isWriteOf(move, resp.Responses[len(wanted)]) {
+		fence := resp.Responses[len(wanted)]
+		if !resp.Succeeded && !isWriteOf(move, fence) {
 			tries = 0 // none of them was saved, or can be
 			return errOvertaken
 		}
 		for i, w := range wanted {
-			w.result <- w.outcome(resp.Responses[i])
+			outcome := w.outcome(resp.Responses[i])
+			if outcome == ErrUnknown {
+				outcome = s.outcomeAt(fence.GetResponseRange().Kvs[0].ModRevision, w)
+			}
+			w.result <- outcome
 		}
 		return nil
 	})
@@ -181,6 +186,24 @@ func (w *swap) outcome(answer *pb.ResponseOp) error {
 		return ErrConflict
 	}
 	return ErrUnknown
+}
+
+// outcomeAt makes a swap's comparisons again, as they were made when its group was saved at that revision.
+func (s *Replica) outcomeAt(revision int64, w *swap) error {
+	for _, c := range w.txn.Compare {
+		kvs, _, err := s.local(&pb.RangeRequest{Key: c.Key, Revision: revision - 1})
+		if err != nil {
+			return ErrUnknown // that history is gone
+		}
+		var was int64
+		if len(kvs) > 0 {
+			was = kvs[0].ModRevision
+		}
+		if was != c.GetModRevision() {
+			return ErrConflict
+		}
+	}
+	return nil
 }
 
 // isWriteOf reports whether a getOp has read what put wrote. Each sealed value has a random nonce, so no other write has these bytes.
