@@ -3,6 +3,7 @@ package intake
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"example.org/wick"
@@ -84,20 +85,62 @@ func (page pager) scan(prefix, after string) iter.Seq2[store.Entry, error] {
 	}
 }
 
-// ranges returns the prefixes in the store of a session's records that start with prefix: one for
-// each table that may have some.
-func (page pager) ranges(id wick.SessionID, prefix string) (ranges []string, err error) {
-	if strings.Contains(prefix, "/") {
-		return []string{recordKey(id, prefix)}, nil
+// A span is some records of one table that no other's come between: all that start with prefix, or
+// the one that is named by the table alone.
+type span struct {
+	table, prefix string
+	alone         bool // only that one
+	without       bool // all but that one
+}
+
+// spans returns those that may have a session's records that start with prefix, in the order of the records' keys.
+func (page pager) spans(prefix string) (spans []span, err error) {
+	table, _, narrow := strings.Cut(prefix, "/")
+	if narrow {
+		return []span{{table: table, prefix: prefix}}, nil
 	}
 	for after := ""; ; {
 		next, err := page(recordSpace+prefix, after, 1)
 		if len(next) == 0 {
-			return ranges, err
+			return spans, err
 		}
 		table, _, _ := strings.Cut(next[0].Key[len(recordSpace):], "/")
-		ranges = append(ranges, recordKey(id, table))
+		// The store has the table "a-b" before "a", but its records belong between "a" and "a/1".
+		first := slices.IndexFunc(spans, func(s span) bool { return s.table > table })
+		if first >= 0 {
+			spans = slices.Insert(spans, first, span{table: table, prefix: table, alone: true})
+		}
+		spans = append(spans, span{table: table, prefix: table, without: first >= 0})
 		after = recordSpace + table + "/~" // beyond every session
+	}
+}
+
+// in yields a session's records in a span that sort later than after.
+func (page pager) in(s span, id wick.SessionID, after string) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		from := ""
+		if strings.HasPrefix(after, s.table+"/") {
+			from = recordKey(id, after)
+		} else if after > s.table+"/" {
+			return
+		}
+		for e, err := range page.scan(recordKey(id, s.prefix), from) {
+			var r Record
+			if err == nil {
+				r, err = parseRecord(e)
+			}
+			bare := r.Key == s.table
+			switch {
+			case err != nil:
+				yield(r, err)
+				return
+			case s.alone && !bare:
+				return
+			case s.without && bare, after != "" && r.Key <= after:
+			case !yield(r, nil):
+				return
+			}
+		}
 	}
 }
 
@@ -108,21 +151,14 @@ func (page pager) records(id wick.SessionID, prefix string) iter.Seq2[Record, er
 
 // recordsAfter is records, from the first that sorts later than after.
 func (page pager) recordsAfter(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
-	if after != "" {
-		after = recordKey(id, after)
-	}
 	return func(yield func(Record, error) bool) {
-		ranges, err := page.ranges(id, prefix)
+		spans, err := page.spans(prefix)
 		if err != nil {
 			yield(Record{}, err)
 			return
 		}
-		for _, prefix := range ranges {
-			for e, err := range page.scan(prefix, after) {
-				var r Record
-				if err == nil {
-					r, err = parseRecord(e)
-				}
+		for _, s := range spans {
+			for r, err := range page.in(s, id, after) {
 				if !yield(r, err) || err != nil {
 					return
 				}
