@@ -1,6 +1,7 @@
 package wick_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"iter"
@@ -362,4 +363,36 @@ func TestOnlyWritesThatWouldOutlastACrashWaitForTheDisk(t *testing.T) {
 			t.Errorf("with orphans %d, Write gave %v", orphans, err)
 		}
 	}
+}
+
+// The reader had closed its half, so the one report that refuses the rest also finishes the stream.
+func TestBytesThatWereRefusedNeverCountAsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, service := pair(t, nil)
+		reader := must.Get(source.session().OpenStream(t.Context(), wick.Interactive))(t)
+		must.Succeed(t, reader.CloseWrite())
+		write := func(size int) {
+			synctest.Wait()
+			must.Succeed(t, service.session().Update(t.Context(), func(tx *wick.Tx) error {
+				_, err := tx.Write(reader.ID(), make([]byte, size))
+				return err
+			}))
+			synctest.Wait()
+		}
+		write(limits.InteractiveWindow)
+		write(10) // for which the reader has no room
+		must.Succeed(t, service.session().Update(t.Context(), func(tx *wick.Tx) error { return tx.CloseWrite(reader.ID()) }))
+		must.Succeed(t, reader.Close())
+		synctest.Wait()
+
+		status := service.session().Status()
+		first := status.Delivery(reader.ID(), limits.InteractiveWindow)
+		rest := status.Delivery(reader.ID(), limits.InteractiveWindow+10)
+		if len(status.Streams) > 0 || first != wick.DeliverySaved || rest != wick.DeliveryFailed {
+			t.Errorf("the first bytes are %v and the rest %v, with streams %v", first, rest, status.Streams)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		wantErr(t, "the end", service.session().End(ctx), wick.ErrFailed)
+	})
 }

@@ -46,6 +46,7 @@ func (s *Stream) Session() *Session { return (*Session)(s.session) }
 
 // Read reads bytes that this end has saved, and releases them. The release is saved a moment
 // later, so after a crash the last bytes read may be read again; [Tx.Peek] has no such gap.
+// If the other end resets the stream, [ErrReset] comes after the bytes that this end had saved.
 func (s *Stream) Read(p []byte) (n int, err error) { return s.read(p, true) }
 
 // WriteTo copies the stream to w until its end, and releases bytes only once w has taken them.
@@ -73,7 +74,7 @@ func (s *Stream) read(p []byte, release bool) (n int, err error) {
 	read := func(tx *driver.Tx) error {
 		status := s.state.Status()
 		switch {
-		case status.Reset:
+		case status.Reset && status.Received == status.Released: // what was acknowledged is read first
 			return ErrReset
 		case status.Stopped:
 			return ErrClosed
@@ -172,7 +173,7 @@ func (s *Stream) await(deadline *atomic.Pointer[time.Time], try func(*driver.Tx)
 }
 
 // WaitSaved waits until all that has been written so far is on the other end's disk, or has been read
-// by a source that has none. It fails for a stream that was reset, since that drops saved bytes too.
+// by a source that has none. It fails for a stream that was reset, since that may drop saved bytes too.
 func (s *Stream) WaitSaved(ctx context.Context) error {
 	var goal uint64
 	return s.session.Await(ctx, func(tx *driver.Tx) error {

@@ -54,6 +54,7 @@ func (tx *Tx) Status() Status {
 		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.SpoolFull,
 		Revocations: p.Revocations, Stranded: p.Stranded, NextCell: Cell(p.NextCell),
 		Forgotten: p.Cause == session.LostState || p.Cause == session.Unknown, Era: p.Era,
+		cuts: tx.driver().Cuts(),
 	}
 	for _, id := range tx.driver().Streams() {
 		st, _ := tx.Stream(StreamID(id))

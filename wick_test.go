@@ -290,3 +290,38 @@ func TestStreamsThatEarlierRunsLeftMakeRoom(t *testing.T) {
 	must.Get(wanted.Write([]byte("!")))(t)
 	must.Succeed(t, wanted.WaitSaved(ctx))
 }
+
+func TestMakingRoomDropsNoSavedBytesUnsaid(t *testing.T) {
+	t.Parallel()
+	for _, resumes := range []bool{true, false} {
+		ctx := testservice.Context(t)
+		s := testservice.Start(t, testnet.Options{}, intake.Config{ResumeStreams: resumes})
+		cfg := s.Source()
+		session := must.Get(s.Dial(cfg))(t)
+		var left []*wick.Stream
+		for range 32 {
+			st := must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+			must.Get(st.Write([]byte("a tip")))(t)
+			left = append(left, st)
+		}
+		for _, st := range left {
+			must.Succeed(t, st.WaitSaved(ctx))
+		}
+		must.Succeed(t, session.Update(ctx, func(*wick.Tx) error { return nil }))
+		session.Close()
+
+		session = must.Get(s.Dial(cfg))(t)
+		must.Get(session.OpenStream(ctx, wick.Interactive))(t)
+		for range 32 {
+			served := must.Get(s.Nodes[0].Accept())(t)
+			if got, err := io.ReadAll(served); string(got) != "a tip" || !errors.Is(err, wick.ErrReset) {
+				t.Fatalf("the service read %q, and then %v", got, err)
+			}
+			served.Close()
+		}
+		// A service that does not resume its streams might have lost them, and the source would not know.
+		if err := session.End(ctx); (err == nil) != resumes {
+			t.Errorf("with ResumeStreams %v, the end gave %v", resumes, err)
+		}
+	}
+}

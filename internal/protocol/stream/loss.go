@@ -1,10 +1,15 @@
 package stream
 
+import (
+	"cmp"
+	"slices"
+)
+
 // This file is about bytes that were written and will never reach the other application. A stream that is finished
 // is forgotten, and its writer need never look at it again. So the Mux remembers that there were such bytes.
 
 // Lost reports whether bytes that this end wrote have been dropped, and not by its application's choice. It counts
-// only streams that were handed to a goroutine. An application that takes steps sees every stream's status.
+// streams that were handed to a goroutine, or closed. An application that takes steps must look at any other again.
 func (m *Mux) Lost() bool { return m.lost }
 
 // Lose has Lost report true for good. The caller saves that.
@@ -40,8 +45,8 @@ func (s *Stream) untaken() bool {
 
 // noteRefusal is called when the other end first says that it has stopped reading.
 func (s *Stream) noteRefusal() {
-	handed := s.accepted || s.in.stopped
-	if handed && !s.reset && s.safe() < s.out.log.end() {
+	unwatched := s.accepted || s.out.closed
+	if unwatched && !s.reset && s.safe() < s.out.log.end() {
 		s.mux.Lose()
 	}
 }
@@ -51,4 +56,47 @@ func (s *Stream) noteDiscard() {
 	if s.Unreleased() > 0 && !s.reset {
 		s.mux.discarded = true
 	}
+}
+
+// maxCuts is how many finished streams of one kind are remembered as cut.
+const maxCuts = 16
+
+// wasCut reports that a finished stream had bytes which were never acknowledged.
+func (s *Stream) wasCut() bool { return s.safe() < s.out.log.end() }
+
+// noteCut remembers a finished stream that was cut. The other end can cut any number, so only the last opened are kept.
+func (m *Mux) noteCut(s *Stream) {
+	cuts := append(m.cuts[s.id%kinds], s)
+	slices.SortFunc(cuts, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
+	m.cuts[s.id%kinds] = slices.Delete(cuts, 0, max(len(cuts)-maxCuts, 0))
+}
+
+// A cut is a finished stream, and how many of its bytes were acknowledged.
+type cut struct {
+	id   ID
+	safe uint64
+}
+
+// Cuts are the finished streams that were cut, by kind and in order.
+type Cuts [kinds][]cut
+
+// Cuts returns those that are remembered.
+func (m *Mux) Cuts() (c Cuts) {
+	for kind, streams := range m.cuts {
+		for _, s := range streams {
+			c[kind] = append(c[kind], cut{s.id, s.safe()})
+		}
+	}
+	return c
+}
+
+// Spare reports whether the first end bytes of a finished stream are known to have been acknowledged.
+func (c Cuts) Spare(id ID, end uint64) bool {
+	cuts := c[id%kinds]
+	for _, known := range cuts {
+		if known.id == id {
+			return end <= known.safe
+		}
+	}
+	return len(cuts) < maxCuts || id > cuts[0].id
 }

@@ -395,3 +395,34 @@ func TestAPeerCannotMakeEachPacketDear(t *testing.T) {
 		}
 	}
 }
+
+func TestACutIsRememberedAcrossARestartOrElseDoubted(t *testing.T) {
+	a, b := newPair(t)
+	finish := func(cut bool) ID {
+		s := a.open(false, []byte("ab"))
+		settle(a, b)
+		b.Stream(s.id).Close()
+		if cut {
+			a.must(s.Write([]byte("c")))
+		}
+		s.CloseWrite()
+		settle(a, b)
+		a.save()
+		a.must(a.restart())
+		if len(a.Streams()) > 0 {
+			t.Fatal("the stream is not finished")
+		}
+		return s.id
+	}
+	first := finish(true)
+	for range maxCuts + 1 {
+		cut := finish(true)
+		whole := finish(false)
+		if c := a.Cuts(); c.Spare(first, 3) || c.Spare(cut, 3) || !c.Spare(cut, 2) || !c.Spare(whole, 2) {
+			t.Fatalf("stream %d or %d is misjudged", cut, whole)
+		}
+	}
+	if kept := len(a.Cuts()[0]); kept != maxCuts {
+		t.Errorf("%d are kept", kept)
+	}
+}
