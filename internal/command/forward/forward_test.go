@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -354,5 +355,70 @@ func TestBytesAreNotReleasedUntilTheSocketHasThem(t *testing.T) {
 	ours.Close()
 	if (&way{to: &socket{tcp: ours}}).pass(back) == nil || served.Session().Status().Streams[0].Released > 0 {
 		t.Error("bytes that could not be written count as read")
+	}
+}
+
+func TestConnectionsThatWereMadeBeforeAnInterruptAreCarried(t *testing.T) {
+	t.Parallel()
+	const orders = 20
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	var arrived atomic.Int64
+	go func() {
+		for served, err := s.Nodes[0].Accept(); err == nil; served, err = s.Nodes[0].Accept() {
+			if got, _ := io.ReadAll(served); string(got) == "an order" {
+				arrived.Add(1)
+			}
+			served.Close()
+		}
+	}()
+	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)}
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t).(*net.TCPListener)
+	for range orders {
+		client := must.Get(net.Dial("tcp", ln.Addr().String()))(t)
+		must.Get(io.WriteString(client, "an order"))(t)
+		client.Close()
+	}
+	stop := f.listen(ln)
+	stop()
+	if err := f.end(testservice.Patience); err != nil || arrived.Load() != orders {
+		t.Errorf("%d of %d arrived, and the end gave %v", arrived.Load(), orders, err)
+	}
+}
+
+func TestAResetIsNoticedWhileBothWaysWaitForTheServer(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, []byte("a question"))
+	ours, server := connected(t)
+	spliced := make(chan error, 1)
+	go func() { spliced <- Splice(t.Context(), served, ours) }()
+	must.Get(io.ReadAll(server))(t)
+	must.Succeed(t, must.Get(f.session.Stream(served.ID()))(t).Reset())
+	testnet.Eventually(t, "the connection to be cut", func() bool { return len(spliced) > 0 })
+}
+
+func TestARestartThatCutsAConnectionWhichHadEndedSparesTheSession(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, []byte("an order"))
+	must.Get(served.Read(make([]byte, 1)))(t)
+	answerNothing(t, f, served)
+	testnet.Eventually(t, "the stream to be forgotten", func() bool { return len(f.session.Status().Streams) == 0 })
+	s.Stop(0)
+	s.Start()
+
+	next := must.Get(f.session.OpenStream(t.Context(), wick.Bulk))(t)
+	must.Get(next.Write([]byte("another")))(t)
+	must.Succeed(t, next.WaitSaved(testservice.Context(t)))
+	must.Succeed(t, next.CloseWrite())
+	must.Get(io.ReadAll(must.Get(s.Nodes[0].Accept())(t)))(t)
+	testnet.Eventually(t, "the warning", func() bool {
+		f.warnOfLoss()
+		return f.warned
+	})
+	if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
+		t.Errorf("the end gave %v", err)
 	}
 }

@@ -1,0 +1,15 @@
+# 252: a restart of `serve` failed the whole session, and `wick-connect` exited
+
+**How it showed.** A client gave up an upload to a slow server, and `serve` was restarted 8 s later. Under random kills of a cluster, both forwarders also died within three minutes.
+
+**Cause.** Three. A restart fails a session if it drops saved bytes of a stream that the source has closed, and a reset was taken for such a close. The splice did not notice a reset while both ways waited for the server, so the stream stayed. And with those mended one forwarder of two still died: it closed each stream once its connection had ended both ways, which may be long before the server has the upload.
+
+**Fix.** A stream that was reset fails no session. The splice watches for a reset. The forwarder lets a stream finish by itself, so a restart cuts only that. It then says, once, that the service has dropped something, and its exit code is not 0.
+
+**Test.** `TestARestartFailsNoSessionForAStreamThatItsSourceHadReset`, `TestAResetIsNoticedWhileBothWaysWaitForTheServer`, `TestARestartThatCutsAConnectionWhichHadEndedSparesTheSession`.
+
+**Cost.** A goroutine for each connection. A supervisor that waits for the forwarder to exit hears of such a loss later.
+
+**What is left.** A stream is still closed if its client has gone and the server has said a further 1 MiB. A restart that cuts that upload fails the session.
+
+**Found by** a tester of the clients, on the real programs.
