@@ -4,12 +4,12 @@
 
 **Cause.** A conversation that is on the disk opens at once, so a pipe's lines are queued before the link has been judged. [505](bug-505-pinging.md)'s error took the place of the one that says that something is still to go.
 
-**Fix.** If anything is on its way, the error says that it is kept, will go, and is not to be given again. The program cannot tell a line that is repeated by mistake from one that is meant, so a script that does not read this still repeats it.
+**Fix.** A pipe's lines are not read until the link has been judged, or has been found not to work, so a script that is stopped has given nothing. If something is on its way all the same, as when the computer was offline at first, the error says that it is kept, will go, and is not to be given again.
 
-**Test.** `TestAPipeThatASlowLinkStopsIsToldWhatIsKept`.
+**Test.** `TestAPipeThatASlowLinkStopsHasHadNoLineTaken`, `TestAPipeThatASlowLinkStopsIsToldWhatIsKept`.
 
-**Cost.** None.
+**Cost.** A pipe's lines, `/erase` among them, wait for that: some seconds, and two minutes at most.
 
-**Not taken.** Reading no line until the link is judged: a pipe could then queue nothing while it is offline.
+**Not taken.** Waiting for a good link: a pipe could then queue nothing while it is offline. Dropping a line that repeats one on its way: it may be meant.
 
 **Found by** a tester of the fix for 505, on the real programs.

@@ -249,3 +249,36 @@ func TestSecondThoughtsHold(t *testing.T) {
 		t.Errorf("it still has %+v", st)
 	}
 }
+
+func TestAnotherTabDoesNotChangeTheMessageThatGoesWithADocument(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	v := visit(t, r, t.TempDir(), r.Address.String())
+	v.client.NeedsLink = true // for one stretch fewer
+	must.Succeed(t, v.client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: lanternpost.NewCodename()}))
+
+	review := v.choose("about a", "a.txt")
+	v.press("show", "language", "en", "text", "not for sending")
+	v.want(v.press("document", "document", documentOn(review), "name", "a"), "not for sending</textarea>")
+
+	review = v.choose("about b", "b.txt")
+	v.press("show", "language", "en", "text", "")
+	v.want(v.press("discard", "document", documentOn(review)), "about b</textarea>")
+
+	var got []string
+	for _, item := range must.Get(v.client.View(t.Context()))(t).Items {
+		got = append(got, item.Name+item.Text)
+	}
+	if want := "a, about a"; strings.Join(got, ", ") != want {
+		t.Errorf("sent %q, want %s", got, want)
+	}
+}
+
+func TestVoidingWarnsOfWhatHasNotArrived(t *testing.T) {
+	for tone, warns := range map[source.Tone]bool{source.Bad: true, source.Good: false} {
+		view := &source.View{Items: []source.Item{{Mine: true, Text: "a tip", Tone: tone}}}
+		if page := render("void", content{Language: words.English, View: view}); strings.Contains(page, "Not everything has arrived") != warns {
+			t.Errorf("with a tip that is %v:\n%s", tone, page)
+		}
+	}
+}

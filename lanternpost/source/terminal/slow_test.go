@@ -76,3 +76,28 @@ func TestAPipeThatASlowLinkStopsIsToldWhatIsKept(t *testing.T) {
 		t.Errorf("that the tip is kept is %v, and it says: %s", kept, said)
 	}
 }
+
+func TestAPipeThatASlowLinkStopsHasHadNoLineTaken(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	proxy, network := r.SlowWay(t)
+	dir := t.TempDir()
+	proxy.Slow.Store(false)
+	client := source.New(dir, network)
+	client.Proxy = proxy.URL
+	client.AcceptSlowLink()
+	first := beginWith(t, client, r.Address.String())
+	codename := first.noteCodename()
+	must.Succeed(t, first.end())
+
+	proxy.Slow.Store(true)
+	client = source.New(dir, network)
+	client.Proxy = proxy.URL
+	var said strings.Builder
+	err := Run(t.Context(), client, strings.NewReader(string(codename)+"\na tip\n"), &said, Options{})
+	// A starved machine may seem offline first, and lines are then taken, as they should be.
+	troubled := strings.Count(strings.Join(strings.Fields(said.String()), " "), "will go by itself") > 1
+	if !troubled && (!errors.Is(err, errSlowLink) || client.CheckSent() != nil) {
+		t.Errorf("it ended with %v, after:\n%s", err, &said)
+	}
+}

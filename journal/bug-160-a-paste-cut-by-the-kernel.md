@@ -1,0 +1,15 @@
+# 160: `chat | tee` sent the first 4,095 bytes of a pasted line, and called it saved
+
+**How it showed.** 5,400 pasted bytes arrived as 4,095, and the exit code was 0.
+
+**Cause.** With its output elsewhere, the program leaves the line to the kernel, which drops the excess. [121](bug-121-a-paste-cut-short.md) had mended only its own editing.
+
+**Fix.** A line of that length from a terminal is not sent. As any mistake does there, that ends the program with an error, since nobody may see the output.
+
+**Test.** `TestALineThatTheKernelCutIsNotSent`, on a pseudo-terminal.
+
+**Cost.** Such a line holds 4,094 bytes. A pipe or a file has no such limit.
+
+**What is left.** A line that was cut and is then shortened by hand, before Enter, cannot be told from one that was typed so.
+
+**Found by** a tester of the clients, on the real programs.
