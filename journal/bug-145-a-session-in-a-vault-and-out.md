@@ -11,6 +11,6 @@ So it seemed to have no head, got one afresh, and was packed in place of the sou
 
 **Cost.** One more read, of a vault, whenever a session is loaded from its keys. Not measured.
 
-**Limit**, by reading. If a salvage undoes half of a vault's split, a session is in two vaults, and the one that is not used is never cleared.
+A salvage could also leave a session in two vaults: [147](bug-147-half-of-a-split.md).
 
 **Found by** a tester of the fixes for salvage, on the real programs.
