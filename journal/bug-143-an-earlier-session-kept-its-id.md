@@ -5,7 +5,7 @@ An editor deleted that, and the voided conversation's document was gone. If the 
 
 **Cause.** The fix for [142](bug-142-a-salvaged-copy-shared-parts.md) passed over two sessions with one ID, since the catalogue hides the earlier. It does so only while the later has that ID.
 
-**Fix.** An ID is divided like a name in the archive. The session with fewer returns is set apart, gives up what they share, and leaves the line. A copy is also restricted as its owner is.
+**Fix.** An ID is divided like a name in the archive. The session with fewer returns is set apart, gives up what they share, and leaves the line. A copy is also held to its owner's restriction ([332](bug-332-a-copy-took-other-editors.md)).
 
 **Test.** `TestAnEarlierSessionThatIsBackAsLiveHasNeitherTheCodenameNorTheParts`, which fails without it.
 

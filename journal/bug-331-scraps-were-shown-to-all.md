@@ -9,8 +9,8 @@ An administrator can invite that name. That is no new power, and is in the audit
 
 **Test.** `TestScrapsOfADeletedConversationAreNotShownToThoseItWasKeptFrom`, which fails without it.
 
-**Cost.** A call, `newsroom.reclaim/1`, and a step for an administrator before anyone sees scraps.
+**Cost.** A step for an administrator before anyone sees scraps.
 
-**Limit**, by reading. If the conversation's place in its line is back too, it is made again with no restriction, as before.
+If the conversation's place in its line was back too, it was still shown to all: [333](bug-333-a-place-came-back-too.md).
 
 **Found by** a tester of the fix for 116, on the real programs, with chosen records blanked.

@@ -108,6 +108,9 @@ func (s *step) mend() error {
 	}
 	if s.filing() {
 		s.mendRestriction()
+		if note == noteRebuilt && ledger.Over(s.status) && !s.Restricted() {
+			s.narrow([]string{scrapsEditor}) // it may have been deleted, and its restriction with it
+		}
 		known := s.Entries
 		sound := s.mendLog()
 		sound = s.mendDocuments() && sound

@@ -22,11 +22,12 @@ import (
 const (
 	// salvagePrefix begins the shared entries that tell of a salvage with losses: see [intake.Node.Entries].
 	salvagePrefix = "wick-salvaged/"
-	// scrapsEditor is the name that a scrap is restricted to. An administrator can take it, like any other, and the audit log says so.
+	// scrapsEditor is the name that a conversation is kept to if a salvage has left its restriction in doubt.
+	// An administrator can take it, like any other, and the audit log says so.
 	scrapsEditor = "salvaged"
 
 	noteSalvaged = "The newsroom's disk was damaged, and was salvaged on %s. Whole conversations may have been lost with no other trace than this note, and only a backup would have them. Nothing written here reaches any source." + noteScraps
-	noteScraps   = " Any scraps that were found may have been restricted, and so are kept to the name “" + scrapsEditor + "”. To see them, an administrator invites an editor of that name."
+	noteScraps   = " Any scraps or copies whose restriction is in doubt are kept to the name “" + scrapsEditor + "”. To see them, an administrator invites an editor of that name."
 	noteThawed   = "The newsroom's disk was damaged, and this is the conversation as it was when its source last returned. What followed is lost, unless it is elsewhere in the inbox, or an editor had deleted it."
 	noteNoLine   = " No codename leads to it, so nothing written here can reach its source."
 )
@@ -130,24 +131,8 @@ func (n *Newsroom) showScrap(ctx context.Context, session wick.SessionID, s *scr
 			return err
 		}
 	}
-	if err := callReclaim.tell(ctx, n, session, none{}); err != nil {
-		return unlessAbsent(err)
-	}
-	return n.awaitCard(ctx, session)
-}
-
-// reclaim gives a scrap a head. It may be of a conversation that was deleted, and its restriction with it.
-func (s *step) reclaim(none) error {
-	if !s.leftOver() {
-		return nil
-	}
-	if err := s.mend(); err != nil || s.Stage != live {
-		return err
-	}
-	if !s.Restricted() {
-		s.narrow([]string{scrapsEditor})
-	}
-	return nil
+	_, err = n.remake(ctx, session)
+	return unlessAbsent(err)
 }
 
 // mayBeOne is false only if a conversation's records show that a scrap is no copy of it.

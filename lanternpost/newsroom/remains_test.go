@@ -260,3 +260,71 @@ func TestAFrozenSessionOutlivesASuccessorThatHasLostItsHead(t *testing.T) {
 		t.Errorf("editors see %q", got)
 	}
 }
+
+// A head that is made afresh counts no returns, though its session is the later, and has the later restriction.
+func TestASalvageShowsNeitherCopyToAnEditorWhomTheLaterShutsOut(t *testing.T) {
+	for name, before := range map[string][]string{"open before": {}, "his before": {"bob"}} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, minStored)
+			id := c.secret.ID()
+			must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &before}))
+			old, later := r.returnedFrom(c, true)
+			must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{c.session: old, later: {ledger.Head: nil, openKey: nil}})
+			r.awaitChecks()
+			for which, session := range map[string]wick.SessionID{"earlier": c.session, "later": later} {
+				if h := must.Get(r.savedHead(r.ctx, session))(t); h.Stage != live || h.Admits("bob") {
+					t.Errorf("at stage %d, the %s is kept to %q", h.Stage, which, h.Editors)
+				}
+			}
+			if h := must.Get(r.savedHead(r.ctx, later))(t); !h.Admits("ada") && !h.Admits(scrapsEditor) {
+				t.Errorf("the later is kept to %q", h.Editors)
+			}
+		})
+	}
+}
+
+// The two have one ID, and the one that is back has more returns.
+func TestASalvageGivesANewConversationToNoEditorOfADeletedOne(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	id := c.secret.ID()
+	_, deleted := r.returnedFrom(c, false)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"bob"}}))
+	old := records{ledger.Head: must.Get(r.node.Record(r.ctx, deleted, ledger.Head))(t)}
+	must.Succeed(t, r.Delete(r.ctx, id))
+	testnet.Eventually(t, "it is purged", func() bool { return must.Get(r.savedHead(r.ctx, deleted))(t).Stage == absent })
+	anew := r.tip(c.secret, 0)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{deleted: old})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, anew.session))(t); h.Stage != live || h.Admits("bob") {
+		t.Errorf("at stage %d, it is kept to %q", h.Stage, h.Editors)
+	}
+}
+
+// A deletion takes the place first and the documents next, so those two lie side by side on the disk.
+func TestADeletedConversationWhosePlaceComesBackIsNotShownToThoseItWasKeptFrom(t *testing.T) {
+	for name, left := range map[string]records{"its state is there": {}, "its state is gone": {itsState: nil}} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, 0)
+			id := c.secret.ID()
+			must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+			left[documentKey(0)] = must.Get(r.node.Record(r.ctx, c.session, documentKey(0)))(t)
+			c.Close()
+			must.Succeed(t, r.Delete(r.ctx, id))
+			testnet.Eventually(t, "it is purged", func() bool { return must.Get(r.savedHead(r.ctx, c.session))(t).Stage == absent })
+			r.putInLine(id, c.session)
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{c.session: left})
+			r.awaitChecks()
+			if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != live || h.Admits("bob") || !h.Admits(scrapsEditor) {
+				t.Errorf("at stage %d, it is kept to %q", h.Stage, h.Editors)
+			}
+		})
+	}
+}

@@ -26,7 +26,7 @@ type disowning struct {
 	Names []string
 	// Apart says that the conversation's codename is void, or leads to the owner.
 	Apart bool `json:",omitempty"`
-	// Editors are those to whom the owner is restricted.
+	// Editors are those to whom the other session is restricted.
 	Editors []string `json:",omitempty"`
 }
 
@@ -61,12 +61,18 @@ func (n *Newsroom) divideParts(ctx context.Context) (failures error) {
 	taken := map[Ref]disowning{}
 	for name, sessions := range shared {
 		owner, others, err := n.ownerAmong(ctx, append(sessions, first[name]))
-		failures = errors.Join(failures, err)
-		for _, r := range others {
+		if err == nil {
+			err = n.narrowOwner(ctx, owner, others) // first, since nothing ties them together afterwards
+		}
+		if err != nil {
+			return err
+		}
+		for _, other := range others {
+			r := Ref{other.ID, other.session}
 			d := taken[r]
 			d.Names = append(d.Names, name)
 			d.Apart = d.Apart || owner.Void || owner.ID == r.ID
-			if owner.Restricted() {
+			if owner.restrictedByEditors() {
 				d.Editors = owner.Editors
 			}
 			taken[r] = d
@@ -82,9 +88,43 @@ func (n *Newsroom) divideParts(ctx context.Context) (failures error) {
 	return failures
 }
 
-// ownerAmong returns the head of the latest live session, and the live ones that are earlier or have another ID.
+// A sharer is one of the sessions that have a name in common.
+type sharer struct {
+	head
+	session wick.SessionID
+}
+
+// uncounted reports that a head may have been made afresh, so that its session may be later than its returns say.
+func (h head) uncounted() bool { return h.Returns == 0 && h.Apart && !h.Void }
+
+// rank puts the latest session last, as far as heads tell. One that is uncounted has lost the most.
+func (h head) rank() int {
+	if h.uncounted() {
+		return -1
+	}
+	return h.Returns
+}
+
+func (h *head) restrictedByEditors() bool {
+	return h.Restricted() && !slices.Equal(h.Editors, []string{scrapsEditor})
+}
+
+// narrowOwner holds the owner to the restriction of any other session that may be the later.
+func (n *Newsroom) narrowOwner(ctx context.Context, owner sharer, others []sharer) error {
+	for _, other := range others {
+		if !other.uncounted() || !other.restrictedByEditors() {
+			continue
+		}
+		if err := callDisown.tell(ctx, n, owner.session, disowning{Editors: other.Editors}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ownerAmong returns the latest live session, and the live ones that are earlier or have another ID.
 // Their order never changes, so that all nodes choose the same.
-func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (owner head, others []Ref, err error) {
+func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (owner sharer, others []sharer, err error) {
 	heads := map[wick.SessionID]head{}
 	for _, session := range sessions {
 		heads[session], err = n.savedHead(ctx, session)
@@ -97,12 +137,12 @@ func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (o
 		return owner, nil, nil
 	}
 	latest := slices.MaxFunc(sessions, func(a, b wick.SessionID) int {
-		return cmp.Or(cmp.Compare(heads[a].Returns, heads[b].Returns), bytes.Compare(a[:], b[:]))
+		return cmp.Or(cmp.Compare(heads[a].rank(), heads[b].rank()), bytes.Compare(a[:], b[:]))
 	})
-	owner = heads[latest]
+	owner = sharer{heads[latest], latest}
 	for _, session := range sessions {
 		if h := heads[session]; h.ID != owner.ID || h.Returns < owner.Returns {
-			others = append(others, Ref{h.ID, session})
+			others = append(others, sharer{h, session})
 		}
 	}
 	return owner, others, nil
@@ -111,6 +151,11 @@ func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (o
 func (s *step) disown(d disowning) error {
 	if s.Stage != live {
 		return errMoved
+	}
+	if len(d.Editors) > 0 {
+		s.narrow(d.Editors)
+		s.openPage() // for its spare
+		s.dirty = true
 	}
 	changed := s.Key != (Key{}) && slices.Contains(d.Names, s.Key.Name())
 	if changed {
@@ -134,21 +179,18 @@ func (s *step) disown(d disowning) error {
 	if !changed {
 		return nil
 	}
-	if len(d.Editors) > 0 {
-		s.narrow(d.Editors)
-	}
 	s.abort(reasonLost)
 	s.note(note)
 	return nil
 }
 
-// narrow restricts the conversation to those of some editors whom it admits, or to them all if it admits none.
+// narrow restricts the conversation to those of some editors whom it admits. It never admits another.
 func (s *step) narrow(editors []string) {
 	both := slices.DeleteFunc(slices.Clone(editors), func(editor string) bool { return !s.Admits(editor) })
-	if len(both) > 0 {
-		editors = both
+	if len(both) == 0 {
+		both = []string{scrapsEditor}
 	}
-	s.restrict(editors)
+	s.restrict(both)
 	s.saveRestriction()
 }
 
