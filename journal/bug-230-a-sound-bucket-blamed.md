@@ -10,4 +10,6 @@
 
 **Cost.** One more decryption for each segment.
 
+**Attacked.** A document's parts had the same fault: [235](bug-235-a-sound-bucket-blamed-for-a-document.md).
+
 **Found by** a tester of the core, with the check.

@@ -182,10 +182,27 @@ type overtaken struct {
 }
 
 func (a overtaken) Put(ctx context.Context, name string, n int, part []byte) error {
-	if name == "segments" {
+	if name == "overtaken" {
 		part = a.by
 	}
 	return a.Archive.Put(ctx, name, n, part)
+}
+
+func TestTwoNodesThatMoveADocumentAtOnceDoNotBlameTheArchive(t *testing.T) {
+	t.Parallel()
+	n, _ := startWithHandlerPutOff(t)
+	key := format.NewDocumentKey()
+	folder := Folder(t.TempDir())
+	for theirs, sound := range map[string]bool{"minutes": true, "another": false} {
+		n.cfg.Archive = overtaken{folder, key.Seal(partNumber(0, len("minutes")), []byte(theirs))}
+		l := &load{bytes: []byte("minutes")}
+		l.record.Document = &lanternpost.Document{Size: int64(len(l.bytes))}
+		l.record.Parts = &parts{Name: "overtaken", Key: key, Archived: true}
+		err := n.putLoad(t.Context(), l)
+		if (err == nil) != sound || n.health.putFailed.Load() == sound {
+			t.Errorf("reading back %q gave %v", theirs, err)
+		}
+	}
 }
 
 func TestTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
@@ -195,7 +212,7 @@ func TestTwoNodesThatFoldAtOnceDoNotBlameTheArchive(t *testing.T) {
 	folder := Folder(t.TempDir())
 	for theirs, sound := range map[string]bool{"a segment": true, "another": false} {
 		n.cfg.Archive = overtaken{folder, key.Seal(1, []byte(theirs))}
-		err := n.keep(t.Context(), "segments", Key(key), 1, []byte("a segment"))
+		err := n.keep(t.Context(), "overtaken", Key(key), 1, []byte("a segment"))
 		if (err == nil) != sound || n.health.putFailed.Load() == sound {
 			t.Errorf("reading back %q gave %v", theirs, err)
 		}
