@@ -32,8 +32,9 @@ Two of one second were then taken for one: [233](bug-233-two-replies-in-one-seco
 so a backup that has the reply has that session, and gives it a mark. Any other came in a history, with the newsroom's time. So the source keeps, as each reply's ID, its session, era and place, and compares all that it has.
 If the restore has also undone the choice, the whole history comes back, and words alone decide. Replies that came after a repeated one, and are not repeated, are shown as lost, so that the rest stay in order.
 
-**The tests.** `TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt` failed without the fix in each of its four stories. `TestAReplyShowsOnceAcrossARestore` was marked, and had a case that cannot come about:
-a reply that came by itself, whose session has no mark. It now has the cases that can, and also asks that a new reply of the same words stays apart.
+**The tests.** `TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt` failed without the fix in each of its four stories. `TestAReplyShowsOnceAcrossARestore` was marked, and had a case that was thought not to come about:
+a reply that came by itself, whose session has no mark. It now has the other cases, and also asks that a new reply of the same words stays apart.
+A second reader found one way to that case, which is now closed: [237](bug-237-a-reply-twice-after-a-late-choice.md).
 
 **The cost.** No format changed. A source's sealed settings now name its earlier sessions. Replies that an earlier release has kept from sessions before its last have no such ID, and may still show twice.
 

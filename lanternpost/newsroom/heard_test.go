@@ -1,6 +1,7 @@
 package newsroom
 
 import (
+	"slices"
 	"testing"
 
 	"example.org/wick"
@@ -72,5 +73,22 @@ func TestAReplyToAWithheldHistoryIsOfALaterSecondThanItsReturn(t *testing.T) {
 		if written := must.Get(r.History(r.ctx, secret.ID()))(t)[position].Time; written.Unix() == returned.Unix() {
 			t.Errorf("the return is of %v, and the reply of %v", returned, written)
 		}
+	}
+}
+
+// The history may be withheld before that reply is seen saved, as when a restored cell heeds a later choice.
+func TestAReturnWithTheWholeHistoryRemembersWhoMayHaveHadAReply(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	var secret lanternpost.Secret
+	c := r.tip(secret)
+	r.expectCodename(secret, c)
+	c.Close()
+	must.Get(r.Send(r.ctx, secret.ID(), Message{Text: []byte("yes")}))(t)
+	back := r.dial(secret, true)
+	must.Succeed(t, back.WaitReady(r.ctx))
+	h := r.awaitStage(back.Session().ID(), live)
+	if want := []hearer{{c.Session().ID(), 0, 1}}; !slices.Equal(h.Hearers, want) {
+		t.Errorf("the head has %v", h.Hearers)
 	}
 }
