@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**A second reader** found that this also excused the old session's screens, for the whole of a reconnection. Those say that the session is over, and are now judged as before.
+
 **Found by** a tester of the core, with the record.

@@ -99,16 +99,17 @@ func (c *court) faulted(op string, from, to float64) bool {
 
 // forgotten reports that a restore may have undone a dismissal or a source's choice by a time: the backup lacks it, and so may the archive.
 // Neither waits for an archive that is down. A choice gets there just after it is confirmed, and so is unsure if the spool is lost then.
-func (c *court) forgotten(e *Event, by float64, choice bool) bool {
-	return slices.ContainsFunc(c.restores, func(w wipe) bool {
+// For a choice, only the wipes of its own conversation count.
+func (c *court) forgotten(wipes []wipe, e *Event, by float64, choice bool) bool {
+	return slices.ContainsFunc(wipes, func(w wipe) bool {
 		unsure := choice && e.T+noting > w.from || c.faulted("archive down", e.T0, e.T+noting)
-		return w.from < by && e.T > w.keeps && e.T0 < w.until && (unsure || w.archiveToo)
+		return w.restore && w.from < by && e.T > w.keeps && e.T0 < w.until && (unsure || w.archiveToo)
 	})
 }
 
 // withholds reports that a source's choice still stands. It does not for a conversation that began again, as one that the backup lacked.
 func (c *court) withholds(f *file, choice *Event, by float64) bool {
-	return !c.forgotten(choice, by, true) && !slices.ContainsFunc(f.wipes, func(w wipe) bool {
+	return !c.forgotten(f.wipes, choice, by, true) && !slices.ContainsFunc(f.wipes, func(w wipe) bool {
 		inBackup := slices.ContainsFunc(f.facts, func(a fact) bool { return a.known < w.keeps })
 		return w.from < by && !(w.restore && (inBackup || choice.T0 > w.until))
 	})
@@ -702,7 +703,7 @@ func (c *court) health(e *Event) {
 // probe judges the use of a sign-in that may have ended. A 202 confirms nothing: it names the cells that have not heard.
 func (c *court) probe(e *Event) {
 	for _, d := range c.events {
-		if d.Op == "dismiss" && d.Arg == e.Who && d.T < e.T0 && d.good() && d.Status != 202 && !c.forgotten(d, e.T, false) {
+		if d.Op == "dismiss" && d.Arg == e.Who && d.T < e.T0 && d.good() && d.Status != 202 && !c.forgotten(c.restores, d, e.T, false) {
 			c.hold(!e.good(), "P59 a sign-in was accepted after its end was confirmed", e, "confirmed at", d.T, "by", d.Node, "to", d.Who)
 		}
 	}
@@ -773,7 +774,7 @@ func (c *court) source(f *file) {
 		case e.Op == "leave":
 			c.hold(e.Err == "", "P42 a return did not end the conversation on the first device", e, "device", e.Device)
 		case e.Op == "return" && f.began("void", e.T0):
-			c.hold(e.Err != "" || c.forgotten(f.byOp["void"][0], e.T, true), "P44 a void codename brought the conversation back", e)
+			c.hold(e.Err != "" || c.forgotten(f.wipes, f.byOp["void"][0], e.T, true), "P44 a void codename brought the conversation back", e)
 		case e.Op == "return" && e.Err == "unknown":
 			c.hold(len(f.owed(e.T0, e.T)) == 0, "P43 a codename that has a conversation was called unknown", e)
 		case (e.Op == "return" || e.Op == "reconnect") && e.Err == "full":
@@ -829,7 +830,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 		case (o.Op == "return" || o.Op == "reconnect") && o.Err == "" && o.T < e.T0:
 			entered = o
 			fetched = max(fetched, o.T)
-		case (o.Op == "return" || o.Op == "reconnect") && o.Err == "": // its session is shown a moment before it says that it is done
+		case (o.Op == "return" || o.Op == "reconnect") && o.Err == "" && !v.Over: // its session is shown a moment before it says that it is done
 			fetched = max(fetched, e.T)
 		case (o.Op == "send" || o.Op == "upload") && o.Err == "" && o.T < e.T0 && !f.began("shred", e.T, o.Toks[0]) && !f.began("cancel", e.T, o.Toks[0]):
 			shown := states[o.Toks[0]]

@@ -100,14 +100,32 @@ func TestAScreenDuringAReconnectionMayBeTheNewSessions(t *testing.T) {
 	const tok = "s00m001q00001"
 	for _, test := range []struct {
 		confirmed, seen float64
-		broken          bool
-	}{{150, 290, true}, {150, 309, false}, {150, 320, false}, {50, 309, true}} {
+		over, broken    bool
+	}{{150, 290, true, true}, {150, 309, true, true}, {150, 309, false, false}, {150, 320, false, false}, {50, 309, false, true}} {
 		c := &court{files: map[string]*file{"faults": {}}, findings: map[string][]string{}, checks: map[string]int{}}
 		f := &file{facts: []fact{{tok, 0, test.confirmed - 1, test.confirmed}}, wipes: []wipe{{from: 200, until: 210, keeps: 100, restore: true}}}
 		f.events = []*Event{{Kind: "source", Op: "return", T0: 160, T: 170}, {Kind: "source", Op: "reconnect", T0: 300, T: 310}}
-		c.screen(f, &Event{T0: test.seen, T: test.seen, View: new(View)}, nil)
+		c.screen(f, &Event{T0: test.seen, T: test.seen, View: &View{Over: test.over}}, nil)
 		if broken := len(c.findings) > 0; broken != test.broken {
 			t.Errorf("%+v gives %v", test, c.findings)
+		}
+	}
+}
+
+// A codename is voided at 198, and opens at 300. One cell is lost at 200, too soon for the archive to be sure to have that choice.
+func TestARestoreExcusesNoChoiceInACellThatItLeavesAlone(t *testing.T) {
+	for _, spared := range [][]string{nil, {"s00"}} {
+		c := &court{files: map[string]*file{}, findings: map[string][]string{}, checks: map[string]int{}}
+		c.events = []*Event{
+			{Kind: "fault", Op: "backup", T0: 100, T: 101},
+			{Kind: "source", Op: "void", Src: "s00", T0: 197, T: 198},
+			{Kind: "fault", Op: "disaster", Toks: spared, T0: 200, T: 210},
+			{Kind: "source", Op: "return", Src: "s00", T0: 300, T: 301},
+		}
+		c.gather()
+		c.source(c.files["s00"])
+		if broken := len(c.findings) > 0; broken != (spared != nil) {
+			t.Errorf("with %v left alone, that gives %v", spared, c.findings)
 		}
 	}
 }
