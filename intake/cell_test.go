@@ -13,12 +13,15 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/peer"
+	"example.org/wick/internal/service/store/replica"
 )
 
 func sourceFor(s *testservice.Service, cell wick.Cell) wick.Config {
@@ -231,6 +234,28 @@ func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
 	takeOffRoster(t, s)
 	s.Stop(0)
 	must.Succeed(t, os.RemoveAll(filepath.Join(s.Configs[0].Dir, "cells.json")))
+	s.StartNodes([]int{0})
+	if !knows(s.Nodes[0], 1) {
+		t.Errorf("the cells are %v", s.Nodes[0].Cells())
+	}
+}
+
+// The backup is older than the other cell, which then has a session, and leaves the roster.
+func TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 213) {
+		return
+	}
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	spool := must.Get(spoolconfig.Of(s.Configs[0]))(t)
+	admin := must.Get(replica.NewAdmin(spool))(t)
+	defer admin.Close()
+	var backup bytes.Buffer
+	must.Succeed(t, admin.Backup(t.Context(), &backup))
+	takeOffRoster(t, s)
+	s.Stop(0)
+	must.Succeed(t, os.RemoveAll(spool.Dir))
+	must.Succeed(t, replica.Restore(t.Context(), spool, &backup))
 	s.StartNodes([]int{0})
 	if !knows(s.Nodes[0], 1) {
 		t.Errorf("the cells are %v", s.Nodes[0].Cells())

@@ -18,6 +18,7 @@ A restore of several cells waits six seconds for those that are empty, and needs
 
 **What is left.** A bucket that is moved back to, and was not emptied as `move` said, keeps what was deleted meanwhile (`TestGoingBackToAnArchiveLeavesNothingThereThatWasDeletedMeanwhile`, marked).
 Removing what its successor lacks was tried, and was bug 136: that may be the only copy of something. It would have to ask the spool, whose desks are stopped by then.
-A cell that is down during a restore gets back all that it had at the backup. A backup's folder keeps what no spool of it ever needed, and what is deleted while it holds a second spool. The keys to all those are gone.
+A cell that is down during a restore gets back all that it had at the backup (`TestARestoreBringsBackNothingForACellThatIsDown`, marked). It cannot be asked, and may yet be restored, so to pass its parts over could lose them.
+A backup's folder keeps what no spool of it ever needed, and what is deleted while it holds a second spool. The keys to all those are gone.
 
 **Attacked.** The last two fixes each gave way: [196](bug-196-a-cell-emptied-during-a-restore.md) and [396](bug-396-a-copy-of-a-backups-folder.md). That a spool which is kept outside the folder loses what was deleted since was seen too, and the manual now says so.

@@ -11,4 +11,7 @@ An editor's request goes on asking. A job gave up there, and began again with th
 
 **Cost.** Just after a cell has gone down, such a return waits up to 6 s longer before the first session is hailed. A cell that fails even the probe, as at 600 ms, still counts as down, and such a return waits for it.
 
+**What is left** is that: `TestAReturnToABlankConversationGetsPastACellThatIsTooSlowForAProbe`, marked. Giving the probe 8 s was tried on the real programs, and at 600 ms all three returns still waited after 90 s.
+Any limit leaves some cell too slow for it. A job that asked even a silent cell would hold its place for 8 s at a time whenever one is down, and so hold up others.
+
 **Found by** a tester of the fix for 102, on the real programs.

@@ -363,9 +363,9 @@ func TestAReturnToABlankConversationInUseWaitsForNoOtherCell(t *testing.T) {
 	must.Succeed(t, openIn(r, 0, s.Config.Secret, true).WaitReady(testservice.Context(t)))
 }
 
-// The other cell answers every question, but takes longer over a claim than a list would wait.
-func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
-	t.Parallel()
+// returnPastASlowCell returns to a blank conversation. The other cell answers every question, but takes longer
+// over a claim than a list would wait, and so long over a probe. It may have been taken for silent already.
+func returnPastASlowCell(t *testing.T, probe time.Duration, silent bool) *rig.Source {
 	r := rig.StartCells(t, 2, 1, newsroom.Config{})
 	ctx := testservice.Context(t)
 	secret := lanternpost.Secret{1}
@@ -377,10 +377,29 @@ func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
 		return nil, nil
 	})
 	intake.Method[fanout.None, fanout.None]("lanternpost.probe").Serve(r.Rooms[1].Node(), func(context.Context, fanout.None) (fanout.None, error) {
-		time.Sleep(fanout.Patience / 4)
+		time.Sleep(probe)
 		return fanout.None{}, nil
 	})
-	must.Succeed(t, openIn(r, 0, secret, true).WaitReady(ctx))
+	if silent {
+		fanout.Ask(ctx, r.Rooms[0].Cells(), 1, intake.Method[lanternpost.ID, *struct{}]("newsroom.claim"), first.ID, fanout.Patience)
+	}
+	return openIn(r, 0, secret, true)
+}
+
+func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
+	t.Parallel()
+	must.Succeed(t, returnPastASlowCell(t, fanout.Patience/4, false).WaitReady(testservice.Context(t)))
+}
+
+func TestAReturnToABlankConversationGetsPastACellThatIsTooSlowForAProbe(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 432) {
+		return
+	}
+	back := returnPastASlowCell(t, fanout.Patience+time.Second, true)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	must.Succeed(t, back.WaitReady(ctx))
 }
 
 // beginAgainAfterABackup has a conversation of cell 1 deleted after that cell's backup, and its source begin again in cell 0.
