@@ -164,9 +164,9 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 		must.Succeed(t, d.record(visitOf("cy"), "read", ""))
 	}
 	second := page(first.Next).Rows[0].ID
-	words = func() (lines int) {
+	count := func(read func(after string) ([]event, auditRest, error)) (lines int) {
 		for after := ""; ; {
-			events, rest, err := d.eventsFor(visitOf("ada"), after)
+			events, rest, err := read(after)
 			must.Succeed(t, err)
 			lines += len(slices.DeleteFunc(events, func(e event) bool { return e.Detail != "harbour" }))
 			if rest.Next == "" {
@@ -174,6 +174,12 @@ func searchInTwoPages(t *testing.T, pause time.Duration) (words func() int, rest
 			}
 			after = rest.Next
 		}
+	}
+	if n := count(func(after string) ([]event, auditRest, error) { return d.events(t.Context(), after) }); n != 2 {
+		t.Errorf("the log has the words on %d lines, of two", n)
+	}
+	words = func() int {
+		return count(func(after string) ([]event, auditRest, error) { return d.eventsFor(visitOf("ada"), after) })
 	}
 	restrict = func() {
 		o.editor("bo", false).want(200, "POST", "/c/"+second.String()+"/restrict", url.Values{})
