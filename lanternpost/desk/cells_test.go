@@ -30,6 +30,7 @@ type campus struct {
 	*office
 	all       []*Desk
 	addresses []string
+	keep      time.Duration // for the next desk that is opened
 
 	mu    sync.Mutex
 	cut   bool       // no node reaches another's cluster address
@@ -78,7 +79,7 @@ func openCellsOn(t *testing.T, cells, nodes int, archive newsroom.Archive) *camp
 }
 
 func (c *campus) openDesk(node int) {
-	d := New(c.Rooms[node], Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)})
+	d := New(c.Rooms[node], Config{Key: Key{1}, Keep: c.keep, Log: slog.New(slog.DiscardHandler)})
 	d.now = c.now
 	go d.Run(c.t.Context())
 	server := httptest.NewServer(d)
@@ -379,4 +380,28 @@ func TestCopiesOfAnAccountMergeInAnyOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An operator who raises keep_days in one cell's folder has yet to do so in the next.
+func TestNoCellDeletesWhatAnotherWouldKeep(t *testing.T) {
+	const day = 24 * time.Hour
+	c := openCells(t, 2, 1)
+	s := c.BeginIn(1)
+	s.Say("a tip")
+	for node, keep := range []time.Duration{90 * day, 30 * day} {
+		c.keep = keep
+		c.restart(node)
+	}
+	c.at(1)
+	c.program("ada", true).await("/", "a tip", true)
+	c.stranger().await("/healthz", "keep_days", true)
+	d := c.all[1]
+	c.pass(60 * day)
+	must.Succeed(t, d.sweep(t.Context()))
+	must.Get(c.Rooms[1].Look(t.Context(), s.ID))(t)
+	c.pass(60 * day)
+	testnet.Eventually(t, "its deletion", func() bool {
+		d.sweep(t.Context())
+		return d.catalogue.Card(s.ID) == nil
+	})
 }

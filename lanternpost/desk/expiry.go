@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -51,11 +52,46 @@ func (d *Desk) surelyPast() (past time.Time, sure bool) {
 	return d.now().Add(min(ahead, 0)), known
 }
 
+var keepMethod = intake.Method[fanout.None, time.Duration]("desk.keep/1")
+
+func (d *Desk) keepHere(context.Context, fanout.None) (time.Duration, error) { return d.cfg.Keep, nil }
+
+// compareKeeps asks the other cells for their setting. One that is down, or of an earlier release, is held to what it last said.
+func (d *Desk) compareKeeps(ctx context.Context) {
+	others := d.cells.Others()
+	answers := fanout.Start(ctx, d.cells.Insisting(), others, keepMethod, fanout.None{}, fanout.Patience)
+	for range others {
+		if a := <-answers; a.Err == nil {
+			d.keeps.Store(a.Cell, a.Value)
+		}
+	}
+}
+
+// otherKeeps returns the other cells' settings that differ from this node's.
+func (d *Desk) otherKeeps() (keeps []time.Duration) {
+	for _, cell := range d.cells.Others() {
+		if keep, heard := d.keeps.Load(cell); heard && keep != d.cfg.Keep {
+			keeps = append(keeps, keep.(time.Duration))
+		}
+	}
+	return keeps
+}
+
+// keep is the longest of all cells' settings, since each is changed by itself and a deletion cannot be undone. Zero is for ever.
+func (d *Desk) keep() time.Duration {
+	all := append(d.otherKeeps(), d.cfg.Keep)
+	if slices.Contains(all, 0) {
+		return 0
+	}
+	return slices.Max(all)
+}
+
 func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
-	if d.cfg.Keep == 0 {
+	keep := d.keep()
+	if keep == 0 {
 		return nil
 	}
-	idleSince := past.Add(-d.cfg.Keep)
+	idleSince := past.Add(-keep)
 	idle, _ := d.catalogue.Cards(newsroom.Place{Active: idleSince.UnixNano()})
 	own := slices.DeleteFunc(slices.Collect(idle), func(card *newsroom.Card) bool { return !d.node.Owns(card.Session) })
 	return forEach(ctx, own, func(ctx context.Context, card *newsroom.Card) error { return d.expire(ctx, card.ID, idleSince) })

@@ -11,6 +11,9 @@ func (d *Desk) health(v *visit) error {
 	if silent := d.round.Load().silent; len(silent) > 0 {
 		troubles = append(troubles, silent.Error()+", so this desk lacks the conversations there, and changes to accounts do not pass between them")
 	}
+	if len(d.otherKeeps()) > 0 {
+		troubles = append(troubles, "the cells differ in keep_days, so all go by the longest: set it in each cell's folder, and install that")
+	}
 	if len(troubles) > 0 {
 		return problem{http.StatusServiceUnavailable, strings.Join(troubles, "\n")}
 	}

@@ -100,6 +100,8 @@ const (
 	loiterLimit = 7 * 24 * time.Hour
 	// sweepEvery is how often each node looks for what has expired.
 	sweepEvery = 10 * time.Minute
+	// compareKeepsEvery is how often a node asks the other cells how long they keep a conversation.
+	compareKeepsEvery = 5 * time.Second
 	// A bundle is made once there are so many lines, or a batch's bytes. Only a busy line has that many within days,
 	// so elsewhere a reply's line has lost its time before it is folded.
 	bundleLines = 2048
