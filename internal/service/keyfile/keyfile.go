@@ -24,7 +24,8 @@ import (
 )
 
 // keptHandshakes is how many issues a node may be behind the others while the new file goes round.
-const keptHandshakes = 8
+// Each of up to 256 cells takes one of its own at each renewal, and two when it is added.
+const keptHandshakes = 1024
 
 // A secret is written in hex.
 type secret [32]byte
@@ -44,7 +45,7 @@ type Keys struct {
 	issue      uint32  // of the certificates
 	nodes      []certified
 	shared     []secret // one for each count of revocations, the present one last
-	handshakes []secret // of the last few issues, the present one last
+	handshakes []secret // of the latest issues, the present one last
 }
 
 // certified is a node, and the certificate that the root last signed for it.
@@ -88,13 +89,19 @@ func (k *Keys) Certificate(identity link.Key) (signed string, c *charter.Certifi
 // Handshakes returns the keys that open hellos, the present one first.
 func (k *Keys) Handshakes() (keys []*ecdh.PrivateKey) {
 	for _, seed := range slices.Backward(k.handshakes) {
-		key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // fails only on a seed of the wrong size
-		keys = append(keys, key)
+		keys = append(keys, seed.handshake())
 	}
 	return keys
 }
 
-func (k *Keys) handshakePublic() [32]byte { return [32]byte(k.Handshakes()[0].PublicKey().Bytes()) }
+func (s secret) handshake() *ecdh.PrivateKey {
+	key, _ := ecdh.X25519().NewPrivateKey(s[:]) // fails only on a seed of the wrong size
+	return key
+}
+
+func (k *Keys) handshakePublic() [32]byte {
+	return [32]byte(k.handshakes[len(k.handshakes)-1].handshake().PublicKey().Bytes())
+}
 
 // Derive returns the key for one purpose. It is the same on every node, and changes at each revocation.
 func (k *Keys) Derive(purpose string) [32]byte { return k.shared[len(k.shared)-1].derive(purpose) }

@@ -204,3 +204,15 @@ func TestNoListFromBeforeARevocationOutlivesIt(t *testing.T) {
 		}
 	}
 }
+
+// Every cell's folder signs with the one root, and takes an issue each time.
+func TestARenewedNodeWorksBesideAnEarlierOneHoweverManyCellsHaveRenewed(t *testing.T) {
+	root := New()
+	first := nodesFile(t, root)
+	for range 2 * 255 {
+		root.Certify([]link.Key{node}, time.Now())
+	}
+	if !sharesAHandshakeKey(first, nodesFile(t, root)) {
+		t.Error("it cannot open the hellos that sources seal to the earlier one's key")
+	}
+}
