@@ -478,6 +478,20 @@ func TestACheckByRootLeavesNothingThatTheDeskCannotUse(t *testing.T) {
 	}
 }
 
+// install.sh checks with a key that is still root's.
+func TestACheckByRootTakesNothingFromADeskWhoseSpoolIsAway(t *testing.T) {
+	layFolders(t, "old")
+	const user = 4242
+	if os.Chown("old", user, user) != nil {
+		t.Skip("it needs root")
+	}
+	must.Succeed(t, os.Rename("spool", "away"))
+	must.Get(must.Get(loadConfig("old.toml"))(t).checkArchive(t.Context()))(t)
+	if probes := must.Get(os.Stat("old/pr"))(t); probes.Sys().(*syscall.Stat_t).Uid != user {
+		t.Error("the desk's user cannot probe its folder")
+	}
+}
+
 func TestABackupMayHaveADiskOfItsOwn(t *testing.T) {
 	layFolders(t, "old")
 	must.Succeed(t, os.MkdirAll("backup/lost+found", 0o700))
