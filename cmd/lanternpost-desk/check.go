@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/newsroom"
 	"example.org/wick/lanternpost/remind"
@@ -27,12 +28,18 @@ type checkCmd struct {
 	// Shows that a reminder really arrives; the gain was not measured. Off because it writes to every editor. Use it after setting
 	// reminders up, or changing them. See journal/reminders.md.
 	Send bool `help:"Also send a reminder now, by mail and by webhook."`
+	// Keeps an empty cluster from being made in a lost one's place; there is no gain to measure. Off because it fails once a cell has run.
+	// Use it before `wick cluster create`, as install.sh does. See journal/bug-261-an-old-folder-founded-an-empty-cluster.md.
+	New bool `help:"Only check that this cell has never used the folder or bucket."`
 }
 
 func (c checkCmd) Run(ctx context.Context) error {
 	cfg, err := loadConfig(c.Config)
 	if err != nil {
 		return err
+	}
+	if c.New {
+		return cfg.checkNew(ctx)
 	}
 	list := checklist{ctx: ctx, out: os.Stdout}
 	list.try("file", func(context.Context) (string, error) { return "it and the intake's can be read", nil })
@@ -101,6 +108,21 @@ func (c config) checkCertificate(context.Context) (string, error) {
 		return "", fmt.Errorf("it is not for %s: set host to the name that editors use, or %s", c.host(), remedy)
 	}
 	return fmt.Sprintf("it is good for %s until %s", c.host(), until), nil
+}
+
+func (c config) checkNew(ctx context.Context) error {
+	if c.Documents != "" && !exists(c.Documents) { // it is for the desk's user to make
+		return nil
+	}
+	archive, err := c.archive()
+	if err != nil {
+		return err
+	}
+	address, err := intake.KeyAddress(c.node.Key)
+	if err != nil {
+		return err
+	}
+	return newsroom.CheckNew(ctx, archive, address, wick.Cell(c.node.Cell))
 }
 
 func (c config) checkArchive(ctx context.Context) (string, error) {

@@ -52,6 +52,20 @@ func TestACellRefusesAnotherCellsArchiveUntilItsOwnIsMovedThere(t *testing.T) {
 	}
 }
 
+func TestACellIsNewUntilItHasUsedTheArchiveAndOnceItHasRetired(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	folder := Folder(t.TempDir())
+	room := openMarked(t, testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0], folder)
+	address := room.node.Address()
+	must.Succeed(t, errors.Join(CheckNew(ctx, nil, address, 0), CheckNew(ctx, Folder(t.TempDir()+"/absent"), address, 0), CheckNew(ctx, folder, address, 1)))
+	if CheckNew(ctx, folder, address, 0) == nil {
+		t.Error("one that serves is taken for new")
+	}
+	must.Succeed(t, room.beforeRetire(ctx))
+	must.Succeed(t, CheckNew(ctx, folder, address, 0))
+}
+
 func TestANewCellHasTheTenancyOfARetiredOneWithItsNumber(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()

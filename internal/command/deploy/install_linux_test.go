@@ -53,6 +53,7 @@ func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
 		},
 		"and it is run again":                  {before: "rm relay1.runs", done: "start relay1"},
 		"a new desk's name is mistyped":        {before: "rm desk?.runs", fault: "[ $host != desk2 ] || exit 255"},
+		"a copy from before the first install": {before: "rm desk?.runs", fault: `case "$*" in *"check --new"*) exit 1; esac`, done: "restart relay1 restart relay2"},
 		"init has not followed a revocation":   {before: "echo revoked >service.key"},
 		"or the deletion of a stolen identity": {before: "rm keys/desk2.key"},
 	} {
@@ -82,10 +83,12 @@ func TestInstallSendsNoSecondNodeWhatHasStoppedTheFirst(t *testing.T) {
 			*"wick cluster"*) [ -e desk1.runs ] || exit 1 ;;
 		esac`
 		must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(fault), 0o600)))
-		shell(t, dir, pretendMachines)
-		said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh`, dir).CombinedOutput()
-		if sent := must.Get(filepath.Glob(dir + "/" + role + "?.sent"))(t); err == nil || len(sent) != 1 {
-			t.Errorf("it leaves %q, and gives %v:\n%s", sent, err, said)
+		shell(t, dir, pretendMachines+"touch founders")
+		for _, run := range []string{"first", "second"} {
+			said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh`, dir).CombinedOutput()
+			if sent := must.Get(filepath.Glob(dir + "/" + role + "?.sent"))(t); err == nil || len(sent) != 1 {
+				t.Errorf("the %s run leaves %q, and gives %v:\n%s", run, sent, err, said)
+			}
 		}
 	}
 }

@@ -1,0 +1,15 @@
+# 261: an old copy of the operator's folder made an empty cluster in a lost one's place
+
+**Found by** a tester of the operator's tools, by reading, and shown by another on the real programs.
+
+**How it showed.** The copy of the folder was from before the first install. The lone desk lost its disk, and `install.sh` was run. It succeeded, `/healthz` was green, and a returning source was told that its codename was unknown.
+
+**The cause.** Only the file `founders` said that the cell had begun, and such a copy has none.
+
+**The fix.** A folder with no `founders` first asks the archive, by `lanternpost-desk check --new`. If the cell has a tenancy there and has not retired, `install.sh` stops, and says what to do.
+
+**The tests** are `TestACellIsNewUntilItHasUsedTheArchiveAndOnceItHasRetired`, and a case in `TestInstallGoesNoFurtherThanAFault`.
+
+**The cost.** A new cell with a forgotten one's number must be given its `founders` by hand.
+
+**What is left.** If the archive was lost too, or there was none, the folder and the desks are just as they were at the first install. The manual now says to copy the folder after that.
