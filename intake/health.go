@@ -63,6 +63,7 @@ func (n *Node) survey() {
 
 	lengthen(&h.unreached, n.port.Unreached())
 	n.store.SetUnreached(n.unreached())
+	n.store.SetNoPath(n.noPath())
 
 	full := n.store.Full()
 	if full && !h.wasFull {
@@ -188,19 +189,20 @@ func (n *Node) networkTrouble() store.Trouble {
 	return store.Trouble{}
 }
 
-// emptyTier names a kind of node that every path needs, and of which the view has none. No other intake node would do better.
-func (n *Node) emptyTier() string {
+// noPath names a kind of node that every path needs, and of which the view has none. No other intake node would do better.
+func (n *Node) noPath() string {
+	const noneUp = "no %s is up: see `wick network status`"
 	v := n.port.View()
 	if v == nil {
 		return ""
 	}
 	for layer := range directory.Layers {
 		if len(v.Nodes(layer)) == 0 {
-			return fmt.Sprint("relay of layer ", layer+1)
+			return fmt.Sprintf(noneUp, fmt.Sprint("relay of layer ", layer+1))
 		}
 	}
 	if len(v.Nodes(directory.GatewayTier)) == 0 {
-		return "gateway"
+		return fmt.Sprintf(noneUp, "gateway")
 	}
 	return ""
 }
@@ -219,8 +221,8 @@ func (n *Node) Troubles() (troubles []string) {
 	} else if trouble := n.networkTrouble(); trouble.Grade != store.Well {
 		troubles = append(troubles, "this node's replies are at risk, since "+trouble.Why)
 	}
-	if tier := n.emptyTier(); tier != "" {
-		troubles = append(troubles, "nothing can pass the mix network, since no "+tier+" is up: see `wick network status`")
+	if why := n.noPath(); why != "" {
+		troubles = append(troubles, "nothing can pass the mix network, since "+why)
 	}
 	if n.unreached() {
 		troubles = append(troubles, unreachedTrouble)

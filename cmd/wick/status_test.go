@@ -19,6 +19,7 @@ import (
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/hop/node"
+	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -123,4 +124,18 @@ func TestStatusFailsForALoneNodeWhoseCertificateHasRunOut(t *testing.T) {
 	o.Stop(0)
 	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
 	statusSays(t, fileOf(t, o.Configs[0]), false, "serves no source, since its certificate has run out")
+}
+
+func TestStatusFailsWhileTheMixNetworkHasNoPath(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	gateways := s.Net.Tiers[directory.GatewayTier]
+	for _, gateway := range gateways {
+		gateway.Stop()
+	}
+	statusSays(t, file, false, "serves no source, since no gateway is up")
+	testnet.Eventually(t, "a restart to be allowed", func() bool { return (&clusterWhole{file}).Run(t.Context()) == nil })
+	gateways[0].Start()
+	statusSays(t, file, true)
 }
