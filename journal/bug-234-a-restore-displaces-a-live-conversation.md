@@ -12,8 +12,11 @@ That took the codename and the ID, and the one in use was failed and set apart.
 **Cost.** A restored cell has one more shared entry, and a claim one more field and one more read. Twins that had yet to be parted at a restore or a salvage are parted the other way.
 A later one that is still blank gives way as before.
 
-**What is left.** Until the cells have compared, the restored cell's desks show and change the old conversation: `TestARestoredCellShowsNoDeletedConversationInPlaceOfTheOneInUse`, marked.
-Seed 7310 was run again. The conversation in use kept its session and its codename, but one reading, in the restored cell's first second, had the old one, and so the run still failed.
-Those desks could first ask the other cells of each conversation that is older than the restore, as they do of a blank one. That would stall them all while another cell is down, and was not tried.
+**The rest.** Until the cells had compared, the restored cell's desks still showed and changed the old conversation: in seed 7310 for a second, and for as long as the other cell was down.
+Now a session's owner holds back whatever is older than the restore, until its cell has shown its IDs to every other and parted the twins. It saves that it has, so no restart brings the wait back.
+`TestARestoredCellShowsNoDeletedConversationInPlaceOfTheOneInUse` failed without that, and seeds 7310 and 21014 then held. Two twins that had only their day, and the same, were parted by chance: `TestOfTwinsThatHaveOnlyTheirDayTheRestoredOneYields`.
+
+**Its cost.** While another cell is down at a restore, editors and returns wait for all the restored conversations, until it is back or forgotten. So they do if it runs an earlier release, which lacks the method.
+Lists and searches still have them. A claim has one more field, and a call one more refusal. [220](bug-220-a-second-beginning-while-a-cell-is-lost.md) is the price of the first fix.
 
 **Found by** a tester of the promises, with the record, on the real programs.

@@ -402,41 +402,97 @@ func TestAReturnToABlankConversationGetsPastACellThatIsTooSlowForAProbe(t *testi
 	must.Succeed(t, back.WaitReady(ctx))
 }
 
-// beginAgainAfterABackup has a conversation of cell 1 deleted after that cell's backup, and its source begin again in cell 0.
-func beginAgainAfterABackup(t *testing.T) (r *rig.Rig, old, inUse *rig.Source, restore func()) {
+func beginIn(t *testing.T, r *rig.Rig, cell wick.Cell, text string) *rig.Source {
+	s := openIn(r, cell, lanternpost.Secret{1}, false)
+	s.Say(text)
+	must.Succeed(t, s.WaitSent(testservice.Context(t)))
+	testnet.Eventually(t, "its cell has it", func() bool { return r.Rooms[cell].Catalogue().Card(s.ID) != nil })
+	return s
+}
+
+// backUpAConversation starts two cells, and makes a backup of cell 1, which has one.
+func backUpAConversation(t *testing.T) (r *rig.Rig, old *rig.Source, restore func()) {
 	r = rig.StartCells(t, 2, 1, newsroom.Config{Watched: true})
-	ctx := testservice.Context(t)
 	watch(t, r.Rooms[0])
 	watch(t, r.Rooms[1])
-	begin := func(cell wick.Cell, text string) *rig.Source {
-		s := openIn(r, cell, lanternpost.Secret{1}, false)
-		s.Say(text)
-		must.Succeed(t, s.WaitSent(ctx))
-		testnet.Eventually(t, "its cell has it", func() bool { return r.Rooms[cell].Catalogue().Card(s.ID) != nil })
-		return s
-	}
-	old = begin(1, "old")
+	old = beginIn(t, r, 1, "old")
 	old.Close()
 	testnet.Eventually(t, "the cell has made its first checks", func() bool {
-		return must.Get(r.Rooms[1].Node().Get(ctx, "conversation-era"))(t).Value != nil
+		return must.Get(r.Rooms[1].Node().Get(t.Context(), "conversation-era"))(t).Value != nil
 	})
-	restore = r.BackUp(1)
-	must.Succeed(t, r.Rooms[1].Delete(ctx, old.ID))
-	return r, old, begin(0, "new"), restore
+	return r, old, r.BackUp(1)
+}
+
+// beginAgainAfterABackup has a conversation of cell 1 deleted after that cell's backup, and its source begin again in cell 0.
+func beginAgainAfterABackup(t *testing.T) (r *rig.Rig, old, inUse *rig.Source, restore func()) {
+	r, old, restore = backUpAConversation(t)
+	must.Succeed(t, r.Rooms[1].Delete(testservice.Context(t), old.ID))
+	return r, old, beginIn(t, r, 0, "new"), restore
 }
 
 // The other cell is down, so that the two cannot yet compare their lists.
 func TestARestoredCellShowsNoDeletedConversationInPlaceOfTheOneInUse(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 234) {
-		return
-	}
-	r, old, _, restore := beginAgainAfterABackup(t)
+	r, old, inUse, restore := beginAgainAfterABackup(t)
+	ctx := testservice.Context(t)
 	r.Stop(0)
 	restore()
 	watch(t, r.Rooms[1])
-	if v, err := r.Rooms[1].Look(testservice.Context(t), old.ID); err == nil && v.Session == old.Session().ID() {
-		t.Error("an editor is shown the one that was deleted")
+	returning := openIn(r, 1, lanternpost.Secret{1}, true)
+	if v, err := r.Rooms[1].Look(ctx, old.ID); err == nil {
+		t.Fatalf("an editor is shown %+v", v)
+	}
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if r.Rooms[1].Change(brief, old.ID, newsroom.Change{Label: "seen"}) == nil {
+		t.Error("an editor changes the one that was deleted")
+	}
+	if card := r.Rooms[1].Catalogue().Card(old.ID); card != nil && card.Session != old.Session().ID() {
+		t.Error("a source returns to the one that was deleted")
+	}
+	returning.Close()
+
+	r.Restart(0)
+	watch(t, r.Rooms[0])
+	testnet.Eventually(t, "the one in use to be shown", func() bool {
+		v, err := r.Rooms[1].Look(ctx, old.ID)
+		return err == nil && v.Session == inUse.Session().ID()
+	})
+}
+
+// Nor does a restart bring the wait back.
+func TestARestoredCellThatHasHeardFromTheOthersServesWithoutThem(t *testing.T) {
+	t.Parallel()
+	r, kept, restore := backUpAConversation(t)
+	ctx := testservice.Context(t)
+	restore()
+	watch(t, r.Rooms[1])
+	testnet.Eventually(t, "it to be shown", func() bool {
+		_, err := r.Rooms[1].Look(ctx, kept.ID)
+		return err == nil
+	})
+	r.Stop(0)
+	r.Restart(1)
+	watch(t, r.Rooms[1])
+	must.Get(r.Rooms[1].Look(ctx, kept.ID))(t)
+}
+
+func TestASecondBeginningWhileACellIsLostTakesNoCodename(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 220) {
+		return
+	}
+	r, first, restore := backUpAConversation(t)
+	r.Stop(1)
+	second := beginIn(t, r, 0, "second")
+	restore()
+	restored := watch(t, r.Rooms[1])
+	testnet.Eventually(t, "one has yielded", func() bool {
+		id := restored.of(first.Session().ID())
+		return id != first.ID && id != lanternpost.ID{} || second.Session().Err() != nil
+	})
+	if restored.of(first.Session().ID()) != first.ID {
+		t.Error("the first, which nobody deleted, has lost its codename")
 	}
 }
 

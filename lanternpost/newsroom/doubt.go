@@ -78,6 +78,9 @@ func (n *Newsroom) doubtLine(ctx context.Context, l line) error {
 	}
 	for _, session := range l.sessions {
 		h, err := n.headOf(ctx, session)
+		if err == nil && h.ID == l.id && n.holdBack(h) != nil {
+			return errUnsure
+		}
 		if err == nil && h.ID == l.id && h.filing() && h.blank() {
 			err = n.dispelDoubt(ctx, Ref{l.id, session}, 0)
 		}
