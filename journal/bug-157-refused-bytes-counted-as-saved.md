@@ -8,7 +8,7 @@
 
 **Test.** `TestBytesThatWereRefusedNeverCountAsSaved`, `TestACutIsRememberedAcrossARestartOrElseDoubted`.
 
-**Cost.** Some 25 bytes of state for each of the last 16 cut streams of a kind. Once there are 16, every finished stream before them counts as failed, which may be too gloomy. They are written as any stream is, so the state keeps its version, and an earlier program forgets them at once. But it takes no more than 128 streams, so it could refuse a session that has over 64 open as well.
+**Cost.** Some 25 bytes of state for each of the last 16 cut streams of a kind. Once there are 16, every finished stream before them counts as failed, which may be too gloomy. They are written as any stream is, so the state keeps its version, and an earlier program forgets them at once. But it takes no more than 128 streams: see [162](bug-162-going-back-failed-a-crowded-session.md).
 
 **Not taken.** Keeping the stream until a step has seen it: any look would use that up, and with none the stream would keep its place for good.
 

@@ -3,11 +3,13 @@ package session
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/base/wire"
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/rigs/golden"
 	"example.org/wick/internal/rigs/must"
@@ -34,6 +36,8 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 	w.open()
 	w.source.Streams.SetDiskless() // for the newest form of the state
 	w.intake.Streams.SetDiskless()
+	w.cutOneStream()
+	w.openAllStreamsBut(1)
 
 	w.Filter = func(bool) bool { return false }
 	w.onPacket = func(message []byte) { g.Forward = bytes.Clone(message) }
@@ -47,6 +51,49 @@ func makeGoldenSession(t *testing.T) (g goldenSession) {
 	g.Source = w.ends[stream.Source].disk
 	g.Intake = w.ends[stream.Intake].disk
 	return g
+}
+
+// cutOneStream leaves each end with one stream to remember as cut.
+func (w *world) cutOneStream() {
+	for side, streams := range []*stream.Mux{w.source.Streams, w.intake.Streams} {
+		s := must.Get(streams.Open(false))(w.tb)
+		w.write(stream.Side(side), s, 1)
+		s.Reset()
+	}
+	w.require(w.until(time.Minute, func() bool {
+		all := slices.Concat(w.source.Streams.Streams(), w.intake.Streams.Streams())
+		for _, s := range all {
+			s.Close()
+		}
+		return len(all) == 0
+	}), "the streams did not finish")
+}
+
+// openAllStreamsBut leaves each end room for so many more interactive streams, and no other.
+func (w *world) openAllStreamsBut(spare int) {
+	for side, streams := range []*stream.Mux{w.source.Streams, w.intake.Streams} {
+		for i := range 2*limits.MaxStreams - spare {
+			w.write(stream.Side(side), must.Get(streams.Open(i%2 == 0))(w.tb), 0)
+		}
+	}
+	w.run(time.Minute)
+}
+
+// An earlier program takes more than 128 streams for damage, and fails the session for good.
+func TestAStateWithMoreStreamsThanAnEarlierProgramTakesSaysThatItIsNewer(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		w := newWorld(t, 1, lossy().losing(0))
+		w.open()
+		if cut {
+			w.cutOneStream()
+		}
+		w.openAllStreamsBut(0)
+		for _, end := range w.ends {
+			if got := end.disk[keyState][0]; (got > 3) != cut {
+				t.Errorf("with a cut stream %v, the state has version %d", cut, got)
+			}
+		}
+	}
 }
 
 func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
