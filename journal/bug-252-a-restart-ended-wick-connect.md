@@ -10,6 +10,10 @@
 
 **Cost.** A goroutine for each connection. A supervisor that waits for the forwarder to exit hears of such a loss later.
 
-**What is left.** A stream is still closed if its client has gone and the server has said a further 1 MiB. A restart that cuts that upload fails the session.
+**What is left.** A stream is still closed if its client has gone and the server has said a further 1 MiB. A restart that cuts that upload fails the session: 2 of 2 on the real programs, with 6 MB sent and 3 MB said.
+`TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession` is marked.
+
+**Not taken, for that.** Leaving the stream open until the service has read the upload. It says only whether anything at all is unread, so one slow connection would keep every abandoned download going.
+Or failing no session for a closed stream: a source that never calls `End` would then not hear of the loss.
 
 **Found by** a tester of the clients, on the real programs.

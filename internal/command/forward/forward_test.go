@@ -16,6 +16,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -421,4 +422,31 @@ func TestARestartThatCutsAConnectionWhichHadEndedSparesTheSession(t *testing.T) 
 	if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
 		t.Errorf("the end gave %v", err)
 	}
+}
+
+// The client has left, and the server has said too much to it before reading its upload.
+func TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession(t *testing.T) {
+	if known.Bug(t, 252) {
+		return
+	}
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	sendAndClose(t, f, client, []byte("an order"))
+	must.Get(served.Read(make([]byte, 1)))(t)
+	for err := error(nil); err == nil && ctx.Err() == nil; {
+		_, err = served.Write(make([]byte, 64<<10))
+	}
+	must.Succeed(t, served.Session().Update(ctx, func(*wick.Tx) error { return nil }))
+	s.Stop(0)
+	s.Start()
+
+	node := s.Nodes[0]
+	go func() {
+		if served, err := node.Accept(); err == nil {
+			served.Close()
+		}
+	}()
+	next := must.Get(f.session.OpenStream(ctx, wick.Bulk))(t)
+	must.Get(io.ReadAll(next))(t)
 }

@@ -9,24 +9,30 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
-// As in `lanternpost chat | tee log`, where the kernel edits the line.
-func TestALineThatTheKernelCutIsNotSent(t *testing.T) {
+// teed returns a screen as in `lanternpost chat | tee log`, where the kernel edits the line, and where to type.
+func teed(t *testing.T) (s *screen, keys *os.File) {
 	keys, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	if err != nil {
 		t.Skip("there are no pseudo-terminals here:", err)
 	}
-	defer keys.Close()
+	t.Cleanup(func() { keys.Close() })
 	must.Succeed(t, unix.IoctlSetPointerInt(int(keys.Fd()), unix.TIOCSPTLCK, 0))
 	number := must.Get(unix.IoctlGetUint32(int(keys.Fd()), unix.TIOCGPTN))(t)
 	keyboard := must.Get(os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0))(t)
-	defer keyboard.Close()
+	t.Cleanup(func() { keyboard.Close() })
 	go io.Copy(io.Discard, keys) // the echo
 
 	s, restore := newScreen(keyboard, io.Discard)
-	defer restore()
+	t.Cleanup(restore)
+	return s, keys
+}
+
+func TestALineThatTheKernelCutIsNotSent(t *testing.T) {
+	s, keys := teed(t)
 	for _, size := range []int{4000, 5400, 10} {
 		must.Get(keys.WriteString(strings.Repeat("x", size) + "\n"))(t)
 		got := <-s.next()
@@ -38,4 +44,23 @@ func TestALineThatTheKernelCutIsNotSent(t *testing.T) {
 			t.Error("that is no error, though nobody may see the output")
 		}
 	}
+}
+
+// pasteAndRubOut pastes more than the kernel takes, and then presses Backspace n times.
+func pasteAndRubOut(t *testing.T, n int) {
+	const size = 5400
+	s, keys := teed(t)
+	must.Get(keys.WriteString(strings.Repeat("x", size) + strings.Repeat("\x7f", n) + "\n"))(t)
+	if got := <-s.next(); !got.cut && len(got.text) != size-n {
+		t.Errorf("of %d bytes, %d would be sent", size-n, len(got.text))
+	}
+}
+
+func TestACutLineWhoseLastWordsAreRubbedOutIsNotSent(t *testing.T) { pasteAndRubOut(t, 80) }
+
+func TestACutLineOfWhichMuchIsRubbedOutIsNotSent(t *testing.T) {
+	if known.Bug(t, 160) {
+		return
+	}
+	pasteAndRubOut(t, 500)
 }
