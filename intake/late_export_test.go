@@ -13,3 +13,27 @@ func (n *Node) Tap(alias, method string, keep func(deliver func())) {
 		return n.methods.Send(ctx, method, request)
 	})
 }
+
+// Hedge has the node serve a method under another name too, as a cell does that shows no sign of life: once
+// a request is under way, which tried waits for, a second copy follows. The first answer counts.
+func (n *Node) Hedge(alias, method string, tried func(ended <-chan struct{})) {
+	peer.Method[[]byte, []byte](alias).Serve(&n.methods, func(ctx context.Context, request []byte) ([]byte, error) {
+		type outcome struct {
+			answer []byte
+			err    error
+		}
+		outcomes := make(chan outcome, 2)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		send := func() {
+			answer, err := n.methods.Send(ctx, method, request)
+			outcomes <- outcome{answer, err}
+			cancel()
+		}
+		go send()
+		tried(ctx.Done())
+		go send()
+		first := <-outcomes
+		return first.answer, first.err
+	})
+}

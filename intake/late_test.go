@@ -1,7 +1,9 @@
 package intake_test
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.org/wick"
@@ -36,5 +38,37 @@ func TestALateCopyOfACallUndoesNoLaterOne(t *testing.T) {
 		if got := must.Get(owner.Record(ctx, id, "editors"))(t); string(got) != "ann" {
 			t.Errorf("after a call from cell %d, the record has gone back to %q", caller.Cell(), got)
 		}
+	}
+}
+
+func TestASlowCallIsNotBegunAgainForItsSecondCopy(t *testing.T) {
+	t.Parallel()
+	const (
+		set    intake.SessionMethod[string, bool] = "shop.set/1"
+		hedged intake.SessionMethod[string, bool] = "shop.hedged/1"
+	)
+	ctx, giveUp := context.WithCancel(testservice.Context(t))
+	defer giveUp()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	id := must.Get(s.Dial(sourceFor(s, 0)))(t).ID()
+	owner := s.Nodes[0]
+	steps := make(chan struct{}, 100)
+	set.Serve(owner, func(tx *wick.Tx, value string) (bool, error) {
+		tx.Put("editors", []byte(value))
+		steps <- struct{}{}
+		return true, nil
+	})
+	var tries atomic.Int32
+	owner.Hedge(string(hedged), string(set), func(ended <-chan struct{}) {
+		if tries.Add(1) == 10 {
+			giveUp()
+		}
+		select {
+		case <-steps:
+		case <-ended:
+		}
+	})
+	if _, err := hedged.Ask(ctx, owner, id, "ann"); err != nil {
+		t.Errorf("after %d tries: %v", tries.Load(), err)
 	}
 }

@@ -2,7 +2,7 @@ package peer
 
 // A call is sent again when a node seems gone. The first copy may only be held up, in that node's socket or on
 // its way, and arrive after the call has returned and later ones have been served. So a call that must keep its
-// place carries a ticket, and whoever serves it keeps a gate, which lets no copy in behind a later one.
+// place carries a ticket, and whoever serves it keeps a gate, which lets no copy in once the call has been answered.
 //
 // A gate's memory is short, and is lost with it. A ticket therefore bears the gate's stamp, and is good only
 // while that memory is whole. A caller that is refused is given the stamp, and tries again. Nobody does so for a late copy.
@@ -63,11 +63,14 @@ type Gate struct {
 	name   uint64 // random, and never zero once in use
 	opened time.Time
 	page   uint64
-	// These have the latest try that was let in, by call: on this page, and on the one before.
+	// These have the latest try that is over, by call: on this page, and on the one before.
 	tries, earlier map[uint64]uint64
 }
 
-// Check fails if the call that came with ctx would not be let in now.
+// Check fails if the call that came with ctx may not be served now. Use it where calls are served one at a time.
+//
+// It lets in a second copy while the first has no answer. That cannot be late, and a refusal would
+// have the caller drop the first and begin again, for as long as its calls are slow.
 func (g *Gate) Check(ctx context.Context) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -78,26 +81,23 @@ func (g *Gate) Check(ctx context.Context) error {
 	return nil
 }
 
-// Enter lets the call in, and no other copy of this try or of an earlier one. Use it where calls are
-// served one at a time. again says that this very copy has entered before, and has had to wait.
-func (g *Gate) Enter(ctx context.Context, again bool) error {
+// Leave shuts out every copy of this try, and of earlier ones. A call that has passed Check must leave before it is answered.
+func (g *Gate) Leave(ctx context.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t, has := ticketOf(ctx)
-	if !has {
-		return nil
+	if t, has := ticketOf(ctx); has {
+		g.shutOut(t.call, t.try)
 	}
-	latest := g.latest(t.call)
-	if !g.honours(t) || t.try < latest || t.try == latest && !again {
-		return g.refusal()
-	}
+}
+
+func (g *Gate) shutOut(call, try uint64) {
+	try = max(try, g.latest(call))
 	if len(g.tries) >= pageCalls {
 		g.page++
 		g.earlier = g.tries
 		g.tries = map[uint64]uint64{}
 	}
-	g.tries[t.call] = t.try
-	return nil
+	g.tries[call] = try
 }
 
 func (g *Gate) honours(t ticket) bool {

@@ -15,9 +15,10 @@ type doorway struct {
 
 func (d *doorway) send(ctx context.Context, _ string, _ []byte) ([]byte, error) {
 	d.copies = append(d.copies, context.WithoutCancel(ctx))
-	err := d.gate.Enter(ctx, false)
+	err := d.gate.Check(ctx)
 	if err == nil {
 		d.served++
+		d.gate.Leave(ctx)
 	}
 	return nil, err
 }
@@ -25,7 +26,7 @@ func (d *doorway) send(ctx context.Context, _ string, _ []byte) ([]byte, error) 
 func (d *doorway) expectAllRefused(t *testing.T) {
 	t.Helper()
 	for i, ctx := range d.copies {
-		if d.gate.Check(ctx) == nil || d.gate.Enter(ctx, false) == nil {
+		if d.gate.Check(ctx) == nil {
 			t.Fatalf("copy %d of %d was let in late", i, len(d.copies))
 		}
 	}
