@@ -37,3 +37,12 @@ func (n *Node) Hedge(alias, method string, tried func(ended <-chan struct{})) {
 		return first.answer, first.err
 	})
 }
+
+// HoldUp is Tap, but delivers nothing by itself: the caller waits until it gives up.
+func (n *Node) HoldUp(alias, method string, keep func(deliver func())) {
+	peer.Method[[]byte, []byte](alias).Serve(&n.methods, func(ctx context.Context, request []byte) ([]byte, error) {
+		keep(func() { n.methods.Send(context.WithoutCancel(ctx), method, request) })
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -70,5 +71,79 @@ func TestASlowCallIsNotBegunAgainForItsSecondCopy(t *testing.T) {
 	})
 	if _, err := hedged.Ask(ctx, owner, id, "ann"); err != nil {
 		t.Errorf("after %d tries: %v", tries.Load(), err)
+	}
+}
+
+// giveUpAndChange has a node of cell 0 give a change up, and a node of some cell then make another. The first arrives last.
+func giveUpAndChange(t *testing.T, cell wick.Cell) {
+	const (
+		set  intake.SessionMethod[string, bool] = "shop.set/1"
+		held intake.SessionMethod[string, bool] = "shop.held/1"
+	)
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	id := must.Get(s.Dial(sourceFor(s, 1)))(t).ID()
+	owner := s.Nodes[1]
+	set.Serve(owner, func(tx *wick.Tx, value string) (bool, error) {
+		tx.Put("editors", []byte(value))
+		return true, nil
+	})
+	brief, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	late := make(chan func(), 1)
+	owner.HoldUp(string(held), string(set), func(deliver func()) {
+		select {
+		case late <- deliver:
+		default:
+		}
+		giveUp()
+	})
+	must.Get(set.Ask(ctx, s.Nodes[0], id, "all"))(t) // for the stamp
+	if _, err := held.Ask(brief, s.Nodes[0], id, "ann, bob"); err == nil || len(late) == 0 {
+		t.Fatalf("the call was not held up: %v", err)
+	}
+	must.Get(set.Ask(ctx, s.Nodes[cell], id, "ann"))(t)
+	(<-late)()
+	if got := must.Get(owner.Record(ctx, id, "editors"))(t); string(got) != "ann" {
+		t.Errorf("the record has gone back to %q", got)
+	}
+}
+
+func TestACallThatWasGivenUpUndoesNoLaterOneOfItsNode(t *testing.T) {
+	t.Parallel()
+	giveUpAndChange(t, 0)
+}
+
+func TestACallThatWasGivenUpUndoesNoLaterOneOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 176) {
+		return
+	}
+	giveUpAndChange(t, 1)
+}
+
+func TestALateCopyOfAMethodBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 278) {
+		return
+	}
+	const (
+		keep   intake.Method[string, bool] = "shop.keep/1"
+		tapped intake.Method[string, bool] = "shop.tapped/1"
+	)
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	heir := s.Nodes[1]
+	keep.Serve(heir, func(ctx context.Context, line string) (bool, error) {
+		return heir.Swap(ctx, intake.Entry{Key: "line", Value: []byte(line)}) == nil, nil
+	})
+	var late atomic.Pointer[func()]
+	heir.Tap(string(tapped), string(keep), func(deliver func()) { late.Store(&deliver) })
+	must.Get(tapped.Ask(ctx, s.Nodes[0], 1, "ann read a tip"))(t)
+	line := must.Get(heir.Get(ctx, "line"))(t)
+	must.Succeed(t, heir.Swap(ctx, intake.Entry{Key: "line", Version: line.Version}))
+	(*late.Load())()
+	if got := must.Get(heir.Get(ctx, "line"))(t); got.Value != nil {
+		t.Errorf("it was deleted, and is %q", got.Value)
 	}
 }

@@ -21,4 +21,4 @@ The level stays: the key is in the table, which no backup has, and where earlier
 
 **What was considered.** Dropping a proposal that reaches a former leader is smaller, but a copy can also be late on a broken connection to the same leader.
 
-**Its limit.** Only the node that gave a swap up waits for its outcome. To a reader elsewhere, or after a restart, it may still be made, once, until that node's next swap.
+**Its limit.** Only the node that gave a swap up waits for its outcome. To a reader elsewhere, or after a restart, it may still be made, once, until that node's next swap (279).

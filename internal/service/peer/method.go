@@ -3,7 +3,7 @@
 //
 // A call is one HTTP request inside TLS 1.3. Its path names a [Method] and that method's version, its
 // body is the method's request, and its answer is the method's answer or a numbered [Error]. There is
-// no other envelope, but for a ticket in a header. Only holders of a cell's key can call its nodes.
+// no other envelope, but for a ticket in its headers. Only holders of a cell's key can call its nodes.
 //
 //	method.go  typed methods, and how their values are encoded
 //	error.go   the numbered errors

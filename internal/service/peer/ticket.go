@@ -6,6 +6,8 @@ package peer
 //
 // A gate's memory is short, and is lost with it. A ticket therefore bears the gate's stamp, and is good only
 // while that memory is whole. A caller that is refused is given the stamp, and tries again. Nobody does so for a late copy.
+//
+// A call that its caller gives up has no answer, and so the gate would still let it in. The caller's next tickets name it as void.
 
 import (
 	"context"
@@ -14,6 +16,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -23,6 +27,10 @@ const (
 	ticketHeader = "Wick-Ticket"
 	ticketForm   = "%d %d %d %d %d"
 	stampForm    = "%d %d %d"
+	// voidHeader has the calls that the ticket makes void.
+	voidHeader = "Wick-Void"
+	// maxVoid is the most of those. A caller that gives up more at one gate, with none answered between, forgets the oldest.
+	maxVoid = 64
 	// pageCalls is how many calls fill one of a gate's two pages.
 	pageCalls = 1024
 )
@@ -31,6 +39,7 @@ type ticket struct {
 	gate, page uint64        // from the stamp
 	until      time.Duration // by the gate's clock: no later than the caller's deadline
 	call, try  uint64
+	void       []uint64 // earlier calls, which were given up
 }
 
 type ticketKey struct{}
@@ -42,8 +51,13 @@ func ticketOf(ctx context.Context) (t ticket, has bool) {
 
 // attachTicket and withTicket carry a context's ticket over one hop. A node that passes a call on so passes its ticket too.
 func attachTicket(req *http.Request) {
-	if t, has := ticketOf(req.Context()); has {
-		req.Header.Set(ticketHeader, fmt.Sprintf(ticketForm, t.gate, t.page, t.until, t.call, t.try))
+	t, has := ticketOf(req.Context())
+	if !has {
+		return
+	}
+	req.Header.Set(ticketHeader, fmt.Sprintf(ticketForm, t.gate, t.page, t.until, t.call, t.try))
+	for _, call := range t.void {
+		req.Header.Add(voidHeader, strconv.FormatUint(call, 10))
 	}
 }
 
@@ -54,6 +68,10 @@ func withTicket(req *http.Request) context.Context {
 	}
 	var t ticket
 	fmt.Sscanf(text, ticketForm, &t.gate, &t.page, &t.until, &t.call, &t.try) // one that is malformed fits no gate
+	for _, text := range req.Header.Values(voidHeader) {
+		call, _ := strconv.ParseUint(text, 10, 64) // and this names no call
+		t.void = append(t.void, call)
+	}
 	return context.WithValue(req.Context(), ticketKey{}, t)
 }
 
@@ -77,6 +95,9 @@ func (g *Gate) Check(ctx context.Context) error {
 	t, has := ticketOf(ctx)
 	if has && (!g.honours(t) || t.try <= g.latest(t.call)) {
 		return g.refusal()
+	}
+	for _, call := range t.void {
+		g.shutOut(call, math.MaxUint64)
 	}
 	return nil
 }
@@ -116,8 +137,13 @@ func (g *Gate) refusal() error {
 	return &Error{Late, fmt.Sprintf(stampForm, g.name, g.page, time.Since(g.opened))}
 }
 
-// Stamps has the last stamp that a caller has had of each gate. It is ready for use when zero.
-type Stamps struct{ last sync.Map }
+// Stamps has what a caller knows of each gate. It is ready for use when zero.
+type Stamps struct {
+	last sync.Map // the last stamp
+
+	mu   sync.Mutex
+	void map[any][]uint64 // the calls that were given up, until the gate has heard so
+}
 
 type stamp struct {
 	gate, page uint64
@@ -126,10 +152,18 @@ type stamp struct {
 }
 
 // InOrder returns send, for calls of which no copy gets past the gate once one has been answered, or the deadline has
-// passed. Before then a call may still be served more than once. gate is any comparable name for it.
+// passed, or it has been given up and a later call has got there. Before then a call may still be served more than once.
+// gate is any comparable name for it.
 func (s *Stamps) InOrder(gate any, send Send) Send {
-	return func(ctx context.Context, method string, request []byte) ([]byte, error) {
-		t := ticket{call: rand.Uint64(), until: math.MaxInt64}
+	return func(ctx context.Context, method string, request []byte) (_ []byte, err error) {
+		t := ticket{call: rand.Uint64(), until: math.MaxInt64, void: s.voidAt(gate)}
+		defer func() {
+			if err == nil {
+				s.forget(gate, t.void)
+			} else if ctx.Err() != nil {
+				s.giveUp(gate, t.call)
+			}
+		}()
 		for {
 			known, _ := s.last.Load(gate)
 			last, stamped := known.(stamp)
@@ -154,4 +188,30 @@ func (s *Stamps) InOrder(gate any, send Send) Send {
 			}
 		}
 	}
+}
+
+func (s *Stamps) voidAt(gate any) []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.void[gate])
+}
+
+func (s *Stamps) giveUp(gate any, call uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.void == nil {
+		s.void = map[any][]uint64{}
+	}
+	calls := append(s.void[gate], call)
+	s.void[gate] = calls[max(0, len(calls)-maxVoid):]
+}
+
+// forget drops calls that the gate has been told are void.
+func (s *Stamps) forget(gate any, told []uint64) {
+	if len(told) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.void[gate] = slices.DeleteFunc(s.void[gate], func(call uint64) bool { return slices.Contains(told, call) })
 }
