@@ -13,4 +13,4 @@ Those of a further cell were still deleted on the old one.
 
 **The cost.** One small call to each other cell every five seconds. A lower `keep_days` takes effect only once every cell has it.
 
-**What is left.** A node that has not heard from a cell since it started goes by the rest, so that a cell which is down stops no deletion.
+**What was left.** A node that had not heard from a cell since it started went by the rest: see [193](bug-193-a-restarted-desk-forgot-the-longer-keep-days.md).

@@ -12,4 +12,6 @@
 
 **The cost.** A new cell with a forgotten one's number must be given its `founders` by hand.
 
-**What is left.** If the archive was lost too, or there was none, the folder and the desks are just as they were at the first install. The manual now says to copy the folder after that.
+**What is left.** If the archive was lost too, or there was none, and [no desk has a spool](bug-263-an-old-folder-gave-empty-desks-a-vote.md), the folder and the desks are just as they were at the first install. The manual now says to copy the folder after that.
+`TestACopyOfTheFolderFoundsNoCellAgainThatHasLostEverything` shows it, and is marked. Two ways out were weighed, and not built. A note on the authorities is out of a guest's reach.
+A flag for the first install changes the manual's commands, and an operator who starts again from the manual's first page would give it.

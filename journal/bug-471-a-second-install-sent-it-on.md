@@ -10,4 +10,4 @@
 
 **The test** is `TestInstallSendsNoSecondNodeWhatHasStoppedTheFirst`, which now runs it twice.
 
-**The cost.** One more question to the cluster for each desk that needs no restart.
+**The cost.** One more question to the cluster for each desk that needs no restart. A desk that runs and does not serve gets no files until it is stopped, which the script now suggests.

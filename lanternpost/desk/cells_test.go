@@ -405,3 +405,27 @@ func TestNoCellDeletesWhatAnotherWouldKeep(t *testing.T) {
 		return d.catalogue.Card(s.ID) == nil
 	})
 }
+
+// Editors were shown the later day. A node that restarts has forgotten why.
+func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
+	const day = 24 * time.Hour
+	c := openCells(t, 2, 1)
+	s := c.BeginIn(1)
+	s.Say("a tip")
+	c.Stop(0)
+	c.keep = 30 * day
+	c.restart(1)
+	d := c.all[1]
+	testnet.Eventually(t, "its card, and the time", func() bool {
+		_, sure := d.surelyPast()
+		return sure && d.catalogue.Card(s.ID) != nil && d.node.Owns(d.catalogue.Card(s.ID).Session)
+	})
+	c.pass(60 * day)
+	d.sweep(t.Context())
+	must.Get(c.Rooms[1].Look(t.Context(), s.ID))(t)
+	c.restart(0)
+	testnet.Eventually(t, "its deletion", func() bool {
+		d.sweep(t.Context())
+		return d.catalogue.Card(s.ID) == nil
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -86,7 +87,24 @@ func (d *Desk) keep() time.Duration {
 	return slices.Max(all)
 }
 
+// knowsEveryKeep fails until each other cell has given its setting, which may be the longest.
+func (d *Desk) knowsEveryKeep() error {
+	for _, cell := range d.cells.Others() {
+		if _, heard := d.keeps.Load(cell); !heard {
+			return fmt.Errorf("no conversation expires until cell %d has given its keep_days: start, upgrade or forget that cell", cell)
+		}
+	}
+	return nil
+}
+
 func (d *Desk) expireConversations(ctx context.Context, past time.Time) error {
+	if d.cfg.Keep == 0 {
+		return nil
+	}
+	d.compareKeeps(ctx)
+	if err := d.knowsEveryKeep(); err != nil {
+		return err
+	}
 	keep := d.keep()
 	if keep == 0 {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -32,6 +33,7 @@ host=${1#root@}
 case "$*" in
 *uname*) echo x86_64 ;;
 *is-active*) [ -e $host.runs ] ;;
+*"test -e /var/lib/wick/spool") [ -e $host.spool ] ;;
 *"systemctl start"*) echo start $host >>done ;;
 *"systemctl restart"*) echo restart $host >>done ;;
 *"cluster create"*) echo found $host >>done ;;
@@ -54,6 +56,7 @@ func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
 		"and it is run again":                  {before: "rm relay1.runs", done: "start relay1"},
 		"a new desk's name is mistyped":        {before: "rm desk?.runs", fault: "[ $host != desk2 ] || exit 255"},
 		"a copy from before the first install": {before: "rm desk?.runs", fault: `case "$*" in *"check --new"*) exit 1; esac`, done: "restart relay1 restart relay2"},
+		"with no archive, and one disk left":   {before: "rm desk?.runs; touch desk2.spool", done: "restart relay1 restart relay2"},
 		"init has not followed a revocation":   {before: "echo revoked >service.key"},
 		"or the deletion of a stolen identity": {before: "rm keys/desk2.key"},
 	} {
@@ -68,6 +71,28 @@ func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
 				t.Errorf("it has done %q, and gives %v:\n%s", done, err, said)
 			}
 		})
+	}
+}
+
+// The stand-ins' desks have no spool and no archive, whether they are new or have lost both.
+func TestACopyOfTheFolderFoundsNoCellAgainThatHasLostEverything(t *testing.T) {
+	if known.Bug(t, 261) {
+		return
+	}
+	dir := t.TempDir()
+	script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
+	fault := `case "$*" in *"systemctl start"*) touch $host.runs; esac`
+	must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(fault), 0o600)))
+	shell(t, dir, pretendMachines+`
+		rm desk?.runs
+		PATH=$PWD/bin:$PATH
+		sh install.sh
+		grep found done
+		rm desk?.runs founders
+		: >done
+		sh install.sh || true`)
+	if done := must.Get(os.ReadFile(dir + "/done"))(t); strings.Contains(string(done), "found") {
+		t.Errorf("it has made an empty cluster:\n%s", done)
 	}
 }
 
