@@ -11,6 +11,6 @@ An editor deleted that, and the voided conversation's document was gone. If the 
 
 **Cost.** Editors see a second conversation, with a note. It is not purged, since it may have records that the later one has lost. The check holds every conversation's ID in memory meanwhile.
 
-**Limit**, by reading. Two sessions with one ID and as many returns are left as they are.
+**Limit**, by reading. Two sessions with one ID and as many returns are left as they are, unless their conversations began at different times ([240](bug-240-a-deleted-one-took-the-codename.md)).
 
 **Found by** a tester of the fix for 142, on the real programs, with chosen records blanked.

@@ -63,6 +63,27 @@ func TestAReturnKeepsOneCard(t *testing.T) {
 	}
 }
 
+// A conversation that was deleted may be back, with any number of returns. A head from a spare has only the day of its opening.
+func TestOfTwoSessionsWithOneIDTheLaterIsListed(t *testing.T) {
+	noon := time.Date(2026, 3, 4, 12, 0, 0, 0, time.UTC)
+	for name, test := range map[string]struct{ earlier, later Summary }{
+		"begun anew":               {Summary{Opened: noon}, Summary{Opened: noon.Add(time.Minute)}},
+		"begun anew after returns": {Summary{Opened: noon, Returns: 2}, Summary{Opened: noon.Add(time.Minute)}},
+		"returned":                 {Summary{Opened: noon}, Summary{Opened: noon, Returns: 1}},
+		"returned, from a spare":   {Summary{Opened: noon}, Summary{Opened: DayOf(noon), Returns: 1}},
+	} {
+		for _, order := range [][]byte{{1, 2}, {2, 1}} {
+			c := newCatalogue()
+			for _, n := range order {
+				c.note(wick.SessionID{n}, &head{Stage: live, Summary: []Summary{1: test.earlier, 2: test.later}[n]})
+			}
+			if card := c.Card(lanternpost.ID{}); card.Session != (wick.SessionID{2}) {
+				t.Errorf("%s, in the order %v: the earlier is listed", name, order)
+			}
+		}
+	}
+}
+
 // The lists and counts are kept up as conversations change. Here they are worked out afresh, to compare.
 func TestEachEditorsListsAndCountsAreRight(t *testing.T) {
 	c := newCatalogue()

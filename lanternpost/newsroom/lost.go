@@ -197,7 +197,7 @@ func (n *Newsroom) namesOfParts(ctx context.Context, session wick.SessionID, h *
 }
 
 // dismiss keeps a return from going on from a session that a later one has overtaken. It purges only one that is
-// frozen: one that is live may be no predecessor, but a new conversation under the codename of one that is back.
+// frozen: one that is live may be no predecessor, but another conversation under the same codename.
 func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
 	h, err := n.savedHead(ctx, r.Session)
 	switch {

@@ -328,3 +328,53 @@ func TestADeletedConversationWhosePlaceComesBackIsNotShownToThoseItWasKeptFrom(t
 		})
 	}
 }
+
+func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOne(t *testing.T) {
+	for name, returned := range map[string]bool{"as many returns": false, "more returns": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			c := r.tip(lanternpost.Secret{}, 0)
+			id := c.secret.ID()
+			deleted := c.session
+			if returned {
+				_, deleted = r.returnedFrom(c, false)
+			}
+			old := records{ledger.Head: must.Get(r.node.Record(r.ctx, deleted, ledger.Head))(t)}
+			must.Succeed(t, r.Delete(r.ctx, id))
+			testnet.Eventually(t, "it is purged", func() bool { return must.Get(r.savedHead(r.ctx, deleted))(t).Stage == absent })
+			anew := r.tip(c.secret, 0)
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{deleted: old})
+			r.awaitChecks()
+			if h := must.Get(r.savedHead(r.ctx, deleted))(t); h.Stage != live || h.ID == id {
+				t.Errorf("the deleted one is at stage %d, under %s", h.Stage, h.ID)
+			}
+			if card := r.catalogue.Card(id); card == nil || card.Session != anew.session {
+				t.Errorf("the codename's card is %+v", card)
+			}
+			if l := must.Get(r.line(r.ctx, id))(t); !slices.Equal(l.sessions, []wick.SessionID{anew.session}) {
+				t.Errorf("its line is %v", l.sessions)
+			}
+		})
+	}
+}
+
+// Every node makes the checks. One may find a name shared, and read the heads only after another has set the earlier apart.
+func TestALateCheckHoldsNoConversationToTheRestrictionOfItsEarlierCopy(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	id := c.secret.ID()
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"bob"}}))
+	old, later := r.returnedFrom(c, false)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada", "bob"}}))
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{c.session: old})
+	r.awaitChecks()
+	owner, others, err := r.ownerAmong(r.ctx, []wick.SessionID{c.session, later})
+	must.Succeed(t, err)
+	name := nameOfParts(old[documentKey(0)])
+	must.Succeed(t, r.narrowOwner(r.ctx, name, owner, others))
+	if h := must.Get(r.savedHead(r.ctx, later))(t); !h.Admits("ada") {
+		t.Errorf("it is kept to %q", h.Editors)
+	}
+}

@@ -62,7 +62,7 @@ func (n *Newsroom) divideParts(ctx context.Context) (failures error) {
 	for name, sessions := range shared {
 		owner, others, err := n.ownerAmong(ctx, append(sessions, first[name]))
 		if err == nil {
-			err = n.narrowOwner(ctx, owner, others) // first, since nothing ties them together afterwards
+			err = n.narrowOwner(ctx, name, owner, others) // first, since nothing ties them together afterwards
 		}
 		if err != nil {
 			return err
@@ -105,17 +105,31 @@ func (h head) rank() int {
 	return h.Returns
 }
 
+// compare goes by rank, but puts a new conversation after one that had its codename before, as the catalogue does.
+func (h head) compare(other head) int {
+	byRank := cmp.Compare(h.rank(), other.rank())
+	if h.ID != other.ID {
+		return byRank
+	}
+	return cmp.Or(compareOpenings(h.Opened, other.Opened), byRank)
+}
+
 func (h *head) restrictedByEditors() bool {
 	return h.Restricted() && !slices.Equal(h.Editors, []string{scrapsEditor})
 }
 
 // narrowOwner holds the owner to the restriction of any other session that may be the later.
-func (n *Newsroom) narrowOwner(ctx context.Context, owner sharer, others []sharer) error {
+func (n *Newsroom) narrowOwner(ctx context.Context, name string, owner sharer, others []sharer) error {
 	for _, other := range others {
 		if !other.uncounted() || !other.restrictedByEditors() {
 			continue
 		}
-		if err := callDisown.tell(ctx, n, owner.session, disowning{Editors: other.Editors}); err != nil {
+		// One that another node has just set apart looks uncounted too, but has given up the name.
+		names, err := n.namesOfParts(ctx, other.session, &other.head)
+		if err == nil && slices.Contains(names, name) {
+			err = callDisown.tell(ctx, n, owner.session, disowning{Editors: other.Editors})
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -137,11 +151,11 @@ func (n *Newsroom) ownerAmong(ctx context.Context, sessions []wick.SessionID) (o
 		return owner, nil, nil
 	}
 	latest := slices.MaxFunc(sessions, func(a, b wick.SessionID) int {
-		return cmp.Or(cmp.Compare(heads[a].rank(), heads[b].rank()), bytes.Compare(a[:], b[:]))
+		return cmp.Or(heads[a].compare(heads[b]), bytes.Compare(a[:], b[:]))
 	})
 	owner = sharer{heads[latest], latest}
 	for _, session := range sessions {
-		if h := heads[session]; h.ID != owner.ID || h.Returns < owner.Returns {
+		if h := heads[session]; h.ID != owner.ID || h.compare(owner.head) < 0 {
 			others = append(others, sharer{h, session})
 		}
 	}
