@@ -7,4 +7,4 @@ It is made only if the entry still has the version that it names. So it undoes n
 
 **Why it is not mended.** The proposal may be anywhere on its way, and no other node knows of it. A read would have to move every node's fence first, which makes each read a write that voids all swaps under way.
 
-**The test.** `TestAReadOnAnotherNodeTellsWhatCameOfASwapThatWasGivenUp`.
+**The test.** `TestAReadOnAnotherNodeTellsWhatCameOfASwapThatWasGivenUp`. It has up to 50 rounds. With one, it missed the bug once in some fifty runs on a starved core, since a try lasts only a second.
