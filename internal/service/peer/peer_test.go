@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/must"
 )
@@ -85,5 +86,50 @@ func TestARequestForOneNodeIsLeftWithNoOther(t *testing.T) {
 	must.Get(order.Ask(t.Context(), NewRemote(client).One(addresses), None{}))(t)
 	if given.Load() != 1 {
 		t.Errorf("%d nodes were given the order", given.Load())
+	}
+}
+
+// On a slow link pings wait behind a long answer, and the gate's refusal of a second copy arrives before its end.
+func TestALongAnswerIsNotDroppedForEverForARefusal(t *testing.T) {
+	const fetch Method[None, None] = "fetch/1"
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var gate Gate
+	var served atomic.Int32
+	refused := make(chan struct{})
+	mux := new(Mux)
+	Ping.Serve(mux, func(context.Context, None) (None, error) { return None{}, ErrNotReady })
+	fetch.Serve(mux, func(ctx context.Context, _ None) (None, error) {
+		if err := gate.Check(ctx); err != nil {
+			select {
+			case refused <- struct{}{}:
+			default:
+			}
+			return None{}, err
+		}
+		gate.Leave(ctx)
+		if served.Add(1) == 10 {
+			giveUp()
+		}
+		select {
+		case <-refused:
+		case <-time.After(StallTimeout): // the refusal came first
+		}
+		time.Sleep(time.Second) // the rest of the answer
+		return None{}, nil
+	})
+	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
+	t.Cleanup(client.Close)
+	var addresses []string
+	for range 2 {
+		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+		server := NewServer(mux, slog.New(slog.DiscardHandler))
+		go server.Serve(client.Secure(l))
+		t.Cleanup(func() { server.Close() })
+		addresses = append(addresses, l.Addr().String())
+	}
+	send := new(Stamps).InOrder("gate", NewRemote(client).Any(addresses))
+	if _, err := fetch.Ask(ctx, send, None{}); err != nil {
+		t.Errorf("it was served %d times, and gave: %v", served.Load(), err)
 	}
 }

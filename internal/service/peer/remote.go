@@ -100,6 +100,8 @@ func (r *Remote) send(ctx context.Context, addresses []string, method string, re
 	givenUp := make(chan struct{}, len(untried)+1) // one for each node that need not be waited for alone
 	givenUp <- struct{}{}
 	why := errNoAddress
+	var refusal error // a gate's, which is held back for the other copies
+	var waited <-chan time.Time
 	for unanswered := len(untried); unanswered > 0; {
 		select {
 		case <-givenUp:
@@ -108,14 +110,26 @@ func (r *Remote) send(ctx context.Context, addresses []string, method string, re
 				untried = untried[1:]
 			}
 		case o := <-outcomes:
-			if Settled(o.err) {
+			grace := graceAfter(ctx, o.err)
+			if Settled(o.err) && grace == 0 {
 				return o.answer, o.err
+			}
+			if grace > 0 && refusal == nil {
+				refusal = o.err
+				waited = time.After(grace)
+				unanswered -= len(untried)
+				untried = nil
 			}
 			why = o.err
 			unanswered--
+		case <-waited:
+			return nil, refusal
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrSilent, ctx.Err())
 		}
+	}
+	if refusal != nil {
+		return nil, refusal
 	}
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSilent, ctx.Err())

@@ -33,6 +33,8 @@ const (
 	maxVoid = 64
 	// pageCalls is how many calls fill one of a gate's two pages.
 	pageCalls = 1024
+	// hastyTries of a call are over at the first refusal: one to learn the stamp, and one to get round a node that is paused.
+	hastyTries = 2
 )
 
 type ticket struct {
@@ -188,6 +190,17 @@ func (s *Stamps) InOrder(gate any, send Send) Send {
 			}
 		}
 	}
+}
+
+// graceAfter returns how long the other copies of a try are waited for, once one has had this outcome. The gate may have
+// refused it because another was answered, and on a slow link the refusal overtakes a long answer at every try.
+func graceAfter(ctx context.Context, err error) time.Duration {
+	t, _ := ticketOf(ctx)
+	refusal, answered := errors.AsType[*Error](err)
+	if !answered || refusal.Code != Late || t.try <= hastyTries {
+		return 0
+	}
+	return time.Duration(t.try-hastyTries) * StallTimeout
 }
 
 func (s *Stamps) voidAt(gate any) []uint64 {
