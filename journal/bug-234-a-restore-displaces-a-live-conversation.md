@@ -17,6 +17,6 @@ Now a session's owner holds back whatever is older than the restore, until its c
 `TestARestoredCellShowsNoDeletedConversationInPlaceOfTheOneInUse` failed without that, and seeds 7310 and 21014 then held. Two twins that had only their day, and the same, were parted by chance: `TestOfTwinsThatHaveOnlyTheirDayTheRestoredOneYields`.
 
 **Its cost.** While another cell is down at a restore, editors and returns wait for all the restored conversations, until it is back or forgotten. So they do if it runs an earlier release, which lacks the method.
-Lists and searches still have them. A claim has one more field, and a call one more refusal. [220](bug-220-a-second-beginning-while-a-cell-is-lost.md) is the price of the first fix.
+Lists and searches still have them, and they can be neither deleted nor restricted meanwhile: see also [182](bug-182-a-row-deleted-another-conversation.md). A claim has one more field, and a call one more refusal. [220](bug-220-a-second-beginning-while-a-cell-is-lost.md) is the price of the first fix.
 
 **Found by** a tester of the promises, with the record, on the real programs.

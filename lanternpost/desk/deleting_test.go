@@ -194,3 +194,25 @@ func TestMarkingRowsHidesNoTipThatCameSinceTheyWereShown(t *testing.T) {
 		t.Errorf("it is spam: %t, and has %d unread", v.Spam, v.Unread("ada"))
 	}
 }
+
+// The row may also be of one that a restore has brought back, and that has yet to be set apart.
+func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	ada := o.editor("ada", true)
+	begin := func(text string) url.Values {
+		s := o.Open(lanternpost.Config{Secret: lanternpost.Secret{1}})
+		s.Say(text)
+		must.Succeed(t, s.WaitSent(ctx))
+		ada.await("/", text, true)
+		return ada.ticked("/", s.ID, "delete")
+	}
+	deleteRow := func(row url.Values, outcome string) {
+		ada.confirm(ada.want(200, "POST", "/bulk", row, "Delete for good"), outcome)
+	}
+	old := begin("the old tip")
+	deleteRow(old, "1 conversation: deleted")
+	inUse := begin("the new tip")
+	deleteRow(old, "1 conversation: kept")
+	deleteRow(inUse, "1 conversation: deleted")
+}
