@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,10 +12,15 @@ import (
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
+	"example.org/wick/lanternpost/source"
 )
 
-// teed returns a screen as in `lanternpost chat | tee log`, where the kernel edits the line, and where to type.
-func teed(t *testing.T) (s *screen, keys *os.File) {
+// pseudoTerminal returns a program's input, and where to type.
+func pseudoTerminal(t *testing.T) (keyboard, keys *os.File) {
 	keys, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	if err != nil {
 		t.Skip("there are no pseudo-terminals here:", err)
@@ -22,10 +28,15 @@ func teed(t *testing.T) (s *screen, keys *os.File) {
 	t.Cleanup(func() { keys.Close() })
 	must.Succeed(t, unix.IoctlSetPointerInt(int(keys.Fd()), unix.TIOCSPTLCK, 0))
 	number := must.Get(unix.IoctlGetUint32(int(keys.Fd()), unix.TIOCGPTN))(t)
-	keyboard := must.Get(os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0))(t)
+	keyboard = must.Get(os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0))(t)
 	t.Cleanup(func() { keyboard.Close() })
 	go io.Copy(io.Discard, keys) // the echo
+	return keyboard, keys
+}
 
+// teed returns a screen as in `lanternpost chat | tee log`, where the kernel edits the line, and where to type.
+func teed(t *testing.T) (s *screen, keys *os.File) {
+	keyboard, keys := pseudoTerminal(t)
 	s, restore := newScreen(keyboard, io.Discard)
 	t.Cleanup(restore)
 	return s, keys
@@ -63,4 +74,22 @@ func TestACutLineOfWhichMuchIsRubbedOutIsNotSent(t *testing.T) {
 		return
 	}
 	pasteAndRubOut(t, 500)
+}
+
+func TestTheRestOfAPasteIsNotLeftForTheShell(t *testing.T) {
+	t.Parallel()
+	keyboard, keys := pseudoTerminal(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	client := source.New(t.TempDir(), r.Network)
+	codename := lanternpost.NewCodename()
+	must.Succeed(t, client.Enter(t.Context(), source.Entrance{Address: r.Address, Codename: codename}))
+	client.Lock()
+
+	must.Get(keys.WriteString(string(codename) + "\n" + strings.Repeat("x", safePlainLine+1) + "\nI am Ada\n"))(t)
+	if err := Run(t.Context(), client, keyboard, io.Discard, Options{}); !errors.Is(err, errLineCut) {
+		t.Fatalf("got %v", err)
+	}
+	testnet.Eventually(t, "the terminal to hold nothing", func() bool {
+		return must.Get(unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCINQ))(t) == 0
+	})
 }
