@@ -127,6 +127,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [fourth-look](fourth-look.md): folding, packing, salvage and the backup, read together. A salvage could cost a sound conversation, and a failed backup the last good one.
 - [fifth-look](fifth-look.md): the mends, read and run by someone who wrote none. `End` could wait for good, one bad bit in 3,000 killed a node, and three reproductions had stopped testing.
 - [sixth-look](sixth-look.md): the work after 2100203, read by someone who wrote none. Formats had changed with no new version; and a verdict on each test that was made gentler.
+- [seventh-look](seventh-look.md): testers on the real programs, and then on each fix. The records found few of their bugs; what the fixes cost.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring
@@ -169,6 +170,9 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
 - [078](bug-078-a-clash-after-a-restore.md): the record's judge called a text never sent, which an editor had sent.
 - [079](bug-079-a-row-missing-from-a-shelf.md): a quiet session's blocks did not reach every shelf.
+- [090](bug-090-slow-answers-read-as-none.md): nodes that answered slowly never started.
+- [091](bug-091-a-race-in-a-proxys-dial.md): a dial through a SOCKS proxy that was given up raced with itself.
+- [092](bug-092-a-screen-just-before-its-reconnection.md): the record's judge took a new session's screen for the old one's.
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
@@ -196,21 +200,50 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [125](bug-125-acknowledged-from-memory.md): a session with no `Dir` acknowledged bytes that were only in its memory.
 - [126](bug-126-root-overwritten.md): `wick key certify` took the root out of its other copy.
 - [127](bug-127-two-damaged-disks.md): with two damaged disks, the advice led to the one that was behind.
+- [128](bug-128-deleted-from-an-earlier-page.md): a page of earlier messages deleted a tip that it had not shown.
 - [130](bug-130-unknown-before-its-line.md): a codename was called unknown while its beginning waited for its line.
 - [131](bug-131-a-part-under-two-keys.md): a part that was put under two keys.
 - [136](bug-136-moving-back.md): a move back to the old bucket deleted what the new one had lost.
 - [140](bug-140-a-page-read-only-once.md): salvage dropped, in silence, a record that it could read only once.
 - [141](bug-141-a-salvage-with-a-revoked-key.md): `salvage` took a revoked key for the right one.
+- [142](bug-142-a-salvaged-copy-shared-parts.md): deleting a copy that a salvage had listed destroyed the conversation's document.
+- [143](bug-143-an-earlier-session-kept-its-id.md): a salvage left an earlier session hidden under its conversation's ID.
+- [144](bug-144-a-frozen-session-was-purged.md): after a salvage, the only key to a conversation's history was purged.
+- [145](bug-145-a-session-in-a-vault-and-out.md): one lost sector had a packed conversation hidden, and then overwritten.
 - [146](bug-146-an-earlier-session-comes-back.md): a salvage brought back a session that a return had taken over from.
+- [147](bug-147-half-of-a-split.md): a salvage left sessions in two vaults, and what was deleted later came back.
 - [151](bug-151-a-server-that-closed-early.md): `wick-connect` exited with 0 though its upload had been ignored.
 - [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
+- [157](bug-157-refused-bytes-counted-as-saved.md): `Delivery` said "saved", and `End` gave nil, for bytes that never arrived.
+- [158](bug-158-making-room-dropped-saved-bytes.md): `OpenStream`'s making room dropped bytes that `WaitSaved` had confirmed.
+- [159](bug-159-connections-dropped-at-the-interrupt.md): `wick-connect` exited with 0 after dropping connections that it had not yet taken.
+- [160](bug-160-a-paste-cut-by-the-kernel.md): `chat | tee` sent the first 4,095 bytes of a pasted line, and called it saved.
+- [161](bug-161-voiding-erased-what-had-not-arrived.md): voiding erased messages that had not arrived, with no warning.
+- [162](bug-162-going-back-failed-a-crowded-session.md): going back to the earlier program failed a session that had many streams, for good.
 - [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
+- [166](bug-166-erasing-broke-a-claim.md): erasing let a second copy of the program past the first one's claim.
+- [170](bug-170-back-moved-the-ticks.md): going back moved the inbox's ticks onto other conversations.
+- [171](bug-171-a-cell-retired-with-unread-bytes.md): a cell was retired with bytes that its service had yet to read.
+- [172](bug-172-a-last-commit-taken-for-torn.md): damage to a source's last commit dropped it in silence.
+- [173](bug-173-a-swap-made-twice.md): a swap was made twice, and a deleted entry came back.
+- [174](bug-174-a-late-copy-of-a-call.md): a late copy of a call undid a later change.
+- [175](bug-175-a-change-that-was-given-up-undid-a-later-one.md): a change that was given up undid a later one.
+- [176](bug-176-a-change-that-was-given-up-at-another-desk.md): a change that was given up can undo a later one that is made through another desk.
 - [180](bug-180-a-second-try-let-the-claim-go.md): a second try at beginning let another copy of the program into the folder.
 - [181](bug-181-two-copies-held-one-claim.md): two copies of the program could both hold the claim on a folder.
+- [182](bug-182-a-row-deleted-another-conversation.md): deleting a row took another conversation under its codename.
+- [183](bug-183-a-restored-row-stands-for-another.md): a row that a restore brought back stands for another conversation (open).
+- [185](bug-185-a-move-deleted-the-only-copy.md): a move deleted the only copy of a document.
+- [186](bug-186-an-incomplete-backup-was-called-damaged.md): a backup that lacked a cell was called damaged.
+- [187](bug-187-an-incomplete-backup-replaced-a-fuller-one.md): a backup that lacked a cell replaced one that had it.
+- [188](bug-188-a-cell-took-another-cells-bucket.md): a cell took another cell's bucket for its own.
+- [189](bug-189-a-cell-deleted-by-an-old-keep-days.md): a further cell went on deleting by the old `keep_days`.
 - [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
 - [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md): the live desks accepted a reserved bucket that a rehearsal had used.
 - [192](bug-192-a-restored-desk-named-the-earlier-cluster.md): a restored desk passed for the one that had had its folder.
+- [193](bug-193-a-restarted-desk-forgot-the-longer-keep-days.md): a restarted desk forgot another cell's longer `keep_days`.
 - [195](bug-195-a-rehearsal-that-moves-before-it-starts.md): a rehearsal that had yet to start could move the live bucket away.
+- [196](bug-196-a-cell-emptied-during-a-restore.md): a restore succeeded, and left a cell without some of its documents.
 - [201](bug-201-status-of-a-starting-node.md): `wick cluster status` succeeded for a node with no data.
 - [202](bug-202-saved-after-a-restore.md): after a restore, what was lost was shown as saved.
 - [203](bug-203-not-sent-and-sent.md): the page said that a document was not sent, and sent it.
@@ -228,15 +261,52 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [215](bug-215-flood-exempts-itself.md): a flood exempted itself from "All that match".
 - [216](bug-216-a-reply-twice-or-merged.md): with no history, a reply showed twice, or two as one.
 - [216](bug-216-old-copies-of-a-session.md): old copies of a session.
+- [217](bug-217-marked-read-unseen.md): *Mark read* cleared a tip that had never been shown.
+- [218](bug-218-search-missed-pasted-words.md): a search missed words that were there, and names were garbled.
+- [219](bug-219-one-document-declined.md): a source was told that no more documents are taken, when one had been deleted.
+- [220](bug-220-a-second-beginning-while-a-cell-is-lost.md): a second beginning, made while a cell is lost, keeps the codename (open).
+- [221](bug-221-healthy-with-the-last-hop-cut.md): a desk that the last layer could not reach said that all was well.
+- [222](bug-222-network-status-and-the-last-hop.md): `wick network status` does not see the last hop.
+- [223](bug-223-status-green-with-no-path.md): the status said "serving" while the mix network had no path.
+- [226](bug-226-powers-and-inner-quotes.md): `m2` no longer found "m²", and a phrase with curly quotes in it fell apart.
+- [227](bug-227-a-page-erased-from-outside.md): the page's program exited with 0 after another program had erased a document that was under way.
+- [230](bug-230-a-sound-bucket-blamed.md): a sound bucket was said to give back other bytes.
 - [232](bug-232-the-lab-read-too-little.md): the lab called tips lost that it had not looked for.
+- [233](bug-233-two-replies-in-one-second.md): with no history, two replies of the same words and second showed as one.
+- [234](bug-234-a-restore-displaces-a-live-conversation.md): restoring one cell ended a live conversation in another.
+- [235](bug-235-a-sound-bucket-blamed-for-a-document.md): a sound bucket was blamed for a document that two desks had put.
 - [236](bug-236-quiet-source-not-told.md): a quiet source was not told that a restore had lost its session.
+- [237](bug-237-a-reply-twice-after-a-late-choice.md): a reply showed twice if the history was withheld only after a backup.
+- [240](bug-240-a-deleted-one-took-the-codename.md): a deleted conversation that a salvage brought back took the codename from a new one.
+- [241](bug-241-a-late-check-shut-an-editor-out.md): after a salvage, a sound conversation was held to its earlier copy's restriction.
+- [251](bug-251-keys-out-of-order.md): `KeysAfter` skipped a key when one table's name began another's.
+- [252](bug-252-a-restart-ended-wick-connect.md): a restart of `serve` failed the whole session, and `wick-connect` exited.
+- [253](bug-253-another-tabs-draft.md): another tab's draft was sent in place of a document's message.
 - [255](bug-255-read-called-it-saved.md): a folder that was only read showed messages in flight as saved.
+- [258](bug-258-a-check-by-root.md): a check by root had the desk call its folder failed.
+- [259](bug-259-a-backup-refused-its-own-disk.md): a backup refused a disk of its own.
+- [260](bug-260-a-restore-was-silent-on-a-loss.md): a restore did not name what a cell that it left alone had lost.
+- [261](bug-261-an-old-folder-founded-an-empty-cluster.md): an old copy of the operator's folder made an empty cluster in a lost one's place.
+- [262](bug-262-a-check-gave-the-probes-to-root.md): a check gave the desk's probes to root.
+- [263](bug-263-an-old-folder-gave-empty-desks-a-vote.md): an old copy of the operator's folder gave two empty desks a vote.
 - [265](bug-265-replies-an-old-source-drops.md): a source's program from 2100203 was sent replies that it drops.
 - [266](bug-266-cell-not-found.md): a cell that was listed could not be found.
+- [270](bug-270-a-page-without-its-news.md): a page that lacked its news was answered as a success.
+- [271](bug-271-an-answer-cut-in-silence.md): `wick-connect` exited with 0 after cutting an answer.
+- [272](bug-272-another-document-made-up-for-one.md): another document made up for one that had failed.
+- [273](bug-273-erased-with-a-tip-unsent.md): `chat` exited with 0 after erasing a tip that had not left.
+- [274](bug-274-healthy-with-no-path.md): `/healthz` was green with no path left.
 - [275](bug-275-lost-and-hidden.md): what a restore had lost left the screen, untold.
+- [276](bug-276-an-empty-node-in-an-older-cluster.md): an empty node that joined a cluster of a retired level called its sound disk damaged.
+- [277](bug-277-status-green-with-no-view.md): the status said "serving" of nodes that could serve no source.
+- [278](bug-278-a-late-copy-of-a-method.md): a request between cells that is not to a session can be served late.
+- [279](bug-279-a-swap-that-was-given-up-seen-from-another-node.md): another node cannot tell what came of a swap that was given up.
 - [280](bug-280-a-cancelled-copy.md): a cancelled copy made up for a lost document.
 - [281](bug-281-a-cancelled-document-called-undelivered.md): a document that its source had cancelled was also called undelivered.
+- [282](bug-282-a-script-told-to-start-again.md): a script that a slow link stopped was told only to start again, and so sent its tip twice.
 - [290](bug-290-an-earlier-copy-is-listed.md): a salvage can list an earlier copy of a voided conversation.
+- [291](bug-291-a-view-that-a-reconnection-overtook.md): a source's screen could be empty for a moment, as a reconnection ended.
+- [295](bug-295-the-rest-of-a-paste-went-to-the-shell.md): `chat | tee` left the rest of a paste for the shell.
 - [301](bug-301-report-of-a-new-stream.md): nine bytes from anyone panic a node.
 - [302](bug-302-unfinished-handshake-message.md): a link could make a gateway hold 700 KiB.
 - [303](bug-303-mute-session-swells-its-owners.md): one session that no editor can see swelled each of its owners.
@@ -260,11 +330,26 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [320, in part](bug-320-out-of-the-margin.md): the newsroom's words could leave the terminal's margin.
 - [320](bug-320-root-by-a-link.md): a root that was named by a link was copied off its stick.
 - [321](bug-321-strangers-half-hour.md): a stranger's half-hour (open).
+- [322](bug-322-a-stolen-identity-certified-again.md): after a revocation, `init` certified a stolen identity again.
+- [323](bug-323-a-retired-cells-desk-stayed-certified.md): the manual kept a stolen desk of a retired cell certified.
 - [330](bug-330-upload-under-a-stolen-key.md): the rest of an upload stayed under a stolen key.
+- [331](bug-331-scraps-were-shown-to-all.md): a salvage showed scraps of a restricted conversation to every editor.
+- [332](bug-332-a-copy-took-other-editors.md): after a salvage, a conversation was given to editors whom it had shut out.
+- [333](bug-333-a-place-came-back-too.md): a deleted conversation's document was shown to all, if its place came back too.
 - [341](bug-341-a-start-on-a-full-disk.md): a node that started on a full disk crashed in a loop.
+- [345](bug-345-charters-of-a-made-up-service.md): one lying authority could flood every source with editions.
+- [350](bug-350-a-peer-that-acknowledges-nothing.md): a peer that acknowledged nothing made each of its packets dear.
 - [360](bug-360-a-thief-retires-a-cell.md): with no charter elected, a thief's report could retire a cell.
+- [361](bug-361-signed-out-and-still-signed-in.md): a browser was told that it was signed out, and kept its sign-in and its drafts.
+- [370](bug-370-a-disk-that-failed-during-the-wait.md): a node panicked if its disk failed while it waited to start.
+- [371](bug-371-a-panic-as-etcd-opens.md): a disk's error as etcd opened its database was a panic.
+- [372](bug-372-one-code-in-two-cells.md): a code that two cells were given at once worked in both.
 - [375](bug-375-searches-without-words.md): the audit log lacked the words of any search of several pages.
+- [376](bug-376-a-retired-cells-tenancy.md): a new cell with a retired one's number deleted nothing from the bucket.
+- [377](bug-377-what-a-killed-backup-left.md): what a killed backup left stayed for good.
+- [378](bug-378-a-list-from-before-a-revocation.md): the root kept a stolen identity that its spare had revoked.
 - [395](bug-395-a-page-that-cannot-be-read.md): a search's words showed while its restricted page could not be read.
+- [396](bug-396-a-copy-of-a-backups-folder.md): a restore from a copy of a backup's folder brought back parts that had been deleted.
 - [401](bug-401-flapping-relay.md): one flapping relay kept a dry intake dry.
 - [402](bug-402-credentials-used-up.md): a source used up its credentials.
 - [403](bug-403-dead-relays-in-the-view.md): dead relays that stay in the view stall replies.
@@ -284,14 +369,32 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [417](bug-417-manuals-procedures.md): four of the manual's procedures ended badly.
 - [418](bug-418-returns-swell-a-head.md): returns swelled a head.
 - [419, in part](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
+- [419, in part](bug-419-an-upload-behind-supplies.md): a simulated upload stalled for three hours.
 - [420](bug-420-welcome-on-dead-blocks.md): an opening was welcomed on dead blocks.
+- [421](bug-421-no-reminder-and-no-word.md): a desk that started with most authorities down sent no reminder, and did not say so.
+- [426](bug-426-two-of-three-wait-for-the-third.md): two sound nodes of three wait for the third.
+- [427](bug-427-a-new-cell-could-not-be-installed.md): a new cell could not be installed as the manual says.
 - [431](bug-431-a-retired-cell-waited-for.md): a retired cell could be waited for without end.
+- [432](bug-432-blank-return-and-a-slow-cell.md): a return to a blank conversation never got past a slow cell.
+- [435](bug-435-a-slow-call-begun-again-for-ever.md): a call to a slow cell was begun again for ever.
+- [436](bug-436-a-long-answer-begun-again-for-ever.md): a call with a long answer was begun again for ever.
+- [440](bug-440-a-salvage-brought-back-an-opening.md): after a salvage, a listed conversation could not be opened.
 - [446](bug-446-a-crowd-fills-the-porch.md): a crowd of idle connections kept every newcomer out.
 - [461](bug-461-seat-in-a-shard-handed-over.md): a seat that a shard's heir gave could be given again.
 - [465](bug-465-purged-and-still-listed.md): purged conversations were still listed after a half-hour's attack.
+- [466](bug-466-a-held-source-and-dead-links.md): a source that moved to a faster connection was still told that it was too slow.
+- [470](bug-470-install-sent-on-what-had-stopped-a-node.md): `install.sh` gave the next desk what had just stopped the first.
+- [471](bug-471-a-second-install-sent-it-on.md): run again, `install.sh` gave the next desk what had stopped the first.
+- [472](bug-472-a-renewal-left-no-handshake-key-in-common.md): a renewal left old and new desks with no handshake key in common.
 - [476](bug-476-patient-for-ever.md): a quiet source was not told that a restore had lost its session.
 - [495](bug-495-a-reserved-tenancy.md): a restore could lock a cell that it left alone out of the bucket.
 - [501](bug-501-round-the-proxy.md): on Windows, a certificate went round the proxy.
 - [502](bug-502-constant-ignored.md): `chat --constant` was ignored for a conversation in the folder.
+- [503](bug-503-the-beat-of-constant-pacing.md): a service found a `constant` source by its beat.
 - [503 to 506](bug-503-to-506-where-a-source-is.md): four ways to learn where a source is, still open.
+- [504](bug-504-shaking-a-constant-clock.md): a newsroom could shake a `constant` source's clock, or make it hang up.
+- [505](bug-505-pinging.md): pinging finds a source on the default pacing.
+- [506](bug-506-a-sources-gateways.md): a service could name a source's gateways.
 - [507](bug-507-a-return-forgot-the-proxy.md): a return on another computer forgot the proxy.
+- [510](bug-510-a-tale-for-one-gateway.md): one authority could give each gateway a view of its own, for good.
+- [515](bug-515-padding-before-consent.md): a `constant` source loaded a slow link while it waited for consent.

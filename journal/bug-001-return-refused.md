@@ -12,3 +12,5 @@
 
 **Its test can still run out of time on a starved machine.** It did so twice under the race detector, at loads of 97 and 240 on 32 cores. In the slowest of 40 further runs, 52 s of 68 went on the proof of work:
 45 million hashes where 8 million is the mean, at 1.2 µs each. It was let in 3.5 s later. That is a lottery, and no stall, so neither the test nor the system was changed.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

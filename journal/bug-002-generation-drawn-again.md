@@ -9,3 +9,5 @@
 **The test.** `TestARestartThatDrawsTheListedGenerationIsUsableWithNoAuthority`, `TestANodeDrawsAgainIfTheGatewaysWillNotHaveItsGeneration`.
 
 **The cost.** A node that the gateways will not have makes new keys every 30 s of an outage.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

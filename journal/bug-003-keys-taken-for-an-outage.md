@@ -9,3 +9,5 @@
 **The test.** `TestTheTimeThatKeysTakeToMakeIsNoOutage`. The old test then passed 50 runs of 50 under the race detector, at a load of 50 to 130.
 
 **The cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

@@ -9,3 +9,5 @@
 **The test.** `TestAnAuthorityThatMissedARevocationGivesNoViewWithoutIt`. The old test then passed 40 runs of 40 under the race detector, at a load of 50 to 130.
 
 **The cost.** An authority that can hear no other, or differs from the only other on a retirement, speaks 10 s late. If it then lacks a charter, the service waits: see 310.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

@@ -10,3 +10,5 @@ So each knock that a storm lost cost two changes, where in real use it costs 45 
 **The test** is the check itself: seed 1031 now has 88 changes (one run). `TestPatchesStillFit` keeps the edit applying, and the plant `rekey-never` shows that the limit still bites.
 
 **The cost.** None to the system.
+
+**Found by** the outside review of 2100203, where it looked at faults.

@@ -35,3 +35,5 @@ With the late intake's fault alone, chat stood still for 23 and 24 s in two runs
 At first the judge took either count after a page with unavailable entries, and so could not have seen 211 come back. The record now keeps which entries such a page showed, and the judge wants the one count that follows: `TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem`.
 
 **What the check still excuses** is listed in [the check's guide](../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.
+
+**Found by** the outside review of 2100203, where it looked at faults and the project's own admissions.

@@ -10,3 +10,5 @@ With that test's loss, 14 closes of 48 took over a second, and the slowest 4.1 s
 **Test.** `TestAnEndThatLacksOnlyTheServicesWordWaitsLonger`.
 
 **Cost.** With the service out of reach, an interrupt can take a minute longer. A second one still kills.
+
+**Found by** the project's own tests, run as a whole.

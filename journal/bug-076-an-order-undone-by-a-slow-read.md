@@ -10,3 +10,5 @@ An order to open could be undone in the same way.
 **Test.** `TestASlowReadOfTheLedgerUndoesNoOrder`.
 
 **Cost.** None.
+
+**Found by** the project's own tests, run as a whole.

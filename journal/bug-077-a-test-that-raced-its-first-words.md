@@ -6,3 +6,5 @@
 so the second hello could arrive first. With the message left out, it is the first session that fails and the second that goes on, as documented.
 
 **Fix.** The test waits until the newsroom has the message. Its assertions are the same.
+
+**Found by** the project's own tests, run as a whole.

@@ -13,3 +13,5 @@ P30 is stricter for it, since any earlier wipe used to excuse an accepted clash.
 **What failed.** 0075812 let that text pass after any earlier wipe, in any number of copies. The record then held, but a clash that was wrongly accepted long after a restore would have passed too. It was taken back.
 
 **Read by another.** Whatever the new rule for P30 lets through, the old one did too. P27 and P28 let through only that text, from an editor, once for each id that the rule frees.
+
+**Found by** the record, in the run named here.

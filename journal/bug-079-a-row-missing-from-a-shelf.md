@@ -13,3 +13,5 @@ It did not fail again in 306 runs alone. But in one of the 39 that printed their
 **Tests.** `TestAChangeThatComesBeforeANodeRunsHidesNoEarlierOne` and `TestANodeCatchesUpThoughItsFirstCallsFail` both fail without it. The first test is as it was, and its mark is off.
 
 **Cost.** None measured. A change that a running node misses is still fetched only when its session is loaded there.
+
+**Found by** the project's own tests, run as a whole.

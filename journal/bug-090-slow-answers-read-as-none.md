@@ -9,3 +9,5 @@
 **Test.** `TestAClusterStartsThoughEveryAnswerIsSlow` fails without it. The five tests were not run again at that load.
 
 **Cost.** After a long wait for a node that takes calls and answers none, a start can come up to seven seconds later.
+
+**Found by** the project's own tests, run as a whole.

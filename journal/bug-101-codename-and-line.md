@@ -23,3 +23,5 @@ which the store marks in the watch when it is asked to. That writes nothing. Tes
 TestAWatchHasCaughtUpOnlyOnceItHasToldAllThatWasSaved has the waiting itself. A node that is over 4 s behind answers that it cannot tell, and is asked again.
 
 **Run again.** `scenarios/extra/forgotten-opening.toml` exited 0 on seeds 11 to 15, once each.
+
+**Found by** the outside review of 2100203, where it looked at the line, faults and the newsroom.

@@ -45,3 +45,5 @@ Its cell cannot tell it from a twin: in both cases it has had one hello and noth
 
 **Not built.** Every silent source could confirm that it had heard its hello saved, and then not be held up. That takes a new frame at each beginning, and a source
 can still be stopped between that and noting that it has begun.
+
+**Found by** the outside review of 2100203, where it looked at faults, the promises and the project's own admissions.

@@ -30,3 +30,5 @@ That costs each node a small synced write a second, a pass through the spool bef
 A cell with one node down, one far behind, and a third that has no sum waits for the first, or for a salvage.
 
 **Limit**, by reading. A record enters the sum up to a second after it is written, so one that is wrong by then is summed as it is, until the next proof. After a crash that second is held against the log, unless it changed the members.
+
+**Found by** the outside review of 2100203, where it looked at the store.

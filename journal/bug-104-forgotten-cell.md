@@ -14,3 +14,5 @@ It fails if that has a cell which it lacks, and which is not known to be retired
 **What failed.** Comparing clusters by their names alone: `create` gives the same name to an empty cluster at the same addresses. That one is told by having no value in common.
 
 **Attacked.** At first it also had to have fewer values. So once a cluster that was created by mistake had outgrown the lost one, its backup replaced that one's. `TestNoBackupDestroysOneThatMayHoldMore` has that case now.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools.

@@ -11,3 +11,5 @@
 **The cost.** One more file to delete.
 
 **Attacked.** The first case, with a disk that reads mostly as zeros, was run again, and the earlier backup was kept.
+
+**Found by** the outside review of 2100203, where it looked at the store.

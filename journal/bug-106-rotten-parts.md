@@ -11,3 +11,5 @@ While parts are lost, the last spool from before is kept as `spool.backup.before
 **The tests** are `TestAMoveReplacesWhatAnEarlierRunCopiedBadly`, `TestMendingAnArchiveNamesWhatTheDesksNeedAndTheBackupLacks` and `TestTheLastBackupBeforeALossIsKeptUntilOneIsWholeAgain`.
 
 **The cost.** The desks are stopped for as long as it takes to read the whole archive. A mend needs room for one backup of the spool.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom, the store and the project's own admissions.

@@ -12,3 +12,5 @@ So a part counts only if the copy began after it was there. A move that fails op
 **The cost.** Each part that goes to a bucket takes one more read of the spool and two small reads of the bucket. That was not timed.
 
 **Attacked.** `TestAMoveThatIsCutShortAnywhereCanBeRunAgain` stops a move before each of its requests in turn. The two archives were never both open, and a second run always finished it.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and the project's own admissions.

@@ -21,3 +21,5 @@ A read of the mark that failed also made every later read of history wait for an
 A second attack found [195](bug-195-a-rehearsal-that-moves-before-it-starts.md) and [495](bug-495-a-reserved-tenancy.md).
 
 **What is left.** A rehearsal on the live bucket leaves there the parts that it adds. An archive of an earlier release has no tenancy, so it is guarded from `lanternpost-desk restore`, and not from a copy that is restored in another way, until its own desks have been upgraded.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and the project's own admissions.

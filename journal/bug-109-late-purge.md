@@ -9,3 +9,5 @@
 **Test.** `TestALatePurgeTakesWholeDaysOrNothing`.
 
 **Cost.** A flood from before yesterday is cleared by a search, or by whole days. A survey may have fewer than twelve slices.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom.

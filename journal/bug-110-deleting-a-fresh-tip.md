@@ -11,3 +11,5 @@
 **Cost.** A new call between nodes, `newsroom.delete-on/1`. A source that never stops writing must be marked as spam before it can be deleted from a page. The API's `DELETE` has no condition, as before.
 
 **Attacked.** With the handler put off, a deletion was rightly refused. But the same step then read a declined document's bytes as a second offer, and failed the session. `TestADeletionIsJudgedByAllThatWasAcknowledged` covers both. The editors' tests in a browser pass with the new form.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom.

@@ -9,3 +9,5 @@
 **Test.** `TestADocumentThatHasJustArrivedDoesNotExpire`, which covers the last byte and not the hour.
 
 **Cost.** A conversation rises in the inbox when its document is whole.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom.

@@ -12,3 +12,5 @@
 
 **Cost.** `End` also fails when the other application meant to close early, or when last words cross a close, as those of TLS can. A client that aborts a connection costs `wick-connect` its exit code of 0.
 The session's state has a version 3, which is written only when it has one of the two new flags. Streams that are used only through a `Tx` are not counted: their application sees the reset in their status.
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

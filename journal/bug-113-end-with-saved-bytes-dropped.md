@@ -10,3 +10,5 @@ reset or closed a stream with bytes unread, as `wick serve` does when its server
 **Tests.** `TestAnAbortTakesBackACloseThatIsNotAgreed`, `TestEndFailsIfTheServiceResetsAStreamThatItHasSavedAndNotRead`.
 
 **Cost.** A service behind `Accept` that closes a stream without reading all of it has its source's `End` fail.
+
+**Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.

@@ -17,3 +17,5 @@ Last, `wick-connect` reset its stream once the session had closed, and that coul
 Now the last bytes that a stream holds are released only when the queue is empty: `TestAnUploadIsNotReadWhileItIsInTheQueueOfASocket`, `TestAResetEndsTheWaitForAServerThatDoesNotRead`.
 While more wait behind them nothing is held up. Otherwise the next bytes can wait for one delayed acknowledgement of TCP. Only Linux shows the queue.
 Plain HTTP ends with 0, before and after: `TestAnEndAfterOrdinaryRequestsSucceeds`. A server that closes early was [151](bug-151-a-server-that-closed-early.md).
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

@@ -15,3 +15,5 @@ A return into an empty folder that has taken such replies becomes the conversati
 
 **Attacked.** Four reconnections in a row were given up, each with a new "yes" and with a restart among them. And a reconnection was tried on a real disk with 0 to 96 kB free, where three of thirteen sizes made it fail.
 No reply or document was lost or doubled. What gave way was beside it: see 124 and 156.
+
+**Found by** the outside review of 2100203, where it looked at the source's side and the promises.

@@ -34,3 +34,5 @@ That costs a call, `newsroom.salvaged/1`, and after a salvage with losses a read
 
 **Limits.** A scrap of pages alone stays unlisted if any conversation that was returned to has folded those positions: it may be that one's copy, without its restriction. The note stands for it.
 A scrap that was left alone can be listed after a later salvage with losses, if its conversation has been deleted by then. A sound disk that was only behind the others names no loss, and gives no note, like a backup.
+
+**Found by** the outside review of 2100203, where it looked at the store, the newsroom and the project's own admissions.

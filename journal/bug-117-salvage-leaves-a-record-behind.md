@@ -13,3 +13,5 @@
 **Limits.** One lost entry stands for however many came last. If the session's own state is lost as well as the last head and page, the source is told, but editors see no gap.
 
 **Attacked.** A head that was behind, in a session whose state had gone, was mended only when an editor opened it, so its tip was in no list. After a restore, every session whose head says that it is open now takes a step: `TestATipIsListedThoughItsSessionIsOverAndItsHeadBehind`. A line that is behind is [146](bug-146-an-earlier-session-comes-back.md).
+
+**Found by** the outside review of 2100203, where it looked at the newsroom, the store and the project's own admissions.

@@ -9,3 +9,5 @@
 **Test.** `TestAHeadWithATotalBelowZeroCanStillBeRead`; and `TestASalvageThatLosesAHeadHarmsNothingSound` deletes such a document.
 
 **Cost.** A conversation that is made again may hold more than its quota of documents.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and security.

@@ -25,3 +25,5 @@ That costs a lone node two more syncs for each group of writes. One write after 
 
 **Attacked.** None of 181 power cuts under load had a sound log called damaged: see [120](bug-120-a-lone-nodes-bad-bit.md). One false alarm is left, by reading: a cut that loses only the sector with a frame's length, where that length is
 a power of two and the last thing in its sector. Those are also the bytes of one bad bit, so the node stops, and is salvaged.
+
+**Found by** the outside review of 2100203, where it looked at the store.

@@ -23,3 +23,5 @@ A node whose sum is gone as well, or that has not yet made its first, still has 
 Nor was one that grew to three nodes and shrank again, twice, and started with its old sum.
 
 The redoing was also given 25 rounds of random writes, with nested conditions, counts, one key several times in a write, and prefixes that end in `0xff`. Each round was read with the sum from before it. The 20 that had no compaction were done again, and none was called damaged.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

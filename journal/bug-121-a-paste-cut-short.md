@@ -9,3 +9,5 @@
 **The test.** `TestWhatIsPastedIsReadWholeOrCalledCut`, which fails without the fix. The first case, on a pseudo-terminal, now passes.
 
 **The cost.** A line holds 4,095 characters, where a message may hold 40,000 bytes. A `␉` that is pasted goes as a tab. Other control characters are still taken for keys.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

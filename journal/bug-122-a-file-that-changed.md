@@ -9,3 +9,5 @@
 **The test.** `TestAFileThatHasChangedSinceItsCheckIsNotRead`, which fails without the fix. The first case now passes.
 
 **The cost.** The terminal reads each file once more.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

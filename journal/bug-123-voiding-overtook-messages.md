@@ -9,3 +9,5 @@
 **The tests.** `TestVoidingOvertakesNoMessage` and `TestNoMessageIsTakenBehindAVoiding`. The first case now passes.
 
 **The cost.** Voiding waits for every message. A first form of the test, with 520 messages, passed without the fix: the few that were overtaken still arrived in time.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -15,3 +15,5 @@ Unlocking swept the subfolder of another copy's reconnection. And two copies cou
 Now a copy claims the folder while it opens, begins or replaces the conversation (`source/claim.go`), and reads the settings again once it has. Another waits 10 s, and is then refused.
 Erasing waits for nobody, and settings that are saved behind it are removed again. The tests are in `copies_test.go`; the first three failed before.
 The claim on Windows compiles, and has never been run. A disk that has no locks keeps nobody out.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -12,3 +12,5 @@ The reports' `received` still stops repeats. To hold that back instead would hav
 **Cost.** The service's `WaitSaved` and `End` wait for such a source to read. The service learns that the source has no folder. An earlier intake ignores the flag. The state is saved as version 3.
 
 **Attacked.** The second test passed with the asking taken out, since its source read at once. `TestAServiceDoesNotCloseBeforeADisklessSourceHasRead` has one that reads late, and loses its word of that. The code held.
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

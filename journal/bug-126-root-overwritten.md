@@ -9,3 +9,5 @@
 **The test** is `TestCertifyingDoesNotDestroyTheOtherCopyOfTheRoot`.
 
 **The cost.** A service that began the simple way must name a new file for its nodes.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools.

@@ -9,3 +9,5 @@
 **Test.** Five new cases of `TestDecide`.
 
 **Cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at the store.

@@ -7,3 +7,5 @@
 **Mend.** A part is tried under the document's older keys too. TestTheRestOfADocumentIsNotUnderAStolenKey failed without that.
 
 **Cost.** One failed decryption for each revocation during the upload, for each later part.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

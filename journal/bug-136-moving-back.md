@@ -9,3 +9,5 @@
 **The test** is `TestGoingBackToAnArchiveDeletesNothingThatItsSuccessorHasLost`.
 
 **The cost.** An archive that is moved back to keeps the parts that were deleted meanwhile.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -9,3 +9,5 @@
 **Test.** `TestARevokedKeyIsNotTakenForAGarbledCheck`.
 
 **Cost.** None.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

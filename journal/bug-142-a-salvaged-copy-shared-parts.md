@@ -13,3 +13,5 @@ The others keep their messages, give up those documents and that folded history,
 **Cost.** A call, `newsroom.disown/1`, and after such a salvage a reading of all heads and documents' records, whose names are held in memory meanwhile. Not measured.
 
 **Limits**, by reading. A head that is made afresh has lost its count of returns, so the earlier copy may be the one that keeps a document, as its own record has it. A deletion that comes before this check is not guarded.
+
+**Found by** a developer who was mending what is left of 116, by damaging a lone desk's database.

@@ -15,3 +15,5 @@
 **Cost.** That of 116's check of the lines.
 
 **Limits**, read and not run. Records with no head and no place stay in the spool, unseen. An earlier session that is back as live is hidden and not purged, since it cannot be told from a new conversation under the codename of one that is back. After a salvage with losses it is set apart: [143](bug-143-an-earlier-session-kept-its-id.md). If the line is behind and the earlier session is back without its head, which takes damage in two places, that session is still taken for the latest.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -10,3 +10,5 @@ The first write after such a close even succeeds.
 **Test.** `TestAnEndFailsIfTheServerClosedBeforeAnUploadCame`.
 
 **Cost.** Nothing tells a lost order from the last word of TLS that answers a server's close. So that too costs `wick-connect` its exit code of 0. No connection is cut for it.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -7,3 +7,5 @@
 **The fix.** Only an empty directory is removed.
 
 **The test** is `TestAReconnectionThatIsGivenUpLeavesTheLinkToItsFolder`, which fails without the fix. There is no cost.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -23,3 +23,5 @@ The samples are renamed, and the backup's is made afresh.
 **What was considered.** The head, the ledger and the chores could each be read in both forms. But old and new nodes could then still meet in one cell, where the last two rows apply, and only a level keeps them apart.
 
 **Attacked.** A spool that 2100203's own store had written was refused plainly, by a start and by a salvage, and no file of it changed.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -10,3 +10,5 @@ and so sweep each other's tips, as in [124](bug-124-a-second-copy.md). The share
 **Test.** `TestErasingLetsNoCopyPastAnothersClaim`, which failed without the fix.
 
 **Cost.** The empty folder stays until the other copy has finished, or for good if that is killed.
+
+**Found by** a tester of the fix for 181, by reading.

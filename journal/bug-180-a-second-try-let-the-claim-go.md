@@ -10,3 +10,5 @@ The folder that was made next was claimed by nobody.
 **Test.** `TestASecondTryAtBeginningKeepsOtherCopiesOut`. An attack on this fix found [181](bug-181-two-copies-held-one-claim.md).
 
 **Cost.** None.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** Erasing also removed the folder from under a claim: that is [166](bug-166-erasing-broke-a-claim.md).
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -16,3 +16,5 @@ They became a second conversation, to which the void codename led. Deleting that
 A first session that is back with its frozen head was bug 290.
 
 **Attacked**, by reading only. If the salvage had also lost the voided conversation's head, that might have no card yet when the stray was judged. The check now waits for the card of each head that it makes again.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

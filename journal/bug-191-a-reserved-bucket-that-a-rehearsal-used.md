@@ -10,3 +10,5 @@ If the live desks were then given that bucket by mistake, they accepted it, and 
 **The test** is a step of `TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives`, which fails without it.
 
 **The cost.** One more small read with each check of the mark, while there is a reservation.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -9,3 +9,5 @@
 **The test** is `TestARestoredDeskDoesNotPassForTheOneThatHadItsFolder`, which fails without it.
 
 **What is left**, read and not run. The restore cannot reach the folders of the cell's other desks. One of those that keeps its file speaks for the earlier cluster until it has served. The manual says to move each whole folder away.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -12,3 +12,5 @@ it took the mark off the live bucket, and told the operator to empty that.
 **The cost.** `move` must be run on a desk that has served.
 
 **Attacked.** The file could be an earlier cluster's: see [192](bug-192-a-restored-desk-named-the-earlier-cluster.md).
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

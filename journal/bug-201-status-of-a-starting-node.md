@@ -9,3 +9,5 @@
 **Tests.** `TestStatusFailsWhileAWipedNodeIsStillAskingToJoin`, which is the first case, and `TestANodeThatIsFarBehindDoesNotPassForServing`.
 
 **Cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at the promises.

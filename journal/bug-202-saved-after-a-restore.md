@@ -15,3 +15,5 @@ A session saves its era, which is part of version 3 of the source's folder.
 
 **Attacked.** If the session had ended before the restore, and the source reconnected before the gateways had the new era, nothing was doubted. The newsroom now gives its era itself, in `heard`.
 The test's second case no longer waits for the gateways: their authority never tells of the new era. `TestWithNoRestoreAWithheldHistoryIsNotDoubted` is the control. See also 275.
+
+**Found by** the outside review of 2100203, where it looked at the promises.

@@ -9,3 +9,5 @@
 **The test.** `TestSecondThoughtsHold`, which fails without the fix.
 
 **The cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -10,3 +10,5 @@ A choice that was not confirmed is an error too, and so is a pipe that is stoppe
 **The tests.** `TestNothingIsCalledSentThatHasNotArrived`, `TestStoppingWithSomethingUnsentIsAnError` and `TestAPipeIsToldWhatBecameOfAllThatItAskedFor`. The three first cases now pass.
 
 **The cost.** One document that was not taken makes every later run exit 1, until it is sent again.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

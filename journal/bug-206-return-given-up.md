@@ -22,3 +22,5 @@ TestAReturnThatWasGivenUpAMomentAgoEndsNoLiveSession, with the clocks a second a
 There is a new call, `newsroom.hail/1`, and a record, `id/hail`, that lasts while a return joins. Returns wait while their session's owner is a desk that lacks that call.
 
 **Not built.** Asking the open session instead would refuse a source that moves to a second device while the first still runs, which is promised to work.
+
+**Found by** the outside review of 2100203, where it looked at faults and the project's own admissions.

@@ -9,3 +9,5 @@
 **Test.** `TestParkedBytesCanBeReadWhileTheirChunkIsBeingWrittenAgain`. The first case, 32 streams that waited through a restart of a real node, failed before and passed after.
 
 **Cost.** Under 1 KiB of a stream stays in memory until its commit ends.
+
+**Found by** the outside review of 2100203, where it looked at the protocol and faults.

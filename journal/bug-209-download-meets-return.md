@@ -8,3 +8,5 @@
 TestADocumentThatAReturnHasTakenIsNotCalledDeleted failed without that.
 
 **Cost.** One more call, for a document that has no record.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and the promises.

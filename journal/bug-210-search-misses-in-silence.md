@@ -9,3 +9,5 @@
 **Test.** `TestALostSegmentHidesNoDocumentAndNoSearchPassesOverIt`, `TestASearchOfSeveralPagesSaysThatATipHasMoved`, `TestAWordIsFoundInEveryScriptWithoutSpaces`. The returning row has no test.
 
 **Cost.** While a conversation with a lost entry is in the view, searches that it does not match may say that they are incomplete. A search of several pages reads its first again. Each node makes its sketches again, once.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and the promises.

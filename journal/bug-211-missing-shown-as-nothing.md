@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 A new conversation is listed only once it has joined its line, which after a restart was once seen to take seconds. A list now says that it is incomplete while such a tip has waited for two seconds, or since before the node started. That cause was read, and not reproduced: `TestATipThatHasYetToJoinItsLineIsOverdueAfterARestart` tests the catalogue alone.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and the promises.

@@ -9,3 +9,5 @@
 **Test.** `TestAFollowerWhoseDatabaseIsAheadOfItsLogKeepsItsCopy`. The first case, which holds the log's lock and copies the disk ten times, failed before and passes now.
 
 **Cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at the store.

@@ -38,3 +38,5 @@ A lost cell is now forgotten by a command, `wick cluster forget` (TestACellThatI
 **What no register can do.** Cell 0 may be created afresh, or a cell restored from a backup that is older than another cell, while that other is off the roster. It then learns of it only once it has met a third.
 With no third, its disks and its views are exactly those of a service that never had the other cell.
 `TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster` is marked for that. By reading, the cell may also answer in the moment before it has met a third.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions and the line.

@@ -9,3 +9,5 @@
 **The test** is `TestInstallGoesNoFurtherThanAFault`.
 
 **The cost.** A desk that cannot be reached now stops the script before it has changed any machine. Name the others to go on without it.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools.

@@ -9,3 +9,5 @@
 **Test.** `TestAFloodThatVoidsItsCodenamesCanBeCleared`.
 
 **Cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom and security.

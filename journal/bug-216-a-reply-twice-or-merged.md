@@ -45,3 +45,5 @@ A second reader found one way to that case, which is now closed: [237](bug-237-a
 have to keep every session that a conversation has had, or number the replies, and either tells more than a withheld history should. By reading, a ninth session may show a reply twice if its time of day was blurred in between.
 
 **Found by,** for the cases across a restore, a tester of the fix for 216, by reading, and then on the real programs.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

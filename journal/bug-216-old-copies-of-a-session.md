@@ -33,3 +33,5 @@ A node that starts may wait 2 s for a frozen one, and fetches the whole shelf ag
 **Limits,** by reading. If most disks are put back while one node keeps running, that node vouches for the shelves.
 If a node is listed again before the others' deaths are noticed, sources do not see a whole restart, and refill by their probes. With no majority of the authorities that is the rule, so any node's restart
 then brings first aid: `TestTheStockIsMadeGoodThoughNoViewShowsTheWholeCellRestart`.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

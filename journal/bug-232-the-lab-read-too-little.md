@@ -13,3 +13,5 @@ Cut to 67 s with a drain of 1 s, the scenario showed the same in two runs of two
 **Run again.** After the mend the cut scenario kept every promise, and so did seed 9104 in full, at a load of about 80. Each ran once.
 
 **Test.** `TestASessionThatTheBoardHasNotHeardOfIsReadBack`, which fails without the mend.
+
+**Found by** the lab, in the run named here.

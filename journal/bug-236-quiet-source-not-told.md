@@ -14,3 +14,5 @@ and each puts off the next probe, so the knock after every fifth probe seldom co
 
 **Attacked.** In the simulator, with outages of 20 s to 40 minutes after the restore, with and without a restart of the source, all 192 sources were told.
 That took at most 108 s once the network was back, and 275 s if it lost packets. None of 30 whose sessions survived was left knocking.
+
+**Found by** the record, in the run named here.

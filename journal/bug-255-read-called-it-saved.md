@@ -9,3 +9,5 @@
 **The test.** `TestNothingIsCalledSentThatHasNotArrived`, which failed before the fix.
 
 **The cost.** None.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

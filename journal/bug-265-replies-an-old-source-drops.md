@@ -10,3 +10,5 @@ an unknown flag for malformed. Such a source would hear nothing while the servic
 **The cost.** Lanternpost's sources of 2100203 are turned away too, though a desk never sets those flags.
 
 **Attacked.** 2100203's own `lanternpost` was then run against today's nodes and desk, and said that it is too old. No session of version 2 can be left open, since its spool is refused ([165](bug-165-formats-changed-in-place.md)).
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

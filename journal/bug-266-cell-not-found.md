@@ -6,3 +6,5 @@ With cells 1 and then 0, neither was found, so an order to either would be answe
 **The fix.** The search goes through the list, as it did before. It costs nothing that could be measured in a list so short.
 
 **The test.** `TestACellIsFoundWhereverItIsInTheList`, which fails without the fix.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -9,3 +9,5 @@
 **Test.** `TestATipThatCouldNotBeShownStaysUnread`, which now wants that status and fails without the fix, and wants 200 for a refresh.
 
 **Cost.** A proxy that puts its own page in place of every 503 would hide such a conversation until the archive is back. The manual already has a load balancer pass TLS through.
+
+**Found by** the record's first judge.

@@ -11,3 +11,5 @@ And the exit code took an editor's reply of the same words, or a cancelled copy,
 **The tests** are in `lanternpost/source/reconnect_test.go`. All four failed before. Seed 8105 now passes.
 
 **The cost.** What is sent again under another name, or from another device, is still offered here.
+
+**Found by** the record, in the run named here.

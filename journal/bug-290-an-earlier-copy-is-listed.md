@@ -14,3 +14,5 @@ Any other may be a last copy, and goes live again, with a lost entry and a note.
 **Cost.** A call, `newsroom.thaw/1`.
 
 **Limit**, by reading. A copy that has no parts, and whose time of opening has been blurred, cannot be known for one. It is listed apart, with its note, and can be deleted with no harm.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

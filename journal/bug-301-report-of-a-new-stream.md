@@ -17,3 +17,5 @@ again from the store, after a pause that doubles up to 16 s. A source's applicat
 
 **Attacked.** A panic that is contained is only a warning, which the record did not look for, and which the check excused if its text named an outage. Both now count it:
 `TestAPanicThatWasContainedIsAFindingWhateverItSays`.
+
+**Found by** the outside review of 2100203, where it looked at security and the protocol.

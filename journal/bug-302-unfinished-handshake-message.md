@@ -9,3 +9,5 @@
 **The test.** `TestAStrangerCannotLeaveALongHandshakeMessageUnfinished`.
 
 **The cost.** None to an honest source. A hostile link that stops short of that limit still holds more than an honest one.
+
+**Found by** the outside review of 2100203, where it looked at security.

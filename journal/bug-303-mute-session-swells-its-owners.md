@@ -11,3 +11,5 @@
 The first case, run again on a real desk: the session holds nothing, and two starts took 324 and 333 MiB.
 
 **Cost.** A load still reads every chunk once.
+
+**Found by** the outside review of 2100203, where it looked at security.

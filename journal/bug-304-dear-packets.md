@@ -9,3 +9,5 @@
 **The test.** `TestACodeOfTinySymbolsIsNotDecoded`. `BenchmarkAPacketOfCrumbs` went from 1.69 ms to 0.48 on a busy machine.
 
 **The cost.** None to an honest source. The pressure machine still counts bytes and keys, and not the processor's time.
+
+**Found by** the outside review of 2100203, where it looked at security.

@@ -11,3 +11,5 @@
 **Cost.** During a flood, an editor who shares its address can lose a connection that has yet to show her sign-in. 1,024 handshakes at the peers' port can still hold 256 KiB each.
 
 **Attacked.** With many addresses, the rule turned on the newcomer: see [446](bug-446-a-crowd-fills-the-porch.md).
+
+**Found by** the outside review of 2100203, where it looked at security.

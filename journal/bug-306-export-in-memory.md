@@ -9,3 +9,5 @@
 **Test.** `TestAnExportTakesLittleMemory`.
 
 **Cost.** An export reads the history twice.
+
+**Found by** the outside review of 2100203, where it looked at security and the newsroom.

@@ -9,3 +9,5 @@
 **Test.** `TestASignInWithNoAccountIsRefused`.
 
 **Cost.** None.
+
+**Found by** the outside review of 2100203, where it looked at security.

@@ -11,3 +11,5 @@
 - The manual's commands went on after one had failed. They stop.
 
 **The cost.** A machine that served another newsroom, with more revocations, must have its `/etc/wick` removed first.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools.

@@ -14,3 +14,5 @@ The thief still knows the names, and so which parts are that conversation's, and
 
 **Attacked.** A part that was put twice now had two forms. If the copy from before the revocation landed late, or was the one in a backup, a verified document no longer opened (131).
 A part is now tried under the document's older keys too. TestTheRestOfADocumentIsNotUnderAStolenKey puts such a copy, and failed without that. A segment's number depends on its key, so segments cannot meet this.
+
+**Found by** the outside review of 2100203, where it looked at security.

@@ -20,3 +20,5 @@ We had feared that one authority and a service could then stop one gateway's sou
 **Its test.** `TestOneAuthorityUndoesNoRevocationWhenAnotherHasJustGoneDown`. One case of `TestOneAuthorityHoldsNoCharterBackAndBringsOnlyARevocationForward` had asked for the old rule, and now asks for this one.
 
 **Not changed.** A new card with no revocation still needs a majority, so the same two can keep that back for those 12 minutes. A card is not how a thief is shut out.
+
+**Found by** the outside review of 2100203, where it looked at security.

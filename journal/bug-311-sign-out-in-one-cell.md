@@ -12,3 +12,5 @@
 
 **Attacked.** By reading, against a request that is given up halfway, a cell that fails otherwise than by silence, and a retired cell: each is named, or accepts nobody.
 A sign-out at a cell that had never heard of the sign-in gave way: that is [361](bug-361-signed-out-and-still-signed-in.md).
+
+**Found by** the outside review of 2100203, where it looked at the promises and the project's own admissions.

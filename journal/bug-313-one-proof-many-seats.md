@@ -11,3 +11,5 @@
 **The cost.** A second key exchange for each opening, and an entry in memory for each priced one, for some minutes. An honest source whose opening is dropped before it has heard of it waits for the next challenge, a minute at most.
 
 **Attacked.** The test fails without either half of the fix.
+
+**Found by** the outside review of 2100203, where it looked at security.

@@ -10,3 +10,5 @@ And a call that the system refuses, as under a quota, says that the data may be 
 **Test.** `TestADiskWithNoInodesLeftIsNotCalledDamaged`. It needs root.
 
 **Cost.** The last 2,048 inodes are not given to sources.
+
+**Found by** the outside review of 2100203, where it looked at the store.

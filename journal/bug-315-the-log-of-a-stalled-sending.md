@@ -10,3 +10,5 @@ That covers a frozen process, a hung disk, a learner and a slow link alike.
 **Test.** `TestTheLeadersLogStaysBoundedWhileAFollowerStalls`. In the first case the leader now keeps 118 MiB, as much as the other follower.
 
 **Cost.** A follower cannot catch up for as long as more than that bound is written during each sending.
+
+**Found by** the outside review of 2100203, where it looked at the store.

@@ -13,3 +13,5 @@ The page then forgets the draft and any documents under review, and the terminal
 
 **Attacked.** A program with no tab open, and a terminal that waited for a yes or a no or for a reconnection, learnt only when next used. They now look each second:
 `TestErasingLocksAProgramThatHasNoTabOpen` and `TestErasingEndsATerminalThatWaitsForAnAnswer`. The wait for a reconnection has no test. See also 124 and 156.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -22,3 +22,5 @@ A cell that is down during a restore gets back all that it had at the backup (`T
 A backup's folder keeps what no spool of it ever needed, and what is deleted while it holds a second spool. The keys to all those are gone.
 
 **Attacked.** The last two fixes each gave way: [196](bug-196-a-cell-emptied-during-a-restore.md) and [396](bug-396-a-copy-of-a-backups-folder.md). That a spool which is kept outside the folder loses what was deleted since was seen too, and the manual now says so.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom, the store, the promises and the project's own admissions.

@@ -6,3 +6,5 @@ A row is now blanked as it is removed: `TestARemovedSessionLeavesNoTimeOnTheShel
 **The spool.** A damaged session's state outlived its records. That was mended in 3a7307e, and the case that first showed it passes.
 
 **Attacked.** A power cut could leave a free row unblanked, or rows that the index never had. A start now cuts off the second kind, and blanks the first as it runs: `TestAPowerCutLeavesNoTimeInARowThatNoSessionHas`.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom, the store, the promises and the project's own admissions.

@@ -35,3 +35,5 @@ A removal and a voiding that were confirmed while the bucket was down, as it sta
 **The record** no longer excuses these after every restore, but only if the archive was lost or down, or the choice had just been made. Its sources choose after the backup, and return after the restore.
 With the archive kept, the programs of 28f773c then broke P44 and P59 (seed 9105, `lone-restore`), and these did not.
 A second reader found that one cell's restore had come to excuse a choice in a cell that it left alone, and took that back: `TestARestoreExcusesNoChoiceInACellThatItLeavesAlone`.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

@@ -17,3 +17,5 @@ a search that was taken up later, and a bundle that was lost: [395](bug-395-a-pa
 
 **Cost.** A page of the log that has another editor's search of several pages reads the whole log, for five seconds at most. A node remembers what it found in each bundle for up to ten minutes.
 Where the log is too long for that, only the search's own editor sees its words. It was not timed. After a deletion the other pages' words are withheld, but still stored.
+
+**Found by** the outside review of 2100203, where it looked at security.

@@ -12,3 +12,5 @@
 
 **Attacked.** The width was that of the window at the start. It is now measured before each paragraph: `TestTheMarginFollowsTheWindow`.
 What is already on the screen when a window is narrowed is broken again by the terminal itself, which no program can prevent.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools and the source's side.

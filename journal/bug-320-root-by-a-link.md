@@ -7,3 +7,5 @@
 **The fix.** A key file is saved where its link leads.
 
 **The test** is `TestARootThatIsNamedByALinkStaysOnItsStick`. There is no cost.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools and the source's side.

@@ -10,3 +10,5 @@ That rests on the one figure above. No half-hour has been recorded since.
 **For the seats and the bucket no fix was tried.** To let newcomers displace strangers that talk would let a flood displace real sources too.
 
 **The tests,** both marked: `TestOneStrangerCannotKeepNewcomersOutOfASmallService`, and `TestASmallDeskKeepsWithinItsMemoryUnderAHalfHoursAttack` under `make known-bugs`. The bucket has none.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.

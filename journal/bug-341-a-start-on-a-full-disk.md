@@ -9,3 +9,5 @@
 **Test.** `TestANodeThatStartsOnAFullDiskWaitsForRoom`, on ext4. It needs root. Without the fix it ends with "cannot be repaired".
 
 **Cost.** A node with less room than that does not start, even if it could have made room by giving up its copy. One whose disk fills as it runs still ends once, with etcd's words.
+
+**Found by** the check.

@@ -11,3 +11,5 @@ and 90 ms with 64, which a stranger could get from a service that echoes.
 **Test.** `TestAPeerCannotMakeEachPacketDear`.
 
 **Cost.** With that many pieces under way, a small write may wait for a round trip.
+
+**Found by** the fuzzer.

@@ -10,3 +10,5 @@ By the same cause, signing out after a sign-in had run out left the drafts in th
 **Test.** `TestABrowserIsSignedOutByADeskThatDoesNotKnowItsSignIn`, which failed without the fix.
 
 **Cost.** None.
+
+**Found by** a tester of the fix for 311.

@@ -9,3 +9,5 @@
 **Test.** `TestALogThatCanNoLongerBeReadStopsAStartWithoutAPanic`, which panics without the fix.
 
 **Cost.** None.
+
+**Found by** the check, in the run named here.

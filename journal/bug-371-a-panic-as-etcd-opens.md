@@ -11,3 +11,5 @@
 **Cost.** None.
 
 The same run had a sound log called damaged. That was the new trial's fault: it cut a failing write short in the middle of a sector, as Linux does not, and such an end cannot be told from bits that have rotted to zero. It now cuts at a sector's end.
+
+**Found by** the check, in the run named here.

@@ -10,3 +10,5 @@ Cells that cannot reach each other still each take a code once, as [desk.md](../
 **Test.** `TestACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce`.
 
 **Cost.** With several cells, a sign-in asks the others once more.
+
+**Found by** the record, in the run named here.

@@ -10,3 +10,5 @@ An editor could also keep any search's words out of the log, by giving a cursor.
 **Test.** `TestEveryPageOfASearchLogsItsWordsUntilOneHasFoundWhatIsRestricted`.
 
 **Cost.** That of 319.
+
+**Found by** the record, in the run named here.

@@ -11,3 +11,5 @@
 **What failed.** Looking for a lost bundle's line among those near the search. That line has the time of the bundle's oldest event, which may be long before.
 
 **Cost.** While any bundle cannot be read, a search of several pages shows its words only to its own editor.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

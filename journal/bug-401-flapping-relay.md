@@ -9,3 +9,5 @@
 **Test.** `TestOneFlappingRelayDoesNotKeepADryIntakeDry`.
 
 **Cost.** An unanswered source goes on supplying and knocking through changes of view. While they come that often, `Status.Away` still stays false.
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

@@ -13,3 +13,5 @@ That still left a source with keys of a day to run out in the 22nd hour of an ou
 
 **Attacked,** with 401, by reading them for what they tell of a source's place. The new rules depend only on the view, which all sources share, on how many blocks were made, and on the service's own snapshots; none looks at a gateway.
 The service can bring either on by its silence, as it could a knock before. The short form of each attack in `internal/lab/attack` still holds, but none runs long enough to reach the ration.
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

@@ -13,3 +13,5 @@ and would do so here too. The service would then see which gateway each came fro
 most of them could then choose every source's relays at any time, which today takes two authorities. Nor would it find a relay that drops only some packets. It was not built.
 
 **Test.** `TestAReplyResumesThoughMostListedRelaysAreDead`, marked.
+
+**Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.

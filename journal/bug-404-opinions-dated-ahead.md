@@ -9,3 +9,5 @@
 **The test.** `TestAnAuthorityDatesItsOpinionsAfterOneFromAWrongClock`, with the file and without.
 
 **The cost.** A starting authority verifies one opinion for each node. Its dates stay ahead until the time has caught up.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools.

@@ -22,3 +22,5 @@ Seed 395288 of the ordeals passed before this change, and nobody has found out w
 
 **Attacked.** A node took a capacity of up to 4,096 in silence, its error offered that range, and `blocks_per_reply` was held against the setting and not against 192.
 It now warns, offers 4 to 192, and refuses such a reply: `TestAReplyCannotBeSetToTakeMoreBlocksThanAreEverHeld`.
+
+**Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.

@@ -10,3 +10,5 @@ To fill the slot after the flush, and send it after the commit, would have shown
 **Test.** `TestABusyApplicationDoesNotSilenceItsSource`.
 
 **Cost.** Such a source sends at most one packet for each save, made a slot before it leaves.
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

@@ -11,3 +11,5 @@
 **The cost.** A new format, with a version and a sample, and up to 60 more keys. It comes with level 3 of the spool, which refuses earlier ones. An opening still waits for one commit on the ledger; seats claimed in advance would spare it that.
 
 **Attacked.** A handover in mid-turn gave way: [461](bug-461-seat-in-a-shard-handed-over.md). After that, 16 sources came and went at five seats for 100 s, while a node was stopped and started 19 times. Of 219 sessions no more than five were open at once, no dial ran out of time, and the ledger ended at nothing. The lab's short `flood`, `budgets` and `siege` pass.
+
+**Found by** the outside review of 2100203, where it looked at faults.

@@ -13,3 +13,5 @@ Both were mended in 3a7307e: see [disks lie](disks-lie.md#a-disk-that-only-gives
 
 **Attacked.** The new words also hid from the check a node that gives its copy up for errors. A node that does so, since its disk takes a write and still cannot be read, now calls its data damaged, which fails any seed
 that has not flipped its bits: `TestANodeThatGivesUpACopyForItsErrorsCallsItDamaged`.
+
+**Found by** the outside review of 2100203, where it looked at faults.

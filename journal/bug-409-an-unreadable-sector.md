@@ -9,3 +9,5 @@
 **Test.** `TestABadSectorInTheDatabaseIsDamage`, under a record, a head and a free page. It needs root.
 
 **Cost.** A lone node with a bad sector under a free page must be salvaged, though it has lost nothing.
+
+**Found by** the outside review of 2100203, where it looked at the store.

@@ -11,3 +11,5 @@
 **Cost.** A release reads a later one's disk once before it refuses it, and still changes nothing.
 
 **Attacked.** The first form of the garbled check's fix gave way: see [141](bug-141-a-salvage-with-a-revoked-key.md).
+
+**Found by** the outside review of 2100203, where it looked at the store.

@@ -9,3 +9,5 @@
 **Test.** `TestACellThatIsDownIsNotNoNewsAndStopsNoSweep`.
 
 **Cost.** None. Redaction still waits for that cell, as documented.
+
+**Found by** the outside review of 2100203, where it looked at the newsroom.

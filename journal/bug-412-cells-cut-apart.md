@@ -13,3 +13,5 @@ The newsroom could have sent the source on sooner. But it would have to know tha
 
 **Attacked.** Nothing gave way. A return outwaits cells that are all slower than its first patience (TestAReturnOutwaitsCellsThatAreAllSlow), and a newsroom that keeps it moving
 does not make a `constant` source dial again (TestASilentNewsroomCannotMakeAConstantSourceDialAgain). A history that comes just as the return leaves was not acknowledged in four runs, so no withheld reply was lost with it.
+
+**Found by** the outside review of 2100203, where it looked at faults and the project's own admissions.

@@ -15,3 +15,5 @@ So a return that has done its work keeps its place in the queue for up to a minu
 **The cost.** A newcomer that would have got in after half a minute may be told to try again. A takeover starts the time again. With the seats full, a source that takes over 10 s to hear that its codename is unknown is failed instead.
 
 **Attacked.** Both tests of the pressure machine fail without their halves of the fix. `TestWhenAFullHouseRefuses` had lost its case of a paid return that is ignored, and has it again, after the longer wait. Seeds above 2017 had changed their shapes when four trials were added, and have their old ones back.
+
+**Found by** the outside review of 2100203, where it looked at faults.

@@ -9,3 +9,5 @@
 **Test.** `TestAStreamThatTheServiceOpenedIsResetByItsRestartToo`.
 
 **Cost.** What the service had written to such a stream, and not closed, is dropped by a restart, as on a stream that it accepted.
+
+**Found by** the outside review of 2100203, where it looked at the protocol.

@@ -10,3 +10,5 @@ Up to 100 parts that cannot be read are named like damaged ones, and the rest is
 **The tests** are `TestABackupLeavesTheSpoolRoomOnItsDisk` and `TestACopyOutlastsAnAnswerThatStallsOrFails`.
 
 **The cost.** A bucket that takes over a minute for one part cannot be copied. The desks could not use it either.
+
+**Found by** the outside review of 2100203, where it looked at the store and the newsroom.

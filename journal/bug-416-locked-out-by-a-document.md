@@ -15,3 +15,5 @@ With the smaller window Chromium still sent 81 kB a second, in one run with 10% 
 
 **What was tried.** Room for the log alone, 7 MB, did not mend the first case. Chromium gives back the room of a log's earlier forms only now and then: while 20 MB was being sent its storage went from 21 to 33 MB, and back.
 The way out was played there once, with the quota cut in mid-upload.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -8,3 +8,5 @@
 | A second cell never got its new key. | The manual did not say how. | It does, and `init --root` reminds of it. | `TestTheGuide` |
 
 **The cost.** Two seconds for each relay, gateway or authority that is restarted. A node that stops later than that is noticed only at the end.
+
+**Found by** the outside review of 2100203, where it looked at the operator's tools.

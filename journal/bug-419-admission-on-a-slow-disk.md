@@ -11,3 +11,5 @@ At 900 ms it was not, but then the cell committed nothing in 30 s either.
 **Test.** `TestANodeIsAdmittedThoughEveryWriteIsSlow`.
 
 **Cost.** After such tries, a node can wait for up to 40 s on a leader that has frozen, in place of 10.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions, the promises and the protocol.

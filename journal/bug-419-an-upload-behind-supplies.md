@@ -9,3 +9,5 @@
 **Test.** `TestSuppliesDoNotKeepAnUploadOut`.
 
 **Cost.** During an upload, a supply may wait one slot more.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions, the promises and the protocol.

@@ -9,3 +9,5 @@
 **Test.** TestAnOpeningIsNotWelcomedOnDeadBlocks. Without the mend three of its ten openings took 4 to 6 blocks and 40 to 45 s from the layer's return. With it each takes 2 blocks, and at most 19 s. It costs nothing.
 
 The scenario no longer tells the two apart: it passed once just before the mend, and once after it, with slowest openings of 45 and 46 s on a busy machine.
+
+**Found by** the outside review of 2100203, where it looked at the line.

@@ -4,3 +4,5 @@
 The cell then counted as open, and so was remembered as down once it left the roster.
 
 **Mend.** It stays retired until a node of that number works, or a new one is listed. TestARetiredCellStaysSoWhenItsReportsAreGone failed without that. It costs nothing.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

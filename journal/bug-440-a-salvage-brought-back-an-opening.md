@@ -9,3 +9,5 @@
 **Test.** `TestRecordsCanBeUsedThoughASalvageHasBroughtBackTheirSessionsOpening`. Neither sign showed in 51 more rounds.
 
 **Cost.** A read of each table for every opening that a node finds in the spool.
+
+**Found by** a developer who was mending what is left of 116, by damaging a lone desk's database.

@@ -9,3 +9,5 @@
 **Test.** `TestANewcomerIsServedThoughThePorchIsFullOfAddressesThatHoldLittle`.
 
 **Cost.** From 128 addresses on, or 64 at the peers' port, a flood can push out a newcomer, if it opens a whole porch of connections before that one has shown who it is.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

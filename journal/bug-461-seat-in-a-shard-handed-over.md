@@ -9,3 +9,5 @@
 **The test.** `TestASeatInAShardThatWasJustHandedOverIsCounted`.
 
 **The cost.** A handover may put openings off by one turn.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

@@ -22,3 +22,5 @@ After five minutes' outage the median is about 80 s, and was about 35 s with bot
 
 **Do the knocks show where a source is?** They take slots that there are anyway, and ask for no higher rate. A source that was unanswered for half an hour was above the quiet rate for 5 s, with the second rule or without, and sent 148 packets to the service without it.
 Constant pacing grants no other rate (read, not run). Each such packet does show the service a tick of that source's clock, as any does: see 503 in the README.
+
+**Found by** the record, in the run named here.

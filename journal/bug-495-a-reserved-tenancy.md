@@ -21,3 +21,5 @@ The tests are `TestAnOldVisitLocksNoCellOut` and `TestARehearsalLocksNoCellOutOf
 A bucket that has lost both, and that a restored cluster of the same cell has then used, has the very marks of a rehearsal's own bucket. The live desks refuse it until `take-over`, as 191 requires.
 
 **Attacked again,** on the real programs, with a rehearsal that deleted a conversation on a live bucket with no `mark-0`. The live desk kept every document and gave receipts. Its deletions waited for `take-over`, as `/healthz` said.
+
+**Found by** a developer, while making or attacking this round's fixes. Which of the two was not recorded.

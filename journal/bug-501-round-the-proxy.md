@@ -10,3 +10,5 @@
 Neither real Windows nor macOS was tried.
 
 **The cost.** One more module on those systems, whose roots age with the program. A root that an organisation has added no longer counts there.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -9,3 +9,5 @@
 **The test.** `TestAPipeIsToldWhatBecameOfAllThatItAskedFor`, which fails without the fix. The first case now passes.
 
 **The cost.** None. The pacing stays on for later visits, as it does after `/pacing`.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -25,3 +25,5 @@ The steady load is left, and belongs to [505](bug-505-pinging.md). The attacks b
 **A trap.** The gateway flushed a link whenever it read from it, so each piece going up would have ended the answer going down. It now only resumes what has been flushed, and the test sends a packet in mid-slot.
 
 **Not measured.** The pulls and last bytes, some 250 bytes, still keep the clock. A gateway writes only at its own ticks, of 20 ms, and no attack folds at that period.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

@@ -33,3 +33,5 @@ A newsroom can also invent a long history of the source's own messages in a retu
 
 The card's bytes are the same on every link of the network, so they single out no session. To count them against the padding, a gateway would leave a pull unanswered now and then.
 Which pull would differ from link to link, a watcher would see the gap, and the service would see a reply wait. That would single one out, so it was not done.
+
+**Found by** the outside review of 2100203, where it looked at the source's side.

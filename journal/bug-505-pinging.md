@@ -33,3 +33,5 @@ To allow for the distance would let slow links through, so the screen now says t
 
 **What it misses.** A shaper that lets 13 KB through at full speed, a link that is slow only on the way down, and a move to another link while a session is open. A gateway can also make a slow link look fast, by delaying the first three pings.
 A source who agrees is found as before: `TestPingingFindsNoDefaultSourceOnASlowLink`, which is marked.
+
+**Found by** the outside review of 2100203, where it looked at the source's side and the project's own admissions.

@@ -45,3 +45,5 @@ so it has whom to ask, as it had with the gateways. Nor can a source level its r
 
 Step 1 fails only if **the last layer sends every reply to every gateway,** and is not told which can open it. That would close it. It is another design: a new form of packet, since today's names the gateway and its generation;
 twelve times the replies' bandwidth and unwrapping at twelve gateways, and more with each that is added; and another way to keep blocks over a restart, since a gateway could not tell its own lost keys from others'. It was not built, and those costs are reckoned, not measured.
+
+**Found by** the outside review of 2100203, where it looked at the source's side and the project's own admissions.

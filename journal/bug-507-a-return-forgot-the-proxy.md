@@ -9,3 +9,5 @@
 **The tests.** `TestAReturnWithNoProxyAsksBeforeItDials`, for each of the two. Both fail without the fix.
 
 **The cost.** One more question for everybody who returns directly. A script must answer it, or give the flag.
+
+**Found by** the outside review of 2100203, where it looked at the project's own admissions.
