@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -376,5 +377,29 @@ func TestALateCheckHoldsNoConversationToTheRestrictionOfItsEarlierCopy(t *testin
 	must.Succeed(t, r.narrowOwner(r.ctx, name, owner, others))
 	if h := must.Get(r.savedHead(r.ctx, later))(t); !h.Admits("ada") {
 		t.Errorf("it is kept to %q", h.Editors)
+	}
+}
+
+func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOneThatHasLostItsHead(t *testing.T) {
+	if known.Bug(t, 244) {
+		return
+	}
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	id := c.secret.ID()
+	_, deleted := r.returnedFrom(c, false)
+	began := must.Get(r.savedHead(r.ctx, deleted))(t).Opened
+	old := records{ledger.Head: must.Get(r.node.Record(r.ctx, deleted, ledger.Head))(t)}
+	must.Succeed(t, r.Delete(r.ctx, id))
+	testnet.Eventually(t, "it is purged", func() bool { return must.Get(r.savedHead(r.ctx, deleted))(t).Stage == absent })
+	anew := r.tip(c.secret, 0)
+	if !DayOf(began).Equal(DayOf(r.now())) {
+		t.Skip("midnight has come between them")
+	}
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{deleted: old, anew.session: {ledger.Head: nil}})
+	r.awaitChecks()
+	if card := r.catalogue.Card(id); card == nil || card.Session != anew.session {
+		t.Errorf("the codename's card is %+v", card)
 	}
 }
