@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -215,4 +216,27 @@ func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
 	inUse := begin("the new tip")
 	deleteRow(old, "1 conversation: kept")
 	deleteRow(inUse, "1 conversation: deleted")
+}
+
+func TestARowMarksNoOtherConversationUnderItsCodenameAsRead(t *testing.T) {
+	if known.Bug(t, 242) {
+		return
+	}
+	o := open(t)
+	ada := o.editor("ada", true)
+	begin := func(text string) lanternpost.ID {
+		s := o.Open(lanternpost.Config{Secret: lanternpost.Secret{1}})
+		s.Say(text)
+		must.Succeed(t, s.WaitSent(t.Context()))
+		ada.await("/", text, true)
+		return s.ID
+	}
+	id := begin("the old tip")
+	old := ada.ticked("/", id, "read")
+	must.Succeed(t, o.Rooms[0].Delete(t.Context(), id))
+	begin("the new tip")
+	ada.want(200, "POST", "/bulk", old, "1 conversation")
+	if must.Get(o.Rooms[0].Look(t.Context(), id))(t).Unread("ada") == 0 {
+		t.Error("the new tip counts as read")
+	}
 }
