@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -92,4 +93,30 @@ func TestTheRestOfAPasteIsNotLeftForTheShell(t *testing.T) {
 	testnet.Eventually(t, "the terminal to hold nothing", func() bool {
 		return must.Get(unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCINQ))(t) == 0
 	})
+}
+
+func TestCtrlCDoesNotKeepTheProgramFromEnding(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 243) {
+		return
+	}
+	for range 5 { // on a starved machine a second may pass between two keys
+		s, keys := teed(t)
+		ended := make(chan struct{})
+		go func() {
+			s.dropPaste()
+			close(ended)
+		}()
+		tooLong := time.After(3 * pasteEnds)
+		for pressing := true; pressing; {
+			select {
+			case <-ended:
+				pressing = false
+			case <-tooLong:
+				t.Fatal("it goes on for as long as Ctrl-C is pressed")
+			case <-time.After(pasteEnds / 20):
+				must.Get(keys.WriteString("\x03"))(t)
+			}
+		}
+	}
 }
