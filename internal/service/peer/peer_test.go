@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -130,6 +131,49 @@ func TestALongAnswerIsNotDroppedForEverForARefusal(t *testing.T) {
 	}
 	send := new(Stamps).InOrder("gate", NewRemote(client).Any(addresses))
 	if _, err := fetch.Ask(ctx, send, None{}); err != nil {
+		t.Errorf("it was served %d times, and gave: %v", served.Load(), err)
+	}
+}
+
+// Each answer that is dropped has used up time, so a call can fail whose answer would have arrived.
+func TestALongAnswerIsNotDroppedForARefusal(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 245) {
+		return
+	}
+	const fetch Method[None, None] = "fetch/1"
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var gate Gate
+	var served atomic.Int32
+	mux := new(Mux)
+	Ping.Serve(mux, func(context.Context, None) (None, error) { return None{}, ErrNotReady })
+	fetch.Serve(mux, func(ctx context.Context, _ None) (None, error) {
+		if err := gate.Check(ctx); err != nil {
+			return None{}, err
+		}
+		gate.Leave(ctx)
+		if served.Add(1) == 2 {
+			giveUp()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(4 * StallTimeout): // the rest of the answer
+		}
+		return None{}, nil
+	})
+	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
+	t.Cleanup(client.Close)
+	var addresses []string
+	for range 2 {
+		l := must.Get(net.Listen("tcp", "127.0.0.1:0"))(t)
+		server := NewServer(mux, slog.New(slog.DiscardHandler))
+		go server.Serve(client.Secure(l))
+		t.Cleanup(func() { server.Close() })
+		addresses = append(addresses, l.Addr().String())
+	}
+	_, err := fetch.Ask(ctx, new(Stamps).InOrder("gate", NewRemote(client).Any(addresses)), None{})
+	if err != nil || served.Load() > 1 {
 		t.Errorf("it was served %d times, and gave: %v", served.Load(), err)
 	}
 }
