@@ -279,6 +279,11 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [237](bug-237-a-reply-twice-after-a-late-choice.md): a reply showed twice if the history was withheld only after a backup.
 - [240](bug-240-a-deleted-one-took-the-codename.md): a deleted conversation that a salvage brought back took the codename from a new one.
 - [241](bug-241-a-late-check-shut-an-editor-out.md): after a salvage, a sound conversation was held to its earlier copy's restriction.
+- [242](bug-242-an-old-row-marks-a-new-tip-as-read.md): a deleted conversation's row marks a new one's tip as read (open).
+- [243](bug-243-keys-keep-the-program-from-ending.md): `chat | tee` does not end while keys are pressed (open).
+- [244](bug-244-two-conversations-of-one-day-after-a-salvage.md): after a salvage, a deleted conversation takes the codename from a new one of the same day (open).
+- [245](bug-245-a-long-answer-is-still-begun-again.md): a long answer on a slow link is still begun again, and can miss its deadline (open).
+- [246](bug-246-an-export-lacked-a-document.md): an export listed a document as verified, and lacked it.
 - [251](bug-251-keys-out-of-order.md): `KeysAfter` skipped a key when one table's name began another's.
 - [252](bug-252-a-restart-ended-wick-connect.md): a restart of `serve` failed the whole session, and `wick-connect` exited.
 - [253](bug-253-another-tabs-draft.md): another tab's draft was sent in place of a document's message.

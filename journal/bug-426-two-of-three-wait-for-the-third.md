@@ -14,3 +14,5 @@ B and C then hold and hear just what they would if nothing had been written. So 
 **Test.** `TestAMajorityServesAfterOneOfItRestartsWhileTheThirdIsDown`, which is marked.
 
 **Found by** a tester of the core, with the check.
+
+**Seed 30012 failed again at deab04d2.** `replace` had invited the new node and then failed. After more crashes the members waited for that node, by the same rule, and the check's operator starts it only once `replace` succeeds. The trial is not mended.

@@ -13,6 +13,10 @@ With that tester's own loads, 22 of the 90 promises were broken, 54 held at leas
 
 The records found few of the bugs. Most came from reading the code behind a promise, and then trying the likeliest way to break it. Many of the later ones were made by a fix: see 144, 162, 196, 226, 241, 295, 427, 435 and 436.
 
+## The check at deab04d2
+
+Of 21 runs on fresh seeds and two old ones, at a load of up to 385, 17 held. Seed 24006 is 246, mended since, and 30012 is 426 again. Seeds 24007 and 24009 used the earlier record, which never runs `take-over`; this one's held in both shapes.
+
 ## What the fixes cost
 
 A quarter of `newsday`, with the default pacing, on 32 cores that ran nothing else. The two took turns, three times each. Every promise held in all six.
