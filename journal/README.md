@@ -173,6 +173,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [090](bug-090-slow-answers-read-as-none.md): nodes that answered slowly never started.
 - [091](bug-091-a-race-in-a-proxys-dial.md): a dial through a SOCKS proxy that was given up raced with itself.
 - [092](bug-092-a-screen-just-before-its-reconnection.md): the record's judge took a new session's screen for the old one's.
+- [093](bug-093-an-upload-timed-as-a-hang.md): a browser test gave an upload hardly more time than it is meant to take.
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.

@@ -31,6 +31,23 @@ async function seeReceipt(page) {
   while (!(await details.getByText(pdfHash).isVisible()));
 }
 
+// At the default pace the document takes some 140 s, which is nearly all that a hang is given. So each step is timed, and the whole has a limit of its own.
+async function seeItKeepMoving(page) {
+  const began = Date.now();
+  let furthest = -1;
+  let movedAt = began;
+  while (!(await message(page, "Received in full").count())) {
+    const percent = await page.getByRole("progressbar").evaluateAll((bars) => bars[0]?.value ?? -1);
+    if (percent > furthest) {
+      furthest = percent;
+      movedAt = Date.now();
+    }
+    assert(Date.now() - movedAt < 60_000, `the upload stands still at ${furthest}%`);
+    assert(Date.now() - began < 200_000, `the upload is far behind its 5 MB a minute, at ${furthest}%`);
+    await new Promise((resolve) => setTimeout(resolve, 500));
+  }
+}
+
 test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) => {
   const stage = new Stage();
   t.after(() => stage.close());
@@ -183,6 +200,7 @@ test("a tip, from the first word to the last", { timeout: 480_000 }, async (t) =
     assert.notEqual(await source.getByRole("progressbar").getAttribute("value"), "0", "it should resume, not restart");
     await stage.audit(source, "conversation-uploading");
     await message(source, "Take your time").waitFor();
+    await seeItKeepMoving(source);
     await seeReceipt(source);
     await stage.audit(source, "conversation");
 
