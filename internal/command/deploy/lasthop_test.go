@@ -1,5 +1,3 @@
-//go:build slowbugs
-
 package deploy_test
 
 import (
@@ -15,15 +13,12 @@ import (
 	"example.org/wick/internal/command/deploy"
 	"example.org/wick/internal/hop/node"
 	"example.org/wick/internal/network/directory"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 )
 
 func TestStatusFailsWhileTheLastHopIsCut(t *testing.T) {
-	if known.Bug(t, 222) {
-		return
-	}
+	t.Parallel()
 	var closed atomic.Value
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		if closed.Load() == address {
@@ -36,5 +31,11 @@ func TestStatusFailsWhileTheLastHopIsCut(t *testing.T) {
 	closed.Store(desk.Address)
 	s.Start()
 	testnet.Eventually(t, "the desk to notice", func() bool { return strings.Contains(strings.Join(s.Nodes[0].Troubles(), ""), "last layer") })
-	testnet.Eventually(t, "the status to fail", func() bool { return deploy.Status(t.Context(), s.Net.NetworkFile, 0, io.Discard) != nil })
+	testnet.Eventually(t, "the status to fail, and say why", func() bool {
+		var out strings.Builder
+		err := deploy.Status(t.Context(), s.Net.NetworkFile, 0, &out)
+		return err != nil && strings.Contains(out.String(), "last layer cannot reach it")
+	})
+	closed.Store("")
+	testnet.Eventually(t, "the status to succeed", func() bool { return deploy.Status(t.Context(), s.Net.NetworkFile, 0, io.Discard) == nil })
 }
