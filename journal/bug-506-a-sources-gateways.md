@@ -27,7 +27,7 @@ The tests are `TestAServiceCannotFlickerAtSomeGatewaysAlone`, `TestOneAuthorityC
 **Cost.** A departure is published 0.25 to 0.5 s after it is signed, and not 0.15 s after it is heard. Other changes take 0.75 to 1 s, and a new epoch 0.5 to 0.75. If authorities lose each other but not the gateways, news waits 2 s more.
 A gateway gets each opinion three times.
 
-**Left,** by reading: it needs each link's delay and the clocks' error to stay under 125 ms together, and the two honest authorities to be up and hear each other. A restart is another gap: [510](bug-510-a-tale-for-one-gateway.md).
+**Left,** by reading: it needs each link's delay and the clocks' error to stay under 125 ms together, and the two honest authorities to be up and hear each other. A restart was another gap: [510](bug-510-a-tale-for-one-gateway.md).
 
 ## The last layer
 

@@ -5,17 +5,25 @@ That changed nothing, until each gateway was stopped and started once. From then
 
 **Cause.** A gateway takes an authority's own word while it does not hear the other two: as it starts, if the liar answers first, or while another authority restarts. And everyone keeps the opinion with the latest date, so that moment lasted for ever.
 
-**Fix, in part.** An opinion that is dated after the end of its epoch is ignored. No honest authority signs one. So the tale loses its vote 12 minutes after the end of the next epoch at the latest: within two hours, by default.
+**Fix.** It has five parts. Each test failed with its part taken out.
 
-**Test.** `TestAnOpinionThatIsDatedBeyondItsEpochSplitsNoGatewaysForGood`. **Cost.** None.
+| | or else | test |
+| --- | --- | --- |
+| An opinion that is dated after the end of its epoch is ignored. | Nothing could ever replace it. | `TestAnOpinionThatIsDatedBeyondItsEpochSplitsNoGatewaysForGood` |
+| A gateway that starts counts only what is passed on, for 2 s. | The liar answers first. | `TestOneAuthorityCannotTellAGatewayThatRestartsATaleOfItsOwn` |
+| Authorities pass on the latest opinion that they have ever taken. | The liar gives the honest two one opinion, and then one with an earlier date. Running gateways keep the first, and one that restarts has only the second. | `TestOneAuthorityCannotGoBackOnItsWordForAGatewayThatRestarts` |
+| A tie of dates is broken by the hash. | It does the same with one date. | `TestTwoOpinionsOfOneDateAreOrderedAlikeByAll` |
+| A gateway hands back what has counted there and is not passed on. | A tale that was told while an honest authority restarted lasts for two hours. | `TestATaleForOneGatewayEndsWhenTheAuthoritiesAreBack` |
 
-**Still open** for that long: `TestOneAuthorityCannotTellAGatewayThatRestartsATaleOfItsOwn`, marked. These were worked through on paper, and not built:
+`TestWhatALiarTellsOneGatewayIsPassedOnToAnother` has the last on real links. The tester's script with an altered authority was not run again.
 
-- *A gateway that starts counts only what is passed on.* The liar then needs no private word. It gives the honest two one opinion, and then one with an earlier date or the same. Running gateways keep the first, and one that restarts has only the second.
+**Cost.** A gateway's first edition comes up to 0.25 s later, or 2 s if no authority passes anything on. No format changed.
+
+**Not built,** after working them through on paper:
+
 - *A gateway keeps nothing, and publishes what is being passed on.* That is worse. A beacon would take a late-dated opinion to one gateway's sources, who keep it after the liar has withdrawn it, with no restart at all.
 - *A tighter limit on dates.* An honest authority that has signed by a wrong clock dates its next opinions later still, and would then lose its vote.
 
-**What is left to try** is all of these together: authorities pass on the latest opinion that they have ever taken, a tie of dates is broken alike everywhere, and a gateway that starts waits for what is passed on.
-The moments in which an honest authority is away would remain, since a gateway cannot tell a liar from one of two honest authorities that are cut off from each other.
+What is left is [530](bug-530-a-liar-while-another-is-away.md).
 
 **Found by** a tester of the fix for 506, on the real programs, with one authority altered to lie.

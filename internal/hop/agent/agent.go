@@ -191,7 +191,22 @@ func (a *Agent) act(t turn) (next time.Time) {
 			a.cfg.OnEdition(t.edition)
 		}
 	}
+	for seat, opinions := range t.handBack {
+		if opinions != (directory.Opinions{}) {
+			a.handBack(seat, opinions)
+		}
+	}
 	return t.next
+}
+
+// handBack gives an authority opinions to pass on. If its link has failed, it is given them again later.
+func (a *Agent) handBack(seat int, opinions directory.Opinions) {
+	body := update.Encode(directory.Bulletin{Replacements: a.Network().Replacements, Opinions: opinions}, directory.Bulletin{})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c := a.conns[seat]; c != nil {
+		c.Send(KindUpdate, body)
+	}
 }
 
 // greet starts a link. An authority's disk may be old or empty, so a node first hands back what it last

@@ -43,7 +43,7 @@ func (b *Book) Bulletin() directory.Bulletin {
 func (b *Book) Passing(n *directory.Network, others directory.Opinions) directory.Bulletin {
 	bulletin := b.Bulletin()
 	for seat, o := range others {
-		if seat != b.Opinion.Seat && o != nil && o.Seated(n) && bulk(o) <= 2*bulk(b.Opinion)+bulkSlack {
+		if seat != b.Opinion.Seat && o != nil && o.Seated(n) {
 			bulletin.Opinions[seat] = o
 		}
 	}
@@ -58,11 +58,11 @@ func (b *Book) at(n *directory.Network, e directory.Epoch) *Book {
 	if e == o.Epoch || e-o.First() >= directory.Epoch(n.Span()) || len(b.Descriptors) == 0 {
 		return b
 	}
-	turned, err := n.Verify(withKeys(n, o.Claim, b.Descriptors, e))
+	later, err := n.Verify(withKeys(n, o.Claim, b.Descriptors, e))
 	if err != nil {
 		return &Book{Opinion: o, Replacements: b.Replacements} // and do not try again
 	}
-	return &Book{Opinion: turned, Descriptors: b.Descriptors, Replacements: b.Replacements}
+	return &Book{Opinion: later, Descriptors: b.Descriptors, Replacements: b.Replacements}
 }
 
 // withKeys returns c with one epoch's keys, and the hashes of the rest of its day's.

@@ -36,6 +36,7 @@ type benchNode struct {
 	descriptor *directory.Descriptor
 	keys       []keyring.Key
 	editions   int
+	handBack   [limits.Authorities]directory.Opinions
 	next       time.Time
 }
 
@@ -57,6 +58,7 @@ func newBench(t testing.TB, relays int, lifetime time.Duration) *bench {
 			n := &benchNode{keeper: newKeeper(b.network, id)}
 			n.Node = directory.Node{ID: sphinx.NodeID(len(b.nodes)), Tier: tier, Address: "192.0.2.1:4700", Identity: id.Key()}
 			n.Status = directory.Working
+			n.press.started = true // these authorities pass nothing on
 			if tier == directory.IntakeTier {
 				n.Service = benchRoot.Address()
 				n.Report.Certificate = benchRoot.Certify(n.Identity, charter.Certificate{Until: charter.Never})
@@ -84,6 +86,7 @@ func (n *benchNode) turn(now time.Time) {
 	if t.edition != nil {
 		n.editions++
 	}
+	n.handBack = t.handBack
 	n.next = t.next
 }
 

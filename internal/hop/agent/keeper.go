@@ -64,7 +64,8 @@ type turn struct {
 	network    *directory.Network // if an authority has been replaced
 	view       *directory.View
 	edition    *Edition
-	next       time.Time // of the next advance, unless a Book comes first
+	handBack   [limits.Authorities]directory.Opinions // by the seat that is to be sent them
+	next       time.Time                              // of the next advance, unless a Book comes first
 }
 
 func newKeeper(n *directory.Network, identity *link.Identity) *keeper {
@@ -244,9 +245,12 @@ func (k *keeper) ended(now time.Time, t *turn) bool {
 func (k *keeper) publish(now time.Time, t *turn) {
 	networkTime := k.clock.At(now)
 	wakeBy := func(at time.Time) { t.wakeBy(now.Add(at.Sub(networkTime))) }
-	if next := k.press.advance(networkTime, k.network, k.follower.Held(), k.clock.heard(now)); !next.IsZero() {
+	heard := k.clock.heard(now)
+	k.press.started = k.press.started || k.outage // nothing is going to be passed on
+	if next := k.press.advance(networkTime, k.network, k.follower.Held(), heard); !next.IsZero() {
 		wakeBy(next)
 	}
+	t.handBack = k.press.handBack(networkTime, heard)
 	view := k.press.follower.View()
 	if view == nil {
 		return

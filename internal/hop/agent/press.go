@@ -8,8 +8,10 @@ package agent
 //
 // When an opinion counts depends on the time that it bears, and not on the way that it took. And no
 // authority's own word to a gateway counts while the others pass it on, so it cannot tell two gateways two things.
+// A gateway that starts waits for them to. And what it has had to take in another way, it hands back to be passed on.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +27,8 @@ const (
 	overdueAfter = 8 * Pulse
 	// turnAfter an epoch has begun, the opinions that authorities sign for it should have been counted.
 	turnAfter = 3 * Pulse
+	// handBackEvery is less often than an authority reads a node's updates.
+	handBackEvery = 15 * time.Second
 )
 
 // A Waitlist holds each opinion back until Lag after the end of the pulse in which it was signed. One that
@@ -75,10 +79,15 @@ type press struct {
 	links    [limits.Authorities]Waitlist // all that each authority sends: its own opinions, and those that it passes on
 	overdue  Waitlist                     // each authority's own, once the others should long have passed them on
 	believed Waitlist                     // the gateway's own follower's, for when the authorities are away
+
+	began      time.Time                     // its first advance
+	started    bool                          // it no longer waits for what is passed on
+	handedBack [limits.Authorities]time.Time // when it last did, to each
 }
 
 func newPress(n *directory.Network) *press {
 	p := &press{follower: directory.NewFollower(n), overdue: Waitlist{Lag: overdueAfter}}
+	p.started = len(n.Authorities) <= n.Majority() // no majority could pass on another's opinion
 	for seat := range p.links {
 		p.links[seat].Lag = Pulse
 	}
@@ -106,7 +115,9 @@ func (p *press) release(now time.Time) (next time.Time) {
 // advance counts the opinions that are due, given all that the gateway believes and the seats that it
 // hears. It returns when more will be due, or zero.
 func (p *press) advance(now time.Time, n *directory.Network, held directory.Bulletin, heard []int) (next time.Time) {
-	if len(heard) < n.Majority() {
+	p.began = cmp.Or(p.began, now)
+	p.started = p.started || now.Sub(p.began).Abs() >= overdueAfter
+	if p.started && len(heard) < n.Majority() {
 		p.believed.Add(now, held.Opinions) // which gossip has brought
 	}
 	next = p.release(now)
@@ -118,6 +129,8 @@ func (p *press) advance(now time.Time, n *directory.Network, held directory.Bull
 	rest := directory.Bulletin{Notices: held.Notices}
 	turnAt := n.Start(n.Epoch(now)).Add(turnAfter)
 	switch v := p.follower.View(); {
+	case !p.started:
+		next = when.Earliest(next, p.began.Add(overdueAfter))
 	case v == nil, n.Epoch(v.Began()) < n.Epoch(now.Add(-turnAfter)):
 		rest.Opinions = held.Opinions // which the gateway has itself turned to this epoch
 	case now.Before(turnAt):
@@ -131,12 +144,11 @@ func (p *press) advance(now time.Time, n *directory.Network, held directory.Bull
 func (p *press) takenFrom(from int, n *directory.Network, heard []int, limit int64) directory.Opinions {
 	taken := p.links[from].Due
 	others := slices.DeleteFunc(slices.Clone(heard), func(seat int) bool { return seat == from })
-	if bulk(taken[from]) > limit || p.passOn(n, others) {
+	if !p.started || bulk(taken[from]) > limit || p.passOn(n, others) {
 		taken[from] = nil
 	}
 	for seat, o := range taken {
-		turned := o != nil && len(o.Earlier) > 0 // to another epoch, which is not for an authority to do
-		if turned || bulk(o) > 2*limit {         // an honest one passes on nothing near that, so gateways cannot differ over it
+		if turned(o) || bulk(o) > 2*limit { // an honest one passes on nothing near that, so gateways cannot differ over it
 			taken[seat] = nil
 		}
 	}
@@ -155,4 +167,22 @@ func (p *press) passOn(n *directory.Network, seats []int) bool {
 		}
 	}
 	return len(seats) >= n.Majority()
+}
+
+// handBack returns, for each authority that is heard, the opinions that have counted here and are later than those
+// that it passes on. They may be a tale for this gateway alone. Its sources cannot be made to forget it, so all must hear it.
+func (p *press) handBack(now time.Time, heard []int) (owed [limits.Authorities]directory.Opinions) {
+	for _, to := range heard {
+		passed := p.links[to].added
+		if passed[to] == nil || now.Sub(p.handedBack[to]).Abs() < handBackEvery {
+			continue
+		}
+		for seat, o := range p.follower.Held().Opinions {
+			if o != nil && seat != to && !turned(o) && o.After(passed[seat]) {
+				owed[to][seat] = o
+				p.handedBack[to] = now
+			}
+		}
+	}
+	return owed
 }

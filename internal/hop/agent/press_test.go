@@ -22,8 +22,9 @@ type spread struct {
 	gateways []*benchNode
 	intake   *benchNode
 	books    [3]*Book
-	others   [3]Waitlist
+	others   [3]*Courier
 	passes   [3]bool // whether each authority passes the others' opinions on
+	away     [3]bool // whether each is down
 	mail     []letter
 	shown    [2][]showing
 }
@@ -46,7 +47,9 @@ func newSpread(t *testing.T) *spread {
 	s.gateways = s.nodes[15:17]
 	s.intake = s.nodes[17]
 	for seat := range s.books {
-		s.others[seat].Lag = Pulse / 2
+		s.others[seat] = NewCourier(s.network)
+	}
+	for seat := range s.books {
 		s.announce(seat, s.signed(seat, directory.Working, 1))
 	}
 	s.pass(5 * time.Second)
@@ -72,11 +75,17 @@ func (s *spread) announce(seat int, b *Book) {
 
 func (s *spread) tellAuthorities(b *Book) {
 	for seat := range s.others {
-		s.post(50*time.Millisecond, func() { s.others[seat].Add(s.now, b.Bulletin().Opinions) })
+		s.post(50*time.Millisecond, func() { s.tell(seat, b.Bulletin()) })
 	}
 }
 
+// tell gives one authority something to pass on.
+func (s *spread) tell(seat int, b directory.Bulletin) { s.others[seat].Take(s.now, s.books[seat], b) }
+
 func (s *spread) tellGateways(seat int) {
+	if s.away[seat] {
+		return
+	}
 	b := *s.books[seat]
 	if s.passes[seat] {
 		b.Passed = b.Passing(s.network, s.others[seat].Due).Opinions
@@ -116,10 +125,15 @@ func (s *spread) pass(d time.Duration) {
 func (s *spread) advance(g int) {
 	gateway := s.gateways[g]
 	for seat := range s.books {
-		gateway.clock.Hear(s.now, seat, s.now)
+		if !s.away[seat] {
+			gateway.clock.Hear(s.now, seat, s.now)
+		}
 	}
 	before := gateway.editions
 	gateway.turn(s.now)
+	for seat, opinions := range gateway.handBack[:len(s.others)] {
+		s.tell(seat, directory.Bulletin{Opinions: opinions})
+	}
 	if gateway.editions == before {
 		return
 	}
@@ -169,7 +183,7 @@ func TestOneAuthorityCannotTellTwoGatewaysTwoThings(t *testing.T) {
 		case 1:
 			chosen.overhear(s.now, lie.Bulletin())
 		case 2:
-			s.others[random.IntN(2)].Add(s.now, lie.Bulletin().Opinions)
+			s.tell(random.IntN(2), lie.Bulletin())
 		case 3: // backdated, to arrive as a pulse is counted
 			s.pass(2 * Pulse)
 			s.tellAuthorities(lie)
@@ -188,12 +202,23 @@ func TestOneAuthorityCannotTellTwoGatewaysTwoThings(t *testing.T) {
 func (s *spread) restartBehindALiar(date time.Time) {
 	s.announce(0, s.signed(0, directory.Absent, 1))
 	s.pass(2 * time.Second)
-	lie := s.signed(liar, directory.Absent, 1)
+	s.restart(s.lie(directory.Absent, date))
+}
+
+// lie returns an opinion of the liar's, with any date.
+func (s *spread) lie(status directory.Status, date time.Time) *Book {
+	lie := s.signed(liar, status, 1)
 	claim := lie.Opinion.Claim
 	claim.Signed = date.UnixMicro()
 	lie.Opinion = s.network.Sign(claim, s.authorities[liar])
+	return lie
+}
+
+// restart starts the second gateway again. The liar is the first to reach it.
+func (s *spread) restart(lie *Book) {
 	s.gateways[1].keeper = newKeeper(s.network, s.gateways[1].identity)
 	s.gateways[1].hear(s.now, lie)
+	s.shown[1] = nil
 	s.tellGateways(0)
 	s.tellGateways(1)
 	s.pass(5 * time.Second)
@@ -218,12 +243,78 @@ func TestAnOpinionThatIsDatedBeyondItsEpochSplitsNoGatewaysForGood(t *testing.T)
 }
 
 func TestOneAuthorityCannotTellAGatewayThatRestartsATaleOfItsOwn(t *testing.T) {
-	if known.Bug(t, 510) {
-		return
-	}
 	s := newSpread(t)
 	s.restartBehindALiar(s.now.Add(time.Minute))
 	s.expectIntakeAlike()
+	if shown := s.shown[1]; len(shown) != 1 || shown[0].status != directory.Working {
+		t.Errorf("the gateway that restarted published %v", shown)
+	}
+}
+
+// It needs no private word for this. The second opinion is dated earlier than the first, or alike.
+func TestOneAuthorityCannotGoBackOnItsWordForAGatewayThatRestarts(t *testing.T) {
+	for _, earlier := range []time.Duration{time.Second, 0} {
+		for _, statuses := range [][2]directory.Status{{directory.Absent, directory.Working}, {directory.Working, directory.Absent}} {
+			s := newSpread(t)
+			s.announce(0, s.signed(0, directory.Absent, 1))
+			date := s.now.Add(time.Minute)
+			s.announce(liar, s.lie(statuses[0], date))
+			s.pass(2 * time.Second)
+			s.announce(liar, s.lie(statuses[1], date.Add(-earlier)))
+			s.pass(2 * time.Second)
+			s.restart(s.books[liar])
+			s.expectIntakeAlike()
+		}
+	}
+}
+
+// Each honest authority is told another, and a gateway that restarts hears them in another order.
+func TestTwoOpinionsOfOneDateAreOrderedAlikeByAll(t *testing.T) {
+	s := newSpread(t)
+	absent := s.lie(directory.Absent, s.now).Bulletin()
+	working := s.lie(directory.Working, s.now).Bulletin()
+	first := directory.NewFollower(s.network)
+	first.Add(s.now, absent)
+	first.Add(s.now, working)
+	second := directory.NewFollower(s.network)
+	second.Add(s.now, working)
+	second.Add(s.now, absent)
+	if first.Held().Opinions != second.Held().Opinions {
+		t.Error("each keeps another opinion")
+	}
+}
+
+// tellATaleWhileAnotherIsAway has the liar tell one gateway that the intake node is absent, while nobody passes on to it.
+func (s *spread) tellATaleWhileAnotherIsAway() {
+	s.announce(0, s.signed(0, directory.Absent, 1))
+	s.away[1] = true
+	s.pass(time.Minute)
+	s.gateways[1].hear(s.now, s.lie(directory.Absent, s.now.Add(10*time.Minute)))
+	s.pass(2 * time.Second)
+}
+
+func TestATaleForOneGatewayEndsWhenTheAuthoritiesAreBack(t *testing.T) {
+	s := newSpread(t)
+	s.tellATaleWhileAnotherIsAway()
+	s.away[1] = false
+	s.pass(2 * time.Second)
+	s.expectIntakeAlike()
+}
+
+func TestOneAuthorityCannotTellAGatewayATaleWhileAnotherIsAway(t *testing.T) {
+	if known.Bug(t, 530) {
+		return
+	}
+	s := newSpread(t)
+	s.announce(0, s.signed(0, directory.Absent, 1))
+	s.away[1] = true
+	s.pass(time.Minute)
+	s.shown = [2][]showing{}
+	s.gateways[1].hear(s.now, s.lie(directory.Absent, s.now))
+	s.pass(5 * time.Second)
+	if !slices.Equal(s.shown[0], s.shown[1]) {
+		t.Errorf("one gateway published %v, and the other %v", s.shown[0], s.shown[1])
+	}
 }
 
 // They may be of an earlier release, or cut off from each other.

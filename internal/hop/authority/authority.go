@@ -87,7 +87,7 @@ type authority struct {
 	subscribers map[link.Key]*subscriber
 	book        *agent.Book
 	edition     *agent.Edition
-	others      agent.Waitlist // their opinions, to be passed on
+	others      *agent.Courier // their opinions, to be passed on
 	forGateways *agent.Edition // edition, with those that are due
 }
 
@@ -133,7 +133,7 @@ func Run(ctx context.Context, cfg Config, hooks node.Hooks) error {
 		network:     network,
 		core:        newCore(network, roster, n.Endpoint.Identity, seed),
 		subscribers: make(map[link.Key]*subscriber),
-		others:      agent.Waitlist{Lag: agent.Pulse / 2},
+		others:      agent.NewCourier(network),
 	}
 	a.showAssessments()
 	a.core.clock.Log = n.Log
@@ -271,6 +271,7 @@ func (a *authority) take(from link.Key, network *directory.Network, kind link.Ki
 		a.core.publish(now, d)
 	case agent.KindUpdate:
 		a.core.remind(now, earlier)
+		a.others.Take(a.core.clock.At(now), a.book, earlier)
 	case agent.KindCharter:
 		a.core.takeCharter(offered)
 	}
@@ -282,7 +283,7 @@ func (a *authority) hear(b *agent.Book) {
 	defer a.mu.Unlock()
 	now := time.Now()
 	a.core.hear(now, b)
-	a.others.Add(a.core.clock.At(now), b.Bulletin().Opinions)
+	a.others.Take(a.core.clock.At(now), a.book, b.Bulletin())
 }
 
 // passOn gives every gateway the other authorities' opinions, in the middle of each pulse, until ctx ends.
@@ -327,6 +328,7 @@ func (a *authority) advance() error {
 	if book != nil {
 		a.book = book
 		a.edition = a.edition.Next(book.Bulletin())
+		a.others.Take(a.core.clock.At(now), book, a.core.follower.Held()) // which may have come before its first Book
 		a.report(before)
 	}
 	a.updateAll(now)

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -162,7 +161,7 @@ func (b *belief) merge(now time.Time, opinions Opinions) (timely bool) {
 			continue // no honest authority dates one so, and nothing could ever replace it
 		}
 		held := b.opinions[o.Seat] // which does not count if it is of the future: see Standing
-		newer := held == nil || held.Epoch > last || cmp.Or(cmp.Compare(o.Signed, held.Signed), cmp.Compare(o.Epoch, held.Epoch)) > 0
+		newer := o.After(held) || held.Epoch > last
 		if newer && o.Seated(b.network) { // or the sender has yet to hear of a replacement
 			b.opinions[o.Seat] = o
 		}
