@@ -9,8 +9,21 @@ Take a service that runs one relay in each layer, and answers only what has come
 To the source this is exactly a network in which those three are the only live relays. So a source that resumes within a few round trips there must soon send a good share of its packets through those three,
 and would do so here too. The service would then see which gateway each came from and went to. More copies on uniform paths are safe, but one path in 125,000 works, so one reply would take over an hour of a source's whole budget of blocks.
 
-**What is left to try** is in the view: most gateways could vouch for a relay's death, as they do for its restart. It needs a new version of the link. And since gateways can feign an outage by withholding opinions,
-most of them could then choose every source's relays at any time, which today takes two authorities. Nor would it find a relay that drops only some packets. It was not built.
+**Loops of its own** would tell a source what the service cannot falsify. But it has to find one working path first, among the same 4,600, or 125,000 with one live relay in each layer: 38 minutes or 17 hours, at two packets a second.
+To ask each hop which of the next it can reach is quick, and lets its gateway choose the whole path. The intake's loops, which mended [405](bug-405-large-stock-and-dry-intake.md), are no help: the paths are the source's.
+
+**So somebody must be believed about who is dead, and can then choose the relays.** Today that takes two authorities. The gateways are the only others who could, so that was designed in full, on paper:
+a notice with no keys, which needs no signature of the relay's, is dated just after the last word on it, and is countersigned by each gateway at which it has failed three knocks. The view already takes such a notice for a departure.
+It would mend a crash with no majority, in some 15 s. It was not built, because each rule for when a source takes one makes a worse bug:
+
+| a source takes it | then |
+| --- | --- |
+| always, as with other notices | Most gateways can at any time leave only their own three relays in the view, and follow each packet from end to end. |
+| once the authorities have been silent for 12 minutes | The same, for any source whose two gateways withhold opinions. And each source changes its paths by its own clock, which shows the service how wrong that is. |
+| once both its gateways have told it | A source with one gateway down keeps another view, which tells the service [whose gateway that is](bug-506-a-sources-gateways.md). |
+| if one authority agrees too | One liar and most gateways are enough, with the other two authorities up. And it does nothing with all three down. |
+
+None would find a relay that answers a knock and drops packets. A stall ends when the authorities return, and a source that has been found stays found. Five authorities, which a network may have, outlast two that are down.
 
 **Test.** `TestAReplyResumesThoughMostListedRelaysAreDead`, marked.
 

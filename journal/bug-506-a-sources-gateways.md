@@ -43,6 +43,11 @@ The service fires a hoard, and a last-layer relay counts what it passes to each 
 Step 2 fails if each source keeps to *k* last relays. But then a hostile one is among them for *k* sources in *n*, who are found sooner. And the service learns those relays from the layer before, or from which sessions lose blocks when one crashes,
 so it has whom to ask, as it had with the gateways. Nor can a source level its rate with replies to itself: the service can fire a whole hoard before the source hears of it, and blocks must keep for a service to answer on.
 
+Two changes would pass the test, and leave sources worse off:
+
+- *A gateway drawn afresh for each block,* from all of them. The relay's counts then say nothing. But the source must collect from every gateway, so any one of them sees its replies follow the service's minutes, and has its *address*. Today that is so for two of twelve.
+- *Another hop,* such as a random gateway that hands the reply on to the source's own. That node is then the last layer, and steps 1 to 4 hold for it. A layer of 12 in place of 50 finds a source sooner.
+
 Step 1 fails only if **the last layer sends every reply to every gateway,** and is not told which can open it. That would close it. It is another design: a new form of packet, since today's names the gateway and its generation;
 twelve times the replies' bandwidth and unwrapping at twelve gateways, and more with each that is added; and another way to keep blocks over a restart, since a gateway could not tell its own lost keys from others'. It was not built, and those costs are reckoned, not measured.
 
