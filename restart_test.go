@@ -51,3 +51,46 @@ func TestBlocksOutlastARestartOfEveryGateway(t *testing.T) {
 	must.Succeed(t, stream.SetReadDeadline(time.Now().Add(testservice.Patience)))
 	must.Get(io.ReadFull(stream, make([]byte, 1)))(t)
 }
+
+// Nothing that the source sends gets through again, so only the node's own loops can tell it that the relays are back.
+func TestAReplyFollowsAnOutageOfTheRelaysThatNoViewShows(t *testing.T) {
+	t.Parallel()
+	var muted, broken atomic.Bool
+	drop := func(drops func(*node.Packet) bool) func(node.Sink) node.Sink {
+		return func(next node.Sink) node.Sink {
+			return func(p *node.Packet) {
+				if !drops(p) {
+					next(p)
+				}
+			}
+		}
+	}
+	hooks := func(nd *testnet.Node) node.Hooks {
+		if nd.Tier == directory.GatewayTier {
+			return node.Hooks{In: drop(func(p *node.Packet) bool { return muted.Load() && p.To.Node != nd.ID })}
+		}
+		return node.Hooks{In: drop(func(*node.Packet) bool { return broken.Load() })}
+	}
+	const capacity = 64
+	s := testservice.New(t, testnet.Options{Hooks: hooks}, intake.Config{Capacity: capacity, BlocksPerReply: capacity / 8})
+	var sent atomic.Int64
+	s.Hooks.Out = drop(func(*node.Packet) bool {
+		sent.Add(1)
+		return false
+	})
+	s.Start()
+	session := must.Get(s.Dial(s.Source()))(t)
+	stream := must.Get(session.OpenStream(testservice.Context(t), wick.Interactive))(t)
+	must.Get(stream.Write([]byte("?")))(t)
+	theirs := must.Get(s.Nodes[0].Accept())(t)
+	testnet.Eventually(t, "a stock", func() bool { return session.Status().Stock >= 48 })
+
+	muted.Store(true)
+	broken.Store(true)
+	before := sent.Load()
+	must.Get(theirs.Write([]byte("!")))(t)
+	testnet.Eventually(t, "more packets than there were blocks", func() bool { return sent.Load()-before > 3*capacity })
+	broken.Store(false)
+	must.Succeed(t, stream.SetReadDeadline(time.Now().Add(testservice.Patience)))
+	must.Get(io.ReadFull(stream, make([]byte, 1)))(t)
+}

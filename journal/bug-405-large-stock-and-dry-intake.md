@@ -15,9 +15,14 @@ Now, once a snapshot has shown a full stock, the last 12 blocks of 64 go only a 
 `TestALostBurstResumesWithinTwentyRoundTrips` passed on 500 seeds. The cost is that a burst of more than four fifths of a stock waits for a supply sooner than it did.
 At first bulk could take the pair, and a message beside a download then waited for it. And with the trickle running down to the reserve, 1.1% of `newsday-dense`'s messages waited for a block. It now stops an eighth sooner, and under 0.1% do.
 
-**Still open.** If nothing passes either way for minutes and no view shows it, the reserve runs out too: `TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows`, marked.
-No stock outlasts every outage, so only the source can end this one. It knows of nothing amiss, and its quiet slots come every 10 s, of which a third are lost. So even if each were a probe, one wait in 40 would pass 20 round trips,
-and [that broke an attack's limit](long-tail.md#a-dry-intake-again). What is left is a higher quiet rate, for every source of the network.
+**A long outage that no view shows.** If nothing passed either way for minutes, the reserve ran out too, and the reply waited for a probe. No stock outlasts every outage, as long as only a block can show that it has ended.
+But the intake's node can send packets of its own. Its [lookout](../docs/resumption.md#when-the-intakes-node-sees-it) sends loops while replies go unanswered. Sessions keep their blocks while those are lost, and try again when they come back.
+After ten minutes, at 10% loss a hop and on 2,000 seeds, the reply took 4.4 s at the median, 9.0 s for 99 in 100, and 11.5 s at most.
+
+`TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows` has the same outage, seeds and limit as when it was marked. The simulation now has loops, which that outage takes too; every other test's filter lets them pass, so none is easier.
+`TestAReplyFollowsAnOutageOfTheRelaysThatNoViewShows` is on real nodes. It costs a node two packets a second, while any of its sessions is unanswered. No source does anything new, and no format changed.
+The plant `5-no-probe` now takes the loops out as well, since they would mend its fault. What loops cannot see is [930](bug-930-a-dry-intake-and-sound-relays.md).
+
 Seed 395288 of the ordeals passed before this change, and nobody has found out why it had failed.
 
 **Attacked.** A node took a capacity of up to 4,096 in silence, its error offered that range, and `blocks_per_reply` was held against the setting and not against 192.

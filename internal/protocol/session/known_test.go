@@ -24,9 +24,9 @@ func TestAReplyResumesThoughMostListedRelaysAreDead(t *testing.T) {
 	}
 }
 
-// Nothing passes either way for ten minutes, and no view shows it. The intake has spent all that it may.
-func TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows(t *testing.T) {
-	if known.Bug(t, 405) {
+// Nothing passes the source's gateways for ten minutes, while the relays work and no view shows it. The intake has spent all that it may.
+func TestAReplyResumesWithinTwentyRoundTripsOfALongOutageBeyondTheRelays(t *testing.T) {
+	if known.Bug(t, 930) {
 		return
 	}
 	for seed := range uint64(40) {

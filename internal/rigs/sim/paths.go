@@ -54,6 +54,20 @@ func (w *World) Travel(t *Trip) {
 	}
 }
 
+// Loop draws what becomes of a packet that the intake sends to itself, through the relays alone.
+func (w *World) Loop() (transit time.Duration, arrives bool) {
+	transit = w.Uniform(LeastOnLinks, MostOnLinks) + w.Queue
+	for tier := range GatewayTier {
+		nodes := w.View.nodes[tier]
+		ref := nodes[w.Rand.IntN(len(nodes))]
+		if n := w.node(ref); n.down || n.generation != generation(ref) || w.Rand.Float64() < w.Loss {
+			return 0, false
+		}
+		transit += w.Exponential(w.Hold)
+	}
+	return transit, true
+}
+
 // carry calls arrive as often as a packet comes out at the end.
 func (w *World) carry(t Trip, arrive func(duplicate bool)) {
 	if w.Filter != nil && !w.Filter(t.Reply) {

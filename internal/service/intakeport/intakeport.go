@@ -3,6 +3,8 @@
 package intakeport
 
 import (
+	"crypto/rand"
+	"crypto/subtle"
 	"errors"
 	"sync"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"example.org/wick/internal/hop/station"
 	"example.org/wick/internal/network/directory"
 	"example.org/wick/internal/network/link"
+	"example.org/wick/internal/network/mixnet"
 	"example.org/wick/sphinx"
 )
 
@@ -38,6 +41,10 @@ type Server struct {
 	counters *node.Counters
 	read     func([]byte) // a hook
 
+	// OnLoop, which is to be set before the Server runs, is told of each loop that comes back. It may not block.
+	OnLoop func()
+	token  [16]byte // what its loops say, and nobody else can
+
 	outbox chan outgoing
 	packet node.Packet // only the mixer's goroutine has it
 }
@@ -51,6 +58,7 @@ type outgoing struct {
 // message once, padded with zeros to sphinx.PayloadSize, and may neither keep it nor block.
 func NewServer(n *node.Node, cfg agent.Config, onMessage func([]byte)) (s *Server, err error) {
 	s = &Server{identity: n.Endpoint.Identity.Key(), counters: n.Counters, read: n.Hooks.Read, outbox: make(chan outgoing, maxOutbox)}
+	rand.Read(s.token[:])
 	deliver := func(p *node.Packet) { onMessage(p.Data[:sphinx.PayloadSize]) }
 	s.Station, err = station.New(n, station.Role{
 		Role:  mix.Role{MaxTick: serverTick, Unwrapped: s.unwrapped, Deliver: deliver, Tick: s.tick},
@@ -95,8 +103,33 @@ func (s *Server) Reply(block *sphinx.Block, message []byte) error {
 	if err := block.ReplyInto(data, message); err != nil {
 		return err
 	}
+	return s.post(outgoing{block.FirstHop(), data})
+}
+
+// Loop sends a packet through the layers and back to this node, if the view has such a path. It never blocks.
+func (s *Server) Loop() {
+	v := s.View()
+	if v == nil {
+		return
+	}
+	self, onRoster := v.Lookup(s.identity)
+	ref, listed := v.Ref(self.ID)
+	if !onRoster || !listed {
+		return
+	}
+	path, err := mixnet.DrawPath(v, 0, ref)
+	if err != nil {
+		return
+	}
+	data, err := sphinx.NewPacket(path, s.token[:])
+	if err == nil {
+		s.post(outgoing{path[0].Ref, data})
+	}
+}
+
+func (s *Server) post(o outgoing) error {
 	select {
-	case s.outbox <- outgoing{block.FirstHop(), data}:
+	case s.outbox <- o:
 		return nil
 	default:
 		s.counters.Drop(node.DropOverload)
@@ -116,6 +149,10 @@ func (s *Server) tick(now time.Time) {
 func (s *Server) unwrapped(p *node.Packet, r *sphinx.Result) {
 	if r.Kind != sphinx.KindMessage {
 		s.counters.Drop(node.DropRoute)
+		return
+	}
+	if subtle.ConstantTimeCompare(r.Payload[:len(s.token)], s.token[:]) == 1 {
+		s.OnLoop()
 		return
 	}
 	if s.read != nil {

@@ -1,0 +1,92 @@
+package session
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+
+	"example.org/wick/internal/protocol/supply"
+)
+
+// A lookout goes by beats, of which a round trip has beatsPerTrip. In each it sends one loop, and notes whether any has come back.
+const (
+	beatsPerTrip = 6
+	// closedAfter so many beats with none, the way is closed. Loss alone all but never does that.
+	closedAfter = 3 * beatsPerTrip
+	// It is open again once openAt of the last round trip's beats have had one. One alone may only show that a few links are back.
+	openAt = 3
+)
+
+// A Lookout tells an intake node's sessions of an outage of the relays that no view shows, and of its end (promise 5).
+// They could find that out only by spending blocks, of which no stock outlasts every outage. So while replies go
+// unanswered, the node sends loops: packets to itself, through all the layers, which take no block. No source has any part in it.
+//
+// The zero value is ready, and it is safe for concurrent use.
+type Lookout struct {
+	mu       sync.Mutex
+	watching bool
+	closed   bool
+	silent   int  // beats since a loop came back
+	recent   uint // a bit for each beat in which one did, the present one lowest
+	openings int
+}
+
+// BeatEvery returns how often Beat is to be called.
+func (*Lookout) BeatEvery(hold time.Duration) time.Duration { return unloadedAt(hold) / beatsPerTrip }
+
+// Beat reports whether to send a loop now.
+func (l *Lookout) Beat() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.watching {
+		l.silent++
+		l.recent <<= 1
+		l.closed = l.closed || l.silent > closedAfter
+	}
+	return l.watching
+}
+
+// Back takes a loop that has come back. If it reports that the way has opened, flush every session whose streams are not idle.
+func (l *Lookout) Back() (opened bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.silent = 0
+	l.recent |= 1
+	opened = l.closed && bits.OnesCount(l.recent%(1<<beatsPerTrip)) >= openAt
+	if opened {
+		l.closed = false
+		l.openings++
+	}
+	l.watching = l.closed
+	return opened
+}
+
+// watch has loops sent until one is back, and reports whether the way is closed.
+func (l *Lookout) watch() (closed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.watching = true
+	return l.closed
+}
+
+// opened returns how often the way has opened again.
+func (l *Lookout) opened() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.openings
+}
+
+// followLookout starts the streams' rounds again if they were lost in an outage that has now ended, and reports that.
+func (s *Intake) followLookout(now time.Time, net supply.Network) (restarted bool) {
+	if s.config.Lookout == nil {
+		return false
+	}
+	before := s.openings
+	s.openings = s.config.Lookout.opened()
+	if s.openings == before || !s.unanswered(now, net, s.spokeAt) {
+		return false
+	}
+	s.Streams.Restart()
+	s.sentIn = nil
+	return true
+}

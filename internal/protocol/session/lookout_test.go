@@ -1,0 +1,82 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/protocol/stream"
+)
+
+// blackOut writes a reply, lets nothing pass either way for so long, and returns as that ends. No view shows it.
+func (w *world) blackOut(outage time.Duration, size int) (arrived func() bool) {
+	id := w.chat(false)
+	w.Filter = func(bool) bool { return false }
+	w.loopsLost = true
+	arrived = w.say(stream.Intake, id, size)
+	w.run(outage)
+	w.Filter = nil
+	w.loopsLost = false
+	return arrived
+}
+
+func TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows(t *testing.T) {
+	var waits []time.Duration
+	for seed := range max(*seeds/10, 40) {
+		w := newWorld(t, seed, gentle()).open()
+		arrived := w.blackOut(10*time.Minute, 100)
+		mended := w.Now
+		w.require(w.until(20*unloaded(w.View), arrived), "the reply has not come")
+		waits = append(waits, w.Now.Sub(mended))
+	}
+	slices.Sort(waits)
+	t.Logf("p50 %v, p99 %v, most %v", waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+}
+
+// With no random loss. Where holds are short, a probe's timer is hundreds of round trips.
+func TestResumingAfterAnOutageOfTheRelaysGoesByRoundTripsAndNoTimer(t *testing.T) {
+	for seed := range max(*seeds/10, 60) {
+		c := lossy().losing(0)
+		c.config.Capacity = []int{16, 64, 192}[seed%3]
+		c.Hold = []time.Duration{c.Hold, 50 * time.Millisecond}[seed/3%2]
+		w := newWorld(t, seed, c).open()
+		arrived := w.blackOut(w.Uniform(time.Second, oneOf(w.Rand, time.Minute, 20*time.Minute)), 100)
+		w.require(w.until(8*unloaded(w.View)+2*slack, arrived), "the reply has not come")
+	}
+}
+
+// As when the last layer cannot reach one node of a cell, whose packets come by the others.
+func TestRepliesGoOnThoughNoLoopComesBack(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, gentle()).open()
+		w.blackOut(time.Minute, 100)
+		w.loopsLost = true
+		id := w.chat(false)
+		for range 50 {
+			w.require(w.until(2*time.Minute, w.say(stream.Intake, id, 2000)), "a reply has not come")
+		}
+	}
+}
+
+func TestAFewLoopsDoNotShowThatTheWayIsOpen(t *testing.T) {
+	var l Lookout
+	if l.Beat() {
+		t.Error("it sends a loop that nobody has asked for")
+	}
+	l.watch()
+	for range closedAfter + 1 {
+		l.Beat()
+	}
+	for beat := range 100 {
+		if !l.Beat() || beat%4 == 0 && l.Back() {
+			t.Fatal("it has stopped watching, with three loops in four lost")
+		}
+	}
+	for range openAt {
+		l.Beat()
+		l.Back()
+	}
+	if l.opened() != 1 || l.Beat() {
+		t.Error("it has not seen the way open")
+	}
+}
