@@ -4,15 +4,14 @@
 
 **Cause.** With its output elsewhere, the program leaves the line to the kernel, which drops the excess. [121](bug-121-a-paste-cut-short.md) had mended only its own editing.
 
-**Fix.** A line of over 4,000 bytes from a terminal is not sent, which leaves room for its last words to have been rubbed out. As any mistake does there, that ends the program with an error, since nobody may see the output.
+**Fix.** What is typed at a terminal is edited by the program, wherever the output goes, so it knows when a line was cut. A mistake is told on that terminal, and the program goes on, as it does with no pipe.
+The terminal still translates newlines and sends Ctrl-C, for the sake of the pipe's other end. That took out the limit for a line that the kernel edits, and the wait of [243](bug-243-keys-keep-the-program-from-ending.md).
 
-**Test.** `TestALineThatTheKernelCutIsNotSent` and `TestACutLineWhoseLastWordsAreRubbedOutIsNotSent`, on a pseudo-terminal.
+**Test.** `TestACutLineOfWhichMuchIsRubbedOutIsNotSent`, which was marked, `TestALineThatWasCutIsNotSentWhereverTheOutputGoes` and `TestTheTerminalStillServesTheOtherEndOfAPipeAndIsPutBack`, on a pseudo-terminal.
 
-**Cost.** Such a line holds 4,000 bytes. A pipe or a file has no such limit.
+**Cost.** A few lines for each system, of which only Linux's have been run. Ctrl-Z and Ctrl-\ do nothing under a pipe, as with none. A refused line no longer changes the exit code there.
+If the pipe's other end goes away and the program dies of that, it is left to the shell to put the terminal back.
 
-**What is left.** A line that was cut and is then shortened by 95 bytes or more, before Enter, cannot be told from one that was typed so: `TestACutLineOfWhichMuchIsRubbedOutIsNotSent` is marked.
-At first one Backspace was enough, as a tester of this fix showed.
-
-**Not taken.** Editing the line in the program here too. That takes the terminal out of its usual mode while the other end of the pipe is writing to it, and Ctrl-C would no longer reach that program.
+**Tried before.** Refusing a line of over 4,000 bytes, and leaving the editing to the kernel. One that was cut and then shortened by 95 bytes could not be told from one that was typed so.
 
 **Found by** a tester of the clients, on the real programs.

@@ -6,10 +6,9 @@
 
 **The cause.** With its output elsewhere, the program ends at any mistake, and the terminal gives what it still holds to the next reader. The fix for 160 made a long paragraph such a mistake.
 
-**The fix.** When a line from such a terminal ends the program, it first reads and drops all that follows, until a second has passed with nothing.
+**The fix.** A mistake at a terminal no longer ends the program: see [160](bug-160-a-paste-cut-by-the-kernel.md). The rest of the paste is taken line by line, as with no pipe.
+At first the program dropped all input until a second had passed with none, which brought [243](bug-243-keys-keep-the-program-from-ending.md).
 
 **The test.** `TestTheRestOfAPasteIsNotLeftForTheShell`, which fails without the fix.
 
-**The cost.** That way out takes a second longer, and a command that is typed in that second is dropped.
-
-**Its limit.** A paste that pauses for longer, or that is under way when something other than a line ends the program, still reaches the shell, as with any program.
+**Its limit.** A paste that is under way when something else ends the program still reaches the shell, as with any program.

@@ -22,7 +22,7 @@ func TestOnlyThePersonEndsAPaddedLink(t *testing.T) {
 			io.Reader
 			io.Writer
 		}{keyboard, io.Discard}, "")
-		talk := &terminal{screen: &screen{console: console, out: console, width: maxWidth}, Language: words.English, client: client}
+		talk := &terminal{screen: &screen{editor: console, console: console, out: console, width: maxWidth}, Language: words.English, client: client}
 		talk.linger(t.Context(), wick.ErrFailed)
 		if asked := keyboard.Len() == 0; asked != constant {
 			t.Errorf("with constant pacing %v, that it waited for the person is %v", constant, asked)

@@ -76,7 +76,7 @@ func TestTheMarginFollowsTheWindow(t *testing.T) {
 func TestVoidingWarnsOfWhatHasNotArrived(t *testing.T) {
 	for tone, warns := range map[source.Tone]bool{source.Bad: true, source.Good: false} {
 		var said strings.Builder
-		s, _ := newScreen(strings.NewReader("no\n"), &said)
+		s, _, _ := newScreen(strings.NewReader("no\n"), &said)
 		talk := &terminal{screen: s, Language: words.English}
 		err := talk.obey(t.Context(), nil, &source.View{Items: []source.Item{{Mine: true, Text: "a tip", Tone: tone}}}, "/void")
 		if err != nil || strings.Contains(said.String(), "Not everything has arrived") != warns {

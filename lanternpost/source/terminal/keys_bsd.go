@@ -1,0 +1,11 @@
+//go:build darwin || dragonfly || freebsd || netbsd || openbsd
+
+package terminal
+
+import "golang.org/x/sys/unix"
+
+const (
+	getMode = unix.TIOCGETA
+	setMode = unix.TIOCSETA
+	noKey   = 0xff
+)
