@@ -1,4 +1,4 @@
-# 245: a long answer on a slow link is still begun again, and can miss its deadline (open)
+# 245: a long answer on a slow link is still begun again, and can miss its deadline
 
 This is what is left of [436](bug-436-a-long-answer-begun-again-for-ever.md).
 
@@ -6,8 +6,13 @@ This is what is left of [436](bug-436-a-long-answer-begun-again-for-ever.md).
 
 **Cause.** The first two tries drop the answer at the gate's refusal of a second copy, and the third waits for only five seconds more.
 
-**Why it is open.** It was found too late for a fix to be tested. A try could go on for as long as its answer's bytes arrive.
+**Fix.** An answer whose bytes are arriving is a sign of life. No refusal drops it until it has stood still for five seconds, and while it flows no further copy is sent, which would only share the link.
 
-**Test.** `TestALongAnswerIsNotDroppedForARefusal`, marked.
+**Test.** `TestALongAnswerIsNotDroppedForARefusal` and `TestAnAnswerThatIsArrivingIsNotAskedForElsewhere`, over a link of 2 Mbit/s. Both fail without the fix.
+The first replaces the marked test, whose node sent nothing for 20 s and failed every ping. That is just what a node does that is cut off from its cell, and must not be waited for.
+
+**Cost.** If a node is paused in the middle of an answer, a call can wait up to five seconds longer.
+
+**Its limit.** A refusal that overtakes even the answer's first byte is handled as in 436.
 
 **Found by** a tester of the fix for 436, on the real programs.

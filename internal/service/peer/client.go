@@ -199,7 +199,7 @@ func (r route) send(ctx context.Context, method string, request []byte) ([]byte,
 		return nil, err
 	}
 	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, MaxBody))
+	return io.ReadAll(io.TeeReader(io.LimitReader(body, MaxBody), inflowOf(ctx)))
 }
 
 // post sends a request, and returns the body of a successful response.

@@ -7,11 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -135,34 +135,25 @@ func TestALongAnswerIsNotDroppedForEverForARefusal(t *testing.T) {
 	}
 }
 
-// Each answer that is dropped has used up time, so a call can fail whose answer would have arrived.
-func TestALongAnswerIsNotDroppedForARefusal(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, 245) {
-		return
-	}
-	const fetch Method[None, None] = "fetch/1"
-	ctx, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	var gate Gate
-	var served atomic.Int32
-	mux := new(Mux)
-	Ping.Serve(mux, func(context.Context, None) (None, error) { return None{}, ErrNotReady })
-	fetch.Serve(mux, func(ctx context.Context, _ None) (None, error) {
-		if err := gate.Check(ctx); err != nil {
-			return None{}, err
-		}
-		gate.Leave(ctx)
-		if served.Add(1) == 2 {
-			giveUp()
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(4 * StallTimeout): // the rest of the answer
-		}
-		return None{}, nil
-	})
-	client := must.Get(NewClient(make([]byte, 32), new(net.Dialer).DialContext))(t)
+// A slowLink brings 2 Mbit/s.
+type slowLink struct {
+	net.Conn
+	brought *atomic.Int64
+}
+
+func (l slowLink) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p[:min(len(p), 16<<10)])
+	time.Sleep(time.Duration(n) * 4 * time.Microsecond)
+	l.brought.Add(int64(n))
+	return n, err
+}
+
+// overSlowLinks returns the way to a cell of two nodes.
+func overSlowLinks(t *testing.T, mux *Mux, brought *atomic.Int64) Send {
+	client := must.Get(NewClient(make([]byte, 32), func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return slowLink{conn, brought}, err
+	}))(t)
 	t.Cleanup(client.Close)
 	var addresses []string
 	for range 2 {
@@ -172,8 +163,72 @@ func TestALongAnswerIsNotDroppedForARefusal(t *testing.T) {
 		t.Cleanup(func() { server.Close() })
 		addresses = append(addresses, l.Addr().String())
 	}
-	_, err := fetch.Ask(ctx, new(Stamps).InOrder("gate", NewRemote(client).Any(addresses)), None{})
-	if err != nil || served.Load() > 1 {
-		t.Errorf("it was served %d times, and gave: %v", served.Load(), err)
+	return NewRemote(client).Any(addresses)
+}
+
+// Each answer that is dropped has used up time, so a call can fail whose answer would have arrived.
+func TestALongAnswerIsNotDroppedForARefusal(t *testing.T) {
+	t.Parallel()
+	const fetch Method[None, []byte] = "fetch/1"
+	const size = 2_000_000
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var gate Gate
+	var served, refused, brought atomic.Int64
+	await := func(ctx context.Context, n *atomic.Int64, least int64) {
+		for n.Load() < least && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
+	var step sync.Mutex
+	serve := func(ctx context.Context) error {
+		step.Lock()
+		defer step.Unlock()
+		if err := gate.Check(ctx); err != nil {
+			return err
+		}
+		gate.Leave(ctx)
+		if served.Add(1) == 2 {
+			giveUp()
+		}
+		return nil
+	}
+	mux := new(Mux)
+	Ping.Serve(mux, func(context.Context, None) (None, error) { return None{}, ErrNotReady })
+	fetch.Serve(mux, func(ctx context.Context, _ None) ([]byte, error) {
+		err := serve(ctx)
+		if err == nil {
+			await(ctx, &refused, 1)
+			return make([]byte, size), nil
+		}
+		if served.Load() > 0 { // a second copy, whose refusal comes early in the answer
+			refused.Add(1)
+			await(ctx, &brought, size/10)
+		}
+		return nil, err
+	})
+	answer, err := fetch.Ask(ctx, new(Stamps).InOrder("gate", overSlowLinks(t, mux, &brought)), None{})
+	if len(answer) != size || served.Load() > 1 {
+		t.Errorf("it was served %d times, and gave %d bytes and %v", served.Load(), len(answer), err)
+	}
+}
+
+// Pings wait behind the answer, and a second would share the link with it.
+func TestAnAnswerThatIsArrivingIsNotAskedForElsewhere(t *testing.T) {
+	t.Parallel()
+	const fetch Method[None, []byte] = "fetch/1"
+	for range 10 { // a starved machine can be as silent as a dead node
+		var served, brought atomic.Int64
+		mux := new(Mux)
+		Ping.Serve(mux, func(context.Context, None) (None, error) { return None{}, nil })
+		fetch.Serve(mux, func(context.Context, None) ([]byte, error) {
+			served.Add(1)
+			return make([]byte, 500_000), nil
+		})
+		_, err := fetch.Ask(t.Context(), overSlowLinks(t, mux, &brought), None{})
+		if err == nil && served.Load() == 1 {
+			return
+		}
+	}
+	t.Error("it was fetched twice, each time")
 }

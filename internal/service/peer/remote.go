@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -58,6 +59,28 @@ type outcome struct {
 	err    error
 }
 
+// An inflow knows when bytes of a request's answer last arrived. It is written to as they do, unless it is nil.
+type inflow struct{ last atomic.Pointer[time.Time] }
+
+type inflowKey struct{}
+
+func inflowOf(ctx context.Context) *inflow {
+	in, _ := ctx.Value(inflowKey{}).(*inflow)
+	return in
+}
+
+func (in *inflow) Write(p []byte) (int, error) {
+	if in != nil {
+		in.last.Store(new(time.Now()))
+	}
+	return len(p), nil
+}
+
+func (in *inflow) within(d time.Duration) bool {
+	last := in.last.Load()
+	return last != nil && time.Since(*last) < d
+}
+
 // Any returns a Send that tries the nodes in turn, and returns the first answer. It goes on to the next
 // node when one fails or shows no sign of life, so a request may be served more than once. An error
 // that is not a node's own answer wraps ErrSilent.
@@ -93,7 +116,8 @@ func (r *Remote) One(addresses []string) Send {
 }
 
 func (r *Remote) send(ctx context.Context, addresses []string, method string, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	answer := new(inflow)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, inflowKey{}, answer))
 	defer cancel()
 	untried := r.suspectsLast(addresses)
 	outcomes := make(chan outcome, len(untried))
@@ -110,20 +134,22 @@ func (r *Remote) send(ctx context.Context, addresses []string, method string, re
 				untried = untried[1:]
 			}
 		case o := <-outcomes:
-			grace := graceAfter(ctx, o.err)
-			if Settled(o.err) && grace == 0 {
+			if Settled(o.err) && !isRefusal(o.err) {
 				return o.answer, o.err
 			}
-			if grace > 0 && refusal == nil {
+			if isRefusal(o.err) && refusal == nil {
 				refusal = o.err
-				waited = time.After(grace)
+				waited = time.After(grace(ctx))
 				unanswered -= len(untried)
 				untried = nil
 			}
 			why = o.err
 			unanswered--
 		case <-waited:
-			return nil, refusal
+			if !answer.within(StallTimeout) {
+				return nil, refusal
+			}
+			waited = time.After(pingEvery)
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrSilent, ctx.Err())
 		}
@@ -152,12 +178,12 @@ func (r *Remote) try(ctx context.Context, address, method string, request []byte
 	}
 }
 
-// awaitSilence returns when a ping fails, or ctx ends.
+// awaitSilence returns when a ping fails, or ctx ends. An answer that is arriving is a sign of life too, and pings wait behind it.
 func (r *Remote) awaitSilence(ctx context.Context, address string) {
 	for ctx.Err() == nil {
 		p := r.ping(address)
 		<-p.done
-		if p.failed {
+		if p.failed && !inflowOf(ctx).within(pingTimeout) {
 			return
 		}
 		time.Sleep(pingEvery)

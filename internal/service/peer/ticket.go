@@ -33,7 +33,7 @@ const (
 	maxVoid = 64
 	// pageCalls is how many calls fill one of a gate's two pages.
 	pageCalls = 1024
-	// hastyTries of a call are over at the first refusal: one to learn the stamp, and one to get round a node that is paused.
+	// hastyTries of a call are over at the first refusal, unless an answer is arriving: one to learn the stamp, and one to get round a node that is paused.
 	hastyTries = 2
 )
 
@@ -192,15 +192,16 @@ func (s *Stamps) InOrder(gate any, send Send) Send {
 	}
 }
 
-// graceAfter returns how long the other copies of a try are waited for, once one has had this outcome. The gate may have
-// refused it because another was answered, and on a slow link the refusal overtakes a long answer at every try.
-func graceAfter(ctx context.Context, err error) time.Duration {
-	t, _ := ticketOf(ctx)
+func isRefusal(err error) bool {
 	refusal, answered := errors.AsType[*Error](err)
-	if !answered || refusal.Code != Late || t.try <= hastyTries {
-		return 0
-	}
-	return time.Duration(t.try-hastyTries) * StallTimeout
+	return answered && refusal.Code == Late
+}
+
+// grace returns how long the other copies of a try have for their answers to begin, once one has been refused. The gate may
+// have refused it because another was answered, and on a slow link the refusal can overtake that answer at every try.
+func grace(ctx context.Context) time.Duration {
+	t, _ := ticketOf(ctx)
+	return time.Duration(max(t.try, hastyTries)-hastyTries) * StallTimeout
 }
 
 func (s *Stamps) voidAt(gate any) []uint64 {
