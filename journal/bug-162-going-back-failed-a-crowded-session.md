@@ -4,11 +4,11 @@
 
 **Cause.** The fix for [157](bug-157-refused-bytes-counted-as-saved.md) saves cut streams among the open ones, and kept the state's version. The earlier program takes 128 in all.
 
-**Fix.** A state with more has version 4. The earlier program then says that it is from a newer release, and leaves it as it is. Any other state keeps the version that it had.
+**The first fix,** which [920](bug-920-a-crowded-session-kept-a-service-from-going-back.md) has replaced. A state with more has version 4. The earlier program then says that it is from a newer release, and leaves it as it is. Any other state keeps the version that it had.
 
-**Test.** `TestAStateWithMoreStreamsThanAnEarlierProgramTakesSaysThatItIsNewer`, and the sample `session.6`.
+**Test.** `TestAnEarlierProgramCanGoOnWithACrowdedSessionAndThisOneKeepsItsCuts`, and the sample `session.6`.
 
-**Cost.** A service cannot go back while it has such a session. That takes over 64 open streams, and streams opened by both ends, so neither Lanternpost nor `wick serve` ever has one.
+**Its cost.** A service could not go back while it had such a session. That takes over 64 open streams, and streams opened by both ends, so neither Lanternpost nor `wick serve` ever has one.
 
 **Not taken.** Saving only the cut streams that fit: after a restart the others would count as saved again.
 

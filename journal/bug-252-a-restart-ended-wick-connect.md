@@ -10,8 +10,11 @@
 
 **Cost.** A goroutine for each connection. A supervisor that waits for the forwarder to exit hears of such a loss later.
 
-**What is left.** A stream is still closed if its client has gone and the server has said a further 1 MiB. A restart that cuts that upload fails the session: 2 of 2 on the real programs, with 6 MB sent and 3 MB said.
-`TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession` is marked.
+**A fourth cause.** A stream is still closed if its client has gone and the server has said a further 1 MiB. A restart that cut that upload failed the session: 2 of 2 on the real programs, with 6 MB sent and 3 MB said.
+The service does that only because the source might otherwise never hear of the loss. So `wick-connect` now says in its packets that it is *watchful*, and such a session goes on. It warns, and its exit code is not 0.
+`TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession` was marked, and now asks for those two as well.
+
+That takes a flag which a source never set, and one more saved entry, `w`. An earlier service passes both over, and fails the session as before. A service can tell `wick-connect` from other sources by the flag.
 
 **Not taken, for that.** Leaving the stream open until the service has read the upload. It says only whether anything at all is unread, so one slow connection would keep every abandoned download going.
 Or failing no session for a closed stream: a source that never calls `End` would then not hear of the loss.

@@ -16,7 +16,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -426,9 +425,7 @@ func TestARestartThatCutsAConnectionWhichHadEndedSparesTheSession(t *testing.T) 
 
 // The client has left, and the server has said too much to it before reading its upload.
 func TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession(t *testing.T) {
-	if known.Bug(t, 252) {
-		return
-	}
+	t.Parallel()
 	ctx := testservice.Context(t)
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	f, client, served := carrying(t, s, wick.Fast)
@@ -449,4 +446,12 @@ func TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession(t *testi
 	}()
 	next := must.Get(f.session.OpenStream(ctx, wick.Bulk))(t)
 	must.Get(io.ReadAll(next))(t)
+	testnet.Eventually(t, "the warning", func() bool {
+		f.warnOfLoss()
+		return f.warned
+	})
+	must.Succeed(t, next.Close())
+	if err := f.end(testservice.Patience); !errors.Is(err, wick.ErrFailed) {
+		t.Errorf("the end gave %v", err)
+	}
 }

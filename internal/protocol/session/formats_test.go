@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -79,21 +80,45 @@ func (w *world) openAllStreamsBut(spare int) {
 	w.run(time.Minute)
 }
 
-// An earlier program takes more than 128 streams for damage, and fails the session for good.
-func TestAStateWithMoreStreamsThanAnEarlierProgramTakesSaysThatItIsNewer(t *testing.T) {
-	for _, cut := range []bool{false, true} {
-		w := newWorld(t, 1, lossy().losing(0))
-		w.open()
-		if cut {
-			w.cutOneStream()
-		}
-		w.openAllStreamsBut(0)
-		for _, end := range w.ends {
-			if got := end.disk[keyState][0]; (got > 3) != cut {
-				t.Errorf("with a cut stream %v, the state has version %d", cut, got)
+// savedStreams returns how many streams a state has.
+func savedStreams(state []byte) uint64 {
+	r := wire.NewReader(state[1:])
+	r.Uint()
+	r.Uint()
+	r.Flags(slices.Repeat([]*bool{new(bool)}, 7)...)
+	for range 4 {
+		r.Uint()
+	}
+	return r.Uint()
+}
+
+// An earlier program stops at a version above 3, and takes more than 128 streams for damage.
+func TestAnEarlierProgramCanGoOnWithACrowdedSessionAndThisOneKeepsItsCuts(t *testing.T) {
+	w := newWorld(t, 1, lossy().losing(0))
+	w.open()
+	w.cutOneStream()
+	check := func(want uint64) {
+		t.Helper()
+		g := goldenSession{At: w.Now, ID: w.source.ID(), Source: w.ends[stream.Source].disk, Intake: w.ends[stream.Intake].disk}
+		for _, state := range [][]byte{g.Source[keyState], g.Intake[keyState]} {
+			if state[0] > 3 || savedStreams(state) != want {
+				t.Errorf("the state has version %d, and %d streams", state[0], savedStreams(state))
 			}
 		}
+		source, intake, sourceErr, intakeErr := g.restore()
+		must.Succeed(t, errors.Join(sourceErr, intakeErr))
+		if !reflect.DeepEqual(source.Streams.Cuts(), w.source.Streams.Cuts()) || !reflect.DeepEqual(intake.Streams.Cuts(), w.intake.Streams.Cuts()) {
+			t.Errorf("after a restart the cuts are %v and %v", source.Streams.Cuts(), intake.Streams.Cuts())
+		}
 	}
+	w.openAllStreamsBut(0)
+	check(128)
+
+	for _, s := range slices.Concat(w.source.Streams.Streams(), w.intake.Streams.Streams()) {
+		s.Close()
+	}
+	w.run(10 * time.Minute)
+	check(1)
 }
 
 func (g goldenSession) restore() (source *Source, intake *Intake, sourceErr, intakeErr error) {
@@ -115,7 +140,9 @@ func (e *end) received(t *testing.T, k *key, message []byte) (n int) {
 
 func TestGoldenSession(t *testing.T) {
 	both := version.Format{Oldest: stateFormat.Oldest + protocolFormat.Oldest - 1, Newest: stateFormat.Newest + protocolFormat.Newest - 1} // a step in either takes a new sample
-	for _, g := range golden.Values(t, "session", both, func() goldenSession { return makeGoldenSession(t) }) {
+	create := func() goldenSession { return makeGoldenSession(t) }
+	cutsApart := golden.Values(t, "session-with-cuts-apart", version.Format{Newest: 1}, create)
+	for _, g := range append(golden.Values(t, "session", both, create), cutsApart...) {
 		source, intake, sourceErr, intakeErr := g.restore()
 		must.Succeed(t, errors.Join(sourceErr, intakeErr))
 		hello := must.Get(ParseHello(sim.ServiceKEM, g.Hello))(t)
@@ -125,6 +152,9 @@ func TestGoldenSession(t *testing.T) {
 		_, _, sealed, _ := unwrap(g.Verdict)
 		if cause, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
 			t.Errorf("the verdict is %v, %v", cause, err)
+		}
+		if _, apart := g.Source["c"]; apart && reflect.DeepEqual(source.Streams.Cuts(), stream.Cuts{}) {
+			t.Error("the cuts were not read")
 		}
 		if intake.Stock() == 0 {
 			t.Error("the shelved blocks were not read")

@@ -110,7 +110,7 @@ type body struct {
 
 	count    count           // replies only
 	snapshot supply.Snapshot // replies only
-	unread   unread          // in a forward packet, waiting says that the source has no disk
+	unread   unread          // in a forward packet, waiting says that the source has no disk, and cut that it is watchful
 
 	frames stream.Frames
 }

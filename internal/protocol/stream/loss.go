@@ -28,6 +28,12 @@ func (m *Mux) Diskless() bool { return m.diskless }
 // to the intake's application a byte is acknowledged only once the source's has taken it (promise 4).
 func (m *Mux) SetDiskless() { m.diskless = true }
 
+// Watchful reports whether the source's application looks out for the intake's word that bytes were dropped.
+func (m *Mux) Watchful() bool { return m.watchful }
+
+// SetWatchful says so, at either end.
+func (m *Mux) SetWatchful() { m.watchful = true }
+
 // safe returns how many of the written bytes are acknowledged, as the application is told.
 func (s *Stream) safe() uint64 {
 	if !s.mux.diskless || s.mux.side == Source {
