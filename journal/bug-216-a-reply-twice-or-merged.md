@@ -40,9 +40,13 @@ A second reader found one way to that case, which is now closed: [237](bug-237-a
 
 **As with a whole history,** a reply that a restore lost and one that an editor then writes in its very place, in the same words, show as one.
 
-**What is left.** Once its time of day is forgotten, a reply that came in a history is known after a restore by its words and its day. Another of the same words and day is taken for it:
-`TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked. The source cannot tell whether a session has no mark because it is later than the backup, or because it was long done with. To say which, the newsroom would
-have to keep every session that a conversation has had, or number the replies, and either tells more than a withheld history should. By reading, a ninth session may show a reply twice if its time of day was blurred in between.
+**After a blurring.** Once its time of day is forgotten, a reply that came in a history is known after a restore by its words and its day, and another of the same words and day was taken for it.
+The source could not tell whether a session has no mark because it is later than the backup, or because it was long done with. So the marks that were random now go to the last sessions that had replies and are *settled*.
+`TestASessionThatHadAReplyInItsHistoryIsMarkedAsSettled` and `TestAReplyOfASettledSessionIsNotTakenForAnotherOfItsDay` hold the two ends to that. No format changed: an earlier source takes such a mark for a random one, and an earlier desk drops the session.
+The head of a withheld history now keeps the IDs of up to eight sessions for good. A device that has had one of them can tell when later ones have pushed it out.
+
+**What is left** is a session that has been pushed out so: `TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked. To mend that, the newsroom would
+have to keep every session that a conversation has had, or name each reply on the wire. By reading, a ninth session may show a reply twice if its time of day was blurred in between.
 
 **Found by,** for the cases across a restore, a tester of the fix for 216, by reading, and then on the real programs.
 

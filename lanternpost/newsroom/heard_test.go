@@ -92,3 +92,37 @@ func TestAReturnWithTheWholeHistoryRemembersWhoMayHaveHadAReply(t *testing.T) {
 		t.Errorf("the head has %v", h.Hearers)
 	}
 }
+
+func TestASessionThatHadAReplyInItsHistoryIsMarkedAsSettled(t *testing.T) {
+	var h head
+	h.NoHistory = true
+	var session wick.SessionID
+	comeBack := func(unsaved int) wick.SessionID {
+		h.Out.Saved = h.Count[lanternpost.FromEditor]
+		h.Count[lanternpost.FromEditor] += unsaved
+		from := &predecessor{Session: session, Head: &h}
+		h.Hearers = from.withSettled(from.hearers())
+		h.Replayed = h.Count[lanternpost.FromEditor]
+		session[0]++
+		return session
+	}
+	isMarked := func(session wick.SessionID, replies int) bool {
+		marks := h.heard(1).Marks
+		return slices.Contains(marks[:], format.Mark(session, replies))
+	}
+	first := comeBack(1)
+	for range 2 * format.MaxMarks {
+		comeBack(0)
+	}
+	comeBack(1)
+	if !isMarked(first, format.Settled) {
+		t.Errorf("the head has only %v", h.Hearers)
+	}
+	for range 2 * format.MaxMarks {
+		last := session
+		comeBack(1)
+		if !isMarked(last, 0) || isMarked(last, format.Settled) {
+			t.Fatalf("the last session, which may have had a reply, is not told so: %v", h.Hearers)
+		}
+	}
+}

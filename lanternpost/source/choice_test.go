@@ -193,6 +193,16 @@ func blurred(e lanternpost.Entry) lanternpost.Entry {
 }
 
 // The first came in a history, and was seen saved. The second is of the same day, and another session's.
+func TestAReplyOfASettledSessionIsNotTakenForAnotherOfItsDay(t *testing.T) {
+	session := wick.SessionID{1}
+	last := record{[]lanternpost.Entry{replyAt("yes", 2)}, lanternpost.Tally{Era: 1, Session: session}}
+	next := record{[]lanternpost.Entry{blurred(replyAt("yes", 3600))}, lanternpost.Tally{Era: 2, Heard: [8]uint64{format.Mark(session, format.Settled)}}}
+	if len(last.before(next)) != 1 {
+		t.Error("they are shown as one")
+	}
+}
+
+// The same, but so many later sessions have had replies that the first has no mark.
 func TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring(t *testing.T) {
 	if known.Bug(t, 216) {
 		return

@@ -129,6 +129,9 @@ func marked(had []lanternpost.Entry, t lanternpost.Tally, count int) map[wick.Se
 	firsts := map[wick.SessionID]int{}
 	for session, own := range places {
 		end := slices.Max(own) + 1
+		if slices.Contains(t.Heard[:], format.Mark(session, format.Settled)) {
+			firsts[session] = end
+		}
 		for first := slices.Min(own) - count; first <= end; first++ {
 			if slices.Contains(t.Heard[:], format.Mark(session, first)) {
 				firsts[session] = first
