@@ -9,9 +9,14 @@ An editor's request goes on asking. A job gave up there, and began again with th
 
 **Test.** `TestAReturnToABlankConversationWaitsForASlowCell` failed without that. The three real returns then took 12 to 14 s.
 
-**Cost.** Just after a cell has gone down, such a return waits up to 6 s longer before the first session is hailed. A cell that fails even the probe, as at 600 ms, still counts as down, and such a return waits for it.
+**Cost.** Just after a cell has gone down, such a return waits up to 6 s longer before the first session is hailed.
 
-**What is left** is that: `TestAReturnToABlankConversationGetsPastACellThatIsTooSlowForAProbe`, marked. Giving the probe 8 s was tried on the real programs, and at 600 ms all three returns still waited after 90 s.
-Any limit leaves some cell too slow for it. A job that asked even a silent cell would hold its place for 8 s at a time whenever one is down, and so hold up others.
+**Slower still.** A cell that fails even the probe, as at 600 ms, counts as down, and was never asked. Now a job that has hailed the first session asks it all the same.
+Only 16 jobs of a node's 128 do so at once, since each holds its place for 8 s if the cell is dead. `TestAReturnToABlankConversationGetsPastACellThatIsTooSlowForAProbe` was marked.
+On the real programs, at 600 ms, the three returns took 23 to 24 s. While a cell is dead, a return whose first session answers the hail can wait up to 8 s longer.
+
+**Tried before.** Giving the probe 8 s: at 600 ms all three returns still waited after 90 s.
+
+**Its limit.** A cell that cannot say in 8 s whether it has a conversation is down, and such a return waits for it.
 
 **Found by** a tester of the fix for 102, on the real programs.

@@ -19,6 +19,9 @@ import (
 // hailPatience is how long a source has to show that it is there: several round trips.
 const hailPatience = 20 * time.Second
 
+// maxInsisting is the most jobs that wait at once for a cell which counts as silent.
+const maxInsisting = maxSettling / 8
+
 // reachToChange is reach, for an attempt that must not meet a blank twin.
 func (n *Newsroom) reachToChange(ctx context.Context, id lanternpost.ID, try attempt) (wick.SessionID, error) {
 	return n.reach(ctx, id, func(session wick.SessionID) error {
@@ -55,7 +58,7 @@ func (n *Newsroom) dispelDoubt(ctx context.Context, r Ref, wait time.Duration) e
 			return nil
 		}
 		var claims []*claim
-		claims, silent = fanout.Gather(ctx, n.cells, others, claimMethod, r.ID, patience)
+		claims, silent = n.gatherClaims(ctx, others, r.ID, patience, hail && wait == 0)
 		for _, twin := range claims {
 			if twin != nil {
 				n.yieldWeaker(ctx, r.ID, doubted, twin) // if that fails, the next attempt finds them again
@@ -69,6 +72,20 @@ func (n *Newsroom) dispelDoubt(ctx context.Context, r Ref, wait time.Duration) e
 			return silent
 		}
 	}
+}
+
+// gatherClaims asks some cells for their claims. If it is to insist, it asks even those that count as silent, since a cell that is
+// too slow for a probe may still answer. Only a few do so at once, or a dead cell would have them take every job's place.
+func (n *Newsroom) gatherClaims(ctx context.Context, cells []wick.Cell, id lanternpost.ID, patience time.Duration, insist bool) ([]*claim, fanout.Silence) {
+	way := n.cells
+	if insist {
+		defer n.insisting.Add(-1)
+		place := n.insisting.Add(1)
+		if place <= maxInsisting {
+			way = way.Insisting()
+		}
+	}
+	return fanout.Gather(ctx, way, cells, claimMethod, id, patience)
 }
 
 // doubtLine is dispelDoubt, for a return that is about to take a place in a line.
