@@ -197,14 +197,25 @@ func (n *Newsroom) namesOfParts(ctx context.Context, session wick.SessionID, h *
 }
 
 // dismiss keeps a return from going on from a session that a later one has overtaken. It purges only one that is
-// frozen: one that is live may be no predecessor, but another conversation under the same codename.
+// frozen, and has nothing of its own: one that is live may be no predecessor, but another conversation under the same codename.
 func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
 	h, err := n.savedHead(ctx, r.Session)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case h.Stage == frozen:
+	}
+	if h.Stage != frozen {
+		return n.leave(ctx, r.ID, r.Session)
+	}
+	needed, err := n.hasOnlyCopy(ctx, r)
+	if err != nil {
+		return err
+	}
+	if !needed {
 		return n.purge(ctx, r.ID, r.Session)
+	}
+	// It keeps its ID, by which divideParts finds it, sets it apart, and holds it to the later one's restriction.
+	if err := callThaw.tell(ctx, n, r.Session, thawing{Queued: h.Queued}); err != nil {
+		return err
 	}
 	return n.leave(ctx, r.ID, r.Session)
 }

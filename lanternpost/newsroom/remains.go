@@ -229,13 +229,78 @@ func (n *Newsroom) thawOrPurge(ctx context.Context, session wick.SessionID) erro
 	if err != nil {
 		return err
 	}
-	if card := n.catalogue.Card(h.ID); copied || card != nil && int(card.returns) > h.Returns {
+	if copied {
 		return n.purge(ctx, h.ID, session)
+	}
+	if card := n.catalogue.Card(h.ID); card != nil && int(card.returns) > h.Returns {
+		return n.dismiss(ctx, Ref{h.ID, session})
 	}
 	if err := callThaw.tell(ctx, n, session, thawing{Queued: h.Queued, Apart: place < 0}); err != nil {
 		return err
 	}
 	return n.awaitCard(ctx, session)
+}
+
+// hasOnlyCopy reports that after a salvage with losses, a session has a document or an entry which the one that
+// is listed in its place lacks. A return's copies lie beside its deletions on the disk, so one fault can undo both.
+func (n *Newsroom) hasOnlyCopy(ctx context.Context, r Ref) (bool, error) {
+	salvaged := false
+	for _, err := range n.node.Entries(ctx, salvagePrefix, "") {
+		if err != nil {
+			return false, err
+		}
+		salvaged = true
+	}
+	card := n.catalogue.Card(r.ID)
+	if !salvaged || card == nil {
+		return false, nil
+	}
+	own, err := n.contentsOf(ctx, r.Session)
+	if err != nil {
+		return false, err
+	}
+	theirs, err := n.contentsOf(ctx, card.Session)
+	if err != nil {
+		return false, err
+	}
+	later, err := n.savedHead(ctx, card.Session) // last, since it may be folding
+	if err != nil || later.Stage != live {
+		return false, err
+	}
+	for position, sum := range own.entries {
+		if position >= later.folded() && theirs.entries[position] != sum {
+			return true, nil
+		}
+	}
+	return slices.ContainsFunc(own.documents, func(key string) bool { return !slices.Contains(theirs.documents, key) }), nil
+}
+
+// The contents of a session are what the spool has of its conversation.
+type contents struct {
+	entries   map[int][sha256.Size]byte // by position
+	documents []string                  // their records' keys, which outlast their deletion
+}
+
+func (n *Newsroom) contentsOf(ctx context.Context, session wick.SessionID) (contents, error) {
+	c := contents{entries: map[int][sha256.Size]byte{}}
+	for stored, err := range n.node.Records(ctx, session, documentTable) {
+		if err != nil {
+			return c, err
+		}
+		c.documents = append(c.documents, stored.Key)
+	}
+	for stored, err := range n.node.Records(ctx, session, ledger.Log) {
+		if err != nil {
+			return c, err
+		}
+		p, _ := decodePage(stored.Value) // one that cannot be read has nothing
+		for position, r := range p.runs(0) {
+			for i, text := range r.Texts {
+				c.entries[position+i] = sha256.Sum256(text)
+			}
+		}
+	}
+	return c, nil
 }
 
 // A thawing makes a frozen session live again.

@@ -403,3 +403,67 @@ func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOneThatHasLostItsH
 		t.Errorf("the codename's card is %+v", card)
 	}
 }
+
+// A return's copies, and its deletion of what it has copied, lie side by side on the disk. One bad place takes both.
+func TestAFrozenSessionOutlivesASuccessorThatHasLostWhatItCopied(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost records
+		want stage
+	}{
+		"nothing":                 {records{}, absent},
+		"a document":              {records{documentKey(0): nil}, live},
+		"messages":                {records{openKey: nil}, live},
+		"a document and its head": {records{documentKey(0): nil, ledger.Head: nil}, live},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			first := r.tip(lanternpost.Secret{}, minStored)
+			id := first.secret.ID()
+			old, later := r.returnedFrom(first, true)
+			must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{first.session: old, later: c.lost})
+			r.awaitChecks()
+			h := must.Get(r.savedHead(r.ctx, first.session))(t)
+			if h.Stage != c.want {
+				t.Fatalf("it is at stage %d", h.Stage)
+			}
+			if c.want == absent {
+				return
+			}
+			if h.ID == id || h.Admits("bob") || r.catalogue.Card(id).Session != later {
+				t.Errorf("it has the codename, or shows what the later has restricted: it is kept to %q", h.Editors)
+			}
+			testnet.Eventually(t, "it is listed apart", func() bool { return r.catalogue.Card(h.ID) != nil })
+			if _, got := r.shown(first.session); !strings.HasPrefix(got, "d1234") {
+				t.Errorf("editors see %q", got)
+			}
+			if strings.HasPrefix(name, "a document") {
+				r.download(h.ID)
+			} else {
+				r.download(id)
+			}
+		})
+	}
+}
+
+// The new one's head has only the day, so the deleted one passes for its successor: see 244.
+func TestAFrozenSessionIsNotPurgedForAnotherConversationsReturns(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	_, deleted := r.returnedFrom(c, false)
+	old := records{ledger.Head: must.Get(r.node.Record(r.ctx, deleted, ledger.Head))(t)}
+	must.Succeed(t, r.Delete(r.ctx, c.secret.ID()))
+	testnet.Eventually(t, "it is purged", func() bool { return must.Get(r.savedHead(r.ctx, deleted))(t).Stage == absent })
+	anew := r.tip(c.secret, 0)
+	held, later := r.returnedFrom(anew, true)
+	h := must.Get(decodeHead(held[ledger.Head]))(t)
+	h.Opened = DayOf(h.Opened)
+	held[ledger.Head] = encode(h.fields)
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{deleted: old, anew.session: held, later: nil})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, anew.session))(t); h.Stage != live {
+		t.Errorf("its only copy is at stage %d", h.Stage)
+	}
+}
