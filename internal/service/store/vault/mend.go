@@ -1,7 +1,9 @@
 package vault
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/hex"
 	"maps"
 	"slices"
 
@@ -10,7 +12,8 @@ import (
 
 // Mend is for a salvage, which may leave a vault with sessions of an earlier one's range. It has then undone the
 // upper half of a split, or the deletion of the earlier vault. Such a session would be listed, come back once it was
-// deleted, and give a later split the earlier vault's key. So the vault that was written later says what becomes of it.
+// deleted, and give a later split the earlier vault's key. So the vault that was written later says what becomes of it,
+// unless that lacks it only because its own vault is lost.
 func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Change) {
 	held := map[string][][16]byte{}
 	each(Space, func(e store.Entry) {
@@ -47,6 +50,15 @@ func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Ch
 			vaults[e.Key] = &dated{v, e.Revision}
 		}
 	})
+	var strays [][16]byte
+	for key := range atOdds {
+		for _, id := range held[key] {
+			if !slices.Contains(held[home(id)], id) {
+				strays = append(strays, id)
+			}
+		}
+	}
+	only := onlyCopies(strays, each)
 	oldestFirst := slices.SortedFunc(maps.Values(vaults), func(a, b *dated) int { return cmp.Compare(a.revision, b.revision) })
 	for _, v := range oldestFirst {
 		for _, s := range slices.Clone(v.Sessions) {
@@ -55,7 +67,7 @@ func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Ch
 				continue
 			}
 			v.Remove(s.ID)
-			if to.revision < v.revision {
+			if to.revision < v.revision || only[s.ID] {
 				to.Add(s)
 			}
 		}
@@ -64,6 +76,23 @@ func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Ch
 		changes = append(changes, v.Changes()...)
 	}
 	return changes
+}
+
+// onlyCopies returns those of some sessions that a shared entry still names, so that they were not deleted, and
+// that have no key for a tomb, so that they were not unpacked. The prefixes are package intake's.
+func onlyCopies(ids [][16]byte, each func(prefix string, visit func(store.Entry))) map[[16]byte]bool {
+	only := map[[16]byte]bool{}
+	each("e/", func(e store.Entry) {
+		for _, id := range ids {
+			if bytes.Contains(e.Value, id[:]) {
+				only[id] = true
+			}
+		}
+	})
+	each("t/", func(e store.Entry) {
+		maps.DeleteFunc(only, func(id [16]byte, _ bool) bool { return e.Key == "t/"+hex.EncodeToString(id[:]) })
+	})
+	return only
 }
 
 func (v *Vault) ids() (ids [][16]byte) {
