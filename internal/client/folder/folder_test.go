@@ -198,3 +198,22 @@ func BenchmarkCommit(b *testing.B) {
 		}
 	})
 }
+
+// An unsyncable file keeps what is written only in memory, as the kernel's cache and a browser's full storage do.
+type unsyncable struct{ *os.File }
+
+func (unsyncable) Sync() error { return errors.New("no room") }
+
+func TestACommitThatWasNotSyncedIsNotFoundByTheNextOpener(t *testing.T) {
+	dir := t.TempDir()
+	f := open(t, dir)
+	commit(t, f, Change{"saved", []byte("a")})
+	file := must.Get(os.OpenFile(filepath.Join(dir, logName), os.O_RDWR, 0))(t)
+	defer file.Close()
+	if f.log.append(unsyncable{file}, []Change{{"unsaved", []byte("b")}}) == nil {
+		t.Fatal("it succeeded")
+	}
+	if keys := open(t, dir).Keys(""); len(keys) != 1 || keys[0] != "saved" {
+		t.Errorf("the folder has %q", keys)
+	}
+}

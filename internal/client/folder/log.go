@@ -80,19 +80,32 @@ func (l *log) heads(file io.ReaderAt) bool {
 	return err == nil && header == l.header
 }
 
-func (l *log) append(file *os.File, changes []Change) error {
+// A syncer is a file.
+type syncer interface {
+	io.WriterAt
+	Sync() error
+}
+
+func (l *log) append(file syncer, changes []Change) error {
 	frame := l.seal(appendChanges(nil, changes))
-	if _, err := file.WriteAt(frame, l.end); err != nil {
+	start := l.end
+	if _, err := file.WriteAt(frame, start); err != nil {
+		spoil(file, start)
 		return err
 	}
 	l.end += int64(len(frame))
 	if err := file.Sync(); err != nil {
+		spoil(file, start)
 		return err
 	}
 	// From now on a bad last frame is damage. The commit is safe whatever becomes of this, so it needs no sync of its own.
 	file.WriteAt(l.mark(uint64(l.end)), int64(headerSize))
 	return nil
 }
+
+// spoil tears a frame that has failed. It may be whole in a cache, and the next opener would then act on
+// what the user was told is not saved. If this fails too, there is nothing more to try.
+func spoil(file io.WriterAt, frame int64) { file.WriteAt(make([]byte, lengthSize), frame) }
 
 func (l *log) seal(plain []byte) []byte {
 	sealed := nonceSize + len(plain) + chacha20poly1305.Overhead
