@@ -1,7 +1,9 @@
 package intake_test
 
 import (
+	"errors"
 	"io"
+	"strconv"
 	"testing"
 	"time"
 
@@ -76,4 +78,51 @@ func TestASourceThatDoesNotReadLeavesRoomForOthers(t *testing.T) {
 	go served.Write(make([]byte, 500_000)) // which is more than its share too
 	own.SetReadDeadline(time.Now().Add(testservice.Patience))
 	must.Get(io.ReadFull(own, make([]byte, 500_000)))(t)
+}
+
+func TestDownloadsThatAreNotReadLeaveRoomForASessionsOtherStreams(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{SpoolMiB: 512})
+	session := dialAll(t, s, sources(s, 1)...)[0]
+	var served []*wick.Stream
+	for range 4 {
+		_, st := visit(t, s, session, wick.Bulk)
+		served = append(served, st)
+	}
+	session.Close()
+	room := func(st *wick.Stream) (room int) {
+		must.Succeed(t, st.Session().Update(t.Context(), func(tx *wick.Tx) error {
+			status, _ := tx.Stream(st.ID())
+			room = status.Room
+			_, err := tx.Write(st.ID(), make([]byte, min(room, 1<<20)))
+			return err
+		}))
+		return room
+	}
+	for _, st := range served[1:] {
+		for room(st) > 0 {
+		}
+	}
+	if left := room(served[0]); left < 32<<10 {
+		t.Errorf("another stream may send %d bytes a round trip", left)
+	}
+}
+
+// One that the store refuses stops the session, and with it every other step of its pass.
+func TestAStepOfVeryManySmallRecordsFailsAlone(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	_, served := visit(t, s, dialAll(t, s, sources(s, 1)...)[0], wick.Interactive)
+	put := func(count int) error {
+		return served.Session().Update(t.Context(), func(tx *wick.Tx) error {
+			for i := range count {
+				tx.Put("t/"+strconv.Itoa(i), nil)
+			}
+			return nil
+		})
+	}
+	if err := put(100_000); err == nil || errors.Is(err, wick.ErrNotSaved) {
+		t.Fatalf("the step gives %v", err)
+	}
+	must.Succeed(t, put(1))
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	maxKey = 256
 	// maxCopied keeps the copy of a record small beside the rest of a session's memory.
 	maxCopied = 1 << 10
+	// storedBeside is what the intake's store counts for a record, beside its value and twice its key.
+	storedBeside = 140
 )
 
 // records are changes to the application's records. A nil value is a deletion.
@@ -111,6 +114,9 @@ func (tx *Tx) Set(key string, value []byte) {
 		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), limits.MaxRecord))
 	}
 	tx.grow(len(key) + len(value))
+	if tx.s.streams.Side() == stream.Intake {
+		tx.grow(len(key) + storedBeside)
+	}
 	if tx.records == nil {
 		tx.records = records{}
 	}

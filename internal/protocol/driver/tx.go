@@ -108,18 +108,24 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	case tx.condition().SpoolFull:
 		status.Room = min(status.Room, tx.answerRoom(id, status))
 	default: // each stream has a little of its own, so that one that is not read stops no other
-		own := shortAnswer - int64(status.Written-status.Acked)
+		own := max(tx.ownRoom(), shortAnswer) - int64(status.Written-status.Acked)
 		status.Room = int(min(int64(status.Room), max(tx.sharedRoom(), own, 0)))
 	}
 	return status, true
 }
 
-// sharedRoom returns what the session's bulk streams may still be written, all together.
-func (tx *Tx) sharedRoom() int64 {
+// ownRoom returns what each bulk stream may hold whatever the others do. For as many as there can be, that is a quarter of the session's.
+func (tx *Tx) ownRoom() int64 {
 	if tx.bulkRoom == 0 { // asked once, so that all of a step rests on one answer
 		tx.bulkRoom = max(tx.s.end.BulkRoom(), 1)
 	}
-	room := tx.bulkRoom - int64(tx.size)
+	return tx.bulkRoom / 4 / (2 * limits.MaxStreams)
+}
+
+// sharedRoom returns what the session's bulk streams may still be written of the rest, all together.
+func (tx *Tx) sharedRoom() int64 {
+	setAside := 2 * limits.MaxStreams * tx.ownRoom()
+	room := tx.bulkRoom - setAside - int64(tx.size)
 	for _, st := range tx.s.streams.Streams() {
 		if status := st.Status(); st.ID().Bulk() && !status.Refused && !status.Reset {
 			room -= int64(status.Written - status.Acked)
