@@ -9,5 +9,6 @@
 **Test.** None in the suite, which runs no row of the manual's tables. The old row and the new were followed with the real programs.
 
 **Cost.** None. Until a revocation, such a desk is still renewed unless it is removed by hand.
+That was looked at again, and left. A cell's folder cannot tell a retired cell's identity from one that is about to join, and whoever has such a desk's disk has keys that only a revocation takes away.
 
 **Found by** a tester of the fix for 322, on the real programs.
