@@ -18,8 +18,19 @@ and has a link to the whole conversation. The terminal prints each reply once, a
 | three more runs: one in ten | 4.1, 3.7, 3.8 | 3.2, 3.9, 3.4 | 2.8, 2.8, 3.8 |
 | the same: the worst | 13, 8, 8 | **35, 23, 16** | 18, 18, 11 |
 
-**What is left.** The worst pull is still later during a flood: `TestAFloodOfRepliesHoldsUpNoPullAtAll`, which is marked. We take that for the collector, which stops and shares the clock's threads; it was not traced.
+**What is left.** The worst pull is still later during a flood: `TestAFloodOfRepliesHoldsUpNoPullAtAll`, which is marked. The collector is part of it, and a busy machine the rest. With its cycles logged, at a load of 245, two of the four worst pulls (11 to 29 ms late) were due as a cycle ran.
+Given two cores to itself, the program's worst pull was 1.1 ms late before a flood, 1.1 during it and 2.3 after: a cycle then takes 13 to 25 ms, and few meet a pull.
 A newsroom can also invent a long history of the source's own messages in a return, and those are never left out. The cure for both is a clock in a process of its own, which was not built.
+
+**Tried: sleeping in the kernel,** and not on the runtime's timers, which a collector's workers do not look at. A small program kept a clock beside a heavy flood of garbage, with cores to itself:
+
+| lateness of one tick in 100, in ms | two threads: idle, flooded | four: idle, flooded |
+| --- | --- | --- |
+| on a timer | 1.1, 4.1 | 1.1, 1.7 |
+| in the kernel | 0.4, 1.6 | 0.2, 0.3 |
+
+That scales both down, and leaves a flood as easy to tell from none, for a thread in every session. So it was not kept. A process of its own would still share the processor, and
+nothing that a program may ask of a source's system without privileges keeps a core for it. The shake goes only if the program works as hard with no replies as with the worst.
 
 **Not taken: filing only so many replies a minute.** They would be acknowledged long before they were in the history, and a reconnection that is given up keeps only what is there.
 

@@ -162,6 +162,31 @@ func TestAnotherNewsroomsArchiveIsRefused(t *testing.T) {
 }
 
 // The two copies take turns to run here, since they have one identity.
+func TestWhatIsDeletedAfterARestoreLeavesTheArchiveWithNoMoreAdo(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 860) {
+		return
+	}
+	ctx := t.Context()
+	cfg := testservice.New(t, testnet.Options{}, intake.Config{}).Configs[0]
+	archive := newsroom.Folder(t.TempDir())
+	room := must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: archive}))(t)
+	probeOnce(t, room)
+	key := must.Get(room.Keep(ctx, []byte("history")))(t)
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
+	var backup bytes.Buffer
+	must.Succeed(t, admin.Backup(ctx, &backup))
+	admin.Close()
+	room.Close()
+
+	cfg.Dir = t.TempDir()
+	must.Succeed(t, replica.Restore(ctx, must.Get(spoolconfig.Of(cfg))(t), &backup))
+	room = must.Get(newsroom.Open(ctx, newsroom.Config{Intake: cfg, Archive: archive}))(t)
+	defer room.Close()
+	probeOnce(t, room)
+	must.Succeed(t, room.Remove(ctx, key.Name()))
+}
+
 func TestARehearsedRestoreAndItsOriginalKeepToTheirOwnArchives(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
