@@ -10,8 +10,11 @@ It was what was left of [221](bug-221-healthy-with-the-last-hop-cut.md).
 
 **Test.** `TestStatusFailsWhileTheLastHopIsCut` failed without that. It also sees the status succeed once the cut has healed.
 
-**Cost.** A report has one more byte, so the link is now version 3, and version 2 is retired: no release spoke it. Earlier nodes and sources are told that they are too old, so a network from before must be restarted whole.
+**Cost.** No format changed: the word is four bytes of the nonce in the report's sealed contact (`TestAContactOpensWithOrWithoutItsMark`). The nonce keeps eight that depend on the address.
 A cut and its end are an edition each, within the limit that reports already had.
+
+**Tried, and undone.** A field of its own made the link version 3. Every source's program would have been too old, and no network could have been upgraded a node at a time (P70), which is worse than the bug.
+To ask the desk itself fails when the same firewall keeps out the operator.
 
 **Not built.** The desk could have left the view. But relays dial only the nodes in it, so it could not learn that the cut had healed, and its sources would take the cell to be gone.
 

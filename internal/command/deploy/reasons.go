@@ -72,7 +72,7 @@ func (s *survey) judgeWorking(now time.Time, v *directory.View, n directory.Node
 	case err != nil:
 		return "down", "the authorities still list it, but " + explainSilence(err)
 	}
-	if v.Entry(n.ID).Report.Unreached {
+	if v.Entry(n.ID).Report.Unreached() {
 		return "cut off", "what sources send does not arrive, since most relays of the last layer cannot reach it: check its firewall, and their links to it"
 	}
 	if lacking := s.authoritiesLacking(n); lacking != "" {

@@ -320,7 +320,11 @@ func alike(v, next *directory.View) bool {
 		for _, node := range v.Roster() {
 			e := v.Entry(node.ID)
 			e.Strikes = 0
-			e.Report.Contact = ""
+			if e.Report.Unreached() {
+				e.Report.Contact = directory.UnreachedMark
+			} else {
+				e.Report.Contact = ""
+			}
 			if e.Status == directory.Working {
 				b = e.Append(b, directory.HasNode|directory.HasAssessment|directory.HasKey|directory.HasReport)
 			} else if e.Tier == directory.IntakeTier {

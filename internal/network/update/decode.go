@@ -191,13 +191,7 @@ func (r *reader) entries(base []directory.Entry) []directory.Entry {
 }
 
 func (r *reader) report() directory.Report {
-	return directory.Report{
-		Admission:   directory.Admission(r.byte(int(directory.Retired))),
-		Contact:     r.text(),
-		Certificate: r.text(),
-		Era:         uint32(r.number(4, math.MaxUint32)),
-		Unreached:   r.byte(1) == 1,
-	}
+	return directory.Report{Admission: directory.Admission(r.byte(int(directory.Retired))), Contact: r.text(), Certificate: r.text(), Era: uint32(r.number(4, math.MaxUint32))}
 }
 
 func (r *reader) charters(base directory.Charters) (directory.Charters, error) {

@@ -71,3 +71,14 @@ func TestARetiredCellStaysSoWhenItsReportsAreGone(t *testing.T) {
 		t.Error("a new cell of that number is taken for the retired one")
 	}
 }
+
+func TestAContactOpensWithOrWithoutItsMark(t *testing.T) {
+	var key ContactKey
+	for _, address := range []string{"", "desk:1"} {
+		plain := directory.Report{Contact: key.Seal(1, address)}
+		marked := directory.Report{Contact: key.SealUnreached(1, address)}
+		if plain.Unreached() || !marked.Unreached() || key.open(1, plain.Contact) != address || key.open(1, marked.Contact) != address {
+			t.Errorf("%q is sealed as %q and %q", address, plain.Contact, marked.Contact)
+		}
+	}
+}
