@@ -71,3 +71,17 @@ func TestSeedsThatOnceFailedKeepTheirShapes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOperatorFetchesEachNodeThatIsAwaitedAndNoOther(t *testing.T) {
+	const status = `
+a:4800  -  -  -  -  no answer
+b:4800  1  9  0  -  waiting for a:4800 and d:4800 to answer: no majority is running, and only that disk may hold the latest writes
+c:4800  1  9  0  -  waiting for b:4800 to admit this node
+d:4800  -  -  -  -  invited: start it or remove it, or the others will wait for it after a power cut
+e:4800  -  -  -  -  invited: start it or remove it, or the others will wait for it after a power cut`
+	for address, want := range map[string]bool{"a:4800": true, "b:4800": false, "d:4800": true, "e:4800": false} {
+		if isAwaited(status, address) != want {
+			t.Errorf("%s is awaited: %t", address, !want)
+		}
+	}
+}

@@ -28,6 +28,7 @@ type operator struct {
 	newcomers []*machine              // of the latest change
 	takenDown atomic.Pointer[machine] // while it is still a member
 	removed   *machine                // the last to go, which still has its disk
+	harried   bool                    // nodes crash while it changes the members
 }
 
 func newOperator(w *world, dice *rand.Rand) *operator {
@@ -120,6 +121,9 @@ func (o *operator) command(ctx context.Context, verb string, addresses ...string
 		}
 		o.remark("%v", err)
 		tried = true
+		if o.harried {
+			o.fetchInvited(ctx, addresses)
+		}
 		if verb == "add" && time.Since(began) > 15*time.Second {
 			startAll(o.members())
 		}

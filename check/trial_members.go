@@ -142,8 +142,15 @@ func (o *operator) shrink(ctx context.Context) error {
 	return nil
 }
 
-// join starts a node that has been invited, and waits for it to serve.
+// join starts a node that has been invited, unless the status has had that done, and waits for it to serve.
 func (o *operator) join(ctx context.Context, m *machine) error {
+	if m.spare {
+		o.startInvited(ctx, m)
+	}
+	return o.awaitServing(ctx, m)
+}
+
+func (o *operator) startInvited(ctx context.Context, m *machine) {
 	m.spare = false
 	o.newcomers = append(o.newcomers, m)
 	o.updatePeers(m)
@@ -153,7 +160,6 @@ func (o *operator) join(ctx context.Context, m *machine) error {
 	m.start()
 	sleep(ctx, time.Duration(o.dice.Int64N(int64(time.Second))))
 	o.copyDisks("with " + m.name + " joining")
-	return o.awaitServing(ctx, m)
 }
 
 // rebuild makes a new cluster from a disk that has everything, so that this restore may lose nothing.

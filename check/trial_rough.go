@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -116,6 +117,7 @@ func (w *world) loseASector(m *machine, files string, dice *rand.Rand) {
 // membersUnderFaults changes the members five times, while one node after another crashes, is paused, is cut off or has a slow disk.
 var membersUnderFaults = trial{name: "changes of members under faults", machines: intakeMachines, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	o := newOperator(w, dice)
+	o.harried = true
 	for round, c := range []change{replacing, growing, replacing, shrinking, replacing} {
 		sleep(ctx, 3*time.Second)
 		stormy, calm := context.WithCancel(ctx)
@@ -146,7 +148,7 @@ var membersUnderFaults = trial{name: "changes of members under faults", machines
 func (o *operator) fetchWhoeverIsAwaited(ctx context.Context, c change) {
 	for sleep(ctx, 10*time.Second) {
 		m := o.takenDown.Load()
-		if m != nil && strings.Contains(o.mark.status(), m.clusterAddress()+" to answer") && o.takenDown.CompareAndSwap(m, nil) {
+		if m != nil && isAwaited(o.mark.status(), m.clusterAddress()) && o.takenDown.CompareAndSwap(m, nil) {
 			o.announce("%s is started, as the status asks", m.name)
 			m.start()
 			if c == replacing {
@@ -154,6 +156,26 @@ func (o *operator) fetchWhoeverIsAwaited(ctx context.Context, c change) {
 			}
 		}
 	}
+}
+
+// fetchInvited starts a node that a failed command has left invited, if the status says that nothing can go on without it.
+// To disks that may be old, it may have joined since.
+func (o *operator) fetchInvited(ctx context.Context, addresses []string) {
+	for _, m := range o.machines {
+		if m.spare && slices.Contains(addresses, m.clusterAddress()) && isAwaited(o.mark.status(), m.clusterAddress()) {
+			o.announce("%s, which is invited, is started, as the status asks", m.name)
+			o.startInvited(ctx, m)
+		}
+	}
+}
+
+var awaitedNodes = regexp.MustCompile(`waiting for (\S+(?: and \S+)*) to answer: no majority is running`)
+
+// isAwaited reports whether a status says that a cold start waits for the node at an address.
+func isAwaited(status, address string) bool {
+	return slices.ContainsFunc(awaitedNodes.FindAllStringSubmatch(status, -1), func(found []string) bool {
+		return slices.Contains(strings.Split(found[1], " and "), address)
+	})
 }
 
 // harry hits running intake nodes until ctx ends. It starts no program that the operator has stopped.
