@@ -12,6 +12,10 @@
 
 **The cost.** A new cell with a forgotten one's number must be given its `founders` by hand.
 
-**What is left.** If the archive was lost too, or there was none, and [no desk has a spool](bug-263-an-old-folder-gave-empty-desks-a-vote.md), the folder and the desks are just as they were at the first install. The manual now says to copy the folder after that.
-`TestACopyOfTheFolderFoundsNoCellAgainThatHasLostEverything` shows it, and is marked. Two ways out were weighed, and not built. A note on the authorities is out of a guest's reach.
-A flag for the first install changes the manual's commands, and an operator who starts again from the manual's first page would give it.
+**The rest.** If the archive was lost too, or there was none, and [no desk has a spool](bug-263-an-old-folder-gave-empty-desks-a-vote.md), the folder and the desks are just as they were at the first install.
+Only the operator can tell, so `install.sh` now lays out a spool only when it is given `--new`, and otherwise stops and says what to do. That also covers a copy that was made during the first install.
+The checks above still hold for whoever gives it wrongly. A note on the authorities was not chosen, since it is out of a guest's reach.
+
+`TestACopyOfTheFolderFoundsNoCellAgainThatHasLostEverything` failed without that. Its first install now gives the flag, as the manual's does, and the later one is as it was.
+
+**Its cost.** The first install of a tip line or a cell takes one more word. An operator who gives that for a line which has run, and has lost everything, gets the empty one that it asks for.

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 )
 
@@ -65,7 +64,7 @@ func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
 			script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
 			must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(c.fault), 0o600)))
 			shell(t, dir, pretendMachines+c.before)
-			said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh`, dir).CombinedOutput()
+			said, err := exec.Command("sh", "-c", `PATH=$0/bin:$PATH sh $0/install.sh --new`, dir).CombinedOutput()
 			done := strings.Join(strings.Fields(string(must.Get(os.ReadFile(filepath.Join(dir, "done")))(t))), " ")
 			if (err == nil) != (name == "none") || done != c.done {
 				t.Errorf("it has done %q, and gives %v:\n%s", done, err, said)
@@ -76,23 +75,24 @@ func TestInstallGoesNoFurtherThanAFault(t *testing.T) {
 
 // The stand-ins' desks have no spool and no archive, whether they are new or have lost both.
 func TestACopyOfTheFolderFoundsNoCellAgainThatHasLostEverything(t *testing.T) {
-	if known.Bug(t, 261) {
-		return
-	}
-	dir := t.TempDir()
-	script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
-	fault := `case "$*" in *"systemctl start"*) touch $host.runs; esac`
-	must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(fault), 0o600)))
-	shell(t, dir, pretendMachines+`
-		rm desk?.runs
-		PATH=$PWD/bin:$PATH
-		sh install.sh
-		grep found done
-		rm desk?.runs founders
-		: >done
-		sh install.sh || true`)
-	if done := must.Get(os.ReadFile(dir + "/done"))(t); strings.Contains(string(done), "found") {
-		t.Errorf("it has made an empty cluster:\n%s", done)
+	t.Parallel()
+	for made, back := range map[string]string{"before": "rm founders", "during": "echo desk2 >founders"} {
+		dir := t.TempDir()
+		script := must.Get(os.ReadFile("../../../docs/deploy/install.sh"))(t)
+		fault := `case "$*" in *"systemctl start"*) touch $host.runs; esac`
+		must.Succeed(t, errors.Join(os.WriteFile(dir+"/install.sh", script, 0o600), os.WriteFile(dir+"/fault", []byte(fault), 0o600)))
+		shell(t, dir, pretendMachines+`
+			rm desk?.runs
+			PATH=$PWD/bin:$PATH
+			sh install.sh --new
+			grep found done
+			rm desk?.runs
+			`+back+`
+			: >done
+			sh install.sh || true`)
+		if done := must.Get(os.ReadFile(dir + "/done"))(t); strings.Contains(string(done), "found") {
+			t.Errorf("a copy from %s the first install has made an empty cluster:\n%s", made, done)
+		}
 	}
 }
 
