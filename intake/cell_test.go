@@ -240,7 +240,7 @@ func TestACellThatLeftTheRosterIsKnownToANodeThatStartsLater(t *testing.T) {
 	}
 }
 
-// The backup is older than the other cell, which then has a session, and leaves the roster.
+// The backup is older than the other cell, which then has a session, and leaves the roster. There is no archive to recall it from.
 func TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster(t *testing.T) {
 	t.Parallel()
 	if known.Bug(t, 213) {

@@ -282,6 +282,17 @@ func (n *Node) forget(ctx context.Context, cell uint8) (peer.None, error) {
 	return peer.None{}, err
 }
 
+// Recall tells a restored cluster of cells that its backup may be too old to know of. Each that it has never heard of counts as
+// down, until it answers, or is retired or forgotten. Afterwards [Node.Cells] has all that any node of the cluster has recalled.
+func (n *Node) Recall(ctx context.Context, cells ...wick.Cell) error {
+	var recalled register
+	for _, cell := range cells {
+		recalled[cell] = inService
+	}
+	_, err := n.changeRegister(ctx, func(r *register) { r.learn(recalled, n.cfg.Cell) })
+	return err
+}
+
 // followRegister takes a register, unless this node has seen a later one.
 func (n *Node) followRegister(r register, revision int64) {
 	nb := &n.neighbours

@@ -35,8 +35,18 @@ Each test failed without its mend. The first took the place of a marked test in 
 **Cost.** A new cell waits for every other, and its nodes take up to 10 s longer to start meanwhile. Cell 0 never waits, so a service must begin with that, or be told to forget it. A cell that already has sessions does not wait either.
 A lost cell is now forgotten by a command, `wick cluster forget` (TestACellThatIsLostForGoodIsForgotten), since deleting a node's file no longer does it. The store has one more key, and there are two more calls, `wick.meet/1` and `wick.forget/1`.
 
-**What no register can do.** Cell 0 may be created afresh, or a cell restored from a backup that is older than another cell, while that other is off the roster. It then learns of it only once it has met a third.
-With no third, its disks and its views are exactly those of a service that never had the other cell.
-`TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster` is marked for that. By reading, the cell may also answer in the moment before it has met a third.
+## A backup that is older than the other cell
+
+A cell may be restored from such a backup while that other is off the roster. Its register then lacks it. But the archive is not taken back, and has a tenancy for each cell that has used it.
+A restored cell now reads those, puts each that has not retired in its register (`intake.Node.Recall`), and calls no codename unknown until it has.
+`TestARestoredCellLearnsFromTheArchiveOfALaterOneThatIsOffTheRoster` failed without the reading, and without the wait.
+
+**Cost.** Each node of a restored cell makes some 256 small reads, once. While the archive is down after a restore, a return with an unused codename waits too, though not for an archive with no mark.
+A cell that was forgotten keeps its tenancy. So a restored cell whose backup has never heard of it takes it to be down, until it is forgotten again. There is one more exported method.
+
+**What failed.** At first it insisted on a mark, so a cell that had never made one never ended its checks. The tests of salvages caught that.
+
+**What is left.** If the archive is lost too, or there is none, it learns of the other only once it has met a third cell, and by reading may answer in the moment before.
+With no third, its disks and its views are exactly those of a service that never had the other cell. `TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster` is marked for that.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions and the line.

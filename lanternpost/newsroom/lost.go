@@ -35,7 +35,10 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 		checked, err := n.node.Get(ctx, checkedKey)
 		if err == nil && string(checked.Value) == era {
 			n.linesInDoubt.Store(false)
-			return nil
+			if n.recallCells(ctx) == nil || sleep(ctx, pause) != nil {
+				return nil
+			}
+			continue
 		}
 		if err == nil && checked.Value != nil {
 			err = n.noteRestore(ctx)
@@ -50,7 +53,7 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 			err = errors.Join(err, n.stepUnmended(ctx), n.tellOfSalvages(ctx, err == nil))
 			sound = err == nil
 		}
-		err = errors.Join(err, n.heedMemos(ctx))
+		err = errors.Join(err, n.recallCells(ctx), n.heedMemos(ctx))
 		if err == nil {
 			err = n.node.Swap(ctx, intake.Entry{Key: checkedKey, Version: checked.Version, Value: []byte(era)})
 		}

@@ -6,15 +6,18 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/fanout"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -148,5 +151,64 @@ func TestAVoidCodenameStaysVoidThoughTheArchiveIsLostToo(t *testing.T) {
 	restore()
 	if _, err := comeBack(t, r, sources[0]); !errors.Is(err, lanternpost.ErrUnknown) {
 		t.Errorf("a return by the void codename gives %v", err)
+	}
+}
+
+// A lateFolder does not say at first whether cell 1 has used it.
+type lateFolder struct {
+	newsroom.Folder
+	late atomic.Bool
+}
+
+func (f *lateFolder) Get(ctx context.Context, name string, n int) ([]byte, error) {
+	if name == "mark-1" && f.late.Load() {
+		return nil, errors.New("not yet")
+	}
+	return f.Folder.Get(ctx, name, n)
+}
+
+func TestARestoredCellLearnsFromTheArchiveOfALaterOneThatIsOffTheRoster(t *testing.T) {
+	t.Parallel()
+	folder := &lateFolder{Folder: newsroom.Folder(t.TempDir())}
+	r := rig.StartWithRoster(t, newsroom.Config{Archive: folder, Watched: true})
+	_, restore := tipAndBackUp(t, r, 0)
+	leave := r.AddCell()
+	watch(t, r.Rooms[1])
+	probeOnce(t, r.Rooms[1])
+	away := r.BeginIn(1)
+	away.Close()
+	leave()
+	folder.late.Store(true)
+	restore()
+
+	back := r.Open(lanternpost.Config{Secret: away.Config.Secret, Return: true})
+	brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := r.Rooms[0].Look(brief, away.ID); errors.Is(err, newsroom.ErrNotFound) {
+		t.Error("an editor is told that there is no such conversation")
+	}
+	brief, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := back.WaitReady(brief); errors.Is(err, lanternpost.ErrUnknown) {
+		t.Fatal("its codename is called unknown")
+	}
+	folder.late.Store(false)
+	testnet.Eventually(t, "the other cell counts as down", func() bool {
+		_, err := r.Rooms[0].Look(testservice.Context(t), away.ID)
+		silent, _ := errors.AsType[fanout.Silence](err)
+		return slices.Equal(silent, fanout.Silence{1})
+	})
+}
+
+func TestARestoredCellWaitsForNoneThatTheArchiveHasAsRetired(t *testing.T) {
+	t.Parallel()
+	folder := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder, Watched: true})
+	_, restore := tipAndBackUp(t, r, 0)
+	tenancy := must.Get(folder.Get(t.Context(), "mark-0", 0))(t)
+	must.Succeed(t, errors.Join(folder.Put(t.Context(), "mark-1", 0, tenancy), folder.Put(t.Context(), "mark-1-retired", 0, tenancy)))
+	restore()
+	if _, err := r.Rooms[0].Look(testservice.Context(t), lanternpost.ID{1}); !errors.Is(err, newsroom.ErrNotFound) {
+		t.Errorf("a conversation that never was gives %v", err)
 	}
 }

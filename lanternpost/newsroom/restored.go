@@ -144,3 +144,26 @@ func (n *Newsroom) amongNow(ctx context.Context, ids []lanternpost.ID) ([]lanter
 	}
 	return slices.DeleteFunc(ids, func(id lanternpost.ID) bool { return !n.catalogue.mayBeBeginning(id) && n.catalogue.Card(id) == nil }), nil
 }
+
+// recallCells has a restored cluster learn of the cells that its archive has served. Its backup may be older than one that is
+// now off the roster. Until then no codename is called unknown, unless the archive has no mark, and so may be gone for good.
+func (n *Newsroom) recallCells(ctx context.Context) error {
+	restored, err := n.MemosWait(ctx)
+	var cells []wick.Cell
+	if restored {
+		err = n.archive(ctx, func(ctx context.Context, a Archive) (err error) {
+			cells, err = findTenants(ctx, a)
+			if err == nil {
+				_, err = n.checkMark(ctx) // or they were missing with all the rest
+			}
+			return err
+		})
+	}
+	if err == nil {
+		err = n.node.Recall(ctx, cells...)
+	}
+	if err == nil || errors.Is(err, ErrOtherArchive) {
+		n.cellsInDoubt.Store(false)
+	}
+	return err
+}
