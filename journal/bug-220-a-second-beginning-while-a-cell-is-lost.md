@@ -8,6 +8,15 @@
 To tell them apart, each deletion would have to leave a trace in the archive or in the other cells, for as long as any backup is kept, and deleting promises to leave none. So this was not built.
 Nothing is lost, both sources are told the truth, and it takes someone who holds the codename and begins where a return would wait.
 
+**Weighed again,** on paper. Each way out was worse than the bug.
+
+| | why not |
+| --- | --- |
+| The second wins only if the first's cell has once said that it has no twin. | A source whose conversation was deleted, and who begins again while that cell is lost, would lose the live one to the deleted one. That takes no program of its own. |
+| A deletion leaves a memo, as a source's choice does. | Wherever the memo is late or lost, 234 is back. |
+| Each conversation has a token in the archive, which its deletion removes. | The bucket's provider would see when each source begins. And a deletion that waits for the archive brings 234 back. |
+| A beginning waits for every cell. | One cell that is down would then stop all new tips. |
+
 **Test.** `TestASecondBeginningWhileACellIsLostTakesNoCodename`, marked.
 
 **Found by** a tester of the fix for 234, on the real programs.

@@ -21,6 +21,9 @@ Removing what its successor lacks was tried, and was bug 136: that may be the on
 A cell that is down during a restore gets back all that it had at the backup (`TestARestoreBringsBackNothingForACellThatIsDown`, marked). It cannot be asked, and may yet be restored, so to pass its parts over could lose them.
 A backup's folder keeps what no spool of it ever needed, and what is deleted while it holds a second spool. The keys to all those are gone.
 
+Two more ways were weighed, on paper. A move back could remove what both the successor and this desk's disk lack; but that disk knows no other cell's parts, and so it is 136 again with two cells.
+A restore could leave out all of a cell that is down, for a later `--archive-only`; but its documents are then lost if the backup goes first. Each risks a document to be rid of parts that no desk can open.
+
 **Attacked.** The last two fixes each gave way: [196](bug-196-a-cell-emptied-during-a-restore.md) and [396](bug-396-a-copy-of-a-backups-folder.md). That a spool which is kept outside the folder loses what was deleted since was seen too, and the manual now says so.
 
 **Found by** the outside review of 2100203, where it looked at the newsroom, the store, the promises and the project's own admissions.
