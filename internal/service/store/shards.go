@@ -90,12 +90,21 @@ func (sh *Shard) GiveWay() {
 // it sees all that earlier owners saved, and every Commit that has finished,
 // and nothing that a later owner saves.
 func (sh *Shard) Range(prefix, after string, limit int) ([]Entry, error) {
+	defer sh.loseIfStopped()
 	return sh.tenure.store.replica.RangeAt(sh.revision.Load(), prefix, after, limit)
 }
 
 // Get is like Range, for one key.
 func (sh *Shard) Get(key string) (Entry, error) {
+	defer sh.loseIfStopped()
 	return sh.tenure.store.replica.GetAt(sh.revision.Load(), key)
+}
+
+// loseIfStopped does not wait for the keeper to notice, so that a reader blames no session for the store's end.
+func (sh *Shard) loseIfStopped() {
+	if sh.tenure.store.ctx.Err() != nil {
+		sh.lose()
+	}
 }
 
 // Serve takes this node's share of the shards, and serves them until ctx ends,

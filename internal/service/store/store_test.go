@@ -245,6 +245,38 @@ func TestAGroupSentTwiceIsSavedOnce(t *testing.T) {
 	}
 }
 
+// The keeper is held up in Own, and so cannot have noticed.
+func TestAShardIsLostBeforeAReadSaysThatTheStoreHasStopped(t *testing.T) {
+	t.Parallel()
+	for name, read := range map[string]func(*Shard) error{
+		"Get": func(sh *Shard) error {
+			_, err := sh.Get("k")
+			return err
+		},
+		"Range": func(sh *Shard) error {
+			_, err := sh.Range("k", "", 1)
+			return err
+		},
+	} {
+		s := must.Get(Open(patient(t), lone(t)))(t)
+		owned := make(chan *Shard, Shards)
+		proceed := make(chan struct{})
+		served := make(chan error, 1)
+		own := func(sh *Shard) {
+			owned <- sh
+			<-proceed
+		}
+		go func() { served <- s.Serve(t.Context(), Handler{Own: own}) }()
+		sh := <-owned
+		must.Succeed(t, s.Close())
+		if err := read(sh); err != replica.ErrStopped || sh.ctx.Err() == nil {
+			t.Errorf("%s gives %v, and the shard has ended with %v", name, err, sh.ctx.Err())
+		}
+		close(proceed)
+		<-served
+	}
+}
+
 func TestReplacingANode(t *testing.T) {
 	t.Parallel()
 	configs := create(t, 3)

@@ -1,0 +1,13 @@
+# 940: a node that had just been removed said that its handler had failed
+
+**How it showed.** In seed 30012 of the check, a node was removed in the middle of a step. It warned that the handler had failed and would be called again, which the check counts as an alarm. Nothing was lost or late.
+
+**The cause.** Reads fail as soon as the store stops, and its shards were lost only once their keeper had noticed. A handler's failure in between was put down to the handler.
+
+**The fix.** A read that finds the store stopped loses its shard first, as a commit does. The check's alarms are as they were.
+
+**The test** is `TestAShardIsLostBeforeAReadSaysThatTheStoreHasStopped`, which failed without that.
+
+**The cost.** One more look at a context for each read.
+
+**Found by** a developer, with the check, while running the seed of [426](bug-426-two-of-three-wait-for-the-third.md) again.
