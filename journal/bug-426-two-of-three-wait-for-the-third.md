@@ -8,6 +8,7 @@ Open, and no fix is possible that keeps promise 11.
 B and C then hold and hear just what they would if nothing had been written. So any rule that serves in the one case loses confirmed writes in the other, as 5 runs of 6 did with the wait taken out.
 
 **What would tell them apart** is a counter that no copy of a disk takes with it, such as a security chip's. That was not tried.
+One in the machine's memory would do for a crash of the program, though not for a reboot. It was not built: it is a third way past the guard, where a mistake loses writes, to shorten a wait that `status` explains.
 
 **What to do.** `status` names the node to start. The check's operator now does so.
 
@@ -15,4 +16,12 @@ B and C then hold and hear just what they would if nothing had been written. So 
 
 **Found by** a tester of the core, with the check.
 
-**Seed 30012 failed again at deab04d2.** `replace` had invited the new node and then failed. After more crashes the members waited for that node, by the same rule, and the check's operator starts it only once `replace` succeeds. The trial is not mended.
+**Seed 30012 failed again at deab04d2.** `replace` had invited the new node and then failed. After more crashes the members waited for that node, by the same rule, and the check's operator starts it only once `replace` succeeds.
+
+That wait is needed too. The invited node may have joined, and made a majority with a member whose disk has since gone back: the model loses a write without it (`BUG_INVITED_NOT_AWAITED`).
+To remove before inviting would only narrow the window, since the answer to the invitation can be lost as well. So it was the trial that was wrong: `replace`, `status` and the manual all said to start the node, and its operator did not.
+
+It now does, only in this trial, only after a command has failed, and only if the status names that node as one that a cold start waits for. Limits, faults and seeds are as they were.
+It had also overlooked any node but the last, where the status named several: `TestTheOperatorFetchesEachNodeThatIsAwaitedAndNoOther`.
+With every member killed just after the invitation, the earlier operator was stuck as before, and this one passed (one run each). The seed itself then showed [940](bug-940-a-removed-node-blamed-its-handler.md).
+With that mended, seeds 30012, 30005 and 30006 passed (one run each).
