@@ -74,8 +74,8 @@ func TestASlowCallIsNotBegunAgainForItsSecondCopy(t *testing.T) {
 	}
 }
 
-// giveUpAndChange has a node of cell 0 give a change up, and a node of some cell then make another. The first arrives last.
-func giveUpAndChange(t *testing.T, cell wick.Cell) {
+func TestACallThatWasGivenUpUndoesNoLaterOneOfItsNode(t *testing.T) {
+	t.Parallel()
 	const (
 		set  intake.SessionMethod[string, bool] = "shop.set/1"
 		held intake.SessionMethod[string, bool] = "shop.held/1"
@@ -102,24 +102,11 @@ func giveUpAndChange(t *testing.T, cell wick.Cell) {
 	if _, err := held.Ask(brief, s.Nodes[0], id, "ann, bob"); err == nil || len(late) == 0 {
 		t.Fatalf("the call was not held up: %v", err)
 	}
-	must.Get(set.Ask(ctx, s.Nodes[cell], id, "ann"))(t)
+	must.Get(set.Ask(ctx, s.Nodes[0], id, "ann"))(t)
 	(<-late)()
 	if got := must.Get(owner.Record(ctx, id, "editors"))(t); string(got) != "ann" {
 		t.Errorf("the record has gone back to %q", got)
 	}
-}
-
-func TestACallThatWasGivenUpUndoesNoLaterOneOfItsNode(t *testing.T) {
-	t.Parallel()
-	giveUpAndChange(t, 0)
-}
-
-func TestACallThatWasGivenUpUndoesNoLaterOneOfAnotherNode(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, 176) {
-		return
-	}
-	giveUpAndChange(t, 1)
 }
 
 func TestALateCopyOfAMethodBringsNothingBack(t *testing.T) {

@@ -1,13 +1,21 @@
 # 176: a change that was given up can undo a later one that is made through another desk
 
-**Open.** It is what is left of 175. **Found by** a tester of the fix for 174, by reading.
+It is what is left of 175. **Found by** a tester of the fix for 174, by reading.
 
 **How it shows.** An editor's change gets no answer, because some desk is paused, and she hangs up. She makes another change through a different desk, with success.
 If the paused desk wakes within 20 s of the first, that may be made after the second. So it may if her desk has restarted between the two, or has given up 64 more calls to that shard with none answered.
 
 **The cause.** Only the node that gave a call up knows that it is void.
 
-**Why it is not mended.** To the second desk and to the owner, the first request cannot be told from another editor's that was made at the same time, and has to be served.
-No ticket would do, since the request can also wait in front of the first desk, before it has one. It would have to say which list of editors it is to replace, which is a change of the desk's API.
+**The fix.** No ticket would do, since the request can also wait in front of the first desk, before it has one. So the request itself says what it follows. A head has the time at which it was last filed,
+which only ever rises, and that is half of the version of [183](bug-183-a-restored-row-stands-for-another.md). The owner refuses a change or a deletion that names an earlier one. Of two that name the same, the second to arrive is refused, and its editor is told to look again.
+A change that alters nothing still gives a new version: "only ann" must shut out a late "ann and bob". One that is stale, and asks for what is so already, succeeds, so a repeat is safe.
+A `PATCH` is now one change, made whole or not at all. *All that match* keeps what was filed after its page was drawn, by the desks' clocks.
 
-**The test.** `TestACallThatWasGivenUpUndoesNoLaterOneOfAnotherNode`.
+**The test.** `TestAChangeThatWasGivenUpUndoesNoLaterOne`, which fails without it. It replaces `TestACallThatWasGivenUpUndoesNoLaterOneOfAnotherNode`, which asked the same of a call that names nothing.
+That cannot be had: to the owner, such a call is the same as another editor's that was made at that moment. The comment of `SessionMethod.Ask` says what a service must do.
+
+**The cost.** That of 183. Of two editors who file one conversation at once, one must look again. The time of filing loses its time of day like any other, which outdates a version once.
+
+**Its limits.** Reading gives no new version, or each editor's looking would outdate the others' rows. So a late *Mark unread* can follow a *Mark read*, which hides nothing.
+A message that was given up may still be delivered, once, after a later one. A cluster that is still at level 3 is as before.

@@ -1,13 +1,20 @@
-# 183: a row that a restore brought back stands for another conversation (open)
+# 183: a row that a restore brought back stands for another conversation
 
 **How it showed.** As in [182](bug-182-a-row-deleted-another-conversation.md), but with a request that names only an ID. The API's `DELETE` of the old conversation, which the restored cell listed, deleted the one in use.
 By reading, a label or a mark as spam from that row lands there too.
 
 **Cause.** An ID follows from the codename. A restored cell lists the old conversation under it until every other cell has answered, and a request is carried out only after that.
 
-**Why it is open.** The request does not say which of the two it means. To list nothing that is held back would close most of the gap, but it would empty a restored cell's inbox, and hide its new tips, for as long as any other cell is down.
-Nor would it help a script that has the ID from before the restore. That takes a condition in the API. Neither was built.
+**Fix.** A conversation gets a random mark when it begins, which returns, spares and blurring all keep. The mark is half of its *version*; [176](bug-176-a-change-that-was-given-up-at-another-desk.md) has the other.
+Every row, form and link names the version that was shown, and the API's `PATCH` and `DELETE` must. The owner refuses a request that names another conversation's, in the step that would serve it.
+That covers the siblings too: replies, notes, restrictions, a document's deletion, downloads, the marking of a page as read, and the documents of an export that is under way.
 
-**Test.** `TestADeletionOfWhatARestoredCellListedSparesTheOneInUse`, marked.
+**Tests.** `TestADeletionOfWhatARestoredCellListedSparesTheOneInUse`, whose deletion now names what was listed, and `TestNoActReachesAnotherConversationUnderTheSameID`. Both fail without the owner's check.
+
+**Cost.** The spool is level 4: a head has up to 18 more bytes. One of level 3 is read as it is, and goes by its time of opening, as in 182. A script must give `?version=`, and is told so by a 428.
+A reply from a page takes one more round trip, with no write.
+
+**What was considered.** The time of opening needs no new format, but two conversations of one day have the same once they are blurred. To list nothing that is held back would empty a restored cell's inbox.
+A version that may be left out would break no script, and mend none. It may be left out only of a message and of a reading, which destroy nothing.
 
 **Found by** a tester of the fix for 234, on the real programs.

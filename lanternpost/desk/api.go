@@ -27,11 +27,12 @@ type conversationJSON struct {
 	Spam      bool           `json:"spam"`
 	Void      bool           `json:"void"`
 	Returns   int            `json:"returns"`
+	Version   string         `json:"version"`
 }
 
 func conversationOf(s newsroom.Summary, editor string) conversationJSON {
 	return conversationJSON{s.ID, nickname(s.ID), s.Opened.UTC(), s.Active.UTC(), s.Entries, s.Unread(editor), s.Count[lanternpost.Upload],
-		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, append([]string{}, s.Editors...), s.Spam, s.Void, s.Returns}
+		preview(s.Preview), append([]string{}, s.Labels...), s.Assignee, append([]string{}, s.Editors...), s.Spam, s.Void, s.Returns, s.Version().String()}
 }
 
 type entryJSON struct {
@@ -178,27 +179,37 @@ type changeJSON struct {
 	Editors                  *[]string
 }
 
+// apiChange makes one change of all that is asked, since that gives the conversation another version.
 func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
-	if body.Editors != nil { // first, so that no one else sees the rest
-		err = d.restrict(v, *body.Editors)
+	var c newsroom.Change
+	if body.Editors != nil {
+		err = d.intendRestriction(v, &c, *body.Editors)
 	}
 	for name, on := range map[string]*bool{"read": body.Read, "spam": body.Spam} {
 		if on != nil && !*on {
 			name = "un" + name
 		}
 		if on != nil && err == nil {
-			err = d.act(v, name, "", v.id)
+			err = d.intend(v, &c, name, "", v.id)
 		}
 	}
 	for name, argument := range map[string]*string{"assign": body.Assignee, "label": body.Label, "unlabel": body.Unlabel} {
 		if argument != nil && err == nil {
-			err = d.act(v, name, *argument, v.id)
+			err = d.intend(v, &c, name, *argument, v.id)
 		}
 	}
-	return v.finish(err, "")
+	if err != nil {
+		return err
+	}
+	return v.finish(d.room.Change(v.ctx, v.id, c), "")
 }
 
-func (d *Desk) apiDelete(v *visit) error { return v.finish(d.act(v, "delete", "", v.id), "") }
+func (d *Desk) apiDelete(v *visit) error {
+	if err := d.record(v, actions["delete"].done, "", v.id); err != nil {
+		return err
+	}
+	return v.finish(d.room.Delete(v.ctx, v.id), "")
+}
 
 func (d *Desk) apiAudit(v *visit) error {
 	events, rest, err := d.eventsFor(v, v.r.URL.Query().Get("after"))

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -101,6 +100,8 @@ func TestDeletingSparesWhatHasChangedSinceItWasShown(t *testing.T) {
 	ada.confirm(asSpam, "1 conversation: kept")
 
 	must.Succeed(t, room.Change(ctx, tip.ID, newsroom.Change{Spam: new(true)}))
+	ada.confirm(asSpam, "1 conversation: kept") // it may have been given up, and the tip been filed twice since
+	asSpam = ask(ticking("/?view=spam", tip.ID))
 	tip.Say("spam cannot keep itself by writing")
 	must.Succeed(t, tip.WaitSent(ctx))
 	ada.confirm(asSpam, "1 conversation: deleted")
@@ -219,9 +220,6 @@ func TestARowDeletesNoOtherConversationUnderItsCodename(t *testing.T) {
 }
 
 func TestARowMarksNoOtherConversationUnderItsCodenameAsRead(t *testing.T) {
-	if known.Bug(t, 242) {
-		return
-	}
 	o := open(t)
 	ada := o.editor("ada", true)
 	begin := func(text string) lanternpost.ID {

@@ -17,8 +17,8 @@ import (
 	"example.org/wick/lanternpost/newsroom"
 )
 
-// restrict limits a conversation to some editors, or with none opens it to all.
-func (d *Desk) restrict(v *visit, editors []string) error {
+// intendRestriction is intend, for limiting a conversation to some editors, or with none opening it to all.
+func (d *Desk) intendRestriction(v *visit, c *newsroom.Change, editors []string) error {
 	if len(editors) > newsroom.MaxEditors {
 		return newsroom.ErrManyEditors
 	}
@@ -34,10 +34,8 @@ func (d *Desk) restrict(v *visit, editors []string) error {
 	if len(editors) == 0 {
 		action = "opened to all editors"
 	}
-	if err := d.record(v, action, strings.Join(editors, ", "), v.id); err != nil {
-		return err
-	}
-	return d.room.Change(v.ctx, v.id, newsroom.Change{Editors: new(append([]string{}, editors...))})
+	c.Editors = new(append([]string{}, editors...))
+	return d.record(v, action, strings.Join(editors, ", "), v.id)
 }
 
 func (d *Desk) checkEditor(ctx context.Context, name string) error {
@@ -53,7 +51,11 @@ func (d *Desk) restrictForm(v *visit) error {
 	if !v.r.PostForm.Has("open") {
 		editors = append(v.r.PostForm["editor"], v.editor.Name)
 	}
-	return v.finish(d.restrict(v, editors), "")
+	var c newsroom.Change
+	if err := d.intendRestriction(v, &c, editors); err != nil {
+		return err
+	}
+	return v.finish(d.room.Change(v.ctx, v.id, c), "")
 }
 
 // An admission asks which of some conversations an editor may see.

@@ -113,6 +113,9 @@ func (s *step) blur(before time.Time) error {
 	if s.Opened.Before(before) {
 		s.Opened = DayOf(s.Opened)
 	}
+	if !s.Changed.IsZero() && s.Changed.Before(before) {
+		s.Changed = DayOf(s.Changed)
+	}
 	if s.Returned.Before(before) {
 		s.Returned = time.Time{} // it matters only for the rest that follows a return
 	}

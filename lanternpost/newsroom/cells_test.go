@@ -456,18 +456,19 @@ func TestARestoredCellShowsNoDeletedConversationInPlaceOfTheOneInUse(t *testing.
 
 func TestADeletionOfWhatARestoredCellListedSparesTheOneInUse(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 183) {
-		return
-	}
 	r, old, _, restore := beginAgainAfterABackup(t)
 	ctx := testservice.Context(t)
 	r.Stop(0)
 	restore()
 	watch(t, r.Rooms[1])
 	testnet.Eventually(t, "the old one to be listed", func() bool { return r.Rooms[1].Catalogue().Card(old.ID) != nil })
+	listed := must.Get(r.Rooms[1].Summary(ctx, r.Rooms[1].Catalogue().Card(old.ID)))(t)
 	r.Restart(0)
 	watch(t, r.Rooms[0])
-	testnet.Eventually(t, "the deletion to be taken", func() bool { return r.Rooms[1].Delete(ctx, old.ID) == nil })
+	testnet.Eventually(t, "the deletion to be answered", func() bool {
+		err := r.Rooms[1].Delete(newsroom.Shown(ctx, listed.Version()), old.ID)
+		return err == nil || err == newsroom.ErrChanged
+	})
 	if _, err := r.Rooms[0].Look(ctx, old.ID); err != nil {
 		t.Errorf("the one in use gives %v", err)
 	}

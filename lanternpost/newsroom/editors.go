@@ -59,9 +59,11 @@ func (s *Summary) Admits(editor string) bool {
 // Unread counts what the source has sent since an editor last looked.
 func (s *Summary) Unread(editor string) int { return s.Arrived - s.Read[editor] }
 
+func listOf(editors []string) []string { return slices.Compact(slices.Sorted(slices.Values(editors))) }
+
 // restrict takes the conversation away from an assignee who could no longer answer it.
 func (s *Summary) restrict(editors []string) {
-	s.Editors = slices.Compact(slices.Sorted(slices.Values(editors)))
+	s.Editors = listOf(editors)
 	if !s.Admits(s.Assignee) {
 		s.Assignee = ""
 	}
@@ -99,7 +101,7 @@ func (n *Newsroom) NoteAnswering(ctx context.Context, id lanternpost.ID) error {
 }
 
 func (s *step) noteAnswering(a asking[none]) error {
-	err := s.checkEditor(a.ID, a.Editor)
+	err := s.checkEditor(a.ID, a.Editor, a.Shown)
 	if err == nil {
 		s.n.drafts.note(s.ID, a.Editor)
 	}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/base/version"
@@ -28,9 +29,17 @@ func TestGoldenRecords(t *testing.T) {
 // A field that is missing from a type's list would be dropped in silence.
 func TestGoldenHeadAndPage(t *testing.T) {
 	h := golden.Filled[head]()
-	for _, sample := range golden.Samples(t, "stored-head", replica.SpoolFormat, func() []byte { return encode(h.fields) }) {
-		if got := must.Get(decodeHead(sample))(t); !reflect.DeepEqual(got, h) {
+	for i, sample := range golden.Samples(t, "stored-head", replica.SpoolFormat, func() []byte { return encode(h.fields) }) {
+		want := h
+		if replica.SpoolFormat.Oldest+i < versionLevel {
+			want.Mark = 0
+			want.Changed = time.Time{}
+		}
+		if got := must.Get(decodeHead(sample))(t); !reflect.DeepEqual(got, want) {
 			t.Errorf("the head is %+v", got)
+		}
+		if !slices.Equal(encode(want.fields), sample) {
+			t.Error("a head is not written as its level has it")
 		}
 		if _, err := decodeHead(sample[:len(sample)-1]); err == nil {
 			t.Error("a head that is cut short is read")

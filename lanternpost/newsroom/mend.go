@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
@@ -79,6 +80,7 @@ func (h *head) spare() []byte {
 	}
 	spare.Opened = DayOf(h.Opened)
 	spare.Active = spare.Opened
+	spare.Changed = time.Time{}
 	spare.Preview = nil
 	spare.Read = nil
 	spare.Labels = nil

@@ -1,0 +1,136 @@
+package desk
+
+import (
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/newsroom"
+)
+
+// withToken returns an administrator who uses both the pages and the API.
+func (o *office) withToken(name string) *client {
+	c := o.editor(name, true)
+	o.pass(time.Minute)
+	c.login(200, name, passphrase, o.code())
+	return c
+}
+
+// find returns what the first group of a pattern matches in a page.
+func (c *client) find(path, pattern string) string {
+	c.t.Helper()
+	found := regexp.MustCompile(pattern).FindStringSubmatch(c.want(200, "GET", path, nil))
+	if found == nil {
+		c.t.Fatalf("%s has no %s", path, pattern)
+	}
+	return found[1]
+}
+
+// blur leaves a conversation only its days.
+func (o *office) blur(id lanternpost.ID) {
+	ctx := o.t.Context()
+	testnet.Eventually(o.t, "it keeps only its days", func() bool {
+		must.Succeed(o.t, o.Rooms[0].Blur(ctx, time.Now().AddDate(0, 0, 3)))
+		v := must.Get(o.Rooms[0].Look(ctx, id))(o.t)
+		return v.Opened.Equal(newsroom.DayOf(v.Opened)) && v.Changed.Equal(newsroom.DayOf(v.Changed))
+	})
+}
+
+func TestNoActReachesAnotherConversationUnderTheSameID(t *testing.T) {
+	o := open(t)
+	ctx := t.Context()
+	ada := o.withToken("ada")
+	begin := func(text string) lanternpost.ID {
+		s := o.Open(lanternpost.Config{Secret: lanternpost.Secret{1}})
+		s.Say(text)
+		must.Get(s.Upload(ctx, "", "memo", strings.NewReader(text)))(t)
+		must.Succeed(t, s.WaitSent(ctx))
+		o.blur(s.ID) // so that no time tells the two apart
+		ada.await("/api/conversations", s.ID.String(), true)
+		return s.ID
+	}
+	id := begin("the old tip")
+	page := "/c/" + id.String()
+	api := "/api/conversations/" + id.String()
+	row := ada.ticked("/", id, "")
+	old := ada.find("/api/conversations", `"version":"([^"]+)"`)
+	for _, form := range strings.Split(ada.want(200, "GET", page, nil), `method="post" action="/c/`)[1:] {
+		if fields, _, _ := strings.Cut(form, "</form>"); !strings.Contains(fields, `name="version" value="`+old) {
+			t.Errorf("a form names no version: %s", fields)
+		}
+	}
+	ada.want(204, "DELETE", api+"?version="+old, nil)
+	begin("the new tip")
+
+	ada.want(428, "DELETE", api+"?", nil)
+	ada.want(428, "PATCH", api+"?", map[string]any{"spam": true})
+	ada.want(409, "DELETE", api+"?version="+old, nil)
+	ada.want(409, "DELETE", api+"/documents/1?version="+old, nil)
+	ada.want(409, "PATCH", api+"?version="+old, map[string]any{"editors": []string{"ada"}})
+	ada.want(409, "POST", api+"/messages?version="+old, map[string]any{"id": "1", "text": "Thanks"})
+	ada.want(409, "GET", page+"/documents/1?version="+old, nil)
+	ada.want(409, "GET", page+"/export?version="+old, nil, "Look at it again")
+	for _, to := range []string{"send", "note", "file", "restrict", "documents/1/delete"} {
+		ada.want(409, "POST", page+"/"+to, url.Values{"version": {old}, "id": {"1"}, "text": {"Thanks"}, "note": {"A crank"}, "do": {"spam"}})
+	}
+	for _, do := range []string{"read", "spam", "assign", "label", "delete"} {
+		ada.want(200, "POST", "/bulk", url.Values{"id": row["id"], "do": {do}, "argument": {"old"}, "sure": {"1"}}, "1 conversation: kept")
+	}
+	if v := must.Get(o.Rooms[0].Look(ctx, id))(t); v.TakenUp() || v.Spam {
+		t.Errorf("the new one is %+v", v.Summary)
+	}
+	ada.want(200, "GET", api+"/documents/1", nil, "the new tip")
+}
+
+// To the desk that serves it, a request that was given up is one that was written earlier, and comes last.
+func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	o := open(t)
+	o.editor("bob", false)
+	ada := o.withToken("ada")
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	api := "/api/conversations/" + s.ID.String()
+	asShown := func() string { return api + "?version=" + ada.find(api, `"version":"([^"]+)"`) }
+	type change = map[string]any
+	ada.want(204, "PATCH", asShown(), change{"editors": []string{"ada"}})
+	for _, c := range []struct{ givenUp, later change }{
+		{change{"editors": []string{"ada", "bob"}}, change{"editors": []string{"ada"}}}, // which it is already
+		{change{"spam": true}, change{"spam": false}},
+		{change{"label": "red"}, change{"unlabel": "red"}},
+		{change{"assignee": ""}, change{"assignee": "ada", "label": "mine"}},
+		{change{"read": true}, change{"read": false}},
+	} {
+		path := asShown()
+		ada.want(204, "PATCH", path, c.later)
+		ada.want(409, "PATCH", path, c.givenUp)
+		ada.want(409, "DELETE", path, nil)
+		ada.want(204, "PATCH", path, c.later) // a repeat is safe
+	}
+
+	all := url.Values{"do": {"spam"}, "all": {"on"}, "drawn": {cursorOf(newsroom.Place{Active: o.Rooms[0].Node().Now().UnixNano()})}}
+	ada.want(204, "PATCH", asShown(), change{"editors": []string{}, "assignee": "", "spam": false})
+	ada.await("/?view=unassigned", "a tip", true)
+	ada.want(200, "POST", "/bulk", all, "1 conversation: kept")
+}
+
+func TestWritingReadingAndReturningLeaveAVersionGood(t *testing.T) {
+	o := open(t)
+	ada := o.withToken("ada")
+	s := o.Open(lanternpost.Config{Secret: lanternpost.Secret{1}})
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	api := "/api/conversations/" + s.ID.String()
+	version := ada.find(api, `"version":"([^"]+)"`)
+	o.editor("bob", false).want(200, "POST", "/c/"+s.ID.String()+"/send", url.Values{"version": {version}, "id": {"1"}, "text": {"Thanks"}})
+	back := o.Open(lanternpost.Config{Secret: lanternpost.Secret{1}, Return: true})
+	must.Succeed(t, back.WaitReady(t.Context()))
+	o.blur(s.ID)
+	ada.want(204, "PATCH", api+"?version="+version, map[string]any{"label": "port"})
+	o.blur(s.ID)
+}

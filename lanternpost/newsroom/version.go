@@ -1,0 +1,99 @@
+package newsroom
+
+// An ID follows from a codename, and so may pass to another conversation. And a request may be served long after its
+// editor has given it up, and has made another through any desk. No node can tell either by itself. So a request
+// names what its editor was shown, and the conversation's owner holds it to that in the step that serves it.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// versionLevel is the spool's level from which heads have a Mark, and say when they were Changed.
+const versionLevel = 4
+
+// A Version names one conversation, as it was filed at one time. What either side writes does not change it, nor does reading.
+type Version struct {
+	Mark    int64
+	Changed int64 // in nanoseconds, or zero
+}
+
+// Version returns the conversation's. One that has no Mark goes by when it began.
+func (s *Summary) Version() Version {
+	v := Version{Mark: cmp.Or(s.Mark, s.Opened.UnixNano())}
+	if !s.Changed.IsZero() {
+		v.Changed = s.Changed.UnixNano()
+	}
+	return v
+}
+
+func (v Version) String() string { return fmt.Sprintf("%x-%x", v.Mark, v.Changed) }
+
+// ParseVersion reads what String gave.
+func ParseVersion(text string) (v Version, err error) {
+	fmt.Sscanf(text, "%x-%x", &v.Mark, &v.Changed) // what it cannot read then differs
+	if v.Mark == 0 || v.String() != text {
+		return Version{}, errors.New("that is no version of a conversation")
+	}
+	return v, nil
+}
+
+type versionKey struct{}
+
+// Shown returns a context in which requests are about one version of a conversation, unless that is zero. They give
+// [ErrChanged] if another conversation has its ID. So do a [Change] and its deletion, if it has been filed anew since.
+func Shown(ctx context.Context, v Version) context.Context {
+	return context.WithValue(ctx, versionKey{}, v)
+}
+
+func shownIn(ctx context.Context) Version {
+	v, _ := ctx.Value(versionKey{}).(Version)
+	return v
+}
+
+func (v Version) isOfAnother(s *Summary) bool { return v.Mark != 0 && v.Mark != s.Version().Mark }
+func (v Version) isStale(s *Summary) bool     { return v.Mark != 0 && v != s.Version() }
+
+// newMark returns the Mark of a conversation that begins.
+func (n *Newsroom) newMark() int64 {
+	<-n.started
+	if n.node.Level() < versionLevel {
+		return 0
+	}
+	return 1 + rand.Int64N(math.MaxInt64)
+}
+
+// outdate gives the conversation a version that it has never had.
+func (s *step) outdate() {
+	<-s.n.started
+	if s.n.node.Level() < versionLevel && s.Changed.IsZero() {
+		return
+	}
+	now := s.stamp()
+	if !now.After(s.Changed) {
+		now = s.Changed.Add(time.Nanosecond)
+	}
+	s.Changed = now
+}
+
+// onlyReads reports that the change is no more than an editor's having looked.
+func (c Change) onlyReads() bool { return c == Change{Read: c.Read} && (c.Read == nil || *c.Read != 0) }
+
+// isMadeIn reports that the conversation is as the change would leave it, so that a repeat needs no fresh version.
+func (c Change) isMadeIn(s *Summary, editor string) bool {
+	switch {
+	case c.Editors != nil && !slices.Equal(listOf(*c.Editors), s.Editors),
+		c.Assignee != nil && *c.Assignee != s.Assignee,
+		c.Spam != nil && *c.Spam != s.Spam,
+		c.Label != "" && !slices.Contains(s.Labels, c.Label),
+		slices.Contains(s.Labels, c.Unlabel):
+		return false
+	}
+	return c.Read == nil || (*c.Read == 0) == (s.Unread(editor) > 0)
+}
