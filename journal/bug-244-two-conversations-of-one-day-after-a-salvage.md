@@ -1,4 +1,4 @@
-# 244: after a salvage, a deleted conversation takes the codename from a new one of the same day (open)
+# 244: after a salvage, a deleted conversation takes the codename from a new one of the same day
 
 This is what is left of [240](bug-240-a-deleted-one-took-the-codename.md).
 
@@ -7,8 +7,16 @@ The new one was set apart, and the source's later tips went to the old one, and 
 
 **Cause.** A head that is made from a spare has only the day of its opening. `compareOpenings` cannot then tell two conversations of that day from two sessions of one, and returns decide, as they always did before 240 was mended.
 
-**Why it is open.** To keep the time of day in the spare would undo blurring. A random mark for each conversation would tell them apart, but needs a new format, and does not say which is the later. Neither was tried.
+**Fix.** The spare keeps the time of opening for as long as the head does, and blurring saves it again. So the two are ordered as in 240.
+Blurring cannot bring the tie back: a salvage finds only what was deleted in the disk's last hour, and a conversation that began after that has yet to be blurred.
 
-**Test.** `TestADeletedConversationThatIsBackLeavesTheCodenameToANewOneThatHasLostItsHead`, marked.
+**Tests.** `TestADeletedConversationThatIsBackLeavesTheCodenameToANewOneThatHasLostItsHead` fails without it. It no longer skips at midnight, since it holds on any days.
+`TestASpareLosesItsTimeOfDayWithTheHead` fails if blurring leaves the spare alone.
+
+**Cost.** Blurring writes the open page too. No format changed. A spare from before this has only its day until its next message.
+
+**What was considered.** The random mark of 183 tells the two apart, but not which is the later.
+
+**Limit**, by reading. If a salvage brings back an open page from just before a blurring, its spare has the time of opening until the page is next saved.
 
 **Found by** the author of the fix for 240, by reading, and a tester of that fix, on the real programs, with chosen records blanked.

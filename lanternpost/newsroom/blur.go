@@ -112,6 +112,7 @@ func (s *step) blur(before time.Time) error {
 	}
 	if s.Opened.Before(before) {
 		s.Opened = DayOf(s.Opened)
+		s.openPage() // for its spare
 	}
 	if !s.Changed.IsZero() && s.Changed.Before(before) {
 		s.Changed = DayOf(s.Changed)

@@ -72,14 +72,14 @@ func (n *Newsroom) era() uint32 {
 	return uint32(n.node.Era()) | 1
 }
 
-// spare returns what a conversation cannot do without. It has nothing that deleting a document, or blurring, is to take away.
+// spare returns what a conversation cannot do without. It has nothing that deleting a document is to take away, and
+// no time of day but that of its opening, which orders two conversations under one codename. Blurring saves it again for that.
 func (h *head) spare() []byte {
 	spare := head{
 		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Seals: h.Seals, Segments: h.Segments, Blurred: h.Entries,
 		Chat: h.Chat, Tidy: h.Tidy, Bearing: h.Bearing, Replayed: h.Replayed, Hearers: h.Hearers,
 	}
-	spare.Opened = DayOf(h.Opened)
-	spare.Active = spare.Opened
+	spare.Active = DayOf(h.Opened)
 	spare.Changed = time.Time{}
 	spare.Preview = nil
 	spare.Read = nil

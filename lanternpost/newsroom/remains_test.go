@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -381,21 +381,14 @@ func TestALateCheckHoldsNoConversationToTheRestrictionOfItsEarlierCopy(t *testin
 }
 
 func TestADeletedConversationThatIsBackLeavesTheCodenameToANewOneThatHasLostItsHead(t *testing.T) {
-	if known.Bug(t, 244) {
-		return
-	}
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
 	id := c.secret.ID()
 	_, deleted := r.returnedFrom(c, false)
-	began := must.Get(r.savedHead(r.ctx, deleted))(t).Opened
 	old := records{ledger.Head: must.Get(r.node.Record(r.ctx, deleted, ledger.Head))(t)}
 	must.Succeed(t, r.Delete(r.ctx, id))
 	testnet.Eventually(t, "it is purged", func() bool { return must.Get(r.savedHead(r.ctx, deleted))(t).Stage == absent })
 	anew := r.tip(c.secret, 0)
-	if !DayOf(began).Equal(DayOf(r.now())) {
-		t.Skip("midnight has come between them")
-	}
 	r.damage = r.loseLog
 	r.salvage(map[wick.SessionID]records{deleted: old, anew.session: {ledger.Head: nil}})
 	r.awaitChecks()
@@ -447,7 +440,7 @@ func TestAFrozenSessionOutlivesASuccessorThatHasLostWhatItCopied(t *testing.T) {
 	}
 }
 
-// The new one's head has only the day, so the deleted one passes for its successor: see 244.
+// The new one's head has only the day, so the deleted one passes for its successor.
 func TestAFrozenSessionIsNotPurgedForAnotherConversationsReturns(t *testing.T) {
 	r := startSalvagedRoom(t)
 	c := r.tip(lanternpost.Secret{}, 0)
@@ -465,5 +458,18 @@ func TestAFrozenSessionIsNotPurgedForAnotherConversationsReturns(t *testing.T) {
 	r.awaitChecks()
 	if h := must.Get(r.savedHead(r.ctx, anew.session))(t); h.Stage != live {
 		t.Errorf("its only copy is at stage %d", h.Stage)
+	}
+}
+
+func TestASpareLosesItsTimeOfDayWithTheHead(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	must.Succeed(t, r.Change(r.ctx, c.secret.ID(), Change{Editors: &[]string{"ada"}}))
+	must.Succeed(t, callBlur.tell(r.ctx, r.Newsroom, c.session, DayOf(r.now()).Add(2*day)))
+	spare := must.Get(decodeHead(must.Get(r.savedPage(r.ctx, c.session, openKey))(t).Spare))(t)
+	for _, kept := range []time.Time{spare.Opened, spare.Active, spare.Changed} {
+		if !kept.Equal(DayOf(kept)) {
+			t.Errorf("the spare still has %v", kept)
+		}
 	}
 }
