@@ -4,9 +4,10 @@
 
 **Cause.** Since 306's fix the history is read twice, for people and then for programs. Only the first reading chose the documents.
 
-**Fix.** The export has each document that either reading lists as verified. Its text for people may then say that one is not there which is.
+**Fix.** The first reading decides what is said of each document, in both files, and whether it is there. One that finishes later is listed as unfinished, and is in the next export.
+The first fix added each document that either reading listed as verified, and so the text for people could say "It is not here" of one that was.
 
-**Test.** `TestAnExportHasADocumentThatFinishesWhileItIsWritten`.
+**Test.** `TestAnExportAgreesWithItselfOnADocumentThatFinishesWhileItIsWritten`, which fails with that first fix. It replaces one that did not read the text, and wanted the late document in the export.
 
 **Cost.** None.
 

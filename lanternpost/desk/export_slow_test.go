@@ -22,7 +22,7 @@ func (w *heldWriter) Write(p []byte) (int, error) {
 	return w.taken.Write(p)
 }
 
-func TestAnExportHasADocumentThatFinishesWhileItIsWritten(t *testing.T) {
+func TestAnExportAgreesWithItselfOnADocumentThatFinishesWhileItIsWritten(t *testing.T) {
 	c := openCells(t, 1, 1)
 	ctx := t.Context()
 	d := c.all[0]
@@ -43,7 +43,8 @@ func TestAnExportHasADocumentThatFinishesWhileItIsWritten(t *testing.T) {
 	must.Succeed(t, d.pack(ctx, w, must.Get(d.room.Look(ctx, s.ID))(t), "ada"))
 	z := must.Get(zip.NewReader(bytes.NewReader(w.taken.Bytes()), int64(w.taken.Len())))(t)
 	listed := bytes.Contains(must.Get(fs.ReadFile(z, "conversation.json"))(t), []byte(`"verified"`))
-	if !listed || len(z.File) != 3 {
-		t.Errorf("it is listed as verified: %t, and the export has %d files", listed, len(z.File))
+	named := bytes.Contains(must.Get(fs.ReadFile(z, "conversation.txt"))(t), []byte("documents/0-ledger.csv"))
+	if there := len(z.File) == 3; listed != there || named != there {
+		t.Errorf("it is listed as verified: %t, and named in the text: %t, and the export has %d files", listed, named, len(z.File))
 	}
 }
