@@ -8,7 +8,6 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -106,31 +105,5 @@ func TestACallThatWasGivenUpUndoesNoLaterOneOfItsNode(t *testing.T) {
 	(<-late)()
 	if got := must.Get(owner.Record(ctx, id, "editors"))(t); string(got) != "ann" {
 		t.Errorf("the record has gone back to %q", got)
-	}
-}
-
-func TestALateCopyOfAMethodBringsNothingBack(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, 278) {
-		return
-	}
-	const (
-		keep   intake.Method[string, bool] = "shop.keep/1"
-		tapped intake.Method[string, bool] = "shop.tapped/1"
-	)
-	ctx := testservice.Context(t)
-	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
-	heir := s.Nodes[1]
-	keep.Serve(heir, func(ctx context.Context, line string) (bool, error) {
-		return heir.Swap(ctx, intake.Entry{Key: "line", Value: []byte(line)}) == nil, nil
-	})
-	var late atomic.Pointer[func()]
-	heir.Tap(string(tapped), string(keep), func(deliver func()) { late.Store(&deliver) })
-	must.Get(tapped.Ask(ctx, s.Nodes[0], 1, "ann read a tip"))(t)
-	line := must.Get(heir.Get(ctx, "line"))(t)
-	must.Succeed(t, heir.Swap(ctx, intake.Entry{Key: "line", Version: line.Version}))
-	(*late.Load())()
-	if got := must.Get(heir.Get(ctx, "line"))(t); got.Value != nil {
-		t.Errorf("it was deleted, and is %q", got.Value)
 	}
 }

@@ -1,12 +1,17 @@
 # 278: a request between cells that is not to a session can be served late
 
-**Open.** It is what is left of 174. **Found by** the author of that fix, by reading. It has not been seen on the real programs.
+It is what is left of 174. **Found by** the author of that fix, by reading. It has not been seen on the real programs.
 
 **How it shows.** A `Method` goes to the next node of a cell when one is paused. That one may serve its copy when it wakes, after the caller has had its answer and gone on.
 
 Of Lanternpost's methods, only a closed cell's bequest is harmed. It can put back a line of the audit log that was redacted during the pause, so that the line names a deleted conversation. The next sweep redacts it again.
 
-**Why it is not mended.** Any node serves a `Method`, so there is no one gate that could know of the other copy. Nor would a check help, since a node can be paused just after it.
-The write itself must have a condition, and that is for the method to give: see the comment of `Method.Ask`. For a bequest it would be a record of every line that was ever redacted, which is what redacting is to remove.
+**The fix.** Any node serves a `Method`, so no gate could know of the other copy, and a node can be paused just after any check. The write itself must have a condition, as the comment of `Method.Ask` says.
+A record of every redacted line would undo redacting. So the record comes before the line: the heir first keeps a place for each, and the bequest names its version.
+The write that saves a line deletes its place. A late copy then has no place, or one of another version. A place that is never filled goes at the first sweep after ten minutes.
 
-**The test.** `TestALateCopyOfAMethodBringsNothingBack`.
+**The test.** `TestALateCopyOfABequestBringsNoRedactedLineBack`, which fails if the write ignores the place. It replaces `TestALateCopyOfAMethodBringsNothingBack`, whose own method wrote with no such condition, which nothing beneath it can mend.
+
+**The cost.** A closed cell's lines take two round trips and two writes, where they took one. The two methods are new, and are asked from level 4.
+
+**Its limit.** A line that reaches a cell for the first time after its conversation's deletion names it until the next sweep, like any other line.

@@ -41,6 +41,7 @@ func (d *Desk) sweep(ctx context.Context) error {
 		d.room.Evict(ctx, past.Add(-loiterLimit)),
 		d.expireConversations(ctx, past),
 		d.expireLogins(ctx, past),
+		d.expirePlaces(ctx, past),
 		d.room.Blur(ctx, past.Add(-sharpFor)),
 		d.redactAudit(ctx, past),
 	)

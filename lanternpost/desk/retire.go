@@ -2,23 +2,45 @@ package desk
 
 // A cell is retired only when it has no conversation left. What its desk still has then is its copy
 // of the staff, and its lines of the audit log, which an open cell inherits.
+//
+// A node that was paused may serve a bequest late, when its lines have been saved by another and redacted since. So
+// the heir first keeps a place for each line, and the write that saves the line deletes its place, or fails.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
+	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost/fanout"
 )
 
-// bequestLines go to the heir at a time.
-const bequestLines = 512
+const (
+	// bequestLines go to the heir at a time.
+	bequestLines = 512
+	// placePrefix and a line's key name its place, which has the time at which it was made.
+	placePrefix = "bequest/"
+	// placeLasts is far longer than a bequest takes.
+	placeLasts = 10 * time.Minute
+	// placeLevel is the spool's level from which lines have places.
+	placeLevel = 4
+)
 
-var inheritMethod = intake.Method[[]intake.Entry, fanout.None]("desk.inherit")
+var (
+	expectMethod = intake.Method[[]string, map[string]int64]("desk.expect/1")
+	// fillMethod takes lines that have the versions of their places. inheritMethod is for level 3, which has none.
+	fillMethod    = intake.Method[[]intake.Entry, fanout.None]("desk.fill/1")
+	inheritMethod = intake.Method[[]intake.Entry, fanout.None]("desk.inherit")
+)
+
+var errHeirCloses = errors.New("this cell is closed too")
 
 var errRetired = problem{http.StatusServiceUnavailable, "This desk's cell has been retired. Use the desk of another."}
 
@@ -90,18 +112,86 @@ func (d *Desk) bequeath(ctx context.Context, lines []intake.Entry) error {
 		if heir.Cell == d.node.Cell() || heir.Admission == intake.CellClosed {
 			continue
 		}
-		_, err := fanout.Ask(ctx, d.cells, heir.Cell, inheritMethod, lines, fanout.Patience)
-		if err == nil {
+		if d.bequeathTo(ctx, heir.Cell, lines) == nil {
 			return nil
 		}
 	}
 	return errNoHeir
 }
 
+func (d *Desk) bequeathTo(ctx context.Context, heir wick.Cell, lines []intake.Entry) error {
+	if d.node.Level() < placeLevel {
+		_, err := fanout.Ask(ctx, d.cells, heir, inheritMethod, lines, fanout.Patience)
+		return err
+	}
+	var keys []string
+	for _, line := range lines {
+		keys = append(keys, line.Key)
+	}
+	places, err := fanout.Ask(ctx, d.cells, heir, expectMethod, keys, fanout.Patience)
+	if err != nil {
+		return err
+	}
+	lines = slices.Clone(lines)
+	for i := range lines {
+		lines[i].Version = places[lines[i].Key]
+	}
+	_, err = fanout.Ask(ctx, d.cells, heir, fillMethod, lines, fanout.Patience)
+	return err
+}
+
+// expect keeps places for some lines, and returns their versions. Those of a late copy are never filled.
+func (d *Desk) expect(ctx context.Context, keys []string) (map[string]int64, error) {
+	if d.closing() {
+		return nil, errHeirCloses
+	}
+	var mu sync.Mutex
+	places := map[string]int64{}
+	return places, forEach(ctx, keys, func(ctx context.Context, key string) error {
+		if err := d.swap(ctx, intake.Entry{Key: placePrefix + key, Value: encoded(d.now())}); err != nil {
+			return err
+		}
+		place, err := d.node.Get(ctx, placePrefix+key)
+		mu.Lock()
+		defer mu.Unlock()
+		places[key] = place.Version
+		return err
+	})
+}
+
+// fill saves another cell's lines, each instead of its place. It succeeds only if all are here.
+func (d *Desk) fill(ctx context.Context, lines []intake.Entry) (fanout.None, error) {
+	if d.closing() {
+		return fanout.None{}, errHeirCloses
+	}
+	return fanout.None{}, forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error {
+		place := intake.Entry{Key: placePrefix + line.Key, Version: line.Version}
+		err := intake.ErrConflict
+		if place.Version != 0 {
+			err = d.node.Swap(ctx, intake.Entry{Key: line.Key, Value: line.Value}, place)
+		}
+		if !errors.Is(err, intake.ErrConflict) {
+			return err
+		}
+		there, err := d.node.Get(ctx, line.Key)
+		if err != nil || there.Value == nil {
+			return cmp.Or(err, intake.ErrConflict)
+		}
+		return d.forget(ctx, place)
+	})
+}
+
+// expirePlaces removes those that were never filled.
+func (d *Desk) expirePlaces(ctx context.Context, past time.Time) error {
+	places, err := d.entries(ctx, placePrefix, "", unlimited)
+	old := slices.DeleteFunc(places, func(e intake.Entry) bool { return past.Sub(decoded[time.Time](e.Value)) < placeLasts })
+	return cmp.Or(err, forEach(ctx, old, d.forget))
+}
+
 // inherit saves another cell's lines.
 func (d *Desk) inherit(ctx context.Context, lines []intake.Entry) (fanout.None, error) {
 	if d.closing() {
-		return fanout.None{}, errors.New("this cell is closed too")
+		return fanout.None{}, errHeirCloses
 	}
 	return fanout.None{}, forEach(ctx, lines, func(ctx context.Context, line intake.Entry) error {
 		return d.swap(ctx, intake.Entry{Key: line.Key, Value: line.Value}) // it may be there already
