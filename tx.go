@@ -1,6 +1,7 @@
 package wick
 
 import (
+	"cmp"
 	"math"
 
 	"example.org/wick/internal/protocol/driver"
@@ -54,7 +55,7 @@ func (tx *Tx) Status() Status {
 		Gateways: p.Gateways, Stale: p.Stale, Trouble: p.Trouble, Stock: p.Stock, Starved: p.Starved, SpoolFull: p.SpoolFull,
 		Revocations: p.Revocations, Stranded: p.Stranded, NextCell: Cell(p.NextCell),
 		Forgotten: p.Cause == session.LostState || p.Cause == session.Unknown, Era: p.Era,
-		cuts: tx.driver().Cuts(),
+		Cuts: string(cmp.Or(p.Buried, tx.driver().Cuts())),
 	}
 	for _, id := range tx.driver().Streams() {
 		st, _ := tx.Stream(StreamID(id))
@@ -134,7 +135,7 @@ func (tx *Tx) KeysAfter(prefix, after string, n int) []string {
 	return tx.driver().Keys(prefix, after, n)
 }
 
-// Put sets a record to a copy of value. If it is longer than [MaxRecord], the Update fails.
+// Put sets a record to a copy of value. If it is longer than [MaxRecord], or the key is empty, the Update fails.
 func (tx *Tx) Put(key string, value []byte) { tx.driver().Set(key, append([]byte{}, value...)) }
 
 // Delete removes a record, if there is one.

@@ -90,7 +90,7 @@ func (r *resident) considerRetiring(now time.Time) {
 	done := m.Finished(now) && r.applicationDone()
 	r.retiring = putOut || done
 	if r.retiring {
-		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams)}
+		r.tomb = tomb{cause: m.Cause(), unsaid: driver.Unsaid(m.Streams), cuts: m.Streams.Cuts()}
 	}
 }
 

@@ -71,14 +71,23 @@ func (n *Node) WatchLarge(ctx context.Context, table string, fn func(Record), wh
 	w := &markedWatch{Spool: n.store, table: table, asked: make(chan struct{}, 1)}
 	n.watches.Store(w, nil)
 	defer n.watches.Delete(w)
+	ahead := map[string]int64{} // the revisions of values that were told before their turn
 	each := func(e store.Entry) error {
 		if e.Key == "" {
 			w.mark.Store(e.Revision)
 			return nil
 		}
+		if e.Revision < ahead[e.Key] {
+			return nil
+		}
+		delete(ahead, e.Key)
 		r, err := parseRecord(e)
+		var revision int64
 		if e.Value == nil {
-			r, err = n.afterDeletion(ctx, e)
+			r, revision, err = n.afterDeletion(ctx, e)
+		}
+		if revision > 0 {
+			ahead[e.Key] = revision
 		}
 		if err == nil {
 			fn(r)

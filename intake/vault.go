@@ -147,8 +147,13 @@ func (sh *shard) reunite(id wick.SessionID) error {
 
 // readVaults calls fn for each record of a table that is in a vault.
 func (n *Node) readVaults(ctx context.Context, table string, fn func(Record)) error {
+	inTable := func(r Record) {
+		if first, _, _ := strings.Cut(r.Key, "/"); first == table {
+			fn(r)
+		}
+	}
 	for e, err := range n.pager(ctx).scan(vault.Space, "") {
-		if err := cmp.Or(err, unpackAll(e, table+"/", fn)); err != nil {
+		if err := cmp.Or(err, unpackAll(e, table, inTable)); err != nil {
 			return err
 		}
 	}
@@ -169,18 +174,25 @@ func unpackAll(e store.Entry, prefix string, fn func(Record)) error {
 	return err
 }
 
-// afterDeletion returns the value of a record whose key a watch has seen deleted, which may only mean
-// that it was packed. ctx is from [Node.AsOfNow].
-func (n *Node) afterDeletion(ctx context.Context, deleted store.Entry) (Record, error) {
-	r, err := parseRecord(deleted)
-	for err == nil {
+// afterDeletion returns the value of a record whose key a watch has seen deleted, which may only mean that it was
+// packed. If the key is back, it also returns that value's revision. ctx is from [Node.AsOfNow].
+func (n *Node) afterDeletion(ctx context.Context, deleted store.Entry) (r Record, revision int64, err error) {
+	r, err = parseRecord(deleted)
+	for looked := false; err == nil; {
 		var e store.Entry
 		e, err = n.store.Get(ctx, deleted.Key)
-		if err == nil && (e.Value == nil || e.Revision > deleted.Revision) {
+		switch {
+		case err != nil || e.Value == nil && looked:
+			return r, 0, err
+		case e.Value == nil: // and what this finds may have been put since, so the key is asked again
 			r.Value, err = n.Record(ctx, r.Session, r.Key)
-			break
+			looked = true
+		case e.Revision > deleted.Revision:
+			r.Value = e.Value
+			return r, e.Revision, nil
+		default:
+			time.Sleep(time.Millisecond) // a watch hears of a write just before it can be read
 		}
-		time.Sleep(time.Millisecond) // a watch hears of a write just before it can be read
 	}
-	return r, err
+	return r, 0, err
 }

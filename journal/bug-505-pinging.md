@@ -6,6 +6,44 @@ Open in part.
 
 **Cause.** Any load on a link delays a ping, and the service can change a default source's load when it likes. On a slow link even the steady load of constant pacing shows in a minute, so no pacing can mend that.
 
+## The default stays
+
+Two candidates were measured beside today's pacing, at d3680e4e. *Constant* is that pacing as it is now, with no beat. *Calm* is the stepped pacing with no step that the service can cause: its way down is padded, and its way up stays at the
+talking rate unless the source's own bytes need more. It was built only far enough to measure, and is not in the tree.
+
+Each cell has how many of 24 sources were named among 200 addresses, and their mean rank as an AUC. Luck names one in 200, and moves a rank by 0.06. `patient` and `beat` ran for 40 minutes. `volleys` and `upload` are four shots and one document, and ran once.
+
+| attack | Mbit/s down | today's | constant | calm |
+| --- | --- | --- | --- | --- |
+| `volleys`, by a full link | 2 | **6, 0.89** | 1, 0.92 | 1, 0.78 |
+| | 20 | 0, 0.38 | 0, 0.46 | 0, 0.54 |
+| | 100 | 0, 0.46 | 0, 0.53 | 0, 0.55 |
+| `volleys`, by a faint delay | 2 | **12, 0.95** | 0, 0.56 | 0, 0.52 |
+| | 20 | 0, 0.49 | 0, 0.46 | 1, 0.58 |
+| | 100 | 1, 0.57 | 1, 0.44 | 0, 0.54 |
+| `upload`, by a full link | 2 | 2, 0.69 | 0, 0.18 | 1, 0.53 |
+| | 20 | 1, 0.62 | 0, 0.61 | 0, 0.71 |
+| | 100 | 0, 0.47 | 0, 0.42 | 0, 0.52 |
+| `upload`, by a faint delay | 2 | 1, 0.70 | 0, 0.49 | 1, 0.49 |
+| | 20 | **4, 0.94** | 0, 0.50 | **4, 0.98** |
+| | 100 | 0, 0.45 | 0, 0.49 | 0, 0.47 |
+| `patient` | 2 | **24, 1.00** | 1, 0.44 | 0, 0.50 |
+| | 20 | 0, 0.64 | 0, 0.47 | 0, 0.49 |
+| | 100 | 0, 0.44 | 0, 0.45 | 0, 0.50 |
+| `beat`, by a beat | 2 | 0, 0.58 | **15, 1.00** | 2, 0.79 |
+| | 20 | 0, 0.42 | 0, 0.66 | 0, 0.40 |
+| | 100 | 0, 0.54 | 0, 0.57 | 0, 0.46 |
+| `beat`, by a steady load | 2 | 0, 0.53 | **24, 1.00** | **24, 1.00** |
+| | 20 | 0, 0.52 | **5, 0.90** | **2, 0.83** |
+| | 100 | 0, 0.47 | 0, 0.58 | 0, 0.43 |
+
+**Each candidate closes attacks, and opens one.** Both stop the volleys and the patient attacker, and constant hides an upload. But both are then found by their steady load, with no act of the service's, where an idle source of today's is not.
+At 20 Mbit/s, where nobody is asked first, constant had as many named by that as today's had by an upload. So neither becomes the default, and the choice stays the source's. Its screen had said that constant pacing makes the test harder, and now says what it hides and what it shows.
+
+That attack is granted each address's exact idle delay, which a real line would not give; we had no real lines to show that on. It also says only that an address runs Wick.
+The controls were named as they should be in `patient` and `beat` at 2 and 20 Mbit/s (7 or 8 of 8, by patience or a beat). In `volleys` and `upload` 0 to 5 were, and at 100 Mbit/s at most 2, so those cells prove less.
+The machine had a load of 100 to 300, and the attacks a high priority. Uploads felt it: today's added 925 µs to a ping at 20 Mbit/s, against 256 on a quiet machine. A constant source's document was 100 KB, which takes about as long as the others' 5 MB.
+
 ## On a slow link, nothing opens until the source agrees
 
 Before a source sends the service anything, it times three pings to a gateway, and then up to three more, each behind three packets. If those always add over 40 ms, which is 2.8 Mbit/s up,

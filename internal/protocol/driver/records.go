@@ -108,8 +108,8 @@ func (tx *Tx) Keys(prefix, after string, limit int) []string {
 // Set keeps value as a record, or deletes the record if value is nil.
 func (tx *Tx) Set(key string, value []byte) {
 	switch {
-	case len(key) > maxKey:
-		tx.fail(fmt.Errorf("a record's key has %d bytes: keep it to %d", len(key), maxKey))
+	case len(key) > maxKey || key == "" && value != nil:
+		tx.fail(fmt.Errorf("a record's key has %d bytes: give it 1 to %d", len(key), maxKey))
 	case len(value) > limits.MaxRecord:
 		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), limits.MaxRecord))
 	}

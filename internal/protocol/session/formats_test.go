@@ -153,7 +153,7 @@ func TestGoldenSession(t *testing.T) {
 		if cause, _, err := parseVerdict(&hello.secret, g.ID, sealed); cause != Refused || err != nil {
 			t.Errorf("the verdict is %v, %v", cause, err)
 		}
-		if _, apart := g.Source["c"]; apart && reflect.DeepEqual(source.Streams.Cuts(), stream.Cuts{}) {
+		if _, apart := g.Source["c"]; apart && reflect.DeepEqual(source.Streams.Cuts(), stream.Cuts("")) {
 			t.Error("the cuts were not read")
 		}
 		if intake.Stock() == 0 {

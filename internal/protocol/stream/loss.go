@@ -2,7 +2,9 @@ package stream
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 )
 
 // This file is about bytes that were written and will never reach the other application. A stream that is finished
@@ -77,32 +79,35 @@ func (m *Mux) noteCut(s *Stream) {
 	m.cuts[s.id%kinds] = slices.Delete(cuts, 0, max(len(cuts)-maxCuts, 0))
 }
 
-// A cut is a finished stream, and how many of its bytes were acknowledged.
-type cut struct {
-	id   ID
-	safe uint64
-}
+// Cuts are the finished streams that were cut, by kind and in order: a line for each, with its ID and how many of its
+// bytes were acknowledged. They are text, so that they go wherever a status does.
+type Cuts string
 
-// Cuts are the finished streams that were cut, by kind and in order.
-type Cuts [kinds][]cut
+const cutLine = "%d %d\n"
 
 // Cuts returns those that are remembered.
-func (m *Mux) Cuts() (c Cuts) {
-	for kind, streams := range m.cuts {
+func (m *Mux) Cuts() Cuts {
+	var text []byte
+	for _, streams := range m.cuts {
 		for _, s := range streams {
-			c[kind] = append(c[kind], cut{s.id, s.safe()})
+			text = fmt.Appendf(text, cutLine, s.id, s.safe())
 		}
 	}
-	return c
+	return Cuts(text)
 }
 
 // Spare reports whether the first end bytes of a finished stream are known to have been acknowledged.
 func (c Cuts) Spare(id ID, end uint64) bool {
-	cuts := c[id%kinds]
-	for _, known := range cuts {
-		if known.id == id {
-			return end <= known.safe
+	later := 0
+	for line := range strings.Lines(string(c)) {
+		var cut ID
+		var safe uint64
+		if _, err := fmt.Sscanf(line, cutLine, &cut, &safe); err != nil || cut == id {
+			return err == nil && end <= safe
+		}
+		if cut > id && cut%kinds == id%kinds {
+			later++
 		}
 	}
-	return len(cuts) < maxCuts || id > cuts[0].id
+	return later < maxCuts
 }

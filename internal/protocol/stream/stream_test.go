@@ -422,7 +422,7 @@ func TestACutIsRememberedAcrossARestartOrElseDoubted(t *testing.T) {
 			t.Fatalf("stream %d or %d is misjudged", cut, whole)
 		}
 	}
-	if kept := len(a.Cuts()[0]); kept != maxCuts {
+	if kept := len(a.cuts[0]); kept != maxCuts {
 		t.Errorf("%d are kept", kept)
 	}
 }
