@@ -8,8 +8,9 @@
 That rests on the one figure above.
 
 **`half-hour` again (d3680e4e): it missed, on a starved machine, and did not finish.** Other work kept the load of its 32 cores between 125 and 275. It was stopped in its 26th minute, among the documents, when it had used the 8 GB of disk that it was allowed.
-No desk died, and no step failed. But desks took each other for dead 89 times, editors' requests failed meanwhile, and a reply's p99 was under its 3 s in only two of thirteen tricks, and 97 s in the worst.
+No desk died, and no step failed. But desks took each other for dead again and again (89 lines in their logs, up to two for each time), editors' requests failed meanwhile, and a reply's p99 was under its 3 s in only two of thirteen tricks, and 97 s in the worst.
 This run cannot say how much of that was the stranger's doing. A quieter one had at least three such takeovers.
+The same tricks cut to ten minutes, at a load of 50 to 100, gave 8 such lines and 1,728 MiB. The p99 was under 3 s in six of twelve tricks, and 7.1 s in the worst. That too was stopped for want of disk, before its purge.
 
 **Where the memory goes.** The peak was 2,472 MiB, among the takeovers that came as sessions were being filled with reply blocks. It is not the mapped spool: that desk had 2,245 MiB of its own. The largest live heap that was sampled, 1,435 MiB, had no one cause:
 290 of stocks, 187 of streams, 141 of copied bytes, 112 of etcd's messages, 92 on their way to the shelf, 72 of etcd's index, and 64 for a guess at a sign-in.
