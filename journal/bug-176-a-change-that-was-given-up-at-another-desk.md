@@ -12,6 +12,9 @@ which only ever rises, and that is half of the version of [183](bug-183-a-restor
 A change that alters nothing still gives a new version: "only ann" must shut out a late "ann and bob". One that is stale, and asks for what is so already, succeeds, so a repeat is safe.
 A `PATCH` is now one change, made whole or not at all. *All that match* keeps what was filed after its page was drawn, by the desks' clocks.
 
+A script that names no version is given the present one as its request is served, and again if an editor gets in first, until it hangs up (`TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne`). That takes one more read.
+It cannot help if the request waits in front of the desk, at a proxy that hides the hanging up.
+
 **The test.** `TestAChangeThatWasGivenUpUndoesNoLaterOne`, which fails without it. It replaces `TestACallThatWasGivenUpUndoesNoLaterOneOfAnotherNode`, which asked the same of a call that names nothing.
 That cannot be had: to the owner, such a call is the same as another editor's that was made at that moment. The comment of `SessionMethod.Ask` says what a service must do.
 

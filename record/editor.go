@@ -42,28 +42,8 @@ var (
 	}
 )
 
-// ask is askOnce, but gives a change or a deletion the version that it needs, for as long as others get in first.
-// One whose conversation is not shown is sent all the same, since that too must be refused.
+// ask makes one request for an event, and notes its status there. A body is a form or JSON. If the answer is good, take reads it.
 func ask(e *Event, n *node, method, path string, body any, take func(*http.Response) error) bool {
-	if method != "PATCH" && method != "DELETE" {
-		return askOnce(e, n, method, path, body, take)
-	}
-	for {
-		shown := struct{ Version string }{"1-0"}
-		askOnce(e, n, "GET", "/api/conversations/"+e.Conv+"?from=1000000000", nil, into(&shown))
-		if e.open() {
-			return false
-		}
-		hidden := !e.good()
-		askOnce(e, n, method, path+"?version="+shown.Version, body, take)
-		if e.Status != http.StatusConflict || hidden {
-			return e.good()
-		}
-	}
-}
-
-// askOnce makes one request for an event, and notes its status there. A body is a form or JSON. If the answer is good, take reads it.
-func askOnce(e *Event, n *node, method, path string, body any, take func(*http.Response) error) bool {
 	patience := 25 * time.Second
 	if storming.Load() && rand.IntN(4) > 0 {
 		patience = 4 * time.Second

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
 	"strconv"
@@ -201,14 +202,16 @@ func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
 	if err != nil {
 		return err
 	}
-	return v.finish(d.room.Change(v.ctx, v.id, c), "")
+	change := func(ctx context.Context) error { return d.room.Change(ctx, v.id, c) }
+	return v.finish(d.room.AsItStands(v.ctx, v.id, change), "")
 }
 
 func (d *Desk) apiDelete(v *visit) error {
 	if err := d.record(v, actions["delete"].done, "", v.id); err != nil {
 		return err
 	}
-	return v.finish(d.room.Delete(v.ctx, v.id), "")
+	remove := func(ctx context.Context) error { return d.room.Delete(ctx, v.id) }
+	return v.finish(d.room.AsItStands(v.ctx, v.id, remove), "")
 }
 
 func (d *Desk) apiAudit(v *visit) error {

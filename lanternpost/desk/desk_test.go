@@ -92,9 +92,6 @@ func (c *client) do(method, path string, body any) (int, string) {
 		b = []byte(form.Encode())
 	}
 	c.turn++
-	if (method == "PATCH" || method == "DELETE") && !strings.Contains(path, "?") {
-		path += "?version=" + c.versionAt(path)
-	}
 	req, err := http.NewRequest(method, c.urls[c.turn%2]+path, bytes.NewReader(b))
 	must.Succeed(c.t, err)
 	req.Header.Set("Authorization", "Bearer "+c.token)
@@ -107,15 +104,6 @@ func (c *client) do(method, path string, body any) (int, string) {
 	text, _ := io.ReadAll(resp.Body)
 	c.header = resp.Header
 	return resp.StatusCode, string(text)
-}
-
-// versionAt returns the version that is shown at an address of the API, or else one that no conversation has.
-func (c *client) versionAt(path string) string {
-	conversation, _, _ := strings.Cut(path, "/documents/")
-	_, text := c.do("GET", conversation, nil)
-	shown := struct{ Version string }{"1-0"}
-	json.Unmarshal([]byte(text), &shown)
-	return shown.Version
 }
 
 func (c *client) want(status int, method, path string, body any, parts ...string) string {

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"context"
 	"net/url"
 	"regexp"
 	"strings"
@@ -67,8 +68,7 @@ func TestNoActReachesAnotherConversationUnderTheSameID(t *testing.T) {
 	ada.want(204, "DELETE", api+"?version="+old, nil)
 	begin("the new tip")
 
-	ada.want(428, "DELETE", api+"?", nil)
-	ada.want(428, "PATCH", api+"?", map[string]any{"spam": true})
+	ada.want(400, "DELETE", api+"?version=old", nil)
 	ada.want(409, "DELETE", api+"?version="+old, nil)
 	ada.want(409, "DELETE", api+"/documents/1?version="+old, nil)
 	ada.want(409, "PATCH", api+"?version="+old, map[string]any{"editors": []string{"ada"}})
@@ -133,4 +133,41 @@ func TestWritingReadingAndReturningLeaveAVersionGood(t *testing.T) {
 	o.blur(s.ID)
 	ada.want(204, "PATCH", api+"?version="+version, map[string]any{"label": "port"})
 	o.blur(s.ID)
+}
+
+func TestAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
+	o := open(t)
+	ada := o.withToken("ada")
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	api := "/api/conversations/" + s.ID.String()
+	room := o.Rooms[0]
+	tries := 0
+	must.Succeed(t, room.AsItStands(t.Context(), s.ID, func(ctx context.Context) error {
+		tries++
+		if tries == 1 {
+			ada.want(204, "PATCH", api, map[string]any{"label": "red"})
+		}
+		return room.Change(ctx, s.ID, newsroom.Change{Label: "blue"})
+	}))
+	ada.want(200, "GET", api, nil, "red", "blue")
+	ada.want(204, "DELETE", api, nil)
+}
+
+func TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {
+	o := open(t)
+	ada := o.withToken("ada")
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	api := "/api/conversations/" + s.ID.String()
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	o.Rooms[0].AsItStands(ctx, s.ID, func(ctx context.Context) error {
+		giveUp()
+		ada.want(204, "PATCH", api, map[string]any{"spam": false})
+		return o.Rooms[0].Change(context.WithoutCancel(ctx), s.ID, newsroom.Change{Spam: new(true)}) // it was already on its way
+	})
+	ada.want(200, "GET", api, nil, `"spam":false`)
 }

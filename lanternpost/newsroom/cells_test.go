@@ -474,6 +474,25 @@ func TestADeletionOfWhatARestoredCellListedSparesTheOneInUse(t *testing.T) {
 	}
 }
 
+func TestADeletionThatNamesNoVersionSparesTheOneInUse(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 183) {
+		return
+	}
+	r, old, _, restore := beginAgainAfterABackup(t)
+	ctx := testservice.Context(t)
+	r.Stop(0)
+	restore()
+	watch(t, r.Rooms[1])
+	testnet.Eventually(t, "the old one to be listed", func() bool { return r.Rooms[1].Catalogue().Card(old.ID) != nil })
+	r.Restart(0)
+	watch(t, r.Rooms[0])
+	testnet.Eventually(t, "the deletion to be taken", func() bool { return r.Rooms[1].Delete(ctx, old.ID) == nil })
+	if _, err := r.Rooms[0].Look(ctx, old.ID); err != nil {
+		t.Errorf("the one in use gives %v", err)
+	}
+}
+
 // Nor does a restart bring the wait back.
 func TestARestoredCellThatHasHeardFromTheOthersServesWithoutThem(t *testing.T) {
 	t.Parallel()

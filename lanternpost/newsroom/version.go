@@ -13,6 +13,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"example.org/wick/lanternpost"
 )
 
 // versionLevel is the spool's level from which heads have a Mark, and say when they were Changed.
@@ -50,6 +52,28 @@ type versionKey struct{}
 // [ErrChanged] if another conversation has its ID. So do a [Change] and its deletion, if it has been filed anew since.
 func Shown(ctx context.Context, v Version) context.Context {
 	return context.WithValue(ctx, versionKey{}, v)
+}
+
+// AsItStands runs do for a request that may name no version. It gives that the present one, so that it cannot be served
+// after it was given up and another has been made. If an editor gets in first it begins again, until ctx ends.
+func (n *Newsroom) AsItStands(ctx context.Context, id lanternpost.ID, do func(context.Context) error) error {
+	if shownIn(ctx) != (Version{}) {
+		return do(ctx)
+	}
+	for last := (Version{}); ctx.Err() == nil; {
+		v, err := n.Look(ctx, id)
+		switch {
+		case err != nil:
+			return err
+		case last.isOfAnother(&v.Summary):
+			return ErrChanged
+		}
+		last = v.Version()
+		if err := do(Shown(ctx, last)); !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func shownIn(ctx context.Context) Version {

@@ -181,7 +181,7 @@ func (s *trial) newcomer(waits *[]float64) {
 	s.note(waits, start)
 	err = newsroom.ErrNotFound
 	for ; err == newsroom.ErrNotFound && time.Since(start) < givesUpAfter; time.Sleep(time.Second / 4) {
-		err = s.readAndChange(s.writer, http.MethodPatch, secret.ID(), map[string]string{"label": "real"})
+		err = s.call(s.ctx, s.writer.token, http.MethodPatch, "/api/conversations/"+secret.ID().String(), map[string]string{"label": "real"}, nil)
 	}
 	s.complain("an editor could not label a new tip", err)
 	if s.Thorough && mixnet.Rand.IntN(searchShare) == 0 {
@@ -280,16 +280,6 @@ func (s *trial) doChores(end time.Time) {
 	}
 }
 
-// readAndChange reads a conversation, and then makes a request about that version of it.
-func (s *trial) readAndChange(e *editor, method string, id lanternpost.ID, body any) error {
-	path := "/api/conversations/" + id.String()
-	var shown struct{ Version string }
-	if err := s.call(s.ctx, e.token, http.MethodGet, path, nil, &shown); err != nil {
-		return err
-	}
-	return s.call(s.ctx, e.token, method, path+"?version="+shown.Version, body, nil)
-}
-
 func (s *trial) deleteOne(e *editor) error {
 	var inbox struct{ Conversations []struct{ ID lanternpost.ID } }
 	if err := s.call(s.ctx, e.token, http.MethodGet, "/api/conversations", nil, &inbox); err != nil {
@@ -299,7 +289,11 @@ func (s *trial) deleteOne(e *editor) error {
 		if _, honest := s.honest.Load(c.ID); honest {
 			continue
 		}
-		err := s.readAndChange(e, http.MethodDelete, c.ID, nil)
+		path := "/api/conversations/" + c.ID.String()
+		err := s.call(s.ctx, e.token, http.MethodGet, path, nil, nil)
+		if err == nil {
+			err = s.call(s.ctx, e.token, http.MethodDelete, path, nil, nil)
+		}
 		if err != newsroom.ErrNotFound { // the inbox may still list the last one
 			return err
 		}
