@@ -455,3 +455,41 @@ func TestARestartThatCutsTheUploadOfAClientWhichHadLeftSparesTheSession(t *testi
 		t.Errorf("the end gave %v", err)
 	}
 }
+
+// The client goes on talking after the end has begun, and then closes.
+func TestAnUploadThatAnEndHasCutDoesNotEndCleanly(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	must.Get(client.Write([]byte("the first half")))(t)
+	must.Get(served.Read(make([]byte, 1)))(t) // the rest keeps the end waiting
+	f.endWithin(time.Millisecond)
+	testnet.Eventually(t, "the end to begin", func() bool { return f.session.Status().State == wick.Ending })
+	must.Get(client.Write([]byte("the second half")))(t)
+	client.CloseWrite()
+	testnet.Eventually(t, "the stream to end", func() bool {
+		streams := served.Session().Status().Streams
+		return len(streams) == 0 || streams[0].EOF || streams[0].Reset
+	})
+	if got, err := io.ReadAll(served); err == nil {
+		t.Fatalf("the server read %q, and a clean end", got)
+	}
+	if _, err := io.ReadAll(client); err == nil {
+		t.Error("the client read a clean end")
+	}
+}
+
+func TestNoEndIsPassedOnOnceTheSessionIsOver(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f := &forwarder{session: must.Get(s.Dial(wick.Config{Network: s.Network}))(t)}
+	stream := must.Get(f.session.OpenStream(t.Context(), wick.Bulk))(t)
+	must.Succeed(t, f.endWithin(testservice.Patience))
+	ours, client := connected(t)
+	must.Get(client.Write([]byte("too late")))(t)
+	client.Close()
+	(&way{to: streamSide{stream}}).pass(&way{to: &socket{tcp: ours}})
+	if streams := f.session.Status().Streams; streams[0].WriteClosed {
+		t.Error("the stream was closed in good order, after bytes were dropped")
+	}
+}
