@@ -84,7 +84,7 @@ func TestASideThatStopsListeningIsStillHeard(t *testing.T) {
 	client := must.Get(must.Get(s.Dial(s.Source()))(t).OpenStream(ctx, wick.Interactive))(t)
 	served := must.Get(s.Nodes[0].Accept())(t).(*wick.Stream)
 	ours, server := connected(t)
-	go Splice(ctx, served, ours)
+	go splice(ctx, served, ours, testservice.Patience)
 	answer := bytes.Repeat([]byte("answer"), 1000)
 	must.Get(server.Write(answer))(t)
 	server.Close()
@@ -491,5 +491,68 @@ func TestNoEndIsPassedOnOnceTheSessionIsOver(t *testing.T) {
 	(&way{to: streamSide{stream}}).pass(&way{to: &socket{tcp: ours}})
 	if streams := f.session.Status().Streams; streams[0].WriteClosed {
 		t.Error("the stream was closed in good order, after bytes were dropped")
+	}
+}
+
+// The other side says a little now and then, and would learn from a write that fails.
+func TestASideThatHasClosedIsLetGo(t *testing.T) {
+	t.Parallel()
+	const parting = 100 * time.Millisecond
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	for leaver := range 2 {
+		session := must.Get(s.Dial(wick.Config{Network: s.Network, Pacing: wick.Fast}))(t)
+		streams := []*wick.Stream{must.Get(session.OpenStream(t.Context(), wick.Bulk))(t)}
+		streams = append(streams, must.Get(s.Nodes[0].Accept())(t).(*wick.Stream))
+		var ends []*net.TCPConn
+		spliced := make(chan error, len(streams))
+		for _, stream := range streams {
+			ours, theirs := connected(t)
+			ends = append(ends, theirs)
+			go func() { spliced <- splice(t.Context(), stream, ours, parting) }()
+		}
+		must.Get(io.WriteString(ends[leaver], "goodbye"))(t)
+		ends[leaver].Close()
+		testnet.Eventually(t, "a write to fail", func() bool {
+			_, err := ends[1-leaver].Write([]byte("."))
+			return err != nil
+		})
+		testnet.Eventually(t, "the stream's place to be free", func() bool {
+			return len(spliced) == len(streams) && len(session.Status().Streams) == 0
+		})
+		if got, err := io.ReadAll(ends[1-leaver]); runtime.GOOS == "linux" && string(got) != "goodbye" {
+			t.Errorf("its last words came as %q, and then %v", got, err)
+		}
+		must.Succeed(t, session.Err())
+	}
+}
+
+func TestASideThatHasOnlyFinishedTalkingIsKept(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	f, client, served := carrying(t, s, wick.Fast)
+	ours, server := connected(t)
+	go splice(t.Context(), served, ours, time.Millisecond)
+	must.Succeed(t, server.CloseWrite())
+	must.Get(io.ReadAll(client))(t)
+	time.Sleep(200 * time.Millisecond)
+	sendAndClose(t, f, client, []byte("an order"))
+	if got, err := io.ReadAll(server); string(got) != "an order" || err != nil {
+		t.Errorf("the server got %q, and then %v", got, err)
+	}
+}
+
+// Nothing was under way when the service stopped reading, so only the forwarder knows of the loss.
+func TestAConnectionThatSpeaksAfterTheServiceHasLeftIsCut(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	session := must.Get(s.Dial(wick.Config{Network: s.Network}))(t)
+	stream := must.Get(session.OpenStream(t.Context(), wick.Bulk))(t)
+	must.Succeed(t, must.Get(s.Nodes[0].Accept())(t).Close())
+	testnet.Eventually(t, "the refusal", streamSide{stream}.deaf)
+	ours, client := connected(t)
+	must.Get(io.WriteString(client, "an order"))(t)
+	must.Succeed(t, client.CloseWrite())
+	if Splice(t.Context(), stream, ours) == nil {
+		t.Error("the connection does not count as cut")
 	}
 }

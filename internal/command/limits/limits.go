@@ -27,4 +27,6 @@ const (
 	// MaxIgnored is how much one side may go on saying after the other has stopped listening. Clients of
 	// HTTP/2, SSH and TLS say a little for as long as they read, and must still get all of an answer.
 	MaxIgnored = 1 << 20
+	// Parting is how long a connection is kept once one side has gone, and all that it said has been passed on.
+	Parting = 10 * time.Second
 )
