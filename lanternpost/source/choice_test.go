@@ -1,9 +1,13 @@
 package source
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +17,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/rig"
@@ -211,5 +216,82 @@ func TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring(t *testing.T) {
 	next := record{[]lanternpost.Entry{blurred(replyAt("yes", 3600))}, lanternpost.Tally{Era: 2, Heard: [8]uint64{1}}}
 	if len(last.before(next)) != 1 {
 		t.Error("they are shown as one")
+	}
+}
+
+func TestCancellingADocumentDeletesWhatAnEarlierSessionSentOfIt(t *testing.T) {
+	t.Parallel()
+	for name, how := range map[string]struct{ noHistory, beforeReconnecting bool }{
+		"after":              {},
+		"before":             {beforeReconnecting: true},
+		"after, no history":  {noHistory: true},
+		"before, no history": {noHistory: true, beforeReconnecting: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			archive := t.TempDir()
+			parts := func() (n int) {
+				filepath.WalkDir(archive, func(path string, _ fs.DirEntry, _ error) error {
+					if info, err := os.Stat(path); err == nil && info.Size() > 100<<10 {
+						n++
+					}
+					return nil
+				})
+				return n
+			}
+			r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(archive)})
+			c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{NoHistory: how.noHistory})
+			cancel := func() {
+				items := must.Get(c.View(ctx))(t).Items
+				must.Succeed(t, c.Cancel(ctx, items[slices.IndexFunc(items, func(item Item) bool { return item.Cancellable })].Key))
+			}
+			must.Get(c.current().conversation.Upload(ctx, "", "payroll", bytes.NewReader(make([]byte, 30<<20))))(t)
+			testnet.Eventually(t, "a part to be in the archive", func() bool { return parts() > 0 })
+			failSession(t, c)
+			if how.beforeReconnecting {
+				cancel()
+			}
+			must.Succeed(t, c.Reconnect(ctx))
+			if !how.beforeReconnecting {
+				cancel()
+			}
+			must.Succeed(t, c.current().conversation.WaitSent(ctx))
+
+			if err := c.CheckSent(); err != nil {
+				t.Errorf("the source is told %v", err)
+			}
+			history := must.Get(r.Rooms[0].History(ctx, c.current().settings.Secret.ID()))(t)
+			first := history[slices.IndexFunc(history, func(e lanternpost.Entry) bool { return e.Document != nil })]
+			if d := *first.Document; d != (lanternpost.Document{Verdict: lanternpost.Damaged, Cancelled: true, Deleted: true}) {
+				t.Fatalf("at the newsroom: %+v", d)
+			}
+			testnet.Eventually(t, "the archive to be empty", func() bool { return parts() == 0 })
+		})
+	}
+}
+
+// With no history, a document whose receipt was lost goes again.
+func TestCancellingASecondCopySaysThatTheFirstMayHaveArrived(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{NoHistory: true})
+	r.Stop(0)
+	first := c.current().conversation
+	must.Get(first.Upload(ctx, "", "left", strings.NewReader("all of it")))(t)
+	testnet.Eventually(t, "all of it to leave", func() bool {
+		return slices.ContainsFunc(first.Session().Status().Streams, func(st wick.StreamStatus) bool {
+			return st.Class == wick.Bulk && st.Sent == int64(len(format.Encode(format.Offer{Name: "left"}))+len("all of it"))
+		})
+	})
+	failSession(t, c)
+	r.Restart(0)
+	next := r.Open(lanternpost.Config{Secret: c.current().settings.Secret, Return: true})
+	must.Succeed(t, next.WaitReady(ctx))
+	r.Stop(0)
+	must.Succeed(t, first.HandOver(ctx, next.Conversation))
+	if d := must.Get(next.History(ctx))(t)[0].Document; !d.MayHaveArrived {
+		t.Errorf("the second copy is %+v", d)
 	}
 }
