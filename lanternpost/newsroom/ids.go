@@ -56,13 +56,24 @@ func (s *step) findMessage(m Message) (position int, err error) {
 		for mark := range slices.Chunk(marks, markSize) {
 			switch {
 			case bytes.HasPrefix(mark, wanted[:idSize+sumSize]):
-				return int(binary.BigEndian.Uint32(mark[idSize+sumSize:])), nil
+				return s.confirmMessage(m, int(binary.BigEndian.Uint32(mark[idSize+sumSize:])))
 			case bytes.HasPrefix(mark, wanted[:idSize]):
 				return -1, ErrIDTaken
 			}
 		}
 	}
 	return -1, nil
+}
+
+// confirmMessage compares m's text with that at a position, if the spool has it: two texts may have one checksum.
+func (s *step) confirmMessage(m Message, position int) (int, error) {
+	p, _ := s.pageAfter(position) // without it, the checksum must do
+	for at, r := range p.runs(position) {
+		if at == position && r.ID == m.ID && !bytes.Equal(r.Texts[0], m.Text) {
+			return -1, ErrIDTaken
+		}
+	}
+	return position, nil
 }
 
 // markMessage lets findMessage find a message that is about to be filed.
