@@ -429,3 +429,17 @@ func TestANodeDeletesNothingUntilItKnowsWhatEveryCellWouldKeep(t *testing.T) {
 		return d.catalogue.Card(s.ID) == nil
 	})
 }
+
+func TestADownloadFromACellThatIsDownIsAnswered(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", true)
+	ada.http.Timeout = 5 * patience
+	s := c.BeginIn(1)
+	must.Get(s.Upload(t.Context(), "", "minutes", strings.NewReader("the minutes")))(t)
+	must.Succeed(t, s.WaitSent(t.Context()))
+	path := "/api/conversations/" + s.ID.String() + "/documents/0"
+	c.at(0)
+	ada.await(path, "the minutes", true)
+	c.Stop(1)
+	ada.want(503, "GET", path, nil, "cell 1")
+}

@@ -8,6 +8,8 @@ import "time"
 const (
 	// patience is how long a request waits for the cluster: several failovers' worth.
 	patience = 20 * time.Second
+	// longestStall is how long a download or an export waits for its next bytes. One that is cut must begin again, so it is more patient.
+	longestStall = 2 * time.Minute
 	// maxBody fits the longest message, escaped, and a bulk action's list.
 	maxBody = 512 << 10
 	// Whoever has not signed in may send only strangersBody, of which a page may repeat five times as
