@@ -522,3 +522,49 @@ func TestAWholeBackupClearsAwayWhatAKilledOneLeft(t *testing.T) {
 		t.Error("it is kept for ever, with all that has been deleted since")
 	}
 }
+
+// The stand-in for `wick cluster restore` would agree, and is run only after the parts are copied.
+func TestARestoreBesideAPeerWithDataIsRefusedAtOnce(t *testing.T) {
+	layFolders(t, "old")
+	peer := testservice.Start(t, testnet.Options{}, intake.Config{}).Configs[0]
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(peer))(t)))(t)
+	defer admin.Close()
+	var spool bytes.Buffer
+	must.Succeed(t, admin.Backup(t.Context(), &spool))
+	standIn(t, spool.Bytes(), "")
+	must.Succeed(t, errors.Join(
+		os.WriteFile(spoolBackup, spool.Bytes(), 0o600),
+		os.WriteFile("service.key", must.Get(os.ReadFile(peer.Key))(t), 0o600),
+		os.WriteFile("intake.toml", fmt.Appendf(must.Get(os.ReadFile("intake.toml"))(t), "\ncluster = '127.0.0.1:1'\npeers = [%q]", peer.Cluster), 0o600),
+		os.WriteFile("desk.toml", []byte("intake = 'intake.toml'\nlisten = '127.0.0.1:2'"), 0o600),
+	))
+	if err := (restoreCmd{configArg{"desk.toml"}, ".", false}).Run(t.Context()); !errors.Is(err, replica.ErrHasData) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// Cell 0 is lost, and so is the bucket.
+func TestDamageToAServingCellsBackupKeepsNoOtherFromBeingRestored(t *testing.T) {
+	service := backUpTwoCells(t)
+	service.Stop(0)
+	spool := must.Get(os.ReadFile("backup/" + spoolBackup))(t)
+	spool[bytes.LastIndex(spool, []byte("wick spool backup"))+100] ^= 1
+	must.Succeed(t, os.WriteFile("backup/"+spoolBackup, spool, 0o600))
+	standIn(t, spool, "")
+	restore := restoreCmd{configArg{"new.toml"}, "backup", false}
+	must.Succeed(t, restore.Run(t.Context()))
+	must.Get(newsroom.Folder("new").Get(t.Context(), bundle(0, 0).Name(), 0))(t)
+	service.Stop(1)
+	if restore.Run(t.Context()) == nil {
+		t.Error("the damaged cell is restored too")
+	}
+}
+
+func TestASurveyGivesUpOnAFrozenDesk(t *testing.T) {
+	layFolders(t, "old") // whose listener accepts nothing
+	must.Succeed(t, os.WriteFile("old.toml", append(must.Get(os.ReadFile("old.toml"))(t), "\ncertificate = 'crt'\ncertificate_key = 'key'"...), 0o600))
+	must.Succeed(t, certificateCmd{configArg: configArg{"old.toml"}}.Run())
+	if err := (surveyCmd{configArg: configArg{"old.toml"}}).Run(testservice.Context(t)); err == nil || !strings.Contains(err.Error(), "handshake timeout") {
+		t.Errorf("it gives %v", err)
+	}
+}

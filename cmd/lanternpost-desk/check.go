@@ -31,6 +31,9 @@ type checkCmd struct {
 	// Keeps an empty cluster from being made in a lost one's place; there is no gain to measure. Off because it fails once a cell has run.
 	// Use it before `wick cluster create`, as install.sh does. See journal/bug-261-an-old-folder-founded-an-empty-cluster.md.
 	New bool `help:"Only check that this cell has never used the folder or bucket."`
+	// Tells a file that would stop the desk from a service that is down; there is no gain to measure. Off because a wrong bucket then passes.
+	// Use it when a check has failed and the desk cannot wait, as install.sh does. See journal/bug-961-no-revocation-without-the-bucket.md.
+	Offline bool `help:"Only check the files, and call no bucket, mail server or webhook."`
 }
 
 func (c checkCmd) Run(ctx context.Context) error {
@@ -44,7 +47,11 @@ func (c checkCmd) Run(ctx context.Context) error {
 	list := checklist{ctx: ctx, out: os.Stdout}
 	list.try("file", func(context.Context) (string, error) { return "it and the intake's can be read", nil })
 	list.try("keys", func(context.Context) (string, error) { return intake.CheckKey(cfg.node) })
-	list.tryAll(cfg, c.Send)
+	if c.Offline {
+		list.tryFiles(cfg)
+	} else {
+		list.tryAll(cfg, c.Send)
+	}
 	if list.failed {
 		return errCheck
 	}
@@ -68,6 +75,15 @@ func (l *checklist) try(what string, check func(context.Context) (found string, 
 		return
 	}
 	fmt.Fprintf(l.out, "ok      %s: %s\n", what, found)
+}
+
+func (l *checklist) tryFiles(cfg config) {
+	l.try("certificate", cfg.checkCertificate)
+	l.try("documents and reminders", func(context.Context) (string, error) {
+		_, archiveErr := cfg.archive()
+		_, remindersErr := cfg.reminders()
+		return "their settings can be read", errors.Join(archiveErr, remindersErr)
+	})
 }
 
 func (l *checklist) tryAll(cfg config, send bool) {

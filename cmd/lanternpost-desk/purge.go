@@ -105,6 +105,7 @@ func reachDesk(path string) (desk.Operator, error) {
 		if err != nil {
 			return desk.Operator{}, err
 		}
+		transport.TLSHandshakeTimeout = checkPatience // the kernel of a frozen desk still takes the connection
 		transport.TLSClientConfig = trustOnly(own.Certificate[0])
 	}
 	return desk.Operator{URL: cfg.url(), Key: cfg.key, Client: &http.Client{Transport: transport}}, nil

@@ -5,6 +5,7 @@ package main
 
 import (
 	"archive/zip"
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -183,7 +184,14 @@ func (c *clusterRestore) restoreHere(ctx context.Context, backup io.Reader) erro
 	if err != nil {
 		return err
 	}
-	if err := replica.Restore(ctx, cfg, backup); err != nil {
+	buffered := bufio.NewReader(backup)
+	if err := replica.CheckBackupFormat(buffered); err != nil { // before anyone is told to move a folder for it
+		return err
+	}
+	if err := replica.CheckPeersEmpty(ctx, cfg); err != nil {
+		return err
+	}
+	if err := replica.Restore(ctx, cfg, buffered); err != nil {
 		return err
 	}
 	fmt.Println("Restored. Start this node, and any peers with their folders moved away. Keep those folders.")

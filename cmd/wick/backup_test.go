@@ -122,3 +122,18 @@ func TestAnIncompleteBackupReplacesNoneThatHasMoreCells(t *testing.T) {
 		t.Errorf("there are %q, want the latest, and the last that has cell 1", files)
 	}
 }
+
+func TestARestoreLeavesALoneCellThatServesAlone(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	path := filepath.Join(t.TempDir(), "backup")
+	must.Succeed(t, (&clusterBackup{fileOf(t, s.Configs[0]), path}).Run(t.Context()))
+	empty := s.Configs[0]
+	empty.Dir = t.TempDir()
+	empty.Peers = []string{empty.Cluster}
+	empty.Cluster = "127.0.0.1:1"
+	restore := &clusterRestore{fileOf(t, empty), path}
+	wantError(t, restore.Run(t.Context()), "a node still has data")
+	s.Stop(0)
+	must.Succeed(t, restore.Run(t.Context()))
+}

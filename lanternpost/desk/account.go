@@ -157,10 +157,14 @@ func (d *Desk) enrol(v *visit, inv invitation, e intake.Entry, passphrase, secre
 	if errors.Is(err, intake.ErrConflict) || err == nil && !stands {
 		err = errInvitation
 	}
-	if err == nil && old.Hash != nil {
-		err = d.void(v.ctx, e.Key, a)
+	if err != nil {
+		return err
 	}
-	return err
+	if old.Hash != nil {
+		return d.void(v.ctx, e.Key, a)
+	}
+	d.tryUpdatingMemo(v.ctx) // or the invitation would work again after a restore
+	return nil
 }
 
 func (d *Desk) remove(v *visit, name string) error {

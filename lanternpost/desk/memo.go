@@ -70,6 +70,13 @@ func (d *Desk) updateMemo(ctx context.Context) error {
 	return d.room.WriteMemo(ctx, d.cfg.Key.forMemo(), encoded(memo))
 }
 
+// tryUpdatingMemo waits only as long as an editor may. If it fails, that is done later.
+func (d *Desk) tryUpdatingMemo(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, memoTime)
+	defer cancel()
+	d.updateMemo(ctx)
+}
+
 // keepUpdatingMemo makes up for an archive that was down, or has lost the memo. Its probe tells of any failure.
 func (d *Desk) keepUpdatingMemo(ctx context.Context) error {
 	return every(ctx, memoEvery, func() {

@@ -93,6 +93,16 @@ func TestWhoeverWasShutOutStaysOutAfterARestore(t *testing.T) {
 	removed.want(401, "GET", "/api/conversations", nil)
 }
 
+func TestAnInvitationThatWasJustUsedStaysUsedAfterARestore(t *testing.T) {
+	c := openCellsOn(t, 1, 1, newsroom.Folder(t.TempDir()))
+	c.program("ada", true)
+	restore := c.backUp(0)
+	invitation := must.Get(Key{1}.Invite("bo", true, c.now()))(t)
+	c.editor("bo", true)
+	restore()
+	c.stranger().want(403, "GET", invitation, nil)
+}
+
 func TestARestoredCellShutsOutNobodyWhoseNewAccountAnotherHas(t *testing.T) {
 	c := openCellsOn(t, 2, 1, newsroom.Folder(t.TempDir()))
 	c.program("bo", false)

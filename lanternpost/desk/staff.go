@@ -171,11 +171,7 @@ func (d *Desk) void(ctx context.Context, key string, v any) error {
 	}
 	var memo sync.WaitGroup
 	defer memo.Wait()
-	memo.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, memoTime)
-		defer cancel()
-		d.updateMemo(ctx) // if that fails, it is done later
-	})
+	memo.Go(func() { d.tryUpdatingMemo(ctx) })
 	_, silent := fanout.Gather(ctx, d.cells.Insisting(), d.cells.Others(), mergeMethod, staff{key: encoded(v)}, voidTime)
 	outwaitChecks()
 	if len(silent) > 0 {

@@ -4,6 +4,7 @@ package backupfile
 
 import (
 	"archive/zip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ func MakeWay(cfg intake.Config, path, next string) error {
 		return Keep(path, "it cannot be read with this node's key, or is damaged")
 	}
 	if !same {
-		return Keep(path, "it is from before a restore, or of another cluster")
+		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, or made afresh")
 	}
 	return nil
 }
@@ -80,6 +81,18 @@ func HasSeveralCells(path string) bool {
 		several.Close()
 	}
 	return err == nil
+}
+
+// CheckPeersEmpty fails if a backup has one cell, which is cfg's, and another of its nodes runs with data. A restore of several asks each itself.
+func CheckPeersEmpty(ctx context.Context, cfg intake.Config, path string) error {
+	if HasSeveralCells(path) {
+		return nil
+	}
+	spool, err := spoolconfig.Of(cfg)
+	if err != nil {
+		return err
+	}
+	return replica.CheckPeersEmpty(ctx, spool)
 }
 
 // lineages returns where each of a backup's cells comes from. If it fails, it still names the cells that it can.

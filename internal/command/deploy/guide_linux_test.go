@@ -235,7 +235,12 @@ func followGuide(t *testing.T, checkout string) {
 	// The stolen desk gives way to a clean machine, which must be filled by its peers and found no cluster of its own.
 	wipe(t, "desk2")
 	do(t, "cp service.key ~/stolen.key")
+	// The thief has taken the bucket's mark too, which must hold up neither the revocation nor a later install.
+	mark := must.Get(bucket.GetObject("tips2", "mark/0", nil))(t)
+	must.Get(bucket.DeleteObject("tips2", "mark/0"))(t)
 	m.follow(t, "After a theft", 1, "desk1 desk2 desk4")
+	do(t, "sh install.sh desk1.example.org")
+	must.Get(bucket.PutObject("tips2", "mark/0", mark.Metadata, mark.Contents, mark.Size, nil))(t)
 	sendDocument(t, first, 3)
 	openDocuments(t, "desk2", 3)
 

@@ -46,6 +46,25 @@ func (a *Admin) Restore(ctx context.Context, backup io.Reader) error {
 	return body.Close()
 }
 
+// CheckPeersEmpty fails if another node of cfg's cluster is running, and has data. A restore beside it could only go back in time.
+func CheckPeersEmpty(ctx context.Context, cfg Config) error {
+	if cfg.Address == "" {
+		return nil
+	}
+	a, err := NewAdmin(cfg)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	for _, r := range inOrder(survey(ctx, a.peers, caller{}, cfg.Peers, map[string]report{cfg.Address: {}}, operatorPatience)) {
+		if r.hasData() {
+			return fmt.Errorf("%w, at %s, so nothing was restored. Start this node as it is, and see `wick cluster status`. "+
+				"Only if you mean to go back to the backup, stop every node, move their folders away, and keep those", ErrHasData, r.Address)
+		}
+	}
+	return ctx.Err()
+}
+
 func (r report) hasData() bool { return r.ID != 0 || r.Damage != "" }
 
 // serveRestore takes all of a backup first, so that a sender that stalls cannot hold up the guard.
