@@ -144,6 +144,9 @@ func (b *Blocks) path(n supply.Number, gateway sphinx.Ref) (path sphinx.Path) {
 		nodes := b.net.Nodes(layer)
 		// Avoid at most half of a layer, so that the drawing below soon ends.
 		avoided := min(len(nodes)/2, runLength-1)
+		if len(nodes) == 2 && n%2 == 0 { // or the first block would fix the paths of all the others
+			avoided = 0
+		}
 		recent := b.routes[max(0, len(b.routes)-avoided):]
 		ref := nodes[b.rand.IntN(len(nodes))]
 		for slices.ContainsFunc(recent, func(r route) bool { return r.relays[layer].Node == ref.Node }) {

@@ -419,6 +419,26 @@ func TestBlocksHaveUniformPathsAndExponentialHolds(t *testing.T) {
 	}
 }
 
+func TestWithTwoRelaysInEachLayerBlocksTakeEveryPath(t *testing.T) {
+	p := newPair(64)
+	p.SetNetwork(p.now, &network{down: []sphinx.NodeID{0, 1, 4, 5, 8, 9}}, p.Blocks.mailboxes)
+	for ; len(p.specs) < 400; p.now = p.now.Add(time.Second) {
+		p.issue(7)
+	}
+	paths := map[[3]sphinx.Ref]bool{}
+	for n, spec := range p.specs {
+		paths[[3]sphinx.Ref{spec.Path[0].Ref, spec.Path[1].Ref, spec.Path[2].Ref}] = true
+		for layer := range gateways {
+			if n%2 == 1 && spec.Path[layer].Ref == p.specs[n-1].Path[layer].Ref {
+				t.Fatalf("block %d shares a relay with its twin", n)
+			}
+		}
+	}
+	if len(paths) != 8 {
+		t.Errorf("they take %d of the 8", len(paths))
+	}
+}
+
 func TestNoBlockIsMadeBeyondTheBudgetOrWithNoGateway(t *testing.T) {
 	p := newPair(64)
 	if p.Blocks.Make(p.now, Budget(0)+1, false) != nil || len(p.Blocks.Make(p.now, Budget(0), false)) != Budget(0) {
