@@ -10,6 +10,7 @@ A reconnection does the same for what was cancelled before it. The hash goes onl
 A sibling: with no history, a document goes again if its receipt was lost, and cancelling that copy said nothing of the first. It now says that the newsroom may have it.
 
 **Tests.** `TestCancellingADocumentDeletesWhatAnEarlierSessionSentOfIt` and `TestCancellingASecondCopySaysThatTheFirstMayHaveArrived`, which fail without the fix.
+At first the earlier attempt showed as plainly cancelled even if the last might have arrived: `TestAnEarlierSendingThatIsCancelledKeepsTheWarningOfTheLast`.
 
 **Cost.** A withdrawal takes one of the four turns, counts as 1 MiB of the conversation's documents, and reaches only the last 256 of them. An earlier desk keeps the attempt, and files the withdrawal as a damaged document with no name.
 A sealed file that is chosen again by hand has other bytes, and so is another document.
