@@ -10,8 +10,10 @@ The terminal still translates newlines and sends Ctrl-C, for the sake of the pip
 **Test.** `TestACutLineOfWhichMuchIsRubbedOutIsNotSent`, which was marked, `TestALineThatWasCutIsNotSentWhereverTheOutputGoes` and `TestTheTerminalStillServesTheOtherEndOfAPipeAndIsPutBack`, on a pseudo-terminal.
 
 **Cost.** A few lines for each system, of which only Linux's have been run. Ctrl-Z and Ctrl-\ do nothing under a pipe, as with none. A refused line no longer changes the exit code there.
-If the pipe's other end goes away and the program dies of that, it is left to the shell to put the terminal back.
 
 **Tried before.** Refusing a line of over 4,000 bytes, and leaving the editing to the kernel. One that was cut and then shortened by 95 bytes could not be told from one that was typed so.
+
+**Attacked.** On the real programs, under dash and bash: Ctrl-C, Ctrl-D, input from `/dev/tty`, and a reader that leaves. The last left the terminal raw: [885](bug-885-a-terminal-left-raw.md).
+A second reader agrees with the changed tests. The old ones asked that a mistake end the program. The new ask that it is told on the terminal, and that the rest of the paste reaches the newsroom.
 
 **Found by** a tester of the clients, on the real programs.

@@ -45,6 +45,8 @@ The source could not tell whether a session has no mark because it is later than
 `TestASessionThatHadAReplyInItsHistoryIsMarkedAsSettled` and `TestAReplyOfASettledSessionIsNotTakenForAnotherOfItsDay` hold the two ends to that. No format changed: an earlier source takes such a mark for a random one, and an earlier desk drops the session.
 The head of a withheld history now keeps the IDs of up to eight sessions for good. A device that has had one of them can tell when later ones have pushed it out.
 
+**Attacked.** By reading, with a head made from its spare, an earlier desk and an earlier source: nothing. But the settled marks could be counted, on the real programs: [585](bug-585-marks-that-could-be-counted.md). No restore was run.
+
 **What is left** is a session that has been pushed out so: `TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked. To mend that, the newsroom would
 have to keep every session that a conversation has had, or name each reply on the wire. By reading, a ninth session may show a reply twice if its time of day was blurred in between.
 

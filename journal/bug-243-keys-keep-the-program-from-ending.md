@@ -11,4 +11,6 @@ After a mistyped command, ten presses of Ctrl-C, half a second apart, kept the p
 
 **Cost.** What is pasted after a `/quit` of its own can reach the shell, as it can with no pipe.
 
+**Attacked.** On the real programs, a mistake under `> log` was told on the terminal, and `/quit` then ended it. A second reader accepts the new test: it allows longer than the old one's 3 s, but its keys never stop, so the old wait would not end.
+
 **Found by** a tester of the fix for 295, by reading, and then on the real programs.

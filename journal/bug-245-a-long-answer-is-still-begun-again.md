@@ -15,4 +15,7 @@ The first replaces the marked test, whose node sent nothing for 20 s and failed 
 
 **Its limit.** A refusal that overtakes even the answer's first byte is handled as in 436.
 
+**Attacked.** On the real programs at 2 Mbit/s: 2 MB took 8.6 s and was served once. Four calls at once all got through, with one served twice. With each of three nodes paused in turn, 1.5 s into a call for 1 MB, it took at most 12 s.
+A second reader agrees that the marked test was wrong, since its node could not be told from one that is cut off. The new one still asks that the call be served once.
+
 **Found by** a tester of the fix for 436, on the real programs.

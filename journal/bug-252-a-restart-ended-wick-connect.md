@@ -19,4 +19,6 @@ That takes a flag which a source never set, and one more saved entry, `w`. An ea
 **Not taken, for that.** Leaving the stream open until the service has read the upload. It says only whether anything at all is unread, so one slow connection would keep every abandoned download going.
 Or failing no session for a closed stream: a source that never calls `End` would then not hear of the loss.
 
+**Attacked.** On the real programs, `serve` was killed twice during such an upload. The forwarder warned before any new connection, went on, and its exit code was 1. With d3680e4e as the forwarder, or as `serve` before or after the kill, the session failed openly, as before. No takeover by another node was run.
+
 **Found by** a tester of the clients, on the real programs.

@@ -19,4 +19,7 @@ On the real programs, at 600 ms, the three returns took 23 to 24 s. While a cell
 
 **Its limit.** A cell that cannot say in 8 s whether it has a conversation is down, and such a return waits for it.
 
+**Attacked.** On the real programs, the other cell was killed, and 22 sources returned to blank conversations. One with a tip still took 4 s, and the 22 were all in within 13 s of that cell's start. At 600 ms three returns took 28 to 36 s.
+The fix had raised its test's limit from 30 s to two minutes. The test was not wrong, so the 30 s are back. In five runs under `-race` the wait took 7 to 8 s.
+
 **Found by** a tester of the fix for 102, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** A tomb grows by a line for each stream that was cut, up to 64. An earlier release reads such a tomb as that of a session which did not deliver all. A node of an earlier release still answers without them.
 
+**Attacked.** The real case of a stream that is reset gave "failed" while the session was open, just after it, and from its tomb. An earlier release's reading of that tomb was only read: it errs towards "failed".
+
 **Found by** a tester of the clients, on the real programs.

@@ -8,4 +8,6 @@
 
 **Tests.** `TestALargeWatchTellsOfAPackedRecordThatIsNamedAsItsTable` and `TestARecordNeedsAKey`. **Cost.** A service that used the empty key must choose another. Lanternpost did not.
 
+**Attacked.** The real case was run again, across a restart, and held. The rest was only read.
+
 **Found by** a tester of the core, on a real service.

@@ -8,4 +8,6 @@
 
 **Test.** `TestALargeWatchThatIsBehindGivesNoValueAfterALaterOne`. **Cost.** One more local read for each deletion.
 
+**Attacked.** The real case was run again, and gave 1, 3, 3. The rest was only read.
+
 **Found by** a tester of the core, on a real service.

@@ -8,4 +8,6 @@
 
 **Test.** `TestVoidingCancelsDocumentsBeforeTheNewsroomHasAnswered`. **Cost.** A voiding that is given up has cancelled them too.
 
+**Attacked.** On the real programs, offline and online, the newsroom did not get the document. By reading, a voiding that fails because the session has ended has cancelled them too.
+
 **Found by** a tester of the clients, on the real programs.

@@ -18,4 +18,7 @@ Version 4 is still read, and the next save replaces it.
 - An earlier node answers `wick.meet/1` as any call that it lacks, and never reads the register. A cell that has sessions, or is the first, does not wait for the meeting. Any other takes no newcomer until each other cell has an upgraded node.
 - An earlier desk cannot make out the chore `memo`. It fails before it has touched anything, warns, and leaves the chore for an upgraded one. Until then that choice has no memo, as none had before.
 
+**Attacked.** On the real programs, a session with 128 streams and a cut went to d3680e4e and back, at each end, and stayed open. By reading, that program read version 4 and passes `c` over, so a session that it takes over while crowded forgets its cuts there, as with 28f773c.
+A second reader finds the new test stricter than the old, which asked for the very version that was the bug.
+
 **Found by** a tester of the fix for 157, on the real programs.

@@ -119,6 +119,7 @@ type chatCmd struct {
 }
 
 func (c *chatCmd) Run(ctx context.Context, cli *cli, l *words.Language) error {
+	signal.Ignore(syscall.SIGPIPE) // if the output's reader leaves, this must live to put the terminal back
 	client, err := c.client(cli.Dir, l)
 	if err != nil {
 		return err

@@ -3,8 +3,12 @@ package main
 import (
 	"os"
 	"os/exec"
+	"os/signal"
 	"regexp"
+	"syscall"
 	"testing"
+
+	"example.org/wick/lanternpost/words"
 )
 
 // What runs on a source's computer must stay small enough to audit.
@@ -21,5 +25,12 @@ func TestNeitherEtcdNorTheLabIsLinked(t *testing.T) {
 		if found := unwanted.FindAll(packages, -1); found != nil {
 			t.Errorf("on %s it links %s", system, found)
 		}
+	}
+}
+
+func TestAChatDoesNotDieOfABrokenPipe(t *testing.T) {
+	new(chatCmd).Run(t.Context(), &cli{Dir: t.TempDir()}, words.English) // it has no network, and gets no further
+	if !signal.Ignored(syscall.SIGPIPE) {
+		t.Error("it would, with the terminal raw")
 	}
 }

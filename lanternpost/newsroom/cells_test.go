@@ -393,7 +393,10 @@ func TestAReturnToABlankConversationWaitsForASlowCell(t *testing.T) {
 
 func TestAReturnToABlankConversationGetsPastACellThatIsTooSlowForAProbe(t *testing.T) {
 	t.Parallel()
-	must.Succeed(t, returnPastASlowCell(t, fanout.Patience+time.Second, true).WaitReady(testservice.Context(t)))
+	back := returnPastASlowCell(t, fanout.Patience+time.Second, true)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	must.Succeed(t, back.WaitReady(ctx))
 }
 
 func beginIn(t *testing.T, r *rig.Rig, cell wick.Cell, text string) *rig.Source {

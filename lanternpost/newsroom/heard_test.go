@@ -23,7 +23,7 @@ func TestASourceCanTellWhichRepliesComeAgainWhateverSessionsCameBetween(t *testi
 		h.Hearers = (&predecessor{Session: session, Head: &h}).hearers()
 		h.Replayed = h.Count[lanternpost.FromEditor]
 		session[0]++
-		next := lanternpost.Tally{Era: era, Heard: h.heard(era).Marks}
+		next := lanternpost.Tally{Era: era, Heard: h.heard(era, wick.SessionID{}).Marks}
 		if n, known := next.Repeats(first, 3); n != want || !known {
 			t.Errorf("session %d is taken to repeat %d, %v", session[0], n, known)
 		}
@@ -48,7 +48,7 @@ func TestASpareKnowsWhichSessionsHadWhichReplies(t *testing.T) {
 	h.Out.Saved = 1
 	h = must.Get(decodeHead(h.spare()))(t)
 	h.Hearers = (&predecessor{Session: second.Session, Head: &h}).hearers()
-	next := lanternpost.Tally{Era: era, Heard: h.heard(era).Marks}
+	next := lanternpost.Tally{Era: era, Heard: h.heard(era, wick.SessionID{}).Marks}
 	for _, earlier := range []lanternpost.Tally{first, second} {
 		if n, _ := next.Repeats(earlier, 3); n != 2 {
 			t.Errorf("%d of session %d's replies are taken to come again", n, earlier.Session[0])
@@ -106,22 +106,22 @@ func TestASessionThatHadAReplyInItsHistoryIsMarkedAsSettled(t *testing.T) {
 		session[0]++
 		return session
 	}
-	isMarked := func(session wick.SessionID, replies int) bool {
-		marks := h.heard(1).Marks
-		return slices.Contains(marks[:], format.Mark(session, replies))
+	isMarked := func(mark uint64) bool {
+		marks := h.heard(1, session).Marks
+		return slices.Contains(marks[:], mark)
 	}
 	first := comeBack(1)
 	for range 2 * format.MaxMarks {
 		comeBack(0)
 	}
 	comeBack(1)
-	if !isMarked(first, format.Settled) {
+	if !isMarked(format.SettledMark(first, session)) {
 		t.Errorf("the head has only %v", h.Hearers)
 	}
 	for range 2 * format.MaxMarks {
 		last := session
 		comeBack(1)
-		if !isMarked(last, 0) || isMarked(last, format.Settled) {
+		if !isMarked(format.Mark(last, 0)) || isMarked(format.SettledMark(last, session)) {
 			t.Fatalf("the last session, which may have had a reply, is not told so: %v", h.Hearers)
 		}
 	}

@@ -201,7 +201,8 @@ func blurred(e lanternpost.Entry) lanternpost.Entry {
 func TestAReplyOfASettledSessionIsNotTakenForAnotherOfItsDay(t *testing.T) {
 	session := wick.SessionID{1}
 	last := record{[]lanternpost.Entry{replyAt("yes", 2)}, lanternpost.Tally{Era: 1, Session: session}}
-	next := record{[]lanternpost.Entry{blurred(replyAt("yes", 3600))}, lanternpost.Tally{Era: 2, Heard: [8]uint64{format.Mark(session, format.Settled)}}}
+	told := wick.SessionID{2}
+	next := record{[]lanternpost.Entry{blurred(replyAt("yes", 3600))}, lanternpost.Tally{Era: 2, Session: told, Heard: [8]uint64{format.SettledMark(session, told)}}}
 	if len(last.before(next)) != 1 {
 		t.Error("they are shown as one")
 	}

@@ -129,7 +129,7 @@ func marked(had []lanternpost.Entry, t lanternpost.Tally, count int) map[wick.Se
 	firsts := map[wick.SessionID]int{}
 	for session, own := range places {
 		end := slices.Max(own) + 1
-		if slices.Contains(t.Heard[:], format.Mark(session, format.Settled)) {
+		if slices.Contains(t.Heard[:], format.SettledMark(session, t.Session)) {
 			firsts[session] = end
 		}
 		for first := slices.Min(own) - count; first <= end; first++ {

@@ -157,3 +157,18 @@ func TestKeysDoNotKeepTheProgramFromEnding(t *testing.T) {
 		}
 	}
 }
+
+func TestTheProgramStopsOnceThePipesOtherEndHasLeft(t *testing.T) {
+	t.Parallel()
+	keyboard, keys := pseudoTerminal(t)
+	go io.Copy(io.Discard, keys)
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	other, out, err := os.Pipe()
+	must.Succeed(t, err)
+	defer out.Close()
+	other.Close()
+	ctx := testservice.Context(t)
+	if Run(ctx, source.New(t.TempDir(), r.Network), keyboard, out, Options{}) == nil || ctx.Err() != nil {
+		t.Error("it does not stop, or calls that a success")
+	}
+}
