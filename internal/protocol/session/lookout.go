@@ -25,7 +25,7 @@ const (
 type Lookout struct {
 	mu       sync.Mutex
 	watching bool
-	closed   bool
+	closed   int  // for so many beats the way has been closed, or 0
 	silent   int  // beats since a loop came back
 	recent   uint // a bit for each beat in which one did, the present one lowest
 	openings int
@@ -41,7 +41,9 @@ func (l *Lookout) Beat() bool {
 	if l.watching {
 		l.silent++
 		l.recent <<= 1
-		l.closed = l.closed || l.silent > closedAfter
+		if l.closed > 0 || l.silent > closedAfter {
+			l.closed++
+		}
 	}
 	return l.watching
 }
@@ -52,17 +54,17 @@ func (l *Lookout) Back() (opened bool) {
 	defer l.mu.Unlock()
 	l.silent = 0
 	l.recent |= 1
-	opened = l.closed && bits.OnesCount(l.recent%(1<<beatsPerTrip)) >= openAt
+	opened = l.closed > 0 && bits.OnesCount(l.recent%(1<<beatsPerTrip)) >= openAt
 	if opened {
-		l.closed = false
+		l.closed = 0
 		l.openings++
 	}
-	l.watching = l.closed
+	l.watching = l.closed > 0
 	return opened
 }
 
-// watch has loops sent until one is back, and reports whether the way is closed.
-func (l *Lookout) watch() (closed bool) {
+// watch has loops sent until one is back, and returns for how many beats the way has been closed.
+func (l *Lookout) watch() (closed int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.watching = true
@@ -76,17 +78,18 @@ func (l *Lookout) opened() int {
 	return l.openings
 }
 
-// followLookout starts the streams' rounds again if they were lost in an outage that has now ended, and reports that.
-func (s *Intake) followLookout(now time.Time, net supply.Network) (restarted bool) {
+// followLookout starts the streams' rounds again if they were lost in an outage that has now ended. The reserve still
+// goes only a pair at a time: no loop shows that the last layer reaches the source's gateways again.
+func (s *Intake) followLookout(now time.Time, net supply.Network) {
 	if s.config.Lookout == nil {
-		return false
+		return
 	}
 	before := s.openings
 	s.openings = s.config.Lookout.opened()
 	if s.openings == before || !s.unanswered(now, net, s.spokeAt) {
-		return false
+		return
 	}
 	s.Streams.Restart()
 	s.sentIn = nil
-	return true
+	s.reserve.nextAt = time.Time{}
 }

@@ -80,3 +80,32 @@ func TestAFewLoopsDoNotShowThatTheWayIsOpen(t *testing.T) {
 		t.Error("it has not seen the way open")
 	}
 }
+
+// The last layer's links to the gateways may come back after the others, and no loop takes those.
+func TestLoopsThatComeBackEarlyDoNotCostTheWholeStock(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		w.run(time.Minute)
+		arrived := w.blackOut(20*time.Second, 60_000)
+		w.Filter = func(bool) bool { return false }
+		w.run(6 * time.Second)
+		w.Filter = nil
+		w.require(w.until(8*unloaded(w.View), arrived), "the reply has not come")
+	}
+}
+
+// The last layer cannot reach this node, so its loops will never show that a second, short outage has ended.
+func TestASourceThatIsHeardWhileLoopsAreLostIsNotKeptWaitingForThem(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		w.loopsLost = true
+		w.config.Lookout.watch()
+		w.run(2 * time.Minute)
+		id := w.chat(false)
+		w.Filter = func(bool) bool { return false }
+		arrived := w.say(stream.Intake, id, 60_000)
+		w.run(6 * time.Second)
+		w.Filter = nil
+		w.require(w.until(8*unloaded(w.View), arrived), "the reply has not come")
+	}
+}

@@ -18,7 +18,7 @@ type reserve struct {
 	nextAt  time.Time // when another pair may go; zero if it may now
 }
 
-// lift is for a supply that the source wants confirmed, or a view or a lookout that explains why replies were lost.
+// lift is for a supply that the source wants confirmed, or a view that explains why replies were lost.
 func (r *reserve) lift() { *r = reserve{watched: true} }
 
 // shown takes the stock in a snapshot. The source overlooks a small shortfall.
