@@ -18,4 +18,8 @@ To ask the desk itself fails when the same firewall keeps out the operator.
 
 **Not built.** The desk could have left the view. But relays dial only the nodes in it, so it could not learn that the cut had healed, and its sources would take the cell to be gone.
 
+**Attacked** on the real programs. With a firewall between the last layer and one desk of three, the status failed and named that desk after two minutes, and succeeded 12 s after the cut had healed. After one minute it still succeeded: a silent cut [takes up to 95 s](bug-221-healthy-with-the-last-hop-cut.md) to show.
+Authorities, sources and a desk of the release before went on working. But its `wick` does not see the mark. Its gateways do not take the mark for news, so the status can be a beacon (five minutes) behind until they are upgraded.
+By reading, a service could then also tell the two releases' gateways apart, by when they publish.
+
 **Found by** a tester of the operator's tools, on the real programs.

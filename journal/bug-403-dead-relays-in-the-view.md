@@ -27,4 +27,7 @@ None would find a relay that answers a knock and drops packets. A stall ends whe
 
 **Test.** `TestAReplyResumesThoughMostListedRelaysAreDead`, marked.
 
+**Attacked** by reading, and in the simulation. The argument holds for the promise as it is worded, with one live relay in each layer: uniform paths on a view that stands are promised too, and all three cannot be kept.
+It does not show that nothing helps in a milder case, where neither more copies nor a source's loops would take long, and those were not tried. With 15 of 50 dead in each layer, 99 short replies in 100 took under 12 s. With 25, one in ten took over nine minutes, and with 32 most had not come after twenty.
+
 **Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.

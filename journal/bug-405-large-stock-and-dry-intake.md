@@ -21,11 +21,14 @@ After ten minutes, at 10% loss a hop and on 2,000 seeds, the reply took 4.4 s at
 
 `TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows` has the same outage, seeds and limit as when it was marked. The simulation now has loops, which that outage takes too; every other test's filter lets them pass, so none is easier.
 `TestAReplyFollowsAnOutageOfTheRelaysThatNoViewShows` is on real nodes. It costs a node two packets a second, while any of its sessions is unanswered. No source does anything new, and no format changed.
-The plant `5-no-probe` now takes the loops out as well, since they would mend its fault. What loops cannot see is [930](bug-930-a-dry-intake-and-sound-relays.md).
+The plant `5-no-probe` now takes the loops out as well, since they would mend its fault, [and the reserve](bug-045-a-plant-that-was-not-caught.md). What loops cannot see is [930](bug-930-a-dry-intake-and-sound-relays.md).
 
 Seed 395288 of the ordeals passed before this change, and nobody has found out why it had failed.
 
 **Attacked.** A node took a capacity of up to 4,096 in silence, its error offered that range, and `blocks_per_reply` was held against the setting and not against 192.
 It now warns, offers 4 to 192, and refuses such a reply: `TestAReplyCannotBeSetToTakeMoreBlocksThanAreEverHeld`.
+
+**Attacked** again, for the loops. On the real programs, a desk that sends them worked with relays, gateways and sources of the release before. In the simulation, 30 cases were timed with and without them.
+They had made two kinds of fault much worse: [980](bug-980-loops-that-came-back-early.md) and [981](bug-981-loops-that-never-come-back.md). A second reader holds that the changed test is as strict: its outage drops every packet, as it did, and loops are packets. Its old body is 930's test, unchanged.
 
 **Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.

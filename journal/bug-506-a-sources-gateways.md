@@ -51,4 +51,7 @@ Two changes would pass the test, and leave sources worse off:
 Step 1 fails only if **the last layer sends every reply to every gateway,** and is not told which can open it. That would close it. It is another design: a new form of packet, since today's names the gateway and its generation;
 twelve times the replies' bandwidth and unwrapping at twelve gateways, and more with each that is added; and another way to keep blocks over a restart, since a gateway could not tell its own lost keys from others'. It was not built, and those costs are reckoned, not measured.
 
+**Attacked** by reading, for the last layer. The four steps hold. One way out is missing from them: a gateway could send itself loops, to level what it receives. But it learns of a volley only after the relay has counted it, and the service can repeat volleys until they show.
+So it is shown that no fix exists with today's packet, and not that none exists: the other design was turned down for its cost.
+
 **Found by** the outside review of 2100203, where it looked at the source's side and the project's own admissions.

@@ -26,4 +26,7 @@ That changed nothing, until each gateway was stopped and started once. From then
 
 What is left is [530](bug-530-a-liar-while-another-is-away.md).
 
+**Attacked** on the real programs. With the tester's altered authority, and tales dated 30 s and 5 minutes ahead, restarted gateways stayed alike. With the release before, the second set them apart.
+Gateways were also killed with one, two or all three authorities killed, with one or two paused, and across epochs, in networks that mixed the two releases. Each had a view within 0.4 s, or 1.7 s with two paused, and sessions went on. Nothing was found.
+
 **Found by** a tester of the fix for 506, on the real programs, with one authority altered to lie.

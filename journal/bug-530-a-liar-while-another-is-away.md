@@ -17,4 +17,6 @@ Gateways could agree on each edition among themselves. That is a consensus proto
 
 **Test.** `TestOneAuthorityCannotTellAGatewayATaleWhileAnotherIsAway`, marked.
 
+**Attacked** on the real programs, with one authority altered and another killed. Each of two gateways was told its own tale as it restarted. They listed the same nodes 4 s after the second had started, and after the authority's return.
+
 **Found by** a tester of the fix for 506, on the real programs, with one authority altered to lie.

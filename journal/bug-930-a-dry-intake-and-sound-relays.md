@@ -14,4 +14,6 @@
 
 **Test.** `TestAReplyResumesWithinTwentyRoundTripsOfALongOutageBeyondTheRelays`, marked.
 
+**Attacked** by reading only. The cause is as stated. A higher quiet rate would mend it, so it is a choice of cost, and not shown to be impossible.
+
 **Found by** the outside review of 2100203, where it looked at the protocol and the project's own admissions.
