@@ -48,5 +48,12 @@ A cell that was forgotten keeps its tenancy. So a restored cell whose backup has
 
 **What is left.** If the archive is lost too, or there is none, it learns of the other only once it has met a third cell, and by reading may answer in the moment before.
 With no third, its disks and its views are exactly those of a service that never had the other cell. `TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster` is marked for that.
+That shows only that no rule can tell from what is kept today. To have the authorities remember cells, or to ask the operator at each restore, was not tried.
+
+**Attacked,** on the real programs. With one desk and with three, and with a bucket that took 1.5 s over each request, the return waited and the editor got a 503. Putting the cell back ended that, and so did `forget`.
+But the restored conversations did not wait for the recalled cell: [790](bug-790-a-recalled-cell-was-not-waited-for.md).
+And a later cell is not recalled if the backup has its number as retired or forgotten. Its codename was called unknown, with `/healthz` green (one run): `TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone`, marked.
+That can be fixed, and was not. A forgotten cell keeps its tenancy, so to recall every tenant would hold back all conversations after each later restore or salvage, until it was forgotten again.
+To spare that, the backup would have to say which tenancy was forgotten.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions and the line.

@@ -5,17 +5,26 @@
 **Cause.** By the fix for [234](bug-234-a-restore-displaces-a-live-conversation.md), what a restore brings back yields to a twin that began before then.
 
 **Why it is open.** The same is seen if the first was deleted just before its cell was lost, and then the second must win. The backup is the same in both stories, and so is the other cell.
-To tell them apart, each deletion would have to leave a trace in the archive or in the other cells, for as long as any backup is kept, and deleting promises to leave none. So this was not built.
+To tell them apart, each deletion would have to leave a trace in the archive or in the other cells, for as long as any backup is kept, and deleting promises to leave none. So none of the rules below was kept.
 Nothing is lost, both sources are told the truth, and it takes someone who holds the codename and begins where a return would wait.
 
-**Weighed again,** on paper. Each way out was worse than the bug.
+**Tried.** Three rules were built as prototypes, and run in one process against five stories, twice each, with the same results. A cross is a codename that went to the wrong conversation.
 
-| | why not |
-| --- | --- |
-| The second wins only if the first's cell has once said that it has no twin. | A source whose conversation was deleted, and who begins again while that cell is lost, would lose the live one to the deleted one. That takes no program of its own. |
-| A deletion leaves a memo, as a source's choice does. | Wherever the memo is late or lost, 234 is back. |
-| Each conversation has a token in the archive, which its deletion removes. | The bucket's provider would see when each source begins. And a deletion that waits for the archive brings 234 back. |
-| A beginning waits for every cell. | One cell that is down would then stop all new tips. |
+| the first is | the second begins | today | A | B | A and B |
+| --- | --- | --- | --- | --- | --- |
+| never deleted | while the cell is lost | ✗ | | | |
+| deleted | before that | | | | |
+| deleted | while the cell is lost | | ✗ | | |
+| deleted while the archive is down | before that | | | ✗ | |
+| deleted while the archive is down | while the cell is lost | | ✗ | ✗ | ✗ |
+
+- **A.** A beginning asks the other cells, notes if one is silent, and then yields to what that one brings back. That ends the conversation of a program which was told that its first was deleted, to spare one that began where it should have returned.
+- **B.** A deletion leaves a memo, and the first keeps the codename unless it has one. Each deletion then leaves an object in the archive for good, from which its provider can count and time them.
+- **Both** make the wrong story much rarer. They were not kept, since every newsroom with several cells would pay with that trace. And the project's own programs meet none of these stories: they draw a fresh codename for each beginning.
+
+**No rule gets all of them right,** unless a deletion waits for the archive or another cell, or a beginning for every cell. A deletion must work when those are down, since it frees the room, and one cell that is down must not stop all new tips.
+`TestABeginningWhileACellIsLostKeepsTheCodenameOfOneThatWasDeletedUnheard` leaves just what the marked test does, and wants the other answer.
+Only the source's program can know the difference, if it was told of the deletion. A word for that in its hello was not tried.
 
 **Test.** `TestASecondBeginningWhileACellIsLostTakesNoCodename`, marked.
 

@@ -19,3 +19,6 @@ The checks above still hold for whoever gives it wrongly. A note on the authorit
 `TestACopyOfTheFolderFoundsNoCellAgainThatHasLostEverything` failed without that. Its first install now gives the flag, as the manual's does, and the later one is as it was.
 
 **Its cost.** The first install of a tip line or a cell takes one more word. An operator who gives that for a line which has run, and has lost everything, gets the empty one that it asks for.
+
+**Attacked,** on the real programs, once each: the first case, the same with no archive and then a restore, and that of 263. No empty cluster was made, and the codename waited until the restore brought it back.
+A second reader found the two tests as strict as before. The flag takes away only the new refusal, so every fault must still stop the script by itself, and the marked test's second install gives none.

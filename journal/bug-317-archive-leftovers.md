@@ -23,6 +23,7 @@ A backup's folder keeps what no spool of it ever needed, and what is deleted whi
 
 Two more ways were weighed, on paper. A move back could remove what both the successor and this desk's disk lack; but that disk knows no other cell's parts, and so it is 136 again with two cells.
 A restore could leave out all of a cell that is down, for a later `--archive-only`; but its documents are then lost if the backup goes first. Each risks a document to be rid of parts that no desk can open.
+So it is not shown that no fix is possible. A cell that serves again could hold the archive against its own spool, and that was not tried.
 
 **Attacked.** The last two fixes each gave way: [196](bug-196-a-cell-emptied-during-a-restore.md) and [396](bug-396-a-copy-of-a-backups-folder.md). That a spool which is kept outside the folder loses what was deleted since was seen too, and the manual now says so.
 

@@ -28,6 +28,7 @@ Take two newsrooms that are alike up to a backup, in one of which a codename is 
 and the source has erased its folder. So a restore does the same in both: it opens the void codename in one, or shuts out a source who did nothing in the other.
 The same holds for editors, though there the second would cost only invitations. That was not built, since a restore is promised to bring back all that the backup has.
 `TestAnArchiveThatIsGoneKeepsNoEditorOutAfterARestore` holds it to that, with the same story as the marked test: no rule can pass both.
+That argument covers an archive that is lost. Where it was only down, a choice could act at once and be confirmed only when its memo is there. That was not tried.
 A backup from before this fix has no key for a conversation that had not been folded, and so cannot find its memos.
 
 **Attacked,** on the real programs: choices made before and after a return, a restored desk whose bucket is down, and three desks upgraded one at a time. Those held.

@@ -25,3 +25,6 @@ It now does, only in this trial, only after a command has failed, and only if th
 It had also overlooked any node but the last, where the status named several: `TestTheOperatorFetchesEachNodeThatIsAwaitedAndNoOther`.
 With every member killed just after the invitation, the earlier operator was stuck as before, and this one passed (one run each). The seed itself then showed [940](bug-940-a-removed-node-blamed-its-handler.md).
 With that mended, seeds 30012, 30005 and 30006 passed (one run each).
+
+**Attacked,** by a second reader, who ran no seed. The earlier operator was wrong, since it ignored what the status asked. This one starts only the node that the failed command names, and only on the words of a cold start's wait.
+The command must still succeed within its limit, and the node must still serve. It does excuse a wait for an invited node that never ran, which is this bug, and is in the README.

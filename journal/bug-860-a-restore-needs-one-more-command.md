@@ -13,6 +13,8 @@ Whatever lets the real one delete lets the rehearsal delete, and the first sweep
 **Tried.** Taking the bucket, and waiting 12 s for the earlier desks to take it back, was built, and failed in just that case. Taking it only when every earlier desk has been replaced in its own folder fails on the same copies, on paper.
 To leave `/healthz` green would satisfy the record, and hide that something deleted is still there.
 
+That argument covers what the backup has. Parts that the restored cluster has itself added are no other's, and could go at once. That was not tried.
+
 **The test** is `TestWhatIsDeletedAfterARestoreLeavesTheArchiveWithNoMoreAdo`, marked. Our copy of the record runs `take-over`, as the manual now says, and is otherwise as strict.
 
 **Found by** the outside review's record, on the real programs.

@@ -10,4 +10,6 @@
 
 **The cost.** One more look at a context for each read.
 
+**Attacked,** by reading only. A read and the fix look at the same context, which never comes back, so no read can say that the store has stopped and leave its shard standing, and no shard is lost early.
+
 **Found by** a developer, with the check, while running the seed of [426](bug-426-two-of-three-wait-for-the-third.md) again.

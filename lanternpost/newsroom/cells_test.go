@@ -532,6 +532,25 @@ func TestASecondBeginningWhileACellIsLostTakesNoCodename(t *testing.T) {
 	}
 }
 
+// The deletion can leave no trace but in the disk that is lost. So all that is left is as in the test above, and no rule can pass both.
+func TestABeginningWhileACellIsLostKeepsTheCodenameOfOneThatWasDeletedUnheard(t *testing.T) {
+	t.Parallel()
+	r, old, restore := backUpAConversation(t)
+	r.Stop(0)
+	must.Succeed(t, r.Rooms[1].Delete(testservice.Context(t), old.ID))
+	r.Stop(1)
+	r.Restart(0)
+	watch(t, r.Rooms[0])
+	inUse := beginIn(t, r, 0, "new")
+	restore()
+	restored := watch(t, r.Rooms[1])
+	testnet.Eventually(t, "one has yielded", func() bool {
+		id := restored.of(old.Session().ID())
+		return id != old.ID && id != lanternpost.ID{} || inUse.Session().Err() != nil
+	})
+	must.Succeed(t, inUse.Session().Err())
+}
+
 func TestAConversationThatARestoreBringsBackLeavesTheCodenameToTheOneInUse(t *testing.T) {
 	t.Parallel()
 	r, old, inUse, restore := beginAgainAfterABackup(t)

@@ -90,7 +90,7 @@ func (n *Newsroom) gatherClaims(ctx context.Context, cells []wick.Cell, id lante
 
 // doubtLine is dispelDoubt, for a return that is about to take a place in a line.
 func (n *Newsroom) doubtLine(ctx context.Context, l line) error {
-	if !n.cells.Several() {
+	if n.isOnlyCell() {
 		return nil
 	}
 	for _, session := range l.sessions {

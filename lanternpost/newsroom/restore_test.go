@@ -212,3 +212,52 @@ func TestARestoredCellWaitsForNoneThatTheArchiveHasAsRetired(t *testing.T) {
 		t.Errorf("a conversation that never was gives %v", err)
 	}
 }
+
+func TestARestoredCellHoldsBackItsConversationsForOneThatOnlyTheArchiveKnows(t *testing.T) {
+	t.Parallel()
+	folder := &lateFolder{Folder: newsroom.Folder(t.TempDir())}
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder, Watched: true})
+	sources, restore := tipAndBackUp(t, r, 1)
+	old := sources[0]
+	old.Close()
+	tenancy := must.Get(folder.Get(t.Context(), "mark-0", 0))(t)
+	must.Succeed(t, folder.Put(t.Context(), "mark-1", 0, tenancy))
+	folder.late.Store(true)
+	restore()
+
+	back := r.Open(lanternpost.Config{Secret: old.Config.Secret, Return: true})
+	for _, late := range []bool{true, false} {
+		folder.late.Store(late)
+		testnet.Eventually(t, "it to be listed, and the archive read", func() bool {
+			return r.Rooms[0].Catalogue().Card(old.ID) != nil && (late || r.Rooms[0].Cells().Several())
+		})
+		brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		if _, err := r.Rooms[0].Look(brief, old.ID); err == nil {
+			t.Errorf("an editor is shown it; the archive is late: %t", late)
+		}
+		if back.WaitReady(brief) == nil {
+			t.Errorf("a source returns to it; the archive is late: %t", late)
+		}
+		cancel()
+	}
+}
+
+func TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 213) {
+		return
+	}
+	r := rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
+	r.Forget(1)
+	_, restore := tipAndBackUp(t, r, 0)
+	leave := r.AddCell()
+	watch(t, r.Rooms[1])
+	probeOnce(t, r.Rooms[1])
+	away := r.BeginIn(1)
+	away.Close()
+	leave()
+	restore()
+	if _, err := r.Rooms[0].Look(testservice.Context(t), away.ID); errors.Is(err, newsroom.ErrNotFound) {
+		t.Error("an editor is told that there is no such conversation")
+	}
+}

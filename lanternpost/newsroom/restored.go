@@ -64,13 +64,16 @@ func (n *Newsroom) noteRestore(ctx context.Context) error {
 func (n *Newsroom) holdBack(h *head) error {
 	before := n.heldBefore.Load()
 	switch {
-	case before == 0 || h.Opened.UnixNano() > before || h.Apart || !n.cells.Several():
+	case before == 0 || h.Opened.UnixNano() > before || h.Apart || n.isOnlyCell():
 		return nil
 	case before == unknownYet:
 		return errMoved
 	}
 	return ErrHeldBack
 }
+
+// isOnlyCell reports that there is no other, nor any still to be recalled.
+func (n *Newsroom) isOnlyCell() bool { return !n.cellsInDoubt.Load() && !n.cells.Several() }
 
 // compareOnce returns once nothing need be held back, or the node stops.
 func (n *Newsroom) compareOnce() {
@@ -100,6 +103,11 @@ func (n *Newsroom) compareRestored(ctx context.Context, compared map[wick.Cell]b
 		return nil
 	}
 	n.heldBefore.Store(last.Time.UnixNano())
+	if n.cellsInDoubt.Load() { // checkLinesOnce may not get to that for long
+		if err := n.recallCells(ctx); err != nil && n.cellsInDoubt.Load() {
+			return err
+		}
+	}
 	for _, cell := range n.cells.Others() {
 		if !compared[cell] {
 			failure := n.compareAllWith(ctx, cell)
