@@ -52,7 +52,8 @@ type Conversation struct {
 	run      string // tells this Open from earlier ones
 	session  atomic.Pointer[wick.Session]
 	outdated atomic.Bool
-	links    wick.Links // unless cfg has its own
+	voiding  atomic.Int32 // calls of Void that have yet to return
+	links    wick.Links   // unless cfg has its own
 	recent   recent
 
 	life     context.Context // ends at Close

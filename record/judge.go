@@ -835,8 +835,7 @@ func (c *court) screen(f *file, e *Event, withheld *Event) {
 		case (o.Op == "send" || o.Op == "upload") && o.Err == "" && o.T < e.T0 && !f.began("shred", e.T, o.Toks[0]) && !f.began("cancel", e.T, o.Toks[0]):
 			shown := states[o.Toks[0]]
 			c.hold(len(shown) > 0, "P24 something that was accepted has left the source's screen", e, o.Toks)
-			givenUp := o.Op == "upload" && slices.Equal(shown, []string{cancelled}) && f.began("void", e.T) // a voiding cancels documents
-			c.hold(v.Tone != "ok" || len(shown) == 0 || slices.Contains(shown, saved) || givenUp, "P26 the screen is green, and something has not arrived", e, o.Toks, shown)
+			c.hold(v.Tone != "ok" || len(shown) == 0 || slices.Contains(shown, saved), "P26 the screen is green, and something has not arrived", e, o.Toks, shown)
 		}
 	}
 	if !whole || f.began("void", e.T) {

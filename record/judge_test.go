@@ -129,22 +129,3 @@ func TestARestoreExcusesNoChoiceInACellThatItLeavesAlone(t *testing.T) {
 		}
 	}
 }
-
-// A document is offered at 10, and a green screen is seen at 30.
-func TestAGreenScreenMayHaveADocumentThatAVoidingHasCancelled(t *testing.T) {
-	const tok = "s00d001q00001"
-	for _, test := range []struct {
-		state  string
-		voided float64
-		holds  bool
-	}{{cancelled, 20, true}, {cancelled, 40, false}, {waiting, 20, false}, {perhaps, 20, false}} {
-		upload := &Event{Kind: "source", Op: "upload", T0: 10, T: 11, Toks: []string{tok}}
-		void := &Event{Kind: "source", Op: "void", T0: test.voided, T: test.voided + 15}
-		f := &file{events: []*Event{upload, void}, byOp: map[string][]*Event{"void": {void}}, offers: map[string]*Event{tok: upload}}
-		c := &court{files: map[string]*file{"faults": {}}, findings: map[string][]string{}, checks: map[string]int{}}
-		c.screen(f, &Event{T0: 30, T: 31, View: &View{Tone: "ok", Items: []Item{{Tok: tok, State: test.state, Mine: true, Doc: true}}}}, nil)
-		if holds := len(c.findings) == 0; holds != test.holds {
-			t.Errorf("%+v gives %v", test, c.findings)
-		}
-	}
-}

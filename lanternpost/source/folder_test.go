@@ -245,6 +245,24 @@ func TestVoidingOvertakesNoMessage(t *testing.T) {
 	})
 }
 
+func TestTheScreenIsNotGreenWhileAVoidingIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	c := newPerson(t, r.Network, r.Address).enter(t.TempDir(), Entrance{})
+	r.Stop(0)
+	testnet.Eventually(t, "the choice is written, and its wait given up", func() bool {
+		voiding, giveUp := context.WithTimeout(t.Context(), time.Second)
+		defer giveUp()
+		c.Void(voiding)
+		return must.Get(c.current().conversation.Voiding(t.Context()))(t)
+	})
+	v := must.Get(c.View(t.Context()))(t)
+	v.Connection.Tone = Good // as it is until the silence is noticed
+	if v.Tone() == Good {
+		t.Error("it is green")
+	}
+}
+
 func TestNoMessageIsTakenBehindAVoiding(t *testing.T) {
 	t.Parallel()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
