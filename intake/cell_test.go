@@ -285,6 +285,24 @@ func TestANewCellTakesNoSessionUntilTheOthersKnowOfIt(t *testing.T) {
 	must.Get(s.Dial(sourceFor(s, 1)))(t) // from then on it stands alone
 }
 
+func TestANewCellTakesNoSessionUntilTheOthersHaveFinishedTheirUpgrade(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	level := s.Nodes[0].Level()
+	s.Nodes[0].FeignLevel(level - 1)
+	s.AddCell()
+	s.StartNodes([]int{1})
+	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 2 })
+	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if session, err := wick.Dial(briefly, s.Address, sourceFor(s, 1)); err == nil {
+		session.Close()
+		t.Error("it takes one that the earlier release could not read")
+	}
+	s.Nodes[0].FeignLevel(level)
+	testnet.Eventually(t, "it takes one", func() bool { return len(dialAll(t, s, sourceFor(s, 1))) == 1 })
+}
+
 func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})

@@ -27,6 +27,8 @@ const (
 	registerEvery = 200 * time.Millisecond
 	// meetPatience is how long another cell has to answer, and how long a new cell's node takes to start without that.
 	meetPatience = 10 * time.Second
+	// comparingLevel is the spool's level from which every node serves levelMethod.
+	comparingLevel = 4
 )
 
 // registerFormat is the first byte of the register. A byte for each cell follows.
@@ -77,6 +79,9 @@ func (r *register) note(list cells.List, own wick.Cell) {
 
 // meetMethod takes the number of the cell that asks, and then its register. It gives the register of the cell that answers.
 const meetMethod peer.Method[[]byte, []byte] = "wick.meet/1"
+
+// levelMethod gives the level of the spool of the cell that answers.
+const levelMethod peer.Method[peer.None, int] = "wick.level/1"
 
 // An introduction is how far this node's cell has got with meeting the others.
 type introduction struct {
@@ -147,6 +152,7 @@ func (n *Node) openRegister() error {
 		close(n.introduction.done)
 	}
 	meetMethod.Serve(&n.methods, n.answerMeeting)
+	levelMethod.Serve(&n.methods, func(context.Context, peer.None) (int, error) { return n.Level(), nil })
 	cells.MethodForget.Serve(&n.methods, n.forget)
 	return nil
 }
@@ -225,7 +231,8 @@ func (n *Node) awaitIntroduction() {
 	case <-time.After(meetPatience):
 		n.introduction.overdue.Store(true)
 		n.log.Warn("this cell is new, and takes no session until every other cell has answered it: " +
-			"start them, put them on the roster, or have one that is lost for good forgotten, with `wick cluster forget`")
+			"start them, put them on the roster, or have one that is lost for good forgotten, with `wick cluster forget`. " +
+			"If an upgrade is under way, finish it, or make this cell again with the earlier release")
 	}
 }
 
@@ -242,6 +249,9 @@ func (n *Node) attendHellos() {
 func (n *Node) meet(cell wick.Cell) error {
 	ctx, cancel := context.WithTimeout(n.ctx, meetPatience)
 	defer cancel()
+	if err := n.compareLevels(ctx, cell); err != nil {
+		return err
+	}
 	ours := append([]byte{byte(n.cfg.Cell)}, encodeRegister(n.neighbours.registered())...)
 	answer, err := meetMethod.Ask(ctx, n.toCell(cell), ours)
 	if err != nil {
@@ -256,6 +266,19 @@ func (n *Node) meet(cell wick.Cell) error {
 	}
 	n.introduction.met.Store(uint8(cell), nil)
 	return nil
+}
+
+// compareLevels fails if this cell is new, and another's spool is of an earlier level. A new spool has the newest, so
+// this one's sessions could not be read by the other's nodes, nor by its own if the operator went back.
+func (n *Node) compareLevels(ctx context.Context, cell wick.Cell) error {
+	if n.introduction.isDone() || n.Level() < comparingLevel {
+		return nil
+	}
+	theirs, err := levelMethod.Ask(ctx, n.toCell(cell), peer.None{})
+	if err == nil && theirs < n.Level() {
+		err = fmt.Errorf("cell %d has yet to finish its upgrade", cell)
+	}
+	return err
 }
 
 func (n *Node) answerMeeting(ctx context.Context, request []byte) ([]byte, error) {

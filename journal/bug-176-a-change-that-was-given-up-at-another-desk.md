@@ -22,3 +22,6 @@ That cannot be had: to the owner, such a call is the same as another editor's th
 
 **Its limits.** Reading gives no new version, or each editor's looking would outdate the others' rows. So a late *Mark unread* can follow a *Mark read*, which hides nothing.
 A message that was given up may still be delivered, once, after a later one. A cluster that is still at level 3 is as before.
+
+**Attacked**, on the real programs, with a change left in a paused desk's socket. It undid no later one if it named a version, or if its script had hung up. With neither, it was made last, and answered 204.
+Scripts that name none get in each other's way: 64 at once on one conversation were all served, but the slowest took 8 s, on a busy machine.

@@ -22,4 +22,8 @@ A reply from a page takes one more round trip, with no write.
 
 **Still open** for a script that gives none: `TestADeletionThatNamesNoVersionSparesTheOneInUse`, marked. Its request is byte for byte that of a script which means the new conversation, so a desk can only serve both or refuse both.
 
+**Attacked**, on the real programs. Three desks went forward, back and forward again, and finished, under five sources of the earlier build and some 1,400 changes that named no version. Nothing was lost or wrong.
+Each program restored the other's backup of level 3, and the earlier refused one of level 4 plainly. With two cells it gave [605](bug-605-an-upgraded-desk-deleted-another-conversation.md) and [705](bug-705-a-new-cell-could-not-go-back.md).
+By reading, an owner that still runs the earlier program judges the assignee of a `PATCH` by the list of editors that the same `PATCH` replaces.
+
 **Found by** a tester of the fix for 234, on the real programs.

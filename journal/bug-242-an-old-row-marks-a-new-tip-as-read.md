@@ -11,4 +11,6 @@ By reading, a mark as spam, a label and an assignment land on the new one too. I
 
 **Cost.** That of 183.
 
+**Attacked**, by reading. Nothing was found but 605. While an owner still runs the earlier program, it holds no mark as read or as spam to a version.
+
 **Found by** a tester of the fix for 182, by reading, and then on the real programs.

@@ -13,10 +13,12 @@ Blurring cannot bring the tie back: a salvage finds only what was deleted in the
 **Tests.** `TestADeletedConversationThatIsBackLeavesTheCodenameToANewOneThatHasLostItsHead` fails without it. It no longer skips at midnight, since it holds on any days.
 `TestASpareLosesItsTimeOfDayWithTheHead` fails if blurring leaves the spare alone.
 
-**Cost.** Blurring writes the open page too. No format changed. A spare from before this has only its day until its next message.
+**Cost.** Blurring writes the open page too. No format changed, but it holds only from level 4 ([805](bug-805-a-spare-could-keep-its-time-of-day.md)). A spare from before this has only its day until its next message.
 
 **What was considered.** The random mark of 183 tells the two apart, but not which is the later.
 
 **Limit**, by reading. If a salvage brings back an open page from just before a blurring, its spare has the time of opening until the page is next saved.
+
+**Attacked**, by reading. A head that is made from a spare is still blurred, since the note of its recovery stamps it. The earlier program's blurring gave 805.
 
 **Found by** the author of the fix for 240, by reading, and a tester of that fix, on the real programs, with chosen records blanked.

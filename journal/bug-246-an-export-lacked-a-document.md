@@ -11,4 +11,6 @@ The first fix added each document that either reading listed as verified, and so
 
 **Cost.** None.
 
+**Attacked**, by reading. Nothing was found. The test that it replaced wanted more than is promised; the new one fails on all that was wrong with the export, and reads the text too.
+
 **Found by** a tester, with the record.

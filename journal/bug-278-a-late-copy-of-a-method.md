@@ -15,3 +15,5 @@ The write that saves a line deletes its place. A late copy then has no place, or
 **The cost.** A closed cell's lines take two round trips and two writes, where they took one. The two methods are new, and are asked from level 4.
 
 **Its limit.** A line that reaches a cell for the first time after its conversation's deletion names it until the next sweep, like any other line.
+
+**Attacked**, on the real programs, for what it might have made worse: a cell with 1,501 lines was closed and retired, and its heir had each once. The late copy was attacked only by reading, and nothing was found.

@@ -171,3 +171,15 @@ func TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {
 	})
 	ada.want(200, "GET", api, nil, `"spam":false`)
 }
+
+// While an upgrade is under way, the page, the desk that serves its form and the owner may each be of level 3.
+func TestARowOfLevelThreeSaysWhenItsConversationBegan(t *testing.T) {
+	s := newsroom.Summary{ID: lanternpost.ID{1}, Opened: time.Unix(1700000000, 123).UTC(), Arrived: 2}
+	field := s.ID.String() + ".2.1700000000000000123"
+	if got := pickOf(s).String(); got != field {
+		t.Errorf("the row is %s", got)
+	}
+	if p := must.Get(parsePick(field))(t); !p.grounds.Opened.Equal(s.Opened) || p.version != s.Version() {
+		t.Errorf("it is read as %v, and version %v", p.grounds.Opened, p.version)
+	}
+}

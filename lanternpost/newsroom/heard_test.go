@@ -46,7 +46,7 @@ func TestASpareKnowsWhichSessionsHadWhichReplies(t *testing.T) {
 	h := head{Stage: live, Replayed: 3, Hearers: []hearer{{first.Session, 0, 3}}}
 	h.Count[lanternpost.FromEditor] = 3
 	h.Out.Saved = 1
-	h = must.Get(decodeHead(h.spare()))(t)
+	h = must.Get(decodeHead(h.spare(versionLevel)))(t)
 	h.Hearers = (&predecessor{Session: second.Session, Head: &h}).hearers()
 	next := lanternpost.Tally{Era: era, Heard: h.heard(era, wick.SessionID{}).Marks}
 	for _, earlier := range []lanternpost.Tally{first, second} {

@@ -74,12 +74,15 @@ func (n *Newsroom) era() uint32 {
 
 // spare returns what a conversation cannot do without. It has nothing that deleting a document is to take away, and
 // no time of day but that of its opening, which orders two conversations under one codename. Blurring saves it again for that.
-func (h *head) spare() []byte {
+func (h *head) spare(level int) []byte {
 	spare := head{
 		Summary: h.Summary, Stage: h.Stage, Weight: h.Weight, Key: h.Key, Seals: h.Seals, Segments: h.Segments, Blurred: h.Entries,
 		Chat: h.Chat, Tidy: h.Tidy, Bearing: h.Bearing, Replayed: h.Replayed, Hearers: h.Hearers,
 	}
 	spare.Active = DayOf(h.Opened)
+	if level < versionLevel { // it may be blurred by a node that leaves spares alone
+		spare.Opened = spare.Active
+	}
 	spare.Changed = time.Time{}
 	spare.Preview = nil
 	spare.Read = nil

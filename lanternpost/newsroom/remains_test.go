@@ -473,3 +473,11 @@ func TestASpareLosesItsTimeOfDayWithTheHead(t *testing.T) {
 		}
 	}
 }
+
+// The earlier release blurs a head, and leaves its spare as it is.
+func TestASpareHasNoTimeOfDayUntilTheUpgradeIsFinished(t *testing.T) {
+	h := head{Summary: Summary{Opened: time.Date(2026, 3, 4, 5, 6, 7, 0, time.UTC)}, Stage: live}
+	if spare := must.Get(decodeHead(h.spare(versionLevel - 1)))(t); !spare.Opened.Equal(DayOf(h.Opened)) {
+		t.Errorf("it has %v", spare.Opened)
+	}
+}

@@ -84,10 +84,14 @@ func shownIn(ctx context.Context) Version {
 func (v Version) isOfAnother(s *Summary) bool { return v.Mark != 0 && v.Mark != s.Version().Mark }
 func (v Version) isStale(s *Summary) bool     { return v.Mark != 0 && v != s.Version() }
 
+func (n *Newsroom) level() int {
+	<-n.started
+	return n.node.Level()
+}
+
 // newMark returns the Mark of a conversation that begins.
 func (n *Newsroom) newMark() int64 {
-	<-n.started
-	if n.node.Level() < versionLevel {
+	if n.level() < versionLevel {
 		return 0
 	}
 	return 1 + rand.Int64N(math.MaxInt64)
@@ -95,8 +99,7 @@ func (n *Newsroom) newMark() int64 {
 
 // outdate gives the conversation a version that it has never had.
 func (s *step) outdate() {
-	<-s.n.started
-	if s.n.node.Level() < versionLevel && s.Changed.IsZero() {
+	if s.n.level() < versionLevel && s.Changed.IsZero() {
 		return
 	}
 	now := s.stamp()

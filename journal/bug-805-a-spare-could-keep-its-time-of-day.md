@@ -1,0 +1,12 @@
+# 805: after going back, a spare would have kept its time of day
+
+**How it shows.** By reading. Since the fix for [244](bug-244-two-conversations-of-one-day-after-a-salvage.md) a spare has the time of opening, and blurring saves it again. The earlier program blurs only the head.
+So if that did the blurring, during an upgrade or after going back, the spool kept the time at which a quiet conversation began.
+
+**Fix.** A spare has only the day until the spool is at level 4.
+
+**Test.** `TestASpareHasNoTimeOfDayUntilTheUpgradeIsFinished`, which fails without it.
+
+**Cost.** 244 is mended only for spares that are saved once the upgrade is finished.
+
+**Found by** a tester of the fix for 244, by reading.
