@@ -6,6 +6,7 @@ package newsroom
 // nothing goes by their places.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,18 +123,29 @@ func (n *Newsroom) awaitCard(ctx context.Context, session wick.SessionID) error 
 // Other records do not say whose they are, and so may be what a return has copied.
 func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 	strays := map[wick.SessionID]*head{} // their spares
+	copied := map[Ref]wick.SessionID{}   // by whom
 	err := n.readTable(ctx, "log", func(r intake.Record) {
 		open, _ := decodePage(r.Value) // one that cannot be read has no spare
 		spare, err := decodeHead(open.Spare)
-		if err == nil && spare.Stage != absent && n.catalogue.Card(spare.ID) == nil {
+		if err != nil || spare.Stage == absent {
+			return
+		}
+		switch card := n.catalogue.Card(spare.ID); {
+		case card == nil:
 			strays[r.Session] = &spare
+		case !n.catalogue.has(r.Session) && int(card.returns) > spare.Returns && compareOpenings(card.Opened(), spare.Opened) == 0:
+			copied[Ref{spare.ID, r.Session}] = card.Session
 		}
 	})
 	if err != nil {
 		return err
 	}
 	for session, spare := range strays {
-		if copied, err := n.copiedAndVoided(ctx, session, spare); copied || err != nil {
+		later, err := n.voidedCopy(ctx, session, spare)
+		if later != nil {
+			copied[Ref{spare.ID, session}] = later.Session
+		}
+		if later != nil || err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
@@ -148,17 +160,21 @@ func (n *Newsroom) findStrays(ctx context.Context) (failures error) {
 			failures = errors.Join(failures, unlessAbsent(err))
 		}
 	}
+	for r, later := range copied {
+		_, err := n.rescue(ctx, r, later)
+		failures = errors.Join(failures, err)
+	}
 	return failures
 }
 
-// copiedAndVoided reports that a stray names parts of a later session's, or began at its very instant. One that has
+// voidedCopy returns the card of a later session whose parts a stray names, or at whose very instant it began. One that has
 // voided the codename has another ID, so only that shows them to be one conversation. To delete the stray would remove those parts.
 //
 // One whose head was made afresh is not later: the stray has the only key to their folded history. See shared.go.
-func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, spare *head) (bool, error) {
+func (n *Newsroom) voidedCopy(ctx context.Context, stray wick.SessionID, spare *head) (*Card, error) {
 	own, err := n.namesOfParts(ctx, stray, spare)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	cards, _ := n.catalogue.Cards(Top)
 	for card := range cards {
@@ -166,21 +182,24 @@ func (n *Newsroom) copiedAndVoided(ctx context.Context, stray wick.SessionID, sp
 			continue
 		}
 		if card.Opened().Equal(spare.Opened) && !spare.Opened.Equal(DayOf(spare.Opened)) {
-			return true, nil
+			return card, nil
 		}
 		if len(own) == 0 {
 			continue
 		}
 		h, err := n.savedHead(ctx, card.Session)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		theirs, err := n.namesOfParts(ctx, card.Session, &h)
-		if err != nil || shareAny(theirs, own) {
-			return err == nil, err
+		if err != nil {
+			return nil, err
+		}
+		if shareAny(theirs, own) {
+			return card, nil
 		}
 	}
-	return false, nil
+	return nil, nil
 }
 
 // namesOfParts returns those of a session's documents, and of its folded history.
@@ -209,18 +228,15 @@ func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
 	if h.Stage != frozen {
 		return n.leave(ctx, r.ID, r.Session)
 	}
-	needed, err := n.hasOnlyCopy(ctx, r)
+	later, err := n.voidedCopy(ctx, r.Session, &h)
 	if err != nil {
 		return err
 	}
-	if !needed {
+	later = cmp.Or(later, n.catalogue.Card(r.ID))
+	if later == nil || later.Session == r.Session { // it has just been deleted
 		return n.purge(ctx, r.ID, r.Session)
 	}
-	// It keeps its ID, by which divideParts finds it, sets it apart, and holds it to the later one's restriction.
-	if err := callThaw.tell(ctx, n, r.Session, thawing{Queued: h.Queued}); err != nil {
-		return err
-	}
-	return n.leave(ctx, r.ID, r.Session)
+	return n.purgeCopied(ctx, r, later.Session)
 }
 
 // checkPlace sees that a place has a conversation behind it, or goes.
@@ -257,7 +273,7 @@ func (n *Newsroom) checkHeadless(ctx context.Context, r Ref) error {
 	case err != nil || place < 0:
 		return err
 	case card != nil && slices.Index(l.sessions, card.Session) > place:
-		return n.purge(ctx, r.ID, r.Session)
+		return n.purgeCopied(ctx, r, card.Session)
 	}
 	h, err := n.remake(ctx, r.Session)
 	if err == nil {

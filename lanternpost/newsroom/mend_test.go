@@ -32,6 +32,8 @@ type salvagedRoom struct {
 	archive Folder
 	// damage, if set, harms the stopped node's files, so that the salvage knows of a loss.
 	damage func(dir string)
+	// unwatched keeps the catalogue empty from the next start, and so puts off the checks.
+	unwatched bool
 }
 
 // loseLog costs nothing, since the node has stopped in good order. But the salvage cannot know that.
@@ -43,7 +45,7 @@ func startSalvagedRoom(t *testing.T) *salvagedRoom {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*testservice.Patience) // it starts three nodes in turn
 	t.Cleanup(cancel)
-	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir()), nil}
+	r := &salvagedRoom{loneRoom{t: t, ctx: ctx, service: testservice.New(t, testnet.Options{}, intake.Config{})}, Folder(t.TempDir()), nil, false}
 	r.start()
 	return r
 }
@@ -52,7 +54,9 @@ func (r *salvagedRoom) start() {
 	room := must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: r.archive, Watched: true}))(r.t)
 	r.t.Cleanup(func() { room.Close() })
 	r.Newsroom = room
-	go room.Watch(r.ctx)
+	if !r.unwatched {
+		go room.Watch(r.ctx)
+	}
 }
 
 // records are a session's, by key.

@@ -126,13 +126,39 @@ func (n *Newsroom) showScrap(ctx context.Context, session wick.SessionID, s *scr
 		return err
 	}
 	cards, _ := n.catalogue.Cards(Top)
+	doubted := false
 	for card := range cards {
-		if copied, err := n.mayBeOne(now, card, session, s); copied || err != nil {
+		may, err := n.mayBeOne(now, card, session, s)
+		if err != nil {
+			return err
+		}
+		if !may {
+			continue
+		}
+		doubted = true
+		copied, err := n.hasCopied(now, card.Session, s)
+		if copied {
+			_, err = n.rescue(ctx, Ref{card.ID, session}, card.Session)
+		}
+		if copied || err != nil {
 			return err
 		}
 	}
+	if doubted {
+		return nil
+	}
 	_, err = n.remake(ctx, session)
 	return unlessAbsent(err)
+}
+
+// hasCopied reports that a session which may be one with a scrap is so: it has any of its parts, or its first page.
+func (n *Newsroom) hasCopied(ctx context.Context, later wick.SessionID, s *scrap) (bool, error) {
+	names, err := n.namesOfParts(ctx, later, new(head))
+	if shared := shareAny(names, s.parts); shared || err != nil || s.page == "" {
+		return shared, err
+	}
+	theirs, err := n.savedPage(ctx, later, s.page)
+	return len(theirs.Runs) > 0, err
 }
 
 // mayBeOne is false only if a conversation's records show that a scrap is no copy of it.
@@ -225,14 +251,11 @@ func (n *Newsroom) thawOrPurge(ctx context.Context, session wick.SessionID) erro
 	if err != nil || place >= 0 && place < len(l.sessions)-1 {
 		return err
 	}
-	copied, err := n.copiedAndVoided(ctx, session, &h)
+	later, err := n.voidedCopy(ctx, session, &h)
 	if err != nil {
 		return err
 	}
-	if copied {
-		return n.purge(ctx, h.ID, session)
-	}
-	if card := n.catalogue.Card(h.ID); card != nil && int(card.returns) > h.Returns {
+	if card := n.catalogue.Card(h.ID); later != nil || card != nil && int(card.returns) > h.Returns {
 		return n.dismiss(ctx, Ref{h.ID, session})
 	}
 	if err := callThaw.tell(ctx, n, session, thawing{Queued: h.Queued, Apart: place < 0}); err != nil {
@@ -241,86 +264,35 @@ func (n *Newsroom) thawOrPurge(ctx context.Context, session wick.SessionID) erro
 	return n.awaitCard(ctx, session)
 }
 
-// hasOnlyCopy reports that after a salvage with losses, a session has a document or an entry which the one that
-// is listed in its place lacks. A return's copies lie beside its deletions on the disk, so one fault can undo both.
-func (n *Newsroom) hasOnlyCopy(ctx context.Context, r Ref) (bool, error) {
-	salvaged := false
-	for _, err := range n.node.Entries(ctx, salvagePrefix, "") {
-		if err != nil {
-			return false, err
-		}
-		salvaged = true
-	}
-	card := n.catalogue.Card(r.ID)
-	if !salvaged || card == nil {
-		return false, nil
-	}
-	own, err := n.contentsOf(ctx, r.Session)
-	if err != nil {
-		return false, err
-	}
-	theirs, err := n.contentsOf(ctx, card.Session)
-	if err != nil {
-		return false, err
-	}
-	later, err := n.savedHead(ctx, card.Session) // last, since it may be folding
-	if err != nil || later.Stage != live {
-		return false, err
-	}
-	for position, sum := range own.entries {
-		if position >= later.folded() && theirs.entries[position] != sum {
-			return true, nil
-		}
-	}
-	return slices.ContainsFunc(own.documents, func(key string) bool { return !slices.Contains(theirs.documents, key) }), nil
-}
-
-// The contents of a session are what the spool has of its conversation.
-type contents struct {
-	entries   map[int][sha256.Size]byte // by position
-	documents []string                  // their records' keys, which outlast their deletion
-}
-
-func (n *Newsroom) contentsOf(ctx context.Context, session wick.SessionID) (contents, error) {
-	c := contents{entries: map[int][sha256.Size]byte{}}
-	for stored, err := range n.node.Records(ctx, session, documentTable) {
-		if err != nil {
-			return c, err
-		}
-		c.documents = append(c.documents, stored.Key)
-	}
-	for stored, err := range n.node.Records(ctx, session, ledger.Log) {
-		if err != nil {
-			return c, err
-		}
-		p, _ := decodePage(stored.Value) // one that cannot be read has nothing
-		for position, r := range p.runs(0) {
-			for i, text := range r.Texts {
-				c.entries[position+i] = sha256.Sum256(text)
-			}
-		}
-	}
-	return c, nil
-}
-
 // A thawing makes a frozen session live again.
 type thawing struct {
 	Queued int // as the job saw it
 	// Apart is for one that is in no line. Nothing says whether its source has voided the codename since.
 	Apart bool `json:",omitempty"`
+	// Void and Editors are those of a later session that is in its place.
+	Void    bool     `json:",omitempty"`
+	Editors []string `json:",omitempty"`
 }
 
 func (s *step) thaw(t thawing) error {
 	switch {
+	case s.leftOver(): // it has lost its head, which is made again in the step that hides or restricts it
 	case s.Stage != frozen:
 		return nil
 	case s.Queued != t.Queued:
 		return errMoved // a return has begun to copy it
 	}
+	if err := s.seek(); err != nil || !s.holding() {
+		return err
+	}
 	s.Stage = live
 	if err := s.mend(); err != nil {
 		return err
 	}
+	if len(t.Editors) > 0 {
+		s.narrow(t.Editors)
+	}
+	s.Void = s.Void || t.Void
 	note := noteThawed
 	if t.Apart {
 		s.ID = apartID(s.session)

@@ -1,0 +1,127 @@
+package newsroom
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
+	"example.org/wick/lanternpost/internal/ledger"
+)
+
+// In each case the salvage undoes the deletion of the first session's records, and the later loses its copy of the document.
+func TestAnOnlyCopyIsKeptWhateverHasBecomeOfTheSessionThatCopiedIt(t *testing.T) {
+	for _, name := range []string{"void", "untidy", "frozen", "headless", "headless in line", "headless and void"} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			first := r.tip(lanternpost.Secret{}, minStored)
+			id := first.secret.ID()
+			old, later := r.returnedFrom(first, true)
+			must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+			void := strings.HasSuffix(name, "void")
+			if void {
+				must.Get(callChoose.ask(r.ctx, r.Newsroom, later, format.Void))(t)
+				testnet.Eventually(t, "it is void", func() bool { return len(must.Get(r.line(r.ctx, id))(t).sessions) == 0 })
+			}
+			h := must.Get(r.savedHead(r.ctx, later))(t)
+			switch name {
+			case "untidy":
+				h.Tidy = first.session
+				r.unwatched = true // so that it tidies first
+			case "frozen":
+				h.Stage = frozen
+				r.putInLine(id)
+			case "headless in line":
+				r.putInLine(id, first.session, later)
+			}
+			if strings.HasPrefix(name, "headless") {
+				delete(old, ledger.Head)
+			}
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{first.session: old, later: {documentKey(0): nil, ledger.Head: encode(h.fields)}})
+			if r.unwatched {
+				must.Succeed(t, r.settle(r.ctx, later))
+				go r.Watch(r.ctx)
+			}
+			r.awaitChecks()
+			kept := must.Get(r.savedHead(r.ctx, first.session))(t)
+			if kept.Stage != live || kept.ID == id || kept.Admits("bob") || kept.Void != void {
+				t.Fatalf("the only copy is at stage %d: %+v", kept.Stage, kept.Summary)
+			}
+			testnet.Eventually(t, "it is listed apart", func() bool { return r.catalogue.Card(kept.ID) != nil })
+			r.download(kept.ID)
+			if held := must.Get(r.Holds(r.ctx, id))(t); held == (void || name == "frozen") {
+				t.Errorf("the codename has a conversation: %v", held)
+			}
+		})
+	}
+}
+
+// A segment says only where it ends, so one that is folded after a loss hides the gap before it.
+func TestAnOnlyCopyIsKeptThoughTheLaterSessionHasFoldedPastItsLoss(t *testing.T) {
+	for name, lost := range map[string]bool{"nothing is lost": false, "the first page is lost": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			first := r.tip(lanternpost.Secret{}, 0)
+			old, later := r.returnedFrom(first, true)
+			if lost {
+				r.salvage(map[wick.SessionID]records{later: {old.pages()[0]: nil}})
+				r.awaitChecks()
+			}
+			testnet.Eventually(t, "it is folded", func() bool {
+				must.Get(r.fold(r.ctx, later))(t)
+				h := must.Get(r.savedHead(r.ctx, later))(t)
+				return h.folded() >= 6
+			})
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{first.session: old})
+			r.awaitChecks()
+			if h := must.Get(r.savedHead(r.ctx, first.session))(t); h.holding() != lost {
+				t.Errorf("the first session is at stage %d", h.Stage)
+			}
+		})
+	}
+}
+
+// pages returns the keys of the log, in order.
+func (all records) pages() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(key string) bool { return !strings.HasPrefix(key, ledger.Log) })
+}
+
+// scrapHasOnlyCopy brings back the first session's full pages, and takes the second of those from the later session.
+// That may have folded all that it has left.
+func (r *salvagedRoom) scrapHasOnlyCopy(folded bool) {
+	t := r.t
+	first := r.tip(lanternpost.Secret{}, 0)
+	old, later := r.returnedFrom(first, true)
+	pages := old.pages()
+	lost := records{pages[1]: nil}
+	if folded {
+		r.salvage(map[wick.SessionID]records{later: lost})
+		r.awaitChecks()
+		must.Get(r.fold(r.ctx, later))(t)
+	}
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{first.session: {pages[0]: old[pages[0]], pages[1]: old[pages[1]]}, later: lost})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, first.session))(t); h.Stage != live || !h.Apart || h.Admits("bob") {
+		t.Errorf("the only copy is at stage %d: %+v", h.Stage, h.Summary)
+	}
+}
+
+func TestAScrapIsShownIfTheSessionThatCopiedItHasLostSomeOfIt(t *testing.T) {
+	startSalvagedRoom(t).scrapHasOnlyCopy(false)
+}
+
+func TestAScrapIsShownThoughTheSessionThatCopiedItHasFoldedItsStart(t *testing.T) {
+	if known.Bug(t, 697) {
+		return
+	}
+	startSalvagedRoom(t).scrapHasOnlyCopy(true)
+}
