@@ -11,6 +11,8 @@ To keep every such session would have brought 147 back.
 
 **Cost.** A salvage that finds vaults at odds reads the database twice more. The copy is as old as the stale vault.
 
-**Limit.** A session that no entry names, such as one whose codename is void, is still lost with its own vault. The salvage says that records may be lost.
+**Limit.** A session that no entry names was still lost with its own vault, so [696](bug-696-an-only-copy-that-no-entry-names.md) has replaced this rule.
+
+**Attacked** by reading, and on the real programs: see 696. A void conversation does have a line, and was kept.
 
 **Found by** a tester of the fix for 147, by reading.

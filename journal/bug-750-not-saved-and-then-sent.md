@@ -10,4 +10,6 @@
 
 **Cost.** None. A disk that reports a failure, saves the frame all the same, and loses the overwriting can still bring it back, so `ErrNotSaved` promises no more than it did.
 
+**Attacked** on the real programs, with `strace` making a sync fail. After a restart the earlier build sent the tip, and this did not. By reading, a commit that rewrites the log still counts if only the sync of its folder fails. No browser was tried.
+
 **Found by** a tester of the source's programs, by reading.

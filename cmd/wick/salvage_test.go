@@ -40,10 +40,12 @@ func TestASalvageLeavesEachPackedSessionOnlyInItsOwnVault(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		earlier, later vault.Vault
+		deleted        bool   // the first session was, between the two
 		want           string // each vault's sessions, and which of the two had them
 	}{
-		"half of a split is undone": {with(upper, 1, 0, 1, 2), with(lower, 2, 1), "| 1:2 | 2:1 "},
-		"an emptied vault is back":  {with(lower, 1, 1), with(upper, 2, 0, 1, 2), "| 0:2 1:2 | 2:2 "},
+		"half of a split is undone":   {with(upper, 1, 0, 1, 2), with(lower, 2, 1), true, "| 1:2 | 2:1 "},
+		"the next split is half lost": {with(upper, 1, 0, 1, 2), with(lower, 2, 1), false, "| 0:1 1:2 | 2:1 "},
+		"an emptied vault is back":    {with(lower, 1, 1), with(upper, 2, 0, 1, 2), false, "| 0:2 1:2 | 2:2 "},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -54,6 +56,11 @@ func TestASalvageLeavesEachPackedSessionOnlyInItsOwnVault(t *testing.T) {
 			cfg := must.Get(file.load())(t)
 			spool := must.Get(replica.Open(ctx, cfg))(t)
 			must.Succeed(t, spool.Swap(ctx, c.earlier.Changes()[0], 0))
+			if c.deleted { // it has a key for its tomb meanwhile
+				tomb := fmt.Sprintf("t/%x", ids[0])
+				must.Succeed(t, spool.Swap(ctx, store.Change{Key: tomb, Value: []byte{1}}, 0))
+				must.Succeed(t, spool.Swap(ctx, store.Change{Key: tomb, Delete: true}, must.Get(spool.Get(ctx, tomb))(t).Revision))
+			}
 			must.Succeed(t, spool.Swap(ctx, c.later.Changes()[0], 0))
 			spool.Close()
 			must.Succeed(t, os.RemoveAll(filepath.Join(cfg.Dir, "member", "wal"))) // so that it knows of a loss

@@ -24,8 +24,8 @@ func (f *files) checkLatest() error {
 		return nil
 	}
 	touched := touchedBy(entries)
-	redone := &salvage{finds: map[string]find{}, revision: max(past.Revision, 1)}
-	saved := &salvage{finds: map[string]find{}, revision: redone.revision}
+	redone := newSalvage(nil, max(past.Revision, 1))
+	saved := newSalvage(nil, redone.revision)
 	kv := new(mvccpb.KeyValue)
 	err := f.db.walk(f.db.records, func(e element) error {
 		viewRecord(e, kv)

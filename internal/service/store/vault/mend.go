@@ -1,11 +1,11 @@
 package vault
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/hex"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.org/wick/internal/service/store"
 )
@@ -17,8 +17,10 @@ import (
 func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Change) {
 	held := map[string][][16]byte{}
 	each(Space, func(e store.Entry) {
-		v, _ := Parse(e) // it has decrypted
-		held[e.Key] = v.ids()
+		if e.Value != nil {
+			v, _ := Parse(e) // it has decrypted
+			held[e.Key] = v.ids()
+		}
 	})
 	keys := slices.Sorted(maps.Keys(held))
 	home := func(id [16]byte) string { // a vault has it, so one has its range
@@ -50,15 +52,15 @@ func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Ch
 			vaults[e.Key] = &dated{v, e.Revision}
 		}
 	})
-	var strays [][16]byte
+	strays := map[string]bool{} // their own vaults lack them
 	for key := range atOdds {
 		for _, id := range held[key] {
 			if !slices.Contains(held[home(id)], id) {
-				strays = append(strays, id)
+				strays[hex.EncodeToString(id[:])] = true
 			}
 		}
 	}
-	only := onlyCopies(strays, each)
+	left := departures(strays, each)
 	oldestFirst := slices.SortedFunc(maps.Values(vaults), func(a, b *dated) int { return cmp.Compare(a.revision, b.revision) })
 	for _, v := range oldestFirst {
 		for _, s := range slices.Clone(v.Sessions) {
@@ -67,7 +69,8 @@ func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Ch
 				continue
 			}
 			v.Remove(s.ID)
-			if to.revision < v.revision || only[s.ID] {
+			name := hex.EncodeToString(s.ID[:])
+			if to.revision < v.revision || strays[name] && left[name] <= v.revision {
 				to.Add(s)
 			}
 		}
@@ -78,21 +81,25 @@ func Mend(each func(prefix string, visit func(store.Entry))) (changes []store.Ch
 	return changes
 }
 
-// onlyCopies returns those of some sessions that a shared entry still names, so that they were not deleted, and
-// that have no key for a tomb, so that they were not unpacked. The prefixes are package intake's.
-func onlyCopies(ids [][16]byte, each func(prefix string, visit func(store.Entry))) map[[16]byte]bool {
-	only := map[[16]byte]bool{}
-	each("e/", func(e store.Entry) {
-		for _, id := range ids {
-			if bytes.Contains(e.Value, id[:]) {
-				only[id] = true
-			}
+// departures returns a revision at which each of some sessions was out of the vaults, unless it went back.
+// A stale vault is on the disk only for as long as all that followed it is, so no trace means that it never left.
+//
+// Leaving gives a session a key for its tomb. Going back deletes that along with its records, and a session
+// that is deleted loses its records first. The keys are package intake's.
+func departures(ids map[string]bool, each func(prefix string, visit func(store.Entry))) map[string]int64 {
+	left := map[string]int64{}
+	each("t/", func(e store.Entry) {
+		if id := strings.TrimPrefix(e.Key, "t/"); ids[id] {
+			left[id] = e.Revision
 		}
 	})
-	each("t/", func(e store.Entry) {
-		maps.DeleteFunc(only, func(id [16]byte, _ bool) bool { return e.Key == "t/"+hex.EncodeToString(id[:]) })
+	each("r/", func(e store.Entry) {
+		parts := strings.Split(e.Key, "/") // then a table, and a session
+		if e.Value == nil && len(parts) > 2 && left[parts[2]] == e.Revision {
+			delete(left, parts[2])
+		}
 	})
-	return only
+	return left
 }
 
 func (v *Vault) ids() (ids [][16]byte) {

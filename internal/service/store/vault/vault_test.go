@@ -54,7 +54,7 @@ func TestSessionsAreFoundThroughSplitsAndRemovals(t *testing.T) {
 // The disk has lost the upper half of one split, and the lower half of the next.
 func TestMendKeepsAnOnlyCopyThatWasNotDeleted(t *testing.T) {
 	var ids [][16]byte // of one shard, in order
-	for id := [16]byte{}; len(ids) < 5; id[0]++ {
+	for id := [16]byte{}; len(ids) < 6; id[0]++ {
 		for store.ShardOf(id[:]) != 0 {
 			id[15]++
 			id[14] = byte(rand.N(256))
@@ -64,7 +64,8 @@ func TestMendKeepsAnOnlyCopyThatWasNotDeleted(t *testing.T) {
 	lost := ids[0]
 	deleted := ids[1]
 	unpacked := ids[2]
-	sound := ids[3]
+	repacked := ids[3]
+	sound := ids[4]
 	_, end := Seek(sound)
 	stale := Last(sound)
 	later := Vault{Key: end + "."}
@@ -74,9 +75,14 @@ func TestMendKeepsAnOnlyCopyThatWasNotDeleted(t *testing.T) {
 	later.Add(Session{ID: sound})
 	spool := []store.Entry{
 		{Key: stale.Key, Value: stale.Changes()[0].Value, Revision: 1},
-		{Key: later.Key, Value: later.Changes()[0].Value, Revision: 2},
-		{Key: "e/line", Value: slices.Concat([]byte("of"), lost[:], unpacked[:])},
-		{Key: fmt.Sprintf("t/%x", unpacked), Value: []byte{1}},
+		{Key: later.Key, Value: later.Changes()[0].Value, Revision: 9},
+		{Key: "e/line", Value: slices.Concat([]byte("of"), deleted[:], unpacked[:])}, // its deletion is lost too
+		{Key: fmt.Sprintf("t/%x", unpacked), Value: []byte{1}, Revision: 3},
+		{Key: fmt.Sprintf("r/head/%x", unpacked), Value: []byte{1}, Revision: 3},
+		{Key: fmt.Sprintf("r/head/%x", deleted), Revision: 4},
+		{Key: fmt.Sprintf("t/%x", deleted), Revision: 5},
+		{Key: fmt.Sprintf("r/log/%x/open", repacked), Revision: 6},
+		{Key: fmt.Sprintf("t/%x", repacked), Revision: 6},
 	}
 	var kept [][16]byte
 	for _, c := range Mend(func(prefix string, visit func(store.Entry)) {
@@ -90,7 +96,7 @@ func TestMendKeepsAnOnlyCopyThatWasNotDeleted(t *testing.T) {
 			kept = v.ids()
 		}
 	}
-	if !slices.Equal(kept, [][16]byte{lost, sound}) {
+	if !slices.Equal(kept, [][16]byte{lost, repacked, sound}) {
 		t.Errorf("the vault has %x, of which %x was deleted", kept, deleted)
 	}
 }
