@@ -11,7 +11,8 @@ import (
 )
 
 // MaxRecord is the largest value of one record. A key may have 256 bytes, and one step may write
-// and put 5 MiB in all. At the intake each put or deletion counts its key twice, and 140 bytes more.
+// and put 5 MiB in all. At the intake it must also fit one write to the spool, where each put or deletion
+// counts its key twice, and 140 bytes more. By that count 6 MiB always fit.
 const MaxRecord = limits.MaxRecord
 
 // A Tx is one atomic step of a session: see [Session.Update]. It sees its own changes, and is

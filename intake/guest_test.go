@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -108,21 +109,37 @@ func TestDownloadsThatAreNotReadLeaveRoomForASessionsOtherStreams(t *testing.T) 
 	}
 }
 
-// One that the store refuses stops the session, and with it every other step of its pass.
-func TestAStepOfVeryManySmallRecordsFailsAlone(t *testing.T) {
+// stepOfRecords returns a way to put some records of a size, in one step of a new session.
+func stepOfRecords(t *testing.T) func(count, size int) error {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{}, intake.Config{})
 	_, served := visit(t, s, dialAll(t, s, sources(s, 1)...)[0], wick.Interactive)
-	put := func(count int) error {
+	return func(count, size int) error {
 		return served.Session().Update(t.Context(), func(tx *wick.Tx) error {
 			for i := range count {
-				tx.Put("t/"+strconv.Itoa(i), nil)
+				tx.Put("t/"+strconv.Itoa(i), make([]byte, size))
 			}
 			return nil
 		})
 	}
-	if err := put(100_000); err == nil || errors.Is(err, wick.ErrNotSaved) {
+}
+
+// One that the store refuses stops the session, and with it every other step of its pass.
+func TestAStepOfVeryManySmallRecordsFailsAlone(t *testing.T) {
+	put := stepOfRecords(t)
+	if err := put(100_000, 0); err == nil || errors.Is(err, wick.ErrNotSaved) {
 		t.Fatalf("the step gives %v", err)
 	}
-	must.Succeed(t, put(1))
+	must.Succeed(t, put(1, 0))
+}
+
+func TestAStepOfNearly5MiBInSmallRecordsIsSaved(t *testing.T) {
+	must.Succeed(t, stepOfRecords(t)(5000, 1<<10))
+}
+
+func TestAnyStepOfUnder5MiBIsSaved(t *testing.T) {
+	if known.Bug(t, 996) {
+		return
+	}
+	must.Succeed(t, stepOfRecords(t)(60_000, 0))
 }

@@ -9,6 +9,8 @@ By reading, a handler that did so would have had its session loaded again for ev
 
 **Test.** `TestAStepOfVeryManySmallRecordsFailsAlone`, which fails without it.
 
-**Cost.** A step at the intake may put or delete some 33,000 small records, where the store took about 55,000. Lanternpost deletes 512 at a time.
+**Cost,** until [995](bug-995-lawful-steps-were-refused.md). A step at the intake could put or delete some 33,000 small records, where the store took about 55,000. Lanternpost deletes 512 at a time.
+
+**Attacked** on the real programs. The first case, of 60,000 deletions, now fails alone and its stream goes on, but it is still refused ([996](bug-996-a-step-of-too-many-records.md)). Its control, of 40,000, had begun to fail too (995).
 
 **Found by** a tester of the core, by reading.

@@ -10,4 +10,6 @@
 
 **Cost.** A lone download may hold three quarters of what it did. That slows it only once the allowance is under 16 MiB. The session's bound is as it was.
 
+**Attacked** on the real programs. Beside four downloads that were not read, a page of 200 KB took 2 to 13 s on a busy machine, where it had been unfinished after 40. Alone it takes 0.7. Reading found [997](bug-997-room-came-back-unheard.md).
+
 **Found by** a tester of the clients, by reading.

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/protocol/session"
 	"example.org/wick/internal/protocol/stream"
 )
@@ -102,4 +103,37 @@ func TestAPanicStopsOnlyItsSessionAndNothingMoreIsSaved(t *testing.T) {
 			t.Errorf("%s: it stopped with %v, a later step gave %v, and %d records were saved", name, why, later, end.saved.Load())
 		}
 	}
+}
+
+// A roomyEnd has as much room for bulk streams as a test gives it.
+type roomyEnd struct {
+	quietEnd
+	room atomic.Int64
+}
+
+func (e *roomyEnd) BulkRoom() int64 { return e.room.Load() }
+
+// Room comes back through other sessions, so this one must look for it.
+func TestAHandlerThatWaitsToWriteAWholeStepHearsOfRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		end := new(roomyEnd)
+		end.room.Store(limits.MaxStep + 1)
+		var room atomic.Int64
+		s := New(quietMachine{}, stream.New(stream.Intake, 0), end, func(tx *Tx) (err error) {
+			if len(tx.Streams()) == 0 {
+				_, err = tx.Open(true)
+			}
+			status, _ := tx.Stream(tx.Streams()[0])
+			room.Store(int64(status.Room))
+			return err
+		})
+		defer func() { <-s.Stop(ErrClosed) }()
+		s.Kick()
+		time.Sleep(time.Minute)
+		end.room.Store(1 << 30)
+		time.Sleep(time.Minute)
+		if room.Load() < limits.MaxStep {
+			t.Errorf("it last saw room for %d bytes", room.Load())
+		}
+	})
 }

@@ -43,7 +43,7 @@ func (s *Session) condition(now time.Time) Condition {
 	c := s.end.Condition(now)
 	if slices.ContainsFunc(s.streams.Streams(), func(st *stream.Stream) bool { return st.ID().Bulk() }) {
 		c.SpoolFull = s.end.SpoolFull()
-		c.Cramped = s.end.BulkRoom() < limits.MaxStep
+		c.Cramped = s.end.BulkRoom()/4*3 < limits.MaxStep // see sharedRoom
 	}
 	return c
 }

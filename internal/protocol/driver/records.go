@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	maxCopied = 1 << 10
 	// storedBeside is what the intake's store counts for a record, beside its value and twice its key.
 	storedBeside = 140
+	// maxPass is what that store takes at once, less a MiB for what has arrived.
+	maxPass = 7 << 20
 )
 
 // records are changes to the application's records. A nil value is a deletion.
@@ -113,10 +116,10 @@ func (tx *Tx) Set(key string, value []byte) {
 	case len(value) > limits.MaxRecord:
 		tx.fail(fmt.Errorf("record %q has %d bytes: split it into parts of %d", key, len(value), limits.MaxRecord))
 	}
-	tx.grow(len(key) + len(value))
 	if tx.s.streams.Side() == stream.Intake {
-		tx.grow(len(key) + storedBeside)
+		tx.beside += len(key) + storedBeside
 	}
+	tx.grow(len(key) + len(value))
 	if tx.records == nil {
 		tx.records = records{}
 	}
@@ -128,7 +131,15 @@ func (tx *Tx) grow(size int) {
 	tx.size += size
 	if tx.size > limits.MaxStep {
 		tx.fail(fmt.Errorf("one step writes and puts more than %d bytes: split it", limits.MaxStep))
+	} else if tx.left() < 0 {
+		tx.fail(errors.New("one step puts and deletes more records than the spool can save at once: split it"))
 	}
+}
+
+// left returns how many more bytes the step may save.
+func (tx *Tx) left() int {
+	ofPass := maxPass - min(tx.s.unsavedSize, maxUnsaved) - tx.beside
+	return min(limits.MaxStep, ofPass) - tx.size
 }
 
 func (tx *Tx) fail(err error) {

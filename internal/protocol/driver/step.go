@@ -117,7 +117,7 @@ func (tx *Tx) commit() {
 	} else {
 		maps.Copy(s.unsaved, tx.records)
 	}
-	s.unsavedSize += tx.size
+	s.unsavedSize += tx.size + tx.beside
 	s.confirm = s.confirm || tx.confirm
 	s.onSaved = append(s.onSaved, tx.onSaved...)
 }

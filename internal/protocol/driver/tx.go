@@ -22,6 +22,7 @@ type Tx struct {
 	ops      []func()
 	records  records
 	size     int
+	beside   int // what the store counts beyond size
 	onSaved  []func()
 	confirm  bool
 	aborted  bool
@@ -101,8 +102,7 @@ func (tx *Tx) Stream(id stream.ID) (stream.Status, bool) {
 	} else {
 		return status, false
 	}
-	leftOfStep := max(0, limits.MaxStep-tx.size)
-	status.Room = min(status.Room, leftOfStep)
+	status.Room = min(status.Room, max(0, tx.left()))
 	switch {
 	case !id.Bulk() || status.Room == 0:
 	case tx.condition().SpoolFull:

@@ -1,0 +1,11 @@
+# 997: a handler that waited to write over 3.75 MiB might not hear that it could
+
+**Cause.** A session looks for room each second while its allowance is less than a step. Since the fix for [951](bug-951-unread-downloads-starved-the-rest.md) a stream has only three quarters of that allowance. So while it was between 5 and 6.7 MiB, nothing looked.
+
+**Fix.** The three quarters are held against a step.
+
+**Test.** `TestAHandlerThatWaitsToWriteAWholeStepHearsOfRoom`, which fails without it.
+
+**Cost.** Sessions with bulk streams begin to look a little sooner, as the spool fills.
+
+**Found by** a tester of the fix for 951, by reading.
