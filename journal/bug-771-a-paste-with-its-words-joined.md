@@ -11,4 +11,6 @@ A sibling: the desk dropped a carriage return that ended a line alone, in its pa
 
 **Cost.** Ctrl-K and Ctrl-L no longer edit the line, and a key that is pressed with Alt leaves a sign to rub out. The other editing keys, and sequences that set colours, are still taken for keys in a paste.
 
+**Attacked** by reading, and the first case was run again on the real programs. A sign that is itself pasted, such as `␋`, goes as the control character.
+
 **Found by** a tester of clients and connectors, on the real programs.

@@ -11,4 +11,6 @@
 **Cost.** A retry reads one page. An entry that has gone to the archive is still compared by its checksum, since a reply must not wait for the archive.
 A program that uses an old ID again by mistake is then not told, once in 2^32 times. A longer checksum would have changed the format of every conversation's head.
 
+**Attacked** by reading, and the first case was run again on the real programs. What is left is open, and `TestAnIDInTheArchiveIsTakenEvenByATextWithTheSameChecksum` shows it. To close it, a retry would have to wait for the archive, or every mark be longer; neither was tried.
+
 **Found by** a tester of clients and connectors, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked** by reading, and the first case was run again on the real programs. Nothing came of it.
+
 **Found by** a tester of clients and connectors, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** In such a layer, two copies of a reply that go on the halves of different pairs share a relay half of the time. So while a dead relay is still listed, a quarter of those wait for a repair.
 
+**Attacked** by reading only. Nothing came of it.
+
 **Found by** a tester of the core, on the real programs.

@@ -15,4 +15,7 @@ A service can now stop reading with nothing lost, so `wick-connect` itself count
 **Cost.** If neither side says anything, it takes until the closed socket's kernel has forgotten it: on Linux, a minute or so.
 Only Linux shows a socket's queue. Elsewhere a client that talks, and is more than 10 s behind in reading an answer whose server has left, can be reset, as it would be without Wick.
 
+**Attacked** on the real programs: a reader that took 45 s over an answer whose server had left, a server that read 30 s after its client had left, and either side silent for 90 s after the other had closed its half. All came whole.
+A kill of `serve` 25 s after a client had left spared the session. The test that now sets the 10 s aside was read again: it checks all that it did, though no longer with the real limit.
+
 **Found by** a tester of clients and connectors, on the real programs.

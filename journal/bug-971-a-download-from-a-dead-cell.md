@@ -10,4 +10,6 @@
 
 **Cost.** One more look for each download. One that is under way no longer outlasts an outage of over two minutes.
 
+**Attacked** by reading only. Nothing came of it.
+
 **Found by** a tester of clients and connectors, on the real programs.

@@ -178,6 +178,7 @@ type changeJSON struct {
 	Read, Spam               *bool
 	Assignee, Label, Unlabel *string
 	Editors                  *[]string
+	Length                   *int // of the conversation, as the script was given it
 }
 
 // apiChange makes one change of all that is asked, since that gives the conversation another version.
@@ -199,11 +200,29 @@ func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
 			err = d.intend(v, &c, name, *argument, v.id)
 		}
 	}
+	if err == nil && body.Length != nil && body.Read != nil && *body.Read {
+		*c.Read, err = d.readAsOf(v, *body.Length)
+	}
 	if err != nil {
 		return err
 	}
 	change := func(ctx context.Context) error { return d.room.Change(ctx, v.id, c) }
 	return v.finish(d.room.AsItStands(v.ctx, v.id, change), "")
+}
+
+// readAsOf returns the [newsroom.Change]'s Read that leaves unread what the source has sent since the conversation had a length.
+func (d *Desk) readAsOf(v *visit, length int) (read int, err error) {
+	if length < 0 {
+		return 0, badInput("Set length to the conversation's, as you were given it.")
+	}
+	since, err := d.thread(v, length)
+	read = length
+	for _, e := range since.Items {
+		if e.Kind == lanternpost.FromEditor || e.Kind == lanternpost.Note { // the newsroom counts any later entry as news
+			read++
+		}
+	}
+	return cmp.Or(read, newsroom.OnlyOpened), err
 }
 
 func (d *Desk) apiDelete(v *visit) error {

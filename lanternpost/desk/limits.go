@@ -12,6 +12,8 @@ const (
 	longestStall = 2 * time.Minute
 	// maxBody fits the longest message, escaped, and a bulk action's list.
 	maxBody = 512 << 10
+	// maxBatchBody fits a batch of the longest messages, escaped.
+	maxBatchBody = 4 << 20
 	// Whoever has not signed in may send only strangersBody, of which a page may repeat five times as
 	// much, and has strangersTime to take the answer.
 	strangersBody = 8 << 10

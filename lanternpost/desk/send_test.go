@@ -106,3 +106,34 @@ func TestAVoidedLoginIsRefusedEverywhereOnceThatIsConfirmed(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchOfTheLongestRepliesIsTakenByAnotherCell(t *testing.T) {
+	c := openCells(t, 2, 1)
+	ada := c.program("ada", false)
+	s := c.BeginIn(1)
+	path := "/api/conversations/" + s.ID.String()
+	c.at(0)
+	ada.await(path, "entries", true)
+	var messages []string
+	for i := range newsroom.MaxBatch {
+		messages = append(messages, string(rune('a'+i))+":"+strings.Repeat("<", lanternpost.MaxText))
+	}
+	ada.want(200, "POST", path+"/batch", batch(messages...), "14,15]")
+}
+
+func TestAScriptMarksAsReadOnlyWhatItWasGiven(t *testing.T) {
+	o := open(t)
+	ada := o.program("ada", false)
+	s := o.Begin()
+	path := "/api/conversations/" + s.ID.String()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	ada.want(200, "POST", path+"/batch", batch("a:thanks"))
+	s.Say("a later tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	ada.want(200, "POST", path+"/batch", batch("b:go on"))
+	for length, unread := range []string{"2", "1", "1", "0"} {
+		ada.want(204, "PATCH", path, map[string]any{"read": true, "length": length})
+		ada.want(200, "GET", path, nil, `"unread":`+unread)
+	}
+}

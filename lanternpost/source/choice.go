@@ -11,6 +11,7 @@ import (
 const entryPrefix = "entry-"
 
 // Cancel stops the document of an [Item] that is Cancellable. It may give [lanternpost.ErrTooLate].
+// While a reconnection copies the documents it waits, and then stops the copy.
 func (c *Client) Cancel(ctx context.Context, key string) error {
 	o := c.unlocked()
 	if o == nil {
@@ -20,7 +21,36 @@ func (c *Client) Cancel(ctx context.Context, key string) error {
 	if err != nil {
 		return lanternpost.ErrTooLate
 	}
-	return o.conversation.Cancel(ctx, position)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	ctx = context.WithoutCancel(ctx) // a browser may not wait so long
+	c.handing.Lock()
+	defer c.handing.Unlock()
+	next := c.unlocked()
+	switch {
+	case next == nil:
+		return ErrLocked
+	case next.settings.Folder == o.settings.Folder:
+		return next.conversation.Cancel(ctx, position)
+	case position < 0 || position >= len(next.handed) || next.handed[position] == nil:
+		return lanternpost.ErrTooLate
+	}
+	return next.cancelCopy(ctx, next.handed[position])
+}
+
+// cancelCopy stops a document that an earlier session has handed over, which may have had it sealed.
+func (o *opened) cancelCopy(ctx context.Context, was *lanternpost.Document) error {
+	history, err := o.conversation.History(ctx)
+	if err != nil {
+		return err
+	}
+	for _, e := range history {
+		if unfinished(e) && e.Document.Name == was.Name && (e.Document.Hash == was.Hash || e.Document.Original == was.Hash) {
+			return o.conversation.Cancel(ctx, e.Position)
+		}
+	}
+	return lanternpost.ErrTooLate
 }
 
 // WithholdHistory has the codename bring back no history from now on: only replies that this source

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -294,5 +296,98 @@ func TestCancellingASecondCopySaysThatTheFirstMayHaveArrived(t *testing.T) {
 	must.Succeed(t, first.HandOver(ctx, next.Conversation))
 	if d := must.Get(next.History(ctx))(t)[0].Document; !d.MayHaveArrived {
 		t.Errorf("the second copy is %+v", d)
+	}
+}
+
+func TestADocumentThatIsCancelledAsItIsHandedOverDoesNotGo(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := t.TempDir()
+	c := newPerson(t, r.Network, r.Address).enter(dir, Entrance{})
+	r.Stop(0)
+	for _, name := range []string{"wrong", "right"} {
+		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader("the "+name+" file")))(t)
+	}
+	failSession(t, c)
+	r.Restart(0)
+	key := must.Get(c.View(ctx))(t).Items[0].Key
+	cancelled := make(chan error, 1)
+	stop := sync.OnceFunc(func() { r.Stop(0) })
+	cancel := sync.OnceFunc(func() {
+		var begun atomic.Bool
+		go func() { cancelled <- c.Cancel(watchedContext{ctx, func() { begun.Store(true) }}, key) }()
+		testnet.Eventually(t, "the cancellation to begin", func() bool { return begun.Load() || len(cancelled) > 0 })
+	})
+	must.Succeed(t, c.Reconnect(watchedContext{ctx, func() {
+		switch copies, _ := filepath.Glob(filepath.Join(dir, "*", "outbox", "*")); len(copies) {
+		case 3:
+			stop()
+		case 4: // the first is on its way again
+			cancel()
+		}
+	}}))
+	must.Succeed(t, <-cancelled)
+	for _, item := range must.Get(c.View(ctx))(t).Items {
+		if item.Cancelled != (item.Name == "wrong") {
+			t.Errorf("%s is shown as %q", item.Name, item.State)
+		}
+	}
+}
+
+func TestWhatIsCancelledAsAReconnectionDialsIsNotOfferedAgain(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{})
+	strand(t, r, c)
+	c.handing.Lock() // which holds it up before it copies anything
+	reconnected := make(chan error, 1)
+	go func() { reconnected <- c.Reconnect(ctx) }()
+	testnet.Eventually(t, "the new session's folder", func() bool {
+		return len(must.Get(filepath.Glob(filepath.Join(dir, folderPrefix+"*")))(t)) > 1
+	})
+	err := c.current().conversation.Cancel(ctx, 0)
+	c.handing.Unlock()
+	must.Succeed(t, err)
+	must.Succeed(t, <-reconnected)
+	if got := p.offered(c); got != "" {
+		t.Errorf("the source is offered %q", got)
+	}
+}
+
+// The source may send a document again because the editors' copy has been damaged.
+func TestASecondSendingIsHandedOverThoughTheFirstArrived(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	must.Get(c.current().conversation.Upload(ctx, "", "proof", strings.NewReader("the only copy")))(t)
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	strand(t, r, c)
+	must.Succeed(t, c.Reconnect(ctx))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	if got := p.sees(c); got != "proof, proof" {
+		t.Errorf("the source sees %q", got)
+	}
+}
+
+// A void codename is like one never used, so this device cannot tell it from a deletion.
+func TestAVoidingElsewhereIsNotCalledALoss(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	must.Succeed(t, c.Send(ctx, "", "a tip"))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	must.Succeed(t, p.enter(t.TempDir(), Entrance{Return: true}).Void(ctx))
+	testnet.Eventually(t, "the session's end", func() bool { return c.current().conversation.Session().Err() != nil })
+	must.Succeed(t, c.Reconnect(ctx))
+	if state := must.Get(c.View(ctx))(t).Items[0].State; !strings.HasSuffix(state, "under your codename") {
+		t.Errorf("the source is told %q", state)
 	}
 }

@@ -1,0 +1,13 @@
+# 777: a script marked as read the tips that came after it had looked
+
+**How it showed.** A script read a conversation, a tip came, and its `PATCH` with `read` and the version left nothing unread.
+
+**Cause.** Messages do not change a version, so nothing in the request said how much had been seen.
+
+**Fix.** The request may give the `length` that the script was given. What the source has sent since stays unread, and replies and notes in between do not count.
+
+**Test.** `TestAScriptMarksAsReadOnlyWhatItWasGiven`, which fails without the fix.
+
+**Cost.** Such a request reads a page, which is audited. Past 100 later entries, it may leave too much unread. A script that gives no length still marks all, since nothing says what it saw. An earlier desk refuses the field with a 400.
+
+**Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 770.
