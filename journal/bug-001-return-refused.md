@@ -12,5 +12,6 @@
 
 **Its test can still run out of time on a starved machine.** It did so twice under the race detector, at loads of 97 and 240 on 32 cores. In the slowest of 40 further runs, 52 s of 68 went on the proof of work:
 45 million hashes where 8 million is the mean, at 1.2 µs each. It was let in 3.5 s later. That is a lottery, and no stall, so neither the test nor the system was changed.
+`TestOneReturnEndsOneSession` once lost the same lottery, at a load of 85. The detector is what makes it close: a hash takes 85 ns without it, and 670 with. So the tests no longer watch SHA-256's own package, which brings that to 300.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions.
