@@ -365,3 +365,26 @@ func TestNoSeatIsGivenInACellThatHasJustBeenRetired(t *testing.T) {
 	})
 	testnet.Eventually(t, "a refusal", func() bool { return refusals() > 0 })
 }
+
+// The retired cell is still on the roster. The other's node has its cluster's data and no memory of its own, as on a clean machine.
+func TestARetiredCellStaysSoAfterARevocation(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	s := testservice.Start(t, testnet.Options{Authorities: 1, Cells: 2}, intake.Config{})
+	admit := intake.Method[directory.Admission, peer.None](cells.MethodAdmit)
+	testnet.Eventually(t, "the cells to know each other", func() bool { return knows(s.Nodes[1], 0) && knows(s.Nodes[0], 1) })
+	must.Get(admit.Ask(ctx, s.Nodes[1], 1, directory.Closed))(t)
+	must.Get(admit.Ask(ctx, s.Nodes[1], 1, directory.Retired))(t)
+	testnet.Eventually(t, "the retirement to be on record", func() bool { return s.Nodes[0].HasAsGone(1) })
+	s.Stop(1)
+	s.Stop(0)
+	must.Succeed(t, intake.Certify(s.Configs[0].Key, filepath.Join(t.TempDir(), "service.key"), intake.Order{Add: []intake.Identity{{1}}, Revoke: true}))
+	s.StartNodes([]int{0})
+	s.Net.Tiers[directory.GatewayTier][0].Await(t, func(v *directory.View) bool { return v.Charter(s.Address).Revocations == 1 })
+	s.Stop(0)
+	must.Succeed(t, os.Remove(filepath.Join(s.Configs[0].Dir, "cells.json")))
+	s.StartNodes([]int{0})
+	if knows(s.Nodes[0], 1) {
+		t.Errorf("the cells are %v", s.Nodes[0].Cells())
+	}
+}

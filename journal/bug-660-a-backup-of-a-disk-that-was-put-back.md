@@ -12,6 +12,8 @@ Otherwise the earlier is kept, and its documents with it. The rule about values 
 **The tests** are `TestABackupOfADiskThatWasPutBackContinuesNoLaterOne` and `TestOnlyTheLatestBackupsStayOnRecord`.
 
 **The cost.** One write for each backup, and up to 1,000 small records, under `b/`. A backup is kept, though it need not be, if it is from before this change, if its counterfoil could not be saved, or if 1,000 others have been taken since.
-The spool's level stays at 3, which no release has yet written: an earlier program passes over the counterfoils, in a spool and in a backup.
+They are written at level 3 too: an earlier program passes over them, in a spool and in a backup. To wait for level 4 would keep every backup until then, or leave this bug.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs, with the build before this change: backups in a mixed cluster, going back, refilling a desk, and the earlier program's restore of a later backup. None took a counterfoil for damage, and one backup was kept needlessly. Three backups of a full disk each replaced the last.

@@ -9,3 +9,5 @@
 **The test** is `TestStatusNamesTheSurvivorWithTheLongerLog`. It stands in for the nodes; the case was not made with real ones. There is no cost.
 
 **Found by** a tester of the operator's tools, by reading.
+
+**Attacked** on the real programs, with one survivor of two well behind the other. The right one was named. A tie on `LOG` was not made.

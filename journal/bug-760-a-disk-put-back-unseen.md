@@ -10,6 +10,8 @@
 
 **The test** is `TestADiskThatIsPutBackUnderAWaitingNodeIsSeen`.
 
-**The cost.** A listing of one folder, ten times a second, while a node waits. A copy into that folder which pauses for over five seconds is read unfinished, so the manual says to stop the desk for such a one.
+**The cost.** A listing of one folder, ten times a second, while a node waits.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs, with a copy that paused. The node spoilt it: see [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md).

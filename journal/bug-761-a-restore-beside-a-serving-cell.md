@@ -11,3 +11,5 @@
 **The cost.** Up to four seconds for each of the two, if a peer is silent. A peer that is stopped cannot be asked; the guard still keeps its disk safe.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs: the first case again, a restore under three desks that run with empty disks, and two cells under new names. None was wrongly refused. The last showed [767](bug-767-a-restore-of-one-cell-of-two-left-out-take-over.md).

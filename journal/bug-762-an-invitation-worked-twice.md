@@ -11,3 +11,5 @@
 **The cost.** One read and one write of the archive when an editor joins.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs, with a bucket that hung. The editor joined in under six seconds.

@@ -11,3 +11,5 @@
 **The cost.** A clean machine has seen no revocation. So once there has been one, a wrong bucket on a new desk is only named by `install.sh`. The desk itself still refuses it.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs, with a wrong bucket. `install.sh` refused it without a revocation. With one it named it and went on; the desks put nothing there, failed `/healthz`, and served the document once it was corrected.

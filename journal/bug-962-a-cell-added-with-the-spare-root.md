@@ -9,3 +9,5 @@
 **The test** is `TestACellThatWasAddedWithTheSpareRootCanBeRenewed`, which takes its commands from the manual. There is no cost.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** by reading only. Nothing came of it.

@@ -11,3 +11,5 @@
 **The cost.** What the damaged part needed is not known, so parts that its cell has deleted since may come back. The command says so.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs, with the case that first showed it: the lost cell was restored, and the other left alone.

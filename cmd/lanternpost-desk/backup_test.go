@@ -568,3 +568,19 @@ func TestASurveyGivesUpOnAFrozenDesk(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+// The other cell has new machines too, and so does not answer where the backup has it.
+func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
+	service := backUpTwoCells(t)
+	service.Stop(0)
+	service.Stop(1)
+	spool := must.Get(os.ReadFile("backup/" + spoolBackup))(t)
+	restore := restoreCmd{configArg{"new.toml"}, "backup", false}
+	for i, script := range []string{"exit 1", "mkdir -p spool/member/wal; exit 1"} {
+		standIn(t, spool, script)
+		err := restore.Run(t.Context())
+		if restored := i == 1; err == nil || strings.Contains(err.Error(), "take-over") != restored {
+			t.Errorf("after %q it gives %v", script, err)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.org/wick/internal/base/when"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	operatorSkew   = 5 * time.Minute
 	// operatorName is the operator's in the audit log. No account can have it.
 	operatorName = "(operator)"
+	// operatorSilence is how long an operator waits for a desk that answers nothing at all.
+	operatorSilence = time.Minute
 )
 
 func (k Key) operatorToken(unixTime int64) string {
@@ -63,6 +67,27 @@ func (o Operator) Purge(ctx context.Context, p Purge) (purged Purged, err error)
 }
 
 func (o Operator) call(ctx context.Context, path string, question, answer any) error {
+	err := when.WhileAnswering(ctx, operatorSilence, o.ping, func(ctx context.Context) error { return o.post(ctx, path, question, answer) })
+	if errors.Is(err, when.ErrSilent) {
+		return fmt.Errorf("the desk was asked, and %w: it is safe to try again, on any desk", err)
+	}
+	return err
+}
+
+// ping takes any answer, since a desk that is in trouble may need a purge all the more.
+func (o Operator) ping(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, o.URL+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := o.Client.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+func (o Operator) post(ctx context.Context, path string, question, answer any) error {
 	body, _ := json.Marshal(question) // plain structs always encode
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, o.URL+path, bytes.NewReader(body))
 	if err != nil {

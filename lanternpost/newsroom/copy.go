@@ -87,7 +87,9 @@ type copying struct {
 	// last says that from is then to be emptied. So every part is read in its new place, and none is passed over that may be sound.
 	last bool
 	// partial says that it is not to count as whole, and so gets no cell's signature.
-	partial       bool
+	partial bool
+	// renews says that no desk can have used to, so that from has the later of any two memos.
+	renews        bool
 	count, unread atomic.Int64
 	lost          chan error
 }
@@ -135,12 +137,16 @@ func Move(ctx context.Context, to, from Archive, needed ...Part) (copied int64, 
 	c := &copying{last: true}
 	m, err := markFor(ctx, to, from)
 	if err != nil || from == nil {
-		return 0, err
+		return 0, errors.Join(err, checkOpen(ctx, from))
 	}
 	if err := writeMark(ctx, from, markName, mark{Address: m.Address, Leaving: true}); err != nil {
 		return 0, err
 	}
-	err = checkApart(ctx, to, from)
+	used, err := readMark(ctx, to, markName, new(mark))
+	c.renews = !used
+	if err == nil {
+		err = checkApart(ctx, to, from)
+	}
 	if err == nil {
 		err = writeMark(ctx, from, copiedName, tenancy{})
 	}
@@ -210,6 +216,14 @@ func reopen(ctx context.Context, a Archive, m mark) error {
 		return err
 	}
 	return writeMark(ctx, a, markName, m)
+}
+
+// checkOpen fails if a move that was killed has left an archive closed. Only the operator may open it: desks may be using its successor.
+func checkOpen(ctx context.Context, a Archive) error {
+	if m, _ := findMark(ctx, a); m.Leaving {
+		return errLeaving
+	}
+	return nil
 }
 
 // checkApart fails if two archives are one.
@@ -320,6 +334,9 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 		}
 		if done, there := seen[part]; !done && !isMark(part) {
 			g.Go(func() error {
+				if there && c.renews && strings.HasSuffix(part.Name, memoSuffix) {
+					return c.renew(ctx, part)
+				}
 				if there {
 					return c.mend(ctx, part, false)
 				}
@@ -328,6 +345,14 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 		}
 	}
 	return g.Wait()
+}
+
+// renew copies a memo again, since that alone is written over.
+func (c *copying) renew(ctx context.Context, memo Part) error {
+	if _, err := c.from.Get(ctx, memo.Name, memo.Number); errors.Is(err, ErrLost) {
+		return c.mend(ctx, memo, false)
+	}
+	return c.one(ctx, memo, false)
 }
 
 // mend copies a part unless it can be read in its new place.

@@ -544,3 +544,53 @@ func TestARehearsalLocksNoCellOutOfAnArchiveThatHasLostItsTenancy(t *testing.T) 
 		t.Error("desks whose archive was taken over are let back in")
 	}
 }
+
+func TestAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	old := newsroom.Folder(t.TempDir())
+	successor := newsroom.Folder(t.TempDir())
+	room := startMarked(t, old)
+	key := newsroom.Key{1}
+	memoIn := func(a newsroom.Archive) []byte { return must.Get(a.Get(ctx, key.Name()+"-memo", 0))(t) }
+	must.Succeed(t, room.WriteMemo(ctx, key, []byte("nobody is removed")))
+	must.Get(newsroom.BeginMove(ctx, successor, old))(t)
+	must.Succeed(t, room.WriteMemo(ctx, key, []byte("an editor is removed")))
+	must.Get(newsroom.Move(ctx, successor, old))(t)
+	if !bytes.Equal(memoIn(successor), memoIn(old)) {
+		t.Error("the new archive has the earlier memo")
+	}
+
+	// One that has its mark may have been in use since, as when a move was killed at its very end.
+	must.Succeed(t, errors.Join(old.Put(ctx, "mark", 0, nil), successor.Put(ctx, key.Name()+"-memo", 0, []byte("later"))))
+	must.Get(newsroom.Move(ctx, successor, old))(t)
+	if string(memoIn(successor)) != "later" {
+		t.Error("a later memo is replaced")
+	}
+}
+
+func TestAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	old := newsroom.Folder(t.TempDir())
+	successor := newsroom.Folder(t.TempDir())
+	room := startMarked(t, old)
+	var killed atomic.Bool
+	dying := func(_ context.Context, request string) error {
+		if killed.Load() || strings.HasPrefix(request, "put probe") {
+			killed.Store(true)
+			return errors.New("it is gone")
+		}
+		return nil
+	}
+	newsroom.Move(ctx, hookedFolder{successor, dying}, hookedFolder{old, dying})
+	_, again := newsroom.Move(ctx, hookedFolder{successor, dying}, old)
+	_, refusal := room.Keep(ctx, []byte("history"))
+	for _, err := range []error{again, refusal} {
+		if !strings.Contains(fmt.Sprint(err), "give it up") {
+			t.Errorf("the operator is told: %v", err)
+		}
+	}
+	must.Succeed(t, old.Put(ctx, "mark", 0, nil))
+	must.Get(room.Keep(ctx, []byte("history")))(t)
+}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,4 +139,31 @@ func TestStatusNamesTheSurvivorWithTheLongerLog(t *testing.T) {
 			return strings.Contains(n.Waiting, "latest copy") != (n.Address == configs[1].Address)
 		})
 	})
+}
+
+func TestARestoreGivesUpOnANodeThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	cfg := create(t, 1)[0]
+	s := must.Get(newReplica(cfg))(t)
+	s.standing.Store(&report{Address: cfg.Address})
+	close(s.inspected)
+	must.Succeed(t, s.listen())
+	defer s.Close()
+	restoreStream.Serve(s.cfg.Methods, func(ctx context.Context, _ io.Writer, body io.Reader) error {
+		io.Copy(io.Discard, body)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	var surveyed atomic.Bool
+	reportMethod.Serve(s.cfg.Methods, func(ctx context.Context, _ caller) (report, error) {
+		if surveyed.Swap(true) {
+			<-ctx.Done()
+		}
+		return report{Address: cfg.Address}, ctx.Err()
+	})
+	admin := adminOf(t, cfg)
+	admin.backupSilence = time.Second
+	if err := admin.Restore(patient(t), strings.NewReader("backup")); !strings.Contains(fmt.Sprint(err), "stopped answering") {
+		t.Errorf("it gives %v", err)
+	}
 }

@@ -10,9 +10,13 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"golang.org/x/time/rate"
+
+	"example.org/wick/internal/base/when"
 )
 
 // stillFor is how long a disk that has changed must be left alone. One that is still being copied must not be read.
@@ -52,7 +56,27 @@ func (g glance) differs(other glance) bool {
 	return g != nil && other != nil && !maps.EqualFunc(g, other, same)
 }
 
-func awaitStillDisk(ctx context.Context, dir string) error {
+// isWhole reports whether a disk shows no sign of a copy that has paused. No file is open for writing, and each is from before the node
+// last read its folder, or from before the member's folder was renamed or given its times, as the last step of a copy does.
+// No such step is asked of a folder that had data then, in which a file has been mended.
+func (g glance) isWhole(dir string, seen glance, read time.Time) bool {
+	mended := len(seen) > 1 && os.SameFile(seen["."], g["."])
+	member := datadir.ToMemberDir(dir)
+	if folder := g["."]; folder != nil && !changedAt(member).Equal(folder.ModTime()) {
+		read = when.Latest(read, changedAt(member))
+	}
+	for name, file := range g {
+		path := filepath.Join(member, name)
+		if !mended && changedAt(path).After(read) || file.Mode().IsRegular() && isBeingWritten(path) {
+			return false
+		}
+	}
+	return g != nil
+}
+
+func awaitWholeDisk(ctx context.Context, cfg Config, seen glance, read time.Time) error {
+	dir := cfg.Dir
+	complaints := rate.Sometimes{Interval: complainEvery}
 	for {
 		before := glanceAt(dir)
 		select {
@@ -60,8 +84,11 @@ func awaitStillDisk(ctx context.Context, dir string) error {
 		case <-ctx.Done():
 			return fmt.Errorf("%w while waiting for %s to stop changing", ctx.Err(), dir)
 		}
-		if !glanceAt(dir).differs(before) {
+		if before.isWhole(dir, seen, read) && !glanceAt(dir).differs(before) {
 			return nil
 		}
+		complaints.Do(func() {
+			cfg.Log.Warn("not serving yet", "waiting_for", "the copy into its folder to end: if it has, restart this node")
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"example.org/wick/internal/base/when"
 	"example.org/wick/internal/service/peer"
 )
 
@@ -39,11 +40,25 @@ func (a *Admin) Restore(ctx context.Context, backup io.Reader) error {
 		return ErrHasData
 	}
 	// Always the first, so that two operators at once do not make two clusters.
-	body, err := a.peers.Open(ctx, reports[0].Address, restoreStream, backup)
-	if err != nil {
-		return fmt.Errorf("restoring on %s: %w", reports[0].Address, err)
+	first := reports[0].Address
+	ping := func(ctx context.Context) error {
+		_, err := reportMethod.Ask(ctx, a.peers.Apart(first), caller{})
+		return err
 	}
-	return body.Close()
+	err := when.WhileAnswering(ctx, a.backupSilence, ping, func(ctx context.Context) error {
+		body, err := a.peers.Open(ctx, first, restoreStream, backup)
+		if err != nil {
+			return err
+		}
+		return body.Close()
+	})
+	if errors.Is(err, when.ErrSilent) {
+		return fmt.Errorf("restoring on %s: %w, and may yet finish: see `wick cluster status`", first, err)
+	}
+	if err != nil {
+		return fmt.Errorf("restoring on %s: %w", first, err)
+	}
+	return nil
 }
 
 // CheckPeersEmpty fails if another node of cfg's cluster is running, and has data. A restore beside it could only go back in time.
