@@ -303,6 +303,40 @@ func TestANewCellTakesNoSessionUntilTheOthersHaveFinishedTheirUpgrade(t *testing
 	testnet.Eventually(t, "it takes one", func() bool { return len(dialAll(t, s, sourceFor(s, 1))) == 1 })
 }
 
+func TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 705) {
+		return
+	}
+	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
+	earlier := s.Nodes[0].Level() - 1
+	s.Nodes[0].FeignLevel(earlier)
+	s.AddCell()
+	s.StartNodes([]int{1})
+	if level := s.Nodes[1].Level(); level != earlier {
+		t.Errorf("its spool is of level %d, which the earlier release refuses", level)
+	}
+}
+
+func TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 705) {
+		return
+	}
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	earlier := s.Nodes[1].Level() - 1
+	s.Nodes[1].FeignLevel(earlier)
+	s.Stop(0)
+	must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
+	must.Succeed(t, intake.Create(s.Configs[0]))
+	s.StartNodes([]int{0})
+	for _, session := range dialAll(t, s, sourceFor(s, 0)) {
+		if session.ID().Cell() == 0 && s.Nodes[0].Level() > earlier {
+			t.Error("it takes one that the earlier release could not read")
+		}
+	}
+}
+
 func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})

@@ -14,3 +14,6 @@ So a page that was drawn by either program is also understood by the other, wher
 **Cost.** None.
 
 **Found by** a tester of the fix for 183, by reading, and then on the real programs.
+
+**Attacked** on the real programs, with an owner of the earlier release. A stale row deleted nothing, and a fresh one deleted its conversation, whether it went from a new desk to a new one, to an old one, or from an old one to a new.
+A script's version was still passed over: that is [615](bug-615-a-version-was-passed-over-during-an-upgrade.md).

@@ -11,3 +11,6 @@ It came with the fix for [703](bug-703-voiding-sent-the-document.md).
 **Tried, and undone.** The judge was first taught to excuse that state. But a source who left on seeing green would not have voided its codename, so the judge was right.
 
 **Found by** a tester of the fix for 213, with the record, on the real programs.
+
+**Attacked** on the real programs, with the desk paused for three seconds, once with nothing under way and twice during an upload. The screen was never green from a third of a second after the choice until the session ended.
+The judge is again word for word what it was before it was taught the excuse.

@@ -13,3 +13,6 @@ Editors were then shown the deleted conversation, and a return got its history, 
 They also wait for a tenant that the backup never heard of, until it answers or is forgotten.
 
 **Found by** a tester of the fix for 213, on the real programs.
+
+**Attacked** on the real programs. The first case passed. A lone cell that was restored served editors and returns with its bucket sound or emptied. With the bucket down it waited, and served once that was back.
+A plain restart with the bucket down held nothing back. A salvage was not tried.

@@ -10,3 +10,5 @@ So if that did the blurring, during an upgrade or after going back, the spool ke
 **Cost.** 244 is mended only for spares that are saved once the upgrade is finished.
 
 **Found by** a tester of the fix for 244, by reading.
+
+**Attacked** by reading alone. A step already waited for the node to start, so asking for the level adds no wait. Nothing was found.

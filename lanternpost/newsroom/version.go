@@ -76,6 +76,24 @@ func (n *Newsroom) AsItStands(ctx context.Context, id lanternpost.ID, do func(co
 	return ctx.Err()
 }
 
+// CheckShown gives [ErrChanged] if ctx names a version of another conversation than has the ID now. Until an upgrade
+// is finished the owner may know no versions, and so cannot be left to see that.
+func (n *Newsroom) CheckShown(ctx context.Context, id lanternpost.ID) error {
+	return n.checkShown(ctx, id, n.level())
+}
+
+func (n *Newsroom) checkShown(ctx context.Context, id lanternpost.ID, level int) error {
+	shown := shownIn(ctx)
+	if level >= versionLevel || shown == (Version{}) {
+		return nil
+	}
+	v, err := n.Look(Shown(ctx, Version{}), id)
+	if err == nil && shown.isOfAnother(&v.Summary) {
+		return ErrChanged
+	}
+	return err
+}
+
 func shownIn(ctx context.Context) Version {
 	v, _ := ctx.Value(versionKey{}).(Version)
 	return v

@@ -1,0 +1,16 @@
+# 615: during an upgrade, a script's version was passed over
+
+**How it showed.** One cell ran the new program, and the other the earlier. A conversation was deleted, and its source began again.
+At an upgraded desk, `DELETE` with the old one's `?version=` answered 204, and deleted the new one.
+
+**Cause.** The desk gave out versions, and left them for the owner to check. One of level 3 knows none. The fix for [605](bug-605-an-upgraded-desk-deleted-another-conversation.md) mended only the rows of a page.
+
+**Fix.** Until the upgrade is finished, a desk looks at the conversation itself before it serves a request that names a version. The same case then gave 409, and a fresh version gave 204.
+
+**Test.** `TestDuringAnUpgradeAVersionIsCheckedWithoutTheOwnersHelp`, which fails if the two are not compared. That the desk asks for this was shown only on the real programs.
+
+**Cost.** One more read for each such request, until the upgrade is finished.
+
+**Its limit**, by reading. With an owner of the earlier release the look and the act are two steps, so a deletion and a new beginning between them are not seen.
+
+**Found by** a tester of the fix for 605, by reading, and then on the real programs.
