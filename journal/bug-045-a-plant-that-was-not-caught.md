@@ -10,4 +10,6 @@
 
 **Cost.** None to the system.
 
+**Attacked** by reading only. A second reader holds that the plant asks as much of the check as it did, since its seed and the promise to be broken are the same. It no longer shows that a loss of the probes alone would be caught. Its edits still fit after 982 and 983, which change nothing where no loop is sent.
+
 **Found by** a tester of the fix for 405, by running the plant.

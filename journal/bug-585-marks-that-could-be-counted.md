@@ -12,4 +12,6 @@
 
 **Its limit,** by reading. While a reply waits, the marks of the sessions that it was sent to stay the same. Whoever has the codename is given that reply, and by not acknowledging it can count those.
 
+**Attacked** by reading who sets the told session's ID, and by the first case again on the real programs. Nothing came of it.
+
 **Found by** a tester of the fix for 216, by reading, and then on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** A script whose reader leaves now ends with an error too, and not by the signal.
 
+**Attacked** on the real programs: seven cases at a terminal, and a script whose output went to `true`, `head` and `cat`, or was closed. The terminal was put back, none hung, and each script whose reader left ended with an error. The chat starts no program that could inherit the ignored signal.
+
 **Found by** a tester of the fix for 160, on the real programs.

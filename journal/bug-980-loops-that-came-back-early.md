@@ -8,10 +8,10 @@ It came with the fix for [405](bug-405-large-stock-and-dry-intake.md).
 
 **Fix.** They only make the reserve's next pair due. The same case then took 4 s at the median of 48. Three took 19, 32 and 44 s, since a reserve can still run out ([930](bug-930-a-dry-intake-and-sound-relays.md)).
 
-**Test.** `TestLoopsThatComeBackEarlyDoNotCostTheWholeStock` failed without that. It has 40 seeds. Run on more, it first fails on seed 1852, which was not looked into.
+**Test.** `TestLoopsThatComeBackEarlyDoNotCostTheWholeStock` failed without that. It has 40 seeds. It failed on seed 1852 until [982](bug-982-a-reserve-that-the-loops-hurried.md), and now passes on 2,000.
 
 **Cost.** In the simulation, 20 KB arrives 1.6 s later after a plain outage of the relays, and a short reply no later.
 
-**Left.** For such a pair of faults, the simulation's slowest reply in 100 takes 107 s, against 45 s with no loops. Its median is 5.6 s against 9.1.
+**Attacked** in the simulation, with 30 cases of 500 seeds, and by the same case on the real programs. The slowest replies were still slower than with no loops. That was 982, and what is left is [984](bug-984-where-the-loops-are-worse-than-none.md).
 
 **Found by** a tester of the fix for 405, in the simulation and then on the real programs.

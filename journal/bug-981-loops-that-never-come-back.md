@@ -14,4 +14,6 @@ It came with the fix for [405](bug-405-large-stock-and-dry-intake.md).
 
 **On the real programs** it was not clearly shown. With two desks of three cut off and a second outage of 10 s, one reply of 32 took 44 s. None took over 12 s with the fix, or with the release before.
 
+**Attacked** in the simulation, and on the real programs. The fix helps only a session that hears its source after the way has closed. The 53 s came from those that had not, and if both faults begin together none has. That was [983](bug-983-half-a-stock-kept-for-lost-loops.md), and what is left is [984](bug-984-where-the-loops-are-worse-than-none.md).
+
 **Found by** a tester of the fix for 405, in the simulation.

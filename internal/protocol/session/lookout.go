@@ -91,5 +91,6 @@ func (s *Intake) followLookout(now time.Time, net supply.Network) {
 	}
 	s.Streams.Restart()
 	s.sentIn = nil
+	s.openedAt = now
 	s.reserve.nextAt = time.Time{}
 }

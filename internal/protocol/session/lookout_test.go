@@ -109,3 +109,26 @@ func TestASourceThatIsHeardWhileLoopsAreLostIsNotKeptWaitingForThem(t *testing.T
 		w.require(w.until(8*unloaded(w.View), arrived), "the reply has not come")
 	}
 }
+
+// After the loops, the reserve's pairs go quickly. Here the gateways' links are back only once two have gone.
+func TestAPairIsLeftForGatewaysThatComeBackLate(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, gentle().losing(0)).open()
+		w.run(time.Minute)
+		arrived := w.blackOut(30*time.Second, 60_000)
+		w.Filter = func(bool) bool { return false }
+		w.run(8 * time.Second)
+		w.Filter = nil
+		w.require(w.until(8*unloaded(w.View), arrived), "the reply has not come")
+	}
+}
+
+// The last layer cannot reach this node, and the outage begins before its lookout has found that out.
+func TestAShortReplyFollowsAShortOutageThoughNoLoopComesBack(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, gentle()).open()
+		arrived := w.blackOut(30*time.Second, 100)
+		w.loopsLost = true
+		w.require(w.until(12*unloaded(w.View), arrived), "the reply has not come")
+	}
+}
