@@ -165,6 +165,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [005](bug-005-tests-of-cells-and-seats.md): four tests of cells and seats each failed once on a busy machine.
 - [006](bug-006-hurried-knock.md): the check hurried a change of keys, but not its retry.
 - [007](bug-007-judges-excuses.md): the judge excused what hid three bugs, and nothing ran the fuzzers.
+- [045](bug-045-a-plant-that-was-not-caught.md): the plant `5-no-probe` was no longer caught.
 - [075](bug-075-an-end-that-gave-up-too-soon.md): `wick-connect` failed by chance after a download that had gone well.
 - [076](bug-076-an-order-undone-by-a-slow-read.md): a cell that had just been closed took a newcomer.
 - [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
@@ -376,6 +377,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [418](bug-418-returns-swell-a-head.md): returns swelled a head.
 - [419, in part](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
 - [419, in part](bug-419-an-upload-behind-supplies.md): a simulated upload stalled for three hours.
+- [419, what is left](bug-419-what-is-still-not-explained.md): an upload that did not finish, and ten seconds' standstill (open).
 - [420](bug-420-welcome-on-dead-blocks.md): an opening was welcomed on dead blocks.
 - [421](bug-421-no-reminder-and-no-word.md): a desk that started with most authorities down sent no reminder, and did not say so.
 - [426](bug-426-two-of-three-wait-for-the-third.md): two sound nodes of three wait for the third.
@@ -404,3 +406,65 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [507](bug-507-a-return-forgot-the-proxy.md): a return on another computer forgot the proxy.
 - [510](bug-510-a-tale-for-one-gateway.md): one authority could give each gateway a view of its own, for good.
 - [515](bug-515-padding-before-consent.md): a `constant` source loaded a slow link while it waited for consent.
+- [530](bug-530-a-liar-while-another-is-away.md): while one authority is away, a second can set a gateway apart.
+- [585](bug-585-marks-that-could-be-counted.md): whoever had the codename could tell that a withheld history had replies.
+- [605](bug-605-an-upgraded-desk-deleted-another-conversation.md): during an upgrade, an old row deleted another conversation.
+- [615](bug-615-a-version-was-passed-over-during-an-upgrade.md): during an upgrade, a script's version was passed over.
+- [650](bug-650-a-frozen-session-had-the-only-copy.md): after a salvage, a frozen session was purged though it had the only copy.
+- [651](bug-651-a-vault-lost-between-two-splits.md): a salvage dropped the only copy of a packed session.
+- [660](bug-660-a-backup-of-a-disk-that-was-put-back.md): the backup of a disk that was put back destroyed a later one.
+- [661](bug-661-status-hid-the-longer-log.md): status did not say which survivor had the latest write.
+- [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md): a node that waited spoilt a disk that was being copied back.
+- [670](bug-670-a-cut-upload-ended-cleanly.md): interrupting `wick-connect` turned a cut upload into a clean end.
+- [675](bug-675-a-second-sending-dropped.md): a reconnection dropped a second sending of a document.
+- [695](bug-695-other-ways-to-purge-an-only-copy.md): a salvage's checks had five more ways to drop the only copy of what a return had copied.
+- [696](bug-696-an-only-copy-that-no-entry-names.md): a salvage dropped the only copy of a packed session that no shared entry named.
+- [697](bug-697-a-scrap-behind-a-fold.md): after a salvage, a scrap of messages stays unlisted though it has the only copy of some.
+- [700](bug-700-a-status-that-travels-forgot-cuts.md): a node's status called bytes saved that had been cut off.
+- [701](bug-701-a-packed-record-with-no-slash.md): `WatchLarge` missed a packed record whose key had no slash.
+- [702](bug-702-a-large-watch-went-back.md): `WatchLarge` gave an earlier value after a later one.
+- [703](bug-703-voiding-sent-the-document.md): voiding said that documents were cancelled, and sent them.
+- [704](bug-704-green-during-a-voiding.md): the screen was green while a voiding was on its way.
+- [705](bug-705-a-new-cell-could-not-go-back.md): a cell that was added during an upgrade could not go back.
+- [750](bug-750-not-saved-and-then-sent.md): what a source was told could not be saved was sent after all.
+- [760](bug-760-a-disk-put-back-unseen.md): a node that waited never looked at its disk again.
+- [761](bug-761-a-restore-beside-a-serving-cell.md): with one cell, a restore did not leave a serving cell alone.
+- [762](bug-762-an-invitation-worked-twice.md): a used invitation worked again after a restore.
+- [765](bug-765-a-move-left-a-later-memo-behind.md): a move left a later memo behind.
+- [766](bug-766-a-retired-cell-was-taken-for-down-after-a-theft.md): a retired cell was taken for one that is down, after a theft.
+- [767](bug-767-a-restore-of-one-cell-of-two-left-out-take-over.md): a restore that reached only its own cell left out the next step.
+- [770](bug-770-a-cancellation-after-a-reconnection.md): a document that was cancelled after a reconnection was kept, and called undelivered for good.
+- [771](bug-771-a-paste-with-its-words-joined.md): the terminal joined the words of a paste.
+- [772](bug-772-two-texts-with-one-checksum.md): another text under the same ID could be taken for a retry.
+- [773](bug-773-a-page-past-the-end.md): a page past a conversation's end marked unseen tips as read.
+- [775](bug-775-a-cancellation-during-a-reconnection.md): a document that was cancelled during a reconnection went all the same.
+- [776](bug-776-a-pipe-that-ends-with-a-cancellation.md): a pipe that ended with `/cancel` left before the newsroom had heard.
+- [777](bug-777-a-script-marks-later-tips-as-read.md): a script marked as read the tips that came after it had looked.
+- [778](bug-778-a-voiding-elsewhere-called-a-loss.md): after a voiding on another device, the source was told that the newsroom had nothing.
+- [790](bug-790-a-recalled-cell-was-not-waited-for.md): a restored cell did not wait for one that it had recalled.
+- [805](bug-805-a-spare-could-keep-its-time-of-day.md): after going back, a spare would have kept its time of day.
+- [860](bug-860-a-restore-needs-one-more-command.md): after a restore, deletions wait for one more command.
+- [885](bug-885-a-terminal-left-raw.md): `chat | head` left the terminal raw.
+- [900](bug-900-two-relays-gave-two-paths.md): with two relays a layer, a source's replies took only two paths.
+- [920](bug-920-a-crowded-session-kept-a-service-from-going-back.md): a crowded session kept a service from going back.
+- [930](bug-930-a-dry-intake-and-sound-relays.md): a dry intake waits for a probe, if the relays were never at fault.
+- [940](bug-940-a-removed-node-blamed-its-handler.md): a node that had just been removed said that its handler had failed.
+- [950](bug-950-a-step-of-many-small-records.md): a lawful step of very many small records stopped its session.
+- [951](bug-951-unread-downloads-starved-the-rest.md): a few downloads that were not read left a session's others 1 KiB a round trip.
+- [960](bug-960-a-backup-waited-for-a-frozen-desk.md): a backup waited for ever on a frozen desk.
+- [961](bug-961-no-revocation-without-the-bucket.md): a revocation waited for the bucket.
+- [962](bug-962-a-cell-added-with-the-spare-root.md): a cell that was added with the spare root could not be renewed.
+- [963](bug-963-one-cells-damage-held-up-another.md): damage to one cell's backup kept another from being restored.
+- [965](bug-965-three-more-commands-waited-for-a-frozen-desk.md): a purge, a survey and a restore waited for ever on a frozen desk.
+- [966](bug-966-a-killed-move-could-not-be-given-up.md): nothing said how to give up a move that was killed.
+- [970](bug-970-closed-clients-kept-their-places.md): 32 clients that had closed kept `wick-connect` from taking any more.
+- [971](bug-971-a-download-from-a-dead-cell.md): a download from a cell that was down got no answer.
+- [975](bug-975-a-batch-of-long-replies.md): a batch of 16 long replies was refused.
+- [980](bug-980-loops-that-came-back-early.md): loops that came back early cost a session its whole stock.
+- [981](bug-981-loops-that-never-come-back.md): a node that the last layer could not reach waited for loops that never came.
+- [982](bug-982-a-reserve-that-the-loops-hurried.md): the loops hurried the reserve, which was gone before the gateways were back.
+- [983](bug-983-half-a-stock-kept-for-lost-loops.md): a short reply stopped trying as soon as the loops were lost.
+- [984](bug-984-where-the-loops-are-worse-than-none.md): after some pairs of faults, a reply is later than it would be with no loops.
+- [995](bug-995-lawful-steps-were-refused.md): the fix for 950 refused steps that the store had always taken.
+- [996](bug-996-a-step-of-too-many-records.md): a step of more than some 45,000 small records is refused, though it is under 5 MiB.
+- [997](bug-997-room-came-back-unheard.md): a handler that waited to write over 3.75 MiB might not hear that it could.
