@@ -15,6 +15,9 @@ The five shapes that had lost the document on the real programs were run again. 
 **Cost.** Each return reads the spool once more as it tidies. If the archive cannot be read during the checks, a copy that has nothing of its own may be shown apart.
 `newsroom.thaw/1` has two more fields, which a desk of the earlier build passes over: upgrade all desks before a salvage, or after its checks.
 
-What is left is [697](bug-697-a-scrap-behind-a-fold.md).
+What was left is [697](bug-697-a-scrap-behind-a-fold.md).
 
 **Found by** the author of the fix for 650, by reading, and a tester of that fix, on the real programs, with chosen records blanked.
+
+**Attacked** on the real programs, with chosen records blanked: on three desks, and with a later session that was half way through voiding, or deleted. No codename came back, and no copy was shown to an editor who had not had it.
+The copy of a deleted conversation comes back apart, with the restriction that it had at the return. Reading found [698](bug-698-a-rescued-copy-kept-a-voided-codename.md), and no new way for a session to stay frozen.

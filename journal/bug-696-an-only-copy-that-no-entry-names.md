@@ -18,3 +18,6 @@ In an earlier run of that damage, all conversations were then deleted, and none 
 **Cost.** A salvage, and the check of a copy as a node starts, remember when each recently deleted key went. If every trace of a deletion is lost too, or the stale vault is from a free page, the session is back, as the salvage warns.
 
 **Found by** the author of the fix for 651, by reading.
+
+**Attacked** by reading only, for a deletion that looks like packing. None was found: a tomb is deleted only after a read has found no records, and so at a later revision.
+A second reader found the old case of the salvage's test wrong, since no deletion leaves no trace, and both new tests as strict. Six faults were planted in `Mend`, `departures` and the salvage's note of deletions, and each failed one of them.

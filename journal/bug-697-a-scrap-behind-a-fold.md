@@ -1,14 +1,19 @@
-# 697: after a salvage, a scrap of messages stays unlisted though it has the only copy of some
+# 697: after a salvage, a scrap stayed unlisted though it had the only copy of something
 
-**Open.** This is what is left of [695](bug-695-other-ways-to-purge-an-only-copy.md), and a limit of [116](bug-116-salvage-loses-a-head.md).
+This is what was left of [695](bug-695-other-ways-to-purge-an-only-copy.md), and was a limit of [116](bug-116-salvage-loses-a-head.md).
 
-**How it shows.** A salvage leaves of a session some full pages, and no head, spare or document. Some conversation that was returned to has folded the first of those positions. The pages stay in the spool, and no editor sees them.
+**How it showed.** A salvage left of a session some full pages, and no head, spare or document. Any conversation that was returned to had folded the first of those positions. The pages stayed in the spool, and no editor saw them.
+The same befell a scrap of documents alone, if any such conversation had a deleted document at the first one's position.
 
-**Cause.** Nothing in a page says whose it is, so it may be a mere copy of that conversation's.
+**Cause.** Nothing in a scrap says whose it is, so it was taken for a copy of whichever conversation could not show otherwise.
 
-**What was tried.** A scrap is now held against a conversation that has one of its parts, or its first page. To hold it against the first that may be its own would show nearly every harmless scrap, since most of those are strangers to it.
-To tell them apart takes a read of the archive for each scrap and each conversation that was ever returned to. Neither was built.
+**Fix.** No scrap is hidden on a doubt. A page is compared with the segments that have its positions, each of which is read once for all scraps. A scrap of documents is a copy only of a conversation that has one of their parts.
+What is nobody's copy is shown, kept to its own restriction or to `salvaged`. Hidden copies are set apart before this search as well as after it.
 
-**Test.** `TestAScrapIsShownThoughTheSessionThatCopiedItHasFoldedItsStart`, which is expected to fail.
+**Tests.** `TestAScrapIsShownThoughTheSessionThatCopiedItHasFoldedItsStart` and `TestAScrapIsNotHiddenBehindAnotherSourcesConversation` fail without it.
+On the real programs, with chosen records blanked, each kind of scrap was hidden behind a stranger before the fix, and shown after it.
 
-**Found by** a tester of the fix for 650, by reading.
+**Cost.** After a salvage with losses, each desk may read a segment or more of every conversation that was ever returned to, one at a time. That was not timed on a large line. The checks are tried again while the archive cannot be read.
+If only its record is back, a document that was deleted just after a return is listed again by name, and cannot be downloaded.
+
+**Found by** a tester of the fix for 650, by reading. The scrap of documents was found by a tester of the fix for 695, by reading, and then shown on the real programs.

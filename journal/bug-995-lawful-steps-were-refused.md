@@ -11,3 +11,5 @@
 **Cost.** Between 6 and 7 MiB by the store's count, a step may fail only while others wait to be saved. From 7 to 8 it is refused, where it was saved if little had arrived meanwhile.
 
 **Found by** a tester of the fix for 950, on the real programs.
+
+**Attacked** by reading, and in a test at the new limit. Steps of 47,800 empty records, and of 14,400 of 355 bytes, were saved, and one of 47,900 failed alone. Such a step was not tried beside an upload.

@@ -9,3 +9,5 @@
 **Cost.** Sessions with bulk streams begin to look a little sooner, as the spool fills.
 
 **Found by** a tester of the fix for 951, by reading.
+
+**Attacked** by reading only. Nothing was found.

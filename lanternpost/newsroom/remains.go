@@ -42,7 +42,8 @@ func (n *Newsroom) tellOfSalvages(ctx context.Context, checked bool) (failures e
 		}
 		_, err = salvagedMethod.Ask(ctx, n.node, sessionFor(e.Key, n.node.Cell()), string(e.Value))
 		if err == nil && checked {
-			err = errors.Join(n.findScraps(ctx), n.divideParts(ctx))
+			// Scraps can take minutes, for which no copy should stay hidden under a codename.
+			err = errors.Join(n.divideParts(ctx), n.findScraps(ctx), n.divideParts(ctx))
 		}
 		if err == nil && checked {
 			err = n.node.Swap(ctx, intake.Entry{Key: e.Key, Version: e.Version})
@@ -66,12 +67,22 @@ func (n *Newsroom) showSalvage(tx *wick.Tx, day string) (none, error) {
 type scrap struct {
 	page, document string   // the first key of each, if it has any
 	parts          []string // their names
+	segments       segmentsRead
+}
+
+// segmentsRead has the sums of their entries, by position. All scraps share it, so that each segment is read once.
+type segmentsRead map[segmentOf]map[int][sha256.Size]byte
+
+type segmentOf struct {
+	session wick.SessionID
+	segment
 }
 
 // findScraps makes a conversation of each scrap that cannot be an earlier copy of one that is listed.
 func (n *Newsroom) findScraps(ctx context.Context) (failures error) {
 	scraps := map[wick.SessionID]*scrap{}
 	spared := map[wick.SessionID]bool{} // those are for findStrays
+	segments := segmentsRead{}
 	take := func(r intake.Record) {
 		switch {
 		case r.Value == nil || n.catalogue.has(r.Session):
@@ -79,7 +90,7 @@ func (n *Newsroom) findScraps(ctx context.Context) (failures error) {
 			spared[r.Session] = true
 		default:
 			if scraps[r.Session] == nil {
-				scraps[r.Session] = new(scrap)
+				scraps[r.Session] = &scrap{segments: segments}
 			}
 			scraps[r.Session].add(r)
 		}
@@ -126,42 +137,20 @@ func (n *Newsroom) showScrap(ctx context.Context, session wick.SessionID, s *scr
 		return err
 	}
 	cards, _ := n.catalogue.Cards(Top)
-	doubted := false
 	for card := range cards {
-		may, err := n.mayBeOne(now, card, session, s)
-		if err != nil {
-			return err
-		}
-		if !may {
-			continue
-		}
-		doubted = true
-		copied, err := n.hasCopied(now, card.Session, s)
-		if copied {
+		copied, err := n.mayBeOne(now, card, session, s)
+		if copied && err == nil {
 			_, err = n.rescue(ctx, Ref{card.ID, session}, card.Session)
 		}
 		if copied || err != nil {
 			return err
 		}
 	}
-	if doubted {
-		return nil
-	}
 	_, err = n.remake(ctx, session)
 	return unlessAbsent(err)
 }
 
-// hasCopied reports that a session which may be one with a scrap is so: it has any of its parts, or its first page.
-func (n *Newsroom) hasCopied(ctx context.Context, later wick.SessionID, s *scrap) (bool, error) {
-	names, err := n.namesOfParts(ctx, later, new(head))
-	if shared := shareAny(names, s.parts); shared || err != nil || s.page == "" {
-		return shared, err
-	}
-	theirs, err := n.savedPage(ctx, later, s.page)
-	return len(theirs.Runs) > 0, err
-}
-
-// mayBeOne is false only if a conversation's records show that a scrap is no copy of it.
+// mayBeOne reports that a conversation has any of a scrap's parts, or its first records.
 func (n *Newsroom) mayBeOne(ctx context.Context, card *Card, session wick.SessionID, s *scrap) (bool, error) {
 	if len(s.parts) > 0 && card.Documents > 0 {
 		names, err := n.namesOfParts(ctx, card.Session, new(head))
@@ -187,7 +176,7 @@ func (n *Newsroom) mayBeOne(ctx context.Context, card *Card, session wick.Sessio
 	return false, errUnsure
 }
 
-// holdsLike reports that a session has a scrap's first records, or may have deleted or folded them.
+// holdsLike reports that a session has a scrap's first records, though it may have deleted the document or folded the page.
 func (n *Newsroom) holdsLike(ctx context.Context, later, session wick.SessionID, s *scrap) (bool, error) {
 	if s.document != "" {
 		theirs, err := n.node.Record(ctx, later, s.document) // a document that is deleted keeps its record
@@ -196,7 +185,7 @@ func (n *Newsroom) holdsLike(ctx context.Context, later, session wick.SessionID,
 		}
 	}
 	if s.page == "" {
-		return true, nil
+		return len(s.parts) == 0, nil // a deleted document does not say which it was
 	}
 	own, err := n.savedPage(ctx, session, s.page)
 	if err != nil {
@@ -207,7 +196,32 @@ func (n *Newsroom) holdsLike(ctx context.Context, later, session wick.SessionID,
 		return slices.EqualFunc(own.Runs, theirs.Runs, sameTexts), err
 	}
 	h, err := n.savedHead(ctx, later)
-	return h.folded() > own.From, err
+	if err != nil {
+		return false, err
+	}
+	return n.hasFolded(ctx, later, &h, own, s.segments)
+}
+
+// hasFolded reports that a session's segments have all of a page.
+func (n *Newsroom) hasFolded(ctx context.Context, session wick.SessionID, h *head, p page, read segmentsRead) (bool, error) {
+	for position, sum := range p.sums() {
+		index := slices.IndexFunc(h.Segments, func(s segment) bool { return s.End > position })
+		if index < 0 {
+			return false, nil
+		}
+		at := segmentOf{session, h.Segments[index]}
+		if read[at] == nil {
+			folded, err := n.readSegment(ctx, h, index)
+			if errors.Is(err, ErrArchive) || ctx.Err() != nil { // otherwise it is lost, and has nothing
+				return false, errors.Join(err, ctx.Err())
+			}
+			read[at] = maps.Collect(folded.sums())
+		}
+		if read[at][position] != sum {
+			return false, nil
+		}
+	}
+	return len(p.Runs) > 0, nil
 }
 
 // savedPage returns an empty page for one that is missing, or cannot be read.

@@ -6,6 +6,8 @@ package newsroom
 import (
 	"context"
 	"crypto/sha256"
+	"iter"
+	"maps"
 	"slices"
 
 	"example.org/wick"
@@ -45,8 +47,8 @@ func (n *Newsroom) rescue(ctx context.Context, r Ref, later wick.SessionID) (res
 	if theirs.include(own) {
 		return false, ctx.Err()
 	}
-	// One that is frozen may yet be set apart, and this would then be left with the codename.
-	t := thawing{Queued: own.Queued, Apart: theirs.Apart || theirs.Stage == frozen, Void: theirs.Void}
+	// One that is voiding or frozen may yet be set apart, and this would then be left with the codename.
+	t := thawing{Queued: own.Queued, Apart: theirs.Apart || theirs.Voiding || theirs.Stage == frozen, Void: theirs.Void || theirs.Voiding}
 	if theirs.restrictedByEditors() {
 		t.Editors = theirs.Editors
 	}
@@ -98,10 +100,17 @@ func (n *Newsroom) addFolded(ctx context.Context, c *contents, after int) {
 	}
 }
 
-func (c *contents) add(p page) {
-	for position, r := range p.runs(0) {
-		for i, text := range r.Texts {
-			c.entries[position+i] = sha256.Sum256(text)
+func (c *contents) add(p page) { maps.Insert(c.entries, p.sums()) }
+
+// sums yields the position of each entry, and the sum of its text.
+func (p *page) sums() iter.Seq2[int, [sha256.Size]byte] {
+	return func(yield func(int, [sha256.Size]byte) bool) {
+		for position, r := range p.runs(0) {
+			for i, text := range r.Texts {
+				if !yield(position+i, sha256.Sum256(text)) {
+					return
+				}
+			}
 		}
 	}
 }

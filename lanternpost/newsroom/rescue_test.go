@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.org/wick"
-	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -17,7 +16,7 @@ import (
 
 // In each case the salvage undoes the deletion of the first session's records, and the later loses its copy of the document.
 func TestAnOnlyCopyIsKeptWhateverHasBecomeOfTheSessionThatCopiedIt(t *testing.T) {
-	for _, name := range []string{"void", "untidy", "frozen", "headless", "headless in line", "headless and void"} {
+	for _, name := range []string{"void", "untidy", "untidy and voiding", "frozen", "headless", "headless in line", "headless and void"} {
 		t.Run(name, func(t *testing.T) {
 			r := startSalvagedRoom(t)
 			first := r.tip(lanternpost.Secret{}, minStored)
@@ -31,8 +30,10 @@ func TestAnOnlyCopyIsKeptWhateverHasBecomeOfTheSessionThatCopiedIt(t *testing.T)
 			}
 			h := must.Get(r.savedHead(r.ctx, later))(t)
 			switch name {
-			case "untidy":
+			case "untidy", "untidy and voiding":
 				h.Tidy = first.session
+				h.Voiding = name != "untidy"
+				void = h.Voiding
 				r.unwatched = true // so that it tidies first
 			case "frozen":
 				h.Stage = frozen
@@ -120,8 +121,50 @@ func TestAScrapIsShownIfTheSessionThatCopiedItHasLostSomeOfIt(t *testing.T) {
 }
 
 func TestAScrapIsShownThoughTheSessionThatCopiedItHasFoldedItsStart(t *testing.T) {
-	if known.Bug(t, 697) {
-		return
-	}
 	startSalvagedRoom(t).scrapHasOnlyCopy(true)
+}
+
+// The stranger was returned to, has folded the scrap's positions, and has deleted a document where the scrap has one.
+func TestAScrapIsNotHiddenBehindAnotherSourcesConversation(t *testing.T) {
+	for _, table := range []string{documentTable, ledger.Log} {
+		t.Run(table, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			stranger := r.open(lanternpost.Secret{1}, false)
+			must.Get(stranger.Upload(r.ctx, "", "other", strings.NewReader("other")))(t)
+			id := lanternpost.Secret{1}.ID()
+			must.Succeed(t, stranger.WaitSent(r.ctx))
+			testnet.Eventually(t, "it is first", func() bool { return must.Get(r.Look(r.ctx, id))(t).Entries == 1 })
+			for range 4 {
+				must.Get(stranger.Send(r.ctx, "", []byte("other")))(t)
+			}
+			must.Succeed(t, stranger.WaitSent(r.ctx))
+			testnet.Eventually(t, "it is filed", func() bool { return must.Get(r.Look(r.ctx, id))(t).Entries == 5 })
+			_, later := r.returnedFrom(&tip{Conversation: stranger, secret: lanternpost.Secret{1}, session: stranger.Session().ID()}, false)
+			must.Succeed(t, r.DeleteDocument(r.ctx, id, 0))
+			testnet.Eventually(t, "it is folded", func() bool {
+				must.Get(r.fold(r.ctx, later))(t)
+				h := must.Get(r.savedHead(r.ctx, later))(t)
+				return h.folded() >= 6
+			})
+
+			c := r.tip(lanternpost.Secret{}, 0)
+			c.Close()
+			lost := records{itsState: nil}
+			for _, other := range append(tables, ledger.Head) {
+				for record, err := range r.node.Records(r.ctx, c.session, other) {
+					must.Succeed(t, err)
+					if other != table || record.Key == openKey {
+						lost[record.Key] = nil
+					}
+				}
+			}
+			r.putInLine(c.secret.ID())
+			r.damage = r.loseLog
+			r.salvage(map[wick.SessionID]records{c.session: lost})
+			r.awaitChecks()
+			if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage != live || h.Admits("bob") {
+				t.Errorf("the only copy is at stage %d: %+v", h.Stage, h.Summary)
+			}
+		})
+	}
 }

@@ -1,0 +1,15 @@
+# 698: a copy that a salvage's checks had kept could be left with a voided codename
+
+**How it showed.** A salvage left a later session that had yet to tidy, and was on its way to voiding the codename. It had lost a document, so [695](bug-695-other-ways-to-purge-an-only-copy.md) had the earlier session go live, hidden behind it.
+The later then left the codename. They shared no parts, so nothing set the earlier apart, and the codename led to it.
+
+**Cause.** `rescue` asked whether the later session had voided the codename, and not whether it was doing so.
+
+**Fix.** It asks both.
+
+**Test.** The case "untidy and voiding" of `TestAnOnlyCopyIsKeptWhateverHasBecomeOfTheSessionThatCopiedIt`, which fails without it.
+It was not shown on the real programs: there the later session had tidied before the voiding came, and the copy was set apart with or without this fix.
+
+**Cost.** None. By reading, a narrower limit is left: a voiding or a deletion that begins after the copy has gone live, and ends before the same checks set it apart, leaves it the codename.
+
+**Found by** a tester of the fix for 695, by reading, and then in a test.
