@@ -19,5 +19,6 @@ In an earlier run of that damage, all conversations were then deleted, and none 
 
 **Found by** the author of the fix for 651, by reading.
 
-**Attacked** by reading only, for a deletion that looks like packing. None was found: a tomb is deleted only after a read has found no records, and so at a later revision.
+**Attacked** by reading, for a deletion that looks like packing. None was found: a tomb is deleted only after a read has found no records, and so at a later revision.
+Two runs on the real programs deleted packed conversations and then put vaults back. Those of a stale vault's own range came back, as the salvage warns. Neither run was seen to leave a deleted session outside that range, so they do not test this fix.
 A second reader found the old case of the salvage's test wrong, since no deletion leaves no trace, and both new tests as strict. Six faults were planted in `Mend`, `departures` and the salvage's note of deletions, and each failed one of them.
