@@ -14,3 +14,5 @@ At an upgraded desk, `DELETE` with the old one's `?version=` answered 204, and d
 **Its limit**, by reading. With an owner of the earlier release the look and the act are two steps, so a deletion and a new beginning between them are not seen.
 
 **Found by** a tester of the fix for 605, by reading, and then on the real programs.
+
+**Attacked** on the real programs, at an upgraded desk with an owner of the earlier release. Marking, labelling, downloading, answering and deleting were served, both with a fresh version and with none.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** a tester of clients and connectors, by reading.
+
+**Attacked** on the real programs, with a reconnection that was killed halfway. A document then went twice: [725](bug-725-a-document-sent-twice-after-a-given-up-reconnection.md).

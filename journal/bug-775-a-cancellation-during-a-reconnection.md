@@ -10,7 +10,7 @@
 
 **Cost.** It waits for as long as the copying takes, in which a small document can arrive. The source is then told that it is too late.
 
-**Left,** by reading. A page that was drawn before a reconnection names a document by its old position, which another may have now.
-And what a reconnection had sent before it was given up is not counted when a cancellation says whether all had left.
-
 **Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 770.
+
+**Attacked** on the real programs, where the two cases that it had left both showed. A page from before a reconnection cancelled another document: [630](bug-630-an-old-page-cancelled-another-document.md).
+What a given-up reconnection has sent is not counted: [727](bug-727-cancelled-after-a-given-up-reconnection.md). Its lock was only read.

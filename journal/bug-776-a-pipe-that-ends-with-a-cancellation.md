@@ -11,3 +11,5 @@
 **Cost.** A round trip, or as long as the newsroom is away. `/quit` still leaves at once, and the word then goes when the conversation is next opened.
 
 **Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 770.
+
+**Attacked** on the real programs, with a cancellation 0 to 0.7 s after a small document, at a desk of this release and of the one before. None of the 16 pipes hung, or said a plain "Cancelled" of what had arrived.

@@ -11,3 +11,5 @@
 **Cost.** Such a request reads a page, which is audited. Past 100 later entries, it may leave too much unread. A script that gives no length still marks all, since nothing says what it saw. An earlier desk refuses the field with a 400.
 
 **Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 770.
+
+**Attacked** on the real programs, with lengths from -1 to 2^63-1, with none, with a label, and at an owner of the earlier release. It held.

@@ -13,3 +13,5 @@
 **What lost.** Refusing a void codename: the newsroom would have to remember it, and whoever forced it out of a source would learn that it had been used.
 
 **Found by** a tester of clients and connectors, on the real programs.
+
+**Attacked** on the real programs only with a deletion, where the new words were shown and are true.

@@ -11,3 +11,5 @@
 **Cost.** An editor who is signed in can have a desk hold eight times as much for such a request.
 
 **Found by** a tester of clients and connectors, on the real programs.
+
+**Attacked** on the real programs: 16 replies of 39,000 bytes, nearly all escaped, went twice through an upgraded desk to a cell of the earlier release. All 32 reached the source.

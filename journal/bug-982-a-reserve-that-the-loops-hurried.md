@@ -16,3 +16,5 @@ On the real programs, 980's case took 3 s at the median of 24, and 20 s at most.
 **What failed.** Spending all four made a flapping layer far worse: 23 s at the median for a short reply, against 5. Not starting the back-off again made this case's median 25 s.
 
 **Found by** a tester of the fix for 980, in the simulation.
+
+**Attacked** briefly, by reading the change alone. Nothing was found.

@@ -14,3 +14,5 @@ On the real programs, with 12 KB and an outage of 22 s, one reply of 16 took 64 
 **Cost.** None after a plain outage of the relays: 405's test passes on 2,000 seeds, in 12.3 s at most. If the gateways are back 10 s after the relays, one short reply in 100 takes 17 to 26 s, where it took 6. With no loops that is 14 to 203 s.
 
 **Found by** a tester of the fix for 981, in the simulation and then on the real programs.
+
+**Attacked** briefly, by reading the change alone. Nothing was found.

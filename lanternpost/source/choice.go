@@ -1,8 +1,12 @@
 package source
 
 import (
+	"cmp"
 	"context"
-	"strconv"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
 	"strings"
 
 	"example.org/wick/lanternpost"
@@ -10,44 +14,50 @@ import (
 
 const entryPrefix = "entry-"
 
-// Cancel stops the document of an [Item] that is Cancellable. It may give [lanternpost.ErrTooLate].
-// While a reconnection copies the documents it waits, and then stops the copy.
+// entryKey returns the Key of an entry's [Item]. A reconnection moves documents, and may seal them,
+// so theirs ends in a mark which stays the same.
+func entryKey(e lanternpost.Entry) string {
+	key := fmt.Sprint(entryPrefix, e.Position)
+	if e.Document != nil {
+		key += "-" + markOf(e.Document)
+	}
+	return key
+}
+
+func markOf(d *lanternpost.Document) string {
+	content := cmp.Or(d.Original, d.Hash)
+	sum := sha256.Sum256(append(content[:], d.Name...))
+	return hex.EncodeToString(sum[:8])
+}
+
+// Cancel stops the document of an [Item] that is Cancellable, or the copy that a reconnection has made of it since.
+// It waits while one is copying. It may give [lanternpost.ErrTooLate].
 func (c *Client) Cancel(ctx context.Context, key string) error {
-	o := c.unlocked()
-	if o == nil {
-		return ErrLocked
-	}
-	position, err := strconv.Atoi(strings.TrimPrefix(key, entryPrefix))
-	if err != nil {
-		return lanternpost.ErrTooLate
-	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx) // a browser may not wait so long
 	c.handing.Lock()
 	defer c.handing.Unlock()
-	next := c.unlocked()
-	switch {
-	case next == nil:
+	o := c.unlocked()
+	if o == nil {
 		return ErrLocked
-	case next.settings.Folder == o.settings.Folder:
-		return next.conversation.Cancel(ctx, position)
-	case position < 0 || position >= len(next.handed) || next.handed[position] == nil:
-		return lanternpost.ErrTooLate
 	}
-	return next.cancelCopy(ctx, next.handed[position])
-}
-
-// cancelCopy stops a document that an earlier session has handed over, which may have had it sealed.
-func (o *opened) cancelCopy(ctx context.Context, was *lanternpost.Document) error {
 	history, err := o.conversation.History(ctx)
 	if err != nil {
 		return err
 	}
-	for _, e := range history {
-		if unfinished(e) && e.Document.Name == was.Name && (e.Document.Hash == was.Hash || e.Document.Original == was.Hash) {
-			return o.conversation.Cancel(ctx, e.Position)
+	sendings := slices.DeleteFunc(history, func(e lanternpost.Entry) bool {
+		return e.Document == nil || !strings.HasSuffix(key, "-"+markOf(e.Document))
+	})
+	for _, meant := range []func(lanternpost.Entry) bool{
+		// Where it was, a return may have put the remains of its earlier sending.
+		func(e lanternpost.Entry) bool { return entryKey(e) == key && e.Document.Verdict != lanternpost.Damaged },
+		unfinished,
+		func(e lanternpost.Entry) bool { return e.Document.Cancelled },
+	} {
+		if i := slices.IndexFunc(sendings, meant); i >= 0 {
+			return o.conversation.Cancel(ctx, sendings[i].Position)
 		}
 	}
 	return lanternpost.ErrTooLate

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -389,5 +390,112 @@ func TestAVoidingElsewhereIsNotCalledALoss(t *testing.T) {
 	must.Succeed(t, c.Reconnect(ctx))
 	if state := must.Get(c.View(ctx))(t).Items[0].State; !strings.HasSuffix(state, "under your codename") {
 		t.Errorf("the source is told %q", state)
+	}
+}
+
+func TestAPageFromBeforeAReconnectionCancelsTheDocumentThatItShowed(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	dir := t.TempDir()
+	c := newPerson(t, r.Network, r.Address).enter(dir, Entrance{})
+	r.Stop(0)
+	must.Succeed(t, c.Send(ctx, "", "this never arrives, so the documents move up"))
+	for _, name := range []string{"wrong", "right"} {
+		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader("the same bytes")))(t)
+	}
+	key := must.Get(c.View(ctx))(t).Items[1].Key
+	failSession(t, c)
+	r.Restart(0)
+	stop := sync.OnceFunc(func() { r.Stop(0) })
+	must.Succeed(t, c.Reconnect(duringTheCopies(ctx, dir, 3, stop)))
+	for range 2 {
+		must.Succeed(t, c.Cancel(ctx, key))
+	}
+	for _, item := range must.Get(c.View(ctx))(t).Items {
+		if item.Cancelled != (item.Name == "wrong") {
+			t.Errorf("%s is shown as %q", item.Name, item.State)
+		}
+	}
+}
+
+// duringTheCopies returns a context that runs do whenever it is asked while the outboxes hold n copies.
+func duringTheCopies(ctx context.Context, dir string, n int, do func()) context.Context {
+	return watchedContext{ctx, func() {
+		if copies, _ := filepath.Glob(filepath.Join(dir, "*", "outbox", "*")); len(copies) == n {
+			do()
+		}
+	}}
+}
+
+// A reconnection that was given up may have sent it under a lower number.
+func TestADocumentThatArrivedUnderAnotherNumberIsNotHandedOverAgain(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	r.Stop(0)
+	for _, name := range []string{"wrong", "proof"} {
+		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader(name)))(t)
+	}
+	must.Succeed(t, c.current().conversation.Cancel(ctx, 0))
+	failSession(t, c)
+	r.Restart(0)
+	givenUp := p.enter(t.TempDir(), Entrance{Return: true})
+	must.Succeed(t, c.current().conversation.HandOver(ctx, givenUp.current().conversation))
+	must.Succeed(t, givenUp.current().conversation.WaitSent(ctx))
+	givenUp.Lock()
+	must.Succeed(t, c.Reconnect(ctx))
+	if got := p.sees(c); got != "proof" {
+		t.Errorf("the source sees %q", got)
+	}
+}
+
+func TestCancellingWhatAGivenUpReconnectionSentSaysThatItMayHaveArrived(t *testing.T) {
+	if known.Bug(t, 727) {
+		return
+	}
+	ctx := t.Context()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	p := newPerson(t, r.Network, r.Address)
+	dir := t.TempDir()
+	c := p.enter(dir, Entrance{})
+	r.Stop(0)
+	for i := range format.MaxUploads { // they keep their turns, so nothing of the next two leaves
+		must.Get(c.current().conversation.Upload(ctx, "", "other", strings.NewReader("other")))(t)
+		must.Succeed(t, c.current().conversation.Cancel(ctx, i))
+	}
+	for _, name := range []string{"wrong", "right"} {
+		must.Get(c.current().conversation.Upload(ctx, "", name, strings.NewReader(name)))(t)
+	}
+	failSession(t, c)
+	r.Restart(0)
+	outboxes := filepath.Join(dir, "*", "outbox", "*")
+	before := must.Get(filepath.Glob(outboxes))(t)
+	copies := map[string]bool{}
+	trying, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var mu sync.Mutex
+	c.Reconnect(watchedContext{trying, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		now, _ := filepath.Glob(outboxes)
+		for _, name := range now {
+			if !slices.Contains(before, name) {
+				copies[name] = true
+			}
+		}
+		if len(copies) == 2 {
+			testnet.Eventually(t, "the first to arrive", func() bool {
+				history, _ := r.Rooms[0].History(ctx, p.secret.ID())
+				return slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return e.Document.Verdict == lanternpost.Verified })
+			})
+			giveUp()
+		}
+	}})
+	must.Succeed(t, c.Cancel(ctx, must.Get(c.View(ctx))(t).Items[format.MaxUploads].Key))
+	if item := must.Get(c.View(ctx))(t).Items[format.MaxUploads]; !item.MayHaveArrived {
+		t.Errorf("%s is shown as %q", item.Name, item.State)
 	}
 }
