@@ -16,4 +16,6 @@ On the real programs, with chosen records blanked, each kind of scrap was hidden
 **Cost.** After a salvage with losses, each desk may read a segment or more of every conversation that was ever returned to, one at a time. That was not timed on a large line. The checks are tried again while the archive cannot be read.
 If only its record is back, a document that was deleted just after a return is listed again by name, and cannot be downloaded.
 
+**Attacked.** On the real programs, each kind of scrap was again shown, and only to `salvaged`. By reading, the earlier setting apart and an archive that is down gave nothing. A large line is still not timed.
+
 **Found by** a tester of the fix for 650, by reading. The scrap of documents was found by a tester of the fix for 695, by reading, and then shown on the real programs.

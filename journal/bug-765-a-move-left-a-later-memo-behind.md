@@ -12,4 +12,6 @@
 
 **The cost.** One more copy of each memo, in the last run.
 
+**Attacked.** On the real programs, one editor signed out between the runs, and another once the desk used the new bucket. The last run was then made again, with the old bucket put back as it had been. After a restore both were still signed out.
+
 **Found by** a tester of the operator's tools, by reading, as a doubt about a memo during a move. A second tester showed this case on the real programs.

@@ -10,4 +10,6 @@
 
 **The test** is `TestARetiredCellStaysSoAfterARevocation`. There is no cost.
 
+**Attacked.** The first case passed again on the real programs. A number that is used again was only read: a mistake takes both a register and a node's last report that are out of date.
+
 **Found by** a tester of the operator's tools, on the real programs.

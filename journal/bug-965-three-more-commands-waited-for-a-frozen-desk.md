@@ -10,4 +10,6 @@
 
 **The cost.** One request every six seconds. A desk that answers while its disk hangs still holds up a restore.
 
+**Attacked.** On the real programs, a purge gave up on a frozen desk after 60 s. A desk with no majority answered `/healthz` in 20 s, and so is not taken for a frozen one. But a purge there waited on: see [921](bug-921-a-purge-waited-for-a-majority-in-silence.md). A restore was only read.
+
 **Found by** the developer who fixed 960, by reading. A tester of that fix showed it on the real programs.

@@ -1,8 +1,11 @@
 package desk
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,5 +138,18 @@ func TestOnlyOperatorsAndAdministratorsPurge(t *testing.T) {
 		o.pass(time.Minute)
 		c.login(200, name, passphrase, o.code())
 		c.want(status, "POST", "/api/purge", purge)
+	}
+}
+
+func TestAPurgeSaysThatItsDeskHasNoMajority(t *testing.T) {
+	c := openCells(t, 1, 3)
+	c.Stop(1)
+	c.Stop(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
+	defer cancel()
+	operator := Operator{URL: c.urls[0], Key: Key{1}, Client: http.DefaultClient}
+	_, err := operator.Purge(ctx, Purge{Window: Window{Since: time.Now(), Until: time.Now().Add(time.Hour)}})
+	if !strings.Contains(fmt.Sprint(err), "cluster did not answer") {
+		t.Errorf("the purge gives %v", err)
 	}
 }

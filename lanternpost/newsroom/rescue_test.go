@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -167,4 +168,42 @@ func TestAScrapIsNotHiddenBehindAnotherSourcesConversation(t *testing.T) {
 			}
 		})
 	}
+}
+
+// leaveDuringTheChecks takes their first step by hand, in which a copy goes live. The later session then leaves the codename.
+func (r *salvagedRoom) leaveDuringTheChecks(leave func(id lanternpost.ID, later wick.SessionID)) {
+	t := r.t
+	first := r.tip(lanternpost.Secret{}, minStored)
+	id := first.secret.ID()
+	old, later := r.returnedFrom(first, true)
+	r.damage = r.loseLog
+	r.unwatched = true
+	r.salvage(map[wick.SessionID]records{first.session: old, later: {documentKey(0): nil}})
+	must.Succeed(t, r.purgeCopied(r.ctx, Ref{id, first.session}, later))
+	leave(id, later)
+	testnet.Eventually(t, "it has left the codename", func() bool { return must.Get(r.savedHead(r.ctx, later))(t).ID != id })
+	go r.Watch(r.ctx)
+	r.awaitChecks()
+	if kept := must.Get(r.savedHead(r.ctx, first.session))(t); kept.Stage != live || kept.ID == id {
+		t.Errorf("the only copy is at stage %d, and has the codename: %v", kept.Stage, kept.ID == id)
+	}
+}
+
+func TestARescuedCopyGivesUpACodenameThatIsVoidedDuringTheChecks(t *testing.T) {
+	r := startSalvagedRoom(t)
+	r.leaveDuringTheChecks(func(_ lanternpost.ID, later wick.SessionID) {
+		must.Get(callChoose.ask(r.ctx, r.Newsroom, later, format.Void))(t)
+	})
+}
+
+func TestARescuedCopyGivesUpACodenameWhoseConversationIsDeletedDuringTheChecks(t *testing.T) {
+	if known.Bug(t, 698) {
+		return
+	}
+	r := startSalvagedRoom(t)
+	r.leaveDuringTheChecks(func(id lanternpost.ID, later wick.SessionID) {
+		r.heldBefore.Store(0) // as it is once the cell has looked for others
+		must.Succeed(t, callDelete.to(r.ctx, r.Newsroom, about(r.ctx, id, deletion{}))(later))
+		must.Succeed(t, r.settle(r.ctx, later))
+	})
 }
