@@ -96,6 +96,7 @@ const (
 
 	bucketFile    = "bucket"     // while it is there, the bucket fails in the way that it names
 	returnFile    = "return"     // while it is there, sources keep dropping their folders and returning
+	greetFile     = "greet"      // an intake node writes to each session as soon as it learns of it
 	lastVisitFile = "last-visit" // no more visitors will be ordered
 	lateFile      = "late"       // the sources that begin late may do so
 	clockFile     = "clock"      // while it is there, the machine that it names has a wrong clock

@@ -92,7 +92,11 @@ func (c *serviceCmd) watchSessions(ctx context.Context) {
 			_, talking := l.chat()
 			c.mu.Lock()
 			defer c.mu.Unlock()
+			_, known := c.open[r.Session]
 			c.open[r.Session] = talking && l.State == wick.Open
+			if !known && c.open[r.Session] && c.clerk.told(greetFile) {
+				go c.call(ctx, r.Session)
+			}
 		}))
 	}
 }
@@ -129,16 +133,20 @@ func (c *serviceCmd) edit(ctx context.Context, list func() []wick.SessionID) {
 		if len(open) == 0 {
 			continue
 		}
-		id := open[mrand.IntN(len(open))]
-		request := "asked/" + rand.Text()
-		if _, err := c.node.Call(ctx, id, []byte(request)); err != nil {
-			log.Print("call: ", err)
-			continue
-		}
-		// An answer comes after the commit, so any node must now be able to read the request's note.
-		if b, err := c.node.Record(ctx, id, request); err == nil && b == nil {
-			c.clerk.write(line{Kind: torn, Session: id.String(), Text: "a call was answered, and its record is not there"})
-		}
+		c.call(ctx, open[mrand.IntN(len(open))])
+	}
+}
+
+// call has a session's owner write to it.
+func (c *serviceCmd) call(ctx context.Context, id wick.SessionID) {
+	request := "asked/" + rand.Text()
+	if _, err := c.node.Call(ctx, id, []byte(request)); err != nil {
+		log.Print("call: ", err)
+		return
+	}
+	// An answer comes after the commit, so any node must now be able to read the request's note.
+	if b, err := c.node.Record(ctx, id, request); err == nil && b == nil {
+		c.clerk.write(line{Kind: torn, Session: id.String(), Text: "a call was answered, and its record is not there"})
 	}
 }
 

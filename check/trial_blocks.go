@@ -139,11 +139,13 @@ var lateIntake = trial{name: "the intake comes back late", keyLifetime: time.Hou
 		w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: w.find("intake"), until: func() {
 			w.strike(ctx, blow{faultKind: faultKind{name: "outage", do: kill}, targets: layer, at: 5 * time.Second, lasts: 5 * time.Second})
 			sleep(ctx, time.Duration(45+dice.IntN(30))*time.Second)
+			w.order(greetFile, "") // a stall counts only from when something waits
 		}})
 		if err := w.mark.await(ctx); err != nil {
 			return err
 		}
 		w.watch(ctx, debt{Documents: true, Within: promptly}, watched)
+		w.withdraw(greetFile)
 	}
 	return nil
 }}

@@ -185,6 +185,7 @@ var cellStandsAlone = trial{name: "a cell stands alone", light: true, run: func(
 	}
 	death := blow{faultKind: faultKind{name: "kill", do: kill}, targets: slices.Concat(other, w.find("authority")[:2]), until: meanwhile}
 	parting := blow{faultKind: faultKind{name: "cut from the other cell", shared: true, do: cut(true, true)}, targets: other, others: w.nodesOf(0), until: func() {
+		go w.returnFor(ctx, 10*time.Second) // so that some wait in the wrong cell as it stops
 		w.strike(ctx, blow{faultKind: faultKind{name: "stop", do: stop}, targets: other, at: 20 * time.Second, until: meanwhile})
 	}}
 	for _, b := range []blow{death, parting} {

@@ -68,6 +68,10 @@ var badBits = trial{name: "bad bits", run: func(w *world, ctx context.Context, d
 			m.start()
 			sleep(ctx, 8*time.Second)
 			err = w.mark.await(ctx)
+			// This cannot wait until the end: a later round's damage to the log would be reported, and the whole disk replaced.
+			if round == 0 && !running && len(m.logged("this node's data is damaged")) == 0 {
+				w.write(line{Kind: untrue, Text: m.name + " started with 100 bad bits in its database, and has said nothing of it"})
+			}
 		}
 	})
 	if err != nil {
