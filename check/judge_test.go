@@ -119,6 +119,13 @@ func TestAWarningThatNoFaultExplainsIsAFinding(t *testing.T) {
 	}
 }
 
+func TestDamageExplainsAHandlersFailure(t *testing.T) {
+	said := []string{"a saved value does not decrypt, so this node's copy is damaged: see its log", "a part does not decrypt"}
+	if left := alarms[1].unexplained(said); len(left) != 1 || !strings.Contains(left[0], "part") {
+		t.Errorf("%q are left", left)
+	}
+}
+
 func TestAPanicThatWasContainedIsAFindingWhateverItSays(t *testing.T) {
 	const said = `level=WARN msg="a session's changes were not saved" why="it met a bug, which you should report: panic: context canceled"`
 	found := func(a alarm) bool { return strings.Contains(said, a.says) && len(a.unexplained([]string{said})) > 0 }

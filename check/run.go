@@ -363,7 +363,7 @@ const outages = `outcome is unknown|spool is full|context (canceled|deadline exc
 
 var alarms = []alarm{
 	{"a session's changes were not saved", outages},
-	{"the handler failed", outages},
+	{"the handler failed", outages + "|this node's copy is damaged"}, // which is itself a finding, unless bits were flipped
 	{"a session has failed, and its state is left", ""},
 	{"a saved chunk of a stream is missing", ""},
 	{"it gave back other bytes", ""},

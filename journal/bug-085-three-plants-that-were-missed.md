@@ -22,6 +22,10 @@ No limit and no seed has changed. Two trials ask more of the system by their loa
 
 **Cost.** None to the system. `cells-stranded` no longer shows that the check would see a loss of the view's move alone. That now costs a return 40 s, and TestAReturnLeavesACellThatGoesDown is meant for it.
 
-**Not attacked.**
+**Attacked** by a second reader. No limit, debt or finding was taken away, so each trial is at least as strict. Seeds 2010 and 2012 passed once more, with stalls of at most 7 and 24 s. The plants were not run again.
+By reading, a sound node fails the new finding only if all hundred bits fall where nothing reads them. The finding is not made on seed 5010, whose first bits are flipped under a running node.
+
+That seed failed, for an older fault of the check. A handler met a flipped bit, and the node warned that its copy was damaged and stopped, as it should. The check took the warning for one that no fault explains.
+Damage now explains it (`TestDamageExplainsAHandlersFailure`, which fails without that). The same words from a node whose bits were not flipped are still a finding.
 
 **Found by** a run of all the plants.

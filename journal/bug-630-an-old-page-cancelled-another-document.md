@@ -12,4 +12,7 @@ Both cases then cancelled the right one on the real programs, and so did one wit
 
 **Cost.** A cancellation reads the history. By reading: if the same file is on its way twice under one name, an old page may stop either sending.
 
+**Attacked** on the real programs, with keys from two reconnections before, cut and empty keys, a second press, one name for two files, and a file cancelled and sent again. Each stopped the right document, or none.
+The cost above is real: of two sendings of one file, an old page stopped the other. Sealing gave both one name, though the files had two. One sending of those bytes went on, as the source meant.
+
 **Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 775.

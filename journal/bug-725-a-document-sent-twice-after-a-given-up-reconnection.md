@@ -12,4 +12,6 @@ It came with the fix for [675](bug-675-a-second-sending-dropped.md).
 
 **Cost.** By reading: if the first sending lay in a gap of the session's history, and comes back with the next, the second is taken for it, as before 675.
 
+**Attacked** on the real programs. The first case left one copy, also with four cancelled documents before it. A second sending that had never left still arrived after a reconnection, sealed or not. The gap above was not tried.
+
 **Found by** a tester of the fix for 675, by reading, and then on the real programs.

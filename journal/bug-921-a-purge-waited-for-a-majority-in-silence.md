@@ -10,4 +10,6 @@
 
 **The cost.** A purge must be run again if that one write takes over 20 s. By reading, one whose cell loses its majority later can still wait for up to an hour.
 
+**Attacked** on the real programs, with nothing to delete. A purge waited out 6 s with no majority, gave up after 20 s of a longer loss, named another cell that was frozen, and worked afterwards. One that itself takes over 20 s was not tried.
+
 **Found by** a tester of the fix for 965, on the real programs.
