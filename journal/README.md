@@ -128,6 +128,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [fifth-look](fifth-look.md): the mends, read and run by someone who wrote none. `End` could wait for good, one bad bit in 3,000 killed a node, and three reproductions had stopped testing.
 - [sixth-look](sixth-look.md): the work after 2100203, read by someone who wrote none. Formats had changed with no new version; and a verdict on each test that was made gentler.
 - [seventh-look](seventh-look.md): testers on the real programs, and then on each fix. The records found few of their bugs; what the fixes cost.
+- [eighth-look](eighth-look.md): new testers, the promises again, and three mends that were worse than their bugs.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring
@@ -171,6 +172,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
 - [078](bug-078-a-clash-after-a-restore.md): the record's judge called a text never sent, which an editor had sent.
 - [079](bug-079-a-row-missing-from-a-shelf.md): a quiet session's blocks did not reach every shelf.
+- [085](bug-085-three-plants-that-were-missed.md): three plants were no longer caught.
 - [090](bug-090-slow-answers-read-as-none.md): nodes that answered slowly never started.
 - [091](bug-091-a-race-in-a-proxys-dial.md): a dial through a SOCKS proxy that was given up raced with itself.
 - [092](bug-092-a-screen-just-before-its-reconnection.md): the record's judge took a new session's screen for the old one's.
@@ -410,6 +412,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [585](bug-585-marks-that-could-be-counted.md): whoever had the codename could tell that a withheld history had replies.
 - [605](bug-605-an-upgraded-desk-deleted-another-conversation.md): during an upgrade, an old row deleted another conversation.
 - [615](bug-615-a-version-was-passed-over-during-an-upgrade.md): during an upgrade, a script's version was passed over.
+- [630](bug-630-an-old-page-cancelled-another-document.md): a page from before a reconnection cancelled another document.
 - [650](bug-650-a-frozen-session-had-the-only-copy.md): after a salvage, a frozen session was purged though it had the only copy.
 - [651](bug-651-a-vault-lost-between-two-splits.md): a salvage dropped the only copy of a packed session.
 - [660](bug-660-a-backup-of-a-disk-that-was-put-back.md): the backup of a disk that was put back destroyed a later one.
@@ -420,12 +423,15 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [695](bug-695-other-ways-to-purge-an-only-copy.md): a salvage's checks had five more ways to drop the only copy of what a return had copied.
 - [696](bug-696-an-only-copy-that-no-entry-names.md): a salvage dropped the only copy of a packed session that no shared entry named.
 - [697](bug-697-a-scrap-behind-a-fold.md): after a salvage, a scrap of messages stays unlisted though it has the only copy of some.
+- [698](bug-698-a-rescued-copy-kept-a-voided-codename.md): a copy that a salvage's checks had kept could be left with a voided codename.
 - [700](bug-700-a-status-that-travels-forgot-cuts.md): a node's status called bytes saved that had been cut off.
 - [701](bug-701-a-packed-record-with-no-slash.md): `WatchLarge` missed a packed record whose key had no slash.
 - [702](bug-702-a-large-watch-went-back.md): `WatchLarge` gave an earlier value after a later one.
 - [703](bug-703-voiding-sent-the-document.md): voiding said that documents were cancelled, and sent them.
 - [704](bug-704-green-during-a-voiding.md): the screen was green while a voiding was on its way.
 - [705](bug-705-a-new-cell-could-not-go-back.md): a cell that was added during an upgrade could not go back.
+- [725](bug-725-a-document-sent-twice-after-a-given-up-reconnection.md): a document went twice after a reconnection that was given up.
+- [727](bug-727-cancelled-after-a-given-up-reconnection.md): a document that a given-up reconnection had delivered is called "Cancelled".
 - [750](bug-750-not-saved-and-then-sent.md): what a source was told could not be saved was sent after all.
 - [760](bug-760-a-disk-put-back-unseen.md): a node that waited never looked at its disk again.
 - [761](bug-761-a-restore-beside-a-serving-cell.md): with one cell, a restore did not leave a serving cell alone.
@@ -447,6 +453,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [885](bug-885-a-terminal-left-raw.md): `chat | head` left the terminal raw.
 - [900](bug-900-two-relays-gave-two-paths.md): with two relays a layer, a source's replies took only two paths.
 - [920](bug-920-a-crowded-session-kept-a-service-from-going-back.md): a crowded session kept a service from going back.
+- [921](bug-921-a-purge-waited-for-a-majority-in-silence.md): a purge waited in silence on a desk with no majority.
 - [930](bug-930-a-dry-intake-and-sound-relays.md): a dry intake waits for a probe, if the relays were never at fault.
 - [940](bug-940-a-removed-node-blamed-its-handler.md): a node that had just been removed said that its handler had failed.
 - [950](bug-950-a-step-of-many-small-records.md): a lawful step of very many small records stopped its session.

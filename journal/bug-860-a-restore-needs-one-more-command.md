@@ -2,7 +2,7 @@
 
 Open, and no fix is possible that keeps [108](bug-108-whose-archive.md) mended.
 
-**How it showed.** The outside review's record restores as the manual of 2100203 says, and so never runs `take-over`. Its shapes `restore` and `cells-restore` then fail P13 (seeds 21017, 21019, 24007 and 24009), since `/healthz` stays red.
+**How it showed.** The outside review's record restores as the manual of 2100203 says, and so never runs `take-over`. Its shapes `restore` and `cells-restore` then fail P13 (seeds 21017, 21019, 24007, 24009, 34008 and 34010; also `lone-restore`), since `/healthz` stays red.
 What editors delete also stays in the bucket until then, against P56. Its keys are gone at once, as ever.
 
 **The cause** is 108's fix. A restored cluster deletes nothing from a bucket that another has used, until the operator says that the other is gone.
