@@ -13,6 +13,7 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/vault"
 )
 
 // A script is a store that makes the next of its writes before each read. A write is "key=value",
@@ -164,5 +165,43 @@ func TestALargeTableIsWatchedWhileItIsRead(t *testing.T) {
 	followLarge(t.Context(), h, "", func() error { return nil }, tell, func() { told["whole"] = told["z"] })
 	if told["a"] != "12" || told["z"] != "3" || told["whole"] != "3" {
 		t.Errorf("told %v", told)
+	}
+}
+
+// A reader may dwell on a record for as long as it likes.
+func TestRecordsAreAllReadHoweverOftenTheyArePackedMeanwhile(t *testing.T) {
+	var session vault.Session
+	var keys []store.Entry
+	for i := range 100 {
+		r := vault.Record{Key: fmt.Sprintf("log/%03d", i), Value: []byte{1}}
+		session.Records = append(session.Records, r)
+		keys = append(keys, store.Entry{Key: recordKey(session.ID, r.Key), Value: r.Value})
+	}
+	v := vault.Last(session.ID)
+	v.Add(session)
+	packed := []store.Entry{{Key: v.Key, Value: v.Changes()[0].Value}}
+	// Each letter says where they are at one read: under their keys, or in the vault. They stay where the last says.
+	for _, places := range []string{"k", "v", "kv", "vk", "kvk", "vkkv", "kvkkv", "kvkkvkkv"} {
+		reads := 0
+		page := pager(func(prefix, after string, limit int) (found []store.Entry, _ error) {
+			all := keys
+			if places[min(reads, len(places)-1)] == 'v' {
+				all = packed
+			}
+			reads++
+			for _, e := range all {
+				if strings.HasPrefix(e.Key, prefix) && e.Key > after && len(found) < limit {
+					found = append(found, e)
+				}
+			}
+			return found, nil
+		})
+		count := 0
+		for range page.anywhere(session.ID, "log/", "") {
+			count++
+		}
+		if count != len(keys) {
+			t.Errorf("%s: %d records were read", places, count)
+		}
 	}
 }

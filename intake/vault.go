@@ -50,8 +50,8 @@ func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Re
 	return func(yield func(Record, error) bool) {
 		after := after
 		// They may be packed or unpacked between any two reads. So the vault is asked after the keys, and
-		// if it has nothing, the keys are asked once more.
-		for round := range 2 {
+		// if it has nothing, the keys are asked again, until they have nothing more.
+		for round := 0; ; round++ {
 			found := 0
 			for r, err := range page.recordsAfter(id, prefix, after) {
 				if !yield(r, err) || err != nil {
@@ -61,7 +61,7 @@ func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Re
 				found++
 			}
 			oneRead := found > 0 && found < firstPage && strings.Contains(prefix, "/")
-			if oneRead || round > 0 {
+			if oneRead || round > 0 && found == 0 {
 				return
 			}
 			s, err := page.packed(id)

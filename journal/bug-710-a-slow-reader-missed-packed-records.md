@@ -1,0 +1,16 @@
+# 710: a slow reader could miss the last of a session's records, in silence
+
+**How it showed.** In a test, a session was unpacked as `Records` began, and packed again while its caller dwelt on a record. `Records` then ended with 8 of 100, and no error. It was not shown on the real programs.
+
+**Cause.** `anywhere` asked the keys, then the vault, then the keys, and did not ask the vault again.
+
+**Fix.** It goes on until the vault has the session, or the keys have nothing more on both sides of a look at the vault.
+
+**Test.** `TestRecordsAreAllReadHoweverOftenTheyArePackedMeanwhile`, which fails without it.
+
+**Cost.** Two more reads, only when a second reading of the keys finds something.
+
+**Not covered.** By reading, a reader can still be misled if the session moves between each of three reads that follow each other at once. That takes a node that is paused twice, at just those instants.
+To rule it out, both places would have to be read at one revision, and `wick.range/1` has none.
+
+**Found by** a tester of the core, by reading.
