@@ -19,6 +19,6 @@ A sealed file that is chosen again by hand has other bytes, and so is another do
 A new frame on the chat: an earlier desk would fail the session for it.
 
 **Attacked** on the real programs: four uploads across one and two reconnections, cancelled or voided, with and without history, and voided at 25% loss. Nothing of them was kept. A desk of the build before did as the cost says.
-Beside it were [775](bug-775-a-cancellation-during-a-reconnection.md) and [776](bug-776-a-pipe-that-ends-with-a-cancellation.md). By reading, a voiding does not wait for a withdrawal that has no turn yet; that was not seen.
+Beside it were [775](bug-775-a-cancellation-during-a-reconnection.md) and [776](bug-776-a-pipe-that-ends-with-a-cancellation.md). A voiding did not wait for a withdrawal that had no turn yet: [711](bug-711-a-voiding-outran-its-withdrawals.md).
 
 **Found by** a tester of clients and connectors, on the real programs.
