@@ -237,3 +237,23 @@ func TestCellsWithDifferentArchivesSaySo(t *testing.T) {
 		return errors.Is(rooms[2].probe(ctx), errNotShared)
 	})
 }
+
+func TestAnInterruptedDocumentCountsOnlyAsMuchAsArrived(t *testing.T) {
+	t.Parallel()
+	r := startLoneRoom(t)
+	id := lanternpost.Secret{}.ID()
+	source := r.open(lanternpost.Secret{}, false)
+	stream := must.Get(source.Session().OpenStream(r.ctx, wick.Bulk))(t)
+	must.Get(stream.Write(format.Encode(format.Offer{Name: "payroll", Size: 400 * minStored})))(t)
+	testnet.Eventually(t, "it is offered", func() bool { return must.Get(r.Look(r.ctx, id))(t).Entries == 1 })
+	source.Close()
+	back := r.open(lanternpost.Secret{}, true)
+	must.Get(back.Upload(r.ctx, "", "minutes", strings.NewReader("secret")))(t)
+	must.Succeed(t, back.WaitSent(r.ctx))
+	for _, when := range []string{"before", "after"} {
+		if h := must.Get(r.savedHead(r.ctx, back.Session().ID()))(t); h.Stored != 2*minStored {
+			t.Errorf("%s it is deleted, the head counts %d bytes", when, h.Stored)
+		}
+		must.Succeed(t, r.DeleteDocument(r.ctx, id, 0))
+	}
+}
