@@ -8,7 +8,7 @@
 
 **The test** is `TestAPurgeSaysThatItsDeskHasNoMajority`, which fails without it.
 
-**The cost.** A purge must be run again if that one write takes over 20 s. By reading, one whose cell loses its majority later can still wait for up to an hour.
+**The cost.** A purge must be run again if that one write takes over 20 s. One whose cell loses its majority later was [910](bug-910-a-purge-outwaited-a-lost-majority.md).
 
 **Attacked** on the real programs, with nothing to delete. A purge waited out 6 s with no majority, gave up after 20 s of a longer loss, named another cell that was frozen, and worked afterwards. One that itself takes over 20 s was not tried.
 

@@ -153,3 +153,31 @@ func TestAPurgeSaysThatItsDeskHasNoMajority(t *testing.T) {
 		t.Errorf("the purge gives %v", err)
 	}
 }
+
+// Its catalogue stands still, and the others may have taken any number of tips since.
+func TestADeskWithNoMajorityGivesNoSurvey(t *testing.T) {
+	c := openCells(t, 1, 3)
+	operator := Operator{URL: c.urls[0], Key: Key{1}, Client: http.DefaultClient}
+	window := Window{Since: time.Now(), Until: time.Now().Add(time.Hour)}
+	must.Get(operator.Survey(t.Context(), window))(t)
+	c.Stop(1)
+	c.Stop(2)
+	if rows, err := operator.Survey(t.Context(), window); err == nil {
+		t.Errorf("it gives %d rows", len(rows))
+	}
+}
+
+// The purge's first line is in the audit log by then.
+func TestAPurgeEndsIfItsCellLosesItsMajority(t *testing.T) {
+	c := openCells(t, 1, 3)
+	s := c.Begin()
+	testnet.Eventually(t, "its card", func() bool { return c.all[0].catalogue.Card(s.ID) != nil })
+	c.Stop(1)
+	c.Stop(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
+	defer cancel()
+	order := purgeOrder{Purge: Purge{Window: Window{Until: time.Now().Add(time.Hour)}}}
+	if _, err := c.all[0].purgeHere(ctx, order); err == nil || ctx.Err() != nil {
+		t.Errorf("the purge gives %v, and its caller's wait %v", err, ctx.Err())
+	}
+}
