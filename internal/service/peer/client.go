@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.org/wick/internal/base/porch"
@@ -221,7 +222,8 @@ func (r route) post(ctx context.Context, method string, body io.Reader) (io.Read
 	text, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorText))
 	code, _ := strconv.Atoi(resp.Header.Get(codeHeader))
 	if err == nil && code != 0 {
-		return nil, &Error{Code(code), string(text)}
+		// Whoever reads it may otherwise replace the caller's sound disk.
+		return nil, &Error{Code(code), strings.ReplaceAll(string(text), "this node's copy", "the copy at "+r.address)}
 	}
 	return nil, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(text))
 }

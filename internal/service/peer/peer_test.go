@@ -232,3 +232,17 @@ func TestAnAnswerThatIsArrivingIsNotAskedForElsewhere(t *testing.T) {
 	}
 	t.Error("it was fetched twice, each time")
 }
+
+// The caller logs it, and an operator would otherwise replace the sound disk.
+func TestAnotherNodesDamageIsNotCalledThisNodes(t *testing.T) {
+	const read Method[None, None] = "read/1"
+	mux := new(Mux)
+	read.Serve(mux, func(context.Context, None) (None, error) { return None{}, errors.New("this node's copy is damaged") })
+	for name, send := range ways(t, mux) {
+		_, err := read.Ask(t.Context(), send, None{})
+		here := name == "here"
+		if strings.Contains(err.Error(), "this node") != here || strings.Contains(err.Error(), "127.0.0.1:") == here {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
