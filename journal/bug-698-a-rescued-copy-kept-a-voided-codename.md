@@ -12,11 +12,18 @@ It was not shown on the real programs: there the later session had tidied before
 
 **Cost.** None.
 
-**Still open.** A deletion that begins after the copy has gone live, and ends before the same checks set it apart, leaves it the codename: `TestARescuedCopyGivesUpACodenameWhoseConversationIsDeletedDuringTheChecks` is marked.
-A voiding then does no harm if there is an archive, since both sessions have the conversation's key: `TestARescuedCopyGivesUpACodenameThatIsVoidedDuringTheChecks`. By reading, with no archive it does the same as a deletion.
+**A second way.** A deletion that began after the copy had gone live, and ended before the same checks set it apart, left it the codename. That could be minutes.
+`rescue` now sets the copy apart in its very next call, and takes the later session's parts from it in that step. It goes by the later session as it was before, so a deletion or a voiding in between changes nothing.
+`TestARescuedCopyGivesUpACodenameWhoseConversationIsDeletedDuringTheChecks` and `TestACopyIsSetApartWithNoneOfTheLaterSessionsParts` fail without it.
+Of several copies the earliest is now checked first, or one that had just been set apart could be taken for the latest: `TestTheEarliestOfSeveralCopiesIsCheckedFirst`. It costs a few reads for each copy that is kept.
 
-One fix was weighed, and not tried: to set every copy apart as it goes live. It would be listed while it still shared parts, and to delete it then would destroy the later session's documents. The step that thaws it would have to give those up too.
+**Still open.** The two calls are two commits. If the desk that makes them stops between them, and the conversation is deleted before any desk's checks have divided the parts, the copy keeps the codename:
+`TestACopyWhoseRescueIsCutShortGivesUpADeletedConversationsCodename` is marked. By reading, with no archive a voiding then does the same.
 
-**Attacked.** What is left was shown in a test, which takes the checks' first step by hand. On the real programs only a deletion before the salvage was tried, and the codename was then not listed.
+**What lost.** One step would close that, but `newsroom.thaw/1` would have to carry the names, and the protocol is frozen. The rest were weighed by reading.
+To set the copy apart first, and take the names second, turns the same crash into a loss: whoever deleted the copy would destroy the later session's documents.
+To refuse deletions and voidings until the checks are done would refuse them for as long as one session fails its check.
+
+**Attacked.** The second way and what is left were shown in tests, which take the checks' first step by hand. On the real programs only a deletion before the salvage was tried, and the codename was then not listed.
 
 **Found by** a tester of the fix for 695, by reading, and then in a test.

@@ -27,7 +27,6 @@ func (n *Newsroom) purgeCopied(ctx context.Context, r Ref, later wick.SessionID)
 }
 
 // rescue has a session go live again if it has the only copy of anything. It is held to the later one's restriction.
-// If that still has the codename, this stays hidden behind it until divideParts sets it apart.
 func (n *Newsroom) rescue(ctx context.Context, r Ref, later wick.SessionID) (rescued bool, err error) {
 	if salvaged, err := n.isSalvaged(ctx); !salvaged {
 		return false, err
@@ -52,7 +51,25 @@ func (n *Newsroom) rescue(ctx context.Context, r Ref, later wick.SessionID) (res
 	if theirs.restrictedByEditors() {
 		t.Editors = theirs.Editors
 	}
-	return true, unlessAbsent(callThaw.tell(ctx, n, r.Session, t))
+	names, err := n.namesOfParts(ctx, later, &theirs.head)
+	if err != nil {
+		return false, err
+	}
+	err = callThaw.tell(ctx, n, r.Session, t)
+	if err == nil && !t.Apart {
+		err = n.partFrom(ctx, r.Session, &theirs.head, names)
+	}
+	return true, unlessAbsent(err)
+}
+
+// partFrom sets a session apart that has gone live behind a later one, and takes that one's names from it. It goes by what
+// the later was before: if it has been deleted or voided since, divideParts would leave the codename to the earlier.
+func (n *Newsroom) partFrom(ctx context.Context, session wick.SessionID, later *head, names []string) error {
+	h, err := n.savedHead(ctx, session)
+	if err != nil || h.Stage != live || h.ID != later.ID || h.compare(*later) >= 0 {
+		return err
+	}
+	return callDisown.tell(ctx, n, session, disowning{Names: names, Apart: true})
 }
 
 // isSalvaged reports a salvage with losses whose checks are not yet done.

@@ -1,6 +1,7 @@
 package newsroom
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -171,7 +172,7 @@ func TestAScrapIsNotHiddenBehindAnotherSourcesConversation(t *testing.T) {
 }
 
 // leaveDuringTheChecks takes their first step by hand, in which a copy goes live. The later session then leaves the codename.
-func (r *salvagedRoom) leaveDuringTheChecks(leave func(id lanternpost.ID, later wick.SessionID)) {
+func (r *salvagedRoom) leaveDuringTheChecks(rescue func(*Newsroom, context.Context, Ref, wick.SessionID) error, leave func(id lanternpost.ID, later wick.SessionID)) {
 	t := r.t
 	first := r.tip(lanternpost.Secret{}, minStored)
 	id := first.secret.ID()
@@ -179,7 +180,7 @@ func (r *salvagedRoom) leaveDuringTheChecks(leave func(id lanternpost.ID, later 
 	r.damage = r.loseLog
 	r.unwatched = true
 	r.salvage(map[wick.SessionID]records{first.session: old, later: {documentKey(0): nil}})
-	must.Succeed(t, r.purgeCopied(r.ctx, Ref{id, first.session}, later))
+	must.Succeed(t, rescue(r.Newsroom, r.ctx, Ref{id, first.session}, later))
 	leave(id, later)
 	testnet.Eventually(t, "it has left the codename", func() bool { return must.Get(r.savedHead(r.ctx, later))(t).ID != id })
 	go r.Watch(r.ctx)
@@ -191,19 +192,63 @@ func (r *salvagedRoom) leaveDuringTheChecks(leave func(id lanternpost.ID, later 
 
 func TestARescuedCopyGivesUpACodenameThatIsVoidedDuringTheChecks(t *testing.T) {
 	r := startSalvagedRoom(t)
-	r.leaveDuringTheChecks(func(_ lanternpost.ID, later wick.SessionID) {
+	r.leaveDuringTheChecks((*Newsroom).purgeCopied, func(_ lanternpost.ID, later wick.SessionID) {
 		must.Get(callChoose.ask(r.ctx, r.Newsroom, later, format.Void))(t)
 	})
 }
 
 func TestARescuedCopyGivesUpACodenameWhoseConversationIsDeletedDuringTheChecks(t *testing.T) {
+	r := startSalvagedRoom(t)
+	r.leaveDuringTheChecks((*Newsroom).purgeCopied, r.deleteLater)
+}
+
+func TestACopyWhoseRescueIsCutShortGivesUpADeletedConversationsCodename(t *testing.T) {
 	if known.Bug(t, 698) {
 		return
 	}
 	r := startSalvagedRoom(t)
-	r.leaveDuringTheChecks(func(id lanternpost.ID, later wick.SessionID) {
-		r.heldBefore.Store(0) // as it is once the cell has looked for others
-		must.Succeed(t, callDelete.to(r.ctx, r.Newsroom, about(r.ctx, id, deletion{}))(later))
-		must.Succeed(t, r.settle(r.ctx, later))
-	})
+	onlyThaw := func(n *Newsroom, ctx context.Context, first Ref, _ wick.SessionID) error {
+		h := must.Get(n.savedHead(ctx, first.Session))(t)
+		return callThaw.tell(ctx, n, first.Session, thawing{Queued: h.Queued})
+	}
+	r.leaveDuringTheChecks(onlyThaw, r.deleteLater)
+}
+
+func (r *salvagedRoom) deleteLater(id lanternpost.ID, later wick.SessionID) {
+	r.heldBefore.Store(0) // as it is once the cell has looked for others
+	must.Succeed(r.t, callDelete.to(r.ctx, r.Newsroom, about(r.ctx, id, deletion{}))(later))
+	must.Succeed(r.t, r.settle(r.ctx, later))
+}
+
+// It is listed from then on, so an editor may delete it before the checks have divided any parts.
+func TestACopyIsSetApartWithNoneOfTheLaterSessionsParts(t *testing.T) {
+	r := startSalvagedRoom(t)
+	first := r.tip(lanternpost.Secret{}, minStored)
+	id := first.secret.ID()
+	old, later := r.returnedFrom(first, true)
+	r.damage = r.loseLog
+	r.unwatched = true
+	r.salvage(map[wick.SessionID]records{first.session: old, later: {old.pages()[0]: nil}})
+	must.Succeed(t, r.purgeCopied(r.ctx, Ref{id, first.session}, later))
+	kept := must.Get(r.savedHead(r.ctx, first.session))(t)
+	owner := must.Get(r.savedHead(r.ctx, later))(t)
+	shares := shareAny(must.Get(r.namesOfParts(r.ctx, first.session, &kept))(t), must.Get(r.namesOfParts(r.ctx, later, &owner))(t))
+	if kept.Stage != live || kept.ID == id || shares {
+		t.Errorf("the copy is at stage %d, shares parts: %v, and has the codename: %v", kept.Stage, shares, kept.ID == id)
+	}
+}
+
+// Each is to be held against the latest, and one that has been set apart would be taken for that.
+func TestTheEarliestOfSeveralCopiesIsCheckedFirst(t *testing.T) {
+	c := newCatalogue()
+	for returns := range 4 {
+		c.note(wick.SessionID{byte(9 - returns)}, &head{Stage: frozen, Summary: Summary{Returns: returns}})
+	}
+	var order []int32
+	for _, card := range c.overtaken() {
+		order = append(order, card.returns)
+	}
+	if !slices.Equal(order, []int32{0, 1, 2}) {
+		t.Errorf("they are checked in the order %v", order)
+	}
 }
