@@ -126,6 +126,22 @@ func TestDamageExplainsAHandlersFailure(t *testing.T) {
 	}
 }
 
+func TestFlippedBitsExcuseNothingThatANodeSaidBefore(t *testing.T) {
+	const said = `msg="the handler failed" why="a saved value does not decrypt, so this node's copy is damaged"` + "\n"
+	for before := range 2 {
+		m := &machine{w: new(world), name: "intake"}
+		m.w.Out = t.TempDir()
+		m.w.must(os.MkdirAll(filepath.Dir(m.logFile()), 0o700))
+		for more := range 3 {
+			m.w.must(os.WriteFile(m.logFile(), []byte(strings.Repeat(said, before+more)), 0o600))
+			if left := m.untrueDamage(); len(left) != before {
+				t.Errorf("it said so %d times before the harm and %d after, and %d are findings", before, more, len(left))
+			}
+			m.rot()
+		}
+	}
+}
+
 func TestAPanicThatWasContainedIsAFindingWhateverItSays(t *testing.T) {
 	const said = `level=WARN msg="a session's changes were not saved" why="it met a bug, which you should report: panic: context canceled"`
 	found := func(a alarm) bool { return strings.Contains(said, a.says) && len(a.unexplained([]string{said})) > 0 }

@@ -49,9 +49,11 @@ type machine struct {
 	disk    string    // where it is mounted, or empty
 	cell    wick.Cell // of an intake machine
 	spare   bool      // an intake machine that is not a member at present
-	rotten  bool      // bits of its disk have been flipped
 	knobs   *os.File
 	inside  chan func() // run on a thread in the namespace
+
+	rotten         bool     // bits of its disk have been flipped
+	saidWhileSound []string // what it had logged of damage by then
 
 	// busy is held by a fault that stops the program or touches the disk.
 	busy sync.Mutex

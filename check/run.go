@@ -363,7 +363,7 @@ const outages = `outcome is unknown|spool is full|context (canceled|deadline exc
 
 var alarms = []alarm{
 	{"a session's changes were not saved", outages},
-	{"the handler failed", outages + "|this node's copy is damaged"}, // which is itself a finding, unless bits were flipped
+	{"the handler failed", outages + "|does not decrypt, so this node's copy is damaged"}, // see untrueDamage
 	{"a session has failed, and its state is left", ""},
 	{"a saved chunk of a stream is missing", ""},
 	{"it gave back other bytes", ""},
@@ -383,8 +383,8 @@ func (w *world) readLogs() {
 	changes := 0
 	for _, m := range w.machines {
 		changes += len(m.logged("a session has new keys"))
-		if said := m.damageFound(); len(said) > 0 && !m.rotten {
-			w.write(line{Kind: untrue, Text: fmt.Sprintf("no bit of %s was flipped, and it says: %s", m.name, said[0])})
+		if said := m.untrueDamage(); len(said) > 0 {
+			w.write(line{Kind: untrue, Text: fmt.Sprintf("no bit of %s had been flipped, and it said: %s", m.name, said[0])})
 		}
 		for _, a := range alarms {
 			if said := a.unexplained(m.logged(a.says)); len(said) > 0 {

@@ -18,6 +18,20 @@ func (m *machine) damageFound() []string {
 	return slices.Concat(m.logged("this node's data is damaged"), m.logged("this node's copy is damaged"))
 }
 
+// rot is called before each harm to the node's files. It excuses nothing that the node said before the first.
+func (m *machine) rot() {
+	m.saidWhileSound = m.untrueDamage()
+	m.rotten = true
+}
+
+// untrueDamage returns what the node logged of damage before there was any. Each is a finding.
+func (m *machine) untrueDamage() []string {
+	if m.rotten {
+		return m.saidWhileSound
+	}
+	return m.damageFound()
+}
+
 // stopsUnderUploads asks nodes to stop while they take documents and overwrite their old files, and often again as they start.
 var stopsUnderUploads = trial{name: "stops under uploads", light: true, run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	nodes := w.find("intake")
@@ -48,7 +62,6 @@ var stopsUnderUploads = trial{name: "stops under uploads", light: true, run: fun
 // Most single bits fall where nothing reads them, so some rounds flip many.
 var badBits = trial{name: "bad bits", run: func(w *world, ctx context.Context, dice *rand.Rand) (err error) {
 	m := draw(dice, w.find("intake"))
-	m.rotten = true
 	sleep(ctx, 20*time.Second)
 	w.owe(everything, func() {
 		for round := 0; round < 10 && err == nil; round++ {
@@ -64,6 +77,7 @@ var badBits = trial{name: "bad bits", run: func(w *world, ctx context.Context, d
 			if !running {
 				m.stop(draw(dice, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}))
 			}
+			m.rot()
 			w.must(flipBits(filepath.Join(m.data(), files), bits))
 			m.start()
 			sleep(ctx, 8*time.Second)

@@ -66,9 +66,9 @@ var badSectors = trial{name: "unreadable sectors", run: func(w *world, ctx conte
 	sleep(ctx, 20*time.Second)
 	for _, files := range []string{"member/snap/db", "member/wal/*.wal", "shelf/*", "member/snap/db", "sketches"} {
 		m := draw(dice, w.find("intake"))
-		m.rotten = true
 		w.owe(everything, func() {
 			m.stop(draw(dice, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}))
+			m.rot()
 			w.loseASector(m, files, dice)
 			m.start()
 			m.ail()
