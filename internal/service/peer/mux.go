@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -77,7 +78,7 @@ func refuse(w http.ResponseWriter, err error) {
 	e := numbered(err)
 	w.Header().Set(codeHeader, strconv.Itoa(int(e.Code)))
 	w.WriteHeader(http.StatusConflict)
-	io.WriteString(w, e.Text)
+	io.WriteString(w, strings.ReplaceAll(e.Text, OwnDamage, othersDamage))
 }
 
 func serveStream(w http.ResponseWriter, req *http.Request, serve streamHandler) {
