@@ -22,3 +22,5 @@ Blurring cannot bring the tie back: a salvage finds only what was deleted in the
 **Attacked**, by reading. A head that is made from a spare is still blurred, since the note of its recovery stamps it. The earlier program's blurring gave 805.
 
 **Found by** the author of the fix for 240, by reading, and a tester of that fix, on the real programs, with chosen records blanked.
+
+**Attacked** again, on the real programs, with the first case. In two runs the new conversation kept its codename and its editor, across a restart and a return. With the fix taken out, the old one took the codename. Blurring takes a day, and was not run.

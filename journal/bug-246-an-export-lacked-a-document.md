@@ -14,3 +14,6 @@ The first fix added each document that either reading listed as verified, and so
 **Attacked**, by reading. Nothing was found. The test that it replaced wanted more than is promised; the new one fails on all that was wrong with the export, and reads the text too.
 
 **Found by** a tester, with the record.
+
+**Attacked** again, on the real programs. An export was held up at three points while two documents finished and a third was sent, and its text, list and files agreed each time.
+When a document that it listed was deleted meanwhile, or the source returned, its connection was cut, so that no part passed for the whole.

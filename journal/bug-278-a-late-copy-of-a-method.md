@@ -17,3 +17,6 @@ The write that saves a line deletes its place. A late copy then has no place, or
 **Its limit.** A line that reaches a cell for the first time after its conversation's deletion names it until the next sweep, like any other line.
 
 **Attacked**, on the real programs, for what it might have made worse: a cell with 1,501 lines was closed and retired, and its heir had each once. The late copy was attacked only by reading, and nothing was found.
+
+**Attacked** again, on the real programs, with an heir of three desks, one paused at a time under a closed cell's lines, and once during its retiring. All 698 changes had one line each.
+One pause lasted past a deletion and the sweep that redacted 132 lines, and none came back. But none did in the build before the fix either, so the late copy has still been seen only in the test.

@@ -22,3 +22,6 @@ In an earlier run of that damage, all conversations were then deleted, and none 
 **Attacked** by reading, for a deletion that looks like packing. None was found: a tomb is deleted only after a read has found no records, and so at a later revision.
 Two runs on the real programs deleted packed conversations and then put vaults back. Those of a stale vault's own range came back, as the salvage warns. Neither run was seen to leave a deleted session outside that range, so they do not test this fix.
 A second reader found the old case of the salvage's test wrong, since no deletion leaves no trace, and both new tests as strict. Six faults were planted in `Mend`, `departures` and the salvage's note of deletions, and each failed one of them.
+
+**Attacked** again, on the real programs, for a deleted session. Of 240 ended conversations 90 were deleted, and each shard's last vault was put back to before its first split.
+All 22 deleted ones that lay in a stale vault, outside its range, stayed deleted, and all 73 undeleted ones that had a copy were kept. With `departures` ignored, 10 of 10 came back. A slower run of that build brought none of 15 back, probably since the stale vaults had left the disk by then.

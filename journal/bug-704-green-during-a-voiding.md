@@ -14,3 +14,5 @@ It came with the fix for [703](bug-703-voiding-sent-the-document.md).
 
 **Attacked** on the real programs, with the desk paused for three seconds, once with nothing under way and twice during an upload. The screen was never green from a third of a second after the choice until the session ended.
 The judge is again word for word what it was before it was taught the excuse.
+
+**The seed again.** 21014 was run twice after the fix, and P26 held in both. The first broke P13 in its last minute, with requests that timed out, while the machine's disk stalled under other work, and an unrelated desk on it timed out too. With its files in memory, every promise held.

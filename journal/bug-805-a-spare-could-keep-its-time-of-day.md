@@ -12,3 +12,5 @@ So if that did the blurring, during an upgrade or after going back, the spool ke
 **Found by** a tester of the fix for 244, by reading.
 
 **Attacked** by reading alone. A step already waited for the node to start, so asking for the level adds no wait. Nothing was found.
+
+**Attacked** again, on the real programs, by losing every head and reading what the spares gave. Those saved at level 3 had only the day, from either program and after going back. Those saved after the finish had the time. No message was lost.

@@ -13,3 +13,5 @@
 **Attacked** by reading only. Nothing came of it.
 
 **Found by** a tester of the core, on the real programs.
+
+**Attacked** again, on the real programs, with the first case of the two cut links. All eight sources had their replies, with no gap over 3 s.

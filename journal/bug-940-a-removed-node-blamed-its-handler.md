@@ -13,3 +13,6 @@
 **Attacked,** by reading only. A read and the fix look at the same context, which never comes back, so no read can say that the store has stopped and leave its shard standing, and no shard is lost early.
 
 **Found by** a developer, with the check, while running the seed of [426](bug-426-two-of-three-wait-for-the-third.md) again.
+
+**Attacked** again, on the real programs. Of five nodes, two were stopped and four removed, while twelve sessions' handlers took slow steps that read. None blamed a handler, and 1,098 echoes came once and in order.
+Nor did any with the fix taken out, so that run shows only that it does no harm.

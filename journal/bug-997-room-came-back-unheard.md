@@ -11,3 +11,5 @@
 **Found by** a tester of the fix for 951, by reading.
 
 **Attacked** by reading only. Nothing was found.
+
+**Attacked** again, on the real programs. A handler waited for 4.95 MiB with room for 4.5, in a spool of 256 MiB that was then emptied. It wrote after 178 s, once the spool had shrunk. With the fix taken out it was not called again in 200 s, though the spool was empty by then.
