@@ -285,12 +285,15 @@ func TestANewCellTakesNoSessionUntilTheOthersKnowOfIt(t *testing.T) {
 	must.Get(s.Dial(sourceFor(s, 1)))(t) // from then on it stands alone
 }
 
+// The new cell has the newest level already, as an earlier build made it.
 func TestANewCellTakesNoSessionUntilTheOthersHaveFinishedTheirUpgrade(t *testing.T) {
 	t.Parallel()
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	level := s.Nodes[0].Level()
 	s.Nodes[0].FeignLevel(level - 1)
 	s.AddCell()
+	spool := must.Get(replica.Open(t.Context(), must.Get(spoolconfig.Of(s.Configs[1]))(t)))(t)
+	must.Succeed(t, spool.Close())
 	s.StartNodes([]int{1})
 	s.Net.Await(t, func(v *directory.View) bool { return len(v.Cells(s.Address)) == 2 })
 	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
@@ -305,16 +308,33 @@ func TestANewCellTakesNoSessionUntilTheOthersHaveFinishedTheirUpgrade(t *testing
 
 func TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 705) {
-		return
-	}
 	s := testservice.Start(t, testnet.Options{Authorities: 1}, intake.Config{})
 	earlier := s.Nodes[0].Level() - 1
 	s.Nodes[0].FeignLevel(earlier)
 	s.AddCell()
 	s.StartNodes([]int{1})
 	if level := s.Nodes[1].Level(); level != earlier {
-		t.Errorf("its spool is of level %d, which the earlier release refuses", level)
+		t.Fatalf("its spool is of level %d, which the earlier release refuses", level)
+	}
+	s.Start()
+	must.Get(s.Dial(sourceFor(s, 1)))(t)
+	if level := s.Nodes[1].Level(); level != earlier {
+		t.Errorf("once it serves, its spool is of level %d", level)
+	}
+}
+
+// The two start before the first cell has ever run, and so may hear only of each other.
+func TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T) {
+	t.Parallel()
+	s := testservice.New(t, testnet.Options{Authorities: 1, Cells: 3}, intake.Config{})
+	first := []int{1, 2}
+	s.StartNodes(first)
+	s.StartNodes([]int{0})
+	for _, i := range first {
+		testnet.Eventually(t, "the cell to take sessions", s.Nodes[i].IsIntroduced)
+		if level := s.Nodes[i].Level(); level != replica.SpoolFormat.Newest {
+			t.Errorf("cell %d is at level %d", s.Nodes[i].Cell(), level)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"example.org/wick/internal/service/cells"
 	"example.org/wick/internal/service/peer"
 	"example.org/wick/internal/service/store"
+	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/internal/service/store/vault"
 )
 
@@ -27,8 +28,6 @@ const (
 	registerEvery = 200 * time.Millisecond
 	// meetPatience is how long another cell has to answer, and how long a new cell's node takes to start without that.
 	meetPatience = 10 * time.Second
-	// comparingLevel is the spool's level from which every node serves levelMethod.
-	comparingLevel = 4
 )
 
 // registerFormat is the first byte of the register. A byte for each cell follows.
@@ -87,7 +86,7 @@ const levelMethod peer.Method[peer.None, int] = "wick.level/1"
 type introduction struct {
 	done    chan struct{} // closed once the cell may take sessions
 	overdue atomic.Bool   // that has taken a while, so newcomers are to go elsewhere
-	met     sync.Map      // the cells that have this one in their registers, and whose registers it has learnt
+	met     sync.Map      // the cells that have this one in their registers, and whose registers it has learnt; each with its level
 }
 
 func (in *introduction) isDone() bool {
@@ -104,6 +103,16 @@ func (in *introduction) isOverdue() bool { return in.overdue.Load() && !in.isDon
 func (in *introduction) hasMet(cell uint8) bool {
 	_, met := in.met.Load(cell)
 	return met
+}
+
+// level returns the lowest of the cells that have been met. A new cell starts at the oldest, and rises only
+// to this, so that it can go back with the rest while an upgrade is unfinished.
+func (in *introduction) level() int {
+	lowest := replica.SpoolFormat.Newest
+	for _, level := range in.met.Range {
+		lowest = min(lowest, level.(int))
+	}
+	return lowest
 }
 
 // changeRegister saves what change makes of the latest register, and has this node's list follow it.
@@ -152,7 +161,7 @@ func (n *Node) openRegister() error {
 		close(n.introduction.done)
 	}
 	meetMethod.Serve(&n.methods, n.answerMeeting)
-	levelMethod.Serve(&n.methods, func(context.Context, peer.None) (int, error) { return n.Level(), nil })
+	levelMethod.Serve(&n.methods, n.answerLevel)
 	cells.MethodForget.Serve(&n.methods, n.forget)
 	return nil
 }
@@ -196,31 +205,42 @@ func (n *Node) keepRegister() {
 // updateRegister writes down this node's list, and lets a new cell take sessions once it has met all the others.
 func (n *Node) updateRegister() {
 	own := n.cfg.Cell
-	update := func(r *register) {
-		r.note(n.neighbours.cells(), own)
-		others := 0
-		unmet := 0
-		for cell, standing := range r {
-			if cell != int(own) && standing != unheard {
-				others++
-			}
-			if cell != int(own) && standing == inService && !n.introduction.hasMet(uint8(cell)) {
-				unmet++
-			}
-		}
-		if others > 0 && (unmet == 0 || n.introduction.isDone()) {
-			r[own] = inService
-		}
-	}
 	r := n.neighbours.registered()
 	wanted := r
-	update(&wanted)
-	if wanted != r {
-		r, _ = n.changeRegister(n.ctx, update) // if that fails, it is tried again
+	wanted.note(n.neighbours.cells(), own)
+	ready := r[own] != inService && n.mayEnter(wanted)
+	if ready && !n.introduction.isDone() {
+		ready = n.store.ReachLevel(n.ctx, n.introduction.level()) == nil
 	}
-	if r[own] == inService && !n.introduction.isDone() {
+	if ready || wanted != r {
+		r, _ = n.changeRegister(n.ctx, func(r *register) { // if that fails, it is tried again
+			r.note(n.neighbours.cells(), own)
+			if ready && n.mayEnter(*r) {
+				r[own] = inService
+			}
+		})
+	}
+	if r[own] != inService || n.introduction.isDone() {
+		return
+	}
+	if n.store.ReachLevel(n.ctx, n.Level()) == nil { // another node may just have raised it
 		close(n.introduction.done)
 	}
+}
+
+// mayEnter reports whether this cell may be entered in its own register.
+func (n *Node) mayEnter(r register) bool {
+	others := 0
+	unmet := 0
+	for cell, standing := range r {
+		if cell != int(n.cfg.Cell) && standing != unheard {
+			others++
+		}
+		if cell != int(n.cfg.Cell) && standing == inService && !n.introduction.hasMet(uint8(cell)) {
+			unmet++
+		}
+	}
+	return others > 0 && (unmet == 0 || n.introduction.isDone())
 }
 
 // awaitIntroduction waits a while for a new cell to have met the others. It takes no hello until it has.
@@ -232,7 +252,7 @@ func (n *Node) awaitIntroduction() {
 		n.introduction.overdue.Store(true)
 		n.log.Warn("this cell is new, and takes no session until every other cell has answered it: " +
 			"start them, put them on the roster, or have one that is lost for good forgotten, with `wick cluster forget`. " +
-			"If an upgrade is under way, finish it, or make this cell again with the earlier release")
+			"A cell that runs an earlier release may not answer until it is upgraded")
 	}
 }
 
@@ -249,7 +269,8 @@ func (n *Node) attendHellos() {
 func (n *Node) meet(cell wick.Cell) error {
 	ctx, cancel := context.WithTimeout(n.ctx, meetPatience)
 	defer cancel()
-	if err := n.compareLevels(ctx, cell); err != nil {
+	level, err := n.compareLevels(ctx, cell)
+	if err != nil {
 		return err
 	}
 	ours := append([]byte{byte(n.cfg.Cell)}, encodeRegister(n.neighbours.registered())...)
@@ -264,21 +285,29 @@ func (n *Node) meet(cell wick.Cell) error {
 	if _, err := n.changeRegister(ctx, func(r *register) { r.learn(theirs, n.cfg.Cell) }); err != nil {
 		return err
 	}
-	n.introduction.met.Store(uint8(cell), nil)
+	n.introduction.met.Store(uint8(cell), level)
 	return nil
 }
 
-// compareLevels fails if this cell is new, and another's spool is of an earlier level. A new spool has the newest, so
-// this one's sessions could not be read by the other's nodes, nor by its own if the operator went back.
-func (n *Node) compareLevels(ctx context.Context, cell wick.Cell) error {
-	if n.introduction.isDone() || n.Level() < comparingLevel {
-		return nil
+// compareLevels returns another cell's level, if this one is new. It fails if the other is behind, since its nodes might
+// not be able to read this one's sessions. That takes a spool that did not start at the oldest level.
+func (n *Node) compareLevels(ctx context.Context, cell wick.Cell) (theirs int, err error) {
+	if n.introduction.isDone() {
+		return 0, nil
 	}
-	theirs, err := levelMethod.Ask(ctx, n.toCell(cell), peer.None{})
+	theirs, err = levelMethod.Ask(ctx, n.toCell(cell), peer.None{})
 	if err == nil && theirs < n.Level() {
 		err = fmt.Errorf("cell %d has yet to finish its upgrade", cell)
 	}
-	return err
+	return theirs, err
+}
+
+// answerLevel holds no other cell back for a new one, whose own level says nothing yet of the service's.
+func (n *Node) answerLevel(context.Context, peer.None) (int, error) {
+	if !n.introduction.isDone() {
+		return replica.SpoolFormat.Newest, nil
+	}
+	return n.Level(), nil
 }
 
 func (n *Node) answerMeeting(ctx context.Context, request []byte) ([]byte, error) {

@@ -13,11 +13,32 @@ The earlier program then could not read that cell's conversations from the other
 
 **What was considered.** Starting the cell at the others' level would spare the wait, but it has its spool before it is on the roster, and so before it can ask them.
 
-**Its limits.** The waiting cell's own spool, which has no conversation, still cannot go back, and an earlier release cannot restore that cell from a backup. A new cell with the number 0 meets nobody first, and is as before.
-Both are open. `TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers` and `TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade` show them, and are expected to fail.
-A cure would start every new spool at the oldest level, and have it raise itself once it has met the others. That changes how every cluster is founded, and was not tried.
+**Its limits** were that the waiting cell's own spool could not go back, though the status said so, and that a new cell with the number 0 did not wait. See below.
 
 **Found by** a tester of the fix for 183, by reading, and then on the real programs.
 
 **Attacked** on the real programs. The waiting cell took no source, and its desk served the other's conversation. The manual's way back failed as it was written:
-with the new cell stopped first, `install.sh` gave up on a cluster that was not whole, and the emptied desk would not start without `founders`. It now gives steps that were run, and worked.
+with the new cell stopped first, `install.sh` gave up on a cluster that was not whole, and the emptied desk would not start without `founders`. It was given steps that worked, which are no longer needed.
+
+## The cell's own spool
+
+**Fix.** A new cell's spool starts at the oldest level. Once the cell has met every other, and before it takes a session, it rises to the lowest of theirs. So during an upgrade it stays with the rest, and no longer waits for the finish.
+A cell that is itself still new answers with the newest level, or two that were started together would keep each other low. One that an earlier build made at the newest level waits as before.
+The status no longer offers a way back once any cell's level rules that out.
+
+By reading, that also closes a way round the fix for [615](bug-615-a-version-was-passed-over-during-an-upgrade.md): the waiting cell's desk went by its own level, and so left a version for an owner to check that knew none.
+
+**Tests.** `TestACellThatIsAddedDuringAnUpgradeHasTheLevelOfTheOthers` and `TestStatusOffersAWayBackOnlyIfEveryCellHasOne` fail without the fix.
+`TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay` and `TestANewSpoolRisesPastAMemberThatHasNeverServedButNotPastOneThatIsBehind` hold the rise.
+The first fix's test now opens the new spool at the newest level beforehand, and asks what it did.
+
+**Cost.** One more write for each new cell. For a moment the status may show that cell as behind. A new cell that has yet to get a view says nothing of upgrades.
+If a node of an earlier build is the one that completes the meeting, the cell stays low until `finish-upgrade` is run, and the status says to.
+
+## What is left
+
+A new cell with the number 0 starts at the newest level, and takes sessions at once. `TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade` is marked for that.
+The manual gives new cells the numbers from 1, and the status now says that such a cell cannot go back. Two cures were weighed by reading, and not built:
+
+- **Start it low too.** A service's first cell has nobody to ask, so it would have to rise by itself. But its spool is then just like that of an empty cell which the earlier release made, and which must not. To tell them apart takes a new field.
+- **Have it ask whichever cells work, and wait if one is behind.** A node of the earlier release refuses that call just as one does that is starting. So either the first half of every upgrade is missed, or the first cell waits for the others, as they wait for it.

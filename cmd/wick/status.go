@@ -28,7 +28,9 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	states := s.inspectAll(ctx)
-	defer upgradeOf(states).print(w)
+	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
+		defer upgradeOf(states).print(w)
+	}
 	if len(states) == 1 {
 		return states[0].printAlone(w)
 	}

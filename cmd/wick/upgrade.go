@@ -52,6 +52,7 @@ func (c *clusterFinishUpgrade) Run(ctx context.Context) error {
 // An upgrade is how far a service's nodes have got, in levels of the spool.
 type upgrade struct {
 	lowest   int // of the cells' spools
+	highest  int
 	allKnow  int
 	someKnow int
 	absent   []string // the nodes or cells that could not say
@@ -76,6 +77,7 @@ func upgradeOf(states []cellStatus) (u upgrade) {
 	}
 	if len(known) > 0 {
 		u.lowest = slices.Min(levels)
+		u.highest = slices.Max(levels)
 		u.allKnow = slices.Min(known)
 		u.someKnow = slices.Max(known)
 	}
@@ -85,6 +87,10 @@ func upgradeOf(states []cellStatus) (u upgrade) {
 // print says what is left to do, if anything.
 func (u upgrade) print(w io.Writer) {
 	switch {
+	case u.allKnow < u.highest:
+		fmt.Fprintln(w, "An upgrade is under way, and a cell already has the new formats, so that it cannot go back. Go on with the nodes that still run an earlier release.")
+	case u.lowest < u.highest && u.allKnow == u.someKnow:
+		fmt.Fprintln(w, "Some cells have the new formats and cannot go back, and others have the old. If that lasts, run `wick cluster finish-upgrade`.")
 	case u.allKnow < u.someKnow:
 		fmt.Fprintln(w, "An upgrade is under way: some nodes still run an earlier release. Go on with them one at a time, or go back.")
 	case u.lowest < u.allKnow && len(u.absent) == 0:
