@@ -334,14 +334,16 @@ func (n *Node) forget(ctx context.Context, cell uint8) (peer.None, error) {
 	return peer.None{}, err
 }
 
-// Recall tells a restored cluster of cells that its backup may be too old to know of. Each that it has never heard of counts as
-// down, until it answers, or is retired or forgotten. Afterwards [Node.Cells] has all that any node of the cluster has recalled.
+// Recall tells a restored cluster of cells that its backup may be too old to know of. Each counts as down, until it answers, or is retired
+// or forgotten once more: a later cell may have had the number of one that was. Afterwards [Node.Cells] has all that any node of the cluster has recalled.
 func (n *Node) Recall(ctx context.Context, cells ...wick.Cell) error {
-	var recalled register
-	for _, cell := range cells {
-		recalled[cell] = inService
-	}
-	_, err := n.changeRegister(ctx, func(r *register) { r.learn(recalled, n.cfg.Cell) })
+	_, err := n.changeRegister(ctx, func(r *register) {
+		for _, cell := range cells {
+			if cell != n.cfg.Cell {
+				r[cell] = inService
+			}
+		}
+	})
 	return err
 }
 

@@ -244,9 +244,6 @@ func TestARestoredCellHoldsBackItsConversationsForOneThatOnlyTheArchiveKnows(t *
 
 func TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, 213) {
-		return
-	}
 	r := rig.StartWithRoster(t, newsroom.Config{Archive: newsroom.Folder(t.TempDir()), Watched: true})
 	r.Forget(1)
 	_, restore := tipAndBackUp(t, r, 0)
@@ -260,4 +257,25 @@ func TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone(t *testing.
 	if _, err := r.Rooms[0].Look(testservice.Context(t), away.ID); errors.Is(err, newsroom.ErrNotFound) {
 		t.Error("an editor is told that there is no such conversation")
 	}
+}
+
+// A forgotten cell keeps its tenancy, and so cannot be told from a later one.
+func TestARestoredCellServesOnceALostOneIsForgottenAgain(t *testing.T) {
+	t.Parallel()
+	folder := newsroom.Folder(t.TempDir())
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: folder, Watched: true})
+	r.Forget(1)
+	sources, restore := tipAndBackUp(t, r, 1)
+	tenancy := must.Get(folder.Get(t.Context(), "mark-0", 0))(t)
+	must.Succeed(t, folder.Put(t.Context(), "mark-1", 0, tenancy))
+	restore()
+	testnet.Eventually(t, "it to be recalled, and the checks to end", func() bool {
+		waiting, err := r.Rooms[0].MemosWait(t.Context())
+		return err == nil && !waiting && r.Rooms[0].Cells().Several()
+	})
+	r.Forget(1)
+	testnet.Eventually(t, "the conversation to be shown", func() bool {
+		_, err := r.Rooms[0].Look(testservice.Context(t), sources[0].ID)
+		return err == nil
+	})
 }

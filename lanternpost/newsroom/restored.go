@@ -155,7 +155,11 @@ func (n *Newsroom) amongNow(ctx context.Context, ids []lanternpost.ID) ([]lanter
 
 // recallCells has a restored cluster learn of the cells that its archive has served. Its backup may be older than one that is
 // now off the roster. Until then no codename is called unknown, unless the archive has no mark, and so may be gone for good.
+// It succeeds only once, since a second time would undo an operator's forgetting.
 func (n *Newsroom) recallCells(ctx context.Context) error {
+	if n.recalled.Load() {
+		return nil
+	}
 	restored, err := n.MemosWait(ctx)
 	var cells []wick.Cell
 	if restored {
@@ -172,6 +176,9 @@ func (n *Newsroom) recallCells(ctx context.Context) error {
 	}
 	if err == nil || errors.Is(err, ErrOtherArchive) {
 		n.cellsInDoubt.Store(false)
+	}
+	if err == nil {
+		n.recalled.Store(true)
 	}
 	return err
 }
