@@ -48,12 +48,21 @@ A cell that was forgotten keeps its tenancy. So a restored cell whose backup has
 
 **What is left.** If the archive is lost too, or there is none, it learns of the other only once it has met a third cell, and by reading may answer in the moment before.
 With no third, its disks and its views are exactly those of a service that never had the other cell. `TestARestoredCellKnowsOfALaterOneThatIsOffTheRoster` is marked for that.
-That shows only that no rule can tell from what is kept today. To have the authorities remember cells, or to ask the operator at each restore, was not tried.
+That shows only that no rule can tell from what is kept today. To have the authorities remember cells takes a new form of views, and so of the link.
+To ask the operator at each restore would hold back every newsroom that has no archive, though it has only ever had one cell, for a word that can be as wrong as the roster. Neither was built.
 
 **Attacked,** on the real programs. With one desk and with three, and with a bucket that took 1.5 s over each request, the return waited and the editor got a 503. Putting the cell back ended that, and so did `forget`.
 But the restored conversations did not wait for the recalled cell: [790](bug-790-a-recalled-cell-was-not-waited-for.md).
-And a later cell is not recalled if the backup has its number as retired or forgotten. Its codename was called unknown, with `/healthz` green (one run): `TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone`, marked.
-That can be fixed, and was not. A forgotten cell keeps its tenancy, so to recall every tenant would hold back all conversations after each later restore or salvage, until it was forgotten again.
-To spare that, the backup would have to say which tenancy was forgotten.
+And a later cell is not recalled if the backup has its number as retired or forgotten. Its codename was called unknown, with `/healthz` green (one run): see below.
+
+## A later cell with an earlier one's number
+
+**Mend.** A restored cell recalls every tenant that the archive does not have as retired, whatever its register says. A node does so only once, or it would undo an operator's forgetting.
+`TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone` failed without that. `TestARestoredCellServesOnceALostOneIsForgottenAgain` holds the way out.
+
+**Cost.** A forgotten cell keeps its tenancy. So after each later restore or salvage it counts as down, and the earlier conversations are held back, until it is forgotten again. The status names it. Their tips are saved meanwhile.
+So does a cell that retired without leaving word in the archive, as one does that was restored and never took over. A desk that starts before the restore's checks have ended recalls them anew.
+
+**Not taken.** To have the backup say which tenancy was forgotten would spare that, and takes a new key in the spool. To mark a forgotten cell's tenancy as retired would let a new cell delete its documents with no `take-over`.
 
 **Found by** the outside review of 2100203, where it looked at the project's own admissions and the line.

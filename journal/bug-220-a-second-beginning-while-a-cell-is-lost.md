@@ -26,6 +26,9 @@ Nothing is lost, both sources are told the truth, and it takes someone who holds
 `TestABeginningWhileACellIsLostKeepsTheCodenameOfOneThatWasDeletedUnheard` leaves just what the marked test does, and wants the other answer.
 Only the source's program can know the difference, if it was told of the deletion. A word for that in its hello was not tried.
 
+**Nothing is left to try within today's formats.** The two tests leave the same backup, archive and other cell, and want opposite answers. So any rule that reads only what is kept today fails one of them, and today's spares the conversation that is in use.
+Each way to keep more changes a format: A takes a field in a conversation's head, and so a level of the spool; B a new kind of memo; and the source's word a version of the tip line, which no program of today would send.
+
 **Test.** `TestASecondBeginningWhileACellIsLostTakesNoCodename`, marked.
 
 **Found by** a tester of the fix for 234, on the real programs.

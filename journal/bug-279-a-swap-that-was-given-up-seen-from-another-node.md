@@ -37,6 +37,9 @@ So it would have mended the test and left the known issue, at a cost to every de
 To mend the rest, the editor's client would have to take the second step, with the announcement saved in every cell. That is another API, which a script of today would not use, and it was not built.
 No promise says that a request with no answer is not served later.
 
+**Nothing is left to try within today's formats.** The request that waits in a paused desk's socket has touched nothing that another desk can see, so no change to the store reaches it.
+It can only be refused for what it carries: a deadline, or a ticket that a later read makes void. Today's clients send neither, and must still be served.
+
 **What holds.** The fix for [176](bug-176-a-change-that-was-given-up-at-another-desk.md) makes a late change harmless, and not known. A swap has that already, since it names a version, and no account's entry is ever deleted.
 A late removal does outrank a setting-up that did not know of it. That is meant: it can only shut out.
 

@@ -11,7 +11,9 @@ At an upgraded desk, `DELETE` with the old one's `?version=` answered 204, and d
 
 **Cost.** One more read for each such request, until the upgrade is finished.
 
-**Its limit**, by reading. With an owner of the earlier release the look and the act are two steps, so a deletion and a new beginning between them are not seen.
+**Its limit**, by reading, was that the look and the act each found the conversation by its ID. With an owner of the earlier release, a deletion and a new beginning between them were not seen.
+Now the very session that an act is about to go to is looked at first, and a session never carries another conversation. `TestDuringAnUpgradeAnActDoesNotFollowItsIDToAnotherConversation` fails without that.
+It costs one more read for each step of such a request, until the upgrade is finished.
 
 **Found by** a tester of the fix for 605, by reading, and then on the real programs.
 

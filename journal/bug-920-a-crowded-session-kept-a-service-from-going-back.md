@@ -21,4 +21,7 @@ Version 4 is still read, and the next save replaces it.
 **Attacked.** On the real programs, a session with 128 streams and a cut went to d3680e4e and back, at each end, and stayed open. By reading, that program read version 4 and passes `c` over, so a session that it takes over while crowded forgets its cuts there, as with 28f773c.
 A second reader finds the new test stricter than the old, which asked for the very version that was the bug.
 
+**What that leaves** needs no test. The earlier program may call refused bytes saved, which is [157](bug-157-refused-bytes-counted-as-saved.md) itself, and going back brings its bugs back with it: a cut that it has dropped is not known again afterwards.
+So does a choice with no memo. No change to this program reaches either. The new cell's wait ends as the upgrade goes on, and the manual and its log say so.
+
 **Found by** a tester of the fix for 157, on the real programs.

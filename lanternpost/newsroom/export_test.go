@@ -3,8 +3,18 @@ package newsroom
 import (
 	"context"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 )
+
+// ReachDuringAnUpgrade is reach, as it is while the spool has no versions.
+func (n *Newsroom) ReachDuringAnUpgrade(ctx context.Context, id lanternpost.ID, try func(wick.SessionID) error) error {
+	_, err := n.reachBy(ctx, id, n.locate, n.ifShown(ctx, id, func() int { return versionLevel - 1 }, try))
+	return err
+}
+
+// ErrAbsent is an owner's answer for a conversation that has been deleted.
+var ErrAbsent = errAbsent
 
 // CheckShownDuringAnUpgrade is CheckShown, as it is while the spool has no versions.
 func (n *Newsroom) CheckShownDuringAnUpgrade(ctx context.Context, id lanternpost.ID) error {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/lanternpost"
 )
 
@@ -92,6 +93,24 @@ func (n *Newsroom) checkShown(ctx context.Context, id lanternpost.ID, level int)
 		return ErrChanged
 	}
 	return err
+}
+
+// ifShown makes an attempt only on a session of the conversation that was shown, for an owner that may know no versions.
+// A session never carries another conversation, so that can be asked first.
+func (n *Newsroom) ifShown(ctx context.Context, id lanternpost.ID, level func() int, try attempt) attempt {
+	if shownIn(ctx) == (Version{}) || level() >= versionLevel {
+		return try
+	}
+	return func(session wick.SessionID) error {
+		seen, err := callLook.ask(ctx, n, session, about(Shown(ctx, Version{}), id, none{}))
+		switch {
+		case err != nil:
+			return err
+		case shownIn(ctx).isOfAnother(&seen.Head.Summary):
+			return ErrChanged
+		}
+		return try(session)
+	}
 }
 
 func shownIn(ctx context.Context) Version {
