@@ -59,6 +59,7 @@ And a later cell is not recalled if the backup has its number as retired or forg
 
 **Mend.** A restored cell recalls every tenant that the archive does not have as retired, whatever its register says. A node does so only once, or it would undo an operator's forgetting.
 `TestARestoredCellLearnsOfALaterOneWithTheNumberOfOneThatWasGone` failed without that. `TestARestoredCellServesOnceALostOneIsForgottenAgain` holds the way out.
+On the real programs, the first case then had the return wait and the editor get a 503, until the cell was put back (one run).
 
 **Cost.** A forgotten cell keeps its tenancy. So after each later restore or salvage it counts as down, and the earlier conversations are held back, until it is forgotten again. The status names it. Their tips are saved meanwhile.
 So does a cell that retired without leaving word in the archive, as one does that was restored and never took over. A desk that starts before the restore's checks have ended recalls them anew.

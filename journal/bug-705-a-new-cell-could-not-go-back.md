@@ -32,6 +32,8 @@ By reading, that also closes a way round the fix for [615](bug-615-a-version-was
 `TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay` and `TestANewSpoolRisesPastAMemberThatHasNeverServedButNotPastOneThatIsBehind` hold the rise.
 The first fix's test now opens the new spool at the newest level beforehand, and asks what it did.
 
+On the real programs, a cell was added during an upgrade from 28f773c, and took three conversations. Both cells went back with `install.sh`, went on with those, came forward, and finished. A cell of three desks that was added then rose to level 4 (one run).
+
 **Cost.** One more write for each new cell. For a moment the status may show that cell as behind. A new cell that has yet to get a view says nothing of upgrades.
 If a node of an earlier build is the one that completes the meeting, the cell stays low until `finish-upgrade` is run, and the status says to.
 
