@@ -10,6 +10,8 @@
 
 **Cost.** None. A damaged node of an earlier build still sends the old words.
 
-**Not attacked.**
+On the real programs, records were spoilt under one running desk of three. Each of the others called the damage its own 12 times before the fix, and never after it. Seed 5010 then passed, though no request of that run met the damage.
+
+**Not attacked** by anyone else.
 
 **Found by** the second reader of [086](bug-086-damage-was-excused-before-there-was-any.md), with the check, on the real programs.
