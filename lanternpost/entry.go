@@ -88,7 +88,7 @@ type Document struct {
 	Saved   int64
 	Verdict Verdict
 	// Cancelled says that its source stopped it. At the source, MayHaveArrived then says that its
-	// last bytes had already left, in this session or an earlier one, so the newsroom may have all of it.
+	// last bytes may already have left, in this session or another, so the newsroom may have all of it.
 	Cancelled      bool `json:",omitempty"`
 	MayHaveArrived bool `json:",omitempty"`
 	// Deleted says that the newsroom no longer has its bytes, name, size or hash.

@@ -453,9 +453,7 @@ func TestADocumentThatArrivedUnderAnotherNumberIsNotHandedOverAgain(t *testing.T
 }
 
 func TestCancellingWhatAGivenUpReconnectionSentSaysThatItMayHaveArrived(t *testing.T) {
-	if known.Bug(t, 727) {
-		return
-	}
+	t.Parallel()
 	ctx := t.Context()
 	r := rig.Start(t, 1, 0, newsroom.Config{})
 	p := newPerson(t, r.Network, r.Address)
@@ -497,5 +495,44 @@ func TestCancellingWhatAGivenUpReconnectionSentSaysThatItMayHaveArrived(t *testi
 	must.Succeed(t, c.Cancel(ctx, must.Get(c.View(ctx))(t).Items[format.MaxUploads].Key))
 	if item := must.Get(c.View(ctx))(t).Items[format.MaxUploads]; !item.MayHaveArrived {
 		t.Errorf("%s is shown as %q", item.Name, item.State)
+	}
+}
+
+// With no history, nothing shows the next session what the newsroom has.
+func TestCancellingADocumentDeletesWhatAGivenUpReconnectionSentOfIt(t *testing.T) {
+	t.Parallel()
+	for name, beforeReconnecting := range map[string]bool{"before": true, "after": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+			p := newPerson(t, r.Network, r.Address)
+			c := p.enter(t.TempDir(), Entrance{NoHistory: true})
+			r.Stop(0)
+			for i := range format.MaxUploads { // they keep their turns, so nothing of the next leaves
+				must.Get(c.current().conversation.Upload(ctx, "", "other", strings.NewReader("other")))(t)
+				must.Succeed(t, c.current().conversation.Cancel(ctx, i))
+			}
+			key := entryKey(must.Get(c.current().conversation.Upload(ctx, "", "payroll", bytes.NewReader(make([]byte, 30<<20))))(t))
+			failSession(t, c)
+			r.Restart(0)
+			atTheNewsroom := func() bool {
+				history, err := r.Rooms[0].History(ctx, p.secret.ID())
+				return err == nil && slices.ContainsFunc(history, func(e lanternpost.Entry) bool { return e.Document != nil && e.Document.Name == "payroll" })
+			}
+			givenUp := p.enter(t.TempDir(), Entrance{Return: true})
+			must.Succeed(t, c.current().conversation.HandOver(ctx, givenUp.current().conversation))
+			testnet.Eventually(t, "its offer to arrive", atTheNewsroom)
+			givenUp.Lock()
+			if beforeReconnecting {
+				must.Succeed(t, c.Cancel(ctx, key))
+			}
+			must.Succeed(t, c.Reconnect(ctx))
+			if !beforeReconnecting {
+				must.Succeed(t, c.Cancel(ctx, key))
+			}
+			must.Succeed(t, c.current().conversation.WaitSent(ctx))
+			testnet.Eventually(t, "it to be deleted", func() bool { return !atTheNewsroom() })
+		})
 	}
 }

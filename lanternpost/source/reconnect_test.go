@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -169,5 +170,54 @@ func TestAViewThatAReconnectionOvertakesHasTheWholeConversation(t *testing.T) {
 	must.Succeed(t, c.Reconnect(ctx))
 	if v := must.Get(c.glanceFrom(ctx, begun, 0))(t); len(v.Items) != 1 || v.Connection.Over {
 		t.Errorf("it has %d items, and says %q", len(v.Items), v.Connection.Title)
+	}
+}
+
+// Each session that was cut off has left its remains in the history. Then the newsroom loses all of them.
+func TestADocumentThatWasCutOffBeforeIsLeftBehindOnce(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	must.Get(c.current().conversation.Upload(ctx, "", "payroll", bytes.NewReader(make([]byte, 30<<20))))(t)
+	testnet.Eventually(t, "its offer to arrive", func() bool {
+		history, _ := r.Rooms[0].History(ctx, p.secret.ID())
+		return len(history) > 0
+	})
+	failSession(t, c)
+	must.Succeed(t, c.Reconnect(ctx))
+	testnet.Eventually(t, "the deletion", func() bool { return r.Rooms[0].Delete(ctx, p.secret.ID()) == nil })
+	testnet.Eventually(t, "the session's end", func() bool { return c.current().conversation.Session().Err() != nil })
+	must.Succeed(t, c.Reconnect(ctx))
+	if got := p.offered(c); got != "" {
+		t.Errorf("while it is on its way, the source is offered %q", got)
+	}
+}
+
+func TestOnlyALaterSendingStandsForOneThatFailed(t *testing.T) {
+	sending := func(name string, verdict lanternpost.Verdict) lanternpost.Entry {
+		e := lanternpost.Entry{Kind: lanternpost.Upload, Document: &lanternpost.Document{Name: name, Verdict: verdict}, Delivery: wick.DeliveryFailed}
+		if verdict == lanternpost.Verified {
+			e.Delivery = wick.DeliverySaved
+		}
+		return e
+	}
+	cut := sending("a", lanternpost.Damaged)
+	whole := sending("a", lanternpost.Verified)
+	waiting := sending("a", lanternpost.Unfinished)
+	for name, c := range map[string]struct {
+		history []lanternpost.Entry
+		left    int
+	}{
+		"it arrived later":      {[]lanternpost.Entry{cut, cut, whole}, 0},
+		"it never arrived":      {[]lanternpost.Entry{cut, cut, waiting}, 1},
+		"it arrived earlier":    {[]lanternpost.Entry{whole, cut}, 1},
+		"another arrived":       {[]lanternpost.Entry{cut, sending("b", lanternpost.Verified)}, 1},
+		"two were on their way": {[]lanternpost.Entry{waiting, waiting}, 2},
+	} {
+		if left := len(leftBehind(nil, c.history)); left != c.left {
+			t.Errorf("%s: %d are left behind", name, left)
+		}
 	}
 }
