@@ -47,7 +47,11 @@ The head of a withheld history now keeps the IDs of up to eight sessions for goo
 
 **Attacked.** By reading, with a head made from its spare, an earlier desk and an earlier source: nothing. But the settled marks could be counted, on the real programs: [585](bug-585-marks-that-could-be-counted.md). No restore was run.
 
-**What is left** is a session that has been pushed out so: `TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked. To mend that, the newsroom would
+**A session that has been pushed out** needs no mark if the device has a later reply, of a session that has one. Replies are seen saved in order, so if the history begins at that reply or after it, none before it comes again.
+`TestAReplyBeforeOneOfAMarkedSessionIsNotTakenForAnotherOfItsDay` fails without that. Replies on the list of the lost are in no order, and are judged as before. No format changed, and no real restore was run.
+
+**What is left** is a device that has no such reply, because the later sessions were another's: `TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked.
+All that it is told is then the same as in the last case of `TestAReplyShowsOnceAcrossARestore`, where the reply does come again, so no rule of the source's can pass both. To mend that, the newsroom would
 have to keep every session that a conversation has had, or name each reply on the wire. By reading, a ninth session may show a reply twice if its time of day was blurred in between.
 
 **Found by,** for the cases across a restore, a tester of the fix for 216, by reading, and then on the real programs.

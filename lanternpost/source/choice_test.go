@@ -211,7 +211,38 @@ func TestAReplyOfASettledSessionIsNotTakenForAnotherOfItsDay(t *testing.T) {
 	}
 }
 
-// The same, but so many later sessions have had replies that the first has no mark.
+// The same, but the first session has no mark any more. One of a later session shows that the history begins after its reply.
+func TestAReplyBeforeOneOfAMarkedSessionIsNotTakenForAnotherOfItsDay(t *testing.T) {
+	named := func(text string, session wick.SessionID) []lanternpost.Entry {
+		return record{[]lanternpost.Entry{replyAt(text, 2)}, lanternpost.Tally{Era: 1, Session: session}}.named().entries
+	}
+	marked := wick.SessionID{2}
+	told := wick.SessionID{3}
+	yes := named("yes", wick.SessionID{1})
+	other := named("other", marked)
+	settled := format.SettledMark(marked, told)
+	for name, c := range map[string]struct {
+		settings
+		mark     uint64
+		repeated bool
+	}{
+		"the later is settled":       {settings{Earlier: slices.Concat(yes, other)}, settled, false},
+		"the history begins with it": {settings{Earlier: slices.Concat(yes, other)}, format.Mark(marked, -1), false},
+		"it begins sooner":           {settings{Earlier: slices.Concat(yes, other)}, format.Mark(marked, -2), true},
+		"an earlier one is settled":  {settings{Earlier: slices.Concat(other, yes)}, settled, true},
+		"a restore had lost it":      {settings{Lost: yes, Earlier: other}, settled, true},
+	} {
+		again := []lanternpost.Entry{blurred(replyAt("yes", 3600)), blurred(replyAt("other", 3600))}
+		next := record{again, lanternpost.Tally{Era: 2, Session: told, Heard: [8]uint64{c.mark}}}
+		c.dropRepeats(record{tally: lanternpost.Tally{Era: 1, Session: marked}}, next, true)
+		kept := slices.ContainsFunc(slices.Concat(c.Lost, c.Earlier), func(e lanternpost.Entry) bool { return e.ID == yes[0].ID })
+		if kept == c.repeated {
+			t.Errorf("%s: kept is %v", name, kept)
+		}
+	}
+}
+
+// The same, but all the sessions that have marks were another device's.
 func TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring(t *testing.T) {
 	if known.Bug(t, 216) {
 		return

@@ -87,15 +87,16 @@ func (m matching) unmatched(again []lanternpost.Entry) (fresh []lanternpost.Entr
 	return fresh
 }
 
-// repeats matches the replies of a withheld history with r's, which must be named.
-func (r record) repeats(next record) matching {
+// repeats matches the replies of a withheld history with r's, which must be named. They are in order, but for so many at the start.
+func (r record) repeats(next record, unordered int) matching {
 	had := replies(r.entries)
 	again := replies(next.entries)
 	m := matching{}
 	firsts := marked(had, next.tally, len(again))
 	var timed []lanternpost.Entry
 	restored := map[string]bool{}
-	for _, old := range had {
+	passed := beforeTheHistory(had, firsts)
+	for at, old := range had {
 		a, named := arrivalOf(old)
 		first, known := firsts[a.session]
 		switch i := a.place - first; {
@@ -103,7 +104,7 @@ func (r record) repeats(next record) matching {
 			m[i] = old.ID
 		case named && !known && a.place < 0:
 			timed = append(timed, old)
-			restored[old.ID] = a.era != next.tally.Era
+			restored[old.ID] = a.era != next.tally.Era && (at < unordered || at >= passed)
 		}
 	}
 	m.add(timed, again, func(old, e lanternpost.Entry) bool {
@@ -116,6 +117,18 @@ func (r record) repeats(next record) matching {
 		return guessRepeats(had, again)
 	}
 	return m
+}
+
+// beforeTheHistory returns how many of some replies are followed by one that a history begins at or after. The newsroom
+// has seen those saved, though it may have no mark left for their sessions.
+func beforeTheHistory(had []lanternpost.Entry, firsts map[wick.SessionID]int) int {
+	for at, e := range slices.Backward(had) {
+		a, _ := arrivalOf(e)
+		if first, known := firsts[a.session]; known && a.place <= first {
+			return at
+		}
+	}
+	return 0
 }
 
 // marked returns, for each session of some replies that has a mark, the place at which a history of so many begins.
@@ -196,7 +209,7 @@ func (s *settings) dropRepeats(last, next record, withheld bool) []lanternpost.E
 	had := record{slices.Concat(s.Lost, s.Earlier, last.entries), last.tally}
 	m := matching{}
 	if withheld {
-		m = had.repeats(next)
+		m = had.repeats(next, len(replies(s.Lost)))
 	} else {
 		oldestLast := replies(had.entries)
 		slices.Reverse(oldestLast) // a backup has the earlier of two

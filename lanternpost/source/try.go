@@ -79,7 +79,7 @@ func (r record) with(earlier []lanternpost.Entry, tries []try) record {
 	for _, t := range tries {
 		again := t.named().entries
 		had := record{slices.Concat(earlier, r.entries), r.tally}
-		r = record{slices.Concat(r.entries, had.repeats(t.record).unmatched(again)), t.tally}
+		r = record{slices.Concat(r.entries, had.repeats(t.record, 0).unmatched(again)), t.tally}
 	}
 	return r
 }
