@@ -8,9 +8,15 @@
 
 **Test.** `TestAnIDIsTakenEvenByATextWithTheSameChecksum`, which fails without the fix.
 
-**Cost.** A retry reads one page. An entry that has gone to the archive is still compared by its checksum, since a reply must not wait for the archive.
-A program that uses an old ID again by mistake is then not told, once in 2^32 times. A longer checksum would have changed the format of every conversation's head.
+**Cost.** A retry reads one page.
 
-**Attacked** by reading, and the first case was run again on the real programs. What is left is open, and `TestAnIDInTheArchiveIsTakenEvenByATextWithTheSameChecksum` shows it. To close it, a retry would have to wait for the archive, or every mark be longer; neither was tried.
+**Attacked** by reading, and the first case was run again on the real programs. An entry that had gone to the archive was still compared by its checksum.
+
+**Second fix.** The owner has a job read that segment, and meanwhile gives the refusal on which every node asks again. It keeps the hashes of the segment's texts for a minute and a half, in memory. No format changed.
+`TestAnIDInTheArchiveIsTakenEvenByATextWithTheSameChecksum` fails without that. Such a retry takes one read of the archive, and up to 5 s for each segment if that hangs. A new message never waits.
+
+**Still open** if the archive does not give the segment: `TestAnIDIsTakenByATextWithTheSameChecksumWhileTheArchiveIsDown`, marked. The checksum is then all that there is, and a true retry has the same.
+To refuse both would stop chat while the archive is down, since a script sends nothing more until its retry is answered, and for good if the segment is lost.
+`TestARetryOfWhatIsFoldedIsAnsweredWhileTheArchiveIsDown` holds that side. Only a longer checksum would close it, which changes the format of every conversation's head.
 
 **Found by** a tester of clients and connectors, on the real programs.

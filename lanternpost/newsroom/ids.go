@@ -7,11 +7,13 @@ package newsroom
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/ledger"
@@ -25,6 +27,8 @@ const (
 	markSize = idSize + sumSize + 4
 	// marksPerRecord is a multiple of maxRecent.
 	marksPerRecord = 4096
+	// sumsLast is how long a node remembers what the archive said of a segment. It is enough for a batch whose every message is in another.
+	sumsLast = MaxBatch*fetchTimeout + 10*time.Second
 )
 
 func markOf(m Message, position int) []byte {
@@ -65,15 +69,57 @@ func (s *step) findMessage(m Message) (position int, err error) {
 	return -1, nil
 }
 
-// confirmMessage compares m's text with that at a position, if the spool has it: two texts may have one checksum.
+// confirmMessage compares m's text with that at a position: two texts may have one checksum. If that cannot be read, the checksum must do.
 func (s *step) confirmMessage(m Message, position int) (int, error) {
-	p, _ := s.pageAfter(position) // without it, the checksum must do
-	for at, r := range p.runs(position) {
-		if at == position && r.ID == m.ID && !bytes.Equal(r.Texts[0], m.Text) {
-			return -1, ErrIDTaken
+	p, _ := s.pageAfter(position)
+	sums := sumsOf(p)
+	if position < s.folded() {
+		var read bool
+		sums, read = s.foldedSums(position)
+		if !read {
+			return -1, errMoved // so the caller asks again
 		}
 	}
+	if sum, known := sums[position]; known && sum != sha256.Sum256(m.Text) {
+		return -1, ErrIDTaken
+	}
 	return position, nil
+}
+
+// textSums has the hashes of some messages' texts, by position.
+type textSums map[int][sha256.Size]byte
+
+func sumsOf(p page) textSums {
+	sums := textSums{}
+	for position, r := range p.runs(0) {
+		if r.ID != "" {
+			sums[position] = sha256.Sum256(r.Texts[0])
+		}
+	}
+	return sums
+}
+
+// foldedSums returns those of the segment that has a position, or none if the archive did not give it.
+// A step cannot wait for the archive. So unless that has just been asked, it only has a job do so.
+func (s *step) foldedSums(position int) (sums textSums, read bool) {
+	index := slices.IndexFunc(s.Segments, func(seg segment) bool { return seg.End > position })
+	part := Part{s.Key.Name(), segmentNumber(index, s.Segments[index])}
+	n := s.n
+	if found, ok := n.segmentSums.Load(part); ok {
+		return found.(textSums), true
+	}
+	key := s.sealOf(index).Key
+	fetch := func(ctx context.Context) error {
+		var p page
+		if plain, err := n.fetch(ctx, part.Name, key, part.Number); err == nil {
+			p, _ = decodePage(plain) // it was sealed, and so is whole
+		}
+		n.segmentSums.Store(part, sumsOf(p))
+		time.AfterFunc(sumsLast, func() { n.segmentSums.Delete(part) })
+		return nil
+	}
+	s.tx.OnSaved(func() { n.start(job{segment: part}, n.fetching, fetch) })
+	return nil, false
 }
 
 // markMessage lets findMessage find a message that is about to be filed.

@@ -30,6 +30,7 @@ type job struct {
 	stage   stage
 	voiding bool          // a codename may be voided just as the stage's other job ends
 	hail    int64         // and a hail answered just as the job that sent it does
+	segment Part          // or it reads this, for a retry
 	mover   *wick.Session // each time a node takes a session over is another value
 }
 
