@@ -20,7 +20,16 @@ A reply from a page takes one more round trip, with no write.
 
 **Tried, and undone:** refusing a `PATCH` or a `DELETE` with no version. That broke every script there is, the outside review's record among them, against the rule that the API only gains.
 
-**Still open** for a script that gives none: `TestADeletionThatNamesNoVersionSparesTheOneInUse`, marked. Its request is byte for byte that of a script which means the new conversation, so a desk can only serve both or refuse both.
+**A request that waits.** One that names no version, and comes while the restored cell holds the old conversation back, waited until the other cell was up, and then deleted the new one. A script that retries after each 503 is nearly always waiting so.
+A desk of that cell now holds such a request to the conversation that it lists, and answers 409 if the ID changes hands meanwhile. The deletion of a document goes the same way, at the cost of a round trip.
+`TestADeletionThatWaitsForARestoredConversationSparesTheOneInUse` fails without that. Nothing is remembered, so a script that did mean the new one is served when it asks again.
+
+**Considered, and not built:** to refuse such a request only where the ID has been reused, and the caller cannot have seen the new conversation. No desk knows either.
+A deletion leaves nothing behind, on purpose, so the new conversation is like a first one. And nothing records who was shown what: the audit log has no IDs for a list, and a token is good at every desk.
+A desk could remember what it has itself shown, until it restarts. But it would then refuse a sound script that reads at one desk and deletes at another, as the outside review's record does, and still miss one that read the old row elsewhere.
+To do better, every list would have to be written to the cluster, or desks ask each other, which is a new format or a new protocol.
+
+**Still open** for a script that gives none, and asks once the ID has changed hands, or at a desk of another cell: `TestADeletionThatNamesNoVersionSparesTheOneInUse`, marked. Its request is byte for byte that of a script which means the new conversation, so a desk can only serve both or refuse both.
 
 **Attacked**, on the real programs. Three desks went forward, back and forward again, and finished, under five sources of the earlier build and some 1,400 changes that named no version. Nothing was lost or wrong.
 Each program restored the other's backup of level 3, and the earlier refused one of level 4 plainly. With two cells it gave [605](bug-605-an-upgraded-desk-deleted-another-conversation.md) and [705](bug-705-a-new-cell-could-not-go-back.md).

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -475,6 +476,43 @@ func TestADeletionOfWhatARestoredCellListedSparesTheOneInUse(t *testing.T) {
 	if _, err := r.Rooms[0].Look(ctx, old.ID); err != nil {
 		t.Errorf("the one in use gives %v", err)
 	}
+}
+
+// An askingContext runs a function when a request is first put to a conversation's owner, which is told whose it is.
+type askingContext struct {
+	context.Context
+	once func()
+}
+
+func (c askingContext) Value(key any) any {
+	if newsroom.IsEditorKey(key) {
+		c.once()
+	}
+	return c.Context.Value(key)
+}
+
+func TestADeletionThatWaitsForARestoredConversationSparesTheOneInUse(t *testing.T) {
+	t.Parallel()
+	r, old, _, restore := beginAgainAfterABackup(t)
+	ctx := testservice.Context(t)
+	r.Stop(0)
+	restore()
+	room := r.Rooms[1]
+	watch(t, room)
+	testnet.Eventually(t, "the old one to be listed", func() bool { return room.Catalogue().Card(old.ID) != nil })
+	meanwhile := sync.OnceFunc(func() {
+		r.Restart(0)
+		watch(t, r.Rooms[0])
+		testnet.Eventually(t, "the one in use to be shown", func() bool {
+			_, err := room.Look(ctx, old.ID)
+			return err == nil
+		})
+	})
+	remove := func(ctx context.Context) error { return room.Delete(ctx, old.ID) }
+	if room.AsItStands(askingContext{ctx, meanwhile}, old.ID, remove) == nil {
+		t.Fatal("the one in use is deleted")
+	}
+	testnet.Eventually(t, "a deletion that is asked for now", func() bool { return room.AsItStands(ctx, old.ID, remove) == nil })
 }
 
 func TestADeletionThatNamesNoVersionSparesTheOneInUse(t *testing.T) {

@@ -20,3 +20,6 @@ var ErrAbsent = errAbsent
 func (n *Newsroom) CheckShownDuringAnUpgrade(ctx context.Context, id lanternpost.ID) error {
 	return n.checkShown(ctx, id, versionLevel-1)
 }
+
+// IsEditorKey reports whether a context is being asked whose request it is for.
+func IsEditorKey(key any) bool { return key == editorKey{} }

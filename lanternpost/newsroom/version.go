@@ -61,7 +61,11 @@ func (n *Newsroom) AsItStands(ctx context.Context, id lanternpost.ID, do func(co
 	if shownIn(ctx) != (Version{}) {
 		return do(ctx)
 	}
-	for last := (Version{}); ctx.Err() == nil; {
+	last, err := n.broughtBack(ctx, id)
+	if err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
 		v, err := n.Look(ctx, id)
 		switch {
 		case err != nil:
@@ -75,6 +79,20 @@ func (n *Newsroom) AsItStands(ctx context.Context, id lanternpost.ID, do func(co
 		}
 	}
 	return ctx.Err()
+}
+
+// broughtBack returns the version that this cell lists under an ID while it may be holding conversations back, or else zero.
+// A request for that one waits, and must not be served by another that turns out to have the better right to the ID.
+func (n *Newsroom) broughtBack(ctx context.Context, id lanternpost.ID) (Version, error) {
+	card := n.catalogue.Card(id)
+	if card == nil || n.heldBefore.Load() == 0 || n.isOnlyCell() {
+		return Version{}, nil
+	}
+	s, err := n.Summary(ctx, card)
+	if s == nil {
+		return Version{}, err
+	}
+	return s.Version(), nil
 }
 
 // CheckShown gives [ErrChanged] if ctx names a version of another conversation than has the ID now. Until an upgrade
