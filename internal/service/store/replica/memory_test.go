@@ -15,7 +15,7 @@ func TestTheLogInMemoryIsBoundedInBytes(t *testing.T) {
 	)
 	n := start(t, lone(t))[0]
 	for i := range 250 {
-		must.Succeed(t, n.write(patient(t), putOp(fmt.Append(nil, TableSpace, "ballast/", i), make([]byte, size))))
+		must.Succeed(t, n.write(patient(t), sealedOp(n.aead, fmt.Sprint(TableSpace, "ballast/", i), string(make([]byte, size)))))
 	}
 	n.trimLog(limit)
 	log := n.inside.entries

@@ -1,0 +1,17 @@
+# 094: two tests of the spool forgot the node's own upkeep
+
+**How it showed.** Each failed once, at a load of over 500.
+
+- `TestTheLogInMemoryIsBoundedInBytes`: a write failed, since the node had stopped.
+- `TestAHoleInAFollowersLogIsDamageOnlyIfALaterWriteFollows`: a hole in the last tip was called damage.
+
+**Cause.** The tests were wrong. The first wrote its ballast unsealed. A node examines its copy some 15 s after it starts, and rightly stopped at a record that does not decrypt; on a quick machine the test is over by then.
+The second took its last tip for the log's last write. But a node makes a write of its own a quarter of a second after it starts, and if that follows the tip, the hole is indeed damage.
+
+**Fix.** The ballast is sealed. The log is ended after the last tip, as a crash would end it. The assertions, sizes and limits are the same.
+
+**Test.** With unsealed ballast written slowly, the node stopped after 16 s; sealed, the first test passes with a pause of 20 s put in. With the node's own write put in after the tips, the second failed as it had, and now passes.
+
+**Cost.** None.
+
+**Found by** the project's own tests, run again and again on a loaded machine.
