@@ -15,3 +15,6 @@ The second took its last tip for the log's last write. But a node makes a write 
 **Cost.** None.
 
 **Found by** the project's own tests, run again and again on a loaded machine.
+
+**Two more failed in that run, and were left alone.** `TestRateLimit` needs a gateway that can read faster than its limit. With a tenth of a core, under the race detector, it failed 20 times of 20: mostly the limit was never reached within the minute that its link is given.
+`TestMakingRoomDropsNoSavedBytesUnsaid` ran out of its two minutes in `End`. With a quarter of a core it passed 8 times of 8, in 140 s for its two halves, so half of that share would fail it with no stall. That is the likely cause, and is not proved.
