@@ -179,8 +179,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [092](bug-092-a-screen-just-before-its-reconnection.md): the record's judge took a new session's screen for the old one's.
 - [093](bug-093-an-upload-timed-as-a-hang.md): a browser test gave an upload hardly more time than it is meant to take.
 - [094](bug-094-two-tests-and-the-nodes-own-upkeep.md): two tests of the spool forgot the node's own upkeep.
-- [101](bug-101-codename-and-line.md): a codename came apart from its conversation.
-- [102](bug-102-empty-twins.md): what an opening leaves behind.
+- [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
+- [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
 - [104](bug-104-forgotten-cell.md): a cell whose desks were all gone was forgotten, and its backup replaced.
 - [105](bug-105-salvage-over-backup.md): a salvage replaced the last whole backup.
@@ -244,7 +244,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [187](bug-187-an-incomplete-backup-replaced-a-fuller-one.md): a backup that lacked a cell replaced one that had it.
 - [188](bug-188-a-cell-took-another-cells-bucket.md): a cell took another cell's bucket for its own.
 - [189](bug-189-a-cell-deleted-by-an-old-keep-days.md): a further cell went on deleting by the old `keep_days`.
-- [190](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
+- [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
 - [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md): the live desks accepted a reserved bucket that a rehearsal had used.
 - [192](bug-192-a-restored-desk-named-the-earlier-cluster.md): a restored desk passed for the one that had had its folder.
 - [193](bug-193-a-restarted-desk-forgot-the-longer-keep-days.md): a restarted desk forgot another cell's longer `keep_days`.
@@ -255,7 +255,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [203](bug-203-not-sent-and-sent.md): the page said that a document was not sent, and sent it.
 - [204](bug-204-exit-code-zero.md): the source's program exited 0 with things that never arrived.
 - [205](bug-205-own-second-beginning.md): a source that moved back was failed as a second beginning.
-- [206](bug-206-return-given-up.md): which of two returns is the later.
+- [206 and 207](bug-206-return-given-up.md): which of two returns is the later.
 - [207](bug-207-clock-that-was-ahead.md): a clock that was ahead kept returns out.
 - [208](bug-208-parked-chunk-rewritten.md): a read fails with "a saved chunk is missing".
 - [209](bug-209-download-meets-return.md): a read that met a return called sound things lost.
@@ -326,8 +326,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [306](bug-306-export-in-memory.md): an export took up to 40 times its text in memory.
 - [307](bug-307-planted-sign-in.md): a planted sign-in outlived a revocation.
 - [308](bug-308-theft-not-revoked.md): "After a theft" could end well with nothing revoked.
-- [309](bug-309-keys-after-a-revocation.md): what came after a revocation went to the bucket under a stolen key.
-- [310](bug-310-one-liar-undoes-a-charter.md): one lying authority undid a revocation while another was down.
+- [309 and 330](bug-309-keys-after-a-revocation.md): what came after a revocation went to the bucket under a stolen key.
+- [310 and 360](bug-310-one-liar-undoes-a-charter.md): one lying authority undid a revocation while another was down.
 - [311](bug-311-sign-out-in-one-cell.md): a sign-out was confirmed while another cell still took the sign-in.
 - [312](bug-312-unused-grant.md): one unused grant stopped every unanswered source's upload.
 - [313](bug-313-one-proof-many-seats.md): one proof of work kept the price up for everybody.
@@ -335,11 +335,11 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [315](bug-315-the-log-of-a-stalled-sending.md): the leader's log had no bound while a follower stalled.
 - [316](bug-316-erased-and-still-shown.md): erasing left a running program showing the conversation.
 - [317](bug-317-archive-leftovers.md): what was deleted stayed in the archive, or came back to it.
-- [317](bug-317-stamps-on-the-shelf.md): what a deleted session left behind.
+- [317, on the shelf and in the spool](bug-317-stamps-on-the-shelf.md): what a deleted session left behind.
 - [318](bug-318-restore-undoes-removals.md): a restore brings back removed editors and void codenames.
 - [319](bug-319-search-words-in-audit.md): the audit log showed the words of a search that found a restricted conversation.
+- [320, in part](bug-320-out-of-the-margin.md): the newsroom's words could leave the terminal's margin.
 - [320](bug-320-root-by-a-link.md): a root that was named by a link was copied off its stick.
-- [320](bug-320-out-of-the-margin.md): the newsroom's words could leave the terminal's margin.
 - [321](bug-321-strangers-half-hour.md): a stranger's half-hour (open).
 - [322](bug-322-a-stolen-identity-certified-again.md): after a revocation, `init` certified a stolen identity again.
 - [323](bug-323-a-retired-cells-desk-stayed-certified.md): the manual kept a stolen desk of a retired cell certified.
@@ -373,15 +373,15 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [410](bug-410-slow-and-refusing-salvage.md): `salvage` took hours for one bad header, and refused sound disks.
 - [411](bug-411-sweep-waits-for-a-cell.md): a cell that was down stopped expiry in the others.
 - [412](bug-412-cells-cut-apart.md): a return waited for as long as the cells were cut apart.
-- [413](bug-413-neither-in-nor-refused.md): with the seats full, a newcomer was neither let in nor refused.
+- [413 and 005](bug-413-neither-in-nor-refused.md): with the seats full, a newcomer was neither let in nor refused.
 - [414](bug-414-stream-that-the-service-opened.md): a restart never reset a stream that the service had opened.
 - [415](bug-415-backup-stalls.md): the daily backup filled the desk's disk, hung, or stopped at one part.
 - [416](bug-416-locked-out-by-a-document.md): a document could lock its source out.
 - [417](bug-417-manuals-procedures.md): four of the manual's procedures ended badly.
 - [418](bug-418-returns-swell-a-head.md): returns swelled a head.
-- [419](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
-- [419](bug-419-an-upload-behind-supplies.md): a simulated upload stalled for three hours.
-- [419](bug-419-what-is-still-not-explained.md): an upload that did not finish, and ten seconds' standstill (open).
+- [419, in part](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
+- [419, in part](bug-419-an-upload-behind-supplies.md): a simulated upload stalled for three hours.
+- [419, what is left](bug-419-what-is-still-not-explained.md): an upload that did not finish, and ten seconds' standstill (open).
 - [420](bug-420-welcome-on-dead-blocks.md): an opening was welcomed on dead blocks.
 - [421](bug-421-no-reminder-and-no-word.md): a desk that started with most authorities down sent no reminder, and did not say so.
 - [426](bug-426-two-of-three-wait-for-the-third.md): two sound nodes of three wait for the third.
@@ -403,7 +403,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [501](bug-501-round-the-proxy.md): on Windows, a certificate went round the proxy.
 - [502](bug-502-constant-ignored.md): `chat --constant` was ignored for a conversation in the folder.
 - [503](bug-503-the-beat-of-constant-pacing.md): a service found a `constant` source by its beat.
-- [503](bug-503-to-506-where-a-source-is.md): four ways to learn where a source is.
+- [503 to 506](bug-503-to-506-where-a-source-is.md): four ways to learn where a source is, still open.
 - [504](bug-504-shaking-a-constant-clock.md): a newsroom could shake a `constant` source's clock, or make it hang up.
 - [505](bug-505-pinging.md): pinging finds a source on the default pacing.
 - [506](bug-506-a-sources-gateways.md): a service could name a source's gateways.
@@ -486,16 +486,3 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [995](bug-995-lawful-steps-were-refused.md): the fix for 950 refused steps that the store had always taken.
 - [996](bug-996-a-step-of-too-many-records.md): a step of more than some 45,000 small records is refused, though it is under 5 MiB.
 - [997](bug-997-room-came-back-unheard.md): a handler that waited to write over 3.75 MiB might not hear that it could.
-- [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
-- [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
-- [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
-- [206 and 207](bug-206-return-given-up.md): which of two returns is the later.
-- [309 and 330](bug-309-keys-after-a-revocation.md): what came after a revocation went to the bucket under a stolen key.
-- [310 and 360](bug-310-one-liar-undoes-a-charter.md): one lying authority undid a revocation while another was down.
-- [317, on the shelf and in the spool](bug-317-stamps-on-the-shelf.md): what a deleted session left behind.
-- [320, in part](bug-320-out-of-the-margin.md): the newsroom's words could leave the terminal's margin.
-- [413 and 005](bug-413-neither-in-nor-refused.md): with the seats full, a newcomer was neither let in nor refused.
-- [419, in part](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
-- [419, in part](bug-419-an-upload-behind-supplies.md): a simulated upload stalled for three hours.
-- [419, what is left](bug-419-what-is-still-not-explained.md): an upload that did not finish, and ten seconds' standstill (open).
-- [503 to 506](bug-503-to-506-where-a-source-is.md): four ways to learn where a source is, still open.
