@@ -221,3 +221,64 @@ func TestOnlyALaterSendingStandsForOneThatFailed(t *testing.T) {
 		}
 	}
 }
+
+// All that the session had saved is in a gap, and the next return has no gap.
+func TestAMessageInAGapDoesNotPassForOneThatNeverArrived(t *testing.T) {
+	yes := func(seq int, d wick.Delivery) []lanternpost.Entry {
+		return []lanternpost.Entry{{Seq: seq, Text: []byte("yes"), Delivery: d}}
+	}
+	unsent := leftBehind(nil, yes(3, wick.DeliveryFailed))
+	for name, left := range map[string][]lanternpost.Entry{"at once": unsent, "after another gap": leftBehind(unsent, nil)} {
+		if len(missing(left, yes(2, wick.DeliverySaved))) != 1 {
+			t.Errorf("%s, an earlier one passes for it", name)
+		}
+		if len(missing(left, yes(3, wick.DeliverySaved))) != 0 {
+			t.Errorf("%s, it is not known when it turns up", name)
+		}
+	}
+}
+
+// strandMessage ends the session with a message that has not arrived.
+func strandMessage(t *testing.T, r *rig.Rig, c *Client, text string) {
+	r.Stop(0)
+	must.Succeed(t, c.Send(t.Context(), "", text))
+	failSession(t, c)
+}
+
+// A withheld history counts from nothing, and a restore then undoes the choice.
+func TestAMessageFromBeforeAChoiceDoesNotPassForOneThatNeverArrived(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	first := p.enter(t.TempDir(), Entrance{})
+	must.Succeed(t, first.Send(ctx, "", "yes"))
+	must.Succeed(t, first.current().conversation.WaitSent(ctx))
+	restore := r.BackUp(0)
+	must.Succeed(t, first.WithholdHistory(ctx))
+	c := p.enter(t.TempDir(), Entrance{Return: true})
+	strandMessage(t, r, c, "yes")
+	restore()
+	must.Succeed(t, c.Reconnect(ctx))
+	if got := p.offered(c); got != "yes" {
+		t.Errorf("the source is offered %q", got)
+	}
+}
+
+func TestAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	restore := r.BackUp(0)
+	must.Succeed(t, c.Send(ctx, "", "hello"))
+	must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	strandMessage(t, r, c, "the tip")
+	restore()
+	must.Succeed(t, c.Reconnect(ctx))
+	must.Succeed(t, c.Send(ctx, "", "the tip"))
+	if got := p.offered(c); got != "hello" {
+		t.Errorf("the source is offered %q", got)
+	}
+}
