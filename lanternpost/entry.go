@@ -91,7 +91,7 @@ type Document struct {
 	// last bytes may already have left, in this session or another, so the newsroom may have all of it.
 	Cancelled      bool `json:",omitempty"`
 	MayHaveArrived bool `json:",omitempty"`
-	// Deleted says that the newsroom no longer has its bytes, name, size or hash.
+	// Deleted says that the newsroom no longer has its bytes, name, size or hash. A source that had those keeps them.
 	Deleted bool `json:",omitempty"`
 }
 

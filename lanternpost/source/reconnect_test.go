@@ -2,6 +2,8 @@ package source
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -281,4 +283,136 @@ func TestAMessageThatIsTypedAgainCountsThoughTheNewsroomHasGoneBack(t *testing.T
 	if got := p.offered(c); got != "hello" {
 		t.Errorf("the source is offered %q", got)
 	}
+}
+
+// A sender is a source at a newsroom that seals documents.
+type sender struct {
+	person
+	*Client
+	rig *rig.Rig
+}
+
+func newSender(t *testing.T, cfg newsroom.Config) sender {
+	r := rig.Start(t, 1, 0, cfg)
+	r.Seal()
+	p := newPerson(t, r.Network, r.Address)
+	s := sender{p, p.enter(t.TempDir(), Entrance{}), r}
+	s.spam(false)
+	return s
+}
+
+func (s sender) spam(is bool) {
+	testnet.Eventually(s.t, "the filing", func() bool { return s.rig.Rooms[0].Change(s.t.Context(), s.secret.ID(), newsroom.Change{Spam: &is}) == nil })
+}
+
+func (s sender) upload(size int) {
+	must.Get(s.current().conversation.Upload(s.t.Context(), "", "proof", bytes.NewReader(make([]byte, size))))(s.t)
+}
+
+func (s sender) settle() { must.Succeed(s.t, s.current().conversation.WaitSent(s.t.Context())) }
+
+func (s sender) reconnect() {
+	if s.current().conversation.Session().Err() == nil {
+		failSession(s.t, s.Client)
+	}
+	must.Succeed(s.t, s.Reconnect(s.t.Context()))
+	s.settle()
+}
+
+func (s sender) filed() []lanternpost.Entry {
+	history, _ := s.rig.Rooms[0].History(s.t.Context(), s.secret.ID())
+	return history
+}
+
+func (s sender) shred(position int) {
+	testnet.Eventually(s.t, "the document to be verified", func() bool {
+		filed := s.filed()
+		return len(filed) > position && filed[position].Document.Verdict == lanternpost.Verified
+	})
+	must.Succeed(s.t, s.rig.Rooms[0].DeleteDocument(s.t.Context(), s.secret.ID(), position))
+}
+
+func (s sender) want(sees string, told error) {
+	s.t.Helper()
+	if got := s.sees(s.Client); got != sees || s.CheckSent() != told {
+		s.t.Errorf("the source sees %q, and is told %v", got, s.CheckSent())
+	}
+}
+
+func TestADeclinedDocumentThatWasTakenLaterIsNotCalledUndelivered(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	for _, declined := range []bool{true, true, false} {
+		s.spam(declined)
+		s.upload(10)
+		s.settle()
+	}
+	s.reconnect()
+	s.want("proof", nil)
+}
+
+func TestASealedDocumentThatCameBackAndWasLostCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	s.upload(10)
+	s.settle()
+	s.reconnect()
+	must.Succeed(t, s.rig.Rooms[0].Delete(t.Context(), s.secret.ID()))
+	testnet.Eventually(t, "the session's end", func() bool { return s.current().conversation.Session().Err() != nil })
+	s.reconnect()
+	s.want("proof", ErrMissing)
+	s.upload(10)
+	s.settle()
+	s.want("proof", nil)
+}
+
+// A fullArchive takes no large part, and so holds up a document's receipt until its session is over.
+type fullArchive struct{ newsroom.Folder }
+
+func (a fullArchive) Put(ctx context.Context, name string, n int, part []byte) error {
+	if len(part) > 5000 {
+		return errors.New("full")
+	}
+	return a.Folder.Put(ctx, name, n, part)
+}
+
+func TestADocumentThatArrivedAndWasDeletedDoesNotGoAgain(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{Archive: fullArchive{newsroom.Folder(t.TempDir())}})
+	s.upload(10_000)
+	testnet.Eventually(t, "all of it to be saved", func() bool { return must.Get(s.View(t.Context()))(t).Items[0].Percent == 100 })
+	failSession(t, s.Client)
+	s.shred(0)
+	must.Succeed(t, s.Reconnect(t.Context()))
+	s.want("proof", nil)
+}
+
+func TestAnotherDevicesDeletedDocumentDoesNotPassForOneThatNeverArrived(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	strand(t, s.rig, s.Client)
+	other := sender{s.person, s.enter(t.TempDir(), Entrance{Return: true}), s.rig}
+	other.upload(10)
+	other.shred(0)
+	s.reconnect()
+	s.want("A document, proof", nil)
+}
+
+func TestADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	s.upload(300 << 10)
+	testnet.Eventually(t, "its offer to arrive", func() bool { return len(s.filed()) > 0 })
+	s.reconnect()
+	sendings := len(s.filed()) // two, unless it was too quick to be cut off
+	s.shred(sendings - 1)
+	for range 2 {
+		s.reconnect()
+		s.want(strings.Repeat("proof, ", sendings-1)+"proof", nil)
+	}
+	s.spam(true)
+	s.upload(300 << 10)
+	s.settle()
+	s.reconnect()
+	s.want(strings.Repeat("proof, ", sendings)+"proof", ErrMissing)
 }
