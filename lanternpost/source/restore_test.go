@@ -189,3 +189,31 @@ func TestARestoreShowsNoReplyTwiceWhicheverSessionHadIt(t *testing.T) {
 		})
 	}
 }
+
+// The newsroom goes back to an old backup, and then finds a later one.
+func TestWhatWasLostAndHasComeBackIsNoLongerCalledLost(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	ctx := t.Context()
+	p := newPerson(t, r.Network, r.Address)
+	c := p.enter(t.TempDir(), Entrance{})
+	say := func(text string) {
+		must.Succeed(t, c.Send(ctx, "", text))
+		must.Succeed(t, c.current().conversation.WaitSent(ctx))
+	}
+	say("yes")
+	older := r.BackUp(0)
+	say("the tip")
+	must.Get(r.Rooms[0].Send(ctx, p.secret.ID(), newsroom.Message{Text: []byte("thanks")}))(t)
+	testnet.Eventually(t, "the reply", func() bool { return strings.Contains(p.sees(c), "thanks") })
+	newer := r.BackUp(0)
+	say("yes")
+	for _, restore := range []func(){older, newer} {
+		failSession(t, c)
+		restore()
+		must.Succeed(t, c.Reconnect(ctx))
+	}
+	if p.sees(c) != "yes, the tip, thanks, yes" || p.offered(c) != "yes" {
+		t.Errorf("the source sees %q, and is offered %q", p.sees(c), p.offered(c))
+	}
+}
