@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -302,7 +304,9 @@ func newSender(t *testing.T, cfg newsroom.Config) sender {
 }
 
 func (s sender) spam(is bool) {
-	testnet.Eventually(s.t, "the filing", func() bool { return s.rig.Rooms[0].Change(s.t.Context(), s.secret.ID(), newsroom.Change{Spam: &is}) == nil })
+	testnet.Eventually(s.t, "the filing", func() bool {
+		return s.rig.Rooms[0].Change(s.t.Context(), s.secret.ID(), newsroom.Change{Spam: &is}) == nil
+	})
 }
 
 func (s sender) upload(size int) {
@@ -415,4 +419,43 @@ func TestADeletedDocumentMakesUpOnlyForSendingsBeforeIt(t *testing.T) {
 	s.settle()
 	s.reconnect()
 	s.want(strings.Repeat("proof, ", sendings)+"proof", ErrMissing)
+}
+
+// The copy of the folder stands for a source that was closed before it heard anything of its document.
+func TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 792) {
+		return
+	}
+	s := newSender(t, newsroom.Config{})
+	dir := s.dir
+	unaware := t.TempDir()
+	s.rig.Stop(0)
+	s.upload(10)
+	s.Lock()
+	must.Succeed(t, os.CopyFS(unaware, os.DirFS(dir)))
+	s.rig.Restart(0)
+	s.Client = s.person.unlock(dir)
+	s.shred(0)
+	s.Lock()
+	s.Client = s.person.unlock(unaware)
+	s.reconnect()
+	s.want("proof", nil)
+}
+
+func TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 793) {
+		return
+	}
+	s := newSender(t, newsroom.Config{})
+	s.upload(10)
+	s.settle()
+	s.Client = s.enter(t.TempDir(), Entrance{Return: true})
+	testnet.Eventually(t, "the deletion", func() bool { return s.rig.Rooms[0].Delete(t.Context(), s.secret.ID()) == nil })
+	testnet.Eventually(t, "the session's end", func() bool { return s.current().conversation.Session().Err() != nil })
+	s.reconnect()
+	s.upload(10)
+	s.settle()
+	s.want("proof", nil)
 }

@@ -282,3 +282,21 @@ func TestVoidingWarnsOfWhatHasNotArrived(t *testing.T) {
 		}
 	}
 }
+
+func TestVoidingFirstShowsAReplyThatCameDuringItsQuestion(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	v := visit(t, r, t.TempDir(), r.Address.String())
+	v.press("begin", "address", r.Address.String())
+	codename := v.now().Entrance.Codename
+	v.press("check", "codename", string(codename))
+	id := codename.Secret(r.Address.String()).ID()
+	v.want(v.press("show", "screen", "void"), `name="replies" value="0"`)
+	testnet.Eventually(t, "the editor can write", func() bool {
+		_, err := r.Rooms[0].Send(t.Context(), id, newsroom.Message{ID: "1", Text: []byte("stay away")})
+		return err == nil
+	})
+	testnet.Eventually(t, "the reply", func() bool { return strings.Contains(v.Thread(t.Context(), ""), "stay away") })
+	v.want(v.press("void", "replies", "0"), "not void yet", "Your message")
+	v.want(v.press("void", "replies", "0"), "Your codename is void")
+}

@@ -87,3 +87,18 @@ func TestVoidingWarnsOfWhatHasNotArrived(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageIsNotTakenForAnAnswerInSilence(t *testing.T) {
+	for typed, want := range map[string]error{"the tip\n": errNoAnswer, "No\n": nil, "\n": nil} {
+		s, _, _ := newScreen(strings.NewReader(typed), io.Discard)
+		talk := &terminal{screen: s, Language: words.English}
+		if yes, err := talk.confirm(t.Context(), "Send it?"); yes || err != want {
+			t.Errorf("a pipe's %q gives %v and %v", typed, yes, err)
+		}
+	}
+	var said strings.Builder
+	talk := &terminal{screen: newConsole(strings.NewReader("the tip\ryes\r"), &said), Language: words.English}
+	if yes, err := talk.confirm(t.Context(), "Send it?"); !yes || err != nil || !strings.Contains(said.String(), "neither") {
+		t.Errorf("a person gets %v and %v, and is told:\n%s", yes, err, &said)
+	}
+}

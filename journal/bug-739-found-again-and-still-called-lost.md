@@ -1,0 +1,13 @@
+# 739: what the newsroom had got back was still called lost
+
+**How it showed.** The archive lost part of a history, and the source was told. After `restore --archive-only` and a reconnection, each message showed twice: as saved, and as no longer there. Every run exited with 1.
+
+**Cause.** Only what was sent after the latest reconnection could make up for a loss.
+
+**Fix.** So does what a return brings that the session before it lacked, each for one. A reply must also have its number.
+
+**Test.** `TestWhatWasLostAndHasComeBackIsNoLongerCalledLost`, which fails without it. The first case now passes on the real programs.
+
+**Cost.** None. It is not done with no history, or after a session that found the archive down, where an older message of the same words could hide a loss. The mark then stays until the message is sent again.
+
+**Found by** a tester of the source's program, on the real programs.

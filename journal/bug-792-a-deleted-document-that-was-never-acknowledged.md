@@ -1,0 +1,11 @@
+# 792: a small document that was deleted can go again by itself (open)
+
+**How it showed.** As [735](bug-735-a-deleted-document-went-again.md), with a document of 200 bytes, whose source was closed before it had heard even of the offer.
+
+**Cause.** The return gives only a number. If the offer never arrived, another device may have used that number, and the two cases look the same.
+
+**What was tried.** 735's fix. Without its need for an acknowledgement, it would erase the only copy of a document that never arrived, which is worse. The newsroom would have to keep something of a deleted document, in a new version of the tip line.
+
+**Test.** `TestADeletedDocumentThatWasNeverAcknowledgedDoesNotGoAgain`, which is expected to fail.
+
+**Found by** a tester of the source's program, on the real programs.
