@@ -35,4 +35,8 @@ To do better, every list would have to be written to the cluster, or desks ask e
 Each program restored the other's backup of level 3, and the earlier refused one of level 4 plainly. With two cells it gave [605](bug-605-an-upgraded-desk-deleted-another-conversation.md) and [705](bug-705-a-new-cell-could-not-go-back.md).
 By reading, an owner that still runs the earlier program judges the assignee of a `PATCH` by the list of editors that the same `PATCH` replaces.
 
+**Attacked** again, for a request that waits, on the real programs: two cells, and 26 conversations that had changed cells since the backup. A deletion, a document's deletion and a mark as spam each got 409, and were let through when asked again.
+A `PATCH` with a `length` still reached the new one: [645](bug-645-a-waiting-mark-as-read-hid-a-new-tip.md). A reply that names no version and waits so still goes to the new conversation, which has the same codename.
+That is left, since a 409 would tell a script whose reply was saved in the other cell to send it again under a new `id`.
+
 **Found by** a tester of the fix for 234, on the real programs.

@@ -200,13 +200,18 @@ func (d *Desk) apiChange(v *visit, body changeJSON) (err error) {
 			err = d.intend(v, &c, name, *argument, v.id)
 		}
 	}
-	if err == nil && body.Length != nil && body.Read != nil && *body.Read {
-		*c.Read, err = d.readAsOf(v, *body.Length)
-	}
 	if err != nil {
 		return err
 	}
-	change := func(ctx context.Context) error { return d.room.Change(ctx, v.id, c) }
+	change := func(ctx context.Context) (err error) {
+		if body.Length != nil && body.Read != nil && *body.Read { // not sooner: it may wait while the ID passes to another
+			*c.Read, err = d.readAsOf(v, *body.Length)
+		}
+		if err != nil {
+			return err
+		}
+		return d.room.Change(ctx, v.id, c)
+	}
 	return v.finish(d.room.AsItStands(v.ctx, v.id, change), "")
 }
 

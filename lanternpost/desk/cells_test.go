@@ -63,9 +63,12 @@ func (c *campus) setCut(cut bool) {
 func openCells(t *testing.T, cells, nodes int) *campus { return openCellsOn(t, cells, nodes, nil) }
 
 func openCellsOn(t *testing.T, cells, nodes int, archive newsroom.Archive) *campus {
+	return openCellsWith(t, cells, nodes, newsroom.Config{Archive: archive})
+}
+
+func openCellsWith(t *testing.T, cells, nodes int, cfg newsroom.Config) *campus {
 	t.Parallel()
 	c := &campus{}
-	cfg := newsroom.Config{Archive: archive}
 	cfg.Intake.DialContext = c.dial
 	c.office = &office{Rig: rig.StartCells(t, cells, nodes, cfg), t: t}
 	c.clock.Store(time.Now().UnixNano())

@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"example.org/wick"
 	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/newsroom"
 )
 
@@ -140,4 +142,39 @@ func TestARemovedEditorStaysOutThoughTheArchiveIsLostToo(t *testing.T) {
 	}
 	_, removed := restoreWithoutArchive(t)
 	removed.want(401, "GET", "/api/conversations", nil)
+}
+
+// The desk reads a conversation to see what came after a length, and that too waits for the other cell.
+func TestAMarkingThatWaitsAtARestoredCellLeavesAnotherConversationUnread(t *testing.T) {
+	c := openCellsWith(t, 2, 1, newsroom.Config{Watched: true})
+	ctx := t.Context()
+	ada := c.program("ada", true)
+	beginIn := func(cell wick.Cell, text string) string {
+		s := c.Open(lanternpost.Config{Wick: wick.Config{Cell: &cell}, Secret: lanternpost.Secret{1}})
+		s.Say(text)
+		must.Succeed(t, s.WaitSent(ctx))
+		s.Close()
+		ada.await("/api/conversations", text, true)
+		return "/api/conversations/" + s.ID.String()
+	}
+	c.at(1)
+	api := beginIn(1, "the old tip")
+	restore := c.backUp(1)
+	ada.want(204, "DELETE", api, nil)
+	beginIn(0, "the new tip")
+	c.Stop(0)
+	restore()
+	ada.await("/api/conversations", "the old tip", true)
+	answer := make(chan int, 1)
+	script := *ada
+	go func() {
+		status, _ := script.do("PATCH", api, map[string]any{"read": true, "length": 1, "label": "waiting"})
+		answer <- status
+	}()
+	ada.await("/api/audit", "waiting", true)
+	c.restart(0)
+	if status := <-answer; status < 400 {
+		t.Fatalf("it is answered with %d", status)
+	}
+	ada.await("/api/conversations?view=unread", "the new tip", true)
 }
