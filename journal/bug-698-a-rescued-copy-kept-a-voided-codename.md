@@ -26,4 +26,10 @@ To refuse deletions and voidings until the checks are done would refuse them for
 
 **Attacked.** The second way and what is left were shown in tests, which take the checks' first step by hand. On the real programs only a deletion before the salvage was tried, and the codename was then not listed.
 
+**Attacked** again, in tests only, with three sessions of one codename. Setting a copy apart at once had caused [646](bug-646-a-first-copy-was-taken-for-a-later-one.md), which is mended.
+The tests of the second way fail without its fix.
+
+**A second reader** of the marked test: the old one lives on unmarked, with the same steps and demands, so it is as strict. The new one makes the first call by hand, so a fix that joins the two calls must rewrite it.
+The test of a voiding no longer met a copy that was still hidden. `TestACopyWhoseRescueIsCutShortGivesUpAVoidedCodename` has that case again.
+
 **Found by** a tester of the fix for 695, by reading, and then in a test.

@@ -6,7 +6,6 @@ package newsroom
 // nothing goes by their places.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -232,11 +231,19 @@ func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
 	if err != nil {
 		return err
 	}
-	later = cmp.Or(later, n.catalogue.Card(r.ID))
+	// One that looks voided may only be a copy that was rescued sooner, and has given its parts up to the listed one.
+	if listed := n.catalogue.Card(r.ID); later == nil || listed != nil && listed.follows(later) {
+		later = listed
+	}
 	if later == nil || later.Session == r.Session { // it has just been deleted
 		return n.purge(ctx, r.ID, r.Session)
 	}
 	return n.purgeCopied(ctx, r, later.Session)
+}
+
+// follows reports that a card is of a later session of another's conversation, as far as cards tell.
+func (c *Card) follows(other *Card) bool {
+	return c.returns > other.returns && compareOpenings(c.Opened(), other.Opened()) == 0
 }
 
 // checkPlace sees that a place has a conversation behind it, or goes.

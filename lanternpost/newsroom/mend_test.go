@@ -366,7 +366,7 @@ func (r *salvagedRoom) returnedFrom(c *tip, frozen bool) (old records, later wic
 	must.Succeed(t, back.WaitSent(r.ctx))
 	testnet.Eventually(t, "the first session's records are gone", func() bool {
 		h := must.Get(r.savedHead(r.ctx, back.Session().ID()))(t)
-		return h.Entries == 6 && !h.unsettled()
+		return h.Entries == must.Get(decodeHead(old[ledger.Head]))(t).Entries+1 && !h.unsettled()
 	})
 	back.Close()
 	return old, back.Session().ID()

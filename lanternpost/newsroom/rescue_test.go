@@ -192,9 +192,12 @@ func (r *salvagedRoom) leaveDuringTheChecks(rescue func(*Newsroom, context.Conte
 
 func TestARescuedCopyGivesUpACodenameThatIsVoidedDuringTheChecks(t *testing.T) {
 	r := startSalvagedRoom(t)
-	r.leaveDuringTheChecks((*Newsroom).purgeCopied, func(_ lanternpost.ID, later wick.SessionID) {
-		must.Get(callChoose.ask(r.ctx, r.Newsroom, later, format.Void))(t)
-	})
+	r.leaveDuringTheChecks((*Newsroom).purgeCopied, r.voidLater)
+}
+
+func TestACopyWhoseRescueIsCutShortGivesUpAVoidedCodename(t *testing.T) {
+	r := startSalvagedRoom(t)
+	r.leaveDuringTheChecks(r.onlyThaw, r.voidLater)
 }
 
 func TestARescuedCopyGivesUpACodenameWhoseConversationIsDeletedDuringTheChecks(t *testing.T) {
@@ -207,11 +210,17 @@ func TestACopyWhoseRescueIsCutShortGivesUpADeletedConversationsCodename(t *testi
 		return
 	}
 	r := startSalvagedRoom(t)
-	onlyThaw := func(n *Newsroom, ctx context.Context, first Ref, _ wick.SessionID) error {
-		h := must.Get(n.savedHead(ctx, first.Session))(t)
-		return callThaw.tell(ctx, n, first.Session, thawing{Queued: h.Queued})
-	}
-	r.leaveDuringTheChecks(onlyThaw, r.deleteLater)
+	r.leaveDuringTheChecks(r.onlyThaw, r.deleteLater)
+}
+
+// onlyThaw is a rescue whose desk stops after its first call.
+func (r *salvagedRoom) onlyThaw(n *Newsroom, ctx context.Context, first Ref, _ wick.SessionID) error {
+	h := must.Get(n.savedHead(ctx, first.Session))(r.t)
+	return callThaw.tell(ctx, n, first.Session, thawing{Queued: h.Queued})
+}
+
+func (r *salvagedRoom) voidLater(_ lanternpost.ID, later wick.SessionID) {
+	must.Get(callChoose.ask(r.ctx, r.Newsroom, later, format.Void))(r.t)
 }
 
 func (r *salvagedRoom) deleteLater(id lanternpost.ID, later wick.SessionID) {
@@ -250,5 +259,67 @@ func TestTheEarliestOfSeveralCopiesIsCheckedFirst(t *testing.T) {
 	}
 	if !slices.Equal(order, []int32{0, 1, 2}) {
 		t.Errorf("they are checked in the order %v", order)
+	}
+}
+
+// salvageThree brings back two earlier sessions. The last has lost a document, which both have. Bob was let in after the first.
+// If the last has yet to tidy, it rescues the second before any checks, which are then left for the caller to begin.
+func (r *salvagedRoom) salvageThree(untidy bool) (first, second, last wick.SessionID) {
+	t := r.t
+	c := r.tip(lanternpost.Secret{}, minStored)
+	id := c.secret.ID()
+	first = c.session
+	must.Get(r.fold(r.ctx, first))(t)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+	oldest, second := r.returnedFrom(c, true)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada", "bob"}}))
+	c.session = second
+	old, last := r.returnedFrom(c, true)
+	h := must.Get(r.savedHead(r.ctx, last))(t)
+	if untidy {
+		h.Tidy = second
+		r.unwatched = true
+	}
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{first: oldest, second: old, last: {documentKey(0): nil, ledger.Head: encode(h.fields)}})
+	if untidy {
+		must.Succeed(t, r.settle(r.ctx, last))
+	}
+	return first, second, last
+}
+
+func TestTheFirstOfThreeSessionsHoldsNoLaterOneToItsRestriction(t *testing.T) {
+	for name, untidy := range map[string]bool{"tidy": false, "untidy": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startSalvagedRoom(t)
+			_, second, last := r.salvageThree(untidy)
+			if untidy {
+				go r.Watch(r.ctx)
+			}
+			r.awaitChecks()
+			for which, session := range map[string]wick.SessionID{"second": second, "last": last} {
+				h := must.Get(r.savedHead(r.ctx, session))(t)
+				if !h.Admits("bob") || h.Admits("cy") || h.Apart != (session == second) {
+					t.Errorf("the %s is for %v, and is apart: %v", which, h.Editors, h.Apart)
+				}
+			}
+			r.download(apartID(second))
+		})
+	}
+}
+
+// The second has been set apart already, and looks like one that has voided the codename.
+func TestTheFirstOfThreeSessionsIsNeverListedWithTheLastOnesParts(t *testing.T) {
+	r := startSalvagedRoom(t)
+	first, second, last := r.salvageThree(true)
+	for _, session := range []wick.SessionID{first, second, last} {
+		h := must.Get(r.savedHead(r.ctx, session))(t)
+		r.catalogue.note(session, &h)
+	}
+	must.Succeed(t, r.dismiss(r.ctx, Ref{lanternpost.Secret{}.ID(), first}))
+	kept := must.Get(r.savedHead(r.ctx, first))(t)
+	owner := must.Get(r.savedHead(r.ctx, last))(t)
+	if shareAny(must.Get(r.namesOfParts(r.ctx, first, &kept))(t), must.Get(r.namesOfParts(r.ctx, last, &owner))(t)) {
+		t.Errorf("it shares parts at stage %d, and is apart: %v", kept.Stage, kept.Apart)
 	}
 }
