@@ -50,6 +50,9 @@ The head of a withheld history now keeps the IDs of up to eight sessions for goo
 **A session that has been pushed out** needs no mark if the device has a later reply, of a session that has one. Replies are seen saved in order, so if the history begins at that reply or after it, none before it comes again.
 `TestAReplyBeforeOneOfAMarkedSessionIsNotTakenForAnotherOfItsDay` fails without that. Replies on the list of the lost are in no order, and are judged as before. No format changed, and no real restore was run.
 
+**Attacked** by reading, and with a real restore of three desks. Sources that had had replies of the same words in 1, 3 and 10 earlier sessions each showed every reply once, a new one of those words apart, and a lost one last.
+No time of day had been blurred, so that run shows only that the new rule does no harm there. Its test fails without it.
+
 **What is left** is a device that has no such reply, because the later sessions were another's: `TestTwoRepliesOfOneDayStayTwoAcrossARestoreAndABlurring`, marked.
 All that it is told is then the same as in the last case of `TestAReplyShowsOnceAcrossARestore`, where the reply does come again, so no rule of the source's can pass both. To mend that, the newsroom would
 have to keep every session that a conversation has had, or name each reply on the wire. By reading, a ninth session may show a reply twice if its time of day was blurred in between.

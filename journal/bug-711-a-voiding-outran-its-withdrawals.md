@@ -15,4 +15,7 @@ With a real newsroom it was not seen in eight runs with no loss, nor in six at 1
 
 **What lost.** To write the voiding last, or to wait with no limit. Either would let a stalled upload keep a source in danger from voiding, or from erasing.
 
+**Attacked** on the real programs, with no loss. Sources voided with no documents, with two on their way, and with eight, of which four had been cut off by a reconnection.
+Each took 3.7 to 6.0 s, the folders were empty, and the desk had deleted every sending. The test fails without the fix.
+
 **Found by** a tester of the fix for 770, by reading.

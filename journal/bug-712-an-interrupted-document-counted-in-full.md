@@ -10,4 +10,7 @@
 
 **Cost.** One that an earlier desk gave up stays counted in full, even once it is deleted. An earlier desk that deletes one which this has given up gives back too much, though never below zero.
 
+**Attacked** on real desks, with a source built on the library. Forty offers of 500 MiB were cut off by ten returns, and all were taken. So was one more, after those were deleted. The test fails without the fix.
+By reading, one that a salvage gives up stays counted in full.
+
 **Found by** a tester of clients and connectors, by reading.

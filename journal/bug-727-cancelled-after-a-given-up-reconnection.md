@@ -14,4 +14,7 @@ A sibling: with no history, what such a reconnection had sent in part stayed at 
 **Cost.** One more write for each document. Nothing records how far the given-up session got, so the source may be warned of a document of which little had left; the words now say that it *may* all have left.
 With no history, such a document is withdrawn by its hash, which the newsroom then learns even if the copy was still waiting for its turn.
 
+**Attacked** on real desks, with the source's client as a process of its own, killed in a reconnection once the desk had the fifth document's offer. With a history and with none, the cancellation said that it may have arrived,
+and that of the sixth, which was still being copied, did not. With none, the next reconnection had the desk delete the unfinished fifth. The tests fail without the fix.
+
 **Found by** a tester of clients and connectors, by reading, and shown on the real programs by a tester of the fix for 775.

@@ -11,4 +11,6 @@ By reading, the same follows a restore from before the first sending, or a late 
 
 **Cost.** None. Remains of a sealed document are not matched with a fresh sealing that the source has sent by hand, since nothing says that the two are the same.
 
+**Attacked** on real desks, with the source's client as a process of its own. A document was cut off twice, and then the conversation was deleted. It was listed once, and arrived once. The tests fail without the fix.
+
 **Found by** a developer, by reading after an earlier tester's lead, and then in a test.

@@ -19,4 +19,11 @@
 To refuse both would stop chat while the archive is down, since a script sends nothing more until its retry is answered, and for good if the segment is lost.
 `TestARetryOfWhatIsFoldedIsAnsweredWhileTheArchiveIsDown` holds that side. Only a longer checksum would close it, which changes the format of every conversation's head.
 
+**Attacked** again, on three real desks, twice. With the message in the archive the other text got 409 and the retry its position, at every desk and with each killed in turn. Nothing was delivered twice.
+While the bucket hung, a new message took 0.06 s and a retry 5.1 s. A retried batch of 16 got one 503, and its answer after 25 to 30 s.
+What is open lasts longer than the outage: a failed read is remembered for the minute and a half too, and the other text was answered as saved 3 s and 12 s after the bucket was back.
+To forget it sooner would keep such a batch from ever being answered.
+
+**A second reader** of the marked test: the old one lives on unmarked, demands the same refusal and more, and fails without the fix, so it is as strict. The new one takes any error, which is right while nothing can tell the two texts apart.
+
 **Found by** a tester of clients and connectors, on the real programs.
