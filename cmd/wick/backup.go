@@ -30,6 +30,8 @@ const (
 	cellMagic        = "wick spool backup "
 )
 
+var errCellsUnknown = fmt.Errorf("%w if there are others, which no node can say until it has a view of the mix network: see `wick cluster status`", backupfile.ErrIncomplete)
+
 func cellEntry(cell cells.Cell) string { return fmt.Sprintf(cells.BackupName, cell.Number) }
 
 type clusterBackup struct {
@@ -51,10 +53,13 @@ func (s *service) backUp(ctx context.Context, path string) error {
 		return writeBackup(path, makeWay, func(w io.Writer) error { return s.backUpAll(ctx, w) })
 	}
 	return s.withAdmin(s.cells[0], func(admin *replica.Admin) error {
-		if !s.known { // so there may be other cells
-			return replica.ErrNobodyServes
-		}
-		return writeBackup(path, makeWay, func(w io.Writer) error { return admin.Backup(ctx, w) })
+		return writeBackup(path, makeWay, func(w io.Writer) error {
+			err := admin.Backup(ctx, w)
+			if err == nil && !s.known {
+				return errCellsUnknown
+			}
+			return err
+		})
 	})
 }
 

@@ -2,12 +2,16 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"example.org/wick/intake"
 	"example.org/wick/internal/command/backupfile"
@@ -136,4 +140,45 @@ func TestARestoreLeavesALoneCellThatServesAlone(t *testing.T) {
 	wantError(t, restore.Run(t.Context()), "a node still has data")
 	s.Stop(0)
 	must.Succeed(t, restore.Run(t.Context()))
+}
+
+func TestANodeThatCannotSayWhichCellsThereAreGivesNoWholeBackup(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	path := filepath.Join(t.TempDir(), "backup")
+	must.Succeed(t, (&clusterBackup{fileOf(t, s.Configs[0]), path}).Run(t.Context()))
+	s.Stop(0)
+	cfg := s.Configs[0]
+	cfg.Dir = t.TempDir()
+	file := fileOf(t, cfg)
+	must.Succeed(t, (&clusterRestore{file, path}).Run(t.Context()))
+
+	cfg.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	ctx, cancel := context.WithCancel(t.Context())
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	defer cancel()
+	starting.Go(func() {
+		if node, err := intake.Listen(ctx, cfg); err == nil {
+			node.Close()
+		}
+	})
+	statusSays(t, file, false, "it has yet to get a view")
+
+	path = filepath.Join(t.TempDir(), "backup")
+	if err := (&clusterBackup{file, path}).Run(ctx); !errors.Is(err, backupfile.ErrIncomplete) {
+		t.Errorf("a backup without cell 1 gives %v", err)
+	}
+	if err := intake.ReadBackup(cfg, path+incompleteSuffix, func(intake.Record) {}, func(intake.Entry) {}); err != nil {
+		t.Errorf("its own cell is not saved: %v", err)
+	}
+	wantError(t, (&clusterFinishUpgrade{file}).Run(ctx), "which cells there are")
+}
+
+func TestALoneNodeWhoseCertificateHasRunOutGivesAWholeBackup(t *testing.T) {
+	t.Parallel()
+	o := newOffline(t, testnet.Options{}, 0)
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Lifetime: -2 * time.Hour}))
+	o.Nodes[0] = must.Get(intake.Listen(t.Context(), o.Configs[0]))(t)
+	must.Succeed(t, (&clusterBackup{fileOf(t, o.Configs[0]), filepath.Join(t.TempDir(), "backup")}).Run(t.Context()))
 }

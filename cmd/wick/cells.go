@@ -28,7 +28,7 @@ const (
 type service struct {
 	cfg   intake.Config
 	cells cells.List // just the node's own, if it knows of no other
-	known bool       // a node, or what one left in this machine's folder, has said which cells there are
+	known bool       // a node, or what one left in this machine's folder, has said which cells there are. One with no view may not.
 }
 
 func (f intakeFile) findService(ctx context.Context) (*service, error) {
@@ -42,8 +42,8 @@ func (f intakeFile) findService(ctx context.Context) (*service, error) {
 	}
 	if len(s.cells) == 0 {
 		s.cells = cells.Load(cfg.Dir)
-		s.known = s.known || s.cells != nil
 	}
+	s.known = len(s.cells) > 0
 	if _, listed := s.cells.Find(uint8(cfg.Cell)); !listed {
 		s.cells = append(s.cells, s.own())
 	}
@@ -75,7 +75,6 @@ func (s *service) askForCells(ctx context.Context) error {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			s.known = true
 			if list.Live() || len(s.cells) == 0 {
 				s.cells = list
 			}
