@@ -12,10 +12,12 @@ package intake
 // In any phase it stops if its shard is lost or a save fails.
 
 import (
+	"slices"
 	"time"
 
 	"example.org/wick/internal/protocol/driver"
 	"example.org/wick/internal/protocol/session"
+	"example.org/wick/internal/protocol/stream"
 	"example.org/wick/internal/service/pressure"
 )
 
@@ -102,5 +104,6 @@ func (r *resident) applicationDone() bool {
 	case r.shard.node.cfg.Handle != nil:
 		return r.handled
 	}
-	return !r.machine.Streams.Unread()
+	// The bytes of a stream that its source has reset count too: they were acknowledged, and are read before the reset.
+	return !slices.ContainsFunc(r.machine.Streams.Streams(), func(st *stream.Stream) bool { return st.Unreleased() > 0 })
 }
