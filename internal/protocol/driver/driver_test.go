@@ -105,6 +105,52 @@ func TestAPanicStopsOnlyItsSessionAndNothingMoreIsSaved(t *testing.T) {
 	}
 }
 
+// A toldMachine is over once it has been given a cause.
+type toldMachine struct {
+	quietMachine
+	cause session.Cause
+}
+
+func (m *toldMachine) Cause() session.Cause { return m.cause }
+func (*toldMachine) Heard() time.Time       { return time.Time{} }
+func (*toldMachine) Stock() int             { return 0 }
+
+// A slowEnd's saves each wait to be given their outcome.
+type slowEnd struct {
+	quietEnd
+	outcome chan error
+}
+
+func (e slowEnd) Save(*session.Batch, []session.Change, bool) error { return <-e.outcome }
+
+// A program whose folder has been taken over gets these verdicts too. Only its save can show that.
+func TestAVerdictOnAFolderCountsOnlyOnceItIsSaved(t *testing.T) {
+	for _, verdict := range []session.Cause{session.Superseded, session.Unknown} {
+		for outcome, want := range map[error]error{nil: ErrFailed, ErrNotSaved: ErrNotSaved} {
+			synctest.Test(t, func(t *testing.T) {
+				machine := new(toldMachine)
+				end := slowEnd{outcome: make(chan error)}
+				var handled error
+				s := New(machine, stream.New(stream.Source, 0), end, func(tx *Tx) error {
+					handled = tx.Err()
+					return nil
+				})
+				defer func() { <-s.Stop(ErrClosed) }()
+				s.Post(func(time.Time) { machine.cause = verdict }, nil)
+				synctest.Wait()
+				_, during := s.Try((*Tx).Err)
+				end.outcome <- outcome
+				close(end.outcome)
+				synctest.Wait()
+				_, after := s.Try((*Tx).Err)
+				if during != nil || !errors.Is(after, want) || errors.Is(handled, ErrFailed) != (outcome == nil) {
+					t.Errorf("%v: the error is %v during the save, %v after it, and %v to the handler", verdict, during, after, handled)
+				}
+			})
+		}
+	}
+}
+
 // A roomyEnd has as much room for bulk streams as a test gives it.
 type roomyEnd struct {
 	quietEnd

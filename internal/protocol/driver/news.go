@@ -34,7 +34,7 @@ func (s *Session) digest(now time.Time) digest {
 			hash ^= hash >> 32
 		}
 	}
-	return digest{s.condition(now), s.machine.Cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
+	return digest{s.condition(now), s.cause(), s.machine.Closing(), s.machine.Agreed(), hash | 1<<63}
 }
 
 // condition sets SpoolFull and Cramped only for a session with a bulk stream. Such a session checks for room every second,
