@@ -87,6 +87,24 @@ func TestNoActReachesAnotherConversationUnderTheSameID(t *testing.T) {
 	ada.want(200, "GET", api+"/documents/1", nil, "the new tip")
 }
 
+// desk.js renews each part of a page that is marked as live, and nothing else.
+func TestALivePageNeverGivesOldChoicesANewVersion(t *testing.T) {
+	o := open(t)
+	o.editor("bob", false)
+	ada := o.editor("ada", true)
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	page := ada.want(200, "GET", "/c/"+s.ID.String(), nil, "<select", "/restrict", `value="spam"`)
+	choices := regexp.MustCompile(`<select|type="checkbox"|value="spam"`)
+	for _, form := range regexp.MustCompile(`(?s)(<form[^>]*>)(.*?)</form>`).FindAllStringSubmatch(page, -1) {
+		tag, fields := form[1], form[2]
+		if choices.MatchString(fields) && (strings.Contains(fields, "data-live") || !strings.Contains(tag, "data-live")) {
+			t.Errorf("%s is not live as a whole", tag)
+		}
+	}
+}
+
 // To the desk that serves it, a request that was given up is one that was written earlier, and comes last.
 func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 	o := open(t)

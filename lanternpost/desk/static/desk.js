@@ -162,6 +162,8 @@ if ($("#notify")) {
 if ($("#compose")) announceDraft($("#compose"));
 if ($("[data-every]")) stayLive(Number($("[data-every]").dataset.every));
 for (const form of document.querySelectorAll("[data-draft]")) compose(form);
+// Once the editor has begun to choose, a form keeps the version that it showed. If anyone files meanwhile, the desk refuses it.
+document.addEventListener("input", ({ target }) => target.form?.removeAttribute("data-live"));
 if ($("#page")) {
   $("#page").hidden = false;
   $("#page").addEventListener("change", ({ target }) => {

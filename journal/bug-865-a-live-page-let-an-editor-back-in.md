@@ -1,0 +1,16 @@
+# 865: a live page let an editor back into a restricted conversation
+
+**How it showed.** One editor had a restricted conversation's page open while a second took a third off it. The first ticked a fourth and pressed *Restrict*, and the third could read it again.
+Likewise the page went on saying that it was assigned to nobody, and its *Assign* overwrote an assignment that it had never shown.
+
+**Cause.** The page renewed each form's hidden version, and not the choices beside it. So old choices were sent with a new version.
+
+**Fix.** The forms that assign, restrict and mark as spam are renewed as a whole. Once an editor has begun to choose, that form is not renewed at all,
+so no tick is undone unseen, and the desk refuses it if anyone has filed since. The inbox's rows already worked so. No other form shows how things are filed.
+
+**Test.** `TestALivePageNeverGivesOldChoicesANewVersion` checks the page. What the script does with it was tried in Chromium and Firefox:
+the editor stays out, the page shows the new assignee, and a choice that was begun before the other's change gets 409.
+
+**Cost.** An editor who has begun to choose is refused after any filing by another, even a label, as one without scripts always was. A page that is open across the upgrade keeps the old fault until it is loaded again.
+
+**Found by** a tester of the clients, on the real programs.
