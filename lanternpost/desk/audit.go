@@ -101,7 +101,7 @@ func timeOfKey(key string) time.Time {
 
 // auditLine stamps an event, and returns the entry that is to hold it.
 func (d *Desk) auditLine(e event) intake.Entry {
-	e.Time = d.now().UTC()
+	e.Time = d.stamp().UTC()
 	return intake.Entry{Key: auditKey(e.Time) + rand.Text()[:8], Value: encoded(e)}
 }
 

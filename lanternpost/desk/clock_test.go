@@ -31,6 +31,40 @@ func TestOneClockDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestATimeThatNoMajorityBearsOutDeletesNothing(t *testing.T) {
+	const years = 2 * 366 * 24 * time.Hour
+	o := open(t)
+	c := o.editor("ada", true)
+	s := o.Begin()
+	d := o.desks[0]
+	s.Say("a tip")
+	c.await("/", "a tip", true)
+	o.pass(years)
+	d.clockDoubt = func() (earlier, later time.Duration) { return years, 0 }
+	must.Succeed(t, d.sweep(t.Context()))
+	if _, err := o.Rooms[0].Look(t.Context(), s.ID); err != nil {
+		t.Error(err)
+	}
+	if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
+		t.Error("the audit log is empty")
+	}
+}
+
+func TestALineWrittenWhileTheNetworksTimeIsBehindIsKept(t *testing.T) {
+	const years = 2 * 366 * 24 * time.Hour
+	o := open(t)
+	d := o.desks[0]
+	d.clockDoubt = func() (earlier, later time.Duration) { return 0, years }
+	must.Succeed(t, d.audit(t.Context(), event{Editor: "ada", Action: "replied"}))
+	o.pass(years)
+	d.clockDoubt = func() (earlier, later time.Duration) { return 0, 0 }
+	d.clockError = func() (time.Duration, bool) { return 0, true }
+	must.Succeed(t, d.sweep(t.Context()))
+	if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
+		t.Error("the audit log is empty")
+	}
+}
+
 func TestAnInvitationFromTheFutureIsRefused(t *testing.T) {
 	o := open(t)
 	path := must.Get(Key{1}.Invite("ada", true, o.now().Add(time.Hour)))(t)

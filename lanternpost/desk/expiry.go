@@ -47,11 +47,18 @@ func (d *Desk) sweep(ctx context.Context) error {
 	)
 }
 
-// surelyPast returns the earlier of the network's time and this machine's. A deletion cannot be
-// undone, so it needs both: a network may have only one authority, whose clock may be ahead.
+// surelyPast returns the earlier of this machine's time and the one that a majority of the authorities says has passed.
+// A deletion cannot be undone, so it needs both: a network may have only one authority, whose clock may be ahead.
 func (d *Desk) surelyPast() (past time.Time, sure bool) {
 	ahead, known := d.clockError()
-	return d.now().Add(min(ahead, 0)), known
+	earlier, _ := d.clockDoubt()
+	return d.now().Add(min(ahead, -earlier)), known
+}
+
+// stamp returns the time to put on what is deleted by age: the latest that it may be.
+func (d *Desk) stamp() time.Time {
+	_, later := d.clockDoubt()
+	return d.now().Add(later)
 }
 
 var keepMethod = intake.Method[fanout.None, time.Duration]("desk.keep/1")

@@ -148,7 +148,7 @@ func (d *Desk) expect(ctx context.Context, keys []string) (map[string]int64, err
 	var mu sync.Mutex
 	places := map[string]int64{}
 	return places, forEach(ctx, keys, func(ctx context.Context, key string) error {
-		if err := d.swap(ctx, intake.Entry{Key: placePrefix + key, Value: encoded(d.now())}); err != nil {
+		if err := d.swap(ctx, intake.Entry{Key: placePrefix + key, Value: encoded(d.stamp())}); err != nil {
 			return err
 		}
 		place, err := d.node.Get(ctx, placePrefix+key)

@@ -35,6 +35,8 @@ type Clock struct {
 	mu       sync.Mutex
 	readings []reading // the latest of each authority
 	agreed   reading   // zero until a majority has been heard
+	earliest reading   // the time that a majority says has passed
+	settled  reading   // the time when it was last beyond dispute
 	wrong    bool
 }
 
@@ -76,6 +78,7 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 		agreed = latest
 	}
 	c.agreed = reading{said: agreed, at: now}
+	c.earliest = reading{said: earliest, at: now}
 
 	ahead := timeOfDay(now).Sub(agreed)
 	wasWrong := c.wrong
@@ -84,6 +87,13 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 		c.Log.Warn("this machine's clock is wrong, so the node goes by the authorities'; set it with NTP", "ahead_by", ahead.Round(time.Second).String())
 	} else if wasWrong && !c.wrong {
 		c.Log.Info("this machine's clock is right again")
+	}
+
+	// A sole authority is one machine's word against another's, so this one's counts too.
+	if majority == 1 && (!c.wrong || c.settled.at.IsZero()) {
+		c.settled = reading{said: timeOfDay(now), at: now}
+	} else if majority > 1 && latest.Sub(earliest) < clockWrong {
+		c.settled = c.agreed
 	}
 }
 
@@ -119,6 +129,23 @@ func (c *Clock) Error(now time.Time) (ahead time.Duration, known bool) {
 		return 0, false
 	}
 	return timeOfDay(now).Sub(c.agreed.carriedTo(now)), true
+}
+
+// Doubt returns how much earlier, and how much later, than the network's time it may be. Both
+// are zero unless clocks disagree and too few are heard to outvote the wrong one.
+func (c *Clock) Doubt(now time.Time) (earlier, later time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	agreed := c.agreed.carriedTo(now)
+	earlier = agreed.Sub(c.earliest.carriedTo(now))
+	if earlier <= clockWrong {
+		earlier = 0
+	}
+	later = c.settled.carriedTo(now).Sub(agreed)
+	if later <= clockWrong || c.settled.at.IsZero() {
+		later = 0
+	}
+	return earlier, later
 }
 
 // HearsMajority reports whether most of the authorities have been heard in the last few seconds.

@@ -3,6 +3,7 @@ package agent
 import (
 	"testing"
 	"time"
+	"unsafe"
 
 	"example.org/wick/internal/network/directory"
 )
@@ -37,6 +38,54 @@ func TestOneClockDoesNotMoveTheNetworksTime(t *testing.T) {
 			t.Errorf("%s: the network's time is off by %v", name, off)
 		}
 	}
+}
+
+func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
+	const silent = time.Duration(-1)
+	type clocks []time.Duration // ours, and then each authority's
+	for name, c := range map[string]struct {
+		history        []clocks
+		earlier, later time.Duration
+	}{
+		"no majority has been heard":               {history: []clocks{{year, 0, silent, silent}}},
+		"ours is outvoted":                         {history: []clocks{{year, 0, 0, silent}}},
+		"ours and one of theirs are outvoted":      {history: []clocks{{year, year, 0, 0}}},
+		"one is ahead, and one is down":            {history: []clocks{{0, year, 0, silent}}},
+		"we share one that is ahead":               {history: []clocks{{year, year, 0, silent}}, earlier: year},
+		"we share one that goes back":              {history: []clocks{{0, 0, 0, silent}, {-year, -year, 0, silent}}, later: year},
+		"the only authority is behind":             {history: []clocks{{0, -year}}, later: year},
+		"the only authority goes back":             {history: []clocks{{0, 0}, {0, -year}}, later: year},
+		"the only authority is put right":          {history: []clocks{{0, -year}, {0, 0}}},
+		"ours jumps ahead of the only authority's": {history: []clocks{{0, 0}, {year, 0}}},
+		"ours is put right by the only authority":  {history: []clocks{{year, 0}, {0, 0}}},
+	} {
+		clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, len(c.history[0])-1)})
+		right := time.Now()
+		now := right
+		for _, ahead := range c.history {
+			now = setAhead(right, ahead[0])
+			for i, theirs := range ahead[1:] {
+				if theirs != silent {
+					clock.Hear(now, i, right.Add(theirs))
+				}
+			}
+		}
+		earlier, later := clock.Doubt(now)
+		if (earlier-c.earlier).Abs() > clockSlack || (later-c.later).Abs() > clockSlack {
+			t.Errorf("%s: it may be %v earlier, or %v later", name, earlier, later)
+		}
+	}
+}
+
+// setAhead returns what time.Now gives once the time of day has been set: the monotonic reading is as it was.
+func setAhead(now time.Time, by time.Duration) time.Time {
+	type inside struct {
+		_         uint64
+		monotonic time.Duration
+	}
+	set := now.Add(by)
+	(*inside)(unsafe.Pointer(&set)).monotonic -= by
+	return set
 }
 
 func TestANodeWithAWrongClockKeepsItsKeysAndItsView(t *testing.T) {
