@@ -13,8 +13,8 @@ The sweep goes by the time that a majority says has passed. Conversations, audit
 the time that was last beyond dispute, carried on by the monotonic clock. With a sole authority that is when it last agreed with the desk, or the desk's own time if it never has.
 While the clocks agree, or the wrong one is outvoted, nothing changes. Keys, sign-ins and codes go by the network's time, as before.
 
-**Test.** `TestATimeThatIsInDisputeIsInDoubt`, `TestATimeThatNoMajorityBearsOutDeletesNothing`, `TestALineWrittenWhileTheNetworksTimeIsBehindIsKept`.
-That a conversation's stamps use the doubt has no small test.
+**Test.** `TestATimeThatIsInDisputeIsInDoubt`, `TestATimeThatNoMajorityBearsOutDeletesNothing`, `TestALineWrittenWhileTheNetworksTimeIsBehindIsKept`,
+`TestASoleAuthoritysClockDatesNothingEarly`.
 
 **Cost.** While one authority is behind and another is down, deleting waits. With a sole authority, a desk that *starts* with its clock ahead dates
 things in the future until it is put right, and those are kept too long. It cannot tell that from an authority that is behind, and only the other mistake loses data.

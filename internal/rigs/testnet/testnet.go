@@ -77,6 +77,7 @@ type Net struct {
 
 	options Options
 	loss    atomic.Pointer[float64]
+	behind  atomic.Int64 // see SetClocksBack
 	plan    netplan.Plan
 	dir     string
 	host    string // a loopback address of the Net's own, so that its ports are always free
@@ -193,7 +194,7 @@ func New(dir string, o Options) (*Net, error) {
 		}
 		if i >= o.Authorities-o.Liars {
 			nd.run = func(ctx context.Context) error {
-				return (&clerk{network: n.Network, roster: &n.plan.Roster, identity: nd.identity, lie: o.Lie}).run(ctx, nd.Address)
+				return (&clerk{network: n.Network, roster: &n.plan.Roster, identity: nd.identity, lie: o.Lie, behind: &n.behind}).run(ctx, nd.Address)
 			}
 		}
 		n.Authorities = append(n.Authorities, nd)
