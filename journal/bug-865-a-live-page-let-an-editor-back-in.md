@@ -14,3 +14,10 @@ the editor stays out, the page shows the new assignee, and a choice that was beg
 **Cost.** An editor who has begun to choose is refused after any filing by another, even a label, as one without scripts always was. A page that is open across the upgrade keeps the old fault until it is loaded again.
 
 **Found by** a tester of the clients, on the real programs.
+
+**Attacked** in Chromium, on the real programs, before and after. Before, the removed editor could read again whether the tick came before the other's change or after it. Now that editor gets 404.
+Also sound: going back, with and without a refusal; a tick while a renewal is on its way; notes, replies and a source's message meanwhile, which refuse nothing; a new editor; *Open to all*.
+A tick that is made before the page's script has loaded is undone, in sight, when another editor files.
+
+The fix as first written broke every conversation's page, which said "This page is not up to date" and kept its old spam button. One of the forms has a field named `id`, which hides the form's own from a script.
+The script now reads the attribute. A scene in `lanternpost/browsertest/editors.test.js` failed without that, and tries the rest of the fix too.

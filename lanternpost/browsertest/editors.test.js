@@ -199,6 +199,23 @@ test("editors at work", { timeout: 480_000 }, async (t) => {
     await see(ines, "Only for ines, robin");
   });
 
+  await scene("an open page follows another editor's filing, until its own editor begins to choose", async () => {
+    const assign = async (page, name) => {
+      await page.getByLabel("Assigned to").selectOption(name);
+      await Promise.all([page.waitForEvent("load"), press(page, "Assign")]);
+    };
+    await robin.goto(conversation);
+    await assign(ines, "ines");
+    await until(t, async () => (await robin.getByLabel("Assigned to").inputValue()) === "ines");
+    assert.equal(await robin.locator("#offline").textContent(), "");
+
+    await robin.getByLabel("Assigned to").selectOption("robin");
+    await assign(ines, "Nobody");
+    await until(t, async () => (await robin.locator("#version7").inputValue()) === (await ines.locator("#version7").inputValue()));
+    const [refusal] = await Promise.all([robin.waitForResponse("**/file"), press(robin, "Assign")]);
+    assert.equal(refusal.status(), 409);
+  });
+
   await scene("deleting takes an administrator, and a document can go alone", async () => {
     assert.equal(await ines.getByText("Delete").count(), 0);
     await robin.goto(conversation);

@@ -55,7 +55,8 @@ async function refresh() {
   // Rows must not move while the editor is choosing among them.
   const choosing = $(".list :checked, .list:focus-within") || (matchMedia("(hover)").matches && $("#rows a:hover, #rows input:hover"));
   for (const region of document.querySelectorAll("[data-live]")) {
-    if (!(choosing && region.dataset.live === "still")) patch(region, fresh.getElementById(region.id));
+    const id = region.getAttribute("id"); // a form's .id is its field of that name, if it has one
+    if (!(choosing && region.dataset.live === "still")) patch(region, fresh.getElementById(id));
   }
   if (!choosing && $("#drawn")) $("#drawn").value = fresh.getElementById("drawn").value;
 }
