@@ -178,7 +178,7 @@ func (d *Desk) remove(v *visit, name string) error {
 	if err != nil {
 		return err
 	}
-	removed := account{Name: name, Removed: true, Removals: old.Removals + 1, Changed: d.now()}
+	removed := account{Name: name, Removed: true, Removals: old.Removals + 1, Changed: d.stamp()}
 	if old.Changed.After(removed.Changed) { // or the invitation that it was made with would work again
 		removed.Changed = old.Changed
 	}

@@ -1,10 +1,16 @@
 package desk
 
 import (
+	"log/slog"
+	"net/http/httptest"
+	"net/url"
 	"testing"
 	"time"
 
 	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost/internal/rig"
+	"example.org/wick/lanternpost/newsroom"
 )
 
 func TestOneClockDeletesNothing(t *testing.T) {
@@ -62,6 +68,55 @@ func TestALineWrittenWhileTheNetworksTimeIsBehindIsKept(t *testing.T) {
 	must.Succeed(t, d.sweep(t.Context()))
 	if events, _, _ := d.events(t.Context(), ""); len(events) == 0 {
 		t.Error("the audit log is empty")
+	}
+}
+
+func TestADeskThatStartsInDoubtGoesByItsLog(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	cfg := Config{Key: Key{1}, Log: slog.New(slog.DiscardHandler)}
+	must.Succeed(t, New(r.Rooms[0], cfg).audit(t.Context(), event{Editor: "ada", Action: "replied"}))
+	r.SetClockBack(10 * time.Minute)
+	r.Restart(0)
+	d := New(r.Rooms[0], cfg)
+	go d.Run(t.Context())
+	testnet.Eventually(t, "the desk stamps later than its authority would", func() bool {
+		_, heard := d.clockError()
+		return heard && d.stamp().Sub(d.now()) > time.Minute
+	})
+}
+
+func TestAFoldedLogStillShowsHowLateItIs(t *testing.T) {
+	t.Parallel()
+	r := rig.Start(t, 1, 0, newsroom.Config{Archive: newsroom.Folder(t.TempDir())})
+	d := New(r.Rooms[0], Config{Log: slog.New(slog.DiscardHandler)})
+	line := d.auditLine(event{Editor: "ada", Action: "replied"})
+	must.Succeed(t, d.saveLine(t.Context(), line))
+	written := timeOfKey(line.Key)
+	if !must.Get(d.foldAudit(t.Context(), written.Add(time.Second), 1))(t) {
+		t.Fatal("nothing was folded")
+	}
+	if latest := must.Get(d.lastAudited(t.Context()))(t); !latest.Equal(written) {
+		t.Errorf("the last line is of %v, and not %v", written, latest)
+	}
+}
+
+func TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations(t *testing.T) {
+	o := open(t)
+	ada := o.editor("ada", true)
+	o.editor("bob", false)
+	path := must.Get(Key{1}.Invite("bob", false, o.now().Add(time.Minute)))(t)
+	d := New(o.Rooms[0], o.desks[0].cfg)
+	d.now = o.now
+	d.clockDoubt = func() (earlier, later time.Duration) { return 0, time.Hour }
+	go d.Run(t.Context())
+	server := httptest.NewServer(d)
+	defer server.Close()
+	o.urls = [2]string{server.URL, server.URL}
+	ada.want(200, "POST", "/people", url.Values{"remove": {"bob"}})
+	o.pass(time.Hour)
+	if _, _, err := d.invited(t.Context(), path[len("/join/"):]); err != error(errInvitation) {
+		t.Errorf("an invitation from before the removal: %v", err)
 	}
 }
 

@@ -61,6 +61,33 @@ func (d *Desk) stamp() time.Time {
 	return d.now().Add(later)
 }
 
+// recallTime tells the node, which may have started with a clock that is behind, how late the audit log shows it to be.
+func (d *Desk) recallTime(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(pollEvery) {
+		if latest, err := d.lastAudited(ctx); err == nil {
+			d.node.RecallTime(latest)
+			break
+		}
+	}
+	return nil
+}
+
+// lastAudited returns the time of this cell's newest line, or zero.
+func (d *Desk) lastAudited(ctx context.Context) (time.Time, error) {
+	lines, err := d.entries(ctx, auditPrefix, "", 1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if len(lines) > 0 {
+		return timeOfKey(lines[0].Key), nil
+	}
+	bundles, err := d.bundles(ctx)
+	if len(bundles) == 0 {
+		return time.Time{}, err
+	}
+	return timeOfKey(bundles[0].Newest), nil
+}
+
 var keepMethod = intake.Method[fanout.None, time.Duration]("desk.keep/1")
 
 func (d *Desk) keepHere(context.Context, fanout.None) (time.Duration, error) { return d.cfg.Keep, nil }

@@ -36,7 +36,8 @@ type Clock struct {
 	readings []reading // the latest of each authority
 	agreed   reading   // zero until a majority has been heard
 	earliest reading   // the time that a majority says has passed
-	settled  reading   // the time when it was last beyond dispute
+	latest   reading   // and the one that a majority says has not
+	settled  reading   // the time when it was last beyond dispute; until it has been, see Recall
 	wrong    bool
 }
 
@@ -79,6 +80,7 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 	}
 	c.agreed = reading{said: agreed, at: now}
 	c.earliest = reading{said: earliest, at: now}
+	c.latest = reading{said: latest.Add(-clockSlack), at: now}
 
 	ahead := timeOfDay(now).Sub(agreed)
 	wasWrong := c.wrong
@@ -90,10 +92,20 @@ func (c *Clock) Hear(now time.Time, authority int, said time.Time) {
 	}
 
 	// A sole authority is one machine's word against another's, so this one's counts too.
-	if majority == 1 && (!c.wrong || c.settled.at.IsZero()) {
+	if majority == 1 && !c.wrong {
 		c.settled = reading{said: timeOfDay(now), at: now}
 	} else if majority > 1 && latest.Sub(earliest) < clockWrong {
 		c.settled = c.agreed
+	}
+}
+
+// Recall takes a time that has passed, by the node's own records. It counts only until the
+// time is first beyond dispute, since a node that has just started knows no better one.
+func (c *Clock) Recall(now, passed time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.settled.at.IsZero() {
+		c.settled = reading{said: timeOfDay(passed), at: now}
 	}
 }
 
@@ -136,16 +148,20 @@ func (c *Clock) Error(now time.Time) (ahead time.Duration, known bool) {
 func (c *Clock) Doubt(now time.Time) (earlier, later time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	agreed := c.agreed.carriedTo(now)
-	earlier = agreed.Sub(c.earliest.carriedTo(now))
+	agreed := timeOfDay(now)
+	if !c.agreed.at.IsZero() {
+		agreed = c.agreed.carriedTo(now)
+		earlier = agreed.Sub(c.earliest.carriedTo(now))
+	}
 	if earlier <= clockWrong {
 		earlier = 0
 	}
 	later = c.settled.carriedTo(now).Sub(agreed)
 	if later <= clockWrong || c.settled.at.IsZero() {
-		later = 0
+		return earlier, 0
 	}
-	return earlier, later
+	// The network's time has gone back, so a later clock may be right: this machine's, or an authority's that is not outvoted.
+	return earlier, max(later, timeOfDay(now).Sub(agreed), c.latest.carriedTo(now).Sub(agreed))
 }
 
 // HearsMajority reports whether most of the authorities have been heard in the last few seconds.

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
 )
 
 const year = 366 * 24 * time.Hour
@@ -45,6 +46,7 @@ func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
 	type clocks []time.Duration // ours, and then each authority's
 	for name, c := range map[string]struct {
 		history        []clocks
+		recalled       time.Duration
 		earlier, later time.Duration
 	}{
 		"no majority has been heard":               {history: []clocks{{year, 0, silent, silent}}},
@@ -53,7 +55,12 @@ func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
 		"one is ahead, and one is down":            {history: []clocks{{0, year, 0, silent}}},
 		"we share one that is ahead":               {history: []clocks{{year, year, 0, silent}}, earlier: year},
 		"we share one that goes back":              {history: []clocks{{0, 0, 0, silent}, {-year, -year, 0, silent}}, later: year},
+		"we start with one that is behind":         {history: []clocks{{-year, -year, 0, silent}}, recalled: -year / 2, later: year},
+		"we start behind, and hear no majority":    {history: []clocks{{-year, 0, silent, silent}}, later: year},
+		"we start ahead of the only authority":     {history: []clocks{{year, 0}}},
+		"a record is ahead, and the clocks agree":  {history: []clocks{{0, 0, 0, silent}}, recalled: year},
 		"the only authority is behind":             {history: []clocks{{0, -year}}, later: year},
+		"it is behind, and our records are old":    {history: []clocks{{0, -year}}, recalled: -year / 2, later: year},
 		"the only authority goes back":             {history: []clocks{{0, 0}, {0, -year}}, later: year},
 		"the only authority is put right":          {history: []clocks{{0, -year}, {0, 0}}},
 		"ours jumps ahead of the only authority's": {history: []clocks{{0, 0}, {year, 0}}},
@@ -70,10 +77,25 @@ func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
 				}
 			}
 		}
+		clock.Recall(now, right.Add(c.recalled))
 		earlier, later := clock.Doubt(now)
 		if (earlier-c.earlier).Abs() > clockSlack || (later-c.later).Abs() > clockSlack {
 			t.Errorf("%s: it may be %v earlier, or %v later", name, earlier, later)
 		}
+	}
+}
+
+func TestANodeThatStartsInDoubtWithOldRecordsStampsNothingEarly(t *testing.T) {
+	if known.Bug(t, 686) {
+		return
+	}
+	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
+	now := time.Now()
+	clock.Hear(now, 0, now.Add(-time.Hour))
+	clock.Recall(now, now.Add(-2*time.Hour))
+	_, later := clock.Doubt(now)
+	if early := now.Sub(clock.At(now).Add(later)); early > clockWrong {
+		t.Errorf("a stamp is %v early", early)
 	}
 }
 
