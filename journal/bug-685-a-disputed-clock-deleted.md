@@ -9,18 +9,23 @@
 With two readings that differ, a node keeps any time of its own between them.
 
 **Fix.** The clock also says how much earlier and later it may be (`intake.Node.ClockDoubt`, a new exported name, which any service that deletes by age needs).
-The sweep goes by the time that a majority says has passed. Conversations, audit lines and a closed cell's places are stamped no earlier than
-the time that was last beyond dispute, carried on by the monotonic clock. With a sole authority that is when it last agreed with the desk, or the desk's own time if it never has.
+The sweep goes by the time that a majority says has passed. Conversations, audit lines, an account's removal and a closed cell's places are stamped no earlier than
+the time that was last beyond dispute, carried on by the monotonic clock. With a sole authority that is when it last agreed with the desk. For a desk that starts in doubt, see [686](bug-686-a-desk-that-starts-in-doubt.md).
 While the clocks agree, or the wrong one is outvoted, nothing changes. Keys, sign-ins and codes go by the network's time, as before.
 
 **Test.** `TestATimeThatIsInDisputeIsInDoubt`, `TestATimeThatNoMajorityBearsOutDeletesNothing`, `TestALineWrittenWhileTheNetworksTimeIsBehindIsKept`,
-`TestASoleAuthoritysClockDatesNothingEarly`.
+`TestASoleAuthoritysClockDatesNothingEarly`, `TestARemovalWhileTheNetworksTimeIsBehindVoidsInvitations`.
 
-**Cost.** While one authority is behind and another is down, deleting waits. With a sole authority, a desk that *starts* with its clock ahead dates
-things in the future until it is put right, and those are kept too long. It cannot tell that from an authority that is behind, and only the other mistake loses data.
+**Cost.** While one authority is behind and another is down, deleting waits.
 
 **Not built.** Always stamping with the later of the desk's clock and the network's: any desk that is ahead would then put the inbox and the log out of order, even with three authorities to outvote it.
 
-**Its limit**, by reading. A desk that starts while it shares a clock that is behind with one authority, and another is down, has never known a better time, and stamps by that one.
+**Attacked** on the real programs, with three desks, built with the check's knob for the clock and a sweep every 10 s.
+The sole authority behind: 5 new lines of 5 were deleted before the fix, and none after. The shared clock ahead: 2 conversations of 5 and the sign-in were deleted before, and nothing after.
+While a sole authority is far behind, *All that match* selects nothing, and says so, as it did before.
+
+The fix as first written believed the desk's own clock if that had never agreed with a sole authority. One desk that started 400 days ahead then dated 4 conversations of 5 in the next year,
+for good, and *All that match* passed them over. That rule has gone: see 686. A removal was not stamped by the later time, and so left an unused invitation valid; that was found by reading.
+See also [687](bug-687-a-line-older-than-its-conversation.md).
 
 **Found by** a tester of the core, on the real programs.

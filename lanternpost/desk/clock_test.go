@@ -9,6 +9,7 @@ import (
 
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/rig"
 	"example.org/wick/lanternpost/newsroom"
 )
@@ -98,6 +99,19 @@ func TestAFoldedLogStillShowsHowLateItIs(t *testing.T) {
 	}
 	if latest := must.Get(d.lastAudited(t.Context()))(t); !latest.Equal(written) {
 		t.Errorf("the last line is of %v, and not %v", written, latest)
+	}
+}
+
+func TestALineKeepsAConversationThatOpenedWhileTheTimeWasAhead(t *testing.T) {
+	o := open(t)
+	d := o.desks[0]
+	s := o.Begin()
+	testnet.Eventually(t, "the desk lists it", func() bool { return d.catalogue.Card(s.ID) != nil })
+	o.pass(-2 * time.Hour)
+	must.Succeed(t, d.audit(t.Context(), event{Editor: "ada", Action: "read", Conversations: []lanternpost.ID{s.ID}}))
+	must.Succeed(t, d.redactAudit(t.Context(), o.now()))
+	if events, _, err := d.events(t.Context(), ""); len(events) != 1 || len(events[0].Conversations) != 1 {
+		t.Errorf("the log has %+v, %v", events, err)
 	}
 }
 
