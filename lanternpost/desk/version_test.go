@@ -98,7 +98,8 @@ func TestALivePageNeverGivesOldChoicesANewVersion(t *testing.T) {
 	page := ada.want(200, "GET", "/c/"+s.ID.String(), nil, "<select", "/restrict", `value="spam"`)
 	choices := regexp.MustCompile(`<select|type="checkbox"|value="spam"`)
 	for _, form := range regexp.MustCompile(`(?s)(<form[^>]*>)(.*?)</form>`).FindAllStringSubmatch(page, -1) {
-		tag, fields := form[1], form[2]
+		tag := form[1]
+		fields := form[2]
 		if choices.MatchString(fields) && (strings.Contains(fields, "data-live") || !strings.Contains(tag, "data-live")) {
 			t.Errorf("%s is not live as a whole", tag)
 		}
