@@ -11,3 +11,5 @@
 **Cost.** None. If an earlier node passes such an answer on, it is that node which is named.
 
 **Found by** a tester, as an unproved lead, and then in a test.
+
+**Attacked,** by reading. [780](bug-780-a-sound-node-called-its-copy-damaged.md) was the same bug, and its fix kept this one from naming the node. This one stays: every refusal passes through it, streams' too, and no caller goes by those words.

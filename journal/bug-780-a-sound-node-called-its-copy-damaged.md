@@ -4,14 +4,15 @@
 
 **Cause.** An error goes between nodes as its text, and the desk that passed the request on logged the owner's words as they came.
 
-**Fix.** Those words change as they leave the node, and say that the damage is at the node that read the value. The check was right, and still takes the old words from a sound node for a finding.
+**Fix.** It is the same bug as [714](bug-714-another-nodes-damage-was-called-this-nodes.md), and has that fix. At first it had one of its own, which changed those words as they left the node. The check was right, and still takes the old words from a sound node for a finding.
 
-**Test.** `TestOnlyTheNodeThatIsDamagedCallsTheCopyItsOwn`, which fails without it.
+**Test.** `TestAnotherNodesDamageIsNotCalledThisNodes`.
 
-**Cost.** None. A damaged node of an earlier build still sends the old words.
+**Cost.** None. A sound node of an earlier build still logs the old words.
 
-On the real programs, records were spoilt under one running desk of three. Each of the others called the damage its own 12 times before the fix, and never after it. Seed 5010 then passed, though no request of that run met the damage.
+On the real programs, records were spoilt under one running desk of three. Each of the others called the damage its own 12 times before the first fix, and never after it. Seed 5010 then passed, though no request of that run met the damage.
 
-**Not attacked** by anyone else.
+**Attacked,** and the first fix was taken out. It ran before 714's, and left that nothing to change, so the log no longer said which node was damaged. It also covered only one of the two errors that have those words, and no answer from an earlier build.
+
 
 **Found by** the second reader of [086](bug-086-damage-was-excused-before-there-was-any.md), with the check, on the real programs.

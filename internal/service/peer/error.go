@@ -22,12 +22,6 @@ var (
 	ErrTooLarge = &Error{TooLarge, "too much for one call between nodes"}
 )
 
-const (
-	// OwnDamage ends an error of a node whose copy is damaged. It travels as othersDamage, since a sound node may log it.
-	OwnDamage    = "this node's copy is damaged: see its log"
-	othersDamage = "the node that read it has a damaged copy, and says so in its own log"
-)
-
 // An Error is a node's considered answer, as opposed to a failure to reach it.
 type Error struct {
 	Code Code

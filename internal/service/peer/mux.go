@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync"
 )
 
@@ -78,7 +77,7 @@ func refuse(w http.ResponseWriter, err error) {
 	e := numbered(err)
 	w.Header().Set(codeHeader, strconv.Itoa(int(e.Code)))
 	w.WriteHeader(http.StatusConflict)
-	io.WriteString(w, strings.ReplaceAll(e.Text, OwnDamage, othersDamage))
+	io.WriteString(w, e.Text)
 }
 
 func serveStream(w http.ResponseWriter, req *http.Request, serve streamHandler) {

@@ -49,19 +49,6 @@ func TestErrorsKeepTheirNumbersAndTexts(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNodeThatIsDamagedCallsTheCopyItsOwn(t *testing.T) {
-	const read Method[None, None] = "read/1"
-	mux := new(Mux)
-	read.Serve(mux, func(context.Context, None) (None, error) { return None{}, errors.New("reading: " + OwnDamage) })
-	for way, send := range ways(t, mux) {
-		_, err := read.Ask(t.Context(), send, None{})
-		want := map[bool]string{true: OwnDamage, false: othersDamage}[way == "here"]
-		if err == nil || err.Error() != "reading: "+want {
-			t.Errorf("%s: %v", way, err)
-		}
-	}
-}
-
 func TestALaterMethodIsLeftToAnotherNode(t *testing.T) {
 	mux := new(Mux)
 	Method[[]byte, []byte]("echo/1").Serve(mux, func(_ context.Context, b []byte) ([]byte, error) { return b, nil })
