@@ -1,4 +1,4 @@
-# 655: a node that is started on an unfinished copy of its disk spoils it (open)
+# 655: a node that is started on an unfinished copy of its disk spoils it (partly open)
 
 It is what is left of [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md).
 
@@ -7,9 +7,17 @@ By 665, the status may then say to salvage it, which loses what the original has
 
 **Cause.** Nothing on a disk says that a copy has ended. One that has paused looks like a disk after a power cut, on which a node must start unattended.
 
-**Why it is open.** At each start a node could wait while any file gives no lease, as a waiting one does. That was not built. It misses a pause between two files, and it would turn a file system that refuses
-leases, as a network's may, into a node that never starts: today a restart is the way out of that wait. A mark that a copy writes last would do, but `cp` and `tar` write none.
+**Fix.** At its first reading of a disk, and before it writes anything, a node looks whether any file has changed meanwhile, or is open for writing, which a lease tells. If so it waits, as one does under which a disk is put back,
+until the folder has been still for five seconds with no file open. A refused lease counts only on the local file systems that are listed in `leasesTell`: a network's may refuse any, and the node would never start.
 
-**Test.** `TestANodeDoesNotStartOnADiskThatIsStillBeingCopied`, marked. It shows that the node starts; the harm was seen in 665.
+**Test.** `TestANodeDoesNotStartOnADiskThatIsStillBeingCopied`, which fails without it. It now also wants the log untouched, and the tip served once the copy has ended.
+It also met a crash in 665's wait, for a caller that had set no log. The programs always set one.
+
+**Cost.** Two more listings of the folder at each start. Any program that keeps a file of the spool open for writing now holds a start back, even if it writes nothing, and the log says so.
+The helper of `TestALoneDiskThatGoesBad` did that, and now closes the file that it has spoilt. Nothing that it checks has changed.
+
+**What is left.** A copy that has paused just between two files, or that has paused on another kind of file system. `TestANodeDoesNotStartOnACopyThatHasPausedBetweenTwoFiles` is marked for that. It shows that the node starts; the harm was seen in 665.
+No file is then open, and each is whole. The disk is just what a finished `cp -r` would make of one that had lost the other files, and such a disk is promised a start with no operator.
+A list of the files would tell, but is a new file, and may itself be copied last. To demand the last step of `cp -a`, as a waiting node does, would refuse every other copy for good, since a restart is the way out of that wait. Neither was built.
 
 **Found by** the author of the fix for 665, by reading.

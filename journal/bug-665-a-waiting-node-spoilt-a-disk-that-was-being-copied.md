@@ -13,7 +13,7 @@ A folder that already had data, and is changed in place, is held only to the lea
 
 **The test** is `TestADiskThatIsStillBeingCopiedUnderAWaitingNodeIsLeftAlone`.
 
-**The cost.** A copy that ends in no such way needs a restart. One that is under way when the node is started is still read unfinished, as it always was. So is one that pauses with no file open, if it is made over earlier data, or the folder's times or owner are then set. Those are open, as [655](bug-655-a-node-is-started-on-an-unfinished-copy.md).
+**The cost.** A copy that ends in no such way needs a restart. One that pauses with no file open is still read unfinished, if the node is started then, or it is made over earlier data, or the folder's times or owner are then set. Those are open, as [655](bug-655-a-node-is-started-on-an-unfinished-copy.md).
 
 **Attacked.** On the real programs, a disk was put back under a waiting desk by `cp -a`, by `tar`, by a `tar` that stopped for 20 s, by `cp -r` and `chown -R`, and by a rename. Each time its tip was served with no restart. A desk served after a restore under it, too. `rsync` and NFS were not tried.
 

@@ -2,6 +2,7 @@ package replica
 
 // An operator may put a disk back, or restore one, under a node that waits. What that node has told the
 // others is then untrue, and they would name the wrong disk to salvage. So it falls silent, and starts again.
+// Nor does a node touch a disk that it finds being copied when it starts.
 
 import (
 	"context"
@@ -56,6 +57,19 @@ func (g glance) differs(other glance) bool {
 	return g != nil && other != nil && !maps.EqualFunc(g, other, same)
 }
 
+// isBeingCopied reports whether another program has changed the disk since the glance, or is known to have a file open to do so.
+func (g glance) isBeingCopied(dir string) bool {
+	member := datadir.ToMemberDir(dir)
+	if leasesTell(member) {
+		for name, file := range g {
+			if file.Mode().IsRegular() && isBeingWritten(filepath.Join(member, name)) {
+				return true
+			}
+		}
+	}
+	return glanceAt(dir).differs(g)
+}
+
 // isWhole reports whether a disk shows no sign of a copy that has paused. No file is open for writing, and each is from before the node
 // last read its folder, or from before the member's folder was renamed or given its times, as the last step of a copy does.
 // No such step is asked of a folder that had data then, in which a file has been mended.
@@ -88,7 +102,7 @@ func awaitWholeDisk(ctx context.Context, cfg Config, seen glance, read time.Time
 			return nil
 		}
 		complaints.Do(func() {
-			cfg.Log.Warn("not serving yet", "waiting_for", "the copy into its folder to end: if it has, restart this node")
+			cfg.Log.Warn("not serving yet", "waiting_for", "the copy into its folder to end: if it has, end any program that has a file there open for writing, and restart this node")
 		})
 	}
 }
