@@ -340,21 +340,38 @@ func TestNewCellsTakeSessionsAtTheNewestLevelIfNoUpgradeIsUnderWay(t *testing.T)
 
 func TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
+	earlier := s.Nodes[1].Level() - 1
+	s.Nodes[1].FeignLevel(earlier)
+	remakeCellZero(t, s)
+	briefly, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if session, err := wick.Dial(briefly, s.Address, sourceFor(s, 0)); err == nil {
+		session.Close()
+		t.Error("it takes one that the earlier release could not read")
+	}
+	s.Nodes[1].FeignLevel(earlier + 1)
+	testnet.Eventually(t, "it to take sessions", s.Nodes[0].IsIntroduced)
+}
+
+func TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown(t *testing.T) {
+	t.Parallel()
 	if known.Bug(t, 705) {
 		return
 	}
 	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{})
-	earlier := s.Nodes[1].Level() - 1
-	s.Nodes[1].FeignLevel(earlier)
+	s.Stop(1)
+	remakeCellZero(t, s)
+	if s.Nodes[0].IsIntroduced() && s.Nodes[0].Level() > replica.SpoolFormat.Oldest {
+		t.Error("it takes sessions at a level that the other may lack")
+	}
+}
+
+func remakeCellZero(t *testing.T, s *testservice.Service) {
 	s.Stop(0)
 	must.Succeed(t, os.RemoveAll(s.Configs[0].Dir))
 	must.Succeed(t, intake.Create(s.Configs[0]))
 	s.StartNodes([]int{0})
-	for _, session := range dialAll(t, s, sourceFor(s, 0)) {
-		if session.ID().Cell() == 0 && s.Nodes[0].Level() > earlier {
-			t.Error("it takes one that the earlier release could not read")
-		}
-	}
 }
 
 func TestANewCellHearsOfOneThatIsOffTheRoster(t *testing.T) {

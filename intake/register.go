@@ -139,23 +139,19 @@ func (n *Node) changeRegister(ctx context.Context, change func(*register)) (regi
 	}
 }
 
-// openRegister reads the register, and sees whether the cell is new. The first cell never is: any other comes after it.
-// Nor is one that has sessions from before there were registers.
+// openRegister reads the register, and sees whether the cell is new. One that has sessions from before there were registers
+// is not. Cell 0 is left to openFirstCell, unless an earlier release made it.
 func (n *Node) openRegister() error {
 	r, err := n.changeRegister(n.ctx, func(*register) {})
 	if err != nil {
 		return err
 	}
-	old := n.cfg.Cell == 0 || r[n.cfg.Cell] == inService
-	for _, space := range []string{stateSpace, recordSpace, vault.Space, recordSpace} { // they may be unpacked meanwhile
-		if old {
-			break
-		}
-		entries, err := n.pager(n.ctx)(space, "", 1)
-		if err != nil {
-			return err
-		}
-		old = len(entries) > 0
+	old := r[n.cfg.Cell] == inService || n.cfg.Cell == 0 && n.Level() < replica.SpoolFormat.Newest
+	if !old && n.cfg.Cell != 0 {
+		old, err = n.hasSavedSessions()
+	}
+	if err != nil {
+		return err
 	}
 	if old {
 		close(n.introduction.done)
@@ -164,6 +160,48 @@ func (n *Node) openRegister() error {
 	levelMethod.Serve(&n.methods, n.answerLevel)
 	cells.MethodForget.Serve(&n.methods, n.forget)
 	return nil
+}
+
+func (n *Node) hasSavedSessions() (bool, error) {
+	for _, space := range []string{stateSpace, recordSpace, vault.Space, recordSpace} { // they may be unpacked meanwhile
+		entries, err := n.pager(n.ctx)(space, "", 1)
+		if err != nil || len(entries) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// openFirstCell lets cell 0 take sessions without meeting the others, which come after it. But one that was made
+// during their upgrade has a level that they lack, and waits as any new cell does. The node must have a view.
+func (n *Node) openFirstCell() error {
+	if n.cfg.Cell != 0 || n.introduction.isDone() {
+		return nil
+	}
+	if slices.ContainsFunc(n.neighbours.cells(), n.isBehind) {
+		used, err := n.hasSavedSessions()
+		if !used {
+			return err
+		}
+	}
+	close(n.introduction.done)
+	return nil
+}
+
+// isBehind reports whether another cell serves, and lacks this one's level. A node that tells its era has
+// started, so if none tells its level too, they run an earlier release.
+func (n *Node) isBehind(c cells.Cell) bool {
+	cell := wick.Cell(c.Number)
+	if cell == n.cfg.Cell || c.Working() == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, meetPatience)
+	defer cancel()
+	if _, err := cells.MethodEra.Ask(ctx, n.toCell(cell), peer.None{}); err != nil {
+		return false
+	}
+	_, err := n.compareLevels(ctx, cell)
+	return err != nil
 }
 
 // watchRegister has this node's list follow what its peers write, until the node stops.
@@ -252,7 +290,7 @@ func (n *Node) awaitIntroduction() {
 		n.introduction.overdue.Store(true)
 		n.log.Warn("this cell is new, and takes no session until every other cell has answered it: " +
 			"start them, put them on the roster, or have one that is lost for good forgotten, with `wick cluster forget`. " +
-			"A cell that runs an earlier release may not answer until it is upgraded")
+			"A cell that runs an earlier release may not answer until it is upgraded, and a new cell 0 waits until that upgrade is finished")
 	}
 }
 

@@ -37,10 +37,26 @@ On the real programs, a cell was added during an upgrade from 28f773c, and took 
 **Cost.** One more write for each new cell. For a moment the status may show that cell as behind. A new cell that has yet to get a view says nothing of upgrades.
 If a node of an earlier build is the one that completes the meeting, the cell stays low until `finish-upgrade` is run, and the status says to.
 
+**Second reading** of that test's new step. It is as strict. The step only gives the new cell the level that it used to have by itself, and no check, wait or limit has changed. Were the step to do nothing, the cell would take the session and the test would fail.
+It still fails if the levels are not compared.
+
+**Attacked** on the real programs, with three cells of three desks (one run each). Nothing broke. Two cells were founded before cell 0, with one desk down and others killed during the meeting: all rose to level 4, and took a tip.
+A cell that was added during an upgrade from 28f773c took no source while another had no upgraded desk, and then took one at level 3. An early `finish-upgrade` from it was refused. All went back, came forward and finished, with that tip.
+
+## A new cell with the number 0
+
+That one starts at the newest level, and took sessions at once.
+
+**Fix.** Until it is in its own register, a node of cell 0 asks each other cell that works for its era, and then for its level. One that tells the first and not the second runs an earlier release: a node that is only starting tells neither.
+If any is behind, and cell 0 has no session, it waits as any new cell does, until the upgrade is finished. The others do not wait for that, since it still answers them. A service's first cell finds nobody, and starts as before.
+
+**Test.** `TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade`, which was marked. On the real programs, such a cell took no source beside one of 28f773c, nor once that was upgraded, nor after a restart. It took one two seconds after the finish (one run).
+
+**Cost.** Two calls for each other cell, when a new cell 0 starts, and up to 10 s for each that has just died. If one dies between the two calls, cell 0 waits for it. The waiting cell's own spool cannot go back, and must be made again; it has no conversation.
+
 ## What is left
 
-A new cell with the number 0 starts at the newest level, and takes sessions at once. `TestANewCellWithTheNumberZeroTakesNoSessionDuringAnUpgrade` is marked for that.
-The manual gives new cells the numbers from 1, and the status now says that such a cell cannot go back. Two cures were weighed by reading, and not built:
+If no other cell answers when it starts, it takes sessions at once. `TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown` is marked for that. The manual gives new cells the numbers from 1. Two cures were weighed by reading, and not built:
 
 - **Start it low too.** A service's first cell has nobody to ask, so it would have to rise by itself. But its spool is then just like that of an empty cell which the earlier release made, and which must not. To tell them apart takes a new field.
-- **Have it ask whichever cells work, and wait if one is behind.** A node of the earlier release refuses that call just as one does that is starting. So either the first half of every upgrade is missed, or the first cell waits for the others, as they wait for it.
+- **Have it wait for cells that are down.** A new service's first cell would then wait for all the others, which it is promised not to.
