@@ -10,3 +10,6 @@ The same words are a finding on a node whose bits were not flipped. But a node t
 **Cost.** None.
 
 **Found by** the second reader of that allowance, by reading.
+
+**Second reading.** It is stricter, and nowhere weaker. The words that excuse a handler's failure contain the old ones, so they excuse less. A node that was never harmed is judged as before, and a harmed one now also for what it said earlier.
+`rot` is called just before each harm, in both trials that do any, and a second call keeps what the first noted. A node that has once been harmed is still excused for the rest of the run, even after its copy has been replaced.

@@ -18,3 +18,6 @@ It costs one more read for each step of such a request, until the upgrade is fin
 **Found by** a tester of the fix for 605, by reading, and then on the real programs.
 
 **Attacked** on the real programs, at an upgraded desk with an owner of the earlier release. Marking, labelling, downloading, answering and deleting were served, both with a fresh version and with none.
+
+**Attacked** again after the second fix, in the same way. With another conversation's version, a change, a message, a note of answering and a deletion each gave 409. With its own they were served, and a second deletion gave 404.
+The race between the look and the act was not met on the real programs. By reading, the only way round the new look is the cell's own deleting, which names no version.

@@ -11,3 +11,5 @@
 **Cost.** One read in each cell, and no survey while any cell has no majority.
 
 **Found by** a tester of the fix for 965, on the real programs.
+
+**Attacked** on the real programs, with two cells of three desks (one run). With one desk paused, the survey was given. With two, it failed after 20 s and named that cell, both from its own last desk and from the other cell. It was given again once they woke.

@@ -13,3 +13,6 @@ This was the rest of [921](bug-921-a-purge-waited-for-a-majority-in-silence.md).
 **Cost.** A read every two seconds. A purge must be run again after an outage of over 20 s, which it used to wait out.
 
 **Found by** a tester of the fix for 965, by reading.
+
+**Attacked** on the real programs, with two cells of three desks (one run). With two desks of the other cell paused, a purge failed after 22 s, and named it. One that met an outage of 8 s waited that out, and deleted the rest.
+A majority that is lost in the middle of a batch was not tried.
