@@ -66,4 +66,7 @@ So does a cell that retired without leaving word in the archive, as one does tha
 
 **Not taken.** To have the backup say which tenancy was forgotten would spare that, and takes a new key in the spool. To mark a forgotten cell's tenancy as retired would let a new cell delete its documents with no `take-over`.
 
+**Attacked** on the real programs, with three desks and a bucket (one run). One cell was forgotten and one retired, and the third was then backed up and restored. Only the forgotten one was recalled, and the earlier conversation gave a 503.
+One `forget` ended that at all three desks, and it outlasted their restarts. The status names such a cell, but says only to start its nodes: that it may need forgetting is in the manual.
+
 **Found by** the outside review of 2100203, where it looked at the project's own admissions and the line.
