@@ -13,6 +13,9 @@ until the folder has been still for five seconds with no file open. A refused le
 **Test.** `TestANodeDoesNotStartOnADiskThatIsStillBeingCopied`, which fails without it. It now also wants the log untouched, and the tip served once the copy has ended.
 It also met a crash in 665's wait, for a caller that had set no log. The programs always set one.
 
+On the real programs, three desks were started while `tar` had paused for 15 s in the log of the only disk with a tip. Before the fix the copy then differed from its original, and the status said to salvage it.
+After it the copy was equal, and the tip was served with no restart (one run each). Nobody else has attacked it.
+
 **Cost.** Two more listings of the folder at each start. Any program that keeps a file of the spool open for writing now holds a start back, even if it writes nothing, and the log says so.
 The helper of `TestALoneDiskThatGoesBad` did that, and now closes the file that it has spoilt. Nothing that it checks has changed.
 

@@ -13,6 +13,7 @@
 On the real programs, records were spoilt under one running desk of three. Each of the others called the damage its own 12 times before the first fix, and never after it. Seed 5010 then passed, though no request of that run met the damage.
 
 **Attacked,** and the first fix was taken out. It ran before 714's, and left that nothing to change, so the log no longer said which node was damaged. It also covered only one of the two errors that have those words, and no answer from an earlier build.
+With only 714's, records were spoilt under one running desk of three. It stopped itself, and the others logged nothing. So that run did not show the new words: only the test does.
 
 
 **Found by** the second reader of [086](bug-086-damage-was-excused-before-there-was-any.md), with the check, on the real programs.
