@@ -584,3 +584,31 @@ func TestARestoreOfOnlyItsOwnCellStillTellsOfTakingOver(t *testing.T) {
 		}
 	}
 }
+
+// The second would write its spool under the name that the first is about to put in place, without the parts that it needs.
+func TestAFolderTakesOneBackupAtATime(t *testing.T) {
+	layFolders(t, "old")
+	// The first run's `wick` leaves a child, as if that had outlived a backup that was killed.
+	const hold = "if mkdir held; then while [ -e held ]; do sleep 0.1; done; (while [ -e orphan ]; do sleep 0.1; done) >/dev/null 2>&1 & fi"
+	must.Succeed(t, os.WriteFile("orphan", nil, 0o600))
+	standIn(t, left.empty, hold)
+	backup := backupCmd{configArg{"old.toml"}, "backup"}
+	refused := func() bool {
+		err := backup.Run(t.Context())
+		return err != nil && strings.Contains(err.Error(), "another backup")
+	}
+	first := make(chan error, 1)
+	go func() { first <- backup.Run(t.Context()) }()
+	testnet.Eventually(t, "the first to have taken its spool", func() bool { return exists("held") })
+	if !refused() {
+		t.Error("a second backup has run beside the first")
+	}
+	must.Succeed(t, os.Remove("held"))
+	must.Succeed(t, <-first)
+	standIn(t, left.empty, "")
+	if !refused() {
+		t.Error("a second backup has run beside what the first had started")
+	}
+	must.Succeed(t, os.Remove("orphan"))
+	testnet.Eventually(t, "the folder to be free", func() bool { return backup.Run(t.Context()) == nil })
+}
