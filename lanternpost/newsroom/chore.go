@@ -5,6 +5,7 @@ package newsroom
 // record named after the document or the segments, which every node watches for and the session's owner carries out.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -158,7 +159,11 @@ func (n *Newsroom) moveSpooled(ctx context.Context, session wick.SessionID, docu
 		if err != nil {
 			return err
 		}
-		if err := n.put(ctx, document, partNumber(from, len(part.Value)-format.SealOverhead), part.Value); err != nil {
+		number := partNumber(from, len(part.Value)-format.SealOverhead)
+		if err := n.checkReplaceable(ctx, document, number, part.Value, bytes.Equal); err != nil {
+			return err
+		}
+		if err := n.put(ctx, document, number, part.Value); err != nil {
 			return err
 		}
 		if err := n.dropParts(ctx, session, part.Key); err != nil {

@@ -31,7 +31,7 @@ type archiveHealth struct {
 	probeFailed atomic.Bool // the latest probe
 	apart       atomic.Bool // it failed only in that another cell has another archive
 	right       atomic.Bool // the archive is known to be this newsroom's: see mark.go
-	heldBack    atomic.Bool // a removal waits for the tenancy
+	heldBack    atomic.Bool // a removal, or a part that would replace another, waits for the tenancy
 	errors      atomic.Int64
 	lost        atomic.Int64
 }

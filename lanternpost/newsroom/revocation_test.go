@@ -1,8 +1,11 @@
 package newsroom
 
 import (
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"io"
 	"path/filepath"
 	"strings"
@@ -11,9 +14,11 @@ import (
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/spoolconfig"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
+	"example.org/wick/internal/service/store/replica"
 	"example.org/wick/lanternpost"
 	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
@@ -110,4 +115,98 @@ func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	// The part was on its way before the revocation too. That copy lands late, or comes back from a backup.
 	must.Succeed(t, archive.Put(r.ctx, stolen.Name, number, stolen.Key.Seal(number, content[format.PartSize:])))
 	download()
+}
+
+// A stuckFolder takes no part of a document.
+type stuckFolder struct{ Folder }
+
+func (f stuckFolder) Put(ctx context.Context, name string, number int, part []byte) error {
+	if number == 0 {
+		return f.Folder.Put(ctx, name, number, part)
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// The backup has bytes that have yet to be moved. After a revocation, the rehearsal draws a key for them that the live desks never had.
+func TestARehearsalAfterARevocationSpoilsNoLiveDocument(t *testing.T) {
+	t.Parallel()
+	for name, ends := range map[string]bool{"from the stream": false, "from the records of a session that has ended": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rehearseAfterRevocation(t, ends)
+		})
+	}
+}
+
+func rehearseAfterRevocation(t *testing.T, ends bool) {
+	r := &loneRoom{t: t, ctx: testservice.Context(t), service: testservice.New(t, testnet.Options{}, intake.Config{})}
+	live := Folder(t.TempDir())
+	r.startOn(stuckFolder{live})
+	must.Succeed(t, r.mark(r.ctx))
+	id := format.Hello{}.ID()
+	content := []byte("the minutes")
+	session := r.rawChat(format.Hello{}).Session()
+	bulk := must.Get(session.OpenStream(r.ctx, wick.Bulk))(t)
+	must.Get(bulk.Write(append(format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
+	testnet.Eventually(t, "the bytes to be on their way", func() bool { return r.isMoving(session.ID()) })
+	must.Get(r.node.Status(r.ctx, session.ID())) // which answers once they are saved
+	cfg := &r.service.Configs[0]
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
+	defer admin.Close()
+	var backup bytes.Buffer
+	must.Succeed(t, admin.Backup(r.ctx, &backup))
+	downloads := func() bool {
+		r.node.Status(r.ctx, session.ID()) // which loads the session
+		_, reader, err := r.Document(r.ctx, id, 0)
+		if err != nil {
+			return false
+		}
+		got, err := io.ReadAll(reader)
+		return err == nil && bytes.Equal(got, content)
+	}
+	r.Close()
+	r.startOn(live)
+	testnet.Eventually(t, "the live desk to have the document", downloads)
+	session.Close()
+	r.revoke()
+	r.Close()
+
+	original := cfg.Dir
+	rehearsal := t.TempDir()
+	cfg.Dir = rehearsal
+	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
+	if ends {
+		r.startOn(stuckFolder{live})
+		const cut intake.SessionMethod[none, none] = "test.cut"
+		cut.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
+			return none{}, r.step(tx, func(s *step) error {
+				if len(s.Uploads) == 0 {
+					return nil
+				}
+				return errors.Join(s.renewKey(&s.Uploads[0]), s.closeUploads())
+			})
+		})
+		must.Get(cut.Ask(r.ctx, r.node, session.ID(), none{}))(t)
+		r.Close()
+	}
+	r.startOn(live)
+	moved := func() bool {
+		for range r.node.Records(r.ctx, session.ID(), partTable) {
+			return false
+		}
+		return true
+	}
+	testnet.Eventually(t, "the rehearsal to move it, or hold back", func() bool { return downloads() && moved() || r.health.heldBack.Load() })
+	r.Close()
+	cfg.Dir = original
+	r.startOn(live)
+	testnet.Eventually(t, "the live desk to have the document still", downloads)
+
+	r.Close()
+	cfg.Dir = rehearsal
+	r.startOn(live)
+	must.Succeed(t, r.mark(r.ctx))
+	must.Succeed(t, TakeOver(r.ctx, live, rehearsal))
+	testnet.Eventually(t, "a restore in earnest to move it", func() bool { return downloads() && moved() })
 }
