@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,29 @@ func (c *clusterStatus) print(ctx context.Context, w io.Writer) error {
 	if s.cfg.Cell == 0 || s.cells.Live() { // a new cell has the oldest level until it has met the others, which it may not know of yet
 		defer upgradeOf(states).print(w)
 	}
+	return cmp.Or(printCells(w, states), s.checkMembers(states))
+}
+
+// checkMembers fails if the file's own node is no member, or one of its peers runs and has been removed.
+// Whoever wrote the file counts on their copies and their votes.
+func (s *service) checkMembers(states []cellStatus) error {
+	for _, state := range states {
+		if !s.isOwn(state.Cell) || len(state.nodes) == 0 {
+			continue
+		}
+		if !slices.ContainsFunc(state.nodes, func(n replica.NodeStatus) bool { return n.Address == s.cfg.Cluster && !n.Removed }) {
+			return fmt.Errorf("this file's node, %s, is not in the cluster: let it join with `wick cluster add`, or ask on another", s.cfg.Cluster)
+		}
+		for _, n := range state.nodes {
+			if n.Removed && n.Up && slices.Contains(s.cfg.Peers, n.Address) {
+				return fmt.Errorf("%s has been removed, yet runs and is in peers: stop it, or let it join with `wick cluster add`", n.Address)
+			}
+		}
+	}
+	return nil
+}
+
+func printCells(w io.Writer, states []cellStatus) error {
 	if len(states) == 1 {
 		return states[0].printAlone(w)
 	}

@@ -139,3 +139,36 @@ func TestStatusFailsWhileTheMixNetworkHasNoPath(t *testing.T) {
 	gateways[0].Start()
 	statusSays(t, file, true)
 }
+
+// install.sh asks on each desk of hosts.toml, and takes success to mean that they all have a copy and a vote.
+func TestStatusFailsWhileARemovedNodeIsTakenForAMember(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	s := testservice.Start(t, testnet.Options{Intakes: 3}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	s.Stop(2)
+	testnet.Eventually(t, "the removal", func() bool { return (&clusterRemove{file, s.Configs[2].Cluster}).Run(ctx) == nil })
+	statusSays(t, file, true)
+	if (&clusterStatus{fileOf(t, s.Configs[2])}).print(ctx, io.Discard) == nil {
+		t.Error("status succeeds on the removed node's own machine")
+	}
+
+	wiped := must.Get(spoolconfig.Of(s.Configs[2]))(t)
+	must.Succeed(t, os.RemoveAll(wiped.Dir))
+	joining, cancel := context.WithCancel(ctx)
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	defer cancel()
+	starting.Go(func() {
+		if node, err := replica.Open(joining, wiped); err == nil {
+			node.Close()
+		}
+	})
+	statusSays(t, file, false, "removed: stop it")
+	wantError(t, (&clusterStatus{file}).print(ctx, io.Discard), "wick cluster add")
+	// A cluster that shrinks is restarted with the old files, and then asked with the new.
+	testnet.Eventually(t, "a restart to be allowed", func() bool { return (&clusterWhole{file}).Run(ctx) == nil })
+	shrunk := s.Configs[0]
+	shrunk.Peers = []string{s.Configs[1].Cluster}
+	statusSays(t, fileOf(t, shrunk), true)
+}
