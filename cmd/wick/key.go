@@ -1,12 +1,16 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"example.org/wick"
 	"example.org/wick/intake"
+	"example.org/wick/internal/command/deploy"
+	"example.org/wick/internal/command/netplan"
 	"example.org/wick/internal/service/keyfile"
 )
 
@@ -54,15 +58,42 @@ type keyRevoke struct {
 	KeepAll bool `help:"Remove no node, because only the key file got out, and no node's identity."`
 }
 
-func (c *keyRevoke) Run() error {
+func (c *keyRevoke) Run(ctx context.Context) error {
 	if len(c.Remove) == 0 && !c.KeepAll {
 		return errors.New("name each node that was stolen with --remove, or the thief would be certified again; if none was, say --keep-all")
+	}
+	if err := c.checkLatest(ctx); err != nil {
+		return err
 	}
 	if err := c.sign(true); err != nil {
 		return err
 	}
 	fmt.Printf("Stop every intake node, copy %s to each, and start them. The first to start publishes the revocation.\n", c.Out)
 	fmt.Println(`The rest is in docs/deploy.md, under "After a theft".`)
+	return nil
+}
+
+// checkLatest fails if the network knows of a revocation that neither file does. They would count to that one again,
+// and derive the secrets that have now been stolen. A revocation must not wait for the network, so silence only earns a warning.
+func (c *keyRevoke) checkLatest(ctx context.Context) error {
+	root, err := keyfile.Load(c.Root)
+	if err != nil {
+		return err
+	}
+	known := root.Charter.Revocations
+	if nodes, err := keyfile.Load(c.Out); err == nil { // signing reports one that is damaged
+		known = max(known, nodes.Charter.Revocations)
+	}
+	published, err := deploy.Revocations(ctx, filepath.Join(filepath.Dir(c.Out), netplan.NetworkFile), root)
+	if err != nil {
+		fmt.Printf("The network cannot be asked whether these files are the latest: %v.\n", err)
+		fmt.Printf("If `wick key show` on a node gives more than %d revocations, they are not, and this revokes nothing: see docs/keys.md.\n", known)
+		return nil
+	}
+	if published > known {
+		return fmt.Errorf("%s and %s are old copies, from before revocation %d, and would revoke nothing. Use the latest of either, "+
+			"or copy the key file of a node that was not stolen to %[2]s", c.Root, c.Out, published)
+	}
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/internal/network/directory"
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/internal/rigs/testservice"
@@ -174,5 +175,55 @@ func TestACellThatIsDownIsNotForgotten(t *testing.T) {
 	testnet.Eventually(t, "the first cell to be in the view", func() bool { return first.Cells()[0].Working > 0 })
 	if got := first.Cells(); len(got) != 2 || got[1].Working > 0 {
 		t.Errorf("the cells are %+v", got)
+	}
+}
+
+// They would count to the same revocation again, and so derive the very secrets that the second thief has.
+func TestOldCopiesOfTheRootAndTheFolderRevokeNothing(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	o := newOffline(t, testnet.Options{}, 0)
+	spare := filepath.Join(t.TempDir(), "root.key")
+	copied := filepath.Join(t.TempDir(), "service.key")
+	before := must.Get(os.ReadFile(o.nodes))(t)
+	must.Succeed(t, os.WriteFile(spare, must.Get(os.ReadFile(o.root))(t), 0o600))
+	must.Succeed(t, os.WriteFile(copied, before, 0o600))
+	network := must.Get(os.ReadFile(o.Configs[0].Network))(t)
+	must.Succeed(t, os.WriteFile(filepath.Join(filepath.Dir(copied), "network.toml"), network, 0o600))
+	must.Succeed(t, intake.Certify(o.root, o.nodes, intake.Order{Revoke: true}))
+	o.Start()
+	o.echo(must.Get(o.Dial(o.Source()))(t))
+
+	revoke := keyRevoke{keyCertify{Root: spare, Out: copied, Days: 90}, true}
+	wantError(t, revoke.Run(ctx), "old copies")
+	if string(must.Get(os.ReadFile(copied))(t)) != string(before) {
+		t.Error("the file has been changed")
+	}
+	must.Succeed(t, os.WriteFile(copied, must.Get(os.ReadFile(o.nodes))(t), 0o600))
+	must.Succeed(t, revoke.Run(ctx))
+	if must.Get(intake.DeriveKey(copied, "test"))(t) == must.Get(intake.DeriveKey(o.nodes, "test"))(t) {
+		t.Error("the secret is the one that was stolen")
+	}
+}
+
+func TestOldCopiesRevokeNothingWhereNoNetworkCanBeAsked(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 845) {
+		return
+	}
+	root := filepath.Join(t.TempDir(), "root.key")
+	spare := filepath.Join(t.TempDir(), "root.key")
+	must.Get(intake.NewKey(root))(t)
+	must.Succeed(t, os.WriteFile(spare, must.Get(os.ReadFile(root))(t), 0o600))
+	revoke := func(root string) error {
+		certify := keyCertify{Root: root, Out: root + ".nodes", Add: []intake.Identity{{1}}, Days: 90}
+		return (&keyRevoke{certify, true}).Run(t.Context())
+	}
+	must.Succeed(t, revoke(root))
+	if revoke(spare) != nil {
+		return
+	}
+	if must.Get(intake.DeriveKey(spare+".nodes", "test"))(t) == must.Get(intake.DeriveKey(root+".nodes", "test"))(t) {
+		t.Error("it succeeds, and the secret is the one that was stolen")
 	}
 }
