@@ -262,6 +262,6 @@ func (c *clusterRestore) restoreCell(ctx context.Context, s *service, cell cells
 	case s.isOwn(cell):
 		return c.restoreHere(ctx, part)
 	}
-	return fmt.Errorf("%w: if it has lost its disks, start all its nodes with empty folders, or run this on one of them. "+
+	return fmt.Errorf("%w: if it has lost its disks, run this on one of its nodes, or if it has several, start them all with empty folders. "+
 		"Pass over this if it has been retired, or restored on machines with other names: the backup has only its old addresses", err)
 }

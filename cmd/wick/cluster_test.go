@@ -66,3 +66,12 @@ func TestClusterCommands(t *testing.T) {
 	defer restored.Close()
 	expect(status.Run(ctx), "")
 }
+
+func TestReplacingALoneNodeIsRefusedAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{}, intake.Config{})
+	file := fileOf(t, s.Configs[0])
+	err := (&clusterReplace{file, s.Configs[0].Cluster, "127.0.0.1:1"}).Run(t.Context())
+	wantError(t, err, "the cluster's only node")
+	statusSays(t, file, true)
+}

@@ -61,3 +61,10 @@ func TestTheManualKeepsTheBackupThatAnotherFileReplaces(t *testing.T) {
 	command := regexp.MustCompile("To restore such a file[^`]*`([^`]*)`").FindSubmatch(text)[1]
 	shell(t, t.TempDir(), "echo whole >spool.backup; echo part >FILE; "+string(command)+"; grep part spool.backup; grep whole spool.*")
 }
+
+func TestTheManualInstallsNoDeskWhoseReplacementWasRefused(t *testing.T) {
+	t.Parallel()
+	if done := pretend(t, "", readManual(t).blocks["Replace a desk"][0]); done != "wick wick\n" {
+		t.Errorf("it runs %s", done)
+	}
+}
