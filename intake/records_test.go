@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"example.org/wick"
+	"example.org/wick/internal/rigs/known"
+	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/service/store"
 	"example.org/wick/internal/service/store/vault"
 )
@@ -204,4 +206,73 @@ func TestRecordsAreAllReadHoweverOftenTheyArePackedMeanwhile(t *testing.T) {
 			t.Errorf("%s: %d records were read", places, count)
 		}
 	}
+}
+
+// A restless session is packed or unpacked just before each of some reads.
+type restless struct {
+	keys, vault []store.Entry
+	moves       []int
+	packed      bool
+	reads       int
+	unpacked    bool // since the reader last yielded
+	hasty       bool // it has been packed again even so
+}
+
+func (s *restless) read(prefix, after string, limit int) (found []store.Entry, _ error) {
+	if slices.Contains(s.moves, s.reads) {
+		s.hasty = s.hasty || s.unpacked
+		s.unpacked = s.packed
+		s.packed = !s.packed
+	}
+	s.reads++
+	all := s.keys
+	if s.packed {
+		all = s.vault
+	}
+	for _, e := range all {
+		if strings.HasPrefix(e.Key, prefix) && e.Key > after && len(found) < limit {
+			found = append(found, e)
+		}
+	}
+	return found, nil
+}
+
+// readAmidMoves reads several tables with every timing of up to three moves, and judges those that are hasty, or the others.
+func readAmidMoves(t *testing.T, hasty bool) {
+	const reads = 40
+	want := []string{"a", "a-b/1", "a/1", "a/2", "a/3", "a/4", "a/5", "a/6", "a/7", "a/8", "a/9", "b/1"}
+	var session vault.Session
+	var keys []store.Entry
+	for _, key := range want {
+		session.Records = append(session.Records, vault.Record{Key: key, Value: []byte{1}})
+		keys = append(keys, store.Entry{Key: recordKey(session.ID, key), Value: []byte{1}})
+	}
+	slices.SortFunc(keys, func(a, b store.Entry) int { return strings.Compare(a.Key, b.Key) })
+	v := vault.Last(session.ID)
+	v.Add(session)
+	packed := []store.Entry{{Key: v.Key, Value: v.Changes()[0].Value}}
+	for i := range 2 * reads * reads * reads {
+		s := restless{keys: keys, vault: packed, packed: i%2 == 0, moves: []int{i / 2 % reads, i / 2 / reads % reads, i / 2 / reads / reads}}
+		if !slices.IsSorted(s.moves) {
+			continue
+		}
+		var got []string
+		for r, err := range pager(s.read).anywhere(session.ID, "", "") {
+			must.Succeed(t, err)
+			got = append(got, r.Key)
+			s.unpacked = false // the caller may dwell on it
+		}
+		if s.hasty == hasty && !slices.Equal(got, want) {
+			t.Fatalf("with moves before the reads %v, only %q were read", s.moves, got)
+		}
+	}
+}
+
+func TestNoTableIsSkippedThoughASessionMovesAsItIsRead(t *testing.T) { readAmidMoves(t, false) }
+
+func TestRecordsAreAllReadThoughASessionIsUnpackedAndPackedBetweenTwoOfThem(t *testing.T) {
+	if known.Bug(t, 710) {
+		return
+	}
+	readAmidMoves(t, true)
 }

@@ -49,20 +49,29 @@ func recordsOf(s *vault.Session, prefix, after string) iter.Seq2[Record, error] 
 func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		after := after
-		// They may be packed or unpacked between any two reads. So the vault is asked after the keys, and
-		// if it has nothing, the keys are asked again, until they have nothing more.
-		for round := 0; ; round++ {
+		// They may be packed or unpacked between any two reads, so a read that finds nothing proves nothing. The keys
+		// must have nothing more on both sides of a look at the vault, and must lead to the next table twice running.
+		table := tableOf(prefix)
+		for looked := false; ; {
 			found := 0
 			for r, err := range page.recordsAfter(id, prefix, after) {
+				found++
+				if err == nil && tableOf(r.Key) != table {
+					table = tableOf(r.Key)
+					break
+				}
 				if !yield(r, err) || err != nil {
 					return
 				}
 				after = r.Key
-				found++
 			}
 			oneRead := found > 0 && found < firstPage && strings.Contains(prefix, "/")
-			if oneRead || round > 0 && found == 0 {
+			if oneRead || looked && found == 0 {
 				return
+			}
+			looked = found == 0
+			if !looked {
+				continue
 			}
 			s, err := page.packed(id)
 			if err != nil {
@@ -76,6 +85,9 @@ func (page pager) anywhere(id wick.SessionID, prefix, after string) iter.Seq2[Re
 		}
 	}
 }
+
+// tableOf returns a key as far as its first slash. It keeps that, since another table may come between "a" and "a/1".
+func tableOf(key string) string { return strings.SplitAfterN(key, "/", 2)[0] }
 
 // packing returns the session as a vault would have it, or nil if it is to keep its keys. It is bare if it has no records.
 func (r *resident) packing() (s *vault.Session, bare bool) {

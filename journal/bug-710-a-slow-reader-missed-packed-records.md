@@ -12,6 +12,7 @@
 
 **Not covered.** By reading, a reader can still be misled if the session moves between each of three reads that follow each other at once. That takes a node that is paused twice, at just those instants.
 To rule it out, both places would have to be read at one revision, and `wick.range/1` has none.
+`TestRecordsAreAllReadThoughASessionIsUnpackedAndPackedBetweenTwoOfThem` shows it, and is marked. With several tables one move was enough: [795](bug-795-a-reader-skipped-whole-tables.md).
 
 **Attacked** by reading only: the case cannot be timed on the real programs. Each round goes on after the last key that it gave, so none is given twice, and it ends with the first round that finds nothing. The test fails without the fix.
 
