@@ -13,4 +13,7 @@ A first session looks like one whose head was made afresh, which may be the late
 
 **Cost.** None. A conversation that began before the spool's level 4 has no mark, so its first session's restriction can still pass to its second. That admits nobody who should not be.
 
+**Attacked** by reading and in tests. Its tests fail without it. Each half had caused a bug, and one of those let editors in: [647](bug-647-a-head-made-afresh-was-open-to-all.md), which is mended.
+Its change to `returnedFrom` waits for one more entry than the session had, where it waited for six, and is as strict.
+
 **Found by** a tester of the fix for 698, by reading, and then in a test.

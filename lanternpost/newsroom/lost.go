@@ -231,14 +231,28 @@ func (n *Newsroom) dismiss(ctx context.Context, r Ref) error {
 	if err != nil {
 		return err
 	}
-	// One that looks voided may only be a copy that was rescued sooner, and has given its parts up to the listed one.
-	if listed := n.catalogue.Card(r.ID); later == nil || listed != nil && listed.follows(later) {
-		later = listed
+	later, err = n.orListed(ctx, r.ID, later)
+	if err != nil {
+		return err
 	}
 	if later == nil || later.Session == r.Session { // it has just been deleted
 		return n.purge(ctx, r.ID, r.Session)
 	}
 	return n.purgeCopied(ctx, r, later.Session)
+}
+
+// orListed returns the card that is listed under a codename, unless there is one of a session that has voided that.
+// One that looks so may only be a copy that was rescued sooner, and has given its parts up to the listed one.
+func (n *Newsroom) orListed(ctx context.Context, id lanternpost.ID, voided *Card) (*Card, error) {
+	listed := n.catalogue.Card(id)
+	if voided == nil {
+		return listed, nil
+	}
+	h, err := n.savedHead(ctx, voided.Session)
+	if h.Void || listed == nil || !listed.follows(voided) {
+		return voided, err
+	}
+	return listed, err
 }
 
 // follows reports that a card is of a later session of another's conversation, as far as cards tell.

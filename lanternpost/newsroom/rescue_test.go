@@ -1,6 +1,7 @@
 package newsroom
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -321,5 +322,57 @@ func TestTheFirstOfThreeSessionsIsNeverListedWithTheLastOnesParts(t *testing.T) 
 	owner := must.Get(r.savedHead(r.ctx, last))(t)
 	if shareAny(must.Get(r.namesOfParts(r.ctx, first, &kept))(t), must.Get(r.namesOfParts(r.ctx, last, &owner))(t)) {
 		t.Errorf("it shares parts at stage %d, and is apart: %v", kept.Stage, kept.Apart)
+	}
+}
+
+// Neither counts a return, and both are apart, so their IDs say which owns the document.
+func TestAHeadMadeAfreshIsHeldToTheRestrictionOfAFirstSessionThatIsSetApart(t *testing.T) {
+	r := startSalvagedRoom(t)
+	var first, later wick.SessionID
+	var old records
+	var secret lanternpost.Secret
+	for bytes.Compare(first[:], later[:]) >= 0 {
+		secret[0]++
+		c := r.tip(secret, minStored)
+		first = c.session
+		must.Succeed(t, r.Change(r.ctx, secret.ID(), Change{Editors: &[]string{"ada"}}))
+		old, later = r.returnedFrom(c, true)
+	}
+	r.damage = r.loseLog
+	r.putInLine(secret.ID())
+	r.salvage(map[wick.SessionID]records{first: old, later: {ledger.Head: nil, openKey: nil, editorsKey: nil}})
+	r.awaitChecks()
+	for which, session := range map[string]wick.SessionID{"first": first, "later": later} {
+		if h := must.Get(r.savedHead(r.ctx, session))(t); h.Stage != live || h.Admits("bob") {
+			t.Errorf("at stage %d, the %s is kept to %q", h.Stage, which, h.Editors)
+		}
+	}
+}
+
+// Both began on one day, whose times are forgotten, and the new one has more returns.
+func TestACopyOfAVoidedConversationIsNotHeldAgainstANewOneUnderItsCodename(t *testing.T) {
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, minStored)
+	id := c.secret.ID()
+	must.Get(r.Send(r.ctx, id, Message{Text: []byte("only in this conversation"), Note: true}))(t)
+	old, voided := r.returnedFrom(c, true)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+	r.voidLater(id, voided)
+	testnet.Eventually(t, "it is void", func() bool { return len(must.Get(r.line(r.ctx, id))(t).sessions) == 0 })
+	anew := r.tip(c.secret, 0)
+	for range 2 {
+		_, anew.session = r.returnedFrom(anew, false)
+	}
+	harm := map[wick.SessionID]records{c.session: old}
+	for _, session := range []wick.SessionID{voided, anew.session} {
+		h := must.Get(r.savedHead(r.ctx, session))(t)
+		h.Opened = DayOf(h.Opened)
+		harm[session] = records{ledger.Head: encode(h.fields)}
+	}
+	r.damage = r.loseLog
+	r.salvage(harm)
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage == live {
+		t.Errorf("a copy that has nothing of its own is listed: %+v", h.Summary)
 	}
 }

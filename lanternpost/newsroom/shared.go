@@ -119,10 +119,11 @@ func (h *head) restrictedByEditors() bool {
 }
 
 // narrowOwner holds the owner to the restriction of any other session that may be the later.
-// One that has a Mark was not made afresh: it is a first session, which a rescue has set apart.
+// One that has a Mark was not made afresh: it is a first session, which a rescue has set apart. Only an owner that
+// is uncounted too is held to that one's, since it may have lost its own.
 func (n *Newsroom) narrowOwner(ctx context.Context, name string, owner sharer, others []sharer) error {
 	for _, other := range others {
-		if !other.uncounted() || other.Mark != 0 || !other.restrictedByEditors() {
+		if !other.uncounted() || other.Mark != 0 && !owner.uncounted() || !other.restrictedByEditors() {
 			continue
 		}
 		// One that another node has just set apart looks uncounted too, but has given up the name.
