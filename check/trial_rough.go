@@ -64,12 +64,13 @@ func failWrites(_ *world, b blow, m *machine, wait func()) {
 // badSectors makes a block of one node's files unreadable for a time. Then it reads as zeroes, as when a disk has put a spare in its place.
 var badSectors = trial{name: "unreadable sectors", run: func(w *world, ctx context.Context, dice *rand.Rand) error {
 	sleep(ctx, 20*time.Second)
-	for _, files := range []string{"member/snap/db", "member/wal/*.wal", "shelf/*", "member/snap/db", "sketches"} {
+	rounds := []string{"member/snap/db", "member/wal/*.wal", "shelf/*", "member/snap/db", "sketches"}
+	for round, files := range rounds {
 		m := draw(dice, w.find("intake"))
 		w.owe(everything, func() {
 			m.stop(draw(dice, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}))
 			m.rot()
-			w.loseASector(m, files, dice)
+			w.loseASector(m, files, len(rounds)-round, dice)
 			m.start()
 			m.ail()
 			sleep(ctx, 15*time.Second)
@@ -83,8 +84,9 @@ var badSectors = trial{name: "unreadable sectors", run: func(w *world, ctx conte
 	return nil
 }}
 
-// loseASector moves a block of one of a stopped node's files to the end of the disk, and cuts that off.
-func (w *world) loseASector(m *machine, files string, dice *rand.Rand) {
+// loseASector moves a block of one of a stopped node's files to so many blocks before the end of the disk, and cuts those off.
+// Each round must name a later block than the last: e2fsck would move one that two files claim.
+func (w *world) loseASector(m *machine, files string, fromEnd int, dice *rand.Rand) {
 	const block = 4096
 	paths, err := filepath.Glob(filepath.Join(m.data(), files))
 	w.must(err)
@@ -107,8 +109,8 @@ func (w *world) loseASector(m *machine, files string, dice *rand.Rand) {
 	w.announce("block %d of %s is unreadable", at/block, path)
 	w.must(shell(`for try in 1 2 3 4 5; do umount $1 && break; sleep 1; done
 		debugfs -w -R "bmap $2 $3 $4" $1.image; e2fsck -fy $1.image || [ $? = 1 ]
-		mount -o loop $1.image $1; truncate -s -4096 $1.image; losetup -c $(losetup -n -O NAME -j $1.image)`,
-		m.disk, strings.TrimPrefix(path, m.disk), fmt.Sprint(at/block), fmt.Sprint(diskSize/block-1)))
+		mount -o loop $1.image $1; truncate -s -$5 $1.image; losetup -c $(losetup -n -O NAME -j $1.image)`,
+		m.disk, strings.TrimPrefix(path, m.disk), fmt.Sprint(at/block), fmt.Sprint(diskSize/block-fromEnd), fmt.Sprint(fromEnd*block)))
 	if _, err := os.ReadFile(path); err == nil {
 		w.must(fmt.Errorf("%s can still be read", path))
 	}
