@@ -14,6 +14,8 @@ The second took its last tip for the log's last write. But a node makes a write 
 
 **Cost.** None.
 
+**A second reader** found both as strict. The first fails if the log is never trimmed. The second fails if no hole is called damage, and, 5 times of 5, if a follower's own commit is taken for a later write: the state that follows the last tip is kept.
+
 **Found by** the project's own tests, run again and again on a loaded machine.
 
 **Two more failed in that run, and were left alone.** `TestRateLimit` needs a gateway that can read faster than its limit. With a tenth of a core, under the race detector, it failed 20 times of 20: mostly the limit was never reached within the minute that its link is given.
