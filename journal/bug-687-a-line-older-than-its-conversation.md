@@ -13,4 +13,6 @@ The next sweep took the conversation, the label and the time of day off that lin
 
 **Its limit**, by reading. A desk knows only the openings that its own cell has listed. A line that it writes about another cell's conversation is dated as before.
 
+**Attacked** on the real programs. Such lines came in any order: [689](bug-689-lines-out-of-order.md). By reading, a search or a bulk action that takes in such a conversation shows that date too.
+
 **Found by** a tester of the fix for 685, on the real programs.

@@ -141,3 +141,24 @@ func TestAnInvitationFromTheFutureIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestLinesAboutAConversationThatOpenedAheadStayInOrder(t *testing.T) {
+	o := open(t)
+	d := o.desks[0]
+	s := o.Begin()
+	testnet.Eventually(t, "the desk lists it", func() bool { return d.catalogue.Card(s.ID) != nil })
+	o.pass(-2 * time.Hour)
+	for i, name := range "abcdef" {
+		o.pass(time.Second)
+		must.Succeed(t, d.audit(t.Context(), event{Editor: string(name), Action: "read", Conversations: []lanternpost.ID{s.ID}[:1-i%2]}))
+	}
+	must.Succeed(t, d.redactAudit(t.Context(), o.now()))
+	events, _, err := d.events(t.Context(), "")
+	order := ""
+	for _, e := range events {
+		order += e.Editor
+	}
+	if order != "fedcba" {
+		t.Errorf("the lines come as %q, %v", order, err)
+	}
+}

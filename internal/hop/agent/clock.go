@@ -18,6 +18,8 @@ const (
 	readingLasts = 3 * KeepaliveEvery
 	// clockWrong is an error that is worth an operator's attention.
 	clockWrong = 5 * time.Second
+	// bearsOut is how much further than the records a later clock is believed, as a factor. They lag by however long they were idle.
+	bearsOut = 5
 )
 
 // A Clock tells the network's time, so that no one machine's clock, this one's
@@ -161,7 +163,9 @@ func (c *Clock) Doubt(now time.Time) (earlier, later time.Duration) {
 		return earlier, 0
 	}
 	// The network's time has gone back, so a later clock may be right: this machine's, or an authority's that is not outvoted.
-	return earlier, max(later, timeOfDay(now).Sub(agreed), c.latest.carriedTo(now).Sub(agreed))
+	// Each must bear the other out. A record may be from a clock that was ahead, and seconds of drift vouch for no leap of a year.
+	byClocks := max(0, timeOfDay(now).Sub(agreed), c.latest.carriedTo(now).Sub(agreed))
+	return earlier, min(byClocks, bearsOut*later)
 }
 
 // HearsMajority reports whether most of the authorities have been heard in the last few seconds.

@@ -56,7 +56,7 @@ func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
 		"we share one that is ahead":               {history: []clocks{{year, year, 0, silent}}, earlier: year},
 		"we share one that goes back":              {history: []clocks{{0, 0, 0, silent}, {-year, -year, 0, silent}}, later: year},
 		"we start with one that is behind":         {history: []clocks{{-year, -year, 0, silent}}, recalled: -year / 2, later: year},
-		"we start behind, and hear no majority":    {history: []clocks{{-year, 0, silent, silent}}, later: year},
+		"a record is ahead, and none is heard":     {history: []clocks{{0, silent}}, recalled: year},
 		"we start ahead of the only authority":     {history: []clocks{{year, 0}}},
 		"a record is ahead, and the clocks agree":  {history: []clocks{{0, 0, 0, silent}}, recalled: year},
 		"the only authority is behind":             {history: []clocks{{0, -year}}, later: year},
@@ -85,6 +85,18 @@ func TestATimeThatIsInDisputeIsInDoubt(t *testing.T) {
 	}
 }
 
+func TestSecondsOfDriftDoNotBearOutAClockThatIsAYearAhead(t *testing.T) {
+	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
+	right := time.Now()
+	clock.Hear(right, 0, right)
+	const lasts = 48 * time.Hour
+	now := setAhead(right.Add(lasts+10*time.Second), year) // it also runs fast, by 58 parts in a million
+	clock.Hear(now, 0, right.Add(lasts))
+	if _, later := clock.Doubt(now); later > time.Minute {
+		t.Errorf("a stamp is %v late", later)
+	}
+}
+
 func TestANodeThatStartsInDoubtWithOldRecordsStampsNothingEarly(t *testing.T) {
 	if known.Bug(t, 686) {
 		return
@@ -96,6 +108,34 @@ func TestANodeThatStartsInDoubtWithOldRecordsStampsNothingEarly(t *testing.T) {
 	_, later := clock.Doubt(now)
 	if early := now.Sub(clock.At(now).Add(later)); early > clockWrong {
 		t.Errorf("a stamp is %v early", early)
+	}
+}
+
+func TestANodeThatStartsBehindAndHearsNoMajorityStampsNothingEarly(t *testing.T) {
+	if known.Bug(t, 686) {
+		return
+	}
+	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 3)})
+	right := time.Now()
+	now := setAhead(right, -10*time.Minute)
+	clock.Recall(now, right)
+	_, later := clock.Doubt(now)
+	if early := right.Sub(clock.At(now).Add(later)); early > clockWrong {
+		t.Errorf("a stamp is %v early", early)
+	}
+}
+
+func TestASoleAuthorityThatIsAheadDatesNothingLate(t *testing.T) {
+	if known.Bug(t, 785) {
+		return
+	}
+	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
+	now := time.Now()
+	clock.Hear(now, 0, now)
+	clock.Hear(now, 0, now.Add(year))
+	_, later := clock.Doubt(now)
+	if late := clock.At(now).Add(later).Sub(now); late > clockWrong {
+		t.Errorf("a stamp is %v late", late)
 	}
 }
 

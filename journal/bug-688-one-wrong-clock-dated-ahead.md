@@ -1,0 +1,20 @@
+# 688: the fixes for a clock that is behind dated things a year ahead
+
+**How it showed.** Three desks and a sole authority.
+
+- The authority was 400 days ahead for three seconds, in which someone failed to sign in. It was put right. Later, with every clock right, the desks started while it was down.
+  They dated 5 conversations of 5, and 5 new audit lines of 5, in the next year. Those stay at the top, and are kept 400 days too long.
+- One desk was 400 days ahead, and the authority's clock stepped back by 8 s. That desk dated 5 lines of 5 in the next year. Two days of the desk's own drift would do as much as the step.
+
+**Cause.** Both came with [686](bug-686-a-desk-that-starts-in-doubt.md). Once the records were over five seconds later than the network's time, the desk took the *latest* of the records and the clocks.
+So either one, alone, could be believed however far ahead it was.
+
+**Fix.** Each must bear the other out. A stamp is no later than some clock says now, and no more than five times as far from the network's time as the records are.
+
+**Test.** `TestSecondsOfDriftDoNotBearOutAClockThatIsAYearAhead`, and a case of `TestATimeThatIsInDisputeIsInDoubt`. On the real programs neither story now dates anything ahead.
+
+**Cost.** A desk that starts with a clock that is behind, and hears no majority, goes by that clock again, as it did before 686. It cannot be told from a right one with a record from the future.
+That case of the test gave way to its opposite, and is now marked under 686. The error is bounded, since such a desk needs a view that its clock accepts: 400 days behind, it served nothing.
+And a log that has been idle for over four fifths of a clock's error makes up for only part of it.
+
+**Found by** a tester of the fix for 686, on the real programs.
