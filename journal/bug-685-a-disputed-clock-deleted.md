@@ -28,4 +28,7 @@ The fix as first written believed the desk's own clock if that had never agreed 
 for good, and *All that match* passed them over. That rule has gone: see 686. A removal was not stamped by the later time, and so left an unused invitation valid; that was found by reading.
 See also [687](bug-687-a-line-older-than-its-conversation.md).
 
+**Attacked again.** The check's seeds 40, 41, 42 and 47 passed with 685 to 687, and 7001 and 30007 with [688](bug-688-one-wrong-clock-dated-ahead.md) and [689](bug-689-lines-out-of-order.md), which that attack found.
+It left [785](bug-785-a-sole-authority-that-is-ahead.md) open.
+
 **Found by** a tester of the core, on the real programs.

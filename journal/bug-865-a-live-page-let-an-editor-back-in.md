@@ -21,3 +21,6 @@ A tick that is made before the page's script has loaded is undone, in sight, whe
 
 The fix as first written broke every conversation's page, which said "This page is not up to date" and kept its old spam button. One of the forms has a field named `id`, which hides the form's own from a script.
 The script now reads the attribute. A scene in `lanternpost/browsertest/editors.test.js` failed without that, and tries the rest of the fix too.
+
+**Attacked again** in Chromium, on the real programs, with both commits, and nothing was found. All the above held. So did a tick that is taken back, one made by the keyboard or while offline,
+a reload, *Open to all* after a tick, and one form that has been begun while the other follows.
