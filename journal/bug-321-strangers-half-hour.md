@@ -12,6 +12,10 @@ No desk died, and no step failed. But desks took each other for dead again and a
 This run cannot say how much of that was the stranger's doing. A quieter one had at least three such takeovers.
 The same tricks cut to ten minutes, at a load of 50 to 100, gave 8 such lines and 1,728 MiB. The p99 was under 3 s in six of twelve tricks, and 7.1 s in the worst. That too was stopped for want of disk, before its purge.
 
+**And again (ccaa33d6): it ran through all its tricks, and failed.** For its first twenty minutes the machine's load was 20 to 80. Through eight tricks a reply's p99 was 2.1 to 3.5 s, and no desk passed 2,191 MiB.
+Then the whole test suite was started beside it, on the same disk. In the next five tricks the p99 was 7 to 101 s, and the sessions that were served fell from 48,000 to 2,700; both came back. In all, 5,426 editors' messages were answered with a 503,
+26 newcomers and 5 returns timed out. The attack waits for refused messages too, so it gave up before its purge, and does not show whether every confirmed one arrived. Nor can it say whether the stranger or the neighbour did the harm.
+
 **Where the memory goes.** The peak was 2,472 MiB, among the takeovers that came as sessions were being filled with reply blocks. It is not the mapped spool: that desk had 2,245 MiB of its own. The largest live heap that was sampled, 1,435 MiB, had no one cause:
 290 of stocks, 187 of streams, 141 of copied bytes, 112 of etcd's messages, 92 on their way to the shelf, 72 of etcd's index, and 64 for a guess at a sign-in.
 
