@@ -11,4 +11,6 @@ The same followed a restore that undid the choice of no history.
 
 **Cost.** None.
 
+**Attacked** by reading, with gaps, a choice made on another device and restores. On the real programs, an undelivered message stayed so in a folder that went between 201882ef and this release, either way. Nothing was found.
+
 **Found by** a tester of the source's program, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** A script that declined with some other word now stops there.
 
+**Attacked** on the real programs, through a pipe, with capitals, spaces, a carriage return and an empty line. Each was taken as meant.
+
 **Found by** a tester of the source's program, on the real programs.

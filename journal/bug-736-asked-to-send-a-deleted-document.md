@@ -12,4 +12,6 @@
 
 **What is left.** A device that never had the name still asks for it. That is part of [793](bug-793-a-document-from-another-device.md).
 
+**Attacked** with [735](bug-735-a-deleted-document-went-again.md). Its case still passes on the real programs after 692's fix.
+
 **Found by** a tester of the source's program, on the real programs.

@@ -12,4 +12,6 @@
 
 **What is left** is [793](bug-793-a-document-from-another-device.md).
 
+**Attacked** by reading, for an earlier sending that could pass for a later one. None was found that the newsroom does not have. Both cases still pass on the real programs after 692's fix.
+
 **Found by** a tester of the source's program, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Attacked** with [690](bug-690-an-old-message-passed-for-an-unsent-one.md). On the real programs, typing it again cleared the mark across those two releases too. Nothing was found.
+
 **Found by** a tester of the source's program, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** None. It is not done with no history, or after a session that found the archive down, where an older message of the same words could hide a loss. The mark then stays until the message is sent again.
 
+**Attacked** on the real programs: a lost "yes" stays lost while an older one comes back at every return. By reading, one limit: a device that never had the older one, because the archive had lost it, takes it for its own lost one if only the older is then restored.
+
 **Found by** a tester of the source's program, on the real programs.

@@ -10,4 +10,6 @@
 
 **Cost.** One more question. A reply that comes after the last yes is still erased with the rest: to show it would leave it on the screen of someone who has asked for all to be gone.
 
+**Attacked** on the real programs, with a reply that is still on its way at the yes. That is [694](bug-694-a-reply-after-the-last-yes.md).
+
 **Found by** a tester of the source's program, on the real programs.

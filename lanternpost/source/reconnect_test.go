@@ -459,3 +459,58 @@ func TestASealedDocumentFromAnotherDeviceThatWasLostCanBeSentAgain(t *testing.T)
 	s.settle()
 	s.want("proof", nil)
 }
+
+// The conversation is deleted and begun again, so its numbers are used twice with no restore.
+func TestADocumentThatWasCutOffIsNotTakenForADeletedOneOfItsNumber(t *testing.T) {
+	t.Parallel()
+	s := newSender(t, newsroom.Config{})
+	s.upload(900 << 10)
+	testnet.Eventually(t, "some of it to be saved", func() bool { return must.Get(s.View(t.Context()))(t).Items[0].Percent > 0 })
+	s.Lock()
+	other := sender{s.person, s.enter(t.TempDir(), Entrance{Return: true}), s.rig}
+	if other.filed()[0].Document.Verdict == lanternpost.Verified {
+		t.Skip("it was too quick to be cut off")
+	}
+	must.Succeed(t, s.rig.Rooms[0].Delete(t.Context(), s.secret.ID()))
+	testnet.Eventually(t, "the session's end", func() bool { return other.current().conversation.Session().Err() != nil })
+	other.reconnect()
+	other.upload(10)
+	other.shred(0)
+	s.Client = s.person.unlock(s.dir)
+	s.reconnect()
+	s.want("A document, proof", nil)
+}
+
+func TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 693) {
+		return
+	}
+	s := newSender(t, newsroom.Config{})
+	restore := s.rig.BackUp(0)
+	s.upload(10)
+	s.settle()
+	failSession(t, s.Client)
+	restore()
+	other := sender{s.person, s.enter(t.TempDir(), Entrance{Return: true}), s.rig}
+	other.upload(20)
+	other.shred(0)
+	s.reconnect()
+	s.want("A document, proof", ErrMissing)
+}
+
+func TestASourceIsToldOfADeletedDocumentWithinItsSession(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 794) {
+		return
+	}
+	s := newSender(t, newsroom.Config{})
+	s.upload(10)
+	s.settle()
+	s.shred(0)
+	must.Get(s.rig.Rooms[0].Send(t.Context(), s.secret.ID(), newsroom.Message{Text: []byte("later")}))(t)
+	testnet.Eventually(t, "a later reply", func() bool { return s.sees(s.Client) == "proof, later" })
+	if item := must.Get(s.View(t.Context()))(t).Items[0]; !item.Deleted {
+		t.Errorf("the source is told %q", item.State)
+	}
+}

@@ -1,0 +1,12 @@
+# 693: another device's deleted document can hide one that a restore lost (open)
+
+**How it showed.** A restore lost a document that had had its receipt. A second device sent another, which took its number, and an editor deleted that.
+The first device reconnected, showed its own as no longer on the servers, and exited with 0. Without the deletion it asks for it again. 201882ef exits with 0 too.
+
+**Cause.** A deleted document comes back with only its number.
+
+**Why it stays.** Doubting the number after a restore would have every source send again all that editors had deleted before the backup. To tell the two apart, the newsroom would have to keep something of a deleted document, in a new version of the tip line.
+
+**Test.** `TestAnotherDevicesDeletedDocumentDoesNotHideOneThatARestoreLost`, which is expected to fail.
+
+**Found by** a tester of the source's program, on the real programs.
