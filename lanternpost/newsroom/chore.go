@@ -150,6 +150,10 @@ func (n *Newsroom) awaitChores(ctx context.Context, session wick.SessionID, pati
 
 // moveSpooled moves a document's parts from a session's records to the archive.
 func (n *Newsroom) moveSpooled(ctx context.Context, session wick.SessionID, document string) error {
+	status, err := n.node.Status(ctx, session)
+	if err != nil {
+		return err
+	}
 	prefix := partPrefix(document)
 	for part, err := range n.node.Records(ctx, session, prefix) {
 		if err != nil {
@@ -160,8 +164,10 @@ func (n *Newsroom) moveSpooled(ctx context.Context, session wick.SessionID, docu
 			return err
 		}
 		number := partNumber(from, len(part.Value)-format.SealOverhead)
-		if err := n.checkReplaceable(ctx, document, number, part.Value, bytes.Equal); err != nil {
-			return err
+		if status.Revocations > 0 { // until the first, every copy of the spool has the same key for it
+			if err := n.checkReplaceable(ctx, document, number, part.Value, bytes.Equal); err != nil {
+				return err
+			}
 		}
 		if err := n.put(ctx, document, number, part.Value); err != nil {
 			return err

@@ -80,6 +80,43 @@ func TestWhatIsSaidAfterARevocationIsNotUnderAStolenKey(t *testing.T) {
 	}
 }
 
+// As a rule a source has left before its last words are folded.
+func TestWhatIsFoldedAfterASessionHasEndedIsNotUnderAStolenKey(t *testing.T) {
+	t.Parallel()
+	r, archive := startArchivingRoom(t)
+	var secret lanternpost.Secret
+	c := r.open(secret, false)
+	session := c.Session().ID()
+	awaitFolded := func(e lanternpost.Entry) (h head) {
+		testnet.Eventually(t, "it is folded", func() bool {
+			h, _ = r.savedHead(r.ctx, session)
+			return h.folded() > e.Position
+		})
+		return h
+	}
+	stolen := awaitFolded(must.Get(c.Send(r.ctx, "", make([]byte, leastFold)))(t)).Key
+
+	r.revoke()
+	r.Close()
+	r.Newsroom = must.Get(Open(r.ctx, Config{Intake: r.service.Configs[0], Archive: archive, FoldAfter: time.Hour}))(t)
+	defer r.Close()
+	last := must.Get(c.Send(r.ctx, "", []byte("after")))(t)
+	must.Succeed(t, c.End(r.ctx))
+	testnet.Eventually(t, "only its records to be left", func() bool {
+		status, err := r.node.Status(r.ctx, session)
+		return err == nil && status.Heard.IsZero()
+	})
+	must.Get(r.fold(r.ctx, session))(t)
+	h := awaitFolded(last)
+	number := segmentNumber(1, h.Segments[1])
+	if _, err := (*format.DocumentKey)(&stolen).Open(number, must.Get(archive.Get(r.ctx, stolen.Name(), number))(t)); err == nil {
+		t.Error("the stolen key opens the later segment")
+	}
+	if history := must.Get(r.History(r.ctx, secret.ID()))(t); string(history[last.Position].Text) != "after" {
+		t.Errorf("editors see %v", history)
+	}
+}
+
 func TestTheRestOfADocumentIsNotUnderAStolenKey(t *testing.T) {
 	t.Parallel()
 	r, archive := startArchivingRoom(t)
@@ -209,4 +246,34 @@ func rehearseAfterRevocation(t *testing.T, ends bool) {
 	must.Succeed(t, r.mark(r.ctx))
 	must.Succeed(t, TakeOver(r.ctx, live, rehearsal))
 	testnet.Eventually(t, "a restore in earnest to move it", func() bool { return downloads() && moved() })
+}
+
+// The first cluster had put the same bytes there under the same key, but no two sealings are alike.
+func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
+	t.Parallel()
+	r, archive := startArchivingRoom(t)
+	must.Succeed(t, r.mark(r.ctx))
+	var secret lanternpost.Secret
+	session := r.tip(secret).Session().ID()
+	cfg := &r.service.Configs[0]
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(*cfg))(t)))(t)
+	defer admin.Close()
+	var backup bytes.Buffer
+	must.Succeed(t, admin.Backup(r.ctx, &backup))
+	content := []byte("the minutes")
+	key := format.NewDocumentKey()
+	number := partNumber(0, len(content))
+	must.Succeed(t, archive.Put(r.ctx, "document", number, key.Seal(number, content)))
+	r.Close()
+
+	cfg.Dir = t.TempDir()
+	must.Succeed(t, replica.Restore(r.ctx, must.Get(spoolconfig.Of(*cfg))(t), &backup))
+	r.startOn(archive)
+	const spool intake.SessionMethod[none, none] = "test.spool"
+	spool.Serve(r.node, func(tx *wick.Tx, _ none) (none, error) {
+		tx.Put(partKey("document", 0), key.Seal(number, content))
+		return none{}, nil
+	})
+	must.Get(spool.Ask(r.ctx, r.node, session, none{}))(t)
+	must.Succeed(t, r.moveSpooled(r.ctx, session, "document"))
 }
