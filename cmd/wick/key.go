@@ -85,6 +85,9 @@ func (c *keyRevoke) checkLatest(ctx context.Context) error {
 		known = max(known, nodes.Charter.Revocations)
 	}
 	published, err := deploy.Revocations(ctx, filepath.Join(filepath.Dir(c.Out), netplan.NetworkFile), root)
+	if ctx.Err() != nil {
+		return fmt.Errorf("nothing was revoked: %w", ctx.Err())
+	}
 	if err != nil {
 		fmt.Printf("The network cannot be asked whether these files are the latest: %v.\n", err)
 		fmt.Printf("If `wick key show` on a node gives more than %d revocations, they are not, and this revokes nothing: see docs/keys.md.\n", known)
@@ -92,7 +95,7 @@ func (c *keyRevoke) checkLatest(ctx context.Context) error {
 	}
 	if published > known {
 		return fmt.Errorf("%s and %s are old copies, from before revocation %d, and would revoke nothing. Use the latest of either, "+
-			"or copy the key file of a node that was not stolen to %[2]s", c.Root, c.Out, published)
+			"or copy the key file of a node that was not stolen to %[2]s. If you have none of those, see docs/keys.md", c.Root, c.Out, published)
 	}
 	return nil
 }

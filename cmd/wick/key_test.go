@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -203,6 +204,19 @@ func TestOldCopiesOfTheRootAndTheFolderRevokeNothing(t *testing.T) {
 	must.Succeed(t, revoke.Run(ctx))
 	if must.Get(intake.DeriveKey(copied, "test"))(t) == must.Get(intake.DeriveKey(o.nodes, "test"))(t) {
 		t.Error("the secret is the one that was stolen")
+	}
+}
+
+func TestARevocationThatIsInterruptedSignsNothing(t *testing.T) {
+	t.Parallel()
+	root := filepath.Join(t.TempDir(), "root.key")
+	must.Get(intake.NewKey(root))(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	revoke := keyRevoke{keyCertify{Root: root, Out: root + ".nodes", Add: []intake.Identity{{1}}, Days: 90}, true}
+	wantError(t, revoke.Run(ctx), "nothing was revoked")
+	if _, err := os.Stat(revoke.Out); err == nil {
+		t.Error("it has written the nodes' file")
 	}
 }
 
