@@ -17,3 +17,5 @@ A first session looks like one whose head was made afresh, which may be the late
 Its change to `returnedFrom` waits for one more entry than the session had, where it waited for six, and is as strict.
 
 **Found by** a tester of the fix for 698, by reading, and then in a test.
+
+**Second reading** of `returnedFrom`. It is as strict. Every earlier caller has waited for five entries first, so it still waits for six, and for a settled head. That was so in each of the 21 calls that were counted.

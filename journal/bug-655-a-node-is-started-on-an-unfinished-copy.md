@@ -14,7 +14,7 @@ until the folder has been still for five seconds with no file open. A refused le
 It also met a crash in 665's wait, for a caller that had set no log. The programs always set one.
 
 On the real programs, three desks were started while `tar` had paused for 15 s in the log of the only disk with a tip. Before the fix the copy then differed from its original, and the status said to salvage it.
-After it the copy was equal, and the tip was served with no restart (one run each). Nobody else has attacked it.
+After it the copy was equal, and the tip was served with no restart (one run each).
 
 **Cost.** Two more listings of the folder at each start. Any program that keeps a file of the spool open for writing now holds a start back, even if it writes nothing, and the log says so.
 The helper of `TestALoneDiskThatGoesBad` did that, and now closes the file that it has spoilt. Nothing that it checks has changed.
@@ -24,3 +24,12 @@ No file is then open, and each is whole. The disk is just what a finished `cp -r
 A list of the files would tell, but is a new file, and may itself be copied last. To demand the last step of `cp -a`, as a waiting node does, would refuse every other copy for good, since a restart is the way out of that wait. Neither was built.
 
 **Found by** the author of the fix for 665, by reading.
+
+**Attacked** on the real programs, with one desk of three under load, on ext4 (two runs). No ordinary start waited: after a stop or a kill, with the old process still dying, beside a running `status`, backup and `tar`,
+under a storm of the leases' signal, as another user than root, or on files of another owner. A program that held a file open, or kept opening them, held it back until about 4 s after it had let go.
+Meanwhile the status says only "no answer", and the node's log says why. Nothing was lost.
+The package's tests passed three times under the race detector. In the two runs that counted it, only this fix's own test met the new wait. Nor did any of 82 starts in a process that forked without pause.
+By reading, a node whose files change while it first reads them, on a network's file system that refuses every lease, waits until it is restarted: `isWhole` does not ask `leasesTell`. No such file system was at hand.
+
+**Second reading.** The rewritten test is stricter. The old one took any failure to start, and this one wants a wait, an untouched log, and then the tip. It fails without the fix, and also passes with the log cut where the old one cut it.
+`fateSpoilt` is as strict: it closes its file sooner, after the same write, and judges the same fates.

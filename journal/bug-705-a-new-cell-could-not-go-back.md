@@ -54,6 +54,12 @@ If any is behind, and cell 0 has no session, it waits as any new cell does, unti
 
 **Cost.** Two calls for each other cell, when a new cell 0 starts, and up to 10 s for each that has just died. If one dies between the two calls, cell 0 waits for it. The waiting cell's own spool cannot go back, and must be made again; it has no conversation.
 
+**Attacked** on the real programs, with three cells of one desk (two runs). Cell 0 served within a second when it was restarted alone or with the others paused, and when it was new or restored with the others up.
+With the others paused, a new one took 5 s longer, and so did one that was restored from before there were other cells, though it had a conversation and need not have asked. None failed, or was taken for a cell that must wait.
+
+**Second reading** of the rewritten test. It is stricter: the old one only forbade a session at too high a level, and this one forbids any, and then wants the cell to open once the upgrade is finished.
+It fails if cell 0 does not ask, and passed three times under the race detector. Unlike the old one, it would refuse a cure that started cell 0 low.
+
 ## What is left
 
 If no other cell answers when it starts, it takes sessions at once. `TestANewCellWithTheNumberZeroWaitsForAnUpgradeOfOneThatIsDown` is marked for that. The manual gives new cells the numbers from 1. Two cures were weighed by reading, and not built:

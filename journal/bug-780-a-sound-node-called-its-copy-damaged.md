@@ -15,5 +15,7 @@ On the real programs, records were spoilt under one running desk of three. Each 
 **Attacked,** and the first fix was taken out. It ran before 714's, and left that nothing to change, so the log no longer said which node was damaged. It also covered only one of the two errors that have those words, and no answer from an earlier build.
 With only 714's, records were spoilt under one running desk of three. It stopped itself, and the others logged nothing. So that run did not show the new words: only the test does.
 
+**Attacked** again, by reading. Taking the first fix out left no use of its names, and the test that remains fails without 714's fix.
+The check excuses a handler's failure only by the old words. So one that met another node's damage would be a finding, which errs on the strict side, and has not been seen.
 
 **Found by** the second reader of [086](bug-086-damage-was-excused-before-there-was-any.md), with the check, on the real programs.
