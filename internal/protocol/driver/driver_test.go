@@ -151,6 +151,29 @@ func TestAVerdictOnAFolderCountsOnlyOnceItIsSaved(t *testing.T) {
 	}
 }
 
+// The next Dial goes on from what was saved, and so does a program that has taken the folder over.
+func TestAnEndThatCouldNotBeSavedDoesNotCount(t *testing.T) {
+	for _, saved := range []session.Cause{session.Running, session.Closed} {
+		for _, unsaved := range []session.Cause{session.Closed, session.Aborted, session.LostState, session.Superseded} {
+			synctest.Test(t, func(t *testing.T) {
+				machine := &toldMachine{cause: saved}
+				end := slowEnd{outcome: make(chan error)}
+				s := New(machine, stream.New(stream.Source, 0), end, nil)
+				s.Post(func(time.Time) { machine.cause = unsaved }, nil)
+				end.outcome <- ErrNotSaved
+				synctest.Wait()
+				want := ErrNotSaved
+				if unsaved == saved {
+					want = ErrEnded
+				}
+				if _, err := s.Try((*Tx).Err); !errors.Is(err, want) {
+					t.Errorf("saved as %v, and then not as %v: the error is %v", saved, unsaved, err)
+				}
+			})
+		}
+	}
+}
+
 // A roomyEnd has as much room for bulk streams as a test gives it.
 type roomyEnd struct {
 	quietEnd
