@@ -12,3 +12,6 @@ A program that believed it, and erased the folder to begin again, destroyed the 
 **Cost.** An old copy hears of its failure one write later. If its disk is full, it hears of that first.
 
 **Found by** a tester of the library, on the real programs.
+
+**Attacked** on the real programs. Twelve old copies wrote, and then ended, closed or aborted, while their saves were held up, and for six those then failed. No call hung. Each gave `ErrFailed` if the verdict was saved, and otherwise `ErrNotSaved`, and the next `Dial` failed openly.
+Twelve takeovers of a program that was writing gave `ErrNotSaved`, and 34 between two tabs of Chromium lost nothing. A program that aborted or ended a session after losing its folder was still told that it was over: see [741](bug-741-an-end-that-was-never-saved.md).
