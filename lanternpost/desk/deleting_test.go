@@ -129,6 +129,29 @@ func TestADocumentThatHasJustArrivedDoesNotExpire(t *testing.T) {
 	must.Get(room.Look(ctx, id))(t)
 }
 
+// No sweep has taken the time of day off it, as when keep_days is 1, or the desks have been stopped.
+func TestAConversationIsKeptFromTheEndOfItsDay(t *testing.T) {
+	const day = 24 * time.Hour
+	o := open(t)
+	d := o.desks[0]
+	s := o.Begin()
+	s.Say("a tip")
+	o.editor("ada", true).await("/", "a tip", true)
+	active := must.Get(o.Rooms[0].Look(t.Context(), s.ID))(t).Active
+	o.clock.Store(newsroom.DayOf(active).Add(day + d.cfg.Keep - time.Minute).UnixNano())
+	testnet.Eventually(t, "the time", func() bool {
+		_, sure := d.surelyPast()
+		return sure
+	})
+	must.Succeed(t, d.sweep(t.Context()))
+	must.Get(o.Rooms[0].Look(t.Context(), s.ID))(t)
+	o.pass(time.Hour)
+	testnet.Eventually(t, "its deletion", func() bool {
+		d.sweep(t.Context())
+		return d.catalogue.Card(s.ID) == nil
+	})
+}
+
 func TestAFloodThatVoidsItsCodenamesCanBeCleared(t *testing.T) {
 	o := open(t)
 	ada := o.editor("ada", true)

@@ -39,7 +39,7 @@ func (d *Desk) sweep(ctx context.Context) error {
 	}
 	return errors.Join(
 		d.room.Evict(ctx, past.Add(-loiterLimit)),
-		d.expireConversations(ctx, past),
+		d.expireConversations(ctx, newsroom.DayOf(past)), // only whole days of silence count
 		d.expireLogins(ctx, past),
 		d.expirePlaces(ctx, past),
 		d.room.Blur(ctx, past.Add(-sharpFor)),
