@@ -14,3 +14,5 @@ The first said that the folder held the whole newsroom. A restore from it named 
 **Its limit,** by reading: a file system with no locks, or one that two machines share and whose locks on a folder are each machine's own, keeps nobody out.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs. Four backups were started at once into one folder, and one was then killed: the late ones were refused, and the next after the kill was whole. The test fails without the fix.

@@ -14,3 +14,5 @@ On the real programs the restore stopped, with the desk's backup unchanged, and 
 **Cost.** The operator's computer keeps each day's copy until it is deleted.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** by reading the commands, and by restoring an incomplete file with the new `cp` on the real programs. Nothing was found. The three tests fail with the earlier manual.

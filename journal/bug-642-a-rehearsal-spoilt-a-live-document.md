@@ -16,3 +16,7 @@ After a restore in earnest, such an upload is finished only after `take-over`.
 **Its limit,** by reading: the read and the write are two requests. A rehearsal that runs beside the live desks could still pass between them, if both move the same part in the same instant.
 
 **Found by** a tester of the operator's tools, by reading, and then shown on the real programs.
+
+**Attacked** on the real programs, with three desks restored in earnest from a backup that had whole documents waiting, and no `take-over`. After a revocation `/healthz` failed, as the cost says, but those documents could be opened, new ones arrived, and a backup was whole. `take-over` cleared it within 10 s.
+With no revocation it held parts back too, which is 643. One run of the record with a restore kept every promise. The test fails without the fix.
+By reading, a segment of history cannot be spoilt so, since its number depends on its key. That reading found 644.

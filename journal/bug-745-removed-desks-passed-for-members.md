@@ -14,3 +14,5 @@ So did `wick cluster status`, even on those two. There was one copy of the spool
 **What is as it was.** The member's `/healthz` succeeds: it is a whole cluster of one. A removed desk does not answer its own.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs. A live desk of three was replaced, and the cluster then shrank to one. The status succeeded on every member after each change, and failed on the removed desk. `install.sh` was only read. The test fails without the fix.

@@ -17,3 +17,6 @@ A backup with no node running takes some seconds longer to fail.
 **Not taken.** Going by the spool's register. A new cell's is empty, and a restored one's may be older than another cell.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs, with one cell of three desks and the whole mix network stopped. A backup succeeded while any desk still had its view. Once all had restarted it failed, as the cost says, and `restore --archive-only` went by the backup.
+The incomplete file was then restored, and every conversation and document was there. An upgrade was only read, not run. The test fails without the fix.

@@ -20,3 +20,6 @@ Two old files hold nothing that tells them from the latest. Two cures were weigh
 - **Draw each revocation's secrets at random.** That changes the key file, and a spare root could no longer read a backup. The stolen certificates would still have the count that stands.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs. The latest files were not refused. A paused gateway, or both, cost 5 s. An interruption during that wait still signed, which is 846.
+An operator who had only old copies was refused, and told no way on. `docs/keys.md` now gives one, and three desks then served with its keys. The test fails without the fix.

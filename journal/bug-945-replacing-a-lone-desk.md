@@ -13,3 +13,5 @@ On the real programs it was refused. The desk was then replaced by growing to th
 **Cost.** None.
 
 **Found by** a tester of the operator's tools, on the real programs.
+
+**Attacked** on the real programs. A live desk of three was still replaced. A cluster that had shrunk to one refused, and its status still succeeded. Both tests fail without the fix.
