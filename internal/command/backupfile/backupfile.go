@@ -1,5 +1,5 @@
 // Package backupfile sees that a backup of the spool never destroys an earlier one that holds more.
-// Only a later backup of the very same clusters is known to have all that is still wanted.
+// Only a later backup of the very same clusters, at the same level, is known to have all that is still wanted.
 package backupfile
 
 import (
@@ -52,7 +52,7 @@ func MakeWay(cfg intake.Config, path, next string) error {
 		return Keep(path, "it cannot be read with this node's key, or is damaged")
 	}
 	if !same {
-		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, or made afresh")
+		return Keep(path, "the new one is not known to follow from it: the spool may have been restored, put back from a copy of its disk, made afresh, or upgraded")
 	}
 	return nil
 }
