@@ -23,3 +23,9 @@ func (n *Newsroom) CheckShownDuringAnUpgrade(ctx context.Context, id lanternpost
 
 // IsEditorKey reports whether a context is being asked whose request it is for.
 func IsEditorKey(key any) bool { return key == editorKey{} }
+
+// HasChecked reports that Watch has noted its cluster, by which a restored one knows that it is not new.
+func (n *Newsroom) HasChecked() bool {
+	checked, err := n.node.Get(n.ctx, checkedKey)
+	return err == nil && checked.Value != nil
+}

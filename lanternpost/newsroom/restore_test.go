@@ -99,6 +99,30 @@ func TestASourcesChoicesHoldAfterARestore(t *testing.T) {
 	}
 }
 
+func TestAVoidCodenameStaysVoidThoughItBeganBeforeThereWasAnArchive(t *testing.T) {
+	t.Parallel()
+	ctx := testservice.Context(t)
+	r := rig.Start(t, 1, 0, newsroom.Config{})
+	watch(t, r.Rooms[0])
+	testnet.Eventually(t, "the cluster is noted", r.Rooms[0].HasChecked)
+	s := r.Begin()
+	s.Say("tip")
+	must.Succeed(t, s.WaitSent(ctx))
+	restore := r.BackUp(0)
+	folder := newsroom.Folder(t.TempDir())
+	r.SetArchive(0, folder)
+	r.Restart(0)
+	watch(t, r.Rooms[0])
+	probeOnce(t, r.Rooms[0])
+	must.Succeed(t, s.Void(ctx))
+	awaitMemos(t, folder, 1)
+	restore()
+	watch(t, r.Rooms[0])
+	if _, err := comeBack(t, r, s); !errors.Is(err, lanternpost.ErrUnknown) {
+		t.Errorf("a return by the void codename gives %v", err)
+	}
+}
+
 // A shutFolder takes no memo.
 type shutFolder struct{ newsroom.Folder }
 
