@@ -140,7 +140,8 @@ func Move(ctx context.Context, to, from Archive, needed ...Part) (copied int64, 
 		return 0, errors.Join(err, checkOpen(ctx, from))
 	}
 	if err := writeMark(ctx, from, markName, mark{Address: m.Address, Leaving: true}); err != nil {
-		return 0, err
+		return 0, fmt.Errorf("the old folder or bucket could not be closed, so try again. If it will take no more writes, "+
+			"take a backup, stop every desk, and run `lanternpost-desk restore --archive-only` with the new file: %w", err)
 	}
 	used, err := readMark(ctx, to, markName, new(mark))
 	c.renews = !used

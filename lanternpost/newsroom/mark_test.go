@@ -569,6 +569,34 @@ func TestAMoveTakesAMemoThatChangedBetweenItsRuns(t *testing.T) {
 	}
 }
 
+// startReadOnly returns a marked archive that has a part, and takes no more writes.
+func startReadOnly(t *testing.T) newsroom.Archive {
+	old := newsroom.Folder(t.TempDir())
+	must.Get(startMarked(t, old).Keep(t.Context(), []byte("history")))(t)
+	return hookedFolder{old, func(_ context.Context, request string) error {
+		if strings.HasPrefix(request, "put ") || strings.HasPrefix(request, "delete ") {
+			return errors.New("access is denied")
+		}
+		return nil
+	}}
+}
+
+func TestAMoveEndsThoughTheOldArchiveTakesNoWrites(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, 905) {
+		return
+	}
+	must.Get(newsroom.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t)))(t)
+}
+
+func TestAMoveThatCannotCloseTheOldArchiveSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	_, err := newsroom.Move(t.Context(), newsroom.Folder(t.TempDir()), startReadOnly(t))
+	if !strings.Contains(fmt.Sprint(err), "restore --archive-only") {
+		t.Errorf("the operator is told: %v", err)
+	}
+}
+
 func TestAMoveThatWasKilledSaysHowToGiveItUp(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
