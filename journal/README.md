@@ -179,6 +179,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [092](bug-092-a-screen-just-before-its-reconnection.md): the record's judge took a new session's screen for the old one's.
 - [093](bug-093-an-upload-timed-as-a-hang.md): a browser test gave an upload hardly more time than it is meant to take.
 - [094](bug-094-two-tests-and-the-nodes-own-upkeep.md): two tests of the spool forgot the node's own upkeep.
+- [095](bug-095-the-trial-of-sectors-reused-a-block.md): the check's trial of unreadable sectors failed by its own fault.
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
@@ -414,7 +415,18 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [585](bug-585-marks-that-could-be-counted.md): whoever had the codename could tell that a withheld history had replies.
 - [605](bug-605-an-upgraded-desk-deleted-another-conversation.md): during an upgrade, an old row deleted another conversation.
 - [615](bug-615-a-version-was-passed-over-during-an-upgrade.md): during an upgrade, a script's version was passed over.
+- [620](bug-620-an-ended-session-dropped-given-up-streams.md): an ended session dropped the saved bytes of streams that its source had given up.
 - [630](bug-630-an-old-page-cancelled-another-document.md): a page from before a reconnection cancelled another document.
+- [635](bug-635-kept-from-the-last-write.md): a conversation could expire up to a day early.
+- [636](bug-636-a-daily-backup-took-the-way-back.md): the first backup after an upgrade replaced the only way back.
+- [640](bug-640-two-backups-into-one-folder.md): two backups into one folder left one that lacked a document.
+- [641](bug-641-the-manual-overwrote-a-backup.md): the manual's own commands overwrote a good backup.
+- [642](bug-642-a-rehearsal-spoilt-a-live-document.md): a rehearsal after a revocation spoilt a live document.
+- [643](bug-643-a-plain-restore-held-documents-back.md): a restore with no revocation held documents back, and failed `/healthz`.
+- [644](bug-644-an-ended-session-was-folded-under-a-stolen-key.md): what was said after a revocation was folded under a stolen key, once its session had ended.
+- [645](bug-645-a-waiting-mark-as-read-hid-a-new-tip.md): a mark as read that waited at a restored cell hid a new conversation's tip.
+- [646](bug-646-a-first-copy-was-taken-for-a-later-one.md): of three sessions that a salvage left, the first could shut editors out of the others.
+- [647](bug-647-a-head-made-afresh-was-open-to-all.md): since the fix for 646, a salvage could show a restricted conversation to every editor.
 - [650](bug-650-a-frozen-session-had-the-only-copy.md): after a salvage, a frozen session was purged though it had the only copy.
 - [651](bug-651-a-vault-lost-between-two-splits.md): a salvage dropped the only copy of a packed session.
 - [655](bug-655-a-node-is-started-on-an-unfinished-copy.md): a node that is started on an unfinished copy of its disk spoils it (open).
@@ -423,6 +435,16 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md): a node that waited spoilt a disk that was being copied back.
 - [670](bug-670-a-cut-upload-ended-cleanly.md): interrupting `wick-connect` turned a cut upload into a clean end.
 - [675](bug-675-a-second-sending-dropped.md): a reconnection dropped a second sending of a document.
+- [685](bug-685-a-disputed-clock-deleted.md): a clock that too few could outvote deleted things.
+- [686](bug-686-a-desk-that-starts-in-doubt.md): a desk that starts while the time is in doubt can date things early.
+- [687](bug-687-a-line-older-than-its-conversation.md): audit lines lost a conversation that had opened while the time was ahead.
+- [688](bug-688-one-wrong-clock-dated-ahead.md): the fixes for a clock that is behind dated things a year ahead.
+- [689](bug-689-lines-out-of-order.md): audit lines about a conversation that opened ahead came in any order.
+- [690](bug-690-an-old-message-passed-for-an-unsent-one.md): a message that never arrived vanished, because an old one had its words.
+- [691](bug-691-a-message-taken-for-a-no.md): a message was taken for a "no", and dropped.
+- [692](bug-692-a-document-taken-for-a-deleted-one.md): a document that was cut off was taken for a deleted one, and erased.
+- [693](bug-693-a-deleted-document-hides-a-lost-one.md): another device's deleted document can hide one that a restore lost (open).
+- [694](bug-694-a-reply-after-the-last-yes.md): a reply that comes after the last yes to voiding is erased unseen (open).
 - [695](bug-695-other-ways-to-purge-an-only-copy.md): a salvage's checks had five more ways to drop the only copy of what a return had copied.
 - [696](bug-696-an-only-copy-that-no-entry-names.md): a salvage dropped the only copy of a packed session that no shared entry named.
 - [697](bug-697-a-scrap-behind-a-fold.md): after a salvage, a scrap of messages stays unlisted though it has the only copy of some.
@@ -441,7 +463,16 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [725](bug-725-a-document-sent-twice-after-a-given-up-reconnection.md): a document went twice after a reconnection that was given up.
 - [727](bug-727-cancelled-after-a-given-up-reconnection.md): a document that a given-up reconnection had delivered is called "Cancelled".
 - [730](bug-730-a-document-left-behind-twice.md): a document that went again was also listed as "Not delivered".
+- [735](bug-735-a-deleted-document-went-again.md): a document that had arrived, and was deleted, went again by itself.
+- [736](bug-736-asked-to-send-a-deleted-document.md): a source was asked to send again a document that had arrived, and was deleted.
+- [737](bug-737-a-sealed-document-sent-again.md): a sealed document that was sent again still showed as missing.
+- [738](bug-738-typed-again-and-still-undelivered.md): a message that was typed again still showed as "Not delivered".
+- [739](bug-739-found-again-and-still-called-lost.md): what the newsroom had got back was still called lost.
+- [740](bug-740-a-takeover-called-a-failure.md): a program whose folder was taken over was told that its session had failed.
+- [741](bug-741-an-end-that-was-never-saved.md): an end that could not be saved was reported all the same.
+- [745](bug-745-removed-desks-passed-for-members.md): the status succeeded while removed desks were taken for members.
 - [750](bug-750-not-saved-and-then-sent.md): what a source was told could not be saved was sent after all.
+- [755](bug-755-one-cell-passed-for-the-whole-newsroom.md): a backup of one cell passed for the whole newsroom.
 - [760](bug-760-a-disk-put-back-unseen.md): a node that waited never looked at its disk again.
 - [761](bug-761-a-restore-beside-a-serving-cell.md): with one cell, a restore did not leave a serving cell alone.
 - [762](bug-762-an-invitation-worked-twice.md): a used invitation worked again after a restore.
@@ -457,16 +488,28 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [777](bug-777-a-script-marks-later-tips-as-read.md): a script marked as read the tips that came after it had looked.
 - [778](bug-778-a-voiding-elsewhere-called-a-loss.md): after a voiding on another device, the source was told that the newsroom had nothing.
 - [780](bug-780-a-sound-node-called-its-copy-damaged.md): a sound node logged that its own copy was damaged.
+- [785](bug-785-a-sole-authority-that-is-ahead.md): a sole authority that is ahead dates things ahead.
 - [790](bug-790-a-recalled-cell-was-not-waited-for.md): a restored cell did not wait for one that it had recalled.
+- [791](bug-791-a-reply-erased-unseen.md): a reply that came during the question about voiding was erased unseen.
+- [792](bug-792-a-deleted-document-that-was-never-acknowledged.md): a document that was deleted can go again by itself (open).
+- [793](bug-793-a-document-from-another-device.md): a document from another device can stay marked as missing (open).
+- [794](bug-794-a-deletion-is-told-only-on-a-return.md): a source hears of a deleted document only on a return (open).
+- [795](bug-795-a-reader-skipped-whole-tables.md): a reader skipped whole tables of a session that was being unpacked.
 - [805](bug-805-a-spare-could-keep-its-time-of-day.md): after going back, a spare would have kept its time of day.
+- [845](bug-845-a-revocation-that-revoked-nothing.md): a revocation from old copies revoked nothing, and succeeded.
+- [846](bug-846-an-interrupted-revocation-signed.md): a revocation that was interrupted signed all the same.
 - [860](bug-860-a-restore-needs-one-more-command.md): after a restore, deletions wait for one more command.
+- [865](bug-865-a-live-page-let-an-editor-back-in.md): a live page let an editor back into a restricted conversation.
+- [875](bug-875-no-key-before-there-was-a-bucket.md): a restore undid the voiding of a conversation that was older than the bucket.
 - [885](bug-885-a-terminal-left-raw.md): `chat | head` left the terminal raw.
 - [900](bug-900-two-relays-gave-two-paths.md): with two relays a layer, a source's replies took only two paths.
+- [905](bug-905-no-move-from-a-bucket-that-takes-no-writes.md): `move` cannot finish from a bucket that takes no writes.
 - [910](bug-910-a-purge-outwaited-a-lost-majority.md): a purge waited for an hour if its cell lost its majority midway.
 - [920](bug-920-a-crowded-session-kept-a-service-from-going-back.md): a crowded session kept a service from going back.
 - [921](bug-921-a-purge-waited-for-a-majority-in-silence.md): a purge waited in silence on a desk with no majority.
 - [930](bug-930-a-dry-intake-and-sound-relays.md): a dry intake waits for a probe, if the relays were never at fault.
 - [940](bug-940-a-removed-node-blamed-its-handler.md): a node that had just been removed said that its handler had failed.
+- [945](bug-945-replacing-a-lone-desk.md): the manual's way to replace a desk stopped a line that had only one.
 - [950](bug-950-a-step-of-many-small-records.md): a lawful step of very many small records stopped its session.
 - [951](bug-951-unread-downloads-starved-the-rest.md): a few downloads that were not read left a session's others 1 KiB a round trip.
 - [960](bug-960-a-backup-waited-for-a-frozen-desk.md): a backup waited for ever on a frozen desk.
