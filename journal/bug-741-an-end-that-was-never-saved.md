@@ -16,3 +16,8 @@ The same holds after `Close`, and on a node that has lost the shard, where the e
 Reporting the last saved cause instead: a close that the service has since taken back would then look agreed.
 
 **Found by** a tester of the fix for 740, on the real programs.
+
+**Attacked** on the real programs. In 240 sessions a source called `Close` at a random moment around an `End` or an `Abort` of either end, 192 of them in a run that paused each of three nodes until it lost its shards.
+No call hung at a source. Each time `Err` agreed with the next `Dial`: the same end, or `ErrClosed` and a session that went on. Calls that waited at a node which lost its shard returned `ErrClosed`.
+There `Err` still gives `ErrEnded` for a close that was saved and not yet agreed, as it does at the owner. `wick-connect`, `serve` and the tip line were only read.
+It did hide a failure that a session's last pass had saved: see [742](bug-742-a-failure-lost-in-the-last-pass.md).

@@ -174,6 +174,23 @@ func TestAnEndThatCouldNotBeSavedDoesNotCount(t *testing.T) {
 	}
 }
 
+// A source that has been away may answer a close with a failure, so late that the same pass retires the session.
+func TestAnEndThatIsSavedByTheLastPassCounts(t *testing.T) {
+	for _, failure := range []session.Cause{session.Aborted, session.LostState} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := &toldMachine{cause: session.Closed}
+			end := slowEnd{outcome: make(chan error)}
+			s := New(machine, stream.New(stream.Intake, 0), end, nil)
+			s.Post(func(time.Time) { machine.cause = failure }, nil)
+			end.outcome <- ErrRetired
+			synctest.Wait()
+			if _, err := s.Try((*Tx).Err); !errors.Is(err, ErrFailed) {
+				t.Errorf("retired as %v: the error is %v", failure, err)
+			}
+		})
+	}
+}
+
 // A roomyEnd has as much room for bulk streams as a test gives it.
 type roomyEnd struct {
 	quietEnd
