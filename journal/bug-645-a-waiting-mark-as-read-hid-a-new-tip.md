@@ -13,6 +13,6 @@ When the other cell came up it was answered with 204, and the new tip, which nob
 
 **Attacked** on the real programs, with one desk and no restore. Its test fails without it. While a colleague changed labels, 8 marks at an old length each left the later tip unread.
 A negative length changed nothing, and an editor who was shut out got 404 at any length, as for no conversation.
-Against a script that changes the same conversation with no pause, a mark with a `length` can lose its turn again and again: 5 of 12 took over 1.5 s, and 2 of 12 before the fix. Two longer runs stalled so, and were stopped. That is left, and has no test.
+Against a script that changes the same conversation with no pause, a mark with a `length` can lose its turn again and again: 5 of 12 took over 1.5 s, and 2 of 12 before the fix. Two longer runs stalled so, and were stopped. That is [925](bug-925-a-busy-script-keeps-a-page-from-opening.md).
 
 **Found by** a tester of the fix for 183, on the real programs.

@@ -15,4 +15,8 @@ And two conversations of one day look like one.
 
 **Cost.** One more read of a head, in the checks after a salvage.
 
+**Attacked** in tests only, together with 698 and 646, against the commit before all three. 847 shapes were run on both: two or three sessions, restrictions, voidings, lost heads, spares and places, with IDs as they fell.
+None left parts shared or a voided codename in use. Four differed for the worse: two had lost their spare in one run only, one showed 649 once and not in 9 more runs, and one is below. Both commits had [648](bug-648-a-copy-stayed-frozen-in-line.md), which is mended, and [649](bug-649-a-salvage-can-forget-a-restriction.md), which is open.
+One shape of 649 is likelier since 646. The second of three sessions shares no document with the last, whose head is made afresh. It used to get the last's restriction through the first in 3 runs of 15, by the order of the checks, and now did in none of 15.
+
 **Found by** a tester of the fix for 646, by reading, and then in tests.

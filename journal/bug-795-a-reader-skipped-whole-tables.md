@@ -15,4 +15,8 @@ On the real programs the same load then had no wrong answer in 3,766 reads.
 **Tried,** by reasoning. To ask the vault first is not enough, since a slow caller's session can be packed and unpacked between two tables.
 No order of reads closes what is left of 710: no one read shows both that a session is unpacked and that a table has nothing. That takes a revision, and so a change to `wick.range/1`.
 
+**Attacked.** Its test fails without it. On the real programs the same load ran for two minutes with kills, pauses and restarts, and had no wrong answer in 10,551 reads.
+In 300,000 random readings of a model, with odd tables' names, other sessions' tables, any prefix and up to 40 moves, none repeated a record, left the order or took over 327 reads.
+Beside what is left of 710, one skipped a table. It had 40 moves, and by reading took two packings within a few reads of each other.
+
 **Found by** a tester of the core, on the real programs.

@@ -5,9 +5,12 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/wick/internal/rigs/known"
 	"example.org/wick/internal/rigs/must"
 	"example.org/wick/internal/rigs/testnet"
 	"example.org/wick/lanternpost"
@@ -172,6 +175,36 @@ func TestAScriptThatNamesNoVersionIsServedThoughOthersGetInFirst(t *testing.T) {
 	}))
 	ada.want(200, "GET", api, nil, "red", "blue")
 	ada.want(204, "DELETE", api, nil)
+}
+
+func TestAnUnreadConversationOpensThoughAScriptChangesItWithoutPause(t *testing.T) {
+	if known.Sometimes(t, 925) {
+		return
+	}
+	const most = 200
+	o := open(t)
+	ada := o.editor("ada", false)
+	s := o.Begin()
+	s.Say("a tip")
+	must.Succeed(t, s.WaitSent(t.Context()))
+	var changes atomic.Int32
+	var script sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer script.Wait()
+	defer stop()
+	for range 4 {
+		script.Go(func() {
+			for ctx.Err() == nil && changes.Load() < most {
+				o.Rooms[0].Change(ctx, s.ID, newsroom.Change{Label: "busy"})
+				changes.Add(1)
+			}
+		})
+	}
+	testnet.Eventually(t, "the script has begun", func() bool { return changes.Load() > 0 })
+	ada.want(200, "GET", "/c/"+s.ID.String(), nil, "a tip")
+	if changes.Load() >= most {
+		t.Error("it opened only once the script had stopped")
+	}
 }
 
 func TestAChangeThatNamedNoVersionAndWasGivenUpUndoesNoLaterOne(t *testing.T) {

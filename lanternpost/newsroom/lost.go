@@ -67,9 +67,7 @@ func (n *Newsroom) checkLinesOnce(ctx context.Context, whole <-chan struct{}) er
 }
 
 func (n *Newsroom) checkLines(ctx context.Context) (failures error) {
-	for _, card := range n.catalogue.overtaken() {
-		failures = errors.Join(failures, n.dismiss(ctx, Ref{card.ID, card.Session}))
-	}
+	failures = n.dismissOvertaken(ctx)
 	for e, err := range n.node.Entries(ctx, linePrefix, "") {
 		if err != nil {
 			return err
@@ -82,7 +80,17 @@ func (n *Newsroom) checkLines(ctx context.Context) (failures error) {
 	if err := errors.Join(failures, n.findStrays(ctx)); err != nil {
 		return err // a successor may still be unlisted
 	}
+	if err := n.dismissOvertaken(ctx); err != nil { // again, for successors whose heads have just been made
+		return err
+	}
 	return n.checkFrozen(ctx)
+}
+
+func (n *Newsroom) dismissOvertaken(ctx context.Context) (failures error) {
+	for _, card := range n.catalogue.overtaken() {
+		failures = errors.Join(failures, n.dismiss(ctx, Ref{card.ID, card.Session}))
+	}
+	return failures
 }
 
 // readTable calls fn for every record of a table, and fails unless the catalogue is then whole.

@@ -376,3 +376,54 @@ func TestACopyOfAVoidedConversationIsNotHeldAgainstANewOneUnderItsCodename(t *te
 		t.Errorf("a copy that has nothing of its own is listed: %+v", h.Summary)
 	}
 }
+
+// The later session is over, so only the check of its place makes its head again.
+func TestAnOnlyCopyIsKeptThoughItIsInLineBeforeASessionThatHasLostItsHead(t *testing.T) {
+	r := startSalvagedRoom(t)
+	first := r.tip(lanternpost.Secret{}, minStored)
+	id := first.secret.ID()
+	old, later := r.returnedFrom(first, true)
+	must.Succeed(t, r.Change(r.ctx, id, Change{Editors: &[]string{"ada"}}))
+	r.putInLine(id, first.session, later)
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{first.session: old, later: {documentKey(0): nil, ledger.Head: nil, itsState: nil}})
+	r.awaitChecks()
+	kept := must.Get(r.savedHead(r.ctx, first.session))(t)
+	if kept.Stage != live || kept.ID == id || kept.Admits("bob") {
+		t.Fatalf("the only copy is at stage %d: %+v", kept.Stage, kept.Summary)
+	}
+	testnet.Eventually(t, "it is listed apart", func() bool { return r.catalogue.Card(kept.ID) != nil })
+	r.download(kept.ID)
+}
+
+// The later session loses its head, its spare and the only document, so nothing shows the two to be one conversation.
+func TestACopyThatSharesNoPartsIsHeldToTheLaterSessionsRestriction(t *testing.T) {
+	if known.Bug(t, 649) {
+		return
+	}
+	r := startSalvagedRoom(t)
+	first := r.tip(lanternpost.Secret{}, minStored)
+	old, later := r.returnedFrom(first, true)
+	must.Succeed(t, r.Change(r.ctx, first.secret.ID(), Change{Editors: &[]string{"ada"}}))
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{first.session: old, later: {ledger.Head: nil, openKey: nil, documentKey(0): nil}})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, first.session))(t); h.Stage == live && h.Admits("bob") {
+		t.Errorf("the copy is kept to %q", h.Editors)
+	}
+}
+
+func TestAnOpenSessionThatLosesEveryRecordOfItsRestrictionIsNotShownToAll(t *testing.T) {
+	if known.Bug(t, 649) {
+		return
+	}
+	r := startSalvagedRoom(t)
+	c := r.tip(lanternpost.Secret{}, 0)
+	must.Succeed(t, r.Change(r.ctx, c.secret.ID(), Change{Editors: &[]string{"ada"}}))
+	r.damage = r.loseLog
+	r.salvage(map[wick.SessionID]records{c.session: {ledger.Head: nil, openKey: nil, editorsKey: nil}})
+	r.awaitChecks()
+	if h := must.Get(r.savedHead(r.ctx, c.session))(t); h.Stage == live && h.Admits("bob") {
+		t.Errorf("it is kept to %q", h.Editors)
+	}
+}
