@@ -16,6 +16,7 @@ On the real programs the five lines were then kept whole, as were five that were
 
 **What is left.** The log refutes nothing if it is empty, or has been idle for longer than the clock's error. Stamps are then early by that error, as they are in the instant before the log has been read.
 `TestANodeThatStartsInDoubtWithOldRecordsStampsNothingEarly` is marked. Nor does the log count while no clock bears it out: `TestANodeThatStartsBehindAndHearsNoMajorityStampsNothingEarly` is marked too.
+A lone authority of three does not count as such a clock: `TestANodeThatStartsBehindBelievesOneAuthorityThatItsRecordsBearOut`.
 
 **Tried, and undone.** Believing the later clock whatever the log says. The desk cannot tell one clock that is behind from the other's being ahead, so a single desk
 that started ahead dated conversations in the next year, and they would have been kept that much too long. To save the time now and then would narrow the gap, but is a new record on the disk.

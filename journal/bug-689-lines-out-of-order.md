@@ -12,4 +12,7 @@ A bundle now looks for its earliest reply, which need not be its last.
 
 **Cost.** None. Such a line still shows its conversation's opening as its time, and moves to that day if it loses its time of day.
 
+**Attacked** by reading, and its test fails without it. With right clocks a line's key and date are the same, as in 201882ef.
+Any redaction files a line under its date again, even one that only takes out a second conversation. It then stands at the top of the log, as under [785](bug-785-a-sole-authority-that-is-ahead.md).
+
 **Found by** a tester of the fix for 687, on the real programs.

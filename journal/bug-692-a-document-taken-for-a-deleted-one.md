@@ -13,4 +13,10 @@ The first device reconnected, erased its copy, showed it as no longer on the ser
 
 **What was considered.** A return has nothing that tells a conversation from one that began again. Its words can be the same, and its times are another clock's, and soon only days.
 
+**Attacked** on the real programs, each time with a second device whose document took the number and was deleted. The test fails without the fix.
+The first device's document was sent again, and verified, in the first case; when it was cut off by the other's return, with and without the conversation's deletion; and when every byte was acknowledged and a restore lost it.
+No document that had not arrived was dropped. One that was verified with its receipt unheard, and was then deleted with its conversation, is not sent again, where 201882ef sent it.
+
+Not tried: every byte acknowledged and nothing filed, as when a refusal is lost on its way, or a session is turned away.
+
 **Found by** a tester of the source's program, on the real programs.

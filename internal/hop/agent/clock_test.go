@@ -125,6 +125,40 @@ func TestANodeThatStartsBehindAndHearsNoMajorityStampsNothingEarly(t *testing.T)
 	}
 }
 
+func TestANodeThatStartsBehindBelievesOneAuthorityThatItsRecordsBearOut(t *testing.T) {
+	if known.Bug(t, 686) {
+		return
+	}
+	clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 3)})
+	right := time.Now()
+	now := setAhead(right, -year)
+	clock.Hear(now, 0, right)
+	clock.Recall(now, right)
+	if earlier, later := clock.Doubt(now); earlier > clockSlack || (later-year).Abs() > clockSlack {
+		t.Errorf("it may be %v earlier, or %v later", earlier, later)
+	}
+}
+
+func TestANodeThatIsAheadIsNotBorneOutByItsOwnStamps(t *testing.T) {
+	if known.Bug(t, 786) {
+		return
+	}
+	right := time.Now()
+	now := setAhead(right, year)
+	first := right.Add(8 * time.Second)
+	stamp := first
+	for range 5 { // it starts again, and writes a record
+		clock := NewClock(&directory.Network{Authorities: make([]directory.Peer, 1)})
+		clock.Hear(now, 0, right)
+		clock.Recall(now, stamp)
+		_, later := clock.Doubt(now)
+		stamp = clock.At(now).Add(later)
+	}
+	if grown := stamp.Sub(first); grown > time.Minute {
+		t.Errorf("the error has grown by %v", grown)
+	}
+}
+
 func TestASoleAuthorityThatIsAheadDatesNothingLate(t *testing.T) {
 	if known.Bug(t, 785) {
 		return
