@@ -12,3 +12,6 @@ All three desks then failed `/healthz`, and kept those documents in the spool, t
 **Cost.** One question to the session for each such document, in place of a read of the archive for each part. A newsroom that has ever revoked still waits for `take-over`, as 642 says.
 
 **Found by** a tester of the fix for 642, on the real programs.
+
+**Attacked** on the real programs, with the case above: all three desks were well with no `take-over`, the six documents opened, and a backup was whole. The test fails without the fix.
+By reading, desks that have yet to hear of a revocation put a part only under the document's first key, which the live desks try too. Restores of two backups around a revocation showed 626, which is older.

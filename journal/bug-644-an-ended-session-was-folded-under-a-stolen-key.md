@@ -13,3 +13,6 @@ It gets so about 15 s after its source has ended it, and a fold comes 10 to 30 m
 **Cost.** None beyond 309's. What an earlier build has folded stays as it is.
 
 **Found by** a tester of the fix for 642, by reading, and then shown on the real programs.
+
+**Attacked** on the real programs, with six conversations. After the revocation two sources returned on other devices, all wrote again, and three ended their sessions. The copied keys opened all six earlier segments, and none of the six later. The test fails without the fix.
+By reading, a packed session reports the same count, the audit log's segments have random keys, and the key of the staff's memo changes at a revocation. Packed sessions and moves between cells were not run.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** a tester of the fix for 845, on the real programs.
+
+**Attacked** on the real programs, with both gateways paused. SIGINT, SIGTERM and SIGHUP each left both files as they were. Left alone, it warned and revoked after 5 s. With `network.toml` moved away, old copies counted past the nodes' revocations, as the guide says. The test fails without the fix.

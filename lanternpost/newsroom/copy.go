@@ -21,6 +21,7 @@ import (
 	"example.org/wick"
 	"example.org/wick/intake"
 	"example.org/wick/lanternpost"
+	"example.org/wick/lanternpost/internal/format"
 	"example.org/wick/lanternpost/internal/ledger"
 )
 
@@ -50,7 +51,7 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 				void[r.Session] = true
 			}
 			for i, s := range h.Segments {
-				parts[r.Session] = append(parts[r.Session], Part{h.Key.Name(), segmentNumber(i, s)})
+				parts[r.Session] = append(parts[r.Session], Part{Name: h.Key.Name(), Number: segmentNumber(i, s)})
 			}
 		case strings.HasPrefix(r.Key, partTable):
 			spooled[r.Key] = true
@@ -61,14 +62,14 @@ func Needed(cfg intake.Config, backup string, kept func(intake.Entry) Key) (need
 		}
 	}, func(e intake.Entry) {
 		if key := kept(e); key != (Key{}) {
-			needed = append(needed, Part{key.Name(), 0})
+			needed = append(needed, Part{Name: key.Name()})
 		}
 	})
 	for session, records := range documents {
 		for _, r := range records {
 			for from := int64(0); from < r.Document.Saved; from += int64(r.archivedSize(from)) {
 				if !spooled[partKey(r.Parts.Name, from)] {
-					parts[session] = append(parts[session], Part{r.Parts.Name, partNumber(from, r.archivedSize(from))})
+					parts[session] = append(parts[session], Part{r.Parts.Name, partNumber(from, r.archivedSize(from)), r.Parts})
 				}
 			}
 		}
@@ -323,7 +324,7 @@ func (c *copying) all(ctx context.Context, needed []Part) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(maxCopying)
 	for _, part := range needed {
-		seen[part] = true
+		seen[Part{Name: part.Name, Number: part.Number}] = true
 		g.Go(func() error { return c.mend(ctx, part, true) })
 	}
 	for part, err := range c.from.Parts(ctx) {
@@ -358,10 +359,23 @@ func (c *copying) renew(ctx context.Context, memo Part) error {
 
 // mend copies a part unless it can be read in its new place.
 func (c *copying) mend(ctx context.Context, part Part, needed bool) error {
-	if _, err := c.to.Get(ctx, part.Name, part.Number); err == nil {
+	if sealed, err := c.to.Get(ctx, part.Name, part.Number); err == nil {
+		c.checkKey(part, sealed)
 		return nil
 	}
 	return c.one(ctx, part, needed)
+}
+
+// checkKey names a part that the spool could not open. After a revocation each copy of a spool draws its own
+// key for an upload. The part is not replaced, since another copy may need it as it is.
+func (c *copying) checkKey(p Part, sealed []byte) {
+	if p.of == nil {
+		return
+	}
+	if _, err := p.of.open(int64(p.Number/format.SealedPartSize), sealed); err != nil {
+		c.leaveOut(fmt.Errorf("%s/%d %w: it is under the key of another copy of the spool. "+
+			"Back up to a new folder, or restore to an empty folder or bucket", p.Name, p.Number, ErrLost))
+	}
 }
 
 func (c *copying) one(ctx context.Context, p Part, needed bool) error {
@@ -381,6 +395,7 @@ func (c *copying) one(ctx context.Context, p Part, needed bool) error {
 		c.leaveOut(fmt.Errorf("%s/%d %w: %v", p.Name, p.Number, ErrLost, err))
 		return nil
 	}
+	c.checkKey(p, sealed)
 	if !isSignature(p) {
 		c.count.Add(1)
 	}

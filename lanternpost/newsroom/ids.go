@@ -103,7 +103,7 @@ func sumsOf(p page) textSums {
 // A step cannot wait for the archive. So unless that has just been asked, it only has a job do so.
 func (s *step) foldedSums(position int) (sums textSums, read bool) {
 	index := slices.IndexFunc(s.Segments, func(seg segment) bool { return seg.End > position })
-	part := Part{s.Key.Name(), segmentNumber(index, s.Segments[index])}
+	part := Part{Name: s.Key.Name(), Number: segmentNumber(index, s.Segments[index])}
 	n := s.n
 	if found, ok := n.segmentSums.Load(part); ok {
 		return found.(textSums), true

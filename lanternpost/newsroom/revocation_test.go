@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -276,4 +277,50 @@ func TestARestoreWithNoRevocationHoldsNoPartBack(t *testing.T) {
 	})
 	must.Get(spool.Ask(r.ctx, r.node, session, none{}))(t)
 	must.Succeed(t, r.moveSpooled(r.ctx, session, "document"))
+}
+
+// withOtherKey returns a room with one document, what its backup needs, and a copy of its archive as
+// another copy of the spool would have left it after a revocation.
+func withOtherKey(t *testing.T) (r *loneRoom, needed []Part, live, other Folder) {
+	r, live = startArchivingRoom(t)
+	must.Succeed(t, r.mark(r.ctx))
+	content := make([]byte, format.PartSize+100)
+	bulk := must.Get(r.rawChat(format.Hello{}).Session().OpenStream(r.ctx, wick.Bulk))(t)
+	must.Get(bulk.Write(append(format.Encode(format.Offer{Size: int64(len(content)), Hash: sha256.Sum256(content)}), content...)))(t)
+	must.Get(io.ReadAll(bulk))(t) // its receipt
+	cfg := r.service.Configs[0]
+	admin := must.Get(replica.NewAdmin(must.Get(spoolconfig.Of(cfg))(t)))(t)
+	defer admin.Close()
+	var spool bytes.Buffer
+	must.Succeed(t, admin.Backup(r.ctx, &spool))
+	file := filepath.Join(t.TempDir(), "spool.backup")
+	must.Succeed(t, os.WriteFile(file, spool.Bytes(), 0o600))
+	needed = must.Get(Needed(cfg, file, func(intake.Entry) Key { return Key{} }))(t)
+
+	other = Folder(t.TempDir())
+	must.Get(Copy(r.ctx, other, live, true, needed...))(t)
+	last := needed[len(needed)-1]
+	key := format.NewDocumentKey()
+	must.Succeed(t, other.Put(r.ctx, last.Name, last.Number, key.Seal(last.Number, content[:last.Number%format.SealedPartSize])))
+	return r, needed, live, other
+}
+
+func TestNoCopySucceedsWithAPartThatItsSpoolCannotOpen(t *testing.T) {
+	t.Parallel()
+	r, needed, live, other := withOtherKey(t)
+	last := needed[len(needed)-1]
+	before := must.Get(other.Get(r.ctx, last.Name, last.Number))(t)
+	if _, err := Copy(r.ctx, Folder(t.TempDir()), other, true, needed...); !errors.Is(err, ErrLost) {
+		t.Errorf("a restore from a folder that has it gives %v", err)
+	}
+	if _, err := Copy(r.ctx, other, live, true, needed...); !errors.Is(err, ErrLost) {
+		t.Errorf("a restore to a bucket that has it gives %v", err)
+	}
+	if _, err := BackUp(r.ctx, other, live, needed...); !errors.Is(err, ErrLost) {
+		t.Errorf("a backup to a folder that has it gives %v", err)
+	}
+	if !bytes.Equal(must.Get(other.Get(r.ctx, last.Name, last.Number))(t), before) {
+		t.Error("the other spool has lost its part")
+	}
+	must.Get(BackUp(r.ctx, Folder(t.TempDir()), live, needed...))(t)
 }
