@@ -7,8 +7,11 @@ So it came too late for a setting of 1, and for any setting if the desks had bee
 
 **Fix.** A sweep expires by the start of the present day. The conversation's page gives the day's end from the first, as it did once that was blurred.
 
-**Test.** `TestAConversationIsKeptFromTheEndOfItsDay`, which fails without it. It was not run on the real programs.
+**Test.** `TestAConversationIsKeptFromTheEndOfItsDay`, which fails without it.
 
 **Cost.** Those conversations are kept up to a day longer, like all others.
+
+**Attacked** on the real programs, built with the check's clock knob: three desks, `keep_days = 1`, five tips. With every clock put to an hour before the next day's end, all five stayed. Without the fix all five went at the first sweep.
+With every clock running across that midnight, they were there 3 s after it and gone 8 s after it. The page gave 23:59:59 of that day. Nothing was found.
 
 **Found by** a tester of the operator's tools, by reading.

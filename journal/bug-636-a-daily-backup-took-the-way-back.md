@@ -11,4 +11,7 @@ Both conversations were whole, though one had been deleted since the upgrade, an
 
 **Cost.** One more file for each upgrade. Until the operator deletes it, the folder keeps the parts of what is deleted, and each backup says so.
 
+**Attacked** on the real programs, with two cells and a bucket. Five backups at level 3, by two builds, left one file. Three after `finish-upgrade`, from either cell, left `spool.backup` and `.kept-1`.
+A restore took `spool.backup`: nine conversations were whole, and a deleted one stayed deleted. A build that knows only level 3 refused that file, and restored the kept one once it was copied into its place, with all eight of its conversations whole. Nothing was found.
+
 **Found by** a tester of the operator's tools, by reading.

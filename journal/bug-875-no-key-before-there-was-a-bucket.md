@@ -12,4 +12,8 @@
 
 **What is left** is part of 318. A choice made while there is no archive leaves no memo. A conversation from before this fix gets its key at its next step, so a backup from before that lacks it.
 
+**Attacked** on the real programs, with no archive. Three desks went through two salvages and a restore, each copied while sources returned: six conversations stayed whole, and none was doubled or set apart.
+One desk's disk was damaged in eight ways after returns and voidings, and salvaged: every listed conversation could be read, no void ID came back, and each run that lost tips had a note that said so. Before `finish-upgrade`, a build that knows only level 3 served eight conversations, four of them begun under this fix.
+With a bucket added after the backup, a voiding and a withheld history both outlived the restore. Nothing was found.
+
 **Found by** a tester of the operator's tools, by reading.
