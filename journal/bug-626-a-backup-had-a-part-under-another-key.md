@@ -15,3 +15,7 @@ Nor did the second, restored onto the bucket that had survived. Both restores su
 **Tried, and dropped.** Replacing the part. The folder's `spool.backup.kept-1` needs it as it is, and in a rehearsal so do the live desks.
 
 **Found by** a tester of the fix for 642, by reading, and then shown on the real programs.
+
+**Attacked** for false alarms, on the real programs, with two cells and three revocations. The documents were sealed ones: tiny, of one part exactly and a byte more, under way, resumed, left unfinished, cancelled, declined, deleted, and copied by a return.
+Backups to reused and new folders, `restore --archive-only`, both runs of a move, restores to the surviving bucket and to an empty one, and a salvage of a sound disk named no part. After each whole restore the documents of eight conversations opened.
+By reading, the check opens a part exactly as a download does. Unsealed documents, parts that were cut short by a full spool, and a salvage with losses were not run. The test fails without the fix.

@@ -14,3 +14,5 @@ When the checks were done the earlier was still frozen and unlisted, so no edito
 **Limit**, by reading. A later session that makes its own head again during the checks is missed if its card is not yet in the catalogue at the second pass.
 
 **Found by** a tester of the fix for 647, by trying combinations of damage in a test.
+
+**Attacked** by reading only. The second pass reads each saved head again, so it purges no session that the first has rescued. A head that is made afresh has an ID of its own, and so overtakes nothing. The test fails without the fix.

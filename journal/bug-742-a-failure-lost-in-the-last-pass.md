@@ -13,3 +13,5 @@ and `Delivery` said "saved", three times of three. At 201882ef the same programs
 **Cost.** None.
 
 **Found by** a tester of the fix for 741, on the real programs.
+
+**Attacked** by reading only. Only `retire` gives `ErrRetired`, and only `Save` calls it, last of all. By then the pass has been committed, if it changed anything, and the session has been buried with the same cause. A failure of either gives its own error. The test fails without the fix.
