@@ -416,6 +416,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [605](bug-605-an-upgraded-desk-deleted-another-conversation.md): during an upgrade, an old row deleted another conversation.
 - [615](bug-615-a-version-was-passed-over-during-an-upgrade.md): during an upgrade, a script's version was passed over.
 - [620](bug-620-an-ended-session-dropped-given-up-streams.md): an ended session dropped the saved bytes of streams that its source had given up.
+- [626](bug-626-a-backup-had-a-part-under-another-key.md): a backup or a restore succeeded with a part that its spool could not open.
 - [630](bug-630-an-old-page-cancelled-another-document.md): a page from before a reconnection cancelled another document.
 - [635](bug-635-kept-from-the-last-write.md): a conversation could expire up to a day early.
 - [636](bug-636-a-daily-backup-took-the-way-back.md): the first backup after an upgrade replaced the only way back.
@@ -427,6 +428,8 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [645](bug-645-a-waiting-mark-as-read-hid-a-new-tip.md): a mark as read that waited at a restored cell hid a new conversation's tip.
 - [646](bug-646-a-first-copy-was-taken-for-a-later-one.md): of three sessions that a salvage left, the first could shut editors out of the others.
 - [647](bug-647-a-head-made-afresh-was-open-to-all.md): since the fix for 646, a salvage could show a restricted conversation to every editor.
+- [648](bug-648-a-copy-stayed-frozen-in-line.md): after a salvage, an only copy stayed frozen in line before a session that had lost its head.
+- [649](bug-649-a-salvage-can-forget-a-restriction.md): a salvage can still show a restricted conversation to other editors.
 - [650](bug-650-a-frozen-session-had-the-only-copy.md): after a salvage, a frozen session was purged though it had the only copy.
 - [651](bug-651-a-vault-lost-between-two-splits.md): a salvage dropped the only copy of a packed session.
 - [655](bug-655-a-node-is-started-on-an-unfinished-copy.md): a node that is started on an unfinished copy of its disk spoils it (open).
@@ -470,6 +473,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [739](bug-739-found-again-and-still-called-lost.md): what the newsroom had got back was still called lost.
 - [740](bug-740-a-takeover-called-a-failure.md): a program whose folder was taken over was told that its session had failed.
 - [741](bug-741-an-end-that-was-never-saved.md): an end that could not be saved was reported all the same.
+- [742](bug-742-a-failure-lost-in-the-last-pass.md): a failure that a session's last pass had saved was not reported.
 - [745](bug-745-removed-desks-passed-for-members.md): the status succeeded while removed desks were taken for members.
 - [750](bug-750-not-saved-and-then-sent.md): what a source was told could not be saved was sent after all.
 - [755](bug-755-one-cell-passed-for-the-whole-newsroom.md): a backup of one cell passed for the whole newsroom.
@@ -489,6 +493,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [778](bug-778-a-voiding-elsewhere-called-a-loss.md): after a voiding on another device, the source was told that the newsroom had nothing.
 - [780](bug-780-a-sound-node-called-its-copy-damaged.md): a sound node logged that its own copy was damaged.
 - [785](bug-785-a-sole-authority-that-is-ahead.md): a sole authority that is ahead dates things ahead.
+- [786](bug-786-a-desk-borne-out-by-its-own-lines.md): a desk that is ahead of a sole authority is borne out by its own audit lines (open).
 - [790](bug-790-a-recalled-cell-was-not-waited-for.md): a restored cell did not wait for one that it had recalled.
 - [791](bug-791-a-reply-erased-unseen.md): a reply that came during the question about voiding was erased unseen.
 - [792](bug-792-a-deleted-document-that-was-never-acknowledged.md): a document that was deleted can go again by itself (open).
@@ -507,6 +512,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [910](bug-910-a-purge-outwaited-a-lost-majority.md): a purge waited for an hour if its cell lost its majority midway.
 - [920](bug-920-a-crowded-session-kept-a-service-from-going-back.md): a crowded session kept a service from going back.
 - [921](bug-921-a-purge-waited-for-a-majority-in-silence.md): a purge waited in silence on a desk with no majority.
+- [925](bug-925-a-busy-script-keeps-a-page-from-opening.md): a script that changes a conversation without pause keeps its page from opening.
 - [930](bug-930-a-dry-intake-and-sound-relays.md): a dry intake waits for a probe, if the relays were never at fault.
 - [940](bug-940-a-removed-node-blamed-its-handler.md): a node that had just been removed said that its handler had failed.
 - [945](bug-945-replacing-a-lone-desk.md): the manual's way to replace a desk stopped a line that had only one.
