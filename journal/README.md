@@ -129,6 +129,7 @@ those of the day and the machine named in the entry. For how things are now, rea
 - [sixth-look](sixth-look.md): the work after 2100203, read by someone who wrote none. Formats had changed with no new version; and a verdict on each test that was made gentler.
 - [seventh-look](seventh-look.md): testers on the real programs, and then on each fix. The records found few of their bugs; what the fixes cost.
 - [eighth-look](eighth-look.md): new testers, the promises again, and three mends that were worse than their bugs.
+- [ninth-look](ninth-look.md): the last testers, six mends that caused bugs, and what was not run.
 - [second-reading](second-reading.md): the lab catches four cheating relays; six tests get back what they had lost; a slow clock emptied the shelf, and a busy machine took a node's threads.
 
 ## Measuring
@@ -180,6 +181,7 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [093](bug-093-an-upload-timed-as-a-hang.md): a browser test gave an upload hardly more time than it is meant to take.
 - [094](bug-094-two-tests-and-the-nodes-own-upkeep.md): two tests of the spool forgot the node's own upkeep.
 - [095](bug-095-the-trial-of-sectors-reused-a-block.md): the check's trial of unreadable sectors failed by its own fault.
+- [096](bug-096-an-old-folder-repeats-an-unknown.md): the check believes an "unknown" that an old copy of a folder repeats (open).
 - [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
 - [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
 - [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
@@ -286,10 +288,10 @@ One entry for each: how it showed, its cause, the mend, its test and its cost. T
 - [237](bug-237-a-reply-twice-after-a-late-choice.md): a reply showed twice if the history was withheld only after a backup.
 - [240](bug-240-a-deleted-one-took-the-codename.md): a deleted conversation that a salvage brought back took the codename from a new one.
 - [241](bug-241-a-late-check-shut-an-editor-out.md): after a salvage, a sound conversation was held to its earlier copy's restriction.
-- [242](bug-242-an-old-row-marks-a-new-tip-as-read.md): a deleted conversation's row marks a new one's tip as read (open).
-- [243](bug-243-keys-keep-the-program-from-ending.md): `chat | tee` does not end while keys are pressed (open).
-- [244](bug-244-two-conversations-of-one-day-after-a-salvage.md): after a salvage, a deleted conversation takes the codename from a new one of the same day (open).
-- [245](bug-245-a-long-answer-is-still-begun-again.md): a long answer on a slow link is still begun again, and can miss its deadline (open).
+- [242](bug-242-an-old-row-marks-a-new-tip-as-read.md): a deleted conversation's row marks a new one's tip as read.
+- [243](bug-243-keys-keep-the-program-from-ending.md): `chat | tee` does not end while keys are pressed.
+- [244](bug-244-two-conversations-of-one-day-after-a-salvage.md): after a salvage, a deleted conversation takes the codename from a new one of the same day.
+- [245](bug-245-a-long-answer-is-still-begun-again.md): a long answer on a slow link is still begun again, and can miss its deadline.
 - [246](bug-246-an-export-lacked-a-document.md): an export listed a document as verified, and lacked it.
 - [251](bug-251-keys-out-of-order.md): `KeysAfter` skipped a key when one table's name began another's.
 - [252](bug-252-a-restart-ended-wick-connect.md): a restart of `serve` failed the whole session, and `wick-connect` exited.
