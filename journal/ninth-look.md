@@ -26,10 +26,14 @@ The last mends of 648 and 742 were attacked only by reading. 646, 647 and 648 we
 | 30c97eef | the check, 22 seeds, five with the harder storm | 20 | 31201 and 42100 were a fault of the check's own, 095, and pass with that mended. |
 | 18e5b102 | the outside review's record, 43000 to 43010 | 10 of 11 | 43003 is 860. |
 | 18e5b102 | our record, 43011 to 43015 | 5 of 5 | |
-| 18e5b102 | the check, 17 seeds, four with the harder storm | 16 | 28732 is [096](bug-096-an-old-folder-repeats-an-unknown.md). |
+| 18e5b102 | the check, 27 seeds, four with the harder storm | 26 | 28732 is [096](bug-096-an-old-folder-repeats-an-unknown.md). |
 | d0c1edec | the 45 fuzz targets, five minutes each | no input failed | `FuzzRoute` ended with the fuzzer's own "context deadline exceeded" as its time ran out, after 4.8 million inputs. |
 | 18e5b102 | `replay`, `tag`, `drop`, `accuse`, `two-faced`, `evicted`, `lying`, `withhold` and `swamp`, in full | 9 of 9 | `herd` takes ten minutes, and was stopped after six. |
 | ccaa33d6 | `half-hour` | no | It [failed on a busy machine](bug-321-strangers-half-hour.md), before its purge. |
+
+## What the mends cost
+
+In `newsday`, against 2100203, the median p99 rose from 1.83 to 1.90 s, and a message takes 5.54 blocks where it took 5.51. The intake needs a sixth less of the processor. [docs/performance.md](../docs/performance.md#a-good-day-newsday) has the runs.
 
 ## What there was no time for
 
