@@ -65,7 +65,7 @@ It now follows the spool's size.
 
 ## What is left
 
-Flipping *every* bit of a small database, and not a sample, showed what one copy cannot see. Other nodes see all of these, and a lone node did not, until [bug 120](bug-120-a-lone-nodes-bad-bit.md):
+Flipping *every* bit of a small database, and not a sample, showed what one copy cannot see. Other nodes see all of these, and a lone node did not, until [bug 120](bugs/bug-120-a-lone-nodes-bad-bit.md):
 
 - a recent deletion whose name turns into that of another live key;
 - a pointer that turns to an earlier copy of its page which the sweep has not yet reached, or a root that turns to the oldest leaf;

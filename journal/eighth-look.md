@@ -24,7 +24,7 @@ The record held in all 13 shapes, and the check on nine seeds. By that tester's 
 | 8b295602 | the record, seeds 32000 to 32003 | 4 of 4 | |
 | 9971c555 | the record, 33000 to 33011 | 12 of 12 | |
 | 9971c555 | the check, 33100 to 33109 and 30012; three with the harder storm | 11 of 11 | |
-| a380c218 | the outside review's record, 34000 to 34010, one in each shape | 8 of 11 | 34008 and 34010 are [860](bug-860-a-restore-needs-one-more-command.md). 34002 is its judge's race, [092](README.md#bugs), and ours finds that record sound. |
+| a380c218 | the outside review's record, 34000 to 34010, one in each shape | 8 of 11 | 34008 and 34010 are [860](bugs/bug-860-a-restore-needs-one-more-command.md). 34002 is its judge's race, [092](README.md#bugs), and ours finds that record sound. |
 | e289eed3 | the 73 plants | 70 caught | The other three are caught since [085](README.md#bugs). |
 
 Four runs of the first two rows used our own copy of the record, which runs `take-over`.

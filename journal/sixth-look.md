@@ -15,9 +15,9 @@ with the old ones; the lab, the rigs, the check's new trials, the translations a
 
 | | | |
 | --- | --- | --- |
-| [165](bug-165-formats-changed-in-place.md) | Five formats changed with no new version, so a spool from 2100203 was opened and misread. | mended |
-| [265](bug-265-replies-an-old-source-drops.md) | So did a session's replies. | mended |
-| [266](bug-266-cell-not-found.md) | A binary search of a list that need not be in order. | undone |
+| [165](bugs/bug-165-formats-changed-in-place.md) | Five formats changed with no new version, so a spool from 2100203 was opened and misread. | mended |
+| [265](bugs/bug-265-replies-an-old-source-drops.md) | So did a session's replies. | mended |
+| [266](bugs/bug-266-cell-not-found.md) | A binary search of a list that need not be in order. | undone |
 
 Two fault tests had last failed when the work was set down. The check's slow returns (seeds 1015, 1120 and 1150) are bug 407. The other is now **465, and is open:** after `half-hour` a desk
 [still listed 7,110 purged conversations](pressure.md#a-purge-that-fell-behind), and did not stop. The search that was blamed is gone, but no shorter run has ever shown the fault, so no small test can. Only `half-hour` can close it: `make known-bugs` runs that, as

@@ -23,7 +23,7 @@ takes over, and the first fails at its next commit, having acknowledged nothing.
 
 **Torn or damaged.** A bad frame with a good one after it is damage, and is reported. A bad last frame is
 taken for a commit that never returned. If it was in fact acknowledged, the folder cannot know. The
-streams' checksums then fail the session openly, unless the bytes had yet to leave: see [172](bug-172-a-last-commit-taken-for-torn.md), which mends that.
+streams' checksums then fail the session openly, unless the bytes had yet to leave: see [172](bugs/bug-172-a-last-commit-taken-for-torn.md), which mends that.
 
 **Erasing** overwrites the salt before it unlinks, so that the key no longer opens whatever is left. A disk
 that remaps its blocks may keep the old salt, and any disk may keep the logs that rewrites replaced, each with

@@ -29,10 +29,10 @@ type checkCmd struct {
 	// reminders up, or changing them. See journal/reminders.md.
 	Send bool `help:"Also send a reminder now, by mail and by webhook."`
 	// Keeps an empty cluster from being made in a lost one's place; there is no gain to measure. Off because it fails once a cell has run.
-	// Use it before `wick cluster create`, as install.sh does. See journal/bug-261-an-old-folder-founded-an-empty-cluster.md.
+	// Use it before `wick cluster create`, as install.sh does. See journal/bugs/bug-261-an-old-folder-founded-an-empty-cluster.md.
 	New bool `help:"Only check that this cell has never used the folder or bucket."`
 	// Tells a file that would stop the desk from a service that is down; there is no gain to measure. Off because a wrong bucket then passes.
-	// Use it when a check has failed and the desk cannot wait, as install.sh does. See journal/bug-961-no-revocation-without-the-bucket.md.
+	// Use it when a check has failed and the desk cannot wait, as install.sh does. See journal/bugs/bug-961-no-revocation-without-the-bucket.md.
 	Offline bool `help:"Only check the files, and call no bucket, mail server or webhook."`
 }
 

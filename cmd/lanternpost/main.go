@@ -49,7 +49,7 @@ type newsroom struct {
 	// again by themselves. Use it after days with no gateway. See journal/gateways.md.
 	NewGateways bool `help:"Choose three new gateways, which will learn your internet address. Use this only if yours have been down for days: someone may have taken them down so that you would."`
 	// Lets a slow link, or a pipe on one, go on unasked; the gain was not measured. Off because pinging named 20 of 24 sources at 2
-	// Mbit/s. Use it only if the source accepts that. See journal/bug-505-pinging.md.
+	// Mbit/s. Use it only if the source accepts that. See journal/bugs/bug-505-pinging.md.
 	SlowLink bool `help:"Go on without asking over a connection that is too slow to hide on. A newsroom that has a guess at your internet address could then confirm it."`
 }
 
@@ -111,7 +111,7 @@ func (c *pageCmd) Run(ctx context.Context, cli *cli, l *words.Language) error {
 type chatCmd struct {
 	newsroom
 	// Hides when the source is active: a watcher's attacks score 0.49 to 0.52, where chance is 0.5. Off because it uses about 175 MB an
-	// hour, and uploads at 5 KiB/s. Use it if the link may be watched. See journal/bug-503-the-beat-of-constant-pacing.md.
+	// hour, and uploads at 5 KiB/s. Use it if the link may be watched. See journal/bugs/bug-503-the-beat-of-constant-pacing.md.
 	Constant bool `help:"Begin or return with constant pacing, which hides when you are active and uses about 175 MB an hour."`
 	// Whoever gets the codename can read nothing old; the gain was not measured. Off because the source cannot either, and it is for good.
 	// Use it if the codename may be seized. See journal/sealing.md.

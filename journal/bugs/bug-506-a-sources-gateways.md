@@ -18,7 +18,7 @@ The test is `TestAStrangerHearsNothingWithinATick`. **Cost:** up to 20 ms on eac
 **Not built.** An era that only grows would mend the era alone. A node's listing, its certificate and its admission can flicker too, and gateways would still publish each era at different times, to which a source in conversation reacts at once.
 Signed heartbeats, passed between authorities, would not make the honest two agree: a service can time a heartbeat to be just late for one of them. Each would also have changed a format.
 
-**Fix.** [Pulses](../docs/directory.md#from-the-authorities-to-a-source). An opinion counts at a time that follows from its date, and a gateway takes an authority's opinion only from the other two. The service and the liar can still choose the view, but it is everyone's.
+**Fix.** [Pulses](../../docs/directory.md#from-the-authorities-to-a-source). An opinion counts at a time that follows from its date, and a gateway takes an authority's opinion only from the other two. The service and the liar can still choose the view, but it is everyone's.
 A beacon no longer puts off the next edition, and a report of an intake node that is not working is news: by either, one gateway differed at a time that the service could see.
 No format changed: an update could always hold several opinions, and an earlier gateway ignores the others.
 

@@ -2,7 +2,7 @@
 
 Open in part.
 
-**How it showed.** `volleys` named 20 of 24 default sources at 2 Mbit/s down. At 20 an upload or an hour's patience shortens the list: see [the threat model](../docs/threat-model.md#pinging).
+**How it showed.** `volleys` named 20 of 24 default sources at 2 Mbit/s down. At 20 an upload or an hour's patience shortens the list: see [the threat model](../../docs/threat-model.md#pinging).
 
 **Cause.** Any load on a link delays a ping, and the service can change a default source's load when it likes. On a slow link even the steady load of constant pacing shows in a minute, so no pacing can mend that.
 

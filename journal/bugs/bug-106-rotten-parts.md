@@ -1,6 +1,6 @@
 # 106: `move` and `restore` succeeded with parts that were rotten or missing
 
-**How it showed.** [whole-backups.md](whole-backups.md) had mended `backup` and a full `restore`. A second `move` still passed over a part that the first had copied badly.
+**How it showed.** [whole-backups.md](../whole-backups.md) had mended `backup` and a full `restore`. A second `move` still passed over a part that the first had copied badly.
 `restore --archive-only` succeeded while parts newer than the backup stayed lost. A backup that lacked parts replaced the spool of one that was whole, which may alone have had what was folded into them.
 
 **The causes.** A move took a name for a copy. A mend went by the backup's spool, and not by the desks'.

@@ -14,7 +14,7 @@ and a beginning still took the codename, which made two conversations with one I
 A cell that was taken off the roster unretired was forgotten, so the others called its codenames unknown, and their sources began again. A node now remembers every cell until it has seen it retired,
 and takes it to be down. TestACellThatLeavesTheRosterUnretiredIsOnlySilent failed without that.
 
-**Cost.** Meanwhile every return with a codename that no other cell has waits, as when a cell is down. A cell that is lost for good is forgotten by hand: [deploy.md](../docs/deploy.md#cells).
+**Cost.** Meanwhile every return with a codename that no other cell has waits, as when a cell is down. A cell that is lost for good is forgotten by hand: [deploy.md](../../docs/deploy.md#cells).
 
 **Attacked.** Remembering cells made it matter that one could stop being retired: a view has no report from a node that is revoked or uncertified, or that restarted authorities never heard. Once off the roster,
 such a cell would be waited for without end (431). A retired cell now stays so until a node of that number works, or a new one is listed. TestARetiredCellStaysSoWhenItsReportsAreGone failed without that.

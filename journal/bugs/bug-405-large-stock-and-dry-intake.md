@@ -16,7 +16,7 @@ Now, once a snapshot has shown a full stock, the last 12 blocks of 64 go only a 
 At first bulk could take the pair, and a message beside a download then waited for it. And with the trickle running down to the reserve, 1.1% of `newsday-dense`'s messages waited for a block. It now stops an eighth sooner, and under 0.1% do.
 
 **A long outage that no view shows.** If nothing passed either way for minutes, the reserve ran out too, and the reply waited for a probe. No stock outlasts every outage, as long as only a block can show that it has ended.
-But the intake's node can send packets of its own. Its [lookout](../docs/resumption.md#when-the-intakes-node-sees-it) sends loops while replies go unanswered. Sessions keep their blocks while those are lost, and try again when they come back.
+But the intake's node can send packets of its own. Its [lookout](../../docs/resumption.md#when-the-intakes-node-sees-it) sends loops while replies go unanswered. Sessions keep their blocks while those are lost, and try again when they come back.
 After ten minutes, at 10% loss a hop and on 2,000 seeds, the reply took 4.4 s at the median, 9.0 s for 99 in 100, and 11.5 s at most.
 
 `TestAReplyResumesWithinTwentyRoundTripsOfALongOutageThatNoViewShows` has the same outage, seeds and limit as when it was marked. The simulation now has loops, which that outage takes too; every other test's filter lets them pass, so none is easier.

@@ -5,7 +5,7 @@
 **Cause.** Each cell saved the use of the code in its own copy, told the other, and never looked at what that had. An invitation went the same way.
 
 **Fix.** After it has saved and told, a desk fetches the other cells' copies, and grants the sign-in only if its own is the one that stands. Of two uses of one code the later ranks higher, whatever has failed since.
-Cells that cannot reach each other still each take a code once, as [desk.md](../docs/desk.md#several-cells) says.
+Cells that cannot reach each other still each take a code once, as [desk.md](../../docs/desk.md#several-cells) says.
 
 **Test.** `TestACodeOrAnInvitationThatTwoCellsAreGivenAtOnceWorksOnce`.
 

@@ -3,7 +3,7 @@
 **How it showed.** A source said hello in one cell and opened in another, or came back to the first under a new ID. The empty conversation that it left took replies,
 deletions and restrictions that had no effect (102), or kept the codename from its own source (205).
 
-**Cause.** A source could leave a cell after its hello. 3a7307e stopped that where the view has several cells: see [no-twins](no-twins.md). The first cases can no longer be staged, since
+**Cause.** A source could leave a cell after its hello. 3a7307e stopped that where the view has several cells: see [no-twins](../no-twins.md). The first cases can no longer be staged, since
 the first cell never gets the hello. Two ways remained.
 
 | cause | mend | test |

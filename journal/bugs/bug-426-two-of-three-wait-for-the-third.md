@@ -4,7 +4,7 @@ Open, and no fix is possible that keeps promise 11.
 
 **How it showed.** Seed 30012 of the check. One node was killed, to be replaced, and a second crashed for a moment. The two then waited for the first. Promise 13 has no exception for that.
 
-**Cause.** [The guard](old-disks.md) takes every disk for old. Say that A is down, B has restarted, and C has run all along. A and B may have committed writes while C was cut off, and B may since have been given an earlier disk.
+**Cause.** [The guard](../old-disks.md) takes every disk for old. Say that A is down, B has restarted, and C has run all along. A and B may have committed writes while C was cut off, and B may since have been given an earlier disk.
 B and C then hold and hear just what they would if nothing had been written. So any rule that serves in the one case loses confirmed writes in the other, as 5 runs of 6 did with the wait taken out.
 
 **What would tell them apart** is a counter that no copy of a disk takes with it, such as a security chip's. That was not tried.

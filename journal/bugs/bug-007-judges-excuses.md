@@ -31,9 +31,9 @@ the new judge failed seed 7001 for the first, and 1031 and 5007 for the second.
 
 With the late intake's fault alone, chat stood still for 23 and 24 s in two runs. Without it, for 9 and 6 s, at a load of over 100 on 32 cores.
 
-**The record** is now in the project, as [a second judge](../record/README.md). It had to learn one thing that a mend had changed: a page that lacks some of the news leaves it unread (211).
+**The record** is now in the project, as [a second judge](../../record/README.md). It had to learn one thing that a mend had changed: a page that lacks some of the news leaves it unread (211).
 At first the judge took either count after a page with unavailable entries, and so could not have seen 211 come back. The record now keeps which entries such a page showed, and the judge wants the one count that follows: `TestAPageThatLacksEntriesLeavesUnreadOnlyTheNewsAmongThem`.
 
-**What the check still excuses** is listed in [the check's guide](../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.
+**What the check still excuses** is listed in [the check's guide](../../check/README.md#what-the-judge-excuses). Nothing that a passer-by was told is judged.
 
 **Found by** the outside review of 2100203, where it looked at faults and the project's own admissions.

@@ -6,9 +6,9 @@
 
 **Cause.** The intake's loops come back, so it has no reason to keep its blocks, and spends them. It cannot send a loop by the source's gateways, since it must not know them. Only the source can end the stall, and it knows of nothing amiss.
 
-**What was tried.** A source's quiet slots come every 10 s, and a third are lost. So even if each were a probe, one wait in 40 would pass 20 round trips, and [that broke an attack's limit](long-tail.md#a-dry-intake-again). These were worked through, and not built:
+**What was tried.** A source's quiet slots come every 10 s, and a third are lost. So even if each were a probe, one wait in 40 would pass 20 round trips, and [that broke an attack's limit](../long-tail.md#a-dry-intake-again). These were worked through, and not built:
 
-- *Probes that are answered, and a source that speeds up when they are not.* One silent gateway would then lose half of its sources' answers, and the service would see which sessions speed up. And after any general outage all sources would speed up together, which has [made a collapse](long-tail.md#first-aid).
+- *Probes that are answered, and a source that speeds up when they are not.* One silent gateway would then lose half of its sources' answers, and the service would see which sessions speed up. And after any general outage all sources would speed up together, which has [made a collapse](../long-tail.md#first-aid).
 - *A larger stock, spent more slowly.* It only moves the length of outage at which it runs out.
 - *A higher quiet rate* would do, for every source of the network. That is its operator's to set, and `constant` pacing has the slots already, though not the probes.
 

@@ -1,0 +1,382 @@
+# Bugs
+
+One entry for each: how it showed, its cause, the mend, its test and its cost. The first digit is its class: 0 an unsteady test, 1 lost data, 2 a wrong answer,
+3 a crash or a hole, 4 a hang, 5 where a source is. When those hundreds were full, 6, 7, 8 and 9 went on from 1, 2, 3 and 4. [The README](../../README.md#known-issues) lists those that are open.
+
+- [001](bug-001-return-refused.md): a return was refused while a stranger had a seat on another node.
+- [002](bug-002-generation-drawn-again.md): a restart that drew an earlier generation swallowed packets.
+- [003](bug-003-keys-taken-for-an-outage.md): the time that keys take to make was taken for an outage.
+- [004](bug-004-first-view-forgets.md): the first view after a restart could lack a revocation.
+- [005](bug-005-tests-of-cells-and-seats.md): four tests of cells and seats each failed once on a busy machine.
+- [006](bug-006-hurried-knock.md): the check hurried a change of keys, but not its retry.
+- [007](bug-007-judges-excuses.md): the judge excused what hid three bugs, and nothing ran the fuzzers.
+- [045](bug-045-a-plant-that-was-not-caught.md): the plant `5-no-probe` was no longer caught.
+- [075](bug-075-an-end-that-gave-up-too-soon.md): `wick-connect` failed by chance after a download that had gone well.
+- [076](bug-076-an-order-undone-by-a-slow-read.md): a cell that had just been closed took a newcomer.
+- [077](bug-077-a-test-that-raced-its-first-words.md): a test raced a conversation's first words against a second beginning.
+- [078](bug-078-a-clash-after-a-restore.md): the record's judge called a text never sent, which an editor had sent.
+- [079](bug-079-a-row-missing-from-a-shelf.md): a quiet session's blocks did not reach every shelf.
+- [085](bug-085-three-plants-that-were-missed.md): three plants were no longer caught.
+- [086](bug-086-damage-was-excused-before-there-was-any.md): the check excused talk of damage from before there was any.
+- [090](bug-090-slow-answers-read-as-none.md): nodes that answered slowly never started.
+- [091](bug-091-a-race-in-a-proxys-dial.md): a dial through a SOCKS proxy that was given up raced with itself.
+- [092](bug-092-a-screen-just-before-its-reconnection.md): the record's judge took a new session's screen for the old one's.
+- [093](bug-093-an-upload-timed-as-a-hang.md): a browser test gave an upload hardly more time than it is meant to take.
+- [094](bug-094-two-tests-and-the-nodes-own-upkeep.md): two tests of the spool forgot the node's own upkeep.
+- [095](bug-095-the-trial-of-sectors-reused-a-block.md): the check's trial of unreadable sectors failed by its own fault.
+- [096](bug-096-an-old-folder-repeats-an-unknown.md): the check believes an "unknown" that an old copy of a folder repeats (open).
+- [101 and 130](bug-101-codename-and-line.md): a codename came apart from its conversation.
+- [102 and 205](bug-102-empty-twins.md): what an opening leaves behind.
+- [103](bug-103-a-bad-copy-spread.md): a bad copy was sent to a node that caught up.
+- [104](bug-104-forgotten-cell.md): a cell whose desks were all gone was forgotten, and its backup replaced.
+- [105](bug-105-salvage-over-backup.md): a salvage replaced the last whole backup.
+- [106](bug-106-rotten-parts.md): `move` and `restore` succeeded with parts that were rotten or missing.
+- [107](bug-107-move-too-soon.md): `move` ended while a desk still gave receipts into the old bucket.
+- [108](bug-108-whose-archive.md): any archive that was ever marked passed for this newsroom's.
+- [109](bug-109-late-purge.md): a late purge deleted outside its window.
+- [110](bug-110-deleting-a-fresh-tip.md): deleting took a tip that came before the confirmation.
+- [111](bug-111-fresh-document-expires.md): a document expired as it got its receipt.
+- [112](bug-112-end-after-a-cut.md): `End` gave nil after a restart had dropped most of a stream.
+- [113](bug-113-end-with-saved-bytes-dropped.md): `End` gave nil though saved bytes were dropped unread.
+- [114](bug-114-serve-drops-a-saved-upload.md): `wick serve` dropped a saved upload once the session had ended.
+- [115](bug-115-a-reconnection-given-up.md): a reconnection that was given up lost replies.
+- [116](bug-116-salvage-loses-a-head.md): after a salvage that lost a head, sound records were deleted or never listed.
+- [117](bug-117-salvage-leaves-a-record-behind.md): after a salvage that left a record behind, messages were skipped, or the desk panicked.
+- [118](bug-118-total-below-zero.md): deleting a document after a salvage took the inbox down.
+- [119](bug-119-a-hole-in-the-log.md): a hole in the log dropped acknowledged writes in silence.
+- [120](bug-120-a-lone-nodes-bad-bit.md): a lone node served some databases with one bad bit as sound.
+- [121](bug-121-a-paste-cut-short.md): the terminal cut a paste, and dropped tabs.
+- [122](bug-122-a-file-that-changed.md): a file that changed at the question was sent in part.
+- [123](bug-123-voiding-overtook-messages.md): voiding overtook messages, and erased them.
+- [124](bug-124-a-second-copy.md): after a second copy of the program, a tip was swept away.
+- [125](bug-125-acknowledged-from-memory.md): a session with no `Dir` acknowledged bytes that were only in its memory.
+- [126](bug-126-root-overwritten.md): `wick key certify` took the root out of its other copy.
+- [127](bug-127-two-damaged-disks.md): with two damaged disks, the advice led to the one that was behind.
+- [128](bug-128-deleted-from-an-earlier-page.md): a page of earlier messages deleted a tip that it had not shown.
+- [130](bug-130-unknown-before-its-line.md): a codename was called unknown while its beginning waited for its line.
+- [131](bug-131-a-part-under-two-keys.md): a part that was put under two keys.
+- [136](bug-136-moving-back.md): a move back to the old bucket deleted what the new one had lost.
+- [140](bug-140-a-page-read-only-once.md): salvage dropped, in silence, a record that it could read only once.
+- [141](bug-141-a-salvage-with-a-revoked-key.md): `salvage` took a revoked key for the right one.
+- [142](bug-142-a-salvaged-copy-shared-parts.md): deleting a copy that a salvage had listed destroyed the conversation's document.
+- [143](bug-143-an-earlier-session-kept-its-id.md): a salvage left an earlier session hidden under its conversation's ID.
+- [144](bug-144-a-frozen-session-was-purged.md): after a salvage, the only key to a conversation's history was purged.
+- [145](bug-145-a-session-in-a-vault-and-out.md): one lost sector had a packed conversation hidden, and then overwritten.
+- [146](bug-146-an-earlier-session-comes-back.md): a salvage brought back a session that a return had taken over from.
+- [147](bug-147-half-of-a-split.md): a salvage left sessions in two vaults, and what was deleted later came back.
+- [151](bug-151-a-server-that-closed-early.md): `wick-connect` exited with 0 though its upload had been ignored.
+- [156](bug-156-a-link-to-the-folder.md): a reconnection that failed removed the link to the source's folder.
+- [157](bug-157-refused-bytes-counted-as-saved.md): `Delivery` said "saved", and `End` gave nil, for bytes that never arrived.
+- [158](bug-158-making-room-dropped-saved-bytes.md): `OpenStream`'s making room dropped bytes that `WaitSaved` had confirmed.
+- [159](bug-159-connections-dropped-at-the-interrupt.md): `wick-connect` exited with 0 after dropping connections that it had not yet taken.
+- [160](bug-160-a-paste-cut-by-the-kernel.md): `chat | tee` sent the first 4,095 bytes of a pasted line, and called it saved.
+- [161](bug-161-voiding-erased-what-had-not-arrived.md): voiding erased messages that had not arrived, with no warning.
+- [162](bug-162-going-back-failed-a-crowded-session.md): going back to the earlier program failed a session that had many streams, for good.
+- [165](bug-165-formats-changed-in-place.md): a spool from 2100203 was opened and misread.
+- [166](bug-166-erasing-broke-a-claim.md): erasing let a second copy of the program past the first one's claim.
+- [170](bug-170-back-moved-the-ticks.md): going back moved the inbox's ticks onto other conversations.
+- [171](bug-171-a-cell-retired-with-unread-bytes.md): a cell was retired with bytes that its service had yet to read.
+- [172](bug-172-a-last-commit-taken-for-torn.md): damage to a source's last commit dropped it in silence.
+- [173](bug-173-a-swap-made-twice.md): a swap was made twice, and a deleted entry came back.
+- [174](bug-174-a-late-copy-of-a-call.md): a late copy of a call undid a later change.
+- [175](bug-175-a-change-that-was-given-up-undid-a-later-one.md): a change that was given up undid a later one.
+- [176](bug-176-a-change-that-was-given-up-at-another-desk.md): a change that was given up can undo a later one that is made through another desk.
+- [180](bug-180-a-second-try-let-the-claim-go.md): a second try at beginning let another copy of the program into the folder.
+- [181](bug-181-two-copies-held-one-claim.md): two copies of the program could both hold the claim on a folder.
+- [182](bug-182-a-row-deleted-another-conversation.md): deleting a row took another conversation under its codename.
+- [183](bug-183-a-restored-row-stands-for-another.md): a row that a restore brought back stands for another conversation (open).
+- [185](bug-185-a-move-deleted-the-only-copy.md): a move deleted the only copy of a document.
+- [186](bug-186-an-incomplete-backup-was-called-damaged.md): a backup that lacked a cell was called damaged.
+- [187](bug-187-an-incomplete-backup-replaced-a-fuller-one.md): a backup that lacked a cell replaced one that had it.
+- [188](bug-188-a-cell-took-another-cells-bucket.md): a cell took another cell's bucket for its own.
+- [189](bug-189-a-cell-deleted-by-an-old-keep-days.md): a further cell went on deleting by the old `keep_days`.
+- [190 and 290](bug-190-an-earlier-session-of-a-voided-conversation.md): a salvage brought back a session from before a return that voided the codename.
+- [191](bug-191-a-reserved-bucket-that-a-rehearsal-used.md): the live desks accepted a reserved bucket that a rehearsal had used.
+- [192](bug-192-a-restored-desk-named-the-earlier-cluster.md): a restored desk passed for the one that had had its folder.
+- [193](bug-193-a-restarted-desk-forgot-the-longer-keep-days.md): a restarted desk forgot another cell's longer `keep_days`.
+- [195](bug-195-a-rehearsal-that-moves-before-it-starts.md): a rehearsal that had yet to start could move the live bucket away.
+- [196](bug-196-a-cell-emptied-during-a-restore.md): a restore succeeded, and left a cell without some of its documents.
+- [201](bug-201-status-of-a-starting-node.md): `wick cluster status` succeeded for a node with no data.
+- [202](bug-202-saved-after-a-restore.md): after a restore, what was lost was shown as saved.
+- [203](bug-203-not-sent-and-sent.md): the page said that a document was not sent, and sent it.
+- [204](bug-204-exit-code-zero.md): the source's program exited 0 with things that never arrived.
+- [205](bug-205-own-second-beginning.md): a source that moved back was failed as a second beginning.
+- [206 and 207](bug-206-return-given-up.md): which of two returns is the later.
+- [207](bug-207-clock-that-was-ahead.md): a clock that was ahead kept returns out.
+- [208](bug-208-parked-chunk-rewritten.md): a read fails with "a saved chunk is missing".
+- [209](bug-209-download-meets-return.md): a read that met a return called sound things lost.
+- [210](bug-210-search-misses-in-silence.md): a search missed tips, and said that it was complete.
+- [211](bug-211-missing-shown-as-nothing.md): what was missing was shown as nothing.
+- [212](bug-212-a-log-that-waits.md): a follower that crashed while its log waited was called damaged.
+- [213](bug-213-unknown-too-soon.md): a codename was called unknown by a node that could not tell.
+- [214](bug-214-refused-connection.md): one refused connection made `install.sh` skip a restart.
+- [215](bug-215-flood-exempts-itself.md): a flood exempted itself from "All that match".
+- [216](bug-216-a-reply-twice-or-merged.md): with no history, a reply showed twice, or two as one.
+- [216](bug-216-old-copies-of-a-session.md): old copies of a session.
+- [217](bug-217-marked-read-unseen.md): *Mark read* cleared a tip that had never been shown.
+- [218](bug-218-search-missed-pasted-words.md): a search missed words that were there, and names were garbled.
+- [219](bug-219-one-document-declined.md): a source was told that no more documents are taken, when one had been deleted.
+- [220](bug-220-a-second-beginning-while-a-cell-is-lost.md): a second beginning, made while a cell is lost, keeps the codename (open).
+- [221](bug-221-healthy-with-the-last-hop-cut.md): a desk that the last layer could not reach said that all was well.
+- [222](bug-222-network-status-and-the-last-hop.md): `wick network status` does not see the last hop.
+- [223](bug-223-status-green-with-no-path.md): the status said "serving" while the mix network had no path.
+- [226](bug-226-powers-and-inner-quotes.md): `m2` no longer found "m²", and a phrase with curly quotes in it fell apart.
+- [227](bug-227-a-page-erased-from-outside.md): the page's program exited with 0 after another program had erased a document that was under way.
+- [230](bug-230-a-sound-bucket-blamed.md): a sound bucket was said to give back other bytes.
+- [232](bug-232-the-lab-read-too-little.md): the lab called tips lost that it had not looked for.
+- [233](bug-233-two-replies-in-one-second.md): with no history, two replies of the same words and second showed as one.
+- [234](bug-234-a-restore-displaces-a-live-conversation.md): restoring one cell ended a live conversation in another.
+- [235](bug-235-a-sound-bucket-blamed-for-a-document.md): a sound bucket was blamed for a document that two desks had put.
+- [236](bug-236-quiet-source-not-told.md): a quiet source was not told that a restore had lost its session.
+- [237](bug-237-a-reply-twice-after-a-late-choice.md): a reply showed twice if the history was withheld only after a backup.
+- [240](bug-240-a-deleted-one-took-the-codename.md): a deleted conversation that a salvage brought back took the codename from a new one.
+- [241](bug-241-a-late-check-shut-an-editor-out.md): after a salvage, a sound conversation was held to its earlier copy's restriction.
+- [242](bug-242-an-old-row-marks-a-new-tip-as-read.md): a deleted conversation's row marks a new one's tip as read.
+- [243](bug-243-keys-keep-the-program-from-ending.md): `chat | tee` does not end while keys are pressed.
+- [244](bug-244-two-conversations-of-one-day-after-a-salvage.md): after a salvage, a deleted conversation takes the codename from a new one of the same day.
+- [245](bug-245-a-long-answer-is-still-begun-again.md): a long answer on a slow link is still begun again, and can miss its deadline.
+- [246](bug-246-an-export-lacked-a-document.md): an export listed a document as verified, and lacked it.
+- [251](bug-251-keys-out-of-order.md): `KeysAfter` skipped a key when one table's name began another's.
+- [252](bug-252-a-restart-ended-wick-connect.md): a restart of `serve` failed the whole session, and `wick-connect` exited.
+- [253](bug-253-another-tabs-draft.md): another tab's draft was sent in place of a document's message.
+- [255](bug-255-read-called-it-saved.md): a folder that was only read showed messages in flight as saved.
+- [258](bug-258-a-check-by-root.md): a check by root had the desk call its folder failed.
+- [259](bug-259-a-backup-refused-its-own-disk.md): a backup refused a disk of its own.
+- [260](bug-260-a-restore-was-silent-on-a-loss.md): a restore did not name what a cell that it left alone had lost.
+- [261](bug-261-an-old-folder-founded-an-empty-cluster.md): an old copy of the operator's folder made an empty cluster in a lost one's place.
+- [262](bug-262-a-check-gave-the-probes-to-root.md): a check gave the desk's probes to root.
+- [263](bug-263-an-old-folder-gave-empty-desks-a-vote.md): an old copy of the operator's folder gave two empty desks a vote.
+- [265](bug-265-replies-an-old-source-drops.md): a source's program from 2100203 was sent replies that it drops.
+- [266](bug-266-cell-not-found.md): a cell that was listed could not be found.
+- [270](bug-270-a-page-without-its-news.md): a page that lacked its news was answered as a success.
+- [271](bug-271-an-answer-cut-in-silence.md): `wick-connect` exited with 0 after cutting an answer.
+- [272](bug-272-another-document-made-up-for-one.md): another document made up for one that had failed.
+- [273](bug-273-erased-with-a-tip-unsent.md): `chat` exited with 0 after erasing a tip that had not left.
+- [274](bug-274-healthy-with-no-path.md): `/healthz` was green with no path left.
+- [275](bug-275-lost-and-hidden.md): what a restore had lost left the screen, untold.
+- [276](bug-276-an-empty-node-in-an-older-cluster.md): an empty node that joined a cluster of a retired level called its sound disk damaged.
+- [277](bug-277-status-green-with-no-view.md): the status said "serving" of nodes that could serve no source.
+- [278](bug-278-a-late-copy-of-a-method.md): a request between cells that is not to a session can be served late.
+- [279](bug-279-a-swap-that-was-given-up-seen-from-another-node.md): another node cannot tell what came of a swap that was given up.
+- [280](bug-280-a-cancelled-copy.md): a cancelled copy made up for a lost document.
+- [281](bug-281-a-cancelled-document-called-undelivered.md): a document that its source had cancelled was also called undelivered.
+- [282](bug-282-a-script-told-to-start-again.md): a script that a slow link stopped was told only to start again, and so sent its tip twice.
+- [290](bug-290-an-earlier-copy-is-listed.md): a salvage can list an earlier copy of a voided conversation.
+- [291](bug-291-a-view-that-a-reconnection-overtook.md): a source's screen could be empty for a moment, as a reconnection ended.
+- [295](bug-295-the-rest-of-a-paste-went-to-the-shell.md): `chat | tee` left the rest of a paste for the shell.
+- [301](bug-301-report-of-a-new-stream.md): nine bytes from anyone panic a node.
+- [302](bug-302-unfinished-handshake-message.md): a link could make a gateway hold 700 KiB.
+- [303](bug-303-mute-session-swells-its-owners.md): one session that no editor can see swelled each of its owners.
+- [304](bug-304-dear-packets.md): packets that were dear to read could close the line.
+- [305](bug-305-strangers-connections.md): connections with no sign-in held any amount of memory.
+- [306](bug-306-export-in-memory.md): an export took up to 40 times its text in memory.
+- [307](bug-307-planted-sign-in.md): a planted sign-in outlived a revocation.
+- [308](bug-308-theft-not-revoked.md): "After a theft" could end well with nothing revoked.
+- [309 and 330](bug-309-keys-after-a-revocation.md): what came after a revocation went to the bucket under a stolen key.
+- [310 and 360](bug-310-one-liar-undoes-a-charter.md): one lying authority undid a revocation while another was down.
+- [311](bug-311-sign-out-in-one-cell.md): a sign-out was confirmed while another cell still took the sign-in.
+- [312](bug-312-unused-grant.md): one unused grant stopped every unanswered source's upload.
+- [313](bug-313-one-proof-many-seats.md): one proof of work kept the price up for everybody.
+- [314](bug-314-no-inodes-left.md): a disk with no inodes left was called damaged.
+- [315](bug-315-the-log-of-a-stalled-sending.md): the leader's log had no bound while a follower stalled.
+- [316](bug-316-erased-and-still-shown.md): erasing left a running program showing the conversation.
+- [317](bug-317-archive-leftovers.md): what was deleted stayed in the archive, or came back to it.
+- [317, on the shelf and in the spool](bug-317-stamps-on-the-shelf.md): what a deleted session left behind.
+- [318](bug-318-restore-undoes-removals.md): a restore brings back removed editors and void codenames.
+- [319](bug-319-search-words-in-audit.md): the audit log showed the words of a search that found a restricted conversation.
+- [320, in part](bug-320-out-of-the-margin.md): the newsroom's words could leave the terminal's margin.
+- [320](bug-320-root-by-a-link.md): a root that was named by a link was copied off its stick.
+- [321](bug-321-strangers-half-hour.md): a stranger's half-hour (open).
+- [322](bug-322-a-stolen-identity-certified-again.md): after a revocation, `init` certified a stolen identity again.
+- [323](bug-323-a-retired-cells-desk-stayed-certified.md): the manual kept a stolen desk of a retired cell certified.
+- [330](bug-330-upload-under-a-stolen-key.md): the rest of an upload stayed under a stolen key.
+- [331](bug-331-scraps-were-shown-to-all.md): a salvage showed scraps of a restricted conversation to every editor.
+- [332](bug-332-a-copy-took-other-editors.md): after a salvage, a conversation was given to editors whom it had shut out.
+- [333](bug-333-a-place-came-back-too.md): a deleted conversation's document was shown to all, if its place came back too.
+- [341](bug-341-a-start-on-a-full-disk.md): a node that started on a full disk crashed in a loop.
+- [345](bug-345-charters-of-a-made-up-service.md): one lying authority could flood every source with editions.
+- [350](bug-350-a-peer-that-acknowledges-nothing.md): a peer that acknowledged nothing made each of its packets dear.
+- [360](bug-360-a-thief-retires-a-cell.md): with no charter elected, a thief's report could retire a cell.
+- [361](bug-361-signed-out-and-still-signed-in.md): a browser was told that it was signed out, and kept its sign-in and its drafts.
+- [370](bug-370-a-disk-that-failed-during-the-wait.md): a node panicked if its disk failed while it waited to start.
+- [371](bug-371-a-panic-as-etcd-opens.md): a disk's error as etcd opened its database was a panic.
+- [372](bug-372-one-code-in-two-cells.md): a code that two cells were given at once worked in both.
+- [375](bug-375-searches-without-words.md): the audit log lacked the words of any search of several pages.
+- [376](bug-376-a-retired-cells-tenancy.md): a new cell with a retired one's number deleted nothing from the bucket.
+- [377](bug-377-what-a-killed-backup-left.md): what a killed backup left stayed for good.
+- [378](bug-378-a-list-from-before-a-revocation.md): the root kept a stolen identity that its spare had revoked.
+- [395](bug-395-a-page-that-cannot-be-read.md): a search's words showed while its restricted page could not be read.
+- [396](bug-396-a-copy-of-a-backups-folder.md): a restore from a copy of a backup's folder brought back parts that had been deleted.
+- [401](bug-401-flapping-relay.md): one flapping relay kept a dry intake dry.
+- [402](bug-402-credentials-used-up.md): a source used up its credentials.
+- [403](bug-403-dead-relays-in-the-view.md): dead relays that stay in the view stall replies.
+- [404](bug-404-opinions-dated-ahead.md): after the authorities' clocks were put right, a restart froze the view.
+- [405](bug-405-large-stock-and-dry-intake.md): a large stock was spent on dead blocks first.
+- [406](bug-406-busy-writers.md): busy writers silenced their source.
+- [407](bug-407-turns-at-the-seats.md): a slower node never got its turn at the seats.
+- [408](bug-408-errors-that-pass.md): a disk whose errors passed cost its node its vote.
+- [409](bug-409-an-unreadable-sector.md): one unreadable sector hung a start and `salvage`.
+- [410](bug-410-slow-and-refusing-salvage.md): `salvage` took hours for one bad header, and refused sound disks.
+- [411](bug-411-sweep-waits-for-a-cell.md): a cell that was down stopped expiry in the others.
+- [412](bug-412-cells-cut-apart.md): a return waited for as long as the cells were cut apart.
+- [413 and 005](bug-413-neither-in-nor-refused.md): with the seats full, a newcomer was neither let in nor refused.
+- [414](bug-414-stream-that-the-service-opened.md): a restart never reset a stream that the service had opened.
+- [415](bug-415-backup-stalls.md): the daily backup filled the desk's disk, hung, or stopped at one part.
+- [416](bug-416-locked-out-by-a-document.md): a document could lock its source out.
+- [417](bug-417-manuals-procedures.md): four of the manual's procedures ended badly.
+- [418](bug-418-returns-swell-a-head.md): returns swelled a head.
+- [419, in part](bug-419-admission-on-a-slow-disk.md): a node was not admitted on a slow disk.
+- [419, in part](bug-419-an-upload-behind-supplies.md): a simulated upload stalled for three hours.
+- [419, what is left](bug-419-what-is-still-not-explained.md): an upload that did not finish, and ten seconds' standstill (open).
+- [420](bug-420-welcome-on-dead-blocks.md): an opening was welcomed on dead blocks.
+- [421](bug-421-no-reminder-and-no-word.md): a desk that started with most authorities down sent no reminder, and did not say so.
+- [426](bug-426-two-of-three-wait-for-the-third.md): two sound nodes of three wait for the third.
+- [427](bug-427-a-new-cell-could-not-be-installed.md): a new cell could not be installed as the manual says.
+- [431](bug-431-a-retired-cell-waited-for.md): a retired cell could be waited for without end.
+- [432](bug-432-blank-return-and-a-slow-cell.md): a return to a blank conversation never got past a slow cell.
+- [435](bug-435-a-slow-call-begun-again-for-ever.md): a call to a slow cell was begun again for ever.
+- [436](bug-436-a-long-answer-begun-again-for-ever.md): a call with a long answer was begun again for ever.
+- [440](bug-440-a-salvage-brought-back-an-opening.md): after a salvage, a listed conversation could not be opened.
+- [446](bug-446-a-crowd-fills-the-porch.md): a crowd of idle connections kept every newcomer out.
+- [461](bug-461-seat-in-a-shard-handed-over.md): a seat that a shard's heir gave could be given again.
+- [465](bug-465-purged-and-still-listed.md): purged conversations were still listed after a half-hour's attack.
+- [466](bug-466-a-held-source-and-dead-links.md): a source that moved to a faster connection was still told that it was too slow.
+- [470](bug-470-install-sent-on-what-had-stopped-a-node.md): `install.sh` gave the next desk what had just stopped the first.
+- [471](bug-471-a-second-install-sent-it-on.md): run again, `install.sh` gave the next desk what had stopped the first.
+- [472](bug-472-a-renewal-left-no-handshake-key-in-common.md): a renewal left old and new desks with no handshake key in common.
+- [476](bug-476-patient-for-ever.md): a quiet source was not told that a restore had lost its session.
+- [495](bug-495-a-reserved-tenancy.md): a restore could lock a cell that it left alone out of the bucket.
+- [501](bug-501-round-the-proxy.md): on Windows, a certificate went round the proxy.
+- [502](bug-502-constant-ignored.md): `chat --constant` was ignored for a conversation in the folder.
+- [503](bug-503-the-beat-of-constant-pacing.md): a service found a `constant` source by its beat.
+- [503 to 506](bug-503-to-506-where-a-source-is.md): four ways to learn where a source is, still open.
+- [504](bug-504-shaking-a-constant-clock.md): a newsroom could shake a `constant` source's clock, or make it hang up.
+- [505](bug-505-pinging.md): pinging finds a source on the default pacing.
+- [506](bug-506-a-sources-gateways.md): a service could name a source's gateways.
+- [507](bug-507-a-return-forgot-the-proxy.md): a return on another computer forgot the proxy.
+- [510](bug-510-a-tale-for-one-gateway.md): one authority could give each gateway a view of its own, for good.
+- [515](bug-515-padding-before-consent.md): a `constant` source loaded a slow link while it waited for consent.
+- [530](bug-530-a-liar-while-another-is-away.md): while one authority is away, a second can set a gateway apart.
+- [585](bug-585-marks-that-could-be-counted.md): whoever had the codename could tell that a withheld history had replies.
+- [605](bug-605-an-upgraded-desk-deleted-another-conversation.md): during an upgrade, an old row deleted another conversation.
+- [615](bug-615-a-version-was-passed-over-during-an-upgrade.md): during an upgrade, a script's version was passed over.
+- [620](bug-620-an-ended-session-dropped-given-up-streams.md): an ended session dropped the saved bytes of streams that its source had given up.
+- [626](bug-626-a-backup-had-a-part-under-another-key.md): a backup or a restore succeeded with a part that its spool could not open.
+- [630](bug-630-an-old-page-cancelled-another-document.md): a page from before a reconnection cancelled another document.
+- [635](bug-635-kept-from-the-last-write.md): a conversation could expire up to a day early.
+- [636](bug-636-a-daily-backup-took-the-way-back.md): the first backup after an upgrade replaced the only way back.
+- [640](bug-640-two-backups-into-one-folder.md): two backups into one folder left one that lacked a document.
+- [641](bug-641-the-manual-overwrote-a-backup.md): the manual's own commands overwrote a good backup.
+- [642](bug-642-a-rehearsal-spoilt-a-live-document.md): a rehearsal after a revocation spoilt a live document.
+- [643](bug-643-a-plain-restore-held-documents-back.md): a restore with no revocation held documents back, and failed `/healthz`.
+- [644](bug-644-an-ended-session-was-folded-under-a-stolen-key.md): what was said after a revocation was folded under a stolen key, once its session had ended.
+- [645](bug-645-a-waiting-mark-as-read-hid-a-new-tip.md): a mark as read that waited at a restored cell hid a new conversation's tip.
+- [646](bug-646-a-first-copy-was-taken-for-a-later-one.md): of three sessions that a salvage left, the first could shut editors out of the others.
+- [647](bug-647-a-head-made-afresh-was-open-to-all.md): since the fix for 646, a salvage could show a restricted conversation to every editor.
+- [648](bug-648-a-copy-stayed-frozen-in-line.md): after a salvage, an only copy stayed frozen in line before a session that had lost its head.
+- [649](bug-649-a-salvage-can-forget-a-restriction.md): a salvage can still show a restricted conversation to other editors.
+- [650](bug-650-a-frozen-session-had-the-only-copy.md): after a salvage, a frozen session was purged though it had the only copy.
+- [651](bug-651-a-vault-lost-between-two-splits.md): a salvage dropped the only copy of a packed session.
+- [655](bug-655-a-node-is-started-on-an-unfinished-copy.md): a node that is started on an unfinished copy of its disk spoils it (open).
+- [660](bug-660-a-backup-of-a-disk-that-was-put-back.md): the backup of a disk that was put back destroyed a later one.
+- [661](bug-661-status-hid-the-longer-log.md): status did not say which survivor had the latest write.
+- [665](bug-665-a-waiting-node-spoilt-a-disk-that-was-being-copied.md): a node that waited spoilt a disk that was being copied back.
+- [670](bug-670-a-cut-upload-ended-cleanly.md): interrupting `wick-connect` turned a cut upload into a clean end.
+- [675](bug-675-a-second-sending-dropped.md): a reconnection dropped a second sending of a document.
+- [685](bug-685-a-disputed-clock-deleted.md): a clock that too few could outvote deleted things.
+- [686](bug-686-a-desk-that-starts-in-doubt.md): a desk that starts while the time is in doubt can date things early.
+- [687](bug-687-a-line-older-than-its-conversation.md): audit lines lost a conversation that had opened while the time was ahead.
+- [688](bug-688-one-wrong-clock-dated-ahead.md): the fixes for a clock that is behind dated things a year ahead.
+- [689](bug-689-lines-out-of-order.md): audit lines about a conversation that opened ahead came in any order.
+- [690](bug-690-an-old-message-passed-for-an-unsent-one.md): a message that never arrived vanished, because an old one had its words.
+- [691](bug-691-a-message-taken-for-a-no.md): a message was taken for a "no", and dropped.
+- [692](bug-692-a-document-taken-for-a-deleted-one.md): a document that was cut off was taken for a deleted one, and erased.
+- [693](bug-693-a-deleted-document-hides-a-lost-one.md): another device's deleted document can hide one that a restore lost (open).
+- [694](bug-694-a-reply-after-the-last-yes.md): a reply that comes after the last yes to voiding is erased unseen (open).
+- [695](bug-695-other-ways-to-purge-an-only-copy.md): a salvage's checks had five more ways to drop the only copy of what a return had copied.
+- [696](bug-696-an-only-copy-that-no-entry-names.md): a salvage dropped the only copy of a packed session that no shared entry named.
+- [697](bug-697-a-scrap-behind-a-fold.md): after a salvage, a scrap of messages stays unlisted though it has the only copy of some.
+- [698](bug-698-a-rescued-copy-kept-a-voided-codename.md): a copy that a salvage's checks had kept could be left with a voided codename.
+- [700](bug-700-a-status-that-travels-forgot-cuts.md): a node's status called bytes saved that had been cut off.
+- [701](bug-701-a-packed-record-with-no-slash.md): `WatchLarge` missed a packed record whose key had no slash.
+- [702](bug-702-a-large-watch-went-back.md): `WatchLarge` gave an earlier value after a later one.
+- [703](bug-703-voiding-sent-the-document.md): voiding said that documents were cancelled, and sent them.
+- [704](bug-704-green-during-a-voiding.md): the screen was green while a voiding was on its way.
+- [705](bug-705-a-new-cell-could-not-go-back.md): a cell that was added during an upgrade could not go back.
+- [710](bug-710-a-slow-reader-missed-packed-records.md): a slow reader could miss the last of a session's records, in silence.
+- [711](bug-711-a-voiding-outran-its-withdrawals.md): a voiding could leave the newsroom with part of a cancelled document.
+- [712](bug-712-an-interrupted-document-counted-in-full.md): an interrupted document counted in full towards its conversation's limit.
+- [713](bug-713-a-survey-with-no-majority.md): a desk with no majority gave a survey as if it were current.
+- [714](bug-714-another-nodes-damage-was-called-this-nodes.md): a sound node said that its own copy was damaged.
+- [725](bug-725-a-document-sent-twice-after-a-given-up-reconnection.md): a document went twice after a reconnection that was given up.
+- [727](bug-727-cancelled-after-a-given-up-reconnection.md): a document that a given-up reconnection had delivered is called "Cancelled".
+- [730](bug-730-a-document-left-behind-twice.md): a document that went again was also listed as "Not delivered".
+- [735](bug-735-a-deleted-document-went-again.md): a document that had arrived, and was deleted, went again by itself.
+- [736](bug-736-asked-to-send-a-deleted-document.md): a source was asked to send again a document that had arrived, and was deleted.
+- [737](bug-737-a-sealed-document-sent-again.md): a sealed document that was sent again still showed as missing.
+- [738](bug-738-typed-again-and-still-undelivered.md): a message that was typed again still showed as "Not delivered".
+- [739](bug-739-found-again-and-still-called-lost.md): what the newsroom had got back was still called lost.
+- [740](bug-740-a-takeover-called-a-failure.md): a program whose folder was taken over was told that its session had failed.
+- [741](bug-741-an-end-that-was-never-saved.md): an end that could not be saved was reported all the same.
+- [742](bug-742-a-failure-lost-in-the-last-pass.md): a failure that a session's last pass had saved was not reported.
+- [745](bug-745-removed-desks-passed-for-members.md): the status succeeded while removed desks were taken for members.
+- [750](bug-750-not-saved-and-then-sent.md): what a source was told could not be saved was sent after all.
+- [755](bug-755-one-cell-passed-for-the-whole-newsroom.md): a backup of one cell passed for the whole newsroom.
+- [760](bug-760-a-disk-put-back-unseen.md): a node that waited never looked at its disk again.
+- [761](bug-761-a-restore-beside-a-serving-cell.md): with one cell, a restore did not leave a serving cell alone.
+- [762](bug-762-an-invitation-worked-twice.md): a used invitation worked again after a restore.
+- [765](bug-765-a-move-left-a-later-memo-behind.md): a move left a later memo behind.
+- [766](bug-766-a-retired-cell-was-taken-for-down-after-a-theft.md): a retired cell was taken for one that is down, after a theft.
+- [767](bug-767-a-restore-of-one-cell-of-two-left-out-take-over.md): a restore that reached only its own cell left out the next step.
+- [770](bug-770-a-cancellation-after-a-reconnection.md): a document that was cancelled after a reconnection was kept, and called undelivered for good.
+- [771](bug-771-a-paste-with-its-words-joined.md): the terminal joined the words of a paste.
+- [772](bug-772-two-texts-with-one-checksum.md): another text under the same ID could be taken for a retry.
+- [773](bug-773-a-page-past-the-end.md): a page past a conversation's end marked unseen tips as read.
+- [775](bug-775-a-cancellation-during-a-reconnection.md): a document that was cancelled during a reconnection went all the same.
+- [776](bug-776-a-pipe-that-ends-with-a-cancellation.md): a pipe that ended with `/cancel` left before the newsroom had heard.
+- [777](bug-777-a-script-marks-later-tips-as-read.md): a script marked as read the tips that came after it had looked.
+- [778](bug-778-a-voiding-elsewhere-called-a-loss.md): after a voiding on another device, the source was told that the newsroom had nothing.
+- [780](bug-780-a-sound-node-called-its-copy-damaged.md): a sound node logged that its own copy was damaged.
+- [785](bug-785-a-sole-authority-that-is-ahead.md): a sole authority that is ahead dates things ahead.
+- [786](bug-786-a-desk-borne-out-by-its-own-lines.md): a desk that is ahead of a sole authority is borne out by its own audit lines (open).
+- [790](bug-790-a-recalled-cell-was-not-waited-for.md): a restored cell did not wait for one that it had recalled.
+- [791](bug-791-a-reply-erased-unseen.md): a reply that came during the question about voiding was erased unseen.
+- [792](bug-792-a-deleted-document-that-was-never-acknowledged.md): a document that was deleted can go again by itself (open).
+- [793](bug-793-a-document-from-another-device.md): a document from another device can stay marked as missing (open).
+- [794](bug-794-a-deletion-is-told-only-on-a-return.md): a source hears of a deleted document only on a return (open).
+- [795](bug-795-a-reader-skipped-whole-tables.md): a reader skipped whole tables of a session that was being unpacked.
+- [805](bug-805-a-spare-could-keep-its-time-of-day.md): after going back, a spare would have kept its time of day.
+- [845](bug-845-a-revocation-that-revoked-nothing.md): a revocation from old copies revoked nothing, and succeeded.
+- [846](bug-846-an-interrupted-revocation-signed.md): a revocation that was interrupted signed all the same.
+- [860](bug-860-a-restore-needs-one-more-command.md): after a restore, deletions wait for one more command.
+- [865](bug-865-a-live-page-let-an-editor-back-in.md): a live page let an editor back into a restricted conversation.
+- [875](bug-875-no-key-before-there-was-a-bucket.md): a restore undid the voiding of a conversation that was older than the bucket.
+- [885](bug-885-a-terminal-left-raw.md): `chat | head` left the terminal raw.
+- [900](bug-900-two-relays-gave-two-paths.md): with two relays a layer, a source's replies took only two paths.
+- [905](bug-905-no-move-from-a-bucket-that-takes-no-writes.md): `move` cannot finish from a bucket that takes no writes.
+- [910](bug-910-a-purge-outwaited-a-lost-majority.md): a purge waited for an hour if its cell lost its majority midway.
+- [920](bug-920-a-crowded-session-kept-a-service-from-going-back.md): a crowded session kept a service from going back.
+- [921](bug-921-a-purge-waited-for-a-majority-in-silence.md): a purge waited in silence on a desk with no majority.
+- [925](bug-925-a-busy-script-keeps-a-page-from-opening.md): a script that changes a conversation without pause keeps its page from opening.
+- [930](bug-930-a-dry-intake-and-sound-relays.md): a dry intake waits for a probe, if the relays were never at fault.
+- [940](bug-940-a-removed-node-blamed-its-handler.md): a node that had just been removed said that its handler had failed.
+- [945](bug-945-replacing-a-lone-desk.md): the manual's way to replace a desk stopped a line that had only one.
+- [950](bug-950-a-step-of-many-small-records.md): a lawful step of very many small records stopped its session.
+- [951](bug-951-unread-downloads-starved-the-rest.md): a few downloads that were not read left a session's others 1 KiB a round trip.
+- [960](bug-960-a-backup-waited-for-a-frozen-desk.md): a backup waited for ever on a frozen desk.
+- [961](bug-961-no-revocation-without-the-bucket.md): a revocation waited for the bucket.
+- [962](bug-962-a-cell-added-with-the-spare-root.md): a cell that was added with the spare root could not be renewed.
+- [963](bug-963-one-cells-damage-held-up-another.md): damage to one cell's backup kept another from being restored.
+- [965](bug-965-three-more-commands-waited-for-a-frozen-desk.md): a purge, a survey and a restore waited for ever on a frozen desk.
+- [966](bug-966-a-killed-move-could-not-be-given-up.md): nothing said how to give up a move that was killed.
+- [970](bug-970-closed-clients-kept-their-places.md): 32 clients that had closed kept `wick-connect` from taking any more.
+- [971](bug-971-a-download-from-a-dead-cell.md): a download from a cell that was down got no answer.
+- [975](bug-975-a-batch-of-long-replies.md): a batch of 16 long replies was refused.
+- [980](bug-980-loops-that-came-back-early.md): loops that came back early cost a session its whole stock.
+- [981](bug-981-loops-that-never-come-back.md): a node that the last layer could not reach waited for loops that never came.
+- [982](bug-982-a-reserve-that-the-loops-hurried.md): the loops hurried the reserve, which was gone before the gateways were back.
+- [983](bug-983-half-a-stock-kept-for-lost-loops.md): a short reply stopped trying as soon as the loops were lost.
+- [984](bug-984-where-the-loops-are-worse-than-none.md): after some pairs of faults, a reply is later than it would be with no loops.
+- [995](bug-995-lawful-steps-were-refused.md): the fix for 950 refused steps that the store had always taken.
+- [996](bug-996-a-step-of-too-many-records.md): a step of more than some 45,000 small records is refused, though it is under 5 MiB.
+- [997](bug-997-room-came-back-unheard.md): a handler that waited to write over 3.75 MiB might not hear that it could.
