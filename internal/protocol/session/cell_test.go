@@ -160,3 +160,33 @@ func TestANewcomerThatHasWrittenStaysInItsCell(t *testing.T) {
 	w.setCells(Vacancy{Cell: 1}, Vacancy{Cell: 2})
 	w.require(w.until(5*time.Minute, w.source.Established) && w.source.ID() == id, "it did not open where it had written")
 }
+
+// The last layer sees each packet's cell, so no cell may be likelier than another.
+func TestASecretOrderOfCellsIsEvenAndOutlastsChanges(t *testing.T) {
+	const sources = 900
+	drawn := map[uint8]int{}
+	for n := range sources {
+		c := choice{order: [32]byte{1, byte(n), byte(n >> 8)}}
+		first := c.first([]uint8{0, 3, 7})
+		drawn[first]++
+		if grown := c.first([]uint8{9, 7, 3, 0}); grown != first && grown != 9 {
+			t.Fatalf("a new cell moves a source from %d to %d", first, grown)
+		}
+	}
+	for _, cell := range []uint8{0, 3, 7} {
+		if drawn[cell] < 250 {
+			t.Fatalf("drew %v", drawn)
+		}
+	}
+}
+
+func TestAnOpeningKeepsItsShardAsItChangesCell(t *testing.T) {
+	w := newWorld(t, 1, lossy())
+	w.source.choice.shard = new(uint8(17))
+	for cell := range uint8(4) {
+		w.setCells(Vacancy{Cell: cell + 1})
+		if id := w.source.ID(); id.Shard() != 17 || id.Cell() != cell+1 {
+			t.Errorf("in cell %d its ID is %x", cell+1, id)
+		}
+	}
+}

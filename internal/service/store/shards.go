@@ -2,20 +2,20 @@ package store
 
 import (
 	"context"
-	"hash/crc32"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	protocol "example.org/wick/internal/protocol/limits"
 	"example.org/wick/internal/service/limits"
 	"example.org/wick/internal/service/store/replica"
 )
 
 const (
 	// Shards divides evenly among any number of nodes up to six.
-	Shards = 60
+	Shards = protocol.Shards
 
 	// A node that most of the others cannot hear loses its shards at once: see replica/rollcall.go. One that
 	// is heard, but saves nothing, loses them once its fence has stood still for deadAfter, and also for
@@ -40,7 +40,7 @@ const (
 )
 
 // ShardOf returns the shard of the session with the given ID.
-func ShardOf(id []byte) int { return int(crc32.ChecksumIEEE(id) % Shards) }
+func ShardOf(id []byte) int { return protocol.ShardOf(id) }
 
 // A Handler serves the shards that this node owns. Own and Packet must be brief.
 type Handler struct {

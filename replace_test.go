@@ -1,0 +1,53 @@
+package wick_test
+
+import (
+	"errors"
+	"testing"
+
+	"example.org/wick"
+	"example.org/wick/intake"
+	"example.org/wick/internal/rigs/must"
+	"example.org/wick/internal/rigs/testnet"
+	"example.org/wick/internal/rigs/testservice"
+)
+
+func TestAReplacingSessionKeepsTheRecordsAndOpensInItsShard(t *testing.T) {
+	t.Parallel()
+	s := testservice.Start(t, testnet.Options{Cells: 2}, intake.Config{Handle: testservice.Echo})
+	ctx := testservice.Context(t)
+	put := func(session *wick.Session, key string) {
+		must.Succeed(t, session.Update(ctx, func(tx *wick.Tx) error {
+			tx.Put(key, []byte("kept"))
+			return nil
+		}))
+	}
+	cfg := s.Source()
+	first := must.Get(s.Dial(cfg))(t)
+	put(first, "before")
+	first.Close()
+
+	s.Stop(0)
+	s.Stop(1)
+	cfg.Replace = true
+	cfg.Cell = new(1 - first.ID().Cell())
+	cfg.Shard = new(first.ID().Shard())
+	second := must.Get(s.Dial(cfg))(t) // with nobody to answer
+	put(second, "during")
+	s.Start()
+	testnet.Eventually(t, "the new session to open", func() bool { return second.Status().State == wick.Open })
+	if id := second.ID(); id.Cell() != *cfg.Cell || id.Shard() != *cfg.Shard {
+		t.Errorf("%v replaces %v", id, first.ID())
+	}
+	if records := must.Get(wick.ReadRecords(cfg.Dir, cfg.Key))(t); len(records) != 2 {
+		t.Errorf("the folder has %q", records)
+	}
+
+	must.Succeed(t, wick.WriteRecords(cfg.Dir, cfg.Key, map[string][]byte{"during": []byte("changed")}))
+	if records := must.Get(wick.ReadRecords(cfg.Dir, cfg.Key))(t); len(records) != 1 || string(records["during"]) != "changed" {
+		t.Errorf("after they are written anew, the folder has %q", records)
+	}
+	cfg.Shard = new(wick.Shard(wick.Shards))
+	if _, err := s.Dial(cfg); err == nil || errors.Is(err, ctx.Err()) {
+		t.Errorf("a shard that no ID names gave %v", err)
+	}
+}
