@@ -3,7 +3,6 @@ package format
 import (
 	"reflect"
 	"testing"
-	"time"
 
 	"example.org/wick/internal/base/version"
 	"example.org/wick/internal/rigs/golden"
@@ -11,19 +10,13 @@ import (
 )
 
 func TestGoldenFrames(t *testing.T) {
-	frames := []Frame{
-		Hello{Version: 1, Return: true, Proof: Proof{1}}, Text("hello"), Offer{Seq: 7, Size: 9, Name: "a.pdf", Sealed: true}, Offer{Name: "b.pdf"}, Receipt{Verified},
-		Past{Editor: true, Time: time.Unix(1800000000, 0), Text: Text("earlier")}, Welcome{Known: true}, Elsewhere{Cell: 7}, Void,
-		Gap{Unavailable: true, Before: [3]uint32{1, 2, 3}}, Heard{7, [MaxMarks]uint64{Mark([16]byte{1}, -2), 3}},
-	}
-	had := []int{len(frames) - 1, len(frames)} // by version
-	for i, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
-		for _, f := range frames {
-			b = append(b, Encode(f)...)
+	for _, sample := range golden.Samples(t, "frames", chatFormat, func() (b []byte) {
+		for _, f := range samples {
+			b = Append(b, f)
 		}
 		return b
 	}) {
-		for _, want := range frames[:had[i]] {
+		for _, want := range samples {
 			got, n, err := Decode(sample)
 			if !reflect.DeepEqual(got, want) {
 				t.Fatalf("%+v is read as %+v, %v", want, got, err)

@@ -21,7 +21,7 @@ func (p Proof) Earlier(revocations int) Proof {
 	return p
 }
 
-// ID returns the name of a conversation, given its proof from before any revocation.
+// ID returns the lookup key of a codename, given its proof from before any revocation.
 func (p Proof) ID() [16]byte {
 	sum := sha256.Sum256(append([]byte("lanternpost 1 id "), p[:]...))
 	return [16]byte(sum[:])
